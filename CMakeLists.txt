@@ -1,0 +1,30 @@
+cmake_minimum_required(VERSION 3.25)
+project(farsolve VERSION 0.1.0 LANGUAGES C CXX)
+
+include(cmake/toolchain.cmake)
+include(cmake/libraries.cmake)
+include(cmake/layers.cmake)
+
+add_subdirectory(proto)
+
+# Each layer may use only those above it.
+add_layer(src/core USES farsolve_proto spdlog::spdlog Boost::context PkgConfig::isal OpenSSL::Crypto
+                        tomlplusplus::tomlplusplus Threads::Threads)
+add_layer(src/numeric USES core PkgConfig::openblas PkgConfig::lapacke)
+add_layer(src/examples USES numeric)
+add_layer(src/lu USES numeric)
+add_layer(src/net USES core)
+add_layer(src/store USES core)
+add_layer(src/control USES core PkgConfig::grpc)
+add_layer(src/solve USES lu store control)
+add_layer(src/node USES solve net nlohmann_json::nlohmann_json)
+add_layer(src/client USES examples nlohmann_json::nlohmann_json)
+add_layer(lab USES client)
+
+file(GLOB cli_sources CONFIGURE_DEPENDS src/cli/*.cpp)
+if(cli_sources)
+  add_executable(farsolve ${cli_sources})
+  target_link_libraries(farsolve PRIVATE node client lab CLI11::CLI11)
+endif()
+
+add_subdirectory(tests)

@@ -1,0 +1,6 @@
+file(GLOB protos CONFIGURE_DEPENDS farsolve/*.proto)
+add_library(farsolve_proto STATIC ${protos})
+protobuf_generate(TARGET farsolve_proto IMPORT_DIRS ${CMAKE_CURRENT_SOURCE_DIR})
+target_include_directories(farsolve_proto SYSTEM PUBLIC ${CMAKE_CURRENT_BINARY_DIR})
+target_link_libraries(farsolve_proto PUBLIC protobuf::libprotobuf)
+target_compile_options(farsolve_proto PRIVATE -w)

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "core/error.hpp"
+#include "core/units.hpp"
+
+namespace farsolve {
+
+enum class Role { worker, voter };
+
+// One [[voters]] table.
+struct VoterConfig {
+  std::string name;
+  std::string site;
+  Address client_address;  // etcd's, for workers
+  Address peer_address;    // etcd's, for other voters
+};
+
+// The [settings] table: the same on every node, and what `local up --set KEY=VALUE` changes.
+struct Settings {
+  Index threads = 1;                // that a worker computes on
+  Index memory_mb = 0;              // that a worker may use; 0 is what its machine or cgroup allows
+  Index disk_mb = 0;                // that a worker may use; 0 is its whole file system
+  double failure_timeout_s = 3.5;   // silence after which a node is given up; a 2 s pause is not a death
+  double max_lost_work_s = 600;     // promise 4
+  double cache_retention_s = 86400; // of a finished job's matrix and factors
+  double upload_expiry_s = 3600;    // after which an untouched upload is collected
+};
+
+// A node's TOML file. The keys are the members' names.
+struct NodeConfig {
+  std::string name;
+  std::string site;
+  Role role = Role::worker;
+  std::filesystem::path data_dir;
+  Address address;      // a worker's, for other nodes
+  Address api_address;  // a worker's, for clients
+  std::vector<VoterConfig> voters;
+  Settings settings;
+
+  std::vector<std::string> sites() const;  // of the voters, sorted
+};
+
+Result<NodeConfig> read_node_config(const std::filesystem::path& file);
+std::string to_toml(const NodeConfig& config);
+// Applies "KEY=VALUE".
+Status apply_setting(Settings& settings, const std::string& assignment);
+
+}  // namespace farsolve

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "core/error.hpp"
+
+namespace farsolve {
+
+// The 32 raw bytes of a SHA-256: what a piece of data is.
+using Digest = std::string;
+Digest sha256(std::string_view bytes);
+
+// Whether a piece of data has been damaged. Ten times cheaper than a digest.
+std::uint64_t checksum(std::string_view bytes, std::uint64_t seed = 0);
+
+std::string to_hex(std::string_view bytes);
+Result<std::string> from_hex(std::string_view hex);
+
+}  // namespace farsolve

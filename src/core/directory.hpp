@@ -1,0 +1,35 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "core/units.hpp"
+
+namespace farsolve {
+
+struct Member {
+  std::string name;
+  std::string site;
+  Address address;      // for other nodes
+  Address api_address;  // for clients
+  Index threads = 1;
+  Bytes memory = 0;  // what it may spend on jobs
+  Bytes disk_total = 0;
+  Bytes disk_free = 0;
+  bool live = true;       // a hint, some seconds old
+  bool draining = false;  // takes no new blocks or tiles
+};
+
+// What a worker knows of the others. Never waits.
+class Directory {
+ public:
+  virtual ~Directory() = default;
+
+  virtual const Member& self() const = 0;
+  // Every worker that has joined and not been removed, this one included, sorted by name.
+  virtual std::vector<Member> workers() const = 0;
+  // The cluster's configured sites, sorted, whether or not they have workers.
+  virtual const std::vector<std::string>& sites() const = 0;
+};
+
+}  // namespace farsolve

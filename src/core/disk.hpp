@@ -1,0 +1,48 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "core/buffer.hpp"
+#include "core/error.hpp"
+
+namespace farsolve {
+
+// Whether the bytes will be read again soon, and so deserve the page cache.
+enum class Reuse { soon, rarely };
+
+// The seam for a node's data folder. Paths are relative to it, and folders appear as needed.
+// Calls wait in the calling fiber. A power loss keeps only what sync() has confirmed.
+class Disk {
+ public:
+  struct Entry {
+    std::string name;
+    Bytes size;
+  };
+  struct Space {
+    Bytes total;
+    Bytes free;
+  };
+
+  virtual ~Disk() = default;
+
+  // Writes the pieces end to end from `offset`, creating the file if need be. With Reuse::rarely,
+  // writes whose offset is a multiple of 4 KiB bypass the cache, and are padded with zeros to one.
+  virtual Status write(const std::string& path, Bytes offset, std::vector<Buffer> pieces, Reuse reuse) = 0;
+  // Makes the file's finished writes, and its name, durable.
+  virtual Status sync(const std::string& path) = 0;
+  // Fails with not_found if there is no such file, and with corrupt if it is too short.
+  virtual Result<Buffer> read(const std::string& path, Bytes offset, Bytes size) = 0;
+  // Atomic and durable.
+  virtual Status rename(const std::string& from, const std::string& to) = 0;
+  // Removes a file or a whole folder, if it is there.
+  virtual Status remove(const std::string& path) = 0;
+  // Sorted by name; empty if there is no such folder.
+  virtual Result<std::vector<Entry>> list(const std::string& folder) = 0;
+  virtual Space space() = 0;
+
+  // Zeroed memory that the kernel may page out to this disk. It does not survive the process.
+  virtual Result<Buffer> spill_area(Bytes size) = 0;
+};
+
+}  // namespace farsolve

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "core/buffer.hpp"
+
+namespace farsolve {
+
+// Urgent packets never wait behind bulk ones.
+enum class Priority { urgent, bulk };
+
+struct Packet {
+  std::string header;
+  Buffer payload;
+};
+
+// The seam between nodes. A packet arrives intact or not at all, at most once, in no promised order.
+// Callbacks run on the loop, outside any fiber.
+class Network {
+ public:
+  struct Receiver {
+    std::function<void(const Address& from, Packet)> on_packet;
+    // Packets to or from the peer may have been lost: a connection was refused, reset or timed out.
+    std::function<void(const Address& peer)> on_loss;
+  };
+
+  virtual ~Network() = default;
+
+  virtual const Address& address() const = 0;
+  virtual void attach(Receiver receiver) = 0;
+  // Never waits, so senders bound what they have in flight. A node may send to itself.
+  virtual void send(const Address& to, Packet packet, Priority priority) = 0;
+};
+
+}  // namespace farsolve

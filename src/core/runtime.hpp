@@ -1,0 +1,37 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+
+#include "core/units.hpp"
+
+namespace farsolve {
+
+enum class Lane {
+  compute,  // the worker's configured threads: kernels only
+  io,       // a few threads for calls that block, and for hashing and coding blocks
+};
+
+// The seam for time and threads. All of a node's logic runs on one loop, so it needs no locks, and
+// a simulation can replay it from a seed. Only post() may be called from other threads.
+class Runtime {
+ public:
+  using Callback = std::function<void()>;
+  using Timer = std::uint64_t;
+
+  virtual ~Runtime() = default;
+
+  virtual Instant now() const = 0;
+  // For display only: clocks may be skewed, so no decision rests on it.
+  virtual double unix_time_s() const = 0;
+  virtual std::uint64_t random() = 0;
+
+  virtual void post(Callback callback) = 0;
+  virtual Timer after(Seconds delay, Callback callback) = 0;
+  virtual void cancel(Timer timer) = 0;
+
+  // Runs `work` on one of the lane's threads, then `done` on the loop.
+  virtual void offload(Lane lane, Callback work, Callback done) = 0;
+};
+
+}  // namespace farsolve

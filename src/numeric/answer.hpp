@@ -1,0 +1,57 @@
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "numeric/kernels.hpp"
+#include "numeric/scaling.hpp"
+
+namespace farsolve::numeric {
+
+// Some rows of R·A·X and of R·|A|·|X|, with R the scaling's, which keeps them in range.
+struct Products {
+  Matrix<double> signed_sum;
+  Matrix<double> absolute_sum;
+};
+
+// Fills the rows of the products that belong to `block`. Shares no code with the factorisation.
+void multiply_rows(const Scaling& scaling, Index first_row, RowBlock block, View<const double> x,
+                   View<double> signed_sum, View<double> absolute_sum);
+
+// A system whose matrix and factors lie elsewhere. Its calls are slow, cost little more for many
+// columns than for one, and may throw.
+struct RemoteSystem {
+  Scaling scaling;
+  double factor_roundoff;  // of the precision that S was factored in
+  // op(S)⁻¹·B through the factors. The caller keeps each column of B within FP32's range.
+  std::function<Matrix<double>(Op, View<const double> b)> solve;
+  // All n rows, from the stored input.
+  std::function<Products(View<const double> x)> multiply;
+  // Runs both, perhaps overlapping their waits.
+  std::function<void(std::function<void()>, std::function<void()>)> both;
+};
+
+enum class Verdict {
+  solved,
+  inaccurate,       // these factors cannot reach the gate; others may
+  ill_conditioned,  // low-precision factors cannot tell this matrix from a singular one
+  singular,
+  unrepresentable,  // x overflows or underflows FP64; no other attempt can help
+};
+
+struct Answer {
+  Verdict verdict;
+  std::string reason;  // unless solved: what happened and what to do about it
+  std::string warning;
+  Matrix<double> x;  // only if solved
+  double backward_error = 0;
+  double componentwise_error = 0;
+  double forward_error_estimate = 0;
+  double condition_estimate = 0;
+  Index refinement_steps = 0;
+};
+
+// Solves, refines, estimates the condition and applies the gate to the very x that it returns.
+Answer find_answer(const RemoteSystem& system, View<const double> b);
+
+}  // namespace farsolve::numeric

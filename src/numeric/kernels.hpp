@@ -1,0 +1,51 @@
+#pragma once
+
+#include <vector>
+
+#include "core/error.hpp"
+#include "numeric/matrix.hpp"
+
+// The one seam to BLAS and LAPACK. Every kernel runs on the calling thread and accepts empty matrices.
+namespace farsolve::numeric {
+
+enum class Op { plain, adjoint };
+
+// C -= op(A)·B
+template <Scalar T>
+void subtract_product(View<T> c, Op op, In<T> a, In<T> b);
+
+template <Scalar T>
+void copy(In<T> from, View<T> to);
+
+// The largest magnitude, or infinity if there is a NaN.
+template <Scalar T>
+double max_abs(View<const T> a);
+
+// P·A = L·U by partial pivoting, for a square A.
+template <Scalar T>
+class SquareLu {
+ public:
+  explicit SquareLu(View<const T> a);
+
+  // Whether a pivot is exactly zero. Solving then gives infinities or NaNs.
+  bool singular() const;
+  double max_abs_u() const;
+  // B ← op(A)⁻¹·B
+  void solve(Op op, View<T> b) const;
+  // B ← B·A⁻¹, backward stably
+  void solve_from_right(View<T> b) const;
+
+ private:
+  Matrix<T> factors_;
+  std::vector<int> pivots_;
+};
+
+// The first min(rows, cols) rows that partial pivoting picks, in order. Works on a copy. Where a
+// column has no nonzero candidate, any unused row serves.
+template <Scalar T>
+std::vector<Index> pivot_order(View<const T> a);
+
+// Checks every kernel above against plain loops, on shapes that reach the library's edge cases.
+Status test_kernels();
+
+}  // namespace farsolve::numeric

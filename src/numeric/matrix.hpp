@@ -1,0 +1,64 @@
+#pragma once
+
+#include <algorithm>
+#include <complex>
+#include <concepts>
+#include <type_traits>
+
+#include "core/buffer.hpp"
+
+namespace farsolve::numeric {
+
+template <class T>
+concept Scalar = std::same_as<T, float> || std::same_as<T, double> || std::same_as<T, std::complex<float>> ||
+    std::same_as<T, std::complex<double>>;
+
+// A window on column-major elements that someone else owns.
+template <class T>
+struct View {
+  T* data = nullptr;
+  Index rows = 0;
+  Index cols = 0;
+  Index stride = 0;  // from one column to the next
+
+  T& operator()(Index i, Index j) const { return data[i + j * stride]; }
+  T* column(Index j) const { return data + j * stride; }
+  View block(Index row, Index col, Index height, Index width) const {
+    return {data + row + col * stride, height, width, stride};
+  }
+  View row_range(Index first, Index end) const { return block(first, 0, end - first, cols); }
+  View col_range(Index first, Index end) const { return block(0, first, rows, end - first); }
+  operator View<const T>() const requires(!std::is_const_v<T>) { return {data, rows, cols, stride}; }
+};
+
+// An input whose scalar type is deduced from the other arguments, so that a View<T> converts to it.
+template <class T>
+using In = std::type_identity_t<View<const T>>;
+
+// A dense column-major matrix in a Buffer, so that it can be sent as it is. Copies share the elements.
+template <class T>
+class Matrix : public View<T> {
+ public:
+  Matrix() = default;
+  Matrix(Index rows, Index cols) : Matrix(Buffer::allocate(rows * cols * Index(sizeof(T))), rows, cols) {}
+  Matrix(Buffer buffer, Index rows, Index cols)
+      : View<T>{reinterpret_cast<T*>(buffer.data()), rows, cols, rows}, buffer_(std::move(buffer)) {}
+
+  static Matrix zeros(Index rows, Index cols) {
+    Matrix result(rows, cols);
+    std::fill_n(result.data, rows * cols, T{});
+    return result;
+  }
+  static Matrix copy_of(View<const T> source) {
+    Matrix result(source.rows, source.cols);
+    for (Index j = 0; j < source.cols; ++j) std::copy_n(source.column(j), source.rows, result.column(j));
+    return result;
+  }
+
+  const Buffer& buffer() const { return buffer_; }
+
+ private:
+  Buffer buffer_;
+};
+
+}  // namespace farsolve::numeric

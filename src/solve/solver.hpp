@@ -1,0 +1,45 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "control/job_table.hpp"
+#include "core/config.hpp"
+#include "core/directory.hpp"
+#include "core/disk.hpp"
+#include "core/rpc.hpp"
+#include "store/store.hpp"
+
+namespace farsolve::solve {
+
+// The parts of a worker that solving uses.
+struct Services {
+  Runtime& runtime;
+  Rpc& rpc;
+  Disk& disk;
+  const Directory& directory;
+  store::Store& store;
+  control::JobTable& jobs;
+  const Settings& settings;
+};
+
+// Holds tiles and reads the stored input for whichever worker coordinates. One in every worker.
+class Worker {
+ public:
+  explicit Worker(Services services);
+  ~Worker();
+
+ private:
+  class State;
+  std::unique_ptr<State> state_;
+};
+
+// Coordinates a queued or running job until it has ended. Fails with fenced if another coordinator
+// took over or the job was cancelled, and with unavailable if the quorum went; calling it again,
+// here or on another worker, resumes the job.
+Status coordinate(Services services, const std::string& job_id);
+
+// The memory that all workers together need to solve a system of this size in FP64.
+Bytes memory_needed(Index n, Index rhs_count, Index workers);
+
+}  // namespace farsolve::solve

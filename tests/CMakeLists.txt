@@ -1,0 +1,12 @@
+# The simulated clock, disks and network that tests run the real code on.
+add_layer(tests/world USES core)
+
+# tests/unit/<layer>/*.cpp becomes bin/<layer>_test.
+file(GLOB suites CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR}/unit unit/*)
+foreach(suite ${suites})
+  file(GLOB sources CONFIGURE_DEPENDS unit/${suite}/*.cpp)
+  if(sources)
+    add_executable(${suite}_test ${sources})
+    target_link_libraries(${suite}_test PRIVATE ${suite} examples world GTest::gmock GTest::gtest_main)
+  endif()
+endforeach()
