@@ -1,0 +1,57 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string_view>
+
+#include "core/error.hpp"
+#include "core/units.hpp"
+
+namespace farsolve::examples {
+
+using Seed = std::uint64_t;
+
+// One system Ax = b, of which any rows can be produced anywhere.
+class Example {
+ public:
+  explicit Example(Index n) : n_(n) {}
+  virtual ~Example() = default;
+
+  Index n() const { return n_; }
+
+  // Writes b.size() rows of A, from `first_row` on, row after row into `a`, and their entries of b into `b`.
+  // Any number of threads may call it at once. The bits depend on neither the range nor the machine.
+  void fill(Index first_row, std::span<double> a, std::span<double> b) const {
+    require(first_row >= 0 && first_row + std::ssize(b) <= n_, "the rows lie within the matrix");
+    require(std::ssize(a) == std::ssize(b) * n_, "there is one row of A for each entry of b");
+    fill_rows(first_row, a, b);
+  }
+
+ private:
+  virtual void fill_rows(Index first_row, std::span<double> a, std::span<double> b) const = 0;
+
+  Index n_;
+};
+
+// What a solver should make of a family's systems.
+enum class Nature {
+  regular,     // solve them
+  borderline,  // they become numerically singular as n grows: solve them or say so
+  singular,    // refuse them
+};
+
+struct Family {
+  std::string_view name;
+  std::string_view description;
+  Nature nature;
+  Index max_n;
+  std::unique_ptr<Example> (*make)(Index n, Seed seed);
+};
+
+std::span<const Family> catalogue();
+
+// Fails with Code::invalid if there is no such family, or n is not from 1 to its max_n.
+Result<std::unique_ptr<Example>> make_example(std::string_view name, Index n, Seed seed);
+
+}  // namespace farsolve::examples
