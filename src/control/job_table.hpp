@@ -4,13 +4,36 @@
 #include <string>
 #include <vector>
 
+#include "control/key_value.hpp"
 #include "core/error.hpp"
 #include "core/units.hpp"
 #include "farsolve/job.pb.h"
 
 namespace farsolve::control {
 
-class KeyValue;
+// A queued or running job.
+struct QueuePlace {
+  std::string id;
+  std::string user;
+  bool running = false;
+  Index position = 0;  // how many jobs are ahead of it
+  std::string reason;  // why it waits; empty if it runs
+};
+
+// A job that is being uploaded.
+struct Upload {
+  std::string id;
+  Revision touched = 0;
+};
+
+enum class Freshness {
+  confirmed,  // through the voters' log
+  hint,       // from one nearby voter
+};
+
+constexpr bool has_ended(pb::JobState state) {
+  return state != pb::UPLOADING && state != pb::QUEUED && state != pb::RUNNING;
+}
 
 // The jobs, in etcd. Every change is one compare-and-write. Calls wait in a fiber, and fail with
 // unavailable without a quorum, in which case a change may or may not have been made.
@@ -21,12 +44,14 @@ class JobTable {
 
   explicit JobTable(KeyValue& etcd);
 
-  // Returns the job that holds the id: this one, or an earlier one.
+  // Returns the job that holds the id: this one, or an earlier one. Refuses new ids, with unavailable,
+  // while a rebuilt etcd waits to be reconciled.
   Result<pb::Job> create(const pb::Job& job);
   // Never stale, and not_found is confirmed by a write.
   Result<pb::Job> get(const std::string& id);
   Result<std::vector<pb::Job>> list();
-  // A job that has ended can only be deleted: that is promise 3. Ending it drops its log.
+  // A job that has ended can only be deleted: that is promise 3. Ending it drops its log. Fails with
+  // conflict for any other change to it, or to an acknowledged job's input. Only an epoch can solve a job.
   Result<pb::Job> update(const std::string& id, const Change& change);
 
   // Marks a queued or running job as running under `coordinator`, in an epoch higher than any that any
@@ -39,6 +64,25 @@ class JobTable {
   Result<pb::Job> write_log(const std::string& id, Epoch epoch, Index sequence, const std::string& entry,
                             const Change& change);
   Result<std::vector<std::string>> read_log(const std::string& id, Epoch epoch);
+
+  // The queued and running jobs in the order in which they will run: the running ones, then one job of each
+  // user in turn, the least recently served user first. Its cost does not grow with the finished jobs.
+  Result<std::vector<QueuePlace>> queue(Freshness freshness = Freshness::hint);
+
+  // Puts off an upload's expiry by upload_expiry_s. Does nothing to a job past uploading.
+  Status touch(const std::string& id);
+  Result<std::vector<Upload>> uploads();
+  // Frees the id, unless the upload has been touched or acknowledged since it was listed.
+  Status expire(const Upload& upload);
+
+  // Disaster recovery. Enters a record from the store, unless the table has a later one: deleted is later
+  // than ended, and ended than unfinished. Unfinished jobs queue again, in the order of these calls.
+  Result<pb::Job> restore(const pb::Job& job);
+  // Declares every record restored: new ids are accepted and collection resumes.
+  Status finish_recovery();
+
+ private:
+  KeyValue& etcd_;
 };
 
 }  // namespace farsolve::control

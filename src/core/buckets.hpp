@@ -15,6 +15,13 @@ struct BucketName {
   std::string job_id;
 };
 
+// What the job table says of a bucket.
+enum class Retention {
+  keep,   // irreplaceable: repaired, never evicted
+  cache,  // needs no parity or repair; evicted, oldest first, when disks are short
+  drop,
+};
+
 inline std::string bucket_name(std::string_view kind, std::string_view job_id) {
   return std::string(kind) + "." + to_hex(job_id);
 }

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "core/buckets.hpp"
 #include "core/config.hpp"
 #include "core/digest.hpp"
 #include "core/directory.hpp"
@@ -37,11 +38,7 @@ struct Holding {
   Bytes wan_bytes = 0;           // what its put() sent between sites
 };
 
-enum class Retention {
-  keep,   // irreplaceable: repaired, never evicted
-  cache,  // needs no parity or repair; evicted, oldest first, when disks are short
-  drop,
-};
+using farsolve::Retention;
 
 // One worker's part of the store of immutable blocks, and its door to the rest. Calls wait in a fiber.
 class Store {

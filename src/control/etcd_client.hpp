@@ -1,0 +1,15 @@
+#pragma once
+
+#include <memory>
+
+#include "control/key_value.hpp"
+#include "core/config.hpp"
+#include "core/runtime.hpp"
+
+namespace farsolve::control {
+
+// The real etcd, through the voters of `config`, those of its own site first. Connects when first used.
+// Destroy it after its users and before the runtime.
+std::unique_ptr<KeyValue> connect_to_etcd(Runtime& runtime, const NodeConfig& config);
+
+}  // namespace farsolve::control

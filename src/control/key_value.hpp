@@ -1,0 +1,84 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "core/error.hpp"
+#include "core/units.hpp"
+
+namespace farsolve::control {
+
+// Counts the transactions that changed something. A key that does not exist has revision 0.
+using Revision = std::int64_t;
+
+// The keys from `begin` up to, but without, `end`.
+struct KeyRange {
+  std::string begin;
+  std::string end;
+
+  static KeyRange only(const std::string& key) { return {key, key + '\0'}; }
+  // `prefix` ends in a separator such as '/'.
+  static KeyRange under(const std::string& prefix) {
+    std::string end = prefix;
+    ++end.back();
+    return {prefix, end};
+  }
+};
+
+struct Read {
+  KeyRange range;
+  Index limit = 0;  // 0 is none
+  Revision modified_after = 0;
+};
+
+struct Entry {
+  std::string key;
+  std::string value;
+  Revision created = 0;
+  Revision modified = 0;
+};
+
+struct Transaction {
+  struct Condition {
+    std::string key;
+    Revision modified;
+  };
+  struct Put {
+    std::string key;
+    std::string value;
+  };
+
+  std::vector<Condition> conditions = {};
+  // Made only if every condition holds. No two may touch one key.
+  std::vector<Put> puts = {};
+  std::vector<KeyRange> erasures = {};
+  // Made either way, after the writes.
+  std::vector<Read> reads = {};
+};
+
+struct Outcome {
+  bool held = false;  // the conditions, so the writes were made
+  Revision revision = 0;
+  std::vector<std::vector<Entry>> reads;  // each sorted by key
+
+  // The only entry of a read, or an empty one with revision 0.
+  Entry single(std::size_t read) const { return reads.at(read).empty() ? Entry{} : reads[read].front(); }
+};
+
+// The seam for etcd. Calls wait in a fiber, and fail with unavailable within about five seconds.
+class KeyValue {
+ public:
+  virtual ~KeyValue() = default;
+
+  // Passes through the voters' log even if it only reads, so it is never stale. It may be applied more
+  // than once, and also after it has failed: so condition it on a key that it changes, and expect
+  // `held` to be false after its own first application.
+  virtual Result<Outcome> commit(const Transaction& transaction) = 0;
+  // Cheap: what one nearby voter has applied so far, at one revision. Only ever a hint.
+  virtual Result<Outcome> peek(const std::vector<Read>& reads) = 0;
+  // The names of the voters that answer within a second and have a vote, in the configuration's order.
+  virtual std::vector<std::string> reachable_voters() = 0;
+};
+
+}  // namespace farsolve::control

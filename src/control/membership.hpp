@@ -1,0 +1,69 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "control/key_value.hpp"
+#include "core/config.hpp"
+#include "core/directory.hpp"
+#include "core/disk.hpp"
+#include "core/runtime.hpp"
+
+namespace farsolve::control {
+
+struct VoterStatus {
+  std::string name;
+  std::string site;
+  bool live = false;
+};
+
+// What one worker knows of the control plane, a few seconds old at most.
+struct Quorum {
+  bool etcd_answers = false;
+  std::vector<VoterStatus> voters;
+  Index live_sites = 0;     // with a live voter
+  Index needed_sites = 0;   // a majority of the configured ones
+  std::string coordinator;  // empty if there is none
+  bool recovering = false;  // etcd was rebuilt, and waits for `farsolve recover`
+
+  bool held() const { return etcd_answers && live_sites >= needed_sites; }
+  // Whether jobs may be submitted and run; if not, unavailable and why.
+  Status check() const;
+};
+
+// This worker's place in the cluster: its heartbeat, its view of the others, and the coordinator's role.
+class Membership final : public Directory {
+ public:
+  // Joins in the background, and again whenever it has been given up. Fills in `self`'s disk figures.
+  Membership(Runtime& runtime, KeyValue& etcd, Disk& disk, const NodeConfig& config, Member self);
+  ~Membership() override;
+
+  const Member& self() const override;
+  std::vector<Member> workers() const override;
+  const std::vector<std::string>& sites() const override;
+  Quorum quorum() const;  // never waits
+
+  // These wait in a fiber.
+  void wait_until_joined();
+  // Draining outlasts a restart.
+  Status set_draining(const std::string& worker, bool draining);
+  // Forgets a worker that is down; fails with conflict while it is live. If it returns, it joins anew.
+  Status remove(const std::string& worker);
+  // For a graceful stop: gives up the role and shows this worker as down at once. Takes a second at most.
+  void leave();
+
+  // Competes for the coordinator's role, for ever. Runs `duty` whenever this worker holds it, and cancels
+  // it when the role is lost.
+  void stand_for_coordinator(const std::function<void()>& duty);
+
+  // Names the etcd cluster that accounts for everything on this worker's disk. Empty until it has joined.
+  const std::string& lineage() const;
+
+ private:
+  class State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace farsolve::control

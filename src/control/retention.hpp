@@ -1,0 +1,22 @@
+#pragma once
+
+#include <string>
+
+#include "control/key_value.hpp"
+#include "core/buckets.hpp"
+#include "core/config.hpp"
+
+namespace farsolve::control {
+
+// The store's policy, from the job table. `lineage` is Membership::lineage(). Waits in a fiber.
+//
+//   rhs, snapshot      kept until the job ends
+//   matrix, manifest   kept while an unfinished job refers to them, then a cache for cache_retention_s
+//   result             kept until the job is deleted
+//   record             kept, since a deleted job's is its tombstone
+//
+// Everything is kept while a rebuilt etcd has not been reconciled with the store.
+Result<Retention> retention_of(const std::string& bucket, KeyValue& etcd, const std::string& lineage,
+                               const Settings& settings);
+
+}  // namespace farsolve::control
