@@ -1,0 +1,359 @@
+openapi: 3.0.3
+info:
+  title: farsolve
+  version: "1"
+  description: |
+    Every worker serves this API, and any request may go to any worker. Every request is safe to repeat.
+
+    To solve a system: create the job, put its parts (in any order, in parallel, from any number of
+    machines), commit it, wait for it, and fetch the result. Only a successful commit acknowledges the job.
+
+    Numbers travel as little-endian float64, row after row. Digests are SHA-256 in lower-case hex.
+    Bodies need a Content-Length.
+paths:
+  /v1/health:
+    get:
+      summary: Whether this worker is running and in touch with a quorum. Never waits.
+      responses:
+        "200":
+          description: The worker is running.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Health"}}}
+  /v1/cluster:
+    get:
+      summary: Sites, nodes, quorum, protection and disk.
+      responses:
+        "200":
+          description: The cluster as this worker sees it.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Cluster"}}}
+  /v1/workers/{name}/drain:
+    parameters: [{$ref: "#/components/parameters/name"}]
+    post:
+      summary: Gives the worker no new blocks or tiles, and moves its blocks elsewhere.
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      summary: Puts a draining worker back to work.
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/workers/{name}:
+    parameters: [{$ref: "#/components/parameters/name"}]
+    delete:
+      summary: Forgets a worker that has been stopped for good.
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/recovery:
+    post:
+      summary: Rebuilds the job table from the records in the store, after the voters were lost.
+      responses:
+        "200":
+          description: Every record that was found is in the table.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [records, restored]
+                properties:
+                  records: {type: integer}
+                  restored: {type: array, items: {type: string}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/jobs:
+    get:
+      summary: All jobs, oldest first. Without a quorum, the unfinished ones as last known.
+      responses:
+        "200":
+          description: The jobs.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [jobs]
+                properties:
+                  jobs: {type: array, items: {$ref: "#/components/schemas/Job"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/jobs/{id}:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    put:
+      summary: Creates a job, or resumes its upload, and says how to cut it into parts.
+      description: |
+        A job too large for the cluster is refused here. If the id has been acknowledged already, put no
+        parts: commit their digests to learn whether it is the same job.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                n: {type: integer, minimum: 1, description: Required unless matrix_of is given.}
+                rhs_count: {type: integer, minimum: 1, default: 1}
+                matrix_of: {type: string, description: A job whose stored matrix this one shares.}
+      responses:
+        "200":
+          description: How to upload.
+          content: {application/json: {schema: {$ref: "#/components/schemas/UploadPlan"}}}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      summary: The job's status. Without a quorum, an unfinished job is paused.
+      parameters:
+        - name: wait_s
+          in: query
+          description: Answer when the job ends, or after this long.
+          schema: {type: number, minimum: 0, maximum: 30}
+      responses:
+        "200": {$ref: "#/components/responses/Job"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      summary: Stops the job and drops its data and result. The id can never be used again.
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/jobs/{id}/parts:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    get:
+      summary: The parts that are safely stored, and so need not be sent again.
+      responses:
+        "200":
+          description: One index may appear with several digests.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [matrix, rhs]
+                properties:
+                  matrix: {type: array, items: {$ref: "#/components/schemas/StoredPart"}}
+                  rhs: {type: array, items: {$ref: "#/components/schemas/StoredPart"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/jobs/{id}/matrix/{part}:
+    parameters: [{$ref: "#/components/parameters/id"}, {$ref: "#/components/parameters/part"}]
+    put:
+      summary: Stores rows_per_part rows of A (fewer in the last part), from row part × rows_per_part.
+      parameters:
+        - {$ref: "#/components/parameters/sha256"}
+        - {name: n, in: query, required: true, schema: {type: integer, minimum: 1}}
+        - name: home_site
+          in: query
+          description: Where the rows should be factored. By default, where the plan says.
+          schema: {type: string}
+      requestBody: {$ref: "#/components/requestBodies/Numbers"}
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/jobs/{id}/rhs/{part}:
+    parameters: [{$ref: "#/components/parameters/id"}, {$ref: "#/components/parameters/part"}]
+    put:
+      summary: Stores rhs_part_bytes bytes of b (fewer in the last part), from byte part × rhs_part_bytes.
+      parameters:
+        - {$ref: "#/components/parameters/sha256"}
+        - {name: n, in: query, required: true, schema: {type: integer, minimum: 1}}
+        - {name: rhs_count, in: query, schema: {type: integer, minimum: 1, default: 1}}
+      requestBody: {$ref: "#/components/requestBodies/Numbers"}
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/jobs/{id}/commit:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    post:
+      summary: Says which parts make the job, and queues it. Success is the acknowledgement.
+      description: |
+        The first commit fixes the id's data. A later one returns the same job if it names the same data,
+        whatever its options, and fails with conflict otherwise.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Submission"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Job"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/jobs/{id}/cancel:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    post:
+      summary: Stops the job. One that has ended already stays as it is.
+      responses:
+        "200": {$ref: "#/components/responses/Job"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/jobs/{id}/result:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    get:
+      summary: x, as n × rhs_count numbers whose digest is the job's result_sha256.
+      responses:
+        "200":
+          description: The verified result.
+          content: {application/octet-stream: {schema: {type: string, format: binary}}}
+        default: {$ref: "#/components/responses/Error"}
+components:
+  parameters:
+    id: {name: id, in: path, required: true, schema: {type: string, pattern: "^[A-Za-z0-9._-]{1,100}$"}}
+    name: {name: name, in: path, required: true, schema: {type: string}}
+    part: {name: part, in: path, required: true, schema: {type: integer, minimum: 0}}
+    sha256: {name: sha256, in: query, required: true, schema: {$ref: "#/components/schemas/Digest"}}
+  requestBodies:
+    Numbers:
+      required: true
+      content: {application/octet-stream: {schema: {type: string, format: binary}}}
+  responses:
+    Done:
+      description: Done.
+      content: {application/json: {schema: {type: object}}}
+    Job:
+      description: The job.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Job"}}}
+    Error:
+      description: |
+        400 invalid; 404 not_found; 409 conflict (the id is taken by different data); 410 failed (the job
+        failed or was cancelled); 422 corrupt (parts are damaged or missing: send them again);
+        503 unavailable (repeat, here or elsewhere); 507 no_space (repeat later).
+      content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+  schemas:
+    Digest: {type: string, pattern: "^[0-9a-f]{64}$"}
+    Measure: {type: number, nullable: true, description: "Null if unknown or not finite."}
+    Error:
+      type: object
+      required: [code, message]
+      properties:
+        code: {type: string, enum: [invalid, not_found, conflict, failed, corrupt, unavailable, no_space]}
+        message: {type: string}
+    Health:
+      type: object
+      required: [name, site, quorum, without_quorum_s]
+      properties:
+        name: {type: string}
+        site: {type: string}
+        quorum: {type: boolean}
+        without_quorum_s: {type: number}
+    StoredPart:
+      type: object
+      required: [part, sha256]
+      properties:
+        part: {type: integer}
+        sha256: {$ref: "#/components/schemas/Digest"}
+    UploadPlan:
+      type: object
+      required: [job, n, rows_per_part, rhs_part_bytes, endpoints, homes]
+      properties:
+        job: {$ref: "#/components/schemas/Job"}
+        n: {type: integer}
+        rows_per_part: {type: integer, description: Depends on n alone.}
+        rhs_part_bytes: {type: integer}
+        endpoints:
+          type: array
+          description: The live workers.
+          items:
+            type: object
+            required: [name, site, address]
+            properties: {name: {type: string}, site: {type: string}, address: {type: string}}
+        homes:
+          type: array
+          description: Part p of A is best sent to endpoints[homes[p mod the length of homes]].
+          items: {type: integer}
+    Submission:
+      type: object
+      required: [n, rhs_parts]
+      properties:
+        n: {type: integer, minimum: 1}
+        rhs_count: {type: integer, minimum: 1, default: 1}
+        rhs_is_vector: {type: boolean, default: false, description: "b has the shape (n), not (n, 1)."}
+        matrix_parts:
+          type: array
+          description: Without it or matrix_of, every part must have been stored with exactly one digest.
+          items: {$ref: "#/components/schemas/Digest"}
+        matrix_of: {type: string}
+        rhs_parts: {type: array, items: {$ref: "#/components/schemas/Digest"}}
+        precision: {type: string, enum: [auto, fp64], default: auto}
+        panel_width: {type: integer, minimum: 0, default: 0, description: 0 lets the service choose.}
+    Job:
+      type: object
+      required: [id, n, state, reason, step, steps, checkpoint_step, stored_at_sites, seconds, attempts, recoveries]
+      properties:
+        id: {type: string}
+        n: {type: integer}
+        rhs_count: {type: integer}
+        rhs_is_vector: {type: boolean}
+        matrix_of: {type: string, nullable: true}
+        state: {type: string, enum: [uploading, queued, running, paused, solved, failed, cancelled]}
+        reason: {type: string}
+        phase: {type: string, description: "While running: loading, factoring, refining or publishing."}
+        step: {type: integer}
+        steps: {type: integer}
+        checkpoint_step: {type: integer}
+        fraction: {$ref: "#/components/schemas/Measure"}
+        estimated_remaining_s: {$ref: "#/components/schemas/Measure"}
+        workers: {type: integer}
+        coordinator: {type: string}
+        epoch: {type: integer}
+        stored_at_sites: {type: array, items: {type: string}}
+        backward_error: {$ref: "#/components/schemas/Measure"}
+        componentwise_error: {$ref: "#/components/schemas/Measure"}
+        forward_error_estimate: {$ref: "#/components/schemas/Measure"}
+        condition_estimate: {$ref: "#/components/schemas/Measure"}
+        growth: {$ref: "#/components/schemas/Measure"}
+        max_multiplier: {$ref: "#/components/schemas/Measure"}
+        refinement_steps: {type: integer}
+        warning: {type: string}
+        result_sha256: {type: string, nullable: true}
+        created_at_s: {type: number, description: Unix time.}
+        seconds:
+          type: object
+          description: solve runs from leaving the queue to the verified result; load, factor and refine are in it.
+          properties:
+            upload: {type: number}
+            queued: {type: number}
+            solve: {type: number}
+            load: {type: number}
+            factor: {type: number}
+            refine: {type: number}
+        wan_rounds: {type: integer}
+        wan_bytes:
+          type: object
+          properties: {upload: {type: integer}, solve: {type: integer}}
+        attempts:
+          type: array
+          items:
+            type: object
+            required: [precision, panel_width, outcome]
+            properties:
+              precision: {type: string}
+              panel_width: {type: integer}
+              outcome: {type: string}
+              detail: {type: string}
+              shuffled_columns: {type: boolean}
+              reused_factors: {type: boolean}
+              growth: {$ref: "#/components/schemas/Measure"}
+        recoveries:
+          type: array
+          items:
+            type: object
+            required: [cause, resumed_from_step, lost_work_s, recovery_s]
+            properties:
+              cause: {type: string}
+              resumed_from_step: {type: integer}
+              lost_work_s: {$ref: "#/components/schemas/Measure"}
+              recovery_s: {$ref: "#/components/schemas/Measure"}
+              replayed_tiles: {type: integer}
+              restored_tiles: {type: integer}
+    Cluster:
+      type: object
+      required: [quorum, sites, nodes, coordinator, protection, disk]
+      properties:
+        quorum: {type: boolean}
+        coordinator: {type: string}
+        sites:
+          type: array
+          items:
+            type: object
+            properties: {name: {type: string}, workers: {type: integer}, live_workers: {type: integer}}
+        nodes:
+          type: array
+          items:
+            type: object
+            required: [name, site, role, live]
+            properties:
+              name: {type: string}
+              site: {type: string}
+              role: {type: string, enum: [worker, voter]}
+              live: {type: boolean}
+        protection: {type: object}
+        disk:
+          type: object
+          properties: {total_bytes: {type: integer}, free_bytes: {type: integer}}

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <CLI/App.hpp>
+#include <CLI/Config.hpp>
+#include <CLI/Formatter.hpp>
+#include <string>
+
+namespace farsolve::cli {
+
+// What every command shares. A command runs in its subcommand's callback, and fails by throwing a
+// Failure, which main() reports and turns into the exit code.
+struct Invocation {
+  bool json = false;
+  std::string via;
+  double timeout_s = 0;  // 0 is no limit
+  // For a command that has printed its own report and still did not succeed.
+  int exit_code = 0;
+};
+
+}  // namespace farsolve::cli
