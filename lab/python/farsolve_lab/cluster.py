@@ -1,0 +1,157 @@
+"""A cluster on this machine: its jobs, its nodes and their faults."""
+
+import os
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+
+from .command import Json, Reply, Running, farsolve, flags, program
+from .system import System
+from .waiting import wait_until
+
+
+@dataclass(frozen=True)
+class Node:
+    name: str
+    site: str
+    role: str
+    state: str  # running, paused or down
+    pid: int | None
+    data_dir: str
+    config: str
+    log: str
+    address: str      # a worker's, inside the sites
+    api_address: str  # a worker's, for clients
+
+
+class Cluster:
+    """Keyword options are the command line's: panel_width=8 is --panel-width 8."""
+
+    def __init__(self, folder: Path) -> None:
+        self.folder = folder
+        self.config = folder / "client.toml"
+
+    def up(self, settings: Mapping[str, object] | None = None, **options: object) -> "Cluster":
+        """Starts the cluster. It ends with this process at the latest."""
+        assignments = [f"--set={key}={value}" for key, value in (settings or {}).items()]
+        self.local("up", *assignments, owner=os.getpid(), **options)
+        return self
+
+    def down(self) -> None:
+        self.local("down")
+
+    def __enter__(self) -> "Cluster":
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.down()
+
+    # Clients
+
+    def start(self, *words: object, **options: object) -> Running:
+        return Running(program(), *words, *flags(**options), config=self.config)
+
+    def run(self, *words: object, **options: object) -> Reply:
+        """Runs a client command, whatever its exit code."""
+        return self.start(*words, **options).wait()
+
+    def ask(self, *words: object, **options: object) -> Json:
+        """Runs a client command that must succeed, and returns its JSON."""
+        document: Json = self.run(*words, json=True, **options).checked().json
+        return document
+
+    def submit(self, system: System, **options: object) -> Json:
+        return self.ask("submit", system.a, system.b, **options)
+
+    def solve(self, system: System, **options: object) -> Json:
+        """Solves, checks the answer, and returns the job."""
+        job = self.ask("solve", system.a, system.b, "-o", system.x, **options)
+        system.check()
+        return job
+
+    def finish(self, job_id: str, system: System, **options: object) -> Json:
+        """Waits for a submitted job, checks its answer, and returns the job."""
+        job = self.ask("wait", job_id, **options)
+        self.ask("result", job_id, "-o", system.x, **options)
+        system.check()
+        return job
+
+    def status(self, job_id: str, **options: object) -> Json:
+        """A failed or cancelled job has a status like any other."""
+        reply = self.run("status", job_id, json=True, **options)
+        job: Json = (reply if reply.code == 1 else reply.checked()).json
+        return job
+
+    def watch(self, job_id: str, condition: Callable[[Json], bool], timeout_s: float = 120) -> Json:
+        """Returns the job's first status that meets `condition`, riding out unavailability."""
+        def met() -> Json | None:
+            reply = self.run("status", job_id, json=True, timeout=10)
+            return reply.json if reply.code in (0, 1) and condition(reply.json) else None
+
+        return wait_until(met, f"a condition on job {job_id}", timeout_s)
+
+    # Nodes and links
+
+    def local(self, verb: str, *words: object, **options: object) -> Reply:
+        return farsolve("local", verb, self.folder, *words, **options).checked()
+
+    def info(self) -> Json:
+        """The sites, the links with their byte counters, the spare cores, and what is not emulated."""
+        document: Json = self.local("info", json=True).json
+        return document
+
+    def sites(self) -> list[str]:
+        return list(self.info()["sites"])
+
+    def wan_bytes(self) -> int:
+        """Counted by the links, not by the service."""
+        return sum(link["bytes"] for link in self.info()["links"])
+
+    def nodes(self, role: str | None = None, site: str | None = None) -> list[Node]:
+        nodes = [Node(**fields) for fields in self.local("nodes", json=True).json]
+        return [node for node in nodes if role in (None, node.role) and site in (None, node.site)]
+
+    def node(self, name: str) -> Node:
+        return {node.name: node for node in self.nodes()}[name]
+
+    def workers(self, site: str | None = None) -> list[str]:
+        return [node.name for node in self.nodes("worker", site)]
+
+    def voters(self, site: str | None = None) -> list[str]:
+        return [node.name for node in self.nodes("voter", site)]
+
+    def kill(self, *nodes: str) -> None:
+        self.local("kill", *nodes)
+
+    def restart(self, *nodes: str) -> None:
+        self.local("restart", *nodes)
+
+    def wipe(self, *nodes: str) -> None:
+        self.local("wipe", *nodes)
+
+    def pause(self, *nodes: str) -> None:
+        self.local("pause", *nodes)
+
+    def resume(self, *nodes: str) -> None:
+        self.local("resume", *nodes)
+
+    def cut(self, *sites: str, one_way: bool = False, keep_clients: bool = False) -> None:
+        self.local("cut", *sites, one_way=one_way, keep_clients=keep_clients)
+
+    def heal(self) -> None:
+        self.local("heal")
+
+    def shape(self, rtt_ms: str | float | None = None, mbit: float | None = None) -> None:
+        self.local("shape", rtt_ms=rtt_ms, mbit=mbit)
+
+    def add_worker(self, site: str) -> str:
+        return self.local("add", site).stdout.strip()
+
+    def inside(self, site: str, command: Sequence[object]) -> list[str]:
+        """The command line that runs `command` in a site's network."""
+        return [str(word) for word in (program(), "local", "exec", self.folder, site, "--", *command)]
+
+    def log_tails(self, lines: int = 25) -> str:
+        return "\n".join(
+            "\n".join([f"--- {log.name}", *log.read_text(errors="replace").splitlines()[-lines:]])
+            for log in sorted(self.folder.glob("logs/*.log")))

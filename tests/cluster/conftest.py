@@ -1,0 +1,92 @@
+"""Real clusters for tests: always torn down, with their logs shown when a test fails."""
+
+import itertools
+import os
+import shutil
+import tempfile
+from collections.abc import Callable, Generator, Iterator
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from farsolve_lab import Cluster, System
+
+CORES_PER_TEST = 4
+
+
+@pytest.hookimpl(optionalhook=True)
+def pytest_xdist_auto_num_workers() -> int:
+    return max(1, len(os.sched_getaffinity(0)) // CORES_PER_TEST)
+
+
+def pytest_configure(config: pytest.Config) -> None:
+    config.addinivalue_line("markers", "wan: needs the privileges to delay, cap or cut links")
+
+
+def pytest_runtest_setup(item: pytest.Item) -> None:
+    if item.get_closest_marker("wan") and os.geteuid() != 0:
+        pytest.skip("emulating the links between sites needs root")
+
+
+@pytest.hookimpl(hookwrapper=True)
+def pytest_runtest_makereport(item: pytest.Item) -> Generator[None, Any, None]:
+    report = (yield).get_result()
+    if report.failed:
+        for value in getattr(item, "funcargs", {}).values():
+            for cluster in value.started if isinstance(value, Clusters) else [value]:
+                if isinstance(cluster, Cluster):
+                    report.sections.append((f"logs of {cluster.folder.name}", cluster.log_tails()))
+
+
+@contextmanager
+def _scratch() -> Iterator[Path]:
+    """Unlike tmp_path it is freed at once: a suite's matrices and their copies would fill a small disk."""
+    folder = Path(tempfile.mkdtemp(prefix="farsolve-test-"))
+    try:
+        yield folder
+    finally:
+        shutil.rmtree(folder)
+
+
+class Clusters(ExitStack):
+    """Starts clusters with Cluster.up's options, eight workers by default, and stops them on exit."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self._folder = self.enter_context(_scratch())
+        self.started: list[Cluster] = []
+
+    def __call__(self, **options: Any) -> Cluster:
+        if "workers_per_site" not in options:
+            options.setdefault("workers", 8)
+        cluster = self.enter_context(Cluster(self._folder / f"cluster{len(self.started) + 1}"))
+        self.started.append(cluster)
+        return cluster.up(**options)
+
+
+@pytest.fixture(scope="session")
+def cluster() -> Iterator[Cluster]:
+    """Shared between tests, so use ids of your own and inject no faults."""
+    with Clusters() as clusters:
+        yield clusters()
+
+
+@pytest.fixture
+def new_cluster() -> Iterator[Callable[..., Cluster]]:
+    with Clusters() as clusters:
+        yield clusters
+
+
+@pytest.fixture
+def scratch() -> Iterator[Path]:
+    with _scratch() as folder:
+        yield folder
+
+
+@pytest.fixture
+def example(scratch: Path) -> Callable[..., System]:
+    """example("random", 500, seed=2) generates a system."""
+    numbers = itertools.count(1)
+    return lambda name, n, seed=None: System.example(scratch / f"{name}{next(numbers)}", name, n, seed)
