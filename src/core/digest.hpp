@@ -13,6 +13,7 @@ using Digest = std::string;
 Digest sha256(std::string_view bytes);
 
 // Whether a piece of data has been damaged. Ten times cheaper than a digest.
+// A CRC, so it chains: checksum(b, checksum(a)) is the checksum of a and b end to end.
 std::uint64_t checksum(std::string_view bytes, std::uint64_t seed = 0);
 
 std::string to_hex(std::string_view bytes);

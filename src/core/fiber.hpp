@@ -14,6 +14,18 @@ namespace farsolve {
 // Thrown from every wait of a fiber whose scope was cancelled. Not a std::exception: let it pass.
 struct Cancelled {};
 
+// While it lives, the calling fiber's waits run to their end instead of throwing Cancelled. A
+// destructor that waits needs one. Waits during unwinding behave so without being asked.
+class Shield {
+ public:
+  Shield();
+  Shield(const Shield&) = delete;
+  ~Shield();
+};
+
+bool in_fiber();
+void throw_if_cancelled();
+
 // Owns fibers. Declare it after everything that they use.
 class Scope {
  public:
@@ -26,6 +38,7 @@ class Scope {
   void spawn(std::function<void()> body);
   void cancel();  // the fibers spawned so far; does not wait
   void join();    // waits until none is left
+  Index size() const;
 
  private:
   struct State;

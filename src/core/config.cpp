@@ -1,0 +1,166 @@
+#include "core/config.hpp"
+
+#include <toml++/toml.h>
+
+#include <algorithm>
+#include <cmath>
+#include <set>
+#include <sstream>
+
+#include "core/address.hpp"
+
+namespace farsolve {
+namespace {
+
+// Calls visit(key, member, least value allowed) for each setting. A new setting needs only a line here.
+template <class AnySettings, class Visit>
+void each_setting(AnySettings& settings, Visit visit) {
+  visit("threads", settings.threads, 1);
+  visit("memory_mb", settings.memory_mb, 0);
+  visit("disk_mb", settings.disk_mb, 0);
+  visit("failure_timeout_s", settings.failure_timeout_s, 0.1);
+  visit("max_lost_work_s", settings.max_lost_work_s, 0.001);
+  visit("cache_retention_s", settings.cache_retention_s, 0);
+  visit("upload_expiry_s", settings.upload_expiry_s, 0.001);
+}
+
+template <class... Args>
+[[noreturn]] void refuse(fmt::format_string<Args...> sentence, Args&&... args) {
+  throw Failure(error(Code::invalid, sentence, std::forward<Args>(args)...));
+}
+
+void set(Settings& settings, std::string_view key, const toml::node& node) {
+  std::vector<std::string_view> known;
+  each_setting(settings, [&]<class T>(std::string_view name, T& member, double least) {
+    known.push_back(name);
+    if (name != key) return;
+    const std::optional<T> value = node.is_number() ? node.value<T>() : std::nullopt;
+    if (!value || !std::isfinite(double(*value)) || double(*value) < least) {
+      refuse("{} must be a {}number, at least {}", key, std::is_integral_v<T> ? "whole " : "", least);
+    }
+    member = *value;
+  });
+  if (std::ranges::count(known, key) == 0) {
+    refuse("there is no setting '{}'; the settings are {}", key, fmt::join(known, ", "));
+  }
+}
+
+void refuse_other_keys(const toml::table& table, const std::set<std::string_view>& known) {
+  for (const auto& [key, value] : table) {
+    if (!known.contains(key.str()))
+      refuse("unknown key '{}'; the keys are {}", key.str(), fmt::join(known, ", "));
+  }
+}
+
+std::string optional_text(const toml::table& table, std::string_view key) {
+  if (table.contains(key) && !table[key].is_string()) refuse("'{}' must be a string", key);
+  return table[key].value_or(std::string());
+}
+
+std::string text(const toml::table& table, std::string_view key) {
+  std::string value = optional_text(table, key);
+  if (value.empty()) refuse("'{}' is missing", key);
+  return value;
+}
+
+Address address(const toml::table& table, std::string_view key) {
+  Address value = text(table, key);
+  if (!split_address(value)) refuse("'{}' must be host:port, not '{}'", key, value);
+  return value;
+}
+
+Role role(const toml::table& table) {
+  const std::string name = optional_text(table, "role");
+  if (name == "voter") return Role::voter;
+  if (name != "worker" && !name.empty()) refuse("'role' must be worker or voter, not '{}'", name);
+  return Role::worker;
+}
+
+std::vector<VoterConfig> voters(const toml::table& root) {
+  if (!root["voters"].is_array_of_tables()) refuse("list the cluster's voters as [[voters]] tables");
+  std::vector<VoterConfig> voters;
+  for (const toml::node& node : *root["voters"].as_array()) {
+    const toml::table& table = *node.as_table();
+    refuse_other_keys(table, {"name", "site", "client_address", "peer_address"});
+    const std::string name = text(table, "name");
+    if (std::ranges::count(voters, name, &VoterConfig::name) > 0) refuse("two voters are named '{}'", name);
+    voters.push_back(
+        {name, text(table, "site"), address(table, "client_address"), address(table, "peer_address")});
+  }
+  return voters;
+}
+
+NodeConfig node_config(const toml::table& root) {
+  refuse_other_keys(root,
+                    {"name", "site", "role", "data_dir", "address", "api_address", "voters", "settings"});
+  NodeConfig config;
+  config.name = text(root, "name");
+  config.site = text(root, "site");
+  config.role = role(root);
+  config.data_dir = text(root, "data_dir");
+  const auto own_address = config.role == Role::worker ? address : optional_text;
+  config.address = own_address(root, "address");
+  config.api_address = own_address(root, "api_address");
+  config.voters = voters(root);
+  if (root.contains("settings")) {
+    if (!root["settings"].is_table()) refuse("'settings' must be a table");
+    for (const auto& [key, value] : *root["settings"].as_table()) set(config.settings, key.str(), value);
+  }
+  return config;
+}
+
+}  // namespace
+
+std::vector<std::string> NodeConfig::sites() const {
+  std::set<std::string> sites;
+  for (const VoterConfig& voter : voters) sites.insert(voter.site);
+  return {sites.begin(), sites.end()};
+}
+
+Result<NodeConfig> read_node_config(const std::filesystem::path& file) {
+  try {
+    return node_config(toml::parse_file(file.string()));
+  } catch (const toml::parse_error& problem) {
+    return error(Code::invalid, "{}:{}: {}", file.string(), problem.source().begin.line,
+                 problem.description());
+  } catch (const Failure& failure) {
+    return error(Code::invalid, "{}: {}", file.string(), failure.error.message);
+  }
+}
+
+std::string to_toml(const NodeConfig& config) {
+  toml::table settings;
+  each_setting(config.settings,
+               [&](std::string_view key, auto value, double) { settings.insert(key, value); });
+  toml::array voters;
+  for (const VoterConfig& voter : config.voters) {
+    voters.push_back(toml::table{{"name", voter.name},
+                                 {"site", voter.site},
+                                 {"client_address", voter.client_address},
+                                 {"peer_address", voter.peer_address}});
+  }
+  std::ostringstream out;
+  out << toml::table{{"name", config.name},
+                     {"site", config.site},
+                     {"role", config.role == Role::worker ? "worker" : "voter"},
+                     {"data_dir", config.data_dir.string()},
+                     {"address", config.address},
+                     {"api_address", config.api_address},
+                     {"settings", settings},
+                     {"voters", voters}}
+      << '\n';
+  return out.str();
+}
+
+Status apply_setting(Settings& settings, const std::string& assignment) {
+  try {
+    const toml::table parsed = toml::parse(assignment);
+    if (parsed.size() == 1)
+      return capture([&] { set(settings, parsed.begin()->first.str(), parsed.begin()->second); });
+  } catch (const toml::parse_error&) {
+    // TOML's own wording would only confuse someone who typed a flag.
+  }
+  return error(Code::invalid, "write a setting as KEY=NUMBER, not '{}'", assignment);
+}
+
+}  // namespace farsolve

@@ -1,0 +1,48 @@
+#include "core/digest.hpp"
+
+#include <isa-l/crc64.h>
+#include <openssl/evp.h>
+
+#include <charconv>
+
+namespace farsolve {
+
+Digest sha256(std::string_view bytes) {
+  Digest digest(32, '\0');
+  auto* out = reinterpret_cast<unsigned char*>(digest.data());
+  require(EVP_Digest(bytes.data(), bytes.size(), out, nullptr, EVP_sha256(), nullptr) == 1,
+          "OpenSSL provides SHA-256");
+  return digest;
+}
+
+std::uint64_t checksum(std::string_view bytes, std::uint64_t seed) {
+  if (bytes.empty()) return seed;
+  return crc64_ecma_refl(seed, reinterpret_cast<const unsigned char*>(bytes.data()), bytes.size());
+}
+
+std::string to_hex(std::string_view bytes) {
+  constexpr std::string_view kDigits = "0123456789abcdef";
+  std::string hex;
+  hex.reserve(2 * bytes.size());
+  for (const unsigned char byte : bytes) {
+    hex += kDigits[byte >> 4];
+    hex += kDigits[byte & 15];
+  }
+  return hex;
+}
+
+Result<std::string> from_hex(std::string_view hex) {
+  if (hex.size() % 2 != 0) return error(Code::invalid, "hexadecimal needs an even number of digits");
+  std::string bytes;
+  for (std::size_t at = 0; at < hex.size(); at += 2) {
+    unsigned char byte = 0;
+    const char* end = hex.data() + at + 2;
+    if (std::from_chars(hex.data() + at, end, byte, 16).ptr != end) {
+      return error(Code::invalid, "not a hexadecimal digit near position {}", at);
+    }
+    bytes += char(byte);
+  }
+  return bytes;
+}
+
+}  // namespace farsolve
