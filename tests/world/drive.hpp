@@ -1,0 +1,58 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "core/disk.hpp"
+#include "tests/world/timeline.hpp"
+
+namespace farsolve::world {
+
+// What is on a node's disk, across its processes. Nothing here waits, so tests can look and meddle.
+class Drive {
+ public:
+  struct File {
+    std::string bytes;
+    Bytes synced_size = 0;
+    bool name_synced = false;
+    std::map<Bytes, std::string> synced_pages;  // by offset, of the pages overwritten since the last sync
+  };
+  struct Snapshot {
+    std::map<std::string, File> files;
+    std::set<std::string> folders;
+  };
+
+  explicit Drive(Timeline& timeline) : timeline_(timeline) {}
+
+  Status write(const std::string& path, Bytes offset, const std::vector<Buffer>& pieces, Reuse reuse);
+  Status sync(const std::string& path);
+  Result<Buffer> read(const std::string& path, Bytes offset, Bytes size) const;
+  Status rename(const std::string& from, const std::string& to);
+  Status remove(const std::string& path);
+  Result<std::vector<Disk::Entry>> list(const std::string& folder) const;
+  Disk::Space space() const;
+
+  // Drops all that is not synced or, if `torn`, a random choice of those pages and names.
+  void lose_power(bool torn);
+  void wipe() { contents_ = {}; }
+  Snapshot snapshot() const { return contents_; }
+  void roll_back(Snapshot snapshot) { contents_ = std::move(snapshot); }
+  void set_capacity(Bytes capacity) { capacity_ = capacity; }
+  void flip_bit(const std::string& path, Index bit);
+  // Returns the damaged file's path, or nothing if the folder holds no bytes.
+  std::string flip_random_bit(const std::string& folder = "");
+
+  const std::map<std::string, File>& files() const { return contents_.files; }
+  Bytes used() const;
+
+ private:
+  void make_folders_for(const std::string& path);
+
+  Timeline& timeline_;
+  Snapshot contents_;
+  Bytes capacity_ = 32 * kGiB;
+};
+
+}  // namespace farsolve::world

@@ -1,0 +1,114 @@
+#include "tests/world/links.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace farsolve::world {
+
+Port::Port(Links& links, SimulatedRuntime& runtime, Address address, std::string site)
+    : links_(links), runtime_(runtime), address_(std::move(address)), site_(std::move(site)) {
+  links_.ports_[address_] = this;
+}
+
+void Port::send(const Address& to, Packet packet, Priority priority) {
+  if (open_) links_.send(*this, to, std::move(packet), priority);
+}
+
+void Port::close(bool silently) {
+  if (!std::exchange(open_, false)) return;
+  silent_ = silently;
+  closed_at_ = links_.timeline_.now();
+  for (const Address& peer : peers_) links_.report_closing(*this, *links_.ports_.at(peer));
+}
+
+void Links::block(const Names& from, const Names& to) { blocks_.emplace_back(from, to); }
+
+const std::string& Links::site_of(const Address& address) const {
+  const auto found = ports_.find(address);
+  return found == ports_.end() ? address : found->second->site_;
+}
+
+bool Links::reachable(const Address& from, const Address& to) const {
+  const auto named = [this](const Names& names, const Address& address) {
+    return std::ranges::count(names, address) + std::ranges::count(names, site_of(address)) > 0;
+  };
+  const auto on_side = [&](const Names& side, const Names& other, const Address& address) {
+    return side.empty() ? !named(other, address) : named(side, address);
+  };
+  return from == to || std::ranges::none_of(blocks_, [&](const auto& block) {
+           return on_side(block.first, block.second, from) && on_side(block.second, block.first, to);
+         });
+}
+
+Seconds Links::latency(const Address& from, const Address& to) {
+  Seconds round_trip = conditions_.site_round_trip;
+  if (site_of(from) != site_of(to)) {
+    const auto [distance, fresh] = distances_.try_emplace(std::minmax(site_of(from), site_of(to)));
+    if (fresh) distance->second = timeline_.fraction();
+    const Seconds spread = conditions_.most_wan_round_trip - conditions_.least_wan_round_trip;
+    round_trip = conditions_.least_wan_round_trip + spread * distance->second;
+  }
+  Seconds delay = round_trip / 2 * (1 + conditions_.jitter * timeline_.fraction());
+  if (timeline_.happens(conditions_.straggler_chance))
+    delay += conditions_.straggler_delay * timeline_.fraction();
+  return delay;
+}
+
+void Links::send(Port& sender, const Address& to, Packet packet, Priority priority) {
+  if (!ports_.contains(to)) return report_loss(sender, to, conditions_.site_round_trip);
+  Port& receiver = *ports_.at(to);
+  const bool passes = (!filter_ || filter_(sender.address_, to, packet)) && reachable(sender.address_, to);
+  const Bytes size = std::ssize(packet.header) + packet.payload.size();
+  if (sender.site_ != receiver.site_) wan_bytes_ += size;
+  sender.peers_.insert(to);
+  receiver.peers_.insert(sender.address_);
+
+  const bool remote = &sender != &receiver;
+  const bool queues = remote && priority == Priority::bulk;
+  Instant departure = queues ? std::max(timeline_.now(), sender.bulk_sent_by_) : timeline_.now();
+  if (remote) departure += Seconds(double(size) / conditions_.node_bytes_per_s);
+  if (queues) sender.bulk_sent_by_ = departure;
+
+  const Seconds delay = departure - timeline_.now() + (remote ? latency(sender.address_, to) : Seconds(0));
+  timeline_.after(delay, [this, &sender, &receiver, departure, passes, packet = std::move(packet)]() mutable {
+    if (!sender.open_ && sender.closed_at_ < departure) return;
+    if (passes && reachable(sender.address_, receiver.address_))
+      return arrive(sender, receiver, std::move(packet));
+    report_silence(sender, receiver.address_);
+    report_silence(receiver, sender.address_);
+  });
+}
+
+void Links::arrive(Port& sender, Port& receiver, Packet packet) {
+  if (!receiver.open_) return report_closing(receiver, sender);
+  if (&sender != &receiver && timeline_.happens(conditions_.reset_chance)) {
+    report_loss(receiver, sender.address_, Seconds(0));
+    return report_loss(sender, receiver.address_, latency(receiver.address_, sender.address_));
+  }
+  receiver.runtime_.run_when_awake([&sender, &receiver, packet = std::move(packet)]() mutable {
+    if (receiver.open_ && receiver.receiver_.on_packet)
+      receiver.receiver_.on_packet(sender.address_, std::move(packet));
+  });
+}
+
+void Links::report_loss(Port& port, const Address& peer, Seconds delay) {
+  port.runtime_.after(delay, [&port, peer] {
+    if (port.open_ && port.receiver_.on_loss) port.receiver_.on_loss(peer);
+  });
+}
+
+void Links::report_silence(Port& port, const Address& peer) {
+  if (!port.silent_peers_.insert(peer).second) return;
+  port.runtime_.after(conditions_.silence_noticed_after, [this, &port, peer] {
+    port.silent_peers_.erase(peer);
+    report_loss(port, peer, Seconds(0));
+  });
+}
+
+void Links::report_closing(Port& closed, Port& to) {
+  const bool machine_is_off = closed.silent_ && ports_.at(closed.address_) == &closed;
+  if (machine_is_off || !reachable(closed.address_, to.address_)) return report_silence(to, closed.address_);
+  report_loss(to, closed.address_, latency(closed.address_, to.address_));
+}
+
+}  // namespace farsolve::world

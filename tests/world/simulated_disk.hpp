@@ -1,0 +1,75 @@
+#pragma once
+
+#include <algorithm>
+
+#include "core/disk.hpp"
+#include "core/fiber.hpp"
+#include "tests/world/conditions.hpp"
+#include "tests/world/drive.hpp"
+
+namespace farsolve::world {
+
+// One process's way to its Drive: calls take time, and do nothing once the process has died.
+class SimulatedDisk final : public Disk {
+ public:
+  SimulatedDisk(Drive& drive, Timeline& timeline, const Conditions& conditions)
+      : drive_(drive), timeline_(timeline), conditions_(conditions) {}
+
+  void disconnect() { connected_ = false; }
+
+  Status write(const std::string& path, Bytes offset, std::vector<Buffer> pieces, Reuse reuse) override {
+    Bytes size = 0;
+    for (const Buffer& piece : pieces) size += piece.size();
+    return after(transfer_time(size), [&] { return drive_.write(path, offset, pieces, reuse); });
+  }
+  Status sync(const std::string& path) override {
+    return after(conditions_.sync_time, [&] { return drive_.sync(path); });
+  }
+  Result<Buffer> read(const std::string& path, Bytes offset, Bytes size) override {
+    return after(transfer_time(size), [&] { return drive_.read(path, offset, size); });
+  }
+  Status rename(const std::string& from, const std::string& to) override {
+    return after(conditions_.sync_time, [&] { return drive_.rename(from, to); });
+  }
+  Status remove(const std::string& path) override {
+    return after(conditions_.sync_time, [&] { return drive_.remove(path); });
+  }
+  Result<std::vector<Entry>> list(const std::string& folder) override {
+    return after(conditions_.disk_time, [&] { return drive_.list(folder); });
+  }
+  Space space() override { return drive_.space(); }
+
+  Result<Buffer> spill_area(Bytes size) override {
+    return after(conditions_.disk_time, [&]() -> Result<Buffer> {
+      if (size > space().free) return error(Code::no_space, "the disk has no room to spill {} bytes", size);
+      Buffer area = Buffer::allocate(size);
+      std::ranges::fill(area.as<char>(), 0);
+      return area;
+    });
+  }
+
+ private:
+  Seconds transfer_time(Bytes size) const {
+    return conditions_.disk_time + Seconds(double(size) / conditions_.disk_bytes_per_s);
+  }
+
+  // As on a real disk, a call that has begun takes effect even if its fiber is cancelled.
+  template <class Action>
+  auto after(Seconds typical, Action action) -> decltype(action()) {
+    throw_if_cancelled();
+    {
+      const Shield shield;
+      sleep_for(typical * (0.5 + timeline_.fraction()));
+    }
+    auto outcome = connected_ ? action() : error(Code::unavailable, "the process has died");
+    throw_if_cancelled();
+    return outcome;
+  }
+
+  Drive& drive_;
+  Timeline& timeline_;
+  const Conditions& conditions_;
+  bool connected_ = true;
+};
+
+}  // namespace farsolve::world
