@@ -1,16 +1,14 @@
 #pragma once
 
-#include <cstdint>
 #include <memory>
 #include <span>
 #include <string_view>
 
 #include "core/error.hpp"
 #include "core/units.hpp"
+#include "examples/noise.hpp"
 
 namespace farsolve::examples {
-
-using Seed = std::uint64_t;
 
 // One system Ax = b, of which any rows can be produced anywhere.
 class Example {
@@ -45,8 +43,8 @@ struct Family {
   std::string_view name;
   std::string_view description;
   Nature nature;
-  Index max_n;
-  std::unique_ptr<Example> (*make)(Index n, Seed seed);
+  std::unique_ptr<Example> (*make)(Index n, Noise noise);
+  Index max_n = 10'000'000;
 };
 
 std::span<const Family> catalogue();

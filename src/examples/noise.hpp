@@ -6,9 +6,11 @@
 #include <span>
 #include <vector>
 
-#include "examples/example.hpp"
+#include "core/units.hpp"
 
 namespace farsolve::examples {
+
+using Seed = std::uint64_t;
 
 // Counter-based random numbers (SplitMix64): the k-th is computed without those before it.
 class Noise {
@@ -30,6 +32,12 @@ class Noise {
 
   void fill(std::span<double> out) const {
     for (Index k = 0; k < std::ssize(out); ++k) out[k] = uniform(k);
+  }
+
+  std::vector<double> vector(Index n) const {
+    std::vector<double> values(n);
+    fill(values);
+    return values;
   }
 
   // Not std::shuffle, whose result differs between standard libraries.

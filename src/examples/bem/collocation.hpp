@@ -1,0 +1,31 @@
+#pragma once
+
+#include "examples/bem/mesh.hpp"
+#include "examples/example.hpp"
+
+namespace farsolve::examples::bem {
+
+// Somigliana's identity, c·u(p) + ∫T·u = ∫U·t, at the centre p of each of ⌊n/3⌋ constant elements.
+// Unknowns 3e to 3e + 2 are element e's displacement, or its traction if it is supported. The last
+// n mod 3 unknowns are the x and y displacement of the gauge, from the same identity at that point.
+class Collocation : public Example {
+ public:
+  Collocation(const Structure& structure, Index n);
+
+  const Mesh& mesh() const { return mesh_; }
+
+ private:
+  using ThreeRows = std::array<double*, 3>;
+
+  void fill_rows(Index first_row, std::span<double> a, std::span<double> b) const override;
+  Vec collocate(Index point, ThreeRows rows) const;
+
+  Kelvin kelvin_;
+  Mesh mesh_;
+  Vec gauge_;
+};
+
+// A Collocation, or for an n too small to give each face an element, a corner of the coarsest one.
+std::unique_ptr<Example> discretise(const Structure& structure, Index n);
+
+}  // namespace farsolve::examples::bem
