@@ -23,9 +23,10 @@ class Dispatcher {
 
  private:
   void serve_queue();
-  void see_through(const std::string& job_id);
+  bool see_through(const std::string& job_id);          // returns whether the job has ended
+  bool wait_until_unwanted(const std::string& job_id);  // likewise
   void run_until_ended(const std::string& job_id);
-  void wait_until_unwanted(const std::string& job_id);
+  Status give_up(const pb::Job& seen, const Error& cause);
   void expire_uploads();
 
   JobTable& jobs_;

@@ -1,0 +1,40 @@
+#include "control/coordinator_role.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "control/keys.hpp"
+#include "core/fiber.hpp"
+#include "core/probe.hpp"
+
+namespace farsolve::control {
+
+void CoordinatorRole::observe(const Entry& role, const Entry& holders_beat) {
+  if (role.modified == role_.modified) {
+    silence_.observe(holders_beat.modified, now(), pace_);
+  } else {
+    silence_ = {};
+  }
+  role_ = role;
+}
+
+void CoordinatorRole::act(bool wanted) {
+  if (wanted == mine()) return;
+  if (!wanted) return change({.erasures = {KeyRange::only(kCoordinatorKey)}});
+  if (holder().empty()) return change({.puts = {{kCoordinatorKey, self_}}});
+  if (neglect() < pace_.depose_after) return;
+
+  const std::string silent = holder();
+  change({.conditions = {{kBeats.key(silent), silence_.revision()}}, .puts = {{kCoordinatorKey, self_}}});
+  if (!mine()) return;
+  probe("control.coordinator_deposed");
+  spdlog::warn("{} takes over as coordinator from {}, which is silent", self_, silent);
+}
+
+void CoordinatorRole::change(Transaction transaction) {
+  transaction.conditions.push_back({kCoordinatorKey, role_.modified});
+  transaction.reads = {{KeyRange::only(kCoordinatorKey)}};
+  role_ = etcd_.commit(transaction).value().single(0);
+  silence_ = {};
+}
+
+}  // namespace farsolve::control

@@ -1,0 +1,135 @@
+#include "control/etcd_client.hpp"
+
+#include <algorithm>
+#include <numeric>
+
+#include "control/etcd_wire.hpp"
+#include "core/digest.hpp"
+#include "core/fiber.hpp"
+#include "core/probe.hpp"
+
+namespace farsolve::control {
+namespace {
+
+constexpr Seconds kPatience{4.5};     // for a whole call: it outlasts most elections
+constexpr Seconds kHedgeAfter{0.5};   // of one voter's silence, the next is asked as well
+constexpr Seconds kShunFor{5};        // a voter that failed is asked last
+constexpr Seconds kBetweenLaps{0.1};  // when all refuse
+constexpr Seconds kProbePatience{1};
+
+class EtcdClient final : public KeyValue {
+ public:
+  EtcdClient(std::unique_ptr<EtcdTransport> transport, const NodeConfig& config)
+      : transport_(std::move(transport)), voters_(config.voters), shunned_until_(voters_.size()) {
+    require(!voters_.empty(), "a cluster has voters");
+    // The own site first. Each worker has its own order, which spreads the load.
+    const auto rank = [&](std::size_t voter) {
+      return std::pair(voters_[voter].site != config.site, checksum(config.name + voters_[voter].name));
+    };
+    nearest_first_.resize(voters_.size());
+    std::iota(nearest_first_.begin(), nearest_first_.end(), 0);
+    std::ranges::stable_sort(nearest_first_, {}, rank);
+  }
+
+  Result<Outcome> commit(const Transaction& transaction) override {
+    return ask_until_answered(commit_request(transaction));
+  }
+
+  Result<Outcome> peek(const std::vector<Read>& reads) override {
+    return ask_until_answered(peek_request(reads));
+  }
+
+  std::vector<std::string> reachable_voters() override {
+    const auto inbox = std::make_shared<Inbox>();
+    for (std::size_t voter = 0; voter < voters_.size(); ++voter) {
+      send(voter, {.method = kStatusMethod, .patience = kProbePatience}, inbox);
+    }
+    inbox->arrived.wait_for(kProbePatience, [&] { return inbox->replies.size() == voters_.size(); });
+    std::ranges::sort(inbox->replies, {}, &Reply::voter);
+
+    std::vector<std::string> names;
+    for (const auto& [voter, bytes] : inbox->replies) {
+      pb::etcd::StatusReply status;
+      if (bytes && status.ParseFromString(bytes.value()) && !status.learner())
+        names.push_back(voters_[voter].name);
+    }
+    return names;
+  }
+
+ private:
+  struct Reply {
+    std::size_t voter;
+    Result<std::string> bytes;
+  };
+  // Shared with the calls in flight, which may outlive the fiber that made them.
+  struct Inbox {
+    std::vector<Reply> replies;
+    Signal arrived;
+  };
+
+  void send(std::size_t voter, EtcdCall call, const std::shared_ptr<Inbox>& inbox) {
+    call.to = voters_[voter].client_address;
+    transport_->start(call, [voter, inbox](Result<std::string> bytes) {
+      inbox->replies.push_back({voter, std::move(bytes)});
+      inbox->arrived.notify();
+    });
+  }
+
+  std::vector<std::size_t> most_promising_first() const {
+    auto order = nearest_first_;
+    std::ranges::stable_sort(order, {},
+                             [&](std::size_t voter) { return std::max(shunned_until_[voter], now()); });
+    return order;
+  }
+
+  // Asks one voter after another without giving up on the earlier ones, and takes the first answer.
+  Result<Outcome> ask_until_answered(const pb::etcd::Txn& request) {
+    const Instant deadline = now() + kPatience;
+    const auto inbox = std::make_shared<Inbox>();
+    const auto order = most_promising_first();
+    EtcdCall call{.method = kTxnMethod, .request = request.SerializeAsString(), .needs_leader = true};
+    std::string complaint = "no voter answers";
+
+    for (std::size_t turn = 0; now() < deadline; ++turn) {
+      const std::size_t asked = order[turn % order.size()];
+      call.patience = std::max<Seconds>(deadline - now(), kProbePatience);
+      send(asked, call, inbox);
+      inbox->arrived.wait_for(std::min<Seconds>(kHedgeAfter, deadline - now()),
+                              [&] { return !inbox->replies.empty(); });
+
+      for (const auto& [voter, bytes] : std::exchange(inbox->replies, {})) {
+        pb::etcd::TxnReply reply;
+        if (bytes && reply.ParseFromString(bytes.value())) {
+          shunned_until_[voter] = {};
+          return outcome_of(reply);
+        }
+        if (bytes) continue;
+        if (bytes.error().code == Code::invalid) return bytes.error();
+        complaint = bytes.error().message;
+      }
+      probe("control.voter_failed_over");
+      shunned_until_[asked] = now() + kShunFor;
+      if ((turn + 1) % order.size() == 0) sleep_for(kBetweenLaps);
+    }
+    return error(Code::unavailable,
+                 "The voters have no quorum that this worker can reach ({}). Try again later.", complaint);
+  }
+
+  std::unique_ptr<EtcdTransport> transport_;
+  std::vector<VoterConfig> voters_;
+  std::vector<Instant> shunned_until_;
+  std::vector<std::size_t> nearest_first_;
+};
+
+}  // namespace
+
+std::unique_ptr<KeyValue> connect_to_etcd(std::unique_ptr<EtcdTransport> transport,
+                                          const NodeConfig& config) {
+  return std::make_unique<EtcdClient>(std::move(transport), config);
+}
+
+std::unique_ptr<KeyValue> connect_to_etcd(Runtime& runtime, const NodeConfig& config) {
+  return connect_to_etcd(make_grpc_transport(runtime), config);
+}
+
+}  // namespace farsolve::control

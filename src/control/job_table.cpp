@@ -1,0 +1,205 @@
+#include "control/job_table.hpp"
+
+#include <algorithm>
+
+#include "control/fair_queue.hpp"
+#include "control/job_record.hpp"
+#include "control/keys.hpp"
+#include "control/lineage.hpp"
+#include "core/probe.hpp"
+#include "farsolve/control.pb.h"
+
+namespace farsolve::control {
+namespace {
+
+constexpr Index kJobsPerPage = 500;
+constexpr Index kLogEntriesPerPage = 32;
+// A restored record may be older than its job's last epoch, so a rebuilt etcd skips this many.
+constexpr Epoch kEpochsPerLineage = Epoch{1} << 24;
+
+Error no_such_job(const std::string& id) { return error(Code::not_found, "There is no job {}.", id); }
+
+pb::Job& existing(Draft& draft, const std::string& id) {
+  if (!draft.job) throw Failure(no_such_job(id));
+  return *draft.job;
+}
+
+void fence(const std::optional<pb::Job>& job, const std::string& id, Epoch epoch) {
+  if (job && job->state() == pb::RUNNING && job->epoch() == epoch) return;
+  probe("control.fenced");
+  throw Failure(error(Code::fenced, "Job {} is no longer running in epoch {}.", id, epoch));
+}
+
+void apply_in_epoch(Draft& draft, const std::string& id, Epoch epoch, const JobTable::Change& change) {
+  fence(draft.job, id, epoch);
+  if (change) change(*draft.job).value();
+  if (draft.job->epoch() != epoch)
+    throw Failure(error(Code::invalid, "Only a new epoch changes a job's epoch."));
+}
+
+Epoch epoch_in(const Entry& counter) { return counter.value.empty() ? 0 : std::stoll(counter.value); }
+
+std::vector<Entry> read_in_pages(KeyValue& etcd, KeyRange range, Index page_size) {
+  std::vector<Entry> entries;
+  for (;;) {
+    auto page = std::move(etcd.commit({.reads = {{range, page_size}}}).value().reads.front());
+    std::ranges::move(page, std::back_inserter(entries));
+    if (std::ssize(page) < page_size) return entries;
+    range.begin = KeyRange::only(entries.back().key).end;
+  }
+}
+
+int finality(pb::JobState state) {
+  if (state == pb::DELETED) return 3;
+  if (has_ended(state)) return 2;
+  return state == pb::UPLOADING ? 0 : 1;
+}
+
+}  // namespace
+
+JobTable::JobTable(KeyValue& etcd) : etcd_(etcd) {}
+
+Result<pb::Job> JobTable::create(const pb::Job& job) {
+  if (job.id().empty() || (job.state() != pb::UPLOADING && job.state() != pb::QUEUED)) {
+    return error(Code::invalid, "A new job has an id, and is uploading or queued.");
+  }
+  return rewrite_job(etcd_, job.id(), {kLineageKey}, [&](Draft& draft) {
+    if (draft.job) return;
+    if (awaits_recovery(draft.guards[0])) throw Failure(recovery_pending());
+    draft.job = job;
+  });
+}
+
+Result<pb::Job> JobTable::get(const std::string& id) {
+  return capture([&] {
+    const auto seen =
+        etcd_.commit({.reads = {{KeyRange::only(kJobs.key(id))}, {KeyRange::only(kLineageKey)}}}).value();
+    if (seen.single(0).modified != 0) return decode<pb::JobRecord>(seen.single(0)).job();
+    throw Failure(awaits_recovery(seen.single(1)) ? recovery_pending() : no_such_job(id));
+  });
+}
+
+Result<std::vector<pb::Job>> JobTable::list() {
+  return capture([&] {
+    auto entries = read_in_pages(etcd_, kJobs.all(), kJobsPerPage);
+    std::ranges::stable_sort(entries, {}, &Entry::created);
+    std::vector<pb::Job> jobs;
+    for (const Entry& entry : entries) jobs.push_back(decode<pb::JobRecord>(entry).job());
+    return jobs;
+  });
+}
+
+Result<pb::Job> JobTable::update(const std::string& id, const Change& change) {
+  return rewrite_job(etcd_, id, {kLineageKey}, [&](Draft& draft) {
+    if (!draft.job && awaits_recovery(draft.guards[0])) throw Failure(recovery_pending());
+    pb::Job& job = existing(draft, id);
+    const auto [old_state, old_epoch] = std::pair(job.state(), job.epoch());
+    change(job).value();
+    const bool advanced =
+        job.state() != old_state && (job.state() == pb::RUNNING || job.state() == pb::SOLVED);
+    if (advanced || job.epoch() != old_epoch) {
+      throw Failure(error(Code::conflict, "Only the coordinator of job {} can run or solve it.", id));
+    }
+  });
+}
+
+Result<pb::Job> JobTable::begin_epoch(const std::string& id, const std::string& coordinator) {
+  return rewrite_job(etcd_, id, {kCoordinatorKey, kEpochKey}, [&](Draft& draft) {
+    pb::Job& job = existing(draft, id);
+    if (job.state() != pb::QUEUED && job.state() != pb::RUNNING) {
+      throw Failure(error(Code::fenced, "Job {} is neither queued nor running.", id));
+    }
+    if (draft.guards[0].value != coordinator) {
+      throw Failure(error(Code::fenced, "{} is no longer the coordinator.", coordinator));
+    }
+    if (job.state() == pb::QUEUED) draft.also.puts.push_back({kServed.key(job.user()), ""});
+    job.set_state(pb::RUNNING);
+    job.set_coordinator(coordinator);
+    job.set_epoch(std::max(epoch_in(draft.guards[1]), job.epoch()) + 1);
+    draft.also.puts.push_back({kEpochKey, std::to_string(job.epoch())});
+  });
+}
+
+Result<pb::Job> JobTable::update_in_epoch(const std::string& id, Epoch epoch, const Change& change) {
+  return rewrite_job(etcd_, id, {}, [&](Draft& draft) { apply_in_epoch(draft, id, epoch, change); });
+}
+
+Result<pb::Job> JobTable::write_log(const std::string& id, Epoch epoch, Index sequence,
+                                    const std::string& entry, const Change& change) {
+  require(sequence >= 0, "a log starts at entry 0");
+  return rewrite_job(etcd_, id, {}, [&](Draft& draft) {
+    apply_in_epoch(draft, id, epoch, change);
+    draft.also.puts = {{log_key(id, sequence), entry}};
+    draft.also.erasures = {{log_key(id, sequence + 1), KeyRange::under(log_prefix(id)).end}};
+  });
+}
+
+Result<std::vector<std::string>> JobTable::read_log(const std::string& id, Epoch epoch) {
+  return capture([&] {
+    std::vector<std::string> log;
+    for (Entry& entry : read_in_pages(etcd_, KeyRange::under(log_prefix(id)), kLogEntriesPerPage)) {
+      log.push_back(std::move(entry.value));
+    }
+    // An epoch never comes back: if it holds now, no other has written between the pages.
+    update_in_epoch(id, epoch, {}).value();
+    return log;
+  });
+}
+
+Result<std::vector<QueuePlace>> JobTable::queue(Freshness freshness) {
+  return capture([&] {
+    const std::vector<Read> reads{{kQueue.all()}, {kServed.all()}};
+    auto seen = (freshness == Freshness::hint ? etcd_.peek(reads) : etcd_.commit({.reads = reads})).value();
+    return fair_order(std::move(seen.reads[0]), seen.reads[1]);
+  });
+}
+
+Status JobTable::touch(const std::string& id) {
+  return capture([&] {
+    const std::string key = kUploads.key(id);
+    const Entry listing = etcd_.commit({.reads = {{KeyRange::only(key)}}}).value().single(0);
+    if (listing.modified == 0) return;
+    // If the condition fails, somebody else has touched the upload or ended it, which is as good.
+    etcd_.commit({.conditions = {{key, listing.modified}}, .puts = {{key, listing.value}}}).value();
+  });
+}
+
+Result<std::vector<Upload>> JobTable::uploads() {
+  return capture([&] {
+    const Outcome seen = etcd_.peek({{kUploads.all()}}).value();
+    std::vector<Upload> uploads;
+    for (const Entry& entry : seen.reads[0]) uploads.push_back({kUploads.name(entry), entry.modified});
+    return uploads;
+  });
+}
+
+Status JobTable::expire(const Upload& upload) {
+  require(upload.touched > 0, "only a listed upload expires");
+  // The acknowledgement erases the listing, so it and the expiry cannot both happen.
+  const std::string listing = kUploads.key(upload.id);
+  return capture([&] {
+    etcd_
+        .commit({.conditions = {{listing, upload.touched}},
+                 .erasures = {KeyRange::only(listing), KeyRange::only(kJobs.key(upload.id))}})
+        .value();
+  });
+}
+
+Result<pb::Job> JobTable::restore(const pb::Job& job) {
+  return rewrite_job(etcd_, job.id(), {kEpochKey}, [&](Draft& draft) {
+    if (draft.job && finality(draft.job->state()) >= finality(job.state())) return;
+    probe("control.job_restored");
+    draft.job = job;
+    if (job.state() == pb::RUNNING) {
+      draft.job->set_state(pb::QUEUED);
+      draft.job->clear_progress();  // its log went with the old etcd
+      draft.job->clear_coordinator();
+    }
+    const Epoch floor = (job.epoch() / kEpochsPerLineage + 1) * kEpochsPerLineage;
+    draft.also.puts.push_back({kEpochKey, std::to_string(std::max(floor, epoch_in(draft.guards[0])))});
+  });
+}
+
+Status JobTable::finish_recovery() { return declare_reconciled(etcd_); }
+
+}  // namespace farsolve::control

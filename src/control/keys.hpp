@@ -1,0 +1,52 @@
+#pragma once
+
+#include <fmt/format.h>
+
+#include <string>
+
+#include "control/key_value.hpp"
+#include "core/digest.hpp"
+
+// Everything that is in etcd. The values are in proto/farsolve/control.proto.
+namespace farsolve::control {
+
+// Keys with one prefix, each named for a job, a user or a worker.
+struct Folder {
+  const char* prefix;
+
+  std::string key(const std::string& name) const { return prefix + name; }
+  std::string name(const Entry& entry) const { return entry.key.substr(std::string_view(prefix).size()); }
+  KeyRange all() const { return KeyRange::under(prefix); }
+};
+
+inline constexpr Folder kJobs{"job/"};        // JobRecord
+inline constexpr Folder kUploads{"upload/"};  // JobSummary; modified when touched
+inline constexpr Folder kQueue{"queue/"};     // JobSummary; created at the acknowledgement
+inline constexpr Folder kServed{"served/"};   // empty; modified when one of the user's jobs starts
+inline constexpr Folder kWorkers{"worker/"};  // WorkerRecord
+inline constexpr Folder kBeats{"beat/"};      // empty; modified by each heartbeat
+inline constexpr char kEpochKey[] = "epoch";  // the highest so far, in decimal
+
+// Every heartbeat reads these.
+inline constexpr Folder kCluster{"cluster/"};
+inline constexpr char kCoordinatorKey[] = "cluster/coordinator";     // a worker's name
+inline constexpr char kLineageKey[] = "cluster/lineage";             // Lineage
+inline constexpr char kRosterKey[] = "cluster/roster";               // empty; modified with kWorkers
+inline constexpr char kSilentVotersKey[] = "cluster/silent-voters";  // SilentVoters
+
+inline std::string log_prefix(const std::string& job_id) { return "log/" + to_hex(job_id) + "/"; }
+inline std::string log_key(const std::string& job_id, Index sequence) {
+  return fmt::format("{}{:016x}", log_prefix(job_id), sequence);
+}
+
+// An absent entry gives an empty message. Throws Failure.
+template <class Message>
+Message decode(const Entry& entry) {
+  Message message;
+  if (!message.ParseFromString(entry.value)) {
+    throw Failure(error(Code::corrupt, "The entry {} in etcd cannot be read.", entry.key));
+  }
+  return message;
+}
+
+}  // namespace farsolve::control

@@ -1,0 +1,67 @@
+#include "control/retention.hpp"
+
+#include <algorithm>
+
+#include "control/job_table.hpp"
+#include "control/keys.hpp"
+#include "control/lineage.hpp"
+#include "core/fiber.hpp"
+#include "farsolve/control.pb.h"
+
+namespace farsolve::control {
+namespace {
+
+bool is_matrix(const BucketName& bucket) { return bucket.kind == "matrix" || bucket.kind == "manifest"; }
+
+std::vector<Read> reads_for(const BucketName& bucket) {
+  std::vector<Read> reads{{KeyRange::only(kLineageKey)}, {KeyRange::only(kJobs.key(bucket.job_id))}};
+  if (is_matrix(bucket)) reads.insert(reads.end(), {{kUploads.all()}, {kQueue.all()}});
+  return reads;
+}
+
+bool is_borrowed(const BucketName& bucket, const std::vector<Entry>& listings) {
+  return std::ranges::any_of(listings, [&](const Entry& listing) {
+    const auto summary = decode<pb::JobSummary>(listing);
+    return std::ranges::count(summary.borrows_from(), bucket.job_id) > 0;
+  });
+}
+
+// Clocks of two nodes meet here, but their skew can only change how long a cache lasts.
+Retention of_ended_matrix(const pb::Job& job, const Settings& settings) {
+  if (job.state() == pb::DELETED || job.matrix().manifest().digests().empty()) return Retention::drop;
+  const double age_s = this_runtime().unix_time_s() - job.timing().ended_at_s();
+  return age_s < settings.cache_retention_s ? Retention::cache : Retention::drop;
+}
+
+Retention judge(const BucketName& bucket, const Outcome& seen, const std::string& lineage,
+                const Settings& settings) {
+  if (decode<pb::Lineage>(seen.single(0)).id() != lineage || awaits_recovery(seen.single(0)))
+    return Retention::keep;
+
+  const auto record = decode<pb::JobRecord>(seen.single(1));
+  if (record.has_job() && !has_ended(record.job().state())) return Retention::keep;
+  if (is_matrix(bucket)) {
+    if (is_borrowed(bucket, seen.reads[2]) || is_borrowed(bucket, seen.reads[3])) return Retention::keep;
+    return record.has_job() ? of_ended_matrix(record.job(), settings) : Retention::drop;
+  }
+  if (bucket.kind == "rhs" || bucket.kind == "snapshot") return Retention::drop;
+  if (bucket.kind == "result" && record.job().state() == pb::DELETED) return Retention::drop;
+  return Retention::keep;
+}
+
+}  // namespace
+
+Result<Retention> retention_of(const std::string& bucket, KeyValue& etcd, const std::string& lineage,
+                               const Settings& settings) {
+  const auto name = parse_bucket_name(bucket);
+  if (!name || name->kind == "record") return Retention::keep;
+  if (lineage.empty()) return error(Code::unavailable, "This worker has not joined the cluster yet.");
+  return capture([&] {
+    // A hint is enough to keep something, but not to lose it.
+    const auto reads = reads_for(*name);
+    if (judge(*name, etcd.peek(reads).value(), lineage, settings) == Retention::keep) return Retention::keep;
+    return judge(*name, etcd.commit({.reads = reads}).value(), lineage, settings);
+  });
+}
+
+}  // namespace farsolve::control
