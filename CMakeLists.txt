@@ -14,6 +14,7 @@ add_layer(src/numeric USES core PkgConfig::openblas PkgConfig::lapacke)
 add_layer(src/examples USES numeric)
 # An example's bits must not depend on whether the CPU can fuse a multiply with an add.
 target_compile_options(examples PRIVATE -ffp-contract=off -fno-math-errno)
+include(cmake/tmglib.cmake)
 add_layer(src/lu USES numeric)
 add_layer(src/net USES core)
 add_layer(src/store USES core)

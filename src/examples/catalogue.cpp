@@ -8,7 +8,9 @@ namespace farsolve::examples {
 std::span<const Family> catalogue() {
   static const std::vector<Family> families = [] {
     std::vector<Family> all;
-    for (const auto chapter : {bem_families(), plain_families()}) {
+    for (const auto chapter :
+         {bem_families(), plain_families(), conditioned_families(), ranges_families(), slices_families(),
+          growth_families(), classic_families(), singular_families()}) {
       all.insert(all.end(), chapter.begin(), chapter.end());
     }
     return all;

@@ -30,10 +30,8 @@ class Noise {
   }
   double between(Index k, double low, double high) const { return low + (high - low) * (uniform(k) + 1) / 2; }
 
-  void fill(std::span<double> out) const {
-    for (Index k = 0; k < std::ssize(out); ++k) out[k] = uniform(k);
-  }
-
+  // out[k] = uniform(k)
+  void fill(std::span<double> out) const;
   std::vector<double> vector(Index n) const {
     std::vector<double> values(n);
     fill(values);

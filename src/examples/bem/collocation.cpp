@@ -95,7 +95,10 @@ std::unique_ptr<Example> discretise(const Structure& structure, Index n) {
   return from_equations(n, [=](Index i, Row row) {
     std::copy_n(&a[i * coarsest_n], n, row.begin());
     // A translation must stay a null vector although columns were dropped.
-    if (floats) row[i] -= std::accumulate(row.begin(), row.end(), 0.0);
+    if (floats) {
+      row[i] = 0;
+      row[i] = -std::accumulate(row.begin(), row.end(), 0.0);
+    }
     return b[i];
   });
 }

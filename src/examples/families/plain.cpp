@@ -89,7 +89,7 @@ constexpr Family kFamilies[] = {
     {"signs", "1 or -1 off the diagonal, so that pivots tie", Nature::regular, signs},
     {"permutation", "one nonzero in each row and column", Nature::regular, permutation},
     {"lower-triangular", "random below a heavy diagonal", Nature::regular, lower_triangular},
-    {"anti-triangular", "the same upside down", Nature::regular, anti_triangular},
+    {"anti-triangular", "random above a heavy antidiagonal", Nature::regular, anti_triangular},
     {"tridiagonal", "the stiffness matrix of a chain of springs", Nature::regular, tridiagonal},
     {"arrow", "a diagonal with a full first row and column", Nature::regular, arrow},
 };
