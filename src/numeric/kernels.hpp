@@ -37,7 +37,7 @@ class SquareLu {
 
  private:
   Matrix<T> factors_;
-  std::vector<int> pivots_;
+  std::vector<Index> swaps_;  // row k changed places with row swaps_[k]
 };
 
 // The first min(rows, cols) rows that partial pivoting picks, in order. Works on a copy. Where a

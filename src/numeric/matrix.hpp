@@ -13,6 +13,8 @@ template <class T>
 concept Scalar = std::same_as<T, float> || std::same_as<T, double> || std::same_as<T, std::complex<float>> ||
     std::same_as<T, std::complex<double>>;
 
+#define FARSOLVE_FOR_EACH_SCALAR(F) F(float) F(double) F(std::complex<float>) F(std::complex<double>)
+
 // A window on column-major elements that someone else owns.
 template <class T>
 struct View {

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "numeric/matrix.hpp"
+#include "numeric/range.hpp"
 
 namespace farsolve::numeric {
 
@@ -17,7 +18,8 @@ struct RowBlock {
 };
 
 // The equilibration S = R·A·C, where R = diag(2^row_exponents) and C = diag(2^col_exponents).
-// It is exact, so it does not depend on how the rows were shared out.
+// It brings each row's largest entry into [1, 2), and then each column's. The exponents are exact, so
+// they do not depend on how the rows were shared out; norm1 does, in its seventh digit.
 struct Scaling {
   std::vector<int> row_exponents;
   std::vector<int> col_exponents;
@@ -26,6 +28,7 @@ struct Scaling {
   int norm_inf_exponent = 0;
   Index zero_row = -1;  // the first, if there is one
   Index zero_col = -1;
+  Index nonfinite_row = -1;  // the first with a NaN or an infinity
 };
 
 // What one pass over some of A's rows learns. Surveys of all rows together give the Scaling.
@@ -34,10 +37,37 @@ class Survey {
   explicit Survey(Index n);
   void add(Index first_row, RowBlock block);
   void add(const Survey& other);
+  // Needs every row to have been added.
   Scaling scaling() const;
 
+  // About five bytes for each column, and for each row that was added.
   Buffer encode() const;
+  // Throws Failure if the bytes are not a survey of an n x n matrix.
   static Survey decode(Index n, const Buffer& bytes);
+
+ private:
+  struct Row {
+    Index index;
+    int exponent;
+  };
+  // Of the magnitudes in one column of R·A.
+  struct Column {
+    Wide max = 0;
+    Wide sum = 0;
+  };
+
+  void add_row(Index index, std::span<const double> row);
+  void add_to_column(Index j, Column more);
+  Column column(Index j) const;
+
+  Index n_;
+  std::vector<Row> rows_;
+  std::vector<double> col_max_;
+  std::vector<double> col_sum_;
+  std::vector<Column> faint_;  // what would underflow in those two; empty until there is any
+  Wide norm_inf_ = 0;
+  Index zero_row_ = -1;
+  Index nonfinite_row_ = -1;
 };
 
 // out(i, j) = S(first_row + i, columns[j]), rounded to T.

@@ -1,0 +1,234 @@
+// Partial pivoting and triangular solves. Each halves its columns recursively, so that nearly all of
+// the arithmetic is GEMM, and ends in a few columns of plain substitution: nothing is inverted.
+#include <numeric>
+#include <span>
+
+#include "numeric/blas.hpp"
+#include "numeric/kernels.hpp"
+#include "numeric/range.hpp"
+#include "numeric/vectorize.hpp"
+
+namespace farsolve::numeric {
+namespace {
+
+using blas::Triangle;
+
+constexpr Index kLeafWidth = 8;
+constexpr Bytes kCacheBytes = 512 * kKiB;
+
+// Near the middle, on a boundary between leaves.
+Index split(Index width) { return ceil_div(width / 2, kLeafWidth) * kLeafWidth; }
+
+template <std::floating_point T>
+auto pivot_rank(T x) {
+  return magnitude_bits(x);
+}
+
+template <class Real>
+auto pivot_rank(std::complex<Real> x) {
+  return magnitude_bits(std::abs(x.real()) + std::abs(x.imag()));
+}
+
+// The first of the largest. It compares integers, so it is in range whatever the values are.
+template <Scalar T>
+FARSOLVE_VECTORIZED Index find_pivot(const T* x, Index count) {
+  constexpr Index kRun = 256;
+  auto best = pivot_rank(x[0]);
+  Index position = 0;
+  for (Index first = 0; first < count; first += kRun) {
+    auto largest = best;
+    const Index end = std::min(first + kRun, count);
+    for (Index i = first; i < end; ++i) largest = std::max(largest, pivot_rank(x[i]));
+    if (largest > best) position = first;
+    best = largest;
+  }
+  while (pivot_rank(x[position]) != best) ++position;
+  return position;
+}
+
+template <Scalar T>
+FARSOLVE_VECTORIZED void divide(T* x, Index count, T pivot) {
+  const T inverse = T(1) / pivot;
+  if (std::isnormal(std::abs(inverse))) {
+    for (Index i = 0; i < count; ++i) x[i] *= inverse;
+  } else {
+    for (Index i = 0; i < count; ++i) x[i] /= pivot;
+  }
+}
+
+template <class T>
+void swap_rows(View<T> a, std::span<const Index> swaps) {
+  for (Index j = 0; j < a.cols; ++j) {
+    for (Index k = 0; k < std::ssize(swaps); ++k) std::swap(a(k, j), a(swaps[k], j));
+  }
+}
+
+// B ← L⁻¹·B
+template <Scalar T>
+void solve_unit_lower(In<T> l, View<T> b) {
+  const Index n = l.rows;
+  if (n <= 2 * kLeafWidth) return blas::trsm(Triangle::unit_lower, Op::plain, l, b);
+  const Index h = split(n);
+  solve_unit_lower(l.block(0, 0, h, h), b.row_range(0, h));
+  subtract_product(b.row_range(h, n), Op::plain, l.block(h, 0, n - h, h), b.row_range(0, h));
+  solve_unit_lower(l.block(h, h, n - h, n - h), b.row_range(h, n));
+}
+
+// B ← B·U⁻¹
+template <Scalar T>
+void solve_upper_from_right(In<T> u, View<T> b) {
+  const Index n = u.rows;
+  if (n <= kLeafWidth) {
+    for (Index j = 0; j < n; ++j) {
+      if (j > 0) subtract_product(b.col_range(j, j + 1), Op::plain, b.col_range(0, j), u.block(0, j, j, 1));
+      divide(b.column(j), b.rows, u(j, j));
+    }
+    return;
+  }
+  const Index h = split(n);
+  solve_upper_from_right(u.block(0, 0, h, h), b.col_range(0, h));
+  subtract_product(b.col_range(h, n), Op::plain, b.col_range(0, h), u.block(0, h, h, n - h));
+  solve_upper_from_right(u.block(h, h, n - h, n - h), b.col_range(h, n));
+}
+
+// B ← B·L⁻¹
+template <Scalar T>
+void solve_unit_lower_from_right(In<T> l, View<T> b) {
+  const Index n = l.rows;
+  if (n <= kLeafWidth) {
+    for (Index j = n - 2; j >= 0; --j) {
+      subtract_product(b.col_range(j, j + 1), Op::plain, b.col_range(j + 1, n),
+                       l.block(j + 1, j, n - j - 1, 1));
+    }
+    return;
+  }
+  const Index h = split(n);
+  solve_unit_lower_from_right(l.block(h, h, n - h, n - h), b.col_range(h, n));
+  subtract_product(b.col_range(0, h), Op::plain, b.col_range(h, n), l.block(h, 0, n - h, h));
+  solve_unit_lower_from_right(l.block(0, 0, h, h), b.col_range(0, h));
+}
+
+// Left-looking, so that each column is written once.
+template <Scalar T>
+void factor_leaf(View<T> a, std::span<Index> swaps) {
+  for (Index j = 0; j < a.cols; ++j) {
+    for (Index i = 1; i < j; ++i) {
+      for (Index k = 0; k < i; ++k) a(i, j) -= a(i, k) * a(k, j);
+    }
+    const Index live = a.rows - j;
+    if (j > 0)
+      subtract_product(a.block(j, j, live, 1), Op::plain, a.block(j, 0, live, j), a.block(0, j, j, 1));
+    swaps[j] = j + find_pivot(&a(j, j), live);
+    for (Index k = 0; k < a.cols; ++k) std::swap(a(j, k), a(swaps[j], k));
+    if (a(j, j) != T(0)) divide(&a(j, j) + 1, live - 1, a(j, j));
+  }
+}
+
+// P·A = L·U in place, for rows ≥ cols.
+template <Scalar T>
+void factor(View<T> a, std::span<Index> swaps) {
+  const Index m = a.rows, n = a.cols;
+  if (n <= kLeafWidth) return factor_leaf(a, swaps);
+  const Index h = split(n);
+  const View<T> a11 = a.block(0, 0, h, h), a12 = a.block(0, h, h, n - h);
+  const View<T> a21 = a.block(h, 0, m - h, h), a22 = a.block(h, h, m - h, n - h);
+
+  factor(a.col_range(0, h), swaps.first(h));
+  swap_rows(a.col_range(h, n), swaps.first(h));
+  solve_unit_lower(a11, a12);                  // U12 = L11⁻¹·A12
+  subtract_product(a22, Op::plain, a21, a12);  // A22 −= L21·U12
+  factor(a22, swaps.subspan(h));
+  swap_rows(a21, swaps.subspan(h));
+  for (Index& row : swaps.subspan(h)) row += h;
+}
+
+// Columns start on cache lines, and an odd number of them apart so that they do not evict each other.
+template <Scalar T>
+Matrix<T> padded(Index rows, Index cols) {
+  constexpr Index kLine = 64 / sizeof(T);
+  return Matrix<T>((ceil_div(rows, kLine) | 1) * kLine, cols);
+}
+
+}  // namespace
+
+template <Scalar T>
+SquareLu<T>::SquareLu(View<const T> a) : factors_(Matrix<T>::copy_of(a)), swaps_(a.rows) {
+  require(a.rows == a.cols, "the matrix is square");
+  factor<T>(factors_, swaps_);
+}
+
+template <Scalar T>
+bool SquareLu<T>::singular() const {
+  for (Index k = 0; k < factors_.rows; ++k) {
+    if (factors_(k, k) == T(0)) return true;
+  }
+  return false;
+}
+
+template <Scalar T>
+double SquareLu<T>::max_abs_u() const {
+  double largest = 0;
+  for (Index j = 0; j < factors_.cols; ++j) {
+    largest = std::max(largest, max_abs<T>(factors_.block(0, j, j + 1, 1)));
+  }
+  return largest;
+}
+
+template <Scalar T>
+void SquareLu<T>::solve(Op op, View<T> b) const {
+  require(b.rows == factors_.rows, "the right-hand side has the matrix's height");
+  if (op == Op::plain) {
+    swap_rows(b, swaps_);
+    solve_unit_lower<T>(factors_, b);
+    blas::trsm<T>(Triangle::upper, op, factors_, b);
+    return;
+  }
+  blas::trsm<T>(Triangle::upper, op, factors_, b);
+  blas::trsm<T>(Triangle::unit_lower, op, factors_, b);
+  for (Index j = 0; j < b.cols; ++j) {
+    for (Index k = b.rows - 1; k >= 0; --k) std::swap(b(k, j), b(swaps_[k], j));
+  }
+}
+
+// B·A⁻¹ = B·U⁻¹·L⁻¹·P, a strip of rows at a time so that the recursion stays in the cache.
+template <Scalar T>
+void SquareLu<T>::solve_from_right(View<T> b) const {
+  const Index d = factors_.rows;
+  require(b.cols == d, "the left-hand side has the matrix's width");
+  if (b.rows == 0 || d == 0) return;
+  std::vector<Index> order(d);
+  std::iota(order.begin(), order.end(), 0);
+  swap_rows(View<Index>{order.data(), d, 1, d}, swaps_);
+
+  const Index height = std::max<Index>(kCacheBytes / (d * Index(sizeof(T))) / 192, 1) * 192;
+  const Matrix<T> scratch = padded<T>(std::min(height, b.rows), d);
+  for (Index first = 0; first < b.rows; first += height) {
+    const View<T> rows = b.row_range(first, std::min(first + height, b.rows));
+    const View<T> strip = scratch.row_range(0, rows.rows);
+    copy(rows, strip);
+    solve_upper_from_right(factors_, strip);
+    solve_unit_lower_from_right(factors_, strip);
+    for (Index k = 0; k < d; ++k) std::copy_n(strip.column(k), strip.rows, rows.column(order[k]));
+  }
+}
+
+template <Scalar T>
+std::vector<Index> pivot_order(View<const T> a) {
+  const Index count = std::min(a.rows, a.cols);
+  if (count == 0) return {};
+  const Matrix<T> scratch = padded<T>(a.rows, count);
+  const View<T> work = scratch.row_range(0, a.rows);
+  copy(a.col_range(0, count), work);
+  std::vector<Index> swaps(count), order(a.rows);
+  factor<T>(work, swaps);
+  std::iota(order.begin(), order.end(), 0);
+  swap_rows(View<Index>{order.data(), a.rows, 1, a.rows}, swaps);
+  return {order.begin(), order.begin() + count};
+}
+
+#define INSTANTIATE(T)        \
+  template class SquareLu<T>; \
+  template std::vector<Index> pivot_order<T>(View<const T>);
+FARSOLVE_FOR_EACH_SCALAR(INSTANTIATE)
+
+}  // namespace farsolve::numeric

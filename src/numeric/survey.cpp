@@ -1,0 +1,165 @@
+#include <climits>
+#include <numeric>
+
+#include "core/error.hpp"
+#include "farsolve/numeric.pb.h"
+#include "numeric/scaling.hpp"
+#include "numeric/vectorize.hpp"
+
+namespace farsolve::numeric {
+namespace {
+
+constexpr double kFaint = 0x1p-1000;
+
+struct Extremes {
+  double largest;   // NaN if there is one
+  double smallest;  // of those that are not zero
+};
+
+FARSOLVE_VECTORIZED Extremes extremes(std::span<const double> row) {
+  std::uint64_t largest = 0, below_smallest = -1;
+  for (const double entry : row) {
+    const std::uint64_t bits = magnitude_bits(entry);
+    largest = std::max(largest, bits);
+    below_smallest = std::min(below_smallest, bits - 1);  // zero wraps round to the top
+  }
+  return {std::bit_cast<double>(largest), std::bit_cast<double>(below_smallest + 1)};
+}
+
+// Adds scale·|row| to the columns' maxima and sums, and returns its sum.
+FARSOLVE_VECTORIZED double accumulate(std::span<const double> row, double scale, double* __restrict col_max,
+                                      double* __restrict col_sum) {
+  constexpr std::size_t kRun = 256;
+  double lanes[kRun] = {};
+  for (std::size_t first = 0; first < row.size(); first += kRun) {
+    const std::size_t count = std::min(kRun, row.size() - first);
+    for (std::size_t k = 0; k < count; ++k) {
+      const double magnitude = std::abs(row[first + k]) * scale, so_far = col_max[first + k];
+      col_max[first + k] = so_far > magnitude ? so_far : magnitude;
+      col_sum[first + k] += magnitude;
+      lanes[k] += magnitude;
+    }
+  }
+  return std::accumulate(lanes, lanes + kRun, 0.0);
+}
+
+Index first_of(Index a, Index b) { return a < 0 || b < 0 ? std::max(a, b) : std::min(a, b); }
+
+int exponent_of(Wide magnitude) { return magnitude == 0 ? 0 : std::ilogb(magnitude); }
+
+}  // namespace
+
+Survey::Survey(Index n) : n_(n), col_max_(n), col_sum_(n) {}
+
+void Survey::add(Index first_row, RowBlock block) {
+  require(block.n == n_ && first_row >= 0 && first_row + block.rows <= n_, "the rows are in the matrix");
+  for (Index i = 0; i < block.rows; ++i) add_row(first_row + i, block.row(i));
+}
+
+void Survey::add_row(Index index, std::span<const double> row) {
+  const auto [largest, smallest] = extremes(row);
+  if (largest == 0 || !std::isfinite(largest)) {
+    Index& first = largest == 0 ? zero_row_ : nonfinite_row_;
+    first = first_of(first, index);
+    rows_.push_back({index, 0});
+    return;
+  }
+  const int exponent = -std::ilogb(largest);
+  const Wide scale = wide_power_of_two(exponent);
+  Wide sum = 0;
+  if (is_ordinary(exponent) && smallest * scale >= kFaint) {
+    sum = accumulate(row, double(scale), col_max_.data(), col_sum_.data());
+  } else {
+    for (Index j = 0; j < n_; ++j) {
+      const Wide magnitude = std::abs(row[j]) * scale;
+      add_to_column(j, {magnitude, magnitude});
+      sum += magnitude;
+    }
+  }
+  rows_.push_back({index, exponent});
+  norm_inf_ = std::max(norm_inf_, sum / scale);
+}
+
+void Survey::add_to_column(Index j, Column more) {
+  if (more.max >= kFaint) {
+    col_max_[j] = std::max(col_max_[j], double(more.max));
+    col_sum_[j] += double(more.sum);
+  } else if (more.max > 0) {
+    faint_.resize(n_);
+    faint_[j] = {std::max(faint_[j].max, more.max), faint_[j].sum + more.sum};
+  }
+}
+
+Survey::Column Survey::column(Index j) const {
+  const Column faint = faint_.empty() ? Column{} : faint_[j];
+  return {std::max<Wide>(col_max_[j], faint.max), col_sum_[j] + faint.sum};
+}
+
+void Survey::add(const Survey& other) {
+  require(other.n_ == n_, "the surveys are of one matrix");
+  rows_.insert(rows_.end(), other.rows_.begin(), other.rows_.end());
+  for (Index j = 0; j < n_; ++j) add_to_column(j, other.column(j));
+  norm_inf_ = std::max(norm_inf_, other.norm_inf_);
+  zero_row_ = first_of(zero_row_, other.zero_row_);
+  nonfinite_row_ = first_of(nonfinite_row_, other.nonfinite_row_);
+}
+
+Scaling Survey::scaling() const {
+  Scaling result{.row_exponents = std::vector<int>(n_, INT_MIN),
+                 .col_exponents = std::vector<int>(n_),
+                 .norm_inf_exponent = exponent_of(norm_inf_),
+                 .zero_row = zero_row_,
+                 .nonfinite_row = nonfinite_row_};
+  result.norm_inf = double(norm_inf_ * wide_power_of_two(-result.norm_inf_exponent));
+  for (const Row& row : rows_) result.row_exponents[row.index] = row.exponent;
+  require(std::ranges::count(result.row_exponents, INT_MIN) == 0, "every row has been surveyed");
+  for (Index j = 0; j < n_; ++j) {
+    const auto [max, sum] = column(j);
+    if (max == 0) result.zero_col = first_of(result.zero_col, j);
+    result.col_exponents[j] = -exponent_of(max);
+    result.norm1 = std::max(result.norm1, double(sum * wide_power_of_two(result.col_exponents[j])));
+  }
+  return result;
+}
+
+Buffer Survey::encode() const {
+  pb::Survey message;
+  for (const Row& row : rows_) {
+    message.add_rows(row.index);
+    message.add_row_exponents(row.exponent);
+  }
+  for (Index j = 0; j < n_; ++j) {
+    const auto [max, sum] = column(j);
+    const int exponent = exponent_of(max);
+    message.add_col_exponents(exponent);
+    message.add_col_sums(float(sum * wide_power_of_two(-exponent)));
+  }
+  message.set_norm_inf_exponent(exponent_of(norm_inf_));
+  message.set_norm_inf(double(norm_inf_ * wide_power_of_two(-message.norm_inf_exponent())));
+  message.set_zero_row(zero_row_);
+  message.set_nonfinite_row(nonfinite_row_);
+  return Buffer::copy_of(message.SerializeAsString());
+}
+
+Survey Survey::decode(Index n, const Buffer& bytes) {
+  pb::Survey message;
+  const bool whole = message.ParseFromArray(bytes.data(), int(bytes.size())) &&
+                     message.rows_size() == message.row_exponents_size() &&
+                     message.col_exponents_size() == n && message.col_sums_size() == n &&
+                     std::ranges::all_of(message.rows(), [n](Index row) { return 0 <= row && row < n; });
+  if (!whole) throw Failure(error(Code::corrupt, "A survey of the matrix's rows arrived damaged."));
+
+  Survey survey(n);
+  for (int k = 0; k < message.rows_size(); ++k)
+    survey.rows_.push_back({message.rows(k), message.row_exponents(k)});
+  for (int j = 0; j < n; ++j) {
+    const Wide unit = wide_power_of_two(message.col_exponents(j));
+    if (message.col_sums(j) > 0) survey.add_to_column(j, {unit, unit * message.col_sums(j)});
+  }
+  survey.norm_inf_ = message.norm_inf() * wide_power_of_two(message.norm_inf_exponent());
+  survey.zero_row_ = message.zero_row();
+  survey.nonfinite_row_ = message.nonfinite_row();
+  return survey;
+}
+
+}  // namespace farsolve::numeric

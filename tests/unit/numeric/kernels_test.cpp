@@ -1,0 +1,137 @@
+#include <gmock/gmock.h>
+#include <lapacke.h>
+
+#include <filesystem>
+#include <future>
+#include <numeric>
+#include <set>
+
+#include "matrices.hpp"
+
+namespace farsolve::numeric {
+namespace {
+
+template <class T>
+class Kernels : public testing::Test {};
+using Scalars = testing::Types<float, double, std::complex<float>, std::complex<double>>;
+TYPED_TEST_SUITE(Kernels, Scalars);
+
+TYPED_TEST(Kernels, ProductsMatchPlainLoopsOnEmptyAndRaggedShapes) {
+  using T = TypeParam;
+  for (const Index m : {0, 1, 37}) {
+    for (const Index n : {0, 1, 19}) {
+      for (const Index k : {0, 1, 50}) {
+        const auto a = gaussian<T>(m, k, 1), b = gaussian<T>(k, n, 2);
+        const auto plain = product<T>(a, b), transposed = product<T>(a, b);
+        subtract_product<T>(plain, Op::plain, a, b);
+        subtract_product<T>(transposed, Op::adjoint, adjoint<T>(a), b);
+        EXPECT_LE(max_abs<T>(plain), 4 * k * kEpsilonOf<T>);
+        EXPECT_LE(max_abs<T>(transposed), 4 * k * kEpsilonOf<T>);
+      }
+    }
+  }
+}
+
+TYPED_TEST(Kernels, MaxAbsSeesOnlyItsWindowAndNeverLosesANan) {
+  using T = TypeParam;
+  const auto a = gaussian<T>(100, 3, 1);
+  a(40, 1) = -50;
+  for (Index i = 0; i < 99; ++i) {
+    a(i, 2) = NAN;
+    EXPECT_EQ(max_abs<T>(a), kInfinity);
+    a(i, 2) = 0;
+  }
+  a(99, 0) = NAN;
+  EXPECT_EQ(max_abs<T>(a.row_range(0, 99)), 50);
+  EXPECT_EQ(max_abs<T>(a.row_range(0, 0)), 0);
+}
+
+TYPED_TEST(Kernels, EverySolveIsBackwardStableEvenWithNearlyDependentColumns) {
+  using T = TypeParam;
+  for (const Index d : {1, 2, 8, 9, 17, 100}) {
+    for (const Index count : {0, 1, 5, 1500}) {
+      const auto a = gaussian<T>(d, d, 3), b = gaussian<T>(d, count, 4), wide = adjoint<T>(b);
+      for (Index i = 0; d > 1 && i < d; ++i) a(i, 1) = a(i, 0) + T(100 * kEpsilonOf<T>) * a(i, 1);
+      const SquareLu<T> lu(a);
+      const auto x = Matrix<T>::copy_of(b), y = Matrix<T>::copy_of(b), z = Matrix<T>::copy_of(wide);
+      lu.solve(Op::plain, x);
+      lu.solve(Op::adjoint, y);
+      lu.solve_from_right(z);
+      const double unit = 4 * d * kEpsilonOf<T> * max_abs<T>(a);
+      ASSERT_LT(max_abs<T>(x) + max_abs<T>(y) + max_abs<T>(z), kInfinity);
+      EXPECT_LE(distance<T>(product<T>(a, x), b), unit * max_abs<T>(x));
+      EXPECT_LE(distance<T>(product<T>(adjoint<T>(a), y), b), unit * max_abs<T>(y));
+      EXPECT_LE(distance<T>(product<T>(z, a), wide), unit * max_abs<T>(z));
+    }
+  }
+}
+
+TYPED_TEST(Kernels, AZeroPivotIsReported) {
+  using T = TypeParam;
+  const auto a = gaussian<T>(20, 20, 5);
+  EXPECT_FALSE(SquareLu<T>(a).singular());
+  std::fill_n(a.column(11), 20, T(0));
+  EXPECT_TRUE(SquareLu<T>(a).singular());
+  EXPECT_LT(SquareLu<T>(a).max_abs_u(), 100);
+}
+
+TYPED_TEST(Kernels, PivotOrderGivesDistinctRowsWhateverTheEntries) {
+  using T = TypeParam;
+  using Limits = std::numeric_limits<decltype(std::abs(T{}))>;
+  const T poisons[] = {0, Limits::quiet_NaN(), Limits::infinity(), Limits::denorm_min(), Limits::max()};
+  std::mt19937 random(6);
+  for (int trial = 0; trial < 300; ++trial) {
+    const Index rows = random() % 300, cols = random() % 40, one_in = 1 << (random() % 8);
+    const auto a = gaussian<T>(rows, cols, trial);
+    for (T& entry : std::span(a.data, rows * cols)) {
+      if (random() % one_in == 0) entry = poisons[trial % 6 == 5 ? random() % 5 : trial % 6];
+    }
+    const std::vector<Index> order = pivot_order<T>(a);
+    EXPECT_EQ(std::ssize(order), std::min(rows, cols));
+    EXPECT_EQ(std::set(order.begin(), order.end()).size(), order.size());
+    EXPECT_THAT(order, testing::Each(testing::AllOf(testing::Ge(0), testing::Lt(rows))));
+  }
+}
+
+TEST(PivotOrder, IsLapacks) {
+  for (const auto& [rows, cols] : {std::pair(1, 1), {5, 40}, {64, 64}, {1000, 1}, {1000, 77}}) {
+    const auto a = gaussian(rows, cols, 7);
+    const std::vector<Index> order = pivot_order<double>(a);
+    std::vector<lapack_int> swaps(std::min(rows, cols));
+    LAPACKE_dgetrf_work(LAPACK_COL_MAJOR, rows, cols, a.data, rows, swaps.data());
+    std::vector<Index> expected(rows);
+    std::iota(expected.begin(), expected.end(), 0);
+    for (std::size_t k = 0; k < swaps.size(); ++k) std::swap(expected[k], expected[swaps[k] - 1]);
+    expected.resize(swaps.size());
+    EXPECT_EQ(order, expected);
+  }
+}
+
+TEST(PivotOrder, IsUnchangedByASubnormalColumnScale) {
+  const auto a = gaussian(50, 10, 8);
+  const std::vector<Index> order = pivot_order<double>(a);
+  for (Index i = 0; i < a.rows; ++i) a(i, 3) *= 0x1p-1040;
+  EXPECT_EQ(pivot_order<double>(a), order);
+}
+
+TEST(Blas, LeavesNoThreadsBehind) {
+  ASSERT_TRUE(test_kernels());
+  const std::filesystem::directory_iterator threads("/proc/self/task");
+  EXPECT_EQ(std::distance(begin(threads), end(threads)), 1);
+}
+
+TEST(Blas, GivesTheSameBitsFromManyThreadsAtOnce) {
+  const auto a = gaussian(200, 200, 9), b = gaussian(900, 200, 10);
+  const auto multipliers = [&] {
+    const auto m = Matrix<double>::copy_of(b);
+    SquareLu<double>(a).solve_from_right(m);
+    return m;
+  };
+  const Matrix<double> alone = multipliers();
+  std::vector<std::future<Matrix<double>>> results;
+  for (int thread = 0; thread < 32; ++thread) results.push_back(std::async(std::launch::async, multipliers));
+  for (auto& result : results) EXPECT_EQ(distance<double>(result.get(), alone), 0);
+}
+
+}  // namespace
+}  // namespace farsolve::numeric
