@@ -28,6 +28,7 @@ struct BlockId {
 struct Receipt {
   std::vector<std::string> sites;  // that hold a whole copy
   Bytes wan_bytes = 0;
+  Index tolerance = 0;  // any this many workers may be lost
 };
 
 struct Holding {
@@ -36,9 +37,28 @@ struct Holding {
   std::vector<std::string> holders;
   bool protected_fully = false;  // as put() leaves it
   Bytes wan_bytes = 0;           // what its put() sent between sites
+  Index tolerance = 0;           // any this many workers may be lost
 };
 
 using farsolve::Retention;
+
+// What one worker's disk holds.
+struct Usage {
+  Bytes stored = 0;
+  Bytes evictable = 0;  // of that, in buckets last known to be a cache
+  Index buckets = 0;
+  Index pieces = 0;  // whole copies and fragments
+};
+
+// The state of the cluster's `keep` buckets, as repair last saw it.
+struct Protection {
+  Index blocks = 0;
+  Index under_protected = 0;
+  Index unreadable = 0;        // too few pieces answer: lost, out of reach, or left by a failed put
+  Index tolerance = 0;         // of the weakest readable block; the wanted one if there is none
+  Index wanted_tolerance = 0;  // a minority of the live workers, up to the code's width
+  bool complete = false;       // false until every bucket has been looked at
+};
 
 // One worker's part of the store of immutable blocks, and its door to the rest. Calls wait in a fiber.
 class Store {
@@ -54,8 +74,13 @@ class Store {
   Result<Receipt> put(const BlockId& id, Buffer bytes, const std::string& home_site = {});
   // Checked bytes, from this disk, else from `holders`, else from any copy, else from parity.
   Result<Buffer> get(const BlockId& id, const std::vector<std::string>& holders = {});
-  // What the workers that answer in time hold of a bucket, sorted.
+  // What the workers that answer in time hold of a bucket, sorted. Lists the blocks that can be read.
   Result<std::vector<Holding>> inventory(const std::string& bucket);
+  // The same, asking only the named workers, and giving each the whole failure timeout to answer.
+  Result<std::vector<Holding>> inventory(const std::string& bucket, const std::vector<std::string>& workers);
+  // Brings blocks 0, 1, ... with these digests back to full protection, at full speed. Fails with
+  // not_found if one is gone. Make the bucket's retention `keep` first, or it may be evicted again.
+  Status protect(const std::string& bucket, const std::vector<Digest>& digests);
   // Best effort, for blocks that have been superseded.
   void erase(const BlockId& id);
 
@@ -65,6 +90,23 @@ class Store {
 
   // Starts collection, repair and scrubbing. `retention` may wait; when it fails, the bucket is kept.
   void maintain(std::function<Result<Retention>(const std::string& bucket)> retention);
+  // Hints to every worker that a bucket's retention has changed. They would find out by themselves.
+  void reconsider(const std::string& bucket);
+  // Asks every worker to evict caches until this much of its disk is free. Holds for half a minute.
+  void make_room(Bytes free_per_worker);
+
+  // The sorted names of the buckets that start with `prefix`, on any worker that answers.
+  Result<std::vector<std::string>> buckets(const std::string& prefix);
+  // The most that any one worker must store when `size` bytes are put in many blocks.
+  Bytes bytes_per_worker(Bytes size) const;
+  Usage usage() const;
+  Protection protection();
+  // Whether every `keep` block on a draining worker is fully protected without it. Needs maintain().
+  Result<bool> safe_to_remove(const std::string& worker);
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
 };
 
 }  // namespace farsolve::store
