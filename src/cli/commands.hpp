@@ -17,4 +17,7 @@ struct Invocation {
   int exit_code = 0;
 };
 
+void add_init_command(CLI::App& app, Invocation& invocation);
+void add_local_command(CLI::App& app, Invocation& invocation);
+
 }  // namespace farsolve::cli

@@ -31,6 +31,8 @@ int run(int argc, char** argv) {
   app.add_option("--via", invocation.via, "Talk only to this worker");
   app.add_option("--timeout", invocation.timeout_s, "Give up with exit 3 after this many seconds")
       ->check(CLI::PositiveNumber);
+  add_init_command(app, invocation);
+  add_local_command(app, invocation);
 
   try {
     app.parse(argc, argv);

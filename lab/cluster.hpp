@@ -1,0 +1,88 @@
+#pragma once
+
+#include <optional>
+
+#include "lab/channel.hpp"
+#include "lab/memory_cap.hpp"
+#include "lab/plan.hpp"
+#include "lab/slot.hpp"
+#include "lab/wan.hpp"
+
+namespace farsolve::lab {
+
+struct ClusterSpec {
+  std::vector<int> workers_per_site;
+  WanShape wan;
+  Words settings;  // KEY=VALUE
+  bool pin = false;
+  bool wan_only = false;
+  Index memory_cap_mb = 0;
+  pid_t owner = 0;  // the cluster ends when this process does
+};
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WanShape, least_rtt_ms, most_rtt_ms, mbit)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterSpec, workers_per_site, wan, settings, pin, wan_only, memory_cap_mb,
+                                   owner)
+
+// `changes` holds some of the members.
+WanShape changed(const WanShape& shape, const Json& changes);
+Settings parse_settings(const Words& assignments);
+std::filesystem::path log_file(const std::filesystem::path& folder, const std::string& process);
+
+// The sites and node processes of a cluster on this machine. They end with it.
+class Cluster {
+ public:
+  Cluster(std::filesystem::path folder, ClusterSpec spec);
+  ~Cluster();
+
+  Json describe() const;
+  Json describe_nodes() const;
+  int site_number(const std::string& name) const;
+  // Fails, with the reason, if the sites are only loopback addresses.
+  Wan& wan();
+  void heal() {
+    if (wan_) wan_->heal();
+  }
+
+  // Each acts on all the named nodes at once, or on none if a name is unknown.
+  void kill(const Words& names);
+  void restart(const Words& names);
+  void wipe(const Words& names);
+  void signal(const Words& names, int number);
+  std::string add_worker(int site);
+
+  // A node whose leader has ended takes the rest of its processes with it, as a machine would.
+  void bury_ended_nodes();
+
+ private:
+  struct Node {
+    NodeConfig config;
+    std::vector<int> cores;
+    std::unique_ptr<MemoryCap> memory_cap;
+    std::unique_ptr<ProcessGroup> processes;
+  };
+
+  int sites() const { return static_cast<int>(spec_.workers_per_site.size()); }
+  void set_cores_aside();
+  void lay_out_sites();
+  std::string host_for_nodes(int site) const;
+  std::string host_for_clients(int site) const;
+  void plan_worker(int site);
+  void start_planned_nodes();
+  void equip_worker(Node& worker);
+  void start(Node& node);
+  std::vector<Node*> find(const Words& names);
+
+  const std::filesystem::path folder_;
+  const ClusterSpec spec_;
+  const Settings settings_;
+  const std::filesystem::path program_ = this_program();
+  const Slot slot_;
+  Plan plan_;
+  std::map<std::string, std::string> not_emulated_;  // what, and why
+  std::vector<int> worker_cores_, spare_cores_;
+  std::optional<Wan> wan_;
+  std::vector<Node> nodes_;
+};
+
+}  // namespace farsolve::lab

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <memory>
+
+#include "core/units.hpp"
+#include "lab/process.hpp"
+
+namespace farsolve::lab {
+
+// Few, large packets are what lets one machine carry gigabits between its sites.
+inline constexpr Bytes kMtu = 60000;
+// A packet that would wait longer than this for its turn under the cap is dropped, as by a full router.
+inline constexpr Seconds kRouterBuffer{0.25};
+
+struct LinkShape {
+  Seconds delay{};
+  double bytes_per_s = 1;
+  bool cut = false;
+};
+
+struct LinkEnd {
+  const Descriptor& network_namespace;
+  std::string device;
+};
+
+// One direction between two sites: a cap, then a delay.
+class Link {
+ public:
+  virtual ~Link() = default;
+  virtual void reshape(const LinkShape& shape) = 0;
+  virtual Bytes carried() const = 0;
+};
+
+struct LinkPair {
+  std::unique_ptr<Link> forth, back;
+};
+
+// Each makes the two devices, and joins them.
+LinkPair join_by_netem(const LinkEnd& near, const LinkEnd& far);
+LinkPair join_in_user_space(const LinkEnd& near, const LinkEnd& far);
+
+bool kernel_has_netem();
+
+}  // namespace farsolve::lab

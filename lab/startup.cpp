@@ -1,0 +1,113 @@
+#include "lab/startup.hpp"
+
+#include <sys/wait.h>
+
+#include <cstdlib>
+#include <thread>
+
+namespace farsolve::lab {
+namespace {
+
+namespace fs = std::filesystem;
+using Clock = std::chrono::steady_clock;
+
+constexpr Seconds kPollInterval{0.02};
+
+std::string end_of_log(const fs::path& folder, const std::string& process) {
+  constexpr std::size_t kShown = 1500;
+  const std::string log = read_file(log_file(folder, process));
+  return log.substr(log.size() - std::min(log.size(), kShown));
+}
+
+void prepare_environment() {
+  // A bundle's programs come first. A user's PATH may lack the folders of ip and tc.
+  const char* path = std::getenv("PATH");
+  const std::string own_folder = this_program().parent_path();
+  setenv("PATH", fmt::format("{}:{}:/usr/sbin:/sbin", own_folder, path ? path : "/usr/bin:/bin").c_str(), 1);
+  // Sites have no route to a proxy.
+  for (const char* name : {"http_proxy", "https_proxy", "grpc_proxy", "HTTP_PROXY", "HTTPS_PROXY"})
+    unsetenv(name);
+  // Otherwise each node starts an idle thread for every core of the machine that they all share.
+  setenv("OPENBLAS_NUM_THREADS", "1", 0);
+}
+
+Json start_keeper(const fs::path& folder, const ClusterSpec& spec) {
+  const pid_t keeper = spawn({.command = {this_program(), "local", "keep", folder},
+                              .log = log_file(folder, "keeper"),
+                              .outlives_parent = true});
+  for (;; std::this_thread::sleep_for(kPollInterval)) {
+    const bool ended = waitpid(keeper, nullptr, WNOHANG) != 0;
+    const Result<Json> reply = ask_keeper(folder, {{"verb", "up"}, {"spec", spec}});
+    if (reply || reply.error().code != Code::unavailable) return reply.value();
+    if (ended) {
+      throw Failure(error(Code::failed, "the cluster's keeper has ended:\n{}", end_of_log(folder, "keeper")));
+    }
+  }
+}
+
+Status check_view(const fs::path& folder, const std::string& worker, const Json& nodes) {
+  return capture([&] {
+    const Json view =
+        Json::parse(run({"env", "FARSOLVE_CONFIG=" + client_config_file(folder).string(), this_program(),
+                         "cluster", "--json", "--via", worker, "--timeout", "1"}));
+    if (!view.at("quorum")) throw Failure(error(Code::unavailable, "it sees no quorum"));
+    for (const Json& node : nodes) {
+      const auto is_live = [&](const Json& seen) {
+        return seen.at("name") == node.at("name") && seen.at("live");
+      };
+      if (std::ranges::none_of(view.at("nodes"), is_live)) {
+        throw Failure(error(Code::unavailable, "it does not see {}", node.at("name").get<std::string>()));
+      }
+    }
+  });
+}
+
+Json running_nodes(const fs::path& folder) {
+  const Json nodes = ask_keeper(folder, {{"verb", "nodes"}}).value();
+  for (const Json& node : nodes) {
+    if (node.at("state") != "down") continue;
+    const std::string name = node.at("name");
+    throw Failure(error(Code::failed, "{} has ended:\n{}", name, end_of_log(folder, name)));
+  }
+  return nodes;
+}
+
+void await_readiness(const fs::path& folder, Instant deadline) {
+  for (const Json& node : running_nodes(folder)) {
+    if (node.at("role") != "worker") continue;
+    const std::string name = node.at("name");
+    for (Status view; !(view = check_view(folder, name, running_nodes(folder)));) {
+      if (Clock::now() > deadline) {
+        throw Failure(error(Code::unavailable, "{} is not ready in time: {}; see {}", name,
+                            view.error().message, log_file(folder, name).string()));
+      }
+      std::this_thread::sleep_for(kPollInterval);
+    }
+  }
+}
+
+}  // namespace
+
+Json bring_up(const fs::path& folder, const ClusterSpec& spec, Seconds patience) {
+  const Instant deadline = Clock::now() + patience;
+  if (spec.workers_per_site.size() > kMaxSites) {
+    throw Failure(error(Code::invalid, "a local cluster has at most {} sites", kMaxSites));
+  }
+  std::error_code problem;
+  create_directories(log_file(folder, "keeper").parent_path(), problem);
+  if (problem) throw Failure(error(Code::invalid, "cannot use {}: {}", folder.string(), problem.message()));
+
+  prepare_environment();
+  const Json description = start_keeper(canonical(folder), spec);
+  const Status ready = capture([&] { await_readiness(folder, deadline); });
+  if (!ready) bring_down(folder);
+  ready.value();
+  return description;
+}
+
+void bring_down(const fs::path& folder) {
+  const Result<Json> reply = ask_keeper(folder, {{"verb", "down"}});
+  if (!reply && reply.error().code != Code::unavailable) throw Failure(reply.error());
+}
+
+}  // namespace farsolve::lab

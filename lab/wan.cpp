@@ -1,0 +1,133 @@
+#include "lab/wan.hpp"
+
+#include <net/if.h>
+#include <spdlog/spdlog.h>
+
+#include <cmath>
+
+#include "core/error.hpp"
+#include "lab/network_namespace.hpp"
+
+namespace farsolve::lab {
+namespace {
+
+// What docs/deploy.md asks of an operator.
+constexpr std::pair<const char*, const char*> kTcpTuning[] = {
+    {"tcp_rmem", "4096 131072 67108864"},
+    {"tcp_wmem", "4096 131072 67108864"},
+    {"tcp_slow_start_after_idle", "0"},
+    {"tcp_congestion_control", "bbr"},
+};
+
+void set_ipv4_option(const std::string& name, const char* value) {
+  const Status set = capture([&] { write_file("/proc/sys/net/ipv4/" + name, value); });
+  if (!set) spdlog::warn("{}", set.error().message);
+}
+
+// A site's links are wan0, wan1, ... in the order of the other sites.
+std::string device_towards(int from, int to) { return fmt::format("wan{}", to < from ? to : to - 1); }
+
+}  // namespace
+
+Wan::Cable::Cable(std::string device, const Descriptor& site) : device_(std::move(device)) {
+  remove();  // of a cluster that crashed in this slot
+  ip(fmt::format("link add name {} type veth peer name clients netns {}", device_, site.path().string()));
+}
+
+void Wan::Cable::remove() const {
+  if (if_nametoindex(device_.c_str()) == 0) return;
+  const Status removed = capture([&] { ip("link delete dev " + device_); });
+  if (!removed) spdlog::warn("{}", removed.error().message);
+}
+
+Wan::Wan(int slot, int sites, const WanShape& shape) : slot_(slot), netem_(kernel_has_netem()) {
+  // Without this, a client of a cluster that is down would send its packets to the default gateway.
+  ip("route replace unreachable 198.18.0.0/16 metric 9999");
+  for (int site = 0; site < sites; ++site) add_site(site);
+  for (int far = 0; far < sites; ++far) {
+    for (int near = 0; near < far; ++near) join(near, far);
+  }
+  reshape(shape);
+}
+
+// 198.18.0.0/15 is set aside for test networks (RFC 2544). Only the cables are seen outside the cluster.
+std::string Wan::host_for_nodes(int site) { return fmt::format("198.19.0.{}", site + 1); }
+std::string Wan::cable_host(int site, int end) const {
+  return fmt::format("198.18.{}.{}", slot_, 4 * site + end);
+}
+
+void Wan::add_site(int site) {
+  const std::string device = fmt::format("farsolve{}-{}", slot_, site + 1);
+  cables_.push_back(std::make_unique<Cable>(device, namespaces_.emplace_back(new_network_namespace())));
+  // Both ends have one hardware address and skip ARP, which would hold packets back during a cut.
+  const auto plug = [&](const std::string& name, int end) {
+    ip(fmt::format("address add {1}/30 dev {0}\nlink set {0} address 02:00:00:00:00:01 arp off mtu {2} up",
+                   name, cable_host(site, end), kMtu));
+  };
+  plug(device, 1);
+
+  const Visit visit(namespaces_.back());
+  plug("clients", 2);
+  ip(fmt::format("address add {}/32 dev lo\nlink set lo up", host_for_nodes(site)));
+  for (const auto& [name, value] : kTcpTuning) set_ipv4_option(name, value);
+  // With this, a site that has no route back to the clients does not hear them either.
+  set_ipv4_option("conf/clients/rp_filter", "1");
+}
+
+void Wan::join(int near, int far) {
+  LinkPair pair = (netem_ ? join_by_netem : join_in_user_space)(
+      {namespaces_[near], device_towards(near, far)}, {namespaces_[far], device_towards(far, near)});
+  links_[{near, far}] = std::move(pair.forth);
+  links_[{far, near}] = std::move(pair.back);
+  for (const auto& [from, to] : {Route{near, far}, Route{far, near}}) {
+    const Visit visit(namespaces_[from]);
+    ip(fmt::format("link set {0} mtu {1} txqueuelen 10000 up\naddress add {2} peer {3} dev {0}",
+                   device_towards(from, to), kMtu, host_for_nodes(from), host_for_nodes(to)));
+  }
+}
+
+LinkShape Wan::shape_of(Route route) const {
+  const auto [near, far] = std::minmax(route.first, route.second);
+  const int pairs = sites() * (sites() - 1) / 2;
+  const int rank = near * (2 * sites() - near - 1) / 2 + (far - near - 1);  // of (0,1), (0,2), ... (1,2), ...
+  const double rtt_ms = std::lerp(shape_.least_rtt_ms, shape_.most_rtt_ms, rank / std::max(1.0, pairs - 1.0));
+  return {Seconds(rtt_ms / 2000), shape_.mbit * 1e6 / 8, cut_routes_.contains(route)};
+}
+
+std::vector<LinkReport> Wan::links() const {
+  std::vector<LinkReport> reports;
+  for (const auto& [route, link] : links_) {
+    reports.push_back({route.first, route.second, shape_of(route), link->carried()});
+  }
+  return reports;
+}
+
+void Wan::reshape(const WanShape& shape) {
+  shape_ = shape;
+  for (const auto& [route, link] : links_) link->reshape(shape_of(route));
+}
+
+void Wan::route_to_clients(std::string_view verb, int site) const {
+  const Visit visit(namespaces_.at(site));
+  ip(fmt::format("route {} blackhole {}", verb, cable_host(site, 1)));
+}
+
+void Wan::cut(const Cut& cut) {
+  for (const auto& [route, link] : links_) {
+    const bool leaves = cut.sites.contains(route.first), enters = cut.sites.contains(route.second);
+    if (leaves != enters && (leaves || !cut.one_way)) cut_routes_.insert(route);
+  }
+  reshape(shape_);
+  if (cut.keep_clients) return;
+  for (int site : cut.sites) {
+    if (cut_from_clients_.insert(site).second) route_to_clients("add", site);
+  }
+}
+
+void Wan::heal() {
+  cut_routes_.clear();
+  reshape(shape_);
+  for (int site : std::exchange(cut_from_clients_, {})) route_to_clients("delete", site);
+}
+
+}  // namespace farsolve::lab

@@ -1,0 +1,208 @@
+#include <csignal>
+#include <regex>
+
+#include "cli/commands.hpp"
+#include "lab/keeper.hpp"
+#include "lab/network_namespace.hpp"
+#include "lab/startup.hpp"
+
+namespace farsolve::cli {
+namespace {
+
+using lab::Json;
+
+constexpr Seconds kPatienceForUp{180};
+
+struct Options {
+  std::string folder;
+  lab::Words names;
+  std::string site;
+  int sites = 4;
+  int workers = 16;
+  std::optional<std::string> rtt_ms;
+  std::optional<double> mbit;
+  lab::ClusterSpec spec;
+  bool one_way = false;
+  bool keep_clients = false;
+};
+
+// The members of a WanShape that the options change.
+Json shape_changes(const Options& options) {
+  Json changes = Json::object();
+  if (options.mbit) changes["mbit"] = *options.mbit;
+  if (!options.rtt_ms) return changes;
+  std::smatch bounds;
+  if (!std::regex_match(*options.rtt_ms, bounds,
+                        std::regex(R"((\d{1,5}(?:\.\d+)?)(?:-(\d{1,5}(?:\.\d+)?))?)"))) {
+    throw Failure(error(Code::invalid, "--rtt-ms takes a number or a range, such as 30 or 25-40"));
+  }
+  changes["least_rtt_ms"] = std::stod(bounds[1]);
+  changes["most_rtt_ms"] = std::stod(bounds[bounds[2].matched ? 2 : 1]);
+  return changes;
+}
+
+lab::ClusterSpec spec_of(const Options& options) {
+  lab::ClusterSpec spec = options.spec;
+  spec.wan = lab::changed(spec.wan, shape_changes(options));
+  if (spec.workers_per_site.empty()) {
+    for (int site = 0; site < options.sites; ++site) {
+      spec.workers_per_site.push_back(ceil_div(options.workers - site, options.sites));
+    }
+  }
+  return spec;
+}
+
+void print_nodes(const Json& nodes) {
+  constexpr const char* kRow = "{:<10} {:<7} {:<7} {:<8} {:>8}  {}\n";
+  fmt::print(kRow, "name", "site", "role", "state", "pid", "api");
+  for (const Json& node : nodes) {
+    const auto text = [&](const char* key) { return node.at(key).get<std::string>(); };
+    fmt::print(kRow, text("name"), text("site"), text("role"), text("state"),
+               node.at("pid").is_null() ? "-" : node.at("pid").dump(), text("api_address"));
+  }
+}
+
+void print_links(const Json& description) {
+  fmt::print("emulation: {}\n", description.at("emulation").get<std::string>());
+  for (const Json& link : description.at("links")) {
+    fmt::print("{} -> {}  {:6.1f} ms  {:g} Mbit/s  {:>14} bytes{}\n", link.at("from").get<std::string>(),
+               link.at("to").get<std::string>(), link.at("rtt_ms").get<double>(),
+               link.at("mbit").get<double>(), link.at("bytes").get<Bytes>(), link.at("cut") ? "  cut" : "");
+  }
+}
+
+class LocalCommand {
+ public:
+  LocalCommand(CLI::App& local, Invocation& invocation) : local_(local), invocation_(invocation) {
+    add_lifecycle();
+    add_reports();
+    add_node_faults();
+    add_link_faults();
+  }
+
+ private:
+  using Printer = std::function<void(const Json&)>;
+
+  CLI::App* add_verb(const std::string& verb, const std::string& help, std::function<void()> action) {
+    CLI::App* command = local_.add_subcommand(verb, help)->callback(std::move(action));
+    command->add_option("DIR", options_.folder, "The cluster's folder")->required();
+    return command;
+  }
+
+  // A verb that the keeper carries out.
+  CLI::App* add_request(const std::string& verb, const std::string& help, Printer print = nullptr) {
+    return add_verb(verb, help, [this, verb, print] { show(ask(verb), print); });
+  }
+
+  Json ask(const std::string& verb) const {
+    return lab::ask_keeper(options_.folder, {{"verb", verb},
+                                             {"names", options_.names},
+                                             {"site", options_.site},
+                                             {"one_way", options_.one_way},
+                                             {"keep_clients", options_.keep_clients},
+                                             {"changes", shape_changes(options_)}})
+        .value();
+  }
+
+  void show(const Json& reply, const Printer& print) const {
+    if (invocation_.json) return fmt::print("{}\n", (reply.is_null() ? Json::object() : reply).dump(2));
+    if (print) print(reply);
+  }
+
+  void add_shape_options(CLI::App* command) {
+    command->add_option("--rtt-ms", options_.rtt_ms, "Round trips between sites; at first 25-40");
+    command->add_option("--mbit", options_.mbit, "The cap on each pair of sites, each way; at first 2000")
+        ->check(CLI::Range(1.0, 1e6));
+  }
+
+  void add_lifecycle() {
+    CLI::App* up = add_verb("up", "Start a cluster, and wait until it is ready", [this] { this->up(); });
+    lab::ClusterSpec& spec = options_.spec;
+    auto* sites = up->add_option("--sites", options_.sites)->check(CLI::Range(1, lab::kMaxSites));
+    auto* workers = up->add_option("--workers", options_.workers)->check(CLI::Range(1, 1000));
+    sites->capture_default_str();
+    workers->capture_default_str();
+    up->add_option("--workers-per-site", spec.workers_per_site, "For uneven sites, such as 1,3,2,5")
+        ->delimiter(',')
+        ->allow_extra_args(false)
+        ->check(CLI::Range(0, 1000))
+        ->excludes(sites, workers);
+    add_shape_options(up);
+    up->add_option("--set", spec.settings, "Change a setting of every node: KEY=VALUE")
+        ->allow_extra_args(false);
+    up->add_flag("--pin", spec.pin, "Give each worker cores of its own");
+    up->add_option("--memory-cap-mb", spec.memory_cap_mb, "Limit each worker's memory")
+        ->check(CLI::PositiveNumber);
+    up->add_flag("--wan-only", spec.wan_only, "Lay out the sites, and start no nodes");
+    up->add_option("--owner", spec.owner, "Stop the cluster when the process with this id ends");
+
+    add_verb("down", "Stop the cluster; its data stays", [this] {
+      lab::bring_down(options_.folder);
+      show({}, nullptr);
+    });
+    add_verb("keep", "", [this] { lab::keep_cluster(options_.folder); })->group("");
+    add_request("add", "Start one more worker, and print its name",
+                [](const Json& name) { fmt::print("{}\n", name.get<std::string>()); })
+        ->add_option("SITE", options_.site)
+        ->required();
+
+    CLI::App* exec = add_verb("exec", "Run a command inside a site: exec DIR SITE -- COMMAND...", [this] {
+      lab::move_into(ask("namespace").get<std::string>());
+      std::signal(SIGPIPE, SIG_DFL);
+      lab::become(options_.names);
+    });
+    exec->add_option("SITE", options_.site)->required();
+    exec->add_option("COMMAND", options_.names)->required();
+  }
+
+  void add_reports() {
+    add_request("nodes", "List the nodes", print_nodes);
+    add_request("info", "List the links between sites, and the bytes that they have carried", print_links);
+  }
+
+  void add_node_faults() {
+    for (const auto& [verb, help] : {std::pair{"kill", "Kill nodes; they stay down"},
+                                     {"restart", "Start nodes again, killing those that still run"},
+                                     {"wipe", "Kill nodes and empty their disks; they stay down"},
+                                     {"pause", "Freeze nodes"},
+                                     {"resume", "Wake frozen nodes"}}) {
+      add_request(verb, help)->add_option("NODE", options_.names)->required();
+    }
+  }
+
+  void add_link_faults() {
+    CLI::App* cut = add_request("cut", "Separate sites from the others, and from clients");
+    cut->add_option("SITE", options_.names)->required();
+    cut->add_flag("--one-way", options_.one_way, "Lose only what these sites send");
+    cut->add_flag("--keep-clients", options_.keep_clients, "Let clients still reach these sites");
+    add_request("heal", "End all cuts");
+    add_shape_options(add_request("shape", "Change the round trips or the caps"));
+  }
+
+  void up() const {
+    const Seconds patience = invocation_.timeout_s > 0 ? Seconds(invocation_.timeout_s) : kPatienceForUp;
+    const Json description = lab::bring_up(options_.folder, spec_of(options_), patience);
+    for (const auto& [what, why] : description.at("not_emulated").items()) {
+      fmt::print(stderr, "farsolve: could not emulate {}: {}\n", what, why.get<std::string>());
+    }
+    show(description, [this](const Json&) {
+      fmt::print("The cluster is ready. To use it:\n  export FARSOLVE_CONFIG={}\n",
+                 absolute(lab::client_config_file(options_.folder)).string());
+    });
+  }
+
+  CLI::App& local_;
+  Invocation& invocation_;
+  Options options_;
+};
+
+}  // namespace
+
+void add_local_command(CLI::App& app, Invocation& invocation) {
+  CLI::App* local = app.add_subcommand("local", "Run a cluster of several sites on this machine");
+  local->require_subcommand(1);
+  // The callback does nothing but keep the verbs' options alive as long as the parser.
+  local->callback([verbs = std::make_shared<LocalCommand>(*local, invocation)] {});
+}
+
+}  // namespace farsolve::cli
