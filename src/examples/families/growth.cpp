@@ -57,20 +57,21 @@ std::unique_ptr<Example> wright(Index n, Noise noise) {
   });
 }
 
-// Harmless under partial pivoting and in narrow panels; a panel of 96 columns or more grows it by 2⁶⁰.
+// Harmless under partial pivoting and in narrow panels. It grows by 2⁶⁰ in a tournament of 96 to n/8 columns
+// between three or more slices, each of a thousand rows or more.
 //
-//   [ D     ]   D is diagonal, and holds the right pivots.
 //   [ W 0 R ]   W repeats the rows of a Wilkinson matrix whose last column is 2⁻⁶⁰. R is random.
+//   [  D  0 ]   D is antidiagonal, and holds the right pivots.
 //
 // A slice that has only some of D's rows eliminates with W's, which inflates W's last column until it beats
 // D's entry there. The merges then gather D's other rows, the inflation is gone, and the pivot is 2⁻⁶⁰.
-// The zero columns keep the beaten row from being proposed for a later column of the same panel.
+// The zero columns, and its place at the bottom, keep the beaten row from being proposed for a later column.
 std::unique_ptr<Example> tournament_trap(Index n, Noise noise) {
   const Index width = std::min<Index>(96, ceil_div(n, 2));
   const Index diagonal_rows = std::max(width, std::min<Index>(n / 8, 1024));
   return with_random_solution(n, noise, [=](Index i, Row row) {
-    if (i < diagonal_rows) {
-      row[i] = noise.between(i, 1.25, 1.75);
+    if (i >= n - diagonal_rows) {
+      row[n - 1 - i] = noise.between(i, 1.25, 1.75);
       return;
     }
     const Index k = i % width;
@@ -86,7 +87,7 @@ constexpr Family kFamilies[] = {
     {"foster", "a Volterra equation, with exponential growth under partial pivoting", Nature::regular,
      foster},
     {"wright", "multiple shooting, with exponential growth under partial pivoting", Nature::regular, wright},
-    {"tournament-trap", "growth near 2^60 in a tournament of 96 columns or more, but not of 32",
+    {"tournament-trap", "growth of 1e18 in wide tournaments but none in narrow ones, from n = 4,000",
      Nature::regular, tournament_trap},
 };
 
