@@ -71,7 +71,7 @@ def between(some: list[str], others: list[str]) -> set[tuple[str, str]]:
 
 
 def test_round_trips_are_spread_over_the_range(sites: Sites) -> None:
-    assert sorted({round(link["rtt_ms"]) for link in sites.cluster.info()["links"]}) == [25, 28, 31, 34, 37, 40]
+    assert {round(link["rtt_ms"]) for link in sites.cluster.info()["links"]} == {25, 28, 31, 34, 37, 40}
     assert sites.seconds("site1", "site2") >= 0.025
     assert sites.seconds("site4", "site3") >= 0.040
 
@@ -103,7 +103,7 @@ def test_a_site_cut_one_way_still_hears_the_others(sites: Sites) -> None:
     sites.assert_loses_exactly(between(["site4"], SITES[:3]))
 
 
-def test_clusters_on_one_machine_do_not_share_links(sites: Sites, new_cluster: Callable[..., Cluster]) -> None:
+def test_two_clusters_do_not_share_links(sites: Sites, new_cluster: Callable[..., Cluster]) -> None:
     other = new_cluster(wan_only=True)
     other.cut("site1")
     sites.assert_loses_exactly(set())

@@ -5,7 +5,7 @@ from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
-from .command import Json, Reply, Running, farsolve, flags, program
+from .command import Json, Reply, Running, flags, program
 from .system import System
 from .waiting import wait_until
 
@@ -27,8 +27,9 @@ class Node:
 class Cluster:
     """Keyword options are the command line's: panel_width=8 is --panel-width 8."""
 
-    def __init__(self, folder: Path) -> None:
+    def __init__(self, folder: Path, other_program: Path | None = None) -> None:
         self.folder = folder
+        self.program = other_program or program()
         self.config = folder / "client.toml"
 
     def up(self, settings: Mapping[str, object] | None = None, **options: object) -> "Cluster":
@@ -49,7 +50,7 @@ class Cluster:
     # Clients
 
     def start(self, *words: object, **options: object) -> Running:
-        return Running(program(), *words, *flags(**options), config=self.config)
+        return Running(self.program, *words, *flags(**options), config=self.config)
 
     def run(self, *words: object, **options: object) -> Reply:
         """Runs a client command, whatever its exit code."""
@@ -82,18 +83,19 @@ class Cluster:
         job: Json = (reply if reply.code == 1 else reply.checked()).json
         return job
 
-    def watch(self, job_id: str, condition: Callable[[Json], bool], timeout_s: float = 120) -> Json:
+    def watch(self, job_id: str, condition: Callable[[Json], bool], timeout_s: float = 120,
+              every_s: float = 0.05) -> Json:
         """Returns the job's first status that meets `condition`, riding out unavailability."""
         def met() -> Json | None:
             reply = self.run("status", job_id, json=True, timeout=10)
             return reply.json if reply.code in (0, 1) and condition(reply.json) else None
 
-        return wait_until(met, f"a condition on job {job_id}", timeout_s)
+        return wait_until(met, f"a condition on job {job_id}", timeout_s, every_s)
 
     # Nodes and links
 
     def local(self, verb: str, *words: object, **options: object) -> Reply:
-        return farsolve("local", verb, self.folder, *words, **options).checked()
+        return self.run("local", verb, self.folder, *words, **options).checked()
 
     def info(self) -> Json:
         """The sites, the links with their byte counters, the spare cores, and what is not emulated."""
@@ -149,7 +151,7 @@ class Cluster:
 
     def inside(self, site: str, command: Sequence[object]) -> list[str]:
         """The command line that runs `command` in a site's network."""
-        return [str(word) for word in (program(), "local", "exec", self.folder, site, "--", *command)]
+        return [str(word) for word in (self.program, "local", "exec", self.folder, site, "--", *command)]
 
     def log_tails(self, lines: int = 25) -> str:
         return "\n".join(

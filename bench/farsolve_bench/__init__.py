@@ -1,0 +1,1 @@
+"""Benchmarks of farsolve and its peers on a local cluster."""

@@ -1,0 +1,66 @@
+"""Benchmarks on a local cluster. They need root, and a build from scripts/build."""
+
+import argparse
+import dataclasses
+import shlex
+import sys
+from pathlib import Path
+
+from . import compare, solve
+from .case import Case
+from .disturbances import KINDS
+
+
+def common_options() -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(add_help=False)
+    parser.add_argument("-n", type=int, default=8000)
+    parser.add_argument("--example", default="random")
+    parser.add_argument("--precision", default="auto", choices=["auto", "fp64"])
+    parser.add_argument("-d", "--panel-width", type=int)
+    parser.add_argument("--sites", type=int, default=4)
+    parser.add_argument("--workers", type=int, default=16)
+    parser.add_argument("--rtt-ms", default="25-40")
+    parser.add_argument("--mbit", type=float, default=2000)
+    parser.add_argument("--set", dest="settings", action="append", default=[], metavar="KEY=VALUE")
+    parser.add_argument("--pin", action="store_true", help="give each worker, or rank, a core of its own")
+    parser.add_argument("--memory-cap-mb", type=int, help="for each worker; --scratch must then be on a disk")
+    parser.add_argument("--scratch", type=Path, help="where matrices and the nodes' data go; default $TMPDIR")
+    parser.add_argument("--repeats", type=int, default=1, help="each has a fresh matrix and a fresh cluster")
+    parser.add_argument("--write", type=Path, metavar="FILE.md", help="append the command and its tables")
+    return parser
+
+
+def parse() -> argparse.Namespace:
+    parser = argparse.ArgumentParser("bench/run", description=__doc__)
+    commands = parser.add_subparsers(dest="command", required=True)
+    alone = commands.add_parser("solve", parents=[common_options()], help="time, traffic, memory and faults")
+    alone.add_argument("--disturb", nargs="+", default=[], choices=KINDS)
+    alone.add_argument("--at", nargs="+", type=float, default=[], metavar="FRACTION",
+                       help="of the healthy run time; for faults, 0.25 0.5 0.9 by default")
+    beside = commands.add_parser("peers", parents=[common_options()], help="beside HPL and ScaLAPACK")
+    beside.add_argument("--xhpl", type=Path, help="HPL's program, built with MPICH and OpenBLAS")
+    beside.add_argument("--baseline", type=Path, help="an older farsolve program")
+    beside.add_argument("--only", nargs="+", default=[], choices=compare.NAMES)
+    return parser.parse_args()
+
+
+def main() -> None:
+    options = parse()
+    case = Case(**{field.name: getattr(options, field.name) for field in dataclasses.fields(Case)})
+    if options.command == "solve":
+        tables = solve.benchmark(case, options.repeats, options.disturb, options.at)
+    else:
+        tables = compare.benchmark(case, options.repeats, options.only, options.xhpl, options.baseline)
+    report = "\n".join(map(str, tables))
+    print(report)
+    if options.write:
+        with options.write.open("a") as file:
+            file.write(f"\n    bench/run {shlex.join(portable(sys.argv[1:]))}\n\n{report}")
+
+
+def portable(words: list[str]) -> list[str]:
+    """This machine's paths mean nothing to a reader."""
+    return [f".../{Path(word).name}" if word.startswith("/") else word for word in words]
+
+
+main()

@@ -1,0 +1,56 @@
+"""farsolve and its peers in turn, so that a change in the machine's mood touches them all."""
+
+import statistics
+from collections.abc import Callable, Sequence
+from functools import partial
+from pathlib import Path
+
+from . import peers
+from .case import Case
+from .measurement import measure
+from .table import Table
+
+Contender = Callable[[int], float]  # from a run's number to its seconds
+NAMES = ("farsolve", "baseline", "hpl", "hpl-one-site", "scalapack", "limit")
+
+
+def _farsolve(case: Case, program: Path | None, run: int) -> float:
+    with case.system(seed=run) as system:
+        return measure(case, system, program=program).solve_s
+
+
+def _contenders(case: Case, xhpl: Path | None, baseline: Path | None) -> dict[str, Contender]:
+    contenders: dict[str, Contender] = {"farsolve": partial(_farsolve, case, None)}
+    if baseline:
+        contenders["baseline"] = partial(_farsolve, case, baseline)
+    if xhpl:
+        hpl = partial(peers.hpl, case, xhpl)
+        contenders |= {"hpl": lambda _: hpl(), "hpl-one-site": lambda _: hpl(one_site=True)}
+    contenders["scalapack"] = lambda _: peers.scalapack(case)
+    contenders["limit"] = lambda _: peers.arithmetic_limit(case)
+    return contenders
+
+
+def benchmark(case: Case, repeats: int, only: Sequence[str], xhpl: Path | None,
+              baseline: Path | None) -> list[Table]:
+    contenders = _contenders(case, xhpl, baseline)
+    if missing := set(only) - set(contenders):
+        raise SystemExit(f"{', '.join(missing)}: give the program's path with --xhpl or --baseline")
+    if case.workers % case.sites:
+        raise SystemExit("the peers need the same number of workers in every site")
+    peers.install_mpi()
+
+    seconds: dict[str, list[float]] = {name: [] for name in only or contenders}
+    runs = Table(f"Seconds to solve, in alternating runs: {case}. The peers solve a random matrix that is "
+                 "already in memory, in FP64, with each panel inside a site.")
+    for run in range(1, repeats + 1):
+        for name, times in seconds.items():
+            times.append(contenders[name](run))
+        runs.add({"run": str(run)} | {name: f"{times[-1]:.2f}" for name, times in seconds.items()})
+
+    medians = {name: statistics.median(times) for name, times in seconds.items()}
+    runs.add({"run": "median"} | {name: f"{median:.2f}" for name, median in medians.items()})
+    runs.add({"run": "worst"} | {name: f"{max(times):.2f}" for name, times in seconds.items()})
+    if ours := medians.get("farsolve"):
+        runs.add({"run": "÷ ours"} | {name: f"{median / ours:.2f}" for name, median in medians.items()})
+    return [runs]

@@ -1,0 +1,88 @@
+"""One solve on a fresh cluster, watched from outside."""
+
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from farsolve_lab import Cluster, Json, System
+from farsolve_lab.processes import peak_resident_bytes
+
+from .case import Case
+from .disturbances import Disturbance
+
+JOB = "bench"
+POLL_S = 0.25
+PATIENCE_S = 3600
+ENDED = ("solved", "failed", "cancelled")
+
+
+@dataclass
+class Measurement:
+    job: Json = field(default_factory=dict)
+    backward_error: float = float("nan")  # by numpy
+    upload_link_bytes: int = 0
+    solve_link_bytes: int = 0
+    client_peak_bytes: int = 0
+    worker_peak_bytes: list[int] = field(default_factory=list)
+    polls: list[tuple[float, Json]] = field(default_factory=list)  # when each status came
+    disturbed_at: float | None = None
+
+    @property
+    def solve_s(self) -> float:
+        return float(self.job["seconds"]["solve"])
+
+    def seconds_to_pass_old_step(self) -> float | None:
+        """From the fault until a polling client saw the job past the furthest step of its old epoch."""
+        if self.disturbed_at is None:
+            return None
+        before = [job for at, job in self.polls if at <= self.disturbed_at] or [self.polls[0][1]]
+        old_epoch = before[-1]["epoch"]
+        if self.job["epoch"] > old_epoch:  # statuses lag, so the old epoch's last may come after the fault
+            before = [job for _, job in self.polls if job["epoch"] <= old_epoch]
+        old_step = max(job["step"] for job in before)
+        return next(at - self.disturbed_at for at, job in self.polls
+                    if at > self.disturbed_at and (job["step"] > old_step or job["state"] in ENDED))
+
+
+def _upload(case: Case, cluster: Cluster, system: System, result: Measurement) -> None:
+    before = cluster.wan_bytes()
+    client = cluster.start("submit", system.a, system.b, id=JOB, precision=case.precision,
+                           panel_width=case.panel_width, timeout=PATIENCE_S)
+    while not client.done:
+        result.client_peak_bytes = max(result.client_peak_bytes, peak_resident_bytes(client.process.pid))
+        time.sleep(0.01)
+    client.wait().checked()
+    result.upload_link_bytes = cluster.wan_bytes() - before
+
+
+def _poll_to_the_end(cluster: Cluster, result: Measurement) -> None:
+    def record(job: Json) -> bool:
+        result.polls.append((time.monotonic(), job))
+        return job["state"] in ENDED
+
+    cluster.watch(JOB, record, PATIENCE_S, POLL_S)
+
+
+def measure(case: Case, system: System, disturbance: Disturbance | None = None,
+            program: Path | None = None) -> Measurement:
+    result = Measurement()
+    with case.cluster(program=program) as cluster, ThreadPoolExecutor() as background:
+        _upload(case, cluster, system, result)
+        origin = time.monotonic()  # on an idle cluster a job starts as it is acknowledged
+        over = threading.Event()
+        playing = background.submit(disturbance.play, cluster, origin, over) if disturbance else None
+        before = cluster.wan_bytes()
+        try:
+            _poll_to_the_end(cluster, result)
+        finally:
+            over.set()
+        result.disturbed_at = playing.result() if playing else None
+        result.solve_link_bytes = cluster.wan_bytes() - before
+        result.worker_peak_bytes = [peak_resident_bytes(node.pid) for node in cluster.nodes("worker")]
+        cluster.resume(*cluster.workers())
+        result.job = cluster.ask("wait", JOB)
+        cluster.ask("result", JOB, "-o", system.x)
+    result.backward_error = system.check().normwise
+    return result

@@ -1,0 +1,69 @@
+"""Tables of farsolve alone: healthy runs, and disturbed ones beside them."""
+
+import statistics
+from collections.abc import Sequence
+
+from .case import Case
+from .disturbances import KINDS, Disturbance
+from .measurement import Measurement, measure
+from .table import Table
+
+MB = 1e6
+
+
+def _attempts(run: Measurement) -> str:
+    return ", ".join(f"{attempt['precision']} d={attempt['panel_width']}" for attempt in run.job["attempts"])
+
+
+def _times(run: Measurement) -> dict[str, str]:
+    phases = ("upload", "load", "factor", "refine", "solve")
+    return {"attempts": _attempts(run), **{phase: f"{run.job['seconds'][phase]:.2f}" for phase in phases},
+            "WAN rounds": str(run.job["wan_rounds"]), "backward error (numpy)": f"{run.backward_error:.1e}"}
+
+
+def _traffic(case: Case, run: Measurement) -> dict[str, str]:
+    counts = {"upload (service)": run.job["wan_bytes"]["upload"], "upload (links)": run.upload_link_bytes,
+              "solve (service)": run.job["wan_bytes"]["solve"], "solve (links)": run.solve_link_bytes}
+    return {name: f"{count / case.matrix_bytes:.2f}" for name, count in counts.items()}
+
+
+def _memory(case: Case, run: Measurement) -> dict[str, str]:
+    peaks, share = run.worker_peak_bytes, case.matrix_bytes / case.workers
+    return {"a worker's share": f"{share / MB:.0f}", "median worker": f"{statistics.median(peaks) / MB:.0f}",
+            "largest worker": f"{max(peaks) / MB:.0f}", "1.5 × share + 400": f"{1.5 * share / MB + 400:.0f}",
+            "client": f"{run.client_peak_bytes / MB:.0f}",
+            "each worker": " ".join(f"{peak / MB:.0f}" for peak in peaks)}
+
+
+def _harm(run: Measurement, healthy: Measurement, is_fault: bool) -> dict[str, str]:
+    passed_s = run.seconds_to_pass_old_step()
+    passed = f"{passed_s:.1f} s" if is_fault and passed_s is not None else ""
+    recoveries = [f"{each['cause']}: from step {each['resumed_from_step']}, "
+                  f"lost {each['lost_work_s'] or 0:.1f} s, took {each['recovery_s'] or 0:.1f} s"
+                  for each in run.job["recoveries"]]
+    return {"solve": f"{run.solve_s:.2f}", "× healthy": f"{run.solve_s / healthy.solve_s:.2f}",
+            "old step passed after": passed if run.disturbed_at else "(ended undisturbed)",
+            "largest worker, MB": f"{max(run.worker_peak_bytes) / MB:.0f}",
+            "backward error (numpy)": f"{run.backward_error:.1e}", "recoveries": "; ".join(recoveries)}
+
+
+def benchmark(case: Case, repeats: int, disturbances: Sequence[str],
+              fractions: Sequence[float]) -> list[Table]:
+    times = Table(f"Seconds: {case}.")
+    traffic = Table("Bytes between sites, as multiples of the matrix.")
+    memory = Table("Peak resident memory, in MB.")
+    harm = Table("Disturbed runs, each beside the healthy run of the same matrix.")
+    for repeat in range(1, repeats + 1):
+        label = {"run": str(repeat)}
+        with case.system(seed=repeat) as system:
+            healthy = measure(case, system)
+            times.add(label | _times(healthy))
+            traffic.add(label | _traffic(case, healthy))
+            memory.add(label | _memory(case, healthy))
+            for name in disturbances:
+                kind = KINDS[name]
+                for fraction in fractions or kind.default_fractions:
+                    run = measure(case, system, Disturbance(kind, fraction * healthy.solve_s, seed=repeat))
+                    what = {"what": name, "at": f"{fraction:.0%}"}
+                    harm.add(label | what | _harm(run, healthy, kind.is_fault))
+    return [table for table in (times, traffic, memory, harm) if table.rows]
