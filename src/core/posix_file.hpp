@@ -1,0 +1,40 @@
+#pragma once
+
+#include <filesystem>
+#include <vector>
+
+#include "core/buffer.hpp"
+#include "core/error.hpp"
+
+namespace farsolve {
+
+// Throws the Failure that stands for "could not <action> <path>: <errno's text>".
+[[noreturn]] void throw_file_error(int number, std::string_view action, const std::filesystem::path& path);
+
+// An open file or folder. Its calls block, and throw Failure.
+class PosixFile {
+ public:
+  PosixFile(std::filesystem::path path, int flags);
+  PosixFile(const PosixFile&) = delete;
+  ~PosixFile();
+
+  Bytes size() const;
+  Buffer read(Bytes offset, Bytes size) const;
+  void write(Bytes offset, const std::vector<Buffer>& pieces);
+  // Past the page cache where the file system allows it. Starts on a page, and pads with zeros to one.
+  void write_pages(Bytes offset, const std::vector<Buffer>& pieces);
+  void sync_data();
+  void sync_entries();  // of a folder
+  // Reserves `size` bytes of disk, so that no store to the mapping can fault for lack of room.
+  Buffer map(Bytes size);
+
+ private:
+  void write_all(Bytes offset, std::string_view bytes);
+  void set_direct(bool direct);
+
+  const std::filesystem::path path_;
+  const int descriptor_;
+  bool direct_ = false;
+};
+
+}  // namespace farsolve

@@ -1,0 +1,69 @@
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "core/buffer.hpp"
+#include "core/digest.hpp"
+
+namespace farsolve {
+namespace {
+
+TEST(Buffer, IsAlignedForVectorsAndLargeOnesForPages) {
+  EXPECT_EQ(reinterpret_cast<Bytes>(Buffer::allocate(1).data()) % 64, 0);
+  for (const Bytes size : {64 * kKiB, kMiB + 1, 100 * kMiB + 1}) {
+    const Buffer buffer = Buffer::allocate(size);
+    EXPECT_EQ(reinterpret_cast<Bytes>(buffer.data()) % kPageSize, 0);
+    buffer.as<char>().front() = buffer.as<char>().back() = 1;
+  }
+}
+
+TEST(Buffer, ALargeOneIsRecycled) {
+  Buffer::allocate(3 * kMiB).as<char>()[0] = 'x';
+  EXPECT_EQ(Buffer::allocate(3 * kMiB - 1).view()[0], 'x');
+}
+
+TEST(Buffer, OnlyABoundedAmountIsKeptForRecycling) {
+  std::vector<Buffer> buffers(32);
+  for (Buffer& buffer : buffers) (buffer = Buffer::allocate(8 * kMiB)).as<char>()[0] = 'x';
+  std::ranges::fill(buffers, Buffer());
+  for (Buffer& buffer : buffers) buffer = Buffer::allocate(8 * kMiB);
+  EXPECT_EQ(std::ranges::count_if(buffers, [](const Buffer& buffer) { return buffer.view()[0] == 'x'; }), 8);
+}
+
+TEST(Buffer, ASliceKeepsItsBytesAlive) {
+  const Buffer slice = Buffer::copy_of(std::string(kMiB, 'a')).slice(5, 3);
+  const Buffer other = Buffer::copy_of(std::string(kMiB, 'b'));
+  EXPECT_EQ(slice.view(), "aaa");
+}
+
+TEST(Buffer, ThreadsNeverShareOneByAccident) {
+  std::vector<std::jthread> threads;
+  for (const char mark : {'a', 'b', 'c', 'd'}) {
+    threads.emplace_back([mark] {
+      for (int round = 0; round < 500; ++round) {
+        const Buffer buffer = Buffer::allocate(64 * kKiB);
+        std::ranges::fill(buffer.as<char>(), mark);
+        ASSERT_EQ(std::ranges::count(buffer.view(), mark), buffer.size());
+      }
+    });
+  }
+}
+
+TEST(Digest, MatchesThePublishedCheckValues) {
+  EXPECT_EQ(to_hex(sha256("abc")), "ba7816bf8f01cfea414140de5dae2223b00361a396177a9cb410ff61f20015ad");
+  EXPECT_EQ(checksum("123456789"), 0x995dc9bbdf1939fa);  // CRC-64/XZ
+}
+
+TEST(Digest, AChecksumChains) {
+  EXPECT_EQ(checksum("56789", checksum("", checksum("1234"))), checksum("123456789"));
+}
+
+TEST(Digest, HexRoundTripsAndRefusesAnythingElse) {
+  const std::string bytes("\x00\x7f\xff", 3);
+  EXPECT_EQ(from_hex(to_hex(bytes)).value(), bytes);
+  for (const char* bad : {"a", "0g", "-1", " 1"}) EXPECT_FALSE(from_hex(bad)) << bad;
+}
+
+}  // namespace
+}  // namespace farsolve
