@@ -1,0 +1,87 @@
+#pragma once
+
+#include <array>
+#include <deque>
+#include <functional>
+#include <span>
+
+#include "core/error.hpp"
+#include "core/network.hpp"
+
+// Packets as a stream of bytes. A frame, little-endian:
+//
+//   kind (4) | header size (4) | payload size (4) | check of those (4) | header | payload | checksum (8)
+//
+// The sizes have a check of their own, so that a damaged one is not waited for. The checksum of it all
+// comes last, so that both ends compute it piece by piece, while the piece is in the cache.
+namespace farsolve::net {
+
+inline constexpr Bytes kLargestHeader = 64 * kMiB;
+inline constexpr Bytes kLargestPayload = kGiB;
+
+enum class FrameKind : std::uint32_t {
+  hello = 0x31765346,  // "FSv1", the protocol's version. Comes first; its header is the sender's address.
+  packet = 1,
+  goodbye = 2,  // nothing follows, and nothing was lost
+};
+
+struct Frame {
+  FrameKind kind;
+  Packet packet = {};
+};
+
+class FrameWriter {
+ public:
+  using Batch = std::array<std::string_view, 3>;
+
+  void push(Frame frame);
+  bool empty() const { return queue_.empty(); }
+  Bytes queued() const { return queued_; }  // memory held
+  // The next bytes to write, valid until the next call or rest(): many small frames, or a slice of a large
+  // one.
+  Batch next_batch();
+  void rest() { slice_ = {}; }
+
+ private:
+  void stage(std::string_view bytes);
+  void end_frame(std::string& out);
+
+  std::deque<Frame> queue_;
+  Bytes queued_ = 0;
+  std::optional<Bytes> payload_sent_;  // of the first frame, once it has begun
+  std::uint64_t checksum_ = 0;
+  std::string staged_;
+  Buffer slice_;
+  std::string trailer_;
+};
+
+class FrameReader {
+ public:
+  FrameReader();
+  FrameReader(const FrameReader&) = delete;
+
+  // Where to read to next: a buffer for many small frames, or a large payload's final place.
+  std::span<char> space();
+  // Takes `count` bytes read into space(), and passes on the frames that they complete. After a
+  // failure the stream is useless.
+  Status consume(Bytes count, const std::function<void(Frame)>& on_frame);
+
+ private:
+  enum class Part { prefix, header, payload, trailer };
+
+  bool reads_in_place() const;
+  void advance(Bytes count, const std::function<void(Frame)>& on_frame);
+  void begin_frame();
+  void end_frame(const std::function<void(Frame)>& on_frame);
+
+  Buffer inbox_;
+  std::array<char, 16> prefix_;
+  std::array<char, 8> trailer_;
+  Part part_ = Part::prefix;
+  std::span<char> unfilled_ = prefix_;  // of the current part
+  Frame frame_;
+  std::uint64_t checksum_ = 0;
+  bool greeted_ = false;
+};
+
+}  // namespace farsolve::net

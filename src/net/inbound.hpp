@@ -1,0 +1,39 @@
+#pragma once
+
+#include <memory>
+
+#include "net/frame.hpp"
+#include "net/stream.hpp"
+
+namespace farsolve::net {
+
+// A connection that a peer opened, and on which it sends.
+class Inbound : public std::enable_shared_from_this<Inbound> {
+ public:
+  struct Listener {
+    std::function<void(const Address& from, Packet)> on_packet;
+    // Called once. Names the peer if something that it sent may have been lost.
+    std::function<void(std::optional<Address> lost)> on_end;
+  };
+
+  Inbound(Socket socket, Listener listener) : stream_(std::move(socket)), listener_(std::move(listener)) {}
+
+  void start(Seconds silence_limit);
+  void close();  // no callback follows
+  bool greeted() const { return peer_.has_value(); }
+
+ private:
+  void read();
+  void take(Frame frame);
+  void confirm_goodbye();
+  void end(bool lossy);
+
+  Stream stream_;
+  Listener listener_;
+  FrameReader reader_;
+  std::optional<Address> peer_;
+  bool leaving_ = false;
+  bool closed_ = false;
+};
+
+}  // namespace farsolve::net

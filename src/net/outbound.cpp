@@ -1,0 +1,132 @@
+#include "net/outbound.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <boost/asio/connect.hpp>
+#include <boost/asio/post.hpp>
+#include <boost/asio/write.hpp>
+
+#include "core/address.hpp"
+#include "core/probe.hpp"
+
+namespace farsolve::net {
+namespace {
+
+// A second try, rather than one long one, because the kernel's gaps between SYNs double.
+constexpr int kConnectTries = 2;
+
+// Asio's default would hand the kernel only 64 KiB at a time.
+std::size_t as_much_as_possible(const ErrorCode& problem, std::size_t) { return problem ? 0 : kGiB; }
+
+}  // namespace
+
+Outbound::Outbound(EventLoop& loop, const TcpOptions& options, Address peer, Priority priority, OnEnd on_end)
+    : loop_(loop),
+      options_(options),
+      peer_(std::move(peer)),
+      priority_(priority),
+      on_end_(std::move(on_end)),
+      resolver_(loop.context()),
+      stream_(loop.context()) {}
+
+void Outbound::start(const Address& own_address, Seconds delay) {
+  push({FrameKind::hello, {own_address}});
+  timer_ = loop_.after(delay, guarded([this] { resolve(); }));
+}
+
+void Outbound::resolve() {
+  const Result<HostAndPort> target = split_address(peer_);
+  if (!target) return fail(target.error().message);
+  const std::string port = std::to_string(target->port);
+
+  // Asio looks names up one at a time on a thread of its own. A literal need not queue behind them.
+  ErrorCode not_literal;
+  const asio::ip::address literal = asio::ip::make_address(target->host, not_literal);
+  if (!not_literal) {
+    return connect(Tcp::resolver::results_type::create({literal, target->port}, target->host, port),
+                   kConnectTries);
+  }
+  timer_ = loop_.after(options_.connect_limit * kConnectTries,
+                       guarded([this] { fail("its name was not resolved in time"); }));
+  resolver_.async_resolve(Tcp::v4(), target->host, port, Tcp::resolver::numeric_service,
+                          guarded([this](ErrorCode problem, const auto& endpoints) {
+                            loop_.cancel(timer_);
+                            problem ? fail(problem.message()) : connect(endpoints, kConnectTries);
+                          }));
+}
+
+void Outbound::connect(const Tcp::resolver::results_type& endpoints, int tries_left) {
+  timer_ = loop_.after(options_.connect_limit, guarded([this] { reset(stream_); }));
+  asio::async_connect(stream_.lowest_layer(), endpoints,
+                      guarded([=, this](ErrorCode problem, const Tcp::endpoint&) {
+                        loop_.cancel(timer_);
+                        const bool timed_out = !stream_.lowest_layer().is_open();
+                        if (!problem && !timed_out) return begin_sending();
+                        if (!timed_out) return fail(problem.message());
+                        if (tries_left == 1) return fail("it did not answer");
+                        probe("net.retried_connect");
+                        connect(endpoints, tries_left - 1);
+                      }));
+}
+
+void Outbound::begin_sending() {
+  connected_ = true;
+  watch_for_silence(stream_, options_.silence_limit);
+  tune_for_sending(stream_, priority_);
+  // The peer answers only a goodbye, so this read is also how a dead connection shows itself.
+  stream_.async_read_some(asio::buffer(&confirmation_, 1), guarded([this](ErrorCode problem, std::size_t) {
+                            if (problem || !leaving_)
+                              return fail(problem ? problem.message() : "it is not a farsolve node");
+                            close();
+                            on_end_(false);
+                          }));
+  write();
+}
+
+bool Outbound::send(Packet packet) {
+  if (writer_.queued() > options_.queue_limit) return false;
+  push({FrameKind::packet, std::move(packet)});
+  return true;
+}
+
+void Outbound::say_goodbye() {
+  leaving_ = true;
+  push({FrameKind::goodbye});
+}
+
+void Outbound::push(Frame frame) {
+  writer_.push(std::move(frame));
+  // Writing on the next turn lets everything sent in this one share a system call.
+  if (connected_ && !std::exchange(writing_, true)) asio::post(loop_.context(), guarded([this] { write(); }));
+}
+
+void Outbound::write() {
+  writing_ = !writer_.empty();
+  if (!writing_) {
+    last_write_ = loop_.now();
+    return writer_.rest();
+  }
+  const auto [staged, slice, trailer] = writer_.next_batch();
+  const std::array pieces{asio::buffer(staged), asio::buffer(slice), asio::buffer(trailer)};
+  asio::async_write(stream_, pieces, as_much_as_possible, guarded([this](ErrorCode problem, std::size_t) {
+                      problem ? fail(problem.message()) : write();
+                    }));
+}
+
+void Outbound::fail(std::string_view why) {
+  probe(connected_ ? "net.lost_connection" : "net.could_not_connect");
+  spdlog::log(connected_ ? spdlog::level::info : spdlog::level::debug, "no connection to {}: {}", peer_, why);
+  reset(stream_);
+  close();
+  on_end_(true);
+}
+
+void Outbound::close() {
+  closed_ = true;
+  loop_.cancel(timer_);
+  resolver_.cancel();
+  ErrorCode ignored;
+  stream_.lowest_layer().close(ignored);
+}
+
+}  // namespace farsolve::net

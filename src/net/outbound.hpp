@@ -1,0 +1,70 @@
+#pragma once
+
+#include <memory>
+
+#include "net/frame.hpp"
+#include "net/stream.hpp"
+#include "net/tcp_network.hpp"
+
+namespace farsolve::net {
+
+// A connection that this node opens to a peer, and the packets waiting for it. It is used once:
+// whatever breaks it loses the queue, and the next packet starts a new one.
+class Outbound : public std::enable_shared_from_this<Outbound> {
+ public:
+  // Called once, and never from inside a call to this class.
+  using OnEnd = std::function<void(bool lossy)>;
+
+  Outbound(EventLoop& loop, const TcpOptions& options, Address peer, Priority priority, OnEnd on_end);
+
+  void start(const Address& own_address, Seconds delay);
+  // False if the queue is full.
+  bool send(Packet packet);
+  // Ends once the peer has confirmed that everything arrived. Send nothing afterwards.
+  void say_goodbye();
+  void close();  // no callback follows
+
+  bool idle_since(Instant moment) const { return connected_ && !writing_ && last_write_ <= moment; }
+
+ private:
+  // Wraps a completion handler: it keeps this alive, and does not run after close().
+  template <class Handler>
+  struct Guarded {
+    std::shared_ptr<Outbound> self;
+    Handler handler;
+
+    template <class... Results>
+    std::invoke_result_t<Handler&, Results&...> operator()(Results&&... results) {
+      if (!self->closed_) handler(results...);
+    }
+  };
+  template <class Handler>
+  Guarded<Handler> guarded(Handler handler) {
+    return {shared_from_this(), std::move(handler)};
+  }
+
+  void resolve();
+  void connect(const Tcp::resolver::results_type& endpoints, int tries_left);
+  void begin_sending();
+  void push(Frame frame);
+  void write();
+  void fail(std::string_view why);
+
+  EventLoop& loop_;
+  const TcpOptions options_;
+  const Address peer_;
+  const Priority priority_;
+  const OnEnd on_end_;
+  Tcp::resolver resolver_;
+  Stream stream_;
+  FrameWriter writer_;
+  Runtime::Timer timer_ = 0;
+  Instant last_write_;
+  char confirmation_ = 0;
+  bool connected_ = false;
+  bool writing_ = false;
+  bool leaving_ = false;
+  bool closed_ = false;
+};
+
+}  // namespace farsolve::net

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <utility>
+// Asio 1.74 uses <utility> without including it.
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
+
+#include "core/network.hpp"
+
+namespace farsolve::net {
+
+namespace asio = boost::asio;
+using Tcp = asio::ip::tcp;
+using ErrorCode = boost::system::error_code;
+
+using Socket = asio::basic_stream_socket<Tcp, asio::io_context::executor_type>;
+// Connections only read and write a Stream, and go through lowest_layer() for the rest, so that a TLS
+// stream can take its place.
+using Stream = Socket;
+
+// Makes the kernel give the connection up after `limit` without an acknowledgement, even when idle.
+void watch_for_silence(Stream& stream, Seconds limit);
+void tune_for_sending(Stream& stream, Priority priority);
+// Closes with a reset, so that the peer knows at once and nothing stale lingers.
+void reset(Stream& stream);
+
+}  // namespace farsolve::net

@@ -1,0 +1,208 @@
+#include "net/tcp_network.hpp"
+
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+
+#include <map>
+#include <set>
+
+#include "core/address.hpp"
+#include "core/probe.hpp"
+#include "net/inbound.hpp"
+#include "net/outbound.hpp"
+
+namespace farsolve::net {
+namespace {
+
+// After a failure, so that a stream of packets to a dead peer does not become a stream of connections.
+constexpr Seconds kRetryGap{0.05};
+constexpr Seconds kHelloLimit{60};
+
+using Acceptor = asio::basic_socket_acceptor<Tcp, asio::io_context::executor_type>;
+
+class TcpNetwork final : public Network {
+ public:
+  TcpNetwork(EventLoop& loop, Address address, TcpOptions options, Acceptor acceptor)
+      : loop_(loop), address_(std::move(address)), options_(options), acceptor_(std::move(acceptor)) {
+    accept();
+    sweep();
+  }
+
+  ~TcpNetwork() override {
+    loop_.cancel(sweep_timer_);
+    for (const auto& [id, outbound] : outbound_) outbound->close();
+    for (const auto& [id, inbound] : inbound_) inbound.connection->close();
+  }
+
+  const Address& address() const override { return address_; }
+  void attach(Receiver receiver) override { receiver_ = std::move(receiver); }
+
+  void send(const Address& to, Packet packet, Priority priority) override {
+    if (std::ssize(packet.header) > kLargestHeader || packet.payload.size() > kLargestPayload) {
+      spdlog::error("dropped a packet to {}: it is larger than a frame can be", to);
+      return report_loss(to);
+    }
+    if (to == address_) {
+      return loop_.post(
+          guarded([this, packet = std::move(packet)]() mutable { deliver(address_, std::move(packet)); }));
+    }
+    Route& route = routes_[priority][to];
+    if (!route.connection) open(to, priority, route);
+    if (route.connection->send(std::move(packet))) return;
+    probe("net.queue_overflowed");
+    report_loss(to);
+  }
+
+ private:
+  using Id = std::uint64_t;
+
+  struct Route {
+    Outbound* connection = nullptr;
+    Instant not_before;
+  };
+  struct Accepted {
+    std::shared_ptr<Inbound> connection;
+    Instant at;
+  };
+
+  // Wraps a callback so that it does not run once this is gone.
+  template <class Handler>
+  struct Guarded {
+    std::weak_ptr<void> alive;
+    Handler handler;
+
+    template <class... Results>
+    void operator()(Results&&... results) {
+      if (!alive.expired()) handler(std::forward<Results>(results)...);
+    }
+  };
+  template <class Handler>
+  Guarded<Handler> guarded(Handler handler) {
+    return {alive_, std::move(handler)};
+  }
+
+  void open(const Address& peer, Priority priority, Route& route) {
+    const Id id = next_id_++;
+    const auto connection =
+        std::make_shared<Outbound>(loop_, options_, peer, priority, [=, this](bool lossy) {
+          Route& current = routes_[priority][peer];
+          if (current.connection == outbound_.at(id).get()) current = {nullptr, loop_.now() + kRetryGap};
+          if (lossy) report_loss(peer);
+          outbound_.erase(id);
+        });
+    connection->start(address_, route.not_before - loop_.now());
+    route.connection = connection.get();
+    outbound_.emplace(id, connection);
+  }
+
+  void accept() {
+    acceptor_.async_accept(loop_.context(), guarded([this](ErrorCode problem, Socket socket) {
+                             if (problem) {
+                               probe("net.could_not_accept");
+                               loop_.after(kRetryGap, guarded([this] { accept(); }));
+                               return;
+                             }
+                             adopt(std::move(socket));
+                             accept();
+                           }));
+  }
+
+  void adopt(Socket socket) {
+    const Id id = next_id_++;
+    Inbound::Listener listener{
+        [this](const Address& from, Packet packet) { deliver(from, std::move(packet)); },
+        [this, id](std::optional<Address> lost) {
+          if (lost) report_loss(*lost);
+          inbound_.erase(id);
+        }};
+    const auto connection = std::make_shared<Inbound>(std::move(socket), std::move(listener));
+    inbound_.emplace(id, Accepted{connection, loop_.now()});
+    connection->start(options_.silence_limit);
+  }
+
+  void deliver(const Address& from, Packet packet) {
+    if (receiver_.on_packet) receiver_.on_packet(from, std::move(packet));
+  }
+
+  // On a later turn, so that send() never calls back, and once for a whole burst of losses.
+  void report_loss(const Address& peer) {
+    if (!unreported_.insert(peer).second) return;
+    loop_.post(guarded([this, peer] {
+      unreported_.erase(peer);
+      if (receiver_.on_loss) receiver_.on_loss(peer);
+    }));
+  }
+
+  // Closes idle connections, and those of strangers who never said hello.
+  void sweep() {
+    const Instant now = loop_.now();
+    for (auto& [priority, routes] : routes_) {
+      for (auto& [peer, route] : routes) {
+        if (!route.connection || !route.connection->idle_since(now - options_.idle_limit)) continue;
+        probe("net.closed_idle");
+        std::exchange(route.connection, nullptr)->say_goodbye();
+      }
+      std::erase_if(routes, [now](const auto& entry) {
+        return !entry.second.connection && entry.second.not_before < now;
+      });
+    }
+    const auto is_stranger = [now](const auto& entry) {
+      return !entry.second.connection->greeted() && now - entry.second.at > kHelloLimit;
+    };
+    for (const auto& entry : inbound_) {
+      if (is_stranger(entry)) entry.second.connection->close();
+    }
+    std::erase_if(inbound_, is_stranger);
+    sweep_timer_ = loop_.after(std::min(options_.idle_limit, kHelloLimit) / 4, [this] { sweep(); });
+  }
+
+  EventLoop& loop_;
+  const Address address_;
+  const TcpOptions options_;
+  Acceptor acceptor_;
+  Receiver receiver_;
+  Id next_id_ = 0;
+  std::map<Id, std::shared_ptr<Outbound>> outbound_;  // those saying goodbye too
+  std::map<Id, Accepted> inbound_;
+  std::map<Priority, std::map<Address, Route>> routes_;
+  std::set<Address> unreported_;
+  Runtime::Timer sweep_timer_ = 0;
+  const std::shared_ptr<void> alive_ = std::make_shared<char>();
+};
+
+// Four connections to each of a thousand peers is past the usual soft limit.
+void allow_many_descriptors() {
+  rlimit limit{};
+  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+Acceptor bound_acceptor(EventLoop& loop, const HostAndPort& address) {
+  Acceptor acceptor(loop.context(), Tcp::v4());
+  acceptor.set_option(Acceptor::reuse_address(true));
+  ErrorCode problem;
+  const auto literal = asio::ip::make_address_v4(address.host, problem);
+  if (!problem) acceptor.bind({literal, address.port}, problem);
+  // A name, or an address in front of a NAT. Any other problem shows itself again here.
+  if (problem) acceptor.bind({asio::ip::address_v4::any(), address.port});
+  acceptor.listen();
+  return acceptor;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Network>> listen_tcp(EventLoop& loop, const Address& address, TcpOptions options) {
+  const Result<HostAndPort> parts = split_address(address);
+  if (!parts) return parts.error();
+  allow_many_descriptors();
+  try {
+    Acceptor acceptor = bound_acceptor(loop, parts.value());
+    Address own = fmt::format("{}:{}", parts->host, acceptor.local_endpoint().port());
+    return {std::make_unique<TcpNetwork>(loop, std::move(own), options, std::move(acceptor))};
+  } catch (const boost::system::system_error& problem) {
+    return error(Code::unavailable, "cannot listen at {}: {}", address, problem.code().message());
+  }
+}
+
+}  // namespace farsolve::net

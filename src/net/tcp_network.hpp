@@ -1,0 +1,25 @@
+#pragma once
+
+#include <memory>
+
+#include "core/error.hpp"
+#include "core/event_loop.hpp"
+#include "core/network.hpp"
+
+namespace farsolve::net {
+
+struct TcpOptions {
+  // A connection whose data or probes go unacknowledged for this long is given up. A paused peer's
+  // kernel still acknowledges.
+  Seconds silence_limit{8};
+  Seconds connect_limit{6};  // for each of two tries
+  Seconds idle_limit{300};
+  Bytes queue_limit = kGiB;  // for each peer and priority
+};
+
+// The real Network. Each node opens its own connection to a peer, one for each priority, when it first
+// has something to send. It listens at `address` if that names one of this machine's IP addresses, and
+// otherwise on that port of all of them; port 0 picks a free one. Make, use and destroy it on the loop.
+Result<std::unique_ptr<Network>> listen_tcp(EventLoop& loop, const Address& address, TcpOptions options = {});
+
+}  // namespace farsolve::net
