@@ -17,8 +17,8 @@ constexpr double kBelowDiagonal = -0.99;
 std::unique_ptr<Example> wilkinson(Index n, Noise noise) {
   return with_random_solution(n, noise, [=](Index i, Row row) {
     std::fill_n(row.begin(), i, kBelowDiagonal);
-    row[i] = 1;
     row[n - 1] = noise.between(i, 0.5, 1);
+    row[i] = 1;  // in the last row too, or equilibration would double that row and make it the first pivot
   });
 }
 

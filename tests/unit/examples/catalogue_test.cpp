@@ -118,7 +118,7 @@ TEST(Catalogue, GivesTheSameBitsOnEveryMachine) {
     std::ranges::for_each(system.a, absorb);
     std::ranges::for_each(system.b, absorb);
   }
-  EXPECT_EQ(fingerprint, 139180481822606076u);
+  EXPECT_EQ(fingerprint, 9867118139069744233u);
 }
 
 }  // namespace
