@@ -31,3 +31,4 @@ if(cli_sources)
 endif()
 
 add_subdirectory(tests)
+add_subdirectory(bench)

@@ -27,8 +27,13 @@ struct RemoteSystem {
   std::function<Matrix<double>(Op, View<const double> b)> solve;
   // All n rows, from the stored input.
   std::function<Products(View<const double> x)> multiply;
-  // Runs both, perhaps overlapping their waits.
+  // Runs both, perhaps overlapping their waits. Each may call solve.
   std::function<void(std::function<void()>, std::function<void()>)> both;
+  // Runs arithmetic that may take a large part of a second and makes none of the calls above.
+  std::function<void(std::function<void()>)> compute = [](const std::function<void()>& work) { work(); };
+
+  Index n() const { return std::ssize(scaling.row_exponents); }
+  bool low_precision() const { return factor_roundoff > kEpsilon; }
 };
 
 enum class Verdict {
@@ -53,5 +58,8 @@ struct Answer {
 
 // Solves, refines, estimates the condition and applies the gate to the very x that it returns.
 Answer find_answer(const RemoteSystem& system, View<const double> b);
+
+// What to tell the engineer about a singular matrix, given a clause that says how it showed.
+std::string singular_reason(std::string_view evidence);
 
 }  // namespace farsolve::numeric

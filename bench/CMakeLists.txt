@@ -1,0 +1,3 @@
+file(GLOB numeric_sources CONFIGURE_DEPENDS numeric/*.cpp)
+add_executable(numeric_bench ${numeric_sources})
+target_link_libraries(numeric_bench PRIVATE numeric examples CLI11::CLI11)

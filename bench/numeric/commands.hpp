@@ -1,0 +1,25 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "core/units.hpp"
+
+namespace farsolve::bench {
+
+struct Cases {
+  std::vector<std::string> families{"random", "dam"};
+  std::vector<Index> sizes{2000};
+  std::vector<Index> widths{256};
+  Index groups = 16;
+  Index run = 8;
+  std::uint64_t seed = 1;
+  bool fp32 = false;
+};
+
+// Each prints a table as CSV.
+void time_kernels();
+void measure_growth(const Cases& cases);
+void measure_answers(const Cases& cases);
+
+}  // namespace farsolve::bench

@@ -1,0 +1,230 @@
+// The verdict on a set of factors: first on the matrix, then on each right-hand side.
+#include "numeric/answer.hpp"
+
+#include <random>
+
+#include "core/probe.hpp"
+#include "numeric/condition.hpp"
+#include "numeric/refinement.hpp"
+
+namespace farsolve::numeric {
+namespace {
+
+constexpr Bytes kBatchBytes = 32 * kMiB;
+constexpr Index kMinBatch = 8;
+
+// LAPACK's threshold: the inverse of FP64's unit round-off.
+constexpr double kSingularCondition = 2 / kEpsilon;
+constexpr double kWarningError = 1e-6;
+
+// As small as sound FP64 factors get it. Lesser ones must reach the tolerable error, or make way.
+constexpr Refinement::Goal kLoadGoal{&Errors::unguarded, 3 * kEpsilon, 8 * kEpsilon};
+// If uᵀS = 0 for a unit vector u, no y brings ‖c − Sy‖₂ under |uᵀc|. For the probe's random c, the
+// chance that this is under the target is about the target.
+constexpr Refinement::Goal kProbeGoal{&Errors::residual, 1e-7, 1e-7};
+
+// A right-hand side that has nothing to do with the matrix, so that a singular system cannot satisfy it.
+Refinement make_probe(Index n) {
+  std::mt19937_64 random(2);
+  Trial trial{.c = Vector(n), .y = Vector(n)};
+  for (double& entry : trial.c) entry = double(std::int64_t(random())) * 0x1p-63;
+  return {std::move(trial), kProbeGoal};
+}
+
+class Search {
+ public:
+  Search(const RemoteSystem& system, View<const double> b) : system_(system), gate_(system), b_(b) {}
+
+  Answer run() {
+    system_.compute([&] { list_loads(); });
+    const Index batch_size = std::max(kMinBatch, kBatchBytes / (b_.rows * Index(sizeof(double))));
+    std::span<const Index> rest = loads_;
+    for (bool first = true; solved() && (first || !rest.empty()); first = false) {
+      const auto columns = rest.first(std::min(batch_size, std::ssize(rest)));
+      rest = rest.subspan(columns.size());
+      solve_batch(columns, first);
+    }
+    if (solved()) warn_of_few_digits();
+    return answer_;
+  }
+
+ private:
+  bool solved() const { return answer_.verdict == Verdict::solved; }
+  std::span<double> x(Index k) const { return std::span(answer_.x.column(k), b_.rows); }
+
+  void refuse(Verdict verdict, std::string reason) {
+    answer_.verdict = verdict;
+    answer_.reason = std::move(reason);
+    answer_.x = {};
+  }
+
+  // The columns of b that are not zero; the others' x stays zero.
+  void list_loads() {
+    answer_.x = Matrix<double>::zeros(b_.rows, b_.cols);
+    for (Index k = 0; k < b_.cols; ++k) {
+      const double largest = max_abs(b_.col_range(k, k + 1));
+      if (largest == kInfinity) {
+        return refuse(Verdict::unrepresentable,
+                      fmt::format("Right-hand side {} holds a NaN or an infinity. Check the loads.", k));
+      }
+      if (largest > 0) loads_.push_back(k);
+    }
+  }
+
+  void solve_batch(std::span<const Index> columns, bool first) {
+    std::vector<Refinement> batch;
+    system_.compute([&] {
+      for (const Index k : columns)
+        batch.emplace_back(gate_.scale(std::span(b_.column(k), b_.rows)), kLoadGoal);
+      if (first) batch.push_back(make_probe(b_.rows));
+    });
+    const auto refine = [&] { Refinement::refine(system_, gate_, batch); };
+    if (first) {
+      system_.both(refine, [&] { inverse_ = estimate_inverse_norms(system_); });
+      judge_matrix(batch.back());
+    } else {
+      refine();
+    }
+    for (const Refinement& refinement : batch) {
+      answer_.refinement_steps = std::max(answer_.refinement_steps, std::ssize(refinement.steps()) - 1);
+    }
+    for (std::size_t k = 0; solved() && k < columns.size(); ++k)
+      judge_load(columns[k], batch[k].best().errors);
+    if (solved()) deliver(columns, batch);
+  }
+
+  void judge_matrix(const Refinement& probe_case) {
+    const Refinement::Step &first = probe_case.steps().front(), &best = probe_case.best();
+    const bool certified = best.errors.residual <= kProbeGoal.target;
+    // The estimates are of the factors' inverse. Refinement shows how much larger the matrix's is.
+    if (certified && best.size > first.size) {
+      inverse_.scaled *= best.size / first.size;
+      inverse_.unscaled *= best.size / first.size;
+    }
+    const double condition = answer_.condition_estimate = system_.scaling.norm1 * inverse_.scaled;
+
+    // Only factors that belong to a matrix within round-off of S say anything about S. And a random
+    // right-hand side is all but sure to feel a huge inverse, so an estimate that it does not bear out is
+    // damage.
+    const double error = first.errors.scaled_normwise;
+    sound_ = error <= 4 * double(b_.rows + 4) * std::max(system_.factor_roundoff, kEpsilon / 2) &&
+             inverse_.scaled <= 1e6 * first.size;
+    if (certified && condition < kSingularCondition) return;
+
+    if (system_.low_precision() && (sound_ || error == kInfinity)) {
+      refuse(Verdict::ill_conditioned,
+             fmt::format("Low-precision factors cannot tell this matrix from a singular one (its condition "
+                         "number is at least {:.0e}). It needs FP64.",
+                         condition));
+    } else if (error == kInfinity) {
+      refuse(Verdict::inaccurate,
+             "Solving with the factors overflowed. If every attempt ends so, the matrix is "
+             "singular: check the model for missing supports and duplicated elements.");
+    } else if (!sound_) {
+      refuse(Verdict::inaccurate,
+             fmt::format("The factors do not reproduce the matrix (backward error {:.1e}): "
+                         "their elements grew too much, or they were damaged.",
+                         error));
+    } else if (condition >= kSingularCondition || !settles(probe_case)) {
+      refuse(Verdict::singular, singular_reason(fmt::format(
+                                    "its condition number after scaling is at least {:.0e}", condition)));
+    }
+  }
+
+  // A singular matrix's factors are nonsingular by their rounding errors alone, which can put the
+  // estimate just under the threshold. Then each correction is as large as the solution.
+  static bool settles(const Refinement& probe_case) {
+    const std::vector<Refinement::Step>& steps = probe_case.steps();
+    return std::all_of(steps.begin() + 1, steps.end(),
+                       [&](const Refinement::Step& step) { return step.correction <= steps[0].size / 4; });
+  }
+
+  void judge_load(Index column, const Errors& errors) {
+    const bool best_possible = sound_ && !system_.low_precision();
+    if (gate_.passes(errors) && (best_possible || errors.unguarded <= kLoadGoal.tolerable)) return;
+    refuse(Verdict::inaccurate,
+           fmt::format("Refinement of right-hand side {} stopped at a backward error of {:.1e} ({:.1e} "
+                       "componentwise), which is not accurate enough.",
+                       column, errors.normwise, errors.unguarded));
+  }
+
+  // Unscaling is exact unless x leaves FP64's range. Then the rounded x must pass the gate itself.
+  void deliver(std::span<const Index> columns, std::span<Refinement> batch) {
+    std::vector<Trial*> rounded;
+    system_.compute([&] {
+      for (std::size_t k = 0; k < columns.size(); ++k) {
+        if (gate_.unscale(batch[k].trial(), x(columns[k]))) {
+          report(batch[k].best().errors);
+        } else {
+          rounded.push_back(&batch[k].trial());
+        }
+      }
+    });
+    if (rounded.empty()) return;
+    probe("numeric.x_left_range");
+    for (const Measurement& measurement : gate_.measure(rounded)) {
+      if (!gate_.passes(measurement.errors)) {
+        return refuse(Verdict::unrepresentable,
+                      "The solution is too large or too small for FP64 (about 1e-308 to "
+                      "1e308). Choose other units for the unknowns or the loads.");
+      }
+      report(measurement.errors);
+    }
+    system_.compute([&] {
+      for (std::size_t k = 0; k < columns.size(); ++k) gate_.unscale(batch[k].trial(), x(columns[k]));
+    });
+  }
+
+  void report(const Errors& errors) {
+    const Wide forward =
+        std::min<Wide>(inverse_.unscaled * errors.perturbation, std::numeric_limits<double>::max());
+    answer_.backward_error = std::max(answer_.backward_error, errors.normwise);
+    answer_.componentwise_error = std::max(answer_.componentwise_error, errors.componentwise);
+    answer_.forward_error_estimate = std::max(answer_.forward_error_estimate, double(forward));
+  }
+
+  void warn_of_few_digits() {
+    const double error = answer_.forward_error_estimate, condition = answer_.condition_estimate;
+    if (error <= kWarningError) return;
+    const int digits = int(-std::log10(error));
+    const std::string trust =
+        digits < 1 ? "Possibly no digit" : fmt::format("Only about {} of the 16 digits", digits);
+    const std::string cause =
+        condition * kEpsilon * 1000 >= error
+            ? fmt::format(
+                  "the matrix is ill-conditioned (about {:.0e} after scaling). Look for weak supports, very "
+                  "thin parts and nearly coincident elements",
+                  condition)
+            : "some unknowns barely affect the equations, beside the others. Check their units and how they "
+              "are held";
+    answer_.warning = fmt::format(
+        "{} of x's largest entries can be trusted, although x fits the equations: {}.", trust, cause);
+  }
+
+  const RemoteSystem& system_;
+  const Gate gate_;
+  View<const double> b_;
+  std::vector<Index> loads_;
+  InverseNorms inverse_;
+  bool sound_ = false;  // the factors are as good as their precision allows
+  Answer answer_{.verdict = Verdict::solved};
+};
+
+}  // namespace
+
+Answer find_answer(const RemoteSystem& system, View<const double> b) {
+  require(b.rows == system.n() && b.rows > 0, "b has a row for each equation");
+  return Search(system, b).run();
+}
+
+std::string singular_reason(std::string_view evidence) {
+  return fmt::format(
+      "The matrix is singular to working precision ({}), so the system has no unique solution. Check the "
+      "model "
+      "for missing supports that let a part move freely, for duplicated or coincident elements, and for "
+      "boundary "
+      "conditions that fix no reference value.",
+      evidence);
+}
+
+}  // namespace farsolve::numeric

@@ -1,0 +1,59 @@
+#include "numeric/local_system.hpp"
+
+#include <memory>
+#include <numeric>
+
+namespace farsolve::numeric {
+namespace {
+
+template <class To, class From>
+Matrix<To> converted(View<const From> a) {
+  Matrix<To> result(a.rows, a.cols);
+  for (Index j = 0; j < a.cols; ++j) std::copy_n(a.column(j), a.rows, result.column(j));
+  return result;
+}
+
+}  // namespace
+
+template <Scalar T>
+Matrix<T> scaled_matrix(const Scaling& scaling, RowBlock a) {
+  std::vector<Index> columns(a.n);
+  std::iota(columns.begin(), columns.end(), 0);
+  Matrix<T> s(a.n, a.n);
+  scaled_columns<T>(scaling, 0, a, columns, s);
+  return s;
+}
+
+Scaling scaling_of(RowBlock a) {
+  Survey survey(a.n);
+  survey.add(0, a);
+  return survey.scaling();
+}
+
+template <Scalar T>
+RemoteSystem local_system(RowBlock a, Index d, const Dealing& dealing) {
+  const Scaling scaling = scaling_of(a);
+  const auto lu = std::make_shared<ReferenceLu<T>>(scaled_matrix<T>(scaling, a), d, dealing);
+  const auto solve = [lu](Op op, View<const double> b) {
+    const Matrix<T> x = converted<T, double>(b);
+    lu->solve(op, x);
+    return converted<double, T>(x);
+  };
+  const auto multiply = [scaling, a](View<const double> x) {
+    const Products products{{a.n, x.cols}, {a.n, x.cols}};
+    multiply_rows(scaling, 0, a, x, products.signed_sum, products.absolute_sum);
+    return products;
+  };
+  const auto in_turn = [](const std::function<void()>& first, const std::function<void()>& second) {
+    first();
+    second();
+  };
+  return {scaling, std::numeric_limits<T>::epsilon() / 2, solve, multiply, in_turn};
+}
+
+template Matrix<float> scaled_matrix(const Scaling&, RowBlock);
+template Matrix<double> scaled_matrix(const Scaling&, RowBlock);
+template RemoteSystem local_system<float>(RowBlock, Index, const Dealing&);
+template RemoteSystem local_system<double>(RowBlock, Index, const Dealing&);
+
+}  // namespace farsolve::numeric

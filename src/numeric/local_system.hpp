@@ -1,0 +1,19 @@
+#pragma once
+
+#include "numeric/answer.hpp"
+#include "numeric/reference.hpp"
+
+namespace farsolve::numeric {
+
+// The whole of S = R·A·C in one matrix.
+template <Scalar T>
+Matrix<T> scaled_matrix(const Scaling& scaling, RowBlock a);
+
+Scaling scaling_of(RowBlock a);
+
+// A system that lies in this process's memory, factored in precision T by the reference LU. `a` must outlive
+// it.
+template <Scalar T>
+RemoteSystem local_system(RowBlock a, Index d, const Dealing& dealing);
+
+}  // namespace farsolve::numeric

@@ -1,0 +1,139 @@
+#include "numeric/refinement.hpp"
+
+#include <numeric>
+
+namespace farsolve::numeric {
+namespace {
+
+constexpr Index kMaxSteps = 40;
+constexpr Bytes kDirectionBytes = 256 * kMiB;
+// GCR stands still while it finds the few directions in which the factors are far off.
+constexpr Index kLowPrecisionPatience = 4;
+
+double dot(const Vector& a, const Vector& b) {
+  return std::transform_reduce(a.begin(), a.end(), b.begin(), 0.0);
+}
+
+double norm1(const Vector& a) {
+  return std::transform_reduce(a.begin(), a.end(), 0.0, std::plus(), [](double v) { return std::abs(v); });
+}
+
+void add_multiple(Vector& y, double factor, const Vector& x) {
+  for (std::size_t i = 0; i < y.size(); ++i) y[i] += factor * x[i];
+}
+
+}  // namespace
+
+Refinement::Refinement(Trial trial, Goal goal) : trial_(std::move(trial)), goal_(goal), residual_(trial_.c) {}
+
+void Refinement::refine(const RemoteSystem& system, const Gate& gate, std::span<Refinement> batch) {
+  const Index n = system.n(), patience = system.low_precision() ? kLowPrecisionPatience : 1;
+  std::vector<Refinement*> active;
+  for (Refinement& refinement : batch) active.push_back(&refinement);
+
+  while (!active.empty()) {
+    const Matrix<double> residuals(n, std::ssize(active));
+    system.compute([&] {
+      for (Index k = 0; k < residuals.cols; ++k) active[k]->write_residual(residuals.column(k));
+    });
+    const Matrix<double> corrections = system.solve(Op::plain, residuals);  // δy = F⁻¹·r
+    require(corrections.rows == n && corrections.cols == residuals.cols, "a solve keeps the shape");
+    std::vector<Trial*> trials;
+    system.compute([&] {
+      for (Index k = 0; k < residuals.cols; ++k) {
+        active[k]->correct(corrections.column(k));  // y += δy
+        trials.push_back(&active[k]->trial_);
+      }
+    });
+    std::vector<Measurement> measurements = gate.measure(trials);  // r = c − S·y
+    system.compute([&] {
+      const Index depth = system.low_precision() ? kDirectionBytes / (2 * residuals.buffer().size()) : 0;
+      for (Index k = 0; k < residuals.cols; ++k) {
+        active[k]->record(measurements[k], gate);
+        if (active[k]->finished(patience)) {
+          active[k]->directions_.clear();
+          active[k]->trial_.y = std::move(active[k]->best_y_);
+          active[k] = nullptr;
+        } else {
+          active[k]->accelerate(std::move(measurements[k].residual), depth);
+        }
+      }
+      std::erase(active, nullptr);
+    });
+  }
+}
+
+// Scaled to about 1, since residuals soon fall out of FP32's range.
+void Refinement::write_residual(double* out) {
+  const Index n = std::ssize(residual_);
+  const double largest = max_abs<double>({residual_.data(), n, 1, n});
+  residual_unit_ = power_of_two(std::clamp(std::ilogb(largest), -1022, 1022));
+  for (Index i = 0; i < n; ++i) out[i] = residual_[i] / residual_unit_;
+}
+
+void Refinement::correct(const double* correction) {
+  correction_.assign(correction, correction + residual_.size());
+  for (double& entry : correction_) entry *= residual_unit_;
+  add_multiple(trial_.y, 1, correction_);
+}
+
+void Refinement::record(const Measurement& measurement, const Gate& gate) {
+  // Among iterates that need the gate's guard, the guarded error decides.
+  const auto rank = [&](const Errors& errors) {
+    const bool guarded = goal_.measure == &Errors::unguarded && errors.unguarded > gate.bound();
+    return guarded ? std::pair(kInfinity, errors.componentwise) : std::pair(errors.*goal_.measure, 0.0);
+  };
+  steps_.push_back({measurement.errors, norm1(correction_), norm1(trial_.y)});
+  if (steps_.size() == 1 || rank(measurement.errors) < rank(best().errors)) {
+    best_ = steps_.size() - 1;
+    best_y_ = trial_.y;
+  }
+}
+
+void Refinement::accelerate(Vector residual, Index depth) {
+  Direction latest{std::move(correction_), std::move(residual_)};
+  residual_ = std::move(residual);
+  if (depth == 0 || steps_.size() == 1) return;
+
+  add_multiple(latest.image, -1, residual_);  // S·δy = r before − r after
+  const double whole = dot(latest.image, latest.image);
+  while (std::ssize(directions_) >= depth) directions_.pop_front();
+  for (const Direction& earlier : directions_) {
+    const double overlap = dot(earlier.image, latest.image);
+    add_multiple(latest.image, -overlap, earlier.image);
+    add_multiple(latest.dy, -overlap, earlier.dy);
+  }
+  // If next to nothing of it is new, that remainder is rounding noise.
+  if (const double fresh = dot(latest.image, latest.image); fresh > 1e-12 * whole) {
+    const double factor = 1 / std::sqrt(fresh);
+    for (double& entry : latest.image) entry *= factor;
+    for (double& entry : latest.dy) entry *= factor;
+    directions_.push_back(std::move(latest));
+  }
+  for (const Direction& direction : directions_) {
+    const double share = dot(direction.image, residual_);
+    add_multiple(residual_, -share, direction.image);
+    add_multiple(trial_.y, share, direction.dy);
+  }
+}
+
+// Whether the last `span` steps halved the measure once each, on average.
+bool Refinement::gaining(double Errors::*measure, Index span) const {
+  const Index count = std::ssize(steps_);
+  if (count <= span) return true;
+  double before = kInfinity, after = kInfinity;
+  for (Index k = 0; k < count; ++k) {
+    double& least = k < count - span ? before : after;
+    least = std::min(least, steps_[k].errors.*measure);
+  }
+  return after < std::ldexp(before, -int(span));
+}
+
+bool Refinement::finished(Index patience) const {
+  const double error = best().errors.*goal_.measure;
+  if (error <= goal_.target || (error <= goal_.tolerable && !gaining(goal_.measure, 1))) return true;
+  if (std::ssize(steps_) == kMaxSteps || steps_.back().errors.residual == kInfinity) return true;
+  return !gaining(goal_.measure, patience) && !gaining(&Errors::residual, patience);
+}
+
+}  // namespace farsolve::numeric

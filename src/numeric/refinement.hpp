@@ -1,0 +1,59 @@
+#pragma once
+
+#include <deque>
+
+#include "numeric/gate.hpp"
+
+namespace farsolve::numeric {
+
+// Iterative refinement of one right-hand side: y ← y + F⁻¹·(c − S·y), where F is what the factors
+// multiply out to. With low-precision factors, each step starts from the combination of earlier ones
+// with the least residual. That is GCR, the equal of GMRES, and costs no further solve or product.
+class Refinement {
+ public:
+  struct Goal {
+    double Errors::*measure;
+    double target;     // stop here
+    double tolerable;  // stop here unless the last step gained
+  };
+  struct Step {
+    Errors errors;
+    double correction;  // ‖δy‖₁
+    double size;        // ‖y‖₁ afterwards
+  };
+
+  Refinement(Trial trial, Goal goal);
+
+  // The iterate that measured best, once refine() has returned.
+  Trial& trial() { return trial_; }
+  const Step& best() const { return steps_.at(best_); }
+  const std::vector<Step>& steps() const { return steps_; }
+
+  // Takes all of them as far as they will go, with one solve and one product a step between them.
+  static void refine(const RemoteSystem& system, const Gate& gate, std::span<Refinement> batch);
+
+ private:
+  // S·dy = image, and the images are orthonormal.
+  struct Direction {
+    Vector dy, image;
+  };
+
+  void write_residual(double* out);
+  void correct(const double* correction);
+  void record(const Measurement& measurement, const Gate& gate);
+  void accelerate(Vector residual, Index depth);
+  bool finished(Index patience) const;
+  bool gaining(double Errors::*measure, Index span) const;
+
+  Trial trial_;
+  Goal goal_;
+  Vector residual_;  // of trial_.y, before the next correction
+  double residual_unit_ = 1;
+  Vector correction_;
+  std::deque<Direction> directions_;
+  std::vector<Step> steps_;
+  std::size_t best_ = 0;
+  Vector best_y_;
+};
+
+}  // namespace farsolve::numeric
