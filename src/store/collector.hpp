@@ -1,0 +1,50 @@
+#pragma once
+
+#include "store/peers.hpp"
+#include "store/shelf.hpp"
+
+namespace farsolve::store {
+
+using AskRetention = std::function<Result<Retention>(const std::string& bucket)>;
+
+// Gives this worker's disk space back. Every worker holds some of every bucket, so each asks about a
+// bucket only rarely, and the first to learn of a change tells the others to ask now.
+// Nothing is dropped on a hint or on a remembered answer: only on a fresh one, with no write since.
+class Collector {
+ public:
+  Collector(Runtime& runtime, Rpc& rpc, Peers& peers, Disk& disk, Shelf& shelf, AskRetention retention);
+
+  Bytes evictable() const;
+
+ private:
+  struct Verdict {
+    std::optional<Retention> retention;
+    Index version = 0;  // of the bucket when it was given
+    Instant asked_at{};
+    Instant due{};
+    bool hinted = false;
+  };
+
+  void collect();
+  void evict(Shelf::Portion portion, Bytes wanted_free);
+  bool is_worth_asking(const std::string& bucket, const Shelf::BucketState& state, Shelf::Portion portion);
+  // Drops the bucket if that is the answer. Returns the answer.
+  std::optional<Retention> ask(const std::string& bucket, const Shelf::BucketState& state);
+  Seconds interval(const Shelf::BucketState& state);
+  Bytes room_asked_for() const;
+
+  Runtime& runtime_;
+  Peers& peers_;
+  Disk& disk_;
+  Shelf& shelf_;
+  AskRetention retention_;
+  std::map<std::string, Verdict> verdicts_;
+  Index workers_ = 1;
+  Instant next_routine_ask_{};
+  Bytes room_ = 0;
+  Instant room_until_{};
+  std::vector<Rpc::Registration> listeners_;
+  Scope scope_;
+};
+
+}  // namespace farsolve::store

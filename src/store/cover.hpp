@@ -1,0 +1,63 @@
+#pragma once
+
+#include <bitset>
+#include <map>
+#include <set>
+
+#include "store/erasure.hpp"
+#include "store/piece.hpp"
+#include "store/roster.hpp"
+
+namespace farsolve::store {
+
+// Exactly who holds what of one block.
+struct Placement {
+  struct Copy {
+    bool home = false;
+    Bytes wan_bytes = 0;
+  };
+  std::map<std::string, Copy> copies;
+  std::map<std::string, std::set<Shape>> fragments;
+
+  void add(const std::string& worker, Shape shape, const Label& label);
+};
+
+// What a block's pieces are worth, in a size that does not grow with the number of workers.
+class Cover {
+ public:
+  Cover() = default;
+  Cover(const Placement& placement, const Roster& roster);
+
+  void add_copy(const Member& worker, Placement::Copy copy);
+  // Call it worker by worker, and not for those with a whole copy. Returns whether the fragment adds
+  // to the tolerance: one per worker does, if its number is new and the worker is not draining.
+  bool add_fragment(const Member& worker, Shape shape);
+
+  bool is_readable() const;
+  // Any this many workers may be lost: copies + fragments − needed, for the best code. At least −1.
+  Index tolerance() const;
+  bool has_its_copies(const Roster& roster) const;
+  bool is_protected(const Roster& roster) const;
+  // Also true while the block is protected but most of its slack has gone.
+  bool needs_repair(const Roster& roster) const;
+
+  std::vector<std::string> holders() const;  // the home copy's first
+  std::vector<std::string> sites() const;    // sorted
+  Bytes wan_bytes() const { return wan_bytes_; }
+
+ private:
+  struct Code {
+    int needed = 0;
+    std::bitset<kCodeWidth> present;
+    std::bitset<kCodeWidth> counted;
+    const Member* last_counted = nullptr;
+  };
+
+  Index staying_copies() const;
+
+  std::vector<const Member*> holders_;  // point into a Roster
+  std::vector<Code> codes_;
+  Bytes wan_bytes_ = 0;
+};
+
+}  // namespace farsolve::store

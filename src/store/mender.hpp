@@ -1,0 +1,33 @@
+#pragma once
+
+#include "store/fetch.hpp"
+#include "store/spread.hpp"
+#include "store/survey.hpp"
+
+namespace farsolve::store {
+
+// Brings blocks back to full protection. Each is mended by a worker that holds it, so that the work
+// spreads over the cluster and the block itself need not travel first.
+class Mender {
+ public:
+  enum class Pace { full_speed, throttled };
+
+  Mender(Rpc& rpc, Peers& peers, Fetcher& fetcher, Spreader& spreader);
+
+  // Tries all of `blocks`, which are in `survey`, the weakest first. Returns the last failure.
+  Status mend_all(std::vector<BlockId> blocks, const Survey& survey, Pace pace);
+
+ private:
+  Status order(const BlockId& id, const Survey& survey, Pace pace);
+  // Returns the bytes that it moved.
+  Bytes mend(const BlockId& id);
+
+  Peers& peers_;
+  Fetcher& fetcher_;
+  Spreader& spreader_;
+  Semaphore throttled_turns_{1};
+  Semaphore turns_{3};
+  Rpc::Registration service_;
+};
+
+}  // namespace farsolve::store

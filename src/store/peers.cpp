@@ -1,0 +1,147 @@
+#include "store/peers.hpp"
+
+#include <algorithm>
+
+#include "core/probe.hpp"
+
+namespace farsolve::store {
+namespace {
+
+constexpr Seconds kPingAfter{0.5};
+constexpr Seconds kPingPatience{1};
+constexpr Seconds kMemory{15};
+// What a worker that is remembered as silent gets to show that it is back.
+constexpr Seconds kRoundTrip{0.3};
+constexpr Seconds kLongestAnswer{15};
+constexpr Seconds kLeastSlow{3};
+
+}  // namespace
+
+Peers::Peers(Runtime& runtime, Rpc& rpc, const Directory& directory, const Settings& settings)
+    : runtime_(runtime),
+      rpc_(rpc),
+      directory_(directory),
+      failure_timeout_(settings.failure_timeout_s),
+      scope_(runtime) {}
+
+std::shared_ptr<const Roster> Peers::roster() const {
+  std::vector<Member> workers = directory_.workers();
+  for (Member& worker : workers) {
+    if (worker.live) continue;
+    const auto contact = contacts_.find(worker.name);
+    worker.live =
+        worker.name == self().name || (contact != contacts_.end() && !contact->second.unanswered_at &&
+                                       within(contact->second.heard_at, failure_timeout_));
+  }
+  return std::make_shared<const Roster>(std::move(workers));
+}
+
+std::shared_ptr<const Roster> Peers::confirmed_roster() {
+  const auto listed = roster();
+  const auto& workers = listed->workers();
+  if (2 * std::ranges::count(workers, true, &Member::live) > std::ssize(workers)) return listed;
+  probe("store.roll_call");
+  for (const Member& worker : workers) {
+    if (!worker.live) ping(worker);
+  }
+  const auto is_settled = [&](const Member& worker) {
+    return worker.live || !contacts_[worker.name].pinging;
+  };
+  const auto is_known = [&](const Member& worker) {
+    return is_settled(worker) || within(contacts_[worker.name].unanswered_at, kMemory);
+  };
+  pinged_.wait_for(kRoundTrip, [&] { return std::ranges::all_of(workers, is_settled); });
+  pinged_.wait_for(kPingPatience, [&] { return std::ranges::all_of(workers, is_known); });
+  return roster();
+}
+
+bool Peers::within(const std::optional<Instant>& event, Seconds age) const {
+  return event && runtime_.now() - *event < age;
+}
+
+bool Peers::is_silent(const Member& worker) {
+  const auto contact = contacts_.find(worker.name);
+  if (contact == contacts_.end() || !within(contact->second.unanswered_at, kMemory)) return false;
+  ping(worker);
+  return true;
+}
+
+bool Peers::has_fallen_silent(const Member& worker) {
+  if (!within(contacts_[worker.name].heard_at, kPingAfter)) ping(worker);
+  return is_silent(worker);
+}
+
+bool Peers::is_slow(const Member& worker) const {
+  const auto contact = contacts_.find(worker.name);
+  return contact != contacts_.end() && within(contact->second.slow_at, kMemory);
+}
+
+void Peers::note_slow(const Member& worker) {
+  probe("store.slow_holder");
+  contacts_[worker.name].slow_at = runtime_.now();
+}
+
+void Peers::note_transfer(Seconds duration) {
+  constexpr double kWeight = 0.05;
+  usual_transfer_ += kWeight * (duration - usual_transfer_);
+}
+
+Seconds Peers::slow_after() const { return kLeastSlow + 4 * usual_transfer_; }
+
+void Peers::note_heard(const std::string& name) {
+  Contact& contact = contacts_[name];
+  contact.heard_at = runtime_.now();
+  contact.unanswered_at.reset();
+}
+
+void Peers::ping(const Member& worker) {
+  Contact& contact = contacts_[worker.name];
+  if (worker.name == self().name || contact.pinging || within(contact.unanswered_at, kGlance)) return;
+  contact.pinging = true;
+  scope_.spawn([this, worker, &contact] {
+    const Instant start = now();
+    const bool answered = call<pb::StoreDone>(worker, pb::StorePing(), kPingPatience).ok();
+    // A wait far past its limit means that we were paused ourselves, which says nothing of the peer.
+    const bool we_stalled = now() - start > 1.5 * kPingPatience;
+    if (!answered && !we_stalled && !within(contact.heard_at, now() - start)) {
+      if (!contact.unanswered_at) probe("store.peer_fell_silent");
+      contact.unanswered_at = now();
+    }
+    contact.pinging = false;
+    pinged_.notify();
+  });
+}
+
+void Peers::fail_once_silent(const Member& worker) {
+  do {
+    sleep_for(kRoundTrip);
+  } while (!has_fallen_silent(worker));
+  throw Failure(error(Code::unavailable, "worker {} does not answer", worker.name));
+}
+
+void Peers::call_each(const std::vector<Member>& workers, Wait wait,
+                      const std::function<bool(const Member&, Seconds)>& call_one) {
+  const Instant start = now();
+  std::vector<bool> ended(workers.size());
+  Index open = std::ssize(workers);
+  bool enough = false;
+  Signal changed;
+  Scope calls;
+  for (std::size_t i = 0; i < workers.size(); ++i) {
+    calls.spawn([&, i] {
+      if (call_one(workers[i], kLongestAnswer + failure_timeout_)) enough = true;
+      ended[i] = true;
+      --open;
+      changed.notify();
+    });
+  }
+  while (!changed.wait_for(kRoundTrip, [&] { return enough || open == 0; })) {
+    bool hopeful = wait == Wait::for_failure_timeout && now() - start < failure_timeout_;
+    for (std::size_t i = 0; i < workers.size(); ++i) {
+      if (!ended[i] && !has_fallen_silent(workers[i])) hopeful = true;
+    }
+    if (!hopeful) return;
+  }
+}
+
+}  // namespace farsolve::store

@@ -1,0 +1,187 @@
+#include "store/plan.hpp"
+
+#include <algorithm>
+
+namespace farsolve::store {
+namespace {
+
+using Workers = std::vector<const Member*>;
+
+// A record takes a page anyway, so smaller fragments would save nothing.
+constexpr Bytes kSmallFragment = 4 * kKiB;
+// A put waits for more workers rather than store more than this many times the block in fragments.
+constexpr Index kMostExpansion = 5;
+
+// Fractions of 2^64. Multiples of an irrational fall evenly whatever the indices' stride, and
+// `index % workers` does not: a site sees only every fourth index.
+constexpr std::uint64_t kGoldenRatio = 0x9e3779b97f4a7c15;
+constexpr std::uint64_t kRootOfTwo = 0x6a09e667f3bcc909;
+constexpr std::uint64_t kRootOfThree = 0xbb67ae8584caa73b;
+
+Index pick(const BlockId& block, std::uint64_t irrational, Index count) {
+  const std::uint64_t fraction = checksum(block.bucket) + std::uint64_t(block.index) * irrational;
+  return Index((fraction >> 32) * std::uint64_t(count) >> 32);
+}
+
+Workers select(const Workers& workers, const std::function<bool(const Member&)>& wanted) {
+  Workers selected;
+  std::ranges::copy_if(workers, std::back_inserter(selected), [&](const Member* w) { return wanted(*w); });
+  return selected;
+}
+
+// An unusable worker's blocks are dealt evenly to the others, whose own blocks stay where they are.
+const Member* choose(const PlanRequest& request, const Workers& candidates, std::uint64_t irrational) {
+  const Workers usable = select(candidates, request.usable);
+  if (usable.empty()) return nullptr;
+  const Member* first = candidates[pick(request.block, irrational, std::ssize(candidates))];
+  return request.usable(*first) ? first : usable[pick(request.block, kRootOfThree, std::ssize(usable))];
+}
+
+// With any majority surviving, `needed` can be at most width − tolerance.
+int ideal_needed(Bytes size, Index width, const Roster& roster) {
+  const Index most = width - roster.wanted_tolerance();
+  const Index with_slack = std::max(most - roster.slack(), std::min(most, ceil_div(width, kMostExpansion)));
+  return int(std::clamp<Index>(ceil_div(size, kSmallFragment), 1, with_slack));
+}
+
+class Planner {
+ public:
+  Planner(const PlanRequest& request, const Placement& held, const Roster& roster)
+      : request_(request), held_(held), roster_(roster), usable_(select(roster.ring(), request.usable)) {
+    holders_ = select(usable_, [&](const Member& worker) { return held.copies.contains(worker.name); });
+  }
+
+  std::optional<std::vector<Assignment>> run() {
+    if (!add_copies() || !add_fragments()) return std::nullopt;
+    return assignments_;
+  }
+
+ private:
+  bool holds_copy(const Member& worker) const { return std::ranges::count(holders_, &worker) > 0; }
+
+  bool has_copies() const {
+    if (!roster_.spans_sites())
+      return std::ssize(holders_) >= std::min(roster_.wanted_copies(), roster_.width());
+    return std::ranges::any_of(holders_, [&](const Member* w) { return w->site != holders_.front()->site; });
+  }
+
+  bool add_copies() {
+    bool has_home =
+        std::ranges::any_of(holders_, [&](const Member* w) { return held_.copies.at(w->name).home; });
+    while (holders_.empty() || !has_copies()) {
+      const Workers candidates = select(roster_.ring(), [&](const Member& worker) {
+        return !holds_copy(worker) &&
+               (holders_.empty() || !roster_.spans_sites() || worker.site != holders_.front()->site);
+      });
+      const Workers at_home =
+          select(candidates, [&](const Member& w) { return w.site == request_.home_site; });
+      const Member* worker = has_home ? nullptr : choose(request_, at_home, kGoldenRatio);
+      if (!worker) worker = choose(request_, candidates, has_home ? kRootOfTwo : kGoldenRatio);
+      if (!worker) return false;
+      assignments_.push_back({worker, Shape{}, !std::exchange(has_home, true)});
+      holders_.push_back(worker);
+    }
+    return true;
+  }
+
+  // Completes whichever code costs least: one that workers already hold, or a new one.
+  bool add_fragments() {
+    if (std::ssize(holders_) > roster_.wanted_tolerance() + roster_.slack()) return true;
+    const Index width = std::min<Index>(std::ssize(usable_), kCodeWidth);
+    const Index most_needed = width - roster_.wanted_tolerance();
+    if (most_needed < 1) return false;
+    const int ideal = ideal_needed(request_.size, width, roster_);
+    std::set<int> codes;
+    if (ideal * kMostExpansion >= width || fragment_size(request_.size, ideal) <= kSmallFragment) {
+      codes.insert(ideal);
+    }
+    for (const auto& [name, shapes] : held_.fragments) {
+      for (const Shape shape : shapes) {
+        if (shape.needed <= most_needed) codes.insert(shape.needed);
+      }
+    }
+
+    std::optional<std::vector<Assignment>> best;
+    Bytes least = 0;
+    for (const int needed : codes) {
+      auto missing = missing_fragments(needed, width);
+      const Bytes cost = std::ssize(missing) * fragment_size(request_.size, needed);
+      if (best && cost >= least) continue;
+      best = std::move(missing);
+      least = cost;
+    }
+    if (best) assignments_.insert(assignments_.end(), best->begin(), best->end());
+    return best.has_value();
+  }
+
+  std::vector<Assignment> missing_fragments(int needed, Index width) const {
+    Cover cover;
+    std::bitset<kCodeWidth> taken;
+    std::set<std::string_view> counted;
+    for (const auto& [name, shapes] : held_.fragments) {
+      const Member* worker = roster_.find(name);
+      if (!worker || !worker->live || !request_.usable(*worker) || holds_copy(*worker)) continue;
+      for (const Shape shape : shapes) {
+        if (shape.needed != needed || !cover.add_fragment(*worker, shape)) continue;
+        taken.set(shape.number);
+        counted.insert(name);
+      }
+    }
+    // Small fragments go to everyone: it costs little, and outvotes many more.
+    const bool small = fragment_size(request_.size, needed) <= kSmallFragment;
+    const Index wanted =
+        small ? width : std::min(width, needed + roster_.wanted_tolerance() + roster_.slack());
+    const Index lacking = wanted - std::ssize(holders_) - std::ssize(counted);
+
+    std::vector<Assignment> missing;
+    const Workers& ring = roster_.ring();
+    const Index start = pick(request_.block, kRootOfThree, std::ssize(ring));
+    for (Index i = 0; i < std::ssize(ring) && std::ssize(missing) < lacking; ++i) {
+      const Member* worker = ring[(start + i) % std::ssize(ring)];
+      if (!request_.usable(*worker) || holds_copy(*worker) || counted.contains(worker->name)) continue;
+      int number = roster_.usual_number(*worker);
+      while (taken[number]) number = (number + 1) % kCodeWidth;
+      taken.set(number);
+      missing.push_back({worker, {needed, number}});
+    }
+    return missing;
+  }
+
+  const PlanRequest& request_;
+  const Placement& held_;
+  const Roster& roster_;
+  const Workers usable_;
+  Workers holders_;  // of whole copies
+  std::vector<Assignment> assignments_;
+};
+
+}  // namespace
+
+std::optional<std::vector<Assignment>> plan(const PlanRequest& request, const Placement& held,
+                                            const Roster& roster) {
+  return Planner(request, held, roster).run();
+}
+
+Bytes planned_bytes_per_worker(Bytes size, const Roster& roster) {
+  const Index workers = std::ssize(roster.ring());
+  if (workers <= 2) return size;
+  std::map<std::string, Index> workers_in;
+  for (const Member* worker : roster.ring()) ++workers_in[worker->site];
+
+  double parity = 0;
+  if (roster.wanted_tolerance() > 1) {
+    parity = double(roster.width() - 2) / ideal_needed(kGiB, roster.width(), roster) / double(workers);
+  }
+  double copies = 0;
+  for (const auto& [site, count] : workers_in) {
+    double share = (workers_in.size() == 1 ? 2.0 : 1.0) / double(count);
+    for (const auto& [home, home_count] : workers_in) {
+      if (home != site) share += 1.0 / double(workers - home_count);
+    }
+    copies = std::max(copies, share / double(workers_in.size()));
+  }
+  constexpr double kHeadersAndUnevenness = 1.05;
+  return Bytes(double(size) * (copies + parity) * kHeadersAndUnevenness);
+}
+
+}  // namespace farsolve::store

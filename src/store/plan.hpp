@@ -1,0 +1,32 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "store/cover.hpp"
+
+// Where a block's pieces go. Pure and deterministic, so that a repeated put repeats the same writes.
+namespace farsolve::store {
+
+struct Assignment {
+  const Member* worker = nullptr;  // points into the Roster
+  Shape shape;
+  bool home = false;
+};
+
+struct PlanRequest {
+  BlockId block;
+  Bytes size = 0;
+  std::string home_site;
+  // Whether a worker can be counted on, for what it holds and for more.
+  std::function<bool(const Member&)> usable;
+};
+
+// The fewest bytes to add to `held` for full protection with slack. Nothing if too few workers are usable.
+std::optional<std::vector<Assignment>> plan(const PlanRequest& request, const Placement& held,
+                                            const Roster& roster);
+
+// The most that one worker holds of `size` bytes in many blocks, whose homes go round the sites.
+Bytes planned_bytes_per_worker(Bytes size, const Roster& roster);
+
+}  // namespace farsolve::store

@@ -1,0 +1,52 @@
+#include "store/roster.hpp"
+
+#include <algorithm>
+#include <map>
+#include <numeric>
+#include <set>
+
+#include "store/erasure.hpp"
+
+namespace farsolve::store {
+
+Roster::Roster(std::vector<Member> workers) : workers_(std::move(workers)), numbers_(workers_.size()) {
+  std::map<std::string, Index> seen_in_site;
+  std::vector<Index> rank_in_site;
+  for (const Member& worker : workers_) rank_in_site.push_back(seen_in_site[worker.site]++);
+  std::vector<Index> dealt(workers_.size());
+  std::iota(dealt.begin(), dealt.end(), 0);
+  std::ranges::stable_sort(dealt, {}, [&](Index i) { return rank_in_site[i]; });
+
+  std::set<std::string> sites;
+  for (Index position = 0; position < std::ssize(dealt); ++position) {
+    const Member& worker = workers_[dealt[position]];
+    numbers_[dealt[position]] = int(position % kCodeWidth);
+    if (worker.draining) continue;
+    ++staying_;
+    sites.insert(worker.site);
+    if (worker.live) ring_.push_back(&worker);
+  }
+  spans_sites_ = sites.size() > 1;
+}
+
+const Member* Roster::find(const std::string& name) const {
+  const auto found = std::ranges::lower_bound(workers_, name, {}, &Member::name);
+  return found != workers_.end() && found->name == name ? &*found : nullptr;
+}
+
+std::vector<Member> Roster::live() const {
+  std::vector<Member> live;
+  std::ranges::copy_if(workers_, std::back_inserter(live), &Member::live);
+  return live;
+}
+
+int Roster::usual_number(const Member& worker) const { return numbers_[&worker - workers_.data()]; }
+
+Index Roster::width() const { return std::min<Index>(std::ssize(ring_), kCodeWidth); }
+
+Index Roster::wanted_tolerance() const { return std::max<Index>(0, width() - 1) / 2; }
+
+// Up to a tolerance of one, the two whole copies do it all.
+Index Roster::slack() const { return wanted_tolerance() < 2 ? 0 : ceil_div(width(), 32); }
+
+}  // namespace farsolve::store

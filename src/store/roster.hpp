@@ -1,0 +1,43 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "core/directory.hpp"
+
+namespace farsolve::store {
+
+// The workers at one moment, and the protection that they call for.
+class Roster {
+ public:
+  // `workers` is sorted by name.
+  explicit Roster(std::vector<Member> workers);
+  Roster(const Roster&) = delete;
+
+  const std::vector<Member>& workers() const { return workers_; }
+  const Member* find(const std::string& name) const;
+  // The live workers, draining or not.
+  std::vector<Member> live() const;
+  // The live workers that take new pieces, dealt from the sites in turn.
+  const std::vector<const Member*>& ring() const { return ring_; }
+  // A number for a fragment on this worker that, where the code is wide enough, no other worker has.
+  int usual_number(const Member& worker) const;
+
+  // How many workers one block is spread over.
+  Index width() const;
+  // A minority of width().
+  Index wanted_tolerance() const;
+  // How many holders beyond that get a fragment, so that a put can outvote that many.
+  Index slack() const;
+  Index wanted_copies() const { return staying_ > 1 ? 2 : 1; }
+  bool spans_sites() const { return spans_sites_; }
+
+ private:
+  std::vector<Member> workers_;
+  std::vector<const Member*> ring_;
+  std::vector<int> numbers_;
+  Index staying_ = 0;
+  bool spans_sites_ = false;
+};
+
+}  // namespace farsolve::store

@@ -1,0 +1,10 @@
+#pragma once
+
+#include "store/shelf.hpp"
+
+namespace farsolve::store {
+
+// Reads every piece, slowly and for ever, so that damage is found while it can still be repaired.
+[[noreturn]] void scrub(Shelf& shelf);
+
+}  // namespace farsolve::store

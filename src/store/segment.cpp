@@ -1,0 +1,142 @@
+#include "store/segment.hpp"
+
+#include <cinttypes>
+#include <cstdio>
+#include <cstring>
+
+#include "core/probe.hpp"
+
+namespace farsolve::store {
+namespace {
+
+constexpr Bytes kPage = 4 * kKiB;
+
+struct FramePrefix {
+  std::uint64_t checksum;  // of the rest of the frame
+  Bytes length;            // of the message
+};
+constexpr Bytes kPrefixSize = sizeof(FramePrefix);
+constexpr Bytes kChecksumSize = sizeof(FramePrefix::checksum);
+
+Bytes whole_pages(Bytes size) { return ceil_div(size, kPage) * kPage; }
+
+// Large pieces start on a page of their own, which lets the disk move them without a copy.
+Bytes header_size(Bytes frame_size, Bytes piece_size) { return piece_size >= kMiB ? kPage : frame_size; }
+
+std::string frame(const google::protobuf::Message& message, std::uint64_t seed) {
+  std::string bytes(kPrefixSize, '\0');
+  message.AppendToString(&bytes);
+  FramePrefix prefix{0, Bytes(bytes.size()) - kPrefixSize};
+  std::memcpy(bytes.data(), &prefix, kPrefixSize);
+  prefix.checksum = checksum(std::string_view(bytes).substr(kChecksumSize), seed);
+  std::memcpy(bytes.data(), &prefix, kPrefixSize);
+  return bytes;
+}
+
+// The size of the frame at the start of `bytes`, if there is a sound one.
+std::optional<Bytes> unframe(std::string_view bytes, std::uint64_t seed, google::protobuf::Message& message) {
+  FramePrefix prefix{};
+  if (Bytes(bytes.size()) < kPrefixSize) return std::nullopt;
+  std::memcpy(&prefix, bytes.data(), kPrefixSize);
+  if (prefix.length <= 0 || prefix.length > Bytes(bytes.size()) - kPrefixSize) return std::nullopt;
+  const Bytes size = kPrefixSize + prefix.length;
+  if (checksum(bytes.substr(kChecksumSize, size - kChecksumSize), seed) != prefix.checksum)
+    return std::nullopt;
+  if (!message.ParseFromArray(bytes.data() + kPrefixSize, int(prefix.length))) return std::nullopt;
+  return size;
+}
+
+// Returns how far the index covers the segment.
+Bytes read_index(Disk& disk, const SegmentName& segment, Bytes index_size, std::vector<Record>& records) {
+  if (index_size == 0) return 0;
+  const auto bytes = disk.read(segment.index_path(), 0, index_size);
+  pb::StoreSegmentIndex index;
+  if (!bytes || !unframe(bytes->view(), segment.nonce, index)) {
+    probe("store.index_damaged");
+    return 0;
+  }
+  for (const auto& record : index.records())
+    records.push_back({from_message(record.piece()), record.offset()});
+  return index.covered();
+}
+
+void scan(Disk& disk, const SegmentName& segment, Bytes start, Bytes size, std::vector<Record>& records) {
+  while (start < size) {
+    const Buffer page = disk.read(segment.data_path(), start, std::min(kPage, size - start)).value();
+    pb::StorePiece header;
+    const auto frame_size = unframe(page.view(), segment.nonce + start, header);
+    if (!frame_size) {
+      start += kPage;
+      continue;
+    }
+    const Record record{from_message(header), start + header_size(*frame_size, header.size())};
+    const Bytes end = record.offset + header.size();
+    if (end <= size &&
+        is_intact(record.piece.label, disk.read(segment.data_path(), record.offset, header.size()).value())) {
+      records.push_back(record);
+    } else {
+      probe("store.torn_record_skipped");
+    }
+    start = whole_pages(end);
+  }
+}
+
+}  // namespace
+
+std::optional<SegmentName> SegmentName::parse(const std::string& file) {
+  SegmentName name;
+  const int fields = std::sscanf(file.c_str(), "%12" SCNd64 "-%16" SCNx64, &name.sequence, &name.nonce);
+  return fields == 2 ? std::optional(name) : std::nullopt;
+}
+
+std::string SegmentName::data_path() const {
+  return fmt::format("{}/{:012}-{:016x}.segment", kStoreFolder, sequence, nonce);
+}
+
+std::string SegmentName::index_path() const {
+  return fmt::format("{}/{:012}-{:016x}.index", kStoreFolder, sequence, nonce);
+}
+
+void Extent::append(const SegmentName& segment, const LoadedPiece& loaded) {
+  std::string header = frame(to_message(loaded.piece), segment.nonce + end);
+  require(Bytes(header.size()) <= kPage, "a record's header fits a page");
+  header.resize(header_size(Bytes(header.size()), loaded.bytes.size()));
+  const Bytes offset = end + Bytes(header.size());
+  end = whole_pages(offset + loaded.bytes.size());
+  const std::string padding(end - offset - loaded.bytes.size(), '\0');
+  for (const Buffer& buffer : {Buffer::copy_of(header), loaded.bytes, Buffer::copy_of(padding)}) {
+    if (!buffer.empty()) buffers.push_back(buffer);
+  }
+  records.push_back({loaded.piece, offset});
+}
+
+Status write_index(Disk& disk, const SegmentName& segment, Bytes covered,
+                   const std::vector<Record>& records) {
+  pb::StoreSegmentIndex index;
+  index.set_covered(covered);
+  for (const Record& record : records) {
+    auto& entry = *index.add_records();
+    *entry.mutable_piece() = to_message(record.piece);
+    entry.set_offset(record.offset);
+  }
+  return disk.write(segment.index_path(), 0, {Buffer::copy_of(frame(index, segment.nonce))}, Reuse::soon);
+}
+
+Result<SegmentContents> read_segment(Disk& disk, const SegmentName& segment, Bytes size, Bytes index_size) {
+  return capture([&] {
+    SegmentContents contents;
+    const Bytes covered = read_index(disk, segment, index_size, contents.records);
+    std::erase_if(contents.records,
+                  [&](const Record& record) { return record.offset + record.piece.label.size > size; });
+    contents.index_is_stale = covered != size;
+    if (covered < size) {
+      probe("store.segment_scanned");
+      // After a mere crash the tail may be only in the page cache, and we are about to vouch for it.
+      disk.sync(segment.data_path()).value();
+      scan(disk, segment, whole_pages(covered), size, contents.records);
+    }
+    return contents;
+  });
+}
+
+}  // namespace farsolve::store

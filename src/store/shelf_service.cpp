@@ -1,0 +1,84 @@
+#include "store/shelf_service.hpp"
+
+#include "core/probe.hpp"
+#include "store/survey.hpp"
+
+namespace farsolve::store {
+namespace {
+
+constexpr Bytes kMostWaitingForDisk = 128 * kMiB;
+
+}  // namespace
+
+Index shard_of(const std::string& bucket, Index shards) {
+  return Index(checksum(bucket) % std::uint64_t(shards));
+}
+
+ShelfService::ShelfService(Rpc& rpc, Shelf& shelf) : shelf_(shelf) {
+  services_ = {
+      rpc.serve<pb::StoreWrite, pb::StoreWritten>([this](const pb::StoreWrite& request, Buffer bytes) {
+        return With<pb::StoreWritten>{write(request, std::move(bytes))};
+      }),
+      rpc.serve<pb::StoreRead, pb::StorePiece>([this](const auto& request, Buffer) { return read(request); }),
+      serve<pb::StorePing>(rpc, [](const pb::StorePing&) { return pb::StoreDone(); }),
+      serve<pb::StoreLocate>(rpc, [this](const pb::StoreLocate& request) { return locate(request); }),
+      serve<pb::StoreList>(rpc, [this](const pb::StoreList& request) { return list(request); }),
+      serve<pb::StoreSurvey>(rpc,
+                             [this](const pb::StoreSurvey& request) {
+                               if (request.pin()) shelf_.pin(request.bucket());
+                               return report(shelf_, request.bucket(), request.digest_limit());
+                             }),
+      serve<pb::StoreErase>(rpc,
+                            [this](const pb::StoreErase& request) {
+                              for (const auto& block : request.blocks()) shelf_.erase(from_message(block));
+                              return pb::StoreDone();
+                            }),
+  };
+}
+
+pb::StoreWritten ShelfService::write(const pb::StoreWrite& request, Buffer bytes) {
+  pb::StoreWritten reply;
+  if (waiting_for_disk_ >= kMostWaitingForDisk) {
+    probe("store.too_busy_to_write");
+    reply.set_busy(true);
+    return reply;
+  }
+  const Bytes size = bytes.size();
+  waiting_for_disk_ += size;
+  const std::shared_ptr<void> on_exit(nullptr, [this, size](void*) { waiting_for_disk_ -= size; });
+
+  const LoadedPiece loaded{from_message(request.piece()), std::move(bytes)};
+  if (!is_intact(loaded.piece.label, loaded.bytes)) {
+    probe("store.damaged_in_transit");
+    throw Failure(
+        error(Code::unavailable, "a piece of {} was damaged on its way", describe(loaded.piece.block)));
+  }
+  shelf_.write(loaded).value();
+  return reply;
+}
+
+With<pb::StorePiece> ShelfService::read(const pb::StoreRead& request) {
+  const auto turn = reads_.acquire();
+  const auto loaded = shelf_.read(from_message(request.block()), {request.needed(), request.number()});
+  return {to_message(loaded->piece), loaded->bytes};
+}
+
+pb::StorePieces ShelfService::locate(const pb::StoreLocate& request) const {
+  pb::StorePieces reply;
+  for (const Piece& piece : shelf_.pieces_of(from_message(request.block()))) {
+    *reply.add_pieces() = to_message(piece);
+  }
+  return reply;
+}
+
+pb::StoreBuckets ShelfService::list(const pb::StoreList& request) const {
+  pb::StoreBuckets reply;
+  for (const std::string& bucket : shelf_.buckets()) {
+    if (!bucket.starts_with(request.prefix()) || shelf_.state(bucket)->pieces == 0) continue;
+    if (request.shards() <= 1 || shard_of(bucket, request.shards()) == request.shard())
+      reply.add_buckets(bucket);
+  }
+  return reply;
+}
+
+}  // namespace farsolve::store

@@ -1,0 +1,35 @@
+#pragma once
+
+#include "store/shelf.hpp"
+
+namespace farsolve::store {
+
+// Which of `shards` wardens looks after a bucket.
+Index shard_of(const std::string& bucket, Index shards);
+
+// Serves this worker's shelf to the others.
+class ShelfService {
+ public:
+  ShelfService(Rpc& rpc, Shelf& shelf);
+
+ private:
+  pb::StoreWritten write(const pb::StoreWrite& request, Buffer bytes);
+  With<pb::StorePiece> read(const pb::StoreRead& request);
+  pb::StorePieces locate(const pb::StoreLocate& request) const;
+  pb::StoreBuckets list(const pb::StoreList& request) const;
+
+  Shelf& shelf_;
+  Bytes waiting_for_disk_ = 0;
+  Semaphore reads_{4};
+  std::vector<Rpc::Registration> services_;
+};
+
+// Serves a call that has no bulk bytes either way.
+template <class Request, class Handler>
+Rpc::Registration serve(Rpc& rpc, Handler handler) {
+  using Reply = std::invoke_result_t<Handler, const Request&>;
+  return rpc.serve<Request, Reply>(
+      [handler](const Request& request, Buffer) { return With<Reply>{handler(request)}; });
+}
+
+}  // namespace farsolve::store

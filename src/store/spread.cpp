@@ -1,0 +1,218 @@
+#include "store/spread.hpp"
+
+#include <algorithm>
+#include <list>
+
+#include "core/probe.hpp"
+#include "store/plan.hpp"
+
+namespace farsolve::store {
+namespace {
+
+constexpr Bytes kMemoryInFlight = 144 * kMiB;
+// A block in flight takes about this many times its size here and on its receivers...
+constexpr Bytes kExpansion = 3;
+// ...and this much for each call.
+constexpr Bytes kMemoryPerCall = 32 * kKiB;
+constexpr Seconds kWritePatience{60};
+constexpr Seconds kLongestSpread{120};
+constexpr Seconds kRetryAfter{1};
+
+// One block's way out. It plans again whenever a worker drops out, building on what has arrived.
+class Delivery {
+ public:
+  Delivery(Peers& peers, Consignment consignment)
+      : peers_(peers), block_(std::move(consignment)), roster_(peers.confirmed_roster()) {
+    if (!block_.checksum) block_.checksum = checksum_of(block_.bytes);
+  }
+
+  Result<Spreader::Outcome> protect() {
+    const Instant start = now();
+    Instant hopeful_at = start;
+    while (true) {
+      const bool feasible = send_what_is_missing();
+      if (changed_.wait_for(kGlance, [&] { return is_protected(); })) return outcome();
+      if (watch_transfers() || feasible) hopeful_at = now();
+      // A pause is not a death, and the directory needs a moment to list a real one.
+      if (now() - hopeful_at > peers_.failure_timeout() || now() - start > kLongestSpread) return failure();
+      roster_ = feasible ? roster_ : peers_.confirmed_roster();
+    }
+  }
+
+  void wait_for_stragglers() {
+    const auto is_done = [&] { return transfers_.empty(); };
+    while (!changed_.wait_for(kGlance, is_done) && watch_transfers() && !all_transfers_are_late()) {
+    }
+    if (!is_done()) probe("store.holder_outvoted");
+  }
+
+ private:
+  struct Transfer {
+    Member worker;
+    LoadedPiece loaded;
+    Instant start;
+    bool late = false;
+  };
+  struct Refusal {
+    Error error;
+    Instant at;
+  };
+
+  bool is_protected() const { return Cover(block_.held, *roster_).is_protected(*roster_); }
+
+  Spreader::Outcome outcome() const {
+    const Cover cover(block_.held, *roster_);
+    return {{cover.sites(), wan_bytes_, cover.tolerance()}, sent_};
+  }
+
+  Error failure() const {
+    for (const auto& [worker, refusal] : refusals_) {
+      if (refusal.error.code != Code::no_space) continue;
+      return error(Code::no_space, "too few workers have room for {}; {} is full", describe(block_.id),
+                   worker);
+    }
+    return error(Code::unavailable, "too few workers or sites answer to store {} safely",
+                 describe(block_.id));
+  }
+
+  // A broken connection is worth another try; a disk that failed is not.
+  bool has_refused(const Member& worker) const {
+    const auto found = refusals_.find(worker.name);
+    if (found == refusals_.end()) return false;
+    return found->second.error.code != Code::unavailable || now() - found->second.at < kRetryAfter;
+  }
+
+  // Returns whether the workers at hand suffice.
+  bool send_what_is_missing() {
+    Placement expected = block_.held;
+    for (const Transfer& transfer : transfers_) {
+      expected.add(transfer.worker.name, transfer.loaded.piece.shape, transfer.loaded.piece.label);
+    }
+    for (const bool shun_slow : {true, false}) {
+      const auto usable = [&](const Member& worker) {
+        return !peers_.is_silent(worker) && !has_refused(worker) && !(shun_slow && peers_.is_slow(worker));
+      };
+      const auto assignments =
+          plan({block_.id, block_.bytes.size(), block_.home_site, usable}, expected, *roster_);
+      if (!assignments) continue;
+      if (sent_ > 0 && !assignments->empty()) probe("store.holder_substituted");
+      send(*assignments);
+      return true;
+    }
+    return false;
+  }
+
+  void send(const std::vector<Assignment>& assignments) {
+    const Bytes size = block_.bytes.size();
+    std::vector<Assignment> fragments;
+    for (const Assignment& assignment : assignments) {
+      const Bytes bytes = assignment.shape.whole() ? size : fragment_size(size, assignment.shape.needed);
+      sent_ += bytes;
+      if (assignment.worker->site != peers_.self().site) wan_bytes_ += bytes;
+    }
+    for (const Assignment& assignment : assignments) {
+      if (!assignment.shape.whole()) {
+        fragments.push_back(assignment);
+        continue;
+      }
+      const Label label{size, *block_.checksum, size, assignment.home, wan_bytes_};
+      start(*assignment.worker, {{block_.id, assignment.shape, label}, block_.bytes});
+    }
+    std::vector<LoadedPiece> pieces;
+    if (!fragments.empty()) offload(Lane::io, [&] { pieces = make_fragments(fragments); });
+    for (std::size_t i = 0; i < pieces.size(); ++i) start(*fragments[i].worker, std::move(pieces[i]));
+  }
+
+  std::vector<LoadedPiece> make_fragments(const std::vector<Assignment>& assignments) const {
+    const int needed = assignments.front().shape.needed;
+    std::vector<int> numbers;
+    for (const Assignment& assignment : assignments) numbers.push_back(assignment.shape.number);
+    std::vector<LoadedPiece> pieces;
+    for (const Buffer& bytes : encode(block_.bytes, needed, numbers)) {
+      const Label label{bytes.size(), checksum(bytes.view()), block_.bytes.size()};
+      pieces.push_back({{block_.id, assignments[pieces.size()].shape, label}, bytes});
+    }
+    return pieces;
+  }
+
+  void start(const Member& worker, LoadedPiece loaded) {
+    const auto transfer = transfers_.insert(transfers_.end(), {worker, std::move(loaded), now()});
+    scope_.spawn([this, transfer] {
+      const Piece& piece = transfer->loaded.piece;
+      if (const Status written = write(*transfer)) {
+        block_.held.add(transfer->worker.name, piece.shape, piece.label);
+        peers_.note_transfer(now() - transfer->start);
+      } else {
+        refusals_.insert_or_assign(transfer->worker.name, Refusal{written.error(), now()});
+        if (written.error().code == Code::unavailable) peers_.has_fallen_silent(transfer->worker);
+      }
+      transfers_.erase(transfer);
+      changed_.notify();
+    });
+  }
+
+  Status write(const Transfer& transfer) {
+    pb::StoreWrite request;
+    *request.mutable_piece() = to_message(transfer.loaded.piece);
+    for (Seconds pause = kGlance; pause < kWritePatience; pause *= 1.5) {
+      const auto reply =
+          peers_.call<pb::StoreWritten>(transfer.worker, request, kWritePatience, transfer.loaded.bytes);
+      if (!reply) return reply.error();
+      if (!reply->message.busy()) return {};
+      sleep_for(pause);
+    }
+    return error(Code::unavailable, "worker {} is too busy", transfer.worker.name);
+  }
+
+  // Returns whether any transfer may yet succeed.
+  bool watch_transfers() {
+    // When most are late, it is the load and not the workers, and substitutes would add to it.
+    const bool stragglers = std::ssize(transfers_) <= std::max<Index>(1, roster_->width() / 4);
+    bool hopeful = false;
+    for (Transfer& transfer : transfers_) {
+      if (peers_.has_fallen_silent(transfer.worker)) continue;
+      hopeful = true;
+      if (stragglers && now() - transfer.start > peers_.slow_after() && !std::exchange(transfer.late, true)) {
+        peers_.note_slow(transfer.worker);
+      }
+    }
+    return hopeful;
+  }
+
+  bool all_transfers_are_late() const { return std::ranges::all_of(transfers_, &Transfer::late); }
+
+  Peers& peers_;
+  Consignment block_;
+  std::shared_ptr<const Roster> roster_;
+  std::list<Transfer> transfers_;
+  std::map<std::string, Refusal> refusals_;
+  Bytes sent_ = 0;
+  Bytes wan_bytes_ = 0;
+  Signal changed_;
+  Scope scope_;
+};
+
+}  // namespace
+
+Spreader::Spreader(Runtime& runtime, Peers& peers)
+    : peers_(peers), memory_(kMemoryInFlight), scope_(runtime) {}
+
+Result<Spreader::Outcome> Spreader::spread(Consignment consignment) {
+  const Bytes memory = kExpansion * consignment.bytes.size() + kMemoryPerCall * peers_.roster()->width();
+  struct Underway {
+    Semaphore::Permit permit;
+    std::optional<Delivery> delivery;
+  };
+  auto underway = std::make_shared<Underway>();
+  underway->permit = memory_.acquire(memory);
+  const auto outcome = underway->delivery.emplace(peers_, std::move(consignment)).protect();
+  if (outcome) {
+    scope_.spawn([underway]() mutable {
+      const auto last_owner = std::move(underway);
+      last_owner->delivery->wait_for_stragglers();
+    });
+  }
+  return outcome;
+}
+
+}  // namespace farsolve::store

@@ -1,0 +1,231 @@
+#include "store/store.hpp"
+
+#include <algorithm>
+#include <cstring>
+
+#include "store/eraser.hpp"
+#include "store/plan.hpp"
+#include "store/scrub.hpp"
+#include "store/shelf_service.hpp"
+#include "store/warden.hpp"
+
+namespace farsolve::store {
+namespace {
+
+constexpr Bytes kBlobBlockSize = 8 * kMiB;
+constexpr Index kBlobBlocksAtOnce = 4;
+constexpr std::size_t kLongestBucketName = 1024;
+constexpr std::size_t kDigestSize = 32;
+constexpr int kProtectRounds = 4;
+
+std::vector<Holding> holdings(const Survey& found) {
+  std::vector<Holding> result;
+  offload(Lane::io, [&] {
+    for (const auto& [id, cover] : found.covers) {
+      if (!cover.is_readable()) continue;
+      result.push_back({id, cover.holders(), cover.is_protected(*found.roster), cover.wan_bytes(),
+                        std::max<Index>(0, cover.tolerance())});
+    }
+  });
+  return result;
+}
+
+// Of blocks 0, 1, ... with these digests. Fails if one cannot be read.
+Result<std::vector<BlockId>> unprotected(const Survey& found, const std::string& bucket,
+                                         const std::vector<Digest>& digests) {
+  std::vector<BlockId> blocks;
+  for (Index i = 0; i < std::ssize(digests); ++i) {
+    const BlockId id{bucket, i, digests[i]};
+    const auto cover = found.covers.find(id);
+    if (cover == found.covers.end() || !cover->second.is_readable()) {
+      if (is_conclusive(found.answers, *found.roster)) {
+        return error(Code::not_found, "{} is no longer in the store", describe(id));
+      }
+      return error(Code::unavailable, "too few of the workers that hold {} answer", describe(id));
+    }
+    if (!cover->second.is_protected(*found.roster)) blocks.push_back(id);
+  }
+  return blocks;
+}
+
+}  // namespace
+
+struct Store::Parts {
+  Runtime& runtime;
+  Rpc& rpc;
+  Disk& disk;
+  Peers peers;
+  Shelf shelf{runtime, disk};
+  Fetcher fetcher{peers, shelf};
+  Spreader spreader{runtime, peers};
+  Eraser eraser{runtime, peers};
+  // From open() on.
+  std::optional<ShelfService> service;
+  std::optional<Mender> mender;
+  // From maintain() on.
+  AskRetention retention;
+  std::optional<Collector> collector;
+  std::optional<Warden> warden;
+  Scope scrubbing{runtime};
+};
+
+Store::Store(Runtime& runtime, Rpc& rpc, Disk& disk, const Directory& directory, const Settings& settings)
+    : parts_(new Parts{runtime, rpc, disk, Peers(runtime, rpc, directory, settings)}) {}
+
+Store::~Store() = default;
+
+Status Store::open() {
+  Parts& parts = *parts_;
+  if (const Status opened = parts.shelf.open(); !opened) return opened;
+  parts.service.emplace(parts.rpc, parts.shelf);
+  parts.mender.emplace(parts.rpc, parts.peers, parts.fetcher, parts.spreader);
+  return {};
+}
+
+Result<Receipt> Store::put(const BlockId& id, Buffer bytes, const std::string& home_site) {
+  if (id.bucket.empty() || id.bucket.size() > kLongestBucketName || id.digest.size() != kDigestSize) {
+    return error(Code::invalid, "a block needs a bucket's name and a SHA-256 digest");
+  }
+  parts_->eraser.revoke(id);
+  const std::string home = home_site.empty() ? parts_->peers.self().site : home_site;
+  const auto outcome = parts_->spreader.spread({.id = id, .bytes = std::move(bytes), .home_site = home});
+  if (!outcome) return outcome.error();
+  return outcome->receipt;
+}
+
+Result<Buffer> Store::get(const BlockId& id, const std::vector<std::string>& holders) {
+  const auto copy = parts_->fetcher.fetch(id, holders);
+  if (!copy) return copy.error();
+  return copy->bytes;
+}
+
+Result<std::vector<Holding>> Store::inventory(const std::string& bucket) {
+  return holdings(survey(parts_->peers, bucket, {.pin = true}));
+}
+
+Result<std::vector<Holding>> Store::inventory(const std::string& bucket,
+                                              const std::vector<std::string>& workers) {
+  return holdings(survey(parts_->peers, bucket, {workers, Peers::Wait::for_failure_timeout, true}));
+}
+
+Status Store::protect(const std::string& bucket, const std::vector<Digest>& digests) {
+  require(parts_->mender.has_value(), "the store is open");
+  Status mended;
+  for (int round = 0; round < kProtectRounds; ++round) {
+    const Survey found =
+        survey(parts_->peers, bucket, {.wait = Peers::Wait::for_failure_timeout, .pin = true});
+    const auto wanting = unprotected(found, bucket, digests);
+    if (!wanting) return wanting.error();
+    if (wanting->empty()) return {};
+    if (!mended && round > 1) return mended;
+    mended = parts_->mender->mend_all(wanting.value(), found, Mender::Pace::full_speed);
+  }
+  return error(Code::unavailable, "workers kept failing while {} was being protected", bucket);
+}
+
+void Store::erase(const BlockId& id) { parts_->eraser.erase(id); }
+
+Result<pb::Blob> Store::put_blob(const std::string& bucket, Buffer bytes) {
+  std::vector<Digest> digests(ceil_div(bytes.size(), kBlobBlockSize));
+  const Status stored = for_each_index(std::ssize(digests), kBlobBlocksAtOnce, [&](Index i) {
+    const Bytes offset = i * kBlobBlockSize;
+    const Buffer block = bytes.slice(offset, std::min(kBlobBlockSize, bytes.size() - offset));
+    digests[i] = digest_of(block);
+    put({bucket, i, digests[i]}, block).value();
+  });
+  if (!stored) return stored.error();
+  pb::Blob blob;
+  blob.set_bucket(bucket);
+  blob.set_size(bytes.size());
+  blob.mutable_digests()->Assign(digests.begin(), digests.end());
+  return blob;
+}
+
+Result<Buffer> Store::get_blob(const pb::Blob& blob) {
+  if (blob.size() < 0 || blob.digests_size() != ceil_div(blob.size(), kBlobBlockSize)) {
+    return error(Code::invalid, "the size and the digests of {} do not agree", blob.bucket());
+  }
+  const Buffer bytes = Buffer::allocate(blob.size());
+  const Status loaded = for_each_index(blob.digests_size(), kBlobBlocksAtOnce, [&](Index i) {
+    const BlockId id{blob.bucket(), i, blob.digests(int(i))};
+    const Buffer block = get(id).value();
+    const Bytes offset = i * kBlobBlockSize;
+    if (block.size() != std::min(kBlobBlockSize, blob.size() - offset)) {
+      throw Failure(error(Code::corrupt, "{} has the wrong size", describe(id)));
+    }
+    offload(Lane::io, [&] { std::memcpy(bytes.data() + offset, block.data(), block.size()); });
+  });
+  if (!loaded) return loaded.error();
+  return bytes;
+}
+
+void Store::maintain(std::function<Result<Retention>(const std::string& bucket)> retention) {
+  Parts& parts = *parts_;
+  require(parts.mender && !parts.warden, "maintenance starts once, after open()");
+  parts.retention = [retention](const std::string& bucket) {
+    return capture([&] { return retention(bucket).value(); });
+  };
+  parts.collector.emplace(parts.runtime, parts.rpc, parts.peers, parts.disk, parts.shelf, parts.retention);
+  parts.warden.emplace(parts.runtime, parts.rpc, parts.peers, parts.shelf, *parts.mender, parts.retention);
+  parts.scrubbing.spawn([&parts] { scrub(parts.shelf); });
+}
+
+void Store::reconsider(const std::string& bucket) {
+  pb::StoreReconsider hint;
+  hint.set_bucket(bucket);
+  parts_->peers.tell_everyone(hint);
+}
+
+void Store::make_room(Bytes free_per_worker) {
+  pb::StoreMakeRoom request;
+  request.set_free(free_per_worker);
+  parts_->peers.tell_everyone(request);
+}
+
+Result<std::vector<std::string>> Store::buckets(const std::string& prefix) {
+  pb::StoreList request;
+  request.set_prefix(prefix);
+  const Listing listing = list_buckets(parts_->peers, parts_->peers.roster()->workers(), request);
+  if (listing.answers == 0) return error(Code::unavailable, "no worker answers");
+  return std::vector(listing.buckets.begin(), listing.buckets.end());
+}
+
+Bytes Store::bytes_per_worker(Bytes size) const {
+  return planned_bytes_per_worker(size, *parts_->peers.roster());
+}
+
+Usage Store::usage() const {
+  Usage usage{.evictable = parts_->collector ? parts_->collector->evictable() : 0};
+  for (const std::string& bucket : parts_->shelf.buckets()) {
+    const Shelf::BucketState state = *parts_->shelf.state(bucket);
+    usage.stored += state.bytes;
+    usage.pieces += state.pieces;
+    usage.buckets += state.pieces > 0;
+  }
+  return usage;
+}
+
+Protection Store::protection() { return ask_wardens(parts_->peers); }
+
+Result<bool> Store::safe_to_remove(const std::string& name) {
+  require(parts_->warden.has_value(), "maintenance has started");
+  const auto roster = parts_->peers.roster();
+  const Member* worker = roster->find(name);
+  if (!worker) return error(Code::not_found, "there is no worker {}", name);
+  if (!worker->draining) return false;
+  // Asking everyone makes the answer hold for a worker that is already down, too.
+  const Listing listing = list_buckets(parts_->peers, roster->live(), {});
+  if (!is_conclusive(listing.answers, *roster)) return false;
+  for (const std::string& bucket : listing.buckets) {
+    const auto retention = parts_->retention(bucket);
+    if (retention && retention.value() != Retention::keep) continue;
+    const Survey found = survey(parts_->peers, bucket, {});
+    if (!is_conclusive(found.answers, *found.roster)) return false;
+    for (const auto& [id, cover] : found.covers) {
+      if (cover.is_readable() && !cover.is_protected(*found.roster)) return false;
+    }
+  }
+  return true;
+}
+
+}  // namespace farsolve::store

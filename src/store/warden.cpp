@@ -1,0 +1,211 @@
+#include "store/warden.hpp"
+
+#include <algorithm>
+
+#include "core/probe.hpp"
+#include "store/shelf_service.hpp"
+
+namespace farsolve::store {
+namespace {
+
+constexpr Index kWardens = 8;
+constexpr Seconds kTick{1};
+constexpr Seconds kLeastBetweenPatrols{5};
+constexpr Seconds kMostBetweenPatrols{600};
+// A block that lacks pieces may be in the middle of its put.
+constexpr Seconds kPutGrace{5};
+// An absent worker may be restarting, and come back with all that it had.
+constexpr Seconds kAbsenceGrace{30};
+constexpr Index kBucketsAtOnce = 4;
+
+std::vector<Member> wardens(const Roster& roster) {
+  std::vector<Member> first;
+  for (const Member* worker : roster.ring()) {
+    if (std::ssize(first) < kWardens) first.push_back(*worker);
+  }
+  return first;
+}
+
+std::uint64_t membership_hash(const Roster& roster) {
+  std::uint64_t hash = 0;
+  for (const Member& worker : roster.workers()) {
+    hash = checksum(worker.name, 5 * hash + 2 * worker.live + worker.draining);
+  }
+  return hash;
+}
+
+void add_to(pb::StoreProtection& sum, const pb::StoreProtection& part) {
+  sum.set_blocks(sum.blocks() + part.blocks());
+  sum.set_under_protected(sum.under_protected() + part.under_protected());
+  sum.set_unreadable(sum.unreadable() + part.unreadable());
+  sum.set_complete(sum.complete() && part.complete());
+  if (part.has_tolerance() && (!sum.has_tolerance() || part.tolerance() < sum.tolerance())) {
+    sum.set_tolerance(part.tolerance());
+  }
+}
+
+pb::StoreProtection summarise(const Survey& found) {
+  pb::StoreProtection result;
+  result.set_complete(true);
+  for (const auto& [id, cover] : found.covers) {
+    if (!cover.is_readable()) {
+      result.set_unreadable(result.unreadable() + 1);
+      continue;
+    }
+    const Index tolerance = std::max<Index>(0, cover.tolerance());
+    if (result.blocks() == 0 || tolerance < result.tolerance()) result.set_tolerance(tolerance);
+    result.set_blocks(result.blocks() + 1);
+    if (!cover.is_protected(*found.roster)) result.set_under_protected(result.under_protected() + 1);
+  }
+  return result;
+}
+
+}  // namespace
+
+Warden::Warden(Runtime& runtime, Rpc& rpc, Peers& peers, Shelf& shelf, Mender& mender, AskRetention retention)
+    : peers_(peers), shelf_(shelf), mender_(mender), retention_(std::move(retention)), scope_(runtime) {
+  services_.push_back(serve<pb::StoreAlert>(rpc, [this](const pb::StoreAlert& alert) {
+    on_alert(alert);
+    return pb::StoreDone();
+  }));
+  services_.push_back(serve<pb::StoreAskProtection>(rpc, [this](const pb::StoreAskProtection&) {
+    // Somebody is looking, so the next answer should know of the buckets that are new.
+    if (listed_at_ && now() - *listed_at_ > kAbsenceGrace) list_is_stale_ = true;
+    return summary();
+  }));
+  scope_.spawn([this] { raise_alerts(); });
+  scope_.spawn([this] { patrol(); });
+}
+
+void Warden::raise_alerts() {
+  // We may have come back with an old or empty disk, too quickly for anyone to notice.
+  std::optional<pb::StoreAlert> alert{std::in_place};
+  std::set<std::string> told;
+  for (;; sleep_for(kTick)) {
+    if (!alert) {
+      const std::set<std::string> damaged = shelf_.take_damaged();
+      if (damaged.empty()) continue;
+      alert.emplace().mutable_buckets()->Assign(damaged.begin(), damaged.end());
+      told.clear();
+    }
+    std::vector<Member> untold = wardens(*peers_.roster());
+    std::erase_if(untold, [&](const Member& warden) { return told.contains(warden.name); });
+    const auto replies = peers_.ask<pb::StoreDone>(untold, *alert, Peers::Wait::unless_silent);
+    for (const auto& [warden, reply] : replies) told.insert(warden);
+    if (replies.size() == untold.size()) alert.reset();
+  }
+}
+
+void Warden::on_alert(const pb::StoreAlert& alert) {
+  if (alert.buckets().empty()) list_is_stale_ = true;
+  const std::vector<Member> all = wardens(*peers_.roster());
+  for (const std::string& bucket : alert.buckets()) {
+    if (!all.empty() && all[shard_of(bucket, std::ssize(all))].name == peers_.self().name)
+      alerted_.insert(bucket);
+  }
+}
+
+void Warden::patrol() {
+  std::uint64_t membership = 0;
+  for (;; sleep_for(kTick)) {
+    const auto roster = peers_.roster();
+    const std::uint64_t latest = membership_hash(*roster);
+    if (std::exchange(membership, latest) != latest) list_is_stale_ = true;
+    if (!listed_at_ || now() - *listed_at_ > (list_is_stale_ ? kLeastBetweenPatrols : kMostBetweenPatrols)) {
+      list_wards(*roster);
+    }
+    for (const std::string& bucket : std::exchange(alerted_, {})) wards_[bucket].due = now();
+
+    std::vector<std::string> due;
+    for (const auto& [bucket, ward] : wards_) {
+      if (ward.due && *ward.due <= now()) due.push_back(bucket);
+    }
+    if (due.empty()) continue;
+    (void)for_each_index(std::ssize(due), kBucketsAtOnce,
+                         [&](Index i) { inspect(due[i], wards_.at(due[i])); });
+  }
+}
+
+void Warden::list_wards(const Roster& roster) {
+  listed_at_ = now();
+  list_is_stale_ = false;
+  const std::vector<Member> all = wardens(roster);
+  const auto self = std::ranges::find(all, peers_.self().name, &Member::name);
+  if (self == all.end()) return wards_.clear();
+
+  pb::StoreList request;
+  request.set_shard(self - all.begin());
+  request.set_shards(std::ssize(all));
+  const std::vector<Member> live = roster.live();
+  const Listing listing = list_buckets(peers_, live, request);
+  if (2 * listing.answers <= std::ssize(live)) list_is_stale_ = true;
+  std::erase_if(wards_, [&](const auto& ward) { return !listing.buckets.contains(ward.first); });
+  for (const std::string& bucket : listing.buckets) wards_[bucket].due = now();
+}
+
+void Warden::inspect(const std::string& bucket, Ward& ward) {
+  ward.due.reset();
+  if (const auto retention = retention_(bucket); retention && retention.value() != Retention::keep) {
+    ward = {};
+    ward.protection.set_complete(true);
+    return;
+  }
+  const Survey found = survey(peers_, bucket, {});
+  ward.protection = summarise(found);
+  const bool all_present = found.answers == std::ssize(found.roster->workers());
+  const Seconds grace = all_present ? kPutGrace : kAbsenceGrace;
+
+  std::map<BlockId, Instant> wanting_since;
+  std::vector<BlockId> overdue;
+  for (const auto& [id, cover] : found.covers) {
+    if (!cover.is_readable() || !cover.needs_repair(*found.roster)) continue;
+    const auto known = ward.wanting_since.find(id);
+    const Instant since = wanting_since[id] = known == ward.wanting_since.end() ? now() : known->second;
+    if (now() - since >= grace) overdue.push_back(id);
+    ward.due = std::min(ward.due.value_or(since + grace), since + grace);
+  }
+  ward.wanting_since = std::move(wanting_since);
+  if (found.answers < std::ssize(found.roster->live()) && !ward.due) ward.due = now() + kAbsenceGrace;
+  if (overdue.empty()) return;
+
+  const Status mended = mender_.mend_all(std::move(overdue), found, Mender::Pace::throttled);
+  if (!mended) probe("store.repair_failed");
+  // Even a repair that succeeded may have found no room for the slack, so a repeat must not be hasty.
+  for (auto& [id, since] : ward.wanting_since) since = std::max(since, now() + kAbsenceGrace - grace);
+  ward.due = now() + kTick;
+}
+
+pb::StoreProtection Warden::summary() const {
+  pb::StoreProtection sum;
+  sum.set_complete(listed_at_ && !list_is_stale_);
+  for (const auto& [bucket, ward] : wards_) add_to(sum, ward.protection);
+  return sum;
+}
+
+Protection ask_wardens(Peers& peers) {
+  const auto roster = peers.roster();
+  const std::vector<Member> all = wardens(*roster);
+  const auto replies =
+      peers.ask<pb::StoreProtection>(all, pb::StoreAskProtection(), Peers::Wait::unless_silent);
+  pb::StoreProtection sum;
+  sum.set_complete(replies.size() == all.size());
+  for (const auto& [warden, reply] : replies) add_to(sum, reply);
+  return {.blocks = sum.blocks(),
+          .under_protected = sum.under_protected(),
+          .unreadable = sum.unreadable(),
+          .tolerance = sum.has_tolerance() ? sum.tolerance() : roster->wanted_tolerance(),
+          .wanted_tolerance = roster->wanted_tolerance(),
+          .complete = sum.complete()};
+}
+
+Listing list_buckets(Peers& peers, const std::vector<Member>& workers, const pb::StoreList& request) {
+  Listing listing;
+  for (const auto& [worker, reply] :
+       peers.ask<pb::StoreBuckets>(workers, request, Peers::Wait::for_failure_timeout)) {
+    listing.buckets.insert(reply.buckets().begin(), reply.buckets().end());
+    ++listing.answers;
+  }
+  return listing;
+}
+
+}  // namespace farsolve::store

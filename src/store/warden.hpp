@@ -1,0 +1,51 @@
+#pragma once
+
+#include "store/collector.hpp"
+#include "store/mender.hpp"
+
+namespace farsolve::store {
+
+// Finds the blocks that need repair. The first few live workers share the buckets between them, so
+// the cost does not grow with the square of the cluster. They need not agree: repair only adds.
+// Every worker runs one, since it must raise alerts and may become a warden at any time.
+class Warden {
+ public:
+  Warden(Runtime& runtime, Rpc& rpc, Peers& peers, Shelf& shelf, Mender& mender, AskRetention retention);
+
+ private:
+  struct Ward {
+    std::optional<Instant> due;
+    pb::StoreProtection protection;
+    std::map<BlockId, Instant> wanting_since;
+  };
+
+  void raise_alerts();
+  void on_alert(const pb::StoreAlert& alert);
+  void patrol();
+  void list_wards(const Roster& roster);
+  void inspect(const std::string& bucket, Ward& ward);
+  pb::StoreProtection summary() const;
+
+  Peers& peers_;
+  Shelf& shelf_;
+  Mender& mender_;
+  AskRetention retention_;
+  std::map<std::string, Ward> wards_;
+  std::set<std::string> alerted_;
+  std::optional<Instant> listed_at_;
+  bool list_is_stale_ = true;
+  std::vector<Rpc::Registration> services_;
+  Scope scope_;
+};
+
+// What the wardens last saw.
+Protection ask_wardens(Peers& peers);
+
+// The buckets on any of `workers` that match the request.
+struct Listing {
+  std::set<std::string> buckets;
+  Index answers = 0;
+};
+Listing list_buckets(Peers& peers, const std::vector<Member>& workers, const pb::StoreList& request);
+
+}  // namespace farsolve::store
