@@ -6,7 +6,7 @@ namespace farsolve::store {
 
 void Placement::add(const std::string& worker, Shape shape, const Label& label) {
   if (shape.whole()) {
-    copies[worker] = {label.home, label.wan_bytes};
+    copies[worker] = {label.home, label.wan_bytes, label.size};
   } else {
     fragments[worker].insert(shape);
   }
@@ -26,6 +26,7 @@ Cover::Cover(const Placement& placement, const Roster& roster) {
 void Cover::add_copy(const Member& worker, Placement::Copy copy) {
   holders_.insert(copy.home ? holders_.begin() : holders_.end(), &worker);
   wan_bytes_ = std::max(wan_bytes_, copy.wan_bytes);
+  block_size_ = copy.size;
 }
 
 bool Cover::add_fragment(const Member& worker, Shape shape) {

@@ -15,6 +15,7 @@ struct Placement {
   struct Copy {
     bool home = false;
     Bytes wan_bytes = 0;
+    Bytes size = 0;
   };
   std::map<std::string, Copy> copies;
   std::map<std::string, std::set<Shape>> fragments;
@@ -44,6 +45,7 @@ class Cover {
   std::vector<std::string> holders() const;  // the home copy's first
   std::vector<std::string> sites() const;    // sorted
   Bytes wan_bytes() const { return wan_bytes_; }
+  Bytes block_size() const { return block_size_; }
 
  private:
   struct Code {
@@ -58,6 +60,7 @@ class Cover {
   std::vector<const Member*> holders_;  // point into a Roster
   std::vector<Code> codes_;
   Bytes wan_bytes_ = 0;
+  Bytes block_size_ = 0;
 };
 
 }  // namespace farsolve::store

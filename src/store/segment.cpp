@@ -9,8 +9,6 @@
 namespace farsolve::store {
 namespace {
 
-constexpr Bytes kPage = 4 * kKiB;
-
 struct FramePrefix {
   std::uint64_t checksum;  // of the rest of the frame
   Bytes length;            // of the message
@@ -18,10 +16,8 @@ struct FramePrefix {
 constexpr Bytes kPrefixSize = sizeof(FramePrefix);
 constexpr Bytes kChecksumSize = sizeof(FramePrefix::checksum);
 
-Bytes whole_pages(Bytes size) { return ceil_div(size, kPage) * kPage; }
-
 // Large pieces start on a page of their own, which lets the disk move them without a copy.
-Bytes header_size(Bytes frame_size, Bytes piece_size) { return piece_size >= kMiB ? kPage : frame_size; }
+Bytes header_size(Bytes frame_size, Bytes piece_size) { return piece_size >= kMiB ? kPageSize : frame_size; }
 
 std::string frame(const google::protobuf::Message& message, std::uint64_t seed) {
   std::string bytes(kPrefixSize, '\0');
@@ -62,11 +58,11 @@ Bytes read_index(Disk& disk, const SegmentName& segment, Bytes index_size, std::
 
 void scan(Disk& disk, const SegmentName& segment, Bytes start, Bytes size, std::vector<Record>& records) {
   while (start < size) {
-    const Buffer page = disk.read(segment.data_path(), start, std::min(kPage, size - start)).value();
+    const Buffer page = disk.read(segment.data_path(), start, std::min(kPageSize, size - start)).value();
     pb::StorePiece header;
     const auto frame_size = unframe(page.view(), segment.nonce + start, header);
     if (!frame_size) {
-      start += kPage;
+      start += kPageSize;
       continue;
     }
     const Record record{from_message(header), start + header_size(*frame_size, header.size())};
@@ -77,7 +73,7 @@ void scan(Disk& disk, const SegmentName& segment, Bytes start, Bytes size, std::
     } else {
       probe("store.torn_record_skipped");
     }
-    start = whole_pages(end);
+    start = round_up(end, kPageSize);
   }
 }
 
@@ -99,10 +95,10 @@ std::string SegmentName::index_path() const {
 
 void Extent::append(const SegmentName& segment, const LoadedPiece& loaded) {
   std::string header = frame(to_message(loaded.piece), segment.nonce + end);
-  require(Bytes(header.size()) <= kPage, "a record's header fits a page");
+  require(Bytes(header.size()) <= kPageSize, "a record's header fits a page");
   header.resize(header_size(Bytes(header.size()), loaded.bytes.size()));
   const Bytes offset = end + Bytes(header.size());
-  end = whole_pages(offset + loaded.bytes.size());
+  end = round_up(offset + loaded.bytes.size(), kPageSize);
   const std::string padding(end - offset - loaded.bytes.size(), '\0');
   for (const Buffer& buffer : {Buffer::copy_of(header), loaded.bytes, Buffer::copy_of(padding)}) {
     if (!buffer.empty()) buffers.push_back(buffer);
@@ -133,7 +129,7 @@ Result<SegmentContents> read_segment(Disk& disk, const SegmentName& segment, Byt
       probe("store.segment_scanned");
       // After a mere crash the tail may be only in the page cache, and we are about to vouch for it.
       disk.sync(segment.data_path()).value();
-      scan(disk, segment, whole_pages(covered), size, contents.records);
+      scan(disk, segment, round_up(covered, kPageSize), size, contents.records);
     }
     return contents;
   });

@@ -12,6 +12,8 @@ constexpr Bytes kSegmentSize = 128 * kMiB;
 constexpr Index kSegmentRecords = 2048;
 constexpr Bytes kGroupSize = 32 * kMiB;
 constexpr std::size_t kGroupRecords = 256;
+constexpr Bytes kSmallBlock = 64 * kKiB;
+constexpr Bytes kReserve = 256 * kMiB;
 constexpr Seconds kTidyDelay{1};
 constexpr Index kSegmentsOpenedAtOnce = 4;
 
@@ -77,6 +79,10 @@ Status Shelf::write(const LoadedPiece& loaded) {
     pin(name);
     return {};
   }
+  if (!has_room_for(piece.label)) {
+    probe("store.disk_full");
+    return error(Code::no_space, "this worker's disk is full");
+  }
   Bucket& bucket = buckets_[name];
   touch(bucket);
   Appender& appender = bucket.appenders[piece.label.home];
@@ -85,6 +91,12 @@ Status Shelf::write(const LoadedPiece& loaded) {
   if (!std::exchange(appender.running, true)) scope_.spawn([this, name, &appender] { run(name, appender); });
   written_.wait([&] { return write->outcome.has_value(); });
   return *write->outcome;
+}
+
+// Large blocks leave a reserve, so that the small ones that record a job's end still fit.
+bool Shelf::has_room_for(const Label& label) const {
+  const Disk::Space space = disk_.space();
+  return label.block_size <= kSmallBlock || space.free - label.size >= std::min(space.total / 64, kReserve);
 }
 
 void Shelf::run(const std::string& bucket, Appender& appender) {

@@ -85,6 +85,7 @@ class Shelf {
   };
 
   void load(const SegmentName& name, Bytes size, const SegmentContents& contents);
+  bool has_room_for(const Label& label) const;
   void run(const std::string& bucket, Appender& appender);
   Status append(const std::string& bucket, Appender& appender,
                 const std::vector<std::shared_ptr<Write>>& group);

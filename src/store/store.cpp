@@ -12,7 +12,6 @@
 namespace farsolve::store {
 namespace {
 
-constexpr Bytes kBlobBlockSize = 8 * kMiB;
 constexpr Index kBlobBlocksAtOnce = 4;
 constexpr std::size_t kLongestBucketName = 1024;
 constexpr std::size_t kDigestSize = 32;
@@ -24,7 +23,7 @@ std::vector<Holding> holdings(const Survey& found) {
     for (const auto& [id, cover] : found.covers) {
       if (!cover.is_readable()) continue;
       result.push_back({id, cover.holders(), cover.is_protected(*found.roster), cover.wan_bytes(),
-                        std::max<Index>(0, cover.tolerance())});
+                        std::max<Index>(0, cover.tolerance()), cover.block_size()});
     }
   });
   return result;

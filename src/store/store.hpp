@@ -15,6 +15,9 @@
 
 namespace farsolve::store {
 
+// A blob is cut into blocks of this size; its last may be shorter.
+inline constexpr Bytes kBlobBlockSize = 8 * kMiB;
+
 // A bucket is a set of blocks that are kept and dropped together. Blocks with one index and different
 // digests coexist, so racing writers cannot spoil each other's data.
 struct BlockId {
@@ -38,6 +41,7 @@ struct Holding {
   bool protected_fully = false;  // as put() leaves it
   Bytes wan_bytes = 0;           // what its put() sent between sites
   Index tolerance = 0;           // any this many workers may be lost
+  Bytes size = 0;                // known only if there are holders
 };
 
 using farsolve::Retention;

@@ -109,7 +109,8 @@ class Tally {
 
   void count(const Member& worker, const pb::StoreReport& report) {
     for (const auto& copy : report.copies()) {
-      covers_[{bucket_, copy.index(), copy.digest()}].add_copy(worker, {copy.home(), copy.wan_bytes()});
+      covers_[{bucket_, copy.index(), copy.digest()}].add_copy(worker,
+                                                               {copy.home(), copy.wan_bytes(), copy.size()});
     }
     for (const Series& series : report.series()) {
       const Shape shape{series.needed(), series.number()};
@@ -166,6 +167,7 @@ pb::StoreReport report(const Shelf& shelf, const std::string& bucket, Index dige
       copy.set_index(key.index);
       copy.set_digest(key.digest);
       copy.set_home(label.home);
+      copy.set_size(label.size);
       copy.set_wan_bytes(label.wan_bytes);
       last_copy = &key;
     } else if (!last_copy || last_copy->index != key.index || last_copy->digest != key.digest) {
