@@ -1,5 +1,5 @@
-# The simulated clock, disks and network that tests run the real code on.
-add_layer(tests/world USES core)
+# The simulated clock, disks, network and etcd that tests run the real code on.
+add_layer(tests/world USES control)
 
 # tests/unit/<layer>/*.cpp becomes bin/<layer>_test.
 file(GLOB suites CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR}/unit unit/*)

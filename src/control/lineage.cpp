@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "control/keys.hpp"
+#include "control/sealed_file.hpp"
 #include "core/fiber.hpp"
 #include "core/probe.hpp"
 #include "farsolve/control.pb.h"
@@ -13,12 +14,6 @@ namespace farsolve::control {
 namespace {
 
 constexpr char kFile[] = "control/lineage";
-constexpr char kDraftFile[] = "control/lineage.new";
-constexpr Bytes kIdLength = 16;
-
-std::string hex(std::uint64_t number) { return fmt::format("{:016x}", number); }
-// A damaged file must not pass for the id of another etcd.
-std::string sealed(const std::string& id) { return id + hex(checksum(id)); }
 
 bool mentions(const pb::Lineage& lineage, const std::string& id) {
   return id == lineage.id() || std::ranges::count(lineage.reconciled(), id) > 0 ||
@@ -55,12 +50,15 @@ Status declare_reconciled(KeyValue& etcd) {
 }
 
 Entry Lineage::settle(Entry entry) {
-  if (!on_disk_) on_disk_ = load();
+  if (!on_disk_) {
+    const auto loaded = load_sealed(disk_, kFile);
+    on_disk_ = loaded ? loaded.value() : "";
+  }
   const std::string remembered = id_.empty() ? *on_disk_ : id_;
 
   auto lineage = decode<pb::Lineage>(entry);
   while (lineage.id().empty() || (!remembered.empty() && !mentions(lineage, remembered))) {
-    if (lineage.id().empty()) lineage.set_id(hex(this_runtime().random()));
+    if (lineage.id().empty()) lineage.set_id(fmt::format("{:016x}", this_runtime().random()));
     if (!remembered.empty()) {
       probe("control.etcd_was_rebuilt");
       spdlog::warn("{}", recovery_pending().message);
@@ -71,23 +69,9 @@ Entry Lineage::settle(Entry entry) {
   }
 
   id_ = remembered.empty() || !awaits_recovery(entry) ? lineage.id() : remembered;
-  if (id_ != *on_disk_ && save()) on_disk_ = id_;  // a full disk must not keep the worker out
+  // A full disk must not keep the worker out.
+  if (id_ != *on_disk_ && save_sealed(disk_, kFile, id_)) on_disk_ = id_;
   return entry;
-}
-
-std::string Lineage::load() {
-  const auto bytes = disk_.read(kFile, 0, 2 * kIdLength);
-  if (!bytes) return {};
-  const std::string id(bytes->view().substr(0, kIdLength));
-  return bytes->view() == sealed(id) ? id : std::string();
-}
-
-Status Lineage::save() {
-  return capture([&] {
-    disk_.write(kDraftFile, 0, {Buffer::copy_of(sealed(id_))}, Reuse::soon).value();
-    disk_.sync(kDraftFile).value();
-    disk_.rename(kDraftFile, kFile).value();
-  });
 }
 
 }  // namespace farsolve::control

@@ -27,9 +27,6 @@ class Lineage {
   const std::string& id() const { return id_; }
 
  private:
-  std::string load();
-  Status save();
-
   KeyValue& etcd_;
   Disk& disk_;
   std::string id_;

@@ -1,0 +1,156 @@
+#include "tests/world/simulated_etcd.hpp"
+
+#include <algorithm>
+
+#include "control/etcd_client.hpp"
+
+namespace farsolve::world {
+namespace {
+
+constexpr Seconds kElectionTimeout{3};
+constexpr Seconds kRequestLife{8};  // in a voter's queues, whether or not its sender still waits
+constexpr Seconds kLookAgain{0.1};
+
+bool awake(const Node& node) { return node.up() && !node.paused(); }
+
+bool only_reads(const pb::etcd::Txn& transaction) {
+  return transaction.otherwise().empty() &&
+         std::ranges::all_of(transaction.if_held(), &pb::etcd::Operation::has_range);
+}
+
+}  // namespace
+
+class SimulatedEtcd::Transport final : public control::EtcdTransport {
+ public:
+  Transport(SimulatedEtcd& etcd, Node& worker) : etcd_(etcd), worker_(worker) {}
+
+  void start(const control::EtcdCall& call, Done done) override {
+    ++etcd_.calls_;
+    const auto pending = std::make_shared<Done>(std::move(done));
+    const auto finish = [pending, alive = std::weak_ptr(alive_)](Result<std::string> reply) {
+      if (*pending && !alive.expired()) std::exchange(*pending, nullptr)(std::move(reply));
+    };
+    const auto timer = worker_.runtime().after(
+        call.patience, [finish] { finish(error(Code::unavailable, "no reply in time")); });
+
+    const auto reply = [&etcd = etcd_, &worker = worker_, voter = call.to, finish,
+                        timer](Result<std::string> bytes) {
+      if (etcd.world_.timeline().happens(etcd.world_.conditions().reset_chance))
+        bytes = error(Code::unavailable, "connection reset");
+      etcd.travel(voter, worker.address(), [&worker, finish, timer, bytes] {
+        worker.runtime().cancel(timer);
+        worker.runtime().post([finish, bytes] { finish(bytes); });
+      });
+    };
+    if (!worker_.up()) return;
+    etcd_.travel(worker_.address(), call.to, [&etcd = etcd_, call, reply] {
+      etcd.receive(etcd.world_.node(call.to), call, etcd.world_.now() + kRequestLife, reply);
+    });
+  }
+
+ private:
+  SimulatedEtcd& etcd_;
+  Node& worker_;
+  std::shared_ptr<bool> alive_ = std::make_shared<bool>();
+};
+
+SimulatedEtcd::SimulatedEtcd(World& world, const std::vector<std::string>& sites, Index voters_per_site)
+    : world_(world) {
+  for (const std::string& site : sites) {
+    for (Index i = 0; i < voters_per_site; ++i)
+      voters_.push_back(&world.add_node(fmt::format("voter{}", voters_.size() + 1), site));
+  }
+  leader_ = voters_[world.timeline().below(std::ssize(voters_))];
+}
+
+NodeConfig SimulatedEtcd::config_for(const Node& worker) const {
+  NodeConfig config{.name = worker.name(), .site = worker.site(), .address = worker.address()};
+  for (const Node* voter : voters_)
+    config.voters.push_back({voter->name(), voter->site(), voter->address(), voter->address()});
+  return config;
+}
+
+std::unique_ptr<control::KeyValue> SimulatedEtcd::connect(Node& worker) {
+  return control::connect_to_etcd(std::make_unique<Transport>(*this, worker), config_for(worker));
+}
+
+void SimulatedEtcd::travel(const Address& from, const Address& to, std::function<void()> arrive) {
+  if (world_.links().reachable(from, to))
+    world_.timeline().after(world_.links().latency(from, to), std::move(arrive));
+}
+
+void SimulatedEtcd::receive(Node& voter, const control::EtcdCall& call, Instant give_up_at,
+                            const Reply& reply) {
+  const auto hold = [&] {
+    if (world_.now() > give_up_at) return;
+    world_.timeline().after(kLookAgain, [=, this, &voter] { receive(voter, call, give_up_at, reply); });
+  };
+  if (!voter.up()) {
+    if (world_.timeline().happens(0.5)) reply(error(Code::unavailable, "connection refused"));
+    return;
+  }
+  if (voter.paused()) return hold();
+  if (call.method == control::kStatusMethod) return reply(std::string());
+
+  pb::etcd::Txn transaction;
+  require(call.method == control::kTxnMethod && transaction.ParseFromString(call.request),
+          "workers send only transactions");
+  if (const Status valid = KeyHistory::check(transaction); !valid) return reply(valid.error());
+  const bool led = follows_leader(voter);
+  if (world_.now() - last_led_[voter.name()] > kElectionTimeout)
+    return reply(error(Code::unavailable, "no leader"));
+  if (!only_reads(transaction)) return led ? propose(voter, transaction, reply) : hold();
+
+  Instant& applied_to = applied_to_[voter.name()];
+  applied_to = std::max(
+      applied_to, last_led_[voter.name()] - world_.links().latency(leader_->address(), voter.address()));
+  reply(history_.read(transaction, applied_to).SerializeAsString());
+}
+
+// To the leader, round a majority, and back. A fault on the way loses the request or only its reply.
+void SimulatedEtcd::propose(Node& voter, const pb::etcd::Txn& transaction, const Reply& reply) {
+  Node& leader = *leader_;
+  std::vector<Seconds> delays;
+  for (const Node* follower : voters_) {
+    if (in_touch(leader, *follower))
+      delays.push_back(world_.links().latency(leader.address(), follower->address()));
+  }
+  std::ranges::sort(delays);
+  const Seconds to_commit =
+      world_.links().latency(voter.address(), leader.address()) + 2 * delays[voters_.size() / 2];
+  world_.timeline().after(to_commit, [=, this, &voter, &leader] {
+    if (!has_majority(leader)) return;
+    const Instant applied_at = world_.now();
+    travel(leader.address(), voter.address(),
+           [=, this, &voter, bytes = history_.apply(transaction, applied_at).SerializeAsString()] {
+             applied_to_[voter.name()] = std::max(applied_to_[voter.name()], applied_at);
+             if (awake(voter)) reply(bytes);
+           });
+  });
+}
+
+bool SimulatedEtcd::in_touch(const Node& a, const Node& b) const {
+  return awake(a) && awake(b) && world_.links().reachable(a.address(), b.address()) &&
+         world_.links().reachable(b.address(), a.address());
+}
+
+bool SimulatedEtcd::has_majority(const Node& voter) const {
+  return std::ranges::count_if(voters_, [&](const Node* other) { return in_touch(voter, *other); }) >
+         std::ssize(voters_) / 2;
+}
+
+// Elections happen when a request needs to know.
+bool SimulatedEtcd::follows_leader(Node& voter) {
+  if (!has_majority(*leader_)) {
+    if (!election_ends_)
+      election_ends_ = world_.now() + kElectionTimeout * (1 + 0.3 * world_.timeline().fraction());
+    if (world_.now() < *election_ends_ || !has_majority(voter)) return false;
+    leader_ = &voter;
+  }
+  election_ends_.reset();
+  if (!in_touch(*leader_, voter)) return false;
+  last_led_[voter.name()] = world_.now();
+  return true;
+}
+
+}  // namespace farsolve::world

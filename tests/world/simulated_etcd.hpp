@@ -1,0 +1,57 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "control/etcd_transport.hpp"
+#include "control/key_value.hpp"
+#include "core/config.hpp"
+#include "tests/world/key_history.hpp"
+#include "tests/world/world.hpp"
+
+namespace farsolve::world {
+
+// etcd as the real client sees it. The voters are nodes of the world, named voter1, voter2, ..., so crashes,
+// pauses and partitions apply to them. There is one history, which no fault of theirs loses; it advances
+// only under a leader that has a majority, and electing one takes seconds. Requests may be applied late or
+// without a reply, and voters lag. Declare it right after the World, and end with World::shut_down().
+class SimulatedEtcd {
+ public:
+  SimulatedEtcd(World& world, const std::vector<std::string>& sites, Index voters_per_site = 2);
+
+  // A worker's configuration, with these voters.
+  NodeConfig config_for(const Node& worker) const;
+  // For the worker's current process.
+  std::unique_ptr<control::KeyValue> connect(Node& worker);
+
+  const std::vector<Node*>& voters() const { return voters_; }
+  Node& leader() const { return *leader_; }  // or the last one
+  // The disaster: a new, empty cluster.
+  void rebuild() { history_ = {}; }
+  Index calls() const { return calls_; }
+
+ private:
+  class Transport;
+  using Reply = control::EtcdTransport::Done;
+
+  void travel(const Address& from, const Address& to, std::function<void()> arrive);
+  void receive(Node& voter, const control::EtcdCall& call, Instant give_up_at, const Reply& reply);
+  void propose(Node& voter, const pb::etcd::Txn& transaction, const Reply& reply);
+  bool in_touch(const Node& a, const Node& b) const;
+  bool has_majority(const Node& voter) const;
+  bool follows_leader(Node& voter);
+
+  World& world_;
+  std::vector<Node*> voters_;
+  Node* leader_ = nullptr;
+  std::optional<Instant> election_ends_;
+  std::map<std::string, Instant> last_led_;  // by voter
+  std::map<std::string, Instant> applied_to_;
+  KeyHistory history_;
+  Index calls_ = 0;
+};
+
+}  // namespace farsolve::world
