@@ -1,0 +1,155 @@
+#include "core/probe.hpp"
+#include "tests/unit/control/cluster.hpp"
+
+// The times in these tests are the simulation's, so they do not depend on the machine.
+namespace farsolve::control {
+namespace {
+
+class Members : public testing::TestWithParam<std::uint64_t> {
+ protected:
+  // Whether everyone stays live and the coordinator stays, from `fault` until well after `repair`.
+  void expect_calm(const std::function<void()>& fault, Seconds length, const std::function<void()>& repair) {
+    auto before = probe_counts();
+    fault();
+    sleep_for(length);
+    repair();
+    sleep_for(Seconds(15));
+    for (const char* alarm : {"control.worker_marked_down", "control.coordinator_deposed"}) {
+      EXPECT_EQ(probe_counts()[alarm], before[alarm]) << alarm;
+    }
+    EXPECT_TRUE(cluster.settled());
+  }
+
+  bool role_leaves(const std::string& holder, Seconds patience) {
+    Membership& observer = cluster.members(cluster.far_from(holder));
+    return eventually(
+        [&] { return observer.quorum().coordinator != holder && !observer.quorum().coordinator.empty(); },
+        patience);
+  }
+
+  Cluster cluster{GetParam()};
+  world::World& world = cluster.world;
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, Members, testing::Range<std::uint64_t>(1, 9));
+
+TEST_P(Members, ADeadWorkerShowsAsDownAndAWipedOneRejoinsAtOnce) {
+  cluster.run([&] {
+    world.node("c2").wipe();
+    EXPECT_TRUE(eventually([&] { return cluster.live_workers("a1") == 7; }, Seconds(7)));
+    EXPECT_EQ(cluster.members("a1").workers().size(), 8);
+    world.node("c2").restart();
+    EXPECT_TRUE(eventually([&] { return cluster.live_workers("a1") == 8; }, Seconds(2)));
+  });
+}
+
+TEST_P(Members, ANewWorkerIsSeenPromptly) {
+  cluster.run([&] {
+    cluster.boot(world.add_node("b3", "b"));
+    EXPECT_TRUE(eventually([&] { return cluster.live_workers("d1") == 9; }, Seconds(2)));
+  });
+}
+
+TEST_P(Members, AShortPauseOfTheCoordinatorChangesNothing) {
+  cluster.run([&] {
+    Node& holder = world.node(cluster.coordinator());
+    expect_calm([&] { holder.pause(); }, Seconds(2), [&] { holder.resume(); });
+  });
+}
+
+TEST_P(Members, AnElectionInEtcdChangesNothing) {
+  cluster.run([&] {
+    Node& leader = cluster.etcd.leader();
+    expect_calm([&] { leader.pause(); }, Seconds(20), [&] { leader.resume(); });
+  });
+}
+
+TEST_P(Members, ALongOutageOfEtcdMarksNobodyDown) {
+  cluster.run([&] {
+    expect_calm([&] { std::ranges::for_each(cluster.etcd.voters(), &Node::crash); }, Seconds(60),
+                [&] { std::ranges::for_each(cluster.etcd.voters(), &Node::restart); });
+  });
+}
+
+TEST_P(Members, ACrashedCoordinatorIsReplacedAfterTheFailureTimeout) {
+  cluster.run([&] {
+    const std::string holder = cluster.coordinator();
+    world.node(holder).crash();
+    EXPECT_FALSE(role_leaves(holder, Seconds(2.9)));
+    EXPECT_TRUE(role_leaves(holder, Seconds(2.6)));
+  });
+}
+
+TEST_P(Members, ACoordinatorThatCanSendButNotHearIsReplaced) {
+  cluster.run([&] {
+    const std::string holder = cluster.coordinator();
+    world.partition_one_way({}, {holder});
+    EXPECT_TRUE(role_leaves(holder, Seconds(6)));
+  });
+}
+
+TEST_P(Members, ADrainingCoordinatorHandsOverAndStaysDrainingAfterARestart) {
+  cluster.run([&] {
+    const std::string holder = cluster.coordinator();
+    cluster.on("d2", [&](Worker& worker) { return worker.members.set_draining(holder, true); }).value();
+    EXPECT_TRUE(role_leaves(holder, Seconds(3)));
+    world.node(holder).restart();
+    sleep_for(Seconds(2));
+    EXPECT_TRUE(cluster.members(holder).self().draining);
+  });
+}
+
+TEST_P(Members, LeavingHandsOverWithoutTheTimeout) {
+  cluster.run([&] {
+    const std::string holder = cluster.coordinator();
+    cluster.on(holder,
+               [](Worker& worker) { return worker.dispatcher.reset(), worker.members.leave(), true; });
+    EXPECT_TRUE(role_leaves(holder, Seconds(2)));
+    EXPECT_TRUE(
+        eventually([&] { return cluster.live_workers(cluster.far_from(holder)) == 7; }, Seconds(1.5)));
+  });
+}
+
+TEST_P(Members, OnlyAWorkerThatIsDownCanBeRemoved) {
+  cluster.run([&] {
+    const auto remove = [&](const std::string& name) {
+      return cluster.on("a1", [&](Worker& worker) { return worker.members.remove(name); });
+    };
+    EXPECT_EQ(refusal(remove("nobody")), Code::not_found);
+    EXPECT_EQ(refusal(remove("d2")), Code::conflict);
+    world.node("d2").crash();
+    EXPECT_TRUE(eventually([&] { return remove("d2").ok(); }));
+    EXPECT_TRUE(eventually([&] { return cluster.members("b1").workers().size() == 7; }));
+    world.node("d2").restart();
+    EXPECT_TRUE(eventually([&] { return cluster.settled(); }));
+  });
+}
+
+TEST_P(Members, ThreeSitesKeepTheQuorumAndTwoDoNot) {
+  cluster.run([&] {
+    const auto quorum_at = [&](const std::string& name) { return cluster.members(name).quorum(); };
+    world.partition({"d"});
+    EXPECT_TRUE(eventually([&] { return !quorum_at("d1").check(); }, Seconds(6)));
+    EXPECT_TRUE(
+        eventually([&] { return quorum_at("a1").check() && quorum_at("a1").live_sites == 3; }, Seconds(20)));
+    world.partition({"c"});
+    EXPECT_TRUE(eventually([&] { return !quorum_at("a1").check(); }, Seconds(6)));
+    EXPECT_TRUE(eventually([&] { return quorum_at("a1").live_sites == 2; }));
+    world.heal();
+    EXPECT_TRUE(eventually([&] { return cluster.settled(); }, Seconds(7)));
+  });
+}
+
+TEST(MembersAtScale, AnIdleWorkerCallsEtcdAboutOnceASecondAndALostSiteIsNoticedAsAWhole) {
+  Cluster cluster(1, 64);
+  cluster.run([&] {
+    const Index before = cluster.etcd.calls();
+    sleep_for(Seconds(10));
+    EXPECT_LT(cluster.etcd.calls() - before, 256 * 10 * 1.5);
+    for (Index i = 1; i <= 64; ++i) cluster.world.node(fmt::format("d{}", i)).crash();
+    EXPECT_TRUE(eventually([&] { return cluster.live_workers("a9") == 192; }, Seconds(8)));
+  });
+}
+
+}  // namespace
+}  // namespace farsolve::control

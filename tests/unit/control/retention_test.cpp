@@ -1,0 +1,107 @@
+#include "tests/unit/control/cluster.hpp"
+
+namespace farsolve::control {
+namespace {
+
+class RetentionPolicy : public testing::Test {
+ protected:
+  RetentionPolicy() { cluster.settings.cache_retention_s = 100; }
+
+  Retention of(const std::string& kind, const std::string& id, const std::string& at = "b1") {
+    return cluster
+        .on(at,
+            [&](Worker& worker) {
+              return retention_of(bucket_name(kind, id), worker.etcd, worker.members.lineage(),
+                                  cluster.settings);
+            })
+        .value();
+  }
+  Result<pb::Job> create(const pb::Job& job) {
+    return cluster.on("b1", [&](Worker& worker) { return worker.jobs.create(job); });
+  }
+  void set_state(const std::string& id, pb::JobState state) {
+    cluster.on("b1", [&](Worker& worker) { return worker.jobs.update(id, become(state)); }).value();
+  }
+  void solve(const std::string& id) {
+    pb::Job job = job_named(id);
+    job.set_n(10);
+    job.mutable_matrix()->mutable_manifest()->add_digests("digest");
+    create(job).value();
+    for (const char* kind : {"matrix", "manifest", "rhs", "snapshot", "result"})
+      EXPECT_EQ(of(kind, id), Retention::keep);
+    ASSERT_TRUE(cluster.reaches("b1", id, pb::SOLVED));
+  }
+
+  Cluster cluster;
+};
+
+TEST_F(RetentionPolicy, FollowsAJobThroughItsLife) {
+  cluster.run([&] {
+    solve("j");
+    EXPECT_EQ(of("rhs", "j"), Retention::drop);
+    EXPECT_EQ(of("snapshot", "j"), Retention::drop);
+    EXPECT_EQ(of("matrix", "j"), Retention::cache);
+    sleep_for(Seconds(101));
+    EXPECT_EQ(of("matrix", "j"), Retention::drop);
+    EXPECT_EQ(of("result", "j"), Retention::keep);
+    set_state("j", pb::DELETED);
+    EXPECT_EQ(of("result", "j"), Retention::drop);
+    EXPECT_EQ(of("record", "j"), Retention::keep);
+    EXPECT_EQ(of("matrix", "an expired upload"), Retention::drop);
+  });
+}
+
+TEST_F(RetentionPolicy, KeepsABorrowedMatrixEvenIfItsOwnerIsDeleted) {
+  cluster.run([&] {
+    solve("owner");
+    pb::Job borrower = job_named("borrower", pb::UPLOADING);
+    borrower.set_matrix_of("an earlier borrower");
+    borrower.mutable_matrix()->set_bucket(bucket_name("matrix", "owner"));
+    create(borrower).value();
+    set_state("owner", pb::DELETED);
+    EXPECT_EQ(of("matrix", "owner"), Retention::keep);
+    EXPECT_EQ(of("manifest", "owner"), Retention::keep);
+    set_state("borrower", pb::CANCELLED);
+    EXPECT_EQ(of("matrix", "owner"), Retention::drop);
+  });
+}
+
+TEST_F(RetentionPolicy, ARebuiltEtcdIsNotBelievedUntilItIsReconciled) {
+  cluster.run([&] {
+    cluster.world.node("d2").crash();
+    cluster.etcd.rebuild();
+    EXPECT_EQ(of("matrix", "lost"), Retention::keep);
+    cluster.world.node("c1").wipe();
+    cluster.world.node("c1").restart();
+    ASSERT_TRUE(
+        eventually([&] { return cluster.booted("c1") && cluster.members("c1").quorum().recovering; }));
+    EXPECT_EQ(of("matrix", "lost", "c1"), Retention::keep);
+    EXPECT_EQ(refusal(create(job_named("lost"))), Code::unavailable);
+    EXPECT_EQ(refusal(cluster.job("a1", "lost")), Code::unavailable);
+
+    cluster.on("a1", [](Worker& worker) { return worker.jobs.restore(job_named("lost")); }).value();
+    sleep_for(Seconds(5));
+    EXPECT_TRUE(cluster.runs.empty());
+    cluster.on("a1", [](Worker& worker) { return worker.jobs.finish_recovery(); }).value();
+    EXPECT_TRUE(cluster.reaches("a1", "lost", pb::SOLVED));
+
+    cluster.world.node("d2").restart();  // with the old lineage on its disk
+    ASSERT_TRUE(eventually([&] { return cluster.settled(); }));
+    EXPECT_TRUE(create(job_named("new")));
+    EXPECT_EQ(of("matrix", "an expired upload", "d2"), Retention::drop);
+  });
+}
+
+TEST_F(RetentionPolicy, ADamagedLineageFileDoesNotHoldUpTheCluster) {
+  cluster.run([&] {
+    Node& node = cluster.world.node("b1");
+    node.crash();
+    node.drive().flip_bit("control/lineage", 8 * 17);
+    node.restart();
+    sleep_for(Seconds(3));
+    EXPECT_TRUE(create(job_named("j")));
+  });
+}
+
+}  // namespace
+}  // namespace farsolve::control
