@@ -1,0 +1,50 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <stop_token>
+#include <string>
+#include <string_view>
+
+#include "core/error.hpp"
+#include "core/units.hpp"
+
+namespace farsolve::client {
+
+struct Request {
+  std::string method;
+  std::string target;
+  std::string_view body = {};
+  std::string content_type = "application/json";
+  // If set, takes a successful reply's body piece by piece. A repeated request starts again from 0.
+  std::function<void(Bytes offset, std::string_view piece)> sink = {};
+};
+
+struct Reply {
+  int status = 0;
+  std::string body;
+};
+
+// When to stop waiting for a server.
+struct Patience {
+  Seconds silence;
+  // Asked each time that nothing has moved for `silence`.
+  std::function<bool()> keep_waiting = [] { return false; };
+  std::stop_token stop = {};
+};
+
+// One HTTP connection, opened when first used. After an error it is of no further use.
+class Connection {
+ public:
+  explicit Connection(Address address);
+  ~Connection();
+
+  // Fails with unavailable. What the sink throws passes through.
+  Result<Reply> exchange(const Request& request, const Patience& patience);
+
+ private:
+  class State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace farsolve::client

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "core/error.hpp"
+#include "core/units.hpp"
+
+namespace farsolve::client {
+
+// A worker's API.
+struct Endpoint {
+  std::string name;
+  std::string site;
+  Address address;
+};
+
+// The [[endpoints]] tables of a client's TOML file: at least one.
+Result<std::vector<Endpoint>> read_endpoints(const std::filesystem::path& file);
+
+}  // namespace farsolve::client

@@ -1,0 +1,177 @@
+#include "client/failover.hpp"
+
+#include <algorithm>
+#include <condition_variable>
+#include <thread>
+
+#include "core/http_status.hpp"
+#include "core/probe.hpp"
+
+namespace farsolve::client {
+namespace {
+
+// Together they outlast a pause of 2 s.
+constexpr Seconds kSilenceBeforeHealthCheck{1};
+constexpr Seconds kHealthPatience{1.5};
+// Long enough for the voters to elect a leader.
+constexpr Seconds kOutagePatience{6};
+// For a request that keeps failing although there is a quorum.
+constexpr Seconds kRetryPatience{45};
+// For a worker that is healthy and still does not answer.
+constexpr Seconds kReplyPatience{300};
+
+constexpr Seconds kSurveyStagger{0.02};
+constexpr std::size_t kSurveySize = 32;
+constexpr std::size_t kMaxIdleConnections = 64;
+
+Instant now() { return std::chrono::steady_clock::now(); }
+
+Result<Json> decode(const Reply& reply) {
+  Json document = Json::parse(reply.body.empty() ? "{}" : reply.body, nullptr, false);
+  if (!document.is_object()) return error(Code::unavailable, "the endpoint does not speak farsolve's API");
+  if (reply.status == 200) return document;
+  return Error{code_of_http_status(reply.status), document.value("message", reply.body)};
+}
+
+Result<Json> health_of(const Address& address, std::stop_token stop = {}) {
+  const auto reply = Connection(address).exchange({"GET", "/v1/health"}, {.silence = kHealthPatience, .stop = stop});
+  return reply ? decode(reply.value()) : reply.error();
+}
+
+}  // namespace
+
+Failover::Failover(const std::vector<Endpoint>& endpoints, Reach reach) : reach_(reach) {
+  for (const Endpoint& endpoint : endpoints) workers_.push_back({endpoint});
+}
+
+Result<Json> Failover::call(const Request& request, const Endpoint& preferred) {
+  std::optional<Instant> failing_since;
+  std::optional<Instant> outage_since;
+  for (Index failures = 0;; ++failures) {
+    const Instant started = now();
+    Choice choice{choose_known(preferred)};
+    if (!choice.worker) choice = survey();
+    Result<Json> answer =
+        choice.worker ? ask(*choice.worker, request) : error(Code::unavailable, "no worker can be reached");
+    if (answer || answer.error().code != Code::unavailable) return answer;
+
+    probe("client.failed_over");
+    if (!failing_since) failing_since = now();
+    if (choice.outage) {
+      outage_since = std::min(outage_since.value_or(started), now() - *choice.outage);
+      if (now() - *outage_since > kOutagePatience) return answer;
+    } else {
+      outage_since.reset();
+    }
+    if (now() - *failing_since > kRetryPatience) return answer;
+    // Trying the workers that answered before, one by one, is slow when many of them are cut off.
+    if (failures > 0) look_again();
+    std::this_thread::sleep_for(Seconds(0.05) * std::min<Index>(failures, 10));
+  }
+}
+
+void Failover::look_again() {
+  const std::lock_guard lock(mutex_);
+  for (Worker& worker : workers_) worker.answered = false;
+}
+
+Failover::Worker* Failover::choose_known(const Endpoint& preferred) {
+  const std::lock_guard lock(mutex_);
+  if (reach_ == Reach::any_worker && !preferred.name.empty()) {
+    // An address from the client's own file comes first: the worker's may not be reachable from here.
+    const auto known = std::ranges::find(workers_, preferred.name, [](auto& w) { return w.endpoint.name; });
+    Worker& worker = known != workers_.end() ? *known : workers_.emplace_back(Worker{preferred});
+    if (now() >= worker.avoided_until) return &worker;
+  }
+  std::vector<Worker*> near, far;
+  for (Worker& worker : workers_) {
+    if (worker.answered) (worker.endpoint.site == preferred.site ? near : far).push_back(&worker);
+  }
+  const auto& candidates = near.empty() ? far : near;
+  return candidates.empty() ? nullptr : candidates[random_() % candidates.size()];
+}
+
+// Asks workers for their health, one a little after the other, until one has a quorum.
+Failover::Choice Failover::survey() {
+  std::vector<Worker*> candidates;
+  {
+    const std::lock_guard lock(mutex_);
+    for (Worker& worker : workers_) candidates.push_back(&worker);
+    std::ranges::shuffle(candidates, random_);
+    std::ranges::stable_sort(candidates, {}, [&](Worker* worker) { return worker->failures; });
+    candidates.resize(std::min(candidates.size(), kSurveySize));
+  }
+
+  std::mutex mutex;
+  std::condition_variable changed;
+  Choice best{nullptr, Seconds(0)};
+  std::size_t finished = 0;
+  const auto check = [&](std::stop_token stop, Worker* worker) {
+    const auto health = health_of(worker->endpoint.address, stop);
+    const std::lock_guard lock(mutex);
+    if (health && best.outage) {
+      const Seconds outage(health->value("without_quorum_s", 0.0));
+      if (!best.worker || outage < *best.outage) best = {worker, outage};
+      if (health->value("quorum", false)) best = {worker};
+    }
+    ++finished;
+    changed.notify_one();
+  };
+
+  std::vector<std::jthread> checks;
+  std::unique_lock lock(mutex);
+  const auto settled = [&] { return !best.outage || finished == checks.size(); };
+  for (Worker* worker : candidates) {
+    if (!best.outage) break;
+    checks.emplace_back(check, worker);
+    changed.wait_for(lock, kSurveyStagger, settled);
+  }
+  changed.wait(lock, settled);
+  return best;
+}
+
+Result<Json> Failover::ask(Worker& worker, const Request& request) {
+  const auto reply = exchange(worker.endpoint.address, request);
+  Result<Json> answer = reply ? decode(reply.value()) : reply.error();
+  note(worker, answer || answer.error().code != Code::unavailable);
+  return answer;
+}
+
+Result<Reply> Failover::exchange(const Address& address, const Request& request) {
+  const Instant started = now();
+  bool gave_up = false;
+  const auto keep_waiting = [&] {
+    gave_up = now() - started > kReplyPatience || !health_of(address);
+    return !gave_up;
+  };
+  for (auto connection = take_idle(address);; connection = nullptr) {
+    const bool reused = connection != nullptr;
+    if (!reused) connection = std::make_unique<Connection>(address);
+    auto reply = connection->exchange(request, {kSilenceBeforeHealthCheck, keep_waiting});
+    if (!reply && reused && !gave_up) continue;  // the worker closes idle connections
+    if (reply) {
+      const std::lock_guard lock(mutex_);
+      if (idle_.size() == kMaxIdleConnections) idle_.pop_front();
+      idle_.emplace_back(address, std::move(connection));
+    }
+    return reply;
+  }
+}
+
+std::unique_ptr<Connection> Failover::take_idle(const Address& address) {
+  const std::lock_guard lock(mutex_);
+  const auto found = std::ranges::find(idle_, address, [](auto& idle) { return idle.first; });
+  if (found == idle_.end()) return nullptr;
+  auto connection = std::move(found->second);
+  idle_.erase(found);
+  return connection;
+}
+
+void Failover::note(Worker& worker, bool answered) {
+  const std::lock_guard lock(mutex_);
+  worker.answered = answered;
+  worker.failures = answered ? 0 : worker.failures + 1;
+  worker.avoided_until = now() + Seconds(15) * std::min<Index>(worker.failures, 8);
+}
+
+}  // namespace farsolve::client

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <mutex>
+#include <nlohmann/json.hpp>
+#include <optional>
+#include <random>
+#include <string>
+#include <vector>
+
+#include "client/connection.hpp"
+#include "client/endpoints.hpp"
+
+namespace farsolve::client {
+
+using Json = nlohmann::ordered_json;
+
+// Gets each request answered by some worker. A slow worker is told from a silent one by asking for its
+// health on the side, so no request needs a long timeout. Any number of threads may use it.
+class Failover {
+ public:
+  enum class Reach { only_these, any_worker };
+
+  Failover(const std::vector<Endpoint>& endpoints, Reach reach);
+
+  // Tries `preferred`, then its site, then the rest. Returns the reply's document, or the service's error.
+  // Fails with unavailable once the cluster has been out of reach or without a quorum for some seconds.
+  Result<Json> call(const Request& request, const Endpoint& preferred = {});
+  // Makes the next call look afresh for a worker that has a quorum.
+  void look_again();
+
+ private:
+  struct Worker {
+    Endpoint endpoint;
+    bool answered = false;  // its latest request
+    Index failures = 0;     // in a row
+    Instant avoided_until = {};
+  };
+  struct Choice {
+    Worker* worker = nullptr;
+    // If no worker has a quorum: for how long, as far as any can tell.
+    std::optional<Seconds> outage = {};
+  };
+
+  Worker* choose_known(const Endpoint& preferred);
+  Choice survey();
+  Result<Json> ask(Worker& worker, const Request& request);
+  Result<Reply> exchange(const Address& address, const Request& request);
+  std::unique_ptr<Connection> take_idle(const Address& address);
+  void note(Worker& worker, bool answered);
+
+  const Reach reach_;
+  std::mutex mutex_;
+  std::deque<Worker> workers_;
+  std::deque<std::pair<Address, std::unique_ptr<Connection>>> idle_;
+  std::mt19937 random_{std::random_device()()};
+};
+
+}  // namespace farsolve::client

@@ -1,0 +1,93 @@
+#include "client/jobs.hpp"
+
+#include <fmt/chrono.h>
+#include <openssl/evp.h>
+
+#include <cctype>
+#include <thread>
+
+#include "core/digest.hpp"
+
+namespace farsolve::client {
+namespace {
+
+// The SHA-256 of bytes that arrive in pieces.
+class RunningDigest {
+ public:
+  RunningDigest() { restart(); }
+
+  void restart() { EVP_DigestInit_ex(context_.get(), EVP_sha256(), nullptr); }
+  void add(std::string_view bytes) { EVP_DigestUpdate(context_.get(), bytes.data(), bytes.size()); }
+  Digest finish() {
+    Digest digest(32, '\0');
+    EVP_DigestFinal_ex(context_.get(), reinterpret_cast<unsigned char*>(digest.data()), nullptr);
+    return digest;
+  }
+
+ private:
+  std::unique_ptr<EVP_MD_CTX, void (*)(EVP_MD_CTX*)> context_{EVP_MD_CTX_new(), EVP_MD_CTX_free};
+};
+
+}  // namespace
+
+std::string escape(std::string_view text) {
+  std::string escaped;
+  for (const unsigned char c : text) {
+    const bool plain = std::isalnum(c) || c == '-' || c == '_' || c == '.';
+    escaped += plain ? std::string(1, char(c)) : fmt::format("%{:02X}", c);
+  }
+  return escaped;
+}
+
+std::string job_path(const std::string& id) { return "/v1/jobs/" + escape(id); }
+
+std::string generate_job_id() {
+  std::random_device random;
+  return fmt::format("{:%Y%m%d-%H%M%S}-{:08x}", fmt::gmtime(std::time(nullptr)), random());
+}
+
+bool has_ended(const Json& job) {
+  const std::string state = job.at("state");
+  return state == "solved" || state == "failed" || state == "cancelled";
+}
+
+Result<Json> status(Failover& cluster, const std::string& id, Seconds wait) {
+  const auto job = cluster.call({"GET", fmt::format("{}?wait_s={}", job_path(id), wait.count())});
+  if (!job || job->at("state") != "paused") return job;
+  cluster.look_again();
+  return cluster.call({"GET", job_path(id)});
+}
+
+Result<Json> wait_until_ended(Failover& cluster, const std::string& id, Seconds interval,
+                              const std::function<void(const Json& job)>& observe) {
+  for (Seconds wait(0);; wait = interval) {
+    const auto job = status(cluster, id, wait);
+    if (!job && job.error().code != Code::unavailable) return job;
+    if (job) observe(job.value());
+    if (job && has_ended(job.value())) return job;
+    if (!job || job->at("state") == "paused") std::this_thread::sleep_for(Seconds(0.3));
+  }
+}
+
+Status download_result(Failover& cluster, const Json& job, NpyWriter& file) {
+  RunningDigest digest;
+  Request request{"GET", job_path(job.at("id")) + "/result"};
+  request.sink = [&](Bytes offset, std::string_view piece) {
+    if (offset == 0) digest.restart();
+    digest.add(piece);
+    file.write(offset, piece);
+  };
+  return capture([&] {
+    std::vector<Index> shape = {job.at("n").get<Index>()};
+    if (!job.at("rhs_is_vector")) shape.push_back(job.at("rhs_count"));
+    file.set_shape(shape);
+    for (int tries = 0; tries < 3; ++tries) {
+      cluster.call(request).value();
+      if (to_hex(digest.finish()) == job.at("result_sha256")) return file.publish();
+      cluster.look_again();
+    }
+    throw Failure(error(Code::unavailable, "the result keeps being damaged on its way here"));
+  });
+}
+
+}  // namespace farsolve::client

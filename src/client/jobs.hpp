@@ -1,0 +1,29 @@
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "client/failover.hpp"
+#include "client/npy.hpp"
+
+// What a client does with a job once it exists. Jobs are documents as in docs/openapi.yaml.
+namespace farsolve::client {
+
+// Makes any text safe as one segment of a path, or as a value in a query.
+std::string escape(std::string_view text);
+std::string job_path(const std::string& id);
+std::string generate_job_id();
+
+bool has_ended(const Json& job);
+
+// Answers `wait` later, or as soon as the job ends. Paused only if no worker in reach has a quorum.
+Result<Json> status(Failover& cluster, const std::string& id, Seconds wait = {});
+
+// Waits through any outage until the job has ended, showing it to `observe` about every `interval`.
+Result<Json> wait_until_ended(Failover& cluster, const std::string& id, Seconds interval,
+                              const std::function<void(const Json& job)>& observe);
+
+// Fetches a solved job's x, and publishes the file if it has the job's digest.
+Status download_result(Failover& cluster, const Json& job, NpyWriter& file);
+
+}  // namespace farsolve::client

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "core/error.hpp"
+#include "core/units.hpp"
+
+namespace farsolve::client {
+
+// What precedes the numbers in a .npy file.
+struct NpyHeader {
+  std::string dtype;  // such as "<f8"
+  bool fortran_order = false;
+  std::vector<Index> shape;
+  Bytes data_offset = 0;
+};
+
+inline constexpr Bytes kMaxNpyHeaderBytes = 128 * kKiB;
+
+// `start` is the beginning of a file of format version 1, 2 or 3. An error completes "<the file> ...".
+Result<NpyHeader> parse_npy_header(std::string_view start);
+
+// For little-endian float64 in C order.
+std::string npy_header_for(const std::vector<Index>& shape);
+
+}  // namespace farsolve::client

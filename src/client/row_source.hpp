@@ -1,0 +1,24 @@
+#pragma once
+
+#include <span>
+
+#include "core/units.hpp"
+
+namespace farsolve::client {
+
+// A matrix that can be read a few rows at a time: a file in any format, or a generator.
+class RowSource {
+ public:
+  virtual ~RowSource() = default;
+
+  virtual Index rows() const = 0;
+  virtual Index cols() const = 0;
+  // Whether its shape is (rows), not (rows, 1).
+  virtual bool is_vector() const { return false; }
+
+  // Fills `out` with whole rows from `first_row` on, row after row, or throws a Failure. Any number of
+  // threads may call it at once; it is fastest when they move through the rows together.
+  virtual void read(Index first_row, std::span<double> out) const = 0;
+};
+
+}  // namespace farsolve::client

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "client/failover.hpp"
+#include "client/row_source.hpp"
+
+namespace farsolve::client {
+
+// Its functions are called from several threads, one at a time.
+struct UploadObserver {
+  std::function<void(const Json& job)> on_created = [](const Json&) {};
+  std::function<void(Bytes done, Bytes total)> on_progress = [](Bytes, Bytes) {};
+  std::function<void(const std::string& reason)> on_waiting = [](const std::string&) {};
+};
+
+struct Submission {
+  std::string id;
+  // Without `matrix` or `matrix_of`, the matrix is the one that upload_rows() calls have put together.
+  const RowSource* matrix = nullptr;
+  std::string matrix_of;
+  const RowSource* rhs = nullptr;
+  bool fp64_only = false;
+  Index panel_width = 0;
+};
+
+// Sends whatever the cluster does not hold yet, and returns the job once it is acknowledged.
+Result<Json> submit(Failover& cluster, const Submission& submission, const UploadObserver& observer);
+
+// One machine's rows of an n x n matrix.
+struct RowUpload {
+  std::string id;
+  const RowSource* rows = nullptr;  // has n columns
+  Index first_row = 0;              // of the matrix, at which `rows` begins
+  // Which of the parts within `rows` to send.
+  std::function<bool(Index part, const Endpoint& home)> wanted = [](Index, const Endpoint&) { return true; };
+  // Takes any stored part for the right one, without reading the rows to compare.
+  bool only_missing = false;
+};
+
+struct UploadCounts {
+  Index parts = 0;
+  Index sent = 0;  // the others were there already
+};
+
+Result<UploadCounts> upload_rows(Failover& cluster, const RowUpload& upload, const UploadObserver& observer);
+
+}  // namespace farsolve::client
