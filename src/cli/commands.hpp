@@ -3,6 +3,7 @@
 #include <CLI/App.hpp>
 #include <CLI/Config.hpp>
 #include <CLI/Formatter.hpp>
+#include <cstdint>
 #include <string>
 
 namespace farsolve::cli {
@@ -19,5 +20,11 @@ struct Invocation {
 
 void add_init_command(CLI::App& app, Invocation& invocation);
 void add_local_command(CLI::App& app, Invocation& invocation);
+inline constexpr std::uint64_t kDefaultSeed = 1;  // of examples
+
+void add_submit_commands(CLI::App& app, Invocation& invocation);
+void add_job_commands(CLI::App& app, Invocation& invocation);
+void add_example_command(CLI::App& app, Invocation& invocation);
+void add_cluster_commands(CLI::App& app, Invocation& invocation);
 
 }  // namespace farsolve::cli

@@ -1,26 +1,12 @@
 #include <csignal>
-#include <cstdio>
-#include <nlohmann/json.hpp>
+#include <filesystem>
 #include <string_view>
 
 #include "cli/commands.hpp"
-#include "core/error.hpp"
+#include "cli/console.hpp"
 
 namespace farsolve::cli {
 namespace {
-
-int exit_code_of(Code code) { return int(code <= Code::not_found ? code : Code::unavailable); }
-
-int report(const Error& error, const Invocation& invocation) {
-  const int exit_code = exit_code_of(error.code);
-  fmt::print(stderr, "farsolve: {}\n", error.message);
-  if (invocation.json) {
-    const nlohmann::json document = {
-        {"error", error.message}, {"reason", error.message}, {"exit", exit_code}};
-    fmt::print("{}\n", document.dump(2, ' ', false, nlohmann::json::error_handler_t::replace));
-  }
-  return exit_code;
-}
 
 int run(int argc, char** argv) {
   Invocation invocation;
@@ -33,6 +19,12 @@ int run(int argc, char** argv) {
       ->check(CLI::PositiveNumber);
   add_init_command(app, invocation);
   add_local_command(app, invocation);
+  app.parse_complete_callback([&] { enforce_timeout(invocation); });
+
+  add_submit_commands(app, invocation);
+  add_job_commands(app, invocation);
+  add_example_command(app, invocation);
+  add_cluster_commands(app, invocation);
 
   try {
     app.parse(argc, argv);
@@ -42,9 +34,13 @@ int run(int argc, char** argv) {
   } catch (const CLI::ParseError& misuse) {
     // Parsing may have stopped before it reached the flag.
     invocation.json = std::find(argv, argv + argc, std::string_view("--json")) != argv + argc;
-    return report(error(Code::invalid, "{}; see --help", misuse.what()), invocation);
+    return print_error(invocation, error(Code::invalid, "{}; see --help", misuse.what()));
   } catch (const Failure& failure) {
-    return report(failure.error, invocation);
+    return print_error(invocation, failure.error);
+  } catch (const std::filesystem::filesystem_error& problem) {
+    return print_error(invocation, {Code::invalid, problem.what()});
+  } catch (const Json::exception& problem) {
+    return print_error(invocation, error(Code::unavailable, "an unexpected reply: {}", problem.what()));
   }
 }
 

@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "client/files.hpp"
+#include "client/generated.hpp"
 #include "client/jobs.hpp"
 #include "client/parallel.hpp"
 #include "core/digest.hpp"
@@ -152,17 +153,26 @@ class Uploader {
   std::atomic<Index> sent_ = 0;
 };
 
-Status check_shapes(const Submission& submission) {
-  const RowSource* a = submission.matrix;
-  if (!a) return {};
-  if (a->is_vector()) return error(Code::invalid, "A must be a square matrix, and it is a vector of {}", a->rows());
-  if (a->rows() != a->cols()) {
+Result<Index> order_of_matrix(Failover& cluster, const Submission& submission) {
+  if (const RowSource* a = submission.matrix) {
+    if (a->is_vector()) return error(Code::invalid, "A must be square, and it is a vector of {}", a->rows());
+    if (a->rows() == a->cols()) return a->rows();
     return error(Code::invalid, "A must be square, and it is {} x {}", a->rows(), a->cols());
   }
-  if (submission.rhs->rows() != a->rows()) {
-    return error(Code::invalid, "b has the wrong length: it has {} rows, and A has {}", submission.rhs->rows(), a->rows());
+  if (!submission.matrix_of.empty()) return submission.rhs->rows();  // the service compares them
+  return capture([&] { return status(cluster, submission.id)->at("n").get<Index>(); });
+}
+
+// Finds what is wrong with the input before the job exists, short of reading all of A.
+void check_input(Failover& cluster, const Submission& submission) {
+  const RowSource& b = *submission.rhs;
+  const Index n = order_of_matrix(cluster, submission).value();
+  if (b.rows() != n) {
+    throw Failure(error(Code::invalid, "b has the wrong length: it has {} rows, and A has {}", b.rows(), n));
   }
-  return {};
+  scan_rows(b, {0, n}, [&](Index first_row, std::span<const double> rows) {
+    check_finite("b", b.cols(), first_row * b.cols(), rows).value();
+  });
 }
 
 Json shape_of(const Submission& submission) {
@@ -183,7 +193,7 @@ Json commit_document(const Submission& submission, const std::vector<Part>& part
 }  // namespace
 
 Result<Json> submit(Failover& cluster, const Submission& submission, const UploadObserver& observer) {
-  if (const Status shapes = check_shapes(submission); !shapes) return shapes.error();
+  if (const Status sound = capture([&] { check_input(cluster, submission); }); !sound) return sound.error();
   Uploader uploader(cluster, submission.id, observer);
   std::vector<Part> parts;
   for (int round = 1;; ++round) {

@@ -1,0 +1,106 @@
+#include "cli/console.hpp"
+
+#include <sys/ioctl.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <mutex>
+#include <thread>
+
+#include "cli/report.hpp"
+
+namespace farsolve::cli {
+namespace {
+
+struct Outcome {
+  std::mutex mutex;
+  bool printed = false;
+  Json job = Json::object();
+};
+
+// Never destroyed, since the timeout may strike while the process exits.
+Outcome& outcome = *new Outcome;
+
+void print_document(const Json& document) {
+  fmt::print("{}\n", document.dump(2, ' ', false, Json::error_handler_t::replace));
+}
+
+int exit_code_of(Code code) { return int(code <= Code::not_found ? code : Code::unavailable); }
+
+void print_error_once(const Invocation& invocation, const Error& error) {
+  if (std::exchange(outcome.printed, true)) return;
+  fmt::print(stderr, "{}farsolve: {}\n", ::isatty(STDERR_FILENO) ? "\r\033[K" : "", error.message);
+  if (!invocation.json) return;
+  Json document = outcome.job;
+  document["error"] = error.message;
+  document["exit"] = exit_code_of(error.code);
+  if (document.value("reason", "").empty()) document["reason"] = error.message;
+  print_document(document);
+  std::fflush(stdout);
+}
+
+std::size_t terminal_width() {
+  winsize size = {};
+  return ::ioctl(STDERR_FILENO, TIOCGWINSZ, &size) == 0 && size.ws_col > 0 ? size.ws_col : 100;
+}
+
+}  // namespace
+
+void print_outcome(const Invocation& invocation, const Json& document, const std::string& text) {
+  const std::lock_guard lock(outcome.mutex);
+  outcome.printed = true;
+  invocation.json ? print_document(document) : fmt::print("{}", text);
+  std::fflush(stdout);
+}
+
+void remember_job(const Json& job) {
+  const std::lock_guard lock(outcome.mutex);
+  outcome.job = job;
+}
+
+int print_error(const Invocation& invocation, const Error& error) {
+  const std::lock_guard lock(outcome.mutex);
+  print_error_once(invocation, error);
+  return exit_code_of(error.code);
+}
+
+void enforce_timeout(const Invocation& invocation) {
+  if (invocation.timeout_s <= 0) return;
+  std::thread([invocation] {
+    std::this_thread::sleep_for(Seconds(std::min(invocation.timeout_s, 1e9)));
+    const std::lock_guard lock(outcome.mutex);
+    if (outcome.printed) return;
+    print_error_once(invocation, error(Code::unavailable, "timed out after {} s; it is safe to repeat the command",
+                                       invocation.timeout_s));
+    std::_Exit(exit_code_of(Code::unavailable));
+  }).detach();
+}
+
+ProgressBar::ProgressBar() : visible_(::isatty(STDERR_FILENO)) {}
+
+ProgressBar::~ProgressBar() { erase(); }
+
+void ProgressBar::show(const std::string& label, double fraction, double remaining_s, const std::string& detail) {
+  const Instant now = std::chrono::steady_clock::now();
+  if (!visible_ || now - last_drawn_ < Seconds(0.1)) return;
+  last_drawn_ = now;
+  constexpr int kWidth = 24;
+  fraction = std::clamp(fraction, 0.0, 1.0);
+  std::string line = fmt::format("{:<10} [{:.<{}}] {:3.0f}%  {}{}", label, std::string(int(fraction * kWidth), '#'),
+                                 kWidth, 100 * fraction,
+                                 remaining_s > 0 ? format_duration(remaining_s) + " left  " : "", detail);
+  line.resize(std::min(line.size(), terminal_width() - 1));
+  fmt::print(stderr, "\r\033[K{}", line);
+}
+
+void ProgressBar::say(const std::string& message) {
+  if (std::exchange(last_message_, message) == message) return;
+  erase();
+  fmt::print(stderr, "{}\n", message);
+}
+
+void ProgressBar::erase() {
+  if (visible_) fmt::print(stderr, "\r\033[K");
+}
+
+}  // namespace farsolve::cli

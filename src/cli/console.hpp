@@ -1,0 +1,45 @@
+#pragma once
+
+#include <string>
+
+#include "cli/commands.hpp"
+#include "client/failover.hpp"
+
+// What a command prints. With --json, standard output gets exactly one document, however the command ends.
+namespace farsolve::cli {
+
+using client::Json;
+
+// The command's outcome: the document with --json, else the text.
+void print_outcome(const Invocation& invocation, const Json& document, const std::string& text);
+
+// Keeps the latest that is known of a job, to be part of the document if the command fails.
+void remember_job(const Json& job);
+
+// Returns the exit code.
+int print_error(const Invocation& invocation, const Error& error);
+
+// Ends the process with exit 3 after --timeout, whatever it is doing.
+void enforce_timeout(const Invocation& invocation);
+
+// One line on standard error that is redrawn in place. It shows only on a terminal.
+class ProgressBar {
+ public:
+  ProgressBar();
+  ~ProgressBar();
+
+  bool visible() const { return visible_; }
+  // A `remaining_s` that is not positive is unknown.
+  void show(const std::string& label, double fraction, double remaining_s, const std::string& detail);
+  // Says something on a line of its own, terminal or not, unless it was the last thing said.
+  void say(const std::string& message);
+
+ private:
+  void erase();
+
+  const bool visible_;
+  std::string last_message_;
+  Instant last_drawn_ = {};
+};
+
+}  // namespace farsolve::cli

@@ -1,0 +1,106 @@
+// example: writes a generated system, or checks an answer to one without the service.
+
+#include <cfloat>
+
+#include "cli/console.hpp"
+#include "cli/share.hpp"
+#include "client/npy.hpp"
+
+namespace farsolve::cli {
+namespace {
+
+struct Options {
+  std::string name;
+  Index n = 0;
+  std::filesystem::path folder;
+  examples::Seed seed = kDefaultSeed;
+  bool list = false;
+  std::string share;
+  std::string answer;
+  std::string rhs;
+};
+
+void list_families(const Invocation& invocation) {
+  constexpr std::array kNatures = {"regular", "borderline", "singular"};
+  Json families = Json::array();
+  std::string text;
+  for (const examples::Family& family : examples::catalogue()) {
+    families.push_back({{"name", family.name},
+                        {"description", family.description},
+                        {"nature", kNatures.at(std::size_t(family.nature))},
+                        {"max_n", family.max_n}});
+    text += fmt::format("{:<24}{}\n", family.name, family.description);
+  }
+  print_outcome(invocation, families, text);
+}
+
+void write_system(const Invocation& invocation, const Options& options, const client::GeneratedRows& a,
+                  client::RowRange rows) {
+  if (options.folder.empty()) throw Failure(error(Code::invalid, "give the folder to write A.npy and b.npy in"));
+  std::error_code reported_when_writing;
+  create_directories(options.folder, reported_when_writing);
+  const std::string matrix = options.folder / "A.npy", rhs = options.folder / "b.npy";
+  client::write_npy(a, rows, matrix);
+  client::write_npy(a.rhs(), {0, options.n}, rhs);
+  print_outcome(invocation, {{"name", options.name}, {"n", options.n}, {"seed", options.seed}, {"A", matrix}, {"b", rhs}},
+                fmt::format("wrote {} and {}\n", matrix, rhs));
+}
+
+std::unique_ptr<client::RowSource> open_vector(const std::string& file, Index n) {
+  auto vector = client::open_npy(file).value();
+  if (vector->rows() == n && vector->cols() == 1) return vector;
+  throw Failure(error(Code::invalid, "{} must be a vector of {}", file, n));
+}
+
+void check_answer(Invocation& invocation, const Options& options, const client::GeneratedRows& a,
+                  client::RowRange rows) {
+  std::vector<double> x(options.n);
+  open_vector(options.answer, options.n)->read(0, x);
+  const auto own_rhs = options.rhs.empty() ? nullptr : open_vector(options.rhs, options.n);
+  const client::Residual residual = measure_residual(a, own_rhs ? *own_rhs : a.rhs(), x, rows);
+  const double bound = 100 * double(options.n) * DBL_EPSILON;
+  const bool passed = residual.backward_error() <= bound;
+  print_outcome(invocation,
+                {{"first_row", rows.first},
+                 {"end_row", rows.end},
+                 {"residual_norm", residual.residual_norm},
+                 {"matrix_norm", residual.matrix_norm},
+                 {"x_norm", residual.x_norm},
+                 {"rhs_norm", residual.rhs_norm},
+                 {"backward_error", residual.backward_error()},
+                 {"componentwise_error", residual.componentwise_error},
+                 {"bound", bound},
+                 {"passed", passed}},
+                fmt::format("rows {} to {}: |b - Ax| = {:.3g}, |A| = {:.3g}, |x| = {:.3g}, |b| = {:.3g}\n"
+                            "backward error {:.3g} (componentwise {:.3g}), {} the bound {:.3g}\n",
+                            rows.first, rows.end, residual.residual_norm, residual.matrix_norm, residual.x_norm,
+                            residual.rhs_norm, residual.backward_error(), residual.componentwise_error,
+                            passed ? "within" : "NOT within", bound));
+  if (!passed) invocation.exit_code = int(Code::failed);
+}
+
+void run_example(Invocation& invocation, const Options& options) {
+  if (options.list) return list_families(invocation);
+  if (options.name.empty()) throw Failure(error(Code::invalid, "give NAME N DIR, or --list for the names"));
+  const client::GeneratedRows a(examples::make_example(options.name, options.n, options.seed).value());
+  const client::RowRange rows = Share::parse(options.share)->rows(options.n);
+  options.answer.empty() ? write_system(invocation, options, a, rows) : check_answer(invocation, options, a, rows);
+}
+
+}  // namespace
+
+void add_example_command(CLI::App& app, Invocation& invocation) {
+  const auto options = std::make_shared<Options>();
+  CLI::App* command = app.add_subcommand("example", "Write an example system, or check an answer to one");
+  command->add_option("name", options->name, "The family");
+  command->add_option("n", options->n, "The number of unknowns");
+  command->add_option("dir", options->folder, "Where to write A.npy and b.npy");
+  command->add_option("--seed", options->seed, "Picks one system of the family");
+  command->add_flag("--list", options->list, "Name the families");
+  command->add_option("--share", options->share, "I/N: only the rows of machine I of N; b is zero elsewhere");
+  CLI::Option* check = command->add_option("--check", options->answer, "Generate the rows again and check this x");
+  command->add_option("--rhs", options->rhs, "Check against this b, not the example's")->needs(check);
+  command->callback([options, &invocation] { run_example(invocation, *options); });
+}
+
+}  // namespace farsolve::cli

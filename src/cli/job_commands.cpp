@@ -1,0 +1,69 @@
+// status, wait, result, cancel, delete and list.
+
+#include "cli/report.hpp"
+#include "cli/session.hpp"
+#include "client/jobs.hpp"
+
+namespace farsolve::cli {
+namespace {
+
+struct Options {
+  std::string id;
+  std::string output;
+};
+
+void status(Invocation& invocation, const Options& options) {
+  const Json job = client::status(*connect(invocation), options.id).value();
+  print_outcome(invocation, job, job_report(job));
+}
+
+void wait(Invocation& invocation, const Options& options) {
+  report_ending(invocation, follow(*connect(invocation), options.id));
+}
+
+void result(Invocation& invocation, const Options& options) {
+  client::NpyWriter output(options.output);
+  const auto cluster = connect(invocation);
+  const Json job = client::status(*cluster, options.id).value();
+  remember_job(job);
+  if (!client::has_ended(job)) {
+    throw Failure(error(Code::unavailable, "job {0} is {1}, and has no result yet; try `farsolve wait {0}`",
+                        options.id, job.at("state").get<std::string>()));
+  }
+  if (job.at("state") == "solved") client::download_result(*cluster, job, output).value();
+  report_ending(invocation, job);
+}
+
+void cancel(Invocation& invocation, const Options& options) {
+  const Json job = connect(invocation)->call({"POST", client::job_path(options.id) + "/cancel"}).value();
+  print_outcome(invocation, job, job_report(job));
+}
+
+void erase(Invocation& invocation, const Options& options) {
+  connect(invocation)->call({"DELETE", client::job_path(options.id)}).value();
+  print_outcome(invocation, {{"id", options.id}, {"deleted", true}}, fmt::format("job {}: deleted\n", options.id));
+}
+
+void list(Invocation& invocation) {
+  const Json jobs = connect(invocation)->call({"GET", "/v1/jobs"})->at("jobs");
+  print_outcome(invocation, jobs, job_list_report(jobs));
+}
+
+}  // namespace
+
+void add_job_commands(CLI::App& app, Invocation& invocation) {
+  const auto options = std::make_shared<Options>();
+  const auto add = [&](const char* name, const char* help, void (*run)(Invocation&, const Options&)) {
+    CLI::App* command = app.add_subcommand(name, help);
+    command->add_option("id", options->id, "The job")->required();
+    return command->callback([=, &invocation] { run(invocation, *options); });
+  };
+  add("status", "Show a job", status);
+  add("wait", "Wait until a job has ended", wait);
+  add("result", "Write a solved job's x", result)->add_option("-o,--output", options->output, "Where")->required();
+  add("cancel", "Stop a job", cancel);
+  add("delete", "Drop a job's data and result; its id stays taken", erase);
+  app.add_subcommand("list", "Show all jobs")->callback([&] { list(invocation); });
+}
+
+}  // namespace farsolve::cli

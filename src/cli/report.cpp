@@ -1,0 +1,127 @@
+#include "cli/report.hpp"
+
+namespace farsolve::cli {
+namespace {
+
+using client::Json;
+
+std::string text(const Json& document, const char* key) {
+  const auto value = document.find(key);
+  if (value == document.end() || value->is_null()) return "";
+  return value->is_string() ? value->get<std::string>() : value->dump();
+}
+
+std::string measure(const Json& document, const char* key) {
+  return document.at(key).is_number() ? fmt::format("{:.2g}", number_in(document, key)) : "unknown";
+}
+
+std::string line(std::string_view label, const std::string& value) {
+  return value.empty() ? "" : fmt::format("  {:<22}{}\n", label, value);
+}
+
+std::string progress_of(const Json& job) {
+  if (job.at("steps") == 0) return text(job, "phase");
+  return fmt::format("{} step {} of {} (checkpoint {}) on {} workers", text(job, "phase"), text(job, "step"),
+                     text(job, "steps"), text(job, "checkpoint_step"), text(job, "workers"));
+}
+
+std::string answer_report(const Json& job) {
+  const Json& seconds = job.at("seconds");
+  const auto took = [&](const char* key) { return format_duration(number_in(seconds, key)); };
+  const auto sent = [&](const char* key) { return format_bytes(number_in(job.at("wan_bytes"), key)); };
+  return line("backward error", fmt::format("{} normwise, {} componentwise", measure(job, "backward_error"),
+                                            measure(job, "componentwise_error"))) +
+         line("forward error", "about " + measure(job, "forward_error_estimate")) +
+         line("condition", measure(job, "condition_estimate") + " after scaling") +
+         line("growth", measure(job, "growth")) +
+         line("time", fmt::format("upload {}, queued {}, solve {} (load {}, factor {}, refine {})", took("upload"),
+                                  took("queued"), took("solve"), took("load"), took("factor"), took("refine"))) +
+         line("between sites", fmt::format("{} to upload; {} and {} rounds to solve", sent("upload"),
+                                           sent("solve"), text(job, "wan_rounds"))) +
+         line("result sha256", text(job, "result_sha256"));
+}
+
+std::string attempt_summary(const Json& attempt) {
+  const std::string detail = text(attempt, "detail");
+  return fmt::format("{}, panel width {}{}{}: {}{}", text(attempt, "precision"), text(attempt, "panel_width"),
+                     attempt.at("shuffled_columns") ? ", shuffled columns" : "",
+                     attempt.at("reused_factors") ? ", reused factors" : "", text(attempt, "outcome"),
+                     detail.empty() ? "" : " (" + detail + ")");
+}
+
+std::string recovery_summary(const Json& recovery) {
+  return fmt::format("{}: resumed from step {} after {}, losing {} of work", text(recovery, "cause"),
+                     text(recovery, "resumed_from_step"), format_duration(number_in(recovery, "recovery_s")),
+                     format_duration(number_in(recovery, "lost_work_s")));
+}
+
+std::string node_summary(const Json& node) {
+  std::string summary = fmt::format("  {:<16}{:<12}{:<8}{:<10}", text(node, "name"), text(node, "site"),
+                                    text(node, "role"), text(node, "state"));
+  if (node.contains("disk_free_bytes")) {
+    summary += fmt::format("{} of memory, {} of disk free", format_bytes(number_in(node, "memory_bytes")),
+                           format_bytes(number_in(node, "disk_free_bytes")));
+  }
+  return summary + "\n";
+}
+
+}  // namespace
+
+std::string format_duration(double seconds) {
+  if (seconds < 100) return fmt::format("{:.1f} s", seconds);
+  return seconds < 6000 ? fmt::format("{:.1f} min", seconds / 60) : fmt::format("{:.1f} h", seconds / 3600);
+}
+
+std::string format_bytes(double bytes) {
+  if (bytes < 1e6) return fmt::format("{:.0f} kB", bytes / 1e3);
+  return bytes < 1e9 ? fmt::format("{:.1f} MB", bytes / 1e6) : fmt::format("{:.1f} GB", bytes / 1e9);
+}
+
+double number_in(const Json& document, const char* key) {
+  return document.at(key).is_number() ? document.at(key).get<double>() : 0;
+}
+
+std::string job_report(const Json& job) {
+  const std::string state = job.at("state");
+  const auto sites = job.at("stored_at_sites").get<std::vector<std::string>>();
+  std::string report = fmt::format("job {}: {}\n", text(job, "id"), state) + line("reason", text(job, "reason")) +
+                       line("WARNING", text(job, "warning")) +
+                       line("system", fmt::format("n = {}, {} right-hand side{}", text(job, "n"),
+                                                  text(job, "rhs_count"), job.at("rhs_count") == 1 ? "" : "s")) +
+                       line("stored at", fmt::format("{}", fmt::join(sites, ", ")));
+  if (state == "running" || state == "paused") report += line("progress", progress_of(job));
+  if (state == "solved") report += answer_report(job);
+  for (const Json& attempt : job.at("attempts")) report += line("attempt", attempt_summary(attempt));
+  for (const Json& recovery : job.at("recoveries")) report += line("recovery", recovery_summary(recovery));
+  return report;
+}
+
+std::string job_list_report(const Json& jobs) {
+  constexpr std::string_view kRow = "{:<28} {:<10} {:>8} {:>6}  {}\n";
+  std::string report = fmt::format(kRow, "ID", "STATE", "N", "RHS", "DETAIL");
+  for (const Json& job : jobs) {
+    report += fmt::format(kRow, text(job, "id"), text(job, "state"), text(job, "n"), text(job, "rhs_count"),
+                          job.at("state") == "running" ? progress_of(job) : text(job, "reason"));
+  }
+  return report;
+}
+
+std::string cluster_report(const Json& cluster) {
+  const Json& disk = cluster.at("disk");
+  std::string report = fmt::format("cluster, as {} sees it\n", text(cluster, "seen_by")) +
+                       line("quorum", cluster.at("quorum") ? "yes" : "no") + line("reason", text(cluster, "reason")) +
+                       line("coordinator", text(cluster, "coordinator")) +
+                       line("protection", text(cluster.at("protection"), "summary")) +
+                       line("disk", fmt::format("{} free of {}", format_bytes(number_in(disk, "free_bytes")),
+                                                format_bytes(number_in(disk, "total_bytes"))));
+  for (const Json& site : cluster.at("sites")) {
+    report += line(text(site, "name"),
+                   fmt::format("{} of {} workers and {} of {} voters are live", text(site, "live_workers"),
+                               text(site, "workers"), text(site, "live_voters"), text(site, "voters")));
+  }
+  report += "nodes\n";
+  for (const Json& node : cluster.at("nodes")) report += node_summary(node);
+  return report;
+}
+
+}  // namespace farsolve::cli

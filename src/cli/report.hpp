@@ -1,0 +1,19 @@
+#pragma once
+
+#include <string>
+
+#include "client/failover.hpp"
+
+// The API's documents, for people.
+namespace farsolve::cli {
+
+std::string format_duration(double seconds);
+std::string format_bytes(double bytes);
+// Zero for null.
+double number_in(const client::Json& document, const char* key);
+
+std::string job_report(const client::Json& job);
+std::string job_list_report(const client::Json& jobs);
+std::string cluster_report(const client::Json& cluster);
+
+}  // namespace farsolve::cli

@@ -1,0 +1,59 @@
+#include "cli/session.hpp"
+
+#include <cstdlib>
+
+#include "cli/report.hpp"
+#include "client/jobs.hpp"
+
+namespace farsolve::cli {
+
+using client::Failover;
+
+std::unique_ptr<Failover> connect(const Invocation& invocation) {
+  const char* file = std::getenv("FARSOLVE_CONFIG");
+  if (!file || !*file) {
+    throw Failure(error(Code::invalid, "set FARSOLVE_CONFIG to the client.toml that names the cluster's endpoints"));
+  }
+  auto endpoints = client::read_endpoints(file).value();
+  if (invocation.via.empty()) return std::make_unique<Failover>(endpoints, Failover::Reach::any_worker);
+  std::erase_if(endpoints, [&](const client::Endpoint& endpoint) { return endpoint.name != invocation.via; });
+  if (endpoints.empty()) throw Failure(error(Code::invalid, "{} names no worker '{}'", file, invocation.via));
+  return std::make_unique<Failover>(endpoints, Failover::Reach::only_these);
+}
+
+client::UploadObserver show_upload_on(ProgressBar& bar) {
+  const Instant started = std::chrono::steady_clock::now();
+  return {.on_created = remember_job,
+          .on_progress =
+              [&bar, started](Bytes done, Bytes total) {
+                const double rate = double(done) / Seconds(std::chrono::steady_clock::now() - started).count();
+                bar.show("uploading", double(done) / double(total), double(total - done) / rate,
+                         fmt::format("{} at {}/s", format_bytes(double(total)), format_bytes(rate)));
+              },
+          .on_waiting = [&bar](const std::string& reason) { bar.say("waiting: " + reason); }};
+}
+
+Json follow(Failover& cluster, const std::string& id) {
+  ProgressBar bar;
+  const auto show = [&](const Json& job) {
+    remember_job(job);
+    const std::string phase = job.at("phase");
+    const bool running = job.at("state") == "running";
+    const bool stepping = running && job.at("steps") != 0;
+    bar.show(running && !phase.empty() ? phase : job.at("state").get<std::string>(), number_in(job, "fraction"),
+             running ? number_in(job, "estimated_remaining_s") : 0,
+             stepping ? fmt::format("step {} of {}", number_in(job, "step"), number_in(job, "steps"))
+                      : job.at("reason").get<std::string>());
+  };
+  return client::wait_until_ended(cluster, id, Seconds(bar.visible() ? 0.25 : 0.8), show).value();
+}
+
+void report_ending(Invocation& invocation, const Json& job) {
+  print_outcome(invocation, job, job_report(job));
+  if (job.at("state") == "solved") return;
+  invocation.exit_code = int(Code::failed);
+  fmt::print(stderr, "farsolve: job {} {}: {}\n", job.at("id").get<std::string>(),
+             job.at("state") == "failed" ? "failed" : "was cancelled", job.at("reason").get<std::string>());
+}
+
+}  // namespace farsolve::cli

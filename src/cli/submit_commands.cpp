@@ -1,0 +1,219 @@
+// solve, submit, and for a matrix that several machines put together: rows, upload and commit.
+
+#include <optional>
+
+#include "cli/report.hpp"
+#include "cli/session.hpp"
+#include "cli/share.hpp"
+#include "client/jobs.hpp"
+#include "core/parts.hpp"
+
+namespace farsolve::cli {
+namespace {
+
+using client::RowSource;
+
+struct Options {
+  std::vector<std::string> files;
+  std::string output;
+  std::optional<std::string> id;
+  std::string matrix_of;
+  std::string precision = "auto";
+  Index panel_width = 0;
+
+  Index n = 0;
+  Index first_row = 0;
+  std::string share;
+  bool only_missing = false;
+  std::string example;
+  examples::Seed seed = kDefaultSeed;
+};
+
+[[noreturn]] void misuse(const std::string& message) { throw Failure({Code::invalid, message}); }
+
+Json acknowledge(client::Failover& cluster, const Options& options, const RowSource* a, const RowSource& b) {
+  ProgressBar bar;
+  const std::string id = options.id.value_or(client::generate_job_id());
+  if (!options.id) bar.say("job " + id);
+  remember_job({{"id", id}});
+  const client::Submission submission{id, a, options.matrix_of, &b, options.precision == "fp64", options.panel_width};
+  Json job = client::submit(cluster, submission, show_upload_on(bar)).value();
+  remember_job(job);
+  return job;
+}
+
+// The files of `solve` and `submit`.
+struct Input {
+  explicit Input(const Options& options) {
+    const bool own_matrix = options.matrix_of.empty();
+    if (options.files.size() != (own_matrix ? 2 : 1)) misuse("give A.npy and b.npy, or --matrix-of ID and b.npy");
+    if (own_matrix) a = client::open_npy(options.files.front()).value();
+    b = client::open_npy(options.files.back()).value();
+  }
+
+  std::unique_ptr<RowSource> a;
+  std::unique_ptr<RowSource> b;
+};
+
+void submit(Invocation& invocation, const Options& options) {
+  const Input input(options);
+  const Json job = acknowledge(*connect(invocation), options, input.a.get(), *input.b);
+  print_outcome(invocation, job, job_report(job));
+}
+
+void solve(Invocation& invocation, const Options& options) {
+  const Input input(options);
+  client::NpyWriter output(options.output);  // now, to refuse a bad path before the upload
+  const auto cluster = connect(invocation);
+  const Json job = follow(*cluster, acknowledge(*cluster, options, input.a.get(), *input.b).at("id"));
+  if (job.at("state") == "solved") client::download_result(*cluster, job, output).value();
+  report_ending(invocation, job);
+}
+
+void print_rows(Invocation& invocation, const Options& options) {
+  const auto [first, end] = Share::parse(options.share)->rows(options.n);
+  print_outcome(invocation,
+                {{"first_row", first}, {"end_row", end}, {"rows_per_part", MatrixParts{options.n}.rows_per_part()}},
+                fmt::format("A[{}:{}]\n", first, end));
+}
+
+// A file holds either the share's rows or all of them.
+void choose_file_rows(const Options& options, client::RowUpload& upload) {
+  const RowSource& file = *upload.rows;
+  if (file.cols() != options.n) misuse(fmt::format("the file has {} columns, and n is {}", file.cols(), options.n));
+  upload.first_row = options.first_row;
+  if (options.share.empty()) return;
+  const client::RowRange rows = Share::parse(options.share)->rows(options.n);
+  if (file.rows() != options.n && file.rows() != rows.end - rows.first) {
+    misuse(fmt::format("share {} is A[{}:{}], and the file has {} rows", options.share, rows.first, rows.end, file.rows()));
+  }
+  if (file.rows() != options.n) upload.first_row = rows.first;
+  upload.wanted = [rows, parts = MatrixParts{options.n}](Index part, const client::Endpoint&) {
+    return parts.first_row(part) >= rows.first && parts.first_row(part) < rows.end;
+  };
+}
+
+// A generator's share need not be consecutive, so it can follow the way that parts are dealt to workers.
+void choose_generated_rows(const Invocation& invocation, const Options& options, client::RowUpload& upload) {
+  if (options.share == "home") {
+    if (invocation.via.empty()) misuse("--share home needs --via, to name this machine's worker");
+    upload.wanted = [via = invocation.via](Index, const client::Endpoint& home) { return home.name == via; };
+  } else {
+    upload.wanted = [share = Share::parse(options.share).value()](Index part, const client::Endpoint&) {
+      return part % share.count == share.index;
+    };
+  }
+}
+
+void upload(Invocation& invocation, const Options& options) {
+  if (options.files.empty() == options.example.empty()) misuse("give either a .npy file of rows or --example");
+  client::RowUpload upload{.id = *options.id, .only_missing = options.only_missing};
+  std::unique_ptr<RowSource> file;
+  std::optional<client::GeneratedRows> generated;
+  if (options.example.empty()) {
+    file = client::open_npy(options.files.front()).value();
+    upload.rows = file.get();
+    choose_file_rows(options, upload);
+  } else {
+    upload.rows = &generated.emplace(examples::make_example(options.example, options.n, options.seed).value());
+    choose_generated_rows(invocation, options, upload);
+  }
+  const auto counts = [&] {
+    ProgressBar bar;
+    return client::upload_rows(*connect(invocation), upload, show_upload_on(bar)).value();
+  }();
+  if (!options.output.empty()) client::write_npy(generated->rhs(), {0, options.n}, options.output);
+  print_outcome(invocation, {{"id", upload.id}, {"parts", counts.parts}, {"sent", counts.sent}},
+                fmt::format("job {}: sent {} parts, and {} were there already\n", upload.id, counts.sent,
+                            counts.parts - counts.sent));
+}
+
+std::unique_ptr<RowSource> sum_of_files(const std::vector<std::string>& files) {
+  auto first = client::open_npy(files.front()).value();
+  if (files.size() == 1) return first;
+  auto sum = std::make_unique<client::RowsInMemory>(first->rows(), first->cols(), first->is_vector());
+  for (const std::string& file : files) sum->add(*client::open_npy(file).value());
+  return sum;
+}
+
+std::unique_ptr<RowSource> generate_rhs(const Options& options, Index n) {
+  const client::GeneratedRows a(examples::make_example(options.example, n, options.seed).value());
+  client::scan_rows(a, {0, n}, [](Index, std::span<const double>) {});
+  return std::make_unique<client::RowsInMemory>(a.rhs());
+}
+
+void commit(Invocation& invocation, const Options& options) {
+  if (options.files.empty() == options.example.empty()) misuse("give either b.npy or --example");
+  const auto cluster = connect(invocation);
+  const auto b = options.example.empty() ? sum_of_files(options.files)
+                                         : generate_rhs(options, client::status(*cluster, *options.id)->at("n"));
+  const Json job = acknowledge(*cluster, options, nullptr, *b);
+  print_outcome(invocation, job, job_report(job));
+}
+
+void add_solver_options(CLI::App& command, Options& options) {
+  command.add_option("--precision", options.precision, "auto may factor in low precision first; fp64 never does")
+      ->check(CLI::IsMember({"auto", "fp64"}));
+  command.add_option("--panel-width", options.panel_width, "Columns per step; by default the service chooses")
+      ->check(CLI::Range(Index(1), Index(1) << 40));
+}
+
+void add_input_options(CLI::App& command, Options& options) {
+  command.add_option("files", options.files, "A.npy and b.npy; only b.npy with --matrix-of")->required();
+  command.add_option("--id", options.id, "The job's id; repeating a command with it is always safe");
+  command.add_option("--matrix-of", options.matrix_of, "Use the stored matrix of this job");
+  add_solver_options(command, options);
+}
+
+CLI::Option* add_example_options(CLI::App& command, Options& options, const std::string& help) {
+  CLI::Option* example = command.add_option("--example", options.example, help);
+  command.add_option("--seed", options.seed, "The example's seed")->needs(example);
+  return example;
+}
+
+void add_upload_options(CLI::App& command, Options& options) {
+  command.add_option("file", options.files, "A .npy file of consecutive rows")->expected(0, 1);
+  command.add_option("--id", options.id, "The job's id, the same on every machine")->required();
+  command.add_option("--n", options.n, "The order of the matrix")->required()->check(CLI::Range(Index(1), kMaxOrder));
+  CLI::Option* example = add_example_options(command, options, "Generate the rows of this example");
+  CLI::Option* share = command.add_option(
+      "--share", options.share,
+      "I/N: this is machine I of N, from 0. With --example also `home`: the rows that the --via worker will hold");
+  command.add_option("--first-row", options.first_row, "The row of A at which the file begins")
+      ->check(CLI::Range(Index(0), kMaxOrder))
+      ->excludes(share, example);
+  CLI::Option* only_missing =
+      command.add_flag("--only-missing", options.only_missing, "Trust every part that is already stored");
+  command.add_option("--rhs-out", options.output, "Write these rows' entries of b, and zeros elsewhere")
+      ->needs(example)
+      ->excludes(only_missing);
+}
+
+}  // namespace
+
+void add_submit_commands(CLI::App& app, Invocation& invocation) {
+  const auto options = std::make_shared<Options>();
+  const auto add = [&](const char* name, const char* help, void (*run)(Invocation&, const Options&)) -> CLI::App& {
+    return *app.add_subcommand(name, help)->callback([=, &invocation] { run(invocation, *options); });
+  };
+
+  CLI::App& solving = add("solve", "Submit a system, wait for it and write x", solve);
+  add_input_options(solving, *options);
+  solving.add_option("-o,--output", options->output, "Where to write x")->required();
+
+  add_input_options(add("submit", "Upload a system and return once it is acknowledged", submit), *options);
+
+  CLI::App& rows = add("rows", "Print which rows are one machine's share of an upload", print_rows);
+  rows.add_option("--n", options->n, "The order of the matrix")->required()->check(CLI::Range(Index(1), kMaxOrder));
+  rows.add_option("--share", options->share, "I/N: machine I of N, from 0")->required();
+
+  add_upload_options(add("upload", "Upload this machine's rows of a matrix; commit follows", upload), *options);
+
+  CLI::App& committing = add("commit", "Add b to the rows that were uploaded, and queue the job", commit);
+  committing.add_option("id", options->id, "The job")->required();
+  committing.add_option("files", options->files, "b.npy, or several files whose sum is b");
+  add_example_options(committing, *options, "Generate this example's b, which takes a pass over all its rows");
+  add_solver_options(committing, *options);
+}
+
+}  // namespace farsolve::cli
