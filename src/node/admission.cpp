@@ -1,0 +1,80 @@
+#include "node/admission.hpp"
+
+#include <algorithm>
+#include <map>
+#include <numeric>
+
+#include "core/parts.hpp"
+#include "solve/solver.hpp"
+#include "store/store.hpp"
+
+namespace farsolve::node {
+namespace {
+
+// Twice this, in hex, must fit a file's name.
+constexpr std::size_t kMaxIdLength = 100;
+// Refinement keeps several arrays of this size on one worker.
+constexpr Bytes kMaxRhsBytes = 512 * kMiB;
+
+double gigabytes(Bytes bytes) { return double(bytes) / 1e9; }
+
+}  // namespace
+
+Bytes Shape::matrix_size() const { return n * n * kNumberBytes; }
+
+Bytes Shape::rhs_size() const { return n * rhs_count * kNumberBytes; }
+
+Status check_job_id(const std::string& id) {
+  const auto allowed = [](unsigned char c) { return std::isalnum(c) || c == '.' || c == '_' || c == '-'; };
+  if (!id.empty() && id.size() <= kMaxIdLength && std::ranges::all_of(id, allowed)) return {};
+  return error(Code::invalid, "a job's id is 1 to {} letters, digits, dots, dashes and underscores", kMaxIdLength);
+}
+
+Status check_shape(const Shape& shape) {
+  if (shape.n < 1 || shape.rhs_count < 1) return error(Code::invalid, "n and rhs_count must be at least 1");
+  if (shape.n > kMaxOrder) {
+    return error(Code::invalid, "the job is too large: n = {} needs {:.3g} GB, and no cluster takes n above {}",
+                 shape.n, double(shape.n) * double(shape.n) * kNumberBytes / 1e9, kMaxOrder);
+  }
+  const Index most = kMaxRhsBytes / kNumberBytes / shape.n;
+  if (shape.rhs_count <= most) return {};
+  return error(Code::invalid,
+               "b is too large: at n = {} a job takes at most {} right-hand sides, not {}; submit the rest "
+               "with --matrix-of",
+               shape.n, most, shape.rhs_count);
+}
+
+Status check_capacity(const Shape& shape, const std::vector<Member>& workers) {
+  Index count = 0;
+  Bytes memory = 0, disk = 0;
+  for (const Member& worker : workers) {
+    if (worker.draining) continue;
+    ++count;
+    memory += worker.memory;
+    disk += worker.disk_total;
+  }
+  if (count == 0) return error(Code::unavailable, "no worker is taking jobs");
+  const Bytes memory_needed = solve::memory_needed(shape.n, shape.rhs_count, count);
+  const Bytes disk_needed = store::disk_needed(shape.matrix_size() + 2 * shape.rhs_size(), count);
+  if (memory_needed <= memory && disk_needed <= disk) return {};
+  return error(Code::invalid,
+               "the job is too large for this cluster: n = {} needs {:.2f} GB of memory and {:.2f} GB of disk, "
+               "and the {} workers have {:.2f} GB of memory and {:.2f} GB of disk; add workers",
+               shape.n, gigabytes(memory_needed), gigabytes(disk_needed), count, gigabytes(memory), gigabytes(disk));
+}
+
+std::vector<Index> deal_homes(const std::vector<Member>& workers) {
+  std::map<std::string, Index> site_size, dealt;
+  for (const Member& worker : workers) ++site_size[worker.site];
+  // Each site's workers are spaced evenly over the unit interval.
+  std::vector<std::pair<double, std::string>> places;
+  for (const Member& worker : workers) {
+    places.emplace_back((double(dealt[worker.site]++) + 0.5) / double(site_size[worker.site]), worker.site);
+  }
+  std::vector<Index> homes(workers.size());
+  std::iota(homes.begin(), homes.end(), 0);
+  std::ranges::sort(homes, {}, [&](Index i) { return places[i]; });
+  return homes;
+}
+
+}  // namespace farsolve::node

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "core/directory.hpp"
+#include "core/error.hpp"
+
+// What the cluster takes on, and where it wants the rows.
+namespace farsolve::node {
+
+struct Shape {
+  Index n = 0;
+  Index rhs_count = 1;
+
+  Bytes matrix_size() const;
+  Bytes rhs_size() const;
+};
+
+Status check_job_id(const std::string& id);
+Status check_shape(const Shape& shape);
+
+// Fails with invalid if the workers could never hold the job, counting those that are down for now.
+Status check_capacity(const Shape& shape, const std::vector<Member>& workers);
+
+// Part p belongs with workers[homes[p mod homes.size()]]. Each worker is there once, and neighbours are at
+// different sites as far as the sites' sizes allow, so that every site has rows near every pivot.
+std::vector<Index> deal_homes(const std::vector<Member>& workers);
+
+}  // namespace farsolve::node

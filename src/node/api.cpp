@@ -1,0 +1,197 @@
+#include "node/api.hpp"
+
+#include <charconv>
+
+#include "core/parts.hpp"
+
+namespace farsolve::node {
+namespace {
+
+constexpr Bytes kMaxDocumentBytes = 16 * kMiB;
+constexpr int kMaxDocumentDepth = 8;
+constexpr double kMaxWaitS = 30;
+
+HttpReply reply_with(const Json& document = Json::object()) {
+  return {200, "application/json", Buffer::copy_of(document.dump(-1, ' ', false, Json::error_handler_t::replace))};
+}
+
+bool matches(std::string_view pattern, const std::vector<std::string>& path) {
+  for (const std::string& segment : path) {
+    if (pattern.empty()) return false;
+    pattern.remove_prefix(1);
+    const std::string_view expected = pattern.substr(0, pattern.find('/'));
+    if (!expected.starts_with('{') && expected != segment) return false;
+    pattern.remove_prefix(expected.size());
+  }
+  return pattern.empty();
+}
+
+const std::string& job_id(const HttpRequest& request) {
+  check_job_id(request.path[2]).value();
+  return request.path[2];
+}
+
+std::string parameter(const HttpRequest& request, const std::string& name, const std::string& otherwise = {}) {
+  return request.query.contains(name) ? request.query.at(name) : otherwise;
+}
+
+template <class Number>
+Number parse_number(std::string_view name, std::string_view text) {
+  Number number{};
+  const auto [end, problem] = std::from_chars(text.begin(), text.end(), number);
+  if (problem == std::errc() && end == text.end() && number >= 0) return number;
+  throw Failure(error(Code::invalid, "{} must be a number that is not negative", name));
+}
+
+void limit_body(const HttpRequest& request, Bytes most) {
+  if (request.content_length <= most) return;
+  throw Failure(error(Code::invalid, "the body has {} bytes, and may have {}", request.content_length, most));
+}
+
+}  // namespace
+
+const std::vector<Api::Route> Api::kRoutes = {
+    {"GET", "/v1/health", &Api::health},
+    {"GET", "/v1/cluster", &Api::cluster},
+    {"POST", "/v1/workers/{name}/drain", &Api::drain},
+    {"DELETE", "/v1/workers/{name}/drain", &Api::drain},
+    {"DELETE", "/v1/workers/{name}", &Api::remove_worker},
+    {"POST", "/v1/recovery", &Api::recover},
+    {"GET", "/v1/jobs", &Api::list},
+    {"PUT", "/v1/jobs/{id}", &Api::create},
+    {"GET", "/v1/jobs/{id}", &Api::status},
+    {"DELETE", "/v1/jobs/{id}", &Api::erase},
+    {"GET", "/v1/jobs/{id}/parts", &Api::stored_parts},
+    {"PUT", "/v1/jobs/{id}/matrix/{part}", &Api::put_part},
+    {"PUT", "/v1/jobs/{id}/rhs/{part}", &Api::put_part},
+    {"POST", "/v1/jobs/{id}/commit", &Api::commit},
+    {"POST", "/v1/jobs/{id}/cancel", &Api::cancel},
+    {"GET", "/v1/jobs/{id}/result", &Api::result},
+};
+
+Api::Api(Runtime& runtime, Worker& worker) : worker_(worker), quorum_seen_(runtime.now()), scope_(runtime) {
+  scope_.spawn([this] {
+    for (;; sleep_for(Seconds(0.5))) {
+      if (worker_.members().quorum().held()) quorum_seen_ = now();
+    }
+  });
+}
+
+HttpReply Api::handle(const HttpRequest& request) {
+  for (const Route& route : kRoutes) {
+    if (route.method != request.method || !matches(route.pattern, request.path)) continue;
+    try {
+      return (this->*route.handle)(request);
+    } catch (const Json::exception& problem) {
+      throw Failure(error(Code::invalid, "the request is malformed: {}", problem.what()));
+    }
+  }
+  throw Failure(error(Code::not_found, "the API has no {} /{}", request.method, fmt::join(request.path, "/")));
+}
+
+Json Api::read_document(const HttpRequest& request) {
+  limit_body(request, kMaxDocumentBytes);
+  const auto permit = document_memory_.acquire(request.content_length);
+  const Buffer body = request.read_body();
+  Json document;
+  offload(Lane::io, [&] {
+    document = Json::parse(body.view(), [](int depth, Json::parse_event_t, Json&) {
+      if (depth > kMaxDocumentDepth) throw Failure(error(Code::invalid, "the body is nested too deeply"));
+      return true;
+    });
+  });
+  if (!document.is_object()) throw Failure(error(Code::invalid, "the body must be a JSON object"));
+  return document;
+}
+
+HttpReply Api::health(const HttpRequest&) {
+  const control::Quorum quorum = worker_.members().quorum();
+  const Member& self = worker_.members().self();
+  return reply_with({{"name", self.name},
+                     {"site", self.site},
+                     {"quorum", quorum.check().ok()},
+                     {"without_quorum_s", quorum.held() ? 0 : (now() - quorum_seen_).count()}});
+}
+
+HttpReply Api::cluster(const HttpRequest&) { return reply_with(cluster_document(worker_)); }
+
+HttpReply Api::drain(const HttpRequest& request) {
+  worker_.members().set_draining(request.path[2], request.method == "POST").value();
+  return reply_with();
+}
+
+HttpReply Api::remove_worker(const HttpRequest& request) {
+  worker_.members().remove(request.path[2]).value();
+  return reply_with();
+}
+
+HttpReply Api::recover(const HttpRequest&) {
+  const control::Quorum quorum = worker_.members().quorum();
+  if (!quorum.held()) quorum.check().value();
+  return reply_with({{"jobs", worker_.records().recover().value()}});
+}
+
+HttpReply Api::list(const HttpRequest&) {
+  const std::vector<JobView> views = worker_.jobs().list().value();
+  HttpReply reply;
+  offload(Lane::io, [&] {
+    Json jobs = Json::array();
+    for (const JobView& view : views) jobs.push_back(job_document(view));
+    reply = reply_with({{"jobs", jobs}});
+  });
+  return reply;
+}
+
+HttpReply Api::create(const HttpRequest& request) {
+  const Json document = read_document(request);
+  const auto plan = worker_.uploads().create(job_id(request), parse_shape(document), document.value("matrix_of", ""));
+  return reply_with(plan_document(plan.value()));
+}
+
+HttpReply Api::stored_parts(const HttpRequest& request) {
+  const StoredParts parts = worker_.uploads().stored_parts(job_id(request)).value();
+  HttpReply reply;
+  offload(Lane::io, [&] { reply = reply_with(parts_document(parts)); });
+  return reply;
+}
+
+HttpReply Api::put_part(const HttpRequest& request) {
+  Part part{.job_id = job_id(request),
+            .shape = {parse_number<Index>("n", parameter(request, "n")),
+                      parse_number<Index>("rhs_count", parameter(request, "rhs_count", "1"))},
+            .index = parse_number<Index>("the part", request.path[4]),
+            .digest = parse_digest(parameter(request, "sha256"))};
+  limit_body(request, std::max(kMaxPartBytes, store::kBlobBlockSize));
+  const auto permit = part_memory_.acquire(request.content_length);
+  part.bytes = request.read_body();
+  Uploads& uploads = worker_.uploads();
+  (request.path[3] == "rhs" ? uploads.put_rhs_part(part) : uploads.put_matrix_part(part, parameter(request, "home_site"))).value();
+  return reply_with();
+}
+
+HttpReply Api::commit(const HttpRequest& request) {
+  const Submission submission = parse_submission(job_id(request), read_document(request));
+  return reply_with(job_document({worker_.uploads().commit(submission).value()}));
+}
+
+HttpReply Api::status(const HttpRequest& request) {
+  const Seconds wait(std::min(kMaxWaitS, parse_number<double>("wait_s", parameter(request, "wait_s", "0"))));
+  return reply_with(job_document(worker_.jobs().status(job_id(request), wait).value()));
+}
+
+HttpReply Api::cancel(const HttpRequest& request) {
+  return reply_with(job_document({worker_.jobs().cancel(job_id(request)).value()}));
+}
+
+HttpReply Api::erase(const HttpRequest& request) {
+  worker_.jobs().erase(job_id(request)).value();
+  return reply_with();
+}
+
+HttpReply Api::result(const HttpRequest& request) {
+  const pb::Job job = worker_.jobs().solved_job(job_id(request)).value();
+  const auto permit = result_memory_.acquire(job.result().size());
+  return {200, "application/octet-stream", worker_.jobs().result(job).value(), permit};
+}
+
+}  // namespace farsolve::node

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "node/worker.hpp"
+
+// The JSON of docs/openapi.yaml.
+namespace farsolve::node {
+
+using Json = nlohmann::ordered_json;
+
+Json job_document(const JobView& view);
+Json plan_document(const UploadPlan& plan);
+Json parts_document(const StoredParts& parts);
+Json cluster_document(Worker& worker);
+
+// These throw Failure, or Json::exception, if the document is malformed.
+Digest parse_digest(const std::string& hex);
+Shape parse_shape(const Json& document);
+Submission parse_submission(const std::string& job_id, const Json& document);
+
+}  // namespace farsolve::node

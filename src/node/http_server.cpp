@@ -1,0 +1,258 @@
+#include "node/http_server.hpp"
+
+#include <atomic>
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/read.hpp>
+#include <boost/asio/write.hpp>
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/http.hpp>
+#include <nlohmann/json.hpp>
+#include <thread>
+
+#include "core/address.hpp"
+#include "core/digest.hpp"
+#include "core/fiber.hpp"
+#include "core/http_status.hpp"
+
+namespace farsolve::node {
+
+namespace asio = boost::asio;
+namespace http = boost::beast::http;
+using asio::ip::tcp;
+using ErrorCode = boost::system::error_code;
+
+namespace {
+
+constexpr Index kMaxConnections = 2048;
+constexpr Seconds kIdlePatience{30};
+// Short, since a stalled transfer holds memory that others wait for.
+constexpr Seconds kTransferPatience{10};
+// A client that is still sending would miss the reply if we hung up, so this much is read and dropped.
+constexpr Bytes kMaxDiscardedBytes = 64 * kMiB;
+
+struct Disconnected {};
+
+// Lets a fiber wait for operations on one socket, which run on the server's thread.
+template <class Socket>
+class Waiter {
+ public:
+  Waiter(Runtime& runtime, Socket& socket) : runtime_(runtime), socket_(socket) {}
+
+  // Closes the socket after `patience` without progress, or when cancelled, and then waits for the
+  // operation all the same, so that it may refer to the caller's locals.
+  template <class Start>
+  ErrorCode wait(Seconds patience, Start start) {
+    std::optional<ErrorCode> outcome;
+    asio::post(socket_.get_executor(), [&] {
+      start([this, &outcome](ErrorCode problem, auto...) { report([&outcome, problem] { outcome = problem; }); });
+    });
+    const auto ended = [&] { return outcome.has_value(); };
+    try {
+      for (Index seen = progress_; !signal_.wait_for(patience, ended); seen = progress_) {
+        if (seen == progress_) return close_and_wait(ended), asio::error::timed_out;
+      }
+    } catch (const Cancelled&) {
+      close_and_wait(ended);
+      throw;
+    }
+    return *outcome;
+  }
+
+  // A completion condition that asks for everything, and counts as progress.
+  auto transfer_all() {
+    return [this](ErrorCode problem, std::size_t) { return ++progress_, problem ? 0 : std::size_t(kMiB); };
+  }
+
+ private:
+  void report(std::function<void()> note) {
+    runtime_.post([this, note = std::move(note)] { note(), signal_.notify(); });
+  }
+
+  void close_and_wait(const std::function<bool()>& ended) {
+    const Shield shield;
+    bool closed = false;
+    asio::post(socket_.get_executor(), [&] {
+      ErrorCode ignored;
+      socket_.close(ignored);
+      report([&closed] { closed = true; });
+    });
+    signal_.wait([&] { return closed && ended(); });
+  }
+
+  Runtime& runtime_;
+  Socket& socket_;
+  Signal signal_;
+  std::atomic<Index> progress_ = 0;
+};
+
+std::vector<std::string_view> split(std::string_view text, char separator) {
+  std::vector<std::string_view> pieces;
+  for (std::size_t begin = 0, end = 0; end != text.npos; begin = end + 1) {
+    end = text.find(separator, begin);
+    pieces.push_back(text.substr(begin, end - begin));
+  }
+  return pieces;
+}
+
+std::string unescape(std::string_view text) {
+  const auto pieces = split(text, '%');
+  std::string plain(pieces.front());
+  for (const std::string_view piece : std::span(pieces).subspan(1)) {
+    const auto byte = from_hex(piece.substr(0, 2));
+    if (!byte || byte->size() != 1) throw Failure(error(Code::invalid, "the URL has a malformed escape"));
+    plain.append(byte.value()).append(piece.substr(2));
+  }
+  return plain;
+}
+
+void parse_target(std::string_view target, HttpRequest& request) {
+  const auto halves = split(target, '?');
+  const auto segments = split(halves.front(), '/');
+  for (const std::string_view segment : std::span(segments).subspan(1)) request.path.push_back(unescape(segment));
+  if (halves.size() < 2) return;
+  for (const std::string_view pair : split(halves[1], '&')) {
+    const auto sides = split(pair, '=');
+    request.query[unescape(sides.front())] = sides.size() > 1 ? unescape(sides[1]) : "";
+  }
+}
+
+class Connection {
+ public:
+  Connection(Runtime& runtime, tcp::socket& socket, const HttpServer::Handler& handler)
+      : socket_(socket), waiter_(runtime, socket), handler_(handler) {}
+
+  void serve() {
+    try {
+      while (serve_one()) continue;
+    } catch (const Disconnected&) {
+    }
+  }
+
+ private:
+  // Returns whether another request may follow.
+  bool serve_one() {
+    http::request_parser<http::empty_body> parser;
+    parser.body_limit(std::numeric_limits<Bytes>::max());
+    const ErrorCode problem =
+        waiter_.wait(kIdlePatience, [&](auto done) { http::async_read_header(socket_, incoming_, parser, done); });
+    const ErrorCode hung_up = http::error::end_of_stream;
+    if (problem && (problem == hung_up || problem.category() != hung_up.category())) return false;
+    if (problem || parser.chunked()) {
+      const std::string fault = problem ? problem.message() : "a body needs a Content-Length";
+      send(error_reply(error(Code::invalid, "the request is malformed: {}", fault)), false);
+      return false;
+    }
+
+    const auto& header = parser.get();
+    unread_ = Bytes(parser.content_length().value_or(0));
+    awaits_permission_ = boost::beast::iequals(header[http::field::expect], "100-continue");
+    const auto reply = capture([&] {
+      HttpRequest request{.method = std::string(header.method_string()), .content_length = unread_};
+      request.read_body = [this] { return read(unread_); };
+      parse_target({header.target().data(), header.target().size()}, request);
+      return handler_(request);
+    });
+    while (unread_ > 0 && unread_ <= kMaxDiscardedBytes && !awaits_permission_) read(std::min(unread_, 64 * kKiB));
+    const bool keep_alive = header.keep_alive() && unread_ == 0;
+    send(reply ? reply.value() : error_reply(reply.error()), keep_alive);
+    return keep_alive;
+  }
+
+  Buffer read(Bytes size) {
+    if (std::exchange(awaits_permission_, false)) write("HTTP/1.1 100 Continue\r\n\r\n", {});
+    const Buffer body = Buffer::allocate(size);
+    asio::mutable_buffer rest(body.data(), size);
+    const std::size_t buffered = asio::buffer_copy(rest, incoming_.data());
+    incoming_.consume(buffered);
+    rest += buffered;
+    if (rest.size() > 0) transfer([&](auto done) { asio::async_read(socket_, rest, waiter_.transfer_all(), done); });
+    unread_ -= size;
+    return body;
+  }
+
+  void send(const HttpReply& reply, bool keep_alive) {
+    const std::string phrase(http::obsolete_reason(http::int_to_status(reply.status)));
+    write(fmt::format("HTTP/1.1 {} {}\r\nContent-Type: {}\r\nContent-Length: {}\r\nConnection: {}\r\n\r\n",
+                      reply.status, phrase, reply.content_type, reply.body.size(), keep_alive ? "keep-alive" : "close"),
+          reply.body.view());
+  }
+
+  void write(std::string_view head, std::string_view body) {
+    const std::array pieces = {asio::buffer(head), asio::buffer(body)};
+    transfer([&](auto done) { asio::async_write(socket_, pieces, waiter_.transfer_all(), done); });
+  }
+
+  template <class Start>
+  void transfer(Start start) {
+    if (waiter_.wait(kTransferPatience, start)) throw Disconnected();
+  }
+
+  tcp::socket& socket_;
+  Waiter<tcp::socket> waiter_;
+  const HttpServer::Handler& handler_;
+  boost::beast::flat_buffer incoming_;
+  Bytes unread_ = 0;  // of the current request's body
+  bool awaits_permission_ = false;
+};
+
+tcp::acceptor listen_on(asio::io_context& io, const Address& address) {
+  const HostAndPort where = split_address(address).value();
+  try {
+    return {io, *tcp::resolver(io).resolve(where.host, std::to_string(where.port)).begin()};
+  } catch (const boost::system::system_error& problem) {
+    throw Failure(error(Code::failed, "cannot serve the API on {}: {}", address, problem.what()));
+  }
+}
+
+}  // namespace
+
+HttpReply error_reply(const Error& error) {
+  const HttpError kind = http_error_of(error.code);
+  const nlohmann::json document = {{"code", kind.name}, {"message", error.message}};
+  return {kind.status, "application/json",
+          Buffer::copy_of(document.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace))};
+}
+
+class HttpServer::State {
+ public:
+  State(Runtime& runtime, const Address& address, Handler handler)
+      : runtime_(runtime), handler_(std::move(handler)), acceptor_(listen_on(io_, address)), scope_(runtime) {
+    scope_.spawn([this] { accept_forever(); });
+  }
+
+ private:
+  void accept_forever() {
+    constexpr Seconds kForever{1e9};
+    Waiter waiter(runtime_, acceptor_);
+    for (;;) {
+      const auto permit = connections_.acquire();
+      const auto socket = std::make_shared<tcp::socket>(io_);
+      if (waiter.wait(kForever, [&](auto done) { acceptor_.async_accept(*socket, done); })) {
+        sleep_for(Seconds(0.1));  // out of descriptors, most likely
+        continue;
+      }
+      ErrorCode ignored;
+      socket->set_option(tcp::no_delay(true), ignored);
+      scope_.spawn([this, socket, permit] { Connection(runtime_, *socket, handler_).serve(); });
+    }
+  }
+
+  Runtime& runtime_;
+  const Handler handler_;
+  asio::io_context io_;
+  tcp::acceptor acceptor_;
+  std::jthread thread_{[this](std::stop_token stop) {
+    const auto busy = asio::make_work_guard(io_);
+    const std::stop_callback on_stop(stop, [this] { io_.stop(); });
+    io_.run();
+  }};
+  Semaphore connections_{kMaxConnections};
+  Scope scope_;
+};
+
+HttpServer::HttpServer(Runtime& runtime, const Address& address, Handler handler)
+    : state_(std::make_unique<State>(runtime, address, std::move(handler))) {}
+
+HttpServer::~HttpServer() = default;
+
+}  // namespace farsolve::node

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "core/buffer.hpp"
+#include "core/error.hpp"
+#include "core/runtime.hpp"
+
+namespace farsolve::node {
+
+struct HttpRequest {
+  std::string method;
+  std::vector<std::string> path;  // its segments, unescaped
+  std::map<std::string, std::string> query;
+  Bytes content_length = 0;
+  // The body stays in the network until this is called, so a handler can first find room for it.
+  std::function<Buffer()> read_body;
+};
+
+struct HttpReply {
+  int status = 200;
+  std::string content_type;
+  Buffer body;
+  std::shared_ptr<void> held_until_sent = {};
+};
+
+HttpReply error_reply(const Error& error);
+
+// HTTP/1.1 with a fiber for each connection, and one thread that moves their bytes. It bounds the number
+// of connections, the size of headers and the silence of clients. Make and destroy it in a fiber.
+class HttpServer {
+ public:
+  // A Failure that it throws becomes the reply.
+  using Handler = std::function<HttpReply(const HttpRequest&)>;
+
+  // Throws Failure if it cannot listen.
+  HttpServer(Runtime& runtime, const Address& address, Handler handler);
+  ~HttpServer();
+
+ private:
+  class State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace farsolve::node

@@ -1,0 +1,173 @@
+#include "node/jobs.hpp"
+
+#include <algorithm>
+
+#include "core/probe.hpp"
+
+namespace farsolve::node {
+namespace {
+
+using control::has_ended;
+
+constexpr Seconds kRefreshInterval{2};
+constexpr Index kRecordsAtOnce = 16;
+
+bool is_under_way(const pb::Job& job) { return job.state() == pb::QUEUED || job.state() == pb::RUNNING; }
+
+// Short when the end may be near.
+Seconds poll_interval(const pb::Job& job) {
+  if (job.state() != pb::RUNNING) return Seconds(0.05);
+  return Seconds(job.progress().estimated_remaining_s() > 10 ? 0.25 : 0.02);
+}
+
+void explain_place(pb::Job& job, const Result<std::vector<control::QueuePlace>>& queue) {
+  if (!queue || job.state() != pb::QUEUED) return;
+  const auto place = std::ranges::find(queue.value(), job.id(), &control::QueuePlace::id);
+  if (place != queue->end()) job.set_reason(place->reason);
+}
+
+JobView paused(pb::Job job, const Error& outage) {
+  job.set_reason(outage.message);
+  return {std::move(job), true};
+}
+
+}  // namespace
+
+Jobs::Jobs(Runtime& runtime, control::JobTable& table, control::Membership& members, store::Store& store, Records& records)
+    : table_(table), members_(members), store_(store), records_(records), scope_(runtime) {
+  scope_.spawn([this] {
+    for (;; sleep_for(kRefreshInterval)) refresh_unfinished();
+  });
+}
+
+Result<JobView> Jobs::status(const std::string& id, Seconds wait) {
+  auto job = confirmed(id);
+  if (job && !has_ended(job->state()) && wait > Seconds(0)) job = await_ending(job.value(), wait);
+  if (!job && job.error().code == Code::unavailable) return last_known(id, job.error());
+  return capture([&] {
+    JobView view{shown(job.value())};
+    if (view.job.state() == pb::QUEUED) explain_place(view.job, table_.queue());
+    return view;
+  });
+}
+
+Result<pb::Job> Jobs::confirmed(const std::string& id) {
+  if (const Status quorum = members_.quorum().check(); !quorum) return quorum.error();
+  return table_.get(id);
+}
+
+Result<pb::Job> Jobs::await_ending(pb::Job job, Seconds wait) {
+  for (const Instant deadline = now() + wait; now() < deadline && members_.quorum().check();) {
+    sleep_for(poll_interval(job));
+    const auto hint = table_.peek(job.id());
+    if (!hint) continue;
+    // An ending is final, and this one came after the call began, so it needs no confirmation.
+    if (has_ended(hint->state())) return hint;
+    job = hint.value();
+  }
+  return confirmed(job.id());
+}
+
+pb::Job Jobs::shown(pb::Job job) {
+  if (has_ended(job.state())) unfinished_.erase(job.id());
+  if (is_under_way(job)) unfinished_[job.id()] = job;
+  records_.secure(job).value();
+  if (job.state() == pb::DELETED) throw Failure(error(Code::not_found, "job {} was deleted", job.id()));
+  return job;
+}
+
+// Only an unfinished job can be shown: an ended one may have been deleted since.
+Result<JobView> Jobs::last_known(const std::string& id, const Error& outage) {
+  probe("node.status_without_quorum");
+  const auto hint = table_.peek(id);
+  if (hint && has_ended(hint->state())) return outage;
+  if (hint && is_under_way(hint.value())) return paused(hint.value(), outage);
+  if (unfinished_.contains(id)) return paused(unfinished_.at(id), outage);
+  return outage;
+}
+
+void Jobs::refresh_unfinished() {
+  const auto queue = table_.queue();
+  if (!queue) return;
+  std::erase_if(unfinished_, [&](const auto& known) {
+    return std::ranges::count(queue.value(), known.first, &control::QueuePlace::id) == 0;
+  });
+  for (const control::QueuePlace& place : queue.value()) {
+    if (!place.running && unfinished_.contains(place.id)) continue;
+    if (const auto job = table_.peek(place.id); job && is_under_way(job.value())) unfinished_[place.id] = job.value();
+  }
+}
+
+Result<std::vector<JobView>> Jobs::list() {
+  return capture([&] {
+    std::vector<JobView> views;
+    if (const Status quorum = members_.quorum().check(); !quorum) {
+      refresh_unfinished();
+      // An empty list would say that there are no jobs.
+      if (unfinished_.empty()) quorum.value();
+      for (const auto& [id, job] : unfinished_) views.push_back(paused(job, quorum.error()));
+      return views;
+    }
+    std::vector<pb::Job> jobs = table_.list().value();
+    for_each_index(std::ssize(jobs), kRecordsAtOnce, [&](Index i) { records_.secure(jobs[i]).value(); }).value();
+    const auto queue = table_.queue();
+    for (pb::Job& job : jobs) {
+      explain_place(job, queue);
+      if (job.state() != pb::DELETED) views.push_back({std::move(job)});
+    }
+    return views;
+  });
+}
+
+Result<pb::Job> Jobs::cancel(const std::string& id) {
+  const auto stop = [](pb::Job& job) -> Status {
+    if (has_ended(job.state())) return {};
+    job.set_state(pb::CANCELLED);
+    job.set_reason("a client cancelled it");
+    return {};
+  };
+  return capture([&] {
+    members_.quorum().check().value();
+    return shown(table_.update(id, stop).value());
+  });
+}
+
+Status Jobs::erase(const std::string& id) {
+  const auto leave_tombstone = [](pb::Job& job) -> Status {
+    if (job.state() == pb::DELETED) return {};
+    pb::Job tombstone;
+    tombstone.set_id(job.id());
+    tombstone.set_user(job.user());
+    tombstone.set_state(pb::DELETED);
+    tombstone.set_epoch(job.epoch());
+    job = tombstone;
+    return {};
+  };
+  return capture([&] {
+    members_.quorum().check().value();
+    const pb::Job tombstone = table_.update(id, leave_tombstone).value();
+    unfinished_.erase(id);
+    records_.secure(tombstone).value();
+  });
+}
+
+Result<pb::Job> Jobs::solved_job(const std::string& id) {
+  return capture([&] {
+    const pb::Job job = shown(confirmed(id).value());
+    if (job.state() == pb::SOLVED) return job;
+    if (!has_ended(job.state())) throw Failure(error(Code::unavailable, "job {} has not finished yet", id));
+    throw Failure(error(Code::failed, "job {} has no result: {}", id, job.reason()));
+  });
+}
+
+Result<Buffer> Jobs::result(const pb::Job& solved) {
+  const auto x = store_.get_blob(solved.result());
+  if (!x) return error(Code::unavailable, "the result of job {} cannot be read now: {}", solved.id(), x.error().message);
+  Digest digest;
+  offload(Lane::io, [&] { digest = sha256(x->view()); });
+  if (digest == solved.result_sha256()) return x;
+  probe("node.result_damaged");
+  return error(Code::unavailable, "the result of job {} was damaged as it was read; try again", solved.id());
+}
+
+}  // namespace farsolve::node

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "control/job_table.hpp"
+#include "control/membership.hpp"
+#include "node/records.hpp"
+#include "store/store.hpp"
+
+namespace farsolve::node {
+
+// A job as a client may see it.
+struct JobView {
+  pb::Job job;
+  bool paused = false;  // there is no quorum, and `job` is the last that is known of it
+};
+
+// What clients do with jobs that exist. Calls wait in a fiber, and are safe to repeat at any worker.
+class Jobs {
+ public:
+  Jobs(Runtime& runtime, control::JobTable& table, control::Membership& members, store::Store& store, Records& records);
+
+  // Answers after `wait`, or as soon as the job has ended.
+  Result<JobView> status(const std::string& id, Seconds wait = {});
+  Result<std::vector<JobView>> list();
+  // A job that has ended stays as it is.
+  Result<pb::Job> cancel(const std::string& id);
+  Status erase(const std::string& id);
+
+  // Fails with unavailable if the job has not ended, and with failed if it has no result.
+  Result<pb::Job> solved_job(const std::string& id);
+  // x, checked against the job's result_sha256.
+  Result<Buffer> result(const pb::Job& solved);
+
+ private:
+  Result<pb::Job> confirmed(const std::string& id);
+  Result<pb::Job> await_ending(pb::Job job, Seconds wait);
+  pb::Job shown(pb::Job job);
+  Result<JobView> last_known(const std::string& id, const Error& outage);
+  void refresh_unfinished();
+
+  control::JobTable& table_;
+  control::Membership& members_;
+  store::Store& store_;
+  Records& records_;
+  // For when not even one voter can be asked.
+  std::map<std::string, pb::Job> unfinished_;
+  Scope scope_;
+};
+
+}  // namespace farsolve::node

@@ -1,0 +1,122 @@
+#include "node/process.hpp"
+
+#include <fcntl.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+#include <sys/file.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <cstring>
+#include <thread>
+
+#include "control/etcd_client.hpp"
+#include "control/voter.hpp"
+#include "core/event_loop.hpp"
+#include "core/folder_disk.hpp"
+#include "core/memory_limit.hpp"
+#include "net/tcp_network.hpp"
+#include "node/api.hpp"
+#include "numeric/kernels.hpp"
+
+namespace farsolve::node {
+namespace {
+
+// After which a stop is as good as a crash, which the cluster survives too.
+constexpr unsigned kStopPatienceS = 5;
+
+// The folder itself is locked, for as long as the process lives, so that it may still look empty.
+Status lock_folder(const std::filesystem::path& folder) {
+  std::error_code reported_by_open;
+  create_directories(folder, reported_by_open);
+  const int descriptor = ::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+  if (descriptor < 0) return error(Code::invalid, "cannot use {}: {}", folder.string(), std::strerror(errno));
+  // A predecessor that was just killed may take a moment to let go.
+  for (int tries = 0; tries < 30; ++tries, std::this_thread::sleep_for(Seconds(0.1))) {
+    if (::flock(descriptor, LOCK_EX | LOCK_NB) == 0) return {};
+  }
+  return error(Code::invalid, "another node is using the data folder {}", folder.string());
+}
+
+void allow_many_connections() {
+  rlimit files = {};
+  if (::getrlimit(RLIMIT_NOFILE, &files) != 0) return;
+  files.rlim_cur = files.rlim_max;
+  ::setrlimit(RLIMIT_NOFILE, &files);
+}
+
+// Becomes readable on SIGTERM or SIGINT. A handler, unlike a mask, also covers libraries' earlier threads.
+int stop_descriptor() {
+  static int ends[2];
+  require(::pipe2(ends, O_CLOEXEC) == 0, "a new process can make a pipe");
+  const auto on_signal = [](int) {
+    ::alarm(kStopPatienceS);
+    std::ignore = ::write(ends[1], "", 1);
+  };
+  std::signal(SIGTERM, on_signal);
+  std::signal(SIGINT, on_signal);
+  std::signal(SIGALRM, [](int) { std::_Exit(0); });
+  return ends[0];
+}
+
+// A worker in the real world. Make and destroy it in a fiber.
+class RealWorker {
+ public:
+  RealWorker(EventLoop& loop, const NodeConfig& config)
+      : disk_(config.data_dir, config.settings.disk_mb * kMiB),
+        network_(net::listen_tcp(loop, config.address).value()),
+        rpc_(loop, *network_),
+        etcd_(control::connect_to_etcd(loop, config)),
+        worker_({loop, disk_, rpc_, *etcd_}, config,
+                config.settings.memory_mb > 0 ? config.settings.memory_mb * kMiB : memory_limit()),
+        api_(loop, worker_) {
+    server_.emplace(loop, config.api_address, [this](const HttpRequest& request) { return api_.handle(request); });
+  }
+
+  void leave() {
+    server_.reset();
+    worker_.leave();
+  }
+
+ private:
+  FolderDisk disk_;
+  std::unique_ptr<Network> network_;
+  Rpc rpc_;
+  std::unique_ptr<control::KeyValue> etcd_;
+  Worker worker_;
+  Api api_;
+  std::optional<HttpServer> server_;
+};
+
+void run_worker(const NodeConfig& config) {
+  const int stop = stop_descriptor();
+  if (const Status kernels = numeric::test_kernels(); !kernels) {
+    throw Failure(error(Code::failed, "this worker refuses to join: {}", kernels.error().message));
+  }
+  allow_many_connections();
+  EventLoop loop(config.settings.threads);
+  std::unique_ptr<RealWorker> worker;
+  block_on(loop, [&] { worker = std::make_unique<RealWorker>(loop, config); });
+  spdlog::info("Worker of site {}: nodes reach it on {}, clients on {}", config.site, config.address, config.api_address);
+
+  for (char byte = 0; ::read(stop, &byte, 1) != 1;) continue;
+  spdlog::info("Stopping");
+  block_on(loop, [&] {
+    worker->leave();
+    worker.reset();
+  });
+}
+
+}  // namespace
+
+Status run(const NodeConfig& config) {
+  spdlog::set_default_logger(spdlog::stderr_logger_mt(config.name));
+  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %n %l: %v", spdlog::pattern_time_type::utc);
+  return capture([&] {
+    lock_folder(config.data_dir).value();
+    config.role == Role::voter ? control::run_voter(config).value() : run_worker(config);
+  });
+}
+
+}  // namespace farsolve::node

@@ -1,0 +1,104 @@
+#include "node/records.hpp"
+
+#include <algorithm>
+
+#include "core/buckets.hpp"
+#include "core/probe.hpp"
+
+namespace farsolve::node {
+namespace {
+
+constexpr std::string_view kKind = "record";
+constexpr Index kWidth = 16;
+
+// A record's index in its bucket: a later one overrules an earlier one.
+Index stage_of(pb::JobState state) { return state == pb::DELETED ? 2 : control::has_ended(state) ? 1 : 0; }
+
+// The same bytes whoever writes it, and whenever.
+pb::Job record_of(pb::Job job) {
+  if (job.state() == pb::RUNNING) {
+    job.set_state(pb::QUEUED);
+    job.clear_reason();
+    job.clear_epoch();
+    job.clear_coordinator();
+    job.clear_progress();
+    job.clear_attempts();
+    job.clear_recoveries();
+    job.clear_accuracy();
+    pb::Timing timing;
+    timing.set_created_at_s(job.timing().created_at_s());
+    timing.set_acknowledged_at_s(job.timing().acknowledged_at_s());
+    *job.mutable_timing() = timing;
+    job.mutable_traffic()->clear_wan_rounds();
+    job.mutable_traffic()->clear_solve_wan_bytes();
+  }
+  job.set_recorded_state(job.state());
+  return job;
+}
+
+}  // namespace
+
+Records::Records(Runtime& runtime, control::JobTable& table, store::Store& store)
+    : table_(table), store_(store), scope_(runtime) {}
+
+Status Records::secure(const pb::Job& job) {
+  const pb::JobState state = job.state() == pb::RUNNING ? pb::QUEUED : job.state();
+  if (job.recorded_state() == state) return {};
+  const std::string bytes = record_of(job).SerializeAsString();
+  const auto receipt = store_.put({bucket_name(kKind, job.id()), stage_of(state), sha256(bytes)}, Buffer::copy_of(bytes));
+  if (!receipt) {
+    return error(Code::unavailable, "job {} cannot be put on record yet: {}", job.id(), receipt.error().message);
+  }
+  // Nobody need wait for the note: without it, the record is only written once more.
+  scope_.spawn([this, id = job.id(), state] {
+    std::ignore = table_.update(id, [&](pb::Job& latest) -> Status {
+      if (stage_of(latest.state()) == stage_of(state)) latest.set_recorded_state(state);
+      return {};
+    });
+  });
+  return {};
+}
+
+Status Records::secure_all() {
+  const auto jobs = table_.list();
+  if (!jobs) return jobs.error();
+  return for_each_index(std::ssize(jobs.value()), kWidth, [&](Index i) { secure(jobs.value()[i]).value(); });
+}
+
+Result<pb::Job> Records::latest_record(const std::string& bucket) {
+  return capture([&] {
+    const std::vector<store::Holding> holdings = store_.inventory(bucket).value();
+    // Sorted by stage. One that cannot be read was never finished, so no client has seen it.
+    for (auto holding = holdings.rbegin(); holding != holdings.rend(); ++holding) {
+      const auto bytes = store_.get(holding->id, holding->holders);
+      if (!bytes && !holding->holders.empty()) throw Failure({Code::unavailable, bytes.error().message});
+      pb::Job job;
+      if (bytes && job.ParseFromArray(bytes->data(), int(bytes->size()))) return job;
+    }
+    throw Failure(error(Code::not_found, "{} holds no whole record", bucket));
+  });
+}
+
+Result<std::vector<std::string>> Records::recover() {
+  return capture([&] {
+    std::vector<std::string> buckets = store_.buckets().value();
+    std::erase_if(buckets, [](const std::string& bucket) {
+      const auto name = parse_bucket_name(bucket);
+      return !name || name->kind != kKind;
+    });
+    std::vector<pb::Job> jobs;
+    for_each_index(std::ssize(buckets), kWidth, [&](Index i) {
+      auto job = latest_record(buckets[i]);
+      if (job || job.error().code != Code::not_found) jobs.push_back(std::move(job).value());
+    }).value();
+
+    std::ranges::sort(jobs, {}, [](const pb::Job& job) { return std::pair(job.timing().acknowledged_at_s(), job.id()); });
+    std::vector<std::string> ids;
+    for (const pb::Job& job : jobs) ids.push_back(table_.restore(job)->id());
+    table_.finish_recovery().value();
+    probe("node.recovered_from_records");
+    return ids;
+  });
+}
+
+}  // namespace farsolve::node

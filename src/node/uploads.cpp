@@ -1,0 +1,254 @@
+#include "node/uploads.hpp"
+
+#include "core/buckets.hpp"
+#include "core/parts.hpp"
+#include "core/probe.hpp"
+#include "node/stored_input.hpp"
+
+namespace farsolve::node {
+namespace {
+
+void refuse_if_spent(const pb::Job& job) {
+  if (job.state() == pb::UPLOADING || !job.input_digest().empty()) return;
+  throw Failure(error(Code::conflict, "the id {} belongs to a job that was {}, and is never used again; choose another",
+                      job.id(), job.state() == pb::DELETED ? "deleted" : "cancelled"));
+}
+
+Error taken(const std::string& id) {
+  probe("node.id_taken");
+  return error(Code::conflict, "the id {} is taken by a job with different data; choose another", id);
+}
+
+// `first` is the number of the part's first entry, in an array of `cols` columns.
+void check_part(const Part& part, Bytes expected_size, std::string_view array, Index cols, Index first) {
+  if (part.bytes.size() != expected_size) {
+    throw Failure(error(Code::invalid, "part {} of {} must have {} bytes, and it has {}", part.index, array,
+                        expected_size, part.bytes.size()));
+  }
+  offload(Lane::io, [&] {
+    if (sha256(part.bytes.view()) != part.digest) {
+      throw Failure(error(Code::corrupt, "part {} of {} does not have the digest given; send it again", part.index, array));
+    }
+    check_finite(array, cols, first, part.bytes.as<const double>()).value();
+  });
+}
+
+void check_index(const Part& part, Index count) {
+  if (part.index >= 0 && part.index < count) return;
+  throw Failure(error(Code::invalid, "there is no part {}: they are numbered 0 to {}", part.index, count - 1));
+}
+
+}  // namespace
+
+Uploads::Uploads(Runtime& runtime, control::JobTable& table, control::Membership& members, store::Store& store,
+                 Records& records, const Settings& settings)
+    : table_(table),
+      members_(members),
+      store_(store),
+      records_(records),
+      touch_interval_(std::min(60.0, settings.upload_expiry_s / 4)),
+      scope_(runtime) {}
+
+Result<UploadPlan> Uploads::create(const std::string& id, const Shape& shape, const std::string& matrix_of) {
+  return capture([&] {
+    check_job_id(id).value();
+    check_shape(shape).value();
+    members_.quorum().check().value();
+    const auto earlier = table_.peek(id);
+    UploadPlan plan{.job = open(id, shape, matrix_of), .resumed = earlier.ok(), .endpoints = endpoints()};
+    records_.secure(plan.job).value();
+    refuse_if_spent(plan.job);
+    if (plan.job.n() != shape.n) throw Failure(taken(id));
+    plan.homes = deal_homes(plan.endpoints);
+    return plan;
+  });
+}
+
+// Returns the job that holds the id. If that is still an upload, it now has this shape.
+pb::Job Uploads::open(const std::string& id, const Shape& shape, const std::string& matrix_of) {
+  pb::Job fresh;
+  const Status admitted = capture([&] {
+    // Naming the shared matrix in the job table is what keeps it from being evicted.
+    if (!matrix_of.empty()) *fresh.mutable_matrix() = matrix_to_share(matrix_of, shape);
+    check_capacity(shape, members_.workers()).value();
+  });
+  if (!admitted) {
+    // What was acknowledged stays so, even if it would be refused today.
+    const auto earlier = table_.get(id);
+    if (earlier ? earlier->state() != pb::UPLOADING : earlier.error().code != Code::not_found) return earlier.value();
+    admitted.value();
+  }
+  fresh.set_id(id);
+  fresh.set_n(shape.n);
+  fresh.set_rhs_count(shape.rhs_count);
+  fresh.set_matrix_of(matrix_of);
+  fresh.mutable_timing()->set_created_at_s(this_runtime().unix_time_s());
+
+  const pb::Job holder = table_.create(fresh).value();
+  if (holder.state() != pb::UPLOADING || holder.timing().created_at_s() == fresh.timing().created_at_s()) return holder;
+  touch_now_and_then(id);
+  const auto reshape = [&](pb::Job& job) -> Status {
+    if (job.state() != pb::UPLOADING) return {};
+    *fresh.mutable_timing() = job.timing();
+    job = fresh;
+    return {};
+  };
+  return table_.update(id, reshape).value();
+}
+
+pb::StoredMatrix Uploads::matrix_to_share(const std::string& owner, const Shape& shape) {
+  const pb::Job job = table_.get(owner).value();
+  if (job.state() == pb::DELETED) throw Failure(error(Code::not_found, "job {} was deleted, with its matrix", owner));
+  if (job.input_digest().empty()) {
+    throw Failure(error(Code::invalid, "job {} has no matrix to share: its upload was not finished", owner));
+  }
+  if (job.n() != shape.n) {
+    throw Failure(error(Code::invalid, "b has the wrong length: it has {} rows, and the matrix of {} has {}",
+                        shape.n, owner, job.n()));
+  }
+  return job.matrix();
+}
+
+std::vector<Member> Uploads::endpoints() const {
+  std::vector<Member> workers = members_.workers();
+  std::erase_if(workers, [](const Member& worker) { return !worker.live || worker.draining; });
+  if (workers.empty()) throw Failure(error(Code::unavailable, "no worker is taking jobs"));
+  return workers;
+}
+
+Status Uploads::put_matrix_part(const Part& part, std::string home_site) {
+  return capture([&] {
+    check_shape(part.shape).value();
+    const MatrixParts parts{part.shape.n};
+    check_index(part, parts.count());
+    check_part(part, parts.size(part.index), "A", parts.n, parts.first_row(part.index) * parts.n);
+    if (home_site.empty()) {
+      const std::vector<Member> workers = endpoints();
+      home_site = workers[deal_homes(workers)[part.index % workers.size()]].site;
+    }
+    put_part(part, "matrix", home_site);
+  });
+}
+
+Status Uploads::put_rhs_part(const Part& part) {
+  return capture([&] {
+    check_shape(part.shape).value();
+    const std::vector<Bytes> sizes = blob_block_sizes(part.shape.rhs_size());
+    check_index(part, std::ssize(sizes));
+    check_part(part, sizes[part.index], "b", part.shape.rhs_count, part.index * store::kBlobBlockSize / kNumberBytes);
+    put_part(part, "rhs", {});
+  });
+}
+
+void Uploads::put_part(const Part& part, const std::string& kind, const std::string& home_site) {
+  members_.quorum().check().value();
+  // A hint will do to accept a part, since one too many harms nothing.
+  auto job = table_.peek(part.job_id);
+  if (!job || job->state() != pb::UPLOADING) job = table_.get(part.job_id);
+  if (job->state() != pb::UPLOADING) throw Failure(error(Code::conflict, "job {} takes no more parts", part.job_id));
+  touch_now_and_then(part.job_id);
+
+  const auto receipt = store_.put({bucket_name(kind, part.job_id), part.index, part.digest}, part.bytes, home_site);
+  if (receipt) return explain_wait(job.value(), "");
+  if (receipt.error().code != Code::no_space) throw Failure({Code::unavailable, receipt.error().message});
+  probe("node.upload_waits_for_disk");
+  const std::string reason = "the workers' disks are short of space; the upload goes on when jobs end or are deleted";
+  explain_wait(job.value(), reason);
+  throw Failure({Code::no_space, reason});
+}
+
+void Uploads::touch_now_and_then(const std::string& id) {
+  std::erase_if(touched_, [&](const auto& touch) { return now() - touch.second > touch_interval_; });
+  if (!touched_.emplace(id, now()).second) return;
+  scope_.spawn([this, id] {
+    if (!table_.touch(id)) touched_.erase(id);
+  });
+}
+
+void Uploads::explain_wait(const pb::Job& job, const std::string& reason) {
+  if (job.reason() == reason) return;
+  std::ignore = table_.update(job.id(), [&](pb::Job& latest) -> Status {
+    if (latest.state() == pb::UPLOADING) latest.set_reason(reason);
+    return {};
+  });
+}
+
+Result<StoredParts> Uploads::stored_parts(const std::string& id) {
+  return capture([&] {
+    members_.quorum().check().value();
+    table_.get(id).value();
+    const auto safe_parts = [&](std::string_view kind) {
+      std::vector<store::BlockId> parts;
+      for (const store::Holding& holding : store_.inventory(bucket_name(kind, id)).value()) {
+        if (holding.protected_fully) parts.push_back(holding.id);
+      }
+      return parts;
+    };
+    return StoredParts{safe_parts("matrix"), safe_parts("rhs")};
+  });
+}
+
+Result<pb::Job> Uploads::commit(const Submission& submission) {
+  return capture([&] {
+    const std::string& id = submission.job_id;
+    check_submission(submission).value();
+    members_.quorum().check().value();
+    pb::Job job = table_.get(id).value();
+    if (job.state() == pb::UPLOADING && !submission.matrix_of.empty()) job = open(id, submission.shape, submission.matrix_of);
+    if (job.state() == pb::UPLOADING) job = acknowledge(job, submission);
+    records_.secure(job).value();
+    refuse_if_spent(job);
+
+    const bool shares_another = !submission.matrix_of.empty() && submission.matrix_of != job.matrix_of();
+    const pb::Blob manifest = submission.matrix_parts ? manifest_of(id, *submission.matrix_parts)
+                              : shares_another ? matrix_to_share(submission.matrix_of, submission.shape).manifest()
+                                               : job.matrix().manifest();
+    if (job.input_digest() != input_digest(submission, manifest)) throw Failure(taken(id));
+    return job;
+  });
+}
+
+// Returns the job that holds the id now, which may be a rival's.
+pb::Job Uploads::acknowledge(const pb::Job& upload, const Submission& submission) {
+  check_capacity(submission.shape, members_.workers()).value();
+  touch_now_and_then(upload.id());
+  const auto secured = secure_input(store_, members_, submission, upload.matrix());
+  if (!secured) {
+    // A rival's commit drops the parts that it does not name.
+    const pb::Job latest = table_.get(upload.id()).value();
+    if (latest.state() != pb::UPLOADING) return latest;
+  }
+  const StoredInput& input = secured.value();
+
+  const auto queue = [&](pb::Job& job) -> Status {
+    if (job.state() != pb::UPLOADING) return {};
+    // If it expired or let go of the shared matrix in between, what was just checked may be gone.
+    if (job.timing().created_at_s() != upload.timing().created_at_s() ||
+        (!submission.matrix_of.empty() && job.matrix_of() != submission.matrix_of)) {
+      return error(Code::unavailable, "the upload of job {} was begun again during the commit", job.id());
+    }
+    job.set_state(pb::QUEUED);
+    job.clear_reason();
+    job.set_n(submission.shape.n);
+    job.set_rhs_count(submission.shape.rhs_count);
+    job.set_rhs_is_vector(submission.rhs_is_vector);
+    job.set_matrix_of(submission.matrix_of);
+    job.set_input_digest(input_digest(submission, input.matrix.manifest()));
+    *job.mutable_options() = submission.options;
+    *job.mutable_matrix() = input.matrix;
+    *job.mutable_rhs() = input.rhs;
+    job.mutable_stored_at_sites()->Assign(input.sites.begin(), input.sites.end());
+    job.mutable_traffic()->set_upload_wan_bytes(input.wan_bytes);
+    job.mutable_timing()->set_acknowledged_at_s(this_runtime().unix_time_s());
+    return {};
+  };
+  const pb::Job job = table_.update(upload.id(), queue).value();
+  if (job.input_digest() == input_digest(submission, input.matrix.manifest()) && !input.strays.empty()) {
+    scope_.spawn([this, strays = input.strays] {
+      for (const store::BlockId& stray : strays) store_.erase(stray);
+    });
+  }
+  return job;
+}
+
+}  // namespace farsolve::node

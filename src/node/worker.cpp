@@ -1,0 +1,67 @@
+#include "node/worker.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "control/retention.hpp"
+
+namespace farsolve::node {
+namespace {
+
+constexpr Seconds kRecordSweepInterval{30};
+
+Member member_of(const NodeConfig& config, Bytes memory) {
+  return {.name = config.name,
+          .site = config.site,
+          .address = config.address,
+          .api_address = config.api_address,
+          .threads = config.settings.threads,
+          .memory = memory};
+}
+
+}  // namespace
+
+Worker::Worker(Seams seams, NodeConfig config, Bytes memory)
+    : seams_(seams),
+      config_(std::move(config)),
+      table_(seams.etcd),
+      members_(seams.runtime, seams.etcd, seams.disk, config_, member_of(config_, memory)),
+      store_(seams.runtime, seams.rpc, seams.disk, members_, config_.settings),
+      records_(seams.runtime, table_, store_),
+      uploads_(seams.runtime, table_, members_, store_, records_, config_.settings),
+      jobs_(seams.runtime, table_, members_, store_, records_),
+      scope_(seams.runtime) {
+  store_.open().value();
+  store_.maintain([this](const std::string& bucket) {
+    return control::retention_of(bucket, seams_.etcd, members_.lineage(), config_.settings);
+  });
+  solver_.emplace(services());
+  dispatcher_.emplace(seams.runtime, table_, members_, config_.settings, [this](const std::string& id) { return run_job(id); });
+  scope_.spawn([this] { keep_records_while_coordinator(); });
+}
+
+void Worker::leave() {
+  dispatcher_.reset();
+  members_.leave();
+}
+
+solve::Services Worker::services() {
+  return {seams_.runtime, seams_.rpc, seams_.disk, members_, store_, table_, config_.settings};
+}
+
+Status Worker::run_job(const std::string& id) {
+  spdlog::info("Coordinating job {}", id);
+  const Status outcome = solve::coordinate(services(), id);
+  scope_.spawn([this, id] { records_.secure(table_.get(id).value()).value(); });
+  return outcome;
+}
+
+// An ended job's input is kept until its ending is on record, and whoever ended it may have crashed.
+void Worker::keep_records_while_coordinator() {
+  for (;;) {
+    sleep_for(kRecordSweepInterval);
+    const control::Quorum quorum = members_.quorum();
+    if (quorum.coordinator == config_.name && quorum.check()) std::ignore = records_.secure_all();
+  }
+}
+
+}  // namespace farsolve::node

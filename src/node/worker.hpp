@@ -1,0 +1,59 @@
+#pragma once
+
+#include <optional>
+
+#include "control/dispatcher.hpp"
+#include "control/job_table.hpp"
+#include "control/membership.hpp"
+#include "core/config.hpp"
+#include "core/rpc.hpp"
+#include "node/jobs.hpp"
+#include "node/records.hpp"
+#include "node/uploads.hpp"
+#include "solve/solver.hpp"
+#include "store/store.hpp"
+
+namespace farsolve::node {
+
+// All that a worker needs from its surroundings, real or simulated.
+struct Seams {
+  Runtime& runtime;
+  Disk& disk;
+  Rpc& rpc;
+  control::KeyValue& etcd;
+};
+
+// A whole worker, short of its HTTP API. Make and destroy it in a fiber.
+class Worker {
+ public:
+  // Joins in the background. `memory` is what it may spend on jobs. Throws Failure if its disk is unreadable.
+  Worker(Seams seams, NodeConfig config, Bytes memory);
+
+  // Hands over the coordinator's role and says that it is down, so that nobody waits for a timeout.
+  void leave();
+
+  Uploads& uploads() { return uploads_; }
+  Jobs& jobs() { return jobs_; }
+  Records& records() { return records_; }
+  control::Membership& members() { return members_; }
+  store::Store& store() { return store_; }
+
+ private:
+  solve::Services services();
+  Status run_job(const std::string& id);
+  void keep_records_while_coordinator();
+
+  const Seams seams_;
+  const NodeConfig config_;
+  control::JobTable table_;
+  control::Membership members_;
+  store::Store store_;
+  Records records_;
+  Uploads uploads_;
+  Jobs jobs_;
+  std::optional<solve::Worker> solver_;
+  std::optional<control::Dispatcher> dispatcher_;
+  Scope scope_;
+};
+
+}  // namespace farsolve::node
