@@ -54,10 +54,9 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [records, restored]
+                required: [jobs]
                 properties:
-                  records: {type: integer}
-                  restored: {type: array, items: {type: string}}
+                  jobs: {type: array, items: {type: string}, description: The ids that are on record.}
         default: {$ref: "#/components/responses/Error"}
   /v1/jobs:
     get:
@@ -78,7 +77,8 @@ paths:
     put:
       summary: Creates a job, or resumes its upload, and says how to cut it into parts.
       description: |
-        A job too large for the cluster is refused here. If the id has been acknowledged already, put no
+        A job too large for the cluster is refused here, and one that must wait for disk space gets
+        no_space. If the id has been acknowledged already, put no
         parts: commit their digests to learn whether it is the same job.
       requestBody:
         required: true
@@ -86,8 +86,9 @@ paths:
           application/json:
             schema:
               type: object
+              required: [n]
               properties:
-                n: {type: integer, minimum: 1, description: Required unless matrix_of is given.}
+                n: {type: integer, minimum: 1}
                 rhs_count: {type: integer, minimum: 1, default: 1}
                 matrix_of: {type: string, description: A job whose stored matrix this one shares.}
       responses:
@@ -230,8 +231,9 @@ components:
         sha256: {$ref: "#/components/schemas/Digest"}
     UploadPlan:
       type: object
-      required: [job, n, rows_per_part, rhs_part_bytes, endpoints, homes]
+      required: [job, resumed, n, rows_per_part, rhs_part_bytes, endpoints, homes]
       properties:
+        resumed: {type: boolean, description: Some parts may be stored already.}
         job: {$ref: "#/components/schemas/Job"}
         n: {type: integer}
         rows_per_part: {type: integer, description: Depends on n alone.}
@@ -336,13 +338,21 @@ components:
       type: object
       required: [quorum, sites, nodes, coordinator, protection, disk]
       properties:
+        seen_by: {type: string}
         quorum: {type: boolean}
+        recovering: {type: boolean, description: "The voters were rebuilt, and wait for POST /v1/recovery."}
+        reason: {type: string, description: Why no jobs run.}
         coordinator: {type: string}
         sites:
           type: array
           items:
             type: object
-            properties: {name: {type: string}, workers: {type: integer}, live_workers: {type: integer}}
+            properties:
+              name: {type: string}
+              workers: {type: integer}
+              live_workers: {type: integer}
+              voters: {type: integer}
+              live_voters: {type: integer}
         nodes:
           type: array
           items:
@@ -353,7 +363,24 @@ components:
               site: {type: string}
               role: {type: string, enum: [worker, voter]}
               live: {type: boolean}
-        protection: {type: object}
+              state: {type: string, enum: [live, down, draining, drained]}
+              draining: {type: boolean}
+              address: {type: string}
+              threads: {type: integer}
+              memory_bytes: {type: integer}
+              disk_total_bytes: {type: integer}
+              disk_free_bytes: {type: integer}
+        protection:
+          type: object
+          description: Of the blocks that cannot be replaced.
+          properties:
+            summary: {type: string}
+            blocks: {type: integer}
+            under_protected: {type: integer}
+            unreadable: {type: integer}
+            tolerance: {type: integer, description: Any this many workers may be lost.}
+            wanted_tolerance: {type: integer}
+            complete: {type: boolean, description: False until every block has been looked at.}
         disk:
           type: object
           properties: {total_bytes: {type: integer}, free_bytes: {type: integer}}

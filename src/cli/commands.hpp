@@ -18,13 +18,13 @@ struct Invocation {
   int exit_code = 0;
 };
 
-void add_init_command(CLI::App& app, Invocation& invocation);
-void add_local_command(CLI::App& app, Invocation& invocation);
 inline constexpr std::uint64_t kDefaultSeed = 1;  // of examples
 
 void add_submit_commands(CLI::App& app, Invocation& invocation);
 void add_job_commands(CLI::App& app, Invocation& invocation);
 void add_example_command(CLI::App& app, Invocation& invocation);
 void add_cluster_commands(CLI::App& app, Invocation& invocation);
+void add_init_command(CLI::App& app, Invocation& invocation);
+void add_local_command(CLI::App& app, Invocation& invocation);
 
 }  // namespace farsolve::cli

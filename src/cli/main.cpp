@@ -17,14 +17,17 @@ int run(int argc, char** argv) {
   app.add_option("--via", invocation.via, "Talk only to this worker");
   app.add_option("--timeout", invocation.timeout_s, "Give up with exit 3 after this many seconds")
       ->check(CLI::PositiveNumber);
-  add_init_command(app, invocation);
-  add_local_command(app, invocation);
-  app.parse_complete_callback([&] { enforce_timeout(invocation); });
+  app.parse_complete_callback([&] {
+    // A local cluster that is late keeps its own time, so as to be taken down in good order.
+    if (!app.got_subcommand("local")) enforce_timeout(invocation);
+  });
 
   add_submit_commands(app, invocation);
   add_job_commands(app, invocation);
   add_example_command(app, invocation);
   add_cluster_commands(app, invocation);
+  add_init_command(app, invocation);
+  add_local_command(app, invocation);
 
   try {
     app.parse(argc, argv);

@@ -206,8 +206,8 @@ Result<Json> submit(Failover& cluster, const Submission& submission, const Uploa
       uploader.send(parts);
       return uploader.commit(commit_document(submission, parts)).value();
     });
-    const bool lost_parts = !job && (job.error().code == Code::corrupt || job.error().code == Code::not_found);
-    if (!lost_parts) return job;
+    const bool expired = !job && job.error().code == Code::not_found && submission.matrix;
+    if (job || (job.error().code != Code::corrupt && !expired)) return job;
     if (round == kMaxRounds) return Error{Code::unavailable, job.error().message};
     probe("client.sent_parts_again");
   }

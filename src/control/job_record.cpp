@@ -28,8 +28,12 @@ bool same_input(const pb::Job& a, const pb::Job& b) {
 Status check_change(const pb::Job& before, const pb::Job& after) {
   if (after.id() != before.id()) return error(Code::invalid, "A job's id cannot change.");
   if (after.state() == pb::DELETED) return {};
-  if (has_ended(before.state()))
+  if (has_ended(before.state())) {
+    pb::Job recorded = before;
+    recorded.set_recorded_state(before.state());
+    if (same(recorded, after)) return {};
     return error(Code::conflict, "Job {} has ended and can only be deleted.", before.id());
+  }
   if (before.state() == pb::UPLOADING) return {};
   if (after.state() == pb::UPLOADING || !same_input(before, after)) {
     return error(Code::conflict, "Job {} has been acknowledged, so its input cannot change. Use another id.",

@@ -79,6 +79,14 @@ Result<pb::Job> JobTable::get(const std::string& id) {
   });
 }
 
+Result<pb::Job> JobTable::peek(const std::string& id) {
+  return capture([&] {
+    const Entry entry = etcd_.peek({{KeyRange::only(kJobs.key(id))}}).value().single(0);
+    if (entry.modified == 0) throw Failure(no_such_job(id));
+    return decode<pb::JobRecord>(entry).job();
+  });
+}
+
 Result<std::vector<pb::Job>> JobTable::list() {
   return capture([&] {
     auto entries = read_in_pages(etcd_, kJobs.all(), kJobsPerPage);

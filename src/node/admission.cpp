@@ -6,7 +6,6 @@
 
 #include "core/parts.hpp"
 #include "solve/solver.hpp"
-#include "store/store.hpp"
 
 namespace farsolve::node {
 namespace {
@@ -17,6 +16,11 @@ constexpr std::size_t kMaxIdLength = 100;
 constexpr Bytes kMaxRhsBytes = 512 * kMiB;
 
 double gigabytes(Bytes bytes) { return double(bytes) / 1e9; }
+
+// For A, b and x in the store, and for the multipliers, which are half of the factors.
+Bytes disk_per_worker(const Shape& shape, Index workers, const store::Store& store) {
+  return store.bytes_per_worker(shape.matrix_size() + 2 * shape.rhs_size()) + shape.matrix_size() / 2 / workers;
+}
 
 }  // namespace
 
@@ -44,7 +48,7 @@ Status check_shape(const Shape& shape) {
                shape.n, most, shape.rhs_count);
 }
 
-Status check_capacity(const Shape& shape, const std::vector<Member>& workers) {
+Status check_capacity(const Shape& shape, const std::vector<Member>& workers, const store::Store& store) {
   Index count = 0;
   Bytes memory = 0, disk = 0;
   for (const Member& worker : workers) {
@@ -55,12 +59,25 @@ Status check_capacity(const Shape& shape, const std::vector<Member>& workers) {
   }
   if (count == 0) return error(Code::unavailable, "no worker is taking jobs");
   const Bytes memory_needed = solve::memory_needed(shape.n, shape.rhs_count, count);
-  const Bytes disk_needed = store::disk_needed(shape.matrix_size() + 2 * shape.rhs_size(), count);
+  const Bytes disk_needed = count * disk_per_worker(shape, count, store);
   if (memory_needed <= memory && disk_needed <= disk) return {};
   return error(Code::invalid,
                "the job is too large for this cluster: n = {} needs {:.2f} GB of memory and {:.2f} GB of disk, "
                "and the {} workers have {:.2f} GB of memory and {:.2f} GB of disk; add workers",
                shape.n, gigabytes(memory_needed), gigabytes(disk_needed), count, gigabytes(memory), gigabytes(disk));
+}
+
+Status find_room(const Shape& shape, const std::vector<Member>& workers, store::Store& store) {
+  const Index count = std::ssize(workers);
+  const Bytes each = disk_per_worker(shape, count, store);
+  Bytes free = 0;
+  for (const Member& worker : workers) free += worker.disk_free;
+  if (free >= count * each) return {};
+  store.make_room(each + each / 8);
+  return error(Code::no_space,
+               "the workers' disks are short of space: the job needs {:.2f} GB and {:.2f} GB are free; the "
+               "upload starts when other jobs end or are deleted",
+               gigabytes(count * each), gigabytes(free));
 }
 
 std::vector<Index> deal_homes(const std::vector<Member>& workers) {

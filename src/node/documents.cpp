@@ -51,13 +51,28 @@ Json recoveries_of(const pb::Job& job) {
   return recoveries;
 }
 
-Json worker_document(const Member& worker) {
+Json protection_document(const store::Protection& protection) {
+  const auto summary = fmt::format("{} blocks, {} in repair, {} unreadable; any {} workers may be lost (the aim is {}){}",
+                                   protection.blocks, protection.under_protected, protection.unreadable, protection.tolerance,
+                                   protection.wanted_tolerance, protection.complete ? "" : "; still counting");
+  return {{"summary", summary},
+          {"blocks", protection.blocks},
+          {"under_protected", protection.under_protected},
+          {"unreadable", protection.unreadable},
+          {"tolerance", protection.tolerance},
+          {"wanted_tolerance", protection.wanted_tolerance},
+          {"complete", protection.complete}};
+}
+
+Json worker_document(const Member& worker, store::Store& store) {
+  const auto drained = worker.draining ? store.safe_to_remove(worker.name) : false;
+  const char* const working = !worker.draining ? "live" : drained && drained.value() ? "drained" : "draining";
   return {{"name", worker.name},
           {"site", worker.site},
           {"role", "worker"},
           {"live", worker.live},
           {"draining", worker.draining},
-          {"state", !worker.live ? "down" : worker.draining ? "draining" : "live"},
+          {"state", worker.live ? working : "down"},
           {"address", worker.api_address},
           {"threads", worker.threads},
           {"memory_bytes", worker.memory},
@@ -162,7 +177,7 @@ Json cluster_document(Worker& worker) {
   Json nodes = Json::array(), sites = Json::array();
   Bytes disk_total = 0, disk_free = 0;
   for (const Member& member : worker.members().workers()) {
-    nodes.push_back(worker_document(member));
+    nodes.push_back(worker_document(member, worker.store()));
     if (member.live) disk_total += member.disk_total, disk_free += member.disk_free;
   }
   for (const control::VoterStatus& voter : quorum.voters) {
@@ -177,7 +192,7 @@ Json cluster_document(Worker& worker) {
           {"coordinator", quorum.coordinator},
           {"sites", sites},
           {"nodes", nodes},
-          {"protection", Json::object()},
+          {"protection", protection_document(worker.store().protection())},
           {"disk", {{"total_bytes", disk_total}, {"free_bytes", disk_free}}}};
 }
 

@@ -55,6 +55,8 @@ Status Records::secure(const pb::Job& job) {
       if (stage_of(latest.state()) == stage_of(state)) latest.set_recorded_state(state);
       return {};
     });
+    if (state == pb::QUEUED) return;
+    for (const auto kind : {"matrix", "rhs", "result"}) store_.reconsider(bucket_name(kind, id));
   });
   return {};
 }
@@ -68,24 +70,19 @@ Status Records::secure_all() {
 Result<pb::Job> Records::latest_record(const std::string& bucket) {
   return capture([&] {
     const std::vector<store::Holding> holdings = store_.inventory(bucket).value();
-    // Sorted by stage. One that cannot be read was never finished, so no client has seen it.
-    for (auto holding = holdings.rbegin(); holding != holdings.rend(); ++holding) {
-      const auto bytes = store_.get(holding->id, holding->holders);
-      if (!bytes && !holding->holders.empty()) throw Failure({Code::unavailable, bytes.error().message});
-      pb::Job job;
-      if (bytes && job.ParseFromArray(bytes->data(), int(bytes->size()))) return job;
-    }
-    throw Failure(error(Code::not_found, "{} holds no whole record", bucket));
+    // One that cannot be read was never finished, so no client has seen it.
+    if (holdings.empty()) throw Failure(error(Code::not_found, "{} holds no whole record", bucket));
+    const store::Holding& latest = holdings.back();
+    const auto bytes = store_.get(latest.id, latest.holders);
+    pb::Job job;
+    if (bytes && job.ParseFromArray(bytes->data(), int(bytes->size()))) return job;
+    throw Failure(error(Code::unavailable, "the record in {} cannot be read now", bucket));
   });
 }
 
 Result<std::vector<std::string>> Records::recover() {
   return capture([&] {
-    std::vector<std::string> buckets = store_.buckets().value();
-    std::erase_if(buckets, [](const std::string& bucket) {
-      const auto name = parse_bucket_name(bucket);
-      return !name || name->kind != kKind;
-    });
+    std::vector<std::string> buckets = store_.buckets(bucket_name(kKind, "")).value();
     std::vector<pb::Job> jobs;
     for_each_index(std::ssize(buckets), kWidth, [&](Index i) {
       auto job = latest_record(buckets[i]);

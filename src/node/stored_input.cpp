@@ -10,7 +10,6 @@ namespace farsolve::node {
 namespace {
 
 constexpr Bytes kDigestSize = 32;
-constexpr Index kRepairsAtOnce = 3;
 
 std::string joined(const std::vector<Digest>& digests) { return fmt::format("{}", fmt::join(digests, "")); }
 
@@ -26,11 +25,27 @@ std::string as_ranges(const std::vector<Index>& sorted) {
   return fmt::format("{}", fmt::join(ranges, ", "));
 }
 
-// What the store holds of one array: candidates[p] are the blocks of the right size for its part p.
-struct Stock {
-  std::vector<std::vector<store::Holding>> candidates;
-  std::vector<store::BlockId> misfits;
+// A block that has lost its whole copies is of unknown size until it has been protected again.
+bool may_be_part(const store::Holding& holding, const std::vector<Bytes>& sizes) {
+  return holding.id.index < std::ssize(sizes) && (holding.holders.empty() || holding.size == sizes[holding.id.index]);
+}
+
+// Blocks 0, 1, ... of a bucket.
+struct Array {
+  std::string name;
+  std::string bucket;
+  std::vector<Bytes> sizes;
+  std::vector<Digest> digests;
+  bool shared = false;  // it belongs to another job
+
+  bool names(const store::Holding& holding) const {
+    return may_be_part(holding, sizes) && holding.id.digest == digests[holding.id.index];
+  }
 };
+
+Array array_of(const std::string& name, const pb::Blob& blob, bool shared) {
+  return {name, blob.bucket(), blob_block_sizes(blob.size()), {blob.digests().begin(), blob.digests().end()}, shared};
+}
 
 class InputCheck {
  public:
@@ -40,30 +55,24 @@ class InputCheck {
   }
 
   void secure_own_matrix() {
-    const std::string bucket = bucket_name("matrix", submission_.job_id);
-    const Stock stock = take_stock(bucket, part_sizes());
-    const std::vector<Digest> digests = submission_.matrix_parts ? *submission_.matrix_parts : only_digests(stock);
-    secure(stock, digests, "A", Ownership::own);
-    input_.matrix.set_bucket(bucket);
+    Array a{"A", bucket_name("matrix", submission_.job_id), part_sizes()};
+    a.digests = submission_.matrix_parts ? *submission_.matrix_parts : only_digests(a);
+    input_.matrix.set_bucket(a.bucket);
     input_.matrix.set_rows_per_part(parts_.rows_per_part());
-    *input_.matrix.mutable_manifest() =
-        store_.put_blob(bucket_name("manifest", submission_.job_id), Buffer::copy_of(joined(digests))).value();
+    const auto store_manifest = [&] {
+      const Buffer manifest = Buffer::copy_of(joined(a.digests));
+      *input_.matrix.mutable_manifest() = store_.put_blob(bucket_name("manifest", submission_.job_id), manifest).value();
+    };
+    for_each_index(2, 2, [&](Index task) { task == 0 ? secure(a) : store_manifest(); }).value();
   }
 
   void secure_shared_matrix(const pb::StoredMatrix& shared) {
-    const Status secured = capture([&] {
-      secure_blob(shared.manifest(), "the manifest", Ownership::shared);
-      const Buffer manifest = store_.get_blob(shared.manifest()).value();
-      std::vector<Digest> digests;
-      for (Bytes at = 0; at < manifest.size(); at += kDigestSize) digests.emplace_back(manifest.view().substr(at, kDigestSize));
-      secure(take_stock(shared.bucket(), part_sizes()), digests, "A", Ownership::shared);
-    });
-    if (!secured && secured.error().code == Code::corrupt) {
-      probe("node.shared_matrix_evicted");
-      throw Failure(error(Code::not_found, "the matrix of job {} has been evicted from the store; submit it again with A.npy",
-                          submission_.matrix_of));
-    }
-    secured.value();
+    for (const std::string& bucket : {shared.bucket(), shared.manifest().bucket()}) store_.reconsider(bucket);
+    secure(array_of("the manifest", shared.manifest(), true));
+    const Buffer manifest = store_.get_blob(shared.manifest()).value();
+    Array a{"A", shared.bucket(), part_sizes(), {}, true};
+    for (Bytes at = 0; at < manifest.size(); at += kDigestSize) a.digests.emplace_back(manifest.view().substr(at, kDigestSize));
+    secure(a);
     input_.matrix = shared;
   }
 
@@ -71,40 +80,27 @@ class InputCheck {
     input_.rhs.set_bucket(bucket_name("rhs", submission_.job_id));
     input_.rhs.set_size(submission_.shape.rhs_size());
     for (const Digest& digest : submission_.rhs_parts) input_.rhs.add_digests(digest);
-    secure_blob(input_.rhs, "b", Ownership::own);
+    secure(array_of("b", input_.rhs, false));
   }
 
   const StoredInput& input() const { return input_; }
 
  private:
-  enum class Ownership { own, shared };
-
   std::vector<Bytes> part_sizes() const {
     std::vector<Bytes> sizes;
     for (Index p = 0; p < parts_.count(); ++p) sizes.push_back(parts_.size(p));
     return sizes;
   }
 
-  Stock take_stock(const std::string& bucket, const std::vector<Bytes>& sizes) {
-    Stock stock{std::vector<std::vector<store::Holding>>(sizes.size())};
-    for (store::Holding& holding : store_.inventory(bucket).value()) {
-      const Index p = holding.id.index;
-      if (p < std::ssize(sizes) && holding.size == sizes[p]) {
-        stock.candidates[p].push_back(std::move(holding));
-      } else {
-        stock.misfits.push_back(holding.id);
-      }
-    }
-    return stock;
-  }
-
-  std::vector<Digest> only_digests(const Stock& stock) const {
-    std::vector<Digest> digests;
+  std::vector<Digest> only_digests(const Array& a) {
+    std::vector<Digest> digests(a.sizes.size());
     std::vector<Index> missing, ambiguous;
+    for (const store::Holding& holding : store_.inventory(a.bucket).value()) {
+      if (!may_be_part(holding, a.sizes)) continue;
+      if (!std::exchange(digests[holding.id.index], holding.id.digest).empty()) ambiguous.push_back(holding.id.index);
+    }
     for (Index p = 0; p < parts_.count(); ++p) {
-      const auto& candidates = stock.candidates[p];
-      if (candidates.size() == 1) digests.push_back(candidates.front().id.digest);
-      if (candidates.size() != 1) (candidates.empty() ? missing : ambiguous).push_back(p);
+      if (digests[p].empty()) missing.push_back(p);
     }
     const auto where = fmt::format("part p is the {0} rows from row {0}p on", parts_.rows_per_part());
     if (!missing.empty()) {
@@ -117,48 +113,50 @@ class InputCheck {
     return digests;
   }
 
-  void secure_blob(const pb::Blob& blob, std::string_view name, Ownership ownership) {
-    secure(take_stock(blob.bucket(), blob_block_sizes(blob.size())), {blob.digests().begin(), blob.digests().end()}, name, ownership);
+  void secure(const Array& array) {
+    std::vector<store::Holding> holdings = store_.inventory(array.bucket).value();
+    if (!unprotected(array, holdings).empty()) {
+      // A worker has failed since the parts arrived, or they have been only a cache for a while.
+      probe("node.input_protected_again");
+      const Status mended = store_.protect(array.bucket, array.digests);
+      if (!mended && mended.error().code != Code::not_found) throw Failure(mended.error());
+      if (!mended && array.shared) throw Failure(evicted());
+      holdings = store_.inventory(array.bucket).value();
+    }
+    if (const auto wanting = unprotected(array, holdings); !wanting.empty()) {
+      throw Failure(error(array.shared ? Code::unavailable : Code::corrupt, "parts {} of {} are not safely stored",
+                          as_ranges(wanting), array.name));
+    }
+    for (const store::Holding& holding : holdings) account_for(array, holding);
   }
 
-  void secure(const Stock& stock, const std::vector<Digest>& digests, std::string_view name, Ownership ownership) {
-    const bool own = ownership == Ownership::own;
-    if (own) std::ranges::copy(stock.misfits, back_inserter(input_.strays));
-    std::vector<Index> missing;
-    std::vector<const store::Holding*> weak;
-    for (Index p = 0; p < std::ssize(digests); ++p) {
-      const store::Holding* chosen = nullptr;
-      for (const store::Holding& candidate : stock.candidates[p]) {
-        if (candidate.id.digest == digests[p]) chosen = &candidate;
-        if (candidate.id.digest != digests[p] && own) input_.strays.push_back(candidate.id);
-      }
-      if (!chosen) {
-        missing.push_back(p);
-      } else if (!chosen->protected_fully) {
-        weak.push_back(chosen);
-      } else {
-        for (const std::string& holder : chosen->holders) {
-          if (site_of_.contains(holder)) input_.sites.insert(site_of_.at(holder));
-        }
-        if (own) input_.wan_bytes += chosen->wan_bytes;
-      }
+  static std::vector<Index> unprotected(const Array& array, const std::vector<store::Holding>& holdings) {
+    std::vector<bool> safe(array.sizes.size());
+    for (const store::Holding& holding : holdings) {
+      if (holding.protected_fully && array.names(holding)) safe[holding.id.index] = true;
     }
-    if (!missing.empty()) throw Failure(error(Code::corrupt, "parts {} of {} are not stored; send them", as_ranges(missing), name));
-    for_each_index(std::ssize(weak), kRepairsAtOnce, [&](Index i) { protect_again(*weak[i], name); }).value();
+    std::vector<Index> parts;
+    for (Index p = 0; p < std::ssize(safe); ++p) {
+      if (!safe[p]) parts.push_back(p);
+    }
+    return parts;
   }
 
-  // A worker has failed since the part arrived, or the part has been only a cache for a while.
-  void protect_again(const store::Holding& holding, std::string_view name) {
-    probe("node.part_protected_again");
-    const auto bytes = store_.get(holding.id, holding.holders);
-    if (!bytes) {
-      throw Failure(error(holding.holders.empty() ? Code::corrupt : Code::unavailable, "part {} of {} cannot be read: {}",
-                          holding.id.index, name, bytes.error().message));
+  void account_for(const Array& array, const store::Holding& holding) {
+    if (!array.names(holding)) {
+      if (!array.shared) input_.strays.push_back(holding.id);
+      return;
     }
-    const std::string home_site = holding.holders.empty() ? "" : site_of_[holding.holders.front()];
-    const store::Receipt receipt = store_.put(holding.id, bytes.value(), home_site).value();
-    input_.sites.insert(receipt.sites.begin(), receipt.sites.end());
-    input_.wan_bytes += receipt.wan_bytes;
+    if (!array.shared) input_.wan_bytes += holding.wan_bytes;
+    for (const std::string& holder : holding.holders) {
+      if (site_of_.contains(holder)) input_.sites.insert(site_of_.at(holder));
+    }
+  }
+
+  Error evicted() const {
+    probe("node.shared_matrix_evicted");
+    return error(Code::not_found, "the matrix of job {} has been evicted from the store; submit it again with A.npy",
+                 submission_.matrix_of);
   }
 
   store::Store& store_;

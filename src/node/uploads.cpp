@@ -8,6 +8,9 @@
 namespace farsolve::node {
 namespace {
 
+constexpr char kAwaitingRoom[] = "awaiting room";
+constexpr Bytes kRoomForParts = 32 * kMaxPartBytes;
+
 void refuse_if_spent(const pb::Job& job) {
   if (job.state() == pb::UPLOADING || !job.input_digest().empty()) return;
   throw Failure(error(Code::conflict, "the id {} belongs to a job that was {}, and is never used again; choose another",
@@ -59,6 +62,13 @@ Result<UploadPlan> Uploads::create(const std::string& id, const Shape& shape, co
     records_.secure(plan.job).value();
     refuse_if_spent(plan.job);
     if (plan.job.n() != shape.n) throw Failure(taken(id));
+    // An upload that has begun has used up room itself, so it waits only if a part does not fit.
+    const bool begun = earlier && earlier->n() == shape.n && earlier->progress().phase() != kAwaitingRoom;
+    if (plan.job.state() == pb::UPLOADING && matrix_of.empty() && !begun) {
+      const Status room = find_room(shape, plan.endpoints, store_);
+      explain_wait(plan.job, room ? "" : room.error().message, room ? "" : kAwaitingRoom);
+      room.value();
+    }
     plan.homes = deal_homes(plan.endpoints);
     return plan;
   });
@@ -70,7 +80,7 @@ pb::Job Uploads::open(const std::string& id, const Shape& shape, const std::stri
   const Status admitted = capture([&] {
     // Naming the shared matrix in the job table is what keeps it from being evicted.
     if (!matrix_of.empty()) *fresh.mutable_matrix() = matrix_to_share(matrix_of, shape);
-    check_capacity(shape, members_.workers()).value();
+    check_capacity(shape, members_.workers(), store_).value();
   });
   if (!admitted) {
     // What was acknowledged stays so, even if it would be refused today.
@@ -89,8 +99,10 @@ pb::Job Uploads::open(const std::string& id, const Shape& shape, const std::stri
   touch_now_and_then(id);
   const auto reshape = [&](pb::Job& job) -> Status {
     if (job.state() != pb::UPLOADING) return {};
-    *fresh.mutable_timing() = job.timing();
-    job = fresh;
+    job.set_n(fresh.n());
+    job.set_rhs_count(fresh.rhs_count());
+    job.set_matrix_of(fresh.matrix_of());
+    *job.mutable_matrix() = fresh.matrix();
     return {};
   };
   return table_.update(id, reshape).value();
@@ -152,6 +164,7 @@ void Uploads::put_part(const Part& part, const std::string& kind, const std::str
   if (receipt) return explain_wait(job.value(), "");
   if (receipt.error().code != Code::no_space) throw Failure({Code::unavailable, receipt.error().message});
   probe("node.upload_waits_for_disk");
+  store_.make_room(kRoomForParts);
   const std::string reason = "the workers' disks are short of space; the upload goes on when jobs end or are deleted";
   explain_wait(job.value(), reason);
   throw Failure({Code::no_space, reason});
@@ -165,10 +178,12 @@ void Uploads::touch_now_and_then(const std::string& id) {
   });
 }
 
-void Uploads::explain_wait(const pb::Job& job, const std::string& reason) {
+void Uploads::explain_wait(const pb::Job& job, const std::string& reason, const std::string& phase) {
   if (job.reason() == reason) return;
   std::ignore = table_.update(job.id(), [&](pb::Job& latest) -> Status {
-    if (latest.state() == pb::UPLOADING) latest.set_reason(reason);
+    if (latest.state() != pb::UPLOADING) return {};
+    latest.set_reason(reason);
+    latest.mutable_progress()->set_phase(phase);
     return {};
   });
 }
@@ -210,7 +225,7 @@ Result<pb::Job> Uploads::commit(const Submission& submission) {
 
 // Returns the job that holds the id now, which may be a rival's.
 pb::Job Uploads::acknowledge(const pb::Job& upload, const Submission& submission) {
-  check_capacity(submission.shape, members_.workers()).value();
+  check_capacity(submission.shape, members_.workers(), store_).value();
   touch_now_and_then(upload.id());
   const auto secured = secure_input(store_, members_, submission, upload.matrix());
   if (!secured) {
@@ -229,6 +244,7 @@ pb::Job Uploads::acknowledge(const pb::Job& upload, const Submission& submission
     }
     job.set_state(pb::QUEUED);
     job.clear_reason();
+    job.clear_progress();
     job.set_n(submission.shape.n);
     job.set_rhs_count(submission.shape.rhs_count);
     job.set_rhs_is_vector(submission.rhs_is_vector);

@@ -70,7 +70,7 @@ class Uploads {
   std::vector<Member> endpoints() const;
   void put_part(const Part& part, const std::string& kind, const std::string& home_site);
   void touch_now_and_then(const std::string& id);
-  void explain_wait(const pb::Job& job, const std::string& reason);
+  void explain_wait(const pb::Job& job, const std::string& reason, const std::string& phase = {});
   pb::Job acknowledge(const pb::Job& upload, const Submission& submission);
 
   control::JobTable& table_;
