@@ -17,7 +17,9 @@ struct Options {
 
 std::string worker_path(const Options& options) { return "/v1/workers/" + client::escape(options.worker); }
 
-void run_node(Invocation&, const Options& options) { node::run(read_node_config(options.config).value()).value(); }
+void run_node(Invocation&, const Options& options) {
+  node::run(read_node_config(options.config).value()).value();
+}
 
 void show_cluster(Invocation& invocation, const Options&) {
   const Json cluster = connect(invocation)->call({"GET", "/v1/cluster"}).value();
@@ -27,9 +29,10 @@ void show_cluster(Invocation& invocation, const Options&) {
 void drain(Invocation& invocation, const Options& options) {
   connect(invocation)->call({options.undo ? "DELETE" : "POST", worker_path(options) + "/drain"}).value();
   print_outcome(invocation, {{"name", options.worker}, {"draining", !options.undo}},
-                options.undo ? fmt::format("{} is back at work\n", options.worker)
-                             : fmt::format("{} is draining; stop it once `farsolve cluster` shows it drained\n",
-                                           options.worker));
+                options.undo
+                    ? fmt::format("{} is back at work\n", options.worker)
+                    : fmt::format("{} is draining; stop it once `farsolve cluster` shows it drained\n",
+                                  options.worker));
 }
 
 void remove(Invocation& invocation, const Options& options) {
@@ -39,7 +42,9 @@ void remove(Invocation& invocation, const Options& options) {
 
 void recover(Invocation& invocation, const Options&) {
   const Json outcome = connect(invocation)->call({"POST", "/v1/recovery"}).value();
-  print_outcome(invocation, outcome, fmt::format("the job table holds all {} jobs that are on record\n", outcome.at("jobs").size()));
+  print_outcome(
+      invocation, outcome,
+      fmt::format("the job table holds all {} jobs that are on record\n", outcome.at("jobs").size()));
 }
 
 }  // namespace
@@ -56,7 +61,9 @@ void add_cluster_commands(CLI::App& app, Invocation& invocation) {
   CLI::App* draining = add("drain", "Move work and data off a worker", drain);
   draining->add_option("worker", options->worker)->required();
   draining->add_flag("--undo", options->undo, "Put it back to work");
-  add("remove", "Forget a worker that is down for good", remove)->add_option("worker", options->worker)->required();
+  add("remove", "Forget a worker that is down for good", remove)
+      ->add_option("worker", options->worker)
+      ->required();
   add("recover", "Rebuild the job table from the store, after the voters were lost", recover);
 }
 

@@ -70,8 +70,9 @@ void enforce_timeout(const Invocation& invocation) {
     std::this_thread::sleep_for(Seconds(std::min(invocation.timeout_s, 1e9)));
     const std::lock_guard lock(outcome.mutex);
     if (outcome.printed) return;
-    print_error_once(invocation, error(Code::unavailable, "timed out after {} s; it is safe to repeat the command",
-                                       invocation.timeout_s));
+    print_error_once(invocation,
+                     error(Code::unavailable, "timed out after {} s; it is safe to repeat the command",
+                           invocation.timeout_s));
     std::_Exit(exit_code_of(Code::unavailable));
   }).detach();
 }
@@ -80,15 +81,16 @@ ProgressBar::ProgressBar() : visible_(::isatty(STDERR_FILENO)) {}
 
 ProgressBar::~ProgressBar() { erase(); }
 
-void ProgressBar::show(const std::string& label, double fraction, double remaining_s, const std::string& detail) {
+void ProgressBar::show(const std::string& label, double fraction, double remaining_s,
+                       const std::string& detail) {
   const Instant now = std::chrono::steady_clock::now();
   if (!visible_ || now - last_drawn_ < Seconds(0.1)) return;
   last_drawn_ = now;
   constexpr int kWidth = 24;
   fraction = std::clamp(fraction, 0.0, 1.0);
-  std::string line = fmt::format("{:<10} [{:.<{}}] {:3.0f}%  {}{}", label, std::string(int(fraction * kWidth), '#'),
-                                 kWidth, 100 * fraction,
-                                 remaining_s > 0 ? format_duration(remaining_s) + " left  " : "", detail);
+  std::string line =
+      fmt::format("{:<10} [{:.<{}}] {:3.0f}%  {}{}", label, std::string(int(fraction * kWidth), '#'), kWidth,
+                  100 * fraction, remaining_s > 0 ? format_duration(remaining_s) + " left  " : "", detail);
   line.resize(std::min(line.size(), terminal_width() - 1));
   fmt::print(stderr, "\r\033[K{}", line);
 }

@@ -36,13 +36,15 @@ void list_families(const Invocation& invocation) {
 
 void write_system(const Invocation& invocation, const Options& options, const client::GeneratedRows& a,
                   client::RowRange rows) {
-  if (options.folder.empty()) throw Failure(error(Code::invalid, "give the folder to write A.npy and b.npy in"));
+  if (options.folder.empty())
+    throw Failure(error(Code::invalid, "give the folder to write A.npy and b.npy in"));
   std::error_code reported_when_writing;
   create_directories(options.folder, reported_when_writing);
   const std::string matrix = options.folder / "A.npy", rhs = options.folder / "b.npy";
   client::write_npy(a, rows, matrix);
   client::write_npy(a.rhs(), {0, options.n}, rhs);
-  print_outcome(invocation, {{"name", options.name}, {"n", options.n}, {"seed", options.seed}, {"A", matrix}, {"b", rhs}},
+  print_outcome(invocation,
+                {{"name", options.name}, {"n", options.n}, {"seed", options.seed}, {"A", matrix}, {"b", rhs}},
                 fmt::format("wrote {} and {}\n", matrix, rhs));
 }
 
@@ -73,9 +75,9 @@ void check_answer(Invocation& invocation, const Options& options, const client::
                  {"passed", passed}},
                 fmt::format("rows {} to {}: |b - Ax| = {:.3g}, |A| = {:.3g}, |x| = {:.3g}, |b| = {:.3g}\n"
                             "backward error {:.3g} (componentwise {:.3g}), {} the bound {:.3g}\n",
-                            rows.first, rows.end, residual.residual_norm, residual.matrix_norm, residual.x_norm,
-                            residual.rhs_norm, residual.backward_error(), residual.componentwise_error,
-                            passed ? "within" : "NOT within", bound));
+                            rows.first, rows.end, residual.residual_norm, residual.matrix_norm,
+                            residual.x_norm, residual.rhs_norm, residual.backward_error(),
+                            residual.componentwise_error, passed ? "within" : "NOT within", bound));
   if (!passed) invocation.exit_code = int(Code::failed);
 }
 
@@ -84,7 +86,8 @@ void run_example(Invocation& invocation, const Options& options) {
   if (options.name.empty()) throw Failure(error(Code::invalid, "give NAME N DIR, or --list for the names"));
   const client::GeneratedRows a(examples::make_example(options.name, options.n, options.seed).value());
   const client::RowRange rows = Share::parse(options.share)->rows(options.n);
-  options.answer.empty() ? write_system(invocation, options, a, rows) : check_answer(invocation, options, a, rows);
+  options.answer.empty() ? write_system(invocation, options, a, rows)
+                         : check_answer(invocation, options, a, rows);
 }
 
 }  // namespace
@@ -98,7 +101,8 @@ void add_example_command(CLI::App& app, Invocation& invocation) {
   command->add_option("--seed", options->seed, "Picks one system of the family");
   command->add_flag("--list", options->list, "Name the families");
   command->add_option("--share", options->share, "I/N: only the rows of machine I of N; b is zero elsewhere");
-  CLI::Option* check = command->add_option("--check", options->answer, "Generate the rows again and check this x");
+  CLI::Option* check =
+      command->add_option("--check", options->answer, "Generate the rows again and check this x");
   command->add_option("--rhs", options->rhs, "Check against this b, not the example's")->needs(check);
   command->callback([options, &invocation] { run_example(invocation, *options); });
 }

@@ -41,7 +41,8 @@ void cancel(Invocation& invocation, const Options& options) {
 
 void erase(Invocation& invocation, const Options& options) {
   connect(invocation)->call({"DELETE", client::job_path(options.id)}).value();
-  print_outcome(invocation, {{"id", options.id}, {"deleted", true}}, fmt::format("job {}: deleted\n", options.id));
+  print_outcome(invocation, {{"id", options.id}, {"deleted", true}},
+                fmt::format("job {}: deleted\n", options.id));
 }
 
 void list(Invocation& invocation) {
@@ -60,7 +61,9 @@ void add_job_commands(CLI::App& app, Invocation& invocation) {
   };
   add("status", "Show a job", status);
   add("wait", "Wait until a job has ended", wait);
-  add("result", "Write a solved job's x", result)->add_option("-o,--output", options->output, "Where")->required();
+  add("result", "Write a solved job's x", result)
+      ->add_option("-o,--output", options->output, "Where")
+      ->required();
   add("cancel", "Stop a job", cancel);
   add("delete", "Drop a job's data and result; its id stays taken", erase);
   app.add_subcommand("list", "Show all jobs")->callback([&] { list(invocation); });

@@ -34,8 +34,9 @@ std::string answer_report(const Json& job) {
          line("forward error", "about " + measure(job, "forward_error_estimate")) +
          line("condition", measure(job, "condition_estimate") + " after scaling") +
          line("growth", measure(job, "growth")) +
-         line("time", fmt::format("upload {}, queued {}, solve {} (load {}, factor {}, refine {})", took("upload"),
-                                  took("queued"), took("solve"), took("load"), took("factor"), took("refine"))) +
+         line("time",
+              fmt::format("upload {}, queued {}, solve {} (load {}, factor {}, refine {})", took("upload"),
+                          took("queued"), took("solve"), took("load"), took("factor"), took("refine"))) +
          line("between sites", fmt::format("{} to upload; {} and {} rounds to solve", sent("upload"),
                                            sent("solve"), text(job, "wan_rounds"))) +
          line("result sha256", text(job, "result_sha256"));
@@ -84,11 +85,12 @@ double number_in(const Json& document, const char* key) {
 std::string job_report(const Json& job) {
   const std::string state = job.at("state");
   const auto sites = job.at("stored_at_sites").get<std::vector<std::string>>();
-  std::string report = fmt::format("job {}: {}\n", text(job, "id"), state) + line("reason", text(job, "reason")) +
-                       line("WARNING", text(job, "warning")) +
-                       line("system", fmt::format("n = {}, {} right-hand side{}", text(job, "n"),
-                                                  text(job, "rhs_count"), job.at("rhs_count") == 1 ? "" : "s")) +
-                       line("stored at", fmt::format("{}", fmt::join(sites, ", ")));
+  std::string report =
+      fmt::format("job {}: {}\n", text(job, "id"), state) + line("reason", text(job, "reason")) +
+      line("WARNING", text(job, "warning")) +
+      line("system", fmt::format("n = {}, {} right-hand side{}", text(job, "n"), text(job, "rhs_count"),
+                                 job.at("rhs_count") == 1 ? "" : "s")) +
+      line("stored at", fmt::format("{}", fmt::join(sites, ", ")));
   if (state == "running" || state == "paused") report += line("progress", progress_of(job));
   if (state == "solved") report += answer_report(job);
   for (const Json& attempt : job.at("attempts")) report += line("attempt", attempt_summary(attempt));
@@ -109,7 +111,8 @@ std::string job_list_report(const Json& jobs) {
 std::string cluster_report(const Json& cluster) {
   const Json& disk = cluster.at("disk");
   std::string report = fmt::format("cluster, as {} sees it\n", text(cluster, "seen_by")) +
-                       line("quorum", cluster.at("quorum") ? "yes" : "no") + line("reason", text(cluster, "reason")) +
+                       line("quorum", cluster.at("quorum") ? "yes" : "no") +
+                       line("reason", text(cluster, "reason")) +
                        line("coordinator", text(cluster, "coordinator")) +
                        line("protection", text(cluster.at("protection"), "summary")) +
                        line("disk", fmt::format("{} free of {}", format_bytes(number_in(disk, "free_bytes")),

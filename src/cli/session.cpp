@@ -12,7 +12,8 @@ using client::Failover;
 std::unique_ptr<Failover> connect(const Invocation& invocation) {
   const char* file = std::getenv("FARSOLVE_CONFIG");
   if (!file || !*file) {
-    throw Failure(error(Code::invalid, "set FARSOLVE_CONFIG to the client.toml that names the cluster's endpoints"));
+    throw Failure(
+        error(Code::invalid, "set FARSOLVE_CONFIG to the client.toml that names the cluster's endpoints"));
   }
   auto endpoints = client::read_endpoints(file).value();
   if (invocation.via.empty()) return std::make_unique<Failover>(endpoints, Failover::Reach::any_worker);
@@ -26,7 +27,8 @@ client::UploadObserver show_upload_on(ProgressBar& bar) {
   return {.on_created = remember_job,
           .on_progress =
               [&bar, started](Bytes done, Bytes total) {
-                const double rate = double(done) / Seconds(std::chrono::steady_clock::now() - started).count();
+                const double rate =
+                    double(done) / Seconds(std::chrono::steady_clock::now() - started).count();
                 bar.show("uploading", double(done) / double(total), double(total - done) / rate,
                          fmt::format("{} at {}/s", format_bytes(double(total)), format_bytes(rate)));
               },
@@ -40,8 +42,8 @@ Json follow(Failover& cluster, const std::string& id) {
     const std::string phase = job.at("phase");
     const bool running = job.at("state") == "running";
     const bool stepping = running && job.at("steps") != 0;
-    bar.show(running && !phase.empty() ? phase : job.at("state").get<std::string>(), number_in(job, "fraction"),
-             running ? number_in(job, "estimated_remaining_s") : 0,
+    bar.show(running && !phase.empty() ? phase : job.at("state").get<std::string>(),
+             number_in(job, "fraction"), running ? number_in(job, "estimated_remaining_s") : 0,
              stepping ? fmt::format("step {} of {}", number_in(job, "step"), number_in(job, "steps"))
                       : job.at("reason").get<std::string>());
   };

@@ -18,7 +18,8 @@ Result<Share> Share::parse(const std::string& text) {
 
 client::RowRange Share::rows(Index n) const {
   const MatrixParts parts{n};
-  return {parts.first_row(parts.count() * index / count), parts.first_row(parts.count() * (index + 1) / count)};
+  return {parts.first_row(parts.count() * index / count),
+          parts.first_row(parts.count() * (index + 1) / count)};
 }
 
 }  // namespace farsolve::cli

@@ -36,7 +36,8 @@ Json acknowledge(client::Failover& cluster, const Options& options, const RowSou
   const std::string id = options.id.value_or(client::generate_job_id());
   if (!options.id) bar.say("job " + id);
   remember_job({{"id", id}});
-  const client::Submission submission{id, a, options.matrix_of, &b, options.precision == "fp64", options.panel_width};
+  const client::Submission submission{
+      id, a, options.matrix_of, &b, options.precision == "fp64", options.panel_width};
   Json job = client::submit(cluster, submission, show_upload_on(bar)).value();
   remember_job(job);
   return job;
@@ -46,7 +47,8 @@ Json acknowledge(client::Failover& cluster, const Options& options, const RowSou
 struct Input {
   explicit Input(const Options& options) {
     const bool own_matrix = options.matrix_of.empty();
-    if (options.files.size() != (own_matrix ? 2 : 1)) misuse("give A.npy and b.npy, or --matrix-of ID and b.npy");
+    if (options.files.size() != (own_matrix ? 2 : 1))
+      misuse("give A.npy and b.npy, or --matrix-of ID and b.npy");
     if (own_matrix) a = client::open_npy(options.files.front()).value();
     b = client::open_npy(options.files.back()).value();
   }
@@ -72,20 +74,23 @@ void solve(Invocation& invocation, const Options& options) {
 
 void print_rows(Invocation& invocation, const Options& options) {
   const auto [first, end] = Share::parse(options.share)->rows(options.n);
-  print_outcome(invocation,
-                {{"first_row", first}, {"end_row", end}, {"rows_per_part", MatrixParts{options.n}.rows_per_part()}},
-                fmt::format("A[{}:{}]\n", first, end));
+  print_outcome(
+      invocation,
+      {{"first_row", first}, {"end_row", end}, {"rows_per_part", MatrixParts{options.n}.rows_per_part()}},
+      fmt::format("A[{}:{}]\n", first, end));
 }
 
 // A file holds either the share's rows or all of them.
 void choose_file_rows(const Options& options, client::RowUpload& upload) {
   const RowSource& file = *upload.rows;
-  if (file.cols() != options.n) misuse(fmt::format("the file has {} columns, and n is {}", file.cols(), options.n));
+  if (file.cols() != options.n)
+    misuse(fmt::format("the file has {} columns, and n is {}", file.cols(), options.n));
   upload.first_row = options.first_row;
   if (options.share.empty()) return;
   const client::RowRange rows = Share::parse(options.share)->rows(options.n);
   if (file.rows() != options.n && file.rows() != rows.end - rows.first) {
-    misuse(fmt::format("share {} is A[{}:{}], and the file has {} rows", options.share, rows.first, rows.end, file.rows()));
+    misuse(fmt::format("share {} is A[{}:{}], and the file has {} rows", options.share, rows.first, rows.end,
+                       file.rows()));
   }
   if (file.rows() != options.n) upload.first_row = rows.first;
   upload.wanted = [rows, parts = MatrixParts{options.n}](Index part, const client::Endpoint&) {
@@ -106,7 +111,8 @@ void choose_generated_rows(const Invocation& invocation, const Options& options,
 }
 
 void upload(Invocation& invocation, const Options& options) {
-  if (options.files.empty() == options.example.empty()) misuse("give either a .npy file of rows or --example");
+  if (options.files.empty() == options.example.empty())
+    misuse("give either a .npy file of rows or --example");
   client::RowUpload upload{.id = *options.id, .only_missing = options.only_missing};
   std::unique_ptr<RowSource> file;
   std::optional<client::GeneratedRows> generated;
@@ -115,7 +121,8 @@ void upload(Invocation& invocation, const Options& options) {
     upload.rows = file.get();
     choose_file_rows(options, upload);
   } else {
-    upload.rows = &generated.emplace(examples::make_example(options.example, options.n, options.seed).value());
+    upload.rows =
+        &generated.emplace(examples::make_example(options.example, options.n, options.seed).value());
     choose_generated_rows(invocation, options, upload);
   }
   const auto counts = [&] {
@@ -145,16 +152,19 @@ std::unique_ptr<RowSource> generate_rhs(const Options& options, Index n) {
 void commit(Invocation& invocation, const Options& options) {
   if (options.files.empty() == options.example.empty()) misuse("give either b.npy or --example");
   const auto cluster = connect(invocation);
-  const auto b = options.example.empty() ? sum_of_files(options.files)
-                                         : generate_rhs(options, client::status(*cluster, *options.id)->at("n"));
+  const auto b = options.example.empty()
+                     ? sum_of_files(options.files)
+                     : generate_rhs(options, client::status(*cluster, *options.id)->at("n"));
   const Json job = acknowledge(*cluster, options, nullptr, *b);
   print_outcome(invocation, job, job_report(job));
 }
 
 void add_solver_options(CLI::App& command, Options& options) {
-  command.add_option("--precision", options.precision, "auto may factor in low precision first; fp64 never does")
+  command
+      .add_option("--precision", options.precision, "auto may factor in low precision first; fp64 never does")
       ->check(CLI::IsMember({"auto", "fp64"}));
-  command.add_option("--panel-width", options.panel_width, "Columns per step; by default the service chooses")
+  command
+      .add_option("--panel-width", options.panel_width, "Columns per step; by default the service chooses")
       ->check(CLI::Range(Index(1), Index(1) << 40));
 }
 
@@ -174,11 +184,13 @@ CLI::Option* add_example_options(CLI::App& command, Options& options, const std:
 void add_upload_options(CLI::App& command, Options& options) {
   command.add_option("file", options.files, "A .npy file of consecutive rows")->expected(0, 1);
   command.add_option("--id", options.id, "The job's id, the same on every machine")->required();
-  command.add_option("--n", options.n, "The order of the matrix")->required()->check(CLI::Range(Index(1), kMaxOrder));
+  command.add_option("--n", options.n, "The order of the matrix")
+      ->required()
+      ->check(CLI::Range(Index(1), kMaxOrder));
   CLI::Option* example = add_example_options(command, options, "Generate the rows of this example");
-  CLI::Option* share = command.add_option(
-      "--share", options.share,
-      "I/N: this is machine I of N, from 0. With --example also `home`: the rows that the --via worker will hold");
+  CLI::Option* share = command.add_option("--share", options.share,
+                                          "I/N: this is machine I of N, from 0. With --example also `home`: "
+                                          "the rows that the --via worker will hold");
   command.add_option("--first-row", options.first_row, "The row of A at which the file begins")
       ->check(CLI::Range(Index(0), kMaxOrder))
       ->excludes(share, example);
@@ -193,7 +205,8 @@ void add_upload_options(CLI::App& command, Options& options) {
 
 void add_submit_commands(CLI::App& app, Invocation& invocation) {
   const auto options = std::make_shared<Options>();
-  const auto add = [&](const char* name, const char* help, void (*run)(Invocation&, const Options&)) -> CLI::App& {
+  const auto add = [&](const char* name, const char* help,
+                       void (*run)(Invocation&, const Options&)) -> CLI::App& {
     return *app.add_subcommand(name, help)->callback([=, &invocation] { run(invocation, *options); });
   };
 
@@ -204,15 +217,19 @@ void add_submit_commands(CLI::App& app, Invocation& invocation) {
   add_input_options(add("submit", "Upload a system and return once it is acknowledged", submit), *options);
 
   CLI::App& rows = add("rows", "Print which rows are one machine's share of an upload", print_rows);
-  rows.add_option("--n", options->n, "The order of the matrix")->required()->check(CLI::Range(Index(1), kMaxOrder));
+  rows.add_option("--n", options->n, "The order of the matrix")
+      ->required()
+      ->check(CLI::Range(Index(1), kMaxOrder));
   rows.add_option("--share", options->share, "I/N: machine I of N, from 0")->required();
 
-  add_upload_options(add("upload", "Upload this machine's rows of a matrix; commit follows", upload), *options);
+  add_upload_options(add("upload", "Upload this machine's rows of a matrix; commit follows", upload),
+                     *options);
 
   CLI::App& committing = add("commit", "Add b to the rows that were uploaded, and queue the job", commit);
   committing.add_option("id", options->id, "The job")->required();
   committing.add_option("files", options->files, "b.npy, or several files whose sum is b");
-  add_example_options(committing, *options, "Generate this example's b, which takes a pass over all its rows");
+  add_example_options(committing, *options,
+                      "Generate this example's b, which takes a pass over all its rows");
   add_solver_options(committing, *options);
 }
 

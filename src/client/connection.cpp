@@ -43,20 +43,23 @@ class Connection::State {
   void connect() {
     const auto colon = address_.rfind(':');
     ErrorCode problem;
-    const auto found = tcp::resolver(io_).resolve(address_.substr(0, colon), address_.substr(colon + 1), problem);
+    const auto found =
+        tcp::resolver(io_).resolve(address_.substr(0, colon), address_.substr(colon + 1), problem);
     if (problem) throw Broken{problem.message()};
     await([&](auto done) { asio::async_connect(socket_, found, done); });
     socket_.set_option(tcp::no_delay(true), problem);
   }
 
   void send(const Request& request) {
-    http::request<http::span_body<const char>> message(http::string_to_verb(request.method), request.target, 11);
+    http::request<http::span_body<const char>> message(http::string_to_verb(request.method), request.target,
+                                                       11);
     message.set(http::field::host, address_);
     message.set(http::field::content_type, request.content_type);
     message.body() = {request.body.data(), request.body.size()};
     message.prepare_payload();
     http::request_serializer<http::span_body<const char>> serializer(message);
-    while (!serializer.is_done()) await([&](auto done) { http::async_write_some(socket_, serializer, done); });
+    while (!serializer.is_done())
+      await([&](auto done) { http::async_write_some(socket_, serializer, done); });
   }
 
   Reply receive(const Request& request) {
@@ -83,10 +86,11 @@ class Connection::State {
 
   void read_more() {
     await([&](auto done) {
-      socket_.async_read_some(incoming_.prepare(256 * kKiB), [this, done](ErrorCode problem, std::size_t got) {
-        incoming_.commit(got);
-        done(problem, got);
-      });
+      socket_.async_read_some(incoming_.prepare(256 * kKiB),
+                              [this, done](ErrorCode problem, std::size_t got) {
+                                incoming_.commit(got);
+                                done(problem, got);
+                              });
     });
   }
 
@@ -98,7 +102,8 @@ class Connection::State {
     io_.restart();
     const auto silence = std::chrono::duration_cast<std::chrono::microseconds>(patience_->silence);
     while (!outcome) {
-      if (!patience_->stop.stop_requested() && (io_.run_one_for(silence) || patience_->keep_waiting())) continue;
+      if (!patience_->stop.stop_requested() && (io_.run_one_for(silence) || patience_->keep_waiting()))
+        continue;
       ErrorCode ignored;
       socket_.close(ignored);
       io_.run();

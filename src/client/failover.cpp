@@ -34,7 +34,8 @@ Result<Json> decode(const Reply& reply) {
 }
 
 Result<Json> health_of(const Address& address, std::stop_token stop = {}) {
-  const auto reply = Connection(address).exchange({"GET", "/v1/health"}, {.silence = kHealthPatience, .stop = stop});
+  const auto reply =
+      Connection(address).exchange({"GET", "/v1/health"}, {.silence = kHealthPatience, .stop = stop});
   return reply ? decode(reply.value()) : reply.error();
 }
 

@@ -12,7 +12,8 @@ namespace farsolve::client {
 
 InputFile::InputFile(std::filesystem::path path)
     : path_(std::move(path)), descriptor_(::open(path_.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK)) {
-  if (descriptor_ < 0) throw Failure(error(Code::invalid, "cannot read {}: {}", name(), std::strerror(errno)));
+  if (descriptor_ < 0)
+    throw Failure(error(Code::invalid, "cannot read {}: {}", name(), std::strerror(errno)));
   struct stat status = {};
   if (::fstat(descriptor_, &status) != 0 || !S_ISREG(status.st_mode)) {
     ::close(descriptor_);

@@ -13,7 +13,8 @@ namespace farsolve::client {
 // A vector or matrix that is held whole.
 class RowsInMemory final : public RowSource {
  public:
-  RowsInMemory(Index rows, Index cols, bool is_vector) : numbers_(rows * cols), cols_(cols), is_vector_(is_vector) {}
+  RowsInMemory(Index rows, Index cols, bool is_vector)
+      : numbers_(rows * cols), cols_(cols), is_vector_(is_vector) {}
 
   Index rows() const override { return std::ssize(numbers_) / cols_; }
   Index cols() const override { return cols_; }
@@ -67,7 +68,9 @@ struct Residual {
   double rhs_norm = 0;
   double componentwise_error = 0;  // max |b − Ax|ᵢ / (|A||x| + |b|)ᵢ
 
-  double backward_error() const { return residual_norm == 0 ? 0 : residual_norm / (matrix_norm * x_norm + rhs_norm); }
+  double backward_error() const {
+    return residual_norm == 0 ? 0 : residual_norm / (matrix_norm * x_norm + rhs_norm);
+  }
 };
 
 // By plain loops in extended precision. Each entry of `b` is read after its row of `a`.

@@ -14,7 +14,8 @@
 namespace farsolve::client {
 namespace {
 
-static_assert(std::endian::native == std::endian::little, "numbers are stored and sent as they lie in memory");
+static_assert(std::endian::native == std::endian::little,
+              "numbers are stored and sent as they lie in memory");
 
 // Turns elements that lie at the front of `numbers` into the numbers. Returns whether all were exact.
 template <class Element>
@@ -90,8 +91,8 @@ class NpyArray {
     if (rows() == 0 || cols() == 0) return error(Code::invalid, "is empty: its shape is {}", shape);
     const Bytes present = file_.size() - header_.data_offset;
     if (present / dtype_.size / cols() < rows()) {
-      return error(Code::invalid, "is truncated: its shape {} needs {:.0f} bytes of data, and it has {}", shape,
-                   double(rows()) * double(cols()) * double(dtype_.size), present);
+      return error(Code::invalid, "is truncated: its shape {} needs {:.0f} bytes of data, and it has {}",
+                   shape, double(rows()) * double(cols()) * double(dtype_.size), present);
     }
     return {};
   }

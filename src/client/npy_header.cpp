@@ -61,7 +61,8 @@ NpyHeader parse_dictionary(std::string_view text) {
     const std::string key = scanner.quoted();
     scanner.expect(":");
     if (key == "descr") {
-      if (scanner.accept("[")) throw Failure(error(Code::invalid, "has a structured dtype; save it as float64"));
+      if (scanner.accept("["))
+        throw Failure(error(Code::invalid, "has a structured dtype; save it as float64"));
       dtype = scanner.quoted();
     } else if (key == "fortran_order") {
       fortran_order = scanner.boolean();

@@ -86,7 +86,8 @@ class Uploader {
     const Index each = plan_.at("rhs_part_bytes").get<Bytes>() / kNumberBytes;
     const Index all = rhs.rows() * rhs.cols();
     std::vector<Part> parts;
-    for (Index p = 0; p * each < all; ++p) parts.push_back({"rhs", p, &rhs, 0, p * each, std::min(each, all - p * each)});
+    for (Index p = 0; p * each < all; ++p)
+      parts.push_back({"rhs", p, &rhs, 0, p * each, std::min(each, all - p * each)});
     return parts;
   }
 
@@ -101,7 +102,9 @@ class Uploader {
     });
   }
 
-  Result<Json> commit(const Json& submission) { return call_with_room({"POST", path_ + "/commit", dump(submission)}); }
+  Result<Json> commit(const Json& submission) {
+    return call_with_room({"POST", path_ + "/commit", dump(submission)});
+  }
 
  private:
   static std::string dump(const Json& document) {
@@ -122,7 +125,8 @@ class Uploader {
 
     const auto detail = part.kind == "rhs" ? fmt::format("rhs_count={}", rhs_count_)
                                            : fmt::format("home_site={}", escape(part.home.site));
-    const auto target = fmt::format("{}/{}/{}?n={}&{}&sha256={}", path_, part.kind, part.index, n(), detail, part.sha256);
+    const auto target =
+        fmt::format("{}/{}/{}?n={}&{}&sha256={}", path_, part.kind, part.index, n(), detail, part.sha256);
     const auto reply = call_with_room({"PUT", target, bytes, "application/octet-stream"}, part.home);
     if (!reply && reply.error().code == Code::conflict) {
       closed_ = true;  // somebody else has committed; our commit will tell whether with the same data
@@ -197,10 +201,12 @@ Result<Json> submit(Failover& cluster, const Submission& submission, const Uploa
   Uploader uploader(cluster, submission.id, observer);
   std::vector<Part> parts;
   for (int round = 1;; ++round) {
-    if (const Status opened = capture([&] { uploader.open(shape_of(submission)); }); !opened) return opened.error();
+    if (const Status opened = capture([&] { uploader.open(shape_of(submission)); }); !opened)
+      return opened.error();
     if (parts.empty()) {
       parts = uploader.rhs_parts(*submission.rhs);
-      if (submission.matrix) std::ranges::copy(uploader.matrix_parts(*submission.matrix, 0), back_inserter(parts));
+      if (submission.matrix)
+        std::ranges::copy(uploader.matrix_parts(*submission.matrix, 0), back_inserter(parts));
     }
     const auto job = capture([&] {
       uploader.send(parts);
@@ -217,7 +223,8 @@ Result<UploadCounts> upload_rows(Failover& cluster, const RowUpload& upload, con
   const MatrixParts cut{upload.rows->cols()};
   const Index end_row = upload.first_row + upload.rows->rows();
   if (end_row > cut.n) return error(Code::invalid, "the rows end at {}, past n = {}", end_row, cut.n);
-  if (upload.first_row % cut.rows_per_part() != 0 || (end_row % cut.rows_per_part() != 0 && end_row != cut.n)) {
+  if (upload.first_row % cut.rows_per_part() != 0 ||
+      (end_row % cut.rows_per_part() != 0 && end_row != cut.n)) {
     return error(Code::invalid,
                  "rows {} to {} are not whole parts: at n = {}, a machine's rows begin and end at multiples "
                  "of {} (or end at n); `farsolve rows` prints such ranges",

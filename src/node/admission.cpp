@@ -19,7 +19,8 @@ double gigabytes(Bytes bytes) { return double(bytes) / 1e9; }
 
 // For A, b and x in the store, and for the multipliers, which are half of the factors.
 Bytes disk_per_worker(const Shape& shape, Index workers, const store::Store& store) {
-  return store.bytes_per_worker(shape.matrix_size() + 2 * shape.rhs_size()) + shape.matrix_size() / 2 / workers;
+  return store.bytes_per_worker(shape.matrix_size() + 2 * shape.rhs_size()) +
+         shape.matrix_size() / 2 / workers;
 }
 
 }  // namespace
@@ -31,14 +32,16 @@ Bytes Shape::rhs_size() const { return n * rhs_count * kNumberBytes; }
 Status check_job_id(const std::string& id) {
   const auto allowed = [](unsigned char c) { return std::isalnum(c) || c == '.' || c == '_' || c == '-'; };
   if (!id.empty() && id.size() <= kMaxIdLength && std::ranges::all_of(id, allowed)) return {};
-  return error(Code::invalid, "a job's id is 1 to {} letters, digits, dots, dashes and underscores", kMaxIdLength);
+  return error(Code::invalid, "a job's id is 1 to {} letters, digits, dots, dashes and underscores",
+               kMaxIdLength);
 }
 
 Status check_shape(const Shape& shape) {
   if (shape.n < 1 || shape.rhs_count < 1) return error(Code::invalid, "n and rhs_count must be at least 1");
   if (shape.n > kMaxOrder) {
-    return error(Code::invalid, "the job is too large: n = {} needs {:.3g} GB, and no cluster takes n above {}",
-                 shape.n, double(shape.n) * double(shape.n) * kNumberBytes / 1e9, kMaxOrder);
+    return error(Code::invalid,
+                 "the job is too large: n = {} needs {:.3g} GB, and no cluster takes n above {}", shape.n,
+                 double(shape.n) * double(shape.n) * kNumberBytes / 1e9, kMaxOrder);
   }
   const Index most = kMaxRhsBytes / kNumberBytes / shape.n;
   if (shape.rhs_count <= most) return {};
@@ -61,10 +64,11 @@ Status check_capacity(const Shape& shape, const std::vector<Member>& workers, co
   const Bytes memory_needed = solve::memory_needed(shape.n, shape.rhs_count, count);
   const Bytes disk_needed = count * disk_per_worker(shape, count, store);
   if (memory_needed <= memory && disk_needed <= disk) return {};
-  return error(Code::invalid,
-               "the job is too large for this cluster: n = {} needs {:.2f} GB of memory and {:.2f} GB of disk, "
-               "and the {} workers have {:.2f} GB of memory and {:.2f} GB of disk; add workers",
-               shape.n, gigabytes(memory_needed), gigabytes(disk_needed), count, gigabytes(memory), gigabytes(disk));
+  return error(
+      Code::invalid,
+      "the job is too large for this cluster: n = {} needs {:.2f} GB of memory and {:.2f} GB of disk, "
+      "and the {} workers have {:.2f} GB of memory and {:.2f} GB of disk; add workers",
+      shape.n, gigabytes(memory_needed), gigabytes(disk_needed), count, gigabytes(memory), gigabytes(disk));
 }
 
 Status find_room(const Shape& shape, const std::vector<Member>& workers, store::Store& store) {

@@ -12,7 +12,8 @@ constexpr int kMaxDocumentDepth = 8;
 constexpr double kMaxWaitS = 30;
 
 HttpReply reply_with(const Json& document = Json::object()) {
-  return {200, "application/json", Buffer::copy_of(document.dump(-1, ' ', false, Json::error_handler_t::replace))};
+  return {200, "application/json",
+          Buffer::copy_of(document.dump(-1, ' ', false, Json::error_handler_t::replace))};
 }
 
 bool matches(std::string_view pattern, const std::vector<std::string>& path) {
@@ -31,7 +32,8 @@ const std::string& job_id(const HttpRequest& request) {
   return request.path[2];
 }
 
-std::string parameter(const HttpRequest& request, const std::string& name, const std::string& otherwise = {}) {
+std::string parameter(const HttpRequest& request, const std::string& name,
+                      const std::string& otherwise = {}) {
   return request.query.contains(name) ? request.query.at(name) : otherwise;
 }
 
@@ -86,7 +88,8 @@ HttpReply Api::handle(const HttpRequest& request) {
       throw Failure(error(Code::invalid, "the request is malformed: {}", problem.what()));
     }
   }
-  throw Failure(error(Code::not_found, "the API has no {} /{}", request.method, fmt::join(request.path, "/")));
+  throw Failure(
+      error(Code::not_found, "the API has no {} /{}", request.method, fmt::join(request.path, "/")));
 }
 
 Json Api::read_document(const HttpRequest& request) {
@@ -144,7 +147,8 @@ HttpReply Api::list(const HttpRequest&) {
 
 HttpReply Api::create(const HttpRequest& request) {
   const Json document = read_document(request);
-  const auto plan = worker_.uploads().create(job_id(request), parse_shape(document), document.value("matrix_of", ""));
+  const auto plan =
+      worker_.uploads().create(job_id(request), parse_shape(document), document.value("matrix_of", ""));
   return reply_with(plan_document(plan.value()));
 }
 
@@ -165,7 +169,9 @@ HttpReply Api::put_part(const HttpRequest& request) {
   const auto permit = part_memory_.acquire(request.content_length);
   part.bytes = request.read_body();
   Uploads& uploads = worker_.uploads();
-  (request.path[3] == "rhs" ? uploads.put_rhs_part(part) : uploads.put_matrix_part(part, parameter(request, "home_site"))).value();
+  (request.path[3] == "rhs" ? uploads.put_rhs_part(part)
+                            : uploads.put_matrix_part(part, parameter(request, "home_site")))
+      .value();
   return reply_with();
 }
 

@@ -52,9 +52,10 @@ Json recoveries_of(const pb::Job& job) {
 }
 
 Json protection_document(const store::Protection& protection) {
-  const auto summary = fmt::format("{} blocks, {} in repair, {} unreadable; any {} workers may be lost (the aim is {}){}",
-                                   protection.blocks, protection.under_protected, protection.unreadable, protection.tolerance,
-                                   protection.wanted_tolerance, protection.complete ? "" : "; still counting");
+  const auto summary =
+      fmt::format("{} blocks, {} in repair, {} unreadable; any {} workers may be lost (the aim is {}){}",
+                  protection.blocks, protection.under_protected, protection.unreadable, protection.tolerance,
+                  protection.wanted_tolerance, protection.complete ? "" : "; still counting");
   return {{"summary", summary},
           {"blocks", protection.blocks},
           {"under_protected", protection.under_protected},
@@ -113,7 +114,9 @@ Json job_document(const JobView& view) {
   const pb::Accuracy& accuracy = job.accuracy();
   const bool solved = job.state() == pb::SOLVED;
   const bool running = job.state() == pb::RUNNING;
-  const auto measured = [&](double value) { return measure(solved || (job.state() == pb::FAILED && value != 0), value); };
+  const auto measured = [&](double value) {
+    return measure(solved || (job.state() == pb::FAILED && value != 0), value);
+  };
   return {{"id", job.id()},
           {"n", job.n()},
           {"rhs_count", job.rhs_count()},
@@ -143,7 +146,8 @@ Json job_document(const JobView& view) {
           {"created_at_s", job.timing().created_at_s()},
           {"seconds", seconds_of(job.timing())},
           {"wan_rounds", job.traffic().wan_rounds()},
-          {"wan_bytes", {{"upload", job.traffic().upload_wan_bytes()}, {"solve", job.traffic().solve_wan_bytes()}}},
+          {"wan_bytes",
+           {{"upload", job.traffic().upload_wan_bytes()}, {"solve", job.traffic().solve_wan_bytes()}}},
           {"attempts", attempts_of(job)},
           {"recoveries", recoveries_of(job)}};
 }
@@ -165,7 +169,8 @@ Json plan_document(const UploadPlan& plan) {
 Json parts_document(const StoredParts& parts) {
   const auto listed = [](const std::vector<store::BlockId>& blocks) {
     Json list = Json::array();
-    for (const store::BlockId& block : blocks) list.push_back({{"part", block.index}, {"sha256", to_hex(block.digest)}});
+    for (const store::BlockId& block : blocks)
+      list.push_back({{"part", block.index}, {"sha256", to_hex(block.digest)}});
     return list;
   };
   return {{"matrix", listed(parts.matrix)}, {"rhs", listed(parts.rhs)}};
@@ -181,7 +186,10 @@ Json cluster_document(Worker& worker) {
     if (member.live) disk_total += member.disk_total, disk_free += member.disk_free;
   }
   for (const control::VoterStatus& voter : quorum.voters) {
-    nodes.push_back({{"name", voter.name}, {"site", voter.site}, {"role", "voter"}, {"live", voter.live},
+    nodes.push_back({{"name", voter.name},
+                     {"site", voter.site},
+                     {"role", "voter"},
+                     {"live", voter.live},
                      {"state", voter.live ? "live" : "down"}});
   }
   for (const std::string& site : worker.members().sites()) sites.push_back(site_document(site, nodes));
@@ -202,7 +210,9 @@ Digest parse_digest(const std::string& hex) {
   throw Failure(error(Code::invalid, "a SHA-256 is 64 hexadecimal digits"));
 }
 
-Shape parse_shape(const Json& document) { return {integer_in(document, "n"), integer_in(document, "rhs_count", 1)}; }
+Shape parse_shape(const Json& document) {
+  return {integer_in(document, "n"), integer_in(document, "rhs_count", 1)};
+}
 
 Submission parse_submission(const std::string& job_id, const Json& document) {
   Submission submission{.job_id = job_id,
@@ -212,7 +222,8 @@ Submission parse_submission(const std::string& job_id, const Json& document) {
                         .rhs_parts = parse_digests(document.at("rhs_parts"))};
   if (document.contains("matrix_parts")) submission.matrix_parts = parse_digests(document["matrix_parts"]);
   const std::string precision = document.value("precision", "auto");
-  if (precision != "auto" && precision != "fp64") throw Failure(error(Code::invalid, "precision is auto or fp64"));
+  if (precision != "auto" && precision != "fp64")
+    throw Failure(error(Code::invalid, "precision is auto or fp64"));
   submission.options.set_fp64_only(precision == "fp64");
   submission.options.set_panel_width(integer_in(document, "panel_width", 0));
   return submission;

@@ -44,7 +44,9 @@ class Waiter {
   ErrorCode wait(Seconds patience, Start start) {
     std::optional<ErrorCode> outcome;
     asio::post(socket_.get_executor(), [&] {
-      start([this, &outcome](ErrorCode problem, auto...) { report([&outcome, problem] { outcome = problem; }); });
+      start([this, &outcome](ErrorCode problem, auto...) {
+        report([&outcome, problem] { outcome = problem; });
+      });
     });
     const auto ended = [&] { return outcome.has_value(); };
     try {
@@ -108,7 +110,8 @@ std::string unescape(std::string_view text) {
 void parse_target(std::string_view target, HttpRequest& request) {
   const auto halves = split(target, '?');
   const auto segments = split(halves.front(), '/');
-  for (const std::string_view segment : std::span(segments).subspan(1)) request.path.push_back(unescape(segment));
+  for (const std::string_view segment : std::span(segments).subspan(1))
+    request.path.push_back(unescape(segment));
   if (halves.size() < 2) return;
   for (const std::string_view pair : split(halves[1], '&')) {
     const auto sides = split(pair, '=');
@@ -133,8 +136,8 @@ class Connection {
   bool serve_one() {
     http::request_parser<http::empty_body> parser;
     parser.body_limit(std::numeric_limits<Bytes>::max());
-    const ErrorCode problem =
-        waiter_.wait(kIdlePatience, [&](auto done) { http::async_read_header(socket_, incoming_, parser, done); });
+    const ErrorCode problem = waiter_.wait(
+        kIdlePatience, [&](auto done) { http::async_read_header(socket_, incoming_, parser, done); });
     const ErrorCode hung_up = http::error::end_of_stream;
     if (problem && (problem == hung_up || problem.category() != hung_up.category())) return false;
     if (problem || parser.chunked()) {
@@ -152,7 +155,8 @@ class Connection {
       parse_target({header.target().data(), header.target().size()}, request);
       return handler_(request);
     });
-    while (unread_ > 0 && unread_ <= kMaxDiscardedBytes && !awaits_permission_) read(std::min(unread_, 64 * kKiB));
+    while (unread_ > 0 && unread_ <= kMaxDiscardedBytes && !awaits_permission_)
+      read(std::min(unread_, 64 * kKiB));
     const bool keep_alive = header.keep_alive() && unread_ == 0;
     send(reply ? reply.value() : error_reply(reply.error()), keep_alive);
     return keep_alive;
@@ -165,7 +169,8 @@ class Connection {
     const std::size_t buffered = asio::buffer_copy(rest, incoming_.data());
     incoming_.consume(buffered);
     rest += buffered;
-    if (rest.size() > 0) transfer([&](auto done) { asio::async_read(socket_, rest, waiter_.transfer_all(), done); });
+    if (rest.size() > 0)
+      transfer([&](auto done) { asio::async_read(socket_, rest, waiter_.transfer_all(), done); });
     unread_ -= size;
     return body;
   }
@@ -173,7 +178,8 @@ class Connection {
   void send(const HttpReply& reply, bool keep_alive) {
     const std::string phrase(http::obsolete_reason(http::int_to_status(reply.status)));
     write(fmt::format("HTTP/1.1 {} {}\r\nContent-Type: {}\r\nContent-Length: {}\r\nConnection: {}\r\n\r\n",
-                      reply.status, phrase, reply.content_type, reply.body.size(), keep_alive ? "keep-alive" : "close"),
+                      reply.status, phrase, reply.content_type, reply.body.size(),
+                      keep_alive ? "keep-alive" : "close"),
           reply.body.view());
   }
 

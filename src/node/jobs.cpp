@@ -33,7 +33,8 @@ JobView paused(pb::Job job, const Error& outage) {
 
 }  // namespace
 
-Jobs::Jobs(Runtime& runtime, control::JobTable& table, control::Membership& members, store::Store& store, Records& records)
+Jobs::Jobs(Runtime& runtime, control::JobTable& table, control::Membership& members, store::Store& store,
+           Records& records)
     : table_(table), members_(members), store_(store), records_(records), scope_(runtime) {
   scope_.spawn([this] {
     for (;; sleep_for(kRefreshInterval)) refresh_unfinished();
@@ -94,7 +95,8 @@ void Jobs::refresh_unfinished() {
   });
   for (const control::QueuePlace& place : queue.value()) {
     if (!place.running && unfinished_.contains(place.id)) continue;
-    if (const auto job = table_.peek(place.id); job && is_under_way(job.value())) unfinished_[place.id] = job.value();
+    if (const auto job = table_.peek(place.id); job && is_under_way(job.value()))
+      unfinished_[place.id] = job.value();
   }
 }
 
@@ -109,7 +111,9 @@ Result<std::vector<JobView>> Jobs::list() {
       return views;
     }
     std::vector<pb::Job> jobs = table_.list().value();
-    for_each_index(std::ssize(jobs), kRecordsAtOnce, [&](Index i) { records_.secure(jobs[i]).value(); }).value();
+    for_each_index(std::ssize(jobs), kRecordsAtOnce, [&](Index i) {
+      records_.secure(jobs[i]).value();
+    }).value();
     const auto queue = table_.queue();
     for (pb::Job& job : jobs) {
       explain_place(job, queue);
@@ -162,7 +166,9 @@ Result<pb::Job> Jobs::solved_job(const std::string& id) {
 
 Result<Buffer> Jobs::result(const pb::Job& solved) {
   const auto x = store_.get_blob(solved.result());
-  if (!x) return error(Code::unavailable, "the result of job {} cannot be read now: {}", solved.id(), x.error().message);
+  if (!x)
+    return error(Code::unavailable, "the result of job {} cannot be read now: {}", solved.id(),
+                 x.error().message);
   Digest digest;
   offload(Lane::io, [&] { digest = sha256(x->view()); });
   if (digest == solved.result_sha256()) return x;

@@ -20,7 +20,8 @@ struct JobView {
 // What clients do with jobs that exist. Calls wait in a fiber, and are safe to repeat at any worker.
 class Jobs {
  public:
-  Jobs(Runtime& runtime, control::JobTable& table, control::Membership& members, store::Store& store, Records& records);
+  Jobs(Runtime& runtime, control::JobTable& table, control::Membership& members, store::Store& store,
+       Records& records);
 
   // Answers after `wait`, or as soon as the job has ended.
   Result<JobView> status(const std::string& id, Seconds wait = {});

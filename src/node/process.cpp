@@ -71,7 +71,8 @@ class RealWorker {
         worker_({loop, disk_, rpc_, *etcd_}, config,
                 config.settings.memory_mb > 0 ? config.settings.memory_mb * kMiB : memory_limit()),
         api_(loop, worker_) {
-    server_.emplace(loop, config.api_address, [this](const HttpRequest& request) { return api_.handle(request); });
+    server_.emplace(loop, config.api_address,
+                    [this](const HttpRequest& request) { return api_.handle(request); });
   }
 
   void leave() {
@@ -98,7 +99,8 @@ void run_worker(const NodeConfig& config) {
   EventLoop loop(config.settings.threads);
   std::unique_ptr<RealWorker> worker;
   block_on(loop, [&] { worker = std::make_unique<RealWorker>(loop, config); });
-  spdlog::info("Worker of site {}: nodes reach it on {}, clients on {}", config.site, config.address, config.api_address);
+  spdlog::info("Worker of site {}: nodes reach it on {}, clients on {}", config.site, config.address,
+               config.api_address);
 
   for (char byte = 0; ::read(stop, &byte, 1) != 1;) continue;
   spdlog::info("Stopping");

@@ -45,9 +45,11 @@ Status Records::secure(const pb::Job& job) {
   const pb::JobState state = job.state() == pb::RUNNING ? pb::QUEUED : job.state();
   if (job.recorded_state() == state) return {};
   const std::string bytes = record_of(job).SerializeAsString();
-  const auto receipt = store_.put({bucket_name(kKind, job.id()), stage_of(state), sha256(bytes)}, Buffer::copy_of(bytes));
+  const auto receipt =
+      store_.put({bucket_name(kKind, job.id()), stage_of(state), sha256(bytes)}, Buffer::copy_of(bytes));
   if (!receipt) {
-    return error(Code::unavailable, "job {} cannot be put on record yet: {}", job.id(), receipt.error().message);
+    return error(Code::unavailable, "job {} cannot be put on record yet: {}", job.id(),
+                 receipt.error().message);
   }
   // Nobody need wait for the note: without it, the record is only written once more.
   scope_.spawn([this, id = job.id(), state] {
@@ -89,7 +91,8 @@ Result<std::vector<std::string>> Records::recover() {
       if (job || job.error().code != Code::not_found) jobs.push_back(std::move(job).value());
     }).value();
 
-    std::ranges::sort(jobs, {}, [](const pb::Job& job) { return std::pair(job.timing().acknowledged_at_s(), job.id()); });
+    std::ranges::sort(
+        jobs, {}, [](const pb::Job& job) { return std::pair(job.timing().acknowledged_at_s(), job.id()); });
     std::vector<std::string> ids;
     for (const pb::Job& job : jobs) ids.push_back(table_.restore(job)->id());
     table_.finish_recovery().value();

@@ -19,15 +19,18 @@ std::string as_ranges(const std::vector<Index>& sorted) {
   std::vector<std::string> ranges;
   for (std::size_t first = 0, last = 0; first < sorted.size(); first = ++last) {
     while (last + 1 < sorted.size() && sorted[last + 1] == sorted[last] + 1) ++last;
-    ranges.push_back(first == last ? std::to_string(sorted[first]) : fmt::format("{}-{}", sorted[first], sorted[last]));
+    ranges.push_back(first == last ? std::to_string(sorted[first])
+                                   : fmt::format("{}-{}", sorted[first], sorted[last]));
   }
-  if (ranges.size() > kShown) ranges.resize(kShown), ranges.push_back(fmt::format("... ({} in all)", sorted.size()));
+  if (ranges.size() > kShown)
+    ranges.resize(kShown), ranges.push_back(fmt::format("... ({} in all)", sorted.size()));
   return fmt::format("{}", fmt::join(ranges, ", "));
 }
 
 // A block that has lost its whole copies is of unknown size until it has been protected again.
 bool may_be_part(const store::Holding& holding, const std::vector<Bytes>& sizes) {
-  return holding.id.index < std::ssize(sizes) && (holding.holders.empty() || holding.size == sizes[holding.id.index]);
+  return holding.id.index < std::ssize(sizes) &&
+         (holding.holders.empty() || holding.size == sizes[holding.id.index]);
 }
 
 // Blocks 0, 1, ... of a bucket.
@@ -44,7 +47,11 @@ struct Array {
 };
 
 Array array_of(const std::string& name, const pb::Blob& blob, bool shared) {
-  return {name, blob.bucket(), blob_block_sizes(blob.size()), {blob.digests().begin(), blob.digests().end()}, shared};
+  return {name,
+          blob.bucket(),
+          blob_block_sizes(blob.size()),
+          {blob.digests().begin(), blob.digests().end()},
+          shared};
 }
 
 class InputCheck {
@@ -61,7 +68,8 @@ class InputCheck {
     input_.matrix.set_rows_per_part(parts_.rows_per_part());
     const auto store_manifest = [&] {
       const Buffer manifest = Buffer::copy_of(joined(a.digests));
-      *input_.matrix.mutable_manifest() = store_.put_blob(bucket_name("manifest", submission_.job_id), manifest).value();
+      *input_.matrix.mutable_manifest() =
+          store_.put_blob(bucket_name("manifest", submission_.job_id), manifest).value();
     };
     for_each_index(2, 2, [&](Index task) { task == 0 ? secure(a) : store_manifest(); }).value();
   }
@@ -71,7 +79,8 @@ class InputCheck {
     secure(array_of("the manifest", shared.manifest(), true));
     const Buffer manifest = store_.get_blob(shared.manifest()).value();
     Array a{"A", shared.bucket(), part_sizes(), {}, true};
-    for (Bytes at = 0; at < manifest.size(); at += kDigestSize) a.digests.emplace_back(manifest.view().substr(at, kDigestSize));
+    for (Bytes at = 0; at < manifest.size(); at += kDigestSize)
+      a.digests.emplace_back(manifest.view().substr(at, kDigestSize));
     secure(a);
     input_.matrix = shared;
   }
@@ -97,18 +106,22 @@ class InputCheck {
     std::vector<Index> missing, ambiguous;
     for (const store::Holding& holding : store_.inventory(a.bucket).value()) {
       if (!may_be_part(holding, a.sizes)) continue;
-      if (!std::exchange(digests[holding.id.index], holding.id.digest).empty()) ambiguous.push_back(holding.id.index);
+      if (!std::exchange(digests[holding.id.index], holding.id.digest).empty())
+        ambiguous.push_back(holding.id.index);
     }
     for (Index p = 0; p < parts_.count(); ++p) {
       if (digests[p].empty()) missing.push_back(p);
     }
     const auto where = fmt::format("part p is the {0} rows from row {0}p on", parts_.rows_per_part());
     if (!missing.empty()) {
-      throw Failure(error(Code::invalid, "parts {} of A are missing ({}); upload them and commit again", as_ranges(missing), where));
+      throw Failure(error(Code::invalid, "parts {} of A are missing ({}); upload them and commit again",
+                          as_ranges(missing), where));
     }
     if (!ambiguous.empty()) {
-      throw Failure(error(Code::conflict, "parts {} of A were uploaded with different contents ({}); use another id, or "
-                          "submit the whole matrix from one machine", as_ranges(ambiguous), where));
+      throw Failure(error(Code::conflict,
+                          "parts {} of A were uploaded with different contents ({}); use another id, or "
+                          "submit the whole matrix from one machine",
+                          as_ranges(ambiguous), where));
     }
     return digests;
   }
@@ -124,8 +137,8 @@ class InputCheck {
       holdings = store_.inventory(array.bucket).value();
     }
     if (const auto wanting = unprotected(array, holdings); !wanting.empty()) {
-      throw Failure(error(array.shared ? Code::unavailable : Code::corrupt, "parts {} of {} are not safely stored",
-                          as_ranges(wanting), array.name));
+      throw Failure(error(array.shared ? Code::unavailable : Code::corrupt,
+                          "parts {} of {} are not safely stored", as_ranges(wanting), array.name));
     }
     for (const store::Holding& holding : holdings) account_for(array, holding);
   }
@@ -155,7 +168,8 @@ class InputCheck {
 
   Error evicted() const {
     probe("node.shared_matrix_evicted");
-    return error(Code::not_found, "the matrix of job {} has been evicted from the store; submit it again with A.npy",
+    return error(Code::not_found,
+                 "the matrix of job {} has been evicted from the store; submit it again with A.npy",
                  submission_.matrix_of);
   }
 
@@ -168,8 +182,8 @@ class InputCheck {
 
 }  // namespace
 
-Result<StoredInput> secure_input(store::Store& store, const Directory& directory, const Submission& submission,
-                                 const pb::StoredMatrix& shared) {
+Result<StoredInput> secure_input(store::Store& store, const Directory& directory,
+                                 const Submission& submission, const pb::StoredMatrix& shared) {
   InputCheck check(store, directory, submission);
   const Status secured = for_each_index(2, 2, [&](Index task) {
     if (task == 0) return check.secure_rhs();
@@ -181,16 +195,20 @@ Result<StoredInput> secure_input(store::Store& store, const Directory& directory
 
 Status check_submission(const Submission& submission) {
   if (const Status shape = check_shape(submission.shape); !shape) return shape;
-  if (submission.rhs_is_vector && submission.shape.rhs_count != 1) return error(Code::invalid, "a vector is one right-hand side");
+  if (submission.rhs_is_vector && submission.shape.rhs_count != 1)
+    return error(Code::invalid, "a vector is one right-hand side");
   if (submission.options.panel_width() < 0) return error(Code::invalid, "panel_width cannot be negative");
-  if (submission.matrix_parts && !submission.matrix_of.empty()) return error(Code::invalid, "give matrix_parts or matrix_of, not both");
+  if (submission.matrix_parts && !submission.matrix_of.empty())
+    return error(Code::invalid, "give matrix_parts or matrix_of, not both");
   const Index matrix_parts = MatrixParts{submission.shape.n}.count();
   if (submission.matrix_parts && std::ssize(*submission.matrix_parts) != matrix_parts) {
-    return error(Code::invalid, "matrix_parts must have {} digests, and it has {}", matrix_parts, submission.matrix_parts->size());
+    return error(Code::invalid, "matrix_parts must have {} digests, and it has {}", matrix_parts,
+                 submission.matrix_parts->size());
   }
   const std::size_t rhs_parts = blob_block_sizes(submission.shape.rhs_size()).size();
   if (submission.rhs_parts.size() != rhs_parts) {
-    return error(Code::invalid, "rhs_parts must have {} digests, and it has {}", rhs_parts, submission.rhs_parts.size());
+    return error(Code::invalid, "rhs_parts must have {} digests, and it has {}", rhs_parts,
+                 submission.rhs_parts.size());
   }
   return {};
 }
@@ -213,8 +231,9 @@ pb::Blob manifest_of(const std::string& job_id, const std::vector<Digest>& parts
 }
 
 Digest input_digest(const Submission& submission, const pb::Blob& manifest) {
-  return sha256(fmt::format("float64 {} {} {} {}{}", submission.shape.n, submission.shape.rhs_count, submission.rhs_is_vector,
-                            fmt::join(manifest.digests(), ""), joined(submission.rhs_parts)));
+  return sha256(fmt::format("float64 {} {} {} {}{}", submission.shape.n, submission.shape.rhs_count,
+                            submission.rhs_is_vector, fmt::join(manifest.digests(), ""),
+                            joined(submission.rhs_parts)));
 }
 
 }  // namespace farsolve::node

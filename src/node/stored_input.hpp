@@ -19,8 +19,8 @@ struct StoredInput {
 
 // Returns once every part that the submission names, and its manifest, is fully protected. `shared` is the
 // matrix that its matrix_of refers to.
-Result<StoredInput> secure_input(store::Store& store, const Directory& directory, const Submission& submission,
-                                 const pb::StoredMatrix& shared);
+Result<StoredInput> secure_input(store::Store& store, const Directory& directory,
+                                 const Submission& submission, const pb::StoredMatrix& shared);
 
 // Whether it agrees with itself.
 Status check_submission(const Submission& submission);

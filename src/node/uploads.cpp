@@ -13,7 +13,8 @@ constexpr Bytes kRoomForParts = 32 * kMaxPartBytes;
 
 void refuse_if_spent(const pb::Job& job) {
   if (job.state() == pb::UPLOADING || !job.input_digest().empty()) return;
-  throw Failure(error(Code::conflict, "the id {} belongs to a job that was {}, and is never used again; choose another",
+  throw Failure(error(Code::conflict,
+                      "the id {} belongs to a job that was {}, and is never used again; choose another",
                       job.id(), job.state() == pb::DELETED ? "deleted" : "cancelled"));
 }
 
@@ -30,7 +31,8 @@ void check_part(const Part& part, Bytes expected_size, std::string_view array, I
   }
   offload(Lane::io, [&] {
     if (sha256(part.bytes.view()) != part.digest) {
-      throw Failure(error(Code::corrupt, "part {} of {} does not have the digest given; send it again", part.index, array));
+      throw Failure(error(Code::corrupt, "part {} of {} does not have the digest given; send it again",
+                          part.index, array));
     }
     check_finite(array, cols, first, part.bytes.as<const double>()).value();
   });
@@ -38,13 +40,14 @@ void check_part(const Part& part, Bytes expected_size, std::string_view array, I
 
 void check_index(const Part& part, Index count) {
   if (part.index >= 0 && part.index < count) return;
-  throw Failure(error(Code::invalid, "there is no part {}: they are numbered 0 to {}", part.index, count - 1));
+  throw Failure(
+      error(Code::invalid, "there is no part {}: they are numbered 0 to {}", part.index, count - 1));
 }
 
 }  // namespace
 
-Uploads::Uploads(Runtime& runtime, control::JobTable& table, control::Membership& members, store::Store& store,
-                 Records& records, const Settings& settings)
+Uploads::Uploads(Runtime& runtime, control::JobTable& table, control::Membership& members,
+                 store::Store& store, Records& records, const Settings& settings)
     : table_(table),
       members_(members),
       store_(store),
@@ -85,7 +88,8 @@ pb::Job Uploads::open(const std::string& id, const Shape& shape, const std::stri
   if (!admitted) {
     // What was acknowledged stays so, even if it would be refused today.
     const auto earlier = table_.get(id);
-    if (earlier ? earlier->state() != pb::UPLOADING : earlier.error().code != Code::not_found) return earlier.value();
+    if (earlier ? earlier->state() != pb::UPLOADING : earlier.error().code != Code::not_found)
+      return earlier.value();
     admitted.value();
   }
   fresh.set_id(id);
@@ -95,7 +99,8 @@ pb::Job Uploads::open(const std::string& id, const Shape& shape, const std::stri
   fresh.mutable_timing()->set_created_at_s(this_runtime().unix_time_s());
 
   const pb::Job holder = table_.create(fresh).value();
-  if (holder.state() != pb::UPLOADING || holder.timing().created_at_s() == fresh.timing().created_at_s()) return holder;
+  if (holder.state() != pb::UPLOADING || holder.timing().created_at_s() == fresh.timing().created_at_s())
+    return holder;
   touch_now_and_then(id);
   const auto reshape = [&](pb::Job& job) -> Status {
     if (job.state() != pb::UPLOADING) return {};
@@ -110,7 +115,8 @@ pb::Job Uploads::open(const std::string& id, const Shape& shape, const std::stri
 
 pb::StoredMatrix Uploads::matrix_to_share(const std::string& owner, const Shape& shape) {
   const pb::Job job = table_.get(owner).value();
-  if (job.state() == pb::DELETED) throw Failure(error(Code::not_found, "job {} was deleted, with its matrix", owner));
+  if (job.state() == pb::DELETED)
+    throw Failure(error(Code::not_found, "job {} was deleted, with its matrix", owner));
   if (job.input_digest().empty()) {
     throw Failure(error(Code::invalid, "job {} has no matrix to share: its upload was not finished", owner));
   }
@@ -147,7 +153,8 @@ Status Uploads::put_rhs_part(const Part& part) {
     check_shape(part.shape).value();
     const std::vector<Bytes> sizes = blob_block_sizes(part.shape.rhs_size());
     check_index(part, std::ssize(sizes));
-    check_part(part, sizes[part.index], "b", part.shape.rhs_count, part.index * store::kBlobBlockSize / kNumberBytes);
+    check_part(part, sizes[part.index], "b", part.shape.rhs_count,
+               part.index * store::kBlobBlockSize / kNumberBytes);
     put_part(part, "rhs", {});
   });
 }
@@ -157,15 +164,18 @@ void Uploads::put_part(const Part& part, const std::string& kind, const std::str
   // A hint will do to accept a part, since one too many harms nothing.
   auto job = table_.peek(part.job_id);
   if (!job || job->state() != pb::UPLOADING) job = table_.get(part.job_id);
-  if (job->state() != pb::UPLOADING) throw Failure(error(Code::conflict, "job {} takes no more parts", part.job_id));
+  if (job->state() != pb::UPLOADING)
+    throw Failure(error(Code::conflict, "job {} takes no more parts", part.job_id));
   touch_now_and_then(part.job_id);
 
-  const auto receipt = store_.put({bucket_name(kind, part.job_id), part.index, part.digest}, part.bytes, home_site);
+  const auto receipt =
+      store_.put({bucket_name(kind, part.job_id), part.index, part.digest}, part.bytes, home_site);
   if (receipt) return explain_wait(job.value(), "");
   if (receipt.error().code != Code::no_space) throw Failure({Code::unavailable, receipt.error().message});
   probe("node.upload_waits_for_disk");
   store_.make_room(kRoomForParts);
-  const std::string reason = "the workers' disks are short of space; the upload goes on when jobs end or are deleted";
+  const std::string reason =
+      "the workers' disks are short of space; the upload goes on when jobs end or are deleted";
   explain_wait(job.value(), reason);
   throw Failure({Code::no_space, reason});
 }
@@ -209,15 +219,17 @@ Result<pb::Job> Uploads::commit(const Submission& submission) {
     check_submission(submission).value();
     members_.quorum().check().value();
     pb::Job job = table_.get(id).value();
-    if (job.state() == pb::UPLOADING && !submission.matrix_of.empty()) job = open(id, submission.shape, submission.matrix_of);
+    if (job.state() == pb::UPLOADING && !submission.matrix_of.empty())
+      job = open(id, submission.shape, submission.matrix_of);
     if (job.state() == pb::UPLOADING) job = acknowledge(job, submission);
     records_.secure(job).value();
     refuse_if_spent(job);
 
     const bool shares_another = !submission.matrix_of.empty() && submission.matrix_of != job.matrix_of();
     const pb::Blob manifest = submission.matrix_parts ? manifest_of(id, *submission.matrix_parts)
-                              : shares_another ? matrix_to_share(submission.matrix_of, submission.shape).manifest()
-                                               : job.matrix().manifest();
+                              : shares_another
+                                  ? matrix_to_share(submission.matrix_of, submission.shape).manifest()
+                                  : job.matrix().manifest();
     if (job.input_digest() != input_digest(submission, manifest)) throw Failure(taken(id));
     return job;
   });

@@ -35,7 +35,8 @@ Worker::Worker(Seams seams, NodeConfig config, Bytes memory)
     return control::retention_of(bucket, seams_.etcd, members_.lineage(), config_.settings);
   });
   solver_.emplace(services());
-  dispatcher_.emplace(seams.runtime, table_, members_, config_.settings, [this](const std::string& id) { return run_job(id); });
+  dispatcher_.emplace(seams.runtime, table_, members_, config_.settings,
+                      [this](const std::string& id) { return run_job(id); });
   scope_.spawn([this] { keep_records_while_coordinator(); });
 }
 
