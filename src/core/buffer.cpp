@@ -117,4 +117,14 @@ Buffer Buffer::slice(Bytes offset, Bytes size) const {
   return {{data_, data() + offset}, size};
 }
 
+Buffer concatenate(std::span<const Buffer> pieces) {
+  if (pieces.size() == 1) return pieces[0];
+  Bytes size = 0;
+  for (const Buffer& piece : pieces) size += piece.size();
+  const Buffer joined = Buffer::allocate(size);
+  std::byte* end = joined.data();
+  for (const Buffer& piece : pieces) end = std::copy_n(piece.data(), piece.size(), end);
+  return joined;
+}
+
 }  // namespace farsolve

@@ -35,4 +35,7 @@ class Buffer {
   Bytes size_ = 0;
 };
 
+// The pieces end to end. A single piece is not copied.
+Buffer concatenate(std::span<const Buffer> pieces);
+
 }  // namespace farsolve

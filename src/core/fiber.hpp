@@ -86,6 +86,11 @@ void offload(Lane lane, const std::function<void()>& work);
 // Runs body(0) .. body(count - 1), `width` at a time. The first Failure cancels the rest.
 Status for_each_index(Index count, Index width, const std::function<void(Index)>& body);
 
+// Runs both to their end. The first Failure cancels the other, and is thrown.
+inline void side_by_side(const std::function<void()>& one, const std::function<void()>& other) {
+  for_each_index(2, 2, [&](Index i) { i == 0 ? one() : other(); }).value();
+}
+
 // Runs the bodies side by side until one ends, then cancels the rest. Returns that one's outcome.
 Status race(std::vector<std::function<void()>> bodies);
 

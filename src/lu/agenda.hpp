@@ -1,0 +1,59 @@
+#pragma once
+
+#include <compare>
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "core/units.hpp"
+
+namespace farsolve::lu {
+
+// What goes first. Look-ahead is nothing more than this order.
+struct Rank {
+  enum Tier { tournament, next_panels, feed_others, trailing };
+
+  Tier tier;
+  Index first = 0;
+  Index second = 0;
+
+  auto operator<=>(const Rank&) const = default;
+};
+
+// Arithmetic, cut into chunks short enough that something more urgent never waits long.
+struct Operation {
+  const char* name;
+  Index step;
+  Rank rank;
+  Index chunks = 1;
+  std::function<void(Index chunk)> run;  // on any thread, perhaps several at once
+  std::function<void()> finish;          // on the engine's thread, after the last chunk
+};
+
+// One chunk: call `work` on any thread, then `done` on the engine's.
+struct Task {
+  const char* name;
+  Index step;
+  std::function<void()> work;
+  std::function<void()> done;
+};
+
+// The operations that have been started and have chunks left.
+class Agenda {
+ public:
+  void add(Operation operation);
+  std::optional<Rank> first_rank() const;
+  std::optional<Task> take();
+
+ private:
+  struct Started {
+    Operation operation;
+    Index taken = 0;
+    Index done = 0;
+  };
+
+  std::multimap<Rank, std::shared_ptr<Started>> started_;
+};
+
+}  // namespace farsolve::lu

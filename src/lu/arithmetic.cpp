@@ -1,0 +1,157 @@
+#include "lu/arithmetic.hpp"
+
+#include <numeric>
+
+#include "numeric/kernels.hpp"
+#include "numeric/tournament.hpp"
+
+namespace farsolve::lu {
+namespace {
+
+using numeric::Matrix;
+using numeric::Proposal;
+using numeric::View;
+
+template <class T>
+View<T> view(Rows rows) {
+  return {reinterpret_cast<T*>(rows.tile) + rows.first, rows.count(), rows.width, rows.height};
+}
+
+template <class T>
+Matrix<T> with_width(const Buffer& piece, Index width) {
+  const Index rows = piece.size() / (width * Bytes(sizeof(T)));
+  require(rows * width * Bytes(sizeof(T)) == piece.size(), "a piece holds whole rows");
+  return {piece, rows, width};
+}
+
+template <class T>
+View<T> rows_of_piece(const Buffer& piece, Rows live, Rows rows) {
+  const Index width = piece.size() / (live.count() * Bytes(sizeof(T)));
+  return with_width<T>(piece, width).row_range(rows.first - live.first, rows.end - live.first);
+}
+
+template <class T>
+Buffer encode(const Proposal<T>& proposal, std::span<const Index> order) {
+  const Index count = std::ssize(order), width = proposal.rows.cols;
+  const Buffer piece = Buffer::allocate(count * Bytes(sizeof(Index) + width * sizeof(T)));
+  const auto ids = ids_of_decision(piece, count).as<Index>();
+  const Matrix<T> rows(rows_of_decision(piece, count), count, width);
+  for (Index i = 0; i < count; ++i) ids[i] = proposal.ids[order[i]];
+  for (Index j = 0; j < width; ++j) {
+    for (Index i = 0; i < count; ++i) rows(i, j) = proposal.rows(order[i], j);
+  }
+  return piece;
+}
+
+template <class T>
+std::vector<Index> as_they_are(const Proposal<T>& proposal) {
+  std::vector<Index> order(proposal.ids.size());
+  std::iota(order.begin(), order.end(), 0);
+  return order;
+}
+
+template <class T>
+Proposal<T> merged(std::span<const Buffer> pieces, Index width) {
+  std::vector<Proposal<T>> proposals;
+  for (const Buffer& piece : pieces) {
+    const Index count = piece.size() / Bytes(sizeof(Index) + width * sizeof(T));
+    const auto ids = ids_of_decision(piece, count).as<Index>();
+    proposals.push_back({{ids.begin(), ids.end()}, with_width<T>(rows_of_decision(piece, count), width)});
+  }
+  return proposals.size() == 1 ? proposals[0] : numeric::merge<T>(proposals);
+}
+
+template <class T>
+class DividerOf final : public Arithmetic::Divider {
+ public:
+  explicit DividerOf(View<const T> a11) : a11_(a11) {}
+
+  Growth divide(Rows rows, Rows live, const Buffer& piece) const override {
+    const View<T> m = view<T>(rows);
+    if (a11_.singular()) {
+      // The attempt is lost; zeros keep infinities from disguising the reason as growth.
+      for (Index j = 0; j < m.cols; ++j) std::fill_n(m.column(j), m.rows, T{});
+    } else {
+      a11_.solve_from_right(m);
+    }
+    numeric::copy<T>(m, rows_of_piece<T>(piece, live, rows));
+    return {a11_.max_abs_u(), numeric::max_abs<T>(m), a11_.singular()};
+  }
+
+ private:
+  numeric::SquareLu<T> a11_;
+};
+
+template <class T>
+class ArithmeticOf final : public Arithmetic {
+ public:
+  Bytes scalar_bytes() const override { return sizeof(T); }
+
+  Buffer propose(Rows live, std::span<const Index> ids) const override {
+    const Proposal<T> proposal = numeric::propose<T>(view<T>(live), ids);
+    return encode(proposal, as_they_are(proposal));
+  }
+
+  Buffer merge(std::span<const Buffer> proposals, Index width) const override {
+    const Proposal<T> proposal = merged<T>(proposals, width);
+    return encode(proposal, as_they_are(proposal));
+  }
+
+  Buffer decide(std::span<const Buffer> proposals, Index width, const Layout& layout) const override {
+    const Proposal<T> winners = merged<T>(proposals, width);
+    require(std::ssize(winners.ids) == width, "a tournament yields one winner for each column");
+    auto order = as_they_are(winners);
+    std::ranges::sort(order, {},
+                      [&](Index i) { return std::pair(layout.group_of(winners.ids[i]), winners.ids[i]); });
+    return encode(winners, order);
+  }
+
+  double retire(Rows top, std::span<const Index> swaps) const override {
+    for (Index j = 0; j < top.width; ++j) {
+      T* column = reinterpret_cast<T*>(top.tile) + j * top.height;
+      for (Index i = 0; i < top.count(); ++i) std::swap(column[top.first + i], column[swaps[i]]);
+    }
+    return numeric::max_abs<T>(view<T>(top));
+  }
+
+  Buffer cut(Rows rows) const override { return Matrix<T>::copy_of(view<T>(rows)).buffer(); }
+
+  Buffer stack(std::span<const Buffer> shares, Index width) const override {
+    Bytes size = 0;
+    for (const Buffer& share : shares) size += share.size();
+    const Matrix<T> stacked = with_width<T>(Buffer::allocate(size), width);
+    Index top = 0;
+    for (const Buffer& share : shares) {
+      const Matrix<T> rows = with_width<T>(share, width);
+      numeric::copy<T>(rows, stacked.row_range(top, top + rows.rows));
+      top += rows.rows;
+    }
+    return stacked.buffer();
+  }
+
+  std::unique_ptr<Divider> divider(const Buffer& a11, Index width) const override {
+    return std::make_unique<DividerOf<T>>(with_width<T>(a11, width));
+  }
+
+  void update(Rows rows, Rows live, const Buffer& multipliers, const Buffer& a12) const override {
+    const View<T> m = rows_of_piece<T>(multipliers, live, rows);
+    const Matrix<T> u = with_width<T>(a12, rows.width);
+    require(m.cols == u.rows, "multipliers and pivot rows are of one step");
+    numeric::subtract_product<T>(view<T>(rows), numeric::Op::plain, m, u);
+  }
+};
+
+}  // namespace
+
+template <numeric::Scalar T>
+const Arithmetic& Arithmetic::of() {
+  static const ArithmeticOf<T> arithmetic;
+  return arithmetic;
+}
+
+template const Arithmetic& Arithmetic::of<float>();
+template const Arithmetic& Arithmetic::of<double>();
+template const Arithmetic& Arithmetic::of<std::complex<float>>();
+template const Arithmetic& Arithmetic::of<std::complex<double>>();
+
+}  // namespace farsolve::lu

@@ -1,0 +1,181 @@
+// The engine's dealings with pieces: what it asks for, and what it makes for others.
+#include "lu/engine.hpp"
+
+#include <algorithm>
+
+#include "core/error.hpp"
+
+namespace farsolve::lu {
+namespace {
+
+// A want travels two wide-area hops to reach the proposers, and must be there before they are ready.
+constexpr Index kTournamentsAskedAhead = 3;
+constexpr Bytes kCacheLimit = 40 * kMiB;
+
+}  // namespace
+
+Engine::Engine(Shard& shard, Placement placement, WorkerId self, const Arithmetic& arithmetic, Index window)
+    : shard_(shard),
+      layout_(shard.layout),
+      arithmetic_(arithmetic),
+      window_(window),
+      adopted_steps_(shard.log.steps()),
+      routes_(layout_, std::move(placement), self),
+      exchange_(routes_, kCacheLimit),
+      winners_asked_(adopted_steps_) {
+  for (const auto& [id, tile] : shard.tiles) {
+    require(tile.history() <= adopted_steps_, "no tile is ahead of the log");
+    orders_.try_emplace(id.group, layout_, id.group).first->second.follow(layout_, shard.log);
+  }
+}
+
+void Engine::on_piece(const PieceId& id, const Buffer& bytes) {
+  if (exchange_.wanted(id)) exchange_.supply(id, bytes);
+}
+
+Outbox Engine::advance() {
+  do {
+    while (exchange_.has_events()) {
+      const auto [id, bytes] = exchange_.next_event();
+      bytes ? take(id, *bytes) : make(id);
+    }
+    start_short_operations();
+    ask_ahead();
+  } while (exchange_.has_events());
+  return exchange_.take_outbox();
+}
+
+bool Engine::urgent(const PieceId& id) const {
+  if (id.kind == Kind::multipliers) return false;
+  return id.of_tournament() || id.kind == Kind::winners || id.column - id.step <= 2;
+}
+
+bool Engine::finished() const {
+  return shard_.log.steps() == layout_.steps() &&
+         std::ranges::all_of(shard_.tiles, [](const auto& entry) { return entry.second.finished(); });
+}
+
+// A piece that cannot be made yet is supplied by the operation that makes it possible.
+void Engine::make(const PieceId& id) {
+  if (!exchange_.wanted(id)) return;
+  if (const auto ingredients = routes_.ingredients(id); !ingredients.empty()) {
+    assemblies_[id].expected = std::ssize(ingredients);
+    for (const PieceId& ingredient : ingredients) exchange_.want(ingredient, routes_.self());
+  } else if (id.kind == Kind::winners && id.step < shard_.log.steps()) {
+    const auto winners = shard_.log.winners(id.step);
+    exchange_.supply(id,
+                     Buffer::copy_of({reinterpret_cast<const char*>(winners.data()), winners.size_bytes()}));
+  } else if (id.kind == Kind::winners) {
+    exchange_.want({Kind::decision, id.step}, routes_.self());
+  } else if (id.kind == Kind::share) {
+    const Tile& tile = shard_.tiles.at({id.source, id.column});
+    if (tile.history() > id.step) supply_share(tile, id.step);
+  } else if (id.kind == Kind::multipliers) {
+    const Tile& tile = shard_.tiles.at({id.source, id.step});
+    if (!tile.finished()) return;
+    const auto piece = std::make_shared<Buffer>();
+    agenda_.add(
+        {.name = "copy multipliers",
+         .step = id.step,
+         .rank = {Rank::feed_others, id.step},
+         .run = [this, piece, live = rows(tile, id.step + 1)](Index) { *piece = arithmetic_.cut(live); },
+         .finish = [this, piece, id] { exchange_.supply(id, *piece); }});
+  }
+}
+
+void Engine::take(const PieceId& id, const Buffer& bytes) {
+  if (const auto input = inputs_.find(id); input != inputs_.end()) input->second.bytes = bytes;
+  if (id.kind == Kind::winners) {
+    learn_winners(id.step, bytes);
+  } else if (id.kind == Kind::decision) {
+    exchange_.supply({Kind::winners, id.step},
+                     Buffer::copy_of(ids_of_decision(bytes, layout_.width(id.step)).view()));
+  } else if (id.kind == Kind::proposal || id.kind == Kind::site_proposal || id.kind == Kind::share) {
+    const auto entry = assemblies_.find(routes_.product(id));
+    require(entry != assemblies_.end(), "an ingredient arrives only for an assembly");
+    entry->second.ingredients[id] = bytes;
+    if (std::ssize(entry->second.ingredients) < entry->second.expected) return;
+    const auto complete = assemblies_.extract(entry);
+    assemble(complete.key(), complete.mapped());
+  }
+}
+
+void Engine::assemble(const PieceId& id, const Assembly& assembly) {
+  std::vector<Buffer> pieces;
+  for (const auto& [ingredient, bytes] : assembly.ingredients) pieces.push_back(bytes);
+  if (id.kind == Kind::pivot_rows)
+    return exchange_.supply(id, arithmetic_.stack(pieces, layout_.width(id.column)));
+  if (id.kind == Kind::site_proposal && pieces.size() == 1) return exchange_.supply(id, pieces[0]);
+
+  const auto merged = std::make_shared<Buffer>();
+  const auto merge = [this, id, pieces, merged](Index) {
+    const Index width = layout_.width(id.step);
+    *merged = id.kind == Kind::decision ? arithmetic_.decide(pieces, width, layout_)
+                                        : arithmetic_.merge(pieces, width);
+  };
+  agenda_.add({.name = "merge",
+               .step = id.step,
+               .rank = {Rank::tournament, id.step},
+               .run = merge,
+               .finish = [this, id, merged] { exchange_.supply(id, *merged); }});
+}
+
+void Engine::learn_winners(Index step, const Buffer& winners) {
+  PanelLog& log = shard_.log;
+  if (step >= log.steps()) early_winners_[step] = winners;
+  while (const auto next = early_winners_.extract(log.steps())) log.extend(next.mapped().as<const Index>());
+  for (auto& [group, order] : orders_) order.follow(layout_, log);
+  // Step k + 1 cannot be decided before every group with live rows has used the decision of step k.
+  exchange_.forget_tournaments_before(std::max<Index>(0, log.steps() - 1));
+}
+
+void Engine::supply_share(const Tile& tile, Index step) {
+  const PieceId id{Kind::share, step, tile.id.group, tile.id.column};
+  if (exchange_.wanted(id)) exchange_.supply(id, arithmetic_.cut(rows(tile, step, step + 1)));
+}
+
+std::vector<PieceId> Engine::inputs_of(TileId tile, Index step) const {
+  const PieceId pivot_rows{Kind::pivot_rows, step, 0, tile.column};
+  if (step < tile.column) return {{Kind::multipliers, step, tile.group}, pivot_rows};
+  // A11 comes with the decision, one hop sooner, unless that was made in an earlier epoch.
+  return {step < adopted_steps_ ? pivot_rows : PieceId{Kind::decision, step}};
+}
+
+const Buffer* Engine::input(const PieceId& id) const {
+  const auto entry = inputs_.find(id);
+  return entry != inputs_.end() && entry->second.bytes ? &*entry->second.bytes : nullptr;
+}
+
+// The cluster's oldest step is inside every window that contains it, so windows cannot deadlock.
+void Engine::ask_ahead() {
+  for (; winners_asked_ < std::min(layout_.steps(), shard_.log.steps() + kTournamentsAskedAhead);
+       ++winners_asked_) {
+    exchange_.want({Kind::winners, winners_asked_}, routes_.self());
+  }
+  Index oldest = layout_.steps();
+  for (const auto& [id, tile] : shard_.tiles) {
+    if (!tile.finished()) oldest = std::min(oldest, tile.step);
+  }
+  inputs_asked_ = std::max(inputs_asked_, oldest);
+  for (; inputs_asked_ < std::min(layout_.steps(), oldest + window_); ++inputs_asked_) {
+    for (const auto& [id, tile] : shard_.tiles) {
+      if (inputs_asked_ < tile.step || inputs_asked_ > id.column) continue;
+      for (const PieceId& piece : inputs_of(id, inputs_asked_)) {
+        if (inputs_[piece].users++ == 0) exchange_.want(piece, routes_.self());
+      }
+    }
+  }
+}
+
+void Engine::complete_step(Tile& tile) {
+  if (tile.step < inputs_asked_) {
+    for (const PieceId& piece : inputs_of(tile.id, tile.step)) {
+      if (--inputs_.at(piece).users == 0) inputs_.erase(piece);
+    }
+  }
+  ++tile.step;
+  tile.retired = false;
+  tile.busy = false;
+}
+
+}  // namespace farsolve::lu

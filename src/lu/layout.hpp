@@ -1,0 +1,56 @@
+#pragma once
+
+#include <compare>
+#include <vector>
+
+#include "core/units.hpp"
+
+namespace farsolve::lu {
+
+// One row group × one column block. Step k eliminates column block k.
+struct TileId {
+  Index group = 0;
+  Index column = 0;
+
+  auto operator<=>(const TileId&) const = default;
+};
+
+// How one attempt cuts the matrix into tiles. A row group is a set of whole parts of the stored input.
+class Layout {
+ public:
+  Layout(Index n, Index panel_width, Index rows_per_part, std::vector<Index> group_of_part);
+
+  Index n() const { return n_; }
+  Index panel_width() const { return panel_width_; }
+  Index steps() const { return ceil_div(n_, panel_width_); }
+  Index first_col(Index column) const { return std::min(n_, column * panel_width_); }
+  Index width(Index column) const { return first_col(column + 1) - first_col(column); }
+
+  Index groups() const { return std::ssize(heights_); }
+  Index height(Index group) const { return heights_[group]; }
+  Index rows_per_part() const { return rows_per_part_; }
+  const std::vector<Index>& group_of_part() const { return group_of_part_; }
+  Index group_of(Index row) const { return group_of_part_[row / rows_per_part_]; }
+  // Where the row lies in its group's tiles when they are loaded.
+  Index place_of(Index row) const { return first_place_[row / rows_per_part_] + row % rows_per_part_; }
+  std::vector<Index> rows_of(Index group) const;
+
+  Index tiles() const { return groups() * steps(); }
+  Index number(TileId tile) const { return tile.group * steps() + tile.column; }
+  TileId tile(Index number) const { return {number / steps(), number % steps()}; }
+  Index elements(TileId tile) const { return height(tile.group) * width(tile.column); }
+
+  // The arithmetic that brings a tile from the input to `step`, if the groups retire rows evenly.
+  double flops(TileId tile, Index step) const;
+  double flops(TileId tile) const { return flops(tile, steps()); }
+
+ private:
+  Index n_;
+  Index panel_width_;
+  Index rows_per_part_;
+  std::vector<Index> group_of_part_;
+  std::vector<Index> first_place_;
+  std::vector<Index> heights_;
+};
+
+}  // namespace farsolve::lu

@@ -1,0 +1,25 @@
+#include "lu/panel_log.hpp"
+
+#include "core/digest.hpp"
+
+namespace farsolve::lu {
+
+void PanelLog::extend(std::span<const Index> winners) {
+  while (!winners.empty()) {
+    const Index width = std::min(panel_width_, n_ - std::ssize(winners_));
+    require(width > 0 && width <= std::ssize(winners), "the log grows by whole steps");
+    const auto step = winners.first(width);
+    winners_.insert(winners_.end(), step.begin(), step.end());
+    const std::string_view bytes(reinterpret_cast<const char*>(step.data()), step.size_bytes());
+    fingerprints_.push_back(checksum(bytes, fingerprints_.back() + 1));
+    winners = winners.subspan(width);
+  }
+}
+
+std::span<const Index> PanelLog::winners(Index first_step, Index end_step) const {
+  require(first_step <= end_step && end_step <= steps(), "only logged steps are read");
+  return {winners_.data() + std::min(n_, first_step * panel_width_),
+          winners_.data() + std::min(n_, end_step * panel_width_)};
+}
+
+}  // namespace farsolve::lu

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <compare>
+
+#include "core/units.hpp"
+
+namespace farsolve::lu {
+
+// Everything that workers exchange in a factorisation is an immutable piece with a name. Step k:
+enum class Kind {
+  proposal,       // a group's best rows of the panel
+  site_proposal,  // those of a site's groups, merged
+  decision,       // those of all sites, merged: the winners with their rows of the panel, A11
+  winners,        // only their ids
+  share,          // a group's winners, in one column block
+  pivot_rows,     // all groups' shares of one column block: A12
+  multipliers,    // a group's live rows of A21·A11⁻¹
+};
+
+struct PieceId {
+  Kind kind;
+  Index step;
+  Index source = 0;  // the group or site, where the kind has one
+  Index column = 0;
+
+  auto operator<=>(const PieceId&) const = default;
+
+  // These cannot be made again later, and are of no use once the next step is decided.
+  bool of_tournament() const { return kind <= Kind::decision; }
+};
+
+}  // namespace farsolve::lu

@@ -1,0 +1,103 @@
+#include "lu/routes.hpp"
+
+#include <algorithm>
+#include <set>
+
+#include "core/error.hpp"
+
+namespace farsolve::lu {
+namespace {
+
+// Spreads a duty over candidates without falling into step with the cyclic placement.
+template <class T>
+T pick(const std::vector<T>& candidates, Index key) {
+  return candidates[(std::uint64_t(key) * 0x9e3779b97f4a7c15 >> 32) * candidates.size() >> 32];
+}
+
+}  // namespace
+
+Routes::Routes(const Layout& layout, Placement placement, WorkerId self)
+    : layout_(layout), placement_(std::move(placement)), self_(self) {
+  for (Index group = 0; group < layout.groups(); ++group) {
+    std::set<WorkerId> nearby;
+    for (Index column = 0; column < layout.steps(); ++column) {
+      if (site(holder(group, column)) == site(self)) nearby.insert(holder(group, column));
+    }
+    neighbours_.emplace_back(nearby.begin(), nearby.end());
+  }
+}
+
+WorkerId Routes::source(const PieceId& piece) const {
+  switch (piece.kind) {
+    case Kind::proposal:
+      return holder(piece.source, piece.step);
+    case Kind::site_proposal:
+      return relay(piece.source, piece.step).value();
+    case Kind::decision:
+    case Kind::winners:
+      return through(relay(site(self_), piece.step), decider(piece.step));
+    case Kind::share:
+      return holder(piece.source, piece.column);
+    case Kind::pivot_rows:
+      return relay(site(self_), piece.column).value();
+    case Kind::multipliers:
+      return through(pick(neighbours_[piece.source], piece.step), holder(piece.source, piece.step));
+  }
+  broken_invariant("every piece has a route", std::source_location::current());
+}
+
+std::vector<PieceId> Routes::ingredients(const PieceId& piece) const {
+  std::vector<PieceId> result;
+  if (piece.kind == Kind::site_proposal) {
+    for (const Index group : groups_at(piece.source, piece.step))
+      result.push_back({Kind::proposal, piece.step, group});
+  } else if (piece.kind == Kind::decision) {
+    for (const SiteId at : panel_sites(piece.step)) result.push_back({Kind::site_proposal, piece.step, at});
+  } else if (piece.kind == Kind::pivot_rows) {
+    for (Index group = 0; group < layout_.groups(); ++group) {
+      result.push_back({Kind::share, piece.step, group, piece.column});
+    }
+  }
+  return result;
+}
+
+PieceId Routes::product(const PieceId& ingredient) const {
+  if (ingredient.kind == Kind::proposal) return {Kind::site_proposal, ingredient.step, site(self_)};
+  if (ingredient.kind == Kind::site_proposal) return {Kind::decision, ingredient.step};
+  return {Kind::pivot_rows, ingredient.step, 0, ingredient.column};
+}
+
+Index Routes::steps_until_panel(WorkerId worker, Index group, Index step) const {
+  Index column = step + 1;
+  while (column < layout_.steps() && holder(group, column) != worker) ++column;
+  return column - step;
+}
+
+std::vector<Index> Routes::groups_at(SiteId at, Index column) const {
+  std::vector<Index> groups;
+  for (Index group = 0; group < layout_.groups(); ++group) {
+    if (site(holder(group, column)) == at) groups.push_back(group);
+  }
+  return groups;
+}
+
+std::vector<SiteId> Routes::panel_sites(Index step) const {
+  std::set<SiteId> sites;
+  for (Index group = 0; group < layout_.groups(); ++group) sites.insert(site(holder(group, step)));
+  return {sites.begin(), sites.end()};
+}
+
+std::optional<WorkerId> Routes::relay(SiteId at, Index column) const {
+  const auto groups = groups_at(at, column);
+  if (groups.empty()) return std::nullopt;
+  return holder(pick(groups, column), column);
+}
+
+// One worker decides, because two processors need not round alike.
+WorkerId Routes::decider(Index step) const { return relay(pick(panel_sites(step), step), step).value(); }
+
+WorkerId Routes::through(std::optional<WorkerId> relay, WorkerId origin) const {
+  return site(origin) == site(self_) || !relay || *relay == self_ ? origin : *relay;
+}
+
+}  // namespace farsolve::lu

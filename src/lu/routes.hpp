@@ -1,0 +1,43 @@
+#pragma once
+
+#include <vector>
+
+#include "lu/piece.hpp"
+#include "lu/placement.hpp"
+
+namespace farsolve::lu {
+
+// Whom one worker asks for each piece. Every worker derives the same routes from the placement, and
+// they bring a piece into a site once, through a relay there.
+class Routes {
+ public:
+  Routes(const Layout& layout, Placement placement, WorkerId self);
+
+  WorkerId self() const { return self_; }
+  // self() if this worker makes the piece.
+  WorkerId source(const PieceId& piece) const;
+  // The pieces from which this one is merged or stacked, in order. Empty if it comes from a tile.
+  std::vector<PieceId> ingredients(const PieceId& piece) const;
+  // The reverse, for an ingredient that has reached the worker that needs it.
+  PieceId product(const PieceId& ingredient) const;
+  // How many steps after `step` the worker's next tile of the group becomes the panel.
+  Index steps_until_panel(WorkerId worker, Index group, Index step) const;
+
+ private:
+  WorkerId holder(Index group, Index column) const {
+    return placement_.holders[layout_.number({group, column})];
+  }
+  SiteId site(WorkerId worker) const { return placement_.seats[worker].site; }
+  std::vector<Index> groups_at(SiteId site, Index column) const;
+  std::vector<SiteId> panel_sites(Index step) const;
+  std::optional<WorkerId> relay(SiteId site, Index column) const;
+  WorkerId decider(Index step) const;
+  WorkerId through(std::optional<WorkerId> relay, WorkerId origin) const;
+
+  const Layout& layout_;
+  Placement placement_;
+  WorkerId self_;
+  std::vector<std::vector<WorkerId>> neighbours_;  // by group: its holders in this site
+};
+
+}  // namespace farsolve::lu
