@@ -63,4 +63,13 @@ class Matrix : public View<T> {
   Buffer buffer_;
 };
 
+template <class T>
+Matrix<T> transposed(View<const T> source) {
+  Matrix<T> result(source.cols, source.rows);
+  for (Index j = 0; j < source.cols; ++j) {
+    for (Index i = 0; i < source.rows; ++i) result(j, i) = source(i, j);
+  }
+  return result;
+}
+
 }  // namespace farsolve::numeric

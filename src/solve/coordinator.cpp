@@ -1,0 +1,165 @@
+// One job's life: a new epoch for each attempt and after each fault, until it has ended.
+#include <spdlog/spdlog.h>
+
+#include "core/probe.hpp"
+#include "solve/epoch_run.hpp"
+#include "solve/solver.hpp"
+
+namespace farsolve::solve {
+namespace {
+
+constexpr Seconds kFindFactorsPatience{2.5};
+constexpr Seconds kLongestBackoff{5};
+
+class Coordinator {
+ public:
+  Coordinator(const Services& services, std::string job_id)
+      : services_(services), job_id_(std::move(job_id)) {}
+
+  void run() {
+    for (Index failures = 0;;) {
+      Ledger ledger(services_, job_id_);
+      if (!std::exchange(begun_, true)) take_over(ledger.job());
+      const Instant began = now();
+      const Status status = capture([&] { run_epoch(ledger); });
+      if (status && control::has_ended(ledger.job().state())) return;
+      if (status) continue;
+
+      spdlog::warn("job {}: epoch {} ended: {}", job_id_, ledger.epoch(), status.error().message);
+      if (!carried_.fault) carried_.fault = {status.error().message, now(), {}};
+      failures = now() - began > kLongestBackoff ? 0 : failures + 1;
+      if (failures > 2) sleep_for(std::min(kLongestBackoff, Seconds(0.1 * failures)));
+    }
+  }
+
+ private:
+  void take_over(const pb::Job& job) {
+    carried_.job_started = now();
+    if (job.attempts().empty()) return;
+    probe("solve.took_over_job");
+    // The record is saved all the time, so the clocks say when the fault was, unless they are skewed.
+    const pb::Timing& timing = job.timing();
+    const Seconds least(services_.settings.failure_timeout_s);
+    const Seconds gap =
+        std::max(least, Seconds(services_.runtime.unix_time_s() - timing.started_at_s() - timing.solve_s()));
+    carried_.job_started -= Seconds(timing.solve_s()) + gap;
+    carried_.fault = {"the job lost its coordinator or its quorum", now() - gap, least};
+  }
+
+  void run_epoch(Ledger& ledger) {
+    pb::Job& job = ledger.job();
+    if (job.attempts().empty())
+      job.mutable_timing()->set_started_at_s(services_.runtime.unix_time_s() - elapsed_s());
+    if (carried_.fault) job.set_reason("recovering: " + carried_.fault->cause);
+    if (job.attempts().empty() && !job.matrix_of().empty()) adopt_earlier_factors(ledger);
+
+    std::optional<pb::Attempt> fresh;
+    if (!ledger.has_attempt()) {
+      fresh = next_attempt(job);
+      if (!fresh) return end(ledger, pb::FAILED, exhausted_reason(job));
+      fresh->set_outcome("running");
+      fresh->set_factors(services_.runtime.random());
+    }
+    Crew crew = Crew::muster(services_, fence_for(ledger), carried_.shunned);
+    const Input input(services_, job, crew);
+    Plan plan = fresh ? start(ledger, *fresh, crew, input)
+                      : plan_recovery(services_, job, crew, ledger.layout(), ledger.checkpoint());
+    spdlog::info("job {}: epoch {}, attempt {}, {} workers, from step {}", job_id_, ledger.epoch(),
+                 job.attempts_size(), crew.size(), plan.log.steps());
+
+    EpochRun run(services_, ledger, crew, input, std::move(plan), carried_);
+    std::visit([&](const auto& ending) { conclude(ledger, ending); }, run.run());
+  }
+
+  static wire::Fence fence_for(Ledger& ledger) {
+    wire::Fence fence;
+    fence.set_epoch(ledger.epoch());
+    if (!ledger.has_attempt()) return fence;
+    fence.set_factors(ledger.attempt().factors());
+    fence.set_steps(ledger.checkpoint().steps());
+    fence.set_fingerprint(ledger.checkpoint().fingerprint(fence.steps()));
+    return fence;
+  }
+
+  static Plan start(Ledger& ledger, const pb::Attempt& attempt, const Crew& crew, const Input& input) {
+    const pb::Job& job = ledger.job();
+    lu::Grid grid(crew.seats());
+    ledger.start_attempt(
+        attempt, grid.deal(job.n(), attempt.panel_width(), job.matrix().rows_per_part(), input.sites()));
+    return {ledger.checkpoint(), grid.place(ledger.layout())};
+  }
+
+  // Reuse is a recovery in which most tiles turn out to be finished.
+  void adopt_earlier_factors(Ledger& ledger) {
+    wire::FindFactors request;
+    request.set_matrix(matrix_key(ledger.job()));
+    std::map<std::uint64_t, wire::FoundFactors> found;
+    const auto workers = services_.directory.workers();
+    for_each_index(std::ssize(workers), std::ssize(workers), [&](Index i) {
+      if (!workers[i].live) return;
+      const auto reply =
+          services_.rpc.call<wire::FoundFactors>(workers[i].address, request, kFindFactorsPatience);
+      if (!reply || !reply->message.has_attempt()) return;
+      const auto [entry, first] = found.try_emplace(reply->message.attempt().factors(), reply->message);
+      if (!first) entry->second.set_tiles(entry->second.tiles() + reply->message.tiles());
+    }).value();
+
+    for (auto& [id, factors] : found) {
+      lu::Layout layout = decode(factors.layout());
+      if (2 * factors.tiles() <= layout.tiles() || !may_reuse(ledger.job(), factors.attempt())) continue;
+      probe("solve.reused_factors");
+      factors.mutable_attempt()->set_reused_factors(true);
+      return ledger.start_attempt(factors.attempt(), std::move(layout));
+    }
+  }
+
+  void conclude(Ledger& ledger, const Setback& setback) {
+    probe("solve.attempt_" + setback.outcome);
+    ledger.attempt().set_outcome(setback.outcome);
+    ledger.attempt().set_detail(setback.detail);
+    // Factors that have lain in memory since another job do not get the last word.
+    if (setback.final && !ledger.attempt().reused_factors()) return end(ledger, pb::FAILED, setback.detail);
+    ledger.save();
+  }
+
+  // x is in the store, at two sites, before the one write that makes it the job's result.
+  void conclude(Ledger& ledger, const numeric::Answer& answer) {
+    pb::Job& job = ledger.job();
+    Buffer rows;
+    offload(Lane::io, [&] {
+      rows = numeric::transposed<double>(answer.x).buffer();
+      job.set_result_sha256(sha256(rows.view()));
+    });
+    *job.mutable_result() = services_.store.put_blob(bucket_name("result", job_id_), rows).value();
+    ledger.attempt().set_outcome("solved");
+    job.mutable_progress()->set_fraction(1);
+    end(ledger, pb::SOLVED, "");
+  }
+
+  void end(Ledger& ledger, pb::JobState state, const std::string& reason) {
+    pb::Job& job = ledger.job();
+    job.set_state(state);
+    job.set_reason(reason);
+    job.mutable_progress()->clear_phase();
+    job.mutable_progress()->clear_estimated_remaining_s();
+    job.mutable_timing()->set_solve_s(elapsed_s());
+    job.mutable_timing()->set_ended_at_s(services_.runtime.unix_time_s());
+    ledger.save();
+    spdlog::info("job {}: {} after {:.1f} s {}", job_id_, pb::JobState_Name(state), elapsed_s(), reason);
+  }
+
+  double elapsed_s() const { return (now() - carried_.job_started).count(); }
+
+  const Services& services_;
+  const std::string job_id_;
+  Carried carried_;
+  bool begun_ = false;
+};
+
+}  // namespace
+
+Status coordinate(Services services, const std::string& job_id) {
+  return capture([&] { Coordinator(services, job_id).run(); });
+}
+
+}  // namespace farsolve::solve

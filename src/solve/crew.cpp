@@ -1,0 +1,175 @@
+#include "solve/crew.hpp"
+
+#include <algorithm>
+
+#include "core/probe.hpp"
+
+namespace farsolve::solve {
+namespace {
+
+constexpr Seconds kTick{0.1};
+// A refused connection is a death, but one reset connection is not.
+constexpr Index kFailedPollsForDeath = 3;
+// Long enough for the directory to learn of a death by itself.
+constexpr Seconds kShunSilent{8};
+constexpr Seconds kShunUnreachable{120};
+
+Index site_number(const Services& services, const Member& member) {
+  const auto& sites = services.directory.sites();
+  return std::ranges::find(sites, member.site) - sites.begin();
+}
+
+Peers peers_of(const Services& services, const std::vector<Member>& members) {
+  std::vector<wire::Crewmate> crew;
+  for (const Member& member : members) {
+    auto& crewmate = crew.emplace_back();
+    crewmate.set_name(member.name);
+    crewmate.set_address(member.address);
+    crewmate.set_site(site_number(services, member));
+  }
+  const auto self = std::ranges::find(members, services.directory.self().name, &Member::name);
+  if (self == members.end())
+    throw Failure(error(Code::unavailable, "the coordinator is not among the workers"));
+  return {services.rpc, std::move(crew), self - members.begin()};
+}
+
+}  // namespace
+
+Crew Crew::muster(const Services& services, const wire::Fence& fence, Shunned& shunned) {
+  std::erase_if(shunned, [](const auto& entry) { return entry.second <= now(); });
+  std::vector<Member> asked = services.directory.workers();
+  std::erase_if(asked, [&](const Member& worker) {
+    return worker.name != services.directory.self().name && (!worker.live || shunned.contains(worker.name));
+  });
+  std::vector<std::optional<wire::Remains>> answers(asked.size());
+  for_each_index(std::ssize(asked), std::ssize(asked), [&](Index i) {
+    // In a large cluster, opening all the connections takes seconds by itself.
+    const Seconds patience = Seconds(services.settings.failure_timeout_s) * (1 + asked.size() / 128);
+    const auto reply = services.rpc.call<wire::Remains>(asked[i].address, fence, patience);
+    if (reply) answers[i] = reply->message;
+    if (!reply && reply.error().code == Code::fenced) reply.value();
+  }).value();
+
+  std::vector<Member> members;
+  std::vector<wire::Remains> remains;
+  for (Index i = 0; i < std::ssize(asked); ++i) {
+    if (!answers[i]) continue;
+    members.push_back(std::move(asked[i]));
+    remains.push_back(std::move(*answers[i]));
+  }
+  return {services, fence.epoch(), shunned, std::move(members), std::move(remains)};
+}
+
+Crew::Crew(const Services& services, Epoch epoch, Shunned& shunned, std::vector<Member> members,
+           std::vector<wire::Remains> remains)
+    : services_(services),
+      epoch_(epoch),
+      shunned_(shunned),
+      members_(std::move(members)),
+      remains_(std::move(remains)),
+      prepared_(members_.size()),
+      peers_(peers_of(services, members_)) {}
+
+std::vector<std::string> Crew::names() const {
+  std::vector<std::string> names;
+  for (const Member& member : members_) names.push_back(member.name);
+  return names;
+}
+
+std::vector<lu::Seat> Crew::seats() const {
+  const bool all_draining = std::ranges::all_of(members_, &Member::draining);
+  std::vector<lu::Seat> seats;
+  for (const Member& member : members_) {
+    seats.push_back({site_number(services_, member), member.draining && !all_draining ? 0 : member.threads});
+  }
+  return seats;
+}
+
+std::optional<WorkerId> Crew::find(const std::string& name) const {
+  const auto member = std::ranges::lower_bound(members_, name, {}, &Member::name);
+  if (member == members_.end() || member->name != name) return std::nullopt;
+  return member - members_.begin();
+}
+
+Index Crew::worst_loss() const {
+  Index worst = (size() - 1) / 2;
+  for (const std::string& site : services_.directory.sites()) {
+    worst = std::max<Index>(worst, std::ranges::count(members_, site, &Member::site));
+  }
+  return worst;
+}
+
+void Crew::each(const std::function<void(WorkerId)>& body) const {
+  for_each_index(size(), size(), body).value();
+}
+
+Fault Crew::watch(const std::function<wire::Poll(WorkerId)>& next_poll,
+                  const std::function<void(WorkerId, const wire::Pulse&)>& on_pulse) {
+  std::vector<Seconds> silence(size());
+  std::optional<Fault> fault;
+  const auto poll_until_lost = [&](WorkerId worker) {
+    for (Index failures = 0; !fault;) {
+      const bool prepared = prepared_[worker];
+      const auto pulse = peers_.call<wire::Pulse>(worker, next_poll(worker));
+      const bool answered = pulse || pulse.error().code == Code::fenced;
+      failures = answered ? 0 : failures + 1;
+      if (answered) silence[worker] = {};
+      if (fault) return;
+      if (pulse) on_pulse(worker, pulse->message);
+
+      if (pulse && !pulse->message.unreachable().empty()) {
+        const auto& accused = pulse->message.unreachable();
+        const bool own_fault = std::ranges::count(accused, peers_.self()) > 0 || 2 * accused.size() > size();
+        fault =
+            give_up(own_fault ? std::vector{worker} : std::vector<WorkerId>(accused.begin(), accused.end()),
+                    "could not be reached by other workers", {}, kShunUnreachable);
+      } else if (failures == kFailedPollsForDeath) {
+        fault = give_up({worker}, "went down", silence[worker], kShunSilent);
+      } else if (!pulse && answered && prepared) {
+        fault = give_up({worker}, "restarted", {}, {});
+      } else if (!pulse) {
+        sleep_for(kTick / 2);
+      }
+    }
+  };
+  Scope pollers;
+  for (WorkerId worker = 0; worker < size(); ++worker)
+    pollers.spawn([&, worker] { poll_until_lost(worker); });
+
+  const Seconds patience(services_.settings.failure_timeout_s + size() / 500.0);
+  while (!fault) {
+    // Silence is counted in ticks, so that a pause of the coordinator itself is not blamed on the others.
+    sleep_for(kTick);
+    for (Seconds& seconds : silence) seconds += kTick;
+    if (fault || std::ranges::max(silence) < patience) continue;
+    std::vector<WorkerId> silent;
+    for (WorkerId worker = 0; worker < size(); ++worker) {
+      if (silence[worker] > 0.75 * patience) silent.push_back(worker);
+    }
+    fault = give_up(silent, "stopped answering", patience, kShunSilent);
+  }
+  return *fault;
+}
+
+Fault Crew::give_up(const std::vector<WorkerId>& workers, std::string_view what, Seconds unnoticed,
+                    Seconds shun) {
+  probe(fmt::format("solve.worker {}", what));
+  constexpr Index kMostNames = 8;
+  std::vector<std::string> names;
+  for (const WorkerId worker : workers) {
+    shunned_[members_[worker].name] = now() + shun;
+    if (std::ssize(names) < kMostNames) names.push_back(members_[worker].name);
+  }
+  if (workers.size() > names.size())
+    names.push_back(fmt::format("and {} more", workers.size() - names.size()));
+  return {fmt::format("{} {}", fmt::join(names, ", "), what), now() - unnoticed, unnoticed};
+}
+
+void Crew::dismiss(bool keep_tiles) {
+  wire::Dismiss request;
+  request.set_epoch(epoch_);
+  request.set_keep_tiles(keep_tiles);
+  for (WorkerId worker = 0; worker < size(); ++worker) peers_.tell(worker, request, {}, Priority::urgent);
+}
+
+}  // namespace farsolve::solve

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "solve/peers.hpp"
+#include "solve/solver.hpp"
+
+namespace farsolve::solve {
+
+// Something that ended an epoch.
+struct Fault {
+  std::string cause;
+  Instant at;         // as near as can be told
+  Seconds unnoticed;  // how long the job went on without knowing
+};
+
+// Workers that the next epochs leave out without asking, and until when.
+using Shunned = std::map<std::string, Instant>;
+
+// The workers of one epoch, as its coordinator sees them.
+class Crew {
+ public:
+  // Fences the workers that seem live. Those that answer in time are the crew.
+  static Crew muster(const Services& services, const wire::Fence& fence, Shunned& shunned);
+
+  Index size() const { return std::ssize(members_); }
+  Peers& peers() { return peers_; }
+  const std::vector<Member>& members() const { return members_; }
+  const std::vector<wire::Remains>& remains() const { return remains_; }
+  std::vector<std::string> names() const;
+  std::vector<lu::Seat> seats() const;
+  std::optional<WorkerId> find(const std::string& name) const;
+  // The most workers that one covered fault takes: a minority, or a site.
+  Index worst_loss() const;
+
+  // Runs `body` for all at once. The first failure is thrown.
+  void each(const std::function<void(WorkerId)>& body) const;
+
+  // Polls the workers until one of them is lost. A worker that is still preparing counts as heard.
+  Fault watch(const std::function<wire::Poll(WorkerId)>& next_poll,
+              const std::function<void(WorkerId, const wire::Pulse&)>& on_pulse);
+  void set_prepared(WorkerId worker) { prepared_[worker] = true; }
+
+  void dismiss(bool keep_tiles);
+
+ private:
+  Crew(const Services& services, Epoch epoch, Shunned& shunned, std::vector<Member> members,
+       std::vector<wire::Remains> remains);
+  Fault give_up(const std::vector<WorkerId>& workers, std::string_view what, Seconds unnoticed, Seconds shun);
+
+  const Services& services_;
+  Epoch epoch_;
+  Shunned& shunned_;
+  std::vector<Member> members_;
+  std::vector<wire::Remains> remains_;
+  std::vector<bool> prepared_;
+  Peers peers_;
+};
+
+}  // namespace farsolve::solve

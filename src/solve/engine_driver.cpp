@@ -1,0 +1,159 @@
+#include "solve/engine_driver.hpp"
+
+#include "core/probe.hpp"
+
+namespace farsolve::solve {
+namespace {
+
+constexpr Bytes kWindowMemory = 160 * kMiB;
+constexpr Index kLeastWindow = 3;
+constexpr Index kMostWindow = 6;
+
+constexpr Seconds kRetryInterval{0.25};
+// Losses are normally reported by the network. This many silent intervals count as one all the same.
+constexpr Index kSilentIntervals = 24;
+
+lu::Placement placement_of(const wire::Prepare& plan) {
+  lu::Placement placement{.holders = {plan.holders().begin(), plan.holders().end()}};
+  for (const auto& crewmate : plan.crew()) placement.seats.push_back({.site = crewmate.site()});
+  return placement;
+}
+
+const lu::Arithmetic& arithmetic_of(const Factors& factors) {
+  return *with_scalar(factors.attempt.precision(),
+                      [](auto scalar) { return &lu::Arithmetic::of<decltype(scalar)>(); });
+}
+
+// Each step of the window may hold one piece of multipliers for each of the worker's row groups.
+Index window_for(const Factors& factors) {
+  const lu::Layout& layout = factors.shard.layout;
+  std::set<Index> groups;
+  Bytes step_bytes = 1;
+  for (const auto& [id, tile] : factors.shard.tiles) {
+    if (groups.insert(id.group).second)
+      step_bytes += layout.elements({id.group, 0}) * arithmetic_of(factors).scalar_bytes();
+  }
+  return std::clamp(kWindowMemory / step_bytes, kLeastWindow, kMostWindow);
+}
+
+void encode(const lu::PieceId& id, wire::PieceName* name) {
+  name->set_kind(int(id.kind));
+  name->set_step(id.step);
+  name->set_source(id.source);
+  name->set_column(id.column);
+}
+
+lu::PieceId decode(const wire::PieceName& name) {
+  return {lu::Kind(name.kind()), name.step(), name.source(), name.column()};
+}
+
+}  // namespace
+
+EngineDriver::EngineDriver(const Services& services, Peers& peers, Factors& factors,
+                           const wire::Prepare& plan)
+    : runtime_(services.runtime),
+      peers_(peers),
+      epoch_(plan.epoch()),
+      threads_(services.directory.self().threads),
+      engine_(factors.shard, placement_of(plan), peers.self(), arithmetic_of(factors), window_for(factors)),
+      scope_(services.runtime) {}
+
+EngineDriver::~EngineDriver() {
+  const Shield shield;
+  stopping_ = true;
+  launch_tasks();
+  progress_.wait([this] { return running_ == 0 && !turn_posted_; });
+}
+
+void EngineDriver::start() {
+  if (std::exchange(started_, true)) return;
+  scope_.spawn([this] { repeat_lost_wants(); });
+  wake();
+}
+
+void EngineDriver::on_wants(const wire::Wants& wants) {
+  for (const auto& name : wants.pieces()) engine_.on_want(decode(name), wants.by());
+  if (wants.ask_again()) engine_.ask_again(wants.by());
+  wake();
+}
+
+void EngineDriver::on_piece(const wire::Piece& piece, const Buffer& bytes) {
+  ++pieces_received_;
+  engine_.on_piece(decode(piece.name()), bytes);
+  wake();
+}
+
+void EngineDriver::on_loss(WorkerId peer) { lossy_peers_.insert(peer); }
+
+void EngineDriver::hold(bool held) {
+  held_ = held;
+  wake();
+}
+
+// Posted, so that one turn serves all the messages that arrived together.
+void EngineDriver::wake() {
+  if (!started_ || stopping_ || std::exchange(turn_posted_, true)) return;
+  runtime_.post([this] {
+    turn_posted_ = false;
+    turn();
+  });
+}
+
+void EngineDriver::turn() {
+  if (!stopping_) send(engine_.advance());
+  launch_tasks();
+  if (stopping_ || engine_.finished()) progress_.notify();
+}
+
+void EngineDriver::send(const lu::Outbox& outbox) {
+  for (const auto& [to, pieces] : outbox.wants) {
+    wire::Wants wants = new_wants();
+    for (const lu::PieceId& id : pieces) encode(id, wants.add_pieces());
+    peers_.tell(to, wants, {}, Priority::urgent);
+  }
+  wire::Piece piece;
+  piece.set_epoch(epoch_);
+  for (const auto& [to, id, bytes] : outbox.deliveries) {
+    encode(id, piece.mutable_name());
+    peers_.tell(to, piece, bytes, engine_.urgent(id) ? Priority::urgent : Priority::bulk);
+  }
+}
+
+void EngineDriver::launch_tasks() {
+  while (running_ < threads_) {
+    auto task = stopping_ || held_ ? engine_.next_started_task() : engine_.next_task();
+    if (!task) return;
+    ++running_;
+    runtime_.offload(Lane::compute, std::move(task->work), [this, done = std::move(task->done)] {
+      done();
+      --running_;
+      turn();
+    });
+  }
+}
+
+void EngineDriver::repeat_lost_wants() {
+  for (Index silent = 0;;) {
+    const Index received = pieces_received_;
+    sleep_for(kRetryInterval);
+    for (const WorkerId peer : std::exchange(lossy_peers_, {})) {
+      probe("solve.asked_again_after_loss");
+      wire::Wants nudge = new_wants();
+      nudge.set_ask_again(true);
+      peers_.tell(peer, nudge, {}, Priority::urgent);
+      engine_.ask_again(peer);
+    }
+    silent = received == pieces_received_ && running_ == 0 && !engine_.finished() ? silent + 1 : 0;
+    if (silent > 0 && silent % kSilentIntervals == 0) engine_.ask_again(std::nullopt);
+    wake();
+  }
+}
+
+wire::Wants EngineDriver::new_wants() const {
+  wire::Wants wants;
+  wants.set_epoch(epoch_);
+  wants.set_by(peers_.self());
+  return wants;
+}
+
+}  // namespace farsolve::solve

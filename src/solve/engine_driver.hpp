@@ -1,0 +1,56 @@
+#pragma once
+
+#include <set>
+
+#include "lu/engine.hpp"
+#include "solve/factors.hpp"
+#include "solve/peers.hpp"
+
+namespace farsolve::solve {
+
+// Connects the engine to the network and to the compute threads.
+class EngineDriver {
+ public:
+  EngineDriver(const Services& services, Peers& peers, Factors& factors, const wire::Prepare& plan);
+  // Completes the operations that have started, so that every tile is left at a whole step.
+  ~EngineDriver();
+
+  // Until then, the wants of others are only noted.
+  void start();
+  void on_wants(const wire::Wants& wants);
+  void on_piece(const wire::Piece& piece, const Buffer& bytes);
+  void on_loss(WorkerId peer);
+
+  // While held, no new update starts.
+  void hold(bool held);
+  // After a tile was changed from outside.
+  void wake();
+
+  bool finished() const { return started_ && engine_.finished(); }
+  Signal& progress() { return progress_; }
+
+ private:
+  void turn();
+  void send(const lu::Outbox& outbox);
+  void launch_tasks();
+  void repeat_lost_wants();
+  wire::Wants new_wants() const;
+
+  Runtime& runtime_;
+  Peers& peers_;
+  const Epoch epoch_;
+  const Index threads_;
+  lu::Engine engine_;
+
+  bool started_ = false;
+  bool held_ = false;
+  bool stopping_ = false;
+  bool turn_posted_ = false;
+  Index running_ = 0;
+  Index pieces_received_ = 0;
+  std::set<WorkerId> lossy_peers_;
+  Signal progress_;
+  Scope scope_;
+};
+
+}  // namespace farsolve::solve

@@ -1,0 +1,194 @@
+#include "solve/epoch_run.hpp"
+
+#include <algorithm>
+
+namespace farsolve::solve {
+namespace {
+
+using numeric::Matrix;
+using numeric::Verdict;
+
+constexpr Seconds kCheckpointInterval{0.4};
+constexpr Index kPlansInFlight = 64;
+// When a call fails, the watch gets this long to name the worker that is to blame.
+constexpr Seconds kTimeToBlame{0.5};
+
+Setback setback_of(const numeric::Answer& answer) {
+  if (answer.verdict == Verdict::singular) return {"singular", answer.reason, true};
+  if (answer.verdict == Verdict::ill_conditioned) return {"ill_conditioned", answer.reason};
+  return {"inaccurate", answer.reason, answer.verdict == Verdict::unrepresentable};
+}
+
+std::optional<Setback> empty_line_in(const numeric::Scaling& scaling) {
+  if (scaling.zero_row < 0 && scaling.zero_col < 0) return std::nullopt;
+  const bool row = scaling.zero_row >= 0;
+  return Setback{
+      "singular",
+      fmt::format("the matrix is singular: {} {} (counting from 0) is all zeros. Look for {}",
+                  row ? "row" : "column", row ? scaling.zero_row : scaling.zero_col,
+                  row ? "an equation that was never assembled" : "an unknown that no equation uses"),
+      true};
+}
+
+}  // namespace
+
+std::string matrix_key(const pb::Job& job) {
+  return sha256(
+      fmt::format("{} {}", job.matrix().bucket(), fmt::join(job.matrix().manifest().digests(), "")));
+}
+
+EpochRun::EpochRun(const Services& services, Ledger& ledger, Crew& crew, const Input& input, Plan plan,
+                   Carried& carried)
+    : services_(services),
+      ledger_(ledger),
+      crew_(crew),
+      input_(input),
+      plan_(std::move(plan)),
+      carried_(carried),
+      tracker_(services, ledger, crew, plan_.log, carried.recoveries),
+      system_(crew, ledger.epoch(), ledger.attempt(), ledger.layout(), plan_.placement),
+      clock_(now()) {}
+
+EpochRun::~EpochRun() { crew_.dismiss(keep_tiles_); }
+
+EpochRun::Ending EpochRun::run() {
+  std::optional<Ending> ending;
+  const auto do_work = [&] {
+    const Status status = capture([&] { ending = work(); });
+    if (!status) sleep_for(kTimeToBlame);
+    status.value();
+  };
+  const auto watch = [&] {
+    const Fault fault =
+        crew_.watch([this](WorkerId worker) { return tracker_.next_poll(worker); },
+                    [this](WorkerId worker, const wire::Pulse& pulse) { tracker_.on_pulse(worker, pulse); });
+    if (!carried_.fault) carried_.fault = fault;
+    throw Failure({Code::unavailable, fault.cause});
+  };
+  race({do_work, watch, [this] { keep_record(); }}).value();
+  update_record();
+  keep_tiles_ = std::holds_alternative<numeric::Answer>(*ending);
+  while (keep_tiles_ && ledger_.checkpoint().steps() < tracker_.log().steps())
+    ledger_.commit(tracker_.log()).value();
+  return std::move(*ending);
+}
+
+// Nothing on the path of a step waits for this. Only being fenced ends it: etcd may be electing a leader.
+void EpochRun::keep_record() {
+  for (;;) {
+    sleep_for(kCheckpointInterval);
+    update_record();
+    const Status committed = ledger_.commit(tracker_.log());
+    if (!committed && committed.error().code != Code::unavailable) committed.value();
+  }
+}
+
+void EpochRun::update_record() {
+  tracker_.update_record();
+  pb::Timing& timing = *ledger_.job().mutable_timing();
+  const double elapsed = (now() - std::exchange(clock_, now())).count();
+  const std::string& phase = ledger_.job().progress().phase();
+  if (phase == "loading") timing.set_load_s(timing.load_s() + elapsed);
+  if (phase == "factoring") timing.set_factor_s(timing.factor_s() + elapsed);
+  if (phase == "refining") timing.set_refine_s(timing.refine_s() + elapsed);
+  timing.set_solve_s((now() - carried_.job_started).count());
+}
+
+void EpochRun::enter_phase(const char* phase) {
+  update_record();
+  ledger_.job().mutable_progress()->set_phase(phase);
+}
+
+EpochRun::Ending EpochRun::work() {
+  enter_phase("loading");
+  const auto restarted = prepare();
+  if (const auto fault = std::exchange(carried_.fault, std::nullopt))
+    tracker_.record_recovery(*fault, restarted);
+  if (auto setback = load(restarted)) return *setback;
+  ledger_.job().clear_reason();
+
+  enter_phase("factoring");
+  if (auto setback = factor(restarted)) return *setback;
+  enter_phase("refining");
+  return refine();
+}
+
+// Returns the tiles that no worker had, with the steps that they start from.
+std::vector<wire::TileState> EpochRun::prepare() {
+  const pb::Job& job = ledger_.job();
+  wire::Prepare common;
+  common.set_epoch(ledger_.epoch());
+  *common.mutable_attempt() = ledger_.attempt();
+  common.set_attempt_number(job.attempts_size());
+  common.set_matrix(matrix_key(job));
+  *common.mutable_layout() = encode(ledger_.layout());
+  *common.mutable_log() = winners_since(plan_.log, 0);
+  assign(common.mutable_crew(), crew_.peers().all());
+  assign(common.mutable_holders(), plan_.placement.holders);
+  common.set_matrix_bucket(job.matrix().bucket());
+  common.set_snapshot_bucket(bucket_name("snapshot", job.id()));
+  const auto parts = input_.readers(ledger_.layout(), plan_.placement);
+
+  std::vector<wire::TileState> restarted;
+  for_each_index(crew_.size(), kPlansInFlight, [&](WorkerId worker) {
+    wire::Prepare request = common;
+    request.set_self(worker);
+    assign(request.mutable_parts(), parts[worker]);
+    if (!plan_.snapshots.empty()) assign(request.mutable_snapshots(), plan_.snapshots[worker]);
+    const wire::Prepared prepared = crew_.peers().call<wire::Prepared>(worker, request).value().message;
+    crew_.set_prepared(worker);
+    restarted.insert(restarted.end(), prepared.restored().begin(), prepared.restored().end());
+    for (const Index number : prepared.empty()) restarted.emplace_back().set_number(number);
+  }).value();
+  std::ranges::sort(restarted, {}, &wire::TileState::number);
+  return restarted;
+}
+
+std::optional<Setback> EpochRun::load(const std::vector<wire::TileState>& restarted) {
+  if (!carried_.scaling) carried_.scaling = system_.survey();
+  if (auto setback = empty_line_in(*carried_.scaling)) return setback;
+  std::vector<Index> empty;
+  for (const wire::TileState& tile : restarted) {
+    if (history_of(tile) == 0) empty.push_back(tile.number());
+  }
+  system_.load(*carried_.scaling, empty);
+  return std::nullopt;
+}
+
+std::optional<Setback> EpochRun::factor(const std::vector<wire::TileState>& restarted) {
+  tracker_.start_factoring(std::ssize(restarted) == ledger_.layout().tiles() && plan_.log.steps() == 0);
+  wire::Start start;
+  start.set_epoch(ledger_.epoch());
+  crew_.each([&](WorkerId worker) { crew_.peers().call<wire::Done>(worker, start).value(); });
+
+  tracker_.wait([this] { return tracker_.finished() || doomed(ledger_.attempt(), tracker_.growth()); });
+  return doomed(ledger_.attempt(), tracker_.growth());
+}
+
+EpochRun::Ending EpochRun::refine() {
+  const pb::Job& job = ledger_.job();
+  Matrix<double> b;
+  side_by_side([&] { tracker_.include(system_.gather_bands()); },
+               [&] {
+                 const Buffer rows = services_.store.get_blob(job.rhs()).value();
+                 offload(Lane::io, [&] {
+                   b = numeric::transposed<double>(Matrix<double>(rows, job.rhs_count(), job.n()));
+                 });
+               });
+  if (auto setback = doomed(ledger_.attempt(), tracker_.growth())) return *setback;
+
+  numeric::Answer answer = numeric::find_answer(system_.as_remote(*carried_.scaling, tracker_.log()), b);
+  pb::Accuracy& accuracy = *ledger_.job().mutable_accuracy();
+  accuracy.set_backward_error(answer.backward_error);
+  accuracy.set_componentwise_error(answer.componentwise_error);
+  accuracy.set_forward_error_estimate(answer.forward_error_estimate);
+  accuracy.set_condition_estimate(answer.condition_estimate);
+  accuracy.set_growth(tracker_.growth().max_u);
+  accuracy.set_max_multiplier(tracker_.growth().max_multiplier);
+  accuracy.set_refinement_steps(answer.refinement_steps);
+  accuracy.set_warning(answer.warning);
+  if (answer.verdict != Verdict::solved) return setback_of(answer);
+  return answer;
+}
+
+}  // namespace farsolve::solve

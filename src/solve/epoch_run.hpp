@@ -1,0 +1,59 @@
+#pragma once
+
+#include <optional>
+#include <variant>
+
+#include "solve/ladder.hpp"
+#include "solve/plan.hpp"
+#include "solve/spread_system.hpp"
+#include "solve/tracker.hpp"
+
+namespace farsolve::solve {
+
+// What a coordinator carries from one epoch of a job to the next. Losing it costs only time.
+struct Carried {
+  Instant job_started;
+  Shunned shunned;
+  std::optional<Fault> fault;  // not yet in the job's record
+  OpenRecoveries recoveries;
+  std::optional<numeric::Scaling> scaling;
+};
+
+// Takes an attempt from where its plan starts to an answer or a setback, unless a fault comes first.
+class EpochRun {
+ public:
+  using Ending = std::variant<numeric::Answer, Setback>;
+
+  EpochRun(const Services& services, Ledger& ledger, Crew& crew, const Input& input, Plan plan,
+           Carried& carried);
+  ~EpochRun();
+
+  // Throws a Failure if the epoch cannot go on.
+  Ending run();
+
+ private:
+  Ending work();
+  void keep_record();
+  void update_record();
+  std::vector<wire::TileState> prepare();
+  std::optional<Setback> load(const std::vector<wire::TileState>& restarted);
+  std::optional<Setback> factor(const std::vector<wire::TileState>& restarted);
+  Ending refine();
+  void enter_phase(const char* phase);
+
+  const Services& services_;
+  Ledger& ledger_;
+  Crew& crew_;
+  const Input& input_;
+  const Plan plan_;
+  Carried& carried_;
+  Tracker tracker_;
+  SpreadSystem system_;
+  Instant clock_;  // up to when the phases' times are counted
+  bool keep_tiles_ = true;
+};
+
+// The digest that names a job's matrix, whichever job stored it.
+std::string matrix_key(const pb::Job& job);
+
+}  // namespace farsolve::solve

@@ -1,0 +1,100 @@
+#include "solve/factors.hpp"
+
+#include <numeric>
+#include <random>
+
+#include "core/probe.hpp"
+
+namespace farsolve::solve {
+namespace {
+
+constexpr Bytes kFixedWorkingMemory = 350 * kMiB;
+
+// Gives the tiles one stretch of memory, so that neighbours can be updated by one product.
+void lay_out(Factors& factors, std::span<const lu::TileId> tiles, const Buffer& memory) {
+  Bytes offset = 0;
+  for (const lu::TileId id : tiles) {
+    const Bytes size = factors.shard.layout.elements(id) * scalar_bytes(factors.attempt.precision());
+    factors.shard.tiles[id] = {.id = id, .elements = memory.slice(offset, size)};
+    offset += size;
+  }
+}
+
+// The tiles of the first columns spill if any must: they finish soonest, and then are seldom read.
+void allocate(Factors& factors, std::vector<lu::TileId> tiles, const Services& services) {
+  const auto size_of = [&](lu::TileId id) {
+    return factors.shard.layout.elements(id) * scalar_bytes(factors.attempt.precision());
+  };
+  Bytes resident = 0, spilled = 0;
+  for (const lu::TileId id : tiles) resident += size_of(id);
+  const Bytes room =
+      services.directory.self().memory - working_memory(factors.bytes() + resident) - factors.resident_bytes;
+
+  std::ranges::stable_sort(tiles, {}, &lu::TileId::column);
+  auto first_resident = tiles.begin();
+  for (; first_resident != tiles.end() && resident > room; ++first_resident) {
+    resident -= size_of(*first_resident);
+    spilled += size_of(*first_resident);
+  }
+  std::sort(tiles.begin(), first_resident);
+  std::sort(first_resident, tiles.end());
+
+  if (spilled > 0) {
+    probe("solve.spilled_tiles");
+    lay_out(factors, {tiles.begin(), first_resident}, services.disk.spill_area(spilled).value());
+  }
+  lay_out(factors, {first_resident, tiles.end()}, Buffer::allocate(resident));
+  factors.resident_bytes += resident;
+}
+
+}  // namespace
+
+Bytes Factors::bytes() const {
+  Bytes total = 0;
+  for (const auto& [id, tile] : shard.tiles) total += tile.elements.size();
+  return total;
+}
+
+std::vector<lu::TileId> adopt_plan(Factors& factors, const wire::Prepare& plan, const Services& services) {
+  lu::Shard& shard = factors.shard;
+  lu::PanelLog log(shard.layout);
+  extend(log, plan.log(), shard.layout);
+  std::erase_if(shard.tiles, [&](const auto& entry) {
+    const Index history = entry.second.history();
+    const bool same_history = log.starts_with(history, shard.log.fingerprint(history));
+    if (!same_history) probe("solve.dropped_tile_of_other_history");
+    // A tile at step 0 may have been loaded only in part.
+    return !same_history || history == 0 || plan.holders(shard.layout.number(entry.first)) != plan.self();
+  });
+  shard.log = std::move(log);
+  if (shard.tiles.empty()) factors.resident_bytes = 0;
+
+  std::vector<lu::TileId> missing;
+  for (Index number = 0; number < shard.layout.tiles(); ++number) {
+    const lu::TileId id = shard.layout.tile(number);
+    if (plan.holders(number) == plan.self() && !shard.tiles.contains(id)) missing.push_back(id);
+  }
+  allocate(factors, missing, services);
+  return missing;
+}
+
+// A band's diagonal block takes up to a quarter of a healthy share.
+Bytes working_memory(Bytes tile_bytes) { return kFixedWorkingMemory + tile_bytes / 4; }
+
+Bytes memory_needed(Index n, Index rhs_count, Index workers) {
+  const Bytes share = ceil_div(n * n * Bytes(sizeof(double)), workers);
+  constexpr Index kCopiesOfX = 4;
+  return workers * (share + working_memory(share)) + kCopiesOfX * n * rhs_count * Bytes(sizeof(double));
+}
+
+std::vector<Index> column_order(const pb::Attempt& attempt, Index n) {
+  std::vector<Index> order(n);
+  std::iota(order.begin(), order.end(), 0);
+  if (!attempt.shuffled_columns()) return order;
+  // Not std::shuffle, whose result differs between libraries: every worker must find the same order.
+  std::mt19937_64 random(attempt.factors());
+  for (Index i = n - 1; i > 0; --i) std::swap(order[i], order[random() % (i + 1)]);
+  return order;
+}
+
+}  // namespace farsolve::solve

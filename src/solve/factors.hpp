@@ -1,0 +1,37 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "lu/tile.hpp"
+#include "solve/solver.hpp"
+#include "solve/wire.hpp"
+
+namespace farsolve::solve {
+
+// A worker's tiles of one attempt. They outlive epochs, and a solved job's stay for new load cases.
+struct Factors {
+  Factors(pb::Attempt of, std::string matrix_key, lu::Layout layout)
+      : attempt(std::move(of)), matrix(std::move(matrix_key)), shard(std::move(layout)) {}
+
+  bool complete() const { return shard.log.steps() == shard.layout.steps(); }
+  Bytes bytes() const;
+
+  pb::Attempt attempt;
+  std::string matrix;
+  lu::Shard shard;
+  Bytes resident_bytes = 0;  // the rest may be paged out to disk
+  Instant last_used;
+};
+
+// Takes on the epoch's log and the worker's tiles in it. Tiles that are no longer its own, or belong
+// to another history, go. Returns the tiles that it lacked; they are at step 0 and hold nothing yet.
+std::vector<lu::TileId> adopt_plan(Factors& factors, const wire::Prepare& plan, const Services& services);
+
+// What a worker leaves free for messages, the store and its own code.
+Bytes working_memory(Bytes tile_bytes);
+
+// Column p of the factored matrix is column order[p] of A.
+std::vector<Index> column_order(const pb::Attempt& attempt, Index n);
+
+}  // namespace farsolve::solve

@@ -1,0 +1,79 @@
+#include "solve/ladder.hpp"
+
+#include <algorithm>
+#include <vector>
+
+#include "numeric/answer.hpp"
+
+namespace farsolve::solve {
+namespace {
+
+// A wider panel would make tiles too large to send and to save.
+constexpr Index kWidestPanel = 1024;
+// Each step costs a wide-area synchronization, so the last rung takes at most this many.
+constexpr Index kMostSteps = 1500;
+
+// The entries of the scaled matrix are at most 2. Refinement repairs growth up to about these figures.
+constexpr double kMostGrowthFp64 = 1e11;
+constexpr double kMostGrowthFp32 = 1e5;
+
+Index first_panel_width(const pb::Job& job) {
+  const Index asked = job.options().panel_width();
+  return std::min({asked > 0 ? asked : job.n() < 48'000 ? 256 : 512, kWidestPanel, job.n()});
+}
+
+pb::Attempt rung(pb::Precision precision, Index panel_width, bool shuffled) {
+  pb::Attempt attempt;
+  attempt.set_precision(precision);
+  attempt.set_panel_width(panel_width);
+  attempt.set_shuffled_columns(shuffled);
+  return attempt;
+}
+
+std::vector<pb::Attempt> rungs_of(const pb::Job& job) {
+  const Index first = first_panel_width(job);
+  const Index smallest = std::min(first, ceil_div(job.n(), kMostSteps)),
+              smaller = std::max(smallest, first / 4);
+  std::vector<pb::Attempt> rungs;
+  if (!job.options().fp64_only()) rungs.push_back(rung(pb::FP32, first, false));
+  rungs.push_back(rung(pb::FP64, first, false));
+  if (smaller < first) rungs.push_back(rung(pb::FP64, smaller, false));
+  rungs.push_back(rung(pb::FP64, smaller, true));
+  rungs.push_back(rung(pb::FP64, smallest, true));
+  return rungs;
+}
+
+}  // namespace
+
+std::optional<pb::Attempt> next_attempt(const pb::Job& job) {
+  const auto rungs = rungs_of(job);
+  const auto climbed = std::ranges::count(job.attempts(), false, &pb::Attempt::reused_factors);
+  if (climbed >= std::ssize(rungs)) return std::nullopt;
+  return rungs[climbed];
+}
+
+bool may_reuse(const pb::Job& job, const pb::Attempt& earlier) {
+  if (job.options().fp64_only() && earlier.precision() != pb::FP64) return false;
+  return job.options().panel_width() == 0 || first_panel_width(job) == earlier.panel_width();
+}
+
+std::optional<Setback> doomed(const pb::Attempt& attempt, const lu::Growth& growth) {
+  const bool low = attempt.precision() == pb::FP32;
+  const double limit = low ? kMostGrowthFp32 : kMostGrowthFp64;
+  if (growth.max_u > limit || growth.max_multiplier > limit) {
+    return Setback{"growth", fmt::format("elements grew during elimination: max|U| = {:.2g}, max|L| = {:.2g}",
+                                         growth.max_u, growth.max_multiplier)};
+  }
+  if (!growth.zero_pivot) return std::nullopt;
+  if (low) return Setback{"ill_conditioned", "a pivot is zero in single precision"};
+  return Setback{"singular", numeric::singular_reason("elimination met an exactly zero pivot"), true};
+}
+
+std::string exhausted_reason(const pb::Job& job) {
+  return fmt::format(
+      "no answer passed the accuracy gate in {} attempts, down to panel width {} with shuffled columns. The "
+      "last: {}",
+      job.attempts_size(), job.attempts().rbegin()->panel_width(), job.attempts().rbegin()->detail());
+}
+
+}  // namespace farsolve::solve

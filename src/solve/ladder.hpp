@@ -1,0 +1,31 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "farsolve/job.pb.h"
+#include "lu/tile.hpp"
+
+// The retry ladder: low precision, FP64, a smaller d, shuffled columns, the smallest d that time allows.
+// It is a function of the job's record alone, so it is bounded across restarts too.
+namespace farsolve::solve {
+
+// Why an attempt gave no answer. `outcome` is one of those that pb::Attempt lists.
+struct Setback {
+  std::string outcome;
+  std::string detail;
+  bool final = false;  // no other attempt could do better
+};
+
+// The precision, panel width and column order to try next, unless the ladder is exhausted.
+std::optional<pb::Attempt> next_attempt(const pb::Job& job);
+
+// Whether the job's options allow it to use factors that an earlier job made.
+bool may_reuse(const pb::Job& job, const pb::Attempt& earlier);
+
+// Whether the elements have grown so that the attempt is not worth finishing.
+std::optional<Setback> doomed(const pb::Attempt& attempt, const lu::Growth& growth);
+
+std::string exhausted_reason(const pb::Job& job);
+
+}  // namespace farsolve::solve

@@ -1,0 +1,87 @@
+#include "solve/ledger.hpp"
+
+#include "solve/wire.hpp"
+
+namespace farsolve::solve {
+namespace {
+
+constexpr Index kMostWinnersInEntry = 32'768;
+
+template <class Message>
+Message parse(const std::string& entry) {
+  Message message;
+  require(message.ParseFromString(entry), "etcd returns what was written");
+  return message;
+}
+
+}  // namespace
+
+Ledger::Ledger(const Services& services, const std::string& job_id)
+    : services_(services), job_(services.jobs.begin_epoch(job_id, services.directory.self().name).value()) {
+  if (job_.attempts().empty() || attempt().outcome() != "running") return;
+  const auto entries = services.jobs.read_log(job_id, epoch()).value();
+  // A record that was restored from the store has no log.
+  if (entries.empty()) {
+    job_.mutable_attempts()->RemoveLast();
+    return;
+  }
+  layout_ = decode(parse<wire::Layout>(entries[0]));
+  checkpoint_.emplace(*layout_);
+  for (entries_ = 1; entries_ < std::ssize(entries); ++entries_) {
+    extend(*checkpoint_, parse<wire::Winners>(entries[entries_]), *layout_);
+  }
+}
+
+void Ledger::start_attempt(const pb::Attempt& attempt, lu::Layout layout) {
+  *job_.add_attempts() = attempt;
+  pb::Progress& progress = *job_.mutable_progress();
+  progress.Clear();
+  progress.set_phase("loading");
+  progress.set_steps(layout.steps());
+  const auto change = [this](pb::Job& stored) { return copy_into(stored); };
+  services_.jobs.write_log(job_.id(), epoch(), 0, encode(layout).SerializeAsString(), change).value();
+  layout_ = std::move(layout);
+  checkpoint_.emplace(*layout_);
+  entries_ = 1;
+}
+
+Status Ledger::commit(const lu::PanelLog& log) {
+  const Index first = checkpoint_->steps();
+  require(log.starts_with(first, checkpoint_->fingerprint(first)), "a checkpoint extends the one before it");
+  const Index end = std::min(log.steps(), first + kMostWinnersInEntry / layout_->panel_width());
+  if (end == first) return capture([this] { save(); });
+
+  const wire::Winners entry = winners_between(log, first, end);
+  const auto written =
+      services_.jobs.write_log(job_.id(), epoch(), entries_, entry.SerializeAsString(), [&](pb::Job& stored) {
+        const Status copied = copy_into(stored);
+        stored.mutable_progress()->set_checkpoint_step(end);
+        return copied;
+      });
+  if (!written) return written.error();
+  ++entries_;
+  extend(*checkpoint_, entry, *layout_);
+  job_.mutable_progress()->set_checkpoint_step(end);
+  return {};
+}
+
+void Ledger::save() {
+  services_.jobs.update_in_epoch(job_.id(), epoch(), [this](pb::Job& stored) { return copy_into(stored); })
+      .value();
+}
+
+Status Ledger::copy_into(pb::Job& stored) const {
+  stored.set_state(job_.state());
+  stored.set_reason(job_.reason());
+  *stored.mutable_progress() = job_.progress();
+  *stored.mutable_attempts() = job_.attempts();
+  *stored.mutable_recoveries() = job_.recoveries();
+  *stored.mutable_timing() = job_.timing();
+  *stored.mutable_traffic() = job_.traffic();
+  if (job_.has_accuracy()) *stored.mutable_accuracy() = job_.accuracy();
+  if (job_.has_result()) *stored.mutable_result() = job_.result();
+  stored.set_result_sha256(job_.result_sha256());
+  return {};
+}
+
+}  // namespace farsolve::solve

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <vector>
+
+#include "core/rpc.hpp"
+#include "lu/placement.hpp"
+#include "solve/wire.hpp"
+
+namespace farsolve::solve {
+
+using lu::WorkerId;
+
+// For calls that take as long as their work does. The coordinator notices a dead worker long before.
+inline constexpr Seconds kUntilDone{3600};
+
+// The workers of one epoch, as one of them sees the others. Counts the bytes that cross between sites.
+class Peers {
+ public:
+  Peers(Rpc& rpc, std::vector<wire::Crewmate> crew, WorkerId self)
+      : rpc_(rpc), crew_(std::move(crew)), self_(self) {}
+
+  Index size() const { return std::ssize(crew_); }
+  WorkerId self() const { return self_; }
+  const wire::Crewmate& operator[](WorkerId worker) const { return crew_.at(worker); }
+  const std::vector<wire::Crewmate>& all() const { return crew_; }
+  Bytes wan_bytes() const { return wan_bytes_; }
+  void count_wan_bytes(Bytes bytes) { wan_bytes_ += bytes; }
+
+  template <class Reply, class Request>
+  Result<With<Reply>> call(WorkerId to, const Request& request, Buffer payload = {}) {
+    count(to, request, payload);
+    auto reply = rpc_.call<Reply>((*this)[to].address(), request, kUntilDone, std::move(payload));
+    if (reply) count(to, reply->message, reply->payload);
+    return reply;
+  }
+
+  template <class Message>
+  void tell(WorkerId to, const Message& message, Buffer payload, Priority priority) {
+    count(to, message, payload);
+    rpc_.tell((*this)[to].address(), message, std::move(payload), priority);
+  }
+
+ private:
+  void count(WorkerId other, const google::protobuf::Message& message, const Buffer& payload) {
+    if ((*this)[other].site() != (*this)[self_].site()) wan_bytes_ += message.ByteSizeLong() + payload.size();
+  }
+
+  Rpc& rpc_;
+  std::vector<wire::Crewmate> crew_;
+  WorkerId self_;
+  Bytes wan_bytes_ = 0;
+};
+
+}  // namespace farsolve::solve

@@ -1,0 +1,118 @@
+#include "solve/plan.hpp"
+
+#include <algorithm>
+#include <map>
+
+#include "core/probe.hpp"
+#include "solve/snapshots.hpp"
+
+namespace farsolve::solve {
+namespace {
+
+constexpr Bytes kDigestBytes = 32;
+
+wire::StoredBlock describe(const store::Holding& holding) {
+  wire::StoredBlock block;
+  block.set_index(holding.id.index);
+  block.set_digest(holding.id.digest);
+  for (const std::string& holder : holding.holders) block.add_holders(holder);
+  return block;
+}
+
+lu::PanelLog longest_history(const Crew& crew, const lu::Layout& layout, lu::PanelLog log) {
+  const auto longest = std::ranges::max_element(
+      crew.remains(), {}, [](const wire::Remains& remains) { return remains.later().rows_size(); });
+  if (!longest->later().rows().empty()) probe("solve.adopted_steps_past_checkpoint");
+  extend(log, longest->later(), layout);
+  return log;
+}
+
+// By tile number.
+std::map<Index, wire::StoredBlock> newest_snapshots(const Services& services, const pb::Job& job,
+                                                    const Crew& crew, const lu::Layout& layout) {
+  std::map<Index, wire::StoredBlock> newest;
+  const auto holdings = services.store.inventory(bucket_name("snapshot", job.id()), crew.names());
+  if (!holdings) return newest;
+  // They are sorted by index, and so by step.
+  for (const store::Holding& holding : holdings.value()) {
+    const auto name = SnapshotName::of(holding.id.index, layout);
+    if (name.attempt == job.attempts_size()) newest[name.tile] = describe(holding);
+  }
+  return newest;
+}
+
+}  // namespace
+
+Input::Input(const Services& services, const pb::Job& job, const Crew& crew) : crew_(crew) {
+  Buffer manifest;
+  std::vector<store::Holding> holdings;
+  side_by_side([&] { manifest = services.store.get_blob(job.matrix().manifest()).value(); },
+               [&] { holdings = services.store.inventory(job.matrix().bucket(), crew.names()).value(); });
+  for (Index part = 0; part < manifest.size() / kDigestBytes; ++part) {
+    parts_.push_back(
+        describe({.id = {.index = part,
+                         .digest = Digest(manifest.view().substr(part * kDigestBytes, kDigestBytes))}}));
+  }
+  for (const store::Holding& holding : holdings) {
+    const Index part = holding.id.index;
+    if (part < std::ssize(parts_) && parts_[part].digest() == holding.id.digest)
+      parts_[part] = describe(holding);
+  }
+}
+
+std::vector<std::vector<lu::SiteId>> Input::sites() const {
+  const auto seats = crew_.seats();
+  std::vector<std::vector<lu::SiteId>> sites;
+  for (const wire::StoredBlock& part : parts_) {
+    auto& of_part = sites.emplace_back();
+    for (const std::string& holder : part.holders()) {
+      if (const auto worker = crew_.find(holder)) of_part.push_back(seats[*worker].site);
+    }
+  }
+  return sites;
+}
+
+std::vector<std::vector<wire::StoredBlock>> Input::readers(const lu::Layout& layout,
+                                                           const lu::Placement& placement) const {
+  std::vector<std::vector<wire::StoredBlock>> readers(crew_.size());
+  for (const wire::StoredBlock& part : parts_) {
+    std::vector<WorkerId> candidates;
+    for (const std::string& holder : part.holders()) {
+      if (const auto worker = crew_.find(holder)) candidates.push_back(*worker);
+    }
+    const bool only_parity = candidates.empty();
+    for (WorkerId worker = 0; only_parity && worker < crew_.size(); ++worker) candidates.push_back(worker);
+
+    const WorkerId first_holder = placement.holders[layout.number({layout.group_of_part()[part.index()], 0})];
+    const WorkerId reader = std::ranges::min(candidates, {}, [&](WorkerId worker) {
+      return std::pair(placement.seats[worker].site != placement.seats[first_holder].site,
+                       readers[worker].size());
+    });
+    readers[reader].push_back(part);
+  }
+  return readers;
+}
+
+Plan plan_recovery(const Services& services, const pb::Job& job, const Crew& crew, const lu::Layout& layout,
+                   const lu::PanelLog& checkpoint) {
+  Plan plan{longest_history(crew, layout, checkpoint)};
+  const auto snapshots = newest_snapshots(services, job, crew, layout);
+
+  std::vector<lu::Remnant> remnants(layout.tiles());
+  for (const auto& [tile, block] : snapshots)
+    remnants[tile].step = SnapshotName::of(block.index(), layout).step;
+  for (WorkerId worker = 0; worker < crew.size(); ++worker) {
+    for (const wire::TileState& tile : crew.remains()[worker].tiles()) {
+      if (!plan.log.starts_with(history_of(tile), tile.fingerprint())) continue;
+      // A worker that was once given up may be back with an older copy.
+      lu::Remnant& best = remnants[tile.number()];
+      if (best.holder ? tile.step() > best.step : tile.step() >= best.step) best = {worker, tile.step()};
+    }
+  }
+  plan.placement = lu::replace_lost(layout, crew.seats(), remnants, plan.log.steps());
+  plan.snapshots.resize(crew.size());
+  for (const auto& [tile, block] : snapshots) plan.snapshots[plan.placement.holders[tile]].push_back(block);
+  return plan;
+}
+
+}  // namespace farsolve::solve

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "lu/placement.hpp"
+#include "solve/crew.hpp"
+
+namespace farsolve::solve {
+
+// Where the parts of a job's matrix are, among a crew.
+class Input {
+ public:
+  Input(const Services& services, const pb::Job& job, const Crew& crew);
+
+  // For each part, the sites that store it, the home copy's first.
+  std::vector<std::vector<lu::SiteId>> sites() const;
+  // For each worker, the parts that it is to read: those on its own disk, for tiles in its own site, if it
+  // can be.
+  std::vector<std::vector<wire::StoredBlock>> readers(const lu::Layout& layout,
+                                                      const lu::Placement& placement) const;
+
+ private:
+  const Crew& crew_;
+  std::vector<wire::StoredBlock> parts_;
+};
+
+// What an epoch starts from.
+struct Plan {
+  lu::PanelLog log;
+  lu::Placement placement;
+  std::vector<std::vector<wire::StoredBlock>> snapshots;  // by worker
+};
+
+// Adopts the longest history that extends the checkpoint, keeps the tiles that lie within it, and finds
+// holders for the rest.
+Plan plan_recovery(const Services& services, const pb::Job& job, const Crew& crew, const lu::Layout& layout,
+                   const lu::PanelLog& checkpoint);
+
+}  // namespace farsolve::solve

@@ -1,0 +1,84 @@
+#include "solve/shift.hpp"
+
+namespace farsolve::solve {
+namespace {
+
+constexpr Seconds kLeastPollInterval{0.25};
+constexpr double kPollsPerSecond = 1000;  // that a coordinator takes from its whole crew
+
+// A crewmate is unreachable once losses have come for this long, none further apart than the second figure.
+constexpr Seconds kTroubleToComplain{6};
+constexpr Seconds kTroubleForgotten{25};
+
+}  // namespace
+
+Shift::Shift(const Services& services, std::shared_ptr<Factors> factors, wire::Prepare plan)
+    : services_(services),
+      plan_(std::move(plan)),
+      factors_(std::move(factors)),
+      peers_(services.rpc, {plan_.crew().begin(), plan_.crew().end()}, plan_.self()),
+      input_(services, peers_, *factors_, plan_),
+      bands_(BandSolver::create(peers_, *factors_, plan_)) {
+  SavedTiles saved;
+  prepared_ = restore_tiles(services, *factors_, plan_, adopt_plan(*factors_, plan_, services), saved);
+  driver_ = std::make_unique<EngineDriver>(services, peers_, *factors_, plan_);
+  snapshotter_ =
+      std::make_unique<Snapshotter>(services, peers_, *factors_, plan_, *driver_, std::move(saved));
+}
+
+Shift::~Shift() {
+  const Shield shield;
+  ending_ = true;
+  driver_->hold(true);
+  changed_.notify();
+  changed_.wait([this] { return handlers_ == 0; });
+  factors_->last_used = now();
+}
+
+void Shift::run(const std::function<void()>& handler) {
+  ++handlers_;
+  const std::shared_ptr<void> leave(nullptr, [this](void*) {
+    --handlers_;
+    if (ending_) changed_.notify();
+  });
+  const auto until_fenced = [this] {
+    changed_.wait([this] { return ending_; });
+    throw Failure(error(Code::fenced, "epoch {} has ended", epoch()));
+  };
+  race({handler, until_fenced}).value();
+}
+
+wire::Pulse Shift::poll(const wire::Poll& request) {
+  snapshotter_->on_poll(request);
+  const Seconds interval = std::max(kLeastPollInterval, Seconds(peers_.size() / kPollsPerSecond));
+  driver_->progress().wait_for(interval, [&] { return driver_->finished() && !request.seen_finished(); });
+
+  const lu::Shard& shard = factors_->shard;
+  wire::Pulse pulse;
+  lu::Growth growth;
+  for (const auto& [id, tile] : shard.tiles) {
+    growth.include(tile.growth);
+    pulse.set_flops(pulse.flops() + shard.layout.flops(id, tile.step));
+  }
+  *pulse.mutable_growth() = encode(growth);
+  *pulse.mutable_later() = winners_since(shard.log, request.known_steps());
+  pulse.set_finished(driver_->finished());
+  pulse.set_wan_bytes(peers_.wan_bytes());
+  for (const auto& [peer, trouble] : troubles_) {
+    if (trouble.last - trouble.first > kTroubleToComplain) pulse.add_unreachable(peer);
+  }
+  return pulse;
+}
+
+void Shift::on_loss(const Address& address) {
+  for (WorkerId peer = 0; peer < peers_.size(); ++peer) {
+    if (peers_[peer].address() != address) continue;
+    driver_->on_loss(peer);
+    const Instant at = services_.runtime.now();
+    Trouble& trouble = troubles_.try_emplace(peer, Trouble{at, at}).first->second;
+    if (at - trouble.last > kTroubleForgotten) trouble.first = at;
+    trouble.last = at;
+  }
+}
+
+}  // namespace farsolve::solve

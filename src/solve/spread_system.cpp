@@ -1,0 +1,110 @@
+#include "solve/spread_system.hpp"
+
+#include <limits>
+
+namespace farsolve::solve {
+
+using numeric::Matrix;
+using numeric::Op;
+using numeric::View;
+
+SpreadSystem::SpreadSystem(Crew& crew, Epoch epoch, const pb::Attempt& attempt, const lu::Layout& layout,
+                           const lu::Placement& placement)
+    : crew_(crew),
+      epoch_(epoch),
+      precision_(attempt.precision()),
+      layout_(layout),
+      bands_(layout, placement.holders),
+      columns_(column_order(attempt, layout.n())) {}
+
+With<wire::InputRead> SpreadSystem::pass(wire::InputPass::Task task, Buffer payload,
+                                         const std::vector<Index>& empty_tiles) {
+  wire::InputPass request;
+  request.set_epoch(epoch_);
+  request.set_task(task);
+  for (WorkerId worker = 0; worker < crew_.size(); ++worker) request.add_workers(worker);
+  assign(request.mutable_empty_tiles(), empty_tiles);
+  return crew_.peers().call<wire::InputRead>(crew_.peers().self(), request, std::move(payload)).value();
+}
+
+numeric::Scaling SpreadSystem::survey() {
+  return numeric::Survey::decode(layout_.n(), pass(wire::InputPass::SURVEY, {}).payload).scaling();
+}
+
+void SpreadSystem::load(const numeric::Scaling& scaling, const std::vector<Index>& empty_tiles) {
+  pass(wire::InputPass::DEAL, encode(scaling), empty_tiles);
+}
+
+lu::Growth SpreadSystem::gather_bands() {
+  wire::GatherBands request;
+  request.set_epoch(epoch_);
+  lu::Growth growth;
+  crew_.each([&](WorkerId worker) {
+    growth.include(decode(crew_.peers().call<wire::Growth>(worker, request).value().message));
+  });
+  return growth;
+}
+
+numeric::RemoteSystem SpreadSystem::as_remote(const numeric::Scaling& scaling, const lu::PanelLog& log) {
+  return with_scalar(precision_, [&]<class T>(T) {
+    return numeric::RemoteSystem{
+        .scaling = scaling,
+        .factor_roundoff = std::numeric_limits<T>::epsilon() / 2,
+        .solve = [this, &log](Op op, View<const double> b) { return solve<T>(op, b, log.winners_since(0)); },
+        .multiply = [this](View<const double> x) { return multiply(x); },
+        .both = side_by_side,
+        .compute = [](const std::function<void()>& work) { offload(Lane::compute, work); }};
+  });
+}
+
+numeric::Products SpreadSystem::multiply(View<const double> x) {
+  const auto reply = pass(wire::InputPass::MULTIPLY, Matrix<double>::copy_of(x).buffer());
+  require(reply.message.parts_size() == std::ssize(layout_.group_of_part()), "every part is read once");
+  const numeric::Products products{Matrix<double>(x.rows, x.cols), Matrix<double>(x.rows, x.cols)};
+  const double* next = reply.payload.as<const double>().data();
+  for (const Index part : reply.message.parts()) {
+    const Index first = part * layout_.rows_per_part(),
+                rows = std::min(layout_.rows_per_part(), x.rows - first);
+    for (const View<double> sums : {products.signed_sum, products.absolute_sum}) {
+      numeric::copy<double>({next, rows, x.cols, rows}, sums.row_range(first, first + rows));
+      next += rows * x.cols;
+    }
+  }
+  return products;
+}
+
+// P·S·Q = L·U, where P puts the winners in order and Q shuffles the columns.
+template <class T>
+Matrix<double> SpreadSystem::solve(Op op, View<const double> b, std::span<const Index> winners) {
+  const std::span<const Index> from = op == Op::plain ? winners : columns_,
+                               to = op == Op::plain ? columns_ : winners;
+  wire::Substitute request;
+  request.set_epoch(epoch_);
+  request.set_solve(solves_++);
+  request.set_adjoint(op == Op::adjoint);
+  request.set_rhs_count(b.cols);
+
+  const Matrix<double> x(b.rows, b.cols);
+  for_each_index(std::ssize(bands_.workers), std::ssize(bands_.workers), [&](Index i) {
+    const WorkerId worker = bands_.workers[i];
+    // Visits the worker's own elements in the order of the payloads.
+    const auto each_element = [&](auto visit) {
+      for (Index band = 0; band < std::ssize(bands_.bands); ++band) {
+        for (Index j = 0; j < b.cols && bands_.owner(band) == worker; ++j) {
+          for (Index p = bands_.bands[band].first; p < bands_.bands[band].end; ++p) visit(p, j);
+        }
+      }
+    };
+    Index count = 0;
+    each_element([&](Index, Index) { ++count; });
+    const Matrix<T> sent(count, 1);
+    each_element([&, next = sent.data](Index p, Index j) mutable { *next++ = T(b(from[p], j)); });
+    const Buffer solved = crew_.peers().call<wire::Done>(worker, request, sent.buffer()).value().payload;
+    require(solved.size() == sent.buffer().size(), "a worker returns its own bands");
+    each_element(
+        [&, next = solved.as<const T>().data()](Index p, Index j) mutable { x(to[p], j) = *next++; });
+  }).value();
+  return x;
+}
+
+}  // namespace farsolve::solve

@@ -1,0 +1,40 @@
+#pragma once
+
+#include "numeric/answer.hpp"
+#include "solve/band_solver.hpp"
+#include "solve/crew.hpp"
+
+namespace farsolve::solve {
+
+// The matrix and its factors, which lie spread over a crew, as the coordinator uses them.
+class SpreadSystem {
+ public:
+  SpreadSystem(Crew& crew, Epoch epoch, const pb::Attempt& attempt, const lu::Layout& layout,
+               const lu::Placement& placement);
+
+  numeric::Scaling survey();
+  // Fills the empty tiles from the input, and tells every worker the scaling.
+  void load(const numeric::Scaling& scaling, const std::vector<Index>& empty_tiles);
+  // Once the factors are finished. Returns the growth inside the steps' diagonal blocks.
+  lu::Growth gather_bands();
+  // After all of the above. `log` and this must outlive the result.
+  numeric::RemoteSystem as_remote(const numeric::Scaling& scaling, const lu::PanelLog& log);
+
+ private:
+  With<wire::InputRead> pass(wire::InputPass::Task task, Buffer payload,
+                             const std::vector<Index>& empty_tiles = {});
+  numeric::Products multiply(numeric::View<const double> x);
+  template <class T>
+  numeric::Matrix<double> solve(numeric::Op op, numeric::View<const double> b,
+                                std::span<const Index> winners);
+
+  Crew& crew_;
+  const Epoch epoch_;
+  const pb::Precision precision_;
+  const lu::Layout& layout_;
+  const BandPlan bands_;
+  const std::vector<Index> columns_;
+  Index solves_ = 0;
+};
+
+}  // namespace farsolve::solve

@@ -1,0 +1,116 @@
+#include "solve/tracker.hpp"
+
+#include <algorithm>
+
+namespace farsolve::solve {
+namespace {
+
+constexpr Index kMostRecoveries = 200;  // in a job's record; later ones replace the last
+constexpr Seconds kLeastStep{0.08};
+constexpr Seconds kRefinement{3};
+// Of the budget for lost work, what is planned for. The rest covers the lag of polls and snapshots.
+constexpr double kPlannedLoss = 0.85;
+
+}  // namespace
+
+Tracker::Tracker(const Services& services, Ledger& ledger, Crew& crew, lu::PanelLog log,
+                 OpenRecoveries& recoveries)
+    : services_(services),
+      ledger_(ledger),
+      crew_(crew),
+      log_(std::move(log)),
+      recoveries_(recoveries),
+      traffic_before_(ledger.job().traffic()),
+      steps_before_(log_.steps()),
+      pulses_(crew.size()) {
+  const lu::Layout& layout = ledger.layout();
+  for (Index number = 0; number < layout.tiles(); ++number) total_flops_ += layout.flops(layout.tile(number));
+}
+
+wire::Poll Tracker::next_poll(WorkerId worker) const {
+  wire::Poll poll;
+  poll.set_epoch(ledger_.epoch());
+  poll.set_seen_finished(pulses_[worker].finished());
+  poll.set_known_steps(log_.steps());
+  poll.set_checkpoint_step(ledger_.checkpoint().steps());
+  poll.set_unsaved_flops_limit(unsaved_flops_limit());
+  return poll;
+}
+
+// A fault costs the time to notice it, and the unsaved arithmetic of the workers that it takes.
+double Tracker::unsaved_flops_limit() const {
+  const Settings& settings = services_.settings;
+  const double seconds =
+      std::max(settings.max_lost_work_s - settings.failure_timeout_s, settings.max_lost_work_s / 4);
+  return kPlannedLoss * seconds * ledger_.job().progress().flops_per_s() / crew_.worst_loss();
+}
+
+void Tracker::on_pulse(WorkerId worker, const wire::Pulse& pulse) {
+  extend(log_, pulse.later(), ledger_.layout());
+  growth_.include(decode(pulse.growth()));
+  pulses_[worker] = pulse;
+  changed_.notify();
+}
+
+void Tracker::start_factoring(bool from_the_start) {
+  const pb::Progress& progress = ledger_.job().progress();
+  if (from_the_start || progress.flops_per_s() == 0) rate_origin_ = {now(), progress.flops()};
+}
+
+bool Tracker::finished() const { return std::ranges::all_of(pulses_, &wire::Pulse::finished); }
+
+void Tracker::record_recovery(const Fault& fault, const std::vector<wire::TileState>& restarted) {
+  const lu::Layout& layout = ledger_.layout();
+  pb::Job& job = ledger_.job();
+  const Index old_step = std::max(job.progress().step(), log_.steps());
+  if (job.recoveries_size() == kMostRecoveries) job.mutable_recoveries()->RemoveLast();
+  recoveries_[job.recoveries_size()] = {fault.at, old_step};
+
+  pb::Recovery& recovery = *job.add_recoveries();
+  double redone = 0;
+  for (const wire::TileState& tile : restarted) {
+    const lu::TileId id = layout.tile(tile.number());
+    redone += layout.flops(id, old_step) - layout.flops(id, tile.step());
+    recovery.set_restored_tiles(recovery.restored_tiles() + (history_of(tile) > 0));
+  }
+  const double rate = job.progress().flops_per_s();
+  recovery.set_cause(fault.cause);
+  recovery.set_resumed_from_step(log_.steps());
+  recovery.set_replayed_tiles(std::ssize(restarted));
+  recovery.set_lost_work_s(fault.unnoticed.count() + (rate > 0 ? redone / rate : 0));
+}
+
+void Tracker::update_record() {
+  pb::Job& job = ledger_.job();
+  double flops = 0;
+  Bytes wan_bytes = crew_.peers().wan_bytes();
+  for (const wire::Pulse& pulse : pulses_) flops += pulse.flops(), wan_bytes += pulse.wan_bytes();
+  job.mutable_traffic()->set_solve_wan_bytes(traffic_before_.solve_wan_bytes() + wan_bytes);
+  const bool one_site =
+      std::ranges::count(crew_.members(), crew_.members()[0].site, &Member::site) == crew_.size();
+  if (!one_site)
+    job.mutable_traffic()->set_wan_rounds(traffic_before_.wan_rounds() + log_.steps() - steps_before_);
+
+  pb::Progress& progress = *job.mutable_progress();
+  if (rate_origin_ && flops > rate_origin_->second && now() > rate_origin_->first) {
+    progress.set_flops_per_s((flops - rate_origin_->second) / (now() - rate_origin_->first).count());
+  }
+  if (finished()) rate_origin_.reset();
+  progress.set_step(log_.steps());
+  progress.set_workers(crew_.size());
+  progress.set_flops(flops);
+  progress.set_fraction(flops / total_flops_);
+  const double arithmetic = progress.flops_per_s() > 0 ? (total_flops_ - flops) / progress.flops_per_s() : 0;
+  const Seconds synchronizations = kLeastStep * (progress.steps() - log_.steps());
+  progress.set_estimated_remaining_s((std::max(Seconds(arithmetic), synchronizations) + kRefinement).count());
+  ledger_.attempt().set_growth(growth_.max_u);
+
+  std::erase_if(recoveries_, [&](const auto& entry) {
+    const auto& [place, open] = entry;
+    if (place >= job.recoveries_size()) return true;
+    job.mutable_recoveries(place)->set_recovery_s((now() - open.fault_at).count());
+    return log_.steps() > open.old_step || finished();
+  });
+}
+
+}  // namespace farsolve::solve

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "solve/crew.hpp"
+#include "solve/ledger.hpp"
+
+namespace farsolve::solve {
+
+// A recovery lasts until the job passes the step that it had reached.
+struct OpenRecovery {
+  Instant fault_at;
+  Index old_step;
+};
+using OpenRecoveries = std::map<Index, OpenRecovery>;  // by place in the job's list
+
+// Follows one epoch through the workers' pulses, and keeps the job's record up to date with them.
+class Tracker {
+ public:
+  Tracker(const Services& services, Ledger& ledger, Crew& crew, lu::PanelLog log, OpenRecoveries& recoveries);
+
+  wire::Poll next_poll(WorkerId worker) const;
+  void on_pulse(WorkerId worker, const wire::Pulse& pulse);
+
+  // The job's healthy rate is measured from here, unless the epoch has tiles to replay.
+  void start_factoring(bool from_the_start);
+  void include(const lu::Growth& growth) { growth_.include(growth); }
+  void wait(const std::function<bool()>& condition) { changed_.wait(condition); }
+  bool finished() const;
+  const lu::PanelLog& log() const { return log_; }
+  const lu::Growth& growth() const { return growth_; }
+
+  // Prices what the fault cost, given the steps at which the tiles that nobody had start again.
+  void record_recovery(const Fault& fault, const std::vector<wire::TileState>& restarted);
+  void update_record();
+
+ private:
+  double unsaved_flops_limit() const;
+
+  const Services& services_;
+  Ledger& ledger_;
+  Crew& crew_;
+  lu::PanelLog log_;
+  OpenRecoveries& recoveries_;
+  const pb::Traffic traffic_before_;
+  const Index steps_before_;
+  double total_flops_ = 0;
+
+  std::vector<wire::Pulse> pulses_;
+  lu::Growth growth_;
+  std::optional<std::pair<Instant, double>> rate_origin_;
+  Signal changed_;
+};
+
+}  // namespace farsolve::solve

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "farsolve/solve.pb.h"
+#include "lu/tile.hpp"
+#include "numeric/scaling.hpp"
+
+// Conversions between the engine's types and the messages.
+namespace farsolve::solve {
+
+namespace wire = pb::solving;
+
+wire::Layout encode(const lu::Layout& layout);
+lu::Layout decode(const wire::Layout& layout);
+
+wire::Growth encode(const lu::Growth& growth);
+lu::Growth decode(const wire::Growth& growth);
+
+// Only the exponents.
+Buffer encode(const numeric::Scaling& scaling);
+numeric::Scaling decode_scaling(const Buffer& bytes);
+
+wire::TileState state_of(const lu::Tile& tile, const lu::Shard& shard);
+inline Index history_of(const wire::TileState& tile) { return tile.step() + tile.retired(); }
+
+wire::Winners winners_between(const lu::PanelLog& log, Index first_step, Index end_step);
+inline wire::Winners winners_since(const lu::PanelLog& log, Index step) {
+  return winners_between(log, std::min(step, log.steps()), log.steps());
+}
+// Appends the steps that the log lacks. The caller knows that both are of one history.
+void extend(lu::PanelLog& log, const wire::Winners& winners, const lu::Layout& layout);
+
+template <class Field, class Range>
+void assign(Field* field, const Range& values) {
+  field->Assign(values.begin(), values.end());
+}
+
+// Calls `body` with a value of the precision's scalar type.
+template <class Body>
+auto with_scalar(pb::Precision precision, Body&& body) {
+  return precision == pb::FP32 ? body(float{}) : body(double{});
+}
+
+inline Bytes scalar_bytes(pb::Precision precision) {
+  return with_scalar(precision, [](auto scalar) { return Bytes(sizeof(scalar)); });
+}
+
+}  // namespace farsolve::solve
