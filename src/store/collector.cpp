@@ -91,7 +91,11 @@ void Collector::collect() {
 }
 
 void Collector::evict(Shelf::Portion portion, Bytes wanted_free) {
-  if (disk_.space().free >= wanted_free) return;
+  if (disk_.space().free >= wanted_free) {
+    short_since_.erase(portion);
+    return;
+  }
+  const bool can_wait = now() - short_since_.try_emplace(portion, now()).first->second < kGrace + kTick;
   std::vector<std::pair<Index, std::string>> oldest_first;
   for (const std::string& bucket : shelf_.buckets()) {
     oldest_first.emplace_back(shelf_.state(bucket)->newest_segment, bucket);
@@ -99,6 +103,8 @@ void Collector::evict(Shelf::Portion portion, Bytes wanted_free) {
   std::ranges::sort(oldest_first);
   for (const auto& [age, bucket] : oldest_first) {
     const auto state = shelf_.state(bucket);
+    // An old cache that was just looked at is waited for, briefly, rather than a newer one evicted.
+    if (state && can_wait && !is_settled(*state) && verdicts_[bucket].retention == Retention::cache) return;
     if (!state || !is_worth_asking(bucket, *state, portion)) continue;
     if (disk_.space().free >= wanted_free) return;
     if (ask(bucket, *state) == Retention::cache && shelf_.drop(bucket, portion, state->version)) {

@@ -39,6 +39,7 @@ class Collector {
   Shelf& shelf_;
   AskRetention retention_;
   std::map<std::string, Verdict> verdicts_;
+  std::map<Shelf::Portion, Instant> short_since_;
   Index workers_ = 1;
   Instant next_routine_ask_{};
   Bytes room_ = 0;

@@ -67,7 +67,13 @@ bool Cover::is_protected(const Roster& roster) const {
 }
 
 bool Cover::needs_repair(const Roster& roster) const {
-  return tolerance() < roster.wanted_tolerance() + ceil_div(roster.slack(), 2) || !has_its_copies(roster);
+  if (!is_protected(roster)) return true;
+  if (tolerance() >= roster.wanted_tolerance() + ceil_div(roster.slack(), 2)) return false;
+  // Slack is worth filling a code's holes for, but not a whole new code.
+  return std::ranges::none_of(codes_, [&](const Code& code) {
+    const Index holders = staying_copies() + Index(code.counted.count());
+    return holders >= roster.width() && holders - code.needed >= roster.wanted_tolerance();
+  });
 }
 
 std::vector<std::string> Cover::holders() const {

@@ -39,7 +39,7 @@ class Cover {
   Index tolerance() const;
   bool has_its_copies(const Roster& roster) const;
   bool is_protected(const Roster& roster) const;
-  // Also true while the block is protected but most of its slack has gone.
+  // Also true while the block is protected but most of its slack has gone and is cheap to restore.
   bool needs_repair(const Roster& roster) const;
 
   std::vector<std::string> holders() const;  // the home copy's first

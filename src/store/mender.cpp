@@ -25,8 +25,7 @@ Mender::Mender(Rpc& rpc, Peers& peers, Fetcher& fetcher, Spreader& spreader)
   });
 }
 
-Status Mender::mend_all(std::vector<BlockId> blocks, const Survey& survey, Pace pace) {
-  std::ranges::stable_sort(blocks, {}, [&](const BlockId& id) { return survey.covers.at(id).tolerance(); });
+Status Mender::mend_all(const std::vector<BlockId>& blocks, const Survey& survey, Pace pace) {
   const Index workers = std::ssize(survey.roster->ring());
   const Index width =
       std::clamp<Index>(pace == Pace::throttled ? workers : 3 * workers, 1, kMostOrdersAtOnce);

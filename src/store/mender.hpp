@@ -14,8 +14,8 @@ class Mender {
 
   Mender(Rpc& rpc, Peers& peers, Fetcher& fetcher, Spreader& spreader);
 
-  // Tries all of `blocks`, which are in `survey`, the weakest first. Returns the last failure.
-  Status mend_all(std::vector<BlockId> blocks, const Survey& survey, Pace pace);
+  // Tries all of `blocks`, which are in `survey`. Returns the last failure.
+  Status mend_all(const std::vector<BlockId>& blocks, const Survey& survey, Pace pace);
 
  private:
   Status order(const BlockId& id, const Survey& survey, Pace pace);

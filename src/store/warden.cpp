@@ -16,7 +16,11 @@ constexpr Seconds kMostBetweenPatrols{600};
 constexpr Seconds kPutGrace{5};
 // An absent worker may be restarting, and come back with all that it had.
 constexpr Seconds kAbsenceGrace{30};
+// A bucket that is being written is looked at when that has stopped for this long.
+constexpr Seconds kQuiet{3};
+constexpr Seconds kRetryAfter{15};
 constexpr Index kBucketsAtOnce = 4;
+constexpr std::size_t kRepairsPerWorker = 8;
 
 std::vector<Member> wardens(const Roster& roster) {
   std::vector<Member> first;
@@ -68,11 +72,11 @@ Warden::Warden(Runtime& runtime, Rpc& rpc, Peers& peers, Shelf& shelf, Mender& m
     on_alert(alert);
     return pb::StoreDone();
   }));
-  services_.push_back(serve<pb::StoreAskProtection>(rpc, [this](const pb::StoreAskProtection&) {
-    // Somebody is looking, so the next answer should know of the buckets that are new.
-    if (listed_at_ && now() - *listed_at_ > kAbsenceGrace) list_is_stale_ = true;
-    return summary();
+  services_.push_back(serve<pb::StoreAskProtection>(rpc, [this](const auto&) { return summary(); }));
+  services_.push_back(rpc.listen<pb::StoreReconsider>([this](const Address&, const auto& hint, Buffer) {
+    if (wards_.contains(hint.bucket())) alerted_.insert(hint.bucket());
   }));
+  for (const std::string& bucket : shelf.buckets()) pieces_told_[bucket] = shelf.state(bucket)->pieces;
   scope_.spawn([this] { raise_alerts(); });
   scope_.spawn([this] { patrol(); });
 }
@@ -83,9 +87,9 @@ void Warden::raise_alerts() {
   std::set<std::string> told;
   for (;; sleep_for(kTick)) {
     if (!alert) {
-      const std::set<std::string> damaged = shelf_.take_damaged();
-      if (damaged.empty()) continue;
-      alert.emplace().mutable_buckets()->Assign(damaged.begin(), damaged.end());
+      const std::set<std::string> changed = take_changes();
+      if (changed.empty()) continue;
+      alert.emplace().mutable_buckets()->Assign(changed.begin(), changed.end());
       told.clear();
     }
     std::vector<Member> untold = wardens(*peers_.roster());
@@ -94,6 +98,23 @@ void Warden::raise_alerts() {
     for (const auto& [warden, reply] : replies) told.insert(warden);
     if (replies.size() == untold.size()) alert.reset();
   }
+}
+
+std::set<std::string> Warden::take_changes() {
+  std::set<std::string> changed = shelf_.take_damaged();
+  for (const std::string& bucket : shelf_.buckets()) {
+    const Shelf::BucketState state = *shelf_.state(bucket);
+    Index& told = pieces_told_[bucket];
+    if (told == state.pieces || now() - state.touched_at < kQuiet) continue;
+    told = state.pieces;
+    changed.insert(bucket);
+  }
+  std::erase_if(pieces_told_, [&](const auto& entry) {
+    if (shelf_.state(entry.first)) return false;
+    changed.insert(entry.first);
+    return true;
+  });
+  return changed;
 }
 
 void Warden::on_alert(const pb::StoreAlert& alert) {
@@ -152,27 +173,33 @@ void Warden::inspect(const std::string& bucket, Ward& ward) {
   }
   const Survey found = survey(peers_, bucket, {});
   ward.protection = summarise(found);
-  const bool all_present = found.answers == std::ssize(found.roster->workers());
-  const Seconds grace = all_present ? kPutGrace : kAbsenceGrace;
+  if (found.answers < std::ssize(found.roster->live())) ward.due = now() + kAbsenceGrace;
+  std::vector<BlockId> overdue = review(found, ward);
+  if (overdue.empty()) return;
 
-  std::map<BlockId, Instant> wanting_since;
+  // The weakest first, and only so many that the next failure is soon taken into account.
+  std::ranges::stable_sort(overdue, {}, [&](const BlockId& id) { return found.covers.at(id).tolerance(); });
+  overdue.resize(std::min(overdue.size(), kRepairsPerWorker * found.roster->workers().size()));
+  if (!mender_.mend_all(overdue, found, Mender::Pace::throttled)) probe("store.repair_failed");
+  for (const BlockId& id : overdue) ward.wants.at(id).tried_at = now();
+  ward.due = now() + kTick;
+}
+
+std::vector<BlockId> Warden::review(const Survey& found, Ward& ward) {
+  const Seconds grace = found.answers == std::ssize(found.roster->workers()) ? kPutGrace : kAbsenceGrace;
+  std::map<BlockId, Want> earlier = std::exchange(ward.wants, {});
   std::vector<BlockId> overdue;
   for (const auto& [id, cover] : found.covers) {
     if (!cover.is_readable() || !cover.needs_repair(*found.roster)) continue;
-    const auto known = ward.wanting_since.find(id);
-    const Instant since = wanting_since[id] = known == ward.wanting_since.end() ? now() : known->second;
-    if (now() - since >= grace) overdue.push_back(id);
-    ward.due = std::min(ward.due.value_or(since + grace), since + grace);
+    const Want want = ward.wants[id] = earlier.try_emplace(id, Want{now()}).first->second;
+    Instant due = want.since + grace;
+    // Slack may be out of reach for long, as when a disk is full.
+    const Seconds pause = cover.is_protected(*found.roster) ? kMostBetweenPatrols : kRetryAfter;
+    if (want.tried_at) due = std::max(due, *want.tried_at + pause);
+    if (due <= now()) overdue.push_back(id);
+    ward.due = std::min(ward.due.value_or(due), due);
   }
-  ward.wanting_since = std::move(wanting_since);
-  if (found.answers < std::ssize(found.roster->live()) && !ward.due) ward.due = now() + kAbsenceGrace;
-  if (overdue.empty()) return;
-
-  const Status mended = mender_.mend_all(std::move(overdue), found, Mender::Pace::throttled);
-  if (!mended) probe("store.repair_failed");
-  // Even a repair that succeeded may have found no room for the slack, so a repeat must not be hasty.
-  for (auto& [id, since] : ward.wanting_since) since = std::max(since, now() + kAbsenceGrace - grace);
-  ward.due = now() + kTick;
+  return overdue;
 }
 
 pb::StoreProtection Warden::summary() const {

@@ -13,17 +13,25 @@ class Warden {
   Warden(Runtime& runtime, Rpc& rpc, Peers& peers, Shelf& shelf, Mender& mender, AskRetention retention);
 
  private:
+  struct Want {
+    Instant since;
+    std::optional<Instant> tried_at;
+  };
   struct Ward {
     std::optional<Instant> due;
     pb::StoreProtection protection;
-    std::map<BlockId, Instant> wanting_since;
+    std::map<BlockId, Want> wants;  // the blocks that need repair
   };
 
   void raise_alerts();
+  // The buckets of which this worker has gained or lost pieces since the last call.
+  std::set<std::string> take_changes();
   void on_alert(const pb::StoreAlert& alert);
   void patrol();
   void list_wards(const Roster& roster);
   void inspect(const std::string& bucket, Ward& ward);
+  // Returns the blocks to repair now, and sets when the others will be due.
+  static std::vector<BlockId> review(const Survey& found, Ward& ward);
   pb::StoreProtection summary() const;
 
   Peers& peers_;
@@ -32,6 +40,7 @@ class Warden {
   AskRetention retention_;
   std::map<std::string, Ward> wards_;
   std::set<std::string> alerted_;
+  std::map<std::string, Index> pieces_told_;
   std::optional<Instant> listed_at_;
   bool list_is_stale_ = true;
   std::vector<Rpc::Registration> services_;

@@ -155,7 +155,6 @@ class Cluster {
     return Retention::keep;
   };
 
- private:
   struct View final : Directory {
     View(Cluster& cluster, std::string name) : cluster(cluster), name(std::move(name)) {}
     const Member& self() const override { return cluster.members_.at(name); }
@@ -169,6 +168,7 @@ class Cluster {
     std::string name;
   };
 
+ private:
   void serve(world::Node& node) {
     const View view(*this, node.name());
     Store store(node.runtime(), node.rpc(), node.disk(), view, Settings{});

@@ -1,0 +1,147 @@
+#include "tests/unit/store/cluster.hpp"
+
+namespace farsolve::store {
+namespace {
+
+bool becomes_protected(Cluster& cluster, Index blocks, Seconds patience = Seconds(120)) {
+  for (const Instant start = now(); now() - start < patience; sleep_for(Seconds(2))) {
+    if (cluster.count_protected("matrix") == blocks) return true;
+  }
+  return false;
+}
+
+std::vector<Digest> digests(const std::vector<Block>& blocks) {
+  std::vector<Digest> result;
+  for (const Block& block : blocks) result.push_back(block.id.digest);
+  return result;
+}
+
+TEST(Repair, LetsOneMinorityAfterAnotherBeLost) {
+  for_seeds_with_upkeep(10, [](Cluster& cluster) {
+    const auto blocks = cluster.fill("matrix", 12);
+    cluster.destroy(cluster.some(7, cluster.inventory("matrix").at(0).holders));
+    ASSERT_TRUE(becomes_protected(cluster, 12));
+    cluster.destroy(cluster.some(4, cluster.inventory("matrix").at(0).holders));
+    EXPECT_TRUE(cluster.can_read(blocks));
+  });
+}
+
+TEST(Repair, RefillsDisksThatComeBackEmptyOrOldBeforeAnyoneNotices) {
+  for_seeds_with_upkeep(10, [](Cluster& cluster) {
+    sleep_for(Seconds(20));
+    const auto old = cluster.world.node("w0003").drive().snapshot();
+    const auto blocks = cluster.fill("matrix", 12);
+    for (const std::string& name : cluster.some(7, {"w0003"})) {
+      cluster.world.node(name).wipe();
+      if (name == "w0003") cluster.world.node(name).drive().roll_back(old);
+      cluster.world.node(name).restart();
+    }
+    ASSERT_TRUE(becomes_protected(cluster, 12, Seconds(25)));
+    cluster.destroy(cluster.some(7, cluster.inventory("matrix").at(0).holders));
+    EXPECT_TRUE(cluster.can_read(blocks));
+  });
+}
+
+TEST(Repair, LeavesAloneAWorkerThatIsBackSoon) {
+  for_seeds_with_upkeep(3, [](Cluster& cluster) {
+    cluster.fill("matrix", 12);
+    sleep_for(Seconds(1));
+    const Probe repaired("store.block_repaired");
+    cluster.world.node("w0005").crash();
+    cluster.member("w0005").live = false;
+    sleep_for(Seconds(20));
+    cluster.world.node("w0005").restart();
+    cluster.member("w0005").live = true;
+    sleep_for(Seconds(60));
+    EXPECT_EQ(repaired.count(), 0);
+  });
+}
+
+TEST(Repair, WidensTheCoverAsTheClusterGrows) {
+  for_seeds(5, {1, 1, 1, 1}, Cluster::Upkeep::on, [](Cluster& cluster) {
+    const auto blocks = cluster.fill("matrix", 8);
+    for (Index i = 0; i < 12; ++i) cluster.add_worker(fmt::format("site{}", i % 4));
+    ASSERT_TRUE(becomes_protected(cluster, 8));
+    cluster.destroy(cluster.some(7, {"w0000", "w0001", "w0002", "w0003"}));
+    EXPECT_TRUE(cluster.can_read(blocks));
+  });
+}
+
+TEST(Repair, EmptiesDrainingWorkers) {
+  for_seeds_with_upkeep(5, [](Cluster& cluster) {
+    const auto blocks = cluster.fill("matrix", 12);
+    const Names leaving = cluster.some(3, cluster.inventory("matrix").at(0).holders);
+    for (const std::string& name : leaving) cluster.member(name).draining = true;
+    const auto is_safe = [&] {
+      return cluster.on(cluster.any(), [&](Store& store) { return store.safe_to_remove(leaving[0]); })
+          .value();
+    };
+    EXPECT_FALSE(is_safe());
+    ASSERT_TRUE(world::eventually(is_safe, Seconds(60)));
+    cluster.destroy(leaving);
+    cluster.destroy(cluster.some(6, cluster.inventory("matrix").at(0).holders));
+    EXPECT_TRUE(cluster.can_read(blocks));
+  });
+}
+
+TEST(Repair, ReplacesWhatScrubbingFindsRotten) {
+  for_seeds_with_upkeep(2, [](Cluster& cluster) {
+    const auto blocks = cluster.fill("matrix", 6);
+    const Names rotten = cluster.some(7);
+    for (const std::string& name : rotten) {
+      for (int i = 0; i < 50; ++i) cluster.world.node(name).drive().flip_random_bit();
+    }
+    sleep_for(Seconds(400));
+    Names sound = cluster.some(14, rotten);
+    sound.erase(sound.begin(), sound.begin() + 7);
+    cluster.destroy(sound);
+    EXPECT_TRUE(cluster.can_read(blocks));
+  });
+}
+
+TEST(Repair, ShowsInTheClustersProtection) {
+  for_seeds_with_upkeep(3, [](Cluster& cluster) {
+    const auto protection = [&] {
+      return cluster.on(cluster.any(), [](Store& s) { return s.protection(); });
+    };
+    cluster.fill("matrix", 12);
+    cluster.destroy(cluster.names("site0"));
+    ASSERT_TRUE(world::eventually([&] { return protection().under_protected == 12; }, Seconds(15)));
+    EXPECT_LT(protection().tolerance, protection().wanted_tolerance);
+    ASSERT_TRUE(becomes_protected(cluster, 12));
+    sleep_for(Seconds(5));
+    const Protection after = protection();
+    EXPECT_TRUE(after.complete);
+    EXPECT_EQ(after.blocks, 12);
+    EXPECT_EQ(after.under_protected, 0);
+    EXPECT_GE(after.tolerance, 5);
+  });
+}
+
+TEST(Protect, RestoresACacheThatLostItsSparesOrSaysThatItIsGone) {
+  for_seeds_with_upkeep(5, [](Cluster& cluster) {
+    const auto blocks = cluster.fill("matrix", 32);
+    const auto protect = [&] {
+      return cluster.on(cluster.any(),
+                        [&](Store& store) { return store.protect("matrix", digests(blocks)); });
+    };
+    cluster.retention = [](const std::string&) { return Retention::cache; };
+    for (world::Node& node : cluster.world.nodes()) node.drive().set_capacity(node.drive().used() * 3 / 2);
+    sleep_for(Seconds(10));
+    ASSERT_EQ(cluster.count_protected("matrix"), 0);
+
+    cluster.retention = [](const std::string&) { return Retention::keep; };
+    const Instant start = now();
+    protect().value();
+    EXPECT_LT(now() - start, Seconds(2));
+    sleep_for(Seconds(20));
+    cluster.destroy(cluster.some(7));
+    EXPECT_TRUE(cluster.can_read(blocks));
+
+    const auto other = [](Store& store) { return store.protect("matrix", {sha256("never put")}); };
+    EXPECT_EQ(cluster.on(cluster.any(), other).error().code, Code::not_found);
+  });
+}
+
+}  // namespace
+}  // namespace farsolve::store
