@@ -1,0 +1,99 @@
+#include <gtest/gtest.h>
+
+#include "tests/unit/lu/table.hpp"
+
+namespace farsolve::lu {
+namespace {
+
+using examples::Dense;
+using numeric::Matrix;
+
+const std::vector<Index> kFourByFour{4, 4, 4, 4};
+
+// max|P·A − L·U| of the unrefined factors, since refinement would hide a bad merge or a stale tile.
+double factor_residual(const Dense& a, const Table& table) {
+  const Layout& layout = table.layout();
+  const Matrix<double> factors = table.factors();
+  const auto l = Matrix<double>::zeros(a.n, a.n), u = Matrix<double>::zeros(a.n, a.n),
+             r = Matrix<double>(a.n, a.n);
+  const auto winners = table.log().winners_since(0);
+  for (Index j = 0; j < a.n; ++j) {
+    for (Index i = 0; i < a.n; ++i) {
+      (i / layout.panel_width() > j / layout.panel_width() ? l : u)(i, j) = factors(i, j);
+      r(i, j) = a(winners[i], j);
+    }
+    l(j, j) = 1;
+  }
+  numeric::subtract_product<double>(r, numeric::Op::plain, l, u);
+  return numeric::max_abs<double>(r);
+}
+
+void expect_factored(const Dense& a, Table& table) {
+  ASSERT_TRUE(table.finish());
+  EXPECT_LT(factor_residual(a, table), 2e-14 * a.n);
+}
+
+TEST(Engine, FactorsRaggedSizesOnUnevenSites) {
+  std::uint64_t seed = 0;
+  for (const std::vector<Index>& sites : {{1}, {1, 1}, {3, 1, 2, 5}, kFourByFour, std::vector<Index>{9, 9}}) {
+    for (const auto& [n, d] :
+         {std::pair<Index, Index>{1, 1}, {2, 1}, {3, 2}, {17, 1}, {64, 64}, {101, 7}, {130, 32}}) {
+      SCOPED_TRACE(fmt::format("n = {}, d = {}, sites of {}", n, d, fmt::join(sites, " ")));
+      const Dense a("random", n, ++seed);
+      Table table(a, d, sites, seed);
+      expect_factored(a, table);
+    }
+  }
+}
+
+TEST(Engine, FactorsTilesThatAreCutIntoChunks) {
+  const Dense a("random", 3400);
+  Table table(a, 900, {2}, 1);
+  expect_factored(a, table);
+}
+
+TEST(Engine, GrowsAtMostThreeTimesAsMuchAsPartialPivoting) {
+  const Dense a("random", 1200);
+  const double partial =
+      numeric::SquareLu<double>(numeric::transposed<double>({a.a.data(), a.n, a.n, a.n})).max_abs_u();
+  for (const Index d : {16, 128}) {
+    Table table(a, d, {16, 16, 16, 16}, d);
+    ASSERT_TRUE(table.finish());
+    EXPECT_LT(numeric::max_abs<double>(table.factors()), 3 * partial) << "d = " << d;
+  }
+}
+
+TEST(Engine, SendsTheWinnersRowsToEachSiteOnceAndMultipliersToNone) {
+  const Dense a("random", 640);
+  Table table(a, 16, {16, 16, 16, 16}, 1);
+  ASSERT_TRUE(table.finish());
+  EXPECT_EQ(table.wan_bytes[Kind::share], 3 * a.n * (a.n - 16) / 2 * 8);
+  EXPECT_EQ(table.wan_bytes[Kind::pivot_rows] + table.wan_bytes[Kind::multipliers], 0);
+}
+
+TEST(Engine, FinishesWhenMessagesAreLost) {
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    const Dense a("random", 90, seed);
+    Table table(a, 6, kFourByFour, seed);
+    table.loss = 0.1;
+    expect_factored(a, table);
+  }
+}
+
+TEST(Engine, ReplaysLostTilesAtAnyStepAndDuringAReplay) {
+  const std::vector<std::vector<WorkerId>> losses{{5}, {0, 1, 2, 3}, {0, 4, 8, 12}, {1, 2, 6, 7, 9, 13, 14}};
+  for (std::uint64_t seed = 0; seed < 120; ++seed) {
+    SCOPED_TRACE(seed);
+    const Dense a("random", 97, seed);
+    Table table(a, 7, kFourByFour, seed);
+    ASSERT_TRUE(table.run_until([&] { return table.log().steps() >= Index(seed % 15); }));
+    table.lose(losses[seed % losses.size()]);
+    Index events = 0;
+    table.run_until([&] { return ++events > Index(20 * seed); });
+    table.lose({15});
+    expect_factored(a, table);
+  }
+}
+
+}  // namespace
+}  // namespace farsolve::lu

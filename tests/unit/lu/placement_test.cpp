@@ -1,0 +1,66 @@
+#include "lu/placement.hpp"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <set>
+
+namespace farsolve::lu {
+namespace {
+
+struct Dealt {
+  Dealt(Index per_site, Index n) {
+    for (SiteId site = 0; site < 4; ++site) seats.insert(seats.end(), per_site, {site});
+    for (Index part = 0; part < n / 16; ++part) copies.push_back({part % 4, (part + 1) % 4});
+    Grid grid(seats);
+    layout = grid.deal(n, 256, 16, copies);
+    placement = grid.place(*layout);
+  }
+
+  SiteId site_of(TileId tile) const { return seats[placement.holders[layout->number(tile)]].site; }
+
+  std::vector<Seat> seats;
+  std::vector<std::vector<SiteId>> copies;
+  std::optional<Layout> layout;
+  Placement placement;
+};
+
+TEST(Placement, IsASquareGridWithEachPartFactoredWhereItIsStored) {
+  const Dealt dealt(64, 64'000);
+  EXPECT_EQ(dealt.layout->groups(), 16);
+  for (Index part = 0; part < std::ssize(dealt.copies); ++part) {
+    const Index group = dealt.layout->group_of_part()[part];
+    EXPECT_EQ(dealt.layout->height(group), 4000);
+    EXPECT_EQ(dealt.site_of({group, part % dealt.layout->steps()}), dealt.copies[part][0]);
+  }
+  EXPECT_EQ(std::set(dealt.placement.holders.begin(), dealt.placement.holders.end()).size(), 256);
+}
+
+TEST(Placement, BalancesRowsEvenWhenAllAreStoredAtOneSite) {
+  Grid grid({{0}, {1}, {1}, {1}});
+  const Layout layout = grid.deal(4000, 256, 10, std::vector<std::vector<SiteId>>(400, {0}));
+  EXPECT_NEAR(layout.height(0), 1000, 40);
+}
+
+TEST(Placement, SpreadsALostSiteOverAllSurvivorsAndMovesNothingElse) {
+  Dealt dealt(4, 32'000);
+  const Layout& layout = *dealt.layout;
+  std::vector<Remnant> remnants(layout.tiles());
+  for (Index number = 0; number < layout.tiles(); ++number) {
+    if (dealt.placement.holders[number] >= 4) remnants[number] = {dealt.placement.holders[number], 60};
+  }
+  for (WorkerId lost = 0; lost < 4; ++lost) dealt.seats[lost].threads = 0;
+  const Placement repaired = replace_lost(layout, dealt.seats, remnants, 60);
+
+  std::vector<double> flops(16);
+  for (Index number = 0; number < layout.tiles(); ++number) {
+    EXPECT_EQ(repaired.holders[number], remnants[number].holder.value_or(repaired.holders[number]));
+    flops[repaired.holders[number]] += layout.flops(layout.tile(number));
+  }
+  const auto [least, most] = std::minmax_element(flops.begin() + 4, flops.end());
+  EXPECT_LT(*most, 1.1 * *least);
+  EXPECT_EQ(*std::max_element(flops.begin(), flops.begin() + 4), 0);
+}
+
+}  // namespace
+}  // namespace farsolve::lu
