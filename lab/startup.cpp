@@ -5,6 +5,8 @@
 #include <cstdlib>
 #include <thread>
 
+#include "client/connection.hpp"
+
 namespace farsolve::lab {
 namespace {
 
@@ -12,6 +14,7 @@ namespace fs = std::filesystem;
 using Clock = std::chrono::steady_clock;
 
 constexpr Seconds kPollInterval{0.02};
+constexpr Seconds kPatienceWithWorker{5};
 
 std::string end_of_log(const fs::path& folder, const std::string& process) {
   constexpr std::size_t kShown = 1500;
@@ -45,21 +48,21 @@ Json start_keeper(const fs::path& folder, const ClusterSpec& spec) {
   }
 }
 
-Status check_view(const fs::path& folder, const std::string& worker, const Json& nodes) {
-  return capture([&] {
-    const Json view =
-        Json::parse(run({"env", "FARSOLVE_CONFIG=" + client_config_file(folder).string(), this_program(),
-                         "cluster", "--json", "--via", worker, "--timeout", "1"}));
-    if (!view.at("quorum")) throw Failure(error(Code::unavailable, "it sees no quorum"));
-    for (const Json& node : nodes) {
-      const auto is_live = [&](const Json& seen) {
-        return seen.at("name") == node.at("name") && seen.at("live");
-      };
-      if (std::ranges::none_of(view.at("nodes"), is_live)) {
-        throw Failure(error(Code::unavailable, "it does not see {}", node.at("name").get<std::string>()));
-      }
-    }
-  });
+// Whether the worker sees a quorum, and all of `nodes` alive.
+Status check_view(const Json& worker, const Json& nodes) {
+  const Result<client::Reply> reply =
+      client::Connection(worker.at("api_address")).exchange({"GET", "/v1/cluster"}, {kPatienceWithWorker});
+  if (!reply) return reply.error();
+  if (reply->status != 200) return error(Code::unavailable, "it answers {}", reply->body);
+  const Json view = Json::parse(reply->body);
+  if (!view.at("quorum")) return error(Code::unavailable, "it sees no quorum");
+  for (const Json& node : nodes) {
+    const std::string name = node.at("name");
+    const auto is_live = [&](const Json& seen) { return seen.at("name") == name && seen.at("live"); };
+    if (std::ranges::none_of(view.at("nodes"), is_live))
+      return error(Code::unavailable, "it does not see {}", name);
+  }
+  return {};
 }
 
 Json running_nodes(const fs::path& folder) {
@@ -76,7 +79,7 @@ void await_readiness(const fs::path& folder, Instant deadline) {
   for (const Json& node : running_nodes(folder)) {
     if (node.at("role") != "worker") continue;
     const std::string name = node.at("name");
-    for (Status view; !(view = check_view(folder, name, running_nodes(folder)));) {
+    for (Status view; !(view = check_view(node, running_nodes(folder)));) {
       if (Clock::now() > deadline) {
         throw Failure(error(Code::unavailable, "{} is not ready in time: {}; see {}", name,
                             view.error().message, log_file(folder, name).string()));
