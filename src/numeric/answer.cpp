@@ -89,13 +89,13 @@ class Search {
       answer_.refinement_steps = std::max(answer_.refinement_steps, std::ssize(refinement.steps()) - 1);
     }
     for (std::size_t k = 0; solved() && k < columns.size(); ++k)
-      judge_load(columns[k], batch[k].best().errors);
+      judge_load(columns[k], batch[k]);
     if (solved()) deliver(columns, batch);
   }
 
   void judge_matrix(const Refinement& probe_case) {
     const Refinement::Step &first = probe_case.steps().front(), &best = probe_case.best();
-    const bool certified = best.errors.residual <= kProbeGoal.target;
+    const bool certified = probe_case.tolerable();
     // The estimates are of the factors' inverse. Refinement shows how much larger the matrix's is.
     if (certified && best.size > first.size) {
       inverse_.scaled *= best.size / first.size;
@@ -139,9 +139,10 @@ class Search {
                        [&](const Refinement::Step& step) { return step.correction <= steps[0].size / 4; });
   }
 
-  void judge_load(Index column, const Errors& errors) {
+  void judge_load(Index column, const Refinement& load) {
+    const Errors& errors = load.best().errors;
     const bool best_possible = sound_ && !system_.low_precision();
-    if (gate_.passes(errors) && (best_possible || errors.unguarded <= kLoadGoal.tolerable)) return;
+    if (gate_.passes(errors) && (best_possible || load.tolerable())) return;
     refuse(Verdict::inaccurate,
            fmt::format("Refinement of right-hand side {} stopped at a backward error of {:.1e} ({:.1e} "
                        "componentwise), which is not accurate enough.",

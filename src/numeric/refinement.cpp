@@ -1,6 +1,7 @@
 #include "numeric/refinement.hpp"
 
 #include <numeric>
+#include <utility>
 
 namespace farsolve::numeric {
 namespace {
@@ -48,12 +49,14 @@ void Refinement::refine(const RemoteSystem& system, const Gate& gate, std::span<
     std::vector<Measurement> measurements = gate.measure(trials);  // r = c − S·y
     system.compute([&] {
       const Index depth = system.low_precision() ? kDirectionBytes / (2 * residuals.buffer().size()) : 0;
+      bool doomed = false;
       for (Index k = 0; k < residuals.cols; ++k) {
         active[k]->record(measurements[k], gate);
-        if (active[k]->finished(patience)) {
-          active[k]->directions_.clear();
-          active[k]->trial_.y = std::move(active[k]->best_y_);
-          active[k] = nullptr;
+        doomed |= system.low_precision() && active[k]->finished(patience) && !active[k]->tolerable();
+      }
+      for (Index k = 0; k < residuals.cols; ++k) {
+        if (doomed || active[k]->finished(patience)) {
+          std::exchange(active[k], nullptr)->settle_on_best();
         } else {
           active[k]->accelerate(std::move(measurements[k].residual), depth);
         }
@@ -117,6 +120,11 @@ void Refinement::accelerate(Vector residual, Index depth) {
   }
 }
 
+void Refinement::settle_on_best() {
+  trial_.y = std::move(best_y_);
+  directions_.clear();
+}
+
 // Whether the last `span` steps halved the measure once each, on average.
 bool Refinement::gaining(double Errors::*measure, Index span) const {
   const Index count = std::ssize(steps_);
@@ -130,8 +138,7 @@ bool Refinement::gaining(double Errors::*measure, Index span) const {
 }
 
 bool Refinement::finished(Index patience) const {
-  const double error = best().errors.*goal_.measure;
-  if (error <= goal_.target || (error <= goal_.tolerable && !gaining(goal_.measure, 1))) return true;
+  if (best().errors.*goal_.measure <= goal_.target || (tolerable() && !gaining(goal_.measure, 1))) return true;
   if (std::ssize(steps_) == kMaxSteps || steps_.back().errors.residual == kInfinity) return true;
   return !gaining(goal_.measure, patience) && !gaining(&Errors::residual, patience);
 }

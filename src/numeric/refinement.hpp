@@ -28,8 +28,10 @@ class Refinement {
   Trial& trial() { return trial_; }
   const Step& best() const { return steps_.at(best_); }
   const std::vector<Step>& steps() const { return steps_; }
+  bool tolerable() const { return best().errors.*goal_.measure <= goal_.tolerable; }
 
   // Takes all of them as far as they will go, with one solve and one product a step between them.
+  // Low-precision factors are of no use if one falls short, so then all stop.
   static void refine(const RemoteSystem& system, const Gate& gate, std::span<Refinement> batch);
 
  private:
@@ -42,6 +44,7 @@ class Refinement {
   void correct(const double* correction);
   void record(const Measurement& measurement, const Gate& gate);
   void accelerate(Vector residual, Index depth);
+  void settle_on_best();
   bool finished(Index patience) const;
   bool gaining(double Errors::*measure, Index span) const;
 
