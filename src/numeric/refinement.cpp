@@ -8,8 +8,12 @@ namespace {
 
 constexpr Index kMaxSteps = 40;
 constexpr Bytes kDirectionBytes = 256 * kMiB;
-// GCR stands still while it finds the few directions in which the factors are far off.
-constexpr Index kLowPrecisionPatience = 4;
+
+// The steps over which progress is judged. GCR stands still while it finds the few directions in which
+// the factors are far off, and the larger n is, the more steps a new factorisation is worth.
+Index patience_for(const RemoteSystem& system) {
+  return system.low_precision() ? std::clamp<Index>(system.n() / 6000, 4, 12) : 1;
+}
 
 double dot(const Vector& a, const Vector& b) {
   return std::transform_reduce(a.begin(), a.end(), b.begin(), 0.0);
@@ -28,7 +32,7 @@ void add_multiple(Vector& y, double factor, const Vector& x) {
 Refinement::Refinement(Trial trial, Goal goal) : trial_(std::move(trial)), goal_(goal), residual_(trial_.c) {}
 
 void Refinement::refine(const RemoteSystem& system, const Gate& gate, std::span<Refinement> batch) {
-  const Index n = system.n(), patience = system.low_precision() ? kLowPrecisionPatience : 1;
+  const Index n = system.n(), patience = patience_for(system);
   std::vector<Refinement*> active;
   for (Refinement& refinement : batch) active.push_back(&refinement);
 
@@ -138,7 +142,8 @@ bool Refinement::gaining(double Errors::*measure, Index span) const {
 }
 
 bool Refinement::finished(Index patience) const {
-  if (best().errors.*goal_.measure <= goal_.target || (tolerable() && !gaining(goal_.measure, 1))) return true;
+  if (best().errors.*goal_.measure <= goal_.target || (tolerable() && !gaining(goal_.measure, 1)))
+    return true;
   if (std::ssize(steps_) == kMaxSteps || steps_.back().errors.residual == kInfinity) return true;
   return !gaining(goal_.measure, patience) && !gaining(&Errors::residual, patience);
 }
