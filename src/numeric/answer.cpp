@@ -88,8 +88,7 @@ class Search {
     for (const Refinement& refinement : batch) {
       answer_.refinement_steps = std::max(answer_.refinement_steps, std::ssize(refinement.steps()) - 1);
     }
-    for (std::size_t k = 0; solved() && k < columns.size(); ++k)
-      judge_load(columns[k], batch[k]);
+    for (std::size_t k = 0; solved() && k < columns.size(); ++k) judge_load(columns[k], batch[k]);
     if (solved()) deliver(columns, batch);
   }
 

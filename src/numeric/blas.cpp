@@ -5,6 +5,10 @@
 #include <tuple>
 #include <utility>
 
+#ifdef __x86_64__
+#include <pmmintrin.h>
+#endif
+
 // Only the threaded builds of OpenBLAS have it.
 extern "C" [[gnu::weak]] int blas_thread_shutdown_();
 
@@ -16,6 +20,24 @@ namespace {
   openblas_set_num_threads(1);
   if (blas_thread_shutdown_ != nullptr) blas_thread_shutdown_();
 }
+
+// Where a matrix's entries decay, FP32 products fall into the subnormal range, which x86 handles in
+// microcode. Beside an equilibrated matrix's rounding errors they are nothing, so they count as zero.
+class FlushSubnormals {
+#ifdef __x86_64__
+ public:
+  FlushSubnormals() { _mm_setcsr(saved_ | _MM_FLUSH_ZERO_ON | _MM_DENORMALS_ZERO_ON); }
+  FlushSubnormals(const FlushSubnormals&) = delete;
+  ~FlushSubnormals() { _mm_setcsr(saved_); }
+
+ private:
+  unsigned saved_ = _mm_getcsr();
+#endif
+};
+struct KeepSubnormals {};
+
+template <Scalar T>
+constexpr bool kSinglePrecision = sizeof(std::abs(T{})) == sizeof(float);
 
 blasint narrow(Index size) {
   require(size >= 0 && std::in_range<blasint>(size), "a dimension fits BLAS's integers");
@@ -45,7 +67,7 @@ auto factor(const T& value) {
 
 template <Scalar T>
 auto routine(auto s, auto d, auto c, auto z) {
-  constexpr int index = (std::floating_point<T> ? 0 : 2) + (sizeof(std::abs(T{})) == 4 ? 0 : 1);
+  constexpr int index = (std::floating_point<T> ? 0 : 2) + (kSinglePrecision<T> ? 0 : 1);
   return std::get<index>(std::tuple(s, d, c, z));
 }
 
@@ -56,6 +78,7 @@ void gemm(T alpha, Op op, In<T> a, In<T> b, T beta, View<T> c) {
   const auto [outer, inner] = op == Op::plain ? std::pair(a.rows, a.cols) : std::pair(a.cols, a.rows);
   require(outer == c.rows && inner == b.rows && b.cols == c.cols, "the shapes of a product agree");
   if (c.rows == 0 || c.cols == 0) return;
+  [[maybe_unused]] const std::conditional_t<kSinglePrecision<T>, FlushSubnormals, KeepSubnormals> mode{};
   if (c.cols == 1 && inner > 0) {
     routine<T>(cblas_sgemv, cblas_dgemv, cblas_cgemv, cblas_zgemv)(
         CblasColMajor, transpose<T>(op), narrow(a.rows), narrow(a.cols), factor(alpha), a.data, leading(a),

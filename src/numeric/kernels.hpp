@@ -10,7 +10,7 @@ namespace farsolve::numeric {
 
 enum class Op { plain, adjoint };
 
-// C -= op(A)·B
+// C -= op(A)·B. In single precision, subnormal numbers may count as zero.
 template <Scalar T>
 void subtract_product(View<T> c, Op op, In<T> a, In<T> b);
 

@@ -114,6 +114,15 @@ TEST(PivotOrder, IsUnchangedByASubnormalColumnScale) {
   EXPECT_EQ(pivot_order<double>(a), order);
 }
 
+TEST(Blas, FlushesSubnormalsOnlyInsideFp32Products) {
+  const auto a = gaussian<float>(9, 9, 1);
+  subtract_product<float>(Matrix<float>::zeros(9, 9), Op::plain, a, a);
+  const auto c = Matrix<double>::zeros(1, 1), tiny = Matrix<double>::zeros(1, 1);
+  tiny(0, 0) = 0x1p-530;
+  subtract_product<double>(c, Op::plain, tiny, tiny);
+  EXPECT_EQ(std::ilogb(c(0, 0)), -1060);
+}
+
 TEST(Blas, LeavesNoThreadsBehind) {
   ASSERT_TRUE(test_kernels());
   const std::filesystem::directory_iterator threads("/proc/self/task");
