@@ -8,7 +8,7 @@ namespace farsolve::control {
 namespace {
 
 constexpr Seconds kProbePatience{1.5};
-constexpr Seconds kPatience{4};
+constexpr Seconds kPatience{2};  // of two changes at once, etcd drops one without a word
 
 template <class Message>
 Message parse(const std::string& bytes) {

@@ -47,7 +47,7 @@ VoterSupervisor::VoterSupervisor(const NodeConfig& config, Rpc& rpc, Disk& disk,
       witness_(rpc, disk, config.name, peers_of(config), has_etcd_log()) {}
 
 void VoterSupervisor::run() {
-  Instant next_complaint = now() + kTick;
+  Instant next_complaint = now() + kComplainEvery / 4;
   for (;; sleep_for(kRetry)) {
     const Status outcome = capture([&] { take_turn(); });
     etcd_.reset();

@@ -28,6 +28,12 @@ bool in_good_standing(const State& state) {
   return state.standing() == State::FOUNDING || state.standing() == State::MEMBER;
 }
 
+// A new etcd asks its peers, in the order of their addresses, whether it has run before, and loses a second
+// on each that is still asking too. So the first has a head start.
+bool is_first_and_unstarted(const State& state) {
+  return state.standing() == State::FOUNDING && state.disk() == state.founders(0);
+}
+
 }  // namespace
 
 Address supervisor_address(const VoterConfig& voter) {
@@ -38,7 +44,7 @@ Address supervisor_address(const VoterConfig& voter) {
 VoterWitness::VoterWitness(Rpc& rpc, Disk& disk, const std::string& self, std::vector<Peer> voters,
                            bool has_etcd_log)
     : rpc_(rpc), disk_(disk), voters_(std::move(voters)), majority_(std::ssize(voters_) / 2 + 1) {
-  std::ranges::sort(voters_, {}, &Peer::name);
+  std::ranges::sort(voters_, {}, &Peer::address);
   me_ = int(std::ranges::find(voters_, self, &Peer::name) - voters_.begin());
   require(me_ < std::ssize(voters_), "a voter is among the voters");
   std::uint64_t voter_list = 0;
@@ -79,6 +85,8 @@ VoterWitness::Verdict VoterWitness::before_starting(bool has_etcd_log) {
 
   // Any majority has a voter that is neither wiped nor rolled back, and that would have objected.
   if (witnesses_of(state_, census) + 1 < majority_) return Verdict::wait;
+  if (state_.standing() == State::FOUNDING && std::ranges::any_of(census, is_first_and_unstarted))
+    return Verdict::wait;
   if (!tick(state_.ticks(me_) + 1, state_.standing())) return Verdict::wait;
   exchange();
   return Verdict::vote;

@@ -54,7 +54,7 @@ class VoterWitness {
 
   Rpc& rpc_;
   Disk& disk_;
-  std::vector<Peer> voters_;  // sorted by name
+  std::vector<Peer> voters_;  // sorted by address
   int me_ = 0;
   Index majority_ = 0;
   pb::VoterState state_;
