@@ -1,6 +1,7 @@
 #include "core/coroutine.hpp"
 
 #include <cxxabi.h>
+#include <sanitizer/asan_interface.h>
 
 #include <boost/context/protected_fixedsize_stack.hpp>
 #include <utility>
@@ -43,26 +44,53 @@ class StackPool {
 thread_local StackPool stack_pool;
 
 struct PooledStack {
-  context::stack_context allocate() { return stack_pool.take(); }
+  Coroutine::Stack* taken;
+
+  context::stack_context allocate() {
+    const context::stack_context stack = stack_pool.take();
+    *taken = {static_cast<char*>(stack.sp) - kStackSize, kStackSize};
+    ASAN_UNPOISON_MEMORY_REGION(taken->bottom, taken->size);
+    return stack;
+  }
   void deallocate(context::stack_context& stack) { stack_pool.give_back(stack); }
 };
+
+// AddressSanitizer has to be told of each change of stack.
+#ifdef __SANITIZE_ADDRESS__
+void leave_for(Coroutine::Stack next) { __sanitizer_start_switch_fiber(nullptr, next.bottom, next.size); }
+void arrive_from(Coroutine::Stack& last) {
+  __sanitizer_finish_switch_fiber(nullptr, &last.bottom, &last.size);
+}
+#else
+void leave_for(Coroutine::Stack) {}
+void arrive_from(Coroutine::Stack&) {}
+#endif
 
 }  // namespace
 
 void Coroutine::resume() {
   if (!std::exchange(started_, true)) {
-    inside_ = context::fiber(std::allocator_arg, PooledStack{}, [this](context::fiber&& outside) {
-      outside_ = std::move(outside);
-      body_();
-      return std::move(outside_);
-    });
+    inside_ =
+        context::fiber(std::allocator_arg, PooledStack{&other_stack_}, [this](context::fiber&& outside) {
+          outside_ = std::move(outside);
+          arrive_from(other_stack_);
+          body_();
+          leave_for(other_stack_);
+          return std::move(outside_);
+        });
   }
   auto& thread_exceptions = *reinterpret_cast<ExceptionState*>(abi::__cxa_get_globals());
   std::swap(thread_exceptions, exceptions_);
+  leave_for(other_stack_);
   inside_ = std::move(inside_).resume();
+  arrive_from(other_stack_);
   std::swap(thread_exceptions, exceptions_);
 }
 
-void Coroutine::yield() { outside_ = std::move(outside_).resume(); }
+void Coroutine::yield() {
+  leave_for(other_stack_);
+  outside_ = std::move(outside_).resume();
+  arrive_from(other_stack_);
+}
 
 }  // namespace farsolve

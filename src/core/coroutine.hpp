@@ -8,6 +8,11 @@ namespace farsolve {
 // A function on a stack of its own, which can stop half way and be continued. Fibers are made of these.
 class Coroutine {
  public:
+  struct Stack {
+    const void* bottom = nullptr;
+    std::size_t size = 0;
+  };
+
   // `body` must not throw, and once started must be run to its end.
   explicit Coroutine(std::function<void()> body) : body_(std::move(body)) {}
   Coroutine(const Coroutine&) = delete;
@@ -26,6 +31,7 @@ class Coroutine {
   std::function<void()> body_;
   boost::context::fiber inside_;
   boost::context::fiber outside_;
+  Stack other_stack_;  // whichever of the two is not running
   ExceptionState exceptions_;
   bool started_ = false;
 };
