@@ -7,8 +7,8 @@
 namespace farsolve::net {
 namespace {
 
-// The kernel doubles it. 32 MiB in flight is 2 Gbit/s at 125 ms.
-constexpr int kBulkSendBuffer = 16 * kMiB;
+// The kernel doubles it, and uses only what is in flight. Half as much held back 2 Gbit/s at 125 ms.
+constexpr int kBulkSendBuffer = 32 * kMiB;
 // What is not yet on the wire stays in our queue, where it is shared between peers and not copied.
 constexpr int kUnsentInKernel = kMiB;
 
