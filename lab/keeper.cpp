@@ -23,12 +23,6 @@ using Clock = std::chrono::steady_clock;
 constexpr int kLookAroundMs = 50;
 constexpr Seconds kPatienceForUp{30};
 
-Descriptor lock_folder(const std::filesystem::path& folder) {
-  Descriptor lock = open_file(folder / "keeper.lock", O_RDWR | O_CREAT);
-  checked(flock(lock.get(), LOCK_EX | LOCK_NB), "be this folder's only keeper");
-  return lock;
-}
-
 Descriptor catch_stop_signals() {
   sigset_t signals;
   sigemptyset(&signals);
@@ -119,6 +113,12 @@ class Keeper {
 };
 
 }  // namespace
+
+Descriptor lock_folder(const std::filesystem::path& folder) {
+  Descriptor lock = open_file(folder / "keeper.lock", O_RDWR | O_CREAT);
+  checked(flock(lock.get(), LOCK_EX | LOCK_NB), "be this folder's only keeper");
+  return lock;
+}
 
 void keep_cluster(const std::filesystem::path& folder) {
   // Inherits a killed voter's etcd, so that it can wait for it too.

@@ -1,11 +1,13 @@
 #include "lab/startup.hpp"
 
 #include <sys/wait.h>
+#include <unistd.h>
 
 #include <cstdlib>
 #include <thread>
 
 #include "client/connection.hpp"
+#include "lab/keeper.hpp"
 
 namespace farsolve::lab {
 namespace {
@@ -32,6 +34,15 @@ void prepare_environment() {
     unsetenv(name);
   // Otherwise each node starts an idle thread for every core of the machine that they all share.
   setenv("OPENBLAS_NUM_THREADS", "1", 0);
+}
+
+// A keeper that is ending answers no more, but holds the folder a little longer.
+void await_free_folder(const fs::path& folder, Instant deadline) {
+  for (; !capture([&] { lock_folder(folder); }); std::this_thread::sleep_for(kPollInterval)) {
+    const Result<Json> answer = ask_keeper(folder, {{"verb", "info"}});
+    if (answer) throw Failure(error(Code::invalid, "a cluster is up in {} already", folder.string()));
+    if (answer.error().code != Code::unavailable || Clock::now() > deadline) throw Failure(answer.error());
+  }
 }
 
 Json start_keeper(const fs::path& folder, const ClusterSpec& spec) {
@@ -98,9 +109,12 @@ Json bring_up(const fs::path& folder, const ClusterSpec& spec, Seconds patience)
   }
   std::error_code problem;
   create_directories(log_file(folder, "keeper").parent_path(), problem);
-  if (problem) throw Failure(error(Code::invalid, "cannot use {}: {}", folder.string(), problem.message()));
+  if (problem || access(folder.c_str(), W_OK) != 0) {
+    throw Failure(error(Code::invalid, "cannot write to {}; choose another folder", folder.string()));
+  }
 
   prepare_environment();
+  await_free_folder(folder, deadline);
   const Json description = start_keeper(canonical(folder), spec);
   const Status ready = capture([&] { await_readiness(folder, deadline); });
   if (!ready) bring_down(folder);
