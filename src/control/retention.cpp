@@ -40,6 +40,9 @@ Retention judge(const BucketName& bucket, const Outcome& seen, const std::string
 
   const auto record = decode<pb::JobRecord>(seen.single(1));
   if (record.has_job() && !has_ended(record.job().state())) return Retention::keep;
+  // Until its ending is on record in the store, a disaster would bring the job back as it was before.
+  const pb::Job& job = record.job();
+  if (!job.input_digest().empty() && job.recorded_state() != job.state()) return Retention::keep;
   if (is_matrix(bucket)) {
     if (is_borrowed(bucket, seen.reads[2]) || is_borrowed(bucket, seen.reads[3])) return Retention::keep;
     return record.has_job() ? of_ended_matrix(record.job(), settings) : Retention::drop;

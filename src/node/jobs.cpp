@@ -144,6 +144,7 @@ Status Jobs::erase(const std::string& id) {
     tombstone.set_user(job.user());
     tombstone.set_state(pb::DELETED);
     tombstone.set_epoch(job.epoch());
+    tombstone.set_input_digest(job.input_digest());
     job = tombstone;
     return {};
   };

@@ -12,7 +12,7 @@ constexpr char kAwaitingRoom[] = "awaiting room";
 constexpr Bytes kRoomForParts = 32 * kMaxPartBytes;
 
 void refuse_if_spent(const pb::Job& job) {
-  if (job.state() == pb::UPLOADING || !job.input_digest().empty()) return;
+  if (job.state() != pb::DELETED && (job.state() == pb::UPLOADING || !job.input_digest().empty())) return;
   throw Failure(error(Code::conflict,
                       "the id {} belongs to a job that was {}, and is never used again; choose another",
                       job.id(), job.state() == pb::DELETED ? "deleted" : "cancelled"));
@@ -134,17 +134,15 @@ std::vector<Member> Uploads::endpoints() const {
   return workers;
 }
 
-Status Uploads::put_matrix_part(const Part& part, std::string home_site) {
+Status Uploads::put_matrix_part(const Part& part, const std::string& home_site) {
   return capture([&] {
     check_shape(part.shape).value();
     const MatrixParts parts{part.shape.n};
     check_index(part, parts.count());
     check_part(part, parts.size(part.index), "A", parts.n, parts.first_row(part.index) * parts.n);
-    if (home_site.empty()) {
-      const std::vector<Member> workers = endpoints();
-      home_site = workers[deal_homes(workers)[part.index % workers.size()]].site;
-    }
-    put_part(part, "matrix", home_site);
+    const std::vector<Member> workers = endpoints();
+    const Member& home = workers[deal_homes(workers)[part.index % workers.size()]];
+    put_part(part, "matrix", home_site.empty() ? home.site : home_site, home.name);
   });
 }
 
@@ -155,11 +153,12 @@ Status Uploads::put_rhs_part(const Part& part) {
     check_index(part, std::ssize(sizes));
     check_part(part, sizes[part.index], "b", part.shape.rhs_count,
                part.index * store::kBlobBlockSize / kNumberBytes);
-    put_part(part, "rhs", {});
+    put_part(part, "rhs", {}, {});
   });
 }
 
-void Uploads::put_part(const Part& part, const std::string& kind, const std::string& home_site) {
+void Uploads::put_part(const Part& part, const std::string& kind, const std::string& home_site,
+                       const std::string& home_worker) {
   members_.quorum().check().value();
   // A hint will do to accept a part, since one too many harms nothing.
   auto job = table_.peek(part.job_id);
@@ -168,8 +167,8 @@ void Uploads::put_part(const Part& part, const std::string& kind, const std::str
     throw Failure(error(Code::conflict, "job {} takes no more parts", part.job_id));
   touch_now_and_then(part.job_id);
 
-  const auto receipt =
-      store_.put({bucket_name(kind, part.job_id), part.index, part.digest}, part.bytes, home_site);
+  const auto receipt = store_.put({bucket_name(kind, part.job_id), part.index, part.digest}, part.bytes,
+                                  home_site, home_worker);
   if (receipt) return explain_wait(job.value(), "");
   if (receipt.error().code != Code::no_space) throw Failure({Code::unavailable, receipt.error().message});
   probe("node.upload_waits_for_disk");

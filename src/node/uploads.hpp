@@ -56,7 +56,7 @@ class Uploads {
   Result<UploadPlan> create(const std::string& id, const Shape& shape, const std::string& matrix_of = {});
 
   // These fail with conflict once the job has been committed. An empty `home_site` follows the plan.
-  Status put_matrix_part(const Part& part, std::string home_site = {});
+  Status put_matrix_part(const Part& part, const std::string& home_site = {});
   // b is cut every store::kBlobBlockSize bytes.
   Status put_rhs_part(const Part& part);
   Result<StoredParts> stored_parts(const std::string& id);
@@ -68,7 +68,8 @@ class Uploads {
   pb::Job open(const std::string& id, const Shape& shape, const std::string& matrix_of);
   pb::StoredMatrix matrix_to_share(const std::string& owner, const Shape& shape);
   std::vector<Member> endpoints() const;
-  void put_part(const Part& part, const std::string& kind, const std::string& home_site);
+  void put_part(const Part& part, const std::string& kind, const std::string& home_site,
+                const std::string& home_worker);
   void touch_now_and_then(const std::string& id);
   void explain_wait(const pb::Job& job, const std::string& reason, const std::string& phase = {});
   pb::Job acknowledge(const pb::Job& upload, const Submission& submission);

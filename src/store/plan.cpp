@@ -75,7 +75,10 @@ class Planner {
       });
       const Workers at_home =
           select(candidates, [&](const Member& w) { return w.site == request_.home_site; });
-      const Member* worker = has_home ? nullptr : choose(request_, at_home, kGoldenRatio);
+      const Workers preferred = select(
+          at_home, [&](const Member& w) { return w.name == request_.home_worker && request_.usable(w); });
+      const Member* worker =
+          has_home ? nullptr : choose(request_, preferred.empty() ? at_home : preferred, kGoldenRatio);
       if (!worker) worker = choose(request_, candidates, has_home ? kRootOfTwo : kGoldenRatio);
       if (!worker) return false;
       assignments_.push_back({worker, Shape{}, !std::exchange(has_home, true)});

@@ -20,6 +20,7 @@ struct PlanRequest {
   std::string home_site;
   // Whether a worker can be counted on, for what it holds and for more.
   std::function<bool(const Member&)> usable;
+  std::string home_worker = {};  // preferred within home_site
 };
 
 // The fewest bytes to add to `held` for full protection with slack. Nothing if too few workers are usable.

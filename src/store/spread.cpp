@@ -92,8 +92,8 @@ class Delivery {
       const auto usable = [&](const Member& worker) {
         return !peers_.is_silent(worker) && !has_refused(worker) && !(shun_slow && peers_.is_slow(worker));
       };
-      const auto assignments =
-          plan({block_.id, block_.bytes.size(), block_.home_site, usable}, expected, *roster_);
+      const auto assignments = plan(
+          {block_.id, block_.bytes.size(), block_.home_site, usable, block_.home_worker}, expected, *roster_);
       if (!assignments) continue;
       if (sent_ > 0 && !assignments->empty()) probe("store.holder_substituted");
       send(*assignments);

@@ -12,6 +12,7 @@ struct Consignment {
   std::optional<std::uint64_t> checksum;
   std::string home_site;
   Placement held;
+  std::string home_worker = {};
 };
 
 // Sends out pieces until a block is fully protected: both put and repair. It only ever adds.

@@ -81,13 +81,15 @@ Status Store::open() {
   return {};
 }
 
-Result<Receipt> Store::put(const BlockId& id, Buffer bytes, const std::string& home_site) {
+Result<Receipt> Store::put(const BlockId& id, Buffer bytes, const std::string& home_site,
+                           const std::string& home_worker) {
   if (id.bucket.empty() || id.bucket.size() > kLongestBucketName || id.digest.size() != kDigestSize) {
     return error(Code::invalid, "a block needs a bucket's name and a SHA-256 digest");
   }
   parts_->eraser.revoke(id);
   const std::string home = home_site.empty() ? parts_->peers.self().site : home_site;
-  const auto outcome = parts_->spreader.spread({.id = id, .bytes = std::move(bytes), .home_site = home});
+  const auto outcome = parts_->spreader.spread(
+      {.id = id, .bytes = std::move(bytes), .home_site = home, .home_worker = home_worker});
   if (!outcome) return outcome.error();
   return outcome->receipt;
 }

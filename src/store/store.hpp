@@ -75,7 +75,9 @@ class Store {
 
   // Returns once whole copies at two sites, and parity that outlives any minority of the workers,
   // are fsynced. `id.digest` is trusted. One copy goes to `home_site` if it can; empty means this one.
-  Result<Receipt> put(const BlockId& id, Buffer bytes, const std::string& home_site = {});
+  // Within that site it goes to `home_worker`, if there is such a one.
+  Result<Receipt> put(const BlockId& id, Buffer bytes, const std::string& home_site = {},
+                      const std::string& home_worker = {});
   // Checked bytes, from this disk, else from `holders`, else from any copy, else from parity.
   Result<Buffer> get(const BlockId& id, const std::vector<std::string>& holders = {});
   // What the workers that answer in time hold of a bucket, sorted. Lists the blocks that can be read.

@@ -1,0 +1,157 @@
+"""The HTTP API as docs/openapi.yaml describes it, without the farsolve client."""
+
+import hashlib
+import http.client
+import json
+import re
+import socket
+import uuid
+from pathlib import Path
+from typing import Any
+
+import jsonschema  # type: ignore[import]
+import numpy as np
+import pytest
+import yaml  # type: ignore[import]
+
+from farsolve_lab import Cluster, Json, wait_until
+
+ROOT = Path(__file__).parents[2]
+SPECIFICATION = yaml.safe_load((ROOT / "docs/openapi.yaml").read_text())
+
+
+def resolved(node: Any) -> Any:
+    """As plain JSON Schema, with references followed and unlisted properties forbidden."""
+    if isinstance(node, list):
+        return [resolved(item) for item in node]
+    if not isinstance(node, dict):
+        return node
+    if "$ref" in node:
+        _, _, kind, name = node["$ref"].split("/")
+        return resolved(SPECIFICATION["components"][kind][name])
+    plain = {key: resolved(value) for key, value in node.items()}
+    if plain.get("nullable"):
+        plain["type"] = [plain["type"], "null"]
+    return plain | ({"additionalProperties": False} if "properties" in plain else {})
+
+
+def digest(data: bytes) -> str:
+    return hashlib.sha256(data).hexdigest()
+
+
+class Api:
+    """One job's requests. Every reply is checked against the specification."""
+
+    def __init__(self, cluster: Cluster) -> None:
+        self.address = cluster.nodes("worker")[0].api_address
+        self.id = uuid.uuid4().hex
+
+    def call(self, method: str, path: str, body: bytes | Json = b"", **values: object) -> tuple[int, Any]:
+        query = "&".join(f"{key}={value}" for key, value in values.items() if "{" + key + "}" not in path)
+        connection = http.client.HTTPConnection(self.address, timeout=120)
+        connection.request(method, path.format(id=self.id, **values) + "?" + query,
+                           body if isinstance(body, bytes) else json.dumps(body))
+        reply = connection.getresponse()
+        responses = resolved(SPECIFICATION["paths"][path][method.lower()]["responses"])
+        kind = reply.headers["Content-Type"]
+        schema = responses["200" if reply.status == 200 else "default"]["content"][kind]["schema"]
+        if kind != "application/json":
+            return reply.status, reply.read()
+        document = json.load(reply)
+        jsonschema.validate(document, schema)
+        return reply.status, document
+
+    def ok(self, method: str, path: str, body: bytes | Json = b"", **values: object) -> Any:
+        status, document = self.call(method, path, body, **values)
+        assert status == 200, document
+        return document
+
+    def put(self, kind: str, part: int, data: bytes, n: int) -> tuple[int, Any]:
+        return self.call("PUT", f"/v1/jobs/{{id}}/{kind}/{{part}}", data, part=part, n=n, sha256=digest(data))
+
+
+@pytest.fixture
+def api(cluster: Cluster) -> Api:
+    return Api(cluster)
+
+
+def test_the_specification_lists_exactly_the_server_s_routes() -> None:
+    served = re.findall(r'\{"([A-Z]+)", "(/v1/[^"]*)"', (ROOT / "src/node/api.cpp").read_text())
+    described = [(method.upper(), path) for path, item in SPECIFICATION["paths"].items()
+                 for method in item if method != "parameters"]
+    assert sorted(served) == sorted(described)
+
+
+def test_a_system_is_solved_as_the_specification_says(api: Api) -> None:
+    a, b = np.random.default_rng(0).standard_normal((70, 70)), np.ones(70)
+    height = api.ok("PUT", "/v1/jobs/{id}", {"n": 70})["rows_per_part"]
+    parts = [a[first:first + height].tobytes() for first in range(0, 70, height)]
+    submission = {"n": 70, "matrix_parts": list(map(digest, parts)), "rhs_parts": [digest(b.tobytes())]}
+    assert api.put("rhs", 0, b.tobytes(), 70)[0] == 200
+    for index, part in enumerate(parts[:-1]):
+        assert api.put("matrix", index, part, 70)[0] == 200
+    assert len(api.ok("GET", "/v1/jobs/{id}/parts")["matrix"]) == len(parts) - 1
+    assert api.call("POST", "/v1/jobs/{id}/commit", submission)[0] == 422
+    assert api.call("GET", "/v1/jobs/{id}/result")[0] == 503
+
+    assert api.put("matrix", len(parts) - 1, parts[-1], 70)[0] == 200
+    api.ok("POST", "/v1/jobs/{id}/commit", submission)
+    wait_until(lambda: api.ok("GET", "/v1/jobs/{id}", wait_s=5)["state"] == "solved", "the answer")
+    assert np.allclose(a @ np.frombuffer(api.ok("GET", "/v1/jobs/{id}/result")), b)
+    assert api.put("matrix", 0, parts[0], 70)[0] == 409
+    assert api.id in [job["id"] for job in api.ok("GET", "/v1/jobs")["jobs"]]
+    api.ok("POST", "/v1/jobs/{id}/cancel")
+    api.ok("DELETE", "/v1/jobs/{id}")
+    assert api.call("GET", "/v1/jobs/{id}")[0] == 404
+
+
+def test_the_cluster_is_described_as_the_specification_says(api: Api) -> None:
+    assert api.ok("GET", "/v1/health")["quorum"]
+    assert len(api.ok("GET", "/v1/cluster")["sites"]) == 4
+    assert api.call("POST", "/v1/workers/{name}/drain", name="nobody")[0] == 404
+    assert api.call("DELETE", "/v1/workers/{name}", name="worker1")[0] == 409
+
+
+def test_the_server_checks_every_part_itself(api: Api) -> None:
+    row = np.ones(4).tobytes()
+    assert api.put("matrix", 0, row, 4)[0] == 404
+    api.ok("PUT", "/v1/jobs/{id}", {"n": 4})
+    assert api.put("matrix", 0, row[:-1], 4)[0] == 400
+    assert api.put("matrix", 4, row, 4)[0] == 400
+    assert api.put("matrix", 0, bytes(20 << 20), 4)[0] == 400
+    assert api.call("PUT", "/v1/jobs/{id}/matrix/{part}", row, part=0, n=4, sha256=digest(b""))[0] == 422
+    status, error = api.put("matrix", 2, np.array([1, np.inf, 1, 1]).tobytes(), 4)
+    assert status == 400 and "row 2, column 1" in error["message"]
+    assert api.ok("GET", "/v1/jobs/{id}/parts") == {"matrix": [], "rhs": []}
+
+
+def test_parts_of_another_order_cannot_be_committed(api: Api) -> None:
+    api.ok("PUT", "/v1/jobs/{id}", {"n": 1})
+    short, long = np.ones(1).tobytes(), np.ones(2).tobytes()
+    assert api.put("matrix", 0, long, 2)[0] == api.put("rhs", 0, short, 1)[0] == 200
+    submission = {"n": 1, "matrix_parts": [digest(long)], "rhs_parts": [digest(short)]}
+    assert api.call("POST", "/v1/jobs/{id}/commit", submission)[0] == 422
+
+
+@pytest.mark.parametrize("body", [
+    b"", b"{", b"[]", b"\xff", b"[" * 100_000, {}, {"n": 0}, {"n": -1}, {"n": 1.5}, {"n": "5"}, {"n": 2**62},
+    {"n": 2**64 - 1}, {"n": 5, "rhs_count": 2**60}, {"n": 5, "matrix_of": 7},
+], ids=lambda body: str(body)[:30])
+def test_a_malformed_document_is_refused(api: Api, body: bytes | Json) -> None:
+    assert api.call("PUT", "/v1/jobs/{id}", body)[0] == 400
+    assert api.call("POST", "/v1/jobs/{id}/commit", body)[0] == 400
+
+
+@pytest.mark.parametrize("message", [
+    b"\x00\x01 nonsense\r\n\r\n",
+    b"GET /v1/jobs/%zz HTTP/1.1\r\n\r\n",
+    b"GET /v1/jobs/a?wait_s=nan HTTP/1.1\r\n\r\n",
+    b"PUT /v1/jobs/a HTTP/1.1\r\nContent-Length: 99999999999999\r\n\r\n",
+    b"PUT /v1/jobs/a HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n",
+], ids=lambda message: str(message)[2:40])
+def test_a_malformed_request_is_refused(api: Api, message: bytes) -> None:
+    host, port = api.address.split(":")
+    with socket.create_connection((host, int(port)), timeout=120) as connection:
+        connection.sendall(message)
+        assert connection.recv(1000).startswith(b"HTTP/1.1 400")
+    api.ok("GET", "/v1/health")

@@ -1,0 +1,101 @@
+"""What clients see while workers are silent, while there is no quorum, and after the voters are lost."""
+
+import os
+import signal
+from collections.abc import Callable
+
+import pytest
+
+from farsolve_lab import Cluster, System, farsolve, wait_until
+
+Example = Callable[..., System]
+NewCluster = Callable[..., Cluster]
+
+
+def test_a_client_finds_its_way_past_dead_and_paused_workers(new_cluster: NewCluster, example: Example) -> None:
+    cluster = new_cluster()
+    system = example("random", 600)
+    cluster.pause("worker1")
+    cluster.kill("worker4")
+    job = cluster.solve(system)
+    assert cluster.run("status", job["id"], via="worker1").code == 3
+    assert cluster.run("status", job["id"], via="worker4", timeout=1).code == 3
+
+
+@pytest.mark.wan
+def test_an_upload_outlives_the_loss_of_a_site(new_cluster: NewCluster, example: Example) -> None:
+    cluster = new_cluster(mbit=100)
+    system = example("random", 3000)
+    client = cluster.start("submit", system.a, system.b, id="job")
+    cluster.watch("job", lambda job: job["state"] == "uploading")
+    cluster.cut("site1")
+    client.wait().checked()
+    cluster.finish("job", system)
+
+
+@pytest.mark.wan
+def test_without_a_quorum_jobs_pause_and_submissions_are_refused(new_cluster: NewCluster, example: Example) -> None:
+    cluster = new_cluster()
+    system, refused = example("random", 300, 1), example("random", 50)
+    cluster.submit(system, id="job", panel_width=1)
+    cluster.cut("site3", "site4")
+    waiting = cluster.start("wait", "job")
+    assert cluster.watch("job", lambda job: job["state"] == "paused")["reason"]
+    for worker in cluster.workers("site1") + cluster.workers("site2"):
+        assert cluster.status("job", via=worker)["state"] == "paused"
+    assert cluster.run("submit", refused.a, refused.b, id="refused").code == 3
+    assert cluster.run("result", "job", "-o", system.x).code == 3
+    assert cluster.run("status", "unknown").code == 3
+    assert not cluster.ask("cluster")["quorum"]
+    assert not system.x.exists() and not waiting.done
+
+    cluster.heal()
+    waiting.wait().checked()
+    cluster.finish("job", system)
+    cluster.solve(refused, id="refused")
+
+
+def test_every_job_is_recovered_after_the_voters_are_lost(new_cluster: NewCluster, example: Example) -> None:
+    cluster = new_cluster()
+    solved, deleted, unfinished = (example("random", 300, seed) for seed in range(3))
+    before = cluster.solve(solved, id="solved")
+    answer = solved.x.read_bytes()
+    cluster.solve(deleted, id="deleted")
+    cluster.ask("delete", "deleted")
+    cluster.submit(unfinished, id="unfinished", panel_width=1)
+    cluster.submit(deleted, id="cancelled")
+    cluster.ask("cancel", "cancelled")
+
+    cluster.wipe(*cluster.voters())
+    assert cluster.watch("unfinished", lambda job: job["state"] == "paused")
+    cluster.restart(*cluster.voters())
+    wait_until(lambda: cluster.ask("cluster")["recovering"], "the workers to notice the new voters")
+    assert cluster.run("submit", deleted.a, deleted.b, id="solved").code == 3
+
+    assert sorted(cluster.ask("recover")["jobs"]) == ["cancelled", "deleted", "solved", "unfinished"]
+    assert cluster.finish("solved", solved) == before
+    assert solved.x.read_bytes() == answer
+    assert cluster.status("cancelled")["state"] == "cancelled"
+    assert cluster.run("submit", deleted.a, deleted.b, id="deleted").code == 4
+    cluster.finish("unfinished", unfinished)
+
+
+def test_a_drained_worker_stops_cleanly_and_is_removed(new_cluster: NewCluster, example: Example) -> None:
+    cluster = new_cluster()
+    system = example("random", 200)
+    job = cluster.solve(system)
+
+    def states() -> dict[str, str]:
+        return {node["name"]: node["state"] for node in cluster.ask("cluster", via="worker1")["nodes"]}
+
+    worker = cluster.node("worker3")
+    second = farsolve("node", config=worker.config)
+    assert second.code == 2 and "another node is using" in second.stderr
+    cluster.ask("drain", worker.name)
+    wait_until(lambda: states()[worker.name] == "drained", "the drain")
+    assert worker.pid
+    os.kill(worker.pid, signal.SIGTERM)
+    wait_until(lambda: states()[worker.name] == "down", "the stop")
+    cluster.ask("remove", worker.name)
+    wait_until(lambda: worker.name not in states(), "the removal")
+    cluster.finish(job["id"], system)

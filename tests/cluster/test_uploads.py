@@ -1,0 +1,164 @@
+"""Bad input, admission, resuming, and matrices that several machines put together."""
+
+import uuid
+from collections.abc import Callable
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from farsolve_lab import Cluster, System, farsolve, wait_until
+from farsolve_lab.processes import peak_resident_bytes
+
+Example = Callable[..., System]
+NewCluster = Callable[..., Cluster]
+A = np.random.default_rng(0).standard_normal((80, 80))
+B = np.ones(80)
+
+
+def new_id() -> str:
+    return uuid.uuid4().hex
+
+
+def spoiled(array: np.typing.ArrayLike, where: tuple[int, ...], value: float) -> np.typing.NDArray[np.float64]:
+    copy = np.array(array, dtype=float)
+    copy[where] = value
+    return copy
+
+
+def sparse_matrix(file: Path, n: int) -> System:
+    """All zeros, in a file that takes no space."""
+    np.lib.format.open_memmap(file / "A.npy", "w+", np.float64, (n, n))  # type: ignore[no-untyped-call]
+    np.save(file / "b.npy", np.ones(n))
+    return System(file)
+
+
+@pytest.mark.parametrize("a, b, complaint", [
+    (A[:, :79], B, "square"),
+    (A[0], B, "square"),
+    (A.reshape(80, 8, 10), B, "shape"),
+    (A[:0, :0], B[:0], "empty"),
+    (A, B[:79], "wrong length"),
+    (A.astype(np.float16), B, "dtype"),
+    (A.astype("U3"), B, "dtype"),
+    (A, np.full(80, 2**53 + 1), "exactly"),
+    (spoiled(A, (71, 5), np.nan), B, "NaN at row 71, column 5"),
+    (np.asfortranarray(spoiled(A, (71, 5), -np.inf)), B, "infinity at row 71, column 5"),
+    (A, spoiled(np.ones((80, 3)), (9, 2), np.nan), "b has a NaN at row 9, column 2"),
+], ids=lambda value: value if isinstance(value, str) else "")
+def test_bad_input_is_explained_and_leaves_the_id_free(cluster: Cluster, scratch: Path, a: np.typing.NDArray[np.float64],
+                                                       b: np.typing.NDArray[np.float64], complaint: str) -> None:
+    bad, job_id = System.of(scratch / "bad", a, b), new_id()
+    reply = cluster.run("solve", bad.a, bad.b, "-o", bad.x, id=job_id, json=True)
+    assert reply.code == 2
+    assert complaint in reply.stderr and complaint in reply.json["error"]
+    assert not bad.x.exists()
+    cluster.solve(System.of(scratch / "good", A.T.copy(), B), id=job_id)
+
+
+@pytest.mark.parametrize("keep, complaint", [(0, "not a .npy"), (40, "truncated"), (-1, "truncated")])
+def test_a_truncated_file_is_refused(cluster: Cluster, scratch: Path, keep: int, complaint: str) -> None:
+    system = System.of(scratch, A, B)
+    system.a.write_bytes(system.a.read_bytes()[:keep])
+    reply = cluster.run("submit", system.a, system.b)
+    assert reply.code == 2 and complaint in reply.stderr
+
+
+@pytest.mark.parametrize("words", [
+    ["submit", "A.npy"], ["submit", "missing.npy", "b.npy"], ["solve", "A.npy", "b.npy"],
+    ["solve", "A.npy", "b.npy", "-o", "no/folder/x.npy"], ["submit", "A.npy", "b.npy", "--id", "a/b"],
+    ["submit", "A.npy", "b.npy", "--panel-width", "0"], ["submit", "A.npy", "b.npy", "--precision", "fp8"],
+    ["list", "--via", "nobody"], ["frobnicate"], ["example", "nothing", "5", "here"],
+], ids=" ".join)
+def test_bad_usage_is_exit_2(cluster: Cluster, scratch: Path, words: list[str]) -> None:
+    System.of(scratch, A, B)
+    reply = cluster.run(*[scratch / word if word.endswith(".npy") else word for word in words], json=True)
+    assert (reply.code, reply.json["exit"]) == (2, 2)
+
+
+def test_a_job_too_large_is_refused_before_the_upload(cluster: Cluster, scratch: Path) -> None:
+    system, job_id = sparse_matrix(scratch, 900_000), new_id()
+    reply = cluster.run("submit", system.a, system.b, id=job_id)
+    assert reply.code == 2
+    assert "too large" in reply.stderr and "needs" in reply.stderr and "workers have" in reply.stderr
+    assert cluster.run("status", job_id).code == 5
+
+
+def test_an_upload_waits_for_disk_space_with_a_reason(new_cluster: NewCluster, example: Example) -> None:
+    cluster = new_cluster(workers=4, settings={"disk_mb": 256})
+    hogs = [cluster.start("upload", example="random", n=4000, id=f"hog{i}").wait().checked() for i in range(3)]
+    system = example("random", 4000)
+    client = cluster.start("solve", system.a, system.b, "-o", system.x, id="late")
+    assert cluster.watch("late", lambda job: "short of space" in job["reason"])["state"] == "uploading"
+    for i, _ in enumerate(hogs):
+        cluster.ask("delete", f"hog{i}")
+    assert "short of space" in client.wait().checked().stderr
+    system.check()
+
+
+def test_a_second_upload_sends_only_what_is_missing(cluster: Cluster, example: Example) -> None:
+    system, job_id = example("random", 500), new_id()
+    half = cluster.ask("upload", system.a, id=job_id, n=500, share="0/2")
+    whole = cluster.ask("upload", system.a, id=job_id, n=500)
+    assert 0 < half["sent"] == whole["parts"] - whole["sent"] < whole["parts"]
+    assert cluster.status(job_id)["state"] == "uploading"
+    cluster.solve(system, id=job_id)
+
+
+@pytest.mark.parametrize("abandoned_n", [200, 199, 400])
+def test_an_abandoned_upload_does_not_taint_the_id(cluster: Cluster, example: Example, abandoned_n: int) -> None:
+    job_id = new_id()
+    cluster.ask("upload", example="random", seed=9, id=job_id, n=abandoned_n, share="0/2")
+    cluster.solve(example("random", 200), id=job_id)
+
+
+def test_several_machines_each_upload_their_own_rows(cluster: Cluster, example: Example, scratch: Path) -> None:
+    system, job_id = example("dam", 500), new_id()
+    for i in range(3):
+        rows = farsolve("rows", n=500, share=f"{i}/3", json=True).checked().json
+        np.save(scratch / f"{i}.npy", np.load(system.a)[rows["first_row"]:rows["end_row"]])
+    for client in [cluster.start("upload", scratch / f"{i}.npy", id=job_id, n=500, share=f"{i}/3") for i in (0, 2)]:
+        client.wait().checked()
+    early = cluster.run("commit", job_id, system.b)
+    assert early.code == 2 and "parts 11-21 of A are missing" in early.stderr
+
+    misaligned = cluster.run("upload", scratch / "1.npy", id=job_id, n=500, first_row=166)
+    assert misaligned.code == 2 and "multiples of 15" in misaligned.stderr
+    cluster.ask("upload", scratch / "1.npy", id=job_id, n=500, first_row=165)
+    cluster.ask("commit", job_id, system.b)
+    job = cluster.finish(job_id, system)
+    assert cluster.ask("commit", job_id, example="dam") == cluster.submit(system, id=job_id) == job
+    assert cluster.run("upload", scratch / "1.npy", id=job_id, n=500, first_row=165).code == 4
+
+
+def test_each_worker_s_machine_generates_the_rows_that_it_will_hold(cluster: Cluster, example: Example,
+                                                                    scratch: Path) -> None:
+    job_id = new_id()
+    pieces = {worker: scratch / f"{worker}.npy" for worker in cluster.workers()}
+    for client in [cluster.start("upload", example="dam", seed=3, id=job_id, n=400, share="home", via=worker,
+                                 rhs_out=piece) for worker, piece in pieces.items()]:
+        client.wait().checked()
+    cluster.ask("commit", job_id, *pieces.values())
+    cluster.finish(job_id, example("dam", 400, 3))
+
+
+def test_rows_uploaded_with_two_contents_are_named(cluster: Cluster) -> None:
+    job_id = new_id()
+    cluster.ask("upload", example="random", seed=1, id=job_id, n=64)
+    cluster.ask("upload", example="random", seed=2, id=job_id, n=64, share="5/20")
+    reply = cluster.run("commit", job_id, example="random")
+    assert reply.code == 4 and "parts 5, 25 of A" in reply.stderr
+
+
+def test_the_client_s_memory_does_not_grow_with_the_matrix(new_cluster: NewCluster, scratch: Path) -> None:
+    cluster, system = new_cluster(workers=1), sparse_matrix(scratch, 10_000)
+    client = cluster.start("upload", system.a, id="big", n=10_000)
+    peaks = []
+
+    def ended() -> bool:
+        peaks.append(peak_resident_bytes(client.process.pid))
+        return client.done
+
+    wait_until(ended, "the upload", 600)
+    client.wait().checked()
+    assert 0 < max(peaks) < 512e6 < system.a.stat().st_size
