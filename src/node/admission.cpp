@@ -61,7 +61,7 @@ Status check_capacity(const Shape& shape, const std::vector<Member>& workers, co
     disk += worker.disk_total;
   }
   if (count == 0) return error(Code::unavailable, "no worker is taking jobs");
-  const Bytes memory_needed = shape.matrix_size();
+  const Bytes memory_needed = solve::memory_needed(shape.n, shape.rhs_count, count);
   const Bytes disk_needed = count * disk_per_worker(shape, count, store);
   if (memory_needed <= memory && disk_needed <= disk) return {};
   return error(

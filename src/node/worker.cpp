@@ -34,6 +34,7 @@ Worker::Worker(Seams seams, NodeConfig config, Bytes memory)
   store_.maintain([this](const std::string& bucket) {
     return control::retention_of(bucket, seams_.etcd, members_.lineage(), config_.settings);
   });
+  solver_.emplace(services());
   dispatcher_.emplace(seams.runtime, table_, members_, config_.settings,
                       [this](const std::string& id) { return run_job(id); });
   scope_.spawn([this] { keep_records_while_coordinator(); });
@@ -50,7 +51,7 @@ solve::Services Worker::services() {
 
 Status Worker::run_job(const std::string& id) {
   spdlog::info("Coordinating job {}", id);
-  const Status outcome = error(Code::unavailable, "this build has no solver");
+  const Status outcome = solve::coordinate(services(), id);
   scope_.spawn([this, id] { records_.secure(table_.get(id).value()).value(); });
   return outcome;
 }

@@ -51,6 +51,7 @@ class Worker {
   Records records_;
   Uploads uploads_;
   Jobs jobs_;
+  std::optional<solve::Worker> solver_;
   std::optional<control::Dispatcher> dispatcher_;
   Scope scope_;
 };
