@@ -21,13 +21,13 @@ struct VoterConfig {
 
 // The [settings] table: the same on every node, and what `local up --set KEY=VALUE` changes.
 struct Settings {
-  Index threads = 1;                // that a worker computes on
-  Index memory_mb = 0;              // that a worker may use; 0 is what its machine or cgroup allows
-  Index disk_mb = 0;                // that a worker may use; 0 is its whole file system
-  double failure_timeout_s = 3.5;   // silence after which a node is given up; a 2 s pause is not a death
-  double max_lost_work_s = 600;     // promise 4
-  double cache_retention_s = 86400; // of a finished job's matrix and factors
-  double upload_expiry_s = 3600;    // after which an untouched upload is collected
+  Index threads = 1;                 // that a worker computes on
+  Index memory_mb = 0;               // that a worker may use; 0 is what its machine or cgroup allows
+  Index disk_mb = 0;                 // that a worker may use; 0 is its whole file system
+  double failure_timeout_s = 3.5;    // silence after which a node is given up; a 2 s pause is not a death
+  double max_lost_work_s = 600;      // promise 4
+  double cache_retention_s = 86400;  // of a finished job's matrix and factors
+  double upload_expiry_s = 3600;     // after which an untouched upload is collected
 };
 
 // A node's TOML file. The keys are the members' names.

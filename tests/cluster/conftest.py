@@ -1,8 +1,10 @@
 """Real clusters for tests: always torn down, with their logs shown when a test fails."""
 
+import functools
 import itertools
 import os
 import shutil
+import subprocess
 import tempfile
 from collections.abc import Callable, Generator, Iterator
 from contextlib import ExitStack, contextmanager
@@ -25,9 +27,16 @@ def pytest_configure(config: pytest.Config) -> None:
     config.addinivalue_line("markers", "wan: needs the privileges to delay, cap or cut links")
 
 
+@functools.cache
+def _missing_privileges() -> bool:
+    """Root in a container may lack them too. Asking the lab instead would let its bugs skip tests."""
+    probe = ["unshare", "--net", "ip", "tuntap", "add", "mode", "tun"]
+    return subprocess.run(probe, capture_output=True).returncode != 0
+
+
 def pytest_runtest_setup(item: pytest.Item) -> None:
-    if item.get_closest_marker("wan") and os.geteuid() != 0:
-        pytest.skip("emulating the links between sites needs root")
+    if item.get_closest_marker("wan") and _missing_privileges():
+        pytest.skip("emulating the links between sites needs root, network namespaces and TUN devices")
 
 
 @pytest.hookimpl(hookwrapper=True)

@@ -1,6 +1,5 @@
 """The bundle needs nothing from a machine but glibc."""
 
-import os
 import shutil
 import subprocess
 from collections.abc import Callable
@@ -34,7 +33,7 @@ def test_a_moved_bundle_solves_with_only_its_own_programs_and_libraries(
         assert all(GLIBC.match(name) or name.startswith("ld-linux") for name in foreign), foreign
 
 
-@pytest.mark.skipif(os.geteuid() != 0, reason="chroot needs root")
+@pytest.mark.wan  # for the privilege to mount
 def test_every_bundled_program_starts_on_a_machine_with_nothing_but_glibc(scratch: Path) -> None:
     make_bundle(scratch / "bundle")
     glibc = subprocess.run(["dpkg", "--listfiles", "libc6"], capture_output=True, text=True, check=True)

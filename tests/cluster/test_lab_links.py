@@ -3,6 +3,8 @@
 import subprocess
 import sys
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 from pathlib import Path
 
 import link_probe
@@ -107,3 +109,11 @@ def test_two_clusters_do_not_share_links(sites: Sites, new_cluster: Callable[...
     other = new_cluster(wan_only=True)
     other.cut("site1")
     sites.assert_loses_exactly(set())
+
+
+def test_clusters_started_at_once_get_addresses_of_their_own(scratch: Path) -> None:
+    with ExitStack() as stack, ThreadPoolExecutor(8) as pool:
+        clusters = [stack.enter_context(Cluster(scratch / str(number))) for number in range(8)]
+        infos = pool.map(lambda cluster: cluster.up(wan_only=True, sites=2).info(), clusters)
+        hosts = {info["hosts"]["site1"]["for_clients"] for info in infos if not info["not_emulated"]}
+    assert len(hosts) == 8
