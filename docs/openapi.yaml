@@ -183,6 +183,13 @@ paths:
           description: The verified result.
           content: {application/octet-stream: {schema: {type: string, format: binary}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/jobs/{id}/timeline:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    get:
+      summary: What each worker computed and transferred for a recent job, as Trace Events for Perfetto.
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
 components:
   parameters:
     id: {name: id, in: path, required: true, schema: {type: string, pattern: "^[A-Za-z0-9._-]{1,100}$"}}

@@ -1,4 +1,4 @@
-// status, wait, result, cancel, delete and list.
+// status, wait, result, timeline, cancel, delete and list.
 
 #include "cli/report.hpp"
 #include "cli/session.hpp"
@@ -34,6 +34,13 @@ void result(Invocation& invocation, const Options& options) {
   report_ending(invocation, job);
 }
 
+void timeline(Invocation& invocation, const Options& options) {
+  client::OutputFile output(options.output);
+  output.write(0, connect(invocation)->call({"GET", client::job_path(options.id) + "/timeline"})->dump());
+  output.publish();
+  print_outcome(invocation, {{"id", options.id}}, fmt::format("open {} in Perfetto\n", options.output));
+}
+
 void cancel(Invocation& invocation, const Options& options) {
   const Json job = connect(invocation)->call({"POST", client::job_path(options.id) + "/cancel"}).value();
   print_outcome(invocation, job, job_report(job));
@@ -61,9 +68,10 @@ void add_job_commands(CLI::App& app, Invocation& invocation) {
   };
   add("status", "Show a job", status);
   add("wait", "Wait until a job has ended", wait);
-  add("result", "Write a solved job's x", result)
-      ->add_option("-o,--output", options->output, "Where")
-      ->required();
+  for (CLI::App* command : {add("result", "Write a solved job's x", result),
+                            add("timeline", "Write what each worker did for a recent job", timeline)}) {
+    command->add_option("-o,--output", options->output, "Where")->required();
+  }
   add("cancel", "Stop a job", cancel);
   add("delete", "Drop a job's data and result; its id stays taken", erase);
   app.add_subcommand("list", "Show all jobs")->callback([&] { list(invocation); });

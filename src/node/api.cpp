@@ -3,6 +3,8 @@
 #include <charconv>
 
 #include "core/parts.hpp"
+#include "node/trace.hpp"
+#include "solve/timeline.hpp"
 
 namespace farsolve::node {
 namespace {
@@ -69,6 +71,7 @@ const std::vector<Api::Route> Api::kRoutes = {
     {"POST", "/v1/jobs/{id}/commit", &Api::commit},
     {"POST", "/v1/jobs/{id}/cancel", &Api::cancel},
     {"GET", "/v1/jobs/{id}/result", &Api::result},
+    {"GET", "/v1/jobs/{id}/timeline", &Api::timeline},
 };
 
 Api::Api(Runtime& runtime, Worker& worker) : worker_(worker), quorum_seen_(runtime.now()), scope_(runtime) {
@@ -198,6 +201,18 @@ HttpReply Api::result(const HttpRequest& request) {
   const pb::Job job = worker_.jobs().solved_job(job_id(request)).value();
   const auto permit = result_memory_.acquire(job.result().size());
   return {200, "application/octet-stream", worker_.jobs().result(job).value(), permit};
+}
+
+HttpReply Api::timeline(const HttpRequest& request) {
+  const auto permit = result_memory_.acquire(kGiB);  // one at a time
+  const auto timelines = solve::collect_timelines(worker_.services(), job_id(request));
+  if (timelines.empty()) {
+    throw Failure(error(Code::not_found, "no worker has a timeline of job {}; they keep their last few",
+                        job_id(request)));
+  }
+  HttpReply reply{200, "application/json", {}, permit};
+  offload(Lane::io, [&] { reply.body = Buffer::copy_of(trace_document(timelines)); });
+  return reply;
 }
 
 }  // namespace farsolve::node

@@ -38,6 +38,7 @@ class Api {
   HttpReply cancel(const HttpRequest&);
   HttpReply erase(const HttpRequest&);
   HttpReply result(const HttpRequest&);
+  HttpReply timeline(const HttpRequest&);
 
   Json read_document(const HttpRequest& request);
 

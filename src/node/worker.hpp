@@ -37,9 +37,9 @@ class Worker {
   Records& records() { return records_; }
   control::Membership& members() { return members_; }
   store::Store& store() { return store_; }
+  solve::Services services();
 
  private:
-  solve::Services services();
   Status run_job(const std::string& id);
   void keep_records_while_coordinator();
 

@@ -50,9 +50,10 @@ lu::PieceId decode(const wire::PieceName& name) {
 }  // namespace
 
 EngineDriver::EngineDriver(const Services& services, Peers& peers, Factors& factors,
-                           const wire::Prepare& plan)
+                           const wire::Prepare& plan, Timeline& timeline)
     : runtime_(services.runtime),
       peers_(peers),
+      timeline_(timeline),
       epoch_(plan.epoch()),
       threads_(services.directory.self().threads),
       engine_(factors.shard, placement_of(plan), peers.self(), arithmetic_of(factors), window_for(factors)),
@@ -79,6 +80,7 @@ void EngineDriver::on_wants(const wire::Wants& wants) {
 
 void EngineDriver::on_piece(const wire::Piece& piece, const Buffer& bytes) {
   ++pieces_received_;
+  timeline_.count_transfer(0, bytes.size());
   engine_.on_piece(decode(piece.name()), bytes);
   wake();
 }
@@ -115,6 +117,7 @@ void EngineDriver::send(const lu::Outbox& outbox) {
   piece.set_epoch(epoch_);
   for (const auto& [to, id, bytes] : outbox.deliveries) {
     encode(id, piece.mutable_name());
+    timeline_.count_transfer(bytes.size(), 0);
     peers_.tell(to, piece, bytes, engine_.urgent(id) ? Priority::urgent : Priority::bulk);
   }
 }
@@ -124,8 +127,9 @@ void EngineDriver::launch_tasks() {
     auto task = stopping_ || held_ ? engine_.next_started_task() : engine_.next_task();
     if (!task) return;
     ++running_;
-    runtime_.offload(Lane::compute, std::move(task->work), [this, done = std::move(task->done)] {
-      done();
+    runtime_.offload(Lane::compute, task->work, [this, task = *task, start_s = timeline_.clock_s()] {
+      timeline_.add(wire::Span::COMPUTE, task.name, task.step, start_s);
+      task.done();
       --running_;
       turn();
     });

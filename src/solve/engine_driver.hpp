@@ -5,13 +5,15 @@
 #include "lu/engine.hpp"
 #include "solve/factors.hpp"
 #include "solve/peers.hpp"
+#include "solve/timeline.hpp"
 
 namespace farsolve::solve {
 
 // Connects the engine to the network and to the compute threads.
 class EngineDriver {
  public:
-  EngineDriver(const Services& services, Peers& peers, Factors& factors, const wire::Prepare& plan);
+  EngineDriver(const Services& services, Peers& peers, Factors& factors, const wire::Prepare& plan,
+               Timeline& timeline);
   // Completes the operations that have started, so that every tile is left at a whole step.
   ~EngineDriver();
 
@@ -38,6 +40,7 @@ class EngineDriver {
 
   Runtime& runtime_;
   Peers& peers_;
+  Timeline& timeline_;
   const Epoch epoch_;
   const Index threads_;
   lu::Engine engine_;

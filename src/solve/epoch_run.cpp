@@ -126,7 +126,7 @@ std::vector<wire::TileState> EpochRun::prepare() {
   assign(common.mutable_crew(), crew_.peers().all());
   assign(common.mutable_holders(), plan_.placement.holders);
   common.set_matrix_bucket(job.matrix().bucket());
-  common.set_snapshot_bucket(bucket_name("snapshot", job.id()));
+  common.set_job_id(job.id());
   const auto parts = input_.readers(ledger_.layout(), plan_.placement);
 
   std::vector<wire::TileState> restarted;

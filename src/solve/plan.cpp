@@ -31,7 +31,7 @@ lu::PanelLog longest_history(const Crew& crew, const lu::Layout& layout, lu::Pan
 std::map<Index, wire::StoredBlock> newest_snapshots(const Services& services, const pb::Job& job,
                                                     const Crew& crew, const lu::Layout& layout) {
   std::map<Index, wire::StoredBlock> newest;
-  const auto holdings = services.store.inventory(bucket_name("snapshot", job.id()), crew.names());
+  const auto holdings = services.store.inventory(snapshot_bucket(job.id()), crew.names());
   if (!holdings) return newest;
   // They are sorted by index, and so by step.
   for (const store::Holding& holding : holdings.value()) {

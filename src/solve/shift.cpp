@@ -12,7 +12,8 @@ constexpr Seconds kTroubleForgotten{25};
 
 }  // namespace
 
-Shift::Shift(const Services& services, std::shared_ptr<Factors> factors, wire::Prepare plan)
+Shift::Shift(const Services& services, std::shared_ptr<Factors> factors, wire::Prepare plan,
+             Timeline& timeline)
     : services_(services),
       plan_(std::move(plan)),
       factors_(std::move(factors)),
@@ -21,7 +22,7 @@ Shift::Shift(const Services& services, std::shared_ptr<Factors> factors, wire::P
       bands_(BandSolver::create(peers_, *factors_, plan_)) {
   SavedTiles saved;
   prepared_ = restore_tiles(services, *factors_, plan_, adopt_plan(*factors_, plan_, services), saved);
-  driver_ = std::make_unique<EngineDriver>(services, peers_, *factors_, plan_);
+  driver_ = std::make_unique<EngineDriver>(services, peers_, *factors_, plan_, timeline);
   snapshotter_ =
       std::make_unique<Snapshotter>(services, peers_, *factors_, plan_, *driver_, std::move(saved));
 }

@@ -57,7 +57,7 @@ wire::Prepared restore_tiles(const Services& services, Factors& factors, const w
   const lu::Layout& layout = factors.shard.layout;
   for_each_index(plan.snapshots_size(), kBlocksInFlight, [&](Index i) {
     const wire::StoredBlock& block = plan.snapshots(i);
-    const store::BlockId id{plan.snapshot_bucket(), block.index(), block.digest()};
+    const store::BlockId id{snapshot_bucket(plan.job_id()), block.index(), block.digest()};
     const lu::TileId tile = layout.tile(SnapshotName::of(block.index(), layout).tile);
     const bool needed = std::ranges::binary_search(missing, tile);
     if (!needed || restore(services, factors, factors.shard.tiles.at(tile), id, block)) saved[tile] = id;
@@ -149,7 +149,7 @@ Status Snapshotter::save(lu::Tile& tile) {
     tile.busy = false;
     driver_.wake();
   }
-  store::BlockId id{plan_.snapshot_bucket(), name.index(factors_.shard.layout)};
+  store::BlockId id{snapshot_bucket(plan_.job_id()), name.index(factors_.shard.layout)};
   offload(Lane::io, [&] { id.digest = sha256(bytes.view()); });
 
   // Only committed steps are sure to be part of every later history.

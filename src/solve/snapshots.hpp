@@ -9,6 +9,8 @@
 // across tiles, and nothing stops for it. Each worker saves single tiles as its unsaved work grows.
 namespace farsolve::solve {
 
+inline std::string snapshot_bucket(const std::string& job_id) { return bucket_name("snapshot", job_id); }
+
 // What a snapshot's block index says about it.
 struct SnapshotName {
   Index attempt;

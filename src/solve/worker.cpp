@@ -1,3 +1,4 @@
+#include <deque>
 #include <map>
 
 #include "core/probe.hpp"
@@ -12,6 +13,7 @@ constexpr Seconds kOrphaned{60};
 constexpr Seconds kTidyInterval{5};
 // Earlier jobs' factors stay as long as they raise a worker's peak memory by no more than this.
 constexpr Bytes kCacheAllowance = 96 * kMiB;
+constexpr Index kTimelinesKept = 4;
 
 }  // namespace
 
@@ -38,17 +40,30 @@ class Worker::State {
       if (!shift) throw Failure(error(Code::fenced, "{} is not in epoch {}", name(), epoch_of(request)));
       heard_ = now();
       With<Reply> reply;
+      const double start_s = timelines_.back().clock_s();
       shift->run([&] { reply = handler(*shift, request, payload); });
+      if (const auto name = span_name(request); !name.empty())
+        timelines_.back().add(wire::Span::REQUESTS, name, 0, start_s);
       return reply;
     });
   }
 
   static Epoch epoch_of(const wire::Contribute& request) { return request.solve().epoch(); }
   static Epoch epoch_of(const auto& request) { return request.epoch(); }
+  static std::string span_name(const wire::InputPass& pass) {
+    return std::array{"survey", "load", "residual"}[pass.task()];
+  }
+  static std::string span_name(const wire::GatherBands&) { return "gather bands"; }
+  static std::string span_name(const wire::Substitute&) { return "triangular solves"; }
+  static std::string span_name(const auto&) { return {}; }
   Shift* shift_of(Epoch epoch) const { return shift_ && shift_->epoch() == epoch ? shift_.get() : nullptr; }
   const std::string& name() const { return services_.directory.self().name; }
 
   void serve_control() {
+    serve<wire::GetTimeline, wire::Timeline>([this](const auto& request, Buffer) {
+      const auto timeline = std::ranges::find(timelines_, request.job_id(), &Timeline::job_id);
+      return With{timeline == timelines_.end() ? wire::Timeline() : timeline->recorded()};
+    });
     serve<wire::FindFactors, wire::FoundFactors>(
         [this](const auto& request, Buffer) { return With{find(request)}; });
     serve<wire::Fence, wire::Remains>([this](const auto& request, Buffer) { return With{fence(request)}; });
@@ -162,13 +177,18 @@ class Worker::State {
     if (!factors_.contains(id))
       factors_[id] = std::make_shared<Factors>(plan.attempt(), plan.matrix(), decode(plan.layout()));
     make_room(*factors_[id], plan);
+    if (timelines_.empty() || timelines_.back().job_id() != plan.job_id())
+      timelines_.emplace_back(services_.runtime, plan.job_id());
+    if (std::ssize(timelines_) > kTimelinesKept) timelines_.pop_front();
 
     // Restoring snapshots takes a while, and must not hold up a later epoch.
     const auto until_fenced = [&] {
       entered_.wait([&] { return epoch_ != plan.epoch(); });
       throw Failure(error(Code::fenced, "epoch {} has ended", plan.epoch()));
     };
-    race({[&] { shift_ = std::make_unique<Shift>(services_, factors_[id], plan); }, until_fenced}).value();
+    race({[&] { shift_ = std::make_unique<Shift>(services_, factors_[id], plan, timelines_.back()); },
+          until_fenced})
+        .value();
     heard_ = now();
     return shift_->prepared();
   }
@@ -212,6 +232,7 @@ class Worker::State {
 
   const Services services_;
   std::map<std::uint64_t, std::shared_ptr<Factors>> factors_;
+  std::deque<Timeline> timelines_;
   std::unique_ptr<Shift> shift_;
   Epoch epoch_ = 0;
   Instant heard_{};

@@ -1,0 +1,13 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "solve/wire.hpp"
+
+namespace farsolve::node {
+
+// A job's timelines in the Trace Event format, which Perfetto opens. Gaps in a compute track are waiting.
+std::string trace_document(const std::vector<solve::wire::Timeline>& timelines);
+
+}  // namespace farsolve::node
