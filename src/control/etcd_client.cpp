@@ -11,10 +11,10 @@
 namespace farsolve::control {
 namespace {
 
-constexpr Seconds kPatience{4.5};     // for a whole call: it outlasts most elections
-constexpr Seconds kHedgeAfter{0.5};   // of one voter's silence, the next is asked as well
-constexpr Seconds kShunFor{5};        // a voter that failed is asked last
-constexpr Seconds kBetweenLaps{0.1};  // when all refuse
+constexpr Seconds kPatience{4.5};    // for a whole call: it outlasts most elections
+constexpr Seconds kHedgeAfter{0.5};  // of one voter's silence, the next is asked as well
+constexpr Seconds kShunFor{5};       // a voter that failed is asked last
+constexpr Seconds kRetryAfter{0.2};  // once all have failed: an election must not be met by a storm
 constexpr Seconds kProbePatience{1};
 
 class EtcdClient final : public KeyValue {
@@ -93,6 +93,7 @@ class EtcdClient final : public KeyValue {
     for (std::size_t turn = 0; now() < deadline; ++turn) {
       const std::size_t asked = order[turn % order.size()];
       call.patience = std::max<Seconds>(deadline - now(), kProbePatience);
+      const Instant asked_at = now();
       send(asked, call, inbox);
       inbox->arrived.wait_for(std::min<Seconds>(kHedgeAfter, deadline - now()),
                               [&] { return !inbox->replies.empty(); });
@@ -109,7 +110,7 @@ class EtcdClient final : public KeyValue {
       }
       probe("control.voter_failed_over");
       shunned_until_[asked] = now() + kShunFor;
-      if ((turn + 1) % order.size() == 0) sleep_for(kBetweenLaps);
+      if (turn + 1 >= order.size()) sleep_for(std::max<Seconds>(asked_at + kRetryAfter - now(), Seconds(0)));
     }
     return error(Code::unavailable,
                  "The voters have no quorum that this worker can reach ({}). Try again later.", complaint);

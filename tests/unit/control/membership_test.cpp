@@ -140,6 +140,17 @@ TEST_P(Members, ThreeSitesKeepTheQuorumAndTwoDoNot) {
   });
 }
 
+TEST_P(Members, VotersWithoutALeaderAreNotStormed) {
+  cluster.run([&] {
+    for (int i = 0; i < 4; ++i)
+      world.partition({cluster.etcd.voters()[i]->name()}, {"voter5", "voter6", "voter7", "voter8"});
+    sleep_for(Seconds(10));
+    const Index before = cluster.etcd.calls();
+    sleep_for(Seconds(10));
+    EXPECT_LT(cluster.etcd.calls() - before, 8 * 10 * 15);
+  });
+}
+
 TEST(MembersAtScale, AnIdleWorkerCallsEtcdAboutOnceASecondAndALostSiteIsNoticedAsAWhole) {
   Cluster cluster(1, 64);
   cluster.run([&] {

@@ -92,6 +92,21 @@ TEST_F(RetentionPolicy, ARebuiltEtcdIsNotBelievedUntilItIsReconciled) {
   });
 }
 
+TEST_F(RetentionPolicy, AJobWhoseEndWasLostWithEtcdRunsAgain) {
+  cluster.run([&] {
+    solve("j");
+    const std::string holder = cluster.coordinator();
+    for (const std::string& name : cluster.names) {
+      if (name != holder) cluster.world.node(name).crash();
+    }
+    cluster.etcd.rebuild();
+    ASSERT_TRUE(eventually([&] { return cluster.members(holder).quorum().recovering; }));
+    cluster.on(holder, [](Worker& worker) { return worker.jobs.restore(job_named("j")); }).value();
+    cluster.on(holder, [](Worker& worker) { return worker.jobs.finish_recovery(); }).value();
+    EXPECT_TRUE(cluster.reaches(holder, "j", pb::SOLVED));
+  });
+}
+
 TEST_F(RetentionPolicy, ADamagedLineageFileDoesNotHoldUpTheCluster) {
   cluster.run([&] {
     Node& node = cluster.world.node("b1");
