@@ -1,0 +1,203 @@
+"""Real etcd under the voters' supervisors, with clients solving systems throughout."""
+
+import itertools
+import json
+import shutil
+import subprocess
+import threading
+import tomllib
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from pathlib import Path
+
+import pytest
+
+from farsolve_lab import Cluster, Json, System, wait_until
+
+UNAVAILABLE = 3
+TAKEN = 4
+NO_SUCH_JOB = 5
+
+NewCluster = Callable[..., Cluster]
+Example = Callable[..., System]
+
+
+def etcd_status(cluster: Cluster, voter: str) -> Json | None:
+    """Asks etcd itself, not the service."""
+    node = cluster.node(voter)
+    voters = tomllib.loads(Path(node.config).read_text())["voters"]
+    address = next(entry["client_address"] for entry in voters if entry["name"] == voter)
+    command = ["etcdctl", "--endpoints", address, "--command-timeout=1s", "endpoint", "status", "-w", "json"]
+    reply = subprocess.run(cluster.inside(node.site, command), capture_output=True, text=True)
+    return json.loads(reply.stdout)[0]["Status"] if reply.returncode == 0 else None
+
+
+def voting(cluster: Cluster, voter: str) -> Json:
+    def met() -> Json | None:
+        status = etcd_status(cluster, voter)
+        return status if status and status.get("leader") and not status.get("isLearner") else None
+
+    return wait_until(met, f"{voter} to vote")
+
+
+def member_ids(cluster: Cluster) -> dict[str, int]:
+    """Waits until all vote, in one cluster."""
+    headers = {voter: voting(cluster, voter)["header"] for voter in cluster.voters()}
+    assert len({header["cluster_id"] for header in headers.values()}) == 1
+    return {voter: header["member_id"] for voter, header in headers.items()}
+
+
+def replaced(cluster: Cluster, before: dict[str, int]) -> set[str]:
+    return {voter for voter, member in member_ids(cluster).items() if member != before[voter]}
+
+
+def leader(cluster: Cluster) -> str:
+    names = {member: voter for voter, member in member_ids(cluster).items()}
+    return names[voting(cluster, "voter1")["leader"]]
+
+
+def wait_for_revisions(cluster: Cluster, voter: str, count: int) -> None:
+    """The workers' heartbeats make about ten a second."""
+    goal = voting(cluster, voter)["header"]["revision"] + count
+    wait_until(lambda: voting(cluster, voter)["header"]["revision"] >= goal, f"{count} more writes")
+
+
+class Clients:
+    """Each solves its system again and again under new ids, and remembers what it was told."""
+
+    def __init__(self, cluster: Cluster) -> None:
+        self.cluster = cluster
+        self.results: dict[str, str] = {}
+        self.stopping = threading.Event()
+        self._numbers = itertools.count()
+
+    def keep_solving(self, system: System) -> None:
+        while not self.stopping.is_set():
+            job_id = f"job-{next(self._numbers)}"
+
+            def attempt() -> Json | None:
+                reply = self.cluster.run("solve", system.a, system.b, "-o", system.x, id=job_id, json=True,
+                                         timeout=30)
+                return None if reply.code == UNAVAILABLE else reply.checked().json
+
+            self.results[job_id] = wait_until(attempt, job_id, timeout_s=240)["result_sha256"]
+            system.check()
+
+    def wait_for_progress(self) -> None:
+        goal = len(self.results) + 3
+        wait_until(lambda: len(self.results) >= goal, "more jobs to be solved")
+
+
+@contextmanager
+def under_load(cluster: Cluster, example: Example) -> Iterator[Clients]:
+    clients = Clients(cluster)
+    with ThreadPoolExecutor() as pool:
+        runs = [pool.submit(clients.keep_solving, example("random", 200, seed=seed)) for seed in (1, 2)]
+        try:
+            clients.wait_for_progress()
+            yield clients
+            clients.wait_for_progress()
+        finally:
+            clients.stopping.set()
+            for run in runs:
+                run.result()
+    assert {job_id: cluster.status(job_id)["result_sha256"] for job_id in clients.results} == clients.results
+
+
+def test_jobs_go_on_when_the_leader_is_killed_or_paused(new_cluster: NewCluster, example: Example) -> None:
+    cluster = new_cluster()
+    before = member_ids(cluster)
+    with under_load(cluster, example) as clients:
+        for fault, repair in ((cluster.kill, cluster.restart), (cluster.pause, cluster.resume)):
+            victim = leader(cluster)
+            fault(victim)
+            clients.wait_for_progress()
+            repair(victim)
+        assert replaced(cluster, before) == set()
+
+
+def test_three_wiped_voters_are_replaced(new_cluster: NewCluster, example: Example) -> None:
+    cluster = new_cluster()
+    before = member_ids(cluster)
+    with under_load(cluster, example) as clients:
+        first = leader(cluster)
+        others = [voter for voter in cluster.voters() if voter != first]
+        wiped = {first, *others[:2]}
+        cluster.wipe(*wiped)
+        cluster.restart(*wiped)
+        assert replaced(cluster, before) == wiped
+        cluster.kill(*others[-3:])  # now the quorum needs all three new members
+        clients.wait_for_progress()
+
+
+@pytest.mark.wan
+def test_a_wiped_voter_is_replaced_while_a_site_is_cut_off(new_cluster: NewCluster, example: Example) -> None:
+    cluster = new_cluster()
+    before = member_ids(cluster)
+    near, far = cluster.voters("site2")[0], cluster.voters("site4")[0]
+    with under_load(cluster, example):
+        cluster.cut("site4")
+        cluster.wipe(near, far)
+        cluster.restart(near, far)
+        voting(cluster, near)
+        assert etcd_status(cluster, far) is None
+        cluster.heal()
+        assert replaced(cluster, before) == {near, far}
+
+
+def test_a_rolled_back_voter_is_found_out_after_all_were_killed(new_cluster: NewCluster, example: Example,
+                                                                scratch: Path) -> None:
+    cluster = new_cluster()
+    before = member_ids(cluster)
+    disk = cluster.node("voter3").data_dir
+    with under_load(cluster, example):
+        cluster.pause("voter3")
+        shutil.copytree(disk, scratch / "old")
+        cluster.resume("voter3")
+        wait_for_revisions(cluster, "voter3", 100)
+        cluster.kill(*cluster.voters())
+        shutil.rmtree(disk)
+        shutil.move(scratch / "old", disk)
+        cluster.restart(*cluster.voters())
+        assert replaced(cluster, before) == {"voter3"}
+
+
+def test_a_voter_with_a_damaged_database_is_replaced(new_cluster: NewCluster, example: Example) -> None:
+    cluster = new_cluster()
+    before = member_ids(cluster)
+    with under_load(cluster, example):
+        cluster.kill("voter5")
+        Path(cluster.node("voter5").data_dir, "etcd/member/snap/db").write_bytes(b"\xff" * 65536)
+        cluster.restart("voter5")
+        assert replaced(cluster, before) == {"voter5"}
+
+
+def test_every_job_is_recovered_after_half_of_the_voters_are_lost(new_cluster: NewCluster,
+                                                                  example: Example) -> None:
+    """The procedure of docs/control.md."""
+    cluster = new_cluster()
+    solved, deleted, other = (example("random", 200, seed=seed) for seed in (1, 2, 3))
+    unfinished = example("random", 2000)
+    result = cluster.solve(solved, id="solved")["result_sha256"]
+    cluster.solve(deleted, id="deleted")
+    cluster.run("delete", "deleted").checked()
+    cluster.submit(unfinished, id="unfinished")
+
+    cluster.wipe(*cluster.voters()[:4])
+    cluster.restart(*cluster.voters()[:4])
+    wait_until(lambda: not cluster.run("cluster", json=True).json["quorum"], "the quorum to go")
+    assert all(etcd_status(cluster, voter) is None for voter in cluster.voters()[:4])
+
+    cluster.wipe(*cluster.voters())
+    cluster.restart(*cluster.voters(), *cluster.workers())
+    wait_until(lambda: cluster.run("cluster", json=True).json["recovering"], "the workers to notice")
+    assert cluster.run("submit", other.a, other.b, id="solved", timeout=5).code == UNAVAILABLE
+
+    cluster.run("recover").checked()
+    assert cluster.finish("solved", solved)["result_sha256"] == result
+    cluster.finish("unfinished", unfinished)
+    assert cluster.run("submit", other.a, other.b, id="solved").code == TAKEN
+    assert cluster.run("submit", other.a, other.b, id="deleted").code == TAKEN
+    assert cluster.run("result", "deleted", "-o", other.x).code == NO_SUCH_JOB
+    cluster.solve(other)
