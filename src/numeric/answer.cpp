@@ -102,31 +102,38 @@ class Search {
     }
     const double condition = answer_.condition_estimate = system_.scaling.norm1 * inverse_.scaled;
 
-    // Only factors that belong to a matrix within round-off of S say anything about S. And a random
-    // right-hand side is all but sure to feel a huge inverse, so an estimate that it does not bear out is
-    // damage.
+    // Only factors of a matrix within round-off of S say anything about S. And a random right-hand side
+    // is all but sure to feel a huge inverse, so an estimate that it does not bear out is damage.
     const double error = first.errors.scaled_normwise;
-    sound_ = error <= 4 * double(b_.rows + 4) * std::max(system_.factor_roundoff, kEpsilon / 2) &&
-             inverse_.scaled <= 1e6 * first.size;
-    if (certified && condition < kSingularCondition) return;
+    const double roundoff = std::max(system_.factor_roundoff, kEpsilon / 2);
+    sound_ = error <= 4 * double(b_.rows + 4) * roundoff && inverse_.scaled <= 1e6 * first.size;
+    if (condition < kSingularCondition) {
+      if (certified || (sound_ && !system_.low_precision() && settles(probe_case))) return;
+      // Rounding cannot stall refinement unless condition × error is near 1.
+      sound_ &= condition * error >= 0.01;
+    }
+    refuse_matrix(condition, error);
+  }
 
-    if (system_.low_precision() && (sound_ || error == kInfinity)) {
+  void refuse_matrix(double condition, double factor_error) {
+    const std::string evidence =
+        fmt::format("its condition number after scaling is at least {:.0e}", condition);
+    if (system_.low_precision() && (sound_ || factor_error == kInfinity)) {
       refuse(Verdict::ill_conditioned,
-             fmt::format("Low-precision factors cannot tell this matrix from a singular one (its condition "
-                         "number is at least {:.0e}). It needs FP64.",
-                         condition));
-    } else if (error == kInfinity) {
+             fmt::format(
+                 "Low-precision factors cannot tell this matrix from a singular one ({}). It needs FP64.",
+                 evidence));
+    } else if (sound_) {
+      refuse(Verdict::singular, singular_reason(evidence));
+    } else if (factor_error == kInfinity) {
       refuse(Verdict::inaccurate,
              "Solving with the factors overflowed. If every attempt ends so, the matrix is "
              "singular: check the model for missing supports and duplicated elements.");
-    } else if (!sound_) {
+    } else {
       refuse(Verdict::inaccurate,
              fmt::format("The factors do not reproduce the matrix (backward error {:.1e}): "
                          "their elements grew too much, or they were damaged.",
-                         error));
-    } else if (condition >= kSingularCondition || !settles(probe_case)) {
-      refuse(Verdict::singular, singular_reason(fmt::format(
-                                    "its condition number after scaling is at least {:.0e}", condition)));
+                         factor_error));
     }
   }
 

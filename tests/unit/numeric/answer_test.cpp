@@ -216,6 +216,14 @@ TEST(Answer, DoesNotCallAMatrixSingularBecauseOneSolveWasDamaged) {
   EXPECT_EQ(find_answer(system, problem.b).verdict, Verdict::inaccurate);
 }
 
+TEST(Answer, DoesNotCallAnIllConditionedMatrixSingularBecauseOneCorrectionWasDamaged) {
+  const Problem problem("one-small-value", 60);
+  RemoteSystem system = problem.factored();
+  int solves = 0;
+  tamper(system, [&](Op, const Matrix<double>& x) { x(3, x.cols - 1) *= ++solves == 2 ? 0x1p128 : 1; });
+  EXPECT_EQ(find_answer(system, problem.b).verdict, Verdict::inaccurate);
+}
+
 TEST(Answer, SaysSoWhenXLeavesTheRangeOfFp64) {
   for (const auto& [family, load] : {std::pair("tiny", 1e100), {"huge", 1e-100}, {"huge", 1e-19}}) {
     const Problem problem(family, 40);
