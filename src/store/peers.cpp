@@ -8,12 +8,17 @@ namespace farsolve::store {
 namespace {
 
 constexpr Seconds kPingAfter{0.5};
-constexpr Seconds kPingPatience{1};
+constexpr Seconds kLeastPingPatience{0.9};
 constexpr Seconds kMemory{15};
 // What a worker that is remembered as silent gets to show that it is back.
 constexpr Seconds kRoundTrip{0.3};
 constexpr Seconds kLongestAnswer{15};
 constexpr Seconds kLeastSlow{3};
+constexpr double kWeightOfLatest = 0.05;
+
+bool most_are_live(const std::vector<Member>& workers) {
+  return 2 * std::ranges::count(workers, true, &Member::live) > std::ssize(workers);
+}
 
 }  // namespace
 
@@ -26,20 +31,17 @@ Peers::Peers(Runtime& runtime, Rpc& rpc, const Directory& directory, const Setti
 
 std::shared_ptr<const Roster> Peers::roster() const {
   std::vector<Member> workers = directory_.workers();
+  const bool doubtful = !most_are_live(workers);
   for (Member& worker : workers) {
-    if (worker.live) continue;
-    const auto contact = contacts_.find(worker.name);
-    worker.live =
-        worker.name == self().name || (contact != contacts_.end() && !contact->second.unanswered_at &&
-                                       within(contact->second.heard_at, failure_timeout_));
+    worker.live = worker.live || worker.name == self().name || (doubtful && has_just_answered(worker));
   }
   return std::make_shared<const Roster>(std::move(workers));
 }
 
 std::shared_ptr<const Roster> Peers::confirmed_roster() {
   const auto listed = roster();
+  if (most_are_live(directory_.workers())) return listed;
   const auto& workers = listed->workers();
-  if (2 * std::ranges::count(workers, true, &Member::live) > std::ssize(workers)) return listed;
   probe("store.roll_call");
   for (const Member& worker : workers) {
     if (!worker.live) ping(worker);
@@ -51,12 +53,18 @@ std::shared_ptr<const Roster> Peers::confirmed_roster() {
     return is_settled(worker) || within(contacts_[worker.name].unanswered_at, kMemory);
   };
   pinged_.wait_for(kRoundTrip, [&] { return std::ranges::all_of(workers, is_settled); });
-  pinged_.wait_for(kPingPatience, [&] { return std::ranges::all_of(workers, is_known); });
+  pinged_.wait_for(ping_patience(), [&] { return std::ranges::all_of(workers, is_known); });
   return roster();
 }
 
 bool Peers::within(const std::optional<Instant>& event, Seconds age) const {
   return event && runtime_.now() - *event < age;
+}
+
+bool Peers::has_just_answered(const Member& worker) const {
+  const auto contact = contacts_.find(worker.name);
+  return contact != contacts_.end() && !contact->second.unanswered_at &&
+         within(contact->second.heard_at, failure_timeout_);
 }
 
 bool Peers::is_silent(const Member& worker) {
@@ -82,8 +90,7 @@ void Peers::note_slow(const Member& worker) {
 }
 
 void Peers::note_transfer(Seconds duration) {
-  constexpr double kWeight = 0.05;
-  usual_transfer_ += kWeight * (duration - usual_transfer_);
+  usual_transfer_ += kWeightOfLatest * (duration - usual_transfer_);
 }
 
 Seconds Peers::slow_after() const { return kLeastSlow + 4 * usual_transfer_; }
@@ -98,18 +105,32 @@ void Peers::ping(const Member& worker) {
   Contact& contact = contacts_[worker.name];
   if (worker.name == self().name || contact.pinging || within(contact.unanswered_at, kGlance)) return;
   contact.pinging = true;
-  scope_.spawn([this, worker, &contact] {
-    const Instant start = now();
-    const bool answered = call<pb::StoreDone>(worker, pb::StorePing(), kPingPatience).ok();
+  const Instant start = runtime_.now();
+  const auto ended = std::make_shared<bool>(false);
+  // The call outlasts our patience, since a late answer ends the silence and shows how busy things are.
+  scope_.spawn([this, worker, start, ended] {
+    if (call<pb::StoreDone>(worker, pb::StorePing(), failure_timeout_)) {
+      usual_ping_ += kWeightOfLatest * (std::min(now() - start, failure_timeout_) - usual_ping_);
+    }
+    *ended = true;
+    pinged_.notify();
+  });
+  scope_.spawn([this, &contact, start, ended] {
+    const Seconds patience = ping_patience();
+    pinged_.wait_for(patience, [&] { return *ended; });
     // A wait far past its limit means that we were paused ourselves, which says nothing of the peer.
-    const bool we_stalled = now() - start > 1.5 * kPingPatience;
-    if (!answered && !we_stalled && !within(contact.heard_at, now() - start)) {
+    const bool we_stalled = now() - start > patience + kRoundTrip;
+    if (!we_stalled && !(contact.heard_at && *contact.heard_at >= start)) {
       if (!contact.unanswered_at) probe("store.peer_fell_silent");
       contact.unanswered_at = now();
     }
     contact.pinging = false;
     pinged_.notify();
   });
+}
+
+Seconds Peers::ping_patience() const {
+  return std::min(kLeastPingPatience + 4 * usual_ping_, failure_timeout_);
 }
 
 void Peers::fail_once_silent(const Member& worker) {

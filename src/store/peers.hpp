@@ -82,6 +82,8 @@ class Peers {
   };
 
   bool within(const std::optional<Instant>& event, Seconds age) const;
+  bool has_just_answered(const Member& worker) const;
+  Seconds ping_patience() const;
   void note_heard(const std::string& name);
   void ping(const Member& worker);
   void fail_once_silent(const Member& worker);
@@ -95,6 +97,7 @@ class Peers {
   const Seconds failure_timeout_;
   std::map<std::string, Contact> contacts_;
   Seconds usual_transfer_{0};
+  Seconds usual_ping_{0};
   Signal pinged_;
   Scope scope_;
 };

@@ -17,6 +17,7 @@ constexpr Bytes kMemoryPerCall = 32 * kKiB;
 constexpr Seconds kWritePatience{60};
 constexpr Seconds kLongestSpread{120};
 constexpr Seconds kRetryAfter{1};
+constexpr Seconds kRecodeAfter{0.9};
 
 // One block's way out. It plans again whenever a worker drops out, building on what has arrived.
 class Delivery {
@@ -92,14 +93,28 @@ class Delivery {
       const auto usable = [&](const Member& worker) {
         return !peers_.is_silent(worker) && !has_refused(worker) && !(shun_slow && peers_.is_slow(worker));
       };
-      const auto assignments = plan(
-          {block_.id, block_.bytes.size(), block_.home_site, usable, block_.home_worker}, expected, *roster_);
+      auto assignments = plan({block_.id, block_.bytes.size(), block_.home_site, usable, block_.home_worker},
+                              expected, *roster_);
       if (!assignments) continue;
+      if (hesitates_to_recode(*assignments)) {
+        std::erase_if(*assignments, [](const Assignment& assignment) { return !assignment.shape.whole(); });
+      }
       if (sent_ > 0 && !assignments->empty()) probe("store.holder_substituted");
       send(*assignments);
       return true;
     }
     return false;
+  }
+
+  // A second code costs as much as the first, and those who seem silent are often only busy.
+  bool hesitates_to_recode(const std::vector<Assignment>& assignments) {
+    const int needed = assignments.empty() ? 0 : assignments.back().shape.needed;
+    if (needed == 0 || needed_ == 0 || needed == needed_ || transfers_.empty()) {
+      recode_wanted_since_.reset();
+      return false;
+    }
+    if (!recode_wanted_since_) recode_wanted_since_ = now();
+    return now() - *recode_wanted_since_ < kRecodeAfter;
   }
 
   void send(const std::vector<Assignment>& assignments) {
@@ -119,7 +134,9 @@ class Delivery {
       start(*assignment.worker, {{block_.id, assignment.shape, label}, block_.bytes});
     }
     std::vector<LoadedPiece> pieces;
-    if (!fragments.empty()) offload(Lane::io, [&] { pieces = make_fragments(fragments); });
+    if (fragments.empty()) return;
+    needed_ = fragments.front().shape.needed;
+    offload(Lane::io, [&] { pieces = make_fragments(fragments); });
     for (std::size_t i = 0; i < pieces.size(); ++i) start(*fragments[i].worker, std::move(pieces[i]));
   }
 
@@ -186,6 +203,8 @@ class Delivery {
   std::shared_ptr<const Roster> roster_;
   std::list<Transfer> transfers_;
   std::map<std::string, Refusal> refusals_;
+  int needed_ = 0;  // by the code that was sent last
+  std::optional<Instant> recode_wanted_since_;
   Bytes sent_ = 0;
   Bytes wan_bytes_ = 0;
   Signal changed_;

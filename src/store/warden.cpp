@@ -43,6 +43,7 @@ void add_to(pb::StoreProtection& sum, const pb::StoreProtection& part) {
   sum.set_under_protected(sum.under_protected() + part.under_protected());
   sum.set_unreadable(sum.unreadable() + part.unreadable());
   sum.set_complete(sum.complete() && part.complete());
+  sum.set_wanted_tolerance(std::max(sum.wanted_tolerance(), part.wanted_tolerance()));
   if (part.has_tolerance() && (!sum.has_tolerance() || part.tolerance() < sum.tolerance())) {
     sum.set_tolerance(part.tolerance());
   }
@@ -51,6 +52,7 @@ void add_to(pb::StoreProtection& sum, const pb::StoreProtection& part) {
 pb::StoreProtection summarise(const Survey& found) {
   pb::StoreProtection result;
   result.set_complete(true);
+  result.set_wanted_tolerance(found.roster->wanted_tolerance());
   for (const auto& [id, cover] : found.covers) {
     if (!cover.is_readable()) {
       result.set_unreadable(result.unreadable() + 1);
@@ -221,7 +223,7 @@ Protection ask_wardens(Peers& peers) {
           .under_protected = sum.under_protected(),
           .unreadable = sum.unreadable(),
           .tolerance = sum.has_tolerance() ? sum.tolerance() : roster->wanted_tolerance(),
-          .wanted_tolerance = roster->wanted_tolerance(),
+          .wanted_tolerance = sum.has_tolerance() ? sum.wanted_tolerance() : roster->wanted_tolerance(),
           .complete = sum.complete()};
 }
 
