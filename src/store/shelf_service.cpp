@@ -7,6 +7,7 @@ namespace farsolve::store {
 namespace {
 
 constexpr Bytes kMostWaitingForDisk = 128 * kMiB;
+constexpr Seconds kReadIsShared{1};
 
 }  // namespace
 
@@ -59,8 +60,17 @@ pb::StoreWritten ShelfService::write(const pb::StoreWrite& request, Buffer bytes
 
 With<pb::StorePiece> ShelfService::read(const pb::StoreRead& request) {
   const auto turn = reads_.acquire();
-  const auto loaded = shelf_.read(from_message(request.block()), {request.needed(), request.number()});
-  return {to_message(loaded->piece), loaded->bytes};
+  const BlockId id = from_message(request.block());
+  const Shape shape{request.needed(), request.number()};
+  const bool again = last_read_ && last_read_->piece.block == id && last_read_->piece.shape == shape &&
+                     now() - last_read_at_ < kReadIsShared;
+  if (again) return {to_message(last_read_->piece), last_read_->bytes};
+  const LoadedPiece loaded = shelf_.read(id, shape).value();
+  if (loaded.bytes.size() <= kBlobBlockSize) {
+    last_read_ = loaded;
+    last_read_at_ = now();
+  }
+  return {to_message(loaded.piece), loaded.bytes};
 }
 
 pb::StorePieces ShelfService::locate(const pb::StoreLocate& request) const {

@@ -21,6 +21,9 @@ class ShelfService {
   Shelf& shelf_;
   Bytes waiting_for_disk_ = 0;
   Semaphore reads_{4};
+  // Every worker asks for a blob at the same moment, and their replies queue up here. They share its bytes.
+  std::optional<LoadedPiece> last_read_;
+  Instant last_read_at_{};
   std::vector<Rpc::Registration> services_;
 };
 

@@ -190,6 +190,16 @@ TEST(Put, ReportsTheToleranceReachedPastTheWidthOfTheCode) {
   });
 }
 
+TEST(Put, OutlivesASiteOfAThousandWorkers) {
+  Cluster cluster(1, {250, 250, 250, 250});
+  cluster.run([&] {
+    const auto blocks = cluster.fill("matrix", 4, 600'000);
+    EXPECT_EQ(cluster.count_protected("matrix"), 4);
+    cluster.destroy(cluster.names("site0"));
+    EXPECT_TRUE(cluster.can_read(blocks));
+  });
+}
+
 TEST(Get, PassesOverSilentHoldersQuickly) {
   for_seeds(10, [](Cluster& cluster) {
     const Block block = cluster.fill("matrix", 1).at(0);
