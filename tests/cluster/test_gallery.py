@@ -1,0 +1,32 @@
+"""Every example family on a real cluster, beside LAPACK. bench/gallery.py does the same at more sizes."""
+
+from collections.abc import Callable, Iterator
+
+import pytest
+
+from farsolve_lab import Cluster, System
+from farsolve_lab.gallery import PRECISIONS, Family, Reference, Trial, catalogue
+
+FAMILIES = catalogue()
+# The two lengths have no common factor, so the families between them meet every pairing.
+SIZES = (127, 211, 257, 331)
+PANEL_WIDTHS = (7, 16, 33, 64, 256)
+
+
+@pytest.fixture(scope="module")
+def nearby(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
+    """No delay between the sites: it changes no digit, and there are over a hundred jobs."""
+    with Cluster(tmp_path_factory.mktemp("gallery") / "cluster") as cluster:
+        yield cluster.up(workers=8, rtt_ms=0)
+
+
+@pytest.mark.parametrize("family", FAMILIES, ids=[family.name for family in FAMILIES])
+def test_a_family_is_solved_as_well_as_by_lapack_or_refused_with_a_reason(
+        nearby: Cluster, example: Callable[..., System], family: Family) -> None:
+    place = FAMILIES.index(family)
+    system = example(family.name, SIZES[place % len(SIZES)])
+    reference = Reference.of(system)
+    for turn, precision in enumerate(PRECISIONS):
+        panel_width = PANEL_WIDTHS[(place + 2 * turn) % len(PANEL_WIDTHS)]
+        trial = Trial.run(nearby, family, system, reference, precision, panel_width)
+        assert not trial.complaints(), trial
