@@ -24,6 +24,7 @@ Written by `bench/gallery.py`. The families are described in [examples.md](examp
 **{jobs} jobs on {families} families: {solved} solved, {refused} refused with a reason, {short} fell short.**
 They ran on {workers} workers in four sites, each with `--precision auto` and with `fp64`, at
 {cases}.
+The families from LAPACK's generators stop at n = 4,096.
 
 A job falls short unless all of these hold:
 
@@ -56,8 +57,8 @@ class Case(NamedTuple):
 
 def run_family(cluster: Cluster, family: Family, cases: list[Case], folder: Path) -> list[Trial]:
     trials = []
-    for n, panel_widths in cases:
-        system = System.example(folder / family.name, family.name, min(n, family.max_n))
+    for n, panel_widths in [case for case in cases if case.n <= family.max_n]:
+        system = System.example(folder / family.name, family.name, n)
         reference = Reference.of(system)
         for panel_width, precision in itertools.product(panel_widths, PRECISIONS):
             trials.append(Trial.run(cluster, family, system, reference, precision, panel_width))
@@ -106,7 +107,7 @@ def document(by_family: list[list[Trial]], cases: list[Case], workers: int) -> s
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--cases", nargs="+", type=Case.parse, metavar="N:D,D",
-                        default=[Case(2, [1]), Case(97, [1, 7]), Case(1021, [33, 256]), Case(4001, [128])])
+                        default=[Case(2, [1]), Case(97, [1, 7]), Case(1021, [33, 256]), Case(4099, [128])])
     parser.add_argument("--families", nargs="+", metavar="NAME", help="default: all")
     parser.add_argument("--workers", type=int, default=16)
     parser.add_argument("--clients", type=int, default=4, help="how many families are under way at once")

@@ -4,6 +4,7 @@ from dataclasses import dataclass
 
 import numpy as np
 from scipy.linalg import lapack
+from threadpoolctl import threadpool_limits
 
 from .cluster import Cluster
 from .command import Json, farsolve
@@ -48,6 +49,7 @@ class Reference:
 
     @staticmethod
     def of(system: System) -> "Reference":
+        threadpool_limits(1)  # beside a busy cluster, OpenBLAS's threads spin for seconds on each other
         *_, x, rcond, _, berr, info = lapack.dgesvx(np.load(system.a), np.load(system.b)[:, None], fact="E")
         return Reference(info, float(berr[0]), rcond, measure(system, x[:, 0]))
 
