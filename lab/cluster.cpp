@@ -15,6 +15,8 @@ namespace fs = std::filesystem;
 
 constexpr const char* kLinks = "delays, bandwidth caps and cuts between sites";
 constexpr const char* kMemoryCaps = "the kernel's limit on each worker's memory";
+// With less, workers would refuse even the small jobs that a crowded machine can run.
+constexpr Index kLeastShareMb = 1024;
 
 std::string site_name(int site) { return fmt::format("site{}", site + 1); }
 
@@ -26,7 +28,7 @@ Index count_workers(const ClusterSpec& spec) {
 Settings shared_machine_settings(const ClusterSpec& spec) {
   Settings settings = parse_settings(spec.settings);
   const Index machine_mb = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE) / kMiB;
-  const Index share_mb = machine_mb / std::max<Index>(1, count_workers(spec));
+  const Index share_mb = std::max(kLeastShareMb, machine_mb / std::max<Index>(1, count_workers(spec)));
   if (settings.memory_mb == 0) settings.memory_mb = spec.memory_cap_mb > 0 ? spec.memory_cap_mb : share_mb;
   return settings;
 }

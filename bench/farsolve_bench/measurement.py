@@ -41,7 +41,9 @@ class Measurement:
         old_epoch = before[-1]["epoch"]
         if self.job["epoch"] > old_epoch:  # statuses lag, so the old epoch's last may come after the fault
             before = [job for _, job in self.polls if job["epoch"] <= old_epoch]
-        old_step = max(job["step"] for job in before)
+        # It may have been further than any status showed.
+        resumed_from = [recovery["resumed_from_step"] for recovery in self.job["recoveries"][:1]]
+        old_step = max([job["step"] for job in before] + resumed_from)
         return next(at - self.disturbed_at for at, job in self.polls
                     if at > self.disturbed_at and (job["step"] > old_step or job["state"] in ENDED))
 

@@ -84,13 +84,15 @@ ProgressBar::~ProgressBar() { erase(); }
 void ProgressBar::show(const std::string& label, double fraction, double remaining_s,
                        const std::string& detail) {
   const Instant now = std::chrono::steady_clock::now();
-  if (!visible_ || now - last_drawn_ < Seconds(0.1)) return;
+  if (!visible_ && !std::getenv("FARSOLVE_PROGRESS")) return;
+  if (now - last_drawn_ < Seconds(visible_ ? 0.1 : 1)) return;
   last_drawn_ = now;
   constexpr int kWidth = 24;
   fraction = std::clamp(fraction, 0.0, 1.0);
   std::string line =
       fmt::format("{:<10} [{:.<{}}] {:3.0f}%  {}{}", label, std::string(int(fraction * kWidth), '#'), kWidth,
                   100 * fraction, remaining_s > 0 ? format_duration(remaining_s) + " left  " : "", detail);
+  if (!visible_) return fmt::print(stderr, "{}\n", line);
   line.resize(std::min(line.size(), terminal_width() - 1));
   fmt::print(stderr, "\r\033[K{}", line);
 }

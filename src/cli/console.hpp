@@ -22,7 +22,8 @@ int print_error(const Invocation& invocation, const Error& error);
 // Ends the process with exit 3 after --timeout, whatever it is doing.
 void enforce_timeout(const Invocation& invocation);
 
-// One line on standard error that is redrawn in place. It shows only on a terminal.
+// One line on standard error that is redrawn in place. Off a terminal it shows only if FARSOLVE_PROGRESS is
+// set, as a new line each second.
 class ProgressBar {
  public:
   ProgressBar();

@@ -24,7 +24,7 @@ def demonstrate(n: int, workers: int) -> None:
     with Cluster(Path("cluster")) as cluster:
         show("Start four sites, 25 to 40 ms apart.",
              "local", "up", cluster.folder, "--workers", workers, "--owner", os.getpid())
-        os.environ["FARSOLVE_CONFIG"] = str(cluster.config)
+        os.environ.update(FARSOLVE_CONFIG=str(cluster.config), FARSOLVE_PROGRESS="1")
         show("Look at the cluster.", "cluster")
         show("Assemble a boundary-element model of a dam.", "example", "dam", n, system.folder)
         show("Solve it.", "solve", system.a, system.b, "-o", system.x, "--id", "dam")
