@@ -83,6 +83,17 @@ TEST(Put, OutlivesSevenMoreWhenASiteIsCutButStillListed) {
   });
 }
 
+TEST(Put, OutlivesSevenMoreHoweverManyWorkersMissedIt) {
+  for (Index absent = 1; absent <= 7; ++absent) {
+    for_seeds(3, [absent](Cluster& cluster) {
+      for (const std::string& name : cluster.some(absent)) cluster.world.node(name).lose_power();
+      const auto blocks = cluster.fill("matrix", 1);
+      cluster.destroy(cluster.some(7, cluster.inventory("matrix").at(0).holders));
+      EXPECT_TRUE(cluster.can_read(blocks)) << absent << " absent";
+    });
+  }
+}
+
 TEST(Put, DoesNotWaitForAPausedWorker) {
   const Probe outvoted("store.holder_outvoted"), substituted("store.holder_substituted");
   for_seeds(10, [](Cluster& cluster) {
