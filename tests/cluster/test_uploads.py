@@ -151,8 +151,8 @@ def test_rows_uploaded_with_two_contents_are_named(cluster: Cluster) -> None:
 
 
 def test_the_client_s_memory_does_not_grow_with_the_matrix(new_cluster: NewCluster, scratch: Path) -> None:
-    cluster, system = new_cluster(workers=1), sparse_matrix(scratch, 10_000)
-    client = cluster.start("upload", system.a, id="big", n=10_000)
+    cluster, system = new_cluster(workers=1), sparse_matrix(scratch, 8000)
+    client = cluster.start("upload", system.a, id="big", n=8000)
     peaks = []
 
     def ended() -> bool:
@@ -161,4 +161,4 @@ def test_the_client_s_memory_does_not_grow_with_the_matrix(new_cluster: NewClust
 
     wait_until(ended, "the upload", 600)
     client.wait().checked()
-    assert 0 < max(peaks) < 512e6 < system.a.stat().st_size
+    assert 0 < max(peaks) < 0.75 * system.a.stat().st_size

@@ -1,0 +1,121 @@
+#pragma once
+
+#include <gtest/gtest.h>
+#include <spdlog/spdlog.h>
+
+#include <map>
+
+#include "core/parts.hpp"
+#include "examples/example.hpp"
+#include "node/worker.hpp"
+#include "tests/world/simulated_etcd.hpp"
+
+namespace farsolve::node {
+
+// A random system, cut as a client would cut it.
+struct System {
+  System(const std::string& id, Index n, examples::Seed seed) {
+    const Buffer a = Buffer::allocate(n * n * kNumberBytes), b = Buffer::allocate(n * kNumberBytes);
+    examples::make_example("random", n, seed).value()->fill(0, a.as<double>(), b.as<double>());
+    rhs = {id, {n}, 0, sha256(b.view()), b};
+    submission = {
+        .job_id = id, .shape = {n}, .matrix_parts = std::vector<Digest>(), .rhs_parts = {rhs.digest}};
+    const MatrixParts cut{n};
+    for (Index p = 0; p < cut.count(); ++p) {
+      const Buffer bytes = a.slice(cut.first_row(p) * n * kNumberBytes, cut.size(p));
+      parts.push_back({id, {n}, p, sha256(bytes.view()), bytes});
+      submission.matrix_parts->push_back(parts.back().digest);
+    }
+  }
+
+  std::vector<Part> parts;
+  Part rhs;
+  Submission submission;
+};
+
+// Whole workers a1, a2, b1, ... d2 in the simulated world.
+class Cluster {
+ public:
+  explicit Cluster(std::uint64_t seed) : world(seed), etcd(world, {"a", "b", "c", "d"}) {
+    spdlog::set_level(spdlog::level::err);
+    for (const std::string name : {"a1", "a2", "b1", "b2", "c1", "c2", "d1", "d2"}) {
+      workers_[name] = nullptr;
+      world::Node& node = world.add_node(name, name.substr(0, 1));
+      node.boot([this, &node] { serve(node); });
+    }
+  }
+
+  void run(const std::function<void()>& body) {
+    world.run([&] {
+      EXPECT_TRUE(world::eventually([&] { return formed(); }));
+      body();
+      world.shut_down();
+    });
+  }
+
+  bool formed() const {
+    return std::ranges::all_of(workers_, [&](const auto& entry) {
+      Worker* worker = entry.second;
+      return worker && worker->members().quorum().held() &&
+             std::ranges::count(worker->members().workers(), true, &Member::live) == std::ssize(workers_);
+    });
+  }
+
+  // Calls `body` in the worker's process, again and again while it is unavailable, as a client would.
+  template <class Body>
+  auto at(const std::string& name, Body body) {
+    for (int tries = 1;; ++tries, sleep_for(Seconds(1))) {
+      auto outcome = once_at(name, body);
+      if (outcome || outcome.error().code != Code::unavailable || tries == 100) return outcome;
+    }
+  }
+
+  template <class Body>
+  auto once_at(const std::string& name, Body body) {
+    decltype(body(std::declval<Worker&>())) outcome = error(Code::unavailable, "{} is down", name);
+    std::ignore = world.node(name).try_run([&] {
+      if (Worker* worker = workers_.at(name)) outcome = body(*worker);
+    });
+    return outcome;
+  }
+
+  Status upload(const std::string& name, const System& system) {
+    return at(name, [&](Worker& worker) {
+      return capture([&] {
+        worker.uploads().create(system.submission.job_id, system.submission.shape).value();
+        worker.uploads().put_rhs_part(system.rhs).value();
+        for_each_index(std::ssize(system.parts), 8, [&](Index p) {
+          worker.uploads().put_matrix_part(system.parts[p]).value();
+        }).value();
+      });
+    });
+  }
+
+  Result<pb::Job> commit(const std::string& name, const System& system) {
+    return at(name, [&](Worker& worker) { return worker.uploads().commit(system.submission); });
+  }
+
+  // Waits for it.
+  Result<std::string> result(const std::string& name, const std::string& id) {
+    return at(name, [&](Worker& worker) {
+      return capture(
+          [&] { return std::string(worker.jobs().result(worker.jobs().solved_job(id).value())->view()); });
+    });
+  }
+
+  world::World world;
+  world::SimulatedEtcd etcd;
+
+ private:
+  void serve(world::Node& node) {
+    const auto connection = etcd.connect(node);
+    Worker worker({node.runtime(), node.disk(), node.rpc(), *connection}, etcd.config_for(node), kGiB);
+    Worker*& entry = workers_[node.name()];
+    const std::shared_ptr<void> listed(entry = &worker, [&entry](void*) { entry = nullptr; });
+    world::sleep_forever();
+  }
+
+  std::map<std::string, Worker*> workers_;
+};
+
+}  // namespace farsolve::node

@@ -1,0 +1,111 @@
+#include "tests/unit/node/cluster.hpp"
+
+namespace farsolve::node {
+namespace {
+
+class Submissions : public testing::TestWithParam<int> {
+ protected:
+  // The voters are replaced by empty ones, and the job table is rebuilt from the store.
+  void lose_the_voters() {
+    cluster.etcd.rebuild();
+    ASSERT_TRUE(world::eventually([&] {
+      return cluster.formed() &&
+             cluster.once_at("b2", [](Worker& w) -> Result<bool> { return w.members().quorum().recovering; })
+                 .value();
+    }));
+    ASSERT_TRUE(cluster.at("b2", [](Worker& worker) { return worker.records().recover(); }));
+  }
+
+  Cluster cluster{std::uint64_t(GetParam())};
+  const System system{"job", 24, 1};
+  const System rival{"job", 24, 2};
+};
+
+TEST_P(Submissions, AnAcknowledgedJobOutlivesAPowerLossEverywhereAndALostMinority) {
+  cluster.run([&] {
+    cluster.upload("a1", system).value();
+    cluster.commit("a1", system).value();
+    for (world::Node& node : cluster.world.nodes()) node.lose_power();
+    for (world::Node& node : cluster.world.nodes()) {
+      if (node.site() != "a" && node.name() != "b1") node.restart();
+    }
+    EXPECT_TRUE(cluster.result("c1", "job"));
+  });
+}
+
+TEST_P(Submissions, ACommitProtectsAgainWhatAFailedWorkerHeld) {
+  cluster.run([&] {
+    cluster.upload("a1", system).value();
+    for (const char* name : {"a1", "b1", "c1"})
+      cluster.world.node(name).wipe(), cluster.world.node(name).restart();
+    ASSERT_TRUE(world::eventually([&] { return cluster.formed(); }));
+    cluster.commit("d1", system).value();
+    for (const char* name : {"a2", "b2", "c2"}) cluster.world.node(name).wipe();
+    EXPECT_TRUE(cluster.result("d1", "job"));
+  });
+}
+
+TEST_P(Submissions, TheWinnerOfARaceKeepsTheIdThroughADisaster) {
+  cluster.run([&] {
+    cluster.upload("a1", system).value();
+    cluster.upload("c1", rival).value();
+    std::vector<const System*> winners;
+    const auto commit = [&](Index i) {
+      const System& mine = i == 0 ? system : rival;
+      const auto job = cluster.commit(i == 0 ? "a1" : "c1", mine);
+      if (job) return winners.push_back(&mine);
+      EXPECT_EQ(job.error().code, Code::conflict);
+    };
+    for_each_index(2, 2, commit).value();
+    ASSERT_EQ(winners.size(), 1u);
+    lose_the_voters();
+    for_each_index(2, 2, commit).value();
+    ASSERT_EQ(winners.size(), 2u);
+    EXPECT_EQ(winners[0], winners[1]);
+    EXPECT_TRUE(cluster.result("d1", "job"));
+  });
+}
+
+TEST_P(Submissions, AnEndingThatAClientHasSeenOutlivesADisaster) {
+  cluster.run([&] {
+    cluster.upload("a1", system).value();
+    cluster.commit("a1", system).value();
+    const auto status = [](Worker& worker) { return worker.jobs().status("job", Seconds(30)); };
+    const pb::Job seen = cluster.at("b1", status)->job;
+    ASSERT_EQ(seen.state(), pb::SOLVED);
+    lose_the_voters();
+    EXPECT_EQ(cluster.at("c1", status)->job.timing().ended_at_s(), seen.timing().ended_at_s());
+    EXPECT_EQ(sha256(cluster.result("c1", "job").value()), seen.result_sha256());
+
+    cluster.at("a1", [](Worker& worker) { return worker.jobs().erase("job"); }).value();
+    lose_the_voters();
+    EXPECT_EQ(cluster.result("c1", "job").error().code, Code::not_found);
+    EXPECT_EQ(cluster.upload("c1", rival).error().code, Code::conflict);
+  });
+}
+
+TEST_P(Submissions, AWorkerWithoutAQuorumRefusesThem) {
+  cluster.run([&] {
+    cluster.upload("a1", system).value();
+    cluster.world.partition({"a", "b"});
+    const auto refused =
+        cluster.once_at("a1", [&](Worker& worker) { return worker.uploads().commit(system.submission); });
+    EXPECT_EQ(refused.error().code, Code::unavailable);
+    cluster.world.heal();
+    cluster.commit("a1", system).value();
+    EXPECT_TRUE(cluster.result("d2", "job"));
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, Submissions, testing::Range(1, 11));
+
+TEST(Homes, GoRoundTheSitesInProportionToTheirWorkers) {
+  std::vector<Member> workers;
+  for (const char site : std::string("aaaabbcc")) workers.push_back({.site = {site}});
+  std::string sites;
+  for (const Index home : deal_homes(workers)) sites += workers[home].site;
+  EXPECT_EQ(sites, "abcaabca");
+}
+
+}  // namespace
+}  // namespace farsolve::node
