@@ -47,7 +47,7 @@ Json follow(Failover& cluster, const std::string& id) {
              stepping ? fmt::format("step {} of {}", number_in(job, "step"), number_in(job, "steps"))
                       : job.at("reason").get<std::string>());
   };
-  return client::wait_until_ended(cluster, id, Seconds(bar.visible() ? 0.25 : 0.8), show).value();
+  return client::wait_until_ended(cluster, id, Seconds(bar.visible() ? 0.25 : 2), show).value();
 }
 
 void report_ending(Invocation& invocation, const Json& job) {

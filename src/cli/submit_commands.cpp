@@ -67,9 +67,16 @@ void solve(Invocation& invocation, const Options& options) {
   const Input input(options);
   client::NpyWriter output(options.output);  // now, to refuse a bad path before the upload
   const auto cluster = connect(invocation);
-  const Json job = follow(*cluster, acknowledge(*cluster, options, input.a.get(), *input.b).at("id"));
-  if (job.at("state") == "solved") client::download_result(*cluster, job, output).value();
-  report_ending(invocation, job);
+  const std::string id = acknowledge(*cluster, options, input.a.get(), *input.b).at("id");
+  // Once the job is acknowledged, no outage is a reason to give up.
+  for (;;) {
+    const Json job = follow(*cluster, id);
+    const Status written =
+        job.at("state") == "solved" ? client::download_result(*cluster, job, output) : Status();
+    if (!written && written.error().code == Code::unavailable) continue;
+    written.value();
+    return report_ending(invocation, job);
+  }
 }
 
 void print_rows(Invocation& invocation, const Options& options) {

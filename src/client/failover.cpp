@@ -13,8 +13,9 @@ namespace {
 // Together they outlast a pause of 2 s.
 constexpr Seconds kSilenceBeforeHealthCheck{1};
 constexpr Seconds kHealthPatience{1.5};
-// Long enough for the voters to elect a leader.
+// Long enough for the voters to elect a leader; longer when that would cut short what has begun.
 constexpr Seconds kOutagePatience{6};
+constexpr Seconds kOutagePatienceUnderWay{15};
 // For a request that keeps failing although there is a quorum.
 constexpr Seconds kRetryPatience{45};
 // For a worker that is healthy and still does not answer.
@@ -54,13 +55,14 @@ Result<Json> Failover::call(const Request& request, const Endpoint& preferred) {
     if (!choice.worker) choice = survey();
     Result<Json> answer =
         choice.worker ? ask(*choice.worker, request) : error(Code::unavailable, "no worker can be reached");
+    if (answer) under_way_ = true;
     if (answer || answer.error().code != Code::unavailable) return answer;
 
     probe("client.failed_over");
     if (!failing_since) failing_since = now();
     if (choice.outage) {
       outage_since = std::min(outage_since.value_or(started), now() - *choice.outage);
-      if (now() - *outage_since > kOutagePatience) return answer;
+      if (now() - *outage_since > (under_way_ ? kOutagePatienceUnderWay : kOutagePatience)) return answer;
     } else {
       outage_since.reset();
     }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <memory>
 #include <mutex>
@@ -51,6 +52,7 @@ class Failover {
   void note(Worker& worker, bool answered);
 
   const Reach reach_;
+  std::atomic<bool> under_way_ = false;  // some call has succeeded
   std::mutex mutex_;
   std::deque<Worker> workers_;
   std::deque<std::pair<Address, std::unique_ptr<Connection>>> idle_;

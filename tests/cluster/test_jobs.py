@@ -77,7 +77,8 @@ def test_every_worker_serves_the_same_result(cluster: Cluster, example: Example,
         assert (scratch / "again.npy").read_bytes() == system.x.read_bytes()
 
 
-@pytest.mark.parametrize("dtype, order", [("<f8", "F"), (">f8", "C"), (">f8", "F"), ("<f4", "F"), (">i4", "C")])
+@pytest.mark.parametrize("dtype, order",
+                         [("<f8", "F"), (">f8", "C"), (">f8", "F"), ("<f4", "F"), (">i4", "C")])
 def test_every_layout_of_one_matrix_is_the_same_job(cluster: Cluster, scratch: Path, dtype: str,
                                                     order: str) -> None:
     random = np.random.default_rng(1)
@@ -219,10 +220,11 @@ def test_an_example_checks_an_answer_without_the_service(example: Example) -> No
     system = example("random", 300, 5)
     x = np.linalg.solve(np.load(system.a), np.load(system.b))
     np.save(system.x, x)
-    shares = [farsolve("example", "random", 300, seed=5, check=system.x, share=f"{i}/3", json=True).checked().json
-              for i in range(3)]
+    command = ["example", "random", 300, "--seed", 5, "--check", system.x]
+    shares = [farsolve(*command, share=f"{i}/3", json=True).checked().json for i in range(3)]
     assert [share["first_row"] for share in shares] + [300] == [0] + [share["end_row"] for share in shares]
-    assert max(share["matrix_norm"] for share in shares) == pytest.approx(np.abs(np.load(system.a)).sum(1).max())
+    matrix_norm = np.abs(np.load(system.a)).sum(axis=1).max()
+    assert max(share["matrix_norm"] for share in shares) == pytest.approx(matrix_norm)
     for wrong in (x[7] * (1 + 1e-4), np.nan):
         np.save(system.x, np.where(np.arange(300) == 7, wrong, x))
-        assert farsolve("example", "random", 300, seed=5, check=system.x).code == 1
+        assert farsolve(*command).code == 1

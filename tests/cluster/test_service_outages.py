@@ -12,7 +12,7 @@ Example = Callable[..., System]
 NewCluster = Callable[..., Cluster]
 
 
-def test_a_client_finds_its_way_past_dead_and_paused_workers(new_cluster: NewCluster, example: Example) -> None:
+def test_a_client_gets_past_dead_and_paused_workers(new_cluster: NewCluster, example: Example) -> None:
     cluster = new_cluster()
     system = example("random", 600)
     cluster.pause("worker1")
@@ -34,7 +34,8 @@ def test_an_upload_outlives_the_loss_of_a_site(new_cluster: NewCluster, example:
 
 
 @pytest.mark.wan
-def test_without_a_quorum_jobs_pause_and_submissions_are_refused(new_cluster: NewCluster, example: Example) -> None:
+def test_without_a_quorum_jobs_pause_and_submissions_are_refused(new_cluster: NewCluster,
+                                                                 example: Example) -> None:
     cluster = new_cluster()
     system, refused = example("random", 300, 1), example("random", 50)
     cluster.submit(system, id="job", panel_width=1)
@@ -69,7 +70,7 @@ def test_every_job_is_recovered_after_the_voters_are_lost(new_cluster: NewCluste
     cluster.wipe(*cluster.voters())
     assert cluster.watch("unfinished", lambda job: job["state"] == "paused")
     cluster.restart(*cluster.voters())
-    wait_until(lambda: cluster.ask("cluster")["recovering"], "the workers to notice the new voters")
+    wait_until(lambda: bool(cluster.ask("cluster")["recovering"]), "the workers to notice the new voters")
     assert cluster.run("submit", deleted.a, deleted.b, id="solved").code == 3
 
     assert sorted(cluster.ask("recover")["jobs"]) == ["cancelled", "deleted", "solved", "unfinished"]

@@ -9,6 +9,7 @@ import pytest
 
 from farsolve_lab import Cluster, System, farsolve, wait_until
 from farsolve_lab.processes import peak_resident_bytes
+from farsolve_lab.system import Array
 
 Example = Callable[..., System]
 NewCluster = Callable[..., Cluster]
@@ -20,7 +21,7 @@ def new_id() -> str:
     return uuid.uuid4().hex
 
 
-def spoiled(array: np.typing.ArrayLike, where: tuple[int, ...], value: float) -> np.typing.NDArray[np.float64]:
+def spoiled(array: Array, where: tuple[int, ...], value: float) -> Array:
     copy = np.array(array, dtype=float)
     copy[where] = value
     return copy
@@ -46,8 +47,8 @@ def sparse_matrix(file: Path, n: int) -> System:
     (np.asfortranarray(spoiled(A, (71, 5), -np.inf)), B, "infinity at row 71, column 5"),
     (A, spoiled(np.ones((80, 3)), (9, 2), np.nan), "b has a NaN at row 9, column 2"),
 ], ids=lambda value: value if isinstance(value, str) else "")
-def test_bad_input_is_explained_and_leaves_the_id_free(cluster: Cluster, scratch: Path, a: np.typing.NDArray[np.float64],
-                                                       b: np.typing.NDArray[np.float64], complaint: str) -> None:
+def test_bad_input_is_explained_and_leaves_the_id_free(cluster: Cluster, scratch: Path, a: Array, b: Array,
+                                                       complaint: str) -> None:
     bad, job_id = System.of(scratch / "bad", a, b), new_id()
     reply = cluster.run("solve", bad.a, bad.b, "-o", bad.x, id=job_id, json=True)
     assert reply.code == 2
@@ -86,12 +87,14 @@ def test_a_job_too_large_is_refused_before_the_upload(cluster: Cluster, scratch:
 
 def test_an_upload_waits_for_disk_space_with_a_reason(new_cluster: NewCluster, example: Example) -> None:
     cluster = new_cluster(workers=4, settings={"disk_mb": 256})
-    hogs = [cluster.start("upload", example="random", n=4000, id=f"hog{i}").wait().checked() for i in range(3)]
+    hogs = ["hog1", "hog2", "hog3"]
+    for hog in hogs:
+        cluster.ask("upload", example="random", n=4000, id=hog)
     system = example("random", 4000)
     client = cluster.start("solve", system.a, system.b, "-o", system.x, id="late")
     assert cluster.watch("late", lambda job: "short of space" in job["reason"])["state"] == "uploading"
-    for i, _ in enumerate(hogs):
-        cluster.ask("delete", f"hog{i}")
+    for hog in hogs:
+        cluster.ask("delete", hog)
     assert "short of space" in client.wait().checked().stderr
     system.check()
 
@@ -105,19 +108,21 @@ def test_a_second_upload_sends_only_what_is_missing(cluster: Cluster, example: E
     cluster.solve(system, id=job_id)
 
 
-@pytest.mark.parametrize("abandoned_n", [200, 199, 400])
-def test_an_abandoned_upload_does_not_taint_the_id(cluster: Cluster, example: Example, abandoned_n: int) -> None:
+@pytest.mark.parametrize("n", [200, 199, 400])
+def test_an_abandoned_upload_does_not_taint_the_id(cluster: Cluster, example: Example, n: int) -> None:
     job_id = new_id()
-    cluster.ask("upload", example="random", seed=9, id=job_id, n=abandoned_n, share="0/2")
+    cluster.ask("upload", example="random", seed=9, id=job_id, n=n, share="0/2")
     cluster.solve(example("random", 200), id=job_id)
 
 
-def test_several_machines_each_upload_their_own_rows(cluster: Cluster, example: Example, scratch: Path) -> None:
+def test_several_machines_upload_their_own_rows(cluster: Cluster, example: Example, scratch: Path) -> None:
     system, job_id = example("dam", 500), new_id()
     for i in range(3):
         rows = farsolve("rows", n=500, share=f"{i}/3", json=True).checked().json
         np.save(scratch / f"{i}.npy", np.load(system.a)[rows["first_row"]:rows["end_row"]])
-    for client in [cluster.start("upload", scratch / f"{i}.npy", id=job_id, n=500, share=f"{i}/3") for i in (0, 2)]:
+    clients = [cluster.start("upload", scratch / f"{i}.npy", id=job_id, n=500, share=f"{i}/3")
+               for i in (0, 2)]
+    for client in clients:
         client.wait().checked()
     early = cluster.run("commit", job_id, system.b)
     assert early.code == 2 and "parts 11-21 of A are missing" in early.stderr
