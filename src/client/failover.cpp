@@ -130,6 +130,7 @@ Failover::Choice Failover::survey() {
     changed.wait_for(lock, kSurveyStagger, settled);
   }
   changed.wait(lock, settled);
+  outages_seen_ += best.outage.has_value();
   return best;
 }
 

@@ -30,6 +30,8 @@ class Failover {
   Result<Json> call(const Request& request, const Endpoint& preferred = {});
   // Makes the next call look afresh for a worker that has a quorum.
   void look_again();
+  // How often it has looked and found none.
+  Index outages_seen() const { return outages_seen_; }
 
  private:
   struct Worker {
@@ -53,6 +55,7 @@ class Failover {
 
   const Reach reach_;
   std::atomic<bool> under_way_ = false;  // some call has succeeded
+  std::atomic<Index> outages_seen_ = 0;
   std::mutex mutex_;
   std::deque<Worker> workers_;
   std::deque<std::pair<Address, std::unique_ptr<Connection>>> idle_;

@@ -52,8 +52,9 @@ bool has_ended(const Json& job) {
 }
 
 Result<Json> status(Failover& cluster, const std::string& id, Seconds wait) {
+  const Index outages = cluster.outages_seen();
   const auto job = cluster.call({"GET", fmt::format("{}?wait_s={}", job_path(id), wait.count())});
-  if (!job || job->at("state") != "paused") return job;
+  if (!job || job->at("state") != "paused" || cluster.outages_seen() > outages) return job;
   cluster.look_again();
   return cluster.call({"GET", job_path(id)});
 }

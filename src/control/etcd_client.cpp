@@ -39,6 +39,22 @@ class EtcdClient final : public KeyValue {
     return ask_until_answered(peek_request(reads));
   }
 
+  Result<Outcome> peek_without_quorum(const std::vector<Read>& reads) override {
+    const auto inbox = std::make_shared<Inbox>();
+    const EtcdCall call{
+        .method = kTxnMethod, .request = peek_request(reads).SerializeAsString(), .patience = kProbePatience};
+    for (const std::size_t voter : nearest_first_) send(voter, call, inbox);
+    const auto answered = [](const Reply& reply) { return reply.bytes.ok(); };
+    inbox->arrived.wait_for(kProbePatience, [&] {
+      return inbox->replies.size() == voters_.size() || std::ranges::any_of(inbox->replies, answered);
+    });
+    const auto first = std::ranges::find_if(inbox->replies, answered);
+    pb::etcd::TxnReply reply;
+    if (first != inbox->replies.end() && reply.ParseFromString(first->bytes.value()))
+      return outcome_of(reply);
+    return error(Code::unavailable, "No voter answers. Try again later.");
+  }
+
   std::vector<std::string> reachable_voters() override {
     const auto inbox = std::make_shared<Inbox>();
     for (std::size_t voter = 0; voter < voters_.size(); ++voter) {

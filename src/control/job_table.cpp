@@ -19,6 +19,13 @@ constexpr Epoch kEpochsPerLineage = Epoch{1} << 24;
 
 Error no_such_job(const std::string& id) { return error(Code::not_found, "There is no job {}.", id); }
 
+Result<pb::Job> job_in(const Result<Outcome>& seen, const std::string& id) {
+  return capture([&] {
+    if (seen->single(0).modified == 0) throw Failure(no_such_job(id));
+    return decode<pb::JobRecord>(seen->single(0)).job();
+  });
+}
+
 pb::Job& existing(Draft& draft, const std::string& id) {
   if (!draft.job) throw Failure(no_such_job(id));
   return *draft.job;
@@ -80,11 +87,11 @@ Result<pb::Job> JobTable::get(const std::string& id) {
 }
 
 Result<pb::Job> JobTable::peek(const std::string& id) {
-  return capture([&] {
-    const Entry entry = etcd_.peek({{KeyRange::only(kJobs.key(id))}}).value().single(0);
-    if (entry.modified == 0) throw Failure(no_such_job(id));
-    return decode<pb::JobRecord>(entry).job();
-  });
+  return job_in(etcd_.peek({{KeyRange::only(kJobs.key(id))}}), id);
+}
+
+Result<pb::Job> JobTable::peek_without_quorum(const std::string& id) {
+  return job_in(etcd_.peek_without_quorum({{KeyRange::only(kJobs.key(id))}}), id);
 }
 
 Result<std::vector<pb::Job>> JobTable::list() {

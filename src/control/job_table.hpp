@@ -49,8 +49,9 @@ class JobTable {
   Result<pb::Job> create(const pb::Job& job);
   // Never stale, and not_found is confirmed by a write.
   Result<pb::Job> get(const std::string& id);
-  // Only a hint, but one that a single voter can give.
+  // Only hints, from one voter. The second may be very old.
   Result<pb::Job> peek(const std::string& id);
+  Result<pb::Job> peek_without_quorum(const std::string& id);
   Result<std::vector<pb::Job>> list();
   // A job that has ended can only be deleted: that is promise 3. Ending it drops its log. Fails with
   // conflict for any other change to it, or to an acknowledged job's input. Only an epoch can solve a job.

@@ -77,6 +77,8 @@ class KeyValue {
   virtual Result<Outcome> commit(const Transaction& transaction) = 0;
   // Cheap: what one nearby voter has applied so far, at one revision. Only ever a hint.
   virtual Result<Outcome> peek(const std::vector<Read>& reads) = 0;
+  // The same, but a voter answers even without a leader, however far behind it is. Fails within a second.
+  virtual Result<Outcome> peek_without_quorum(const std::vector<Read>& reads) { return peek(reads); }
   // The names of the voters that answer within a second and have a vote, in the configuration's order.
   virtual std::vector<std::string> reachable_voters() = 0;
 };

@@ -9,10 +9,7 @@ namespace {
 
 using control::has_ended;
 
-constexpr Seconds kRefreshInterval{2};
 constexpr Index kRecordsAtOnce = 16;
-
-bool is_under_way(const pb::Job& job) { return job.state() == pb::QUEUED || job.state() == pb::RUNNING; }
 
 // Short when the end may be near.
 Seconds poll_interval(const pb::Job& job) {
@@ -33,18 +30,19 @@ JobView paused(pb::Job job, const Error& outage) {
 
 }  // namespace
 
-Jobs::Jobs(Runtime& runtime, control::JobTable& table, control::Membership& members, store::Store& store,
-           Records& records)
-    : table_(table), members_(members), store_(store), records_(records), scope_(runtime) {
-  scope_.spawn([this] {
-    for (;; sleep_for(kRefreshInterval)) refresh_unfinished();
-  });
-}
+Jobs::Jobs(control::JobTable& table, control::Membership& members, store::Store& store, Records& records,
+           UnfinishedJobs& unfinished)
+    : table_(table), members_(members), store_(store), records_(records), unfinished_(unfinished) {}
 
 Result<JobView> Jobs::status(const std::string& id, Seconds wait) {
   auto job = confirmed(id);
   if (job && !has_ended(job->state()) && wait > Seconds(0)) job = await_ending(job.value(), wait);
-  if (!job && job.error().code == Code::unavailable) return last_known(id, job.error());
+  if (!job && job.error().code == Code::unavailable) {
+    // Only an unfinished job can be shown: an ended one may have been deleted since.
+    probe("node.status_without_quorum");
+    const auto known = unfinished_.last_known(id);
+    if (known) return paused(*known, job.error());
+  }
   return capture([&] {
     JobView view{shown(job.value())};
     if (view.job.state() == pb::QUEUED) explain_place(view.job, table_.queue());
@@ -70,44 +68,19 @@ Result<pb::Job> Jobs::await_ending(pb::Job job, Seconds wait) {
 }
 
 pb::Job Jobs::shown(pb::Job job) {
-  if (has_ended(job.state())) unfinished_.erase(job.id());
-  if (is_under_way(job)) unfinished_[job.id()] = job;
+  unfinished_.note(job);
   records_.secure(job).value();
   if (job.state() == pb::DELETED) throw Failure(error(Code::not_found, "job {} was deleted", job.id()));
   return job;
-}
-
-// Only an unfinished job can be shown: an ended one may have been deleted since.
-Result<JobView> Jobs::last_known(const std::string& id, const Error& outage) {
-  probe("node.status_without_quorum");
-  const auto hint = table_.peek(id);
-  if (hint && has_ended(hint->state())) return outage;
-  if (hint && is_under_way(hint.value())) return paused(hint.value(), outage);
-  if (unfinished_.contains(id)) return paused(unfinished_.at(id), outage);
-  return outage;
-}
-
-void Jobs::refresh_unfinished() {
-  const auto queue = table_.queue();
-  if (!queue) return;
-  std::erase_if(unfinished_, [&](const auto& known) {
-    return std::ranges::count(queue.value(), known.first, &control::QueuePlace::id) == 0;
-  });
-  for (const control::QueuePlace& place : queue.value()) {
-    if (!place.running && unfinished_.contains(place.id)) continue;
-    if (const auto job = table_.peek(place.id); job && is_under_way(job.value()))
-      unfinished_[place.id] = job.value();
-  }
 }
 
 Result<std::vector<JobView>> Jobs::list() {
   return capture([&] {
     std::vector<JobView> views;
     if (const Status quorum = members_.quorum().check(); !quorum) {
-      refresh_unfinished();
       // An empty list would say that there are no jobs.
-      if (unfinished_.empty()) quorum.value();
-      for (const auto& [id, job] : unfinished_) views.push_back(paused(job, quorum.error()));
+      if (unfinished_.all().empty()) quorum.value();
+      for (const auto& [id, job] : unfinished_.all()) views.push_back(paused(job, quorum.error()));
       return views;
     }
     std::vector<pb::Job> jobs = table_.list().value();
@@ -151,7 +124,6 @@ Status Jobs::erase(const std::string& id) {
   return capture([&] {
     members_.quorum().check().value();
     const pb::Job tombstone = table_.update(id, leave_tombstone).value();
-    unfinished_.erase(id);
     records_.secure(tombstone).value();
   });
 }

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <map>
 #include <string>
 #include <vector>
 
@@ -20,8 +19,8 @@ struct JobView {
 // What clients do with jobs that exist. Calls wait in a fiber, and are safe to repeat at any worker.
 class Jobs {
  public:
-  Jobs(Runtime& runtime, control::JobTable& table, control::Membership& members, store::Store& store,
-       Records& records);
+  Jobs(control::JobTable& table, control::Membership& members, store::Store& store, Records& records,
+       UnfinishedJobs& unfinished);
 
   // Answers after `wait`, or as soon as the job has ended.
   Result<JobView> status(const std::string& id, Seconds wait = {});
@@ -39,16 +38,12 @@ class Jobs {
   Result<pb::Job> confirmed(const std::string& id);
   Result<pb::Job> await_ending(pb::Job job, Seconds wait);
   pb::Job shown(pb::Job job);
-  Result<JobView> last_known(const std::string& id, const Error& outage);
-  void refresh_unfinished();
 
   control::JobTable& table_;
   control::Membership& members_;
   store::Store& store_;
   Records& records_;
-  // For when not even one voter can be asked.
-  std::map<std::string, pb::Job> unfinished_;
-  Scope scope_;
+  UnfinishedJobs& unfinished_;
 };
 
 }  // namespace farsolve::node

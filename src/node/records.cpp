@@ -38,12 +38,13 @@ pb::Job record_of(pb::Job job) {
 
 }  // namespace
 
-Records::Records(Runtime& runtime, control::JobTable& table, store::Store& store)
-    : table_(table), store_(store), scope_(runtime) {}
+Records::Records(Runtime& runtime, control::JobTable& table, store::Store& store, UnfinishedJobs& unfinished)
+    : table_(table), store_(store), unfinished_(unfinished), scope_(runtime) {}
 
 Status Records::secure(const pb::Job& job) {
   const pb::JobState state = job.state() == pb::RUNNING ? pb::QUEUED : job.state();
   if (job.recorded_state() == state) return {};
+  unfinished_.announce(job);
   const std::string bytes = record_of(job).SerializeAsString();
   const auto receipt =
       store_.put({bucket_name(kKind, job.id()), stage_of(state), sha256(bytes)}, Buffer::copy_of(bytes));

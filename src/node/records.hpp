@@ -5,6 +5,7 @@
 
 #include "control/job_table.hpp"
 #include "core/fiber.hpp"
+#include "node/unfinished.hpp"
 #include "store/store.hpp"
 
 namespace farsolve::node {
@@ -15,7 +16,7 @@ namespace farsolve::node {
 // written only after the job table has decided, so the loser of a race for an id never leaves one.
 class Records {
  public:
-  Records(Runtime& runtime, control::JobTable& table, store::Store& store);
+  Records(Runtime& runtime, control::JobTable& table, store::Store& store, UnfinishedJobs& unfinished);
 
   // Returns once a client may see `job`.
   Status secure(const pb::Job& job);
@@ -30,6 +31,7 @@ class Records {
 
   control::JobTable& table_;
   store::Store& store_;
+  UnfinishedJobs& unfinished_;
   Scope scope_;
 };
 

@@ -26,9 +26,10 @@ Worker::Worker(Seams seams, NodeConfig config, Bytes memory)
       table_(seams.etcd),
       members_(seams.runtime, seams.etcd, seams.disk, config_, member_of(config_, memory)),
       store_(seams.runtime, seams.rpc, seams.disk, members_, config_.settings),
-      records_(seams.runtime, table_, store_),
+      unfinished_(seams.runtime, seams.rpc, members_, table_),
+      records_(seams.runtime, table_, store_, unfinished_),
       uploads_(seams.runtime, table_, members_, store_, records_, config_.settings),
-      jobs_(seams.runtime, table_, members_, store_, records_),
+      jobs_(table_, members_, store_, records_, unfinished_),
       scope_(seams.runtime) {
   store_.open().value();
   store_.maintain([this](const std::string& bucket) {

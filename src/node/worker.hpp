@@ -48,6 +48,7 @@ class Worker {
   control::JobTable table_;
   control::Membership members_;
   store::Store store_;
+  UnfinishedJobs unfinished_;
   Records records_;
   Uploads uploads_;
   Jobs jobs_;

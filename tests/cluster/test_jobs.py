@@ -198,11 +198,15 @@ def test_new_load_cases_share_a_stored_matrix(cluster: Cluster, scratch: Path) -
 
 def test_an_evicted_matrix_is_refused_with_advice(new_cluster: NewCluster, example: Example) -> None:
     cluster = new_cluster(workers=4, settings={"cache_retention_s": 0})
-    system = example("random", 64)
+    system = example("random", 1000)
     owner = cluster.solve(system)["id"]
-    bucket = "matrix." + owner.encode().hex()
-    on_disk = ["grep", "--recursive", "--quiet", "--no-messages", bucket, str(cluster.folder / "data")]
-    wait_until(lambda: subprocess.run(on_disk).returncode == 1, "the eviction", every_s=0.5)
+
+    def too_little_is_left() -> bool:
+        usage = subprocess.run(["du", "--bytes", "--total", *cluster.folder.glob("data/worker*/store")],
+                               capture_output=True, text=True)
+        return int(usage.stdout.split()[-2]) < system.a.stat().st_size / 2
+
+    wait_until(too_little_is_left, "the eviction", every_s=0.5)
     reply = cluster.run("submit", system.b, matrix_of=owner)
     assert reply.code == 5 and "evicted" in reply.stderr
 

@@ -89,7 +89,7 @@ def test_an_upload_waits_for_disk_space_with_a_reason(new_cluster: NewCluster, e
     cluster = new_cluster(workers=4, settings={"disk_mb": 256})
     hogs = ["hog1", "hog2", "hog3"]
     for hog in hogs:
-        cluster.ask("upload", example="random", n=4000, id=hog)
+        cluster.ask("upload", example="random", n=4200, id=hog)  # leaves less than two copies of the next
     system = example("random", 4000)
     client = cluster.start("solve", system.a, system.b, "-o", system.x, id="late")
     assert cluster.watch("late", lambda job: "short of space" in job["reason"])["state"] == "uploading"

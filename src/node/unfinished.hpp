@@ -1,0 +1,37 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "control/job_table.hpp"
+#include "core/directory.hpp"
+#include "core/rpc.hpp"
+
+namespace farsolve::node {
+
+// One worker's memory of the queued and running jobs, so that it can show them as paused without a quorum.
+class UnfinishedJobs {
+ public:
+  UnfinishedJobs(Runtime& runtime, Rpc& rpc, const Directory& directory, control::JobTable& table);
+
+  void note(const pb::Job& job);
+  // Has every worker note it at once: the quorum may go before they next look for themselves.
+  void announce(const pb::Job& job);
+
+  // Also asks any voter that is left, for up to a second.
+  std::optional<pb::Job> last_known(const std::string& id);
+  const std::map<std::string, pb::Job>& all() const { return jobs_; }
+
+ private:
+  void refresh();
+
+  Rpc& rpc_;
+  const Directory& directory_;
+  control::JobTable& table_;
+  std::map<std::string, pb::Job> jobs_;
+  Rpc::Registration announcements_;
+  Scope scope_;
+};
+
+}  // namespace farsolve::node
