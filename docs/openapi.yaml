@@ -47,6 +47,8 @@ paths:
   /v1/recovery:
     post:
       summary: Rebuilds the job table from the records in the store, after the voters were lost.
+      parameters:
+        - {name: force, in: query, description: Even if most sites have no live worker., schema: {type: boolean}}
       responses:
         "200":
           description: Every record that was found is in the table.

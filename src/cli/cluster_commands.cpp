@@ -13,6 +13,7 @@ struct Options {
   std::string config;
   std::string worker;
   bool undo = false;
+  bool force = false;
 };
 
 std::string worker_path(const Options& options) { return "/v1/workers/" + client::escape(options.worker); }
@@ -40,8 +41,9 @@ void remove(Invocation& invocation, const Options& options) {
   print_outcome(invocation, {{"name", options.worker}, {"removed", true}}, options.worker + " is removed\n");
 }
 
-void recover(Invocation& invocation, const Options&) {
-  const Json outcome = connect(invocation)->call({"POST", "/v1/recovery"}).value();
+void recover(Invocation& invocation, const Options& options) {
+  const Json outcome =
+      connect(invocation)->call({"POST", fmt::format("/v1/recovery?force={}", options.force)}).value();
   print_outcome(
       invocation, outcome,
       fmt::format("the job table holds all {} jobs that are on record\n", outcome.at("jobs").size()));
@@ -64,7 +66,8 @@ void add_cluster_commands(CLI::App& app, Invocation& invocation) {
   add("remove", "Forget a worker that is down for good", remove)
       ->add_option("worker", options->worker)
       ->required();
-  add("recover", "Rebuild the job table from the store, after the voters were lost", recover);
+  add("recover", "Rebuild the job table from the store, after the voters were lost", recover)
+      ->add_flag("--force", options->force, "Even if most sites have no live worker");
 }
 
 }  // namespace farsolve::cli

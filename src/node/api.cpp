@@ -131,10 +131,12 @@ HttpReply Api::remove_worker(const HttpRequest& request) {
   return reply_with();
 }
 
-HttpReply Api::recover(const HttpRequest&) {
+HttpReply Api::recover(const HttpRequest& request) {
   const control::Quorum quorum = worker_.members().quorum();
   if (!quorum.held()) quorum.check().value();
-  return reply_with({{"jobs", worker_.records().recover().value()}});
+  using enum Records::Witnesses;
+  const bool forced = parameter(request, "force") == "true";
+  return reply_with({{"jobs", worker_.records().recover(forced ? any : most_sites).value()}});
 }
 
 HttpReply Api::list(const HttpRequest&) {

@@ -1,6 +1,7 @@
 #include "node/records.hpp"
 
 #include <algorithm>
+#include <set>
 
 #include "core/buckets.hpp"
 #include "core/probe.hpp"
@@ -38,8 +39,9 @@ pb::Job record_of(pb::Job job) {
 
 }  // namespace
 
-Records::Records(Runtime& runtime, control::JobTable& table, store::Store& store, UnfinishedJobs& unfinished)
-    : table_(table), store_(store), unfinished_(unfinished), scope_(runtime) {}
+Records::Records(Runtime& runtime, const Directory& directory, control::JobTable& table, store::Store& store,
+                 UnfinishedJobs& unfinished)
+    : directory_(directory), table_(table), store_(store), unfinished_(unfinished), scope_(runtime) {}
 
 Status Records::secure(const pb::Job& job) {
   const pb::JobState state = job.state() == pb::RUNNING ? pb::QUEUED : job.state();
@@ -70,9 +72,10 @@ Status Records::secure_all() {
   return for_each_index(std::ssize(jobs.value()), kWidth, [&](Index i) { secure(jobs.value()[i]).value(); });
 }
 
-Result<pb::Job> Records::latest_record(const std::string& bucket) {
+Result<pb::Job> Records::latest_record(const std::string& bucket, const std::vector<std::string>& workers) {
   return capture([&] {
-    const std::vector<store::Holding> holdings = store_.inventory(bucket).value();
+    std::vector<store::Holding> holdings = store_.inventory(bucket).value();
+    if (holdings.empty()) holdings = store_.inventory(bucket, workers).value();  // waits for the slow ones
     // One that cannot be read was never finished, so no client has seen it.
     if (holdings.empty()) throw Failure(error(Code::not_found, "{} holds no whole record", bucket));
     const store::Holding& latest = holdings.back();
@@ -83,12 +86,24 @@ Result<pb::Job> Records::latest_record(const std::string& bucket) {
   });
 }
 
-Result<std::vector<std::string>> Records::recover() {
+Result<std::vector<std::string>> Records::recover(Witnesses witnesses) {
   return capture([&] {
+    std::vector<std::string> workers;
+    std::set<std::string> sites;
+    for (const Member& worker : directory_.workers()) {
+      if (worker.live) workers.push_back(worker.name), sites.insert(worker.site);
+    }
+    // Whatever is not restored now will be collected.
+    if (witnesses == Witnesses::most_sites && 2 * sites.size() <= directory_.sites().size()) {
+      throw Failure(error(Code::invalid,
+                          "workers of only {} of {} sites have joined, so jobs could be missed; wait for "
+                          "the others, or use --force if there are none",
+                          sites.size(), directory_.sites().size()));
+    }
     std::vector<std::string> buckets = store_.buckets(bucket_name(kKind, "")).value();
     std::vector<pb::Job> jobs;
     for_each_index(std::ssize(buckets), kWidth, [&](Index i) {
-      auto job = latest_record(buckets[i]);
+      auto job = latest_record(buckets[i], workers);
       if (job || job.error().code != Code::not_found) jobs.push_back(std::move(job).value());
     }).value();
 

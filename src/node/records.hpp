@@ -16,19 +16,23 @@ namespace farsolve::node {
 // written only after the job table has decided, so the loser of a race for an id never leaves one.
 class Records {
  public:
-  Records(Runtime& runtime, control::JobTable& table, store::Store& store, UnfinishedJobs& unfinished);
+  Records(Runtime& runtime, const Directory& directory, control::JobTable& table, store::Store& store,
+          UnfinishedJobs& unfinished);
 
   // Returns once a client may see `job`.
   Status secure(const pb::Job& job);
   // Secures the jobs that no client has asked about.
   Status secure_all();
 
+  // Whose workers must be there.
+  enum class Witnesses { most_sites, any };
   // Enters every record into the job table, declares it whole again, and returns the ids.
-  Result<std::vector<std::string>> recover();
+  Result<std::vector<std::string>> recover(Witnesses witnesses = Witnesses::most_sites);
 
  private:
-  Result<pb::Job> latest_record(const std::string& bucket);
+  Result<pb::Job> latest_record(const std::string& bucket, const std::vector<std::string>& workers);
 
+  const Directory& directory_;
   control::JobTable& table_;
   store::Store& store_;
   UnfinishedJobs& unfinished_;

@@ -27,7 +27,7 @@ Worker::Worker(Seams seams, NodeConfig config, Bytes memory)
       members_(seams.runtime, seams.etcd, seams.disk, config_, member_of(config_, memory)),
       store_(seams.runtime, seams.rpc, seams.disk, members_, config_.settings),
       unfinished_(seams.runtime, seams.rpc, members_, table_),
-      records_(seams.runtime, table_, store_, unfinished_),
+      records_(seams.runtime, members_, table_, store_, unfinished_),
       uploads_(seams.runtime, table_, members_, store_, records_, config_.settings),
       jobs_(table_, members_, store_, records_, unfinished_),
       scope_(seams.runtime) {
