@@ -32,8 +32,10 @@ class StackPool {
   }
 
   void give_back(context::stack_context& stack) {
-    if (idle_.size() == kIdleStacks) return guarded_.deallocate(stack);
-    idle_.push_back(stack);
+    if (idle_.size() < kIdleStacks) return idle_.push_back(stack);
+    // Otherwise its frames' red zones would haunt whatever is mapped here next.
+    ASAN_UNPOISON_MEMORY_REGION(static_cast<char*>(stack.sp) - kStackSize, kStackSize);
+    guarded_.deallocate(stack);
   }
 
  private:
