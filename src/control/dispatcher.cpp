@@ -35,20 +35,18 @@ Dispatcher::Dispatcher(Runtime& runtime, JobTable& jobs, Membership& membership,
 }
 
 void Dispatcher::serve_queue() {
-  std::string just_ended;                 // a hint may still list it
+  std::string ended;                      // a hint may still list it
   auto freshness = Freshness::confirmed;  // at first, so as not to overlook a predecessor's running job
   for (;;) {
     auto queue = jobs_.queue(freshness);
     if (queue) {
-      if (freshness == Freshness::confirmed) just_ended.clear();
-      const bool suspect =
-          std::erase_if(queue.value(), [&](const QueuePlace& place) { return place.id == just_ended; }) > 0;
-      freshness = suspect ? Freshness::confirmed : Freshness::hint;
+      freshness = Freshness::hint;
+      std::erase_if(queue.value(), [&](const QueuePlace& place) { return place.id == ended; });
     }
     if (!queue || queue->empty() || !membership_.quorum().check()) {
       sleep_for(kIdlePoll);
     } else if (see_through(queue->front().id)) {
-      just_ended = queue->front().id;
+      ended = queue->front().id;
     }
   }
 }
