@@ -30,5 +30,6 @@ if(cli_sources)
   target_link_libraries(farsolve PRIVATE node client lab CLI11::CLI11)
 endif()
 
+enable_testing()
 add_subdirectory(tests)
 add_subdirectory(bench)

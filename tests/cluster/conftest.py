@@ -2,7 +2,6 @@
 
 import functools
 import itertools
-import os
 import shutil
 import subprocess
 import tempfile
@@ -14,13 +13,6 @@ from typing import Any
 import pytest
 
 from farsolve_lab import Cluster, System
-
-CORES_PER_TEST = 4
-
-
-@pytest.hookimpl(optionalhook=True)
-def pytest_xdist_auto_num_workers() -> int:
-    return max(1, len(os.sched_getaffinity(0)) // CORES_PER_TEST)
 
 
 def pytest_configure(config: pytest.Config) -> None:
