@@ -1,11 +1,13 @@
 """Every example family on a real cluster, beside LAPACK. bench/gallery.py does the same at more sizes."""
 
 from collections.abc import Callable, Iterator
+from dataclasses import replace
 
+import numpy as np
 import pytest
 
 from farsolve_lab import Cluster, System
-from farsolve_lab.gallery import PRECISIONS, Family, Reference, Trial, catalogue
+from farsolve_lab.gallery import PRECISIONS, Family, Reference, Trial, catalogue, measure
 
 FAMILIES = catalogue()
 # The two lengths have no common factor, so the families between them meet every pairing.
@@ -30,3 +32,18 @@ def test_a_family_is_solved_as_well_as_by_lapack_or_refused_with_a_reason(
         panel_width = PANEL_WIDTHS[(place + 2 * turn) % len(PANEL_WIDTHS)]
         trial = Trial.run(nearby, family, system, reference, precision, panel_width)
         assert not trial.complaints(), trial
+
+
+def test_the_judge_objects_to_bad_outcomes(nearby: Cluster, example: Callable[..., System]) -> None:
+    dam = next(family for family in FAMILIES if family.name == "dam")
+    system = example("dam", 100)
+    good = Trial.run(nearby, dam, system, Reference.of(system), "fp64", 16)
+    assert not good.complaints()
+
+    x = np.load(system.x)
+    without_displacements = np.where(np.abs(x) < 1, 0, x)
+    for wrong in (x * (1 + 1e-12), without_displacements, x * np.nan):
+        assert replace(good, errors=measure(system, wrong)).complaints()
+    assert replace(good, family=replace(dam, nature="singular")).complaints()
+    refusal = {**good.job, "state": "failed", "reason": "singular"}
+    assert replace(good, job=refusal, exit_code=1, errors=None).complaints()
