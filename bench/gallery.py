@@ -35,7 +35,8 @@ A job falls short unless all of these hold:
 
 The errors are normwise / componentwise. Those of both solvers are recomputed from their x in extended
 precision, and the worst over the solved jobs is shown. The condition (scaled, in the 1-norm) is at the
-largest n. The attempts are those of that n's `auto` job, as precision, d and outcome.
+largest n. The attempts are those of that n's `auto` job, as precision, d and outcome. Where b = 0, dgesvx
+reports BERR = 1, so it does not count as solving.
 
 | family | we solve | our errors | our condition | dgesvx solves | its errors | its condition | our attempts |
 |---|---|---|---|---|---|---|---|
