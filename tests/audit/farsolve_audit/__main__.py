@@ -1,0 +1,85 @@
+"""The audit's command line. `load` and `final` import nothing but the standard library."""
+
+import argparse
+import os
+import sys
+import time
+from pathlib import Path
+
+from .final import final_phase
+from .load import Load, running_load
+from .recorder import Recorder
+
+
+def _recorder(arguments: argparse.Namespace) -> Recorder:
+    return Recorder(arguments.program, Path(os.environ["FARSOLVE_CONFIG"]), arguments.folder)
+
+
+def _load(arguments: argparse.Namespace) -> Load:
+    return Load(arguments.seed, arguments.clients, arguments.max_n)
+
+
+def load(arguments: argparse.Namespace) -> int:
+    """Records clients at work on the cluster in FARSOLVE_CONFIG."""
+    with running_load(_recorder(arguments), _load(arguments)):
+        time.sleep(arguments.seconds)
+    return 0
+
+
+def final(arguments: argparse.Namespace) -> int:
+    """Once all faults have healed, waits for every job in the history and reads it again."""
+    final_phase(_recorder(arguments), arguments.patience, arguments.readers)
+    return 0
+
+
+def check(arguments: argparse.Namespace) -> int:
+    """Checks a history against the promises. Needs numpy and the program, but no cluster."""
+    from .storm import check_folder
+
+    verdict = check_folder(arguments.folder, arguments.program, arguments.faults, arguments.max_lost_work_s)
+    print(verdict)
+    return 1 if verdict.violations else 0
+
+
+def storm(arguments: argparse.Namespace) -> int:
+    """Does all of it on a local cluster in FOLDER/cluster, with random faults. Needs root."""
+    from farsolve_lab import Cluster
+
+    from . import storm
+
+    with Cluster(arguments.folder / "cluster", arguments.program) as cluster:
+        cluster.up(workers=arguments.workers)
+        verdict = storm.storm(cluster, arguments.folder, _load(arguments), arguments.seconds, arguments.only)
+    print(verdict)
+    return 1 if verdict.violations else 0
+
+
+def _parser() -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(prog="scripts/audit", description="See docs/audit.md.")
+    commands = parser.add_subparsers(required=True)
+    built = os.environ.get("FARSOLVE_PROGRAM") or Path(__file__).parents[3] / "build/bin/farsolve"
+    for run in (load, final, check, storm):
+        command = commands.add_parser(run.__name__, help=run.__doc__, description=run.__doc__)
+        command.set_defaults(run=run)
+        command.add_argument("folder", type=Path, help="holds the history and the answers")
+        command.add_argument("--program", type=Path, default=built)
+        if run in (load, storm):
+            command.add_argument("--seconds", type=float, default=180)
+            command.add_argument("--seed", type=int, default=Load.seed)
+            command.add_argument("--clients", type=int, default=Load.clients)
+            command.add_argument("--max-n", type=int, default=Load.max_n)
+        if run is final:
+            command.add_argument("--patience", type=float, default=600, help="seconds for all jobs to end")
+            command.add_argument("--readers", type=int, default=3, help="workers to read each result through")
+        if run is check:
+            command.add_argument("--faults", type=Path, help="by default FOLDER/faults.jsonl, if it exists")
+            command.add_argument("--max-lost-work-s", type=float, default=600)
+        if run is storm:
+            command.add_argument("--workers", type=int, default=8)
+            command.add_argument("--only", nargs="+", metavar="KIND", help="inject only these faults")
+    return parser
+
+
+if __name__ == "__main__":
+    parsed = _parser().parse_args()
+    sys.exit(parsed.run(parsed))

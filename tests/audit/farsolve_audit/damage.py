@@ -1,0 +1,100 @@
+"""Harm done to a local node from outside: to its files, its memory and its configuration."""
+
+import os
+import random
+import re
+import shutil
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+import numpy as np
+
+from farsolve_lab import Cluster, Node
+
+LARGE_MAPPING_BYTES = 1 << 20
+PAGE_BYTES = 4096
+
+
+def _flip(descriptor: int, offset: int, bit: int) -> None:
+    if byte := os.pread(descriptor, 1, offset):
+        os.pwrite(descriptor, bytes([byte[0] ^ 1 << bit]), offset)
+
+
+def corrupt_files(node: Node, draw: random.Random, pattern: str = "*", flips_per_file: int = 8) -> int:
+    """Flips bits in each of a worker's files that matches, and returns the number of files."""
+    damaged = 0
+    for file in sorted(Path(node.data_dir).rglob(pattern)):
+        with suppress(FileNotFoundError, IsADirectoryError), file.open("r+b") as stream:
+            size = os.fstat(stream.fileno()).st_size
+            for _ in range(flips_per_file if size else 0):
+                _flip(stream.fileno(), draw.randrange(size), draw.randrange(8))
+            damaged += size > 0
+    return damaged
+
+
+def _large_mappings(node: Node) -> Iterator[range]:
+    """The addresses of a process's large, writable, anonymous mappings."""
+    for line in Path(f"/proc/{node.pid}/maps").read_text().splitlines():
+        span, permissions, _, _, inode, *_ = line.split()
+        first, last = (int(address, 16) for address in span.split("-"))
+        if permissions == "rw-p" and inode == "0" and last - first >= LARGE_MAPPING_BYTES:
+            yield range(first, last)
+
+
+def _resident_pages(node: Node) -> Iterator[int]:
+    with open(f"/proc/{node.pid}/pagemap", "rb", buffering=0) as pagemap:
+        for span in _large_mappings(node):
+            entries = os.pread(pagemap.fileno(), len(span) // PAGE_BYTES * 8, span.start // PAGE_BYTES * 8)
+            present = np.flatnonzero(np.frombuffer(entries, np.int64) < 0)
+            yield from (span.start + int(page) * PAGE_BYTES for page in present)
+
+
+def corrupt_memory(node: Node, draw: random.Random, flips: int) -> int:
+    """Flips a high bit in each of some pages that are full of FP64 entries, and returns how many."""
+    pages = list(_resident_pages(node))
+    flipped = 0
+    with open(f"/proc/{node.pid}/mem", "r+b", buffering=0) as memory:
+        for page in draw.sample(pages, len(pages)):
+            exponents = np.frombuffer(os.pread(memory.fileno(), PAGE_BYTES, page), np.int64) >> 52 & 0x7FF
+            if flipped < flips and np.all(abs(exponents - 1023) < 100):
+                _flip(memory.fileno(), page + 8 * draw.randrange(PAGE_BYTES // 8) + 6, draw.randrange(8))
+                flipped += 1
+    return flipped
+
+
+@contextmanager
+def disk_limit(cluster: Cluster, names: list[str], disk_mb: int) -> Iterator[None]:
+    """Restarts workers with so small a disk, and afterwards with the one they had."""
+    files = [Path(cluster.node(name).config) for name in names]
+    originals = {file: file.read_text() for file in files}
+    for file, text in originals.items():
+        file.write_text(re.sub(r"(?m)^disk_mb = .*$", f"disk_mb = {disk_mb}", text))
+    cluster.restart(*names)
+    yield
+    for file, text in originals.items():
+        file.write_text(text)
+    cluster.restart(*names)
+
+
+class Backup:
+    """A copy of some nodes' disks as they were at one instant."""
+
+    def __init__(self, cluster: Cluster, names: list[str]) -> None:
+        self._cluster, self._names = cluster, names
+        self._disks = [Path(cluster.node(name).data_dir) for name in names]
+        cluster.pause(*names)
+        for disk in self._disks:
+            shutil.copytree(disk, disk.with_suffix(".backup"))
+        cluster.resume(*names)
+
+    def roll_back(self) -> None:
+        """Leaves the nodes down."""
+        self._cluster.kill(*self._names)
+        for disk in self._disks:
+            shutil.rmtree(disk)
+            disk.with_suffix(".backup").rename(disk)
+
+    def discard(self) -> None:
+        for disk in self._disks:
+            shutil.rmtree(disk.with_suffix(".backup"))

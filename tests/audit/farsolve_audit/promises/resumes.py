@@ -1,0 +1,70 @@
+"""Promise 4. A job resumes from its checkpoint, and nothing happens without a quorum of sites."""
+
+from collections.abc import Iterator
+
+from ..history import EVERY_WORKER, Call, Fault
+from .evidence import Evidence, Job, Violation
+
+NOTICE_S = 15  # for a worker to find that it has no quorum
+
+
+def check(evidence: Evidence) -> Iterator[Violation]:
+    for job in evidence.jobs.values():
+        yield from _within_budget(job, evidence.max_lost_work_s)
+        yield from _checkpoint_is_a_floor(job)
+    for fault in evidence.faults:
+        for call in evidence.calls:
+            if call.id and _lacks_quorum(call, fault):
+                yield from _nothing_without_quorum(evidence.jobs[call.id], call, fault)
+
+
+def _within_budget(job: Job, budget_s: float) -> Iterator[Violation]:
+    for call in job.calls:
+        for recovery in call.job.get("recoveries", []):
+            if (recovery["lost_work_s"] or 0) > budget_s:
+                yield Violation("resumes.lost_work", f"{call} lost more than {budget_s:g} s: {recovery}")
+                return
+
+
+def _attempt(call: Call) -> tuple[int, int]:
+    """A new attempt starts from step 0 by right."""
+    return len(call.job.get("attempts", [])), call.job.get("steps", 0)
+
+
+def _checkpoint_is_a_floor(job: Job) -> Iterator[Violation]:
+    running = [call for call in job.calls if call.state == "running"]
+    for call in running:
+        if not 0 <= call.job["checkpoint_step"] <= call.job["steps"] >= call.job["step"] >= 0:
+            yield Violation("resumes.steps", f"{call} has steps out of range: {call.job}")
+        earlier = [other for other in running if other.end < call.start and _attempt(other) == _attempt(call)]
+        for other in earlier:
+            floor, recoveries = other.job["checkpoint_step"], call.job.get("recoveries", [])
+            recovered = len(recoveries) > len(other.job.get("recoveries", []))
+            if call.job["checkpoint_step"] < floor:
+                yield Violation("resumes.checkpoint", f"{call} is behind the checkpoint {floor} of {other}")
+                return
+            if recovered and call.job["epoch"] > other.job["epoch"]:
+                if recoveries[-1]["resumed_from_step"] < floor:
+                    yield Violation("resumes.floor", f"{call} resumed before step {floor} of {other}")
+                    return
+
+
+def _lacks_quorum(call: Call, fault: Fault) -> bool:
+    affected = EVERY_WORKER in fault.without_quorum or call.via in fault.without_quorum
+    return affected and fault.start < call.start and call.end < fault.end
+
+
+def _nothing_without_quorum(job: Job, call: Call, fault: Fault) -> Iterator[Violation]:
+    """Repeating what had been decided, before the fault or by others who have a quorum, is harmless."""
+    def alone(verbs: tuple[str, ...]) -> bool:
+        tries = [other for other in job.calls if other.verb in verbs and other.start <= call.end]
+        return all(_lacks_quorum(other, fault) for other in tries)
+
+    if call.submits and call.exit == 0 and alone(("submit", "solve")):
+        yield Violation("resumes.accepted", f"{call} during {fault.kind}")
+    if call.verb == "delete" and call.exit == 0 and alone(("delete",)):
+        yield Violation("resumes.accepted", f"{call} during {fault.kind}")
+    if call.verb == "cancel" and call.state == "cancelled" and alone(("cancel", "delete")):
+        yield Violation("resumes.accepted", f"{call} during {fault.kind}")
+    if call.state in ("queued", "running") and call.start > fault.start + NOTICE_S:
+        yield Violation("resumes.paused", f"{call}, {call.start - fault.start:.0f} s into {fault.kind}")

@@ -1,0 +1,56 @@
+"""Promise 2. No wrong answer is ever returned."""
+
+import hashlib
+import tempfile
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import numpy as np
+
+from farsolve_lab import System
+
+from ..data import make
+from ..history import ANSWERS, Call
+from .evidence import Evidence, Job, Violation
+
+THREADS = 4
+
+
+def check(evidence: Evidence) -> Iterator[Violation]:
+    with ThreadPoolExecutor(THREADS) as pool:
+        for found in pool.map(lambda job: list(_check_job(evidence, job)), evidence.jobs.values()):
+            yield from found
+
+
+def _check_job(evidence: Evidence, job: Job) -> Iterator[Violation]:
+    candidates = {call.digest: call for call in job.candidates}.values()
+    if job.ending and job.ending.state == "solved" and candidates:
+        if all(call.recipe and call.recipe.singular for call in candidates):
+            yield Violation("right.singular", f"{job.ending} is a singular system")
+    for call in {call.answer: call for call in job.calls if call.answer}.values():
+        file = evidence.folder / ANSWERS / f"{call.answer}.npy"
+        try:
+            x = np.load(file)
+        except (ValueError, EOFError) as error:
+            yield Violation("right.whole", f"{call} wrote a damaged file: {error}")
+            continue
+        if hashlib.sha256(x.tobytes()).hexdigest() != call.job.get("result_sha256"):
+            yield Violation("right.digest", f"{call} wrote an x that does not match result_sha256")
+        flaws = [_flaw(evidence.program, submission, file) for submission in candidates]
+        if all(flaws):
+            yield Violation("right.error", f"{call}: {'; '.join(flaws) or 'nothing was submitted'}")
+
+
+def _flaw(program: Path, submission: Call, answer: Path) -> str:
+    """Why x does not solve the submitted system. The normwise bound alone passes nonsense in SI units."""
+    assert submission.recipe
+    with tempfile.TemporaryDirectory(prefix="farsolve-audit-") as folder:
+        if make(program, submission.recipe, Path(folder)).digest != submission.digest:
+            return f"{submission.recipe} no longer gives the data that was submitted"
+        try:
+            errors = System(Path(folder)).errors(answer)
+        except AssertionError as wrong_shape:
+            return str(wrong_shape)
+    good = errors.normwise <= errors.bound and errors.componentwise <= errors.bound
+    return "" if good else f"{errors} for {submission.recipe}"

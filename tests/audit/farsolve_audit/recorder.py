@@ -1,0 +1,134 @@
+"""A client that runs the farsolve command and writes down every request and reply."""
+
+import itertools
+import json
+import os
+import shutil
+import subprocess
+import tempfile
+import threading
+import time
+import tomllib
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
+from dataclasses import asdict
+from pathlib import Path
+
+from .data import Data, Recipe, file_digest, make
+from .history import ANSWERS, HISTORY, Call, Json, Lines, read_calls
+
+PROMISED_FIELDS = [
+    "id", "n", "reason", "state", "step", "steps", "checkpoint_step", "stored_at_sites", "backward_error",
+    "componentwise_error", "condition_estimate", "growth", "result_sha256", "seconds", "wan_rounds",
+    "wan_bytes", "attempts", "recoveries"]
+KEPT_FIELDS = [
+    "id", "n", "state", "reason", "phase", "step", "steps", "checkpoint_step", "epoch", "coordinator",
+    "stored_at_sites", "result_sha256", "recoveries"]
+REQUEST = ["number", "verb", "id", "start", "via", "timeout_s", "final", "recipe", "digest", "matrix_of",
+           "options"]
+REPLY = ["number", "end", "exit", "job", "listing", "answer", "error", "malformed"]
+HUNG_AFTER_S = 60  # beyond the command's own timeout
+
+
+def _digest_output(call: Call, stdout: str) -> None:
+    try:
+        document = json.loads(stdout)
+    except ValueError:
+        call.malformed = "one JSON document"
+        return
+    if isinstance(document, list):
+        call.listing = {job["id"]: job["state"] for job in document}
+    elif "state" in document:
+        call.malformed = " ".join(name for name in PROMISED_FIELDS if name not in document)
+        call.job = {name: document[name] for name in KEPT_FIELDS if document.get(name) not in (None, "", [])}
+        call.job["attempts"] = [attempt["outcome"] for attempt in document.get("attempts", [])]
+
+
+class Recorder:
+    """Many threads may share one. It appends to the folder's history, if there is one."""
+
+    def __init__(self, program: Path, config: Path, folder: Path) -> None:
+        self.program = program
+        self.folder = folder
+        self.final = False
+        self.listeners: list[Callable[[Call], None]] = []
+        self._config = config
+        (folder / ANSWERS).mkdir(parents=True, exist_ok=True)
+        self._lines = Lines(folder / HISTORY)
+        self._numbers = itertools.count(len(read_calls(folder)) + 1)
+        self._lock = threading.Lock()
+
+    def sites(self) -> dict[str, str]:
+        """Each worker's site."""
+        endpoints = tomllib.loads(self._config.read_text())["endpoints"]
+        return {endpoint["name"]: endpoint["site"] for endpoint in endpoints}
+
+    def cluster(self, timeout_s: float = 10) -> Json:
+        """What `farsolve cluster` says, or nothing. It is no part of the history."""
+        process = self._spawn(["cluster", "--timeout", str(timeout_s)])
+        stdout, _ = process.communicate()
+        return dict(json.loads(stdout)) if process.returncode == 0 else {}
+
+    @contextmanager
+    def data(self, recipe: Recipe) -> Iterator[Data]:
+        with tempfile.TemporaryDirectory(prefix="farsolve-audit-") as folder:
+            yield make(self.program, recipe, Path(folder))
+
+    def call(self, verb: str, job_id: str = "", data: Data | None = None, *, via: str = "",
+             timeout_s: float = 60, matrix_of: str = "", options: Sequence[str] = (),
+             started: Callable[[int], None] | None = None) -> Call:
+        """`started` is told the command's process id."""
+        call = Call(verb, job_id, via=via, timeout_s=timeout_s, final=self.final, matrix_of=matrix_of,
+                    options=list(options))
+        if data:
+            call.recipe, call.digest = data.recipe, data.digest
+        with tempfile.TemporaryDirectory(prefix="farsolve-audit-") as folder:
+            output = Path(folder) / "x.npy"
+            self._run(call, _words(call, data, output), started)
+            if output.exists():
+                call.answer = file_digest(output)[:16]
+                shutil.move(output, self.folder / ANSWERS / f"{call.answer}.npy")
+        self._write(call, REPLY)
+        for listener in list(self.listeners):
+            listener(call)
+        return call
+
+    def _run(self, call: Call, words: list[str], started: Callable[[int], None] | None) -> None:
+        with self._lock:
+            call.number, call.start = next(self._numbers), round(time.time(), 4)
+            self._write(call, REQUEST)
+        process = self._spawn(words)
+        if started:
+            started(process.pid)
+        try:
+            stdout, stderr = process.communicate(timeout=call.timeout_s + HUNG_AFTER_S)
+        except subprocess.TimeoutExpired:
+            process.kill()
+            stdout, stderr = process.communicate()
+        call.end, call.exit = round(time.time(), 4), process.returncode
+        call.error = stderr.strip()[-200:] if call.exit else ""
+        _digest_output(call, stdout)
+
+    def _spawn(self, words: list[str]) -> "subprocess.Popen[str]":
+        return subprocess.Popen(
+            [str(self.program), *words, "--json"], env={**os.environ, "FARSOLVE_CONFIG": str(self._config)},
+            stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True,
+            errors="replace")
+
+    def _write(self, call: Call, names: list[str]) -> None:
+        fields = asdict(call)
+        self._lines.append({name: fields[name] for name in names})
+
+
+def _words(call: Call, data: Data | None, output: Path) -> list[str]:
+    words = [call.verb]
+    if data:
+        words += ["--matrix-of", call.matrix_of] if call.matrix_of else [str(data.folder / "A.npy")]
+        words += [str(data.folder / "b.npy"), "--id"]
+    if call.id:
+        words.append(call.id)
+    if call.verb in ("solve", "result"):
+        words += ["-o", str(output)]
+    if call.via:
+        words += ["--via", call.via]
+    return [*words, *call.options, "--timeout", str(call.timeout_s)]

@@ -1,0 +1,110 @@
+"""A directed fault test: jobs in every state, a fault, and then the same check as a storm gets."""
+
+import itertools
+import os
+import queue
+import signal
+import time
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+from farsolve_lab import Cluster, Json, wait_until
+
+from .data import Recipe
+from .final import final_phase
+from .history import ENDED, Call
+from .injector import FaultLog
+from .recorder import Recorder
+from .storm import check_folder, crashes
+
+PATIENCE_S = 180
+N = 1500
+
+
+def is_factoring(job: Json, fraction: float = 0.3) -> bool:
+    return job.get("phase") == "factoring" and job["step"] >= fraction * job["steps"]
+
+
+class Trial:
+    def __init__(self, cluster: Cluster, folder: Path) -> None:
+        self.cluster = cluster
+        self.recorder = Recorder(cluster.program, cluster.config, folder)
+        self.faults = FaultLog(self.recorder)
+        self._pool = ThreadPoolExecutor(16)
+        self._submissions: list[Future[Call]] = []
+        self._seeds = itertools.count(1)
+
+    def submit(self, job_id: str, n: int = N, *, via: str = "", options: Sequence[str] = (),
+               started: Callable[[int], None] | None = None) -> Future[Call]:
+        """Submits a fresh model in the background, and repeats the command until it is acknowledged."""
+        recipe = Recipe("dam", n, next(self._seeds))
+
+        def insist() -> Call:
+            with self.recorder.data(recipe) as data:
+                call = self.recorder.call("submit", job_id, data, via=via, options=options, started=started)
+                deadline = time.monotonic() + PATIENCE_S
+                while call.exit == 3 and time.monotonic() < deadline:
+                    time.sleep(0.5)
+                    call = self.recorder.call("submit", job_id, data, options=options)
+            assert call.exit == 0, str(call)
+            return call
+
+        self._submissions.append(self._pool.submit(insist))
+        return self._submissions[-1]
+
+    def submit_long(self, job_id: str, steps: int = 125, n: int = N, precision: str = "auto") -> Call:
+        """Narrow panels make a small job last: each step waits for a round trip."""
+        options = ["--panel-width", str(n // steps), "--precision", precision]
+        return self.submit(job_id, n, options=options).result()
+
+    def watch(self, job_id: str, condition: Callable[[Json], bool], via: str = "") -> Json:
+        """The first status that meets the condition, or else that of the job's end."""
+        def met() -> Json | None:
+            call = self.recorder.call("status", job_id, via=via, timeout_s=10)
+            return call.job if call.job and (call.state in ENDED or condition(call.job)) else None
+
+        return wait_until(met, f"job {job_id}", PATIENCE_S, every_s=0.02)
+
+    def outcome(self, job_id: str, via: str = "") -> Json:
+        def ended() -> Json | None:
+            call = self.recorder.call("wait", job_id, via=via, timeout_s=20)
+            return call.job if call.state in ENDED else None
+
+        return wait_until(ended, f"the end of job {job_id}", PATIENCE_S, every_s=0.5)
+
+    @contextmanager
+    def uploading(self, job_id: str = "uploading") -> Iterator[None]:
+        """Holds an upload half done during the block, by freezing its client."""
+        pids: queue.Queue[int] = queue.Queue()
+        self.submit(job_id, 2000, started=pids.put)
+        pid = pids.get(timeout=PATIENCE_S)
+        self.watch(job_id, lambda _: True)
+        with suppress(ProcessLookupError):
+            os.kill(pid, signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            with suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGCONT)
+
+    @contextmanager
+    def busy(self, steps: int = 125, fraction: float = 0.3) -> Iterator[Json]:
+        """In the block one job is uploading, "running" is being factored, and two have come after it."""
+        with self.uploading():
+            self.submit_long("running", steps)
+            for later in [self.submit(f"queued{number}", 600) for number in (1, 2)]:
+                later.result()
+            job = self.watch("running", lambda job: is_factoring(job, fraction))
+            assert job["state"] == "running", "the job ended before the fault"
+            yield job
+
+    def verify(self, left_down: Sequence[str] = (), max_lost_work_s: float = 600) -> None:
+        """Every job must be acknowledged, end, and read the same through every live worker."""
+        for submission in self._submissions:
+            submission.result()
+        final_phase(self.recorder, PATIENCE_S, readers=len(self.recorder.sites()))
+        verdict = check_folder(self.recorder.folder, self.cluster.program, max_lost_work_s=max_lost_work_s)
+        verdict.violations.extend(crashes(self.cluster, left_down))
+        assert not verdict.violations, str(verdict)
