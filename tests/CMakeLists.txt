@@ -11,3 +11,8 @@ foreach(suite ${suites})
     add_test(NAME ${suite} COMMAND ${suite}_test --gtest_brief=1)
   endif()
 endforeach()
+
+# Whole clusters of real workers in that world. See docs/testing.md.
+file(GLOB sources CONFIGURE_DEPENDS simulation/*.cpp)
+add_executable(simulation_test ${sources})
+target_link_libraries(simulation_test PRIVATE node examples world GTest::gtest_main)

@@ -37,6 +37,7 @@ class Worker {
   Records& records() { return records_; }
   control::Membership& members() { return members_; }
   store::Store& store() { return store_; }
+  const solve::Worker& solver() const { return *solver_; }
   solve::Services services();
 
  private:

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 
@@ -23,11 +24,16 @@ struct Services {
   const Settings& settings;
 };
 
+struct Factors;
+
 // Holds tiles and reads the stored input for whichever worker coordinates. One in every worker.
 class Worker {
  public:
   explicit Worker(Services services);
   ~Worker();
+
+  // Shows the tiles of each attempt, with the epoch that is working on them, or zero. Never waits.
+  void inspect(const std::function<void(const Factors&, Epoch)>& visit) const;
 
  private:
   class State;

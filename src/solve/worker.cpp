@@ -26,6 +26,11 @@ class Worker::State {
     scope_.spawn([this] { tidy(); });
   }
 
+  void inspect(const std::function<void(const Factors&, Epoch)>& visit) const {
+    for (const auto& [id, factors] : factors_)
+      visit(*factors, shift_ && &shift_->factors() == factors.get() ? shift_->epoch() : 0);
+  }
+
  private:
   template <class Request, class Reply, class Handler>
   void serve(Handler handler) {
@@ -244,5 +249,9 @@ class Worker::State {
 
 Worker::Worker(Services services) : state_(std::make_unique<State>(services)) {}
 Worker::~Worker() = default;
+
+void Worker::inspect(const std::function<void(const Factors&, Epoch)>& visit) const {
+  state_->inspect(visit);
+}
 
 }  // namespace farsolve::solve

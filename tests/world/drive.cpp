@@ -86,7 +86,9 @@ Result<std::vector<Disk::Entry>> Drive::list(const std::string& folder) const {
   return entries;
 }
 
-Disk::Space Drive::space() const { return {capacity_, std::max<Bytes>(0, capacity_ - used())}; }
+Disk::Space Drive::space() const {
+  return {capacity_, std::max<Bytes>(0, capacity_ - taken_by_others_ - used())};
+}
 
 Bytes Drive::used() const {
   Bytes used = 0;

@@ -40,6 +40,7 @@ class Drive {
   Snapshot snapshot() const { return contents_; }
   void roll_back(Snapshot snapshot) { contents_ = std::move(snapshot); }
   void set_capacity(Bytes capacity) { capacity_ = capacity; }
+  void set_taken_by_others(Bytes size) { taken_by_others_ = size; }
   void flip_bit(const std::string& path, Index bit);
   // Returns the damaged file's path, or nothing if the folder holds no bytes.
   std::string flip_random_bit(const std::string& folder = "");
@@ -53,6 +54,7 @@ class Drive {
   Timeline& timeline_;
   Snapshot contents_;
   Bytes capacity_ = 32 * kGiB;
+  Bytes taken_by_others_ = 0;
 };
 
 }  // namespace farsolve::world

@@ -121,12 +121,31 @@ void SimulatedEtcd::propose(Node& voter, const pb::etcd::Txn& transaction, const
   world_.timeline().after(to_commit, [=, this, &voter, &leader] {
     if (!has_majority(leader)) return;
     const Instant applied_at = world_.now();
-    travel(leader.address(), voter.address(),
-           [=, this, &voter, bytes = history_.apply(transaction, applied_at).SerializeAsString()] {
-             applied_to_[voter.name()] = std::max(applied_to_[voter.name()], applied_at);
-             if (awake(voter)) reply(bytes);
-           });
+    travel(leader.address(), voter.address(), [=, this, &voter, bytes = apply(transaction)] {
+      applied_to_[voter.name()] = std::max(applied_to_[voter.name()], applied_at);
+      if (awake(voter)) reply(bytes);
+    });
   });
+}
+
+std::string SimulatedEtcd::apply(const pb::etcd::Txn& transaction) {
+  const pb::etcd::TxnReply reply = history_.apply(transaction, world_.now());
+  for (const auto& operation : reply.held() ? transaction.if_held() : transaction.otherwise()) {
+    if (observer_ && operation.has_put()) observer_(operation.put().key(), operation.put().value());
+  }
+  return reply.SerializeAsString();
+}
+
+std::vector<control::Entry> SimulatedEtcd::entries(const control::KeyRange& keys) const {
+  pb::etcd::Txn transaction;
+  pb::etcd::Range& range = *transaction.add_if_held()->mutable_range();
+  range.set_begin(keys.begin);
+  range.set_end(keys.end);
+  const pb::etcd::TxnReply reply = history_.read(transaction, world_.now());
+  std::vector<control::Entry> entries;
+  for (const auto& entry : reply.replies(0).range().entries())
+    entries.push_back({entry.key(), entry.value(), entry.created(), entry.modified()});
+  return entries;
 }
 
 bool SimulatedEtcd::in_touch(const Node& a, const Node& b) const {

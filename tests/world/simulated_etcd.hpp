@@ -33,6 +33,11 @@ class SimulatedEtcd {
   void rebuild() { history_ = {}; }
   Index calls() const { return calls_; }
 
+  // For tests that watch from outside: what is committed now, and each put once its transaction is applied.
+  using Observer = std::function<void(const std::string& key, const std::string& value)>;
+  std::vector<control::Entry> entries(const control::KeyRange& keys) const;
+  void on_write(Observer observer) { observer_ = std::move(observer); }
+
  private:
   class Transport;
   using Reply = control::EtcdTransport::Done;
@@ -40,6 +45,7 @@ class SimulatedEtcd {
   void travel(const Address& from, const Address& to, std::function<void()> arrive);
   void receive(Node& voter, const control::EtcdCall& call, Instant give_up_at, const Reply& reply);
   void propose(Node& voter, const pb::etcd::Txn& transaction, const Reply& reply);
+  std::string apply(const pb::etcd::Txn& transaction);
   bool in_touch(const Node& a, const Node& b) const;
   bool has_majority(const Node& voter) const;
   bool follows_leader(Node& voter);
@@ -52,6 +58,7 @@ class SimulatedEtcd {
   std::map<std::string, Instant> applied_to_;
   KeyHistory history_;
   Index calls_ = 0;
+  Observer observer_;
 };
 
 }  // namespace farsolve::world

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "tests/simulation/cluster.hpp"
+
+namespace farsolve::simulation {
+
+// Keeps lasting damage within what the promises cover. Passing faults need no allowance: they may be
+// of any size, and the cluster owes progress only once they are over.
+//
+// Covered is one site, or a minority of the workers that were live when a block was written, together with
+// a minority of the voters. Three sites keep a voter, and two keep a worker if two had one.
+class Allowance {
+ public:
+  using Nodes = std::vector<world::Node*>;
+  enum class Loss {
+    data,     // the nodes come back without some of it
+    service,  // they never come back
+  };
+
+  explicit Allowance(Cluster& cluster) : cluster_(cluster), fewest_live_(std::ssize(cluster.workers())) {}
+
+  void on_write(const std::string& key, const std::string& value);
+  void on_block_written();
+
+  // Each returns whether the damage is covered, and if so books it.
+  bool take(const Nodes& nodes, Loss loss);
+  bool take_site(const std::string& site);
+  bool take_link(const std::string& site, const std::string& other);
+  // How many more workers may lose their data.
+  Index workers_left() const;
+
+ private:
+  using Names = std::set<std::string>;
+
+  Nodes nodes_at(const std::string& site) const;
+  bool can_do_without(const Names& gone) const;
+  Index workers_among(const Names& names) const;
+
+  Cluster& cluster_;
+  std::map<std::string, Instant> absent_until_;  // by worker, as far as any other may still believe
+  Index fewest_live_;
+  Names damaged_;
+  Names gone_;
+  bool spent_ = false;
+};
+
+}  // namespace farsolve::simulation

@@ -1,0 +1,159 @@
+#include "tests/simulation/auditor.hpp"
+
+#include <limits>
+
+#include "control/keys.hpp"
+#include "farsolve/control.pb.h"
+#include "node/stored_input.hpp"
+#include "tests/simulation/expect.hpp"
+
+namespace farsolve::simulation {
+namespace {
+
+using control::decode;
+using control::has_ended;
+namespace wire = solve::wire;
+
+// Shorter than a wide-area round trip, so shorter than a step or a recovery.
+constexpr Seconds kLookInterval{0.02};
+
+bool one_extends_other(std::span<const Index> one, std::span<const Index> other) {
+  const auto [in_one, in_other] = std::ranges::mismatch(one, other);
+  return in_one == one.end() || in_other == other.end();
+}
+
+// The matrix's rows as they lie in the tile: each winner has changed places with the first live row.
+std::vector<Index> rows_in(const lu::Shard& shard, const lu::Tile& tile) {
+  std::vector<Index> rows = shard.layout.rows_of(tile.id.group);
+  auto first_live = rows.begin();
+  for (const Index winner : shard.log.winners(0, tile.history())) {
+    const auto place = std::find(first_live, rows.end(), winner);
+    if (place != rows.end()) std::iter_swap(first_live++, place);
+  }
+  return rows;
+}
+
+double element(const solve::Factors& factors, const lu::Tile& tile, Index i, Index j) {
+  if (factors.attempt.precision() == pb::FP32) return factors.shard.matrix<float>(tile)(i, j);
+  return factors.shard.matrix<double>(tile)(i, j);
+}
+
+}  // namespace
+
+Auditor::Auditor(Cluster& cluster, const Scenario& scenario) : cluster_(cluster), scenario_(scenario) {}
+
+void Auditor::on_write(const std::string& key, const std::string& value) {
+  if (!key.starts_with(control::kJobs.prefix)) return;
+  const pb::Job job = decode<pb::JobRecord>({key, value}).job();
+  check_change(std::exchange(jobs_[job.id()], job), job);
+  if (job.state() != pb::RUNNING || job.attempts().empty()) return;
+  check_checkpoint(job);
+  for (const Errand& errand : scenario_.errands) {
+    const pb::Blob manifest = node::manifest_of(job.id(), errand.system->part_digests);
+    if (manifest.digests(0) == job.matrix().manifest().digests(0))
+      systems_[job.attempts().rbegin()->factors()] = errand.system.get();
+  }
+}
+
+void Auditor::check_change(const pb::Job& before, const pb::Job& after) const {
+  const std::string& id = after.id();
+  expect(after.epoch() >= before.epoch(), "{} went back to epoch {}", id, after.epoch());
+  if (after.state() == pb::DELETED || before.state() == pb::UPLOADING) return;
+  expect(after.input_digest() == before.input_digest(), "the input of {} changed", id);
+  expect(after.attempts_size() >= before.attempts_size(), "{} forgot an attempt", id);
+  if (!has_ended(before.state())) return;
+  expect(after.state() == before.state() && after.result_sha256() == before.result_sha256(),
+         "{} had ended, and ended again in another way", id);
+}
+
+void Auditor::check_checkpoint(const pb::Job& job) {
+  const auto entries = cluster_.etcd().entries(control::KeyRange::under(control::log_prefix(job.id())));
+  expect(!entries.empty(), "{} has an attempt and no log", job.id());
+  const auto layout = decode<wire::Layout>(entries[0]);
+  History winners;
+  for (const control::Entry& entry : std::span(entries).subspan(1)) {
+    const auto steps = decode<wire::Winners>(entry);
+    expect(steps.first_step() * layout.panel_width() == std::ssize(winners),
+           "the log of {} has a gap or an overlap at step {}", job.id(), steps.first_step());
+    winners.insert(winners.end(), steps.rows().begin(), steps.rows().end());
+  }
+  const Index step = job.progress().checkpoint_step();
+  const Index reported = std::min(layout.n(), step * layout.panel_width());
+  expect(reported <= std::ssize(winners), "{} reports checkpoint {}, past its log", job.id(), step);
+
+  const FactorsId factors = job.attempts().rbegin()->factors();
+  History& earlier = checkpoints_[{job.id(), factors}];
+  expect(winners.size() >= earlier.size() && one_extends_other(winners, earlier),
+         "the checkpoint of {} in epoch {} does not extend the one before", job.id(), job.epoch());
+  if (winners.size() > earlier.size()) probe("audit.checkpoint");
+  earlier = winners;
+  check_agreement(job.epoch(), factors, winners, "the checkpoint");
+}
+
+void Auditor::check_agreement(Epoch epoch, FactorsId factors, std::span<const Index> winners,
+                              std::string_view whose) {
+  History& longest = histories_[{epoch, factors}];
+  expect(one_extends_other(winners, longest), "epoch {} has two histories: see {}", epoch, whose);
+  if (winners.size() > longest.size()) longest.assign(winners.begin(), winners.end());
+}
+
+void Auditor::watch_workers() {
+  for (;; sleep_for(kLookInterval)) {
+    for (const world::Node* machine : cluster_.workers()) {
+      const node::Worker* worker = cluster_.process(*machine);
+      if (!worker) continue;
+      worker->solver().inspect([&](const solve::Factors& factors, Epoch epoch) {
+        check_factors(machine->name(), factors, epoch);
+      });
+    }
+  }
+}
+
+void Auditor::check_factors(const std::string& worker, const solve::Factors& factors, Epoch epoch) {
+  const lu::PanelLog& log = factors.shard.log;
+  if (epoch != 0) check_agreement(epoch, factors.attempt.factors(), log.winners_since(0), worker);
+  auto& judged = judged_[{worker, factors.attempt.factors()}];
+  for (const auto& [id, tile] : factors.shard.tiles) {
+    // A tile with no history may still be loading. What it was given shows when it has one.
+    if (tile.busy || tile.history() == 0) continue;
+    expect(tile.history() <= log.steps(), "a tile of {} is ahead of its log", worker);
+    const TileVersion version{epoch, tile.step, tile.retired, tile.elements.data(),
+                              log.fingerprint(tile.history())};
+    if (std::exchange(judged[id], version) != version) check_tile(worker, factors, tile);
+  }
+}
+
+void Auditor::check_tile(const std::string& worker, const solve::Factors& factors, const lu::Tile& tile) {
+  const lu::Shard& shard = factors.shard;
+  Replay* replay = &input_of(factors);
+  for (Index step = 0; step < tile.step; ++step) replay = &replay->after(shard.log.winners(step));
+  if (!replay->is_meaningful()) return probe("audit.tile_too_sensitive_to_judge");
+
+  probe("audit.tile");
+  const std::vector<Index> rows = rows_in(shard, tile);
+  for (Index j = 0; j < shard.layout.width(tile.id.column); ++j) {
+    const Index col = shard.layout.first_col(tile.id.column) + j;
+    for (Index i = 0; i < std::ssize(rows); ++i) {
+      const double actual = element(factors, tile, i, j), expected = replay->at(rows[i], col);
+      expect(std::abs(actual - expected) <= replay->tolerance(col),
+             "tile ({}, {}) of {} at step {} has {} in row {}, column {}, and its log gives {} ± {:.2g}",
+             tile.id.group, tile.id.column, worker, tile.step, actual, rows[i], col, expected,
+             replay->tolerance(col));
+    }
+  }
+}
+
+Replay& Auditor::input_of(const solve::Factors& factors) {
+  const FactorsId id = factors.attempt.factors();
+  if (const auto known = replays_.find(id); known != replays_.end()) return known->second;
+  expect(systems_.contains(id), "a worker has tiles of an attempt that is in no job's record");
+  const System& system = *systems_.at(id);
+  const numeric::Matrix<double> input(system.n, system.n);
+  const std::vector<Index> order = solve::column_order(factors.attempt, system.n);
+  for (Index j = 0; j < system.n; ++j) std::copy_n(system.scaled.column(order[j]), system.n, input.column(j));
+  const double roundoff = factors.attempt.precision() == pb::FP32 ? std::numeric_limits<float>::epsilon()
+                                                                  : std::numeric_limits<double>::epsilon();
+  return replays_.try_emplace(id, input, roundoff / 2).first->second;
+}
+
+}  // namespace farsolve::simulation

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <map>
+#include <tuple>
+#include <vector>
+
+#include "solve/factors.hpp"
+#include "tests/simulation/cluster.hpp"
+#include "tests/simulation/replay.hpp"
+
+namespace farsolve::simulation {
+
+// Looks inside the cluster: at every write to the job table, and at every worker's log and tiles many
+// times a second. Nothing may ever mix steps, or two histories of pivot decisions.
+class Auditor {
+ public:
+  Auditor(Cluster& cluster, const Scenario& scenario);
+
+  // Call it after every write to etcd that takes effect.
+  void on_write(const std::string& key, const std::string& value);
+  [[noreturn]] void watch_workers();
+
+ private:
+  using FactorsId = std::uint64_t;
+  using History = std::vector<Index>;  // the winners of all steps, end to end
+  // A tile is judged again whenever any of these changes.
+  using TileVersion = std::tuple<Epoch, Index, bool, const void*, std::uint64_t>;
+
+  void check_change(const pb::Job& before, const pb::Job& after) const;
+  void check_checkpoint(const pb::Job& job);
+  void check_agreement(Epoch epoch, FactorsId factors, std::span<const Index> winners,
+                       std::string_view whose);
+  void check_factors(const std::string& worker, const solve::Factors& factors, Epoch epoch);
+  void check_tile(const std::string& worker, const solve::Factors& factors, const lu::Tile& tile);
+  Replay& input_of(const solve::Factors& factors);
+
+  Cluster& cluster_;
+  const Scenario& scenario_;
+  std::map<std::string, pb::Job> jobs_;
+  std::map<std::pair<std::string, FactorsId>, History> checkpoints_;  // by job and attempt
+  std::map<std::pair<Epoch, FactorsId>, History> histories_;
+  std::map<FactorsId, const System*> systems_;
+  std::map<FactorsId, Replay> replays_;
+  std::map<std::pair<std::string, FactorsId>, std::map<lu::TileId, TileVersion>> judged_;  // by worker
+};
+
+}  // namespace farsolve::simulation

@@ -1,0 +1,228 @@
+#include "tests/simulation/clients.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <limits>
+
+#include "tests/simulation/expect.hpp"
+
+namespace farsolve::simulation {
+namespace {
+
+constexpr Seconds kRetryPause{0.3};
+constexpr Seconds kLongPoll{3};
+constexpr Index kPartsAtOnce = 16;
+constexpr Index kLastLooks = 2;
+
+node::Shape shape_of(const Errand& errand) { return {errand.system->n, errand.system->rhs_count}; }
+
+node::Submission submission_of(const Errand& errand) {
+  node::Submission submission{.job_id = errand.id,
+                              .shape = shape_of(errand),
+                              .options = errand.options,
+                              .matrix_of = errand.matrix_of,
+                              .rhs_parts = {sha256(errand.system->b.view())}};
+  if (errand.matrix_of.empty()) submission.matrix_parts = errand.system->part_digests;
+  return submission;
+}
+
+bool same_data(const System& one, const System& other) {
+  return one.a.view() == other.a.view() && one.b.view() == other.b.view();
+}
+
+}  // namespace
+
+Clients::Clients(Cluster& cluster, const Scenario& scenario)
+    : cluster_(cluster), scenario_(scenario), dice_(scenario.client_seed) {}
+
+// Repeats the request, at any worker, for as long as the reply says that this is safe and may help.
+template <class Request>
+auto Clients::insist(const std::string& id, Request request) {
+  for (;; sleep_for(kRetryPause)) {
+    auto reply = cluster_.ask(*dice_.pick(cluster_.workers()), request);
+    if (reply || (reply.error().code != Code::unavailable && reply.error().code != Code::no_space))
+      return reply;
+    known_[id].last_heard = reply.error().message;
+    spdlog::debug("client of {}: {}", id, reply.error().message);
+  }
+}
+
+void Clients::run() {
+  const auto& errands = scenario_.errands;
+  for (const Errand& errand : errands) running_.insert(&errand);
+  const Status outcome = for_each_index(std::ssize(errands), std::ssize(errands), [&](Index i) {
+    sleep_for(errands[i].starts_after);
+    side_by_side([&] { run_errand(errands[i]); }, [&] { withdraw(errands[i]); });
+    running_.erase(&errands[i]);
+  });
+  expect(outcome.ok(), "a client was told: {}", outcome ? "" : outcome.error().message);
+}
+
+void Clients::look_again() {
+  for (const auto& [id, known] : known_) {
+    for (Index look = 0; known.acknowledged && look < kLastLooks; ++look) follow(id);
+  }
+}
+
+std::string Clients::unfinished() const {
+  std::string text;
+  for (const auto& [id, known] : known_) text += fmt::format("\n  {}: {}", id, known.last_heard);
+  return text;
+}
+
+void Clients::run_errand(const Errand& errand) {
+  const auto owner_is_undecided = [&](const Errand* other) {
+    return other->id == errand.matrix_of && !known_[other->id].acknowledged;
+  };
+  while (std::ranges::any_of(running_, owner_is_undecided)) sleep_for(kRetryPause);
+
+  Result<pb::Job> job = submit(errand);
+  // That code asks for the parts again.
+  while (!job && job.error().code == Code::corrupt) job = submit(errand);
+  if (!job) return check_refusal(errand, job.error());
+  note_acknowledgement(errand, job.value());
+  follow(errand.id);
+}
+
+Result<pb::Job> Clients::submit(const Errand& errand) {
+  return capture([&] {
+    insist(errand.id, [&errand](node::Worker& worker) {
+      return worker.uploads().create(errand.id, shape_of(errand), errand.matrix_of);
+    }).value();
+    send_parts(errand);
+    const auto commit = [&errand, &cluster = cluster_](node::Worker& worker) {
+      const auto job = worker.uploads().commit(submission_of(errand));
+      const std::string& name = worker.members().self().name;
+      if (job) cluster.announce({Moment::kind_of(Moment::kAcknowledgement), name, name});
+      return job;
+    };
+    return insist(errand.id, commit).value();
+  });
+}
+
+void Clients::send_parts(const Errand& errand) {
+  const System& system = *errand.system;
+  const Index matrix_parts = errand.matrix_of.empty() ? std::ssize(system.part_digests) : 0;
+  const Status sent = for_each_index(matrix_parts + 1, kPartsAtOnce, [&](Index index) {
+    const bool is_rhs = index == matrix_parts;
+    const Buffer bytes = is_rhs ? system.b : system.part(index);
+    const node::Part part{errand.id, shape_of(errand), is_rhs ? 0 : index, sha256(bytes.view()), bytes};
+    insist(errand.id, [=](node::Worker& worker) {
+      return is_rhs ? worker.uploads().put_rhs_part(part) : worker.uploads().put_matrix_part(part);
+    }).value();
+  });
+  // If somebody else has committed, our commit will tell whether with the same data.
+  if (!sent && sent.error().code != Code::conflict) sent.value();
+}
+
+void Clients::note_acknowledgement(const Errand& errand, const pb::Job& job) {
+  spdlog::info("client: {} is acknowledged", errand.id);
+  probe("client.acknowledged");
+  Known& known = known_[errand.id];
+  if (!known.acknowledged) known.acknowledged = &errand;
+  expect(same_data(*known.acknowledged->system, *errand.system), "{} was acknowledged for two systems",
+         errand.id);
+  std::set<std::string> sites;
+  for (const Machine& machine : scenario_.machines) sites.insert(machine.site);
+  expect(job.stored_at_sites_size() >= 2 || sites.size() == 1, "{} was acknowledged at one site", errand.id);
+}
+
+void Clients::check_refusal(const Errand& errand, const Error& refusal) {
+  spdlog::info("client: {} is refused: {}", errand.id, refusal.message);
+  probe("client.refused");
+  const auto withdrawn = [&](const std::string& id) {
+    return known_[id].may_be_cancelled || known_[id].may_be_deleted;
+  };
+  const bool has_rival = std::ranges::any_of(scenario_.errands, [&](const Errand& other) {
+    return other.id == errand.id && !same_data(*other.system, *errand.system);
+  });
+  if (refusal.code == Code::conflict && (has_rival || withdrawn(errand.id))) return;
+  // An ended job's matrix is only a cache.
+  const bool evictable = refusal.code == Code::not_found && scenario_.weather == Weather::storm;
+  expect(!errand.matrix_of.empty() && (withdrawn(errand.matrix_of) || evictable), "{} was refused: {}",
+         errand.id, refusal.message);
+}
+
+void Clients::withdraw(const Errand& errand) {
+  if (errand.withdrawal == Errand::Withdrawal::none) return;
+  sleep_for(errand.withdraws_after);
+  Known& known = known_[errand.id];
+  const bool erases = errand.withdrawal == Errand::Withdrawal::erase;
+  (erases ? known.may_be_deleted : known.may_be_cancelled) = true;
+  const bool existed = known.acknowledged;
+  spdlog::info("client: {} {}", erases ? "deletes" : "cancels", errand.id);
+  const Status done = insist(errand.id, [&errand, erases](node::Worker& worker) {
+    if (erases) return worker.jobs().erase(errand.id);
+    return capture([&] { worker.jobs().cancel(errand.id).value(); });
+  });
+  if (!done && !existed && done.error().code == Code::not_found) return;
+  done.value();
+  probe(erases ? "client.deleted" : "client.cancelled");
+  known.deleted = erases;
+}
+
+void Clients::follow(const std::string& id) {
+  Known& known = known_[id];
+  for (;; sleep_for(kRetryPause)) {
+    const Known before = known;
+    const auto view = insist(id, [id](node::Worker& worker) { return worker.jobs().status(id, kLongPoll); });
+    if (!view) {
+      expect(view.error().code == Code::not_found && known.may_be_deleted, "the acknowledged {} is lost: {}",
+             id, view.error().message);
+      known.deleted = true;
+      return;
+    }
+    const pb::Job& job = view->job;
+    known.last_heard = fmt::format("{} {} {}", pb::JobState_Name(job.state()), job.reason(),
+                                   job.progress().ShortDebugString());
+    expect(job.state() != pb::UPLOADING, "the acknowledged {} is uploading again", id);
+    if (view->paused) {
+      probe("client.saw_paused");
+      continue;
+    }
+    expect(!before.deleted, "the deleted {} is back", id);
+    expect(before.ending.value_or(job.state()) == job.state(), "{} had ended, and is now otherwise", id);
+    if (control::has_ended(job.state())) return check_ending(job);
+  }
+}
+
+void Clients::check_ending(const pb::Job& job) {
+  Known& known = known_[job.id()];
+  const System& system = *known.acknowledged->system;
+  const std::string& id = job.id();
+  if (!known.ending) probe("client.saw_" + pb::JobState_Name(job.state()));
+  expect(std::exchange(known.ending, job.state()).value_or(job.state()) == job.state(), "{} ended twice", id);
+  expect(job.state() != pb::CANCELLED || known.may_be_cancelled, "nobody cancelled {}", id);
+  expect(job.state() != pb::FAILED || system.may_be_refused(), "{} failed: {}", id, job.reason());
+  if (job.attempts_size() > 1) {
+    const pb::Attempt& first = job.attempts(0);
+    expect(!system.is_well_behaved(first.precision() == pb::FP64), "{} needed a second attempt: {}", id,
+           first.detail());
+  }
+  if (!job.recoveries().empty()) {
+    expect(scenario_.weather == Weather::storm, "{} recovered from no fault: {}", id,
+           job.recoveries(0).cause());
+  }
+  if (job.state() == pb::SOLVED) fetch_result(id);
+}
+
+void Clients::fetch_result(const std::string& id) {
+  const auto x = insist(id, [id](node::Worker& worker) {
+    return capture([&] { return worker.jobs().result(worker.jobs().solved_job(id).value()).value(); });
+  });
+  Known& known = known_[id];
+  if (!x && x.error().code == Code::not_found && known.may_be_deleted) return;
+  expect(x.ok(), "the result of {} is lost: {}", id, x ? "" : x.error().message);
+
+  probe("client.checked_result");
+  const System& system = *known.acknowledged->system;
+  expect(system.family.nature != examples::Nature::singular, "the singular {} has a result", id);
+  const double error = system.backward_error(x.value());
+  expect(error <= 100 * system.n * std::numeric_limits<double>::epsilon(), "{} has a backward error of {}",
+         id, error);
+  const Digest digest = sha256(x->view());
+  const Digest earlier = std::exchange(known.result, digest);
+  expect(earlier.empty() || earlier == digest, "{} has two results", id);
+}
+
+}  // namespace farsolve::simulation

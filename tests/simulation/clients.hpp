@@ -1,0 +1,55 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "tests/simulation/cluster.hpp"
+
+namespace farsolve::simulation {
+
+// Runs the errands through workers chosen at random, and holds every reply against the promises and
+// against all the replies before it.
+class Clients {
+ public:
+  Clients(Cluster& cluster, const Scenario& scenario);
+
+  // Returns when every errand is over, and every acknowledged job has been seen to end.
+  void run();
+  // Fetches every job and result once more, through other workers.
+  void look_again();
+  std::string unfinished() const;
+
+ private:
+  // What all clients together know of an id.
+  struct Known {
+    const Errand* acknowledged = nullptr;
+    bool may_be_cancelled = false;
+    bool may_be_deleted = false;
+    bool deleted = false;
+    std::optional<pb::JobState> ending;
+    Digest result;
+    std::string last_heard;
+  };
+
+  template <class Request>
+  auto insist(const std::string& id, Request request);
+  void run_errand(const Errand& errand);
+  Result<pb::Job> submit(const Errand& errand);
+  void send_parts(const Errand& errand);
+  void note_acknowledgement(const Errand& errand, const pb::Job& job);
+  void check_refusal(const Errand& errand, const Error& refusal);
+  void withdraw(const Errand& errand);
+  void follow(const std::string& id);
+  void check_ending(const pb::Job& job);
+  void fetch_result(const std::string& id);
+
+  Cluster& cluster_;
+  const Scenario& scenario_;
+  Dice dice_;
+  std::map<std::string, Known> known_;
+  std::set<const Errand*> running_;
+};
+
+}  // namespace farsolve::simulation

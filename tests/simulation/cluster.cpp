@@ -1,0 +1,86 @@
+#include "tests/simulation/cluster.hpp"
+
+#include <boost/endian/conversion.hpp>
+
+#include "tests/simulation/expect.hpp"
+
+namespace farsolve::simulation {
+namespace {
+
+constexpr Seconds kClientPatience{30};
+
+}  // namespace
+
+Cluster::Cluster(const Scenario& scenario)
+    : world_(scenario.world_seed, scenario.conditions), etcd_(world_, kSites) {
+  for (const Machine& spec : scenario.machines) {
+    world::Node& machine = *workers_.emplace_back(&world_.add_node(spec.name, spec.site));
+    machine.set_slowdown(spec.slowdown);
+    machine.boot(
+        [this, &machine, spec, settings = scenario.settings] { run_worker(machine, spec, settings); });
+  }
+  world_.links().set_filter([this](const Address& from, const Address& to, const Packet& packet) {
+    observe(from, to, packet);
+    return true;
+  });
+}
+
+void Cluster::run_worker(world::Node& machine, const Machine& spec, Settings settings) {
+  NodeConfig config = etcd_.config_for(machine);
+  config.settings = settings;
+  config.settings.threads = spec.threads;
+  const auto key_value = etcd_.connect(machine);
+  const Status ended = capture([&] {
+    node::Worker worker({machine.runtime(), machine.disk(), machine.rpc(), *key_value}, config, spec.memory);
+    Scope requests;
+    processes_[spec.name] = {&worker, &requests};
+    const std::shared_ptr<void> listed(nullptr, [&](void*) { processes_.erase(spec.name); });
+    world::sleep_forever();
+  });
+  throw_if_cancelled();
+  expect(false, "{} cannot start: {}", spec.name, ended.error().message);
+}
+
+node::Worker* Cluster::process(const world::Node& machine) const {
+  const auto found = processes_.find(machine.name());
+  return machine.up() && found != processes_.end() ? found->second.worker : nullptr;
+}
+
+bool Cluster::all_know_each_other() const {
+  return std::ranges::all_of(workers_, [this](const world::Node* machine) {
+    node::Worker* worker = process(*machine);
+    return worker && worker->members().quorum().check() &&
+           std::ranges::count(worker->members().workers(), true, &Member::live) == std::ssize(workers_);
+  });
+}
+
+void Cluster::run_request(const world::Node& machine, std::function<void(node::Worker&)> body) {
+  if (!process(machine)) return;
+  struct Call {
+    bool ended = false;
+    Signal changed;
+  };
+  const auto call = std::make_shared<Call>();
+  // Dropped with the fiber's captures, even if a crash keeps it from starting.
+  std::shared_ptr<void> end_notice(nullptr, [call](void*) {
+    call->ended = true;
+    call->changed.notify();
+  });
+  const Process& at = processes_.at(machine.name());
+  at.requests->spawn([worker = at.worker, body, notice = std::move(end_notice)] { body(*worker); });
+  call->changed.wait_for(kClientPatience, [&] { return call->ended; });
+}
+
+void Cluster::announce(const Moment& moment) const {
+  if (listener_) listener_(moment);
+}
+
+void Cluster::observe(const Address& from, const Address& to, const Packet& packet) {
+  const auto time = std::bit_cast<std::uint64_t>(world_.now().time_since_epoch().count());
+  trace_ = checksum(packet.payload.view(), checksum(packet.header, checksum(to, trace_ ^ time)));
+  // In Rpc's envelope, a request's type follows the first byte.
+  const auto* header = reinterpret_cast<const unsigned char*>(packet.header.data());
+  announce({boost::endian::load_little_u64(header + 1), from, to});
+}
+
+}  // namespace farsolve::simulation

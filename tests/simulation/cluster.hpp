@@ -1,0 +1,79 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "node/worker.hpp"
+#include "tests/simulation/scenario.hpp"
+#include "tests/world/simulated_etcd.hpp"
+
+namespace farsolve::simulation {
+
+// Something that happens, at which a fault can be aimed: a message of some type, or an acknowledgement.
+struct Moment {
+  std::uint64_t kind;
+  const std::string& from;
+  const std::string& to;
+
+  // Of a message type's full name, or of kAcknowledgement.
+  static std::uint64_t kind_of(std::string_view name) { return checksum(name); }
+  static constexpr std::string_view kAcknowledgement = "acknowledgement";
+};
+
+// Real workers on simulated machines.
+class Cluster {
+ public:
+  explicit Cluster(const Scenario& scenario);
+
+  world::World& world() { return world_; }
+  world::SimulatedEtcd& etcd() { return etcd_; }
+  const std::vector<world::Node*>& workers() const { return workers_; }
+  // Null while the machine has no process.
+  node::Worker* process(const world::Node& machine) const;
+  bool all_know_each_other() const;
+
+  // A client's request. The worker carries on with it after the client has given up, so `request` owns
+  // what it uses.
+  template <class Request>
+  auto ask(const world::Node& machine, Request request) -> decltype(request(std::declval<node::Worker&>()));
+
+  void announce(const Moment& moment) const;
+  void on_moment(std::function<void(const Moment&)> listener) { listener_ = std::move(listener); }
+  // Sums up every packet so far, with its time.
+  std::uint64_t trace() const { return trace_; }
+
+ private:
+  struct Process {
+    node::Worker* worker;
+    Scope* requests;
+  };
+
+  void run_worker(world::Node& machine, const Machine& spec, Settings settings);
+  void observe(const Address& from, const Address& to, const Packet& packet);
+  // Returns when `body` has ended or died with its process, or when the client's patience has run out.
+  void run_request(const world::Node& machine, std::function<void(node::Worker&)> body);
+
+  std::map<std::string, Process> processes_;
+  std::function<void(const Moment&)> listener_;
+  std::uint64_t trace_ = 0;
+  world::World world_;
+  world::SimulatedEtcd etcd_;
+  std::vector<world::Node*> workers_;
+};
+
+template <class Request>
+auto Cluster::ask(const world::Node& machine, Request request)
+    -> decltype(request(std::declval<node::Worker&>())) {
+  using Reply = decltype(request(std::declval<node::Worker&>()));
+  const auto reply = std::make_shared<Reply>(error(Code::unavailable, "{} did not answer", machine.name()));
+  run_request(machine, [=, &machine](node::Worker& worker) {
+    Reply answer = request(worker);
+    if (machine.up()) *reply = std::move(answer);
+  });
+  return *reply;
+}
+
+}  // namespace farsolve::simulation

@@ -1,0 +1,343 @@
+#include "tests/simulation/faults.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <array>
+
+#include "control/keys.hpp"
+#include "farsolve/store.pb.h"
+#include "solve/wire.hpp"
+#include "tests/simulation/expect.hpp"
+
+namespace farsolve::simulation {
+namespace {
+
+namespace wire = solve::wire;
+using Loss = Allowance::Loss;
+
+constexpr Index kMostFaults = 8;
+constexpr Seconds kLongestAmbush{8};
+constexpr Seconds kBriefPause{2};
+// Two pauses of one node that come closer than this are one long one.
+constexpr Seconds kBetweenBriefPauses{1.5};
+constexpr double kChanceOfLasting = 0.3;
+
+// A stage of a job's life, and about how many such moments it has for each worker.
+struct Aim {
+  std::uint64_t kind;
+  double moments;
+};
+
+template <class Message>
+Aim at(double moments) {
+  return {Moment::kind_of(Message::descriptor()->full_name()), moments};
+}
+
+const std::vector<Aim>& aims() {
+  static const std::vector<Aim> aims{at<pb::StoreWrite>(60),   {Moment::kind_of(Moment::kAcknowledgement), 0},
+                                     at<wire::Fence>(1),       at<wire::Prepare>(1),
+                                     at<wire::InputPass>(4),   at<wire::PartRows>(4),
+                                     at<wire::Start>(1),       at<wire::Piece>(10),
+                                     at<wire::Piece>(60),      at<wire::Piece>(60),
+                                     at<wire::Poll>(20),       at<wire::GetPatches>(2),
+                                     at<wire::Contribute>(30), at<wire::Dismiss>(1)};
+  return aims;
+}
+
+std::string names_of(const std::vector<world::Node*>& nodes) {
+  std::vector<std::string> names;
+  for (const world::Node* node : nodes) names.push_back(node->name());
+  return fmt::format("{}", fmt::join(names, " "));
+}
+
+}  // namespace
+
+const std::vector<Faults::Kind> Faults::kKinds{&Faults::crash,
+                                               &Faults::crash,
+                                               &Faults::crash,
+                                               &Faults::crash_several,
+                                               &Faults::crash_voter,
+                                               &Faults::cut_all_power,
+                                               &Faults::pause_briefly,
+                                               &Faults::pause_long,
+                                               &Faults::skew_clock,
+                                               &Faults::drain,
+                                               &Faults::wipe,
+                                               &Faults::wipe,
+                                               &Faults::roll_back,
+                                               &Faults::corrupt,
+                                               &Faults::fill_disks,
+                                               &Faults::cut_site,
+                                               &Faults::cut_site,
+                                               &Faults::cut_worker,
+                                               &Faults::cut_link,
+                                               &Faults::split_in_halves,
+                                               &Faults::flap,
+                                               &Faults::delay_packets,
+                                               &Faults::reset_connections};
+
+Faults::Faults(Cluster& cluster, const Scenario& scenario, Allowance& allowance)
+    : cluster_(cluster),
+      world_(cluster.world()),
+      scenario_(scenario),
+      allowance_(allowance),
+      dice_(scenario.fault_seed) {}
+
+void Faults::run() {
+  if (scenario_.weather == Weather::calm) return;
+  // A run that keeps to a few kinds reaches states that a mix of all would cut short.
+  std::vector<Kind> kinds = dice_.shuffled(kKinds);
+  kinds.resize(dice_.from_to(1, 8));
+  if (scenario_.weather == Weather::brief_pauses) kinds = {&Faults::pause_briefly};
+
+  Scope underway;
+  for (Index left = dice_.from_to(1, kMostFaults); left > 0; --left) {
+    Node& victim = lie_in_wait();
+    underway.spawn([this, &victim, strike = dice_.pick(kinds)] { (this->*strike)(victim); });
+  }
+  underway.join();
+}
+
+void Faults::on_moment(const Moment& moment) {
+  static const std::uint64_t block_write = at<pb::StoreWrite>(0).kind;
+  if (moment.kind == block_write) allowance_.on_block_written();
+  if (!ambush_ || moment.kind != ambush_->kind || --ambush_->moments_left != 0) return;
+  ambush_->victim = &world_.node(dice_.happens(0.5) ? moment.from : moment.to);
+  sprung_.notify();
+}
+
+world::Node& Faults::lie_in_wait() {
+  const Aim aim = dice_.pick(aims());
+  ambush_ = {aim.kind, 1 + Index(dice_.between(0, aim.moments * std::ssize(cluster_.workers())))};
+  const bool aimed = sprung_.wait_for(kLongestAmbush, [this] { return ambush_->victim != nullptr; });
+  Node* victim = aimed ? ambush_->victim : dice_.pick(cluster_.workers());
+  ambush_.reset();
+  if (dice_.happens(0.5)) sleep_for(Seconds(dice_.across(0.001, 0.5)));
+
+  const auto coordinator = cluster_.etcd().entries(control::KeyRange::only(control::kCoordinatorKey));
+  return !coordinator.empty() && dice_.happens(0.25) ? world_.node(coordinator[0].value) : *victim;
+}
+
+void Faults::note(std::string_view fault, std::string_view victims, bool lasting) {
+  const std::string name = fmt::format("fault.{}{}", fault, lasting ? "_for_good" : "");
+  probe(name);
+  spdlog::warn("{} {}", name, victims);
+}
+
+// From less than any timeout to more than most.
+Seconds Faults::a_while() {
+  return Seconds(dice_.happens(0.05) ? dice_.between(60, 130) : dice_.across(0.1, 30));
+}
+
+Faults::Nodes Faults::with_others(Node& victim, Index most) {
+  Nodes nodes = dice_.shuffled(cluster_.workers());
+  std::iter_swap(nodes.begin(), std::ranges::find(nodes, &victim));
+  nodes.resize(most <= 1 || dice_.happens(0.5) ? std::max<Index>(1, most) : dice_.from_to(1, most));
+  return nodes;
+}
+
+std::string Faults::another_site(const std::string& than) {
+  Names sites = kSites;
+  std::erase(sites, than);
+  return dice_.pick(sites);
+}
+
+void Faults::crash(Node& victim) { stop({&victim}, "crash"); }
+
+void Faults::crash_several(Node& victim) {
+  const Index most = dice_.happens(0.7) ? allowance_.workers_left() : std::ssize(cluster_.workers());
+  stop(with_others(victim, most), "crash_several");
+}
+
+void Faults::crash_voter(Node&) {
+  Node& leader = cluster_.etcd().leader();
+  if (dice_.happens(0.7)) return stop({&leader}, "crash_etcd_leader");
+  note("pause_etcd_leader", leader.name());
+  keep_paused(leader, a_while());
+}
+
+void Faults::stop(const Nodes& nodes, std::string_view fault) {
+  const bool lasting = dice_.happens(kChanceOfLasting) && allowance_.take(nodes, Loss::service);
+  note(fault, names_of(nodes), lasting);
+  const bool silently = dice_.happens(0.5);
+  for (Node* node : nodes) silently ? node->lose_power() : node->crash();
+  keep_down(nodes, lasting);
+}
+
+void Faults::cut_all_power(Node&) {
+  note("power_loss_everywhere", "");
+  Nodes all;
+  for (Node& node : world_.nodes()) all.push_back(&node);
+  const bool torn = dice_.happens(0.5);
+  for (Node* node : all) node->lose_power(torn);
+  keep_down(all, false);
+}
+
+void Faults::keep_down(const Nodes& nodes, bool lasting) {
+  for (const Node* node : nodes) ++down_[node->name()];
+  if (lasting) return;
+  sleep_for(a_while());
+  const Seconds stagger(dice_.across(0.01, 10) / std::ssize(nodes));
+  for (Node* node : dice_.shuffled(nodes)) {
+    if (--down_[node->name()] == 0) restart(*node);
+    sleep_for(stagger);
+  }
+}
+
+void Faults::restart(Node& node) {
+  spdlog::warn("{} restarts", node.name());
+  node.restart();
+}
+
+void Faults::pause_briefly(Node& worker) {
+  Node& victim = dice_.happens(0.15) ? cluster_.etcd().leader() : worker;
+  if (paused_[victim.name()] > 0) return;
+  note("brief_pause", victim.name());
+  ++paused_[victim.name()];
+  victim.pause();
+  sleep_for(kBriefPause);
+  victim.resume();
+  sleep_for(kBetweenBriefPauses);
+  if (--paused_[victim.name()] == 0) victim.resume();
+}
+
+void Faults::pause_long(Node& victim) {
+  note("long_pause", victim.name());
+  keep_paused(victim, kBriefPause + a_while());
+}
+
+void Faults::keep_paused(Node& node, Seconds time) {
+  ++paused_[node.name()];
+  node.pause();
+  sleep_for(time);
+  spdlog::warn("{} wakes", node.name());
+  if (--paused_[node.name()] == 0) node.resume();
+}
+
+void Faults::skew_clock(Node& victim) {
+  note("clock_skew", victim.name(), true);
+  victim.skew_clock(Seconds(dice_.across(1, 1e6) * (dice_.happens(0.5) ? 1 : -1)), dice_.between(0.9, 1.1));
+}
+
+void Faults::drain(Node& victim) {
+  if (!allowance_.take({&victim}, Loss::service)) return;
+  note("drain", victim.name(), true);
+  std::ignore = cluster_.ask(*dice_.pick(cluster_.workers()), [&victim](node::Worker& worker) {
+    return worker.members().set_draining(victim.name(), true);
+  });
+}
+
+void Faults::wipe(Node& victim) {
+  const Nodes nodes = with_others(victim, allowance_.workers_left());
+  const bool lasting = dice_.happens(kChanceOfLasting) && allowance_.take(nodes, Loss::service);
+  if (!lasting && !allowance_.take(nodes, Loss::data)) return;
+  note("wipe", names_of(nodes), lasting);
+  for (Node* node : nodes) node->wipe();
+  keep_down(nodes, lasting);
+}
+
+void Faults::roll_back(Node& victim) {
+  const world::Drive::Snapshot old = victim.drive().snapshot();
+  sleep_for(Seconds(dice_.across(0.5, 15)));
+  if (!allowance_.take({&victim}, Loss::data)) return;
+  note("rollback", victim.name());
+  victim.crash();
+  victim.drive().roll_back(old);
+  keep_down({&victim}, false);
+}
+
+void Faults::corrupt(Node& victim) {
+  if (!allowance_.take({&victim}, Loss::data)) return;
+  note("corruption", victim.name());
+  // Small blocks are mostly padding, so it takes many flips to hit one.
+  for (Index flips = Index(dice_.across(1, 2000)); flips > 0; --flips) victim.drive().flip_random_bit();
+  if (dice_.happens(0.5)) stop({&victim}, "crash");
+}
+
+void Faults::fill_disks(Node& victim) {
+  const Nodes nodes = with_others(victim, dice_.happens(0.5) ? 1 : std::ssize(cluster_.workers()));
+  const bool lasting = dice_.happens(kChanceOfLasting) && allowance_.take(nodes, Loss::service);
+  note("full_disk", names_of(nodes), lasting);
+  for (Node* node : nodes) {
+    if (full_[node->name()]++ == 0) node->drive().set_taken_by_others(node->drive().space().free);
+  }
+  if (lasting) return;
+  sleep_for(a_while());
+  for (Node* node : nodes) {
+    if (--full_[node->name()] == 0) node->drive().set_taken_by_others(0);
+  }
+}
+
+void Faults::cut_site(Node& victim) {
+  const bool lasting = dice_.happens(kChanceOfLasting) && allowance_.take_site(victim.site());
+  cut_off("site", victim.site(), lasting);
+}
+
+void Faults::cut_worker(Node& victim) {
+  const bool lasting = dice_.happens(kChanceOfLasting) && allowance_.take({&victim}, Loss::service);
+  cut_off("worker", victim.name(), lasting);
+}
+
+void Faults::cut_off(std::string_view what, const std::string& name, bool lasting) {
+  const Index way = dice_.below(4);
+  note(fmt::format("{}_{}", what, way == 0 ? "mute" : way == 1 ? "deaf" : "cut"), name, lasting);
+  const auto time = lasting ? std::nullopt : std::optional(a_while());
+  way == 1 ? cut({}, {name}, false, time) : cut({name}, {}, way > 1, time);
+}
+
+void Faults::cut_link(Node& victim) {
+  const std::string other = another_site(victim.site());
+  const bool lasting = dice_.happens(kChanceOfLasting) && allowance_.take_link(victim.site(), other);
+  const bool both_ways = dice_.happens(0.7);
+  note("link_cut", fmt::format("{} {} {}", victim.site(), both_ways ? "<->" : "->", other), lasting);
+  cut({victim.site()}, {other}, both_ways, lasting ? std::nullopt : std::optional(a_while()));
+}
+
+void Faults::split_in_halves(Node& victim) {
+  const Names half{victim.site(), another_site(victim.site())};
+  note("split_in_halves", half[0] + " " + half[1]);
+  cut(half, {}, true, a_while());
+}
+
+void Faults::flap(Node& victim) {
+  note("flapping", victim.site());
+  const Names others = dice_.happens(0.5) ? Names{} : Names{another_site(victim.site())};
+  for (Index left = dice_.from_to(2, 8); left > 0; --left) {
+    cut({victim.site()}, others, true, Seconds(dice_.across(0.05, 8)));
+    sleep_for(Seconds(dice_.across(0.05, 5)));
+  }
+}
+
+void Faults::cut(const Names& from, const Names& to, bool both_ways, std::optional<Seconds> time) {
+  const auto apply = [this] {
+    world_.heal();
+    for (const Cut& cut : cuts_)
+      cut.both_ways ? world_.partition(cut.from, cut.to) : world_.partition_one_way(cut.from, cut.to);
+  };
+  const auto entry = cuts_.insert(cuts_.end(), {from, to, both_ways});
+  apply();
+  if (!time) return;
+  sleep_for(*time);
+  spdlog::warn("a cut of {:.1f} s heals", time->count());
+  cuts_.erase(entry);
+  apply();
+}
+
+void Faults::reset_connections(Node&) {
+  note("connection_resets", "");
+  world_.conditions().reset_chance = dice_.across(0.001, 0.2);
+  sleep_for(a_while());
+  world_.conditions().reset_chance = 0;
+}
+
+void Faults::delay_packets(Node&) {
+  note("delays", "");
+  world::Conditions& conditions = world_.conditions();
+  conditions.straggler_chance = dice_.across(0.005, 0.3);
+  conditions.straggler_delay = Seconds(dice_.across(0.2, 8));
+  sleep_for(a_while());
+  conditions.straggler_chance = scenario_.conditions.straggler_chance;
+  conditions.straggler_delay = scenario_.conditions.straggler_delay;
+}
+
+}  // namespace farsolve::simulation

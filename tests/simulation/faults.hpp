@@ -1,0 +1,91 @@
+#pragma once
+
+#include <list>
+#include <map>
+#include <optional>
+
+#include "tests/simulation/allowance.hpp"
+
+namespace farsolve::simulation {
+
+// The weather of one run. Each fault waits for a moment of a job's life, and strikes a node that takes part
+// in it. Faults overlap, so that some land in the recovery from others.
+class Faults {
+ public:
+  Faults(Cluster& cluster, const Scenario& scenario, Allowance& allowance);
+
+  // Returns when every fault has struck, and all but the lasting ones are over.
+  void run();
+  void on_moment(const Moment& moment);
+
+ private:
+  using Node = world::Node;
+  using Nodes = std::vector<Node*>;
+  using Names = world::World::Names;
+  struct Ambush {
+    std::uint64_t kind;
+    Index moments_left;
+    Node* victim = nullptr;
+  };
+  struct Cut {
+    Names from;
+    Names to;
+    bool both_ways;
+  };
+  using Kind = void (Faults::*)(Node& victim);
+
+  Node& lie_in_wait();
+  void note(std::string_view fault, std::string_view victims, bool lasting = false);
+  Seconds a_while();
+  Nodes with_others(Node& victim, Index most);
+  std::string another_site(const std::string& than);
+
+  // Nodes.
+  void crash(Node& victim);
+  void crash_several(Node& victim);
+  void crash_voter(Node& victim);
+  void cut_all_power(Node& victim);
+  void pause_briefly(Node& victim);
+  void pause_long(Node& victim);
+  void skew_clock(Node& victim);
+  void drain(Node& victim);
+  void stop(const Nodes& nodes, std::string_view fault);
+  void keep_down(const Nodes& nodes, bool lasting);
+  void restart(Node& node);
+  void keep_paused(Node& node, Seconds time);
+
+  // Disks.
+  void wipe(Node& victim);
+  void roll_back(Node& victim);
+  void corrupt(Node& victim);
+  void fill_disks(Node& victim);
+
+  // The network.
+  void cut_site(Node& victim);
+  void cut_worker(Node& victim);
+  void cut_link(Node& victim);
+  void split_in_halves(Node& victim);
+  void flap(Node& victim);
+  void reset_connections(Node& victim);
+  void delay_packets(Node& victim);
+  void cut_off(std::string_view what, const std::string& name, bool lasting);
+  // Without a time, for good. An empty side stands for everyone else.
+  void cut(const Names& from, const Names& to, bool both_ways, std::optional<Seconds> time);
+
+  static const std::vector<Kind> kKinds;
+
+  Cluster& cluster_;
+  world::World& world_;
+  const Scenario& scenario_;
+  Allowance& allowance_;
+  Dice dice_;
+  std::optional<Ambush> ambush_;
+  Signal sprung_;
+  // How many faults hold each node in that state.
+  std::map<std::string, Index> down_;
+  std::map<std::string, Index> paused_;
+  std::map<std::string, Index> full_;
+  std::list<Cut> cuts_;
+};
+
+}  // namespace farsolve::simulation

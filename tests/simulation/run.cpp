@@ -1,0 +1,92 @@
+#include "tests/simulation/run.hpp"
+
+#include <spdlog/pattern_formatter.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+
+#include "tests/simulation/auditor.hpp"
+#include "tests/simulation/clients.hpp"
+#include "tests/simulation/expect.hpp"
+#include "tests/simulation/faults.hpp"
+
+namespace farsolve::simulation {
+namespace {
+
+constexpr Seconds kTimeToJoin{60};
+// From the end of the last passing fault until every client is done.
+constexpr Seconds kTimeToFinish{600};
+// Some runs idle for long enough that collection, repair and scrubbing get their turn.
+constexpr Seconds kLongIdle{330};
+constexpr Seed kOneRunIdlesIn = 50;
+
+// The virtual time, and the node whose fiber is running.
+class Whereabouts final : public spdlog::custom_flag_formatter {
+ public:
+  explicit Whereabouts(world::World& world) : world_(world) {}
+
+  void format(const spdlog::details::log_msg&, const std::tm&, spdlog::memory_buf_t& out) override {
+    std::string_view name;
+    for (world::Node& node : world_.nodes()) {
+      if (in_fiber() && &node.runtime() == &this_runtime()) name = node.name();
+    }
+    fmt::format_to(std::back_inserter(out), "{:8.3f} {:9}", world_.now().time_since_epoch().count(), name);
+  }
+  std::unique_ptr<custom_flag_formatter> clone() const override {
+    return std::make_unique<Whereabouts>(world_);
+  }
+
+ private:
+  world::World& world_;
+};
+
+void log_in_virtual_time(world::World& world) {
+  spdlog::set_default_logger(spdlog::stderr_logger_st("simulation"));
+  auto formatter = std::make_unique<spdlog::pattern_formatter>();
+  formatter->add_flag<Whereabouts>('*', std::ref(world)).set_pattern("%* %v");
+  spdlog::set_formatter(std::move(formatter));
+  spdlog::set_level(spdlog::level::debug);
+}
+
+void play(Cluster& cluster, const Scenario& scenario, Faults& faults) {
+  expect(world::eventually([&] { return cluster.all_know_each_other(); }, kTimeToJoin),
+         "the workers did not find each other");
+  Clients clients(cluster, scenario);
+  const auto keep_time = [&] {
+    sleep_for(kTimeToFinish);
+    expect(false, "the clients still wait, {} s after the last fault:{}", kTimeToFinish.count(),
+           clients.unfinished());
+  };
+  Scope errands;
+  errands.spawn([&] { clients.run(); });
+  faults.run();
+  spdlog::info("the passing faults are over");
+  race({[&] { errands.join(); }, keep_time}).value();
+  if (scenario.world_seed % kOneRunIdlesIn == 0) sleep_for(kLongIdle);
+  race({[&] { clients.look_again(); }, keep_time}).value();
+}
+
+}  // namespace
+
+std::uint64_t run(const Scenario& scenario, bool with_log) {
+  Cluster cluster(scenario);
+  with_log ? log_in_virtual_time(cluster.world()) : spdlog::set_level(spdlog::level::off);
+  spdlog::info("{}", scenario.describe());
+
+  Auditor auditor(cluster, scenario);
+  Allowance allowance(cluster);
+  Faults faults(cluster, scenario, allowance);
+  cluster.on_moment([&](const Moment& moment) { faults.on_moment(moment); });
+  cluster.etcd().on_write([&](const std::string& key, const std::string& value) {
+    auditor.on_write(key, value);
+    allowance.on_write(key, value);
+  });
+  cluster.world().run([&] {
+    race({[&] { play(cluster, scenario, faults); }, [&] { auditor.watch_workers(); }}).value();
+    cluster.world().shut_down();
+  });
+  cluster.on_moment({});
+  cluster.etcd().on_write({});
+  return cluster.trace();
+}
+
+}  // namespace farsolve::simulation

@@ -1,0 +1,145 @@
+#include "tests/simulation/scenario.hpp"
+
+#include <algorithm>
+#include <array>
+
+#include "solve/solver.hpp"
+
+namespace farsolve::simulation {
+namespace {
+
+constexpr Index kMostWorkers = 16;
+constexpr Index kLargestOrder = 150;
+constexpr Index kMostLoads = 4;
+
+const examples::Family& draw_family(Dice& dice) {
+  // Mostly matrices whose tiles can be judged closely, and whose winners depend on who competes.
+  const auto all = examples::catalogue();
+  if (dice.happens(0.4)) return all[dice.below(std::ssize(all))];
+  const auto name = dice.pick(std::array{"random", "random", "orthogonal", "dam"});
+  return *std::ranges::find(all, std::string_view(name), &examples::Family::name);
+}
+
+Errand draw_errand(Dice& dice, std::string id, Index n) {
+  Errand errand{.id = std::move(id)};
+  const examples::Family& family = draw_family(dice);
+  const Index loads = dice.happens(0.3) ? dice.from_to(2, kMostLoads) : 1;
+  errand.system = std::make_shared<System>(family, std::min(n, family.max_n), loads, dice);
+  errand.options.set_fp64_only(dice.happens(0.5));
+  const Index steps = dice.happens(0.05) ? n : dice.from_to(1, 24);
+  if (dice.happens(0.95)) errand.options.set_panel_width(ceil_div(n, steps) + dice.below(2));
+  errand.starts_after = Seconds(dice.across(0.1, 15));
+  return errand;
+}
+
+Errand with_other_loads(Dice& dice, Errand errand) {
+  const Index loads = dice.from_to(1, kMostLoads);
+  errand.system = std::make_shared<System>(errand.system->with_other_loads(loads, dice));
+  errand.withdrawal = Errand::Withdrawal::none;
+  return errand;
+}
+
+// The same id at nearly the same time: with the same data, another b, or another A.
+Errand draw_rival(Dice& dice, const Errand& first) {
+  const Index kind = dice.below(3);
+  Errand rival = kind == 0   ? first
+                 : kind == 1 ? with_other_loads(dice, first)
+                             : draw_errand(dice, first.id, first.system->n);
+  rival.starts_after = first.starts_after + Seconds(dice.across(0.001, 0.5));
+  return rival;
+}
+
+Errand draw_borrower(Dice& dice, const Errand& owner) {
+  Errand borrower = with_other_loads(dice, owner);
+  borrower.id = owner.id + "-again";
+  borrower.matrix_of = owner.id;
+  borrower.starts_after += Seconds(dice.across(0.1, 15));
+  return borrower;
+}
+
+std::vector<Errand> draw_errands(Dice& dice) {
+  std::vector<Errand> errands;
+  for (Index job = dice.from_to(1, 3); job > 0; --job) {
+    const Index n = dice.from_to(1, dice.pick(std::array<Index, 4>{12, 40, 80, kLargestOrder}));
+    Errand errand = draw_errand(dice, fmt::format("job{}", job), n);
+    if (dice.happens(0.15)) {
+      errand.withdrawal = dice.happens(0.5) ? Errand::Withdrawal::cancel : Errand::Withdrawal::erase;
+      errand.withdraws_after = Seconds(dice.across(0.3, 30));
+    }
+    errands.push_back(errand);
+    if (dice.happens(0.15)) {
+      errands.push_back(draw_rival(dice, errand));
+    } else if (dice.happens(0.25)) {
+      errands.push_back(draw_borrower(dice, errand));
+    }
+  }
+  return errands;
+}
+
+// The least with which every job is admitted, so that tiles spill as soon as a share is uneven.
+Bytes scarce_memory(const std::vector<Errand>& errands, Index workers) {
+  Bytes most = 0;
+  for (const Errand& errand : errands)
+    most = std::max(most, solve::memory_needed(errand.system->n, errand.system->rhs_count, workers));
+  return ceil_div(most, workers);
+}
+
+std::vector<Machine> draw_machines(Dice& dice, Index count, Bytes memory) {
+  const bool even_sites = dice.happens(0.6), alike = dice.happens(0.5);
+  const Index sites = dice.happens(0.85) ? std::ssize(kSites) : dice.from_to(1, std::ssize(kSites));
+  std::vector<Machine> machines;
+  for (Index i = 0; i < count; ++i) {
+    machines.push_back({.name = fmt::format("worker{}", i + 1),
+                        .site = kSites[even_sites ? i % sites : dice.below(sites)],
+                        .threads = alike ? 1 : dice.from_to(1, 4),
+                        .memory = memory,
+                        .slowdown = alike ? 1 : dice.across(0.3, 3)});
+  }
+  return machines;
+}
+
+world::Conditions draw_conditions(Dice& dice) {
+  return {.jitter = dice.across(0.05, 1),
+          .straggler_chance = dice.between(0, 0.1),
+          .straggler_delay = Seconds(dice.across(0.005, 0.1)),
+          .work_time = Seconds(dice.across(0.001, 0.05)),
+          .sync_time = Seconds(dice.across(0.001, 0.05))};
+}
+
+}  // namespace
+
+Scenario Scenario::draw(Seed seed, Index workers) {
+  Dice dice(seed);
+  Scenario scenario{dice.seed(), dice.seed(), dice.seed()};
+  if (workers > kMostWorkers) {
+    // One job with a tile for every worker.
+    const Index side = std::llround(std::sqrt(workers)), n = 8 * side;
+    Errand errand{.id = "job", .system = std::make_shared<System>(examples::catalogue()[0], n, 2, dice)};
+    errand.options.set_panel_width(4);
+    scenario.errands = {errand};
+  } else {
+    scenario.errands = draw_errands(dice);
+  }
+  if (workers == 0) workers = dice.happens(0.15) ? kMostWorkers : dice.from_to(1, kMostWorkers);
+  const Bytes memory = dice.happens(0.25) ? scarce_memory(scenario.errands, workers) : 4 * kGiB;
+  scenario.machines = draw_machines(dice, workers, memory);
+  scenario.conditions = draw_conditions(dice);
+  if (dice.happens(0.5)) scenario.settings.max_lost_work_s = dice.across(0.2, 6);
+  const double chance = dice.between(0, 1);
+  scenario.weather = chance < 0.03 ? Weather::calm : chance < 0.12 ? Weather::brief_pauses : Weather::storm;
+  return scenario;
+}
+
+std::string Scenario::describe() const {
+  std::string text = fmt::format("max_lost_work_s {:.3g}, work time {:.3g} s, memory {}; workers at",
+                                 settings.max_lost_work_s, conditions.work_time.count(), machines[0].memory);
+  for (const Machine& machine : machines) text += " " + machine.site;
+  for (const Errand& errand : errands) {
+    const System& system = *errand.system;
+    text += fmt::format("\n{}: {}, n {}, {} loads, condition {:.2g}, {}", errand.id, system.family.name,
+                        system.n, system.rhs_count, system.condition, errand.options.ShortDebugString());
+  }
+  return text;
+}
+
+}  // namespace farsolve::simulation

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "core/config.hpp"
+#include "farsolve/job.pb.h"
+#include "tests/simulation/system.hpp"
+#include "tests/world/conditions.hpp"
+
+namespace farsolve::simulation {
+
+inline const std::vector<std::string> kSites{"north", "east", "south", "west"};
+
+struct Machine {
+  std::string name;
+  std::string site;
+  Index threads = 1;
+  Bytes memory = 0;
+  double slowdown = 1;
+};
+
+// What one client does. Two of them may use the same id.
+struct Errand {
+  enum class Withdrawal { none, cancel, erase };
+
+  std::string id;
+  std::shared_ptr<const System> system;
+  pb::JobOptions options;
+  std::string matrix_of;
+  Seconds starts_after{0};
+  Withdrawal withdrawal = Withdrawal::none;
+  Seconds withdraws_after{0};  // from its start
+};
+
+enum class Weather {
+  calm,
+  brief_pauses,  // of 2 s, which must cause no recovery
+  storm,
+};
+
+// All that a seed decides before the run.
+struct Scenario {
+  // Without `workers`, the seed chooses up to 16.
+  static Scenario draw(Seed seed, Index workers = 0);
+  std::string describe() const;
+
+  Seed world_seed;
+  Seed fault_seed;
+  Seed client_seed;
+  std::vector<Machine> machines;
+  Settings settings;
+  world::Conditions conditions;
+  std::vector<Errand> errands;
+  Weather weather;
+};
+
+}  // namespace farsolve::simulation

@@ -1,0 +1,54 @@
+// See docs/testing.md.
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include <cstdlib>
+
+#include "tests/simulation/campaign.hpp"
+
+namespace farsolve::simulation {
+namespace {
+
+constexpr Seed kUsualSeeds = 1000;
+
+// A campaign that never took one of these paths says nothing about it.
+constexpr const char* kImportantPaths[] = {"audit.tile"};
+
+// FARSOLVE_SEEDS is FIRST-LAST, or one seed, whose log is then shown.
+Campaign chosen_campaign() {
+  Campaign campaign{.last = kUsualSeeds};
+  if (const char* seeds = std::getenv("FARSOLVE_SEEDS")) {
+    char* rest = nullptr;
+    campaign.first = std::strtoull(seeds, &rest, 10);
+    campaign.with_log = *rest != '-';
+    campaign.last = campaign.with_log ? campaign.first : std::strtoull(rest + 1, nullptr, 10);
+  }
+  if (const char* workers = std::getenv("FARSOLVE_WORKERS")) campaign.workers = std::atoll(workers);
+  return campaign;
+}
+
+TEST(Simulation, KeepsEveryPromiseWhateverTheSeed) {
+  const Campaign campaign = chosen_campaign();
+  Campaign::Findings findings = campaign.run();
+
+  fmt::print("{:<56}{:>12}{:>10}\n", "path", "times", "seeds");
+  for (const auto& [name, count] : findings.passes)
+    fmt::print("{:<56}{:>12}{:>10}\n", name, count, findings.seeds_passing[name]);
+  fmt::print("{} seeds kept every promise, and {} did not\n", findings.traces.size(),
+             findings.failures.size());
+
+  EXPECT_TRUE(findings.failures.empty()) << "replay with FARSOLVE_SEEDS=" << findings.failures.begin()->first;
+  if (findings.traces.size() < kUsualSeeds || campaign.workers != 0) return;
+  for (const char* path : kImportantPaths) EXPECT_GT(findings.passes[path], 0) << path << " never ran";
+}
+
+TEST(Simulation, RepeatsItselfFromTheSameSeed) {
+  const Campaign campaign{.last = 24};
+  const auto traces = campaign.run().traces;
+  EXPECT_EQ(traces, campaign.run().traces);
+  ASSERT_EQ(traces.size(), campaign.last);
+  EXPECT_NE(traces.at(1), traces.at(2));
+}
+
+}  // namespace
+}  // namespace farsolve::simulation
