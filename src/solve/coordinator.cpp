@@ -60,7 +60,7 @@ class Coordinator {
       fresh->set_outcome("running");
       fresh->set_factors(services_.runtime.random());
     }
-    Crew crew = Crew::muster(services_, fence_for(ledger), carried_.shunned);
+    Crew crew = muster(ledger);
     const Input input(services_, job, crew);
     Plan plan = fresh ? start(ledger, *fresh, crew, input)
                       : plan_recovery(services_, job, crew, ledger.layout(), ledger.checkpoint());
@@ -69,6 +69,11 @@ class Coordinator {
 
     EpochRun run(services_, ledger, crew, input, std::move(plan), carried_);
     std::visit([&](const auto& ending) { conclude(ledger, ending); }, run.run());
+  }
+
+  Crew muster(Ledger& ledger) {
+    Crew crew = Crew::muster(services_, fence_for(ledger), carried_.shunned);
+    return carried_.fault ? crew.without_broken_links() : std::move(crew);
   }
 
   static wire::Fence fence_for(Ledger& ledger) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/probe.hpp"
+#include "solve/link_check.hpp"
 
 namespace farsolve::solve {
 namespace {
@@ -17,6 +18,11 @@ constexpr Seconds kShunUnreachable{120};
 Index site_number(const Services& services, const Member& member) {
   const auto& sites = services.directory.sites();
   return std::ranges::find(sites, member.site) - sites.begin();
+}
+
+// In a large cluster, opening all the connections takes seconds by itself.
+Seconds muster_patience(const Services& services, Index workers) {
+  return Seconds(services.settings.failure_timeout_s) * (1 + workers / 128);
 }
 
 Peers peers_of(const Services& services, const std::vector<Member>& members) {
@@ -43,8 +49,7 @@ Crew Crew::muster(const Services& services, const wire::Fence& fence, Shunned& s
   });
   std::vector<std::optional<wire::Remains>> answers(asked.size());
   for_each_index(std::ssize(asked), std::ssize(asked), [&](Index i) {
-    // In a large cluster, opening all the connections takes seconds by itself.
-    const Seconds patience = Seconds(services.settings.failure_timeout_s) * (1 + asked.size() / 128);
+    const Seconds patience = muster_patience(services, std::ssize(asked));
     const auto reply = services.rpc.call<wire::Remains>(asked[i].address, fence, patience);
     if (reply) answers[i] = reply->message;
     if (!reply && reply.error().code == Code::fenced) reply.value();
@@ -58,6 +63,33 @@ Crew Crew::muster(const Services& services, const wire::Fence& fence, Shunned& s
     remains.push_back(std::move(*answers[i]));
   }
   return {services, fence.epoch(), shunned, std::move(members), std::move(remains)};
+}
+
+Crew Crew::without_broken_links() {
+  wire::TestLinks request;
+  assign(request.mutable_crew(), peers_.all());
+  std::vector<wire::Links> links(size());
+  each([&](WorkerId worker) {
+    request.set_self(worker);
+    const Seconds patience =
+        muster_patience(services_, size()) + Seconds(services_.settings.failure_timeout_s);
+    if (const auto reply = services_.rpc.call<wire::Links>(members_[worker].address, request, patience))
+      links[worker] = reply->message;
+  });
+
+  const std::set<WorkerId> left_out = workers_to_leave_out(peers_, links);
+  std::vector<Member> members;
+  std::vector<wire::Remains> remains;
+  for (WorkerId worker = 0; worker < size(); ++worker) {
+    if (left_out.contains(worker)) {
+      probe("solve.left_out_for_broken_link");
+      shunned_[members_[worker].name] = now() + kShunUnreachable;
+    } else {
+      members.push_back(members_[worker]);
+      remains.push_back(remains_[worker]);
+    }
+  }
+  return {services_, epoch_, shunned_, std::move(members), std::move(remains)};
 }
 
 Crew::Crew(const Services& services, Epoch epoch, Shunned& shunned, std::vector<Member> members,

@@ -26,6 +26,8 @@ class Crew {
  public:
   // Fences the workers that seem live. Those that answer in time are the crew.
   static Crew muster(const Services& services, const wire::Fence& fence, Shunned& shunned);
+  // After a fault. Shuns those that other workers cannot reach, and returns the crew of the rest.
+  Crew without_broken_links();
 
   Index size() const { return std::ssize(members_); }
   Peers& peers() { return peers_; }

@@ -2,6 +2,7 @@
 #include <map>
 
 #include "core/probe.hpp"
+#include "solve/link_check.hpp"
 #include "solve/shift.hpp"
 #include "solve/solver.hpp"
 
@@ -236,6 +237,7 @@ class Worker::State {
   }
 
   const Services services_;
+  LinkTester link_tester_{services_};
   std::map<std::uint64_t, std::shared_ptr<Factors>> factors_;
   std::deque<Timeline> timelines_;
   std::unique_ptr<Shift> shift_;
