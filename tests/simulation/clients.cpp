@@ -4,6 +4,8 @@
 
 #include <limits>
 
+#include "control/keys.hpp"
+#include "farsolve/control.pb.h"
 #include "tests/simulation/expect.hpp"
 
 namespace farsolve::simulation {
@@ -137,10 +139,22 @@ void Clients::check_refusal(const Errand& errand, const Error& refusal) {
     return other.id == errand.id && !same_data(*other.system, *errand.system);
   });
   if (refusal.code == Code::conflict && (has_rival || withdrawn(errand.id))) return;
+  if (refusal.code == Code::invalid && !fits_without_drained(*errand.system)) return;
   // An ended job's matrix is only a cache.
   const bool evictable = refusal.code == Code::not_found && scenario_.weather == Weather::storm;
-  expect(!errand.matrix_of.empty() && (withdrawn(errand.matrix_of) || evictable), "{} was refused: {}",
-         errand.id, refusal.message);
+  const bool has_no_owner = withdrawn(errand.matrix_of) || !known_[errand.matrix_of].acknowledged;
+  expect(!errand.matrix_of.empty() && (has_no_owner || evictable), "{} was refused: {}", errand.id,
+         refusal.message);
+}
+
+bool Clients::fits_without_drained(const System& system) const {
+  Index workers = 0;
+  Bytes memory = 0;
+  for (const control::Entry& entry : cluster_.etcd().entries(control::kWorkers.all())) {
+    const auto record = control::decode<pb::WorkerRecord>(entry);
+    if (!record.draining()) ++workers, memory += record.memory();
+  }
+  return solve::memory_needed(system.n, system.rhs_count, workers) <= memory;
 }
 
 void Clients::withdraw(const Errand& errand) {

@@ -40,6 +40,7 @@ class Clients {
   void send_parts(const Errand& errand);
   void note_acknowledgement(const Errand& errand, const pb::Job& job);
   void check_refusal(const Errand& errand, const Error& refusal);
+  bool fits_without_drained(const System& system) const;
   void withdraw(const Errand& errand);
   void follow(const std::string& id);
   void check_ending(const pb::Job& job);

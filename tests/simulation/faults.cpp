@@ -20,6 +20,8 @@ constexpr Seconds kLongestAmbush{8};
 constexpr Seconds kBriefPause{2};
 // Two pauses of one node that come closer than this are one long one.
 constexpr Seconds kBetweenBriefPauses{1.5};
+constexpr double kCrawl = 200;
+constexpr Seconds kTimeToRejoin{10};
 constexpr double kChanceOfLasting = 0.3;
 
 // A stage of a job's life, and about how many such moments it has for each worker.
@@ -74,7 +76,8 @@ const std::vector<Faults::Kind> Faults::kKinds{&Faults::crash,
                                                &Faults::split_in_halves,
                                                &Faults::flap,
                                                &Faults::delay_packets,
-                                               &Faults::reset_connections};
+                                               &Faults::reset_connections,
+                                               &Faults::fork_history};
 
 Faults::Faults(Cluster& cluster, const Scenario& scenario, Allowance& allowance)
     : cluster_(cluster),
@@ -101,17 +104,25 @@ void Faults::run() {
 void Faults::on_moment(const Moment& moment) {
   static const std::uint64_t block_write = at<pb::StoreWrite>(0).kind;
   if (moment.kind == block_write) allowance_.on_block_written();
-  if (!ambush_ || moment.kind != ambush_->kind || --ambush_->moments_left != 0) return;
-  ambush_->victim = &world_.node(dice_.happens(0.5) ? moment.from : moment.to);
-  sprung_.notify();
+  for (Ambush* ambush : ambushes_) {
+    if (moment.kind != ambush->kind || --ambush->moments_left != 0) continue;
+    ambush->victim = &world_.node(dice_.happens(0.5) ? moment.from : moment.to);
+    sprung_.notify();
+  }
+}
+
+world::Node* Faults::await(std::uint64_t kind, Index moments) {
+  Ambush ambush{kind, moments};
+  ambushes_.push_back(&ambush);
+  const std::shared_ptr<void> listed(nullptr, [&](void*) { std::erase(ambushes_, &ambush); });
+  sprung_.wait_for(kLongestAmbush, [&] { return ambush.victim != nullptr; });
+  return ambush.victim;
 }
 
 world::Node& Faults::lie_in_wait() {
   const Aim aim = dice_.pick(aims());
-  ambush_ = {aim.kind, 1 + Index(dice_.between(0, aim.moments * std::ssize(cluster_.workers())))};
-  const bool aimed = sprung_.wait_for(kLongestAmbush, [this] { return ambush_->victim != nullptr; });
-  Node* victim = aimed ? ambush_->victim : dice_.pick(cluster_.workers());
-  ambush_.reset();
+  Node* victim = await(aim.kind, 1 + Index(dice_.between(0, aim.moments * std::ssize(cluster_.workers()))));
+  if (!victim) victim = dice_.pick(cluster_.workers());
   if (dice_.happens(0.5)) sleep_for(Seconds(dice_.across(0.001, 0.5)));
 
   const auto coordinator = cluster_.etcd().entries(control::KeyRange::only(control::kCoordinatorKey));
@@ -308,19 +319,45 @@ void Faults::flap(Node& victim) {
   }
 }
 
+// A site that is cut off in mid-step may know winners that the others never hear of, and decide otherwise.
+// Its tiles meet theirs only if it is back for another epoch of the same attempt, so the job is held up.
+void Faults::fork_history(Node&) {
+  const Node* victim = await(at<wire::Piece>(0).kind, dice_.from_to(1, 20 * std::ssize(cluster_.workers())));
+  if (!victim) return;
+  note("forked_history", victim->site());
+  const auto severed = sever({{victim->site()}, {}, true});
+  await(at<wire::Start>(0).kind, 1);
+  sleep_for(Seconds(dice_.across(0.01, 1)));
+  slow_down(kCrawl);
+  mend(severed);
+  sleep_for(kTimeToRejoin);
+  slow_down(1);
+  crash(*dice_.pick(cluster_.workers()));
+}
+
+void Faults::slow_down(double factor) {
+  for (const Machine& machine : scenario_.machines)
+    world_.node(machine.name).set_slowdown(factor * machine.slowdown);
+}
+
 void Faults::cut(const Names& from, const Names& to, bool both_ways, std::optional<Seconds> time) {
-  const auto apply = [this] {
-    world_.heal();
-    for (const Cut& cut : cuts_)
-      cut.both_ways ? world_.partition(cut.from, cut.to) : world_.partition_one_way(cut.from, cut.to);
-  };
-  const auto entry = cuts_.insert(cuts_.end(), {from, to, both_ways});
-  apply();
+  const auto severed = sever({from, to, both_ways});
   if (!time) return;
   sleep_for(*time);
-  spdlog::warn("a cut of {:.1f} s heals", time->count());
-  cuts_.erase(entry);
-  apply();
+  mend(severed);
+}
+
+Faults::Cuts::iterator Faults::sever(const Cut& cut) {
+  cut.both_ways ? world_.partition(cut.from, cut.to) : world_.partition_one_way(cut.from, cut.to);
+  return cuts_.insert(cuts_.end(), cut);
+}
+
+void Faults::mend(Cuts::iterator severed) {
+  spdlog::warn("the cut from [{}] to [{}] heals", fmt::join(severed->from, " "), fmt::join(severed->to, " "));
+  cuts_.erase(severed);
+  world_.heal();
+  for (const Cut& cut : cuts_)
+    cut.both_ways ? world_.partition(cut.from, cut.to) : world_.partition_one_way(cut.from, cut.to);
 }
 
 void Faults::reset_connections(Node&) {

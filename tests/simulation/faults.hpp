@@ -32,8 +32,11 @@ class Faults {
     Names to;
     bool both_ways;
   };
+  using Cuts = std::list<Cut>;
   using Kind = void (Faults::*)(Node& victim);
 
+  // One of the two nodes in the last of so many moments, or null if it does not come soon.
+  Node* await(std::uint64_t kind, Index moments);
   Node& lie_in_wait();
   void note(std::string_view fault, std::string_view victims, bool lasting = false);
   Seconds a_while();
@@ -53,6 +56,7 @@ class Faults {
   void keep_down(const Nodes& nodes, bool lasting);
   void restart(Node& node);
   void keep_paused(Node& node, Seconds time);
+  void slow_down(double factor);
 
   // Disks.
   void wipe(Node& victim);
@@ -66,11 +70,14 @@ class Faults {
   void cut_link(Node& victim);
   void split_in_halves(Node& victim);
   void flap(Node& victim);
+  void fork_history(Node& victim);
   void reset_connections(Node& victim);
   void delay_packets(Node& victim);
   void cut_off(std::string_view what, const std::string& name, bool lasting);
   // Without a time, for good. An empty side stands for everyone else.
   void cut(const Names& from, const Names& to, bool both_ways, std::optional<Seconds> time);
+  Cuts::iterator sever(const Cut& cut);
+  void mend(Cuts::iterator severed);
 
   static const std::vector<Kind> kKinds;
 
@@ -79,13 +86,13 @@ class Faults {
   const Scenario& scenario_;
   Allowance& allowance_;
   Dice dice_;
-  std::optional<Ambush> ambush_;
+  std::vector<Ambush*> ambushes_;
   Signal sprung_;
   // How many faults hold each node in that state.
   std::map<std::string, Index> down_;
   std::map<std::string, Index> paused_;
   std::map<std::string, Index> full_;
-  std::list<Cut> cuts_;
+  Cuts cuts_;
 };
 
 }  // namespace farsolve::simulation

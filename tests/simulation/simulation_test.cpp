@@ -12,7 +12,37 @@ namespace {
 constexpr Seed kUsualSeeds = 1000;
 
 // A campaign that never took one of these paths says nothing about it.
-constexpr const char* kImportantPaths[] = {"audit.tile"};
+constexpr const char* kImportantPaths[] = {"audit.checkpoint",
+                                           "audit.tile",
+                                           "client.cancelled",
+                                           "client.checked_result",
+                                           "client.deleted",
+                                           "client.saw_FAILED",
+                                           "client.saw_paused",
+                                           "control.coordinator_deposed",
+                                           "control.fenced",
+                                           "control.found_own_write",
+                                           "control.job_paused",
+                                           "control.worker_rejoined",
+                                           "node.id_taken",
+                                           "node.input_protected_again",
+                                           "node.upload_waits_for_disk",
+                                           "solve.adopted_steps_past_checkpoint",
+                                           "solve.asked_again_after_loss",
+                                           "solve.attempt_ill_conditioned",
+                                           "solve.dropped_tile_of_other_history",
+                                           "solve.ignored_piece_of_other_epoch",
+                                           "solve.left_out_for_broken_link",
+                                           "solve.restored_tile_from_snapshot",
+                                           "solve.reused_factors",
+                                           "solve.spilled_tiles",
+                                           "solve.took_over_job",
+                                           "solve.waited_for_snapshot",
+                                           "store.block_repaired",
+                                           "store.damaged_piece_forgotten",
+                                           "store.holder_substituted",
+                                           "store.rebuilt_from_parity",
+                                           "store.torn_record_skipped"};
 
 // FARSOLVE_SEEDS is FIRST-LAST, or one seed, whose log is then shown.
 Campaign chosen_campaign() {
