@@ -14,6 +14,7 @@ constexpr Index kFailedPollsForDeath = 3;
 // Long enough for the directory to learn of a death by itself.
 constexpr Seconds kShunSilent{8};
 constexpr Seconds kShunUnreachable{120};
+constexpr Seconds kShunCrowded{120};
 
 Index site_number(const Services& services, const Member& member) {
   const auto& sites = services.directory.sites();
@@ -42,10 +43,12 @@ Peers peers_of(const Services& services, const std::vector<Member>& members) {
 }  // namespace
 
 Crew Crew::muster(const Services& services, const wire::Fence& fence, Shunned& shunned) {
-  std::erase_if(shunned, [](const auto& entry) { return entry.second <= now(); });
+  for (auto* workers : {&shunned.absent, &shunned.crowded})
+    std::erase_if(*workers, [](const auto& entry) { return entry.second <= now(); });
   std::vector<Member> asked = services.directory.workers();
   std::erase_if(asked, [&](const Member& worker) {
-    return worker.name != services.directory.self().name && (!worker.live || shunned.contains(worker.name));
+    return worker.name != services.directory.self().name &&
+           (!worker.live || shunned.absent.contains(worker.name));
   });
   std::vector<std::optional<wire::Remains>> answers(asked.size());
   for_each_index(std::ssize(asked), std::ssize(asked), [&](Index i) {
@@ -59,6 +62,7 @@ Crew Crew::muster(const Services& services, const wire::Fence& fence, Shunned& s
   std::vector<wire::Remains> remains;
   for (Index i = 0; i < std::ssize(asked); ++i) {
     if (!answers[i]) continue;
+    asked[i].draining |= shunned.crowded.contains(asked[i].name);
     members.push_back(std::move(asked[i]));
     remains.push_back(std::move(*answers[i]));
   }
@@ -83,7 +87,7 @@ Crew Crew::without_broken_links() {
   for (WorkerId worker = 0; worker < size(); ++worker) {
     if (left_out.contains(worker)) {
       probe("solve.left_out_for_broken_link");
-      shunned_[members_[worker].name] = now() + kShunUnreachable;
+      shunned_.absent[members_[worker].name] = now() + kShunUnreachable;
     } else {
       members.push_back(members_[worker]);
       remains.push_back(remains_[worker]);
@@ -189,12 +193,22 @@ Fault Crew::give_up(const std::vector<WorkerId>& workers, std::string_view what,
   constexpr Index kMostNames = 8;
   std::vector<std::string> names;
   for (const WorkerId worker : workers) {
-    shunned_[members_[worker].name] = now() + shun;
+    shunned_.absent[members_[worker].name] = now() + shun;
     if (std::ssize(names) < kMostNames) names.push_back(members_[worker].name);
   }
   if (workers.size() > names.size())
     names.push_back(fmt::format("and {} more", workers.size() - names.size()));
   return {fmt::format("{} {}", fmt::join(names, ", "), what), now() - unnoticed, unnoticed};
+}
+
+void Crew::relieve(WorkerId worker) {
+  probe("solve.relieved_crowded_worker");
+  // If that leaves nobody, room may have come up anywhere, so all get another chance.
+  shunned_.crowded[members_[worker].name] = now() + kShunCrowded;
+  const auto takes_tiles = [this](const Member& member) {
+    return !member.draining && !shunned_.crowded.contains(member.name);
+  };
+  if (std::ranges::none_of(members_, takes_tiles)) shunned_.crowded.clear();
 }
 
 void Crew::dismiss(bool keep_tiles) {

@@ -18,8 +18,11 @@ struct Fault {
   Seconds unnoticed;  // how long the job went on without knowing
 };
 
-// Workers that the next epochs leave out without asking, and until when.
-using Shunned = std::map<std::string, Instant>;
+// Workers that the next epochs do not count on, and until when.
+struct Shunned {
+  std::map<std::string, Instant> absent;   // left out without asking
+  std::map<std::string, Instant> crowded;  // they keep their tiles, and get no more
+};
 
 // The workers of one epoch, as its coordinator sees them.
 class Crew {
@@ -47,6 +50,8 @@ class Crew {
               const std::function<void(WorkerId, const wire::Pulse&)>& on_pulse);
   void set_prepared(WorkerId worker) { prepared_[worker] = true; }
 
+  // The worker had neither memory nor disk for the tiles that it was given.
+  void relieve(WorkerId worker);
   void dismiss(bool keep_tiles);
 
  private:

@@ -135,7 +135,9 @@ std::vector<wire::TileState> EpochRun::prepare() {
     request.set_self(worker);
     assign(request.mutable_parts(), parts[worker]);
     if (!plan_.snapshots.empty()) assign(request.mutable_snapshots(), plan_.snapshots[worker]);
-    const wire::Prepared prepared = crew_.peers().call<wire::Prepared>(worker, request).value().message;
+    const auto reply = crew_.peers().call<wire::Prepared>(worker, request);
+    if (!reply && reply.error().code == Code::no_space) crew_.relieve(worker);
+    const wire::Prepared& prepared = reply->message;
     crew_.set_prepared(worker);
     restarted.insert(restarted.end(), prepared.restored().begin(), prepared.restored().end());
     for (const Index number : prepared.empty()) restarted.emplace_back().set_number(number);

@@ -41,7 +41,9 @@ void allocate(Factors& factors, std::vector<lu::TileId> tiles, const Services& s
 
   if (spilled > 0) {
     probe("solve.spilled_tiles");
-    lay_out(factors, {tiles.begin(), first_resident}, services.disk.spill_area(spilled).value());
+    const auto area = services.disk.spill_area(spilled);
+    if (!area) services.store.make_room(spilled);
+    lay_out(factors, {tiles.begin(), first_resident}, area.value());
   }
   lay_out(factors, {first_resident, tiles.end()}, Buffer::allocate(resident));
   factors.resident_bytes += resident;
