@@ -2,12 +2,24 @@
 
 #include <boost/endian/conversion.hpp>
 
+#include "lu/piece.hpp"
+#include "solve/wire.hpp"
 #include "tests/simulation/expect.hpp"
 
 namespace farsolve::simulation {
 namespace {
 
 constexpr Seconds kClientPatience{30};
+// Rpc's envelope is a byte, the message's type and the call's id.
+constexpr std::size_t kEnvelopeSize = 17;
+
+bool is_decision(std::uint64_t type, const Packet& packet) {
+  static const std::uint64_t piece_type = Moment::kind_of(solve::wire::Piece::descriptor()->full_name());
+  if (type != piece_type) return false;
+  solve::wire::Piece piece;
+  return piece.ParseFromString(packet.header.substr(kEnvelopeSize)) &&
+         lu::Kind(piece.name().kind()) == lu::Kind::decision;
+}
 
 }  // namespace
 
@@ -78,9 +90,11 @@ void Cluster::announce(const Moment& moment) const {
 void Cluster::observe(const Address& from, const Address& to, const Packet& packet) {
   const auto time = std::bit_cast<std::uint64_t>(world_.now().time_since_epoch().count());
   trace_ = checksum(packet.payload.view(), checksum(packet.header, checksum(to, trace_ ^ time)));
-  // In Rpc's envelope, a request's type follows the first byte.
   const auto* header = reinterpret_cast<const unsigned char*>(packet.header.data());
-  announce({boost::endian::load_little_u64(header + 1), from, to});
+  const std::uint64_t type = boost::endian::load_little_u64(header + 1);
+  announce({type, from, to});
+  if (is_decision(type, packet) && world_.node(from).site() != world_.node(to).site())
+    announce({Moment::kind_of(Moment::kDecisionLeavesSite), from, from});
 }
 
 }  // namespace farsolve::simulation

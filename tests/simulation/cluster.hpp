@@ -12,15 +12,16 @@
 
 namespace farsolve::simulation {
 
-// Something that happens, at which a fault can be aimed: a message of some type, or an acknowledgement.
+// Something that happens, at which a fault can be aimed: mostly, a message of some type is sent.
 struct Moment {
   std::uint64_t kind;
   const std::string& from;
   const std::string& to;
 
-  // Of a message type's full name, or of kAcknowledgement.
+  // Of a message type's full name, or of one of the names below.
   static std::uint64_t kind_of(std::string_view name) { return checksum(name); }
   static constexpr std::string_view kAcknowledgement = "acknowledgement";
+  static constexpr std::string_view kDecisionLeavesSite = "decision";
 };
 
 // Real workers on simulated machines.

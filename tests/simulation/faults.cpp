@@ -22,6 +22,7 @@ constexpr Seconds kBriefPause{2};
 constexpr Seconds kBetweenBriefPauses{1.5};
 constexpr double kCrawl = 200;
 constexpr Seconds kTimeToRejoin{10};
+constexpr double kChanceOfFork = 0.15;
 constexpr double kChanceOfLasting = 0.3;
 
 // A stage of a job's life, and about how many such moments it has for each worker.
@@ -76,8 +77,7 @@ const std::vector<Faults::Kind> Faults::kKinds{&Faults::crash,
                                                &Faults::split_in_halves,
                                                &Faults::flap,
                                                &Faults::delay_packets,
-                                               &Faults::reset_connections,
-                                               &Faults::fork_history};
+                                               &Faults::reset_connections};
 
 Faults::Faults(Cluster& cluster, const Scenario& scenario, Allowance& allowance)
     : cluster_(cluster),
@@ -94,6 +94,8 @@ void Faults::run() {
   if (scenario_.weather == Weather::brief_pauses) kinds = {&Faults::pause_briefly};
 
   Scope underway;
+  if (scenario_.weather == Weather::storm && dice_.happens(kChanceOfFork))
+    underway.spawn([this] { fork_history(); });
   for (Index left = dice_.from_to(1, kMostFaults); left > 0; --left) {
     Node& victim = lie_in_wait();
     underway.spawn([this, &victim, strike = dice_.pick(kinds)] { (this->*strike)(victim); });
@@ -321,8 +323,8 @@ void Faults::flap(Node& victim) {
 
 // A site that is cut off in mid-step may know winners that the others never hear of, and decide otherwise.
 // Its tiles meet theirs only if it is back for another epoch of the same attempt, so the job is held up.
-void Faults::fork_history(Node&) {
-  const Node* victim = await(at<wire::Piece>(0).kind, dice_.from_to(1, 20 * std::ssize(cluster_.workers())));
+void Faults::fork_history() {
+  const Node* victim = await(Moment::kind_of(Moment::kDecisionLeavesSite), dice_.from_to(1, 10));
   if (!victim) return;
   note("forked_history", victim->site());
   const auto severed = sever({{victim->site()}, {}, true});

@@ -70,7 +70,7 @@ class Faults {
   void cut_link(Node& victim);
   void split_in_halves(Node& victim);
   void flap(Node& victim);
-  void fork_history(Node& victim);
+  void fork_history();
   void reset_connections(Node& victim);
   void delay_packets(Node& victim);
   void cut_off(std::string_view what, const std::string& name, bool lasting);
