@@ -28,3 +28,9 @@ the product's own tournament.
 takes the slice's top row as its pivot, which would let the beaten row back into the proposal; with those rows at
 the bottom, all three seeds spring it. Two slices are too few: only 48 columns double. A slice of a few hundred
 rows lacks some Wilkinson row, which breaks the chain; the growth is then erratic, and can be large for a small d.
+
+**On a real cluster** that version did nothing: the first FP32 attempt solved it. The model had left out two things.
+The service deals runs of 64 rows, so one slice held most of the diagonal rows; they are now spread through the
+matrix. And equilibration doubled the one Wilkinson row without a 1, which made it the first pivot; every row now
+has a 1. The table and the condition above are from before these changes. With them, n = 4,099 on eight workers
+is abandoned for growth at d = 128 and solved by the smaller d without a shuffle (`test_gallery.py`).

@@ -47,3 +47,12 @@ def test_the_judge_objects_to_bad_outcomes(nearby: Cluster, example: Callable[..
     assert replace(good, family=replace(dam, nature="singular")).complaints()
     refusal = {**good.job, "state": "failed", "reason": "singular"}
     assert replace(good, job=refusal, exit_code=1, errors=None).complaints()
+
+
+@pytest.mark.parametrize("name, n, shuffled", [("tournament-trap", 4099, False), ("wilkinson", 331, True)])
+def test_growth_is_cured_by_a_smaller_d_or_else_by_shuffled_columns(
+        nearby: Cluster, example: Callable[..., System], name: str, n: int, shuffled: bool) -> None:
+    first, *_, last = nearby.solve(example(name, n), precision="fp64", panel_width=128)["attempts"]
+    assert (first["panel_width"], first["outcome"]) == (128, "growth")
+    assert last["panel_width"] < 128
+    assert (last["shuffled_columns"], last["outcome"]) == (shuffled, "solved")

@@ -61,7 +61,7 @@ std::unique_ptr<Example> wright(Index n, Noise noise) {
 // between three or more slices, each of a thousand rows or more.
 //
 //   [ W 0 R ]   W repeats the rows of a Wilkinson matrix whose last column is 2⁻⁶⁰. R is random.
-//   [  D  0 ]   D is antidiagonal, and holds the right pivots.
+//   [  D  0 ]   D is a permuted diagonal, and holds the right pivots. Its rows are spread among the others.
 //
 // A slice that has only some of D's rows eliminates with W's, which inflates W's last column until it beats
 // D's entry there. The merges then gather D's other rows, the inflation is gone, and the pivot is 2⁻⁶⁰.
@@ -69,16 +69,22 @@ std::unique_ptr<Example> wright(Index n, Noise noise) {
 std::unique_ptr<Example> tournament_trap(Index n, Noise noise) {
   const Index width = std::min<Index>(96, ceil_div(n, 2));
   const Index diagonal_rows = std::max(width, std::min<Index>(n / 8, 1024));
+  const Index spacing = n / diagonal_rows;
+  std::vector<Index> columns = noise.branch(n).permutation(diagonal_rows);
+  std::swap(columns.front(), *std::ranges::find(columns, width - 1));
   return with_random_solution(n, noise, [=](Index i, Row row) {
-    if (i >= n - diagonal_rows) {
-      row[n - 1 - i] = noise.between(i, 1.25, 1.75);
+    const Index rows_below = n - 1 - i;
+    const Index diagonal_rows_below = std::min(ceil_div(rows_below, spacing), diagonal_rows);
+    if (rows_below % spacing == 0 && diagonal_rows_below < diagonal_rows) {
+      row[columns[diagonal_rows_below]] = noise.between(i, 1.25, 1.75);
       return;
     }
-    const Index k = i % width;
+    const Index k = (rows_below - diagonal_rows_below) % width;
     std::fill_n(row.begin(), k, kBelowDiagonal);
     row[k] = 1;
     row[width - 1] = 0x1p-60;
     noise.branch(i).fill(row.subspan(diagonal_rows));
+    row[n - 1] = 1;  // or equilibration would double W's last row and make it the first pivot
   });
 }
 

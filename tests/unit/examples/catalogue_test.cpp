@@ -118,7 +118,7 @@ TEST(Catalogue, GivesTheSameBitsOnEveryMachine) {
     std::ranges::for_each(system.a, absorb);
     std::ranges::for_each(system.b, absorb);
   }
-  EXPECT_EQ(fingerprint, 9867118139069744233u);
+  EXPECT_EQ(fingerprint, 5240413056475522959u);
 }
 
 }  // namespace

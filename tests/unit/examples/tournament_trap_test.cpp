@@ -30,11 +30,12 @@ Matrix<double> select(numeric::View<const double> a, std::span<const Index> ids)
   return rows;
 }
 
-// Eliminates the leading columns by tournaments, and returns the largest entry of any A₂₁·A₁₁⁻¹.
-double largest_multiplier(Index panel_width, Index slice_count) {
+// Deals runs of rows to the slices in turn, eliminates the leading columns by tournaments,
+// and returns the largest entry of any A₂₁·A₁₁⁻¹.
+double largest_multiplier(Index panel_width, Index slice_count, Index run = 64) {
   Matrix<double> a = leading_columns();
   std::vector<std::vector<Index>> slices(slice_count);
-  for (Index i = 0; i < kN; ++i) slices[Noise(1).below(i, slice_count)].push_back(i);
+  for (Index i = 0; i < kN; ++i) slices[i / run % slice_count].push_back(i);
 
   double largest = 0;
   for (Index first = 0; first < kColumns; first += panel_width) {
@@ -53,7 +54,10 @@ double largest_multiplier(Index panel_width, Index slice_count) {
   return largest;
 }
 
-TEST(TournamentTrap, CatchesAWideTournament) { EXPECT_GT(largest_multiplier(128, 4), 1e17); }
+TEST(TournamentTrap, CatchesAWideTournament) {
+  for (const Index run : {16, 64, 250}) EXPECT_GT(largest_multiplier(128, 4, run), 1e17) << run;
+}
+
 TEST(TournamentTrap, SparesANarrowTournament) { EXPECT_LT(largest_multiplier(32, 4), 10); }
 TEST(TournamentTrap, SparesPartialPivoting) { EXPECT_LT(largest_multiplier(128, 1), 10); }
 
