@@ -94,7 +94,7 @@ void Faults::run() {
   if (scenario_.weather == Weather::brief_pauses) kinds = {&Faults::pause_briefly};
 
   Scope underway;
-  if (scenario_.weather == Weather::storm && dice_.happens(kChanceOfFork))
+  if (scenario_.weather == Weather::storm && (dice_.happens(kChanceOfFork) || scenario_.forks_history))
     underway.spawn([this] { fork_history(); });
   for (Index left = dice_.from_to(1, kMostFaults); left > 0; --left) {
     Node& victim = lie_in_wait();

@@ -11,13 +11,17 @@ namespace {
 constexpr Index kMostWorkers = 16;
 constexpr Index kLargestOrder = 150;
 constexpr Index kMostLoads = 4;
+constexpr Seed kOneSeedForksIn = 25;
+
+const examples::Family& family_named(std::string_view name) {
+  return *std::ranges::find(examples::catalogue(), name, &examples::Family::name);
+}
 
 const examples::Family& draw_family(Dice& dice) {
   // Mostly matrices whose tiles can be judged closely, and whose winners depend on who competes.
   const auto all = examples::catalogue();
   if (dice.happens(0.4)) return all[dice.below(std::ssize(all))];
-  const auto name = dice.pick(std::array{"random", "random", "orthogonal", "dam"});
-  return *std::ranges::find(all, std::string_view(name), &examples::Family::name);
+  return family_named(dice.pick(std::array{"random", "random", "orthogonal", "dam"}));
 }
 
 Errand draw_errand(Dice& dice, std::string id, Index n) {
@@ -76,6 +80,13 @@ std::vector<Errand> draw_errands(Dice& dice) {
   return errands;
 }
 
+Errand one_random_job(Dice& dice, Index n, Index panel_width) {
+  Errand errand{.id = "job", .system = std::make_shared<System>(family_named("random"), n, 2, dice)};
+  errand.options.set_panel_width(panel_width);
+  errand.options.set_fp64_only(dice.happens(0.5));
+  return errand;
+}
+
 // The least with which every job is admitted, so that tiles spill as soon as a share is uneven.
 Bytes scarce_memory(const std::vector<Errand>& errands, Index workers) {
   Bytes most = 0;
@@ -112,11 +123,13 @@ Scenario Scenario::draw(Seed seed, Index workers) {
   Dice dice(seed);
   Scenario scenario{dice.seed(), dice.seed(), dice.seed()};
   if (workers > kMostWorkers) {
-    // One job with a tile for every worker.
-    const Index side = std::llround(std::sqrt(workers)), n = 8 * side;
-    Errand errand{.id = "job", .system = std::make_shared<System>(examples::catalogue()[0], n, 2, dice)};
-    errand.options.set_panel_width(4);
-    scenario.errands = {errand};
+    // A tile or two for every worker.
+    scenario.errands = {one_random_job(dice, 8 * std::llround(std::sqrt(workers)), 4)};
+  } else if (workers == 0 && seed % kOneSeedForksIn == 0) {
+    // Two tournaments seldom disagree unless the panel is wide and many groups compete.
+    scenario.errands = {one_random_job(dice, dice.from_to(100, kLargestOrder), dice.from_to(10, 20))};
+    scenario.forks_history = true;
+    workers = dice.from_to(6, kMostWorkers);
   } else {
     scenario.errands = draw_errands(dice);
   }
@@ -127,6 +140,7 @@ Scenario Scenario::draw(Seed seed, Index workers) {
   if (dice.happens(0.5)) scenario.settings.max_lost_work_s = dice.across(0.2, 6);
   const double chance = dice.between(0, 1);
   scenario.weather = chance < 0.03 ? Weather::calm : chance < 0.12 ? Weather::brief_pauses : Weather::storm;
+  if (scenario.forks_history || workers > kMostWorkers) scenario.weather = Weather::storm;
   return scenario;
 }
 

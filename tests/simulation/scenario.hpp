@@ -54,6 +54,7 @@ struct Scenario {
   world::Conditions conditions;
   std::vector<Errand> errands;
   Weather weather;
+  bool forks_history = false;  // see Faults::fork_history
 };
 
 }  // namespace farsolve::simulation
