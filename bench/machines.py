@@ -16,12 +16,15 @@ import json
 import os
 import socket
 import subprocess
+import sys
 import time
 from pathlib import Path
 from typing import Any
 
 COLLECTING_PORT = 10999
 PATIENCE_S = 1800
+TRIES = 20
+UNAVAILABLE = 3
 
 
 class Machine:
@@ -30,10 +33,16 @@ class Machine:
         os.environ["FARSOLVE_CONFIG"] = str(folder / "client.toml")
 
     def run(self, *words: object) -> Any:
-        done = subprocess.run([self.program, "--json", *map(str, words)], capture_output=True, text=True)
-        if done.returncode != 0:
-            raise SystemExit(f"farsolve {words[0]}: exit {done.returncode}: {done.stdout[-600:]}{done.stderr}")
-        return json.loads(done.stdout)
+        """Repeats a command whose exit code says that this is safe, as a user would."""
+        for _ in range(TRIES):
+            done = subprocess.run([self.program, "--json", *map(str, words)], capture_output=True, text=True)
+            if done.returncode == 0:
+                return json.loads(done.stdout)
+            print(f"exit {done.returncode}: {done.stderr.strip()}", file=sys.stderr, flush=True)
+            if done.returncode != UNAVAILABLE:
+                break
+            time.sleep(1)
+        raise SystemExit(done.returncode)
 
     def nodes(self) -> list[dict[str, str]]:
         nodes: list[dict[str, str]] = json.loads((self.folder / "nodes.json").read_text())

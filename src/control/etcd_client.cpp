@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <set>
 
 #include "control/etcd_wire.hpp"
 #include "core/digest.hpp"
@@ -55,21 +56,26 @@ class EtcdClient final : public KeyValue {
     return error(Code::unavailable, "No voter answers. Try again later.");
   }
 
+  // An answer that comes too late for one call counts in the next: a congested link is not a dead voter.
   std::vector<std::string> reachable_voters() override {
     const auto inbox = std::make_shared<Inbox>();
     for (std::size_t voter = 0; voter < voters_.size(); ++voter) {
-      send(voter, {.method = kStatusMethod, .patience = kProbePatience}, inbox);
+      send(voter, {.method = kStatusMethod, .patience = kPatience}, inbox);
     }
     inbox->arrived.wait_for(kProbePatience, [&] { return inbox->replies.size() == voters_.size(); });
-    std::ranges::sort(inbox->replies, {}, &Reply::voter);
+    std::erase_if(probes_,
+                  [](const auto& probe) { return now() - probe.first > kPatience + kProbePatience; });
+    probes_.emplace_back(now(), inbox);
 
-    std::vector<std::string> names;
-    for (const auto& [voter, bytes] : inbox->replies) {
-      pb::etcd::StatusReply status;
-      if (bytes && status.ParseFromString(bytes.value()) && !status.learner())
-        names.push_back(voters_[voter].name);
+    std::set<std::string> names;
+    for (const auto& [sent, answers] : probes_) {
+      for (const auto& [voter, bytes] : std::exchange(answers->replies, {})) {
+        pb::etcd::StatusReply status;
+        if (bytes && status.ParseFromString(bytes.value()) && !status.learner())
+          names.insert(voters_[voter].name);
+      }
     }
-    return names;
+    return {names.begin(), names.end()};
   }
 
  private:
@@ -136,6 +142,7 @@ class EtcdClient final : public KeyValue {
   std::vector<VoterConfig> voters_;
   std::vector<Instant> shunned_until_;
   std::vector<std::size_t> nearest_first_;
+  std::vector<std::pair<Instant, std::shared_ptr<Inbox>>> probes_;
 };
 
 }  // namespace

@@ -19,7 +19,11 @@ Setback setback_of(const numeric::Answer& answer) {
   return {"inaccurate", answer.reason, answer.verdict == Verdict::unrepresentable};
 }
 
-std::optional<Setback> empty_line_in(const numeric::Scaling& scaling) {
+std::optional<Setback> flaw_in(const numeric::Scaling& scaling) {
+  if (scaling.nonfinite_row >= 0) {
+    return Setback{"inaccurate", fmt::format("row {} of the matrix is not finite", scaling.nonfinite_row),
+                   true};
+  }
   if (scaling.zero_row < 0 && scaling.zero_col < 0) return std::nullopt;
   const bool row = scaling.zero_row >= 0;
   return Setback{
@@ -148,7 +152,7 @@ std::vector<wire::TileState> EpochRun::prepare() {
 
 std::optional<Setback> EpochRun::load(const std::vector<wire::TileState>& restarted) {
   if (!carried_.scaling) carried_.scaling = system_.survey();
-  if (auto setback = empty_line_in(*carried_.scaling)) return setback;
+  if (auto setback = flaw_in(*carried_.scaling)) return setback;
   std::vector<Index> empty;
   for (const wire::TileState& tile : restarted) {
     if (history_of(tile) == 0) empty.push_back(tile.number());

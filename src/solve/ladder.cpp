@@ -14,7 +14,7 @@ constexpr Index kWidestPanel = 1024;
 constexpr Index kMostSteps = 1500;
 
 // The entries of the scaled matrix are at most 2. Refinement repairs growth up to about these figures.
-constexpr double kMostGrowthFp64 = 1e11;
+constexpr double kMostGrowthFp64 = 1e10;
 constexpr double kMostGrowthFp32 = 1e5;
 
 Index first_panel_width(const pb::Job& job) {
