@@ -122,6 +122,7 @@ def solve(machine: Machine, options: argparse.Namespace) -> None:
 
 def check(machine: Machine, options: argparse.Namespace) -> None:
     hosts, x_file = list(machine.workers()), machine.folder / "x.npy"
+    machine.run("wait", options.id)
     machine.run("result", options.id, "-o", x_file)
     own = machine.run("example", options.example, options.n, "--seed", options.seed, "--check", x_file,
                       "--share", f"{hosts.index(machine.host)}/{len(hosts)}")
