@@ -37,7 +37,7 @@ void ip(const std::string& commands) {
 void move_into(const std::filesystem::path& network_namespace) {
   enter(open_file(network_namespace, O_RDONLY));
   checked(unshare(CLONE_NEWNS), "make a mount namespace");
-  checked(mount("", "/", "none", MS_SLAVE | MS_REC, nullptr), "keep mounts private");
+  checked(mount("", "/sys", "none", MS_SLAVE | MS_REC, nullptr), "keep mounts private");
   checked(mount("sysfs", "/sys", "sysfs", 0, nullptr), "mount /sys");
 }
 
