@@ -18,6 +18,7 @@
 #include "core/memory_limit.hpp"
 #include "net/tcp_network.hpp"
 #include "node/api.hpp"
+#include "numeric/kernel_choice.hpp"
 #include "numeric/kernels.hpp"
 
 namespace farsolve::node {
@@ -92,6 +93,9 @@ class RealWorker {
 
 void run_worker(const NodeConfig& config) {
   const int stop = stop_descriptor();
+  const numeric::KernelRates rates = numeric::measure_kernels();
+  numeric::use_kernels(numeric::fastest(rates));
+  spdlog::info("{}", numeric::describe(numeric::kernels_in_use(), rates));
   if (const Status kernels = numeric::test_kernels(); !kernels) {
     throw Failure(error(Code::failed, "this worker refuses to join: {}", kernels.error().message));
   }

@@ -1,6 +1,8 @@
 #include "numeric/kernels.hpp"
 
 #include "numeric/blas.hpp"
+#include "numeric/kernel_choice.hpp"
+#include "numeric/onednn.hpp"
 #include "numeric/range.hpp"
 #include "numeric/vectorize.hpp"
 
@@ -33,6 +35,9 @@ double largest_magnitude(View<const std::complex<Real>> a) {
 
 template <Scalar T>
 void subtract_product(View<T> c, Op op, In<T> a, In<T> b) {
+  if constexpr (std::same_as<T, float>) {
+    if (kernels_in_use().fp32 == Library::onednn && c.cols > 1) return onednn::subtract_product(c, op, a, b);
+  }
   blas::gemm<T>(-1, op, a, b, 1, c);
 }
 

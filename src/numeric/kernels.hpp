@@ -5,7 +5,8 @@
 #include "core/error.hpp"
 #include "numeric/matrix.hpp"
 
-// The one seam to BLAS and LAPACK. Every kernel runs on the calling thread and accepts empty matrices.
+// The one seam to the numerical libraries. Every kernel runs on the calling thread and accepts empty
+// matrices.
 namespace farsolve::numeric {
 
 enum class Op { plain, adjoint };

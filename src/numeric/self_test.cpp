@@ -3,6 +3,7 @@
 #include <random>
 
 #include "numeric/blas.hpp"
+#include "numeric/kernel_choice.hpp"
 #include "numeric/kernels.hpp"
 #include "numeric/range.hpp"
 
@@ -123,6 +124,13 @@ template <Scalar T>
 Status test(std::string_view precision) {
   const char* wrong = SelfTest<T>().run();
   if (wrong == nullptr) return {};
+  if (std::same_as<T, float> && kernels_in_use().fp32 == Library::onednn) {
+    return error(
+        Code::failed,
+        "This machine computes wrong results in {} ({}) with oneDNN beside OpenBLAS's {} kernels. Set "
+        "ONEDNN_MAX_CPU_ISA or OPENBLAS_CORETYPE to an older family, or test the hardware.",
+        wrong, precision, blas::core_name());
+  }
   return error(
       Code::failed,
       "This machine computes wrong results in {} ({}) with OpenBLAS's {} kernels. Set "

@@ -1,0 +1,65 @@
+#include "numeric/kernel_choice.hpp"
+
+#include <ctime>
+
+#include "numeric/blas.hpp"
+#include "numeric/onednn.hpp"
+
+namespace farsolve::numeric {
+namespace {
+
+constexpr Index kRows = 800, kCols = 384, kDepth = 384;
+constexpr int kRounds = 10;
+// Like machines should choose alike in spite of noise, since a replay is then exact to the bit.
+constexpr double kClearlyFaster = 1.15;
+
+KernelChoice in_use;
+
+// The thread's own clock stands still while other processes have the core.
+double thread_seconds() {
+  timespec now{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &now);
+  return double(now.tv_sec) + 1e-9 * double(now.tv_nsec);
+}
+
+void keep_best(double& rate, const auto& product) {
+  const double start = thread_seconds();
+  product();
+  const double seconds = thread_seconds() - start;
+  if (seconds > 0) rate = std::max(rate, 2e-9 * kRows * kCols * kDepth / seconds);
+}
+
+Matrix<float> ones(Index rows, Index cols) {
+  const Matrix<float> a(rows, cols);
+  std::fill_n(a.data, rows * cols, 1);
+  return a;
+}
+
+}  // namespace
+
+KernelRates measure_kernels() {
+  const Matrix<float> a = ones(kRows, kDepth), b = ones(kDepth, kCols), c = ones(kRows, kCols);
+  KernelRates rates;
+  // By turns, so that a busy spell slows all alike.
+  for (int round = 0; round < kRounds; ++round) {
+    keep_best(rates.openblas, [&] { blas::gemm<float>(-1, Op::plain, a, b, 1, c); });
+    keep_best(rates.onednn, [&] { onednn::subtract_product(c, Op::plain, a, b); });
+  }
+  return rates;
+}
+
+KernelChoice fastest(const KernelRates& rates) {
+  return {.fp32 = rates.onednn > kClearlyFaster * rates.openblas ? Library::onednn : Library::openblas};
+}
+
+void use_kernels(KernelChoice choice) { in_use = choice; }
+
+KernelChoice kernels_in_use() { return in_use; }
+
+std::string describe(KernelChoice choice, const KernelRates& rates) {
+  return fmt::format("FP32 products use {}. Gflop/s of a core: OpenBLAS ({}) {:.0f}, oneDNN ({}) {:.0f}",
+                     choice.fp32 == Library::onednn ? "oneDNN" : "OpenBLAS", blas::core_name(),
+                     rates.openblas, onednn::instruction_set(), rates.onednn);
+}
+
+}  // namespace farsolve::numeric
