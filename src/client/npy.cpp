@@ -3,10 +3,12 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <condition_variable>
 #include <cstring>
 #include <deque>
 #include <map>
 #include <mutex>
+#include <set>
 
 #include "client/npy_header.hpp"
 #include "core/parts.hpp"
@@ -127,19 +129,36 @@ class Slabs {
     std::unique_ptr<double[]> by_columns;
   };
 
+  // The lowest slab that anyone waits for is loaded first. In any other order, a slab would be dropped
+  // and loaded again for a thread that was late.
   std::shared_ptr<const Slab> slab_with(Index row) {
     const Index first_row = row - row % height_;
-    const std::lock_guard lock(mutex_);
-    for (const auto& slab : latest_) {
-      if (slab->first_row == first_row) return slab;
-    }
+    std::unique_lock lock(mutex_);
+    const auto ticket = awaited_.insert(first_row);
+    const auto kept = [&] { return std::ranges::find(latest_, first_row, &Slab::first_row); };
+    changed_.wait(lock,
+                  [&] { return kept() != latest_.end() || (!loading_ && *awaited_.begin() == first_row); });
+    awaited_.erase(ticket);
+    changed_.notify_all();
+    if (kept() != latest_.end()) return *kept();
+
     if (latest_.size() == 2) latest_.pop_front();
+    loading_ = true;
+    lock.unlock();
+    const auto slab = capture([&] { return load(first_row); });
+    lock.lock();
+    loading_ = false;
+    changed_.notify_all();
+    return latest_.emplace_back(slab.value());
+  }
+
+  std::shared_ptr<const Slab> load(Index first_row) const {
     const Index rows = std::min(height_, array_.rows() - first_row);
     auto numbers = std::make_unique_for_overwrite<double[]>(rows * array_.cols());
     for (Index j = 0; j < array_.cols(); ++j) {
       array_.read(j * array_.rows() + first_row, {&numbers[j * rows], std::size_t(rows)});
     }
-    return latest_.emplace_back(std::make_shared<Slab>(Slab{first_row, rows, std::move(numbers)}));
+    return std::make_shared<Slab>(Slab{first_row, rows, std::move(numbers)});
   }
 
   void transpose(const Slab& slab, Index first, Index count, double* out) const {
@@ -157,6 +176,9 @@ class Slabs {
   const NpyArray& array_;
   const Index height_;
   std::mutex mutex_;
+  std::condition_variable changed_;
+  std::multiset<Index> awaited_;  // first rows
+  bool loading_ = false;
   std::deque<std::shared_ptr<const Slab>> latest_;
 };
 
