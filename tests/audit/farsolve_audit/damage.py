@@ -50,14 +50,13 @@ def _resident_pages(node: Node) -> Iterator[int]:
             yield from (span.start + int(page) * PAGE_BYTES for page in present)
 
 
-def corrupt_memory(node: Node, draw: random.Random, flips: int) -> int:
-    """Flips a high bit in each of some pages that are full of FP64 entries, and returns how many."""
-    pages = list(_resident_pages(node))
+def corrupt_memory(node: Node, draw: random.Random) -> int:
+    """Flips a high bit in each page that is full of FP64 entries, and returns how many."""
     flipped = 0
     with open(f"/proc/{node.pid}/mem", "r+b", buffering=0) as memory:
-        for page in draw.sample(pages, len(pages)):
+        for page in _resident_pages(node):
             exponents = np.frombuffer(os.pread(memory.fileno(), PAGE_BYTES, page), np.int64) >> 52 & 0x7FF
-            if flipped < flips and np.all(abs(exponents - 1023) < 100):
+            if np.all(abs(exponents - 1023) < 100):
                 _flip(memory.fileno(), page + 8 * draw.randrange(PAGE_BYTES // 8) + 6, draw.randrange(8))
                 flipped += 1
     return flipped

@@ -113,7 +113,7 @@ class Recorder:
         return subprocess.Popen(
             [str(self.program), *words, "--json"], env={**os.environ, "FARSOLVE_CONFIG": str(self._config)},
             stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True,
-            errors="replace")
+            errors="replace", start_new_session=True)  # a frozen client is then safe from a shell's SIGHUP
 
     def _write(self, call: Call, names: list[str]) -> None:
         fields = asdict(call)

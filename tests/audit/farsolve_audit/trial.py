@@ -54,11 +54,6 @@ class Trial:
         self._submissions.append(self._pool.submit(insist))
         return self._submissions[-1]
 
-    def submit_long(self, job_id: str, steps: int = 125, n: int = N, precision: str = "auto") -> Call:
-        """Narrow panels make a small job last: each step waits for a round trip."""
-        options = ["--panel-width", str(n // steps), "--precision", precision]
-        return self.submit(job_id, n, options=options).result()
-
     def watch(self, job_id: str, condition: Callable[[Json], bool], via: str = "") -> Json:
         """The first status that meets the condition, or else that of the job's end."""
         def met() -> Json | None:
@@ -91,9 +86,10 @@ class Trial:
 
     @contextmanager
     def busy(self, steps: int = 125, fraction: float = 0.3) -> Iterator[Json]:
-        """In the block one job is uploading, "running" is being factored, and two have come after it."""
+        """In the block one job is uploading, "running" is being factored, and two are queued."""
         with self.uploading():
-            self.submit_long("running", steps)
+            # Narrow panels make a small job last: each step waits for a round trip.
+            self.submit("running", options=["--panel-width", str(N // steps)]).result()
             for later in [self.submit(f"queued{number}", 600) for number in (1, 2)]:
                 later.result()
             job = self.watch("running", lambda job: is_factoring(job, fraction))
