@@ -291,6 +291,7 @@ components:
         fraction: {$ref: "#/components/schemas/Measure"}
         estimated_remaining_s: {$ref: "#/components/schemas/Measure"}
         workers: {type: integer}
+        moved_tiles: {type: integer, description: Off slow workers.}
         coordinator: {type: string}
         epoch: {type: integer}
         stored_at_sites: {type: array, items: {type: string}}

@@ -117,6 +117,12 @@ Buffer Buffer::slice(Bytes offset, Bytes size) const {
   return {{data_, data() + offset}, size};
 }
 
+void discard(const Buffer& slice) {
+  const auto address = reinterpret_cast<std::intptr_t>(slice.data());
+  const Bytes first = round_up(address, kPageSize) - address, pages = (slice.size() - first) / kPageSize;
+  if (pages > 0) ::madvise(slice.data() + first, pages * kPageSize, MADV_DONTNEED);
+}
+
 Buffer concatenate(std::span<const Buffer> pieces) {
   if (pieces.size() == 1) return pieces[0];
   Bytes size = 0;

@@ -35,6 +35,9 @@ class Buffer {
   Bytes size_ = 0;
 };
 
+// Gives the whole pages of a slice that nobody will read again back to the system.
+void discard(const Buffer& slice);
+
 // The pieces end to end. A single piece is not copied.
 Buffer concatenate(std::span<const Buffer> pieces);
 

@@ -21,7 +21,8 @@ std::optional<Task> Agenda::take() {
   const auto done = [first] {
     if (++first->done == first->operation.chunks) first->operation.finish();
   };
-  return Task{first->operation.name, first->operation.step, work, done};
+  return Task{first->operation.name, first->operation.step, work, done,
+              first->operation.flops / first->operation.chunks};
 }
 
 }  // namespace farsolve::lu

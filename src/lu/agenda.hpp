@@ -29,6 +29,7 @@ struct Operation {
   Index chunks = 1;
   std::function<void(Index chunk)> run;  // on any thread, perhaps several at once
   std::function<void()> finish;          // on the engine's thread, after the last chunk
+  double flops = 0;  // only of trailing updates, which are alike enough to compare workers by
 };
 
 // One chunk: call `work` on any thread, then `done` on the engine's.
@@ -37,6 +38,7 @@ struct Task {
   Index step;
   std::function<void()> work;
   std::function<void()> done;
+  double flops;
 };
 
 // The operations that have been started and have chunks left.

@@ -161,8 +161,10 @@ void Engine::update(Run run) {
     for (Tile* tile : run) complete_step(*tile);
   };
   const Rank rank = update_rank(first);
-  const char* name = rank.tier == Rank::trailing ? "update" : "look ahead";
-  agenda_.add({name, first.step, rank, chunks.count(), multiply, finish});
+  const bool trailing = rank.tier == Rank::trailing;
+  const double flops = trailing ? 2.0 * live.count() * live.width * layout_.width(first.step) : 0;
+  agenda_.add(
+      {trailing ? "update" : "look ahead", first.step, rank, chunks.count(), multiply, finish, flops});
 }
 
 bool Engine::can_update(const Tile& tile) const {

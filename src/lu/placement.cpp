@@ -14,9 +14,6 @@ namespace {
 // A row group may run this many parts ahead of its share before a part is fetched from another site.
 constexpr double kDealingSlack = 2;
 
-// Receiving one element costs a worker about as much as this much arithmetic.
-constexpr double kFlopsPerElementReceived = 1000;
-
 // Hands out turns in proportion to weights, as evenly as possible.
 class Turns {
  public:
@@ -73,7 +70,7 @@ Grid::Grid(std::vector<Seat> seats) : seats_(std::move(seats)) {
     for (Index i = 0; i < std::ssize(workers); ++i) {
       Team& team = teams_[first + i % teams];
       team.workers.push_back(workers[i]);
-      team.threads += seats_[workers[i]].threads;
+      team.speed += seats_[workers[i]].speed();
     }
   }
 }
@@ -81,7 +78,7 @@ Grid::Grid(std::vector<Seat> seats) : seats_(std::move(seats)) {
 Layout Grid::deal(Index n, Index panel_width, Index rows_per_part,
                   std::span<const std::vector<SiteId>> copies) {
   std::vector<double> weights;
-  for (const Team& team : teams_) weights.push_back(team.threads);
+  for (const Team& team : teams_) weights.push_back(team.speed);
   Turns turns(weights);
 
   // Groups are numbered as they first get a part, so that none is empty.
@@ -106,7 +103,7 @@ Placement Grid::place(const Layout& layout) const {
   Placement placement{.seats = seats_};
   for (const Team& team : teams_) {
     std::vector<double> weights;
-    for (const WorkerId worker : team.workers) weights.push_back(seats_[worker].threads);
+    for (const WorkerId worker : team.workers) weights.push_back(seats_[worker].speed());
     Turns turns(weights);
     for (Index column = 0; column < layout.steps(); ++column) {
       placement.holders.push_back(team.workers[turns.take()]);
@@ -137,9 +134,9 @@ Placement replace_lost(const Layout& layout, std::vector<Seat> seats, std::span<
     future += future_of(tile);
     remnants[number].holder ? assign(tile, *remnants[number].holder, 0) : lost.push_back(tile);
   }
-  double threads = 0;
-  for (const Seat& seat : placement.seats) threads += seat.threads;
-  require(threads > 0, "some worker takes tiles");
+  double speed = 0;
+  for (const Seat& seat : placement.seats) speed += seat.speed();
+  require(speed > 0, "some worker takes tiles");
 
   // Nothing moves on until the replay is over, so its time adds to that of the busiest worker after it.
   std::ranges::stable_sort(lost, std::greater{}, &TileId::column);
@@ -156,10 +153,10 @@ Placement replace_lost(const Layout& layout, std::vector<Seat> seats, std::span<
     };
     const auto finish = [&](WorkerId worker) {
       const Burden& burden = burdens[worker];
-      const double own = placement.seats[worker].threads;
+      const double own = placement.seats[worker].speed();
       if (own == 0) return HUGE_VAL;
       return (burden.replay + added(burden)) / own +
-             std::max((burden.future + future_of(tile)) / own, future / threads);
+             std::max((burden.future + future_of(tile)) / own, future / speed);
     };
     WorkerId best = 0;
     for (WorkerId worker = 1; worker < std::ssize(burdens); ++worker) {

@@ -15,7 +15,13 @@ using SiteId = Index;
 struct Seat {
   SiteId site = 0;
   Index threads = 1;  // zero for a worker that takes no new tiles
+  double pace = 1;    // of each, relative to the other workers'
+
+  double speed() const { return threads * pace; }
 };
+
+// Receiving one element costs a worker about as much as this much arithmetic.
+inline constexpr double kFlopsPerElementReceived = 1000;
 
 // The table from tiles to workers.
 struct Placement {
@@ -37,7 +43,7 @@ class Grid {
   struct Team {
     SiteId site;
     std::vector<WorkerId> workers;
-    Index threads = 0;
+    double speed = 0;
   };
 
   std::vector<Seat> seats_;

@@ -130,6 +130,7 @@ Json job_document(const JobView& view) {
           {"checkpoint_step", progress.checkpoint_step()},
           {"fraction", solved ? 1 : progress.fraction()},
           {"estimated_remaining_s", measure(running && !view.paused, progress.estimated_remaining_s())},
+          {"moved_tiles", progress.moved_tiles()},
           {"workers", progress.workers()},
           {"coordinator", job.coordinator()},
           {"epoch", job.epoch()},

@@ -63,7 +63,8 @@ class Coordinator {
     Crew crew = muster(ledger);
     const Input input(services_, job, crew);
     Plan plan = fresh ? start(ledger, *fresh, crew, input)
-                      : plan_recovery(services_, job, crew, ledger.layout(), ledger.checkpoint());
+                      : plan_recovery(services_, job, crew, ledger.layout(), ledger.checkpoint(),
+                                      std::exchange(carried_.paces, {}));
     spdlog::info("job {}: epoch {}, attempt {}, {} workers, from step {}", job_id_, ledger.epoch(),
                  job.attempts_size(), crew.size(), plan.log.steps());
 
@@ -88,7 +89,7 @@ class Coordinator {
 
   static Plan start(Ledger& ledger, const pb::Attempt& attempt, const Crew& crew, const Input& input) {
     const pb::Job& job = ledger.job();
-    lu::Grid grid(crew.seats());
+    lu::Grid grid(paced_seats(crew, {}));
     ledger.start_attempt(
         attempt, grid.deal(job.n(), attempt.panel_width(), job.matrix().rows_per_part(), input.sites()));
     return {ledger.checkpoint(), grid.place(ledger.layout())};
@@ -116,6 +117,12 @@ class Coordinator {
       factors.mutable_attempt()->set_reused_factors(true);
       return ledger.start_attempt(factors.attempt(), std::move(layout));
     }
+  }
+
+  void conclude(Ledger& ledger, const Paces& paces) {
+    probe("solve.rebalanced");
+    carried_.paces = paces;
+    ledger.save();
   }
 
   void conclude(Ledger& ledger, const Setback& setback) {

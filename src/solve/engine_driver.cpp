@@ -9,6 +9,9 @@ constexpr Bytes kWindowMemory = 160 * kMiB;
 constexpr Index kLeastWindow = 3;
 constexpr Index kMostWindow = 6;
 
+// A task that took this long was paused, which says nothing about the worker's pace.
+constexpr Seconds kPause{1};
+
 constexpr Seconds kRetryInterval{0.25};
 // Losses are normally reported by the network. This many silent intervals count as one all the same.
 constexpr Index kSilentIntervals = 24;
@@ -127,12 +130,17 @@ void EngineDriver::launch_tasks() {
     auto task = stopping_ || held_ ? engine_.next_started_task() : engine_.next_task();
     if (!task) return;
     ++running_;
-    runtime_.offload(Lane::compute, task->work, [this, task = *task, start_s = timeline_.clock_s()] {
-      timeline_.add(wire::Span::COMPUTE, task.name, task.step, start_s);
-      task.done();
-      --running_;
-      turn();
-    });
+    runtime_.offload(Lane::compute, task->work,
+                     [this, task = *task, start_s = timeline_.clock_s(), began = runtime_.now()] {
+                       timeline_.add(wire::Span::COMPUTE, task.name, task.step, start_s);
+                       if (const Seconds took = runtime_.now() - began; task.flops > 0 && took < kPause) {
+                         timed_flops_ += task.flops;
+                         timed_ += took;
+                       }
+                       task.done();
+                       --running_;
+                       turn();
+                     });
   }
 }
 

@@ -29,6 +29,9 @@ class EngineDriver {
   void wake();
 
   bool finished() const { return started_ && engine_.finished(); }
+  // The trailing updates so far, and the threads' time in them.
+  double timed_flops() const { return timed_flops_; }
+  Seconds timed() const { return timed_; }
   Signal& progress() { return progress_; }
 
  private:
@@ -50,6 +53,8 @@ class EngineDriver {
   bool stopping_ = false;
   bool turn_posted_ = false;
   Index running_ = 0;
+  double timed_flops_ = 0;
+  Seconds timed_{};
   Index pieces_received_ = 0;
   std::set<WorkerId> lossy_peers_;
   Signal progress_;

@@ -50,6 +50,7 @@ EpochRun::EpochRun(const Services& services, Ledger& ledger, Crew& crew, const I
       plan_(std::move(plan)),
       carried_(carried),
       tracker_(services, ledger, crew, plan_.log, carried.recoveries),
+      pacer_(crew, ledger.layout(), plan_.placement, scalar_bytes(ledger.attempt().precision())),
       system_(crew, ledger.epoch(), ledger.attempt(), ledger.layout(), plan_.placement),
       clock_(now()) {}
 
@@ -63,16 +64,19 @@ EpochRun::Ending EpochRun::run() {
     status.value();
   };
   const auto watch = [&] {
-    const Fault fault =
-        crew_.watch([this](WorkerId worker) { return tracker_.next_poll(worker); },
-                    [this](WorkerId worker, const wire::Pulse& pulse) { tracker_.on_pulse(worker, pulse); });
+    const Fault fault = crew_.watch([this](WorkerId worker) { return tracker_.next_poll(worker); },
+                                    [this](WorkerId worker, const wire::Pulse& pulse) {
+                                      tracker_.on_pulse(worker, pulse);
+                                      pacer_.on_pulse(worker, pulse);
+                                    });
     if (!carried_.fault) carried_.fault = fault;
     throw Failure({Code::unavailable, fault.cause});
   };
   race({do_work, watch, [this] { keep_record(); }}).value();
   update_record();
-  keep_tiles_ = std::holds_alternative<numeric::Answer>(*ending);
-  while (keep_tiles_ && ledger_.checkpoint().steps() < tracker_.log().steps())
+  keep_tiles_ = !std::holds_alternative<Setback>(*ending);
+  while (std::holds_alternative<numeric::Answer>(*ending) &&
+         ledger_.checkpoint().steps() < tracker_.log().steps())
     ledger_.commit(tracker_.log()).value();
   return std::move(*ending);
 }
@@ -112,7 +116,7 @@ EpochRun::Ending EpochRun::work() {
   ledger_.job().clear_reason();
 
   enter_phase("factoring");
-  if (auto setback = factor(restarted)) return *setback;
+  if (auto ending = factor(restarted)) return *ending;
   enter_phase("refining");
   return refine();
 }
@@ -139,10 +143,13 @@ std::vector<wire::TileState> EpochRun::prepare() {
     request.set_self(worker);
     assign(request.mutable_parts(), parts[worker]);
     if (!plan_.snapshots.empty()) assign(request.mutable_snapshots(), plan_.snapshots[worker]);
+    if (!plan_.handovers.empty()) assign(request.mutable_handovers(), plan_.handovers[worker]);
     const auto reply = crew_.peers().call<wire::Prepared>(worker, request);
     if (!reply && reply.error().code == Code::no_space) crew_.relieve(worker);
     const wire::Prepared& prepared = reply->message;
     crew_.set_prepared(worker);
+    pb::Progress& progress = *ledger_.job().mutable_progress();
+    progress.set_moved_tiles(progress.moved_tiles() + request.handovers_size());
     restarted.insert(restarted.end(), prepared.restored().begin(), prepared.restored().end());
     for (const Index number : prepared.empty()) restarted.emplace_back().set_number(number);
   }).value();
@@ -161,14 +168,21 @@ std::optional<Setback> EpochRun::load(const std::vector<wire::TileState>& restar
   return std::nullopt;
 }
 
-std::optional<Setback> EpochRun::factor(const std::vector<wire::TileState>& restarted) {
+std::optional<EpochRun::Ending> EpochRun::factor(const std::vector<wire::TileState>& restarted) {
   tracker_.start_factoring(std::ssize(restarted) == ledger_.layout().tiles() && plan_.log.steps() == 0);
   wire::Start start;
   start.set_epoch(ledger_.epoch());
   crew_.each([&](WorkerId worker) { crew_.peers().call<wire::Done>(worker, start).value(); });
 
-  tracker_.wait([this] { return tracker_.finished() || doomed(ledger_.attempt(), tracker_.growth()); });
-  return doomed(ledger_.attempt(), tracker_.growth());
+  std::optional<Ending> ending;
+  race({[&] {
+          tracker_.wait(
+              [this] { return tracker_.finished() || doomed(ledger_.attempt(), tracker_.growth()); });
+        },
+        [&] { ending = pacer_.wait_for_imbalance([this] { return tracker_.log().steps(); }); }})
+      .value();
+  if (auto setback = doomed(ledger_.attempt(), tracker_.growth())) return *setback;
+  return ending;
 }
 
 EpochRun::Ending EpochRun::refine() {

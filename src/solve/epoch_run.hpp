@@ -16,13 +16,14 @@ struct Carried {
   Shunned shunned;
   std::optional<Fault> fault;  // not yet in the job's record
   OpenRecoveries recoveries;
+  Paces paces;  // that the next epoch is to balance
   std::optional<numeric::Scaling> scaling;
 };
 
 // Takes an attempt from where its plan starts to an answer or a setback, unless a fault comes first.
 class EpochRun {
  public:
-  using Ending = std::variant<numeric::Answer, Setback>;
+  using Ending = std::variant<numeric::Answer, Setback, Paces>;  // the last: move tiles, and go on
 
   EpochRun(const Services& services, Ledger& ledger, Crew& crew, const Input& input, Plan plan,
            Carried& carried);
@@ -37,7 +38,7 @@ class EpochRun {
   void update_record();
   std::vector<wire::TileState> prepare();
   std::optional<Setback> load(const std::vector<wire::TileState>& restarted);
-  std::optional<Setback> factor(const std::vector<wire::TileState>& restarted);
+  std::optional<Ending> factor(const std::vector<wire::TileState>& restarted);
   Ending refine();
   void enter_phase(const char* phase);
 
@@ -48,6 +49,7 @@ class EpochRun {
   const Plan plan_;
   Carried& carried_;
   Tracker tracker_;
+  Pacer pacer_;
   SpreadSystem system_;
   Instant clock_;  // up to when the phases' times are counted
   bool keep_tiles_ = true;

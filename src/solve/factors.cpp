@@ -59,6 +59,7 @@ Bytes Factors::bytes() const {
 
 std::vector<lu::TileId> adopt_plan(Factors& factors, const wire::Prepare& plan, const Services& services) {
   lu::Shard& shard = factors.shard;
+  shard.tiles.merge(std::exchange(factors.given_away, {}));
   lu::PanelLog log(shard.layout);
   extend(log, plan.log(), shard.layout);
   std::erase_if(shard.tiles, [&](const auto& entry) {
@@ -66,10 +67,15 @@ std::vector<lu::TileId> adopt_plan(Factors& factors, const wire::Prepare& plan, 
     const bool same_history = log.starts_with(history, shard.log.fingerprint(history));
     if (!same_history) probe("solve.dropped_tile_of_other_history");
     // A tile at step 0 may have been loaded only in part.
-    return !same_history || history == 0 || plan.holders(shard.layout.number(entry.first)) != plan.self();
+    return !same_history || history == 0;
   });
+  for (auto at = shard.tiles.begin(); at != shard.tiles.end();) {
+    const auto tile = at++;
+    if (plan.holders(shard.layout.number(tile->first)) != plan.self())
+      factors.given_away.insert(shard.tiles.extract(tile));
+  }
   shard.log = std::move(log);
-  if (shard.tiles.empty()) factors.resident_bytes = 0;
+  if (shard.tiles.empty() && factors.given_away.empty()) factors.resident_bytes = 0;
 
   std::vector<lu::TileId> missing;
   for (Index number = 0; number < shard.layout.tiles(); ++number) {

@@ -20,7 +20,8 @@ struct Factors {
   pb::Attempt attempt;
   std::string matrix;
   lu::Shard shard;
-  Bytes resident_bytes = 0;  // the rest may be paged out to disk
+  std::map<lu::TileId, lu::Tile> given_away;  // until the epoch starts, for their new holders to fetch
+  Bytes resident_bytes = 0;                   // the rest may be paged out to disk
   Instant last_used;
 };
 

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "core/probe.hpp"
+#include "lu/rebalance.hpp"
 #include "solve/snapshots.hpp"
 
 namespace farsolve::solve {
@@ -39,6 +40,21 @@ std::map<Index, wire::StoredBlock> newest_snapshots(const Services& services, co
     if (name.attempt == job.attempts_size()) newest[name.tile] = describe(holding);
   }
   return newest;
+}
+
+void move_tiles(Plan& plan, const Crew& crew, const lu::Layout& layout) {
+  const lu::Placement before =
+      std::exchange(plan.placement, lu::rebalance(layout, plan.placement, plan.log.steps()));
+  plan.handovers.resize(crew.size());
+  for (WorkerId worker = 0; worker < crew.size(); ++worker) {
+    for (const wire::TileState& tile : crew.remains()[worker].tiles()) {
+      const WorkerId taker = plan.placement.holders[tile.number()];
+      if (before.holders[tile.number()] != worker || taker == worker) continue;
+      wire::Handover& handover = plan.handovers[taker].emplace_back();
+      *handover.mutable_tile() = tile;
+      handover.set_from(worker);
+    }
+  }
 }
 
 }  // namespace
@@ -94,7 +110,7 @@ std::vector<std::vector<wire::StoredBlock>> Input::readers(const lu::Layout& lay
 }
 
 Plan plan_recovery(const Services& services, const pb::Job& job, const Crew& crew, const lu::Layout& layout,
-                   const lu::PanelLog& checkpoint) {
+                   const lu::PanelLog& checkpoint, const Paces& paces) {
   Plan plan{longest_history(crew, layout, checkpoint)};
   const auto snapshots = newest_snapshots(services, job, crew, layout);
 
@@ -109,7 +125,8 @@ Plan plan_recovery(const Services& services, const pb::Job& job, const Crew& cre
       if (best.holder ? tile.step() > best.step : tile.step() >= best.step) best = {worker, tile.step()};
     }
   }
-  plan.placement = lu::replace_lost(layout, crew.seats(), remnants, plan.log.steps());
+  plan.placement = lu::replace_lost(layout, paced_seats(crew, paces), remnants, plan.log.steps());
+  if (!paces.empty()) move_tiles(plan, crew, layout);
   plan.snapshots.resize(crew.size());
   for (const auto& [tile, block] : snapshots) plan.snapshots[plan.placement.holders[tile]].push_back(block);
   return plan;

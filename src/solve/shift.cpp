@@ -1,5 +1,7 @@
 #include "solve/shift.hpp"
 
+#include "solve/handover.hpp"
+
 namespace farsolve::solve {
 namespace {
 
@@ -21,7 +23,9 @@ Shift::Shift(const Services& services, std::shared_ptr<Factors> factors, wire::P
       input_(services, peers_, *factors_, plan_),
       bands_(BandSolver::create(peers_, *factors_, plan_)) {
   SavedTiles saved;
-  prepared_ = restore_tiles(services, *factors_, plan_, adopt_plan(*factors_, plan_, services), saved);
+  std::vector<lu::TileId> missing = adopt_plan(*factors_, plan_, services);
+  fetch_handovers(peers_, *factors_, plan_, missing);
+  prepared_ = restore_tiles(services, *factors_, plan_, missing, saved);
   driver_ = std::make_unique<EngineDriver>(services, peers_, *factors_, plan_, timeline);
   snapshotter_ =
       std::make_unique<Snapshotter>(services, peers_, *factors_, plan_, *driver_, std::move(saved));
@@ -34,6 +38,11 @@ Shift::~Shift() {
   changed_.notify();
   changed_.wait([this] { return handlers_ == 0; });
   factors_->last_used = now();
+}
+
+void Shift::start() {
+  drop_given_away(*factors_);
+  driver_->start();
 }
 
 void Shift::run(const std::function<void()>& handler) {
@@ -64,6 +73,8 @@ wire::Pulse Shift::poll(const wire::Poll& request) {
   *pulse.mutable_growth() = encode(growth);
   *pulse.mutable_later() = winners_since(shard.log, request.known_steps());
   pulse.set_finished(driver_->finished());
+  pulse.set_timed_flops(driver_->timed_flops());
+  pulse.set_timed_s(driver_->timed().count());
   pulse.set_wan_bytes(peers_.wan_bytes());
   for (const auto& [peer, trouble] : troubles_) {
     if (trouble.last - trouble.first > kTroubleToComplain) pulse.add_unreachable(peer);

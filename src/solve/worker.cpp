@@ -2,6 +2,7 @@
 #include <map>
 
 #include "core/probe.hpp"
+#include "solve/handover.hpp"
 #include "solve/link_check.hpp"
 #include "solve/shift.hpp"
 #include "solve/solver.hpp"
@@ -14,6 +15,7 @@ constexpr Seconds kOrphaned{60};
 constexpr Seconds kTidyInterval{5};
 // Earlier jobs' factors stay as long as they raise a worker's peak memory by no more than this.
 constexpr Bytes kCacheAllowance = 96 * kMiB;
+constexpr Seconds kTimeToJudgePace{3};
 constexpr Index kTimelinesKept = 4;
 
 }  // namespace
@@ -66,6 +68,12 @@ class Worker::State {
   const std::string& name() const { return services_.directory.self().name; }
 
   void serve_control() {
+    serve<wire::GetTile, wire::Growth>([this](const wire::GetTile& request, Buffer) {
+      const auto entry = factors_.find(request.factors());
+      if (entry == factors_.end())
+        throw Failure(error(Code::not_found, "{} has no tiles of that attempt", name()));
+      return hand_over(*std::shared_ptr(entry->second), request.tile());
+    });
     serve<wire::GetTimeline, wire::Timeline>([this](const auto& request, Buffer) {
       const auto timeline = std::ranges::find(timelines_, request.job_id(), &Timeline::job_id);
       return With{timeline == timelines_.end() ? wire::Timeline() : timeline->recorded()};
@@ -87,7 +95,7 @@ class Worker::State {
       return shift.input().receive(rows, payload), Done{};
     });
     serve_in_shift<wire::Start, wire::Done>(
-        [](Shift& shift, const auto&, const Buffer&) { return shift.driver().start(), Done{}; });
+        [](Shift& shift, const auto&, const Buffer&) { return shift.start(), Done{}; });
     serve_in_shift<wire::Poll, wire::Pulse>(
         [](Shift& shift, const auto& poll, const Buffer&) { return With{shift.poll(poll)}; });
     serve_in_shift<wire::GatherBands, wire::Growth>(
@@ -154,7 +162,13 @@ class Worker::State {
     entered_.notify();
   }
 
-  void end_shift() { std::exchange(shift_, nullptr).reset(); }
+  void end_shift() {
+    if (shift_ && shift_->driver().timed() > kTimeToJudgePace) {
+      bytes_flops_per_s_ = scalar_bytes(shift_->factors().attempt.precision()) *
+                           shift_->driver().timed_flops() / shift_->driver().timed().count();
+    }
+    std::exchange(shift_, nullptr).reset();
+  }
 
   wire::Remains fence(const wire::Fence& request) {
     enter(request.epoch());
@@ -163,9 +177,11 @@ class Worker::State {
     end_shift();
 
     wire::Remains remains;
+    remains.set_bytes_flops_per_s(bytes_flops_per_s_);
     const auto entry = factors_.find(request.factors());
     if (entry == factors_.end()) return remains;
-    const lu::Shard& shard = entry->second->shard;
+    lu::Shard& shard = entry->second->shard;
+    shard.tiles.merge(std::exchange(entry->second->given_away, {}));
     if (shard.log.starts_with(request.steps(), request.fingerprint())) {
       *remains.mutable_later() = winners_since(shard.log, request.steps());
     }
@@ -242,6 +258,7 @@ class Worker::State {
   std::deque<Timeline> timelines_;
   std::unique_ptr<Shift> shift_;
   Epoch epoch_ = 0;
+  double bytes_flops_per_s_ = 0;
   Instant heard_{};
   Signal entered_;
   Semaphore changing_shift_{1};

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <set>
 
+#include "lu/rebalance.hpp"
+
 namespace farsolve::lu {
 namespace {
 
@@ -60,6 +62,19 @@ TEST(Placement, SpreadsALostSiteOverAllSurvivorsAndMovesNothingElse) {
   const auto [least, most] = std::minmax_element(flops.begin() + 4, flops.end());
   EXPECT_LT(*most, 1.1 * *least);
   EXPECT_EQ(*std::max_element(flops.begin(), flops.begin() + 4), 0);
+}
+
+TEST(Rebalance, LeavesAnEvenClusterAlone) {
+  const Dealt dealt(4, 32'000);
+  EXPECT_EQ(rebalance(*dealt.layout, dealt.placement, 10).holders, dealt.placement.holders);
+}
+
+TEST(Rebalance, WinsBackMostOfWhatASlowSiteCosts) {
+  Dealt dealt(4, 32'000);
+  const double healthy = time_to_finish(*dealt.layout, dealt.placement, 10);
+  for (WorkerId worker = 0; worker < 4; ++worker) dealt.placement.seats[worker].pace = 0.5;
+  EXPECT_GT(time_to_finish(*dealt.layout, dealt.placement, 10), 1.9 * healthy);
+  EXPECT_LT(time_to_finish(*dealt.layout, rebalance(*dealt.layout, dealt.placement, 10), 10), 1.35 * healthy);
 }
 
 }  // namespace
