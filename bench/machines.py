@@ -122,7 +122,8 @@ def solve(machine: Machine, options: argparse.Namespace) -> None:
 
 def check(machine: Machine, options: argparse.Namespace) -> None:
     hosts, x_file = list(machine.workers()), machine.folder / "x.npy"
-    machine.run("wait", options.id)
+    while machine.run("status", options.id)["state"] != "solved":
+        time.sleep(10)  # hundreds of waiting clients would slow the voters' machines
     machine.run("result", options.id, "-o", x_file)
     own = machine.run("example", options.example, options.n, "--seed", options.seed, "--check", x_file,
                       "--share", f"{hosts.index(machine.host)}/{len(hosts)}")

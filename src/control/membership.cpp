@@ -19,6 +19,8 @@ namespace {
 constexpr Index kJudgesPerSite = 2;
 // One failed heartbeat may be a slow election. After this many, somebody else probably has the role.
 constexpr Index kFailuresThatEndDuty = 2;
+// Workers tend to come and go together, so after one change the next is looked for at the full pace.
+constexpr Index kBeatsToSettle = 3;
 constexpr Seconds kPatienceToLeave{1};
 
 Entry entry_at(const std::string& key, const std::vector<Entry>& entries) {
@@ -125,7 +127,9 @@ class Membership::State {
   Seconds next_interval() const {
     const bool alert = role_.mine() || role_.neglect() > pace.beat || failures_ > 0;
     const double jitter = 0.8 + 0.2 * double(this_runtime().random() % 1024) / 1024;
-    return pace.beat * jitter * (alert ? 0.5 : 1);
+    if (alert) return pace.beat * jitter / 2;
+    const bool settled = joined && !is_judge() && now() > roster_changed_ + kBeatsToSettle * pace.beat;
+    return pace.beat * jitter * (settled ? crowding(std::ssize(roster.workers())) : 1);
   }
 
   void beat() {
@@ -137,7 +141,9 @@ class Membership::State {
     failures_ = 0;
     changed.notify();
 
-    roster.refresh(entry_at(kRosterKey, cluster).modified);
+    const Revision version = entry_at(kRosterKey, cluster).modified;
+    if (std::exchange(roster_version_, version) != version) roster_changed_ = now();
+    roster.refresh(version);
     measure_disk();
     roster.announce(self);
     const Member* listed = roster.find(self.name);
@@ -215,6 +221,8 @@ class Membership::State {
   std::weak_ptr<void> candidacy_;
   std::string etcd_id_;
   Revision last_beat_ = 0;
+  Revision roster_version_ = 0;
+  Instant roster_changed_;
   Index failures_ = 0;  // of heartbeats, in a row
   bool recovering_ = false;
   Scope scope_;

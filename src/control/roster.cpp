@@ -96,13 +96,14 @@ void Roster::edit(const std::string& name, const std::function<void(pb::WorkerRe
 
 void Roster::mark_silent_workers() {
   const Outcome seen = etcd_.peek({{kBeats.all()}}).value();
+  const Seconds down_after = pace_.down_after + (crowding(std::ssize(workers_)) - 1) * pace_.beat;
   std::vector<std::string> silent;
   for (const Entry& beat : seen.reads[0]) {
     const std::string name = kBeats.name(beat);
     Silence& silence = silences_[name];
     silence.observe(beat.modified, now(), pace_);
     const Member* worker = find(name);
-    if (worker && worker->live && silence.length() >= pace_.down_after) silent.push_back(name);
+    if (worker && worker->live && silence.length() >= down_after) silent.push_back(name);
   }
   // In batches, since a whole site may have gone. One that came back spoils its batch until the next look.
   for (Index first = 0; first < std::ssize(silent); first += kMarksAtOnce) {

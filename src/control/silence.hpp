@@ -19,6 +19,10 @@ struct Pace {
   Seconds down_after;    // of any worker's
 };
 
+// In a large cluster ordinary workers call etcd this many times less often, because voters share
+// workers' cores, and every step of a job waits for the slowest worker.
+inline double crowding(Index workers) { return std::clamp(double(workers) / 16, 1.0, 12.0); }
+
 // How long a key has been seen not to change, on the observer's own clock. A gap between two looks counts
 // for little more than one beat: it means that the observer was paused or that etcd was electing, and
 // then the key's writer may not have had its chance.

@@ -14,7 +14,8 @@ constexpr Index kRecordsAtOnce = 16;
 // Short when the end may be near.
 Seconds poll_interval(const pb::Job& job) {
   if (job.state() != pb::RUNNING) return Seconds(0.05);
-  return Seconds(job.progress().estimated_remaining_s() > 10 ? 0.25 : 0.02);
+  const double remaining_s = job.progress().estimated_remaining_s();
+  return Seconds(remaining_s > 10 ? 1 : remaining_s > 4 ? 0.25 : 0.05);
 }
 
 void explain_place(pb::Job& job, const Result<std::vector<control::QueuePlace>>& queue) {

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "control/silence.hpp"
 #include "farsolve/node.pb.h"
 
 namespace farsolve::node {
@@ -17,7 +18,7 @@ UnfinishedJobs::UnfinishedJobs(Runtime& runtime, Rpc& rpc, const Directory& dire
   announcements_ =
       rpc.listen<pb::JobNews>([this](const Address&, const pb::JobNews& news, Buffer) { note(news.job()); });
   scope_.spawn([this] {
-    for (;; sleep_for(kRefreshInterval)) refresh();
+    for (;; sleep_for(kRefreshInterval * control::crowding(std::ssize(directory_.workers())))) refresh();
   });
 }
 

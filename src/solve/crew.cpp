@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "control/silence.hpp"
 #include "core/probe.hpp"
 #include "solve/link_check.hpp"
 
@@ -160,7 +161,7 @@ Fault Crew::watch(const std::function<wire::Poll(WorkerId)>& next_poll,
             give_up(own_fault ? std::vector{worker} : std::vector<WorkerId>(accused.begin(), accused.end()),
                     "could not be reached by other workers", {}, kShunUnreachable);
       } else if (failures == kFailedPollsForDeath) {
-        fault = give_up({worker}, "went down", silence[worker], kShunSilent);
+        fault = give_up({worker}, "went down", silence[worker], kShunSilent * control::crowding(size()));
       } else if (!pulse && answered && prepared) {
         fault = give_up({worker}, "restarted", {}, {});
       } else if (!pulse) {
@@ -182,7 +183,7 @@ Fault Crew::watch(const std::function<wire::Poll(WorkerId)>& next_poll,
     for (WorkerId worker = 0; worker < size(); ++worker) {
       if (silence[worker] > 0.75 * patience) silent.push_back(worker);
     }
-    fault = give_up(silent, "stopped answering", patience, kShunSilent);
+    fault = give_up(silent, "stopped answering", patience, kShunSilent * control::crowding(size()));
   }
   return *fault;
 }
