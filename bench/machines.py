@@ -128,7 +128,8 @@ def check(machine: Machine, options: argparse.Namespace) -> None:
     own = machine.run("example", options.example, options.n, "--seed", options.seed, "--check", x_file,
                       "--share", f"{hosts.index(machine.host)}/{len(hosts)}")
     if shares := [json.loads(share) for share in machine.collect(json.dumps(own).encode())]:
-        r, a, x, b = (max(share[f"{name}_norm"] for share in shares) for name in ("residual", "matrix", "x", "rhs"))
+        norms = ("residual_norm", "matrix_norm", "x_norm", "rhs_norm")
+        r, a, x, b = (max(share[norm] for share in shares) for norm in norms)
         rows = sum(share["end_row"] - share["first_row"] for share in shares)
         worst = max(share["componentwise_error"] for share in shares)
         print(f"{rows} rows: backward error {r / (a * x + b):.2e}, componentwise {worst:.2e}, "
@@ -137,7 +138,8 @@ def check(machine: Machine, options: argparse.Namespace) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("--program", type=Path, default=Path(__file__).parents[1] / "dist/farsolve/bin/farsolve")
+    bundled = Path(__file__).parents[1] / "dist/farsolve/bin/farsolve"
+    parser.add_argument("--program", type=Path, default=bundled)
     parser.add_argument("--folder", type=Path, required=True, help="for configuration, logs and vectors")
     parser.add_argument("--host", default=socket.gethostname(), help="this machine's name in the inventory")
     commands = parser.add_subparsers(required=True)

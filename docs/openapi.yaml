@@ -284,7 +284,7 @@ components:
         matrix_of: {type: string, nullable: true}
         state: {type: string, enum: [uploading, queued, running, paused, solved, failed, cancelled]}
         reason: {type: string}
-        phase: {type: string, description: "While running: loading, factoring, refining or publishing."}
+        phase: {type: string, description: "While running: loading, factoring or refining (which includes storing x)."}
         step: {type: integer}
         steps: {type: integer}
         checkpoint_step: {type: integer}

@@ -19,8 +19,6 @@ namespace {
 constexpr Index kJudgesPerSite = 2;
 // One failed heartbeat may be a slow election. After this many, somebody else probably has the role.
 constexpr Index kFailuresThatEndDuty = 2;
-// Workers tend to come and go together, so after one change the next is looked for at the full pace.
-constexpr Index kBeatsToSettle = 3;
 constexpr Seconds kPatienceToLeave{1};
 
 Entry entry_at(const std::string& key, const std::vector<Entry>& entries) {
@@ -127,12 +125,24 @@ class Membership::State {
   Seconds next_interval() const {
     const bool alert = role_.mine() || role_.neglect() > pace.beat || failures_ > 0;
     const double jitter = 0.8 + 0.2 * double(this_runtime().random() % 1024) / 1024;
-    if (alert) return pace.beat * jitter / 2;
-    const bool settled = joined && !is_judge() && now() > roster_changed_ + kBeatsToSettle * pace.beat;
-    return pace.beat * jitter * (settled ? crowding(std::ssize(roster.workers())) : 1);
+    return pace.beat * jitter * (alert ? 0.5 : 1);
+  }
+
+  // In a large cluster an ordinary worker skips most beats. It only looks, which costs the voters no
+  // write, and beats at once if anything has changed.
+  bool may_skip_beat() {
+    const Seconds longest = (crowding(std::ssize(roster.workers())) - 1) * pace.beat;
+    if (!joined || failures_ > 0 || role_.neglect() > pace.beat || is_judge() ||
+        now() - beaten_at_ >= longest)
+      return false;
+    const auto seen = etcd_.peek({{kCluster.all()}});
+    return seen && std::ranges::all_of(seen->reads[0],
+                                       [&](const Entry& entry) { return entry.modified <= last_beat_; });
   }
 
   void beat() {
+    if (may_skip_beat()) return;
+    beaten_at_ = now();
     const Outcome seen = write_heartbeat();
     const auto& cluster = seen.reads[2];
     role_.observe(entry_at(kCoordinatorKey, cluster), seen.single(1));
@@ -141,9 +151,7 @@ class Membership::State {
     failures_ = 0;
     changed.notify();
 
-    const Revision version = entry_at(kRosterKey, cluster).modified;
-    if (std::exchange(roster_version_, version) != version) roster_changed_ = now();
-    roster.refresh(version);
+    roster.refresh(entry_at(kRosterKey, cluster).modified);
     measure_disk();
     roster.announce(self);
     const Member* listed = roster.find(self.name);
@@ -221,8 +229,7 @@ class Membership::State {
   std::weak_ptr<void> candidacy_;
   std::string etcd_id_;
   Revision last_beat_ = 0;
-  Revision roster_version_ = 0;
-  Instant roster_changed_;
+  Instant beaten_at_;
   Index failures_ = 0;  // of heartbeats, in a row
   bool recovering_ = false;
   Scope scope_;

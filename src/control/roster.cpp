@@ -96,14 +96,23 @@ void Roster::edit(const std::string& name, const std::function<void(pb::WorkerRe
 
 void Roster::mark_silent_workers() {
   const Outcome seen = etcd_.peek({{kBeats.all()}}).value();
-  const Seconds down_after = pace_.down_after + (crowding(std::ssize(workers_)) - 1) * pace_.beat;
-  std::vector<std::string> silent;
+  std::map<std::string, Seconds> site_silences;
   for (const Entry& beat : seen.reads[0]) {
-    const std::string name = kBeats.name(beat);
-    Silence& silence = silences_[name];
+    Silence& silence = silences_[kBeats.name(beat)];
     silence.observe(beat.modified, now(), pace_);
+    if (const Member* worker = find(kBeats.name(beat))) {
+      Seconds& shortest = site_silences.try_emplace(worker->site, silence.length()).first->second;
+      shortest = std::min(shortest, silence.length());
+    }
+  }
+  // One worker may be skipping beats, but not a whole site.
+  const Seconds skipped = (crowding(std::ssize(workers_)) - 1) * pace_.beat;
+  std::vector<std::string> silent;
+  for (const auto& [name, silence] : silences_) {
     const Member* worker = find(name);
-    if (worker && worker->live && silence.length() >= down_after) silent.push_back(name);
+    if (worker && worker->live &&
+        std::max(silence.length() - skipped, site_silences[worker->site]) >= pace_.down_after)
+      silent.push_back(name);
   }
   // In batches, since a whole site may have gone. One that came back spoils its batch until the next look.
   for (Index first = 0; first < std::ssize(silent); first += kMarksAtOnce) {

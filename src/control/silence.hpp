@@ -19,7 +19,7 @@ struct Pace {
   Seconds down_after;    // of any worker's
 };
 
-// In a large cluster ordinary workers call etcd this many times less often, because voters share
+// In a large cluster ordinary workers write to etcd this many times less often, because voters share
 // workers' cores, and every step of a job waits for the slowest worker.
 inline double crowding(Index workers) { return std::clamp(double(workers) / 16, 1.0, 12.0); }
 
