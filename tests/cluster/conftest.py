@@ -12,6 +12,7 @@ from typing import Any
 
 import pytest
 
+from farsolve_audit.trial import Trial
 from farsolve_lab import Cluster, System
 
 
@@ -91,3 +92,17 @@ def example(scratch: Path) -> Callable[..., System]:
     """example("random", 500, seed=2) generates a system."""
     numbers = itertools.count(1)
     return lambda name, n, seed=None: System.example(scratch / f"{name}{next(numbers)}", name, n, seed)
+
+
+@pytest.fixture
+def new_trial(new_cluster: Callable[..., Cluster], scratch: Path) -> Callable[..., Trial]:
+    """A new cluster whose clients are recorded, to be checked against the promises."""
+    def start(**options: Any) -> Trial:
+        return Trial(new_cluster(**options), scratch / "audit")
+
+    return start
+
+
+@pytest.fixture
+def trial(new_trial: Callable[..., Trial]) -> Trial:
+    return new_trial()

@@ -10,7 +10,6 @@ import signal
 import time
 from collections.abc import Callable
 from pathlib import Path
-from typing import Any
 
 import numpy as np
 import pytest
@@ -28,19 +27,6 @@ NewTrial = Callable[..., Trial]
 Victim = Callable[[Json], str]
 SITES = ["site1", "site2", "site3", "site4"]
 MINORITY = ["worker1", "worker4", "worker6"]  # of eight, in three sites
-
-
-@pytest.fixture
-def new_trial(new_cluster: Callable[..., Cluster], scratch: Path) -> NewTrial:
-    def start(**options: Any) -> Trial:
-        return Trial(new_cluster(**options), scratch / "audit")
-
-    return start
-
-
-@pytest.fixture
-def trial(new_trial: NewTrial) -> Trial:
-    return new_trial()
 
 
 def coordinator(job: Json) -> str:

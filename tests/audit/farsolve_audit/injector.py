@@ -116,11 +116,9 @@ class Injector:
 
     def zombie_coordinator(self) -> None:
         """Freezes the coordinator as a job is ending, and wakes it once the job has ended without it."""
-        def is_ending(call: Call) -> bool:
-            return call.state == "running" and call.job.get("phase") in ("refining", "publishing")
-
-        if not (seen := self._ambush(is_ending)):
+        if not (seen := self._refining_job()):
             return
+        time.sleep(self._draw.uniform(0, 0.6))
         coordinator = seen.job["coordinator"]
         self._cluster.pause(coordinator)
         with self._log.during("zombie_coordinator", [coordinator]):
@@ -229,6 +227,20 @@ class Injector:
             return None
         finally:
             self._recorder.listeners.remove(listen)
+
+    def _refining_job(self) -> Call | None:
+        deadline = time.monotonic() + 2 * AMBUSH_WAIT_S
+        while time.monotonic() < deadline:
+            states = self._recorder.call("list", timeout_s=5).listing
+            for job_id in [job_id for job_id, state in states.items() if state == "running"]:
+                while time.monotonic() < deadline:
+                    call = self._recorder.call("status", job_id, timeout_s=5)
+                    if call.state != "running":
+                        break
+                    if call.job.get("phase") in ("refining", "publishing"):
+                        return call
+            time.sleep(0.3)
+        return None
 
     def _repaired(self) -> bool:
         time.sleep(max(0, self._healed_at + SETTLE_S - time.monotonic()))
