@@ -3,6 +3,7 @@
 #include <cxxabi.h>
 #include <sanitizer/asan_interface.h>
 
+#include <boost/context/fixedsize_stack.hpp>
 #include <boost/context/protected_fixedsize_stack.hpp>
 #include <utility>
 #include <vector>
@@ -16,16 +17,18 @@ namespace context = boost::context;
 
 constexpr Bytes kStackSize = 256 * kKiB;
 constexpr std::size_t kIdleStacks = 256;
+// A guarded stack is two mappings, and Linux gives a process 65,530. Further stacks come from the heap.
+constexpr Index kMostGuardedStacks = 16'384;
 
 // A guarded stack costs three system calls and its page faults, so a thread keeps some for reuse.
 class StackPool {
  public:
   ~StackPool() {
-    for (context::stack_context& stack : idle_) guarded_.deallocate(stack);
+    for (context::stack_context& stack : idle_) release(stack);
   }
 
   context::stack_context take() {
-    if (idle_.empty()) return guarded_.allocate();
+    if (idle_.empty()) return allocate();
     const context::stack_context stack = idle_.back();
     idle_.pop_back();
     return stack;
@@ -35,10 +38,25 @@ class StackPool {
     if (idle_.size() < kIdleStacks) return idle_.push_back(stack);
     // Otherwise its frames' red zones would haunt whatever is mapped here next.
     ASAN_UNPOISON_MEMORY_REGION(static_cast<char*>(stack.sp) - kStackSize, kStackSize);
-    guarded_.deallocate(stack);
+    release(stack);
   }
 
  private:
+  context::stack_context allocate() {
+    if (guarded_count_ == kMostGuardedStacks) return unguarded_.allocate();
+    ++guarded_count_;
+    return guarded_.allocate();
+  }
+
+  // A guard page counts towards its stack's size.
+  void release(context::stack_context& stack) {
+    if (Bytes(stack.size) == kStackSize) return unguarded_.deallocate(stack);
+    --guarded_count_;
+    guarded_.deallocate(stack);
+  }
+
+  context::fixedsize_stack unguarded_{kStackSize};
+  Index guarded_count_ = 0;
   context::protected_fixedsize_stack guarded_{kStackSize};
   std::vector<context::stack_context> idle_;
 };
