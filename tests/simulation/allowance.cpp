@@ -43,6 +43,13 @@ Index Allowance::workers_left() const {
   return spent_ ? 0 : std::max<Index>(0, (fewest_live_ - 1) / 2 - workers_among(damaged_));
 }
 
+bool Allowance::all_that_remain_are_among(const std::vector<Member>& members) const {
+  return std::ranges::all_of(cluster_.workers(), [&](const world::Node* worker) {
+    const auto member = std::ranges::find(members, worker->name(), &Member::name);
+    return gone_.contains(worker->name()) || (member != members.end() && member->live);
+  });
+}
+
 bool Allowance::take(const Nodes& nodes, Loss loss) {
   const Names damaged = joined(damaged_, nodes), gone = loss == Loss::service ? joined(gone_, nodes) : gone_;
   if (spent_ || workers_among(damaged) - workers_among(damaged_) > workers_left() || !can_do_without(gone))
@@ -55,6 +62,7 @@ bool Allowance::take(const Nodes& nodes, Loss loss) {
 bool Allowance::take_site(const std::string& site) {
   if (take(nodes_at(site), Loss::service)) return true;
   if (spent_ || !damaged_.empty() || !can_do_without(joined({}, nodes_at(site)))) return false;
+  gone_ = joined({}, nodes_at(site));
   return spent_ = true;
 }
 

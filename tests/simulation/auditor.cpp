@@ -45,6 +45,9 @@ Auditor::Auditor(Cluster& cluster, const Scenario& scenario) : cluster_(cluster)
 void Auditor::on_write(const std::string& key, const std::string& value) {
   if (!key.starts_with(control::kJobs.prefix)) return;
   const pb::Job job = decode<pb::JobRecord>({key, value}).job();
+  // What no client has seen may go with the old job table, and the clients watch over the rest.
+  if (std::exchange(etcd_rebuilds_, cluster_.etcd_rebuilds()) != cluster_.etcd_rebuilds())
+    jobs_.clear(), checkpoints_.clear();
   check_change(std::exchange(jobs_[job.id()], job), job);
   if (job.state() != pb::RUNNING || job.attempts().empty()) return;
   check_checkpoint(job);

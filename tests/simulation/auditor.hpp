@@ -36,6 +36,7 @@ class Auditor {
 
   Cluster& cluster_;
   const Scenario& scenario_;
+  Index etcd_rebuilds_ = 0;
   std::map<std::string, pb::Job> jobs_;
   std::map<std::pair<std::string, FactorsId>, History> checkpoints_;  // by job and attempt
   std::map<std::pair<Epoch, FactorsId>, History> histories_;

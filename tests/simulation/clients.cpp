@@ -78,12 +78,18 @@ void Clients::run_errand(const Errand& errand) {
   };
   while (std::ranges::any_of(running_, owner_is_undecided)) sleep_for(kRetryPause);
 
-  Result<pb::Job> job = submit(errand);
-  // That code asks for the parts again.
-  while (!job && job.error().code == Code::corrupt) job = submit(errand);
-  if (!job) return check_refusal(errand, job.error());
-  note_acknowledgement(errand, job.value());
-  follow(errand.id);
+  for (;;) {
+    const Index rebuilds = cluster_.etcd_rebuilds();
+    const Result<pb::Job> job = submit(errand);
+    if (job) {
+      note_acknowledgement(errand, job.value());
+      return follow(errand.id);
+    }
+    // Parts must be sent again, or the unfinished upload went with the job table.
+    const Code code = job.error().code;
+    if (code != Code::corrupt && (code != Code::not_found || rebuilds == cluster_.etcd_rebuilds()))
+      return check_refusal(errand, job.error());
+  }
 }
 
 Result<pb::Job> Clients::submit(const Errand& errand) {

@@ -35,6 +35,8 @@ class Cluster {
   // Null while the machine has no process.
   node::Worker* process(const world::Node& machine) const;
   bool all_know_each_other() const;
+  void rebuild_etcd() { etcd_.rebuild(), ++etcd_rebuilds_; }
+  Index etcd_rebuilds() const { return etcd_rebuilds_; }
 
   // A client's request. The worker carries on with it after the client has given up, so `request` owns
   // what it uses.
@@ -60,6 +62,7 @@ class Cluster {
   std::map<std::string, Process> processes_;
   std::function<void(const Moment&)> listener_;
   std::uint64_t trace_ = 0;
+  Index etcd_rebuilds_ = 0;
   world::World world_;
   world::SimulatedEtcd etcd_;
   std::vector<world::Node*> workers_;

@@ -20,6 +20,7 @@ constexpr Seconds kLongestAmbush{8};
 constexpr Seconds kBriefPause{2};
 // Two pauses of one node that come closer than this are one long one.
 constexpr Seconds kBetweenBriefPauses{1.5};
+constexpr Seconds kTimeToRebuild{20};
 constexpr double kCrawl = 200;
 constexpr Seconds kTimeToRejoin{10};
 constexpr double kChanceOfFork = 0.15;
@@ -94,6 +95,7 @@ void Faults::run() {
   if (scenario_.weather == Weather::brief_pauses) kinds = {&Faults::pause_briefly};
 
   Scope underway;
+  if (scenario_.loses_voters) underway.spawn([this] { lose_voters(); });
   if (scenario_.weather == Weather::storm && (dice_.happens(kChanceOfFork) || scenario_.forks_history))
     underway.spawn([this] { fork_history(); });
   for (Index left = dice_.from_to(1, kMostFaults); left > 0; --left) {
@@ -167,6 +169,34 @@ void Faults::crash_voter(Node&) {
   if (dice_.happens(0.7)) return stop({&leader}, "crash_etcd_leader");
   note("pause_etcd_leader", leader.name());
   keep_paused(leader, a_while());
+}
+
+// The disaster, and the operator's procedure for it: new voters, then `farsolve recover` until it succeeds.
+void Faults::lose_voters() {
+  sleep_for(Seconds(dice_.between(0, 10)));
+  lie_in_wait();
+  note("voters_lost", "");
+  const Nodes& voters = cluster_.etcd().voters();
+  for (Node* voter : voters) voter->wipe(), ++down_[voter->name()];
+  sleep_for(kTimeToRebuild);
+  cluster_.rebuild_etcd();
+  for (Node* voter : voters) {
+    if (--down_[voter->name()] == 0) restart(*voter);
+  }
+  sleep_for(a_while());
+  for (;; sleep_for(Seconds(1))) {
+    // It is forced only when waiting cannot help: every worker that is not gone for good has joined.
+    const auto recover = [this](node::Worker& worker) -> Result<std::vector<std::string>> {
+      const control::Quorum quorum = worker.members().quorum();
+      if (!quorum.held()) return quorum.check().error();
+      const bool all_there = allowance_.all_that_remain_are_among(worker.members().workers());
+      using enum node::Records::Witnesses;
+      return worker.records().recover(all_there ? any : most_sites);
+    };
+    const auto recovered = cluster_.ask(*dice_.pick(cluster_.workers()), recover);
+    spdlog::warn("recover: {}", recovered ? "done" : recovered.error().message);
+    if (recovered) return;
+  }
 }
 
 void Faults::stop(const Nodes& nodes, std::string_view fault) {

@@ -47,6 +47,7 @@ class Faults {
   void crash(Node& victim);
   void crash_several(Node& victim);
   void crash_voter(Node& victim);
+  void lose_voters();
   void cut_all_power(Node& victim);
   void pause_briefly(Node& victim);
   void pause_long(Node& victim);

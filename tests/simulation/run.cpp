@@ -60,7 +60,11 @@ void play(Cluster& cluster, const Scenario& scenario, Faults& faults) {
   errands.spawn([&] { clients.run(); });
   faults.run();
   spdlog::info("the passing faults are over");
+  const Instant calm_since = now();
   race({[&] { errands.join(); }, keep_time}).value();
+  for (const int seconds : {60, 120, 240}) {
+    if (now() - calm_since > Seconds(seconds)) probe(fmt::format("client.waited_over_{}_s_of_calm", seconds));
+  }
   if (scenario.world_seed % kOneRunIdlesIn == 0) sleep_for(kLongIdle);
   race({[&] { clients.look_again(); }, keep_time}).value();
 }

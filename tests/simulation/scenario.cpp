@@ -12,6 +12,7 @@ constexpr Index kMostWorkers = 16;
 constexpr Index kLargestOrder = 150;
 constexpr Index kMostLoads = 4;
 constexpr Seed kOneSeedForksIn = 25;
+constexpr Seed kOneSeedLosesVotersIn = 17;
 
 const examples::Family& family_named(std::string_view name) {
   return *std::ranges::find(examples::catalogue(), name, &examples::Family::name);
@@ -140,7 +141,9 @@ Scenario Scenario::draw(Seed seed, Index workers) {
   if (dice.happens(0.5)) scenario.settings.max_lost_work_s = dice.across(0.2, 6);
   const double chance = dice.between(0, 1);
   scenario.weather = chance < 0.03 ? Weather::calm : chance < 0.12 ? Weather::brief_pauses : Weather::storm;
-  if (scenario.forks_history || workers > kMostWorkers) scenario.weather = Weather::storm;
+  scenario.loses_voters = seed % kOneSeedLosesVotersIn == 0;
+  if (scenario.forks_history || scenario.loses_voters || workers > kMostWorkers)
+    scenario.weather = Weather::storm;
   return scenario;
 }
 

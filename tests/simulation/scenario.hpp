@@ -55,6 +55,7 @@ struct Scenario {
   std::vector<Errand> errands;
   Weather weather;
   bool forks_history = false;  // see Faults::fork_history
+  bool loses_voters = false;   // all of them, with their disks
 };
 
 }  // namespace farsolve::simulation
