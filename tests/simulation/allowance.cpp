@@ -24,9 +24,10 @@ Index sites_of(const Allowance::Nodes& nodes, const std::set<std::string>& excep
 
 }  // namespace
 
-void Allowance::on_write(const std::string& key, const std::string& value) {
+void Allowance::on_write(const control::Entry& entry) {
+  const std::string& key = entry.key;
   if (!key.starts_with(control::kWorkers.prefix)) return;
-  const auto record = control::decode<pb::WorkerRecord>({key, value});
+  const auto record = control::decode<pb::WorkerRecord>(entry);
   if (record.down() || record.draining()) {
     absent_until_[key] = Instant::max();
   } else if (absent_until_.contains(key)) {

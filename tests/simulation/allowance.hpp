@@ -24,7 +24,7 @@ class Allowance {
 
   explicit Allowance(Cluster& cluster) : cluster_(cluster), fewest_live_(std::ssize(cluster.workers())) {}
 
-  void on_write(const std::string& key, const std::string& value);
+  void on_write(const control::Entry& entry);
   void on_block_written();
 
   // Each returns whether the damage is covered, and if so books it.

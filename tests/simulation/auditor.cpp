@@ -42,13 +42,13 @@ double element(const solve::Factors& factors, const lu::Tile& tile, Index i, Ind
 
 Auditor::Auditor(Cluster& cluster, const Scenario& scenario) : cluster_(cluster), scenario_(scenario) {}
 
-void Auditor::on_write(const std::string& key, const std::string& value) {
-  if (!key.starts_with(control::kJobs.prefix)) return;
-  const pb::Job job = decode<pb::JobRecord>({key, value}).job();
+void Auditor::on_write(const Address& writer, const control::Entry& entry) {
+  if (!entry.key.starts_with(control::kJobs.prefix)) return;
+  const pb::Job job = decode<pb::JobRecord>(entry).job();
   // What no client has seen may go with the old job table, and the clients watch over the rest.
   if (std::exchange(etcd_rebuilds_, cluster_.etcd_rebuilds()) != cluster_.etcd_rebuilds())
     jobs_.clear(), checkpoints_.clear();
-  check_change(std::exchange(jobs_[job.id()], job), job);
+  check_change(writer, std::exchange(jobs_[job.id()], job), job);
   if (job.state() != pb::RUNNING || job.attempts().empty()) return;
   check_checkpoint(job);
   for (const Errand& errand : scenario_.errands) {
@@ -58,12 +58,16 @@ void Auditor::on_write(const std::string& key, const std::string& value) {
   }
 }
 
-void Auditor::check_change(const pb::Job& before, const pb::Job& after) const {
+void Auditor::check_change(const Address& writer, const pb::Job& before, const pb::Job& after) const {
   const std::string& id = after.id();
   expect(after.epoch() >= before.epoch(), "{} went back to epoch {}", id, after.epoch());
   if (after.state() == pb::DELETED || before.state() == pb::UPLOADING) return;
   expect(after.input_digest() == before.input_digest(), "the input of {} changed", id);
   expect(after.attempts_size() >= before.attempts_size(), "{} forgot an attempt", id);
+  const bool moved_on = after.state() == pb::SOLVED || after.timing().solve_s() != before.timing().solve_s();
+  if (before.state() == pb::RUNNING && moved_on)
+    expect(writer == before.coordinator(), "{} wrote for {}, which {} coordinates", writer, id,
+           before.coordinator());
   if (!has_ended(before.state())) return;
   expect(after.state() == before.state() && after.result_sha256() == before.result_sha256(),
          "{} had ended, and ended again in another way", id);

@@ -17,7 +17,7 @@ class Auditor {
   Auditor(Cluster& cluster, const Scenario& scenario);
 
   // Call it after every write to etcd that takes effect.
-  void on_write(const std::string& key, const std::string& value);
+  void on_write(const Address& writer, const control::Entry& entry);
   [[noreturn]] void watch_workers();
 
  private:
@@ -26,7 +26,7 @@ class Auditor {
   // A tile is judged again whenever any of these changes.
   using TileVersion = std::tuple<Epoch, Index, bool, const void*, std::uint64_t>;
 
-  void check_change(const pb::Job& before, const pb::Job& after) const;
+  void check_change(const Address& writer, const pb::Job& before, const pb::Job& after) const;
   void check_checkpoint(const pb::Job& job);
   void check_agreement(Epoch epoch, FactorsId factors, std::span<const Index> winners,
                        std::string_view whose);

@@ -43,8 +43,9 @@ class SimulatedEtcd::Transport final : public control::EtcdTransport {
       });
     };
     if (!worker_.up()) return;
-    etcd_.travel(worker_.address(), call.to, [&etcd = etcd_, call, reply] {
-      etcd.receive(etcd.world_.node(call.to), call, etcd.world_.now() + kRequestLife, reply);
+    etcd_.travel(worker_.address(), call.to, [&etcd = etcd_, &worker = worker_, call, reply] {
+      etcd.receive(etcd.world_.node(call.to), worker.address(), call, etcd.world_.now() + kRequestLife,
+                   reply);
     });
   }
 
@@ -79,11 +80,12 @@ void SimulatedEtcd::travel(const Address& from, const Address& to, std::function
     world_.timeline().after(world_.links().latency(from, to), std::move(arrive));
 }
 
-void SimulatedEtcd::receive(Node& voter, const control::EtcdCall& call, Instant give_up_at,
-                            const Reply& reply) {
+void SimulatedEtcd::receive(Node& voter, const Address& sender, const control::EtcdCall& call,
+                            Instant give_up_at, const Reply& reply) {
   const auto hold = [&] {
     if (world_.now() > give_up_at) return;
-    world_.timeline().after(kLookAgain, [=, this, &voter] { receive(voter, call, give_up_at, reply); });
+    world_.timeline().after(kLookAgain,
+                            [=, this, &voter] { receive(voter, sender, call, give_up_at, reply); });
   };
   if (!voter.up()) {
     if (world_.timeline().happens(0.5)) reply(error(Code::unavailable, "connection refused"));
@@ -99,7 +101,7 @@ void SimulatedEtcd::receive(Node& voter, const control::EtcdCall& call, Instant 
   const bool led = follows_leader(voter);
   if (world_.now() - last_led_[voter.name()] > kElectionTimeout)
     return reply(error(Code::unavailable, "no leader"));
-  if (!only_reads(transaction)) return led ? propose(voter, transaction, reply) : hold();
+  if (!only_reads(transaction)) return led ? propose(voter, sender, transaction, reply) : hold();
 
   Instant& applied_to = applied_to_[voter.name()];
   applied_to = std::max(
@@ -108,7 +110,8 @@ void SimulatedEtcd::receive(Node& voter, const control::EtcdCall& call, Instant 
 }
 
 // To the leader, round a majority, and back. A fault on the way loses the request or only its reply.
-void SimulatedEtcd::propose(Node& voter, const pb::etcd::Txn& transaction, const Reply& reply) {
+void SimulatedEtcd::propose(Node& voter, const Address& sender, const pb::etcd::Txn& transaction,
+                            const Reply& reply) {
   Node& leader = *leader_;
   std::vector<Seconds> delays;
   for (const Node* follower : voters_) {
@@ -121,17 +124,17 @@ void SimulatedEtcd::propose(Node& voter, const pb::etcd::Txn& transaction, const
   world_.timeline().after(to_commit, [=, this, &voter, &leader] {
     if (!has_majority(leader)) return;
     const Instant applied_at = world_.now();
-    travel(leader.address(), voter.address(), [=, this, &voter, bytes = apply(transaction)] {
+    travel(leader.address(), voter.address(), [=, this, &voter, bytes = apply(sender, transaction)] {
       applied_to_[voter.name()] = std::max(applied_to_[voter.name()], applied_at);
       if (awake(voter)) reply(bytes);
     });
   });
 }
 
-std::string SimulatedEtcd::apply(const pb::etcd::Txn& transaction) {
+std::string SimulatedEtcd::apply(const Address& sender, const pb::etcd::Txn& transaction) {
   const pb::etcd::TxnReply reply = history_.apply(transaction, world_.now());
   for (const auto& operation : reply.held() ? transaction.if_held() : transaction.otherwise()) {
-    if (observer_ && operation.has_put()) observer_(operation.put().key(), operation.put().value());
+    if (observer_ && operation.has_put()) observer_(sender, {operation.put().key(), operation.put().value()});
   }
   return reply.SerializeAsString();
 }

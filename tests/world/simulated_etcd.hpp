@@ -34,7 +34,7 @@ class SimulatedEtcd {
   Index calls() const { return calls_; }
 
   // For tests that watch from outside: what is committed now, and each put once its transaction is applied.
-  using Observer = std::function<void(const std::string& key, const std::string& value)>;
+  using Observer = std::function<void(const Address& writer, const control::Entry& entry)>;
   std::vector<control::Entry> entries(const control::KeyRange& keys) const;
   void on_write(Observer observer) { observer_ = std::move(observer); }
 
@@ -43,9 +43,10 @@ class SimulatedEtcd {
   using Reply = control::EtcdTransport::Done;
 
   void travel(const Address& from, const Address& to, std::function<void()> arrive);
-  void receive(Node& voter, const control::EtcdCall& call, Instant give_up_at, const Reply& reply);
-  void propose(Node& voter, const pb::etcd::Txn& transaction, const Reply& reply);
-  std::string apply(const pb::etcd::Txn& transaction);
+  void receive(Node& voter, const Address& sender, const control::EtcdCall& call, Instant give_up_at,
+               const Reply& reply);
+  void propose(Node& voter, const Address& sender, const pb::etcd::Txn& transaction, const Reply& reply);
+  std::string apply(const Address& sender, const pb::etcd::Txn& transaction);
   bool in_touch(const Node& a, const Node& b) const;
   bool has_majority(const Node& voter) const;
   bool follows_leader(Node& voter);
