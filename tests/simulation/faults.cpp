@@ -318,7 +318,14 @@ void Faults::cut_site(Node& victim) {
 
 void Faults::cut_worker(Node& victim) {
   const bool lasting = dice_.happens(kChanceOfLasting) && allowance_.take({&victim}, Loss::service);
-  cut_off("worker", victim.name(), lasting);
+  if (dice_.happens(0.6)) return cut_off("worker", victim.name(), lasting);
+  // Its heartbeats still reach the voters, so it never counts as down.
+  note("worker_cut_from_workers_only", victim.name(), lasting);
+  Names others;
+  for (const Node* worker : cluster_.workers()) {
+    if (worker != &victim) others.push_back(worker->name());
+  }
+  if (!others.empty()) cut({victim.name()}, others, true, lasting ? std::nullopt : std::optional(a_while()));
 }
 
 void Faults::cut_off(std::string_view what, const std::string& name, bool lasting) {
