@@ -20,6 +20,7 @@ constexpr Index kJudgesPerSite = 2;
 // One failed heartbeat may be a slow election. After this many, somebody else probably has the role.
 constexpr Index kFailuresThatEndDuty = 2;
 constexpr Seconds kPatienceToLeave{1};
+constexpr Seconds kTimeAside{10};
 
 Entry entry_at(const std::string& key, const std::vector<Entry>& entries) {
   const auto found = std::ranges::find(entries, key, &Entry::key);
@@ -104,6 +105,7 @@ class Membership::State {
   Roster roster;
   Lineage lineage;
   bool joined = false;
+  Instant aside_until{};
   Signal changed;
 
  private:
@@ -196,6 +198,7 @@ class Membership::State {
 
   bool wants_role() const {
     const auto can_serve = [](const Member& worker) { return worker.live && !worker.draining; };
+    if (now() < aside_until) return false;
     return !candidacy_.expired() && (!self.draining || std::ranges::none_of(roster.workers(), can_serve));
   }
 
@@ -277,6 +280,12 @@ Status Membership::remove(const std::string& worker) {
 }
 
 void Membership::leave() { state_->leave(); }
+
+void Membership::stand_aside() {
+  probe("control.coordinator_stood_aside");
+  spdlog::warn("{} leaves the coordinator's role to others", self().name);
+  state_->aside_until = now() + kTimeAside;
+}
 
 void Membership::stand_for_coordinator(const std::function<void()>& duty) {
   state_->stand_for_coordinator(duty);

@@ -57,6 +57,8 @@ class Membership final : public Directory {
   // Competes for the coordinator's role, for ever. Runs `duty` whenever this worker holds it, and cancels
   // it when the role is lost.
   void stand_for_coordinator(const std::function<void()>& duty);
+  // Gives the role up, and stays out of the competition for long enough that another takes it.
+  void stand_aside();
 
   // Names the etcd cluster that accounts for everything on this worker's disk. Empty until it has joined.
   const std::string& lineage() const;

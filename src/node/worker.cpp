@@ -52,7 +52,7 @@ solve::Services Worker::services() {
 
 Status Worker::run_job(const std::string& id) {
   spdlog::info("Coordinating job {}", id);
-  const Status outcome = solve::coordinate(services(), id);
+  const Status outcome = solve::coordinate(services(), id, [this] { members_.stand_aside(); });
   scope_.spawn([this, id] { records_.secure(table_.get(id).value()).value(); });
   return outcome;
 }

@@ -10,11 +10,13 @@ namespace {
 
 constexpr Seconds kFindFactorsPatience{2.5};
 constexpr Seconds kLongestBackoff{5};
+// By then the directory would have listed the others as down, if they were.
+constexpr Seconds kLongestIsolation{15};
 
 class Coordinator {
  public:
-  Coordinator(const Services& services, std::string job_id)
-      : services_(services), job_id_(std::move(job_id)) {}
+  Coordinator(const Services& services, std::string job_id, std::function<void()> stand_aside)
+      : services_(services), job_id_(std::move(job_id)), stand_aside_(std::move(stand_aside)) {}
 
   void run() {
     for (Index failures = 0;;) {
@@ -27,6 +29,7 @@ class Coordinator {
 
       spdlog::warn("job {}: epoch {} ended: {}", job_id_, ledger.epoch(), status.error().message);
       if (!carried_.fault) carried_.fault = {status.error().message, now(), {}};
+      if (isolated_since_ && now() - *isolated_since_ > kLongestIsolation) stand_aside_();
       failures = now() - began > kLongestBackoff ? 0 : failures + 1;
       if (failures > 2) sleep_for(std::min(kLongestBackoff, Seconds(0.1 * failures)));
     }
@@ -74,6 +77,9 @@ class Coordinator {
 
   Crew muster(Ledger& ledger) {
     Crew crew = Crew::muster(services_, fence_for(ledger), carried_.shunned);
+    const bool isolated =
+        2 * crew.size() < std::ranges::count(services_.directory.workers(), true, &Member::live);
+    isolated_since_ = isolated ? std::optional(isolated_since_.value_or(now())) : std::nullopt;
     return carried_.fault ? crew.without_broken_links() : std::move(crew);
   }
 
@@ -164,14 +170,16 @@ class Coordinator {
 
   const Services& services_;
   const std::string job_id_;
+  const std::function<void()> stand_aside_;
   Carried carried_;
+  std::optional<Instant> isolated_since_;  // from most live workers
   bool begun_ = false;
 };
 
 }  // namespace
 
-Status coordinate(Services services, const std::string& job_id) {
-  return capture([&] { Coordinator(services, job_id).run(); });
+Status coordinate(Services services, const std::string& job_id, std::function<void()> stand_aside) {
+  return capture([&] { Coordinator(services, job_id, std::move(stand_aside)).run(); });
 }
 
 }  // namespace farsolve::solve
