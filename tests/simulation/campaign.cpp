@@ -48,14 +48,14 @@ void collect(const Child& child, int status, Campaign::Findings& findings) {
   if (status != 0) {
     if (WIFSIGNALED(status)) output += fmt::format("{}\n", strsignal(WTERMSIG(status)));
     fmt::print(stderr, "seed {}: {}", child.seed, output);
-    findings.failures[child.seed] = output;
+    findings.failures.insert(child.seed);
     return;
   }
   const auto report = nlohmann::json::parse(output);
   findings.traces[child.seed] = report.at("trace");
   for (const auto& [name, count] : report.at("probes").items()) {
-    findings.passes[name] += count.get<Index>();
-    ++findings.seeds_passing[name];
+    findings.paths[name].passes += count.get<Index>();
+    findings.paths[name].seeds.insert(child.seed);
   }
 }
 

@@ -1,8 +1,8 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
-#include <vector>
 
 #include "tests/simulation/dice.hpp"
 
@@ -10,11 +10,14 @@ namespace farsolve::simulation {
 
 // Runs of many seeds, each in a process of its own, on all the cores that this process may use.
 struct Campaign {
+  struct Path {
+    Index passes = 0;
+    std::set<Seed> seeds;
+  };
   struct Findings {
-    std::map<Seed, std::string> failures;        // the end of what the process said
-    std::map<Seed, std::uint64_t> traces;        // of the others
-    std::map<std::string, Index> passes;         // through each probe
-    std::map<std::string, Index> seeds_passing;  // at least once
+    std::set<Seed> failures;
+    std::map<Seed, std::uint64_t> traces;  // of the others
+    std::map<std::string, Path> paths;     // by the name of the probe
   };
 
   Findings run() const;

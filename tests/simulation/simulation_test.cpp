@@ -60,17 +60,17 @@ Campaign chosen_campaign() {
 
 TEST(Simulation, KeepsEveryPromiseWhateverTheSeed) {
   const Campaign campaign = chosen_campaign();
-  Campaign::Findings findings = campaign.run();
+  const Campaign::Findings findings = campaign.run();
 
-  fmt::print("{:<56}{:>12}{:>10}\n", "path", "times", "seeds");
-  for (const auto& [name, count] : findings.passes)
-    fmt::print("{:<56}{:>12}{:>10}\n", name, count, findings.seeds_passing[name]);
+  fmt::print("{:<56}{:>12}{:>10}{:>12}\n", "path", "times", "seeds", "first seed");
+  for (const auto& [name, path] : findings.paths)
+    fmt::print("{:<56}{:>12}{:>10}{:>12}\n", name, path.passes, path.seeds.size(), *path.seeds.begin());
   fmt::print("{} seeds kept every promise, and {} did not\n", findings.traces.size(),
              findings.failures.size());
 
-  EXPECT_TRUE(findings.failures.empty()) << "replay with FARSOLVE_SEEDS=" << findings.failures.begin()->first;
+  EXPECT_TRUE(findings.failures.empty()) << "replay with FARSOLVE_SEEDS=" << *findings.failures.begin();
   if (findings.traces.size() < kUsualSeeds || campaign.workers != 0) return;
-  for (const char* path : kImportantPaths) EXPECT_GT(findings.passes[path], 0) << path << " never ran";
+  for (const char* path : kImportantPaths) EXPECT_TRUE(findings.paths.contains(path)) << path << " never ran";
 }
 
 TEST(Simulation, RepeatsItselfFromTheSameSeed) {
