@@ -206,7 +206,9 @@ TEST(Answer, IsRightOrBlamesTheFactorsWhateverBitOfThemIsFlipped) {
       }
     }
   }
-  EXPECT_GT(refused, 20);
+  // Of 6,560 flips. Neither refusing them all nor flipping bits that are never read would pass.
+  EXPECT_GT(refused, 800);
+  EXPECT_LT(refused, 1400);
 }
 
 TEST(Answer, DoesNotCallAMatrixSingularBecauseOneSolveWasDamaged) {
