@@ -325,7 +325,11 @@ components:
             type: object
             required: [precision, panel_width, outcome]
             properties:
-              precision: {type: string}
+              precision:
+                type: string
+                description: >-
+                  Of the factors: fp64, fp32, or bf16x3, which is fp32 with updates made of three bf16 products on
+                  some or all workers. The answer passes the same FP64 gate in each case.
               panel_width: {type: integer}
               outcome: {type: string}
               detail: {type: string}

@@ -133,11 +133,12 @@ class ArithmeticOf final : public Arithmetic {
     return std::make_unique<DividerOf<T>>(with_width<T>(a11, width));
   }
 
-  void update(Rows rows, Rows live, const Buffer& multipliers, const Buffer& a12) const override {
+  void update(Rows rows, Rows live, const Buffer& multipliers, const Buffer& a12,
+              numeric::Multiplication how) const override {
     const View<T> m = rows_of_piece<T>(multipliers, live, rows);
     const Matrix<T> u = with_width<T>(a12, rows.width);
     require(m.cols == u.rows, "multipliers and pivot rows are of one step");
-    numeric::subtract_product<T>(view<T>(rows), numeric::Op::plain, m, u);
+    numeric::subtract_product<T>(view<T>(rows), how, m, u);
   }
 };
 

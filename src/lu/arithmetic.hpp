@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "lu/tile.hpp"
+#include "numeric/kernels.hpp"
 
 namespace farsolve::lu {
 
@@ -54,7 +55,8 @@ class Arithmetic {
   virtual std::unique_ptr<Divider> divider(const Buffer& a11, Index width) const = 0;
 
   // These rows of A22 −= M·A12, where `multipliers` holds all of `live`.
-  virtual void update(Rows rows, Rows live, const Buffer& multipliers, const Buffer& a12) const = 0;
+  virtual void update(Rows rows, Rows live, const Buffer& multipliers, const Buffer& a12,
+                      numeric::Multiplication how) const = 0;
 };
 
 inline Buffer ids_of_decision(const Buffer& decision, Index width) {

@@ -20,6 +20,9 @@ class Engine {
   // Inputs are fetched for `window` steps from the worker's oldest, which bounds memory and look-ahead.
   Engine(Shard& shard, Placement placement, WorkerId self, const Arithmetic& arithmetic, Index window);
 
+  // Only before the first task.
+  void set_multiplication(numeric::Multiplication how) { multiplication_ = how; }
+
   void on_want(const PieceId& id, WorkerId by) { exchange_.want(id, by); }
   void on_piece(const PieceId& id, const Buffer& bytes);
   void ask_again(std::optional<WorkerId> source) { exchange_.ask_again(source); }
@@ -76,6 +79,7 @@ class Engine {
   const Arithmetic& arithmetic_;
   const Index window_;
   const Index adopted_steps_;  // decided in earlier epochs
+  numeric::Multiplication multiplication_ = numeric::Multiplication::full;
   Routes routes_;
   Exchange exchange_;
   Agenda agenda_;

@@ -155,7 +155,7 @@ void Engine::update(Run run) {
   const Chunks chunks(live, layout_.width(first.step));
 
   const auto multiply = [=, this](Index chunk) {
-    arithmetic_.update(chunks[chunk], live, multipliers, a12->get());
+    arithmetic_.update(chunks[chunk], live, multipliers, a12->get(), multiplication_);
   };
   const auto finish = [this, run] {
     for (Tile* tile : run) complete_step(*tile);

@@ -27,7 +27,8 @@ Json seconds_of(const pb::Timing& timing) {
 Json attempts_of(const pb::Job& job) {
   Json attempts = Json::array();
   for (const pb::Attempt& attempt : job.attempts()) {
-    attempts.push_back({{"precision", lower_case(pb::Precision_Name(attempt.precision()))},
+    const std::string stored = lower_case(pb::Precision_Name(attempt.precision()));
+    attempts.push_back({{"precision", attempt.split_products() ? "bf16x3" : stored},
                         {"panel_width", attempt.panel_width()},
                         {"outcome", attempt.outcome()},
                         {"detail", attempt.detail()},

@@ -4,6 +4,7 @@
 
 #include "numeric/blas.hpp"
 #include "numeric/onednn.hpp"
+#include "numeric/split_product.hpp"
 
 namespace farsolve::numeric {
 namespace {
@@ -12,6 +13,8 @@ constexpr Index kRows = 800, kCols = 384, kDepth = 384;
 constexpr int kRounds = 10;
 // Like machines should choose alike in spite of noise, since a replay is then exact to the bit.
 constexpr double kClearlyFaster = 1.15;
+// Split products may cost a step of refinement.
+constexpr double kWorthSplitting = 1.3;
 
 KernelChoice in_use;
 
@@ -44,12 +47,14 @@ KernelRates measure_kernels() {
   for (int round = 0; round < kRounds; ++round) {
     keep_best(rates.openblas, [&] { blas::gemm<float>(-1, Op::plain, a, b, 1, c); });
     keep_best(rates.onednn, [&] { onednn::subtract_product(c, Op::plain, a, b); });
+    if (split::available()) keep_best(rates.split, [&] { split::subtract_product(c, a, b); });
   }
   return rates;
 }
 
 KernelChoice fastest(const KernelRates& rates) {
-  return {.fp32 = rates.onednn > kClearlyFaster * rates.openblas ? Library::onednn : Library::openblas};
+  return {.fp32 = rates.onednn > kClearlyFaster * rates.openblas ? Library::onednn : Library::openblas,
+          .split = rates.split > kWorthSplitting * std::max(rates.openblas, rates.onednn)};
 }
 
 void use_kernels(KernelChoice choice) { in_use = choice; }
@@ -57,9 +62,12 @@ void use_kernels(KernelChoice choice) { in_use = choice; }
 KernelChoice kernels_in_use() { return in_use; }
 
 std::string describe(KernelChoice choice, const KernelRates& rates) {
-  return fmt::format("FP32 products use {}. Gflop/s of a core: OpenBLAS ({}) {:.0f}, oneDNN ({}) {:.0f}",
-                     choice.fp32 == Library::onednn ? "oneDNN" : "OpenBLAS", blas::core_name(),
-                     rates.openblas, onednn::instruction_set(), rates.onednn);
+  return fmt::format(
+      "FP32 products use {}{}. Gflop/s of a core: OpenBLAS ({}) {:.0f}, oneDNN ({}) {:.0f}, split bf16 "
+      "{:.0f}",
+      choice.fp32 == Library::onednn ? "oneDNN" : "OpenBLAS",
+      choice.split ? ", or split bf16 where an attempt allows it" : "", blas::core_name(), rates.openblas,
+      onednn::instruction_set(), rates.onednn, rates.split);
 }
 
 }  // namespace farsolve::numeric

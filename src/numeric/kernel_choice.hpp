@@ -9,12 +9,14 @@ enum class Library { openblas, onednn };
 
 struct KernelChoice {
   Library fp32 = Library::openblas;
+  bool split = false;  // or else Multiplication::split is the same as full
 };
 
 // Gflop/s of one core, on a product shaped like a trailing update.
 struct KernelRates {
   double openblas = 0;
   double onednn = 0;
+  double split = 0;  // zero if the CPU cannot
 };
 
 // Takes about a tenth of a second of the calling thread's CPU time.

@@ -4,6 +4,7 @@
 #include "numeric/kernel_choice.hpp"
 #include "numeric/onednn.hpp"
 #include "numeric/range.hpp"
+#include "numeric/split_product.hpp"
 #include "numeric/vectorize.hpp"
 
 namespace farsolve::numeric {
@@ -42,6 +43,14 @@ void subtract_product(View<T> c, Op op, In<T> a, In<T> b) {
 }
 
 template <Scalar T>
+void subtract_product(View<T> c, Multiplication how, In<T> a, In<T> b) {
+  if constexpr (std::same_as<T, float>) {
+    if (how == Multiplication::split && kernels_in_use().split) return split::subtract_product(c, a, b);
+  }
+  subtract_product<T>(c, Op::plain, a, b);
+}
+
+template <Scalar T>
 void copy(In<T> from, View<T> to) {
   require(from.rows == to.rows && from.cols == to.cols, "a copy has the shape of its original");
   for (Index j = 0; j < from.cols; ++j) std::copy_n(from.column(j), from.rows, to.column(j));
@@ -52,9 +61,10 @@ double max_abs(View<const T> a) {
   return largest_magnitude(a);
 }
 
-#define INSTANTIATE(T)                                          \
-  template void subtract_product<T>(View<T>, Op, In<T>, In<T>); \
-  template void copy<T>(In<T>, View<T>);                        \
+#define INSTANTIATE(T)                                                      \
+  template void subtract_product<T>(View<T>, Op, In<T>, In<T>);             \
+  template void subtract_product<T>(View<T>, Multiplication, In<T>, In<T>); \
+  template void copy<T>(In<T>, View<T>);                                    \
   template double max_abs<T>(View<const T>);
 FARSOLVE_FOR_EACH_SCALAR(INSTANTIATE)
 

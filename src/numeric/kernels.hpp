@@ -15,6 +15,14 @@ enum class Op { plain, adjoint };
 template <Scalar T>
 void subtract_product(View<T> c, Op op, In<T> a, In<T> b);
 
+// How an attempt multiplies in its trailing updates. `split` lets FP32 factors be cut into two bf16
+// numbers each, where that is faster: see split_product.hpp.
+enum class Multiplication { full, split };
+
+// C -= A·B
+template <Scalar T>
+void subtract_product(View<T> c, Multiplication how, In<T> a, In<T> b);
+
 template <Scalar T>
 void copy(In<T> from, View<T> to);
 

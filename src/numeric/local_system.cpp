@@ -31,9 +31,9 @@ Scaling scaling_of(RowBlock a) {
 }
 
 template <Scalar T>
-RemoteSystem local_system(RowBlock a, Index d, const Dealing& dealing) {
+RemoteSystem local_system(RowBlock a, Index d, const Dealing& dealing, Multiplication how) {
   const Scaling scaling = scaling_of(a);
-  const auto lu = std::make_shared<ReferenceLu<T>>(scaled_matrix<T>(scaling, a), d, dealing);
+  const auto lu = std::make_shared<ReferenceLu<T>>(scaled_matrix<T>(scaling, a), d, dealing, how);
   const auto solve = [lu](Op op, View<const double> b) {
     const Matrix<T> x = converted<T, double>(b);
     lu->solve(op, x);
@@ -53,7 +53,7 @@ RemoteSystem local_system(RowBlock a, Index d, const Dealing& dealing) {
 
 template Matrix<float> scaled_matrix(const Scaling&, RowBlock);
 template Matrix<double> scaled_matrix(const Scaling&, RowBlock);
-template RemoteSystem local_system<float>(RowBlock, Index, const Dealing&);
-template RemoteSystem local_system<double>(RowBlock, Index, const Dealing&);
+template RemoteSystem local_system<float>(RowBlock, Index, const Dealing&, Multiplication);
+template RemoteSystem local_system<double>(RowBlock, Index, const Dealing&, Multiplication);
 
 }  // namespace farsolve::numeric

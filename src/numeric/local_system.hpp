@@ -14,6 +14,7 @@ Scaling scaling_of(RowBlock a);
 // A system that lies in this process's memory, factored in precision T by the reference LU. `a` must outlive
 // it.
 template <Scalar T>
-RemoteSystem local_system(RowBlock a, Index d, const Dealing& dealing);
+RemoteSystem local_system(RowBlock a, Index d, const Dealing& dealing,
+                          Multiplication how = Multiplication::full);
 
 }  // namespace farsolve::numeric

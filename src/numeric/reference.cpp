@@ -23,7 +23,7 @@ Dealing Dealing::cyclic(Index n, Index run, Index groups, Index sites) {
 }
 
 template <Scalar T>
-ReferenceLu<T>::ReferenceLu(View<const T> a, Index d, const Dealing& dealing)
+ReferenceLu<T>::ReferenceLu(View<const T> a, Index d, const Dealing& dealing, Multiplication how)
     : factors_(Matrix<T>::copy_of(a)), order_(a.rows) {
   const Index n = a.rows;
   std::iota(order_.begin(), order_.end(), 0);
@@ -34,7 +34,7 @@ ReferenceLu<T>::ReferenceLu(View<const T> a, Index d, const Dealing& dealing)
     const Step& step = steps_.emplace_back(Step{first, end, SquareLu<T>(a11)});
 
     step.a11.solve_from_right(below(step));  // M = A21·A11⁻¹
-    subtract_product(factors_.block(end, end, n - end, n - end), Op::plain, below(step),
+    subtract_product(factors_.block(end, end, n - end, n - end), how, below(step),
                      beside(step));  // A22 −= M·A12
 
     growth_.multipliers = std::max(growth_.multipliers, max_abs<T>(below(step)));

@@ -31,7 +31,7 @@ struct Growth {
 template <Scalar T>
 class ReferenceLu {
  public:
-  ReferenceLu(View<const T> a, Index d, const Dealing& dealing);
+  ReferenceLu(View<const T> a, Index d, const Dealing& dealing, Multiplication how = Multiplication::full);
 
   // B ← op(A)⁻¹·B
   void solve(Op op, View<T> b) const;

@@ -1,5 +1,6 @@
 // The test that a worker runs on its kernels before it joins: some builds of OpenBLAS compute wrong
 // results on some CPUs. Entries are small integers, so that products are exact in every precision.
+#include <array>
 #include <random>
 
 #include "numeric/blas.hpp"
@@ -13,6 +14,8 @@ namespace {
 using Exact = std::complex<double>;
 using Vector = std::vector<Exact>;
 
+constexpr const char* kSplitProduct = "split bf16 GEMM";
+
 template <Scalar T>
 class SelfTest {
  public:
@@ -23,6 +26,8 @@ class SelfTest {
                                     {64, 64, 64}, {1031, 8, 16}, {5, 259, 130}, {709, 211, 470}};
     for (const auto& [m, n, k] : kShapes) {
       if (!product_is_exact(Op::plain, m, n, k) || !product_is_exact(Op::adjoint, m, n, k)) return "GEMM";
+      if (std::same_as<T, float> && kernels_in_use().split && !split_product_is_exact(m, n, k))
+        return kSplitProduct;
     }
     for (const Index d : {1, 7, 37, 130}) {
       if (!copy_and_max_agree(d)) return "copy or maximum";
@@ -78,14 +83,29 @@ class SelfTest {
   }
   static Index planted_row(Index rows, Index j) { return (3 * j + 1) % rows; }
 
-  bool product_is_exact(Op op, Index m, Index n, Index k) {
-    const Matrix<T> a = op == Op::plain ? integers(m, k) : integers(k, m), b = integers(k, n);
-    const Matrix<T> frame = integers(m + 3, n);
-    const Vector w = weights(n), product = times(op, a, times(Op::plain, b, w));
+  // `how` is an Op or a Multiplication.
+  bool subtracts_exactly(auto how, Op op, const Matrix<T>& a, const Matrix<T>& b) {
+    const Index m = op == Op::plain ? a.rows : a.cols;
+    const Matrix<T> frame = integers(m + 3, b.cols);
+    const Vector w = weights(b.cols), product = times(op, a, times(Op::plain, b, w));
     Vector expected = times(Op::plain, frame, w);
     for (Index i = 0; i < m; ++i) expected[i + 1] -= product[i];
-    subtract_product<T>(frame.row_range(1, m + 1), op, a, b);
+    subtract_product<T>(frame.row_range(1, m + 1), how, a, b);
     return times(Op::plain, frame, w) == expected;
+  }
+
+  bool product_is_exact(Op op, Index m, Index n, Index k) {
+    const Matrix<T> a = op == Op::plain ? integers(m, k) : integers(k, m);
+    return subtracts_exactly(op, op, a, integers(k, n));
+  }
+
+  // The entries of each factor in turn are too long for one bf16 number.
+  bool split_product_is_exact(Index m, Index n, Index k) {
+    return std::ranges::all_of(std::array{0, 1}, [&](int longer) {
+      const Matrix<T> factors[] = {integers(m, k), integers(k, n)};
+      for (T& entry : factors[longer].buffer().template as<T>()) entry *= 257;
+      return subtracts_exactly(Multiplication::split, Op::plain, factors[0], factors[1]);
+    });
   }
 
   bool copy_and_max_agree(Index d) {
@@ -124,6 +144,10 @@ template <Scalar T>
 Status test(std::string_view precision) {
   const char* wrong = SelfTest<T>().run();
   if (wrong == nullptr) return {};
+  if (wrong == kSplitProduct) {
+    return error(Code::failed, "This machine's matrix unit computes wrong results in {}. Test the hardware.",
+                 wrong);
+  }
   if (std::same_as<T, float> && kernels_in_use().fp32 == Library::onednn) {
     return error(
         Code::failed,

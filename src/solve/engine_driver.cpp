@@ -69,8 +69,9 @@ EngineDriver::~EngineDriver() {
   progress_.wait([this] { return running_ == 0 && !turn_posted_; });
 }
 
-void EngineDriver::start() {
+void EngineDriver::start(numeric::Multiplication how) {
   if (std::exchange(started_, true)) return;
+  engine_.set_multiplication(how);
   scope_.spawn([this] { repeat_lost_wants(); });
   wake();
 }

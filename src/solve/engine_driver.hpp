@@ -18,7 +18,7 @@ class EngineDriver {
   ~EngineDriver();
 
   // Until then, the wants of others are only noted.
-  void start();
+  void start(numeric::Multiplication how);
   void on_wants(const wire::Wants& wants);
   void on_piece(const wire::Piece& piece, const Buffer& bytes);
   void on_loss(WorkerId peer);

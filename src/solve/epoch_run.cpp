@@ -172,7 +172,11 @@ std::optional<EpochRun::Ending> EpochRun::factor(const std::vector<wire::TileSta
   tracker_.start_factoring(std::ssize(restarted) == ledger_.layout().tiles() && plan_.log.steps() == 0);
   wire::Start start;
   start.set_epoch(ledger_.epoch());
-  crew_.each([&](WorkerId worker) { crew_.peers().call<wire::Done>(worker, start).value(); });
+  start.set_may_split_products(may_split_products(ledger_.attempt(), *carried_.scaling));
+  crew_.each([&](WorkerId worker) {
+    if (crew_.peers().call<wire::Started>(worker, start).value().message.split_products())
+      ledger_.attempt().set_split_products(true);
+  });
 
   std::optional<Ending> ending;
   race({[&] {

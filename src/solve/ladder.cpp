@@ -17,6 +17,12 @@ constexpr Index kMostSteps = 1500;
 constexpr double kMostGrowthFp64 = 1e10;
 constexpr double kMostGrowthFp32 = 1e5;
 
+// Below this, a step of refinement costs more than split products save.
+constexpr Index kLeastSplitOrder = 6000;
+// Of the scaled entries' mean magnitude in the heaviest column: about 1 if random, under 0.04 for boundary
+// elements. Elements grow in such full matrices, and their refinement has no digit to spare (journal/0101).
+constexpr double kMostSplitDensity = 0.05;
+
 Index first_panel_width(const pb::Job& job) {
   const Index asked = job.options().panel_width();
   return std::min({asked > 0 ? asked : job.n() < 48'000 ? 256 : 512, kWidestPanel, job.n()});
@@ -55,6 +61,12 @@ std::optional<pb::Attempt> next_attempt(const pb::Job& job) {
 bool may_reuse(const pb::Job& job, const pb::Attempt& earlier) {
   if (job.options().fp64_only() && earlier.precision() != pb::FP64) return false;
   return job.options().panel_width() == 0 || first_panel_width(job) == earlier.panel_width();
+}
+
+bool may_split_products(const pb::Attempt& attempt, const numeric::Scaling& scaling) {
+  const Index n = std::ssize(scaling.row_exponents);
+  return attempt.precision() == pb::FP32 && n >= kLeastSplitOrder &&
+         scaling.norm1 <= kMostSplitDensity * double(n);
 }
 
 std::optional<Setback> doomed(const pb::Attempt& attempt, const lu::Growth& growth) {

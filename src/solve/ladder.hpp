@@ -5,6 +5,7 @@
 
 #include "farsolve/job.pb.h"
 #include "lu/tile.hpp"
+#include "numeric/scaling.hpp"
 
 // The retry ladder: low precision, FP64, a smaller d, shuffled columns, the smallest d that time allows.
 // It is a function of the job's record alone, so it is bounded across restarts too.
@@ -22,6 +23,9 @@ std::optional<pb::Attempt> next_attempt(const pb::Job& job);
 
 // Whether the job's options allow it to use factors that an earlier job made.
 bool may_reuse(const pb::Job& job, const pb::Attempt& earlier);
+
+// Whether the workers that are faster at it may multiply in split bf16, with twelve times FP32's error.
+bool may_split_products(const pb::Attempt& attempt, const numeric::Scaling& scaling);
 
 // Whether the elements have grown so that the attempt is not worth finishing.
 std::optional<Setback> doomed(const pb::Attempt& attempt, const lu::Growth& growth);

@@ -1,5 +1,6 @@
 #include "solve/shift.hpp"
 
+#include "numeric/kernel_choice.hpp"
 #include "solve/handover.hpp"
 
 namespace farsolve::solve {
@@ -40,11 +41,6 @@ Shift::~Shift() {
   factors_->last_used = now();
 }
 
-void Shift::start() {
-  drop_given_away(*factors_);
-  driver_->start();
-}
-
 void Shift::run(const std::function<void()>& handler) {
   ++handlers_;
   const std::shared_ptr<void> leave(nullptr, [this](void*) {
@@ -56,6 +52,17 @@ void Shift::run(const std::function<void()>& handler) {
     throw Failure(error(Code::fenced, "epoch {} has ended", epoch()));
   };
   race({handler, until_fenced}).value();
+}
+
+wire::Started Shift::start(const wire::Start& request) {
+  const bool split = request.may_split_products() && numeric::kernels_in_use().split;
+  drop_given_away(*factors_);
+  driver_->start(split ? numeric::Multiplication::split : numeric::Multiplication::full);
+  // The tiles bear the mark into later epochs, and into the jobs that reuse them.
+  if (split) factors_->attempt.set_split_products(true);
+  wire::Started started;
+  started.set_split_products(factors_->attempt.split_products());
+  return started;
 }
 
 wire::Pulse Shift::poll(const wire::Poll& request) {

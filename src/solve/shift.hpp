@@ -26,7 +26,7 @@ class Shift {
 
   // Runs a request's handler, which may use all of the above. Throws fenced if the shift ends first.
   void run(const std::function<void()>& handler);
-  void start();
+  wire::Started start(const wire::Start& request);
   wire::Pulse poll(const wire::Poll& request);
   void on_loss(const Address& peer);
 

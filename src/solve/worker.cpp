@@ -94,8 +94,8 @@ class Worker::State {
     serve_in_shift<wire::PartRows, wire::Done>([](Shift& shift, const auto& rows, const Buffer& payload) {
       return shift.input().receive(rows, payload), Done{};
     });
-    serve_in_shift<wire::Start, wire::Done>(
-        [](Shift& shift, const auto&, const Buffer&) { return shift.start(), Done{}; });
+    serve_in_shift<wire::Start, wire::Started>(
+        [](Shift& shift, const auto& start, const Buffer&) { return With{shift.start(start)}; });
     serve_in_shift<wire::Poll, wire::Pulse>(
         [](Shift& shift, const auto& poll, const Buffer&) { return With{shift.poll(poll)}; });
     serve_in_shift<wire::GatherBands, wire::Growth>(

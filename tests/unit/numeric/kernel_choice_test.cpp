@@ -41,6 +41,13 @@ TEST(KernelChoice, LeavesOpenBlasOnlyForAClearGain) {
   EXPECT_EQ(fastest({.openblas = 105, .onednn = 158}).fp32, Library::onednn);
 }
 
+TEST(KernelChoice, SplitsOnlyIfThatClearlyBeatsBothLibraries) {
+  EXPECT_FALSE(kernels_in_use().split);
+  EXPECT_FALSE(fastest({}).split);
+  EXPECT_FALSE(fastest({.openblas = 80, .onednn = 150, .split = 170}).split);
+  EXPECT_TRUE(fastest({.openblas = 80, .onednn = 150, .split = 300}).split);
+}
+
 class OneDnn : public testing::Test {
   void SetUp() override { use_kernels({.fp32 = Library::onednn}); }
   void TearDown() override {
