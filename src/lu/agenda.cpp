@@ -18,7 +18,8 @@ std::optional<Task> Agenda::take() {
   const Index chunk = first->taken++;
   if (first->taken == first->operation.chunks) started_.erase(started_.begin());
   const auto work = [first, chunk] { first->operation.run(chunk); };
-  const auto done = [first] {
+  const auto done = [first, chunk] {
+    if (first->operation.after_chunk) first->operation.after_chunk(chunk);
     if (++first->done == first->operation.chunks) first->operation.finish();
   };
   return Task{first->operation.name, first->operation.step, work, done,

@@ -27,8 +27,9 @@ struct Operation {
   Index step;
   Rank rank;
   Index chunks = 1;
-  std::function<void(Index chunk)> run;  // on any thread, perhaps several at once
-  std::function<void()> finish;          // on the engine's thread, after the last chunk
+  std::function<void(Index chunk)> run;               // on any thread, perhaps several at once
+  std::function<void()> finish;                       // on the engine's thread, after the last chunk
+  std::function<void(Index chunk)> after_chunk = {};  // on the engine's thread
   double flops = 0;  // only of trailing updates, which are alike enough to compare workers by
 };
 

@@ -25,12 +25,6 @@ Matrix<T> with_width(const Buffer& piece, Index width) {
 }
 
 template <class T>
-View<T> rows_of_piece(const Buffer& piece, Rows live, Rows rows) {
-  const Index width = piece.size() / (live.count() * Bytes(sizeof(T)));
-  return with_width<T>(piece, width).row_range(rows.first - live.first, rows.end - live.first);
-}
-
-template <class T>
 Buffer encode(const Proposal<T>& proposal, std::span<const Index> order) {
   const Index count = std::ssize(order), width = proposal.rows.cols;
   const Buffer piece = Buffer::allocate(count * Bytes(sizeof(Index) + width * sizeof(T)));
@@ -66,7 +60,7 @@ class DividerOf final : public Arithmetic::Divider {
  public:
   explicit DividerOf(View<const T> a11) : a11_(a11) {}
 
-  Growth divide(Rows rows, Rows live, const Buffer& piece) const override {
+  Growth divide(Rows rows) const override {
     const View<T> m = view<T>(rows);
     if (a11_.singular()) {
       // The attempt is lost; zeros keep infinities from disguising the reason as growth.
@@ -74,7 +68,6 @@ class DividerOf final : public Arithmetic::Divider {
     } else {
       a11_.solve_from_right(m);
     }
-    numeric::copy<T>(m, rows_of_piece<T>(piece, live, rows));
     return {a11_.max_abs_u(), numeric::max_abs<T>(m), a11_.singular()};
   }
 
@@ -133,11 +126,10 @@ class ArithmeticOf final : public Arithmetic {
     return std::make_unique<DividerOf<T>>(with_width<T>(a11, width));
   }
 
-  void update(Rows rows, Rows live, const Buffer& multipliers, const Buffer& a12,
+  void update(Rows rows, const Buffer& multipliers, const Buffer& a12,
               numeric::Multiplication how) const override {
-    const View<T> m = rows_of_piece<T>(multipliers, live, rows);
-    const Matrix<T> u = with_width<T>(a12, rows.width);
-    require(m.cols == u.rows, "multipliers and pivot rows are of one step");
+    const Matrix<T> u = with_width<T>(a12, rows.width), m = with_width<T>(multipliers, u.rows);
+    require(m.rows == rows.count(), "multipliers and pivot rows are of one step");
     numeric::subtract_product<T>(view<T>(rows), how, m, u);
   }
 };

@@ -49,13 +49,13 @@ class Arithmetic {
   class Divider {
    public:
     virtual ~Divider() = default;
-    // Turns these rows of A21 into M, and copies them to their place in `piece`, which holds `live`.
-    virtual Growth divide(Rows rows, Rows live, const Buffer& piece) const = 0;
+    // Turns these rows of A21 into M.
+    virtual Growth divide(Rows rows) const = 0;
   };
   virtual std::unique_ptr<Divider> divider(const Buffer& a11, Index width) const = 0;
 
-  // These rows of A22 −= M·A12, where `multipliers` holds all of `live`.
-  virtual void update(Rows rows, Rows live, const Buffer& multipliers, const Buffer& a12,
+  // A22 −= M·A12, for the rows that `multipliers` is of.
+  virtual void update(Rows rows, const Buffer& multipliers, const Buffer& a12,
                       numeric::Multiplication how) const = 0;
 };
 

@@ -10,7 +10,8 @@ namespace {
 
 // A want travels two wide-area hops to reach the proposers, and must be there before they are ready.
 constexpr Index kTournamentsAskedAhead = 3;
-constexpr Bytes kCacheLimit = 40 * kMiB;
+constexpr Bytes kLeastCache = 32 * kMiB;
+constexpr Bytes kMostCache = 160 * kMiB;
 
 }  // namespace
 
@@ -21,12 +22,14 @@ Engine::Engine(Shard& shard, Placement placement, WorkerId self, const Arithmeti
       window_(window),
       adopted_steps_(shard.log.steps()),
       routes_(layout_, std::move(placement), self),
-      exchange_(routes_, kCacheLimit),
+      exchange_(routes_, std::clamp(window * layout_.elements({0, 0}) * arithmetic.scalar_bytes(),
+                                    kLeastCache, kMostCache)),
       winners_asked_(adopted_steps_) {
   for (const auto& [id, tile] : shard.tiles) {
     require(tile.history() <= adopted_steps_, "no tile is ahead of the log");
     orders_.try_emplace(id.group, layout_, id.group).first->second.follow(layout_, shard.log);
   }
+  exchange_.forget_tournaments_before(adopted_steps_ - 1);
 }
 
 void Engine::on_piece(const PieceId& id, const Buffer& bytes) {
@@ -72,14 +75,7 @@ void Engine::make(const PieceId& id) {
     if (tile.history() > id.step) supply_share(tile, id.step);
   } else if (id.kind == Kind::multipliers) {
     const Tile& tile = shard_.tiles.at({id.source, id.step});
-    if (!tile.finished()) return;
-    const auto piece = std::make_shared<Buffer>();
-    agenda_.add(
-        {.name = "copy multipliers",
-         .step = id.step,
-         .rank = {Rank::feed_others, id.step},
-         .run = [this, piece, live = rows(tile, id.step + 1)](Index) { *piece = arithmetic_.cut(live); },
-         .finish = [this, piece, id] { exchange_.supply(id, *piece); }});
+    if (tile.finished()) supply_multipliers(tile, id.column);
   }
 }
 
@@ -126,7 +122,7 @@ void Engine::learn_winners(Index step, const Buffer& winners) {
   while (const auto next = early_winners_.extract(log.steps())) log.extend(next.mapped().as<const Index>());
   for (auto& [group, order] : orders_) order.follow(layout_, log);
   // Step k + 1 cannot be decided before every group with live rows has used the decision of step k.
-  exchange_.forget_tournaments_before(std::max<Index>(0, log.steps() - 1));
+  exchange_.forget_tournaments_before(log.steps() - 1);
 }
 
 void Engine::supply_share(const Tile& tile, Index step) {
@@ -134,11 +130,26 @@ void Engine::supply_share(const Tile& tile, Index step) {
   if (exchange_.wanted(id)) exchange_.supply(id, arithmetic_.cut(rows(tile, step, step + 1)));
 }
 
+void Engine::supply_multipliers(const Tile& tile, Index stripe) {
+  const PieceId id{Kind::multipliers, tile.id.column, tile.id.group, stripe};
+  if (exchange_.wanted(id)) exchange_.supply(id, arithmetic_.cut(stripe_of(rows(tile, id.step + 1), stripe)));
+}
+
+// Stripes that are retired already are left out. Those that are retired by then come empty.
 std::vector<PieceId> Engine::inputs_of(TileId tile, Index step) const {
-  const PieceId pivot_rows{Kind::pivot_rows, step, 0, tile.column};
-  if (step < tile.column) return {{Kind::multipliers, step, tile.group}, pivot_rows};
-  // A11 comes with the decision, one hop sooner, unless that was made in an earlier epoch.
-  return {step < adopted_steps_ ? pivot_rows : PieceId{Kind::decision, step}};
+  std::vector<PieceId> inputs{pivots_for(tile, step)};
+  if (step == tile.column) return inputs;
+  const Index retired = orders_.at(tile.group).first_live(std::min(step + 1, shard_.log.steps()));
+  for (Index stripe = retired / layout_.stripe_height(); stripe < layout_.stripes(tile.group); ++stripe) {
+    inputs.push_back({Kind::multipliers, step, tile.group, stripe});
+  }
+  return inputs;
+}
+
+// A11 comes with the decision, one hop sooner, unless that was made in an earlier epoch.
+PieceId Engine::pivots_for(TileId tile, Index step) const {
+  if (step == tile.column && step >= adopted_steps_) return {Kind::decision, step};
+  return {Kind::pivot_rows, step, 0, tile.column};
 }
 
 const Buffer* Engine::input(const PieceId& id) const {
@@ -160,7 +171,7 @@ void Engine::ask_ahead() {
   for (; inputs_asked_ < std::min(layout_.steps(), oldest + window_); ++inputs_asked_) {
     for (const auto& [id, tile] : shard_.tiles) {
       if (inputs_asked_ < tile.step || inputs_asked_ > id.column) continue;
-      for (const PieceId& piece : inputs_of(id, inputs_asked_)) {
+      for (const PieceId& piece : asked_[id].emplace_back(inputs_of(id, inputs_asked_))) {
         if (inputs_[piece].users++ == 0) exchange_.want(piece, routes_.self());
       }
     }
@@ -168,10 +179,11 @@ void Engine::ask_ahead() {
 }
 
 void Engine::complete_step(Tile& tile) {
-  if (tile.step < inputs_asked_) {
-    for (const PieceId& piece : inputs_of(tile.id, tile.step)) {
+  if (auto& asked = asked_[tile.id]; !asked.empty()) {
+    for (const PieceId& piece : asked.front()) {
       if (--inputs_.at(piece).users == 0) inputs_.erase(piece);
     }
+    asked.pop_front();
   }
   ++tile.step;
   tile.retired = false;

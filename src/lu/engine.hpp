@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <optional>
 #include <set>
@@ -43,6 +44,7 @@ class Engine {
     std::optional<Buffer> bytes;
     Index users = 0;
   };
+
   struct Assembly {
     std::map<PieceId, Buffer> ingredients;
     Index expected;
@@ -54,10 +56,12 @@ class Engine {
   void take(const PieceId& id, const Buffer& bytes);
   void assemble(const PieceId& id, const Assembly& assembly);
   void learn_winners(Index step, const Buffer& winners);
+  void supply_multipliers(const Tile& tile, Index stripe);
   void supply_share(const Tile& tile, Index step);
 
   // Inputs of tiles.
   std::vector<PieceId> inputs_of(TileId tile, Index step) const;
+  PieceId pivots_for(TileId tile, Index step) const;
   const Buffer* input(const PieceId& id) const;
   void ask_ahead();
   void complete_step(Tile& tile);
@@ -74,6 +78,9 @@ class Engine {
   bool near_panel(Index column, Index step) const { return column - step < window_; }
   Rows rows(const Tile& tile, Index first_step, std::optional<Index> end_step = std::nullopt) const;
 
+  Rows stripe_of(Rows rows, Index stripe) const;
+  Index first_stripe(Rows rows) const { return rows.first / layout_.stripe_height(); }
+
   Shard& shard_;
   const Layout& layout_;
   const Arithmetic& arithmetic_;
@@ -88,6 +95,7 @@ class Engine {
   std::map<Index, Buffer> early_winners_;
   std::map<PieceId, Assembly> assemblies_;
   std::map<PieceId, Input> inputs_;
+  std::map<TileId, std::deque<std::vector<PieceId>>> asked_;  // for each tile, from its step on
   std::set<TileId> proposed_;
   Index inputs_asked_ = 0;  // for all steps before this one
   Index winners_asked_;

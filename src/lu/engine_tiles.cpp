@@ -6,32 +6,8 @@
 namespace farsolve::lu {
 namespace {
 
-// A chunk takes some 20 ms: long enough to run at full speed, short enough for a panel to wait behind.
-constexpr double kChunkFlops = 1.2e9;
-constexpr Index kLeastChunkRows = 768;
 // Neighbouring tiles are updated by one product, which then packs the multipliers only once.
 constexpr Index kWidestRun = 2048;
-
-class Chunks {
- public:
-  Chunks(Rows rows, Index depth) : rows_(rows) {
-    const Index most = std::max<Index>(kLeastChunkRows, kChunkFlops / (2.0 * depth * rows.width));
-    constexpr Index kKernelRows = 48;
-    size_ = ceil_div(ceil_div(rows.count(), ceil_div(rows.count(), most)), kKernelRows) * kKernelRows;
-  }
-
-  Index count() const { return ceil_div(rows_.count(), size_); }
-  Rows operator[](Index chunk) const {
-    Rows part = rows_;
-    part.first += chunk * size_;
-    part.end = std::min(part.end, part.first + size_);
-    return part;
-  }
-
- private:
-  Rows rows_;
-  Index size_;
-};
 
 // A value that the first chunk to need it computes for all.
 template <class T>
@@ -58,6 +34,13 @@ Rows Engine::rows(const Tile& tile, Index first_step, std::optional<Index> end_s
           end_step ? order.first_live(*end_step) : order.height()};
 }
 
+Rows Engine::stripe_of(Rows rows, Index stripe) const {
+  const Index end = rows.end;
+  rows.end = std::clamp((stripe + 1) * layout_.stripe_height(), rows.first, end);
+  rows.first = std::clamp(stripe * layout_.stripe_height(), rows.first, end);
+  return rows;
+}
+
 // Updates start as late as possible, in next_task(), so that they can be joined. The rest start at once.
 void Engine::start_short_operations() {
   Run near, far;
@@ -71,7 +54,7 @@ void Engine::start_short_operations() {
       if (is_panel && proposed_.insert(id).second) propose(tile);
     } else if (!tile.retired) {
       (near_panel(id.column, tile.step) ? near : far).push_back(&tile);
-    } else if (const Buffer* piece = is_panel ? input(inputs_of(id, tile.step)[0]) : nullptr) {
+    } else if (const Buffer* piece = is_panel ? input(pivots_for(id, tile.step)) : nullptr) {
       divide(tile, tile.step < adopted_steps_ ? *piece : rows_of_decision(*piece, layout_.width(id.column)));
     }
   }
@@ -118,25 +101,25 @@ void Engine::retire(Run tiles, Rank rank) {
   agenda_.add({.name = "retire", .step = tiles[0]->step, .rank = rank, .run = run, .finish = finish});
 }
 
-// M = A21·A11⁻¹
+// M = A21·A11⁻¹. Each stripe is sent on as soon as it is done.
 void Engine::divide(Tile& tile, const Buffer& a11) {
   tile.busy = true;
   const Rows live = rows(tile, tile.step + 1);
-  const Chunks chunks(live, live.width);
-  const Buffer piece = Buffer::allocate(live.count() * live.width * arithmetic_.scalar_bytes());
-  const auto growths = std::make_shared<std::vector<Growth>>(chunks.count());
+  const Index first = first_stripe(live), stripes = layout_.stripes(tile.id.group);
+  const auto growths = std::make_shared<std::vector<Growth>>(stripes - first);
   const auto divider = std::make_shared<Lazy<std::unique_ptr<Arithmetic::Divider>>>(
       [this, a11, live] { return arithmetic_.divider(a11, live.width); });
 
-  const auto run = [=](Index chunk) {
-    (*growths)[chunk] = divider->get()->divide(chunks[chunk], live, piece);
+  const auto run = [=, this](Index chunk) {
+    (*growths)[chunk] = divider->get()->divide(stripe_of(live, first + chunk));
   };
-  const auto finish = [this, &tile, growths, piece] {
+  const auto send = [this, &tile, first](Index chunk) { supply_multipliers(tile, first + chunk); };
+  const auto finish = [this, &tile, growths, stripes] {
     for (const Growth& growth : *growths) tile.growth.include(growth);
     complete_step(tile);
-    exchange_.supply({Kind::multipliers, tile.id.column, tile.id.group}, piece);
+    for (Index stripe = 0; stripe < stripes; ++stripe) supply_multipliers(tile, stripe);
   };
-  agenda_.add({"multipliers", tile.step, {Rank::tournament, tile.step}, chunks.count(), run, finish});
+  agenda_.add({"multipliers", tile.step, {Rank::tournament, tile.step}, stripes - first, run, finish, send});
 }
 
 // A22 −= M·A12
@@ -144,18 +127,20 @@ void Engine::update(Run run) {
   const Tile& first = *run[0];
   Rows live = rows(first, first.step + 1);
   live.width = 0;
-  std::vector<Buffer> pivot_rows;
+  std::vector<Buffer> pivot_rows, multipliers;
   for (Tile* tile : run) {
     tile->busy = true;
     live.width += layout_.width(tile->id.column);
-    pivot_rows.push_back(*input(inputs_of(tile->id, tile->step)[1]));
+    pivot_rows.push_back(*input(pivots_for(tile->id, tile->step)));
   }
-  const Buffer multipliers = *input(inputs_of(first.id, first.step)[0]);
+  for (Index stripe = first_stripe(live); stripe < layout_.stripes(first.id.group); ++stripe) {
+    multipliers.push_back(*input({Kind::multipliers, first.step, first.id.group, stripe}));
+  }
   const auto a12 = std::make_shared<Lazy<Buffer>>([pivot_rows] { return concatenate(pivot_rows); });
-  const Chunks chunks(live, layout_.width(first.step));
 
   const auto multiply = [=, this](Index chunk) {
-    arithmetic_.update(chunks[chunk], live, multipliers, a12->get(), multiplication_);
+    arithmetic_.update(stripe_of(live, first_stripe(live) + chunk), multipliers[chunk], a12->get(),
+                       multiplication_);
   };
   const auto finish = [this, run] {
     for (Tile* tile : run) complete_step(*tile);
@@ -163,14 +148,24 @@ void Engine::update(Run run) {
   const Rank rank = update_rank(first);
   const bool trailing = rank.tier == Rank::trailing;
   const double flops = trailing ? 2.0 * live.count() * live.width * layout_.width(first.step) : 0;
-  agenda_.add(
-      {trailing ? "update" : "look ahead", first.step, rank, chunks.count(), multiply, finish, flops});
+  agenda_.add({trailing ? "update" : "look ahead",
+               first.step,
+               rank,
+               std::ssize(multipliers),
+               multiply,
+               finish,
+               {},
+               flops});
 }
 
 bool Engine::can_update(const Tile& tile) const {
-  if (tile.busy || !tile.retired || tile.step >= tile.id.column) return false;
-  return rows(tile, tile.step + 1).count() > 0 &&
-         std::ranges::all_of(inputs_of(tile.id, tile.step), [this](const PieceId& id) { return input(id); });
+  if (tile.busy || !tile.retired || tile.step >= tile.id.column || !input(pivots_for(tile.id, tile.step)))
+    return false;
+  const Rows live = rows(tile, tile.step + 1);
+  for (Index stripe = layout_.stripes(tile.id.group) - 1; stripe >= first_stripe(live); --stripe) {
+    if (!input({Kind::multipliers, tile.step, tile.id.group, stripe})) return false;
+  }
+  return live.count() > 0;
 }
 
 Rank Engine::update_rank(const Tile& tile) const {

@@ -13,28 +13,25 @@ void Exchange::want(const PieceId& id, WorkerId by) {
   if (id.of_tournament() && id.step < oldest_tournament_) return;
   if (const auto known = recent_.find(id); known != recent_.end()) return deliver(id, known->second, by);
 
-  const auto [entry, fresh] = wanters_.try_emplace(id);
-  if (std::ranges::count(entry->second, by) == 0) entry->second.push_back(by);
+  const auto [entry, fresh] = demands_.try_emplace(id);
+  auto& [source, wanters] = entry->second;
+  if (std::ranges::count(wanters, by) == 0) wanters.push_back(by);
   if (!fresh) return;
-  const WorkerId source = routes_.source(id);
+  source = routes_.source(id, id.step < oldest_tournament_);
   source == routes_.self() ? events_.push_back({id}) : outbox_.wants[source].push_back(id);
 }
 
 void Exchange::supply(const PieceId& id, const Buffer& bytes) {
   remember(id, bytes);
-  auto entry = wanters_.extract(id);
-  if (!entry) return;
-  if (id.kind == Kind::multipliers) {
-    std::ranges::sort(entry.mapped(), {},
-                      [&](WorkerId to) { return routes_.steps_until_panel(to, id.source, id.step); });
+  if (const auto demand = demands_.extract(id)) {
+    for (const WorkerId to : demand.mapped().wanters) deliver(id, bytes, to);
   }
-  for (const WorkerId to : entry.mapped()) deliver(id, bytes, to);
 }
 
 void Exchange::ask_again(std::optional<WorkerId> source) {
-  for (const auto& [id, wanters] : wanters_) {
-    const WorkerId asked = routes_.source(id);
-    if (asked != routes_.self() && asked == source.value_or(asked)) outbox_.wants[asked].push_back(id);
+  for (const auto& [id, demand] : demands_) {
+    if (demand.source != routes_.self() && demand.source == source.value_or(demand.source))
+      outbox_.wants[demand.source].push_back(id);
   }
 }
 
@@ -42,7 +39,7 @@ void Exchange::forget_tournaments_before(Index step) {
   oldest_tournament_ = step;
   for (const Kind kind : {Kind::proposal, Kind::site_proposal, Kind::decision}) {
     recent_.erase(recent_.lower_bound({kind, 0}), recent_.lower_bound({kind, step}));
-    wanters_.erase(wanters_.lower_bound({kind, 0}), wanters_.lower_bound({kind, step}));
+    demands_.erase(demands_.lower_bound({kind, 0}), demands_.lower_bound({kind, step}));
   }
 }
 

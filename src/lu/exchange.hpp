@@ -32,7 +32,7 @@ class Exchange {
 
   void want(const PieceId& id, WorkerId by);
   void supply(const PieceId& id, const Buffer& bytes);
-  bool wanted(const PieceId& id) const { return wanters_.contains(id); }
+  bool wanted(const PieceId& id) const { return demands_.contains(id); }
 
   // Repeats the unanswered wants, to one worker or to all.
   void ask_again(std::optional<WorkerId> source);
@@ -48,11 +48,16 @@ class Exchange {
   Outbox take_outbox() { return std::exchange(outbox_, {}); }
 
  private:
+  struct Demand {
+    WorkerId source;
+    std::vector<WorkerId> wanters;
+  };
+
   void deliver(const PieceId& id, const Buffer& bytes, WorkerId to);
   void remember(const PieceId& id, const Buffer& bytes);
 
   const Routes& routes_;
-  std::map<PieceId, std::vector<WorkerId>> wanters_;
+  std::map<PieceId, Demand> demands_;
   std::deque<Event> events_;
   Outbox outbox_;
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <compare>
 #include <vector>
 
@@ -35,6 +36,10 @@ class Layout {
   Index place_of(Index row) const { return first_place_[row / rows_per_part_] + row % rows_per_part_; }
   std::vector<Index> rows_of(Index group) const;
 
+  // A group's rows are cut into stripes, the unit in which multipliers are formed, sent and applied.
+  Index stripes(Index group) const { return ceil_div(height(group), stripe_height()); }
+  Index stripe_height() const { return std::min(ceil_div(n_, 8), kTallestStripe); }
+
   Index tiles() const { return groups() * steps(); }
   Index number(TileId tile) const { return tile.group * steps() + tile.column; }
   TileId tile(Index number) const { return {number / steps(), number % steps()}; }
@@ -45,6 +50,9 @@ class Layout {
   double flops(TileId tile) const { return flops(tile, steps()); }
 
  private:
+  // Tall enough for a product at full speed, and short enough for a panel to wait behind one.
+  static constexpr Index kTallestStripe = 1152;
+
   Index n_;
   Index panel_width_;
   Index rows_per_part_;

@@ -14,14 +14,14 @@ enum class Kind {
   winners,        // only their ids
   share,          // a group's winners, in one column block
   pivot_rows,     // all groups' shares of one column block: A12
-  multipliers,    // a group's live rows of A21·A11⁻¹
+  multipliers,    // one stripe of a group's live rows of A21·A11⁻¹
 };
 
 struct PieceId {
   Kind kind;
   Index step;
   Index source = 0;  // the group or site, where the kind has one
-  Index column = 0;
+  Index column = 0;  // for multipliers, the stripe
 
   auto operator<=>(const PieceId&) const = default;
 

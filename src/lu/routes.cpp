@@ -17,17 +17,9 @@ T pick(const std::vector<T>& candidates, Index key) {
 }  // namespace
 
 Routes::Routes(const Layout& layout, Placement placement, WorkerId self)
-    : layout_(layout), placement_(std::move(placement)), self_(self) {
-  for (Index group = 0; group < layout.groups(); ++group) {
-    std::set<WorkerId> nearby;
-    for (Index column = 0; column < layout.steps(); ++column) {
-      if (site(holder(group, column)) == site(self)) nearby.insert(holder(group, column));
-    }
-    neighbours_.emplace_back(nearby.begin(), nearby.end());
-  }
-}
+    : layout_(layout), placement_(std::move(placement)), self_(self) {}
 
-WorkerId Routes::source(const PieceId& piece) const {
+WorkerId Routes::source(const PieceId& piece, bool late) const {
   switch (piece.kind) {
     case Kind::proposal:
       return holder(piece.source, piece.step);
@@ -41,7 +33,7 @@ WorkerId Routes::source(const PieceId& piece) const {
     case Kind::pivot_rows:
       return relay(site(self_), piece.column).value();
     case Kind::multipliers:
-      return through(pick(neighbours_[piece.source], piece.step), holder(piece.source, piece.step));
+      return upstream(piece.source, piece.step, late);
   }
   broken_invariant("every piece has a route", std::source_location::current());
 }
@@ -67,10 +59,17 @@ PieceId Routes::product(const PieceId& ingredient) const {
   return {Kind::pivot_rows, ingredient.step, 0, ingredient.column};
 }
 
-Index Routes::steps_until_panel(WorkerId worker, Index group, Index step) const {
-  Index column = step + 1;
-  while (column < layout_.steps() && holder(group, column) != worker) ++column;
-  return column - step;
+// Multipliers flow down a chain of a site's workers, in the order in which their tiles become the panel.
+// Each then sends every stripe once, and the one on the critical path gets the origin's whole link.
+WorkerId Routes::upstream(Index group, Index step, bool late) const {
+  const WorkerId origin = holder(group, step);
+  if (origin == self_ || (late && site(origin) == site(self_))) return origin;
+  std::vector<WorkerId> chain{origin};
+  for (Index column = step + 1; column < layout_.steps() && holder(group, column) != self_; ++column) {
+    const WorkerId next = holder(group, column);
+    if (site(next) == site(self_) && std::ranges::count(chain, next) == 0) chain.push_back(next);
+  }
+  return late && chain.size() > 1 ? chain[1] : chain.back();
 }
 
 std::vector<Index> Routes::groups_at(SiteId at, Index column) const {

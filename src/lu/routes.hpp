@@ -14,14 +14,12 @@ class Routes {
   Routes(const Layout& layout, Placement placement, WorkerId self);
 
   WorkerId self() const { return self_; }
-  // self() if this worker makes the piece.
-  WorkerId source(const PieceId& piece) const;
+  // self() if this worker makes the piece. `late` says that the others have had it already.
+  WorkerId source(const PieceId& piece, bool late) const;
   // The pieces from which this one is merged or stacked, in order. Empty if it comes from a tile.
   std::vector<PieceId> ingredients(const PieceId& piece) const;
   // The reverse, for an ingredient that has reached the worker that needs it.
   PieceId product(const PieceId& ingredient) const;
-  // How many steps after `step` the worker's next tile of the group becomes the panel.
-  Index steps_until_panel(WorkerId worker, Index group, Index step) const;
 
  private:
   WorkerId holder(Index group, Index column) const {
@@ -31,13 +29,13 @@ class Routes {
   std::vector<Index> groups_at(SiteId site, Index column) const;
   std::vector<SiteId> panel_sites(Index step) const;
   std::optional<WorkerId> relay(SiteId site, Index column) const;
+  WorkerId upstream(Index group, Index step, bool late) const;
   WorkerId decider(Index step) const;
   WorkerId through(std::optional<WorkerId> relay, WorkerId origin) const;
 
   const Layout& layout_;
   Placement placement_;
   WorkerId self_;
-  std::vector<std::vector<WorkerId>> neighbours_;  // by group: its holders in this site
 };
 
 }  // namespace farsolve::lu

@@ -128,6 +128,7 @@ class Coordinator {
   void conclude(Ledger& ledger, const Paces& paces) {
     probe("solve.rebalanced");
     carried_.paces = paces;
+    ++carried_.moves;
     ledger.save();
   }
 

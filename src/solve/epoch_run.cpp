@@ -183,7 +183,9 @@ std::optional<EpochRun::Ending> EpochRun::factor(const std::vector<wire::TileSta
           tracker_.wait(
               [this] { return tracker_.finished() || doomed(ledger_.attempt(), tracker_.growth()); });
         },
-        [&] { ending = pacer_.wait_for_imbalance([this] { return tracker_.log().steps(); }); }})
+        [&] {
+          ending = pacer_.wait_for_imbalance([this] { return tracker_.log().steps(); }, carried_.moves);
+        }})
       .value();
   if (auto setback = doomed(ledger_.attempt(), tracker_.growth())) return *setback;
   return ending;

@@ -17,6 +17,7 @@ struct Carried {
   std::optional<Fault> fault;  // not yet in the job's record
   OpenRecoveries recoveries;
   Paces paces;  // that the next epoch is to balance
+  Index moves = 0;
   std::optional<numeric::Scaling> scaling;
 };
 

@@ -19,6 +19,11 @@ constexpr double kLeastGain = 0.05;
 // Differences between remembered paces this small are noise.
 constexpr double kPaceNoise = 0.12;
 
+// Parts of a look that a worker spends in trailing updates.
+constexpr double kLeastBusy = 0.05;
+constexpr double kSaturated = 0.7;
+constexpr double kFastest = 1.15;
+
 // Of the values that are known.
 double median(std::vector<double> values) {
   std::erase(values, 0);
@@ -39,7 +44,7 @@ std::vector<lu::Seat> paced_seats(const Crew& crew, const Paces& paces) {
     if (const auto measured = paces.find(crew.members()[worker].name); measured != paces.end()) {
       seats[worker].pace = measured->second;
     } else if (remembered[worker] > 0 && std::abs(remembered[worker] / usual - 1) > kPaceNoise) {
-      seats[worker].pace = std::clamp(remembered[worker] / usual, 0.5, 1.15);
+      seats[worker].pace = std::clamp(remembered[worker] / usual, 0.5, kFastest);
     }
   }
   return seats;
@@ -56,23 +61,35 @@ void Pacer::on_pulse(WorkerId worker, const wire::Pulse& pulse) {
   efforts_[worker] = {pulse.timed_flops(), pulse.timed_s()};
 }
 
-// Slowness counts only if it shows in two looks in a row.
-Paces Pacer::wait_for_imbalance(const std::function<Index()>& step) {
+// Slowness counts only if it shows in two looks in a row, and keeps the worker busy throughout: one that
+// has time to spare only seems slow, because its transfers come in the same bursts as its arithmetic.
+Paces Pacer::wait_for_imbalance(const std::function<Index()>& step, Index earlier_moves) {
   const Instant began = now();
-  std::vector<double> earlier(crew_.size());
+  std::vector<Effort> earlier(crew_.size());
   for (;;) {
     const std::vector<Effort> before = efforts_;
-    const Seconds look = std::max(kShortestLook, kLookPartOfEpoch * (now() - began));
+    const Seconds look =
+        std::max(kShortestLook * std::exp2(earlier_moves), kLookPartOfEpoch * (now() - began));
     sleep_for(look);
     std::vector<double> rates(crew_.size());
+    std::vector<bool> saturated(crew_.size());
     for (WorkerId worker = 0; worker < crew_.size(); ++worker) {
-      const double seconds = efforts_[worker].seconds - before[worker].seconds;
-      const double rate =
-          seconds > 0.1 * look.count() ? (efforts_[worker].flops - before[worker].flops) / seconds : 0;
-      if (rate > 0 && earlier[worker] > 0) rates[worker] = std::max(rate, earlier[worker]);
-      earlier[worker] = rate;
+      const double thread_seconds = look.count() * crew_.members()[worker].threads;
+      const Effort latest{(efforts_[worker].flops - before[worker].flops) / thread_seconds,
+                          (efforts_[worker].seconds - before[worker].seconds) / thread_seconds};
+      const Effort last = std::exchange(earlier[worker], latest);
+      const double busy = std::min(latest.seconds, last.seconds);
+      if (busy > kLeastBusy)
+        rates[worker] = std::max(latest.flops / latest.seconds, last.flops / last.seconds);
+      saturated[worker] = busy > kSaturated;
     }
-    if (2 * std::ranges::count(rates, 0) < crew_.size() && worth_moving(rates, step())) break;
+    const double usual = median(rates);
+    if (2 * std::ranges::count(rates, 0) >= crew_.size()) continue;
+    for (WorkerId worker = 0; worker < crew_.size(); ++worker) {
+      const double pace = rates[worker] / usual;
+      placement_.seats[worker].pace = saturated[worker] ? pace : std::clamp(pace, 1.0, kFastest);
+    }
+    if (worth_moving(usual, step())) break;
   }
   Paces paces;
   for (WorkerId worker = 0; worker < crew_.size(); ++worker)
@@ -80,11 +97,7 @@ Paces Pacer::wait_for_imbalance(const std::function<Index()>& step) {
   return paces;
 }
 
-bool Pacer::worth_moving(const std::vector<double>& rates, Index step) {
-  const double usual = median(rates);
-  for (WorkerId worker = 0; worker < crew_.size(); ++worker) {
-    placement_.seats[worker].pace = rates[worker] > 0 ? rates[worker] / usual : 1;
-  }
+bool Pacer::worth_moving(double usual, Index step) const {
   const lu::Placement moved = lu::rebalance(layout_, placement_, step);
   std::vector<double> bytes(crew_.size());
   for (Index number = 0; number < layout_.tiles(); ++number) {

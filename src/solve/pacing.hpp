@@ -20,8 +20,8 @@ class Pacer {
   Pacer(const Crew& crew, const lu::Layout& layout, lu::Placement placement, Bytes scalar_bytes);
 
   void on_pulse(WorkerId worker, const wire::Pulse& pulse);
-  // Waits until it would. `step` tells how far the job is.
-  Paces wait_for_imbalance(const std::function<Index()>& step);
+  // Waits until it would. `step` tells how far the job is. Each earlier move doubles the evidence needed.
+  Paces wait_for_imbalance(const std::function<Index()>& step, Index earlier_moves);
 
  private:
   struct Effort {
@@ -29,7 +29,7 @@ class Pacer {
     double seconds = 0;
   };
 
-  bool worth_moving(const std::vector<double>& rates, Index step);
+  bool worth_moving(double usual, Index step) const;
 
   const Crew& crew_;
   const lu::Layout& layout_;
