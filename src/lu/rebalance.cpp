@@ -10,6 +10,9 @@ namespace {
 
 // Closer to even than this is not worth a tile's bytes.
 constexpr double kTolerance = 1.03;
+// A worker that joins another group receives its multipliers too. Where bytes are dear, that pays only for
+// this.
+constexpr double kSlowGroup = 1.35;
 // Of an even share of the elements, so that a fast worker's memory stays bounded.
 constexpr double kLargestShare = 1.25;
 // The first columns have too little work left to pay for their move.
@@ -51,7 +54,7 @@ class Balancer {
   }
 
   // Gives one tile of the slowest worker to whichever would then finish first.
-  bool relieve_slowest() {
+  bool relieve_slowest(bool across_groups) {
     Holder& slowest =
         *std::ranges::max_element(holders_, {}, [](const Holder& holder) { return holder.time(); });
     if (slowest.time() < kTolerance * even_time_) return false;
@@ -61,6 +64,7 @@ class Balancer {
       for (WorkerId worker = 0; worker < std::ssize(holders_); ++worker) {
         const Holder& taker = holders_[worker];
         if (taker.speed == 0 || taker.room < elements(group)) continue;
+        if (!across_groups && !taker.movable.contains(group)) continue;
         best =
             std::min(best, {taker.time(2 * elements(group) + cost_of_joining(taker, group)), group, worker});
       }
@@ -74,6 +78,11 @@ class Balancer {
     slowest.load -= 2 * elements(group);
     slowest.gifts[group].push_back(worker);
     return true;
+  }
+
+  bool has_slow_group() const {
+    return std::ranges::any_of(
+        holders_, [this](const Holder& holder) { return holder.time() > kSlowGroup * even_time_; });
   }
 
   void apply(Placement& placement) {
@@ -105,7 +114,10 @@ class Balancer {
 
 Placement rebalance(const Layout& layout, Placement placement, Index step) {
   Balancer balancer(layout, placement, step);
-  while (balancer.relieve_slowest()) continue;
+  Balancer within_groups = balancer;
+  while (within_groups.relieve_slowest(false)) continue;
+  const bool across_groups = within_groups.has_slow_group();
+  while (balancer.relieve_slowest(across_groups)) continue;
   balancer.apply(placement);
   return placement;
 }

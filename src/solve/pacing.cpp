@@ -14,14 +14,14 @@ constexpr Seconds kShortestLook{1.5};
 constexpr double kLookPartOfEpoch = 0.25;
 // A move stops everybody for a new epoch, and for the bytes of the worker that sends or gets most.
 constexpr double kNewEpochS = 0.8;
-constexpr double kMovedBytesPerS = 150e6;
-constexpr double kLeastGain = 0.05;
+constexpr double kMovedBytesPerS = 100e6;
+constexpr double kLeastGain = 0.12;
 // Differences between remembered paces this small are noise.
 constexpr double kPaceNoise = 0.12;
 
 // Parts of a look that a worker spends in trailing updates.
 constexpr double kLeastBusy = 0.05;
-constexpr double kSaturated = 0.7;
+constexpr double kSaturated = 0.75;
 constexpr double kFastest = 1.15;
 
 // Of the values that are known.
