@@ -17,11 +17,11 @@ void CoordinatorRole::observe(const Entry& role, const Entry& holders_beat) {
   role_ = role;
 }
 
-void CoordinatorRole::act(bool wanted) {
+void CoordinatorRole::act(bool wanted, const std::string& crashed) {
   if (wanted == mine()) return;
   if (!wanted) return change({.erasures = {KeyRange::only(kCoordinatorKey)}});
   if (holder().empty()) return change({.puts = {{kCoordinatorKey, self_}}});
-  if (neglect() < pace_.depose_after) return;
+  if (neglect() < pace_.depose_after && holder() != crashed) return;
 
   const std::string silent = holder();
   change({.conditions = {{kBeats.key(silent), silence_.revision()}}, .puts = {{kCoordinatorKey, self_}}});

@@ -21,8 +21,8 @@ class CoordinatorRole {
 
   // The entries at kCoordinatorKey and at the heartbeat of the holder as known before, read together.
   void observe(const Entry& role, const Entry& holders_beat);
-  // Takes the role if it is vacant or its holder is silent, or gives it up. Throws Failure.
-  void act(bool wanted);
+  // Takes the role if it is vacant or its holder is silent or is `crashed`, or gives it up. Throws Failure.
+  void act(bool wanted, const std::string& crashed = {});
 
  private:
   void change(Transaction transaction);

@@ -106,6 +106,7 @@ class Membership::State {
   Lineage lineage;
   bool joined = false;
   Instant aside_until{};
+  std::string crashed;
   Signal changed;
 
  private:
@@ -119,7 +120,8 @@ class Membership::State {
       }
       if (!outcome) ++failures_;
       changed.notify();
-      sleep_for(std::max<Seconds>(began + next_interval() - now(), pace.beat / 20));
+      changed.wait_for(std::max<Seconds>(began + next_interval() - now(), pace.beat / 20),
+                       [&] { return !crashed.empty(); });
     }
   }
 
@@ -143,7 +145,8 @@ class Membership::State {
   }
 
   void beat() {
-    if (may_skip_beat()) return;
+    const std::string reported = std::exchange(crashed, {});
+    if (reported.empty() && may_skip_beat()) return;
     beaten_at_ = now();
     const Outcome seen = write_heartbeat();
     const auto& cluster = seen.reads[2];
@@ -160,7 +163,7 @@ class Membership::State {
     self.draining = listed && listed->draining;
     joined = joined || (listed && listed->live);
 
-    role_.act(wants_role());
+    role_.act(wants_role(), reported);
     changed.notify();
     if (is_judge()) roster.mark_silent_workers();
   }
@@ -277,6 +280,11 @@ Status Membership::remove(const std::string& worker) {
       record.set_draining(false);
     });
   });
+}
+
+void Membership::report_crash(const std::string& coordinator) {
+  state_->crashed = coordinator;
+  state_->changed.notify();
 }
 
 void Membership::leave() { state_->leave(); }

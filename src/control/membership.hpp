@@ -57,6 +57,8 @@ class Membership final : public Directory {
   // Competes for the coordinator's role, for ever. Runs `duty` whenever this worker holds it, and cancels
   // it when the role is lost.
   void stand_for_coordinator(const std::function<void()>& duty);
+  // Lets this worker take the role from `coordinator` now, unless that one beats meanwhile. Never waits.
+  void report_crash(const std::string& coordinator);
   // Gives the role up, and stays out of the competition for long enough that another takes it.
   void stand_aside();
 

@@ -7,6 +7,7 @@
 #include "control/membership.hpp"
 #include "core/config.hpp"
 #include "core/rpc.hpp"
+#include "node/coordinator_watch.hpp"
 #include "node/jobs.hpp"
 #include "node/records.hpp"
 #include "node/uploads.hpp"
@@ -53,6 +54,7 @@ class Worker {
   Records records_;
   Uploads uploads_;
   Jobs jobs_;
+  CoordinatorWatch coordinator_watch_{seams_.runtime, seams_.rpc, members_};
   std::optional<solve::Worker> solver_;
   std::optional<control::Dispatcher> dispatcher_;
   Scope scope_;

@@ -42,11 +42,12 @@ class Coordinator {
     probe("solve.took_over_job");
     // The record is saved all the time, so the clocks say when the fault was, unless they are skewed.
     const pb::Timing& timing = job.timing();
-    const Seconds least(services_.settings.failure_timeout_s);
-    const Seconds gap =
-        std::max(least, Seconds(services_.runtime.unix_time_s() - timing.started_at_s() - timing.solve_s()));
+    const Seconds gap(
+        std::max(0.0, services_.runtime.unix_time_s() - timing.started_at_s() - timing.solve_s()));
     carried_.job_started -= Seconds(timing.solve_s()) + gap;
-    carried_.fault = {"the job lost its coordinator or its quorum", now() - gap, least};
+    // A longer gap is an outage, in which the job is paused and loses no work.
+    const Seconds unnoticed = std::min(gap, Seconds(services_.settings.failure_timeout_s));
+    carried_.fault = {"the job lost its coordinator or its quorum", now() - gap, unnoticed};
   }
 
   void run_epoch(Ledger& ledger) {

@@ -1,0 +1,23 @@
+#pragma once
+
+#include "control/membership.hpp"
+#include "core/rpc.hpp"
+
+namespace farsolve::node {
+
+// A crashed process resets its connections and refuses new ones, which says in a fraction of a second what
+// its missing heartbeats would say in several. A mistake costs one takeover, since epochs are fenced.
+class CoordinatorWatch {
+ public:
+  CoordinatorWatch(Runtime& runtime, Rpc& rpc, control::Membership& members);
+
+ private:
+  bool refuses_connections(const Address& address);
+
+  Rpc& rpc_;
+  control::Membership& members_;
+  Scope scope_;
+  Rpc::Registration losses_;
+};
+
+}  // namespace farsolve::node
