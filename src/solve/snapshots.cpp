@@ -13,6 +13,9 @@ constexpr Index kMostAttempts = 16;
 constexpr Index kBlocksInFlight = 2;
 // Saving starts at this part of the limit, and the arithmetic waits for it only at the limit itself.
 constexpr double kEagerness = 0.7;
+// Waiting lowers the job's rate, and the limit with it. If the store is too slow for the budget, that has
+// no end, so the budget gives way once the worker has waited for all of it and for this part of the epoch.
+constexpr double kMostWaiting = 0.75;
 constexpr Seconds kPauseAfterFailure{5};
 
 // Follows the tile's elements in its block.
@@ -119,8 +122,15 @@ void Snapshotter::review() {
       review();
     });
   }
-  const bool held = needed && unsaved > limit_ && !saving_.empty();
-  if (held) probe("solve.waited_for_snapshot");
+  hold_arithmetic(needed && unsaved > limit_ && !saving_.empty());
+}
+
+void Snapshotter::hold_arithmetic(bool wanted) {
+  if (held_since_) waited_ += now() - *held_since_;
+  const Seconds most = Seconds(services_.settings.max_lost_work_s) + kMostWaiting * (now() - began_);
+  const bool held = wanted && waited_ <= most;
+  if (wanted) probe(held ? "solve.waited_for_snapshot" : "solve.snapshots_fell_behind");
+  held_since_ = held ? std::optional(now()) : std::nullopt;
   driver_.hold(held);
 }
 

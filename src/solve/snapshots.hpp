@@ -40,6 +40,7 @@ class Snapshotter {
  private:
   double saved_flops(lu::TileId tile) const;
   void review();
+  void hold_arithmetic(bool wanted);
   lu::Tile* most_worth_saving();
   Status save(lu::Tile& tile);
 
@@ -53,6 +54,9 @@ class Snapshotter {
   double limit_ = 0;
   Index checkpoint_step_ = 0;
   Instant store_failing_until_{};
+  const Instant began_ = now();
+  std::optional<Instant> held_since_;
+  Seconds waited_{0};
   Signal polled_;
   Scope scope_;
 };
