@@ -11,7 +11,7 @@ namespace {
 
 constexpr Seconds kTick{0.1};
 // A refused connection is a death, but one reset connection is not.
-constexpr Index kFailedPollsForDeath = 3;
+constexpr Index kFailedCallsForDeath = 3;
 // Long enough for the directory to learn of a death by itself.
 constexpr Seconds kShunSilent{8};
 constexpr Seconds kShunUnreachable{120};
@@ -53,10 +53,12 @@ Crew Crew::muster(const Services& services, const wire::Fence& fence, Shunned& s
   });
   std::vector<std::optional<wire::Remains>> answers(asked.size());
   for_each_index(std::ssize(asked), std::ssize(asked), [&](Index i) {
-    const Seconds patience = muster_patience(services, std::ssize(asked));
-    const auto reply = services.rpc.call<wire::Remains>(asked[i].address, fence, patience);
-    if (reply) answers[i] = reply->message;
-    if (!reply && reply.error().code == Code::fenced) reply.value();
+    const Instant deadline = now() + muster_patience(services, std::ssize(asked));
+    for (Index tries = 0; !answers[i] && tries < kFailedCallsForDeath && now() < deadline; ++tries) {
+      const auto reply = services.rpc.call<wire::Remains>(asked[i].address, fence, deadline - now());
+      if (reply) answers[i] = reply->message;
+      if (!reply && reply.error().code == Code::fenced) reply.value();
+    }
   }).value();
 
   std::vector<Member> members;
@@ -160,7 +162,7 @@ Fault Crew::watch(const std::function<wire::Poll(WorkerId)>& next_poll,
         fault =
             give_up(own_fault ? std::vector{worker} : std::vector<WorkerId>(accused.begin(), accused.end()),
                     "could not be reached by other workers", {}, kShunUnreachable);
-      } else if (failures == kFailedPollsForDeath) {
+      } else if (failures == kFailedCallsForDeath) {
         fault = give_up({worker}, "went down", silence[worker], kShunSilent * control::crowding(size()));
       } else if (!pulse && answered && prepared) {
         fault = give_up({worker}, "restarted", {}, {});
