@@ -16,7 +16,7 @@ namespace wire = solve::wire;
 using Loss = Allowance::Loss;
 
 constexpr Index kMostFaults = 8;
-constexpr Seconds kLongestAmbush{8};
+constexpr Seconds kTimeToMoveTiles{40};
 constexpr Seconds kBriefPause{2};
 // Two pauses of one node that come closer than this are one long one.
 constexpr Seconds kBetweenBriefPauses{1.5};
@@ -98,6 +98,10 @@ void Faults::run() {
   if (scenario_.loses_voters) underway.spawn([this] { lose_voters(); });
   if (scenario_.weather == Weather::storm && (dice_.happens(kChanceOfFork) || scenario_.forks_history))
     underway.spawn([this] { fork_history(); });
+  if (scenario_.has_stragglers) {
+    Node* victim = await(at<wire::GetTile>(0).kind, dice_.from_to(1, 3), kTimeToMoveTiles);
+    if (victim) underway.spawn([this, victim, strike = dice_.pick(kinds)] { (this->*strike)(*victim); });
+  }
   for (Index left = dice_.from_to(1, kMostFaults); left > 0; --left) {
     Node& victim = lie_in_wait();
     underway.spawn([this, &victim, strike = dice_.pick(kinds)] { (this->*strike)(victim); });
@@ -115,11 +119,11 @@ void Faults::on_moment(const Moment& moment) {
   }
 }
 
-world::Node* Faults::await(std::uint64_t kind, Index moments) {
+world::Node* Faults::await(std::uint64_t kind, Index moments, Seconds patience) {
   Ambush ambush{kind, moments};
   ambushes_.push_back(&ambush);
   const std::shared_ptr<void> listed(nullptr, [&](void*) { std::erase(ambushes_, &ambush); });
-  sprung_.wait_for(kLongestAmbush, [&] { return ambush.victim != nullptr; });
+  sprung_.wait_for(patience, [&] { return ambush.victim != nullptr; });
   return ambush.victim;
 }
 

@@ -36,7 +36,7 @@ class Faults {
   using Kind = void (Faults::*)(Node& victim);
 
   // One of the two nodes in the last of so many moments, or null if it does not come soon.
-  Node* await(std::uint64_t kind, Index moments);
+  Node* await(std::uint64_t kind, Index moments, Seconds patience = Seconds(8));
   Node& lie_in_wait();
   void note(std::string_view fault, std::string_view victims, bool lasting = false);
   Seconds a_while();

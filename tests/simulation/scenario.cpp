@@ -12,6 +12,7 @@ constexpr Index kMostWorkers = 16;
 constexpr Index kLargestOrder = 150;
 constexpr Index kMostLoads = 4;
 constexpr Seed kOneSeedForksIn = 25;
+constexpr Seed kOneSeedStragglesIn = 23;
 constexpr Seed kOneSeedLosesVotersIn = 17;
 
 const examples::Family& family_named(std::string_view name) {
@@ -131,6 +132,10 @@ Scenario Scenario::draw(Seed seed, Index workers) {
     scenario.errands = {one_random_job(dice, dice.from_to(100, kLargestOrder), dice.from_to(10, 20))};
     scenario.forks_history = true;
     workers = dice.from_to(6, kMostWorkers);
+  } else if (workers == 0 && seed % kOneSeedStragglesIn == 0) {
+    scenario.errands = {one_random_job(dice, dice.from_to(90, 130), 4)};
+    scenario.has_stragglers = true;
+    workers = dice.from_to(8, kMostWorkers);
   } else {
     scenario.errands = draw_errands(dice);
   }
@@ -138,7 +143,13 @@ Scenario Scenario::draw(Seed seed, Index workers) {
   const Bytes memory = dice.happens(0.25) ? scarce_memory(scenario.errands, workers) : 4 * kGiB;
   scenario.machines = draw_machines(dice, workers, memory);
   scenario.conditions = draw_conditions(dice);
-  if (dice.happens(0.5)) scenario.settings.max_lost_work_s = dice.across(0.2, 6);
+  if (scenario.has_stragglers) {
+    scenario.conditions.work_time = Seconds(0.15);
+    for (Machine& machine : scenario.machines)
+      machine.slowdown = dice.happens(0.2) ? dice.between(2.5, 4) : 1;
+  }
+  if (dice.happens(scenario.has_stragglers ? 0.1 : 0.5))
+    scenario.settings.max_lost_work_s = dice.across(0.2, 6);
   const double chance = dice.between(0, 1);
   scenario.weather = chance < 0.03 ? Weather::calm : chance < 0.12 ? Weather::brief_pauses : Weather::storm;
   scenario.loses_voters = seed % kOneSeedLosesVotersIn == 0;

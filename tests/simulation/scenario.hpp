@@ -54,8 +54,9 @@ struct Scenario {
   world::Conditions conditions;
   std::vector<Errand> errands;
   Weather weather;
-  bool forks_history = false;  // see Faults::fork_history
-  bool loses_voters = false;   // all of them, with their disks
+  bool forks_history = false;   // see Faults::fork_history
+  bool has_stragglers = false;  // so slow that their tiles are moved
+  bool loses_voters = false;    // all of them, with their disks
 };
 
 }  // namespace farsolve::simulation
