@@ -12,7 +12,7 @@ namespace {
 constexpr double kTolerance = 1.03;
 // A worker that joins another group receives its multipliers too. Where bytes are dear, that pays only for
 // this.
-constexpr double kSlowGroup = 1.35;
+constexpr double kSlowGroup = 1.3;
 // Of an even share of the elements, so that a fast worker's memory stays bounded.
 constexpr double kLargestShare = 1.25;
 // The first columns have too little work left to pay for their move.
@@ -81,8 +81,13 @@ class Balancer {
   }
 
   bool has_slow_group() const {
-    return std::ranges::any_of(
-        holders_, [this](const Holder& holder) { return holder.time() > kSlowGroup * even_time_; });
+    std::vector<Holder> teams(layout_.groups());
+    for (const Holder& holder : holders_) {
+      for (const auto& [group, tiles] : holder.movable)
+        teams[group].load += holder.load, teams[group].speed += holder.speed;
+    }
+    return std::ranges::any_of(teams,
+                               [this](const Holder& team) { return team.time() > kSlowGroup * even_time_; });
   }
 
   void apply(Placement& placement) {
@@ -114,9 +119,7 @@ class Balancer {
 
 Placement rebalance(const Layout& layout, Placement placement, Index step) {
   Balancer balancer(layout, placement, step);
-  Balancer within_groups = balancer;
-  while (within_groups.relieve_slowest(false)) continue;
-  const bool across_groups = within_groups.has_slow_group();
+  const bool across_groups = balancer.has_slow_group();
   while (balancer.relieve_slowest(across_groups)) continue;
   balancer.apply(placement);
   return placement;
