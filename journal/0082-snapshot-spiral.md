@@ -11,5 +11,6 @@ under the limit, as a part of its first value, would not have helped these seeds
 steps already. Neither was built.
 
 **Chosen.** Tiles can be recomputed, so the budget gives way: a worker waits for at most one budget plus three
-quarters of the epoch. Seed 206 then ends within 60 s of its last fault, and seed 12095 within 240 s. The probe
+quarters of the epoch. Seed 206 then ends within 60 s of its last fault, and seed 12095 within 240 s (that one also
+gained from a muster that asks again after a reset connection: it had been left with one worker of four). The probe
 `solve.snapshots_fell_behind` counts the times, and `lost_work_s` still reports what a fault cost.

@@ -94,6 +94,7 @@ void Faults::run() {
   kinds.resize(dice_.from_to(1, 8));
   if (scenario_.weather == Weather::brief_pauses) kinds = {&Faults::pause_briefly};
 
+  if (scenario_.haunts_next_epoch) haunt_next_epoch();
   Scope underway;
   if (scenario_.loses_voters) underway.spawn([this] { lose_voters(); });
   if (scenario_.weather == Weather::storm && (dice_.happens(kChanceOfFork) || scenario_.forks_history))
@@ -112,6 +113,7 @@ void Faults::run() {
 void Faults::on_moment(const Moment& moment) {
   static const std::uint64_t block_write = at<pb::StoreWrite>(0).kind;
   if (moment.kind == block_write) allowance_.on_block_written();
+  if (at_once_) at_once_(moment);
   for (Ambush* ambush : ambushes_) {
     if (moment.kind != ambush->kind || --ambush->moments_left != 0) continue;
     ambush->victim = &world_.node(dice_.happens(0.5) ? moment.from : moment.to);
@@ -376,6 +378,33 @@ void Faults::fork_history() {
   sleep_for(kTimeToRejoin);
   slow_down(1);
   crash(*dice_.pick(cluster_.workers()));
+}
+
+// A site decides a step and dies, and its decision arrives while the next epoch is deciding that step anew.
+void Faults::haunt_next_epoch() {
+  const std::uint64_t decision = Moment::kind_of(Moment::kDecisionLeavesSite);
+  await(decision, dice_.from_to(1, 6));
+  const Node* victim = nullptr;
+  const world::Conditions usual = world_.conditions();
+  const auto delay_decision = [&](const Moment& moment) {
+    if (moment.kind != decision || victim) return;
+    victim = &world_.node(moment.from);
+    world_.conditions().straggler_chance = 1;
+    world_.conditions().straggler_delay = Seconds(3);
+    sprung_.notify();
+  };
+  sleep_for(Seconds(0.001));
+  at_once_ = delay_decision;
+  sprung_.wait_for(Seconds(1), [&] { return victim != nullptr; });
+  at_once_ = nullptr;
+  world_.conditions() = usual;
+  if (!victim) return;
+  Nodes site = cluster_.workers();
+  std::erase_if(site, [&](const Node* worker) { return worker->site() != victim->site(); });
+  note("late_decision", victim->site());
+  sleep_for(Seconds(0.0001));
+  for (Node* node : site) node->crash();
+  keep_down(site, false);
 }
 
 void Faults::slow_down(double factor) {

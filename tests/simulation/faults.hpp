@@ -72,6 +72,7 @@ class Faults {
   void split_in_halves(Node& victim);
   void flap(Node& victim);
   void fork_history();
+  void haunt_next_epoch();
   void reset_connections(Node& victim);
   void delay_packets(Node& victim);
   void cut_off(std::string_view what, const std::string& name, bool lasting);
@@ -88,6 +89,7 @@ class Faults {
   Allowance& allowance_;
   Dice dice_;
   std::vector<Ambush*> ambushes_;
+  std::function<void(const Moment&)> at_once_;  // runs before the packet is under way
   Signal sprung_;
   // How many faults hold each node in that state.
   std::map<std::string, Index> down_;

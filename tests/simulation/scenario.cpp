@@ -127,10 +127,10 @@ Scenario Scenario::draw(Seed seed, Index workers) {
   if (workers > kMostWorkers) {
     // A tile or two for every worker.
     scenario.errands = {one_random_job(dice, 8 * std::llround(std::sqrt(workers)), 4)};
-  } else if (workers == 0 && seed % kOneSeedForksIn == 0) {
+  } else if (workers == 0 && seed % kOneSeedForksIn <= 1) {
     // Two tournaments seldom disagree unless the panel is wide and many groups compete.
     scenario.errands = {one_random_job(dice, dice.from_to(100, kLargestOrder), dice.from_to(10, 20))};
-    scenario.forks_history = true;
+    (seed % kOneSeedForksIn == 0 ? scenario.forks_history : scenario.haunts_next_epoch) = true;
     workers = dice.from_to(6, kMostWorkers);
   } else if (workers == 0 && seed % kOneSeedStragglesIn == 0) {
     scenario.errands = {one_random_job(dice, dice.from_to(90, 130), 4)};
@@ -153,7 +153,7 @@ Scenario Scenario::draw(Seed seed, Index workers) {
   const double chance = dice.between(0, 1);
   scenario.weather = chance < 0.03 ? Weather::calm : chance < 0.12 ? Weather::brief_pauses : Weather::storm;
   scenario.loses_voters = seed % kOneSeedLosesVotersIn == 0;
-  if (scenario.forks_history || scenario.loses_voters || workers > kMostWorkers)
+  if (scenario.forks_history || scenario.haunts_next_epoch || scenario.loses_voters || workers > kMostWorkers)
     scenario.weather = Weather::storm;
   return scenario;
 }
