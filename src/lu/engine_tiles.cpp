@@ -7,7 +7,7 @@ namespace farsolve::lu {
 namespace {
 
 // Neighbouring tiles are updated by one product, which then packs the multipliers only once.
-constexpr Index kWidestRun = 2048;
+constexpr Index kWidestRun = 1024;
 
 // A value that the first chunk to need it computes for all.
 template <class T>

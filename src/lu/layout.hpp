@@ -51,7 +51,7 @@ class Layout {
 
  private:
   // Tall enough for a product at full speed, and short enough for a panel to wait behind one.
-  static constexpr Index kTallestStripe = 1152;
+  static constexpr Index kTallestStripe = 2304;
 
   Index n_;
   Index panel_width_;
