@@ -48,6 +48,7 @@ std::optional<Transaction::Put> listing_of(const std::optional<pb::Job>& job) {
   pb::JobSummary summary;
   summary.set_user(job->user());
   summary.set_state(job->state());
+  *summary.mutable_claim() = job->claim();
   if (!job->matrix_of().empty()) summary.add_borrows_from(job->matrix_of());
   for (const auto& bucket : {job->matrix().bucket(), job->matrix().manifest().bucket()}) {
     const auto name = parse_bucket_name(bucket);

@@ -188,6 +188,19 @@ Result<std::vector<Upload>> JobTable::uploads() {
   });
 }
 
+Result<Demand> JobTable::demand() {
+  return capture([&] {
+    Outcome seen = etcd_.commit({.reads = {{kUploads.all()}, {kQueue.all()}}}).value();
+    std::ranges::sort(seen.reads[0], {}, &Entry::created);
+    Demand demand;
+    for (const Entry& entry : seen.reads[0])
+      demand.uploads.push_back({kUploads.name(entry), entry.modified, decode<pb::JobSummary>(entry).claim()});
+    for (const Entry& entry : seen.reads[1])
+      demand.acknowledged.push_back(decode<pb::JobSummary>(entry).claim());
+    return demand;
+  });
+}
+
 Status JobTable::expire(const Upload& upload) {
   require(upload.touched > 0, "only a listed upload expires");
   // The acknowledgement erases the listing, so it and the expiry cannot both happen.

@@ -24,7 +24,18 @@ struct QueuePlace {
 struct Upload {
   std::string id;
   Revision touched = 0;
+  pb::Claim claim = {};
 };
+
+// What the unfinished jobs ask of the disks.
+struct Demand {
+  std::vector<Upload> uploads;  // in the order of their arrival
+  std::vector<pb::Claim> acknowledged;
+};
+
+inline bool holds_room(const pb::Claim& claim) {
+  return claim.state() == pb::Claim::GRANTED || claim.state() == pb::Claim::STALLED;
+}
 
 enum class Freshness {
   confirmed,  // through the voters' log
@@ -75,6 +86,7 @@ class JobTable {
   // Puts off an upload's expiry by upload_expiry_s. Does nothing to a job past uploading.
   Status touch(const std::string& id);
   Result<std::vector<Upload>> uploads();
+  Result<Demand> demand();  // never stale
   // Frees the id, unless the upload has been touched or acknowledged since it was listed.
   Status expire(const Upload& upload);
 

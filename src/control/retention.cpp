@@ -39,6 +39,8 @@ Retention judge(const BucketName& bucket, const Outcome& seen, const std::string
     return Retention::keep;
 
   const auto record = decode<pb::JobRecord>(seen.single(1));
+  if (bucket.kind == "matrix" && record.job().state() == pb::UPLOADING && !holds_room(record.job().claim()))
+    return Retention::cache;
   if (record.has_job() && !has_ended(record.job().state())) return Retention::keep;
   // Until its ending is on record in the store, a disaster would bring the job back as it was before.
   const pb::Job& job = record.job();

@@ -71,17 +71,11 @@ Status check_capacity(const Shape& shape, const std::vector<Member>& workers, co
       shape.n, gigabytes(memory_needed), gigabytes(disk_needed), count, gigabytes(memory), gigabytes(disk));
 }
 
-Status find_room(const Shape& shape, const std::vector<Member>& workers, store::Store& store) {
-  const Index count = std::ssize(workers);
-  const Bytes each = disk_per_worker(shape, count, store);
-  Bytes free = 0;
-  for (const Member& worker : workers) free += worker.disk_free;
-  if (free >= count * each) return {};
-  store.make_room(each + each / 8);
-  return error(Code::no_space,
-               "the workers' disks are short of space: the job needs {:.2f} GB and {:.2f} GB are free; the "
-               "upload starts when other jobs end or are deleted",
-               gigabytes(count * each), gigabytes(free));
+std::vector<Member> takers(const Directory& directory) {
+  std::vector<Member> workers = directory.workers();
+  std::erase_if(workers, [](const Member& worker) { return !worker.live || worker.draining; });
+  if (workers.empty()) throw Failure(error(Code::unavailable, "no worker is taking jobs"));
+  return workers;
 }
 
 std::vector<Index> deal_homes(const std::vector<Member>& workers) {

@@ -24,8 +24,8 @@ Status check_shape(const Shape& shape);
 // Fails with invalid if the workers could never hold the job, counting those that are down for now.
 Status check_capacity(const Shape& shape, const std::vector<Member>& workers, const store::Store& store);
 
-// Fails with no_space, and has caches evicted, if the job does not fit the disks as full as they are now.
-Status find_room(const Shape& shape, const std::vector<Member>& workers, store::Store& store);
+// The live workers that are not draining. Throws Failure if there is none.
+std::vector<Member> takers(const Directory& directory);
 
 // Part p belongs with workers[homes[p mod homes.size()]]. Each worker is there once, and neighbours are at
 // different sites as far as the sites' sizes allow, so that every site has rows near every pivot.

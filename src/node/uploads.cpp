@@ -8,9 +8,6 @@
 namespace farsolve::node {
 namespace {
 
-constexpr char kAwaitingRoom[] = "awaiting room";
-constexpr Bytes kRoomForParts = 32 * kMaxPartBytes;
-
 void refuse_if_spent(const pb::Job& job) {
   if (job.state() != pb::DELETED && (job.state() == pb::UPLOADING || !job.input_digest().empty())) return;
   throw Failure(error(Code::conflict,
@@ -52,7 +49,8 @@ Uploads::Uploads(Runtime& runtime, control::JobTable& table, control::Membership
       members_(members),
       store_(store),
       records_(records),
-      touch_interval_(std::min(60.0, settings.upload_expiry_s / 4)),
+      claims_(table, members, store, settings),
+      touch_interval_(std::min(claims_.lapse_after().count(), settings.upload_expiry_s) / 4),
       scope_(runtime) {}
 
 Result<UploadPlan> Uploads::create(const std::string& id, const Shape& shape, const std::string& matrix_of) {
@@ -61,17 +59,12 @@ Result<UploadPlan> Uploads::create(const std::string& id, const Shape& shape, co
     check_shape(shape).value();
     members_.quorum().check().value();
     const auto earlier = table_.peek(id);
-    UploadPlan plan{.job = open(id, shape, matrix_of), .resumed = earlier.ok(), .endpoints = endpoints()};
+    if (!earlier && earlier.error().code != Code::not_found) earlier.value();
+    UploadPlan plan{.job = open(id, shape, matrix_of), .resumed = earlier.ok(), .endpoints = takers(members_)};
     records_.secure(plan.job).value();
     refuse_if_spent(plan.job);
     if (plan.job.n() != shape.n) throw Failure(taken(id));
-    // An upload that has begun has used up room itself, so it waits only if a part does not fit.
-    const bool begun = earlier && earlier->n() == shape.n && earlier->progress().phase() != kAwaitingRoom;
-    if (plan.job.state() == pb::UPLOADING && matrix_of.empty() && !begun) {
-      const Status room = find_room(shape, plan.endpoints, store_);
-      explain_wait(plan.job, room ? "" : room.error().message, room ? "" : kAwaitingRoom);
-      room.value();
-    }
+    plan.job = claims_.obtain(plan.job);
     plan.homes = deal_homes(plan.endpoints);
     return plan;
   });
@@ -96,6 +89,9 @@ pb::Job Uploads::open(const std::string& id, const Shape& shape, const std::stri
   fresh.set_n(shape.n);
   fresh.set_rhs_count(shape.rhs_count);
   fresh.set_matrix_of(matrix_of);
+  fresh.mutable_claim()->set_state(pb::Claim::WAITING);
+  fresh.mutable_claim()->set_matrix_size(matrix_of.empty() ? shape.matrix_size() : 0);
+  fresh.mutable_claim()->set_rhs_size(shape.rhs_size());
   fresh.mutable_timing()->set_created_at_s(this_runtime().unix_time_s());
 
   const pb::Job holder = table_.create(fresh).value();
@@ -108,6 +104,10 @@ pb::Job Uploads::open(const std::string& id, const Shape& shape, const std::stri
     job.set_rhs_count(fresh.rhs_count());
     job.set_matrix_of(fresh.matrix_of());
     *job.mutable_matrix() = fresh.matrix();
+    pb::Claim& claim = *job.mutable_claim();
+    if (fresh.claim().matrix_size() > claim.matrix_size()) claim.set_state(pb::Claim::WAITING);
+    claim.set_matrix_size(fresh.claim().matrix_size());
+    claim.set_rhs_size(fresh.claim().rhs_size());
     return {};
   };
   return table_.update(id, reshape).value();
@@ -127,20 +127,13 @@ pb::StoredMatrix Uploads::matrix_to_share(const std::string& owner, const Shape&
   return job.matrix();
 }
 
-std::vector<Member> Uploads::endpoints() const {
-  std::vector<Member> workers = members_.workers();
-  std::erase_if(workers, [](const Member& worker) { return !worker.live || worker.draining; });
-  if (workers.empty()) throw Failure(error(Code::unavailable, "no worker is taking jobs"));
-  return workers;
-}
-
 Status Uploads::put_matrix_part(const Part& part, const std::string& home_site) {
   return capture([&] {
     check_shape(part.shape).value();
     const MatrixParts parts{part.shape.n};
     check_index(part, parts.count());
     check_part(part, parts.size(part.index), "A", parts.n, parts.first_row(part.index) * parts.n);
-    const std::vector<Member> workers = endpoints();
+    const std::vector<Member> workers = takers(members_);
     const Member& home = workers[deal_homes(workers)[part.index % workers.size()]];
     put_part(part, "matrix", home_site.empty() ? home.site : home_site, home.name);
   });
@@ -162,21 +155,18 @@ void Uploads::put_part(const Part& part, const std::string& kind, const std::str
   members_.quorum().check().value();
   // A hint will do to accept a part, since one too many harms nothing.
   auto job = table_.peek(part.job_id);
-  if (!job || job->state() != pb::UPLOADING) job = table_.get(part.job_id);
+  if (!job || job->state() != pb::UPLOADING || !control::holds_room(job->claim()))
+    job = table_.get(part.job_id);
   if (job->state() != pb::UPLOADING)
     throw Failure(error(Code::conflict, "job {} takes no more parts", part.job_id));
   touch_now_and_then(part.job_id);
+  job = claims_.obtain(job.value());
 
   const auto receipt = store_.put({bucket_name(kind, part.job_id), part.index, part.digest}, part.bytes,
                                   home_site, home_worker);
-  if (receipt) return explain_wait(job.value(), "");
-  if (receipt.error().code != Code::no_space) throw Failure({Code::unavailable, receipt.error().message});
-  probe("node.upload_waits_for_disk");
-  store_.make_room(kRoomForParts);
-  const std::string reason =
-      "the workers' disks are short of space; the upload goes on when jobs end or are deleted";
-  explain_wait(job.value(), reason);
-  throw Failure({Code::no_space, reason});
+  if (receipt) return claims_.resume(job.value());
+  if (receipt.error().code == Code::no_space) throw Failure(claims_.stall(job.value()));
+  throw Failure({Code::unavailable, receipt.error().message});
 }
 
 void Uploads::touch_now_and_then(const std::string& id) {
@@ -184,16 +174,6 @@ void Uploads::touch_now_and_then(const std::string& id) {
   if (!touched_.emplace(id, now()).second) return;
   scope_.spawn([this, id] {
     if (!table_.touch(id)) touched_.erase(id);
-  });
-}
-
-void Uploads::explain_wait(const pb::Job& job, const std::string& reason, const std::string& phase) {
-  if (job.reason() == reason) return;
-  std::ignore = table_.update(job.id(), [&](pb::Job& latest) -> Status {
-    if (latest.state() != pb::UPLOADING) return {};
-    latest.set_reason(reason);
-    latest.mutable_progress()->set_phase(phase);
-    return {};
   });
 }
 
@@ -220,6 +200,10 @@ Result<pb::Job> Uploads::commit(const Submission& submission) {
     pb::Job job = table_.get(id).value();
     if (job.state() == pb::UPLOADING && !submission.matrix_of.empty())
       job = open(id, submission.shape, submission.matrix_of);
+    if (job.state() == pb::UPLOADING) {
+      touch_now_and_then(id);
+      job = claims_.obtain(job);
+    }
     if (job.state() == pb::UPLOADING) job = acknowledge(job, submission);
     records_.secure(job).value();
     refuse_if_spent(job);
@@ -237,19 +221,20 @@ Result<pb::Job> Uploads::commit(const Submission& submission) {
 // Returns the job that holds the id now, which may be a rival's.
 pb::Job Uploads::acknowledge(const pb::Job& upload, const Submission& submission) {
   check_capacity(submission.shape, members_.workers(), store_).value();
-  touch_now_and_then(upload.id());
   const auto secured = secure_input(store_, members_, submission, upload.matrix());
   if (!secured) {
     // A rival's commit drops the parts that it does not name.
     const pb::Job latest = table_.get(upload.id()).value();
     if (latest.state() != pb::UPLOADING) return latest;
+    if (secured.error().code == Code::no_space) throw Failure(claims_.stall(latest));
   }
   const StoredInput& input = secured.value();
 
   const auto queue = [&](pb::Job& job) -> Status {
     if (job.state() != pb::UPLOADING) return {};
-    // If it expired or let go of the shared matrix in between, what was just checked may be gone.
+    // If it expired, lost its claim or let go of the shared matrix in between, what was checked may be gone.
     if (job.timing().created_at_s() != upload.timing().created_at_s() ||
+        !control::holds_room(job.claim()) || job.claim().grants() != upload.claim().grants() ||
         (!submission.matrix_of.empty() && job.matrix_of() != submission.matrix_of)) {
       return error(Code::unavailable, "the upload of job {} was begun again during the commit", job.id());
     }

@@ -8,6 +8,7 @@
 #include "control/job_table.hpp"
 #include "control/membership.hpp"
 #include "node/admission.hpp"
+#include "node/claims.hpp"
 #include "node/records.hpp"
 #include "store/store.hpp"
 
@@ -67,17 +68,16 @@ class Uploads {
  private:
   pb::Job open(const std::string& id, const Shape& shape, const std::string& matrix_of);
   pb::StoredMatrix matrix_to_share(const std::string& owner, const Shape& shape);
-  std::vector<Member> endpoints() const;
   void put_part(const Part& part, const std::string& kind, const std::string& home_site,
                 const std::string& home_worker);
   void touch_now_and_then(const std::string& id);
-  void explain_wait(const pb::Job& job, const std::string& reason, const std::string& phase = {});
   pb::Job acknowledge(const pb::Job& upload, const Submission& submission);
 
   control::JobTable& table_;
   control::Membership& members_;
   store::Store& store_;
   Records& records_;
+  Claims claims_;
   const Seconds touch_interval_;
   std::map<std::string, Instant> touched_;
   Scope scope_;

@@ -94,9 +94,13 @@ Status Shelf::write(const LoadedPiece& loaded) {
 }
 
 // Large blocks leave a reserve, so that the small ones that record a job's end still fit.
-bool Shelf::has_room_for(const Label& label) const {
+Bytes Shelf::room() const {
   const Disk::Space space = disk_.space();
-  return label.block_size <= kSmallBlock || space.free - label.size >= std::min(space.total / 64, kReserve);
+  return std::max<Bytes>(0, space.free - std::min(space.total / 64, kReserve));
+}
+
+bool Shelf::has_room_for(const Label& label) const {
+  return label.block_size <= kSmallBlock || label.size <= room();
 }
 
 void Shelf::run(const std::string& bucket, Appender& appender) {

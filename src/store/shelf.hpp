@@ -44,6 +44,7 @@ class Shelf {
   // Does nothing, and returns false, if the bucket is being written or is no longer at `version`.
   bool drop(const std::string& bucket, Portion portion, Index version);
 
+  Bytes room() const;  // for large blocks
   std::vector<std::string> buckets() const;
   std::optional<BucketState> state(const std::string& bucket) const;
   std::vector<Piece> pieces_of(const BlockId& id) const;

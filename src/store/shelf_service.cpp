@@ -24,6 +24,7 @@ ShelfService::ShelfService(Rpc& rpc, Shelf& shelf) : shelf_(shelf) {
       serve<pb::StorePing>(rpc, [](const pb::StorePing&) { return pb::StoreDone(); }),
       serve<pb::StoreLocate>(rpc, [this](const pb::StoreLocate& request) { return locate(request); }),
       serve<pb::StoreList>(rpc, [this](const pb::StoreList& request) { return list(request); }),
+      serve<pb::StoreAskRoom>(rpc, [this](const pb::StoreAskRoom& request) { return room(request); }),
       serve<pb::StoreSurvey>(rpc,
                              [this](const pb::StoreSurvey& request) {
                                if (request.pin()) shelf_.pin(request.bucket());
@@ -77,6 +78,15 @@ pb::StorePieces ShelfService::locate(const pb::StoreLocate& request) const {
   pb::StorePieces reply;
   for (const Piece& piece : shelf_.pieces_of(from_message(request.block()))) {
     *reply.add_pieces() = to_message(piece);
+  }
+  return reply;
+}
+
+pb::StoreRoom ShelfService::room(const pb::StoreAskRoom& request) const {
+  pb::StoreRoom reply;
+  reply.set_free(shelf_.room());
+  for (const std::string& bucket : request.buckets()) {
+    if (const auto state = shelf_.state(bucket)) reply.set_stored(reply.stored() + state->bytes);
   }
   return reply;
 }

@@ -16,6 +16,7 @@ class ShelfService {
   pb::StoreWritten write(const pb::StoreWrite& request, Buffer bytes);
   With<pb::StorePiece> read(const pb::StoreRead& request);
   pb::StorePieces locate(const pb::StoreLocate& request) const;
+  pb::StoreRoom room(const pb::StoreAskRoom& request) const;
   pb::StoreBuckets list(const pb::StoreList& request) const;
 
   Shelf& shelf_;

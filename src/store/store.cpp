@@ -183,6 +183,19 @@ void Store::make_room(Bytes free_per_worker) {
   parts_->peers.tell_everyone(request);
 }
 
+Room Store::room(const std::vector<std::string>& buckets) {
+  pb::StoreAskRoom request;
+  request.mutable_buckets()->Assign(buckets.begin(), buckets.end());
+  std::vector<Member> workers = parts_->peers.roster()->live();
+  std::erase_if(workers, [](const Member& worker) { return worker.draining; });
+  Room sum;
+  for (const auto& [name, room] : parts_->peers.ask<pb::StoreRoom>(workers, request, Peers::Wait::unless_silent)) {
+    sum.free += room.free();
+    sum.stored += room.stored();
+  }
+  return sum;
+}
+
 Result<std::vector<std::string>> Store::buckets(const std::string& prefix) {
   pb::StoreList request;
   request.set_prefix(prefix);

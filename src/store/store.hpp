@@ -54,6 +54,12 @@ struct Usage {
   Index pieces = 0;  // whole copies and fragments
 };
 
+// Sums over the workers that take new blocks.
+struct Room {
+  Bytes free = 0;
+  Bytes stored = 0;  // of the buckets that were asked about
+};
+
 // The state of the cluster's `keep` buckets, as repair last saw it.
 struct Protection {
   Index blocks = 0;
@@ -101,6 +107,8 @@ class Store {
   // Asks every worker to evict caches until this much of its disk is free. Holds for half a minute.
   void make_room(Bytes free_per_worker);
 
+  // Asks the workers, so both figures are fresh and agree. One that does not answer has no room.
+  Room room(const std::vector<std::string>& buckets);
   // The sorted names of the buckets that start with `prefix`, on any worker that answers.
   Result<std::vector<std::string>> buckets(const std::string& prefix);
   // The most that any one worker must store when `size` bytes are put in many blocks.

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "control/job_table.hpp"
+#include "core/config.hpp"
+#include "core/directory.hpp"
+#include "store/store.hpp"
+
+namespace farsolve::node {
+
+// Gives out disk space to uploads, whole and in the order of their arrival, so that they cannot each take
+// a share and then wait for the rest. Calls wait in a fiber, and throw Failure.
+//
+// An upload stores parts only while its claim is granted. Otherwise those that it has are a cache: so a
+// claim can be taken back, when it is idle or when the disks have shrunk, and no wait goes in a circle.
+class Claims {
+ public:
+  Claims(control::JobTable& table, const Directory& directory, store::Store& store, const Settings& settings);
+
+  // Of an upload that has not been touched, if another waits.
+  Seconds lapse_after() const { return lapse_after_; }
+
+  // Returns the job once its claim is granted, or it is past uploading. Until then fails with no_space,
+  // and shows the reason in the job.
+  pb::Job obtain(const pb::Job& job);
+  // The disks are full in spite of the grant. Stops the later uploads, and returns what to tell the client.
+  Error stall(const pb::Job& job);
+  void resume(const pb::Job& job);
+
+ private:
+  // One upload's view of the others.
+  struct Line {
+    std::vector<control::Upload> granted;
+    std::vector<control::Upload> waiting_ahead;
+    std::vector<pb::Claim> acknowledged;
+    bool stalled_ahead = false;
+  };
+
+  Line line_of(const std::string& id);
+  Status find_room(const pb::Job& job, const Line& line);
+  Bytes disk_needed(const pb::Claim& own, const Line& line) const;
+  bool needs_snapshots(const pb::Claim& claim) const;
+  void lapse_idle(const Line& line);
+  void take_back_after(const std::string& id, const std::string& reason);
+  void move(const std::string& id, pb::Claim::State from, pb::Claim::State to, const std::string& reason);
+  Bytes stored_size(Bytes size) const;
+
+  control::JobTable& table_;
+  const Directory& directory_;
+  store::Store& store_;
+  const Seconds max_lost_work_;
+  const Seconds lapse_after_;
+  std::map<control::Revision, Instant> first_seen_;  // of the uploads' latest touches
+};
+
+}  // namespace farsolve::node

@@ -1,0 +1,96 @@
+#include "tests/unit/node/cluster.hpp"
+
+namespace farsolve::node {
+namespace {
+
+// The disks hold one such system comfortably, and not two.
+constexpr Index kOrder = 640;
+constexpr Bytes kDiskSize = 3 * kMiB;
+constexpr Seconds kWellBeforeExpiry{400};
+
+class ShortDisks : public testing::TestWithParam<int> {
+ protected:
+  ShortDisks() { resize_disks(kDiskSize); }
+
+  void resize_disks(Bytes size) {
+    for (const std::string& name : kWorkers) cluster.world.node(name).drive().set_capacity(size);
+  }
+
+  Status create(const std::string& name, const System& system) {
+    return cluster.at(name, [&](Worker& worker) {
+      return capture([&] { worker.uploads().create(system.submission.job_id, system.submission.shape).value(); });
+    });
+  }
+
+  void put(const std::string& name, const System& system, std::size_t parts) {
+    for (const Part& part : std::span(system.parts).first(parts))
+      cluster.at(name, [&](Worker& worker) { return worker.uploads().put_matrix_part(part); }).value();
+  }
+
+  // As a client does: waits for room, and sends again what has been lost.
+  void submit(const std::string& name, const System& system) {
+    for (const Instant start = now(); now() - start < kWellBeforeExpiry; sleep_for(Seconds(2))) {
+      const Status sent = capture([&] { cluster.upload(name, system).value(), cluster.commit(name, system).value(); });
+      if (sent) return acknowledged.push_back(system.submission.job_id);
+      ASSERT_TRUE(sent.error().code == Code::no_space || sent.error().code == Code::corrupt) << sent.error().message;
+    }
+    FAIL() << system.submission.job_id << " is still waiting";
+  }
+
+  void submit_all() {
+    for_each_index(3, 3, [&](Index i) { submit(kWorkers[2 * i], systems[i]); }).value();
+    for (const System& system : systems) EXPECT_TRUE(cluster.result("a1", system.submission.job_id));
+  }
+
+  const std::vector<std::string> kWorkers{"a1", "a2", "b1", "b2", "c1", "c2", "d1", "d2"};
+  const std::vector<System> systems{{"first", kOrder, 1}, {"second", kOrder, 2}, {"third", kOrder, 3}};
+  std::vector<std::string> acknowledged;
+  Cluster cluster{std::uint64_t(GetParam())};
+};
+
+TEST_P(ShortDisks, UploadsThatDoNotFitTogetherGoInTheOrderOfTheirArrival) {
+  cluster.run([&] {
+    create("a1", systems[0]).value();
+    EXPECT_EQ(create("b1", systems[1]).error().code, Code::no_space);
+    EXPECT_EQ(create("c1", systems[2]).error().code, Code::no_space);
+    const auto status = [](Worker& worker) { return worker.jobs().status("third", Seconds(0)); };
+    EXPECT_NE(cluster.at("d1", status)->job.reason().find("short of space"), std::string::npos);
+    submit_all();
+    EXPECT_EQ(acknowledged, (std::vector<std::string>{"first", "second", "third"}));
+  });
+}
+
+TEST_P(ShortDisks, AnAbandonedUploadGivesUpItsRoomAndCanStillBeFinished) {
+  cluster.run([&] {
+    create("a1", systems[0]).value();
+    put("a1", systems[0], systems[0].parts.size() - 1);
+    EXPECT_EQ(create("b1", systems[1]).error().code, Code::no_space);  // and abandoned while it waits
+    submit("c1", systems[2]);
+    submit("a1", systems[0]);
+    EXPECT_TRUE(cluster.result("a1", "first"));
+  });
+}
+
+TEST_P(ShortDisks, AnIdleUploadKeepsItsPartsWhileNobodyWaits) {
+  cluster.run([&] {
+    cluster.upload("a1", systems[0]).value();
+    sleep_for(kWellBeforeExpiry);
+    EXPECT_TRUE(cluster.commit("a1", systems[0]));
+  });
+}
+
+TEST_P(ShortDisks, UploadsThatHaveBegunStillFinishWhenDisksShrinkAndAWorkerDies) {
+  resize_disks(10 * kDiskSize);
+  cluster.run([&] {
+    for (const System& system : systems) create("a1", system).value();
+    for (const System& system : systems) put("a1", system, system.parts.size() / 2);
+    resize_disks(kDiskSize);
+    cluster.world.node("d2").crash();
+    submit_all();
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ShortDisks, testing::Range(1, 3));
+
+}  // namespace
+}  // namespace farsolve::node
