@@ -1,6 +1,7 @@
 #include "store/shelf_service.hpp"
 
 #include "core/probe.hpp"
+#include "store/erasure.hpp"
 #include "store/survey.hpp"
 
 namespace farsolve::store {
@@ -15,10 +16,13 @@ Index shard_of(const std::string& bucket, Index shards) {
   return Index(checksum(bucket) % std::uint64_t(shards));
 }
 
-ShelfService::ShelfService(Rpc& rpc, Shelf& shelf) : shelf_(shelf) {
+ShelfService::ShelfService(Rpc& rpc, Shelf& shelf) : rpc_(rpc), shelf_(shelf) {
   services_ = {
       rpc.serve<pb::StoreWrite, pb::StoreWritten>([this](const pb::StoreWrite& request, Buffer bytes) {
         return With<pb::StoreWritten>{write(request, std::move(bytes))};
+      }),
+      rpc.serve<pb::StoreCut, pb::StoreDone>([this](const pb::StoreCut& request, Buffer) {
+        return With<pb::StoreDone>{{}, cut(request)};
       }),
       rpc.serve<pb::StoreRead, pb::StorePiece>([this](const auto& request, Buffer) { return read(request); }),
       serve<pb::StorePing>(rpc, [](const pb::StorePing&) { return pb::StoreDone(); }),
@@ -45,6 +49,12 @@ pb::StoreWritten ShelfService::write(const pb::StoreWrite& request, Buffer bytes
     reply.set_busy(true);
     return reply;
   }
+  if (!request.neighbour().empty()) {
+    const auto stretch = from_neighbour(request);
+    reply.set_needs_bytes(!stretch);
+    if (!stretch) return reply;
+    bytes = stretch.value();
+  }
   const Bytes size = bytes.size();
   waiting_for_disk_ += size;
   const std::shared_ptr<void> on_exit(nullptr, [this, size](void*) { waiting_for_disk_ -= size; });
@@ -55,8 +65,36 @@ pb::StoreWritten ShelfService::write(const pb::StoreWrite& request, Buffer bytes
     throw Failure(
         error(Code::unavailable, "a piece of {} was damaged on its way", describe(loaded.piece.block)));
   }
+  std::shared_ptr<void> on_offer;
+  if (loaded.piece.shape.whole()) {
+    const auto entry = arriving_.emplace(loaded.piece.block, loaded.bytes);
+    on_offer = {nullptr, [this, entry](void*) { arriving_.erase(entry); }};
+    arrived_.notify();
+  }
   shelf_.write(loaded).value();
   return reply;
+}
+
+Result<Buffer> ShelfService::from_neighbour(const pb::StoreWrite& request) {
+  pb::StoreCut wanted;
+  *wanted.mutable_piece() = request.piece();
+  wanted.set_patience_s(request.neighbour_patience_s());
+  const auto reply = rpc_.call<pb::StoreDone>(request.neighbour(), wanted, Seconds(wanted.patience_s()));
+  if (!reply) return reply.error();
+  return reply->payload;
+}
+
+// The receiver checks it against the checksum that the block's sender made.
+Buffer ShelfService::cut(const pb::StoreCut& request) {
+  const Piece piece = from_message(request.piece());
+  arrived_.wait_for(Seconds(request.patience_s()), [&] {
+    return arriving_.contains(piece.block) || !shelf_.pieces_of(piece.block).empty();
+  });
+  const auto found = arriving_.find(piece.block);
+  const Buffer block = found != arriving_.end() ? found->second : shelf_.read(piece.block, {})->bytes;
+  Buffer bytes;
+  offload(Lane::io, [&] { bytes = encode(block, piece.shape.needed, {piece.shape.number}).front(); });
+  return bytes;
 }
 
 With<pb::StorePiece> ShelfService::read(const pb::StoreRead& request) {

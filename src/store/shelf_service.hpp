@@ -14,12 +14,17 @@ class ShelfService {
 
  private:
   pb::StoreWritten write(const pb::StoreWrite& request, Buffer bytes);
+  Result<Buffer> from_neighbour(const pb::StoreWrite& request);
+  Buffer cut(const pb::StoreCut& request);
   With<pb::StorePiece> read(const pb::StoreRead& request);
   pb::StorePieces locate(const pb::StoreLocate& request) const;
   pb::StoreRoom room(const pb::StoreAskRoom& request) const;
   pb::StoreBuckets list(const pb::StoreList& request) const;
 
+  Rpc& rpc_;
   Shelf& shelf_;
+  std::multimap<BlockId, Buffer> arriving_;  // whole copies, until they are on the disk
+  Signal arrived_;
   Bytes waiting_for_disk_ = 0;
   Semaphore reads_{4};
   // Every worker asks for a blob at the same moment, and their replies queue up here. They share its bytes.

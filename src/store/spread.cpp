@@ -18,6 +18,7 @@ constexpr Seconds kWritePatience{60};
 constexpr Seconds kLongestSpread{120};
 constexpr Seconds kRetryAfter{1};
 constexpr Seconds kRecodeAfter{0.9};
+constexpr Bytes kWorthADetour = 16 * kKiB;
 
 // One block's way out. It plans again whenever a worker drops out, building on what has arrived.
 class Delivery {
@@ -52,6 +53,7 @@ class Delivery {
     Member worker;
     LoadedPiece loaded;
     Instant start;
+    Address neighbour;  // from which the worker gets the bytes, if not from here
     bool late = false;
   };
   struct Refusal {
@@ -123,7 +125,8 @@ class Delivery {
     for (const Assignment& assignment : assignments) {
       const Bytes bytes = assignment.shape.whole() ? size : fragment_size(size, assignment.shape.needed);
       sent_ += bytes;
-      if (assignment.worker->site != peers_.self().site) wan_bytes_ += bytes;
+      if (assignment.worker->site != peers_.self().site && neighbour_of(assignment, assignments).empty())
+        wan_bytes_ += bytes;
     }
     for (const Assignment& assignment : assignments) {
       if (!assignment.shape.whole()) {
@@ -137,7 +140,20 @@ class Delivery {
     if (fragments.empty()) return;
     needed_ = fragments.front().shape.needed;
     offload(Lane::io, [&] { pieces = make_fragments(fragments); });
-    for (std::size_t i = 0; i < pieces.size(); ++i) start(*fragments[i].worker, std::move(pieces[i]));
+    for (std::size_t i = 0; i < pieces.size(); ++i)
+      start(*fragments[i].worker, std::move(pieces[i]), neighbour_of(fragments[i], assignments));
+  }
+
+  // The first `needed` fragments are plain stretches of the block. Those for a site that gets a whole copy
+  // are cut from that, and so cross between the sites once.
+  Address neighbour_of(const Assignment& fragment, const std::vector<Assignment>& assignments) const {
+    const auto [needed, number] = fragment.shape;
+    if (number >= needed || fragment.worker->site == peers_.self().site) return {};
+    if (fragment_size(block_.bytes.size(), needed) < kWorthADetour) return {};
+    const auto copy = std::ranges::find_if(assignments, [&](const Assignment& other) {
+      return other.shape.whole() && other.worker->site == fragment.worker->site;
+    });
+    return copy == assignments.end() ? Address() : copy->worker->address;
   }
 
   std::vector<LoadedPiece> make_fragments(const std::vector<Assignment>& assignments) const {
@@ -152,8 +168,8 @@ class Delivery {
     return pieces;
   }
 
-  void start(const Member& worker, LoadedPiece loaded) {
-    const auto transfer = transfers_.insert(transfers_.end(), {worker, std::move(loaded), now()});
+  void start(const Member& worker, LoadedPiece loaded, const Address& neighbour = {}) {
+    const auto transfer = transfers_.insert(transfers_.end(), {worker, std::move(loaded), now(), neighbour});
     scope_.spawn([this, transfer] {
       const Piece& piece = transfer->loaded.piece;
       if (const Status written = write(*transfer)) {
@@ -168,13 +184,22 @@ class Delivery {
     });
   }
 
-  Status write(const Transfer& transfer) {
+  Status write(Transfer& transfer) {
     pb::StoreWrite request;
     *request.mutable_piece() = to_message(transfer.loaded.piece);
+    request.set_neighbour(transfer.neighbour);
+    request.set_neighbour_patience_s(peers_.slow_after().count() / 2);
     for (Seconds pause = kGlance; pause < kWritePatience; pause *= 1.5) {
-      const auto reply =
-          peers_.call<pb::StoreWritten>(transfer.worker, request, kWritePatience, transfer.loaded.bytes);
+      const Buffer bytes = request.neighbour().empty() ? transfer.loaded.bytes : Buffer();
+      const auto reply = peers_.call<pb::StoreWritten>(transfer.worker, request, kWritePatience, bytes);
       if (!reply) return reply.error();
+      if (reply->message.needs_bytes()) {
+        probe("store.neighbour_did_not_deliver");
+        request.clear_neighbour();
+        wan_bytes_ += transfer.loaded.bytes.size();
+        transfer.start = now();  // the delay was not this worker's
+        continue;
+      }
       if (!reply->message.busy()) return {};
       sleep_for(pause);
     }

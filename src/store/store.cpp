@@ -189,7 +189,8 @@ Room Store::room(const std::vector<std::string>& buckets) {
   std::vector<Member> workers = parts_->peers.roster()->live();
   std::erase_if(workers, [](const Member& worker) { return worker.draining; });
   Room sum;
-  for (const auto& [name, room] : parts_->peers.ask<pb::StoreRoom>(workers, request, Peers::Wait::unless_silent)) {
+  for (const auto& [name, room] :
+       parts_->peers.ask<pb::StoreRoom>(workers, request, Peers::Wait::unless_silent)) {
     sum.free += room.free();
     sum.stored += room.stored();
   }

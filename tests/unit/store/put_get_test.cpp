@@ -157,10 +157,25 @@ TEST(Put, CostsWhatAdmissionExpects) {
     for (Index i = 0; i < kBlocks; ++i) {
       cluster.put(cluster.names()[i % 4 * 4], cluster.block("matrix", i, kSize)).value();
     }
-    EXPECT_LT(double(cluster.world.links().wan_bytes()), 2.4 * kBlocks * kSize);
+    EXPECT_LT(double(cluster.world.links().wan_bytes()), 2.25 * kBlocks * kSize);
     const Bytes expected = cluster.store("w0000")->bytes_per_worker(kBlocks * kSize);
     EXPECT_NEAR(double(cluster.bytes_on_disks()) / 16, double(expected), 0.05 * double(expected));
   });
+}
+
+TEST(Put, SendsAFragmentItselfWhenTheCopyToCutItFromDoesNotArrive) {
+  const Probe sent_itself("store.neighbour_did_not_deliver");
+  for_seeds(3, [](Cluster& cluster) {
+    cluster.world.node("w0009").pause();
+    std::vector<Block> blocks;
+    for (Index i = 0; i < 32; ++i) blocks.push_back(cluster.block("matrix", i, 256 * kKiB));
+    for_each_index(32, 32, [&](Index i) {
+      EXPECT_GE(cluster.put("w0000", blocks[i])->tolerance, 7);
+    }).value();
+    cluster.destroy(cluster.some(7, {"w0009"}));
+    EXPECT_TRUE(cluster.can_read(blocks));
+  });
+  EXPECT_GT(sent_itself.count(), 0);
 }
 
 TEST(Put, AvoidsAFullDiskAndSaysSoWhenMostAreFull) {
