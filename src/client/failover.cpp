@@ -13,9 +13,10 @@ namespace {
 // Together they outlast a pause of 2 s.
 constexpr Seconds kSilenceBeforeHealthCheck{1};
 constexpr Seconds kHealthPatience{1.5};
-// Long enough for the voters to elect a leader; longer when that would cut short what has begun.
+// A worker counts an outage from its first unanswered heartbeat if most voters are out of reach. Otherwise
+// it starts 4.5 s later, so this outlasts an election. Longer when it would cut short what has begun.
 constexpr Seconds kOutagePatience{6};
-constexpr Seconds kOutagePatienceUnderWay{15};
+constexpr Seconds kOutagePatienceUnderWay{20};
 // For a request that keeps failing although there is a quorum.
 constexpr Seconds kRetryPatience{45};
 // For a worker that is healthy and still does not answer.
@@ -68,7 +69,7 @@ Result<Json> Failover::call(const Request& request, const Endpoint& preferred) {
     }
     if (now() - *failing_since > kRetryPatience) return answer;
     // Trying the workers that answered before, one by one, is slow when many of them are cut off.
-    if (failures > 0) look_again();
+    if (failures > 0 || now() - started > kSilenceBeforeHealthCheck) look_again();
     std::this_thread::sleep_for(Seconds(0.05) * std::min<Index>(failures, 10));
   }
 }
@@ -105,6 +106,7 @@ Failover::Choice Failover::survey() {
     candidates.resize(std::min(candidates.size(), kSurveySize));
   }
 
+  const Instant started = now();
   std::mutex mutex;
   std::condition_variable changed;
   Choice best{nullptr, Seconds(0)};
@@ -113,7 +115,8 @@ Failover::Choice Failover::survey() {
     const auto health = health_of(worker->endpoint.address, stop);
     const std::lock_guard lock(mutex);
     if (health && best.outage) {
-      const Seconds outage(health->value("without_quorum_s", 0.0));
+      // As of the survey's start, so that early and late answers compare.
+      const Seconds outage = Seconds(health->value("without_quorum_s", 0.0)) - (now() - started);
       if (!best.worker || outage < *best.outage) best = {worker, outage};
       if (health->value("quorum", false)) best = {worker};
     }
@@ -130,6 +133,7 @@ Failover::Choice Failover::survey() {
     changed.wait_for(lock, kSurveyStagger, settled);
   }
   changed.wait(lock, settled);
+  if (best.worker && best.outage) *best.outage += now() - started;
   outages_seen_ += best.outage.has_value();
   return best;
 }

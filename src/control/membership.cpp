@@ -21,6 +21,8 @@ constexpr Index kJudgesPerSite = 2;
 constexpr Index kFailuresThatEndDuty = 2;
 constexpr Seconds kPatienceToLeave{1};
 constexpr Seconds kTimeAside{10};
+// One that took longer was held up by a pause of this worker, which says nothing of the voters.
+constexpr Seconds kLongestBeat{5};
 
 Entry entry_at(const std::string& key, const std::vector<Entry>& entries) {
   const auto found = std::ranges::find(entries, key, &Entry::key);
@@ -73,6 +75,9 @@ class Membership::State {
       if (voter.live) live_sites.insert(voter.site);
     }
     quorum.live_sites = std::ssize(live_sites);
+    if (failures_ > 0 &&
+        2 * std::ranges::count(quorum.voters, true, &VoterStatus::live) <= std::ssize(quorum.voters))
+      quorum.cut_off_since = unanswered_since_;
     return quorum;
   }
 
@@ -113,8 +118,11 @@ class Membership::State {
   void beat_for_ever() {
     for (;;) {
       const Instant began = now();
+      beat_began_ = began;
       const Status outcome = capture([&] { beat(); });
+      beat_began_.reset();
       if (!outcome && failures_ == 0) {
+        unanswered_since_ = std::max<Instant>(began, now() - kLongestBeat);
         probe("control.quorum_lost");
         spdlog::warn("{}: {}", self.name, outcome.error().message);
       }
@@ -217,9 +225,13 @@ class Membership::State {
 
   void watch_voters() {
     for (;;) {
-      changed.wait([&] { return failures_ > 0 || role_.mine(); });
+      // Looking as soon as a beat is overdue tells, by the time it fails, whether this is an election.
+      const auto in_doubt = [&] {
+        return failures_ > 0 || (beat_began_ && now() - *beat_began_ > 2 * pace.beat);
+      };
+      if (!changed.wait_for(pace.beat, [&] { return in_doubt() || role_.mine(); })) continue;
       const Instant began = now();
-      if (failures_ > 0) {
+      if (in_doubt()) {
         voters_.probe_alone();
       } else {
         (void)capture([&] { voters_.probe_and_publish(); });  // the heartbeat reports a failure
@@ -236,7 +248,9 @@ class Membership::State {
   std::string etcd_id_;
   Revision last_beat_ = 0;
   Instant beaten_at_;
-  Index failures_ = 0;  // of heartbeats, in a row
+  Index failures_ = 0;                 // of heartbeats, in a row
+  std::optional<Instant> beat_began_;  // while one is under way
+  Instant unanswered_since_;           // the start of the first that failed
   bool recovering_ = false;
   Scope scope_;
 };

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -27,6 +28,9 @@ struct Quorum {
   Index needed_sites = 0;   // a majority of the configured ones
   std::string coordinator;  // empty if there is none
   bool recovering = false;  // etcd was rebuilt, and waits for `farsolve recover`
+
+  // If etcd does not answer and most voters are out of reach, which no election explains: since when.
+  std::optional<Instant> cut_off_since = {};
 
   bool held() const { return etcd_answers && live_sites >= needed_sites; }
   // Whether jobs may be submitted and run; if not, unavailable and why.

@@ -113,10 +113,11 @@ Json Api::read_document(const HttpRequest& request) {
 HttpReply Api::health(const HttpRequest&) {
   const control::Quorum quorum = worker_.members().quorum();
   const Member& self = worker_.members().self();
+  const Instant lost_at = std::min(quorum_seen_, quorum.cut_off_since.value_or(quorum_seen_));
   return reply_with({{"name", self.name},
                      {"site", self.site},
                      {"quorum", quorum.check().ok()},
-                     {"without_quorum_s", quorum.held() ? 0 : (now() - quorum_seen_).count()}});
+                     {"without_quorum_s", quorum.held() ? 0 : (now() - lost_at).count()}});
 }
 
 HttpReply Api::cluster(const HttpRequest&) { return reply_with(cluster_document(worker_)); }
@@ -152,9 +153,18 @@ HttpReply Api::list(const HttpRequest&) {
 
 HttpReply Api::create(const HttpRequest& request) {
   const Json document = read_document(request);
-  const auto plan =
-      worker_.uploads().create(job_id(request), parse_shape(document), document.value("matrix_of", ""));
-  return reply_with(plan_document(plan.value()));
+  UploadPlan plan;
+  const auto create = [&] {
+    plan = worker_.uploads()
+               .create(job_id(request), parse_shape(document), document.value("matrix_of", ""))
+               .value();
+  };
+  // A call to the voters that began just before this worker gave them up would wait its full time again.
+  const auto fail_without_quorum = [&] {
+    for (;;) sleep_for(Seconds(0.1)), worker_.members().quorum().check().value();
+  };
+  race({create, fail_without_quorum}).value();
+  return reply_with(plan_document(plan));
 }
 
 HttpReply Api::stored_parts(const HttpRequest& request) {

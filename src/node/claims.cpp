@@ -96,7 +96,8 @@ Status Claims::find_room(const pb::Job& job, const Line& line) {
   });
   const Bytes lacking = disk_needed(job.claim(), counted) - room.stored;
   if (lacking <= room.free) return {};
-  if (counted.waiting_ahead.empty()) store_.make_room((lacking + lacking / 8) / std::ssize(takers(directory_)));
+  if (counted.waiting_ahead.empty())
+    store_.make_room((lacking + lacking / 8) / std::ssize(takers(directory_)));
   return wait(counted);
 }
 
@@ -180,6 +181,8 @@ void Claims::move(const std::string& id, pb::Claim::State from, pb::Claim::State
   });
 }
 
-Bytes Claims::stored_size(Bytes size) const { return store_.bytes_per_worker(size) * std::ssize(takers(directory_)); }
+Bytes Claims::stored_size(Bytes size) const {
+  return store_.bytes_per_worker(size) * std::ssize(takers(directory_));
+}
 
 }  // namespace farsolve::node

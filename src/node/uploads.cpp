@@ -60,7 +60,8 @@ Result<UploadPlan> Uploads::create(const std::string& id, const Shape& shape, co
     members_.quorum().check().value();
     const auto earlier = table_.peek(id);
     if (!earlier && earlier.error().code != Code::not_found) earlier.value();
-    UploadPlan plan{.job = open(id, shape, matrix_of), .resumed = earlier.ok(), .endpoints = takers(members_)};
+    UploadPlan plan{
+        .job = open(id, shape, matrix_of), .resumed = earlier.ok(), .endpoints = takers(members_)};
     records_.secure(plan.job).value();
     refuse_if_spent(plan.job);
     if (plan.job.n() != shape.n) throw Failure(taken(id));
@@ -233,8 +234,8 @@ pb::Job Uploads::acknowledge(const pb::Job& upload, const Submission& submission
   const auto queue = [&](pb::Job& job) -> Status {
     if (job.state() != pb::UPLOADING) return {};
     // If it expired, lost its claim or let go of the shared matrix in between, what was checked may be gone.
-    if (job.timing().created_at_s() != upload.timing().created_at_s() ||
-        !control::holds_room(job.claim()) || job.claim().grants() != upload.claim().grants() ||
+    if (job.timing().created_at_s() != upload.timing().created_at_s() || !control::holds_room(job.claim()) ||
+        job.claim().grants() != upload.claim().grants() ||
         (!submission.matrix_of.empty() && job.matrix_of() != submission.matrix_of)) {
       return error(Code::unavailable, "the upload of job {} was begun again during the commit", job.id());
     }

@@ -18,7 +18,8 @@ class ShortDisks : public testing::TestWithParam<int> {
 
   Status create(const std::string& name, const System& system) {
     return cluster.at(name, [&](Worker& worker) {
-      return capture([&] { worker.uploads().create(system.submission.job_id, system.submission.shape).value(); });
+      return capture(
+          [&] { worker.uploads().create(system.submission.job_id, system.submission.shape).value(); });
     });
   }
 
@@ -30,9 +31,11 @@ class ShortDisks : public testing::TestWithParam<int> {
   // As a client does: waits for room, and sends again what has been lost.
   void submit(const std::string& name, const System& system) {
     for (const Instant start = now(); now() - start < kWellBeforeExpiry; sleep_for(Seconds(2))) {
-      const Status sent = capture([&] { cluster.upload(name, system).value(), cluster.commit(name, system).value(); });
+      const Status sent =
+          capture([&] { cluster.upload(name, system).value(), cluster.commit(name, system).value(); });
       if (sent) return acknowledged.push_back(system.submission.job_id);
-      ASSERT_TRUE(sent.error().code == Code::no_space || sent.error().code == Code::corrupt) << sent.error().message;
+      ASSERT_TRUE(sent.error().code == Code::no_space || sent.error().code == Code::corrupt)
+          << sent.error().message;
     }
     FAIL() << system.submission.job_id << " is still waiting";
   }

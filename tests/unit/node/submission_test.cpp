@@ -112,6 +112,22 @@ TEST_P(Submissions, AWorkerWithoutAQuorumRefusesThem) {
   });
 }
 
+TEST_P(Submissions, AWorkerTellsASplitFromAnElection) {
+  cluster.run([&] {
+    const auto quorum = [&] {
+      return cluster.once_at("a1", [](Worker& w) -> Result<control::Quorum> { return w.members().quorum(); })
+          .value();
+    };
+    cluster.etcd.leader().crash();
+    EXPECT_FALSE(world::eventually([&] { return quorum().cut_off_since.has_value(); }, Seconds(20)));
+    cluster.world.partition({"a", "b"});
+    const Instant split_at = now();
+    ASSERT_TRUE(world::eventually([&] { return !quorum().held(); }));
+    ASSERT_TRUE(quorum().cut_off_since);
+    EXPECT_LT(now() - split_at, Seconds(6));
+  });
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, Submissions, testing::Range(1, 11));
 
 TEST(Homes, GoRoundTheSitesInProportionToTheirWorkers) {
