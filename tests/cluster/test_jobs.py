@@ -1,8 +1,10 @@
 """A job's life through the command line: shapes, formats, the queue, and what an id means."""
 
+import contextlib
 import hashlib
 import os
 import pty
+import re
 import subprocess
 import uuid
 from collections.abc import Callable
@@ -206,7 +208,16 @@ def test_an_evicted_matrix_is_refused_with_advice(new_cluster: NewCluster, examp
                                capture_output=True, text=True)
         return int(usage.stdout.split()[-2]) < system.a.stat().st_size / 2
 
-    wait_until(too_little_is_left, "the eviction", every_s=0.5)
+    def no_piece_is_left() -> bool:
+        # A segment's header names its bucket. Job records name it too, further on, and stay.
+        header = rb"(?s).{20}matrix\." + owner.encode().hex().encode()
+        for segment in cluster.folder.glob("data/worker*/store/*.segment"):
+            with contextlib.suppress(FileNotFoundError):
+                if re.match(header, segment.read_bytes()):
+                    return False
+        return True
+
+    wait_until(lambda: too_little_is_left() and no_piece_is_left(), "the eviction", every_s=0.5)
     reply = cluster.run("submit", system.b, matrix_of=owner)
     assert reply.code == 5 and "evicted" in reply.stderr
 

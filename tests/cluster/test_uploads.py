@@ -85,11 +85,13 @@ def test_a_job_too_large_is_refused_before_the_upload(cluster: Cluster, scratch:
     assert cluster.run("status", job_id).code == 5
 
 
-def test_an_upload_waits_for_disk_space_with_a_reason(new_cluster: NewCluster, example: Example) -> None:
+@pytest.mark.parametrize("hog_n", [4000, 4200], ids=["no room to solve it", "no room to store it"])
+def test_an_upload_waits_for_disk_space_with_a_reason(new_cluster: NewCluster, example: Example,
+                                                      hog_n: int) -> None:
     cluster = new_cluster(workers=4, settings={"disk_mb": 256})
     hogs = ["hog1", "hog2", "hog3"]
     for hog in hogs:
-        cluster.ask("upload", example="random", n=4200, id=hog)  # leaves less than two copies of the next
+        cluster.ask("upload", example="random", n=hog_n, id=hog)
     system = example("random", 4000)
     client = cluster.start("solve", system.a, system.b, "-o", system.x, id="late")
     assert cluster.watch("late", lambda job: "short of space" in job["reason"])["state"] == "uploading"
