@@ -1,9 +1,15 @@
 // Times calls and messages between two real nodes. `loopback` gives the cost of a byte and of a message.
-// `bursts` and `cuts` run across emulated sites, and need root.
+// `bursts`, `uneven` and `cuts` run across emulated sites, and need root.
 #include <google/protobuf/wrappers.pb.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <sys/prctl.h>
 
+#include <csignal>
 #include <ctime>
+#include <random>
 
+#include "bench/net/rivals.hpp"
 #include "core/rpc.hpp"
 #include "lab/network_namespace.hpp"
 #include "lab/slot.hpp"
@@ -15,12 +21,27 @@ namespace {
 
 using Ping = google::protobuf::Int64Value;
 
+std::unique_ptr<Network> listen(std::string_view transport, EventLoop& loop, const Address& address) {
+  if (transport == "tls") return rivals::listen_tls(loop, address);
+  if (transport.starts_with("grpc")) return rivals::listen_grpc(loop, address, transport == "grpc-tls");
+  return net::listen_tcp(loop, address).value();
+}
+
+// gRPC has no public way to set socket options, so its connections get ours from behind.
+void tune_every_connection() {
+  for (int socket = 3; socket < 256; ++socket) {
+    const int buffer = 32 * kMiB;
+    if (setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, "bbr", 4) == 0)
+      setsockopt(socket, SOL_SOCKET, SO_SNDBUFFORCE, &buffer, sizeof buffer);
+  }
+}
+
 // Answers each call with the number of one-way messages that it has heard.
 class Peer {
  public:
-  explicit Peer(const std::string& host) {
+  Peer(std::string_view transport, const Address& address) {
     block_on(loop_, [&] {
-      network_ = net::listen_tcp(loop_, host + ":0").value();
+      network_ = listen(transport, loop_, address);
       rpc_.emplace(loop_, *network_);
       registrations_ = {rpc_->serve<Ping, Ping>([this](const Ping&, Buffer) { return With<Ping>{heard_}; }),
                         rpc_->listen<Ping>([this](const Address&, const Ping&, Buffer) {
@@ -38,7 +59,10 @@ class Peer {
 
   void run(const std::function<void()>& body) { block_on(loop_, body); }
   Result<With<Ping>> call(const Peer& to, Buffer payload = {}, Seconds patience = Seconds(60)) {
-    return rpc_->call<Ping>(to.network_->address(), Ping(), patience, std::move(payload));
+    return call(to.network_->address(), std::move(payload), patience);
+  }
+  Result<With<Ping>> call(const Address& to, Buffer payload = {}, Seconds patience = Seconds(60)) {
+    return rpc_->call<Ping>(to, Ping(), patience, std::move(payload));
   }
   void tell(const Peer& to) { rpc_->tell(to.network_->address(), Ping(), {}, Priority::urgent); }
 
@@ -67,25 +91,27 @@ void report_cost(std::string_view what, double units, std::string_view unit,
              cpu_s / units, unit);
 }
 
-void on_loopback() {
-  Peer a("127.0.0.1"), b("127.0.0.1");
+void on_loopback(std::string_view transport) {
+  Peer a(transport, "127.0.0.1:0"), b(transport, "127.0.0.1:0");
   a.run([&] {
-    for (const Bytes size : {128 * kKiB, kMiB, 8 * kMiB, 32 * kMiB}) {
+    a.call(b, touched(kMiB)).value();
+    tune_every_connection();
+    for (const Bytes size : {128 * kKiB, kMiB, 16 * kMiB}) {
       const Buffer payload = touched(size);
-      report_cost(fmt::format("payloads of {} KiB", size / kKiB), 4e-9 * kGiB, "GB", [&] {
-        for_each_index(4 * kGiB / size, 4, [&](Index) { a.call(b, payload).value(); }).value();
+      report_cost(fmt::format("payloads of {} KiB", size / kKiB), 2e-9 * kGiB, "GB", [&] {
+        for_each_index(2 * kGiB / size, 4, [&](Index) { a.call(b, payload).value(); }).value();
       });
     }
-    report_cost("one-way messages", 2, "million", [&] {
-      for (Index batch = 0; batch < 2000; ++batch) {
+    report_cost("one-way messages", 0.5, "million", [&] {
+      for (Index batch = 0; batch < 500; ++batch) {
         for (Index i = 0; i < 1000; ++i) a.tell(b);
         a.call(b).value();
       }
     });
-    require(a.call(b)->message.value() == 2'000'000, "every message arrived");
+    require(a.call(b)->message.value() == 500'000, "every message arrived");
     for (const Index width : {1, 64}) {
-      report_cost(fmt::format("calls, {} at a time", width), 0.05, "million",
-                  [&] { for_each_index(50'000, width, [&](Index) { a.call(b).value(); }).value(); });
+      report_cost(fmt::format("calls, {} at a time", width), 0.01, "million",
+                  [&] { for_each_index(10'000, width, [&](Index) { a.call(b).value(); }).value(); });
     }
   });
 }
@@ -120,12 +146,60 @@ void time_healing(Peer& a, Peer& b, lab::Wan& wan) {
   }
 }
 
+// Like a factorisation's steps: 40 messages at once, of 1 KiB to 8 MiB, with an urgent call among them.
+void time_uneven_bursts(Peer& a, const Address& b) {
+  constexpr Index kBursts = 15, kMessages = 40;
+  const Buffer bytes = touched(8 * kMiB);
+  for_each_index(16, 4, [&](Index) { a.call(b, bytes).value(); }).value();
+  tune_every_connection();
+  for_each_index(16, 4, [&](Index) { a.call(b, bytes).value(); }).value();
+
+  std::mt19937 random(1);
+  std::vector<double> whole, urgent;
+  Bytes total = 0;
+  const std::clock_t before = std::clock();
+  for (Index burst = 0; burst < kBursts; ++burst) {
+    sleep_for(Seconds(0.3));
+    const auto send = [&](Index i) {
+      if (i == kMessages) return urgent.push_back(seconds_of([&] { a.call(b).value(); }));
+      const Bytes size = kKiB << random() % 14;
+      total += size;
+      a.call(b, bytes.slice(0, size)).value();
+    };
+    whole.push_back(seconds_of([&] { for_each_index(kMessages + 1, kMessages + 1, send).value(); }));
+  }
+  std::ranges::sort(whole), std::ranges::sort(urgent);
+  fmt::print(
+      "  bursts of {:.0f} MB: median {:.0f} ms, worst {:.0f}; urgent call {:.0f} ms; sender {:.2f} CPU-s per "
+      "GB\n",
+      1e-6 * total / kBursts, 1e3 * whole[kBursts / 2], 1e3 * whole.back(), 1e3 * urgent[kBursts / 2],
+      double(std::clock() - before) / CLOCKS_PER_SEC / (1e-9 * total));
+}
+
+// Each end is a process, since a transport's own threads must be at its site too.
+void between_processes(std::string_view transport, double round_trip_ms) {
+  const lab::Slot slot(std::filesystem::current_path() / "transport");
+  const lab::Wan wan(slot.number(), 2, {round_trip_ms, round_trip_ms});
+  const auto address_at = [](int site) { return lab::Wan::host_for_nodes(site) + ":7000"; };
+  rivals::identity();
+  const int site = fork() == 0 ? 1 : 0;
+  if (site == 1) prctl(PR_SET_PDEATHSIG, SIGKILL);
+  const lab::Visit visit(wan.network_namespace(site));
+  Peer peer(transport, address_at(site));
+  while (site == 1) pause();
+  fmt::print("{} ms, {} Mbit/s\n", round_trip_ms, wan.shape().mbit);
+  peer.run([&] {
+    sleep_for(Seconds(1));
+    time_uneven_bursts(peer, address_at(1));
+  });
+}
+
 void across_sites(double round_trip_ms, bool with_cuts) {
   const lab::Slot slot(std::filesystem::current_path() / "transport");
   lab::Wan wan(slot.number(), 2, {round_trip_ms, round_trip_ms});
   const auto peer_at = [&](int site) {
     const lab::Visit visit(wan.network_namespace(site));
-    return std::make_unique<Peer>(lab::Wan::host_for_nodes(site));
+    return std::make_unique<Peer>("tcp", lab::Wan::host_for_nodes(site) + ":0");
   };
   const auto a = peer_at(0), b = peer_at(1);
   fmt::print("{} ms, {} Mbit/s\n", round_trip_ms, wan.shape().mbit);
@@ -136,15 +210,19 @@ void across_sites(double round_trip_ms, bool with_cuts) {
 }  // namespace farsolve
 
 int main(int count, char** arguments) {
-  const std::string_view mode = count == 2 ? arguments[1] : "";
+  const std::string_view mode = count >= 2 ? arguments[1] : "";
+  const std::string_view transport = count >= 3 ? arguments[2] : "tcp";
   if (mode == "loopback") {
-    farsolve::on_loopback();
+    farsolve::on_loopback(transport);
+  } else if (mode == "uneven") {
+    farsolve::between_processes(transport, count >= 4 ? std::stod(arguments[3]) : 25);
   } else if (mode == "bursts") {
     for (const double round_trip_ms : {25, 125}) farsolve::across_sites(round_trip_ms, false);
   } else if (mode == "cuts") {
     farsolve::across_sites(40, true);
   } else {
-    fmt::print(stderr, "usage: {} loopback|bursts|cuts\n", arguments[0]);
+    fmt::print(stderr, "usage: {} bursts | cuts | (loopback|uneven) [tcp|tls|grpc|grpc-tls [RTT_MS]]\n",
+               arguments[0]);
     return 2;
   }
 }
