@@ -62,10 +62,12 @@ Result<UploadPlan> Uploads::create(const std::string& id, const Shape& shape, co
     if (!earlier && earlier.error().code != Code::not_found) earlier.value();
     UploadPlan plan{
         .job = open(id, shape, matrix_of), .resumed = earlier.ok(), .endpoints = takers(members_)};
+    // A rival may have given the upload another shape by now, and the plan is for this one.
+    if (pb::Job latest = claims_.obtain(plan.job); latest.state() != pb::UPLOADING) plan.job = latest;
+    if (plan.job.state() == pb::UPLOADING) plan.job.clear_reason();
     records_.secure(plan.job).value();
     refuse_if_spent(plan.job);
     if (plan.job.n() != shape.n) throw Failure(taken(id));
-    plan.job = claims_.obtain(plan.job);
     plan.homes = deal_homes(plan.endpoints);
     return plan;
   });

@@ -66,6 +66,16 @@ TEST_P(Submissions, TheWinnerOfARaceKeepsTheIdThroughADisaster) {
   });
 }
 
+TEST_P(Submissions, RivalsOfDifferentSizesEachGetAPlanForTheirOwn) {
+  cluster.run([&] {
+    for_each_index(2, 2, [&](Index i) {
+      const Shape shape{24 + i};
+      const auto create = [&](Worker& worker) { return worker.uploads().create("job", shape); };
+      EXPECT_EQ(cluster.at(i == 0 ? "a1" : "c1", create)->job.n(), shape.n);
+    }).value();
+  });
+}
+
 TEST_P(Submissions, AnEndingThatAClientHasSeenOutlivesADisaster) {
   cluster.run([&] {
     cluster.upload("a1", system).value();
