@@ -28,7 +28,7 @@ def load(arguments: argparse.Namespace) -> int:
 
 def final(arguments: argparse.Namespace) -> int:
     """Once all faults have healed, waits for every job in the history and reads it again."""
-    final_phase(_recorder(arguments), arguments.patience, arguments.readers)
+    final_phase(_recorder(arguments), arguments.patience, arguments.readers, arguments.left_down)
     return 0
 
 
@@ -71,6 +71,7 @@ def _parser() -> argparse.ArgumentParser:
         if run is final:
             command.add_argument("--patience", type=float, default=600, help="seconds for all jobs to end")
             command.add_argument("--readers", type=int, default=3, help="workers to read each result through")
+            command.add_argument("--left-down", nargs="+", default=[], metavar="WORKER")
         if run is check:
             command.add_argument("--faults", type=Path, help="by default FOLDER/faults.jsonl, if it exists")
             command.add_argument("--max-lost-work-s", type=float, default=600)

@@ -2,6 +2,7 @@
 
 import random
 import time
+from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 
 from .data import Data, Recipe
@@ -27,11 +28,6 @@ class _FinalPhase:
     def _in_time(self) -> bool:
         return time.monotonic() < self._deadline
 
-    def live_workers(self) -> list[str]:
-        nodes = self._recorder.cluster().get("nodes", [])
-        known = self._recorder.sites()
-        return [node["name"] for node in nodes if node["live"] and node["name"] in known] or [""]
-
     def await_end(self, job_id: str) -> Call:
         """An upload that its client gave up never ends, and nothing was promised about it."""
         call = self.insist("status", job_id)
@@ -41,11 +37,13 @@ class _FinalPhase:
         self._deadline = time.monotonic() + self._patience_s
 
 
-def final_phase(recorder: Recorder, patience_s: float = 180, readers: int = 3) -> None:
-    """Reads each job through `readers` live workers, tries each deleted id, and solves one new system."""
+def final_phase(recorder: Recorder, patience_s: float = 180, readers: int = 3,
+                left_down: Sequence[str] = ()) -> None:
+    """Reads each job through `readers` workers, tries each deleted id, and solves one new system."""
     recorder.final = True
     calls = read_calls(recorder.folder)
     deleted = {call.id for call in calls if call.verb == "delete" and call.exit == 0}
+    workers = [name for name in recorder.sites() if name not in left_down]
     phase = _FinalPhase(recorder, patience_s)
 
     def reread(last: Call) -> None:
@@ -59,6 +57,5 @@ def final_phase(recorder: Recorder, patience_s: float = 180, readers: int = 3) -
         ends = list(pool.map(phase.await_end, sorted({call.id for call in calls if call.submits})))
         phase.renew_patience()
         phase.insist("solve", f"final-{time.time_ns()}", small)
-        workers = phase.live_workers()
         list(pool.map(reread, ends))
     phase.insist("list")

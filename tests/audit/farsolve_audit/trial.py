@@ -97,10 +97,10 @@ class Trial:
             yield job
 
     def verify(self, left_down: Sequence[str] = (), max_lost_work_s: float = 600) -> None:
-        """Every job must be acknowledged, end, and read the same through every live worker."""
+        """Every job must be acknowledged, end, and read the same through every worker not left down."""
         for submission in self._submissions:
             submission.result()
-        final_phase(self.recorder, PATIENCE_S, readers=len(self.recorder.sites()))
+        final_phase(self.recorder, PATIENCE_S, len(self.recorder.sites()), left_down)
         verdict = check_folder(self.recorder.folder, self.cluster.program, max_lost_work_s=max_lost_work_s)
         verdict.violations.extend(crashes(self.cluster, left_down))
         assert not verdict.violations, str(verdict)
