@@ -190,7 +190,7 @@ def test_bits_flipped_in_memory_never_give_a_wrong_answer(trial: Trial) -> None:
     assert corrupt_memory(victim, random.Random(1))
     trial.cluster.resume(victim.name)
     outcome = trial.outcome("running")
-    trial.verify(left_down=[victim.name])
+    trial.verify()
     assert len(outcome["attempts"]) > 1 or outcome.get("recoveries"), "the flips missed the tiles"
 
 
