@@ -11,6 +11,7 @@ from typing import Any
 import numpy as np
 import pytest
 from numpy.typing import NDArray
+from threadpoolctl import threadpool_limits
 
 from farsolve_audit.checker import check
 from farsolve_audit.data import Recipe, file_digest, make
@@ -36,8 +37,10 @@ def sending(recipe: Recipe) -> dict[str, Any]:
 
 def solution(recipe: Recipe) -> NDArray[Any]:
     _, a, b = generated(recipe)
-    x = np.linalg.solve(a, b)
-    return np.asarray(x + np.linalg.solve(a, b - a @ x))
+    with threadpool_limits(1):  # on a busy machine, threads make a small solve take seconds
+        x = np.linalg.solve(a, b)
+        x += np.linalg.solve(a, b - a @ x)
+    return np.asarray(x)
 
 
 class Story:

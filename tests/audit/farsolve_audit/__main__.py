@@ -62,7 +62,7 @@ def _parser() -> argparse.ArgumentParser:
         command = commands.add_parser(run.__name__, help=run.__doc__, description=run.__doc__)
         command.set_defaults(run=run)
         command.add_argument("folder", type=Path, help="holds the history and the answers")
-        command.add_argument("--program", type=Path, default=built)
+        command.add_argument("--program", type=lambda path: Path(path).absolute(), default=built)
         if run in (load, storm):
             command.add_argument("--seconds", type=float, default=180)
             command.add_argument("--seed", type=int, default=Load.seed)
