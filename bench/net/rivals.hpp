@@ -6,7 +6,7 @@
 #include "core/event_loop.hpp"
 #include "core/network.hpp"
 
-// Networks to compare net::listen_tcp with. They checksum each packet as it does, but never reconnect.
+// For networks to compare net::listen_tcp with. They checksum each packet as it does, but never reconnect.
 namespace farsolve::rivals {
 
 // Self-signed for "localhost", in PEM, and the same for the life of the process and its children.
@@ -16,8 +16,6 @@ struct Identity {
 };
 const Identity& identity();
 
-// One gRPC stream of raw ByteBuffers for each peer and priority.
-std::unique_ptr<Network> listen_grpc(EventLoop& loop, const Address& address, bool tls);
 // One TLS connection for each peer and priority.
 std::unique_ptr<Network> listen_tls(EventLoop& loop, const Address& address);
 

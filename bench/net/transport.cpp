@@ -1,8 +1,6 @@
 // Times calls and messages between two real nodes. `loopback` gives the cost of a byte and of a message.
 // `bursts`, `uneven` and `cuts` run across emulated sites, and need root.
 #include <google/protobuf/wrappers.pb.h>
-#include <netinet/in.h>
-#include <netinet/tcp.h>
 #include <sys/prctl.h>
 
 #include <csignal>
@@ -23,17 +21,7 @@ using Ping = google::protobuf::Int64Value;
 
 std::unique_ptr<Network> listen(std::string_view transport, EventLoop& loop, const Address& address) {
   if (transport == "tls") return rivals::listen_tls(loop, address);
-  if (transport.starts_with("grpc")) return rivals::listen_grpc(loop, address, transport == "grpc-tls");
   return net::listen_tcp(loop, address).value();
-}
-
-// gRPC has no public way to set socket options, so its connections get ours from behind.
-void tune_every_connection() {
-  for (int socket = 3; socket < 256; ++socket) {
-    const int buffer = 32 * kMiB;
-    if (setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, "bbr", 4) == 0)
-      setsockopt(socket, SOL_SOCKET, SO_SNDBUFFORCE, &buffer, sizeof buffer);
-  }
 }
 
 // Answers each call with the number of one-way messages that it has heard.
@@ -95,7 +83,6 @@ void on_loopback(std::string_view transport) {
   Peer a(transport, "127.0.0.1:0"), b(transport, "127.0.0.1:0");
   a.run([&] {
     a.call(b, touched(kMiB)).value();
-    tune_every_connection();
     for (const Bytes size : {128 * kKiB, kMiB, 16 * kMiB}) {
       const Buffer payload = touched(size);
       report_cost(fmt::format("payloads of {} KiB", size / kKiB), 2e-9 * kGiB, "GB", [&] {
@@ -150,14 +137,11 @@ void time_healing(Peer& a, Peer& b, lab::Wan& wan) {
 void time_uneven_bursts(Peer& a, const Address& b) {
   constexpr Index kBursts = 15, kMessages = 40;
   const Buffer bytes = touched(8 * kMiB);
-  for_each_index(16, 4, [&](Index) { a.call(b, bytes).value(); }).value();
-  tune_every_connection();
-  for_each_index(16, 4, [&](Index) { a.call(b, bytes).value(); }).value();
+  for_each_index(32, 4, [&](Index) { a.call(b, bytes).value(); }).value();
 
   std::mt19937 random(1);
   std::vector<double> whole, urgent;
   Bytes total = 0;
-  const std::clock_t before = std::clock();
   for (Index burst = 0; burst < kBursts; ++burst) {
     sleep_for(Seconds(0.3));
     const auto send = [&](Index i) {
@@ -169,11 +153,8 @@ void time_uneven_bursts(Peer& a, const Address& b) {
     whole.push_back(seconds_of([&] { for_each_index(kMessages + 1, kMessages + 1, send).value(); }));
   }
   std::ranges::sort(whole), std::ranges::sort(urgent);
-  fmt::print(
-      "  bursts of {:.0f} MB: median {:.0f} ms, worst {:.0f}; urgent call {:.0f} ms; sender {:.2f} CPU-s per "
-      "GB\n",
-      1e-6 * total / kBursts, 1e3 * whole[kBursts / 2], 1e3 * whole.back(), 1e3 * urgent[kBursts / 2],
-      double(std::clock() - before) / CLOCKS_PER_SEC / (1e-9 * total));
+  fmt::print("  bursts of {:.0f} MB: median {:.0f} ms, worst {:.0f}; urgent call {:.0f} ms\n",
+             1e-6 * total / kBursts, 1e3 * whole[kBursts / 2], 1e3 * whole.back(), 1e3 * urgent[kBursts / 2]);
 }
 
 // Each end is a process, since a transport's own threads must be at its site too.
@@ -221,8 +202,7 @@ int main(int count, char** arguments) {
   } else if (mode == "cuts") {
     farsolve::across_sites(40, true);
   } else {
-    fmt::print(stderr, "usage: {} bursts | cuts | (loopback|uneven) [tcp|tls|grpc|grpc-tls [RTT_MS]]\n",
-               arguments[0]);
+    fmt::print(stderr, "usage: {} bursts | cuts | (loopback|uneven) [tcp|tls [RTT_MS]]\n", arguments[0]);
     return 2;
   }
 }
