@@ -1,3 +1,4 @@
+#include "core/probe.hpp"
 #include "tests/unit/node/cluster.hpp"
 
 namespace farsolve::node {
@@ -84,6 +85,7 @@ TEST_P(ShortDisks, AnIdleUploadKeepsItsPartsWhileNobodyWaits) {
 
 TEST_P(ShortDisks, UploadsThatHaveBegunStillFinishWhenDisksShrinkAndAWorkerDies) {
   resize_disks(10 * kDiskSize);
+  const Index taken_back = probe_counts()["node.claim_taken_back"];
   cluster.run([&] {
     for (const System& system : systems) create("a1", system).value();
     for (const System& system : systems) put("a1", system, system.parts.size() / 2);
@@ -91,6 +93,7 @@ TEST_P(ShortDisks, UploadsThatHaveBegunStillFinishWhenDisksShrinkAndAWorkerDies)
     cluster.world.node("d2").crash();
     submit_all();
   });
+  EXPECT_GT(probe_counts()["node.claim_taken_back"], taken_back);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ShortDisks, testing::Range(1, 3));
