@@ -273,6 +273,7 @@ components:
         rhs_parts: {type: array, items: {$ref: "#/components/schemas/Digest"}}
         precision: {type: string, enum: [auto, fp64], default: auto}
         panel_width: {type: integer, minimum: 0, default: 0, description: 0 lets the service choose.}
+        user: {type: string, maxLength: 100, default: "", description: Whose turn in the queue the job takes.}
     Job:
       type: object
       required: [id, n, state, reason, step, steps, checkpoint_step, stored_at_sites, seconds, attempts, recoveries]
@@ -290,7 +291,10 @@ components:
         checkpoint_step: {type: integer}
         fraction: {$ref: "#/components/schemas/Measure"}
         estimated_remaining_s: {$ref: "#/components/schemas/Measure"}
-        workers: {type: integer}
+        estimated_start_s: {type: number, nullable: true, description: "While queued: seconds from now."}
+        user: {type: string}
+        workers: {type: integer, description: How many hold its tiles.}
+        berth: {type: array, items: {type: string}, description: The workers that it was given. None stands for all.}
         moved_tiles: {type: integer, description: Off slow workers.}
         coordinator: {type: string}
         epoch: {type: integer}

@@ -6,7 +6,7 @@ import shlex
 import sys
 from pathlib import Path
 
-from . import compare, solve
+from . import burst, compare, solve
 from .case import Case
 from .disturbances import KINDS
 
@@ -41,6 +41,11 @@ def parse() -> argparse.Namespace:
     beside.add_argument("--xhpl", type=Path, help="HPL's program, built with MPICH and OpenBLAS")
     beside.add_argument("--baseline", type=Path, help="an older farsolve program")
     beside.add_argument("--only", nargs="+", default=[], choices=compare.NAMES)
+    many = commands.add_parser("burst", parents=[common_options()], help="12 mixed jobs, of orders n/4 to n")
+    many.set_defaults(n=32000)
+    many.add_argument("--clients", type=int, default=4, help="each is a user, and uploads one job at a time")
+    many.add_argument("--compare", nargs="+", default=[], choices=burst.RIVAL_SETTINGS)
+    many.add_argument("--xhpl", type=Path, help="compare with one HPL run in each site, side by side")
     return parser.parse_args()
 
 
@@ -49,6 +54,8 @@ def main() -> None:
     case = Case(**{field.name: getattr(options, field.name) for field in dataclasses.fields(Case)})
     if options.command == "solve":
         tables = solve.benchmark(case, options.repeats, options.disturb, options.at)
+    elif options.command == "burst":
+        tables = burst.benchmark(case, options.repeats, options.clients, options.compare, options.xhpl)
     else:
         tables = compare.benchmark(case, options.repeats, options.only, options.xhpl, options.baseline)
     report = "\n".join(map(str, tables))

@@ -8,7 +8,7 @@ import subprocess
 from collections.abc import Sequence
 from pathlib import Path
 
-from farsolve_lab import Running
+from farsolve_lab import Cluster, Running
 
 from .case import Case
 
@@ -43,25 +43,24 @@ def grid(ranks: int, ranks_per_site: int) -> tuple[int, int]:
     return rows, ranks // rows
 
 
-def _run_ranks(case: Case, ranks: int, command: Sequence[object], folder: Path, last_line: str) -> str:
+def _run_on(case: Case, cluster: Cluster, ranks: range, command: Sequence[object], folder: Path) -> str:
     """Runs an MPI program with consecutive ranks in each site, and returns what it printed."""
-    with case.cluster(wan_only=True) as cluster:
-        info = cluster.info()
-        launch = ["timeout", str(PATIENCE_S), "mpiexec.mpich"]
-        for rank in range(ranks):
-            pin = ["taskset", "-c", str(info["worker_cores"][rank])] if case.pin else []
-            site = info["sites"][rank * case.sites // case.workers]
-            launch += ["-n", "1", *cluster.inside(site, [*pin, "stdbuf", "-oL", *command]), ":"]
-        with subprocess.Popen(launch[:-1], cwd=folder, env=os.environ | ENVIRONMENT, stdin=subprocess.DEVNULL,
-                              stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as mpi:
-            printed = ""
-            try:  # MPI_Finalize can hang over TCP, so stop at the result
-                for line in mpi.stdout or []:
-                    printed += line
-                    if re.search(last_line, line):
-                        break
-            finally:
-                mpi.terminate()
+    info = cluster.info()
+    launch = ["timeout", str(PATIENCE_S), "mpiexec.mpich"]
+    for rank in ranks:
+        pin = ["taskset", "-c", str(info["worker_cores"][rank])] if case.pin else []
+        site = info["sites"][rank * case.sites // case.workers]
+        launch += ["-n", "1", *cluster.inside(site, [*pin, "stdbuf", "-oL", *command]), ":"]
+    with subprocess.Popen(launch[:-1], cwd=folder, env=os.environ | ENVIRONMENT, stdin=subprocess.DEVNULL,
+                          stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as mpi:
+        printed = ""
+        try:  # MPI_Finalize can hang over TCP, so stop at the result
+            for line in mpi.stdout or []:
+                printed += line
+                if re.search("PASSED|FAILED", line):
+                    break
+        finally:
+            mpi.terminate()
     return printed
 
 
@@ -87,19 +86,24 @@ def hpl_input(n: int, rows: int, columns: int) -> str:
         "8 alignment", ""])
 
 
-def hpl(case: Case, xhpl: Path, one_site: bool = False) -> float:
-    ranks_per_site = case.workers // case.sites
-    ranks = ranks_per_site if one_site else case.workers
+def hpl_on(case: Case, cluster: Cluster, xhpl: Path, n: int, ranks: range) -> float:
     with case.folder() as folder:
-        (folder / "HPL.dat").write_text(hpl_input(case.n, *grid(ranks, ranks_per_site)))
-        printed = _run_ranks(case, ranks, [xhpl.resolve()], folder, "PASSED|FAILED")
+        (folder / "HPL.dat").write_text(hpl_input(n, *grid(len(ranks), case.workers // case.sites)))
+        printed = _run_on(case, cluster, ranks, [xhpl.resolve()], folder)
     return _verified_seconds(printed, r"^WC\S+(?:\s+\d+){4}\s+([\d.]+)")
+
+
+def hpl(case: Case, xhpl: Path, one_site: bool = False) -> float:
+    ranks = range(case.workers // case.sites if one_site else case.workers)
+    with case.cluster(wan_only=True) as cluster:
+        return hpl_on(case, cluster, xhpl, case.n, ranks)
 
 
 def scalapack(case: Case) -> float:
     program = _compile("pdgesv", "mpicxx.mpich", "-lscalapack-mpich", "-lopenblas")
     command = [program, case.n, BLOCK, *grid(case.workers, case.workers // case.sites)]
-    printed = _run_ranks(case, case.workers, command, program.parent, "PASSED|FAILED")
+    with case.cluster(wan_only=True) as cluster:
+        printed = _run_on(case, cluster, range(case.workers), command, program.parent)
     return _verified_seconds(printed, r"^pdgesv ([\d.]+) s")
 
 

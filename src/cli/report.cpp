@@ -25,6 +25,17 @@ std::string progress_of(const Json& job) {
                      text(job, "steps"), text(job, "checkpoint_step"), text(job, "workers"));
 }
 
+std::string expected_start(const Json& job) {
+  if (text(job, "estimated_start_s").empty()) return "";
+  return "in about " + format_duration(number_in(job, "estimated_start_s"));
+}
+
+std::string detail_of(const Json& job) {
+  if (job.at("state") == "running") return progress_of(job);
+  const std::string start = expected_start(job);
+  return text(job, "reason") + (start.empty() ? "" : " Starts " + start + ".");
+}
+
 std::string answer_report(const Json& job) {
   const Json& seconds = job.at("seconds");
   const auto took = [&](const char* key) { return format_duration(number_in(seconds, key)); };
@@ -87,6 +98,7 @@ std::string job_report(const Json& job) {
   const auto sites = job.at("stored_at_sites").get<std::vector<std::string>>();
   std::string report =
       fmt::format("job {}: {}\n", text(job, "id"), state) + line("reason", text(job, "reason")) +
+      line("starts", expected_start(job)) + line("user", text(job, "user")) +
       line("WARNING", text(job, "warning")) +
       line("system", fmt::format("n = {}, {} right-hand side{}", text(job, "n"), text(job, "rhs_count"),
                                  job.at("rhs_count") == 1 ? "" : "s")) +
@@ -99,11 +111,11 @@ std::string job_report(const Json& job) {
 }
 
 std::string job_list_report(const Json& jobs) {
-  constexpr std::string_view kRow = "{:<28} {:<10} {:>8} {:>6}  {}\n";
-  std::string report = fmt::format(kRow, "ID", "STATE", "N", "RHS", "DETAIL");
+  constexpr std::string_view kRow = "{:<28} {:<12} {:<10} {:>8} {:>6}  {}\n";
+  std::string report = fmt::format(kRow, "ID", "USER", "STATE", "N", "RHS", "DETAIL");
   for (const Json& job : jobs) {
-    report += fmt::format(kRow, text(job, "id"), text(job, "state"), text(job, "n"), text(job, "rhs_count"),
-                          job.at("state") == "running" ? progress_of(job) : text(job, "reason"));
+    report += fmt::format(kRow, text(job, "id"), text(job, "user"), text(job, "state"), text(job, "n"),
+                          text(job, "rhs_count"), detail_of(job));
   }
   return report;
 }

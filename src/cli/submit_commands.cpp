@@ -20,6 +20,7 @@ struct Options {
   std::string matrix_of;
   std::string precision = "auto";
   Index panel_width = 0;
+  std::string user;
 
   Index n = 0;
   Index first_row = 0;
@@ -37,7 +38,7 @@ Json acknowledge(client::Failover& cluster, const Options& options, const RowSou
   if (!options.id) bar.say("job " + id);
   remember_job({{"id", id}});
   const client::Submission submission{
-      id, a, options.matrix_of, &b, options.precision == "fp64", options.panel_width};
+      id, a, options.matrix_of, &b, options.precision == "fp64", options.panel_width, options.user};
   Json job = client::submit(cluster, submission, show_upload_on(bar)).value();
   remember_job(job);
   return job;
@@ -173,6 +174,7 @@ void add_solver_options(CLI::App& command, Options& options) {
   command
       .add_option("--panel-width", options.panel_width, "Columns per step; by default the service chooses")
       ->check(CLI::Range(Index(1), Index(1) << 40));
+  command.add_option("--user", options.user, "Whose turn in the queue the job takes")->envname("USER");
 }
 
 void add_input_options(CLI::App& command, Options& options) {

@@ -190,6 +190,7 @@ Json commit_document(const Submission& submission, const std::vector<Part>& part
   document["rhs_is_vector"] = submission.rhs->is_vector();
   document["precision"] = submission.fp64_only ? "fp64" : "auto";
   document["panel_width"] = submission.panel_width;
+  document["user"] = submission.user;
   for (const Part& part : parts) document[part.kind + "_parts"].push_back(part.sha256);
   return document;
 }

@@ -23,6 +23,7 @@ struct Submission {
   const RowSource* rhs = nullptr;
   bool fp64_only = false;
   Index panel_width = 0;
+  std::string user = {};
 };
 
 // Sends whatever the cluster does not hold yet, and returns the job once it is acknowledged.

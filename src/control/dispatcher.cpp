@@ -21,10 +21,11 @@ constexpr Index kErrorsThatFailAJob = 3;
 }  // namespace
 
 Dispatcher::Dispatcher(Runtime& runtime, JobTable& jobs, Membership& membership, const Settings& settings,
-                       RunJob run_job)
+                       Admit admit, RunJob run_job)
     : jobs_(jobs),
       membership_(membership),
       upload_expiry_(settings.upload_expiry_s),
+      admit_(std::move(admit)),
       run_job_(std::move(run_job)),
       scope_(runtime) {
   scope_.spawn([this] {
@@ -35,35 +36,67 @@ Dispatcher::Dispatcher(Runtime& runtime, JobTable& jobs, Membership& membership,
 }
 
 void Dispatcher::serve_queue() {
-  std::string ended;                      // a hint may still list it
-  auto freshness = Freshness::confirmed;  // at first, so as not to overlook a predecessor's running job
+  std::set<std::string> active;
+  std::set<std::string> ended;  // a hint may still list them
+  Signal one_stopped;
+  Scope runs;
+  auto freshness = Freshness::confirmed;  // at first, so as not to overlook a predecessor's running jobs
   for (;;) {
     auto queue = jobs_.queue(freshness);
-    if (queue) {
+    std::optional<Admission> next;
+    if (queue && membership_.quorum().check()) {
       freshness = Freshness::hint;
-      std::erase_if(queue.value(), [&](const QueuePlace& place) { return place.id == ended; });
+      std::erase_if(
+          ended, [&](const auto& id) { return std::ranges::count(queue.value(), id, &QueuePlace::id) == 0; });
+      std::erase_if(queue.value(), [&](const QueuePlace& place) { return ended.contains(place.id); });
+      next = next_to_run(queue.value(), active);
     }
-    if (!queue || queue->empty() || !membership_.quorum().check()) {
-      sleep_for(kIdlePoll);
-    } else if (see_through(queue->front().id)) {
-      ended = queue->front().id;
+    if (!next) {
+      one_stopped.wait_for(kIdlePoll, [&, before = active.size()] { return active.size() < before; });
+      continue;
     }
+    active.insert(next->job_id);
+    runs.spawn([&, admission = *next] {
+      if (see_through(admission)) ended.insert(admission.job_id);
+      active.erase(admission.job_id);
+      one_stopped.notify();
+    });
   }
 }
 
-bool Dispatcher::see_through(const std::string& job_id) {
-  bool ended = false;
-  const auto run = [&] {
-    run_until_ended(job_id);
-    ended = true;
-  };
-  race({run, [&] { ended = wait_until_unwanted(job_id); }}).value();
-  return ended;
+std::optional<Admission> Dispatcher::next_to_run(const std::vector<QueuePlace>& queue,
+                                                 const std::set<std::string>& active) const {
+  std::set<std::string> matrices;
+  std::size_t seen_running = 0;
+  for (const QueuePlace& place : queue) {
+    if (!place.running || !active.contains(place.id)) continue;
+    matrices.insert(place.outline.matrix().bucket());
+    ++seen_running;
+  }
+  // While a job is starting or ending, the queue does not say what is free or whose turn it is.
+  if (seen_running < active.size()) return std::nullopt;
+  for (const QueuePlace& place : queue) {
+    // Jobs on one matrix may share their factors. Two are running only if a start took effect after it had
+    // failed.
+    if (place.running && !matrices.contains(place.outline.matrix().bucket())) return Admission{place.id};
+  }
+  return admit_(queue);
 }
 
-void Dispatcher::run_until_ended(const std::string& job_id) {
+bool Dispatcher::see_through(const Admission& admission) {
+  bool ended = false;
+  const auto run = [&] {
+    run_until_ended(admission);
+    ended = true;
+  };
+  const Status outcome = race({run, [&] { ended = wait_until_unwanted(admission.job_id); }});
+  return outcome && ended;
+}
+
+void Dispatcher::run_until_ended(const Admission& admission) {
+  const std::string& job_id = admission.job_id;
   for (Index errors = 0;;) {
-    const Status outcome = run_job_(job_id);
+    const Status outcome = run_job_(admission);
     const auto job = jobs_.get(job_id);
     if (job ? has_ended(job->state()) : job.error().code == Code::not_found) return;
 

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <functional>
+#include <optional>
+#include <set>
 #include <string>
 
 #include "control/job_table.hpp"
@@ -10,28 +12,38 @@
 
 namespace farsolve::control {
 
-// While its worker is the coordinator: runs the queue's jobs, one at a time, and expires abandoned
+struct Admission {
+  std::string job_id;
+  Berth berth = {};
+};
+
+// While its worker is the coordinator: runs the jobs that are admitted, and expires abandoned
 // uploads. One in every worker. To stop gracefully, destroy it and then call Membership::leave().
 class Dispatcher {
  public:
+  // The waiting job that may start beside the running ones, if there is one. Never waits.
+  using Admit = std::function<std::optional<Admission>(const std::vector<QueuePlace>&)>;
   // Called again for as long as the job is unfinished, and cancelled once somebody else has ended it.
   // An error other than unavailable or fenced fails the job on its third occurrence.
-  using RunJob = std::function<Status(const std::string& job_id)>;
+  using RunJob = std::function<Status(const Admission&)>;
 
-  Dispatcher(Runtime& runtime, JobTable& jobs, Membership& membership, const Settings& settings,
+  Dispatcher(Runtime& runtime, JobTable& jobs, Membership& membership, const Settings& settings, Admit admit,
              RunJob run_job);
 
  private:
   void serve_queue();
-  bool see_through(const std::string& job_id);          // returns whether the job has ended
+  std::optional<Admission> next_to_run(const std::vector<QueuePlace>& queue,
+                                       const std::set<std::string>& active) const;
+  bool see_through(const Admission& admission);         // returns whether the job has ended
   bool wait_until_unwanted(const std::string& job_id);  // likewise
-  void run_until_ended(const std::string& job_id);
+  void run_until_ended(const Admission& admission);
   Status give_up(const pb::Job& seen, const Error& cause);
   void expire_uploads();
 
   JobTable& jobs_;
   Membership& membership_;
   Seconds upload_expiry_;
+  Admit admit_;
   RunJob run_job_;
   Scope scope_;
 };

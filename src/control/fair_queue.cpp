@@ -32,13 +32,17 @@ std::vector<QueuePlace> fair_order(std::vector<Entry> queued, const std::vector<
   std::ranges::stable_sort(queued, {}, &Entry::created);
   for (const Entry& entry : queued) {
     const auto summary = decode<pb::JobSummary>(entry);
-    const QueuePlace place{
-        .id = kQueue.name(entry), .user = summary.user(), .running = summary.state() == pb::RUNNING};
+    User& user = users[summary.user()];
+    const QueuePlace place{.id = kQueue.name(entry),
+                           .user = summary.user(),
+                           .running = summary.state() == pb::RUNNING,
+                           .queued = entry.created,
+                           .user_served = user.last_served,
+                           .outline = summary.outline()};
     if (place.running) {
       by_turn.emplace(std::tuple(0, 0, entry.created), place);
       continue;
     }
-    User& user = users[place.user];
     if (++user.turns == 1) user.first_waiting = entry.created;
     by_turn.emplace(std::tuple(user.turns, user.last_served, user.first_waiting), place);
   }

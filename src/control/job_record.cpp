@@ -42,6 +42,18 @@ Status check_change(const pb::Job& before, const pb::Job& after) {
   return {};
 }
 
+pb::Job outline_of(const pb::Job& job) {
+  pb::Job outline;
+  outline.set_n(job.n());
+  outline.set_rhs_count(job.rhs_count());
+  outline.set_epoch(job.epoch());
+  outline.mutable_matrix()->set_bucket(job.matrix().bucket());
+  *outline.mutable_options() = job.options();
+  *outline.mutable_berth() = job.berth();
+  *outline.mutable_progress() = job.progress();
+  return outline;
+}
+
 // Where an unfinished job is listed, and as what.
 std::optional<Transaction::Put> listing_of(const std::optional<pb::Job>& job) {
   if (!job || has_ended(job->state())) return std::nullopt;
@@ -49,6 +61,7 @@ std::optional<Transaction::Put> listing_of(const std::optional<pb::Job>& job) {
   summary.set_user(job->user());
   summary.set_state(job->state());
   *summary.mutable_claim() = job->claim();
+  if (job->state() != pb::UPLOADING) *summary.mutable_outline() = outline_of(*job);
   if (!job->matrix_of().empty()) summary.add_borrows_from(job->matrix_of());
   for (const auto& bucket : {job->matrix().bucket(), job->matrix().manifest().bucket()}) {
     const auto name = parse_bucket_name(bucket);

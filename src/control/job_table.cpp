@@ -118,7 +118,8 @@ Result<pb::Job> JobTable::update(const std::string& id, const Change& change) {
   });
 }
 
-Result<pb::Job> JobTable::begin_epoch(const std::string& id, const std::string& coordinator) {
+Result<pb::Job> JobTable::begin_epoch(const std::string& id, const std::string& coordinator,
+                                      const Berth& berth) {
   return rewrite_job(etcd_, id, {kCoordinatorKey, kEpochKey}, [&](Draft& draft) {
     pb::Job& job = existing(draft, id);
     if (job.state() != pb::QUEUED && job.state() != pb::RUNNING) {
@@ -127,10 +128,14 @@ Result<pb::Job> JobTable::begin_epoch(const std::string& id, const std::string& 
     if (draft.guards[0].value != coordinator) {
       throw Failure(error(Code::fenced, "{} is no longer the coordinator.", coordinator));
     }
-    if (job.state() == pb::QUEUED) draft.also.puts.push_back({kServed.key(job.user()), ""});
+    job.set_epoch(std::max(epoch_in(draft.guards[1]), job.epoch()) + 1);
+    if (job.state() == pb::QUEUED) {
+      draft.also.puts.push_back({kServed.key(job.user()), ""});
+      job.set_first_epoch(job.epoch());
+      job.mutable_berth()->Assign(berth.begin(), berth.end());
+    }
     job.set_state(pb::RUNNING);
     job.set_coordinator(coordinator);
-    job.set_epoch(std::max(epoch_in(draft.guards[1]), job.epoch()) + 1);
     draft.also.puts.push_back({kEpochKey, std::to_string(job.epoch())});
   });
 }

@@ -18,7 +18,13 @@ struct QueuePlace {
   bool running = false;
   Index position = 0;  // how many jobs are ahead of it
   std::string reason;  // why it waits; empty if it runs
+  Revision queued = 0;
+  Revision user_served = 0;  // when a job of its user last started
+  pb::Job outline = {};      // see JobSummary
 };
+
+// The names of the workers that are meant to hold a job's tiles. None stands for all.
+using Berth = std::vector<std::string>;
 
 // A job that is being uploaded.
 struct Upload {
@@ -70,7 +76,8 @@ class JobTable {
 
   // Marks a queued or running job as running under `coordinator`, in an epoch higher than any that any
   // job has had. Fails with fenced if it has ended, or if `coordinator` no longer holds that role.
-  Result<pb::Job> begin_epoch(const std::string& id, const std::string& coordinator);
+  // Only a queued job takes on `berth`.
+  Result<pb::Job> begin_epoch(const std::string& id, const std::string& coordinator, const Berth& berth = {});
 
   // The rest fail with fenced unless the job is running in `epoch`.
   Result<pb::Job> update_in_epoch(const std::string& id, Epoch epoch, const Change& change);

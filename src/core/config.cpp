@@ -22,6 +22,8 @@ void each_setting(AnySettings& settings, Visit visit) {
   visit("max_lost_work_s", settings.max_lost_work_s, 0.001);
   visit("cache_retention_s", settings.cache_retention_s, 0);
   visit("upload_expiry_s", settings.upload_expiry_s, 0.001);
+  visit("max_running_jobs", settings.max_running_jobs, 1);
+  visit("one_site_up_to_n", settings.one_site_up_to_n, 0);
 }
 
 template <class... Args>

@@ -28,6 +28,8 @@ struct Settings {
   double max_lost_work_s = 600;      // promise 4
   double cache_retention_s = 86400;  // of a finished job's matrix and factors
   double upload_expiry_s = 3600;     // after which an untouched upload is collected
+  Index max_running_jobs = 8;        // at once; 1 gives each job the cluster to itself
+  Index one_site_up_to_n = 0;        // jobs up to this order stay in one site even if that is slower
 };
 
 // A node's TOML file. The keys are the members' names.

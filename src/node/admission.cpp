@@ -12,6 +12,7 @@ namespace {
 
 // Twice this, in hex, must fit a file's name.
 constexpr std::size_t kMaxIdLength = 100;
+constexpr std::size_t kMaxUserLength = 100;
 // Refinement keeps several arrays of this size on one worker.
 constexpr Bytes kMaxRhsBytes = 512 * kMiB;
 
@@ -34,6 +35,13 @@ Status check_job_id(const std::string& id) {
   if (!id.empty() && id.size() <= kMaxIdLength && std::ranges::all_of(id, allowed)) return {};
   return error(Code::invalid, "a job's id is 1 to {} letters, digits, dots, dashes and underscores",
                kMaxIdLength);
+}
+
+Status check_user(const std::string& user) {
+  const auto is_control = [](unsigned char c) { return std::iscntrl(c); };
+  if (user.size() <= kMaxUserLength && std::ranges::none_of(user, is_control)) return {};
+  return error(Code::invalid, "a user's name has at most {} bytes, and no control characters",
+               kMaxUserLength);
 }
 
 Status check_shape(const Shape& shape) {

@@ -19,6 +19,7 @@ struct Shape {
 };
 
 Status check_job_id(const std::string& id);
+Status check_user(const std::string& user);
 Status check_shape(const Shape& shape);
 
 // Fails with invalid if the workers could never hold the job, counting those that are down for now.

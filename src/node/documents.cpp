@@ -119,6 +119,7 @@ Json job_document(const JobView& view) {
     return measure(solved || (job.state() == pb::FAILED && value != 0), value);
   };
   return {{"id", job.id()},
+          {"user", job.user()},
           {"n", job.n()},
           {"rhs_count", job.rhs_count()},
           {"rhs_is_vector", job.rhs_is_vector()},
@@ -132,7 +133,9 @@ Json job_document(const JobView& view) {
           {"fraction", solved ? 1 : progress.fraction()},
           {"estimated_remaining_s", measure(running && !view.paused, progress.estimated_remaining_s())},
           {"moved_tiles", progress.moved_tiles()},
+          {"estimated_start_s", view.estimated_start ? Json(view.estimated_start->count()) : Json()},
           {"workers", progress.workers()},
+          {"berth", job.berth()},
           {"coordinator", job.coordinator()},
           {"epoch", job.epoch()},
           {"stored_at_sites", job.stored_at_sites()},
@@ -226,6 +229,7 @@ Submission parse_submission(const std::string& job_id, const Json& document) {
   const std::string precision = document.value("precision", "auto");
   if (precision != "auto" && precision != "fp64")
     throw Failure(error(Code::invalid, "precision is auto or fp64"));
+  submission.user = document.value("user", "");
   submission.options.set_fp64_only(precision == "fp64");
   submission.options.set_panel_width(integer_in(document, "panel_width", 0));
   return submission;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/probe.hpp"
+#include "solve/schedule.hpp"
 
 namespace farsolve::node {
 namespace {
@@ -18,12 +19,6 @@ Seconds poll_interval(const pb::Job& job) {
   return Seconds(remaining_s > 10 ? 1 : remaining_s > 4 ? 0.25 : 0.05);
 }
 
-void explain_place(pb::Job& job, const Result<std::vector<control::QueuePlace>>& queue) {
-  if (!queue || job.state() != pb::QUEUED) return;
-  const auto place = std::ranges::find(queue.value(), job.id(), &control::QueuePlace::id);
-  if (place != queue->end()) job.set_reason(place->reason);
-}
-
 JobView paused(pb::Job job, const Error& outage) {
   job.set_reason(outage.message);
   return {std::move(job), true};
@@ -32,8 +27,13 @@ JobView paused(pb::Job job, const Error& outage) {
 }  // namespace
 
 Jobs::Jobs(control::JobTable& table, control::Membership& members, store::Store& store, Records& records,
-           UnfinishedJobs& unfinished)
-    : table_(table), members_(members), store_(store), records_(records), unfinished_(unfinished) {}
+           UnfinishedJobs& unfinished, const Settings& settings)
+    : table_(table),
+      members_(members),
+      store_(store),
+      records_(records),
+      unfinished_(unfinished),
+      settings_(settings) {}
 
 Result<JobView> Jobs::status(const std::string& id, Seconds wait) {
   auto job = confirmed(id);
@@ -46,7 +46,7 @@ Result<JobView> Jobs::status(const std::string& id, Seconds wait) {
   }
   return capture([&] {
     JobView view{shown(job.value())};
-    if (view.job.state() == pb::QUEUED) explain_place(view.job, table_.queue());
+    if (view.job.state() == pb::QUEUED) explain_waits({&view, 1});
     return view;
   });
 }
@@ -75,6 +75,20 @@ pb::Job Jobs::shown(pb::Job job) {
   return job;
 }
 
+void Jobs::explain_waits(std::span<JobView> views) {
+  const auto queue = table_.queue();
+  if (!queue) return;
+  const auto outlooks = solve::forecast(queue.value(), members_.workers(), settings_);
+  for (JobView& view : views) {
+    if (view.job.state() != pb::QUEUED) continue;
+    // If the queue no longer has it waiting, it has only just started.
+    const auto found = outlooks.find(view.job.id());
+    const solve::Outlook outlook = found == outlooks.end() ? solve::Outlook{"Next to start."} : found->second;
+    view.job.set_reason(outlook.reason);
+    view.estimated_start = outlook.start;
+  }
+}
+
 Result<std::vector<JobView>> Jobs::list() {
   return capture([&] {
     std::vector<JobView> views;
@@ -88,11 +102,10 @@ Result<std::vector<JobView>> Jobs::list() {
     for_each_index(std::ssize(jobs), kRecordsAtOnce, [&](Index i) {
       records_.secure(jobs[i]).value();
     }).value();
-    const auto queue = table_.queue();
     for (pb::Job& job : jobs) {
-      explain_place(job, queue);
       if (job.state() != pb::DELETED) views.push_back({std::move(job)});
     }
+    explain_waits(views);
     return views;
   });
 }

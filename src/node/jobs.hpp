@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -14,13 +16,14 @@ namespace farsolve::node {
 struct JobView {
   pb::Job job;
   bool paused = false;  // there is no quorum, and `job` is the last that is known of it
+  std::optional<Seconds> estimated_start = {};  // from now, if it is queued
 };
 
 // What clients do with jobs that exist. Calls wait in a fiber, and are safe to repeat at any worker.
 class Jobs {
  public:
   Jobs(control::JobTable& table, control::Membership& members, store::Store& store, Records& records,
-       UnfinishedJobs& unfinished);
+       UnfinishedJobs& unfinished, const Settings& settings);
 
   // Answers after `wait`, or as soon as the job has ended.
   Result<JobView> status(const std::string& id, Seconds wait = {});
@@ -38,12 +41,14 @@ class Jobs {
   Result<pb::Job> confirmed(const std::string& id);
   Result<pb::Job> await_ending(pb::Job job, Seconds wait);
   pb::Job shown(pb::Job job);
+  void explain_waits(std::span<JobView> views);
 
   control::JobTable& table_;
   control::Membership& members_;
   store::Store& store_;
   Records& records_;
   UnfinishedJobs& unfinished_;
+  const Settings& settings_;
 };
 
 }  // namespace farsolve::node

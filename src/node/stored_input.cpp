@@ -198,6 +198,7 @@ Status check_submission(const Submission& submission) {
   if (submission.rhs_is_vector && submission.shape.rhs_count != 1)
     return error(Code::invalid, "a vector is one right-hand side");
   if (submission.options.panel_width() < 0) return error(Code::invalid, "panel_width cannot be negative");
+  if (const Status user = check_user(submission.user); !user) return user;
   if (submission.matrix_parts && !submission.matrix_of.empty())
     return error(Code::invalid, "give matrix_parts or matrix_of, not both");
   const Index matrix_parts = MatrixParts{submission.shape.n}.count();

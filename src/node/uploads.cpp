@@ -244,6 +244,7 @@ pb::Job Uploads::acknowledge(const pb::Job& upload, const Submission& submission
     job.set_state(pb::QUEUED);
     job.clear_reason();
     job.clear_progress();
+    job.set_user(submission.user);
     job.set_n(submission.shape.n);
     job.set_rhs_count(submission.shape.rhs_count);
     job.set_rhs_is_vector(submission.rhs_is_vector);

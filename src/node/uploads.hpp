@@ -43,6 +43,7 @@ struct Submission {
   std::optional<std::vector<Digest>> matrix_parts;
   std::string matrix_of;
   std::vector<Digest> rhs_parts;
+  std::string user = {};
 };
 
 // A job's way to its acknowledgement. Calls wait in a fiber, and are safe to repeat at any worker.

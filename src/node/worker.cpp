@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "control/retention.hpp"
+#include "solve/schedule.hpp"
 
 namespace farsolve::node {
 namespace {
@@ -29,15 +30,17 @@ Worker::Worker(Seams seams, NodeConfig config, Bytes memory)
       unfinished_(seams.runtime, seams.rpc, members_, table_),
       records_(seams.runtime, members_, table_, store_, unfinished_),
       uploads_(seams.runtime, table_, members_, store_, records_, config_.settings),
-      jobs_(table_, members_, store_, records_, unfinished_),
+      jobs_(table_, members_, store_, records_, unfinished_, config_.settings),
       scope_(seams.runtime) {
   store_.open().value();
   store_.maintain([this](const std::string& bucket) {
     return control::retention_of(bucket, seams_.etcd, members_.lineage(), config_.settings);
   });
   solver_.emplace(services());
-  dispatcher_.emplace(seams.runtime, table_, members_, config_.settings,
-                      [this](const std::string& id) { return run_job(id); });
+  dispatcher_.emplace(
+      seams.runtime, table_, members_, config_.settings,
+      [this](const auto& queue) { return solve::admit(queue, members_.workers(), config_.settings); },
+      [this](const control::Admission& admission) { return run_job(admission); });
   scope_.spawn([this] { keep_records_while_coordinator(); });
 }
 
@@ -50,9 +53,11 @@ solve::Services Worker::services() {
   return {seams_.runtime, seams_.rpc, seams_.disk, members_, store_, table_, config_.settings};
 }
 
-Status Worker::run_job(const std::string& id) {
+Status Worker::run_job(const control::Admission& admission) {
+  const std::string& id = admission.job_id;
   spdlog::info("Coordinating job {}", id);
-  const Status outcome = solve::coordinate(services(), id, [this] { members_.stand_aside(); });
+  const Status outcome =
+      solve::coordinate(services(), id, admission.berth, [this] { members_.stand_aside(); });
   scope_.spawn([this, id] { records_.secure(table_.get(id).value()).value(); });
   return outcome;
 }

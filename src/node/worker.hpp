@@ -42,7 +42,7 @@ class Worker {
   solve::Services services();
 
  private:
-  Status run_job(const std::string& id);
+  Status run_job(const control::Admission& admission);
   void keep_records_while_coordinator();
 
   const Seams seams_;

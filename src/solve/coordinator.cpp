@@ -15,12 +15,16 @@ constexpr Seconds kLongestIsolation{15};
 
 class Coordinator {
  public:
-  Coordinator(const Services& services, std::string job_id, std::function<void()> stand_aside)
-      : services_(services), job_id_(std::move(job_id)), stand_aside_(std::move(stand_aside)) {}
+  Coordinator(const Services& services, std::string job_id, const control::Berth& berth,
+              std::function<void()> stand_aside)
+      : services_(services),
+        job_id_(std::move(job_id)),
+        berth_(berth),
+        stand_aside_(std::move(stand_aside)) {}
 
   void run() {
     for (Index failures = 0;;) {
-      Ledger ledger(services_, job_id_);
+      Ledger ledger(services_, job_id_, berth_);
       if (!std::exchange(begun_, true)) take_over(ledger.job());
       const Instant began = now();
       const Status status = capture([&] { run_epoch(ledger); });
@@ -65,6 +69,7 @@ class Coordinator {
       fresh->set_factors(services_.runtime.random());
     }
     Crew crew = muster(ledger);
+    crew.confine_to({job.berth().begin(), job.berth().end()});
     const Input input(services_, job, crew);
     Plan plan = fresh ? start(ledger, *fresh, crew, input)
                       : plan_recovery(services_, job, crew, ledger.layout(), ledger.checkpoint(),
@@ -87,6 +92,8 @@ class Coordinator {
   static wire::Fence fence_for(Ledger& ledger) {
     wire::Fence fence;
     fence.set_epoch(ledger.epoch());
+    fence.set_job_id(ledger.job().id());
+    assign(fence.mutable_running_jobs(), ledger.running_jobs());
     if (!ledger.has_attempt()) return fence;
     fence.set_factors(ledger.attempt().factors());
     fence.set_steps(ledger.checkpoint().steps());
@@ -172,6 +179,7 @@ class Coordinator {
 
   const Services& services_;
   const std::string job_id_;
+  const control::Berth berth_;
   const std::function<void()> stand_aside_;
   Carried carried_;
   std::optional<Instant> isolated_since_;  // from most live workers
@@ -180,8 +188,9 @@ class Coordinator {
 
 }  // namespace
 
-Status coordinate(Services services, const std::string& job_id, std::function<void()> stand_aside) {
-  return capture([&] { Coordinator(services, job_id, std::move(stand_aside)).run(); });
+Status coordinate(Services services, const std::string& job_id, const control::Berth& berth,
+                  std::function<void()> stand_aside) {
+  return capture([&] { Coordinator(services, job_id, berth, std::move(stand_aside)).run(); });
 }
 
 }  // namespace farsolve::solve

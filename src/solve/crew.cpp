@@ -99,6 +99,15 @@ Crew Crew::without_broken_links() {
   return {services_, epoch_, shunned_, std::move(members), std::move(remains)};
 }
 
+void Crew::confine_to(const control::Berth& berth) {
+  if (berth.empty()) return;
+  const auto inside = [&](const Member& member) {
+    return !member.draining && std::ranges::count(berth, member.name) > 0;
+  };
+  if (2 * std::ranges::count_if(members_, inside) <= std::ssize(berth)) return probe("solve.left_berth");
+  for (Member& member : members_) member.draining = !inside(member);
+}
+
 Crew::Crew(const Services& services, Epoch epoch, Shunned& shunned, std::vector<Member> members,
            std::vector<wire::Remains> remains)
     : services_(services),

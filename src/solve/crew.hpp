@@ -31,6 +31,8 @@ class Crew {
   static Crew muster(const Services& services, const wire::Fence& fence, Shunned& shunned);
   // After a fault. Shuns those that other workers cannot reach, and returns the crew of the rest.
   Crew without_broken_links();
+  // The others only read the input and keep the tiles that they have, unless too few of the berth are left.
+  void confine_to(const control::Berth& berth);
 
   Index size() const { return std::ssize(members_); }
   Peers& peers() { return peers_; }

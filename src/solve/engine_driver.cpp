@@ -53,20 +53,23 @@ lu::PieceId decode(const wire::PieceName& name) {
 }  // namespace
 
 EngineDriver::EngineDriver(const Services& services, Peers& peers, Factors& factors,
-                           const wire::Prepare& plan, Timeline& timeline)
+                           const wire::Prepare& plan, Timeline& timeline, ComputeTurns& turns)
     : runtime_(services.runtime),
       peers_(peers),
       timeline_(timeline),
       epoch_(plan.epoch()),
-      threads_(services.directory.self().threads),
       engine_(factors.shard, placement_of(plan), peers.self(), arithmetic_of(factors), window_for(factors)),
+      claim_(turns, plan.seniority(), [this] { return launch_task(); }),
       scope_(services.runtime) {}
 
 EngineDriver::~EngineDriver() {
   const Shield shield;
   stopping_ = true;
-  launch_tasks();
-  progress_.wait([this] { return running_ == 0 && !turn_posted_; });
+  // It does not wait for its turn, so that another job cannot hold up a fence.
+  progress_.wait([this] {
+    while (launch_task()) claim_.took_thread();
+    return running_ == 0 && !turn_posted_;
+  });
 }
 
 void EngineDriver::start(numeric::Multiplication how) {
@@ -107,7 +110,7 @@ void EngineDriver::wake() {
 
 void EngineDriver::turn() {
   if (!stopping_) send(engine_.advance());
-  launch_tasks();
+  claim_.offer_threads();
   if (stopping_ || engine_.finished()) progress_.notify();
 }
 
@@ -126,23 +129,25 @@ void EngineDriver::send(const lu::Outbox& outbox) {
   }
 }
 
-void EngineDriver::launch_tasks() {
-  while (running_ < threads_) {
-    auto task = stopping_ || held_ ? engine_.next_started_task() : engine_.next_task();
-    if (!task) return;
-    ++running_;
-    runtime_.offload(Lane::compute, task->work,
-                     [this, task = *task, start_s = timeline_.clock_s(), began = runtime_.now()] {
-                       timeline_.add(wire::Span::COMPUTE, task.name, task.step, start_s);
-                       if (const Seconds took = runtime_.now() - began; task.flops > 0 && took < kPause) {
-                         timed_flops_ += task.flops;
-                         timed_ += took;
-                       }
-                       task.done();
-                       --running_;
-                       turn();
-                     });
-  }
+bool EngineDriver::launch_task() {
+  if (!started_) return false;
+  auto task = stopping_ || held_ ? engine_.next_started_task() : engine_.next_task();
+  if (!task) return false;
+  ++running_;
+  runtime_.offload(Lane::compute, task->work,
+                   [this, task = *task, start_s = timeline_.clock_s(), began = runtime_.now()] {
+                     timeline_.add(wire::Span::COMPUTE, task.name, task.step, start_s);
+                     const Seconds took = runtime_.now() - began;
+                     if (task.flops > 0 && took < kPause) {
+                       timed_flops_ += task.flops;
+                       timed_ += took;
+                     }
+                     task.done();
+                     --running_;
+                     claim_.give_back_thread(took);
+                     turn();
+                   });
+  return true;
 }
 
 void EngineDriver::repeat_lost_wants() {

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "lu/engine.hpp"
+#include "solve/compute_turns.hpp"
 #include "solve/factors.hpp"
 #include "solve/peers.hpp"
 #include "solve/timeline.hpp"
@@ -13,7 +14,7 @@ namespace farsolve::solve {
 class EngineDriver {
  public:
   EngineDriver(const Services& services, Peers& peers, Factors& factors, const wire::Prepare& plan,
-               Timeline& timeline);
+               Timeline& timeline, ComputeTurns& turns);
   // Completes the operations that have started, so that every tile is left at a whole step.
   ~EngineDriver();
 
@@ -37,7 +38,7 @@ class EngineDriver {
  private:
   void turn();
   void send(const lu::Outbox& outbox);
-  void launch_tasks();
+  bool launch_task();
   void repeat_lost_wants();
   wire::Wants new_wants() const;
 
@@ -45,7 +46,6 @@ class EngineDriver {
   Peers& peers_;
   Timeline& timeline_;
   const Epoch epoch_;
-  const Index threads_;
   lu::Engine engine_;
 
   bool started_ = false;
@@ -58,6 +58,7 @@ class EngineDriver {
   Index pieces_received_ = 0;
   std::set<WorkerId> lossy_peers_;
   Signal progress_;
+  ComputeTurns::Claim claim_;
   Scope scope_;
 };
 

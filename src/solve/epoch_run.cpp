@@ -49,7 +49,7 @@ EpochRun::EpochRun(const Services& services, Ledger& ledger, Crew& crew, const I
       input_(input),
       plan_(std::move(plan)),
       carried_(carried),
-      tracker_(services, ledger, crew, plan_.log, carried.recoveries),
+      tracker_(services, ledger, crew, plan_, carried.recoveries),
       pacer_(crew, ledger.layout(), plan_.placement, scalar_bytes(ledger.attempt().precision())),
       system_(crew, ledger.epoch(), ledger.attempt(), ledger.layout(), plan_.placement),
       clock_(now()) {}
@@ -135,6 +135,7 @@ std::vector<wire::TileState> EpochRun::prepare() {
   assign(common.mutable_holders(), plan_.placement.holders);
   common.set_matrix_bucket(job.matrix().bucket());
   common.set_job_id(job.id());
+  common.set_seniority(job.first_epoch());
   const auto parts = input_.readers(ledger_.layout(), plan_.placement);
 
   std::vector<wire::TileState> restarted;

@@ -27,8 +27,8 @@ void allocate(Factors& factors, std::vector<lu::TileId> tiles, const Services& s
   };
   Bytes resident = 0, spilled = 0;
   for (const lu::TileId id : tiles) resident += size_of(id);
-  const Bytes room =
-      services.directory.self().memory - working_memory(factors.bytes() + resident) - factors.resident_bytes;
+  const Bytes room = services.directory.self().memory - working_memory(factors.bytes() + resident) -
+                     factors.resident_bytes - factors.others_bytes;
 
   std::ranges::stable_sort(tiles, {}, &lu::TileId::column);
   auto first_resident = tiles.begin();

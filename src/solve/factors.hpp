@@ -22,6 +22,8 @@ struct Factors {
   lu::Shard shard;
   std::map<lu::TileId, lu::Tile> given_away;  // until the epoch starts, for their new holders to fetch
   Bytes resident_bytes = 0;                   // the rest may be paged out to disk
+  Bytes others_bytes = 0;                     // of the worker's memory, in use by other running jobs
+  bool in_use = false;                        // by a shift
   Instant last_used;
 };
 

@@ -16,8 +16,9 @@ Message parse(const std::string& entry) {
 
 }  // namespace
 
-Ledger::Ledger(const Services& services, const std::string& job_id)
-    : services_(services), job_(services.jobs.begin_epoch(job_id, services.directory.self().name).value()) {
+Ledger::Ledger(const Services& services, const std::string& job_id, const control::Berth& berth)
+    : services_(services),
+      job_(services.jobs.begin_epoch(job_id, services.directory.self().name, berth).value()) {
   if (job_.attempts().empty() || attempt().outcome() != "running") return;
   const auto entries = services.jobs.read_log(job_id, epoch()).value();
   // A record that was restored from the store has no log.
@@ -30,6 +31,21 @@ Ledger::Ledger(const Services& services, const std::string& job_id)
   for (entries_ = 1; entries_ < std::ssize(entries); ++entries_) {
     extend(*checkpoint_, parse<wire::Winners>(entries[entries_]), *layout_);
   }
+}
+
+std::vector<std::string> Ledger::running_jobs() const {
+  // A hint that shows this epoch shows all the earlier ones.
+  auto queue = services_.jobs.queue();
+  const auto shows_this_epoch = [this](const control::QueuePlace& place) {
+    return place.outline.epoch() == epoch();
+  };
+  if (!queue || std::ranges::none_of(queue.value(), shows_this_epoch))
+    queue = services_.jobs.queue(control::Freshness::confirmed);
+  std::vector<std::string> ids;
+  for (const control::QueuePlace& place : queue.value()) {
+    if (place.running) ids.push_back(place.id);
+  }
+  return ids;
 }
 
 void Ledger::start_attempt(const pb::Attempt& attempt, lu::Layout layout) {

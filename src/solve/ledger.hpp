@@ -12,10 +12,12 @@ namespace farsolve::solve {
 class Ledger {
  public:
   // Begins the epoch.
-  Ledger(const Services& services, const std::string& job_id);
+  Ledger(const Services& services, const std::string& job_id, const control::Berth& berth);
 
   pb::Job& job() { return job_; }
   Epoch epoch() const { return job_.epoch(); }
+  // Has every unfinished job that began an epoch before this one.
+  std::vector<std::string> running_jobs() const;
 
   // The attempt in progress, if there is one, with the steps of it that are committed.
   bool has_attempt() const { return layout_.has_value(); }

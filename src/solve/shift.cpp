@@ -16,7 +16,7 @@ constexpr Seconds kTroubleForgotten{25};
 }  // namespace
 
 Shift::Shift(const Services& services, std::shared_ptr<Factors> factors, wire::Prepare plan,
-             Timeline& timeline)
+             Timeline& timeline, ComputeTurns& turns)
     : services_(services),
       plan_(std::move(plan)),
       factors_(std::move(factors)),
@@ -27,7 +27,7 @@ Shift::Shift(const Services& services, std::shared_ptr<Factors> factors, wire::P
   std::vector<lu::TileId> missing = adopt_plan(*factors_, plan_, services);
   fetch_handovers(peers_, *factors_, plan_, missing);
   prepared_ = restore_tiles(services, *factors_, plan_, missing, saved);
-  driver_ = std::make_unique<EngineDriver>(services, peers_, *factors_, plan_, timeline);
+  driver_ = std::make_unique<EngineDriver>(services, peers_, *factors_, plan_, timeline, turns);
   snapshotter_ =
       std::make_unique<Snapshotter>(services, peers_, *factors_, plan_, *driver_, std::move(saved));
 }

@@ -13,7 +13,8 @@ namespace farsolve::solve {
 class Shift {
  public:
   // Waits while tiles are restored from snapshots.
-  Shift(const Services& services, std::shared_ptr<Factors> factors, wire::Prepare plan, Timeline& timeline);
+  Shift(const Services& services, std::shared_ptr<Factors> factors, wire::Prepare plan, Timeline& timeline,
+        ComputeTurns& turns);
   // Cancels the requests in progress, and waits for them.
   ~Shift();
 

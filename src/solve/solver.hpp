@@ -44,7 +44,8 @@ class Worker {
 // took over or the job was cancelled, and with unavailable if the quorum went; calling it again,
 // here or on another worker, resumes the job. Calls `stand_aside` if it keeps failing while most live
 // workers are out of its reach: another coordinator may do better.
-Status coordinate(Services services, const std::string& job_id, std::function<void()> stand_aside);
+Status coordinate(Services services, const std::string& job_id, const control::Berth& berth,
+                  std::function<void()> stand_aside);
 
 // The memory that all workers together need to solve a system of this size in FP64.
 Bytes memory_needed(Index n, Index rhs_count, Index workers);

@@ -1,30 +1,37 @@
 #include "solve/tracker.hpp"
 
 #include <algorithm>
+#include <set>
+
+#include "solve/cost.hpp"
 
 namespace farsolve::solve {
 namespace {
 
 constexpr Index kMostRecoveries = 200;  // in a job's record; later ones replace the last
-constexpr Seconds kLeastStep{0.08};
+constexpr Index kStepsToJudgeRate = 3;
 constexpr Seconds kRefinement{3};
 // Of the budget for lost work, what is planned for. The rest covers the lag of polls and snapshots.
 constexpr double kPlannedLoss = 0.85;
 
 }  // namespace
 
-Tracker::Tracker(const Services& services, Ledger& ledger, Crew& crew, lu::PanelLog log,
+Tracker::Tracker(const Services& services, Ledger& ledger, Crew& crew, const Plan& plan,
                  OpenRecoveries& recoveries)
     : services_(services),
       ledger_(ledger),
       crew_(crew),
-      log_(std::move(log)),
+      log_(plan.log),
       recoveries_(recoveries),
       traffic_before_(ledger.job().traffic()),
       steps_before_(log_.steps()),
       pulses_(crew.size()) {
   const lu::Layout& layout = ledger.layout();
   for (Index number = 0; number < layout.tiles(); ++number) total_flops_ += layout.flops(layout.tile(number));
+  const std::set<WorkerId> holders(plan.placement.holders.begin(), plan.placement.holders.end());
+  holders_ = std::ssize(holders);
+  for (const WorkerId holder : holders)
+    across_sites_ |= crew.members()[holder].site != crew.members()[*holders.begin()].site;
 }
 
 wire::Poll Tracker::next_poll(WorkerId worker) const {
@@ -54,7 +61,20 @@ void Tracker::on_pulse(WorkerId worker, const wire::Pulse& pulse) {
 
 void Tracker::start_factoring(bool from_the_start) {
   const pb::Progress& progress = ledger_.job().progress();
-  if (from_the_start || progress.flops_per_s() == 0) rate_origin_ = {now(), progress.flops()};
+  measuring_ = from_the_start || progress.flops_per_s() == 0;
+  if (from_the_start) rate_origin_ = {now(), 0};
+}
+
+// The healthy rate is the best average so far. If stalls and waits for snapshots lowered it, that would lower
+// the limit on unsaved arithmetic, and so cause more waits, until every step was saved.
+void Tracker::measure_rate(double flops) {
+  if (!measuring_) return;
+  if (!rate_origin_ && std::ranges::all_of(pulses_, &wire::Pulse::has_growth)) rate_origin_ = {now(), flops};
+  if (!rate_origin_ || now() <= rate_origin_->first) return;
+  if (log_.steps() < steps_before_ + kStepsToJudgeRate && !finished()) return;
+  pb::Progress& progress = *ledger_.job().mutable_progress();
+  const double average = (flops - rate_origin_->second) / (now() - rate_origin_->first).count();
+  progress.set_flops_per_s(std::max(progress.flops_per_s(), average));
 }
 
 bool Tracker::finished() const { return std::ranges::all_of(pulses_, &wire::Pulse::finished); }
@@ -86,22 +106,17 @@ void Tracker::update_record() {
   Bytes wan_bytes = crew_.peers().wan_bytes();
   for (const wire::Pulse& pulse : pulses_) flops += pulse.flops(), wan_bytes += pulse.wan_bytes();
   job.mutable_traffic()->set_solve_wan_bytes(traffic_before_.solve_wan_bytes() + wan_bytes);
-  const bool one_site =
-      std::ranges::count(crew_.members(), crew_.members()[0].site, &Member::site) == crew_.size();
-  if (!one_site)
+  if (across_sites_)
     job.mutable_traffic()->set_wan_rounds(traffic_before_.wan_rounds() + log_.steps() - steps_before_);
 
   pb::Progress& progress = *job.mutable_progress();
-  if (rate_origin_ && flops > rate_origin_->second && now() > rate_origin_->first) {
-    progress.set_flops_per_s((flops - rate_origin_->second) / (now() - rate_origin_->first).count());
-  }
-  if (finished()) rate_origin_.reset();
+  measure_rate(flops);
   progress.set_step(log_.steps());
-  progress.set_workers(crew_.size());
+  progress.set_workers(holders_);
   progress.set_flops(flops);
   progress.set_fraction(flops / total_flops_);
   const double arithmetic = progress.flops_per_s() > 0 ? (total_flops_ - flops) / progress.flops_per_s() : 0;
-  const Seconds synchronizations = kLeastStep * (progress.steps() - log_.steps());
+  const Seconds synchronizations = step_time(holders_, across_sites_) * (progress.steps() - log_.steps());
   progress.set_estimated_remaining_s((std::max(Seconds(arithmetic), synchronizations) + kRefinement).count());
   ledger_.attempt().set_growth(growth_.max_u);
 

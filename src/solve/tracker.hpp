@@ -5,6 +5,7 @@
 
 #include "solve/crew.hpp"
 #include "solve/ledger.hpp"
+#include "solve/plan.hpp"
 
 namespace farsolve::solve {
 
@@ -18,7 +19,7 @@ using OpenRecoveries = std::map<Index, OpenRecovery>;  // by place in the job's 
 // Follows one epoch through the workers' pulses, and keeps the job's record up to date with them.
 class Tracker {
  public:
-  Tracker(const Services& services, Ledger& ledger, Crew& crew, lu::PanelLog log, OpenRecoveries& recoveries);
+  Tracker(const Services& services, Ledger& ledger, Crew& crew, const Plan& plan, OpenRecoveries& recoveries);
 
   wire::Poll next_poll(WorkerId worker) const;
   void on_pulse(WorkerId worker, const wire::Pulse& pulse);
@@ -37,6 +38,7 @@ class Tracker {
 
  private:
   double unsaved_flops_limit() const;
+  void measure_rate(double flops);
 
   const Services& services_;
   Ledger& ledger_;
@@ -46,9 +48,12 @@ class Tracker {
   const pb::Traffic traffic_before_;
   const Index steps_before_;
   double total_flops_ = 0;
+  Index holders_ = 0;
+  bool across_sites_ = false;
 
   std::vector<wire::Pulse> pulses_;
   lu::Growth growth_;
+  bool measuring_ = false;
   std::optional<std::pair<Instant, double>> rate_origin_;
   Signal changed_;
 };

@@ -1,7 +1,8 @@
-#include <deque>
 #include <map>
+#include <ranges>
 
 #include "core/probe.hpp"
+#include "solve/factors_shelf.hpp"
 #include "solve/handover.hpp"
 #include "solve/link_check.hpp"
 #include "solve/shift.hpp"
@@ -10,19 +11,45 @@
 namespace farsolve::solve {
 namespace {
 
-// A worker that hears nothing from its coordinator for this long stops, and keeps its tiles.
+// A worker that hears nothing from a job's coordinator for this long stops, and keeps the tiles.
 constexpr Seconds kOrphaned{60};
 constexpr Seconds kTidyInterval{5};
-// Earlier jobs' factors stay as long as they raise a worker's peak memory by no more than this.
-constexpr Bytes kCacheAllowance = 96 * kMiB;
 constexpr Seconds kTimeToJudgePace{3};
-constexpr Index kTimelinesKept = 4;
+constexpr Index kEndedJobsKept = 12;  // for their timelines
+
+// What a worker knows of one job. Each job is fenced by itself.
+struct Post {
+  Post(Runtime& runtime, const std::string& job_id) : timeline(runtime, job_id) {}
+
+  // Epochs only rise, except after etcd has been rebuilt, by when the old one has long been silent.
+  void enter(Epoch next) {
+    if (next < epoch && now() - heard < kOrphaned) {
+      probe("solve.refused_old_coordinator");
+      throw Failure(
+          error(Code::fenced, "job {} has moved on from epoch {} to {}", timeline.job_id(), next, epoch));
+    }
+    epoch = next;
+    heard = now();
+    ended = false;
+    entered.notify();
+  }
+
+  Epoch epoch = 0;
+  Instant heard{};
+  bool ended = false;
+  std::optional<FactorsId> factors;  // of its latest attempt
+  Timeline timeline;
+  Signal entered;
+  Semaphore changing_shift{1};
+  std::unique_ptr<Shift> shift;
+};
 
 }  // namespace
 
 class Worker::State {
  public:
-  explicit State(Services services) : services_(services), scope_(services.runtime) {
+  explicit State(Services services)
+      : services_(services), turns_(services.directory.self().threads), scope_(services.runtime) {
     serve_control();
     serve_shift();
     listen();
@@ -30,8 +57,13 @@ class Worker::State {
   }
 
   void inspect(const std::function<void(const Factors&, Epoch)>& visit) const {
-    for (const auto& [id, factors] : factors_)
-      visit(*factors, shift_ && &shift_->factors() == factors.get() ? shift_->epoch() : 0);
+    for (const auto& [id, factors] : shelf_.all()) {
+      Epoch epoch = 0;
+      for (const auto& [job_id, post] : posts_) {
+        if (post->shift && &post->shift->factors() == factors.get()) epoch = post->shift->epoch();
+      }
+      visit(*factors, epoch);
+    }
   }
 
  private:
@@ -40,18 +72,19 @@ class Worker::State {
     registrations_.push_back(services_.rpc.serve<Request, Reply>(handler));
   }
 
-  // For requests that belong to the current shift, and end with it.
+  // For requests that belong to a shift, and end with it.
   template <class Request, class Reply, class Handler>
   void serve_in_shift(Handler handler) {
     serve<Request, Reply>([this, handler](const Request& request, Buffer payload) {
-      Shift* shift = shift_of(epoch_of(request));
-      if (!shift) throw Failure(error(Code::fenced, "{} is not in epoch {}", name(), epoch_of(request)));
-      heard_ = now();
+      const auto post = working_in(epoch_of(request));
+      if (!post) throw Failure(error(Code::fenced, "{} is not in epoch {}", name(), epoch_of(request)));
+      Shift* shift = post->shift.get();
+      post->heard = now();
       With<Reply> reply;
-      const double start_s = timelines_.back().clock_s();
+      const double start_s = post->timeline.clock_s();
       shift->run([&] { reply = handler(*shift, request, payload); });
       if (const auto name = span_name(request); !name.empty())
-        timelines_.back().add(wire::Span::REQUESTS, name, 0, start_s);
+        post->timeline.add(wire::Span::REQUESTS, name, 0, start_s);
       return reply;
     });
   }
@@ -64,22 +97,34 @@ class Worker::State {
   static std::string span_name(const wire::GatherBands&) { return "gather bands"; }
   static std::string span_name(const wire::Substitute&) { return "triangular solves"; }
   static std::string span_name(const auto&) { return {}; }
-  Shift* shift_of(Epoch epoch) const { return shift_ && shift_->epoch() == epoch ? shift_.get() : nullptr; }
   const std::string& name() const { return services_.directory.self().name; }
+
+  std::shared_ptr<Post> working_in(Epoch epoch) const {
+    for (const auto& [job_id, post] : posts_) {
+      if (post->shift && post->shift->epoch() == epoch) return post;
+    }
+    return nullptr;
+  }
+
+  std::shared_ptr<Post> post_of(const std::string& job_id) {
+    auto& post = posts_[job_id];
+    if (!post) post = std::make_shared<Post>(services_.runtime, job_id);
+    return post;
+  }
 
   void serve_control() {
     serve<wire::GetTile, wire::Growth>([this](const wire::GetTile& request, Buffer) {
-      const auto entry = factors_.find(request.factors());
-      if (entry == factors_.end())
+      const auto entry = shelf_.all().find(request.factors());
+      if (entry == shelf_.all().end())
         throw Failure(error(Code::not_found, "{} has no tiles of that attempt", name()));
       return hand_over(*std::shared_ptr(entry->second), request.tile());
     });
     serve<wire::GetTimeline, wire::Timeline>([this](const auto& request, Buffer) {
-      const auto timeline = std::ranges::find(timelines_, request.job_id(), &Timeline::job_id);
-      return With{timeline == timelines_.end() ? wire::Timeline() : timeline->recorded()};
+      const auto post = posts_.find(request.job_id());
+      return With{post == posts_.end() ? wire::Timeline() : post->second->timeline.recorded()};
     });
     serve<wire::FindFactors, wire::FoundFactors>(
-        [this](const auto& request, Buffer) { return With{find(request)}; });
+        [this](const auto& request, Buffer) { return With{shelf_.find_finished(request.matrix())}; });
     serve<wire::Fence, wire::Remains>([this](const auto& request, Buffer) { return With{fence(request)}; });
     serve<wire::Prepare, wire::Prepared>(
         [this](const auto& request, Buffer) { return With{prepare(request)}; });
@@ -115,15 +160,17 @@ class Worker::State {
     Rpc& rpc = services_.rpc;
     registrations_.push_back(
         rpc.listen<wire::Wants>([this](const Address&, const wire::Wants& wants, Buffer) {
-          if (Shift* shift = shift_of(wants.epoch())) shift->driver().on_wants(wants);
+          if (const auto post = working_in(wants.epoch())) post->shift->driver().on_wants(wants);
         }));
     registrations_.push_back(
         rpc.listen<wire::Piece>([this](const Address&, const wire::Piece& piece, Buffer bytes) {
-          Shift* shift = shift_of(piece.epoch());
-          shift ? shift->driver().on_piece(piece, bytes) : probe("solve.ignored_piece_of_other_epoch");
+          const auto post = working_in(piece.epoch());
+          post ? post->shift->driver().on_piece(piece, bytes) : probe("solve.ignored_piece_of_other_epoch");
         }));
     registrations_.push_back(rpc.on_loss([this](const Address& peer) {
-      if (shift_) shift_->on_loss(peer);
+      for (const auto& [job_id, post] : posts_) {
+        if (post->shift) post->shift->on_loss(peer);
+      }
     }));
     registrations_.push_back(
         rpc.listen<wire::Dismiss>([this](const Address&, const wire::Dismiss& request, Buffer) {
@@ -132,54 +179,52 @@ class Worker::State {
   }
 
   void dismiss(const wire::Dismiss& request) {
-    const auto permit = changing_shift_.acquire();
-    const Shift* shift = shift_of(request.epoch());
-    if (!shift) return;
-    const auto factors = shift->factors().attempt.factors();
-    end_shift();
-    if (!request.keep_tiles()) factors_.erase(factors);
+    // The shift may still be being prepared.
+    for (const auto& [job_id, post] : std::map(posts_)) {
+      if (post->epoch != request.epoch()) continue;
+      const auto permit = post->changing_shift.acquire();
+      if (!post->shift || post->shift->epoch() != request.epoch()) continue;
+      end_shift(*post);
+      if (!request.keep_tiles()) shelf_.drop_if_idle(*post->factors);
+    }
   }
 
-  wire::FoundFactors find(const wire::FindFactors& request) const {
-    wire::FoundFactors found;
-    for (const auto& [id, factors] : factors_) {
-      if (factors->matrix != request.matrix() || !factors->complete()) continue;
-      *found.mutable_attempt() = factors->attempt;
-      *found.mutable_layout() = encode(factors->shard.layout);
-      found.set_tiles(std::ssize(factors->shard.tiles));
+  // Stops the jobs that have ended, in case their dismissal was lost, and any whose factors this one takes.
+  void retire_others(const wire::Fence& fence) {
+    for (const auto& [job_id, post] : std::map(posts_)) {
+      const bool runs = std::ranges::count(fence.running_jobs(), job_id) > 0;
+      const bool older = post->epoch < fence.epoch() || now() - post->heard > kOrphaned;
+      if (!older || post->ended || (runs && post->factors != fence.factors())) continue;
+      post->enter(fence.epoch());
+      const auto permit = post->changing_shift.acquire();
+      if (post->epoch != fence.epoch()) continue;
+      if (post->shift) probe("solve.stopped_ended_job");
+      end_shift(*post);
+      post->ended = post->epoch == fence.epoch();
     }
-    return found;
   }
 
-  // Epochs only rise, except after etcd has been rebuilt, by when the old one has long been silent.
-  void enter(Epoch epoch) {
-    if (epoch < epoch_ && now() - heard_ < kOrphaned) {
-      probe("solve.refused_old_coordinator");
-      throw Failure(error(Code::fenced, "{} has moved on from epoch {} to {}", name(), epoch, epoch_));
+  void end_shift(Post& post) {
+    const auto shift = std::move(post.shift);
+    if (shift && shift->driver().timed() > kTimeToJudgePace) {
+      bytes_flops_per_s_ = scalar_bytes(shift->factors().attempt.precision()) *
+                           shift->driver().timed_flops() / shift->driver().timed().count();
     }
-    epoch_ = epoch;
-    heard_ = now();
-    entered_.notify();
-  }
-
-  void end_shift() {
-    if (shift_ && shift_->driver().timed() > kTimeToJudgePace) {
-      bytes_flops_per_s_ = scalar_bytes(shift_->factors().attempt.precision()) *
-                           shift_->driver().timed_flops() / shift_->driver().timed().count();
-    }
-    std::exchange(shift_, nullptr).reset();
   }
 
   wire::Remains fence(const wire::Fence& request) {
-    enter(request.epoch());
-    const auto permit = changing_shift_.acquire();
-    enter(request.epoch());
-    end_shift();
+    const auto post = post_of(request.job_id());
+    post->enter(request.epoch());
+    retire_others(request);
+    const auto permit = post->changing_shift.acquire();
+    post->enter(request.epoch());
+    end_shift(*post);
 
     wire::Remains remains;
     remains.set_bytes_flops_per_s(bytes_flops_per_s_);
-    const auto entry = factors_.find(request.factors());
-    if (entry == factors_.end()) return remains;
+    const auto entry = shelf_.all().find(request.factors());
+    if (entry == shelf_.all().end()) return remains;
+    post->factors = request.factors();
     lu::Shard& shard = entry->second->shard;
     shard.tiles.merge(std::exchange(entry->second->given_away, {}));
     if (shard.log.starts_with(request.steps(), request.fingerprint())) {
@@ -192,76 +237,53 @@ class Worker::State {
   }
 
   wire::Prepared prepare(const wire::Prepare& plan) {
-    const auto permit = changing_shift_.acquire();
-    enter(plan.epoch());
-    end_shift();
-    const auto id = plan.attempt().factors();
-    if (!factors_.contains(id))
-      factors_[id] = std::make_shared<Factors>(plan.attempt(), plan.matrix(), decode(plan.layout()));
-    make_room(*factors_[id], plan);
-    if (timelines_.empty() || timelines_.back().job_id() != plan.job_id())
-      timelines_.emplace_back(services_.runtime, plan.job_id());
-    if (std::ssize(timelines_) > kTimelinesKept) timelines_.pop_front();
+    const auto post = post_of(plan.job_id());
+    const auto permit = post->changing_shift.acquire();
+    post->enter(plan.epoch());
+    end_shift(*post);
+    post->factors = plan.attempt().factors();
+    std::set<FactorsId> running;
+    for (const auto& [job_id, other] : posts_) {
+      if (!other->ended && other->factors) running.insert(*other->factors);
+    }
+    const auto factors = shelf_.take(plan, running, services_.directory.self().memory);
 
     // Restoring snapshots takes a while, and must not hold up a later epoch.
     const auto until_fenced = [&] {
-      entered_.wait([&] { return epoch_ != plan.epoch(); });
+      post->entered.wait([&] { return post->epoch != plan.epoch(); });
       throw Failure(error(Code::fenced, "epoch {} has ended", plan.epoch()));
     };
-    race({[&] { shift_ = std::make_unique<Shift>(services_, factors_[id], plan, timelines_.back()); },
-          until_fenced})
-        .value();
-    heard_ = now();
-    return shift_->prepared();
-  }
-
-  // Drops other attempts' tiles: unfinished ones, older factors of this matrix, then the least recently used.
-  void make_room(const Factors& current, const wire::Prepare& plan) {
-    Bytes needed = 0;
-    for (Index number = 0; number < plan.holders_size(); ++number) {
-      if (plan.holders(number) != plan.self()) continue;
-      needed += current.shard.layout.elements(current.shard.layout.tile(number)) *
-                scalar_bytes(plan.attempt().precision());
-    }
-    std::vector<const Factors*> others;
-    for (const auto& [id, factors] : factors_) {
-      if (factors.get() != &current) others.push_back(factors.get());
-    }
-    std::ranges::stable_sort(others, std::greater{}, &Factors::last_used);
-    Bytes total = needed, largest = needed;
-    for (const Factors* other : others) {
-      const Bytes with_it = total + other->bytes(), larger = std::max(largest, other->bytes());
-      const bool fits = with_it <= larger + kCacheAllowance &&
-                        with_it + working_memory(needed) <= services_.directory.self().memory;
-      if (fits && other->complete() && other->matrix != current.matrix) {
-        total = with_it, largest = larger;
-      } else {
-        factors_.erase(other->attempt.factors());
-      }
-    }
+    const auto begin_shift = [&] {
+      post->shift = std::make_unique<Shift>(services_, factors, plan, post->timeline, turns_);
+    };
+    race({begin_shift, until_fenced}).value();
+    post->heard = now();
+    return post->shift->prepared();
   }
 
   void tidy() {
     for (;;) {
       sleep_for(kTidyInterval);
-      const auto permit = changing_shift_.acquire();
-      if (shift_ && now() - heard_ > kOrphaned) end_shift();
-      if (shift_) continue;
-      const Instant oldest = now() - Seconds(services_.settings.cache_retention_s) - kOrphaned;
-      std::erase_if(factors_, [&](const auto& entry) { return entry.second->last_used < oldest; });
+      std::multimap<Instant, std::string, std::greater<>> ended;
+      for (const auto& [job_id, post] : std::map(posts_)) {
+        if (post->ended) ended.emplace(post->heard, job_id);
+        if (!post->shift || now() - post->heard <= kOrphaned) continue;
+        const auto permit = post->changing_shift.acquire();
+        if (now() - post->heard > kOrphaned) end_shift(*post);
+      }
+      for (const auto& [heard, job_id] : ended | std::views::drop(kEndedJobsKept)) {
+        if (posts_.at(job_id)->ended) posts_.erase(job_id);
+      }
+      shelf_.drop_unused_since(now() - Seconds(services_.settings.cache_retention_s) - kOrphaned);
     }
   }
 
   const Services services_;
   LinkTester link_tester_{services_};
-  std::map<std::uint64_t, std::shared_ptr<Factors>> factors_;
-  std::deque<Timeline> timelines_;
-  std::unique_ptr<Shift> shift_;
-  Epoch epoch_ = 0;
+  FactorsShelf shelf_;
+  ComputeTurns turns_;
+  std::map<std::string, std::shared_ptr<Post>> posts_;  // by job
   double bytes_flops_per_s_ = 0;
-  Instant heard_{};
-  Signal entered_;
-  Semaphore changing_shift_{1};
   Scope scope_;
   std::vector<Rpc::Registration> registrations_;
 };

@@ -16,3 +16,9 @@ def test_the_solve_benchmark_writes_its_tables(scratch: Path) -> None:
             "--write", report).wait().checked()
     assert report.read_text().count("\n| 1 ") == 4
     assert "| crash | 30% |" in report.read_text()
+
+
+@pytest.mark.wan
+def test_the_burst_benchmark_solves_twelve_jobs_in_each_way() -> None:
+    report = Running(BENCH, "burst", "-n", 800, "--workers", 8, "--compare", "one-a-site").wait().checked()
+    assert report.stdout.count("| farsolve ") == report.stdout.count("| one-a-site ") == 1 + 12

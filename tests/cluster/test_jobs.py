@@ -132,7 +132,7 @@ def test_racing_clients_with_the_same_data_share_one_job(cluster: Cluster, examp
 
 
 def test_jobs_queue_and_can_be_cancelled(new_cluster: NewCluster, example: Example) -> None:
-    cluster = new_cluster(workers=4)
+    cluster = new_cluster(workers=4, settings={"max_running_jobs": 1})
     running = occupy(cluster, example)["id"]
     unwanted, wanted = example("random", 60, 1), example("random", 60, 2)
     cluster.submit(unwanted, id="unwanted")

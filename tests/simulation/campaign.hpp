@@ -26,6 +26,7 @@ struct Campaign {
   Seed last = 1;
   Index workers = 0;  // zero lets each seed choose
   bool with_log = false;
+  bool bursts = false;  // see Scenario::draw_burst
 };
 
 }  // namespace farsolve::simulation

@@ -23,7 +23,8 @@ node::Submission submission_of(const Errand& errand) {
                               .shape = shape_of(errand),
                               .options = errand.options,
                               .matrix_of = errand.matrix_of,
-                              .rhs_parts = {sha256(errand.system->b.view())}};
+                              .rhs_parts = {sha256(errand.system->b.view())},
+                              .user = errand.user};
   if (errand.matrix_of.empty()) submission.matrix_parts = errand.system->part_digests;
   return submission;
 }

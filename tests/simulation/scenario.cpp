@@ -158,6 +158,31 @@ Scenario Scenario::draw(Seed seed, Index workers) {
   return scenario;
 }
 
+Scenario Scenario::draw_burst(Seed seed, Index workers) {
+  Scenario scenario = draw(seed, workers);
+  Dice dice(~seed);
+  for (Index job = dice.from_to(4, 8); job > 0; --job) {
+    Errand errand = draw_errand(dice, fmt::format("burst{}", job), dice.from_to(1, 40));
+    errand.user = dice.pick(std::array{"ann", "ann", "bob", "cat"});
+    errand.starts_after = scenario.errands[0].starts_after + Seconds(dice.between(0, 2));
+    if (dice.happens(0.5)) errand.options.clear_panel_width();
+    if (dice.happens(0.2)) {
+      errand.withdrawal = Errand::Withdrawal::cancel;
+      errand.withdraws_after = Seconds(dice.between(0.5, 5));
+    }
+    scenario.errands.push_back(errand);
+    for (Index again = dice.happens(0.2) ? 2 : 0; again > 0; --again) {
+      scenario.errands.push_back(draw_borrower(dice, errand));
+      scenario.errands.back().id += std::to_string(again);
+    }
+  }
+  const Bytes least = scarce_memory(scenario.errands, std::ssize(scenario.machines));
+  // Memory that was scarce for one job is now so for two or three.
+  for (Machine& machine : scenario.machines)
+    machine.memory = std::max(machine.memory, least * dice.from_to(2, 3));
+  return scenario;
+}
+
 std::string Scenario::describe() const {
   std::string text = fmt::format("max_lost_work_s {:.3g}, work time {:.3g} s, memory {}; workers at",
                                  settings.max_lost_work_s, conditions.work_time.count(), machines[0].memory);

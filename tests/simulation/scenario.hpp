@@ -29,6 +29,7 @@ struct Errand {
   std::shared_ptr<const System> system;
   pb::JobOptions options;
   std::string matrix_of;
+  std::string user;
   Seconds starts_after{0};
   Withdrawal withdrawal = Withdrawal::none;
   Seconds withdraws_after{0};  // from its start
@@ -44,6 +45,8 @@ enum class Weather {
 struct Scenario {
   // Without `workers`, the seed chooses up to 16.
   static Scenario draw(Seed seed, Index workers = 0);
+  // The same world, with many jobs of a few users close together, half of them free to stay in one site.
+  static Scenario draw_burst(Seed seed, Index workers = 0);
   std::string describe() const;
 
   Seed world_seed;

@@ -10,6 +10,7 @@ namespace farsolve::simulation {
 namespace {
 
 constexpr Seed kUsualSeeds = 1000;
+constexpr Seed kBurstSeeds = 200;
 
 // A campaign that never took one of these paths says nothing about it.
 constexpr const char* kImportantPaths[] = {"audit.checkpoint",
@@ -48,8 +49,8 @@ constexpr const char* kImportantPaths[] = {"audit.checkpoint",
                                            "store.torn_record_skipped"};
 
 // FARSOLVE_SEEDS is FIRST-LAST, or one seed, whose log is then shown.
-Campaign chosen_campaign() {
-  Campaign campaign{.last = kUsualSeeds};
+Campaign chosen_campaign(Seed usual_seeds = kUsualSeeds) {
+  Campaign campaign{.last = usual_seeds};
   if (const char* seeds = std::getenv("FARSOLVE_SEEDS")) {
     char* rest = nullptr;
     campaign.first = std::strtoull(seeds, &rest, 10);
@@ -73,6 +74,18 @@ TEST(Simulation, KeepsEveryPromiseWhateverTheSeed) {
   EXPECT_TRUE(findings.failures.empty()) << "replay with FARSOLVE_SEEDS=" << *findings.failures.begin();
   if (findings.traces.size() < kUsualSeeds || campaign.workers != 0) return;
   for (const char* path : kImportantPaths) EXPECT_TRUE(findings.paths.contains(path)) << path << " never ran";
+}
+
+TEST(Simulation, KeepsEveryPromiseInABurstOfJobs) {
+  Campaign campaign = chosen_campaign(kBurstSeeds);
+  campaign.bursts = true;
+  const Campaign::Findings findings = campaign.run();
+  EXPECT_TRUE(findings.failures.empty()) << "replay with FARSOLVE_SEEDS=" << *findings.failures.begin();
+  if (findings.traces.size() < kBurstSeeds || campaign.workers != 0) return;
+  for (const char* path : {"solve.jobs_shared_a_worker", "solve.left_berth", "solve.reused_factors",
+                           "solve.stopped_ended_job"}) {
+    EXPECT_TRUE(findings.paths.contains(path)) << path << " never ran";
+  }
 }
 
 TEST(Simulation, RepeatsItselfFromTheSameSeed) {

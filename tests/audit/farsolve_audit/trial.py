@@ -86,11 +86,15 @@ class Trial:
 
     @contextmanager
     def busy(self, steps: int = 125, fraction: float = 0.3) -> Iterator[Json]:
-        """In the block one job is uploading, "running" is being factored, and two are queued."""
+        """In the block one job is uploading, "running" and another are being factored, and two wait."""
         with self.uploading():
             # Narrow panels make a small job last: each step waits for a round trip.
-            self.submit("running", options=["--panel-width", str(N // steps)]).result()
-            for later in [self.submit(f"queued{number}", 600) for number in (1, 2)]:
+            narrow = ["--panel-width", str(N // steps)]
+            for early in [self.submit(job_id, options=narrow) for job_id in ("running", "beside")]:
+                early.result()
+            # Any panel width asks for all sites, and only two jobs get that at once.
+            wide = ["--panel-width", "256"]
+            for later in [self.submit(f"queued{number}", 600, options=wide) for number in (1, 2)]:
                 later.result()
             job = self.watch("running", lambda job: is_factoring(job, fraction))
             assert job["state"] == "running", "the job ended before the fault"

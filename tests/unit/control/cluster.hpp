@@ -35,6 +35,11 @@ std::optional<Code> refusal(const Result<T>& result) {
   return result ? std::nullopt : std::optional(result.error().code);
 }
 
+inline std::optional<Admission> one_at_a_time(const std::vector<QueuePlace>& queue) {
+  if (queue.empty() || queue.front().running) return std::nullopt;
+  return Admission{queue.front().id};
+}
+
 // The control layer of a simulated cluster of four sites, with workers a1, a2, b1, ... that "solve" a job
 // by counting to its n, one logged step every 0.1 s.
 class Cluster {
@@ -79,8 +84,9 @@ class Cluster {
       Membership members(node.runtime(), *connection, node.disk(), config,
                          {.name = node.name(), .site = node.site(), .address = node.address()});
       std::optional<Dispatcher> dispatcher;
-      dispatcher.emplace(node.runtime(), jobs, members, settings,
-                         [&](const std::string& id) { return solve(jobs, node.name(), id); });
+      dispatcher.emplace(
+          node.runtime(), jobs, members, settings, one_at_a_time,
+          [&](const Admission& admitted) { return solve(jobs, node.name(), admitted.job_id); });
       workers_.emplace(node.name(), Worker{*connection, jobs, members, dispatcher});
       const std::shared_ptr<void> unlist(nullptr, [&](void*) { workers_.erase(node.name()); });
       world::sleep_forever();

@@ -1,0 +1,83 @@
+#include "solve/factors_shelf.hpp"
+
+#include "core/probe.hpp"
+
+namespace farsolve::solve {
+namespace {
+
+// Earlier jobs' factors stay as long as they raise a worker's peak memory by no more than this.
+constexpr Bytes kCacheAllowance = 96 * kMiB;
+
+Bytes own_tile_bytes(const lu::Layout& layout, const wire::Prepare& plan) {
+  Index elements = 0;
+  for (Index number = 0; number < plan.holders_size(); ++number) {
+    if (plan.holders(number) == plan.self()) elements += layout.elements(layout.tile(number));
+  }
+  return elements * scalar_bytes(plan.attempt().precision());
+}
+
+}  // namespace
+
+wire::FoundFactors FactorsShelf::find_finished(const std::string& matrix) const {
+  wire::FoundFactors found;
+  for (const auto& [id, factors] : factors_) {
+    if (factors->matrix != matrix || !factors->complete()) continue;
+    *found.mutable_attempt() = factors->attempt;
+    *found.mutable_layout() = encode(factors->shard.layout);
+    found.set_tiles(std::ssize(factors->shard.tiles));
+  }
+  return found;
+}
+
+std::shared_ptr<Factors> FactorsShelf::take(const wire::Prepare& plan, const std::set<FactorsId>& running,
+                                            Bytes memory) {
+  const FactorsId id = plan.attempt().factors();
+  if (in_use(id)) {
+    probe("solve.refused_factors_in_use");
+    throw Failure(error(Code::fenced, "another job is using the factors of job {}", plan.job_id()));
+  }
+  auto& entry = factors_[id];
+  if (!entry) entry = std::make_shared<Factors>(plan.attempt(), plan.matrix(), decode(plan.layout()));
+  const auto factors = entry;
+  make_room(*factors, own_tile_bytes(factors->shard.layout, plan), running, memory);
+  factors->in_use = true;
+  return {factors.get(), [factors](Factors*) { factors->in_use = false; }};
+}
+
+// Drops ended attempts' tiles: unfinished ones, older factors of this matrix, then the least recently used.
+void FactorsShelf::make_room(Factors& current, Bytes needed, const std::set<FactorsId>& running,
+                             Bytes memory) {
+  std::vector<const Factors*> idle;
+  current.others_bytes = 0;
+  for (const auto& [id, factors] : factors_) {
+    if (factors.get() == &current) continue;
+    if (running.contains(id) || in_use(id)) {
+      probe("solve.jobs_shared_a_worker");
+      current.others_bytes += factors->resident_bytes + working_memory(factors->bytes()) - working_memory(0);
+    } else {
+      idle.push_back(factors.get());
+    }
+  }
+  std::ranges::stable_sort(idle, std::greater{}, &Factors::last_used);
+  Bytes total = needed + current.others_bytes, largest = total;
+  for (const Factors* other : idle) {
+    const Bytes with_it = total + other->bytes(), larger = std::max(largest, other->bytes());
+    const bool fits = with_it <= larger + kCacheAllowance && with_it + working_memory(needed) <= memory;
+    if (fits && other->complete() && other->matrix != current.matrix) {
+      total = with_it, largest = larger;
+    } else {
+      factors_.erase(other->attempt.factors());
+    }
+  }
+}
+
+void FactorsShelf::drop_if_idle(FactorsId id) {
+  if (!in_use(id)) factors_.erase(id);
+}
+
+void FactorsShelf::drop_unused_since(Instant oldest) {
+  std::erase_if(factors_,
+                [&](const auto& entry) { return !in_use(entry.first) && entry.second->last_used < oldest; });
+}
+
+}  // namespace farsolve::solve

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <set>
+
+#include "solve/factors.hpp"
+
+namespace farsolve::solve {
+
+using FactorsId = std::uint64_t;
+
+// All the tiles in a worker's memory: the running jobs', and the finished factors that there is room for.
+class FactorsShelf {
+ public:
+  const std::map<FactorsId, std::shared_ptr<Factors>>& all() const { return factors_; }
+  wire::FoundFactors find_finished(const std::string& matrix) const;
+
+  // The factors of the plan's attempt, with room made for their tiles. Those of `running` jobs stay.
+  // They are in use for as long as the result lives, and until then this throws fenced for them.
+  std::shared_ptr<Factors> take(const wire::Prepare& plan, const std::set<FactorsId>& running, Bytes memory);
+  void drop_if_idle(FactorsId id);
+  void drop_unused_since(Instant oldest);
+
+ private:
+  bool in_use(FactorsId id) const { return factors_.contains(id) && factors_.at(id)->in_use; }
+  void make_room(Factors& current, Bytes needed, const std::set<FactorsId>& running, Bytes memory);
+
+  std::map<FactorsId, std::shared_ptr<Factors>> factors_;
+};
+
+}  // namespace farsolve::solve

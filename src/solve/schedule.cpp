@@ -1,0 +1,69 @@
+#include "solve/schedule.hpp"
+
+#include <algorithm>
+
+#include "solve/bookings.hpp"
+
+namespace farsolve::solve {
+namespace {
+
+using control::QueuePlace;
+
+// These bound the work for a long queue.
+constexpr Index kMostPassed = 32;
+constexpr Index kMostForecast = 64;
+
+// A user with more jobs in the queue passes another's only with the first that it starts since that one came.
+bool may_pass(std::span<const QueuePlace> queue, const QueuePlace& place, const QueuePlace& blocked) {
+  const auto jobs_of = [&](const QueuePlace& one) {
+    return std::ranges::count(queue, one.user, &QueuePlace::user);
+  };
+  return place.user == blocked.user || place.user_served < blocked.queued ||
+         jobs_of(place) <= jobs_of(blocked);
+}
+
+}  // namespace
+
+std::optional<control::Admission> admit(std::span<const QueuePlace> queue, std::vector<Member> workers,
+                                        const Settings& settings) {
+  if (queue.empty() || queue.back().running) return std::nullopt;
+  const Bookings bookings(queue, std::move(workers), settings);
+  std::vector<const QueuePlace*> blocked;
+  for (const QueuePlace& place : queue) {
+    if (place.running) continue;
+    if (std::ssize(blocked) == kMostPassed) break;
+    const auto booking = bookings.find_room(place);
+    // Whatever passes ends well before the running jobs do, so a blocked job's start is not put off.
+    const bool in_turn = blocked.empty() || (booking && 2 * booking->ends <= bookings.last_end() &&
+                                             std::ranges::all_of(blocked, [&](const QueuePlace* other) {
+                                               return may_pass(queue, place, *other);
+                                             }));
+    if (booking && in_turn) return control::Admission{place.id, bookings.berth_of(booking.value())};
+    blocked.push_back(&place);
+  }
+  return std::nullopt;
+}
+
+std::map<std::string, Outlook> forecast(std::span<const QueuePlace> queue, std::vector<Member> workers,
+                                        const Settings& settings) {
+  std::map<std::string, Outlook> outlooks;
+  Bookings bookings(queue, std::move(workers), settings);
+  Seconds clock{};
+  for (const QueuePlace& place : queue) {
+    if (place.running) continue;
+    if (std::ssize(outlooks) >= kMostForecast) {
+      outlooks[place.id] = {place.reason, clock += bookings.on_all_workers(place).cost.total()};
+      continue;
+    }
+    auto booking = bookings.find_room(place);
+    const std::string reason = !outlooks.empty() ? place.reason
+                               : booking         ? "Next to start."
+                                                 : booking.error().message;
+    for (; !booking; booking = bookings.find_room(place)) clock += bookings.skip_to_next_change();
+    bookings.add(booking.value());
+    outlooks[place.id] = {reason, clock};
+  }
+  return outlooks;
+}
+
+}  // namespace farsolve::solve

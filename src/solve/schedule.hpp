@@ -1,0 +1,28 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <span>
+#include <string>
+
+#include "control/dispatcher.hpp"
+#include "core/directory.hpp"
+
+// Which job starts when, and on which workers; docs/queue.md has the rules. It is a function of the queue
+// and the list of workers alone, so a new coordinator needs no handover and any worker can explain a wait.
+namespace farsolve::solve {
+
+// `queue` is in the order of JobTable::queue().
+std::optional<control::Admission> admit(std::span<const control::QueuePlace> queue,
+                                        std::vector<Member> workers, const Settings& settings);
+
+struct Outlook {
+  std::string reason;
+  Seconds start{};  // from now
+};
+
+// For each waiting job, by its id.
+std::map<std::string, Outlook> forecast(std::span<const control::QueuePlace> queue,
+                                        std::vector<Member> workers, const Settings& settings);
+
+}  // namespace farsolve::solve

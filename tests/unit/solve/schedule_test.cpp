@@ -1,0 +1,165 @@
+#include "solve/schedule.hpp"
+
+#include <gmock/gmock.h>
+
+namespace farsolve::solve {
+namespace {
+
+using control::QueuePlace;
+using testing::HasSubstr;
+
+// Sixteen workers a0 .. d3 of 4 GiB. Jobs are added in the queue's order.
+class Schedule : public testing::Test {
+ protected:
+  Schedule() {
+    for (const std::string site : {"a", "b", "c", "d"}) {
+      for (int i = 0; i < 4; ++i)
+        workers.push_back({.name = site + std::to_string(i), .site = site, .memory = 4 * kGiB});
+    }
+  }
+
+  QueuePlace& add(const std::string& id, Index n, const std::string& user = "ann") {
+    QueuePlace& place =
+        queue.emplace_back(QueuePlace{.id = id, .user = user, .reason = "In line.", .queued = ++revision});
+    place.outline.set_n(n);
+    place.outline.set_rhs_count(1);
+    place.outline.mutable_matrix()->set_bucket(id);
+    return place;
+  }
+
+  // Starts the job that is admitted, and returns its id.
+  std::string start_next() {
+    const auto admitted = admit(queue, workers, settings);
+    if (!admitted) return "none";
+    berth = admitted->berth;
+    QueuePlace& place = *std::ranges::find(queue, admitted->job_id, &QueuePlace::id);
+    place.running = true;
+    place.outline.mutable_berth()->Assign(berth.begin(), berth.end());
+    ++revision;
+    for (QueuePlace& other : queue)
+      other.user_served = other.user == place.user ? revision : other.user_served;
+    std::ranges::stable_partition(queue, &QueuePlace::running);
+    return admitted->job_id;
+  }
+
+  void bring_to_step(QueuePlace& place, Index percent) {
+    pb::Progress& progress = *place.outline.mutable_progress();
+    progress.set_steps(100);
+    progress.set_step(percent);
+    progress.set_fraction(1 - std::pow(1 - percent / 100.0, 3));
+  }
+
+  Outlook outlook(const std::string& id) const { return forecast(queue, workers, settings).at(id); }
+
+  std::vector<Member> workers;
+  Settings settings;
+  std::vector<QueuePlace> queue;
+  control::Revision revision = 0;
+  control::Berth berth;  // of the latest start
+};
+
+TEST_F(Schedule, ALoneJobGetsOneWorkerOneSiteOrAllByItsSize) {
+  for (const auto& [n, count] : std::map<Index, Index>{{100, 1}, {3999, 4}, {4000, 0}, {50'000, 0}}) {
+    queue.clear();
+    add("job", n);
+    ASSERT_EQ(start_next(), "job");
+    EXPECT_EQ(std::ssize(berth), count) << n;
+  }
+}
+
+TEST_F(Schedule, APanelWidthAsksForAllSites) {
+  add("job", 100).outline.mutable_options()->set_panel_width(8);
+  ASSERT_EQ(start_next(), "job");
+  EXPECT_TRUE(berth.empty());
+}
+
+TEST_F(Schedule, SmallJobsTakeOneSiteEach) {
+  for (const char* id : {"1", "2", "3", "4", "5"}) add(id, 8000);
+  for (const char site : {'a', 'b', 'c', 'd'}) {
+    ASSERT_NE(start_next(), "none");
+    EXPECT_THAT(berth,
+                testing::AllOf(testing::SizeIs(4), testing::Each(testing::StartsWith(std::string(1, site)))));
+  }
+  EXPECT_EQ(start_next(), "none");
+  EXPECT_THAT(outlook("5").reason, HasSubstr("a site"));
+}
+
+TEST_F(Schedule, TheNextLargeJobStartsInTheTailAndAThirdWaits) {
+  for (const char* id : {"1", "2", "3"}) add(id, 48'000);
+  ASSERT_EQ(start_next(), "1");
+  bring_to_step(queue[0], 10);
+  EXPECT_EQ(start_next(), "none");
+  EXPECT_THAT(outlook("2").reason, HasSubstr("job 1"));
+  EXPECT_GT(outlook("2").start, Seconds(0));
+  EXPECT_GT(outlook("3").start, outlook("2").start);
+  bring_to_step(queue[0], 80);
+  EXPECT_EQ(outlook("2").start, Seconds(0));
+  ASSERT_EQ(start_next(), "2");
+  bring_to_step(queue[1], 80);
+  EXPECT_EQ(start_next(), "none");
+}
+
+TEST_F(Schedule, JobsThatFitTogetherOnlyInFp32DoNotOverlap) {
+  for (const char* id : {"1", "2"}) add(id, 60'000);
+  ASSERT_EQ(start_next(), "1");
+  bring_to_step(queue[0], 99);
+  EXPECT_EQ(start_next(), "none");
+  EXPECT_THAT(outlook("2").reason, HasSubstr("memory"));
+  queue.erase(queue.begin());
+  EXPECT_EQ(start_next(), "2");
+}
+
+TEST_F(Schedule, AJobStartsOnAnIdleClusterThatHasShrunkBelowItsNeeds) {
+  add("job", 200'000);
+  for (Member& worker : workers) worker.live = false;
+  EXPECT_EQ(start_next(), "job");
+}
+
+TEST_F(Schedule, ASweepPassesAnotherUsersJobOnceAndItsOwnFreely) {
+  for (const auto& [user, second] : std::map<std::string, std::string>{{"ann", "small2"}, {"bob", "none"}}) {
+    queue.clear();
+    add("running", 60'000);
+    ASSERT_EQ(start_next(), "running");
+    add("blocked", 60'000, user);
+    for (const char* id : {"small1", "small2"}) add(id, 2000);
+    EXPECT_EQ(start_next(), "small1");
+    EXPECT_EQ(start_next(), second);
+  }
+}
+
+TEST_F(Schedule, OneSmallJobAfterAnotherPassesABlockedOne) {
+  add("running", 60'000);
+  ASSERT_EQ(start_next(), "running");
+  add("blocked", 60'000);
+  add("small", 2000, "bob").user_served = ++revision;
+  EXPECT_EQ(start_next(), "small");
+}
+
+TEST_F(Schedule, NoJobPassesOneThatItWouldHoldUp) {
+  add("running", 60'000);
+  ASSERT_EQ(start_next(), "running");
+  bring_to_step(queue[0], 95);
+  add("blocked", 60'000);
+  add("small", 8000);
+  EXPECT_EQ(start_next(), "none");
+}
+
+TEST_F(Schedule, JobsOnOneMatrixTakeTurns) {
+  add("owner", 100);
+  add("loads", 100).outline.mutable_matrix()->set_bucket("owner");
+  ASSERT_EQ(start_next(), "owner");
+  EXPECT_EQ(start_next(), "none");
+  EXPECT_THAT(outlook("loads").reason, HasSubstr("owner"));
+}
+
+TEST_F(Schedule, EveryJobOfALongQueueHasAReasonAndALaterStart) {
+  for (int i = 0; i < 200; ++i) add(std::to_string(i), 1000 + 7919 * i % 60'000);
+  const auto outlooks = forecast(queue, workers, settings);
+  for (int i = 1; i < 200; ++i) {
+    EXPECT_NE(outlooks.at(std::to_string(i)).reason, "");
+    EXPECT_GE(outlooks.at(std::to_string(i)).start, outlooks.at(std::to_string(i - 1)).start);
+  }
+}
+
+}  // namespace
+}  // namespace farsolve::solve
