@@ -19,6 +19,9 @@ constexpr Epoch kEpochsPerLineage = Epoch{1} << 24;
 
 Error no_such_job(const std::string& id) { return error(Code::not_found, "There is no job {}.", id); }
 
+// Until a worker has written the lineage, a rebuilt etcd looks just like a new one.
+bool may_lack_jobs(const Entry& lineage) { return lineage.modified == 0 || awaits_recovery(lineage); }
+
 Result<pb::Job> job_in(const Result<Outcome>& seen, const std::string& id) {
   return capture([&] {
     if (seen->single(0).modified == 0) throw Failure(no_such_job(id));
@@ -72,7 +75,7 @@ Result<pb::Job> JobTable::create(const pb::Job& job) {
   }
   return rewrite_job(etcd_, job.id(), {kLineageKey}, [&](Draft& draft) {
     if (draft.job) return;
-    if (awaits_recovery(draft.guards[0])) throw Failure(recovery_pending());
+    if (may_lack_jobs(draft.guards[0])) throw Failure(recovery_pending());
     draft.job = job;
   });
 }
@@ -82,7 +85,7 @@ Result<pb::Job> JobTable::get(const std::string& id) {
     const auto seen =
         etcd_.commit({.reads = {{KeyRange::only(kJobs.key(id))}, {KeyRange::only(kLineageKey)}}}).value();
     if (seen.single(0).modified != 0) return decode<pb::JobRecord>(seen.single(0)).job();
-    throw Failure(awaits_recovery(seen.single(1)) ? recovery_pending() : no_such_job(id));
+    throw Failure(may_lack_jobs(seen.single(1)) ? recovery_pending() : no_such_job(id));
   });
 }
 
@@ -106,7 +109,7 @@ Result<std::vector<pb::Job>> JobTable::list() {
 
 Result<pb::Job> JobTable::update(const std::string& id, const Change& change) {
   return rewrite_job(etcd_, id, {kLineageKey}, [&](Draft& draft) {
-    if (!draft.job && awaits_recovery(draft.guards[0])) throw Failure(recovery_pending());
+    if (!draft.job && may_lack_jobs(draft.guards[0])) throw Failure(recovery_pending());
     pb::Job& job = existing(draft, id);
     const auto [old_state, old_epoch] = std::pair(job.state(), job.epoch());
     change(job).value();

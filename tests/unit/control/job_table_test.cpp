@@ -17,7 +17,7 @@ void with_table(const std::function<void(JobTable&, KeyValue&)>& body, double re
   world.run([&] {
     node.run([&] {
       const auto connection = etcd.connect(node);
-      connection->commit({.puts = {{kCoordinatorKey, "me"}}}).value();
+      connection->commit({.puts = {{kCoordinatorKey, "me"}, {kLineageKey, ""}}}).value();
       JobTable jobs(*connection);
       body(jobs, *connection);
     });
@@ -108,6 +108,15 @@ TEST(JobTable, AChangeTakesEffectOnceWhenRepliesAreLostAndWritersRace) {
   };
   with_table(count_up, 0.3);
   EXPECT_GT(probe_counts()["control.found_own_write"], 0);
+}
+
+TEST(JobTable, AnEtcdThatNoWorkerHasJoinedNeitherDeniesAJobNorTakesAnId) {
+  with_table([](JobTable& jobs, KeyValue& etcd) {
+    etcd.commit({.erasures = {KeyRange::only(kLineageKey)}}).value();
+    EXPECT_EQ(refusal(jobs.get("j")), Code::unavailable);
+    EXPECT_EQ(refusal(jobs.update("j", become(pb::CANCELLED))), Code::unavailable);
+    EXPECT_EQ(refusal(jobs.create(job_named("j"))), Code::unavailable);
+  });
 }
 
 TEST(JobTable, UsersTakeTurnsAfterTheRunningJob) {
