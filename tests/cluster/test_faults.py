@@ -54,7 +54,7 @@ def strike_in_phase(trial: Trial, phase: str, number: signal.Signals,
     strike = send(trial, number)
     seen_as = "refining" if phase == "publishing" else phase
     trial.cluster.shape(rtt_ms=300)
-    trial.submit(phase, 600, options=["--precision", "fp64"]).result()
+    trial.submit(phase, 600, options=["--precision", "fp64", "--panel-width", "256"]).result()
     job = trial.watch(phase, lambda job: job.get("phase") == seen_as)
     assert job["state"] == "running", f"the job was never seen {seen_as}"
     if phase == "publishing":
