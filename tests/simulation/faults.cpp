@@ -16,7 +16,7 @@ namespace wire = solve::wire;
 using Loss = Allowance::Loss;
 
 constexpr Index kMostFaults = 8;
-constexpr Seconds kTimeToMoveTiles{40};
+constexpr Seconds kLongAmbush{40};
 constexpr Seconds kBriefPause{2};
 // Two pauses of one node that come closer than this are one long one.
 constexpr Seconds kBetweenBriefPauses{1.5};
@@ -94,13 +94,14 @@ void Faults::run() {
   kinds.resize(dice_.from_to(1, 8));
   if (scenario_.weather == Weather::brief_pauses) kinds = {&Faults::pause_briefly};
 
+  if (scenario_.isolates_coordinator) isolate_coordinator();
   if (scenario_.haunts_next_epoch) haunt_next_epoch();
   Scope underway;
   if (scenario_.loses_voters) underway.spawn([this] { lose_voters(); });
   if (scenario_.weather == Weather::storm && (dice_.happens(kChanceOfFork) || scenario_.forks_history))
     underway.spawn([this] { fork_history(); });
   if (scenario_.has_stragglers) {
-    Node* victim = await(at<wire::GetTile>(0).kind, dice_.from_to(1, 3), kTimeToMoveTiles);
+    Node* victim = await(at<wire::GetTile>(0).kind, dice_.from_to(1, 3), kLongAmbush);
     if (victim) underway.spawn([this, victim, strike = dice_.pick(kinds)] { (this->*strike)(*victim); });
   }
   for (Index left = dice_.from_to(1, kMostFaults); left > 0; --left) {
@@ -135,8 +136,12 @@ world::Node& Faults::lie_in_wait() {
   if (!victim) victim = dice_.pick(cluster_.workers());
   if (dice_.happens(0.5)) sleep_for(Seconds(dice_.across(0.001, 0.5)));
 
-  const auto coordinator = cluster_.etcd().entries(control::KeyRange::only(control::kCoordinatorKey));
-  return !coordinator.empty() && dice_.happens(0.25) ? world_.node(coordinator[0].value) : *victim;
+  return coordinator() && dice_.happens(0.25) ? *coordinator() : *victim;
+}
+
+world::Node* Faults::coordinator() {
+  const auto role = cluster_.etcd().entries(control::KeyRange::only(control::kCoordinatorKey));
+  return role.empty() ? nullptr : &world_.node(role[0].value);
 }
 
 void Faults::note(std::string_view fault, std::string_view victims, bool lasting) {
@@ -324,8 +329,17 @@ void Faults::cut_site(Node& victim) {
 
 void Faults::cut_worker(Node& victim) {
   const bool lasting = dice_.happens(kChanceOfLasting) && allowance_.take({&victim}, Loss::service);
-  if (dice_.happens(0.6)) return cut_off("worker", victim.name(), lasting);
-  // Its heartbeats still reach the voters, so it never counts as down.
+  dice_.happens(0.6) ? cut_off("worker", victim.name(), lasting) : cut_from_workers(victim, lasting);
+}
+
+void Faults::isolate_coordinator() {
+  await(at<wire::Start>(0).kind, 1, kLongAmbush);
+  if (Node* victim = coordinator(); victim && allowance_.take({victim}, Loss::service))
+    cut_from_workers(*victim, true);
+}
+
+// Its heartbeats still reach the voters, so it never counts as down.
+void Faults::cut_from_workers(Node& victim, bool lasting) {
   note("worker_cut_from_workers_only", victim.name(), lasting);
   Names others;
   for (const Node* worker : cluster_.workers()) {

@@ -38,6 +38,7 @@ class Faults {
   // One of the two nodes in the last of so many moments, or null if it does not come soon.
   Node* await(std::uint64_t kind, Index moments, Seconds patience = Seconds(8));
   Node& lie_in_wait();
+  Node* coordinator();
   void note(std::string_view fault, std::string_view victims, bool lasting = false);
   Seconds a_while();
   Nodes with_others(Node& victim, Index most);
@@ -68,6 +69,8 @@ class Faults {
   // The network.
   void cut_site(Node& victim);
   void cut_worker(Node& victim);
+  void cut_from_workers(Node& victim, bool lasting);
+  void isolate_coordinator();
   void cut_link(Node& victim);
   void split_in_halves(Node& victim);
   void flap(Node& victim);

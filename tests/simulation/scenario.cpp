@@ -12,6 +12,7 @@ constexpr Index kMostWorkers = 16;
 constexpr Index kLargestOrder = 150;
 constexpr Index kMostLoads = 4;
 constexpr Seed kOneSeedForksIn = 25;
+constexpr Seed kOneSeedIsolatesIn = 61;
 constexpr Seed kOneSeedStragglesIn = 23;
 constexpr Seed kOneSeedLosesVotersIn = 17;
 
@@ -152,8 +153,10 @@ Scenario Scenario::draw(Seed seed, Index workers) {
     scenario.settings.max_lost_work_s = dice.across(0.2, 6);
   const double chance = dice.between(0, 1);
   scenario.weather = chance < 0.03 ? Weather::calm : chance < 0.12 ? Weather::brief_pauses : Weather::storm;
+  scenario.isolates_coordinator = seed % kOneSeedIsolatesIn == 0;
   scenario.loses_voters = seed % kOneSeedLosesVotersIn == 0;
-  if (scenario.forks_history || scenario.haunts_next_epoch || scenario.loses_voters || workers > kMostWorkers)
+  if (scenario.isolates_coordinator || scenario.forks_history || scenario.haunts_next_epoch ||
+      scenario.loses_voters || workers > kMostWorkers)
     scenario.weather = Weather::storm;
   return scenario;
 }

@@ -57,10 +57,11 @@ struct Scenario {
   world::Conditions conditions;
   std::vector<Errand> errands;
   Weather weather;
-  bool forks_history = false;      // see Faults::fork_history
-  bool haunts_next_epoch = false;  // see Faults::haunt_next_epoch
-  bool has_stragglers = false;     // so slow that their tiles are moved
-  bool loses_voters = false;       // all of them, with their disks
+  bool forks_history = false;         // see Faults::fork_history
+  bool haunts_next_epoch = false;     // see Faults::haunt_next_epoch
+  bool has_stragglers = false;        // so slow that their tiles are moved
+  bool isolates_coordinator = false;  // from the other workers, for good
+  bool loses_voters = false;          // all of them, with their disks
 };
 
 }  // namespace farsolve::simulation
