@@ -72,10 +72,9 @@ Status Records::secure_all() {
   return for_each_index(std::ssize(jobs.value()), kWidth, [&](Index i) { secure(jobs.value()[i]).value(); });
 }
 
-Result<pb::Job> Records::latest_record(const std::string& bucket, const std::vector<std::string>& workers) {
+Result<pb::Job> Records::latest_record(const std::string& bucket) {
   return capture([&] {
-    std::vector<store::Holding> holdings = store_.inventory(bucket).value();
-    if (holdings.empty()) holdings = store_.inventory(bucket, workers).value();  // waits for the slow ones
+    const std::vector<store::Holding> holdings = store_.census(bucket).value();
     // One that cannot be read was never finished, so no client has seen it.
     if (holdings.empty()) throw Failure(error(Code::not_found, "{} holds no whole record", bucket));
     const store::Holding& latest = holdings.back();
@@ -88,10 +87,9 @@ Result<pb::Job> Records::latest_record(const std::string& bucket, const std::vec
 
 Result<std::vector<std::string>> Records::recover(Witnesses witnesses) {
   return capture([&] {
-    std::vector<std::string> workers;
     std::set<std::string> sites;
     for (const Member& worker : directory_.workers()) {
-      if (worker.live) workers.push_back(worker.name), sites.insert(worker.site);
+      if (worker.live) sites.insert(worker.site);
     }
     // Whatever is not restored now will be collected.
     if (witnesses == Witnesses::most_sites && 2 * sites.size() <= directory_.sites().size()) {
@@ -103,7 +101,7 @@ Result<std::vector<std::string>> Records::recover(Witnesses witnesses) {
     std::vector<std::string> buckets = store_.buckets(bucket_name(kKind, "")).value();
     std::vector<pb::Job> jobs;
     for_each_index(std::ssize(buckets), kWidth, [&](Index i) {
-      auto job = latest_record(buckets[i], workers);
+      auto job = latest_record(buckets[i]);
       if (job || job.error().code != Code::not_found) jobs.push_back(std::move(job).value());
     }).value();
 

@@ -30,7 +30,7 @@ class Records {
   Result<std::vector<std::string>> recover(Witnesses witnesses = Witnesses::most_sites);
 
  private:
-  Result<pb::Job> latest_record(const std::string& bucket, const std::vector<std::string>& workers);
+  Result<pb::Job> latest_record(const std::string& bucket);
 
   const Directory& directory_;
   control::JobTable& table_;

@@ -29,6 +29,13 @@ std::vector<Holding> holdings(const Survey& found) {
   return result;
 }
 
+// A protected block outlives any minority, so a majority cannot have missed it.
+Status check_majority(Index answers, const Roster& roster) {
+  const Index live = std::ssize(roster.live());
+  if (2 * answers > live) return {};
+  return error(Code::unavailable, "only {} of the {} live workers answer; try again", answers, live);
+}
+
 // Of blocks 0, 1, ... with these digests. Fails if one cannot be read.
 Result<std::vector<BlockId>> unprotected(const Survey& found, const std::string& bucket,
                                          const std::vector<Digest>& digests) {
@@ -107,6 +114,14 @@ Result<std::vector<Holding>> Store::inventory(const std::string& bucket) {
 Result<std::vector<Holding>> Store::inventory(const std::string& bucket,
                                               const std::vector<std::string>& workers) {
   return holdings(survey(parts_->peers, bucket, {workers, Peers::Wait::for_failure_timeout, true}));
+}
+
+Result<std::vector<Holding>> Store::census(const std::string& bucket) {
+  Survey found = survey(parts_->peers, bucket, {.pin = true});
+  if (holdings(found).empty() || !check_majority(found.answers, *found.roster))
+    found = survey(parts_->peers, bucket, {.wait = Peers::Wait::for_failure_timeout, .pin = true});
+  if (const Status heard = check_majority(found.answers, *found.roster); !heard) return heard.error();
+  return holdings(found);
 }
 
 Status Store::protect(const std::string& bucket, const std::vector<Digest>& digests) {
@@ -200,8 +215,9 @@ Room Store::room(const std::vector<std::string>& buckets) {
 Result<std::vector<std::string>> Store::buckets(const std::string& prefix) {
   pb::StoreList request;
   request.set_prefix(prefix);
-  const Listing listing = list_buckets(parts_->peers, parts_->peers.roster()->workers(), request);
-  if (listing.answers == 0) return error(Code::unavailable, "no worker answers");
+  const auto roster = parts_->peers.roster();
+  const Listing listing = list_buckets(parts_->peers, roster->workers(), request);
+  if (const Status heard = check_majority(listing.answers, *roster); !heard) return heard.error();
   return std::vector(listing.buckets.begin(), listing.buckets.end());
 }
 
