@@ -19,6 +19,7 @@ class Faults {
   void on_moment(const Moment& moment);
 
  private:
+  using Loss = Allowance::Loss;
   using Node = world::Node;
   using Nodes = std::vector<Node*>;
   using Names = world::World::Names;
@@ -84,6 +85,7 @@ class Faults {
   Cuts::iterator sever(const Cut& cut);
   void mend(Cuts::iterator severed);
 
+  static constexpr double kChanceOfLasting = 0.3;
   static const std::vector<Kind> kKinds;
 
   Cluster& cluster_;
