@@ -66,8 +66,9 @@ checkpoints and 5,606 results, and took these paths, among others:
 | the job table was recovered from the store | 59 | 58 |
 
 `FARSOLVE_SEEDS=1-100000 build/bin/simulation_test` needs about 13 hours of processor time, and **has not been run
-to its end**. Seeds 1,001 to 26,000 were run, on successive versions of the code; only 12095 failed. 300 seeds
-also passed under AddressSanitizer and UndefinedBehaviorSanitizer.
+to its end**. Seeds 1,001 to 29,000 were run, on successive versions of the code; only 12095 failed (1037, 1193,
+1764 and 1833 failed later, under faults added since). 300 seeds also passed under AddressSanitizer and
+UndefinedBehaviorSanitizer.
 
 With `FARSOLVE_WORKERS=1000`, seeds 1 and 2 passed. The first took 75 s of processor time and 1.8 GB. The second
 cut 250 workers off and then crashed another. With 256, seeds 1, 2 and 5 passed. Seeds 3 and 4, whose budgets
