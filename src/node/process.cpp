@@ -61,6 +61,13 @@ int stop_descriptor() {
   return ends[0];
 }
 
+// The system, a voter and an uploading client need some of the machine too.
+Bytes spendable_memory(const Settings& settings) {
+  if (settings.memory_mb > 0) return settings.memory_mb * kMiB;
+  const Bytes machine = Bytes(::sysconf(_SC_PHYS_PAGES)) * ::sysconf(_SC_PAGESIZE);
+  return std::min(memory_limit(), machine - std::min(machine / 6, 2 * kGiB));
+}
+
 // A worker in the real world. Make and destroy it in a fiber.
 class RealWorker {
  public:
@@ -69,8 +76,7 @@ class RealWorker {
         network_(net::listen_tcp(loop, config.address).value()),
         rpc_(loop, *network_),
         etcd_(control::connect_to_etcd(loop, config)),
-        worker_({loop, disk_, rpc_, *etcd_}, config,
-                config.settings.memory_mb > 0 ? config.settings.memory_mb * kMiB : memory_limit()),
+        worker_({loop, disk_, rpc_, *etcd_}, config, spendable_memory(config.settings)),
         api_(loop, worker_) {
     server_.emplace(loop, config.api_address,
                     [this](const HttpRequest& request) { return api_.handle(request); });
