@@ -12,7 +12,7 @@ namespace {
 constexpr double kTolerance = 1.03;
 // A worker that joins another group receives its multipliers too. Where bytes are dear, that pays only for
 // this.
-constexpr double kSlowGroup = 1.3;
+constexpr double kSlowGroup = 1.5;
 // Of an even share of the elements, so that a fast worker's memory stays bounded.
 constexpr double kLargestShare = 1.25;
 // The first columns have too little work left to pay for their move.

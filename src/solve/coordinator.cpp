@@ -82,7 +82,13 @@ class Coordinator {
   }
 
   Crew muster(Ledger& ledger) {
+    const Instant began = now();
     Crew crew = Crew::muster(services_, fence_for(ledger), carried_.shunned);
+    // An epoch that ended to move tiles may have hidden a fault that was about to be noticed.
+    for (const std::string& name : std::exchange(last_crew_, crew.names())) {
+      if (ledger.has_attempt() && !carried_.fault && !crew.find(name))
+        carried_.fault = {name + " stopped answering", began, now() - began};
+    }
     const bool isolated =
         2 * crew.size() < std::ranges::count(services_.directory.workers(), true, &Member::live);
     isolated_since_ = isolated ? std::optional(isolated_since_.value_or(now())) : std::nullopt;
@@ -183,6 +189,7 @@ class Coordinator {
   const std::function<void()> stand_aside_;
   Carried carried_;
   std::optional<Instant> isolated_since_;  // from most live workers
+  std::vector<std::string> last_crew_;
   bool begun_ = false;
 };
 

@@ -12,10 +12,11 @@ namespace {
 
 constexpr Seconds kShortestLook{1.5};
 constexpr double kLookPartOfEpoch = 0.25;
-// A move stops everybody for a new epoch, and for the bytes of the worker that sends or gets most.
+// Paces are noisy, so a move must promise much more than it costs.
+// It stops everybody for a new epoch, and for the bytes of the worker that sends or gets most.
 constexpr double kNewEpochS = 0.8;
 constexpr double kMovedBytesPerS = 100e6;
-constexpr double kLeastGain = 0.12;
+constexpr double kLeastGain = 0.2;
 // Differences between remembered paces this small are noise.
 constexpr double kPaceNoise = 0.12;
 
@@ -61,12 +62,12 @@ void Pacer::on_pulse(WorkerId worker, const wire::Pulse& pulse) {
   efforts_[worker] = {pulse.timed_flops(), pulse.timed_s()};
 }
 
-// Slowness counts only if it shows in two looks in a row, and keeps the worker busy throughout: one that
+// Slowness counts only if it shows in three looks in a row, and keeps the worker busy throughout: one that
 // has time to spare only seems slow, because its transfers come in the same bursts as its arithmetic.
 Paces Pacer::wait_for_imbalance(const std::function<Index()>& step, Index earlier_moves) {
   const Instant began = now();
   std::vector<Effort> earlier(crew_.size());
-  for (;;) {
+  for (Index verdicts = 0; verdicts < 2;) {
     const std::vector<Effort> before = efforts_;
     const Seconds look =
         std::max(kShortestLook * std::exp2(earlier_moves), kLookPartOfEpoch * (now() - began));
@@ -89,7 +90,7 @@ Paces Pacer::wait_for_imbalance(const std::function<Index()>& step, Index earlie
       const double pace = rates[worker] / usual;
       placement_.seats[worker].pace = saturated[worker] ? pace : std::clamp(pace, 1.0, kFastest);
     }
-    if (worth_moving(usual, step())) break;
+    verdicts = worth_moving(usual, step()) ? verdicts + 1 : 0;
   }
   Paces paces;
   for (WorkerId worker = 0; worker < crew_.size(); ++worker)

@@ -61,7 +61,7 @@ void Tracker::on_pulse(WorkerId worker, const wire::Pulse& pulse) {
 
 void Tracker::start_factoring(bool from_the_start) {
   const pb::Progress& progress = ledger_.job().progress();
-  measuring_ = from_the_start || progress.flops_per_s() == 0;
+  measuring_ = from_the_start || ledger_.job().recoveries().empty() || progress.flops_per_s() == 0;
   if (from_the_start) rate_origin_ = {now(), 0};
 }
 
