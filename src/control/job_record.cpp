@@ -121,7 +121,7 @@ class Rewrite {
 
     if (record.has_job()) check_change(record.job(), *draft.job).value();
     if (has_ended(draft.job->state()) && draft.job->timing().ended_at_s() == 0) {
-      draft.job->mutable_timing()->set_ended_at_s(this_runtime().unix_time_s());
+      draft.job->mutable_timing()->set_ended_at_s(this_runtime().cluster_time_s());
     }
     return draft;
   }

@@ -24,7 +24,7 @@ inline constexpr Folder kUploads{"upload/"};  // JobSummary; modified when touch
 inline constexpr Folder kQueue{"queue/"};     // JobSummary; created at the acknowledgement
 inline constexpr Folder kServed{"served/"};   // empty; modified when one of the user's jobs starts
 inline constexpr Folder kWorkers{"worker/"};  // WorkerRecord
-inline constexpr Folder kBeats{"beat/"};      // empty; modified by each heartbeat
+inline constexpr Folder kBeats{"beat/"};      // pb::Heartbeat
 inline constexpr char kEpochKey[] = "epoch";  // the highest so far, in decimal
 
 // Every heartbeat reads these.

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <set>
 
+#include "control/cluster_clock.hpp"
 #include "control/coordinator_role.hpp"
 #include "control/keys.hpp"
 #include "control/lineage.hpp"
@@ -56,6 +57,7 @@ class Membership::State {
         lineage(etcd, disk),
         etcd_(etcd),
         disk_(disk),
+        clock_(runtime),
         role_(etcd, self.name, pace),
         voters_(etcd, config.voters, pace),
         scope_(runtime) {
@@ -158,6 +160,7 @@ class Membership::State {
     beaten_at_ = now();
     const Outcome seen = write_heartbeat();
     const auto& cluster = seen.reads[2];
+    if (!role_.mine()) clock_.follow(seen.single(1), beaten_at_);
     role_.observe(entry_at(kCoordinatorKey, cluster), seen.single(1));
     voters_.observe(entry_at(kSilentVotersKey, cluster));
     follow_lineage(entry_at(kLineageKey, cluster));
@@ -181,12 +184,14 @@ class Membership::State {
     const std::string key = kBeats.key(self.name);
     Transaction transaction{
         .conditions = {{key, last_beat_}},
-        .puts = {{key, ""}},
+        .puts = {{key, clock_.stamp()}},
         .reads = {{KeyRange::only(key)}, {KeyRange::only(kBeats.key(role_.holder()))}, {kCluster.all()}}};
     Outcome seen = etcd_.commit(transaction).value();
     last_beat_ = seen.single(0).modified;
     if (seen.held || joined) return seen;
     transaction.conditions = {{key, last_beat_}};  // this process's predecessor had left one
+    clock_.inherit(seen.single(0));
+    transaction.puts = {{key, clock_.stamp()}};
     seen = etcd_.commit(transaction).value();
     last_beat_ = seen.single(0).modified;
     return seen;
@@ -242,6 +247,7 @@ class Membership::State {
 
   KeyValue& etcd_;
   Disk& disk_;
+  ClusterClock clock_;
   CoordinatorRole role_;
   VoterWatch voters_;
   std::weak_ptr<void> candidacy_;

@@ -29,7 +29,7 @@ bool is_borrowed(const BucketName& bucket, const std::vector<Entry>& listings) {
 // Clocks of two nodes meet here, but their skew can only change how long a cache lasts.
 Retention of_ended_matrix(const pb::Job& job, const Settings& settings) {
   if (job.state() == pb::DELETED || job.matrix().manifest().digests().empty()) return Retention::drop;
-  const double age_s = this_runtime().unix_time_s() - job.timing().ended_at_s();
+  const double age_s = this_runtime().cluster_time_s() - job.timing().ended_at_s();
   return age_s < settings.cache_retention_s ? Retention::cache : Retention::drop;
 }
 

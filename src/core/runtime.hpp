@@ -24,6 +24,10 @@ class Runtime {
   virtual Instant now() const = 0;
   // For display only: clocks may be skewed, so no decision rests on it.
   virtual double unix_time_s() const = 0;
+  // The same, corrected to agree with the other workers (control/cluster_clock.hpp). Job records use it.
+  double cluster_time_s() const { return unix_time_s() + clock_correction_.count(); }
+  Seconds clock_correction() const { return clock_correction_; }
+  void correct_clock(Seconds correction) { clock_correction_ = correction; }
   virtual std::uint64_t random() = 0;
 
   virtual void post(Callback callback) = 0;
@@ -32,6 +36,9 @@ class Runtime {
 
   // Runs `work` on one of the lane's threads, then `done` on the loop.
   virtual void offload(Lane lane, Callback work, Callback done) = 0;
+
+ private:
+  Seconds clock_correction_{0};
 };
 
 }  // namespace farsolve

@@ -95,7 +95,7 @@ pb::Job Uploads::open(const std::string& id, const Shape& shape, const std::stri
   fresh.mutable_claim()->set_state(pb::Claim::WAITING);
   fresh.mutable_claim()->set_matrix_size(matrix_of.empty() ? shape.matrix_size() : 0);
   fresh.mutable_claim()->set_rhs_size(shape.rhs_size());
-  fresh.mutable_timing()->set_created_at_s(this_runtime().unix_time_s());
+  fresh.mutable_timing()->set_created_at_s(this_runtime().cluster_time_s());
 
   const pb::Job holder = table_.create(fresh).value();
   if (holder.state() != pb::UPLOADING || holder.timing().created_at_s() == fresh.timing().created_at_s())
@@ -255,7 +255,7 @@ pb::Job Uploads::acknowledge(const pb::Job& upload, const Submission& submission
     *job.mutable_rhs() = input.rhs;
     job.mutable_stored_at_sites()->Assign(input.sites.begin(), input.sites.end());
     job.mutable_traffic()->set_upload_wan_bytes(input.wan_bytes);
-    job.mutable_timing()->set_acknowledged_at_s(this_runtime().unix_time_s());
+    job.mutable_timing()->set_acknowledged_at_s(this_runtime().cluster_time_s());
     return {};
   };
   const pb::Job job = table_.update(upload.id(), queue).value();

@@ -44,10 +44,10 @@ class Coordinator {
     carried_.job_started = now();
     if (job.attempts().empty()) return;
     probe("solve.took_over_job");
-    // The record is saved all the time, so the clocks say when the fault was, unless they are skewed.
+    // The record is saved all the time, so the clock says when the fault was.
     const pb::Timing& timing = job.timing();
     const Seconds gap(
-        std::max(0.0, services_.runtime.unix_time_s() - timing.started_at_s() - timing.solve_s()));
+        std::max(0.0, services_.runtime.cluster_time_s() - timing.started_at_s() - timing.solve_s()));
     carried_.job_started -= Seconds(timing.solve_s()) + gap;
     // A longer gap is an outage, in which the job is paused and loses no work.
     const Seconds unnoticed = std::min(gap, Seconds(services_.settings.failure_timeout_s));
@@ -57,7 +57,7 @@ class Coordinator {
   void run_epoch(Ledger& ledger) {
     pb::Job& job = ledger.job();
     if (job.attempts().empty())
-      job.mutable_timing()->set_started_at_s(services_.runtime.unix_time_s() - elapsed_s());
+      job.mutable_timing()->set_started_at_s(services_.runtime.cluster_time_s() - elapsed_s());
     if (carried_.fault) job.set_reason("recovering: " + carried_.fault->cause);
     if (job.attempts().empty() && !job.matrix_of().empty()) adopt_earlier_factors(ledger);
 
@@ -176,7 +176,7 @@ class Coordinator {
     job.mutable_progress()->clear_phase();
     job.mutable_progress()->clear_estimated_remaining_s();
     job.mutable_timing()->set_solve_s(elapsed_s());
-    job.mutable_timing()->set_ended_at_s(services_.runtime.unix_time_s());
+    job.mutable_timing()->set_ended_at_s(services_.runtime.cluster_time_s());
     ledger.save();
     spdlog::info("job {}: {} after {:.1f} s {}", job_id_, pb::JobState_Name(state), elapsed_s(), reason);
   }

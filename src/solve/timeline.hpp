@@ -13,7 +13,7 @@ class Timeline {
  public:
   Timeline(Runtime& runtime, std::string job_id) : runtime_(runtime), job_id_(std::move(job_id)) {}
 
-  double clock_s() const { return runtime_.unix_time_s(); }
+  double clock_s() const { return runtime_.cluster_time_s(); }
   // From `start_s` until now. Follows on from the track's last span if that is of the same thing.
   void add(wire::Span::Track track, std::string_view name, Index step, double start_s);
   void count_transfer(Bytes sent, Bytes received);

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "control/key_value.hpp"
+#include "core/runtime.hpp"
+
+namespace farsolve::control {
+
+// Keeps the runtime's cluster time within seconds of the coordinator's, so that a job's times can be
+// subtracted whoever wrote them. A successor carries on with the time that it followed. Clocks that agree
+// to begin with are left alone.
+class ClusterClock {
+ public:
+  explicit ClusterClock(Runtime& runtime) : runtime_(runtime) {}
+
+  // The value of this worker's next heartbeat.
+  std::string stamp() const;
+  // Takes over the correction in the last heartbeat of this worker's previous process.
+  void inherit(const Entry& own_beat);
+  // The coordinator's heartbeat, as read by a transaction that began at `asked_at`.
+  void follow(const Entry& coordinators_beat, Instant asked_at);
+
+ private:
+  struct Look {
+    std::string key;
+    Revision modified;
+    Instant asked_at;
+  };
+
+  Runtime& runtime_;
+  std::optional<Look> last_look_;
+};
+
+}  // namespace farsolve::control
