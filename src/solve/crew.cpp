@@ -41,6 +41,23 @@ Peers peers_of(const Services& services, const std::vector<Member>& members) {
   return {services.rpc, std::move(crew), self - members.begin()};
 }
 
+// A draining worker may be stopped at any time, which need not interrupt a job that has no tiles there.
+// The rest must be a majority, to have all of the input among them.
+void excuse_draining(const Directory& directory, const std::vector<Member>& asked,
+                     std::vector<std::optional<wire::Remains>>& answers) {
+  std::vector<Index> excused;
+  Index staying = 0;
+  for (Index i = 0; i < std::ssize(asked); ++i) {
+    if (!answers[i]) continue;
+    staying += !asked[i].draining;
+    if (asked[i].draining && answers[i]->tiles().empty() && asked[i].name != directory.self().name)
+      excused.push_back(i);
+  }
+  if (excused.empty() || 2 * staying <= std::ssize(directory.workers())) return;
+  probe("solve.excused_draining_worker");
+  for (const Index i : excused) answers[i].reset();
+}
+
 }  // namespace
 
 Crew Crew::muster(const Services& services, const wire::Fence& fence, Shunned& shunned) {
@@ -60,6 +77,7 @@ Crew Crew::muster(const Services& services, const wire::Fence& fence, Shunned& s
       if (!reply && reply.error().code == Code::fenced) reply.value();
     }
   }).value();
+  excuse_draining(services.directory, asked, answers);
 
   std::vector<Member> members;
   std::vector<wire::Remains> remains;

@@ -100,3 +100,16 @@ def test_a_drained_worker_stops_cleanly_and_is_removed(new_cluster: NewCluster, 
     cluster.ask("remove", worker.name)
     wait_until(lambda: worker.name not in states(), "the removal")
     cluster.finish(job["id"], system)
+
+
+def test_a_drained_worker_has_no_part_in_new_jobs(new_cluster: NewCluster, example: Example) -> None:
+    cluster, system = new_cluster(), example("random", 1500)
+    leaver = "worker2" if cluster.ask("cluster")["coordinator"] == "worker1" else "worker1"
+    cluster.ask("drain", leaver)
+    for via in cluster.workers():
+        wait_until(lambda: "drained" in [node["state"] for node in cluster.ask("cluster", via=via)["nodes"]],
+                   "the drain")
+    cluster.submit(system, id="later", panel_width=12)
+    assert cluster.watch("later", lambda job: job["step"] > 0)["state"] == "running"
+    cluster.kill(leaver)
+    assert cluster.finish("later", system)["recoveries"] == []
