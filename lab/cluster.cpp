@@ -161,8 +161,13 @@ void Cluster::start(Node& node) {
   create_directories(node.config.data_dir);
   std::optional<Visit> site;
   if (wan_) site.emplace(wan_->network_namespace(site_number(node.config.site)));
+  Words command{program_, "node", "--config", node_config_file(folder_, name)};
+  if (!node.environment.empty()) {
+    command.insert(command.begin(), node.environment.begin(), node.environment.end());
+    command.insert(command.begin(), "env");
+  }
   node.processes = std::make_unique<ProcessGroup>(
-      Launch{.command = {program_, "node", "--config", node_config_file(folder_, name)},
+      Launch{.command = command,
              .log = log_file(folder_, name),
              .cores = node.cores,
              .cgroup_procs = node.memory_cap ? node.memory_cap->procs_file() : fs::path()});
@@ -192,9 +197,10 @@ void Cluster::kill(const Words& names) {
   for (Node* node : find(names)) node->processes.reset();
 }
 
-void Cluster::restart(const Words& names) {
+void Cluster::restart(const Words& names, const Words& environment) {
   kill(names);
   for (Node* node : find(names)) {
+    if (!environment.empty()) node->environment = environment;
     if (!node->processes) start(*node);
   }
 }

@@ -46,7 +46,7 @@ class Cluster {
 
   // Each acts on all the named nodes at once, or on none if a name is unknown.
   void kill(const Words& names);
-  void restart(const Words& names);
+  void restart(const Words& names, const Words& environment);
   void wipe(const Words& names);
   void signal(const Words& names, int number);
   std::string add_worker(int site);
@@ -58,6 +58,7 @@ class Cluster {
   struct Node {
     NodeConfig config;
     std::vector<int> cores;
+    Words environment;  // NAME=VALUE, beside the keeper's
     std::unique_ptr<MemoryCap> memory_cap;
     std::unique_ptr<ProcessGroup> processes;
   };

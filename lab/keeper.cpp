@@ -70,7 +70,7 @@ class Keeper {
   void change(const std::string& verb, const Json& request) {
     const Words names = request.value("names", Words());
     if (verb == "kill") return cluster_->kill(names);
-    if (verb == "restart") return cluster_->restart(names);
+    if (verb == "restart") return cluster_->restart(names, request.value("environment", Words()));
     if (verb == "wipe") return cluster_->wipe(names);
     if (verb == "pause") return cluster_->signal(names, SIGSTOP);
     if (verb == "resume") return cluster_->signal(names, SIGCONT);

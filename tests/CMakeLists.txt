@@ -16,3 +16,9 @@ endforeach()
 file(GLOB sources CONFIGURE_DEPENDS simulation/*.cpp)
 add_executable(simulation_test ${sources})
 target_link_libraries(simulation_test PRIVATE node examples world GTest::gtest_main)
+
+# Faults that tests/cluster preloads into real workers: tests/preload/<name>.cpp becomes bin/<name>.so.
+foreach(fault flipped_messages wrong_blas)
+  add_library(${fault} MODULE preload/${fault}.cpp)
+  set_target_properties(${fault} PROPERTIES PREFIX "" LIBRARY_OUTPUT_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
+endforeach()

@@ -16,6 +16,7 @@ constexpr Seconds kPatienceForUp{180};
 struct Options {
   std::string folder;
   lab::Words names;
+  lab::Words environment;
   std::string site;
   int sites = 4;
   int workers = 16;
@@ -97,6 +98,7 @@ class LocalCommand {
   Json ask(const std::string& verb) const {
     return lab::ask_keeper(options_.folder, {{"verb", verb},
                                              {"names", options_.names},
+                                             {"environment", options_.environment},
                                              {"site", options_.site},
                                              {"one_way", options_.one_way},
                                              {"keep_clients", options_.keep_clients},
@@ -168,6 +170,9 @@ class LocalCommand {
                                      {"resume", "Wake frozen nodes"}}) {
       add_request(verb, help)->add_option("NODE", options_.names)->required();
     }
+    local_.get_subcommand("restart")
+        ->add_option("--env", options_.environment, "NAME=VALUE for these nodes, until another --env")
+        ->allow_extra_args(false);
   }
 
   void add_link_faults() {

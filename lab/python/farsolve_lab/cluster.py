@@ -125,8 +125,8 @@ class Cluster:
     def kill(self, *nodes: str) -> None:
         self.local("kill", *nodes)
 
-    def restart(self, *nodes: str) -> None:
-        self.local("restart", *nodes)
+    def restart(self, *nodes: str, environment: Mapping[str, object] | None = None) -> None:
+        self.local("restart", *nodes, *(f"--env={key}={value}" for key, value in (environment or {}).items()))
 
     def wipe(self, *nodes: str) -> None:
         self.local("wipe", *nodes)

@@ -1,0 +1,93 @@
+"""Workers whose clock, arithmetic or network card is wrong."""
+
+import sysconfig
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
+
+from farsolve_audit.injector import is_whole
+from farsolve_audit.trial import Trial
+from farsolve_lab import Cluster, Json, System, wait_until
+
+FAKETIME = Path("/usr/lib") / str(sysconfig.get_config_var("MULTIARCH")) / "faketime/libfaketimeMT.so.1"
+BUILT = Path(__file__).parents[2] / "build/bin"
+HOUR_S = 3600
+
+
+def preload(cluster: Cluster, name: str, library: Path, **environment: object) -> None:
+    assert library.exists(), "scripts/build all provides it"
+    cluster.restart(name, environment={"LD_PRELOAD": library, **environment})
+
+
+def times_logged(cluster: Cluster, words: str) -> int:
+    return sum(Path(node.log).read_text().count(words) for node in cluster.nodes("worker"))
+
+
+def test_a_worker_whose_blas_is_wrong_refuses_to_join(new_cluster: Callable[..., Cluster],
+                                                      example: Callable[..., System]) -> None:
+    cluster = new_cluster()
+    preload(cluster, "worker3", BUILT / "wrong_blas.so")
+    wait_until(lambda: cluster.node("worker3").state == "down", "the worker to give up")
+    assert "refuses to join: This machine computes wrong results in GEMM (FP64)" in cluster.log_tails()
+    assert cluster.solve(example("random", 500), precision="fp64", panel_width=64)["workers"] == 7
+
+
+def test_bits_flipped_in_messages_are_noticed_and_never_give_a_wrong_answer(trial: Trial,
+                                                                            scratch: Path) -> None:
+    switch = scratch / "flip"
+    for worker in trial.cluster.nodes("worker"):
+        preload(trial.cluster, worker.name, BUILT / "flipped_messages.so", FLIP_WHILE=switch,
+                FLIP_PORT=worker.address.rpartition(":")[2], FLIP_EVERY_BYTES=4_000_000)
+    wait_until(lambda: is_whole(trial.recorder), "the workers to return")
+    switch.touch()
+    with trial.busy():
+        pass
+    outcomes = [trial.outcome(job_id) for job_id in ("running", "queued1", "queued2")]
+    trial.verify()
+    assert times_logged(trial.cluster, "flipped a received bit") >= 10
+    assert times_logged(trial.cluster, "is damaged") >= 10
+    assert all(job["attempts"] == ["solved"] for job in outcomes), "a flip got as far as the gate"
+
+
+def skew_clocks(trial: Trial, first: str, hours_from_first: dict[str, int]) -> None:
+    """All are ahead of the kernel's clock: behind it, faketime breaks timers that have absolute deadlines."""
+    def start(name: str, hours: int) -> None:
+        preload(trial.cluster, name, FAKETIME, FAKETIME=f"+{(48 + hours) * HOUR_S}",
+                FAKETIME_DONT_FAKE_MONOTONIC=1)
+
+    trial.cluster.kill(*trial.cluster.workers())
+    start(first, 0)
+    wait_until(lambda: trial.cluster.run("list", via=first, timeout=2).code == 0, "the coordinator to return")
+    for name, hours in hours_from_first.items():
+        start(name, hours)
+    wait_until(lambda: times_logged(trial.cluster, "off the cluster's time") >= len(hours_from_first),
+               "the workers to notice their clocks")
+    wait_until(lambda: is_whole(trial.recorder), "the workers to return")
+
+
+def check_seconds(job: Json, at_most_s: float) -> None:
+    seconds = job["seconds"]
+    assert seconds["factor"] <= seconds["solve"], seconds
+    recoveries = [each[figure] for each in job["recoveries"] for figure in ("lost_work_s", "recovery_s")]
+    assert all(0 <= figure <= at_most_s for figure in [*seconds.values(), *recoveries]), job
+
+
+@pytest.mark.parametrize("direction", [1, -1], ids=["ahead", "behind"])
+@pytest.mark.parametrize("all_restart", [False, True], ids=["takeover", "restart"])
+def test_clocks_that_are_hours_apart_harm_neither_jobs_nor_their_figures(trial: Trial, direction: int,
+                                                                         all_restart: bool) -> None:
+    began, workers = time.monotonic(), trial.cluster.workers()
+    first = trial.recorder.cluster()["coordinator"]
+    skew_clocks(trial, first, {name: direction * 5 * i for i, name in enumerate(workers, 1) if name != first})
+    with trial.busy() as job:
+        assert job["coordinator"] == first
+        trial.cluster.kill(*workers if all_restart else [first])
+    if all_restart:
+        trial.cluster.restart(*(name for name in workers if name != first))
+    trial.verify(left_down=[first])
+
+    assert trial.cluster.status("running")["recoveries"]
+    for job_id in ("running", "queued1", "queued2", "uploading"):
+        check_seconds(trial.cluster.status(job_id), time.monotonic() - began)
