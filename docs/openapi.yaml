@@ -272,7 +272,7 @@ components:
         matrix_of: {type: string}
         rhs_parts: {type: array, items: {$ref: "#/components/schemas/Digest"}}
         precision: {type: string, enum: [auto, fp64], default: auto}
-        panel_width: {type: integer, minimum: 0, default: 0, description: 0 lets the service choose.}
+        panel_width: {type: integer, minimum: 0, default: 0, description: "0 lets the service choose. More than n or 1,024 is taken as that."}
         user: {type: string, maxLength: 100, default: "", description: Whose turn in the queue the job takes.}
     Job:
       type: object

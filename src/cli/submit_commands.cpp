@@ -172,7 +172,8 @@ void add_solver_options(CLI::App& command, Options& options) {
       .add_option("--precision", options.precision, "auto may factor in low precision first; fp64 never does")
       ->check(CLI::IsMember({"auto", "fp64"}));
   command
-      .add_option("--panel-width", options.panel_width, "Columns per step; by default the service chooses")
+      .add_option("--panel-width", options.panel_width,
+                  "Columns per step, up to 1024; by default the service chooses")
       ->check(CLI::Range(Index(1), Index(1) << 40));
   command.add_option("--user", options.user, "Whose turn in the queue the job takes")->envname("USER");
 }

@@ -1,0 +1,55 @@
+"""The ends of the retry ladder, and of the panel width. test_gallery.py has the jobs that a rung rescues."""
+
+from collections.abc import Callable
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from farsolve_lab import Cluster, Json, System
+
+RUNGS = [("fp32", 40, False), ("fp64", 40, False), ("fp64", 10, False), ("fp64", 10, True), ("fp64", 1, True)]
+
+
+@pytest.fixture
+def hopeless(scratch: Path) -> System:
+    """Each unknown is 2^27.3 times the next. In any order of the columns no pivot is quite zero, yet solving
+    overflows, so that no attempt can even tell that the matrix is singular."""
+    n = 40
+    return System.of(scratch / "hopeless", np.eye(n) - 2 ** (1065 / (n - 1)) * np.eye(n, k=1), np.ones(n))
+
+
+def check_exhausted(cluster: Cluster, job_id: str, system: System) -> Json:
+    reply = cluster.run("wait", job_id, json=True)
+    job = reply.json
+    assert (reply.code, job["state"]) == (1, "failed")
+    assert [(each["precision"], each["panel_width"], each["shuffled_columns"])
+            for each in job["attempts"]] == RUNGS
+    assert "in 5 attempts" in job["reason"] and "missing supports" in job["reason"]
+    assert cluster.run("result", job_id, "-o", system.x).code == 1 and not system.x.exists()
+    return job
+
+
+def test_a_job_that_exhausts_the_ladder_fails_with_the_reason(cluster: Cluster, hopeless: System) -> None:
+    check_exhausted(cluster, cluster.submit(hopeless)["id"], hopeless)
+
+
+@pytest.mark.wan
+def test_the_ladder_is_climbed_once_though_everything_restarts(new_cluster: Callable[..., Cluster],
+                                                               hopeless: System) -> None:
+    cluster = new_cluster(rtt_ms=100)
+    everyone = [node.name for node in cluster.nodes()]
+    cluster.submit(hopeless, id="hopeless")
+    for rung in (2, 5):
+        job = cluster.watch("hopeless", lambda job: len(job["attempts"]) >= rung)
+        assert job["state"] == "running", "the job ended before the fault"
+        cluster.restart(*everyone)
+    assert len(check_exhausted(cluster, "hopeless", hopeless)["recoveries"]) >= 2
+
+
+@pytest.mark.parametrize("n, asked, used", [(600, 1, 1), (2000, 3, 3), (1500, 5000, 1024)])
+def test_any_panel_width_is_used_up_to_1024(new_cluster: Callable[..., Cluster],
+                                            example: Callable[..., System], n: int, asked: int,
+                                            used: int) -> None:
+    job = new_cluster(rtt_ms=2).solve(example("random", n), panel_width=asked)
+    assert [attempt["panel_width"] for attempt in job["attempts"]] == [used]
