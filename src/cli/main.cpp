@@ -16,7 +16,9 @@ int run(int argc, char** argv) {
   app.add_flag("--json", invocation.json, "Print one JSON document on standard output");
   app.add_option("--via", invocation.via, "Talk only to this worker");
   app.add_option("--timeout", invocation.timeout_s, "Give up with exit 3 after this many seconds")
-      ->check(CLI::PositiveNumber);
+      ->check([](const std::string& text) {
+        return std::strtod(text.c_str(), nullptr) > 0 ? "" : "give a number of seconds above 0";
+      });
   app.parse_complete_callback([&] {
     // A local cluster that is late keeps its own time, so as to be taken down in good order.
     if (!app.got_subcommand("local")) enforce_timeout(invocation);
