@@ -9,6 +9,7 @@ import random
 import signal
 import time
 from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
 
 import numpy as np
@@ -51,15 +52,20 @@ def strike_in_phase(trial: Trial, phase: str, number: signal.Signals,
     def segments() -> set[Path]:
         return set(trial.cluster.folder.glob("data/worker*/store/*.segment"))
 
+    def holds_x(segment: Path) -> bool:
+        with suppress(FileNotFoundError):
+            return f"result.{phase.encode().hex()}".encode() in segment.read_bytes()
+        return False
+
     strike = send(trial, number)
     seen_as = "refining" if phase == "publishing" else phase
     trial.cluster.shape(rtt_ms=300)
     trial.submit(phase, 600, options=["--precision", "fp64", "--panel-width", "256"]).result()
+    older = segments()
     job = trial.watch(phase, lambda job: job.get("phase") == seen_as)
     assert job["state"] == "running", f"the job was never seen {seen_as}"
     if phase == "publishing":
-        before = segments()
-        wait_until(lambda: segments() - before, "x to reach a disk", every_s=0.01)
+        wait_until(lambda: any(map(holds_x, segments() - older)), "x to reach a disk", every_s=0.01)
     victim = victim_of(job)
     strike(victim)
     trial.cluster.shape(rtt_ms="25-40")
@@ -91,6 +97,7 @@ def test_a_job_survives_a_kill_in_any_other_phase(trial: Trial, phase: str, vict
     with trial.uploading():
         victim = strike_in_phase(trial, phase, signal.SIGKILL, victim_of)
     trial.verify(left_down=[victim])
+    assert victim_of is bystander or trial.outcome(phase).get("recoveries"), "the kill came too late"
 
 
 def test_a_second_crash_during_recovery_is_ordinary(trial: Trial) -> None:
@@ -154,6 +161,21 @@ def test_every_row_is_in_the_files_of_two_sites_at_the_acknowledgement(trial: Tr
     trial.cluster.shape(mbit=2000, rtt_ms="25-40")
     trial.cluster.restart(*trial.cluster.workers())
     trial.verify()
+
+
+def test_no_job_is_acknowledged_while_only_one_site_can_store_it(trial: Trial) -> None:
+    """On a slow link a copy that was not waited for can still beat the acknowledgement. Here it cannot."""
+    home = trial.cluster.workers("site1")
+    others = [name for name in trial.cluster.workers() if name not in home]
+    trial.cluster.pause(*others)  # their voters keep the quorum
+    with trial.recorder.data(Recipe("random", 300, 1)) as data:
+        early = trial.recorder.call("submit", "fresh", data, via=home[0], timeout_s=20)
+        trial.cluster.wipe(*home)
+        trial.cluster.restart(*others)
+        if early.exit != 0:
+            assert trial.recorder.call("submit", "fresh", data, timeout_s=120).exit == 0
+    trial.verify(left_down=home)
+    assert early.exit == 3, str(early)
 
 
 def test_workers_may_return_with_rolled_back_disks(trial: Trial) -> None:
@@ -263,6 +285,21 @@ def test_a_coordinator_that_wakes_late_cannot_publish(trial: Trial, meanwhile: s
     trial.outcome("successor", via=other)
     trial.cluster.resume(sleeper)
     trial.recorder.call("result", job_id, via=sleeper)
+    wait_until(lambda: is_whole(trial.recorder), "the sleeper to rejoin")
+    trial.verify()
+
+
+@pytest.mark.wan
+def test_a_coordinator_that_wakes_while_its_successor_runs_the_job_cannot_publish(trial: Trial) -> None:
+    """Its x would be right too, but its record of the job lacks the recovery that a client has seen."""
+    job_id, sleeper = "publishing", strike_in_phase(trial, "publishing", signal.SIGSTOP)
+    other, wake = bystander({"coordinator": sleeper}), send(trial, signal.SIGCONT)
+    trial.cluster.shape(rtt_ms=300)
+    taken_over = trial.watch(job_id, lambda job: bool(job.get("recoveries")), via=other)
+    wake(sleeper)
+    trial.cluster.shape(rtt_ms="25-40")
+    assert taken_over["state"] == "running", "the successor had finished"
+    assert trial.outcome(job_id, via=other).get("recoveries"), "the replaced coordinator published"
     wait_until(lambda: is_whole(trial.recorder), "the sleeper to rejoin")
     trial.verify()
 

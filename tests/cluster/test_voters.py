@@ -109,11 +109,11 @@ def test_jobs_go_on_when_the_leader_is_killed_or_paused(new_cluster: NewCluster,
     cluster = new_cluster()
     before = member_ids(cluster)
     with under_load(cluster, example) as clients:
-        for fault, repair in ((cluster.kill, cluster.restart), (cluster.pause, cluster.resume)):
+        for fault, repair in (("kill", "restart"), ("pause", "resume")):
             victim = leader(cluster)
-            fault(victim)
+            cluster.local(fault, victim)
             clients.wait_for_progress()
-            repair(victim)
+            cluster.local(repair, victim)
         assert replaced(cluster, before) == set()
 
 
