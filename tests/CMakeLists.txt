@@ -16,6 +16,8 @@ endforeach()
 file(GLOB sources CONFIGURE_DEPENDS simulation/*.cpp)
 add_executable(simulation_test ${sources})
 target_link_libraries(simulation_test PRIVATE node examples world GTest::gtest_main)
+add_test(NAME simulation COMMAND simulation_test --gtest_brief=1)
+set_tests_properties(simulation PROPERTIES RUN_SERIAL ON)  # it uses every core
 
 # Faults that tests/cluster preloads into real workers: tests/preload/<name>.cpp becomes bin/<name>.so.
 foreach(fault flipped_messages wrong_blas)
