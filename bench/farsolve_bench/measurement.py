@@ -2,6 +2,7 @@
 
 import threading
 import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -68,7 +69,9 @@ def _poll_to_the_end(cluster: Cluster, result: Measurement) -> None:
 
 
 def measure(case: Case, system: System, disturbance: Disturbance | None = None,
-            program: Path | None = None) -> Measurement:
+            program: Path | None = None,
+            afterwards: Callable[[Cluster], object] | None = None) -> Measurement:
+    """`afterwards` gets the cluster while it still holds the solved job."""
     result = Measurement()
     with case.cluster(program=program) as cluster, ThreadPoolExecutor() as background:
         _upload(case, cluster, system, result)
@@ -86,5 +89,7 @@ def measure(case: Case, system: System, disturbance: Disturbance | None = None,
         cluster.resume(*cluster.workers())
         result.job = cluster.ask("wait", JOB)
         cluster.ask("result", JOB, "-o", system.x)
+        if afterwards:
+            afterwards(cluster)
     result.backward_error = system.check().normwise
     return result
