@@ -37,6 +37,8 @@ def parse() -> argparse.Namespace:
     alone.add_argument("--disturb", nargs="+", default=[], choices=KINDS)
     alone.add_argument("--at", nargs="+", type=float, default=[], metavar="FRACTION",
                        help="of the healthy run time; for faults, 0.25 0.5 0.9 by default")
+    alone.add_argument("--load-cases", nargs="+", type=int, default=[], metavar="COUNT",
+                       help="after the healthy run, a job of so many new right-hand sides on its matrix")
     beside = commands.add_parser("peers", parents=[common_options()], help="beside HPL and ScaLAPACK")
     beside.add_argument("--xhpl", type=Path, help="HPL's program, built with MPICH and OpenBLAS")
     beside.add_argument("--baseline", type=Path, help="an older farsolve program")
@@ -53,7 +55,7 @@ def main() -> None:
     options = parse()
     case = Case(**{field.name: getattr(options, field.name) for field in dataclasses.fields(Case)})
     if options.command == "solve":
-        tables = solve.benchmark(case, options.repeats, options.disturb, options.at)
+        tables = solve.benchmark(case, options.repeats, options.disturb, options.at, options.load_cases)
     elif options.command == "burst":
         tables = burst.benchmark(case, options.repeats, options.clients, options.compare, options.xhpl)
     else:

@@ -2,10 +2,14 @@
 
 import statistics
 from collections.abc import Sequence
+from functools import partial
+
+from farsolve_lab import Cluster, System
 
 from .case import Case
 from .disturbances import KINDS, Disturbance
-from .measurement import Measurement, measure
+from .load_cases import solve_load_cases
+from .measurement import JOB, Measurement, measure
 from .table import Table
 
 MB = 1e6
@@ -18,7 +22,8 @@ def _attempts(run: Measurement) -> str:
 def _times(run: Measurement) -> dict[str, str]:
     phases = ("upload", "load", "factor", "refine", "solve")
     return {"attempts": _attempts(run), **{phase: f"{run.job['seconds'][phase]:.2f}" for phase in phases},
-            "WAN rounds": str(run.job["wan_rounds"]), "backward error (numpy)": f"{run.backward_error:.1e}"}
+            "WAN rounds": str(run.job["wan_rounds"]), "growth": f"{run.job['growth']:.3g}",
+            "backward error (numpy)": f"{run.backward_error:.1e}"}
 
 
 def _traffic(case: Case, run: Measurement) -> dict[str, str]:
@@ -47,16 +52,27 @@ def _harm(run: Measurement, healthy: Measurement, is_fault: bool) -> dict[str, s
             "backward error (numpy)": f"{run.backward_error:.1e}", "recoveries": "; ".join(recoveries)}
 
 
-def benchmark(case: Case, repeats: int, disturbances: Sequence[str],
-              fractions: Sequence[float]) -> list[Table]:
+def _add_load_cases(table: Table, system: System, counts: Sequence[int], cluster: Cluster) -> None:
+    first_s = cluster.status(JOB)["seconds"]["solve"]
+    for count in counts:
+        run = solve_load_cases(cluster, JOB, system, count)
+        solve_s = run.job["seconds"]["solve"]
+        table.add({"right-hand sides": str(count), "solve": f"{solve_s:.2f}",
+                   "× first solve": f"{solve_s / first_s:.2f}", "for the client": f"{run.client_s:.2f}",
+                   "backward error (numpy)": f"{run.backward_error:.1e}"})
+
+
+def benchmark(case: Case, repeats: int, disturbances: Sequence[str], fractions: Sequence[float],
+              load_cases: Sequence[int]) -> list[Table]:
     times = Table(f"Seconds: {case}.")
     traffic = Table("Bytes between sites, as multiples of the matrix.")
     memory = Table("Peak resident memory, in MB.")
+    reuse = Table("Seconds for new load cases on the stored matrix.")
     harm = Table("Disturbed runs, each beside the healthy run of the same matrix.")
     for repeat in range(1, repeats + 1):
         label = {"run": str(repeat)}
         with case.system(seed=repeat) as system:
-            healthy = measure(case, system)
+            healthy = measure(case, system, afterwards=partial(_add_load_cases, reuse, system, load_cases))
             times.add(label | _times(healthy))
             traffic.add(label | _traffic(case, healthy))
             memory.add(label | _memory(case, healthy))
@@ -66,4 +82,4 @@ def benchmark(case: Case, repeats: int, disturbances: Sequence[str],
                     run = measure(case, system, Disturbance(kind, fraction * healthy.solve_s, seed=repeat))
                     what = {"what": name, "at": f"{fraction:.0%}"}
                     harm.add(label | what | _harm(run, healthy, kind.is_fault))
-    return [table for table in (times, traffic, memory, harm) if table.rows]
+    return [table for table in (times, traffic, memory, reuse, harm) if table.rows]
