@@ -18,5 +18,10 @@ refinement, since both mostly wait.
 | 16 machines, n = 32,000 | 8 | 1.3–2.1 | 0.6–1.1 |
 | 64 machines, n = 64,000 | 16 | 0.6–1.1 | 1.3–3.2 |
 
-Gathering adds 9% of the matrix to the WAN's bytes on 16 workers. It could overlap the factorisation, and FP32 has the
-memory for fewer bands. Neither has been tried.
+Gathering adds 9% of the matrix to the WAN's bytes on 16 workers. It could overlap the factorisation.
+
+**New load cases.** Once FP32 made the first solve short, a new right-hand side on `random` at n = 32,000 took 11.5 s of the first
+solve's 34.9, where a quarter is allowed. It needs eight passes either way, so each had to get cheaper. It now inherits the earlier job's
+condition estimate and proof of regularity, and FP32 uses half as many bands, up to 8,192 rows each. A solve fell to 0.45 s, gathering
+rose to 1.2 s, and the job took 9.9 and 10.1 s after a first solve of 39.4 (a loaded machine). Keeping the gathered blocks and the scaling
+between jobs would save another 1.5 s.

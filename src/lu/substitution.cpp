@@ -10,9 +10,12 @@ using numeric::Op;
 using numeric::Scalar;
 using numeric::View;
 
-std::vector<Band> cut_into_bands(const Layout& layout, Index workers) {
+std::vector<Band> cut_into_bands(const Layout& layout, Index workers, Bytes scalar_bytes) {
   constexpr Index kSmallBand = 1024;
-  const Index for_memory = std::max<Index>(8, std::ceil(2 * std::sqrt(workers)));
+  constexpr Index kLargeBand = 8192;
+  Index for_memory = std::max<Index>(8, std::ceil(2 * std::sqrt(workers)));
+  if (scalar_bytes < Bytes(sizeof(double)))
+    for_memory = std::clamp(ceil_div(layout.n(), kLargeBand), for_memory / 2, for_memory);
   const Index count = std::min({layout.steps(), for_memory, std::max<Index>(3, layout.n() / kSmallBand)});
   std::vector<Band> bands;
   for (Index band = 0; band < count; ++band) {

@@ -28,7 +28,8 @@ struct Band {
 };
 
 // Few enough for the round trips, and small enough that a diagonal block is a quarter of a worker's share.
-std::vector<Band> cut_into_bands(const Layout& layout, Index workers);
+// Low precision needs more solves and has memory to spare, so it gets fewer bands where they stay small.
+std::vector<Band> cut_into_bands(const Layout& layout, Index workers, Bytes scalar_bytes);
 
 enum class Triangle { lower, upper };
 

@@ -39,11 +39,17 @@ class Search {
     system_.compute([&] { list_loads(); });
     const Index batch_size = std::max(kMinBatch, kBatchBytes / (b_.rows * Index(sizeof(double))));
     std::span<const Index> rest = loads_;
-    for (bool first = true; solved() && (first || !rest.empty()); first = false) {
+    const bool certified = system_.certificate && system_.low_precision();
+    if (certified) {
+      answer_.condition_estimate = system_.certificate->condition;
+      inverse_.unscaled = std::exp2(Wide(system_.certificate->log2_inverse_norm));
+    }
+    for (bool first = !certified; solved() && (first || !rest.empty()); first = false) {
       const auto columns = rest.first(std::min(batch_size, std::ssize(rest)));
       rest = rest.subspan(columns.size());
       solve_batch(columns, first);
     }
+    answer_.log2_inverse_norm = double(std::log2(inverse_.unscaled));
     if (solved()) warn_of_few_digits();
     return answer_;
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <string>
 
 #include "numeric/kernels.hpp"
@@ -18,6 +19,12 @@ struct Products {
 void multiply_rows(const Scaling& scaling, Index first_row, RowBlock block, View<const double> x,
                    View<double> signed_sum, View<double> absolute_sum);
 
+// What an accepted answer has shown of the matrix itself: it is not singular, and its inverse is so large.
+struct Certificate {
+  double condition = 0;
+  double log2_inverse_norm = 0;  // of C·S⁻¹, which may be out of FP64's range
+};
+
 // A system whose matrix and factors lie elsewhere. Its calls are slow, cost little more for many
 // columns than for one, and may throw.
 struct RemoteSystem {
@@ -31,6 +38,8 @@ struct RemoteSystem {
   std::function<void(std::function<void()>, std::function<void()>)> both;
   // Runs arithmetic that may take a large part of a second and makes none of the calls above.
   std::function<void(std::function<void()>)> compute = [](const std::function<void()>& work) { work(); };
+  // From an earlier answer with these low-precision factors. It spares the probe and the condition estimate.
+  std::optional<Certificate> certificate = {};
 
   Index n() const { return std::ssize(scaling.row_exponents); }
   bool low_precision() const { return factor_roundoff > kEpsilon; }
@@ -53,6 +62,7 @@ struct Answer {
   double componentwise_error = 0;
   double forward_error_estimate = 0;
   double condition_estimate = 0;
+  double log2_inverse_norm = 0;
   Index refinement_steps = 0;
 };
 

@@ -33,7 +33,8 @@ class BandSolverOf final : public BandSolver {
       : peers_(peers),
         shard_(factors.shard),
         epoch_(plan.epoch()),
-        plan_(shard_.layout, {plan.holders().data(), std::size_t(plan.holders_size())}) {}
+        plan_(shard_.layout, {plan.holders().data(), std::size_t(plan.holders_size())},
+              plan.attempt().precision()) {}
 
   lu::Growth gather() override {
     lu::Growth growth;
@@ -188,10 +189,10 @@ class BandSolverOf final : public BandSolver {
 
 }  // namespace
 
-BandPlan::BandPlan(const lu::Layout& layout, std::span<const WorkerId> holders) {
+BandPlan::BandPlan(const lu::Layout& layout, std::span<const WorkerId> holders, pb::Precision precision) {
   const std::set<WorkerId> distinct(holders.begin(), holders.end());
   workers.assign(distinct.begin(), distinct.end());
-  bands = lu::cut_into_bands(layout, std::ssize(workers));
+  bands = lu::cut_into_bands(layout, std::ssize(workers), scalar_bytes(precision));
 }
 
 std::unique_ptr<BandSolver> BandSolver::create(Peers& peers, const Factors& factors,

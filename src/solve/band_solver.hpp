@@ -12,7 +12,7 @@ namespace farsolve::solve {
 
 // Who takes part in the triangular solves, and who holds each band's diagonal block.
 struct BandPlan {
-  BandPlan(const lu::Layout& layout, std::span<const WorkerId> holders);
+  BandPlan(const lu::Layout& layout, std::span<const WorkerId> holders, pb::Precision precision);
 
   WorkerId owner(Index band) const { return workers[band * std::ssize(workers) / std::ssize(bands)]; }
 

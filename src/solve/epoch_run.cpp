@@ -34,6 +34,15 @@ std::optional<Setback> flaw_in(const numeric::Scaling& scaling) {
       true};
 }
 
+// Of the job whose matrix this one shares, if that one was solved.
+std::optional<numeric::Certificate> certificate_from(const Services& services, const pb::Job& job) {
+  const auto owner = services.jobs.get(job.matrix_of());
+  if (!owner || owner->state() != pb::SOLVED || matrix_key(owner.value()) != matrix_key(job))
+    return std::nullopt;
+  if (!owner->accuracy().has_log2_inverse_norm()) return std::nullopt;
+  return numeric::Certificate{owner->accuracy().condition_estimate(), owner->accuracy().log2_inverse_norm()};
+}
+
 }  // namespace
 
 std::string matrix_key(const pb::Job& job) {
@@ -195,8 +204,10 @@ std::optional<EpochRun::Ending> EpochRun::factor(const std::vector<wire::TileSta
 EpochRun::Ending EpochRun::refine() {
   const pb::Job& job = ledger_.job();
   Matrix<double> b;
+  std::optional<numeric::Certificate> certificate;
   side_by_side([&] { tracker_.include(system_.gather_bands()); },
                [&] {
+                 if (ledger_.attempt().reused_factors()) certificate = certificate_from(services_, job);
                  const Buffer rows = services_.store.get_blob(job.rhs()).value();
                  offload(Lane::io, [&] {
                    b = numeric::transposed<double>(Matrix<double>(rows, job.rhs_count(), job.n()));
@@ -204,7 +215,9 @@ EpochRun::Ending EpochRun::refine() {
                });
   if (auto setback = doomed(ledger_.attempt(), tracker_.growth())) return *setback;
 
-  numeric::Answer answer = numeric::find_answer(system_.as_remote(*carried_.scaling, tracker_.log()), b);
+  numeric::RemoteSystem remote = system_.as_remote(*carried_.scaling, tracker_.log());
+  remote.certificate = certificate;
+  numeric::Answer answer = numeric::find_answer(remote, b);
   pb::Accuracy& accuracy = *ledger_.job().mutable_accuracy();
   accuracy.set_backward_error(answer.backward_error);
   accuracy.set_componentwise_error(answer.componentwise_error);
@@ -213,6 +226,7 @@ EpochRun::Ending EpochRun::refine() {
   accuracy.set_growth(tracker_.growth().max_u);
   accuracy.set_max_multiplier(tracker_.growth().max_multiplier);
   accuracy.set_refinement_steps(answer.refinement_steps);
+  accuracy.set_log2_inverse_norm(answer.log2_inverse_norm);
   accuracy.set_warning(answer.warning);
   if (answer.verdict != Verdict::solved) return setback_of(answer);
   return answer;

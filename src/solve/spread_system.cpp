@@ -14,7 +14,7 @@ SpreadSystem::SpreadSystem(Crew& crew, Epoch epoch, const pb::Attempt& attempt, 
       epoch_(epoch),
       precision_(attempt.precision()),
       layout_(layout),
-      bands_(layout, placement.holders),
+      bands_(layout, placement.holders, precision_),
       columns_(column_order(attempt, layout.n())) {}
 
 With<wire::InputRead> SpreadSystem::pass(wire::InputPass::Task task, Buffer payload,
