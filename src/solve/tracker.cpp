@@ -66,15 +66,21 @@ void Tracker::start_factoring(bool from_the_start) {
 }
 
 // The healthy rate is the best average so far. If stalls and waits for snapshots lowered it, that would lower
-// the limit on unsaved arithmetic, and so cause more waits, until every step was saved.
+// the limit on unsaved arithmetic, and so cause more waits, until every step was saved. But a job that waits
+// for round trips does less in each step than in the one before, and that is no stall.
 void Tracker::measure_rate(double flops) {
   if (!measuring_) return;
   if (!rate_origin_ && std::ranges::all_of(pulses_, &wire::Pulse::has_growth)) rate_origin_ = {now(), flops};
   if (!rate_origin_ || now() <= rate_origin_->first) return;
   if (log_.steps() < steps_before_ + kStepsToJudgeRate && !finished()) return;
   pb::Progress& progress = *ledger_.job().mutable_progress();
-  const double average = (flops - rate_origin_->second) / (now() - rate_origin_->first).count();
-  progress.set_flops_per_s(std::max(progress.flops_per_s(), average));
+  const double done = flops - rate_origin_->second;
+  const Seconds elapsed = now() - rate_origin_->first;
+  const Seconds synchronizations = step_time(holders_, across_sites_) * (log_.steps() - steps_before_);
+  const double best = std::max(progress.flops_per_s(), done / elapsed.count());
+  // An epoch that took over a job has seen too little of it to lower its rate.
+  progress.set_flops_per_s(
+      steps_before_ > 0 ? best : std::min(best, done / std::min(elapsed, synchronizations).count()));
 }
 
 bool Tracker::finished() const { return std::ranges::all_of(pulses_, &wire::Pulse::finished); }
