@@ -23,7 +23,8 @@ double largest(numeric::View<const double> a) {
   return most;
 }
 
-// M = A21·A11⁻¹, by column operations that turn A11 into the identity.
+// M = A21·A11⁻¹, by column operations that make A11 lower triangular, and then substitution. Clearing both
+// triangles at once, as Gauss and Jordan do, would not be backward stable.
 void divide(Matrix<double> a11, numeric::View<double> a21) {
   for (Index k = 0; k < a11.cols; ++k) {
     Index best = k;
@@ -31,11 +32,16 @@ void divide(Matrix<double> a11, numeric::View<double> a21) {
     for (const numeric::View<double> block : {a21, numeric::View<double>(a11)}) {
       const double pivot = a11(k, best);
       for (Index i = 0; i < block.rows; ++i) block(i, best) /= pivot;
-      for (Index j = 0; j < block.cols; ++j) {
+      for (Index j = k; j < block.cols; ++j) {
         const double factor = j == best ? 0 : a11(k, j);
         for (Index i = 0; i < block.rows; ++i) block(i, j) -= factor * block(i, best);
       }
       std::swap_ranges(block.column(k), block.column(k) + block.rows, block.column(best));
+    }
+  }
+  for (Index k = a11.cols - 1; k > 0; --k) {
+    for (Index j = 0; j < k; ++j) {
+      for (Index i = 0; i < a21.rows; ++i) a21(i, j) -= a11(k, j) * a21(i, k);
     }
   }
 }
