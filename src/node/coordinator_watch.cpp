@@ -1,5 +1,7 @@
 #include "node/coordinator_watch.hpp"
 
+#include <algorithm>
+
 #include "farsolve/solve.pb.h"
 
 namespace farsolve::node {
@@ -9,6 +11,7 @@ constexpr Index kRefusalsForCrash = 3;
 // Silence is not a refusal: it may be a pause.
 constexpr Seconds kRefusalComesWithin{0.5};
 constexpr Seconds kBetweenTries{0.05};
+constexpr Seconds kBetweenLooks{1};
 
 }  // namespace
 
@@ -20,7 +23,9 @@ CoordinatorWatch::CoordinatorWatch(Runtime& runtime, Rpc& rpc, control::Membersh
     for (const Member& worker : members_.workers()) {
       if (worker.name != coordinator || worker.address != peer) continue;
       scope_.spawn([this, peer, coordinator] {
-        if (refuses_connections(peer)) members_.report_crash(coordinator);
+        if (!refuses_connections(peer)) return;
+        members_.report_crash(coordinator);
+        while (is_listed_live(coordinator) && !answers(peer)) sleep_for(kBetweenLooks);
       });
     }
   });
@@ -30,11 +35,18 @@ bool CoordinatorWatch::refuses_connections(const Address& address) {
   for (Index refusals = 0; refusals < kRefusalsForCrash; ++refusals) {
     sleep_for(kBetweenTries);
     const Instant asked = now();
-    const bool answered =
-        rpc_.call<pb::solving::Done>(address, pb::solving::Ping(), 2 * kRefusalComesWithin).ok();
-    if (answered || now() - asked > kRefusalComesWithin) return false;
+    if (answers(address) || now() - asked > kRefusalComesWithin) return false;
   }
   return true;
+}
+
+bool CoordinatorWatch::answers(const Address& address) {
+  return rpc_.call<pb::solving::Done>(address, pb::solving::Ping(), 2 * kRefusalComesWithin).ok();
+}
+
+bool CoordinatorWatch::is_listed_live(const std::string& name) const {
+  return std::ranges::any_of(members_.workers(),
+                             [&](const Member& worker) { return worker.live && worker.name == name; });
 }
 
 }  // namespace farsolve::node
