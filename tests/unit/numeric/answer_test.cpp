@@ -297,5 +297,70 @@ TEST(Answer, ConvergesInFp32WhenAFewDirectionsAreBeyondItsReach) {
   EXPECT_NEAR(std::log2(low.condition_estimate / high.condition_estimate), 0, 1.6);
 }
 
+template <Scalar T = float>
+RemoteSystem with_certificate(const Problem& problem, const Answer& earlier) {
+  RemoteSystem system = problem.factored<T>();
+  system.certificate = Certificate{earlier.condition_estimate, earlier.log2_inverse_norm};
+  return system;
+}
+
+TEST(Certificate, SparesTheEstimateAndChangesNothingThatIsReported) {
+  for (const char* family : {"random", "dam", "condition-1e4", "scaled-both", "tiny", "huge"}) {
+    SCOPED_TRACE(family);
+    Problem problem(family, 200);
+    const Answer earlier = find_answer(problem.factored<float>(), problem.b);
+    ASSERT_EQ(earlier.verdict, Verdict::solved) << earlier.reason;
+    problem.aim_at(gaussian(200, 3, 8));
+    const Answer afresh = find_answer(problem.factored<float>(), problem.b);
+
+    RemoteSystem system = with_certificate(problem, earlier);
+    tamper(system, [](Op op, const Matrix<double>& x) { EXPECT_TRUE(op == Op::plain && x.cols <= 3); });
+    const Answer answer = find_answer(system, problem.b);
+    ASSERT_EQ(answer.verdict, Verdict::solved) << answer.reason;
+    EXPECT_LE(problem.errors_of(answer.x).componentwise, 10 * kEpsilon);
+    EXPECT_EQ(answer.condition_estimate, earlier.condition_estimate);
+    EXPECT_NEAR(answer.log2_inverse_norm, earlier.log2_inverse_norm, 1e-9);  // to be handed on again
+    EXPECT_NEAR(std::log2(answer.forward_error_estimate / afresh.forward_error_estimate), 0, 1);
+    EXPECT_EQ(answer.warning.empty(), afresh.warning.empty());
+  }
+}
+
+TEST(Certificate, DoesNotVouchForFactorsThatWereDamagedSince) {
+  const Problem problem("random", 100);
+  RemoteSystem system = with_certificate(problem, find_answer(problem.factored<float>(), problem.b));
+  for (const double damage : {0.0, 1e30, double(NAN)}) {
+    RemoteSystem damaged = system;
+    tamper(damaged, [=](Op, const Matrix<double>& x) { x(3, 0) = damage; });
+    EXPECT_EQ(find_answer(damaged, problem.b).verdict, Verdict::inaccurate) << damage;
+  }
+}
+
+// The matrix's job was solved in FP64, and a later one finds FP32 factors that were left behind.
+TEST(Certificate, FromFp64DoesNotMakeFp32FactorsGoodEnough) {
+  const Problem problem("condition-1e12", 300);
+  const Answer earlier = find_answer(problem.factored(), problem.b);
+  ASSERT_EQ(earlier.verdict, Verdict::solved) << earlier.reason;
+  EXPECT_EQ(find_answer(with_certificate(problem, earlier), problem.b).verdict, Verdict::inaccurate);
+}
+
+TEST(Certificate, IsIgnoredInFp64) {
+  const Problem regular("random", 200), singular("singular-consistent", 200);
+  const Answer earlier = find_answer(regular.factored(), regular.b);
+  EXPECT_EQ(find_answer(with_certificate<double>(singular, earlier), singular.b).verdict, Verdict::singular);
+}
+
+TEST(Certificate, AnswersZeroLoadsAndRefusesNonFiniteOnesWithoutASolve) {
+  const Problem problem("random", 50);
+  RemoteSystem system = with_certificate(problem, find_answer(problem.factored<float>(), problem.b));
+  tamper(system, [](Op, const Matrix<double>&) { ADD_FAILURE(); });
+  const auto b = Matrix<double>::zeros(50, 2);
+  const Answer answer = find_answer(system, b);
+  ASSERT_EQ(answer.verdict, Verdict::solved);
+  EXPECT_EQ(answer.x.cols, 2);
+  EXPECT_EQ(max_abs<double>(answer.x), 0);
+  b(7, 1) = NAN;
+  EXPECT_EQ(find_answer(system, b).verdict, Verdict::unrepresentable);
+}
+
 }  // namespace
 }  // namespace farsolve::numeric
