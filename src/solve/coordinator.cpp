@@ -69,6 +69,7 @@ class Coordinator {
       fresh->set_factors(services_.runtime.random());
     }
     Crew crew = muster(ledger);
+    last_crew_ = crew.names();
     crew.confine_to({job.berth().begin(), job.berth().end()});
     const Input input(services_, job, crew);
     Plan plan = fresh ? start(ledger, *fresh, crew, input)
@@ -85,7 +86,7 @@ class Coordinator {
     const Instant began = now();
     Crew crew = Crew::muster(services_, fence_for(ledger), carried_.shunned);
     // An epoch that ended to move tiles may have hidden a fault that was about to be noticed.
-    for (const std::string& name : std::exchange(last_crew_, crew.names())) {
+    for (const std::string& name : last_crew_) {
       if (ledger.has_attempt() && !carried_.fault && !crew.find(name))
         carried_.fault = {name + " stopped answering", began, now() - began};
     }
