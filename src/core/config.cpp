@@ -24,6 +24,7 @@ void each_setting(AnySettings& settings, Visit visit) {
   visit("upload_expiry_s", settings.upload_expiry_s, 0.001);
   visit("max_running_jobs", settings.max_running_jobs, 1);
   visit("one_site_up_to_n", settings.one_site_up_to_n, 0);
+  visit("least_move_gain", settings.least_move_gain, 0);
 }
 
 template <class... Args>

@@ -16,7 +16,6 @@ constexpr double kLookPartOfEpoch = 0.25;
 // It stops everybody for a new epoch, and for the bytes of the worker that sends or gets most.
 constexpr double kNewEpochS = 0.8;
 constexpr double kMovedBytesPerS = 100e6;
-constexpr double kLeastGain = 0.2;
 // Differences between remembered paces this small are noise.
 constexpr double kPaceNoise = 0.12;
 
@@ -51,11 +50,13 @@ std::vector<lu::Seat> paced_seats(const Crew& crew, const Paces& paces) {
   return seats;
 }
 
-Pacer::Pacer(const Crew& crew, const lu::Layout& layout, lu::Placement placement, Bytes scalar_bytes)
+Pacer::Pacer(const Crew& crew, const lu::Layout& layout, lu::Placement placement, Bytes scalar_bytes,
+             double least_gain)
     : crew_(crew),
       layout_(layout),
       placement_(std::move(placement)),
       scalar_bytes_(scalar_bytes),
+      least_gain_(least_gain),
       efforts_(crew.size()) {}
 
 void Pacer::on_pulse(WorkerId worker, const wire::Pulse& pulse) {
@@ -110,7 +111,7 @@ bool Pacer::worth_moving(double usual, Index step) const {
   const double staying_s = lu::time_to_finish(layout_, placement_, step) / usual;
   const double moving_s = lu::time_to_finish(layout_, moved, step) / usual + kNewEpochS +
                           std::ranges::max(bytes) / kMovedBytesPerS;
-  if (moving_s > (1 - kLeastGain) * staying_s) return false;
+  if (moving_s > (1 - least_gain_) * staying_s) return false;
   spdlog::info("moving tiles at step {} should cut the time left from {:.1f} to {:.1f} s", step, staying_s,
                moving_s);
   return true;

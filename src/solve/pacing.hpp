@@ -17,7 +17,8 @@ std::vector<lu::Seat> paced_seats(const Crew& crew, const Paces& paces);
 // Measures how fast each worker updates its tiles, and tells when moving tiles would pay.
 class Pacer {
  public:
-  Pacer(const Crew& crew, const lu::Layout& layout, lu::Placement placement, Bytes scalar_bytes);
+  Pacer(const Crew& crew, const lu::Layout& layout, lu::Placement placement, Bytes scalar_bytes,
+        double least_gain);
 
   void on_pulse(WorkerId worker, const wire::Pulse& pulse);
   // Waits until it would. `step` tells how far the job is. Each earlier move doubles the evidence needed.
@@ -35,6 +36,7 @@ class Pacer {
   const lu::Layout& layout_;
   lu::Placement placement_;
   const Bytes scalar_bytes_;
+  const double least_gain_;
   std::vector<Effort> efforts_;
 };
 

@@ -28,8 +28,7 @@ Index usable_cores() {
   if (!campaign.with_log) dup2(fileno(child.output), STDERR_FILENO);
   // Nothing may unwind into the parent's test.
   const auto trace = [&]() noexcept {
-    const auto draw = campaign.bursts ? Scenario::draw_burst : Scenario::draw;
-    return run(draw(child.seed, campaign.workers), campaign.with_log);
+    return run(campaign.draw(child.seed, campaign.workers), campaign.with_log);
   }();
   const nlohmann::json report{{"trace", trace}, {"probes", probe_counts()}};
   std::fputs(report.dump().c_str(), child.output);

@@ -4,7 +4,7 @@
 #include <set>
 #include <string>
 
-#include "tests/simulation/dice.hpp"
+#include "tests/simulation/scenario.hpp"
 
 namespace farsolve::simulation {
 
@@ -26,7 +26,7 @@ struct Campaign {
   Seed last = 1;
   Index workers = 0;  // zero lets each seed choose
   bool with_log = false;
-  bool bursts = false;  // see Scenario::draw_burst
+  Scenario (*draw)(Seed, Index workers) = Scenario::draw;
 };
 
 }  // namespace farsolve::simulation

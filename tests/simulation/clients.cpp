@@ -4,8 +4,6 @@
 
 #include <limits>
 
-#include "control/keys.hpp"
-#include "farsolve/control.pb.h"
 #include "tests/simulation/expect.hpp"
 
 namespace farsolve::simulation {
@@ -35,8 +33,8 @@ bool same_data(const System& one, const System& other) {
 
 }  // namespace
 
-Clients::Clients(Cluster& cluster, const Scenario& scenario)
-    : cluster_(cluster), scenario_(scenario), dice_(scenario.client_seed) {}
+Clients::Clients(Cluster& cluster, const Scenario& scenario, const Allowance& allowance)
+    : cluster_(cluster), scenario_(scenario), allowance_(allowance), dice_(scenario.client_seed) {}
 
 // Repeats the request, at any worker, for as long as the reply says that this is safe and may help.
 template <class Request>
@@ -146,20 +144,32 @@ void Clients::check_refusal(const Errand& errand, const Error& refusal) {
     return other.id == errand.id && !same_data(*other.system, *errand.system);
   });
   if (refusal.code == Code::conflict && (has_rival || withdrawn(errand.id))) return;
-  if (refusal.code == Code::invalid && !fits_without_drained(*errand.system)) return;
+  const auto says = [&](Code code, std::string_view words) {
+    return refusal.code == code && refusal.message.find(words) != std::string::npos;
+  };
+  if (says(Code::invalid, "too large for this cluster") && !fits_what_is_left(*errand.system)) {
+    probe("client.refused_as_too_large");
+    known_[errand.id].too_large = true;
+    return;
+  }
   // An ended job's matrix is only a cache.
   const bool evictable = refusal.code == Code::not_found && scenario_.weather == Weather::storm;
-  const bool has_no_owner = withdrawn(errand.matrix_of) || !known_[errand.matrix_of].acknowledged;
+  const Known& owner = known_[errand.matrix_of];
+  const bool never_stored = owner.too_large && !owner.acknowledged &&
+                            (refusal.code == Code::not_found || says(Code::invalid, "no matrix to share"));
+  const bool has_no_owner = withdrawn(errand.matrix_of) || never_stored;
   expect(!errand.matrix_of.empty() && (has_no_owner || evictable), "{} was refused: {}", errand.id,
          refusal.message);
 }
 
-bool Clients::fits_without_drained(const System& system) const {
+// By the machines, not by the service's list of them: that may be short for no good reason. One that is
+// down still counts, unless it is gone for good and the voters are new.
+bool Clients::fits_what_is_left(const System& system) const {
   Index workers = 0;
   Bytes memory = 0;
-  for (const control::Entry& entry : cluster_.etcd().entries(control::kWorkers.all())) {
-    const auto record = control::decode<pb::WorkerRecord>(entry);
-    if (!record.draining()) ++workers, memory += record.memory();
+  for (const Machine& machine : scenario_.machines) {
+    const bool never_known = cluster_.etcd_rebuilds() > 0 && allowance_.is_gone(machine.name);
+    if (!never_known && !cluster_.drained().contains(machine.name)) ++workers, memory += machine.memory;
   }
   return solve::memory_needed(system.n, system.rhs_count, workers) <= memory;
 }
@@ -223,6 +233,14 @@ void Clients::check_ending(const pb::Job& job) {
   if (!job.recoveries().empty()) {
     expect(scenario_.weather == Weather::storm, "{} recovered from no fault: {}", id,
            job.recoveries(0).cause());
+  }
+  if (scenario_.hides_fault_in_move) {
+    const auto lost = std::ranges::find(cluster_.workers(), false, &world::Node::up);
+    const bool reported =
+        lost == cluster_.workers().end()
+            ? job.recoveries().empty()
+            : job.recoveries_size() == 1 && job.recoveries(0).cause().starts_with((*lost)->name() + " ");
+    expect(reported, "{} has {} recoveries, which do not match the fault", id, job.recoveries_size());
   }
   if (job.state() == pb::SOLVED) fetch_result(id);
 }

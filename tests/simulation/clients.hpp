@@ -5,7 +5,7 @@
 #include <set>
 #include <string>
 
-#include "tests/simulation/cluster.hpp"
+#include "tests/simulation/allowance.hpp"
 
 namespace farsolve::simulation {
 
@@ -13,7 +13,7 @@ namespace farsolve::simulation {
 // against all the replies before it.
 class Clients {
  public:
-  Clients(Cluster& cluster, const Scenario& scenario);
+  Clients(Cluster& cluster, const Scenario& scenario, const Allowance& allowance);
 
   // Returns when every errand is over, and every acknowledged job has been seen to end.
   void run();
@@ -28,6 +28,7 @@ class Clients {
     bool may_be_cancelled = false;
     bool may_be_deleted = false;
     bool deleted = false;
+    bool too_large = false;  // and rightly refused
     std::optional<pb::JobState> ending;
     Digest result;
     std::string last_heard;
@@ -40,7 +41,7 @@ class Clients {
   void send_parts(const Errand& errand);
   void note_acknowledgement(const Errand& errand, const pb::Job& job);
   void check_refusal(const Errand& errand, const Error& refusal);
-  bool fits_without_drained(const System& system) const;
+  bool fits_what_is_left(const System& system) const;
   void withdraw(const Errand& errand);
   void follow(const std::string& id);
   void check_ending(const pb::Job& job);
@@ -48,6 +49,7 @@ class Clients {
 
   Cluster& cluster_;
   const Scenario& scenario_;
+  const Allowance& allowance_;
   Dice dice_;
   std::map<std::string, Known> known_;
   std::set<const Errand*> running_;

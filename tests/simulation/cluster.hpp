@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "node/worker.hpp"
@@ -37,6 +38,8 @@ class Cluster {
   bool all_know_each_other() const;
   void rebuild_etcd() { etcd_.rebuild(), ++etcd_rebuilds_; }
   Index etcd_rebuilds() const { return etcd_rebuilds_; }
+  // The workers that an operator has asked to drain.
+  std::set<std::string>& drained() { return drained_; }
 
   // A client's request. The worker carries on with it after the client has given up, so `request` owns
   // what it uses.
@@ -63,6 +66,7 @@ class Cluster {
   std::function<void(const Moment&)> listener_;
   std::uint64_t trace_ = 0;
   Index etcd_rebuilds_ = 0;
+  std::set<std::string> drained_;
   world::World world_;
   world::SimulatedEtcd etcd_;
   std::vector<world::Node*> workers_;

@@ -87,6 +87,7 @@ Faults::Faults(Cluster& cluster, const Scenario& scenario, Allowance& allowance)
 
 void Faults::run() {
   if (scenario_.weather == Weather::calm) return;
+  if (scenario_.hides_fault_in_move) return hide_in_move();
   // A run that keeps to a few kinds reaches states that a mix of all would cut short.
   std::vector<Kind> kinds = dice_.shuffled(kKinds);
   kinds.resize(dice_.from_to(1, 8));
@@ -225,6 +226,18 @@ void Faults::cut_all_power(Node&) {
   keep_down(all, false);
 }
 
+// A machine goes silent just as an epoch ends to move tiles, so that no watch is there to notice.
+void Faults::hide_in_move() {
+  if (!await(at<wire::Dismiss>(0).kind, 1, 3 * kLongAmbush) || !probe_counts().contains("solve.rebalanced"))
+    return;
+  Nodes others = cluster_.workers();
+  std::erase(others, coordinator());
+  Node* victim = dice_.pick(others);
+  if (!allowance_.take({victim}, Loss::service)) return;
+  note("hidden_by_move", victim->name(), true);
+  victim->lose_power();
+}
+
 void Faults::keep_down(const Nodes& nodes, bool lasting) {
   for (const Node* node : nodes) ++down_[node->name()];
   if (lasting) return;
@@ -274,6 +287,7 @@ void Faults::skew_clock(Node& victim) {
 void Faults::drain(Node& victim) {
   if (!allowance_.take({&victim}, Loss::service)) return;
   note("drain", victim.name(), true);
+  cluster_.drained().insert(victim.name());
   std::ignore = cluster_.ask(*dice_.pick(cluster_.workers()), [&victim](node::Worker& worker) {
     return worker.members().set_draining(victim.name(), true);
   });

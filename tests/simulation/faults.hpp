@@ -51,6 +51,7 @@ class Faults {
   void crash_voter(Node& victim);
   void lose_voters();
   void cut_all_power(Node& victim);
+  void hide_in_move();
   void pause_briefly(Node& victim);
   void pause_long(Node& victim);
   void skew_clock(Node& victim);

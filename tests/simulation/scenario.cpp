@@ -146,6 +146,8 @@ Scenario Scenario::draw(Seed seed, Index workers) {
   scenario.conditions = draw_conditions(dice);
   if (scenario.has_stragglers) {
     scenario.conditions.work_time = Seconds(0.15);
+    // No move pays in a system this small, so they are made even at a loss.
+    scenario.settings.least_move_gain = -1;
     for (Machine& machine : scenario.machines)
       machine.slowdown = dice.happens(0.2) ? dice.between(2.5, 4) : 1;
   }
@@ -183,6 +185,13 @@ Scenario Scenario::draw_burst(Seed seed, Index workers) {
   // Memory that was scarce for one job is now so for two or three.
   for (Machine& machine : scenario.machines)
     machine.memory = std::max(machine.memory, least * dice.from_to(2, 3));
+  return scenario;
+}
+
+Scenario Scenario::draw_hidden_fault(Seed seed, Index workers) {
+  Scenario scenario = draw(seed * kOneSeedStragglesIn, workers);
+  scenario.weather = Weather::storm;
+  scenario.hides_fault_in_move = true;
   return scenario;
 }
 

@@ -47,6 +47,8 @@ struct Scenario {
   static Scenario draw(Seed seed, Index workers = 0);
   // The same world, with many jobs of a few users close together, half of them free to stay in one site.
   static Scenario draw_burst(Seed seed, Index workers = 0);
+  // A world with stragglers, whose only fault falls between the two epochs of a move.
+  static Scenario draw_hidden_fault(Seed seed, Index workers = 0);
   std::string describe() const;
 
   Seed world_seed;
@@ -60,6 +62,7 @@ struct Scenario {
   bool forks_history = false;         // see Faults::fork_history
   bool haunts_next_epoch = false;     // see Faults::haunt_next_epoch
   bool has_stragglers = false;        // so slow that their tiles are moved
+  bool hides_fault_in_move = false;   // see Faults::hide_in_move
   bool isolates_coordinator = false;  // from the other workers, for good
   bool loses_voters = false;          // all of them, with their disks
 };

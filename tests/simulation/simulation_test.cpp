@@ -11,6 +11,7 @@ namespace {
 
 constexpr Seed kUsualSeeds = 1000;
 constexpr Seed kBurstSeeds = 200;
+constexpr Seed kHiddenFaultSeeds = 24;
 
 // A campaign that never took one of these paths says nothing about it.
 constexpr const char* kImportantPaths[] = {"audit.checkpoint",
@@ -74,11 +75,13 @@ TEST(Simulation, KeepsEveryPromiseWhateverTheSeed) {
   EXPECT_TRUE(findings.failures.empty()) << "replay with FARSOLVE_SEEDS=" << *findings.failures.begin();
   if (findings.traces.size() < kUsualSeeds || campaign.workers != 0) return;
   for (const char* path : kImportantPaths) EXPECT_TRUE(findings.paths.contains(path)) << path << " never ran";
+  // Of the 43 that have stragglers. A move or two by chance would meet no fault.
+  EXPECT_GE(findings.paths.at("solve.moved_tile").seeds.size(), 20u);
 }
 
 TEST(Simulation, KeepsEveryPromiseInABurstOfJobs) {
   Campaign campaign = chosen_campaign(kBurstSeeds);
-  campaign.bursts = true;
+  campaign.draw = Scenario::draw_burst;
   const Campaign::Findings findings = campaign.run();
   EXPECT_TRUE(findings.failures.empty()) << "replay with FARSOLVE_SEEDS=" << *findings.failures.begin();
   if (findings.traces.size() < kBurstSeeds || campaign.workers != 0) return;
@@ -86,6 +89,15 @@ TEST(Simulation, KeepsEveryPromiseInABurstOfJobs) {
                            "solve.stopped_ended_job"}) {
     EXPECT_TRUE(findings.paths.contains(path)) << path << " never ran";
   }
+}
+
+TEST(Simulation, ReportsAFaultThatAMoveOfTilesHides) {
+  Campaign campaign = chosen_campaign(kHiddenFaultSeeds);
+  campaign.draw = Scenario::draw_hidden_fault;
+  const Campaign::Findings findings = campaign.run();
+  EXPECT_TRUE(findings.failures.empty()) << "replay with FARSOLVE_SEEDS=" << *findings.failures.begin();
+  if (findings.traces.size() < kHiddenFaultSeeds) return;
+  EXPECT_TRUE(findings.paths.contains("fault.hidden_by_move_for_good"));
 }
 
 TEST(Simulation, RepeatsItselfFromTheSameSeed) {
