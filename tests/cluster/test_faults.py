@@ -21,7 +21,7 @@ from farsolve_audit.history import EVERY_WORKER
 from farsolve_audit.injector import is_whole
 from farsolve_audit.load import Load, race
 from farsolve_audit.storm import storm
-from farsolve_audit.trial import Trial, is_factoring
+from farsolve_audit.trial import ON_ALL_SITES, Trial, is_factoring
 from farsolve_lab import Cluster, Json, wait_until
 
 NewTrial = Callable[..., Trial]
@@ -60,7 +60,7 @@ def strike_in_phase(trial: Trial, phase: str, number: signal.Signals,
     strike = send(trial, number)
     seen_as = "refining" if phase == "publishing" else phase
     trial.cluster.shape(rtt_ms=300)
-    trial.submit(phase, 600, options=["--precision", "fp64", "--panel-width", "256"]).result()
+    trial.submit(phase, 600, options=["--precision", "fp64", *ON_ALL_SITES]).result()
     older = segments()
     job = trial.watch(phase, lambda job: job.get("phase") == seen_as)
     assert job["state"] == "running", f"the job was never seen {seen_as}"
@@ -150,7 +150,8 @@ def test_every_row_is_in_the_files_of_two_sites_at_the_acknowledgement(trial: Tr
     workers, kill = trial.cluster.nodes("worker"), send(trial, signal.SIGKILL)
     trial.cluster.shape(mbit=20, rtt_ms=200)  # a copy that was not waited for is still on its way
     with trial.recorder.data(Recipe("random", 1000, 1)) as data:
-        assert trial.recorder.call("submit", "fresh", data, via="worker1", timeout_s=120).exit == 0
+        assert trial.recorder.call("submit", "fresh", data, via="worker1", timeout_s=120,
+                                   options=ON_ALL_SITES).exit == 0
         for worker in workers:
             kill(worker.name)
         rows = [np.load(data.folder / "b.npy"), *np.load(data.folder / "A.npy")[::9]]
@@ -169,11 +170,11 @@ def test_no_job_is_acknowledged_while_only_one_site_can_store_it(trial: Trial) -
     others = [name for name in trial.cluster.workers() if name not in home]
     trial.cluster.pause(*others)  # their voters keep the quorum
     with trial.recorder.data(Recipe("random", 300, 1)) as data:
-        early = trial.recorder.call("submit", "fresh", data, via=home[0], timeout_s=20)
+        early = trial.recorder.call("submit", "fresh", data, via=home[0], timeout_s=20, options=ON_ALL_SITES)
         trial.cluster.wipe(*home)
         trial.cluster.restart(*others)
         if early.exit != 0:
-            assert trial.recorder.call("submit", "fresh", data, timeout_s=120).exit == 0
+            assert trial.recorder.call("submit", "fresh", data, timeout_s=120, options=ON_ALL_SITES).exit == 0
     trial.verify(left_down=home)
     assert early.exit == 3, str(early)
 
@@ -221,8 +222,9 @@ def test_bits_flipped_in_every_worker_during_refinement_never_give_a_wrong_answe
     """This also hits x, and any copy of the input that the verification might take from memory."""
     workers = trial.cluster.nodes("worker")
     trial.cluster.shape(rtt_ms=200)
+    options = ["--precision", "fp64", *ON_ALL_SITES]
     with trial.recorder.data(Recipe("random", 1000, 1)) as data:
-        assert trial.recorder.call("submit", "refining", data, options=["--precision", "fp64"]).exit == 0
+        assert trial.recorder.call("submit", "refining", data, options=options).exit == 0
     assert trial.watch("refining", lambda job: job.get("phase") == "refining")["state"] == "running"
     for worker in workers:
         assert corrupt_memory(worker, random.Random(worker.name))
@@ -391,3 +393,4 @@ def test_every_promise_holds_under_load_and_random_faults(
     verdict = storm(new_cluster(), scratch, Load(seed=1, clients=4, max_n=1500), duration_s=75)
     assert not verdict.violations, str(verdict)
     assert verdict.counts["faults"] and verdict.counts["answers checked"], str(verdict)
+    assert 2 * verdict.counts["ended across sites"] >= verdict.counts["solved"], str(verdict)

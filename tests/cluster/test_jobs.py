@@ -39,7 +39,8 @@ def occupy(cluster: Cluster, example: Example) -> Json:
     return cluster.watch(job["id"], lambda job: job["state"] == "running")
 
 
-@pytest.mark.parametrize("n, panel_width", [(1, None), (2, None), (3, 2), (40, 1), (40, 1000), (333, None)])
+@pytest.mark.parametrize("n, panel_width", [
+    (1, None), (1, 256), (2, None), (2, 256), (3, 2), (40, 1), (40, 1000), (333, None), (333, 256)])
 def test_any_order_and_panel_width_is_solved(cluster: Cluster, scratch: Path, n: int,
                                              panel_width: int | None) -> None:
     assert cluster.solve(random_system(scratch, n), panel_width=panel_width)["state"] == "solved"
@@ -198,10 +199,11 @@ def test_new_load_cases_share_a_stored_matrix(cluster: Cluster, scratch: Path) -
     assert cluster.run("submit", second.b, matrix_of=owner).code == 5
 
 
-def test_an_evicted_matrix_is_refused_with_advice(new_cluster: NewCluster, example: Example) -> None:
+@pytest.mark.parametrize("n", [64, 1000])
+def test_an_evicted_matrix_is_refused_with_advice(new_cluster: NewCluster, example: Example, n: int) -> None:
     cluster = new_cluster(workers=4, settings={"cache_retention_s": 0})
-    system = example("random", 1000)
-    owner = cluster.solve(system)["id"]
+    system = example("random", n)
+    owner = cluster.submit(system)["id"]
 
     def too_little_is_left() -> bool:
         usage = subprocess.run(["du", "--bytes", "--total", *cluster.folder.glob("data/worker*/store")],
@@ -217,7 +219,10 @@ def test_an_evicted_matrix_is_refused_with_advice(new_cluster: NewCluster, examp
                     return False
         return True
 
-    wait_until(lambda: too_little_is_left() and no_piece_is_left(), "the eviction", every_s=0.5)
+    assert not no_piece_is_left(), "the search is blind"
+    cluster.finish(owner, system)
+    # The records alone outweigh the small matrix.
+    wait_until(lambda: no_piece_is_left() and (n == 64 or too_little_is_left()), "the eviction", every_s=0.5)
     reply = cluster.run("submit", system.b, matrix_of=owner)
     assert reply.code == 5 and "evicted" in reply.stderr
 

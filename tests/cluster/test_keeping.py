@@ -7,12 +7,18 @@ import pytest
 from farsolve_audit.data import Recipe
 from farsolve_audit.history import Call
 from farsolve_audit.injector import is_whole
-from farsolve_audit.trial import Trial, is_factoring
+from farsolve_audit.trial import ON_ALL_SITES, Trial, is_factoring
 from farsolve_lab import wait_until
 
 NewTrial = Callable[..., Trial]
 FIRST_LOSS = ["worker1", "worker4", "worker6"]
 SECOND_LOSS = ["worker2", "worker3", "worker7"]
+ONE_AT_A_TIME = {"max_running_jobs": 1}
+
+
+@pytest.fixture
+def trial(new_trial: NewTrial) -> Trial:
+    return new_trial(settings=ONE_AT_A_TIME)
 
 
 def hold_the_queue(trial: Trial, steps: int = 250) -> None:
@@ -24,7 +30,7 @@ def hold_the_queue(trial: Trial, steps: int = 250) -> None:
 def submit_load_cases(trial: Trial, job_id: str, first: Call) -> Call:
     assert first.recipe
     with trial.recorder.data(Recipe(first.recipe.family, first.recipe.n, first.recipe.seed, 2, 1)) as data:
-        return trial.recorder.call("submit", job_id, data, matrix_of=first.id)
+        return trial.recorder.call("submit", job_id, data, matrix_of=first.id, options=ON_ALL_SITES)
 
 
 def test_repair_makes_a_second_minority_safe_to_lose(trial: Trial) -> None:
@@ -80,11 +86,12 @@ def test_new_load_cases_on_a_matrix_still_in_repair_are_safe_once_acknowledged(t
 
 
 def test_a_shared_matrix_outlives_its_first_job_and_the_cache(new_trial: NewTrial) -> None:
-    trial = new_trial(settings={"cache_retention_s": 1, "upload_expiry_s": 5})
+    trial = new_trial(settings={"cache_retention_s": 1, "upload_expiry_s": 5, **ONE_AT_A_TIME})
     hold_the_queue(trial, steps=500)
     first = trial.submit("first").result()
     assert submit_load_cases(trial, "second", first).exit == 0
     assert trial.recorder.call("delete", "first").exit == 0
+    assert trial.recorder.call("status", "second").state == "queued"
     trial.outcome("ahead")
     trial.cluster.wipe(*FIRST_LOSS)
     trial.verify(left_down=FIRST_LOSS)

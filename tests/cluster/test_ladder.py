@@ -39,7 +39,7 @@ def test_the_ladder_is_climbed_once_though_everything_restarts(new_cluster: Call
                                                                hopeless: System) -> None:
     cluster = new_cluster(rtt_ms=100)
     everyone = [node.name for node in cluster.nodes()]
-    cluster.submit(hopeless, id="hopeless")
+    cluster.submit(hopeless, id="hopeless", panel_width=40)  # on all sites
     for rung in (2, 5):
         job = cluster.watch("hopeless", lambda job: len(job["attempts"]) >= rung)
         assert job["state"] == "running", "the job ended before the fault"

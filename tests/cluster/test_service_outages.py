@@ -10,6 +10,7 @@ from farsolve_lab import Cluster, System, farsolve, wait_until
 
 Example = Callable[..., System]
 NewCluster = Callable[..., Cluster]
+WIDTH = 256  # a small job that names none stays inside one site
 
 
 def test_a_client_gets_past_dead_and_paused_workers(new_cluster: NewCluster, example: Example) -> None:
@@ -17,7 +18,7 @@ def test_a_client_gets_past_dead_and_paused_workers(new_cluster: NewCluster, exa
     system = example("random", 600)
     cluster.pause("worker1")
     cluster.kill("worker4")
-    job = cluster.solve(system)
+    job = cluster.solve(system, panel_width=WIDTH)
     assert cluster.run("status", job["id"], via="worker1").code == 3
     assert cluster.run("status", job["id"], via="worker4", timeout=1).code == 3
 
@@ -26,7 +27,7 @@ def test_a_client_gets_past_dead_and_paused_workers(new_cluster: NewCluster, exa
 def test_an_upload_outlives_the_loss_of_a_site(new_cluster: NewCluster, example: Example) -> None:
     cluster = new_cluster(mbit=100)
     system = example("random", 3000)
-    client = cluster.start("submit", system.a, system.b, id="job")
+    client = cluster.start("submit", system.a, system.b, id="job", panel_width=WIDTH)
     cluster.watch("job", lambda job: job["state"] == "uploading")
     cluster.cut("site1")
     client.wait().checked()
@@ -57,7 +58,7 @@ def test_without_a_quorum_jobs_pause_and_submissions_are_refused(new_cluster: Ne
 
 
 def test_every_job_is_recovered_after_the_voters_are_lost(new_cluster: NewCluster, example: Example) -> None:
-    cluster = new_cluster()
+    cluster = new_cluster(settings={"max_running_jobs": 1})  # the job to be cancelled must wait
     solved, deleted, unfinished = (example("random", 300, seed) for seed in range(3))
     before = cluster.solve(solved, id="solved")
     answer = solved.x.read_bytes()
@@ -84,7 +85,7 @@ def test_every_job_is_recovered_after_the_voters_are_lost(new_cluster: NewCluste
 def test_a_drained_worker_stops_cleanly_and_is_removed(new_cluster: NewCluster, example: Example) -> None:
     cluster = new_cluster()
     system = example("random", 200)
-    job = cluster.solve(system)
+    job = cluster.solve(system, panel_width=WIDTH)
 
     def states() -> dict[str, str]:
         return {node["name"]: node["state"] for node in cluster.ask("cluster", via="worker1")["nodes"]}

@@ -18,6 +18,7 @@ from farsolve_lab import Cluster, Json, System, wait_until
 UNAVAILABLE = 3
 TAKEN = 4
 NO_SUCH_JOB = 5
+WIDTH = 256  # a small job that names none stays inside one site
 
 NewCluster = Callable[..., Cluster]
 Example = Callable[..., System]
@@ -78,7 +79,7 @@ class Clients:
 
             def attempt() -> Json | None:
                 reply = self.cluster.run("solve", system.a, system.b, "-o", system.x, id=job_id, json=True,
-                                         timeout=30)
+                                         timeout=30, panel_width=WIDTH)
                 return None if reply.code == UNAVAILABLE else reply.checked().json
 
             self.results[job_id] = wait_until(attempt, job_id, timeout_s=240)["result_sha256"]
@@ -182,7 +183,7 @@ def test_every_job_is_recovered_after_half_of_the_voters_are_lost(new_cluster: N
     result = cluster.solve(solved, id="solved")["result_sha256"]
     cluster.solve(deleted, id="deleted")
     cluster.run("delete", "deleted").checked()
-    cluster.submit(unfinished, id="unfinished")
+    cluster.submit(unfinished, id="unfinished", panel_width=WIDTH)
 
     cluster.wipe(*cluster.voters()[:4])
     cluster.restart(*cluster.voters()[:4])

@@ -32,6 +32,7 @@ def _counts(evidence: Evidence) -> dict[str, int]:
         "contested ids": sum(len({call.digest for call in job.submissions}) > 1 for job in jobs),
         "answers read": sum(bool(call.answer) for call in evidence.calls),
         "answers checked": len({(call.id, call.answer) for call in evidence.calls if call.answer}),
+        "ended across sites": sum(bool(job.ending and job.ending.job.get("wan_rounds")) for job in jobs),
         "recoveries": sum(max(len(call.job.get("recoveries", [])) for call in job.calls) for job in jobs),
     }
     endings = Counter(job.ending.state for job in jobs if job.ending)

@@ -157,9 +157,13 @@ class User:
         return self._draw.choice([reseeded, reseeded, self._other_loads(recipe), resized])
 
     def _options(self, n: int) -> list[str]:
+        """Four jobs in five name a panel width, without which these sizes stay inside one site."""
         options = ["--precision", "fp64"] if self._draw.random() < 0.4 else []
-        if self._draw.random() < 0.5:
+        chance = self._draw.random()
+        if chance < 0.5:
             options += ["--panel-width", str(math.ceil(n / self._draw.randint(1, MOST_STEPS)))]
+        elif chance < 0.8:
+            options += ["--panel-width", "256"]
         return options
 
     def _ask(self, verb: str, job_id: str = "", data: Data | None = None, matrix_of: str = "") -> Call:

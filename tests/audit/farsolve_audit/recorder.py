@@ -23,7 +23,7 @@ PROMISED_FIELDS = [
     "wan_bytes", "attempts", "recoveries"]
 KEPT_FIELDS = [
     "id", "n", "state", "reason", "phase", "step", "steps", "checkpoint_step", "epoch", "coordinator",
-    "stored_at_sites", "result_sha256", "recoveries"]
+    "stored_at_sites", "result_sha256", "recoveries", "wan_rounds"]
 REQUEST = ["number", "verb", "id", "start", "via", "timeout_s", "final", "recipe", "digest", "matrix_of",
            "options"]
 REPLY = ["number", "end", "exit", "job", "listing", "answer", "error", "malformed"]

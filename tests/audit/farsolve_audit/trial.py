@@ -21,6 +21,8 @@ from .storm import check_folder, crashes
 
 PATIENCE_S = 180
 N = 1500
+# The usual width. A small job that names none stays inside one site, out of the way of most faults.
+ON_ALL_SITES = ("--panel-width", "256")
 
 
 def is_factoring(job: Json, fraction: float = 0.3) -> bool:
@@ -36,7 +38,7 @@ class Trial:
         self._submissions: list[Future[Call]] = []
         self._seeds = itertools.count(1)
 
-    def submit(self, job_id: str, n: int = N, *, via: str = "", options: Sequence[str] = (),
+    def submit(self, job_id: str, n: int = N, *, via: str = "", options: Sequence[str] = ON_ALL_SITES,
                started: Callable[[int], None] | None = None) -> Future[Call]:
         """Submits a fresh model in the background, and repeats the command until it is acknowledged."""
         recipe = Recipe("dam", n, next(self._seeds))
@@ -92,9 +94,8 @@ class Trial:
             narrow = ["--panel-width", str(N // steps)]
             for early in [self.submit(job_id, options=narrow) for job_id in ("running", "beside")]:
                 early.result()
-            # Any panel width asks for all sites, and only two jobs get that at once.
-            wide = ["--panel-width", "256"]
-            for later in [self.submit(f"queued{number}", 600, options=wide) for number in (1, 2)]:
+            # Only two jobs get all sites at once.
+            for later in [self.submit(f"queued{number}", 600) for number in (1, 2)]:
                 later.result()
             job = self.watch("running", lambda job: is_factoring(job, fraction))
             assert job["state"] == "running", "the job ended before the fault"
