@@ -90,10 +90,19 @@ class Coordinator {
       if (ledger.has_attempt() && !carried_.fault && !crew.find(name))
         carried_.fault = {name + " stopped answering", began, now() - began};
     }
-    const bool isolated =
-        2 * crew.size() < std::ranges::count(services_.directory.workers(), true, &Member::live);
-    isolated_since_ = isolated ? std::optional(isolated_since_.value_or(now())) : std::nullopt;
+    refuse_minority(crew);
     return carried_.fault ? crew.without_broken_links() : std::move(crew);
+  }
+
+  // Nobody joins a running epoch, so a few workers would replay the others' tiles and then do all the work.
+  // If most are out of reach, the cut is more likely around the coordinator: it heals, or another takes over.
+  void refuse_minority(const Crew& crew) {
+    const Index live = std::ranges::count(services_.directory.workers(), true, &Member::live);
+    if (2 * crew.size() >= live) return isolated_since_.reset();
+    probe("solve.refused_minority_crew");
+    if (!isolated_since_) isolated_since_ = now();
+    carried_.shunned.absent.clear();
+    throw Failure(error(Code::unavailable, "only {} of {} live workers are within reach", crew.size(), live));
   }
 
   static wire::Fence fence_for(Ledger& ledger) {
