@@ -185,9 +185,10 @@ Engine::Run Engine::best_run() {
   if (update_rank(best->second).tier != Rank::trailing) return run;
   while (++best != shard_.tiles.end() && std::ssize(run) * layout_.panel_width() < kWidestRun) {
     const Tile &last = *run.back(), &next = best->second;
-    const bool adjoins =
-        next.id.group == last.id.group && next.elements.data() == last.elements.data() + last.elements.size();
-    if (!adjoins || next.step != last.step || !can_update(next)) break;
+    if (next.id.group != last.id.group) break;
+    // Tiles that came in a later epoch lie elsewhere in memory, and form runs of their own.
+    if (next.elements.data() != last.elements.data() + last.elements.size()) continue;
+    if (next.step != last.step || !can_update(next)) break;
     run.push_back(&best->second);
   }
   return run;

@@ -95,5 +95,16 @@ TEST(Engine, ReplaysLostTilesAtAnyStepAndDuringAReplay) {
   }
 }
 
+TEST(Engine, StillJoinsUpdatesWhenAdoptedTilesAlternateWithItsOwn) {
+  const Dense a("random", 120);
+  Table table(a, 2, {2}, 1);
+  ASSERT_EQ(table.layout().groups(), 1);
+  table.lose({1});
+  table.tasks_launched.clear();
+  expect_factored(a, table);
+  // One product a step for its own tiles, and one for the adopted ones.
+  EXPECT_LE(table.tasks_launched.at("update"), 2 * table.layout().steps());
+}
+
 }  // namespace
 }  // namespace farsolve::lu

@@ -81,6 +81,7 @@ class Table {
   std::deque<Shard> shards;
   double loss = 0;  // the chance that a message is dropped
   std::map<Kind, Bytes> wan_bytes;
+  std::map<std::string, Index> tasks_launched;  // by name
 
  private:
   void begin(const Placement& placement, const PanelLog& adopted) {
@@ -123,6 +124,7 @@ class Table {
     while (std::ranges::count(tasks_, worker, &std::pair<WorkerId, Task>::first) < threads) {
       auto task = engines_[worker].next_task();
       if (!task) break;
+      ++tasks_launched[task->name];
       tasks_.emplace_back(worker, std::move(*task));
     }
   }
