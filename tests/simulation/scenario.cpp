@@ -195,6 +195,12 @@ Scenario Scenario::draw_hidden_fault(Seed seed, Index workers) {
   return scenario;
 }
 
+Scenario Scenario::draw_lone_coordinator(Seed seed, Index workers) {
+  Scenario scenario = draw(seed * kOneSeedStragglesIn * kOneSeedIsolatesIn, workers);
+  for (Machine& machine : scenario.machines) machine.threads = 1, machine.slowdown = 2;
+  return scenario;
+}
+
 std::string Scenario::describe() const {
   std::string text = fmt::format("max_lost_work_s {:.3g}, work time {:.3g} s, memory {}; workers at",
                                  settings.max_lost_work_s, conditions.work_time.count(), machines[0].memory);

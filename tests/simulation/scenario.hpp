@@ -49,6 +49,8 @@ struct Scenario {
   static Scenario draw_burst(Seed seed, Index workers = 0);
   // A world with stragglers, whose only fault falls between the two epochs of a move.
   static Scenario draw_hidden_fault(Seed seed, Index workers = 0);
+  // A job that is far too long for one worker, whose coordinator is cut off from the others.
+  static Scenario draw_lone_coordinator(Seed seed, Index workers = 0);
   std::string describe() const;
 
   Seed world_seed;

@@ -12,6 +12,7 @@ namespace {
 constexpr Seed kUsualSeeds = 1000;
 constexpr Seed kBurstSeeds = 200;
 constexpr Seed kHiddenFaultSeeds = 24;
+constexpr Seed kLoneCoordinatorSeeds = 12;
 
 // A campaign that never took one of these paths says nothing about it.
 constexpr const char* kImportantPaths[] = {"audit.checkpoint",
@@ -98,6 +99,15 @@ TEST(Simulation, ReportsAFaultThatAMoveOfTilesHides) {
   EXPECT_TRUE(findings.failures.empty()) << "replay with FARSOLVE_SEEDS=" << *findings.failures.begin();
   if (findings.traces.size() < kHiddenFaultSeeds) return;
   EXPECT_TRUE(findings.paths.contains("fault.hidden_by_move_for_good"));
+}
+
+TEST(Simulation, ACoordinatorThatIsCutOffDoesNotGoOnAlone) {
+  Campaign campaign = chosen_campaign(kLoneCoordinatorSeeds);
+  campaign.draw = Scenario::draw_lone_coordinator;
+  const Campaign::Findings findings = campaign.run();
+  EXPECT_TRUE(findings.failures.empty()) << "replay with FARSOLVE_SEEDS=" << *findings.failures.begin();
+  if (findings.traces.size() < kLoneCoordinatorSeeds) return;
+  EXPECT_TRUE(findings.paths.contains("solve.refused_minority_crew"));
 }
 
 TEST(Simulation, RepeatsItselfFromTheSameSeed) {
