@@ -102,8 +102,8 @@ TEST(Engine, StillJoinsUpdatesWhenAdoptedTilesAlternateWithItsOwn) {
   table.lose({1});
   table.tasks_launched.clear();
   expect_factored(a, table);
-  // One product a step for its own tiles, and one for the adopted ones.
-  EXPECT_LE(table.tasks_launched.at("update"), 2 * table.layout().steps());
+  // In each step, one product for each stripe of its own tiles, and one for each of the adopted ones.
+  EXPECT_LE(table.tasks_launched.at("update"), 2 * table.layout().steps() * table.layout().stripes(0));
 }
 
 }  // namespace
