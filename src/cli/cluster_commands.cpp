@@ -13,6 +13,7 @@ struct Options {
   std::string config;
   std::string worker;
   bool undo = false;
+  std::vector<std::string> without;
   bool force = false;
 };
 
@@ -42,8 +43,9 @@ void remove(Invocation& invocation, const Options& options) {
 }
 
 void recover(Invocation& invocation, const Options& options) {
-  const Json outcome =
-      connect(invocation)->call({"POST", fmt::format("/v1/recovery?force={}", options.force)}).value();
+  const std::string path =
+      fmt::format("/v1/recovery?force={}&without={}", options.force, fmt::join(options.without, ","));
+  const Json outcome = connect(invocation)->call({"POST", path}).value();
   print_outcome(
       invocation, outcome,
       fmt::format("the job table holds all {} jobs that are on record\n", outcome.at("jobs").size()));
@@ -66,8 +68,12 @@ void add_cluster_commands(CLI::App& app, Invocation& invocation) {
   add("remove", "Forget a worker that is down for good", remove)
       ->add_option("worker", options->worker)
       ->required();
-  add("recover", "Rebuild the job table from the store, after the voters were lost", recover)
-      ->add_flag("--force", options->force, "Even if most sites have no live worker");
+  CLI::App* recovery =
+      add("recover", "Rebuild the job table from the store, after the voters were lost", recover);
+  recovery->add_option("--without", options->without,
+                       "Do not wait for these workers, which are gone for good");
+  recovery->add_flag("--force", options->force,
+                     "Do not wait for any worker that is down; jobs may be missed");
 }
 
 }  // namespace farsolve::cli

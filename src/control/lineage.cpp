@@ -32,6 +32,15 @@ Entry replace(KeyValue& etcd, const Entry& old, const pb::Lineage& lineage) {
 
 bool awaits_recovery(const Entry& lineage) { return decode<pb::Lineage>(lineage).unreconciled_size() > 0; }
 
+bool accounts_for(const Entry& entry, const std::string& id) {
+  const auto lineage = decode<pb::Lineage>(entry);
+  return id == lineage.id() || std::ranges::count(lineage.reconciled(), id) > 0;
+}
+
+bool has_predecessor(const Entry& lineage) {
+  return awaits_recovery(lineage) || decode<pb::Lineage>(lineage).reconciled_size() > 0;
+}
+
 Error recovery_pending() {
   return error(Code::unavailable,
                "The voters were rebuilt and do not know the jobs yet. Run `farsolve recover`.");
@@ -49,13 +58,16 @@ Status declare_reconciled(KeyValue& etcd) {
   });
 }
 
-Entry Lineage::settle(Entry entry) {
+std::string Lineage::remembered() {
   if (!on_disk_) {
     const auto loaded = load_sealed(disk_, kFile);
     on_disk_ = loaded ? loaded.value() : "";
   }
-  const std::string remembered = id_.empty() ? *on_disk_ : id_;
+  return id_.empty() ? *on_disk_ : id_;
+}
 
+Entry Lineage::settle(Entry entry) {
+  const std::string remembered = this->remembered();
   auto lineage = decode<pb::Lineage>(entry);
   while (lineage.id().empty() || (!remembered.empty() && !mentions(lineage, remembered))) {
     if (lineage.id().empty()) lineage.set_id(fmt::format("{:016x}", this_runtime().random()));

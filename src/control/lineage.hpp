@@ -12,6 +12,10 @@ namespace farsolve::control {
 
 // Of the entry at kLineageKey.
 bool awaits_recovery(const Entry& lineage);
+// Whether the etcd is the one named `id`, or has had that one's jobs restored.
+bool accounts_for(const Entry& lineage, const std::string& id);
+// Whether any worker has ever reported that it knew an earlier etcd.
+bool has_predecessor(const Entry& lineage);
 Error recovery_pending();
 
 Status declare_reconciled(KeyValue& etcd);
@@ -25,6 +29,8 @@ class Lineage {
   // another. Returns the entry as it is then. Throws Failure.
   Entry settle(Entry lineage);
   const std::string& id() const { return id_; }
+  // The etcd that this disk belongs to. Empty if the disk is new.
+  std::string remembered();
 
  private:
   KeyValue& etcd_;

@@ -10,6 +10,7 @@
 #include "control/keys.hpp"
 #include "control/lineage.hpp"
 #include "control/roster.hpp"
+#include "control/roster_memory.hpp"
 #include "control/voter_watch.hpp"
 #include "core/fiber.hpp"
 #include "core/probe.hpp"
@@ -57,6 +58,8 @@ class Membership::State {
         lineage(etcd, disk),
         etcd_(etcd),
         disk_(disk),
+        memory_(disk),
+        failure_timeout_(config.settings.failure_timeout_s),
         clock_(runtime),
         role_(etcd, self.name, pace),
         voters_(etcd, config.voters, pace),
@@ -64,6 +67,7 @@ class Membership::State {
     measure_disk();
     scope_.spawn([this] { beat_for_ever(); });
     scope_.spawn([this] { watch_voters(); });
+    scope_.spawn([this] { remember_roster(); });
   }
 
   Quorum quorum() const {
@@ -94,6 +98,13 @@ class Membership::State {
     }
   }
 
+  Roll roll() {
+    const bool rebuilt =
+        has_predecessor(etcd_.commit({.reads = {{KeyRange::only(kLineageKey)}}}).value().single(0));
+    roster.read_all();
+    return {roster.workers(), rebuilt};
+  }
+
   void leave() {
     scope_.cancel();
     scope_.join();
@@ -113,6 +124,7 @@ class Membership::State {
   Lineage lineage;
   bool joined = false;
   Instant aside_until{};
+  Instant newcomer_until{};
   std::string crashed;
   Signal changed;
 
@@ -198,10 +210,23 @@ class Membership::State {
   }
 
   void follow_lineage(const Entry& seen) {
+    const std::string remembered = lineage.remembered();
+    if (remembered.empty()) newcomer_until = now() + failure_timeout_;
+    // First, so that whoever sees that etcd awaits recovery also sees whom to wait for.
+    const bool restores = !remembered.empty() && !accounts_for(seen, remembered) &&
+                          (etcd_id_.empty() || etcd_id_ != decode<pb::Lineage>(seen).id());
+    if (restores) roster.restore(memory_.recall());
     const Entry settled = lineage.settle(seen);
     recovering_ = awaits_recovery(settled);
     const std::string etcd_id = decode<pb::Lineage>(settled).id();
     if (std::exchange(etcd_id_, etcd_id) != etcd_id) roster.forget();
+    if (restores) roster.read_all();
+  }
+
+  // Apart from the heartbeat, which a slow disk must not delay.
+  void remember_roster() {
+    changed.wait([&] { return joined; });
+    for (;; sleep_for(pace.beat)) memory_.keep(roster.workers());
   }
 
   void measure_disk() {
@@ -247,6 +272,8 @@ class Membership::State {
 
   KeyValue& etcd_;
   Disk& disk_;
+  RosterMemory memory_;
+  const Seconds failure_timeout_;
   ClusterClock clock_;
   CoordinatorRole role_;
   VoterWatch voters_;
@@ -284,6 +311,17 @@ std::vector<Member> Membership::workers() const {
 
 void Membership::wait_until_joined() {
   state_->changed.wait([&] { return state_->joined; });
+}
+
+bool Membership::wait_while_newcomer() {
+  const Seconds left = state_->newcomer_until - now();
+  if (left <= Seconds(0)) return false;
+  sleep_for(left);
+  return true;
+}
+
+Result<Roll> Membership::roll() {
+  return capture([&] { return state_->roll(); });
 }
 
 Status Membership::set_draining(const std::string& worker, bool draining) {

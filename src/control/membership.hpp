@@ -37,6 +37,12 @@ struct Quorum {
   Status check() const;
 };
 
+// The roster as a quorum of the voters has it.
+struct Roll {
+  std::vector<Member> workers;
+  bool rebuilt = false;  // a worker has reported that it knew an earlier etcd
+};
+
 // This worker's place in the cluster: its heartbeat, its view of the others, and the coordinator's role.
 class Membership final : public Directory {
  public:
@@ -51,6 +57,11 @@ class Membership final : public Directory {
 
   // These wait in a fiber.
   void wait_until_joined();
+  // A worker with an empty disk cannot tell a rebuilt etcd from a new one. This gives the others a failure
+  // timeout, from when it joined, to say which it is. Returns whether it had to wait.
+  bool wait_while_newcomer();
+  // Also brings workers() up to date.
+  Result<Roll> roll();
   // Draining outlasts a restart.
   Status set_draining(const std::string& worker, bool draining);
   // Forgets a worker that is down; fails with conflict while it is live. If it returns, it joins anew.

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <set>
 
 #include "control/keys.hpp"
 #include "core/fiber.hpp"
@@ -29,7 +30,12 @@ Member member_of(const std::string& name, const pb::WorkerRecord& record) {
           .draining = record.draining()};
 }
 
-// Live, and without the free space.
+bool differ_notably(Bytes a, Bytes b) { return std::abs(a - b) > std::max(a, b) / 50; }
+
+const Transaction::Put kTellEveryone{kRosterKey, ""};
+
+}  // namespace
+
 pb::WorkerRecord record_of(const Member& member) {
   pb::WorkerRecord record;
   record.set_site(member.site);
@@ -40,12 +46,6 @@ pb::WorkerRecord record_of(const Member& member) {
   record.set_disk_total(member.disk_total);
   return record;
 }
-
-bool differ_notably(Bytes a, Bytes b) { return std::abs(a - b) > std::max(a, b) / 50; }
-
-const Transaction::Put kTellEveryone{kRosterKey, ""};
-
-}  // namespace
 
 const Member* Roster::find(const std::string& name) const {
   const auto found = std::ranges::lower_bound(workers_, name, {}, &Member::name);
@@ -64,10 +64,27 @@ void Roster::refresh(Revision version) {
 
 void Roster::forget() {
   rows_.clear();
-  workers_.clear();
   silences_.clear();
   complete_to_ = 0;
   next_refresh_ = {};
+}
+
+void Roster::read_all() { absorb(etcd_.commit({.reads = {{kWorkers.all()}}}).value().reads[0]); }
+
+void Roster::restore(const pb::RememberedWorkers& workers) {
+  for (;;) {
+    const Outcome seen = etcd_.commit({.reads = {{kWorkers.all()}}}).value();
+    std::set<std::string> listed;
+    for (const Entry& entry : seen.reads[0]) listed.insert(kWorkers.name(entry));
+    Transaction transaction{.puts = {kTellEveryone}};
+    for (int i = 0; i < workers.names_size() && std::ssize(transaction.conditions) < kMarksAtOnce; ++i) {
+      if (listed.contains(workers.names(i))) continue;
+      transaction.conditions.push_back({kWorkers.key(workers.names(i)), 0});
+      transaction.puts.push_back({kWorkers.key(workers.names(i)), workers.records(i).SerializeAsString()});
+    }
+    if (transaction.conditions.empty()) return;
+    if (etcd_.commit(transaction).value().held) probe("control.roster_restored");
+  }
 }
 
 void Roster::announce(const Member& self) {

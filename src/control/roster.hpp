@@ -12,6 +12,9 @@
 
 namespace farsolve::control {
 
+// Live, and without the free space.
+pb::WorkerRecord record_of(const Member& member);
+
 // One worker's copy of the workers' records, and the changes made to them. Calls that reach etcd wait in
 // a fiber and throw Failure.
 class Roster {
@@ -25,8 +28,12 @@ class Roster {
   // Reads the records that changed, if `version`, the revision of kRosterKey, is new or the disk figures are
   // old.
   void refresh(Revision version);
-  // Starts afresh, for another etcd.
+  // Reads every record, with a quorum.
+  void read_all();
+  // Starts afresh, for another etcd. The old workers() stand in until that has been read.
   void forget();
+  // Lists those of `workers` that etcd has never heard of.
+  void restore(const pb::RememberedWorkers& workers);
   // Makes the record of `self` say that it is live, and what it has.
   void announce(const Member& self);
   // Fails with not_found for a worker that is not listed.

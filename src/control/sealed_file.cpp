@@ -5,8 +5,8 @@
 namespace farsolve::control {
 namespace {
 
-// Every file has this size, so a draft left by a crash is overwritten whole.
-constexpr Bytes kFileSize = 4 * kKiB;
+// A file is whole pages and its contents end at the first space, so what a longer draft left is never read.
+constexpr Bytes kPageSize = 4 * kKiB;
 constexpr Bytes kSealSize = 16;
 
 std::string seal_of(std::string_view body) { return fmt::format("{:016x}", checksum(body)); }
@@ -15,8 +15,7 @@ std::string seal_of(std::string_view body) { return fmt::format("{:016x}", check
 
 Status save_sealed(Disk& disk, const std::string& path, const std::string& contents) {
   std::string body = to_hex(contents);
-  require(std::ssize(body) < kFileSize - kSealSize, "a sealed file is small");
-  body.resize(kFileSize - kSealSize, ' ');
+  body.resize(ceil_div(kSealSize + std::ssize(body) + 1, kPageSize) * kPageSize - kSealSize, ' ');
   return capture([&] {
     disk.write(path + ".new", 0, {Buffer::copy_of(seal_of(body) + body)}, Reuse::soon).value();
     disk.rename(path + ".new", path).value();
@@ -24,10 +23,14 @@ Status save_sealed(Disk& disk, const std::string& path, const std::string& conte
 }
 
 Result<std::string> load_sealed(Disk& disk, const std::string& path) {
-  const auto bytes = disk.read(path, 0, kFileSize);
-  if (!bytes) return bytes.error();
-  const std::string_view body = bytes->view().substr(kSealSize);
-  if (!bytes->view().starts_with(seal_of(body))) return error(Code::corrupt, "{} is damaged.", path);
+  std::string file;
+  while (file.find(' ', kSealSize) == std::string::npos) {
+    const auto page = disk.read(path, std::ssize(file), kPageSize);
+    if (!page) return file.empty() ? page.error() : error(Code::corrupt, "{} is cut short.", path);
+    file += page->view();
+  }
+  const std::string_view body = std::string_view(file).substr(kSealSize);
+  if (!file.starts_with(seal_of(body))) return error(Code::corrupt, "{} is damaged.", path);
   return from_hex(body.substr(0, body.find(' ')));
 }
 

@@ -1,6 +1,7 @@
 #include "node/api.hpp"
 
 #include <charconv>
+#include <sstream>
 
 #include "core/parts.hpp"
 #include "node/trace.hpp"
@@ -135,9 +136,15 @@ HttpReply Api::remove_worker(const HttpRequest& request) {
 HttpReply Api::recover(const HttpRequest& request) {
   const control::Quorum quorum = worker_.members().quorum();
   if (!quorum.held()) quorum.check().value();
-  using enum Records::Witnesses;
   const bool forced = parameter(request, "force") == "true";
-  return reply_with({{"jobs", worker_.records().recover(forced ? any : most_sites).value()}});
+  Waiver waiver{.other_sites = forced};
+  std::istringstream names(parameter(request, "without"));
+  for (std::string name; std::getline(names, name, ',');) waiver.workers.insert(name);
+  const control::Roll roll = worker_.members().roll().value();
+  for (const Member& worker : roll.workers) {
+    if (forced && !worker.live) waiver.workers.insert(worker.name);
+  }
+  return reply_with({{"jobs", worker_.records().recover(waiver).value()}});
 }
 
 HttpReply Api::list(const HttpRequest&) {

@@ -52,8 +52,17 @@ Result<JobView> Jobs::status(const std::string& id, Seconds wait) {
 }
 
 Result<pb::Job> Jobs::confirmed(const std::string& id) {
-  if (const Status quorum = members_.quorum().check(); !quorum) return quorum.error();
-  return table_.get(id);
+  return doubting_absence([&] { return table_.get(id); });
+}
+
+// Asks with a quorum, and asks again before a newcomer says that there is no such job.
+Result<pb::Job> Jobs::doubting_absence(const std::function<Result<pb::Job>()>& ask) {
+  for (;;) {
+    if (const Status quorum = members_.quorum().check(); !quorum) return quorum.error();
+    auto job = ask();
+    if (job || job.error().code != Code::not_found || !members_.wait_while_newcomer()) return job;
+    probe("node.absence_doubted");
+  }
 }
 
 Result<pb::Job> Jobs::await_ending(pb::Job job, Seconds wait) {
@@ -117,10 +126,7 @@ Result<pb::Job> Jobs::cancel(const std::string& id) {
     job.set_reason("a client cancelled it");
     return {};
   };
-  return capture([&] {
-    members_.quorum().check().value();
-    return shown(table_.update(id, stop).value());
-  });
+  return capture([&] { return shown(doubting_absence([&] { return table_.update(id, stop); }).value()); });
 }
 
 Status Jobs::erase(const std::string& id) {
@@ -136,8 +142,7 @@ Status Jobs::erase(const std::string& id) {
     return {};
   };
   return capture([&] {
-    members_.quorum().check().value();
-    const pb::Job tombstone = table_.update(id, leave_tombstone).value();
+    const pb::Job tombstone = doubting_absence([&] { return table_.update(id, leave_tombstone); }).value();
     records_.secure(tombstone).value();
   });
 }

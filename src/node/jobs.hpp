@@ -39,6 +39,7 @@ class Jobs {
 
  private:
   Result<pb::Job> confirmed(const std::string& id);
+  Result<pb::Job> doubting_absence(const std::function<Result<pb::Job>()>& ask);
   Result<pb::Job> await_ending(pb::Job job, Seconds wait);
   pb::Job shown(pb::Job job);
   void explain_waits(std::span<JobView> views);

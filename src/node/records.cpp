@@ -1,7 +1,8 @@
 #include "node/records.hpp"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
-#include <set>
 
 #include "core/buckets.hpp"
 #include "core/probe.hpp"
@@ -37,11 +38,19 @@ pb::Job record_of(pb::Job job) {
   return job;
 }
 
+Error must_wait(const std::string& reason) {
+  probe("node.recovery_waits");
+  return error(Code::unavailable,
+               "recovery could miss jobs: {}. Wait, or give up workers that are gone for good with --without "
+               "NAME, or all that are down with --force",
+               reason);
+}
+
 }  // namespace
 
-Records::Records(Runtime& runtime, const Directory& directory, control::JobTable& table, store::Store& store,
-                 UnfinishedJobs& unfinished)
-    : directory_(directory), table_(table), store_(store), unfinished_(unfinished), scope_(runtime) {}
+Records::Records(Runtime& runtime, control::Membership& members, control::JobTable& table,
+                 store::Store& store, UnfinishedJobs& unfinished)
+    : members_(members), table_(table), store_(store), unfinished_(unfinished), scope_(runtime) {}
 
 Status Records::secure(const pb::Job& job) {
   const pb::JobState state = job.state() == pb::RUNNING ? pb::QUEUED : job.state();
@@ -72,9 +81,9 @@ Status Records::secure_all() {
   return for_each_index(std::ssize(jobs.value()), kWidth, [&](Index i) { secure(jobs.value()[i]).value(); });
 }
 
-Result<pb::Job> Records::latest_record(const std::string& bucket) {
+Result<pb::Job> Records::latest_record(const std::string& bucket, const std::vector<std::string>& witnesses) {
   return capture([&] {
-    const std::vector<store::Holding> holdings = store_.census(bucket).value();
+    const std::vector<store::Holding> holdings = store_.census(bucket, witnesses).value();
     // One that cannot be read was never finished, so no client has seen it.
     if (holdings.empty()) throw Failure(error(Code::not_found, "{} holds no whole record", bucket));
     const store::Holding& latest = holdings.back();
@@ -85,30 +94,58 @@ Result<pb::Job> Records::latest_record(const std::string& bucket) {
   });
 }
 
-Result<std::vector<std::string>> Records::recover(Witnesses witnesses) {
+Result<std::vector<pb::Job>> Records::latest_records(const std::vector<std::string>& witnesses) {
   return capture([&] {
-    std::set<std::string> sites;
-    for (const Member& worker : directory_.workers()) {
-      if (worker.live) sites.insert(worker.site);
-    }
-    // Whatever is not restored now will be collected.
-    if (witnesses == Witnesses::most_sites && 2 * sites.size() <= directory_.sites().size()) {
-      throw Failure(error(Code::invalid,
-                          "workers of only {} of {} sites have joined, so jobs could be missed; wait for "
-                          "the others, or use --force if there are none",
-                          sites.size(), directory_.sites().size()));
-    }
-    std::vector<std::string> buckets = store_.buckets(bucket_name(kKind, "")).value();
+    const std::vector<std::string> buckets = store_.buckets(bucket_name(kKind, ""), witnesses).value();
     std::vector<pb::Job> jobs;
     for_each_index(std::ssize(buckets), kWidth, [&](Index i) {
-      auto job = latest_record(buckets[i]);
+      auto job = latest_record(buckets[i], witnesses);
       if (job || job.error().code != Code::not_found) jobs.push_back(std::move(job).value());
     }).value();
+    return jobs;
+  });
+}
+
+// The workers that must answer. Throws Failure unless all of them are live.
+std::vector<std::string> Records::summon_witnesses(const Waiver& waiver) {
+  const control::Roll roll = members_.roll().value();
+  std::vector<std::string> witnesses, absent;
+  std::set<std::string> sites;
+  for (const Member& worker : roll.workers) {
+    sites.insert(worker.site);
+    if (!waiver.workers.contains(worker.name)) (worker.live ? witnesses : absent).push_back(worker.name);
+  }
+  if (!absent.empty()) throw Failure(must_wait(fmt::format("no word from {}", fmt::join(absent, ", "))));
+  if (waiver.other_sites) return witnesses;
+  if (!roll.rebuilt) {
+    throw Failure(
+        error(Code::invalid,
+              "no worker has reported that the voters were rebuilt; start one whose disk is intact, "
+              "or use --force"));
+  }
+  // The workers that have joined may all have lost their memory of the roster.
+  if (2 * sites.size() <= members_.sites().size()) {
+    throw Failure(error(Code::invalid,
+                        "workers of only {} of {} sites are known, so jobs could be missed; wait for "
+                        "the others, or use --force if there are none",
+                        sites.size(), members_.sites().size()));
+  }
+  return witnesses;
+}
+
+Result<std::vector<std::string>> Records::recover(const Waiver& waiver) {
+  return capture([&] {
+    const std::vector<std::string> witnesses = summon_witnesses(waiver);
+    auto found = latest_records(witnesses);
+    if (!found) throw Failure(must_wait(found.error().message));
+    std::vector<pb::Job> jobs = std::move(found).value();
 
     std::ranges::sort(
         jobs, {}, [](const pb::Job& job) { return std::pair(job.timing().acknowledged_at_s(), job.id()); });
     std::vector<std::string> ids;
     for (const pb::Job& job : jobs) ids.push_back(table_.restore(job)->id());
+    // Whatever is not restored now will be collected.
+    if (summon_witnesses(waiver) != witnesses) throw Failure(must_wait("workers are still joining"));
     table_.finish_recovery().value();
     probe("node.recovered_from_records");
     return ids;

@@ -1,14 +1,22 @@
 #pragma once
 
+#include <set>
 #include <string>
 #include <vector>
 
 #include "control/job_table.hpp"
+#include "control/membership.hpp"
 #include "core/fiber.hpp"
 #include "node/unfinished.hpp"
 #include "store/store.hpp"
 
 namespace farsolve::node {
+
+// What the operator lets a recovery do without, at the risk of missing a job.
+struct Waiver {
+  std::set<std::string> workers;  // that are gone for good
+  bool other_sites = false;       // no worker is still to come that the roster does not list
+};
 
 // Copies of the jobs in the store, from which the job table can be rebuilt when the voters are lost.
 //
@@ -16,7 +24,7 @@ namespace farsolve::node {
 // written only after the job table has decided, so the loser of a race for an id never leaves one.
 class Records {
  public:
-  Records(Runtime& runtime, const Directory& directory, control::JobTable& table, store::Store& store,
+  Records(Runtime& runtime, control::Membership& members, control::JobTable& table, store::Store& store,
           UnfinishedJobs& unfinished);
 
   // Returns once a client may see `job`.
@@ -24,15 +32,16 @@ class Records {
   // Secures the jobs that no client has asked about.
   Status secure_all();
 
-  // Whose workers must be there.
-  enum class Witnesses { most_sites, any };
-  // Enters every record into the job table, declares it whole again, and returns the ids.
-  Result<std::vector<std::string>> recover(Witnesses witnesses = Witnesses::most_sites);
+  // Enters every record into the job table, declares it whole again, and returns the ids. Fails with
+  // unavailable until every worker has been heard: any one may have the last copy of a record.
+  Result<std::vector<std::string>> recover(const Waiver& waiver = {});
 
  private:
-  Result<pb::Job> latest_record(const std::string& bucket);
+  std::vector<std::string> summon_witnesses(const Waiver& waiver);
+  Result<std::vector<pb::Job>> latest_records(const std::vector<std::string>& witnesses);
+  Result<pb::Job> latest_record(const std::string& bucket, const std::vector<std::string>& witnesses);
 
-  const Directory& directory_;
+  control::Membership& members_;
   control::JobTable& table_;
   store::Store& store_;
   UnfinishedJobs& unfinished_;

@@ -29,9 +29,13 @@ std::vector<Holding> holdings(const Survey& found) {
   return result;
 }
 
-// A protected block outlives any minority, so a majority cannot have missed it.
-Status check_majority(Index answers, const Roster& roster) {
-  const Index live = std::ssize(roster.live());
+// A majority alone can miss a block: some of it may have lost their disks, or been down at the put.
+Status check_heard(const std::set<std::string>& answered, const Roster& roster,
+                   const std::vector<std::string>& witnesses) {
+  for (const std::string& witness : witnesses) {
+    if (!answered.contains(witness)) return error(Code::unavailable, "worker {} does not answer", witness);
+  }
+  const Index answers = std::ssize(answered), live = std::ssize(roster.live());
   if (2 * answers > live) return {};
   return error(Code::unavailable, "only {} of the {} live workers answer; try again", answers, live);
 }
@@ -44,7 +48,7 @@ Result<std::vector<BlockId>> unprotected(const Survey& found, const std::string&
     const BlockId id{bucket, i, digests[i]};
     const auto cover = found.covers.find(id);
     if (cover == found.covers.end() || !cover->second.is_readable()) {
-      if (is_conclusive(found.answers, *found.roster)) {
+      if (is_conclusive(std::ssize(found.answered), *found.roster)) {
         return error(Code::not_found, "{} is no longer in the store", describe(id));
       }
       return error(Code::unavailable, "too few of the workers that hold {} answer", describe(id));
@@ -116,11 +120,13 @@ Result<std::vector<Holding>> Store::inventory(const std::string& bucket,
   return holdings(survey(parts_->peers, bucket, {workers, Peers::Wait::for_failure_timeout, true}));
 }
 
-Result<std::vector<Holding>> Store::census(const std::string& bucket) {
+Result<std::vector<Holding>> Store::census(const std::string& bucket,
+                                           const std::vector<std::string>& witnesses) {
   Survey found = survey(parts_->peers, bucket, {.pin = true});
-  if (holdings(found).empty() || !check_majority(found.answers, *found.roster))
+  if (holdings(found).empty() || !check_heard(found.answered, *found.roster, witnesses))
     found = survey(parts_->peers, bucket, {.wait = Peers::Wait::for_failure_timeout, .pin = true});
-  if (const Status heard = check_majority(found.answers, *found.roster); !heard) return heard.error();
+  if (const Status heard = check_heard(found.answered, *found.roster, witnesses); !heard)
+    return heard.error();
   return holdings(found);
 }
 
@@ -212,12 +218,13 @@ Room Store::room(const std::vector<std::string>& buckets) {
   return sum;
 }
 
-Result<std::vector<std::string>> Store::buckets(const std::string& prefix) {
+Result<std::vector<std::string>> Store::buckets(const std::string& prefix,
+                                                const std::vector<std::string>& witnesses) {
   pb::StoreList request;
   request.set_prefix(prefix);
   const auto roster = parts_->peers.roster();
   const Listing listing = list_buckets(parts_->peers, roster->workers(), request);
-  if (const Status heard = check_majority(listing.answers, *roster); !heard) return heard.error();
+  if (const Status heard = check_heard(listing.answered, *roster, witnesses); !heard) return heard.error();
   return std::vector(listing.buckets.begin(), listing.buckets.end());
 }
 
@@ -246,12 +253,12 @@ Result<bool> Store::safe_to_remove(const std::string& name) {
   if (!worker->draining) return false;
   // Asking everyone makes the answer hold for a worker that is already down, too.
   const Listing listing = list_buckets(parts_->peers, roster->live(), {});
-  if (!is_conclusive(listing.answers, *roster)) return false;
+  if (!is_conclusive(std::ssize(listing.answered), *roster)) return false;
   for (const std::string& bucket : listing.buckets) {
     const auto retention = parts_->retention(bucket);
     if (retention && retention.value() != Retention::keep) continue;
     const Survey found = survey(parts_->peers, bucket, {});
-    if (!is_conclusive(found.answers, *found.roster)) return false;
+    if (!is_conclusive(std::ssize(found.answered), *found.roster)) return false;
     for (const auto& [id, cover] : found.covers) {
       if (cover.is_readable() && !cover.is_protected(*found.roster)) return false;
     }

@@ -90,8 +90,9 @@ class Store {
   Result<std::vector<Holding>> inventory(const std::string& bucket);
   // The same, asking only the named workers, and giving each the whole failure timeout to answer.
   Result<std::vector<Holding>> inventory(const std::string& bucket, const std::vector<std::string>& workers);
-  // The same, for when a missed block would be lost: fails unless most live workers answer.
-  Result<std::vector<Holding>> census(const std::string& bucket);
+  // The same, for when a missed block would be lost: fails unless all `witnesses`, and most live workers,
+  // answer.
+  Result<std::vector<Holding>> census(const std::string& bucket, const std::vector<std::string>& witnesses);
   // Brings blocks 0, 1, ... with these digests back to full protection, at full speed. Fails with
   // not_found if one is gone. Make the bucket's retention `keep` first, or it may be evicted again.
   Status protect(const std::string& bucket, const std::vector<Digest>& digests);
@@ -112,8 +113,9 @@ class Store {
   // Asks the workers, so both figures are fresh and agree. One that does not answer has no room.
   Room room(const std::vector<std::string>& buckets);
   // The sorted names of the buckets that start with `prefix`, on any worker that answers.
-  // Fails unless most live workers do.
-  Result<std::vector<std::string>> buckets(const std::string& prefix);
+  // Fails unless all `witnesses`, and most live workers, do.
+  Result<std::vector<std::string>> buckets(const std::string& prefix,
+                                           const std::vector<std::string>& witnesses = {});
   // The most that any one worker must store when `size` bytes are put in many blocks.
   Bytes bytes_per_worker(Bytes size) const;
   Usage usage() const;

@@ -192,7 +192,7 @@ Survey survey(Peers& peers, const std::string& bucket, const SurveyOptions& opti
   request.set_pin(options.pin);
   request.set_digest_limit(options.digest_budget / std::max<Index>(1, std::ssize(workers)));
   Reports open = peers.ask<pb::StoreReport>(workers, request, options.wait);
-  result.answers = std::ssize(open);
+  for (const auto& [worker, report] : open) result.answered.insert(worker);
 
   Tally tally(bucket);
   offload(Lane::io, [&] {
@@ -207,7 +207,9 @@ Survey survey(Peers& peers, const std::string& bucket, const SurveyOptions& opti
     while (!open.empty() && some.size() < count)
       some.push_back(*roster.find(open.extract(open.begin()).key()));
     Reports detailed = peers.ask<pb::StoreReport>(some, request, options.wait);
-    result.answers -= std::ssize(some) - std::ssize(detailed);
+    for (const Member& worker : some) {
+      if (!detailed.contains(worker.name)) result.answered.erase(worker.name);
+    }
     offload(Lane::io, [&] {
       tally.learn(detailed);
       open.merge(detailed);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "store/cover.hpp"
 #include "store/peers.hpp"
 #include "store/shelf.hpp"
@@ -13,7 +15,7 @@ namespace farsolve::store {
 struct Survey {
   std::shared_ptr<const Roster> roster;  // that the covers point into
   std::map<BlockId, Cover> covers;
-  Index answers = 0;
+  std::set<std::string> answered;
 };
 
 struct SurveyOptions {

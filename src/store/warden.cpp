@@ -161,7 +161,7 @@ void Warden::list_wards(const Roster& roster) {
   request.set_shards(std::ssize(all));
   const std::vector<Member> live = roster.live();
   const Listing listing = list_buckets(peers_, live, request);
-  if (2 * listing.answers <= std::ssize(live)) list_is_stale_ = true;
+  if (2 * std::ssize(listing.answered) <= std::ssize(live)) list_is_stale_ = true;
   std::erase_if(wards_, [&](const auto& ward) { return !listing.buckets.contains(ward.first); });
   for (const std::string& bucket : listing.buckets) wards_[bucket].due = now();
 }
@@ -175,7 +175,7 @@ void Warden::inspect(const std::string& bucket, Ward& ward) {
   }
   const Survey found = survey(peers_, bucket, {});
   ward.protection = summarise(found);
-  if (found.answers < std::ssize(found.roster->live())) ward.due = now() + kAbsenceGrace;
+  if (std::ssize(found.answered) < std::ssize(found.roster->live())) ward.due = now() + kAbsenceGrace;
   std::vector<BlockId> overdue = review(found, ward);
   if (overdue.empty()) return;
 
@@ -188,7 +188,8 @@ void Warden::inspect(const std::string& bucket, Ward& ward) {
 }
 
 std::vector<BlockId> Warden::review(const Survey& found, Ward& ward) {
-  const Seconds grace = found.answers == std::ssize(found.roster->workers()) ? kPutGrace : kAbsenceGrace;
+  const Seconds grace =
+      std::ssize(found.answered) == std::ssize(found.roster->workers()) ? kPutGrace : kAbsenceGrace;
   std::map<BlockId, Want> earlier = std::exchange(ward.wants, {});
   std::vector<BlockId> overdue;
   for (const auto& [id, cover] : found.covers) {
@@ -232,7 +233,7 @@ Listing list_buckets(Peers& peers, const std::vector<Member>& workers, const pb:
   for (const auto& [worker, reply] :
        peers.ask<pb::StoreBuckets>(workers, request, Peers::Wait::for_failure_timeout)) {
     listing.buckets.insert(reply.buckets().begin(), reply.buckets().end());
-    ++listing.answers;
+    listing.answered.insert(worker);
   }
   return listing;
 }

@@ -53,7 +53,7 @@ Protection ask_wardens(Peers& peers);
 // The buckets on any of `workers` that match the request.
 struct Listing {
   std::set<std::string> buckets;
-  Index answers = 0;
+  std::set<std::string> answered;
 };
 Listing list_buckets(Peers& peers, const std::vector<Member>& workers, const pb::StoreList& request);
 

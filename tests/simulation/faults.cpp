@@ -200,8 +200,7 @@ void Faults::lose_voters() {
       const control::Quorum quorum = worker.members().quorum();
       if (!quorum.held()) return quorum.check().error();
       const bool all_there = allowance_.all_that_remain_are_among(worker.members().workers());
-      using enum node::Records::Witnesses;
-      return worker.records().recover(all_there ? any : most_sites);
+      return worker.records().recover(all_there ? node::Waiver{allowance_.gone(), true} : node::Waiver{});
     };
     const auto recovered = cluster_.ask(*dice_.pick(cluster_.workers()), recover);
     spdlog::warn("recover: {}", recovered ? "done" : recovered.error().message);

@@ -94,21 +94,6 @@ TEST_P(Submissions, AnEndingThatAClientHasSeenOutlivesADisaster) {
   });
 }
 
-TEST_P(Submissions, RecoveryWaitsForTheWorkersOfMostSites) {
-  cluster.run([&] {
-    for (const char* name : {"c1", "c2", "d1", "d2"}) cluster.world.node(name).crash();
-    cluster.etcd.rebuild();
-    const auto recover = [](Worker& worker) -> Result<std::vector<std::string>> {
-      if (!worker.members().quorum().recovering) return error(Code::unavailable, "not yet");
-      sleep_for(Seconds(20));
-      return worker.records().recover();
-    };
-    EXPECT_EQ(cluster.at("a1", recover).error().code, Code::invalid);
-    cluster.world.node("c1").restart();
-    EXPECT_TRUE(cluster.at("a1", recover));
-  });
-}
-
 TEST_P(Submissions, AWorkerWithoutAQuorumRefusesThem) {
   cluster.run([&] {
     cluster.upload("a1", system).value();

@@ -1,0 +1,32 @@
+#include "control/roster_memory.hpp"
+
+#include "control/roster.hpp"
+#include "control/sealed_file.hpp"
+
+namespace farsolve::control {
+namespace {
+
+constexpr char kFile[] = "control/roster";
+
+}  // namespace
+
+pb::RememberedWorkers RosterMemory::recall() {
+  if (latest_) return *latest_;
+  pb::RememberedWorkers workers;
+  const auto loaded = load_sealed(disk_, kFile);
+  if (!loaded || !workers.ParseFromString(loaded.value())) workers.Clear();
+  return workers;
+}
+
+void RosterMemory::keep(const std::vector<Member>& workers) {
+  latest_.emplace();
+  for (const Member& worker : workers) {
+    latest_->add_names(worker.name);
+    pb::WorkerRecord& record = *latest_->add_records() = record_of(worker);
+    record.set_down(true);
+  }
+  const std::string bytes = latest_->SerializeAsString();
+  if (bytes != on_disk_ && save_sealed(disk_, kFile, bytes)) on_disk_ = bytes;
+}
+
+}  // namespace farsolve::control
