@@ -48,7 +48,8 @@ paths:
     post:
       summary: Rebuilds the job table from the records in the store, after the voters were lost.
       parameters:
-        - {name: force, in: query, description: Even if most sites have no live worker., schema: {type: boolean}}
+        - {name: without, in: query, description: "Workers not to wait for, separated by commas.", schema: {type: string}}
+        - {name: force, in: query, description: Wait for no worker that is down or unknown., schema: {type: boolean}}
       responses:
         "200":
           description: Every record that was found is in the table.

@@ -98,8 +98,11 @@ pb::Job Uploads::open(const std::string& id, const Shape& shape, const std::stri
   fresh.mutable_timing()->set_created_at_s(this_runtime().cluster_time_s());
 
   const pb::Job holder = table_.create(fresh).value();
-  if (holder.state() != pb::UPLOADING || holder.timing().created_at_s() == fresh.timing().created_at_s())
-    return holder;
+  // The workers share one clock, so a rival's upload may bear the same time.
+  const bool is_ours = holder.timing().created_at_s() == fresh.timing().created_at_s() &&
+                       holder.n() == shape.n && holder.rhs_count() == shape.rhs_count &&
+                       holder.matrix_of() == matrix_of;
+  if (holder.state() != pb::UPLOADING || is_ours) return holder;
   touch_now_and_then(id);
   const auto reshape = [&](pb::Job& job) -> Status {
     if (job.state() != pb::UPLOADING) return {};

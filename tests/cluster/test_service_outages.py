@@ -82,6 +82,23 @@ def test_every_job_is_recovered_after_the_voters_are_lost(new_cluster: NewCluste
     cluster.finish("unfinished", unfinished)
 
 
+def test_recovery_waits_for_a_missing_worker_until_it_is_given_up(new_cluster: NewCluster,
+                                                                  example: Example) -> None:
+    cluster = new_cluster()
+    system = example("random", 300)
+    before = cluster.solve(system, id="solved")
+    missing = cluster.workers()[-1]
+    cluster.wipe(missing, *cluster.voters())
+    cluster.restart(*cluster.voters())
+    wait_until(lambda: bool(cluster.ask("cluster")["recovering"]), "the workers to notice the new voters")
+
+    assert cluster.run("recover", timeout=5).code == 3
+    assert cluster.ask("cluster")["recovering"]
+    assert cluster.ask("recover", "--without", missing)["jobs"] == ["solved"]
+    assert cluster.ask("recover", "--force")["jobs"] == ["solved"]
+    assert cluster.finish("solved", system) == before
+
+
 def test_a_drained_worker_stops_cleanly_and_is_removed(new_cluster: NewCluster, example: Example) -> None:
     cluster = new_cluster()
     system = example("random", 200)
