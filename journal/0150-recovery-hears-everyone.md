@@ -31,3 +31,9 @@ docs/control.md starts an intact worker first.
 
 The new file shifts the seeds' timings a little, so the seven are no longer the same runs.
 `tests/unit/node/recovery_test.cpp` stages each cause directly.
+
+**Two older bugs that the shifted timings exposed** in the node's unit tests:
+- Two rival uploads made in the same instant each took the other's entry for its own, so one was told that the id was taken.
+- With nearly full disks, a part that was sent again after a worker's death got a second set of copies and parity. A matrix of
+  3.3 MB came to fill 20 MB, and waited for ever. A put now builds on what is already stored when any disk is nearly full.
+  Looking only after a refusal was too late: it passed 23 of 24 seeds of that test, and looking first passed all 24.

@@ -23,4 +23,4 @@ and the voters were new, so nobody knew of it. Only that case and a drain are ex
 
 **Open.** The stricter check fails on seeds 1190 and 1292, beyond the usual thousand. New voters do not know the workers that
 happen to be down, so until those return, a job that needs their memory is refused as too large (exit 2), where exit 3 would be
-right. No acknowledged job is affected.
+right. No acknowledged job is affected. [Since fixed](0150-recovery-hears-everyone.md).

@@ -18,13 +18,14 @@ constexpr Seconds kWritePatience{60};
 constexpr Seconds kLongestSpread{120};
 constexpr Seconds kRetryAfter{1};
 constexpr Seconds kRecodeAfter{0.9};
+constexpr Index kNearlyFull = 16;  // one part in this many is free
 constexpr Bytes kWorthADetour = 16 * kKiB;
 
 // One block's way out. It plans again whenever a worker drops out, building on what has arrived.
 class Delivery {
  public:
-  Delivery(Peers& peers, Consignment consignment)
-      : peers_(peers), block_(std::move(consignment)), roster_(peers.confirmed_roster()) {
+  Delivery(Peers& peers, Fetcher& fetcher, Consignment consignment)
+      : peers_(peers), fetcher_(fetcher), block_(std::move(consignment)), roster_(peers.confirmed_roster()) {
     if (!block_.checksum) block_.checksum = checksum_of(block_.bytes);
   }
 
@@ -32,6 +33,10 @@ class Delivery {
     const Instant start = now();
     Instant hopeful_at = start;
     while (true) {
+      if (!has_looked_around_ && space_is_short()) {
+        adopt_earlier_pieces();
+        if (is_protected()) return outcome();
+      }
       const bool feasible = send_what_is_missing();
       if (changed_.wait_for(kGlance, [&] { return is_protected(); })) return outcome();
       if (watch_transfers() || feasible) hopeful_at = now();
@@ -68,11 +73,36 @@ class Delivery {
     return {{cover.sites(), wan_bytes_, cover.tolerance()}, sent_};
   }
 
-  Error failure() const {
+  const std::string* full_worker() const {
     for (const auto& [worker, refusal] : refusals_) {
-      if (refusal.error.code != Code::no_space) continue;
+      if (refusal.error.code == Code::no_space) return &worker;
+    }
+    return nullptr;
+  }
+
+  bool space_is_short() const {
+    const auto is_nearly_full = [](const Member* worker) {
+      return worker->disk_free < worker->disk_total / kNearlyFull;
+    };
+    return block_.bytes.size() >= kWorthADetour &&
+           (full_worker() || std::ranges::any_of(roster_->ring(), is_nearly_full));
+  }
+
+  // Other disks are full at each try, so a put that began afresh every time would fill the rest with
+  // further copies and codes of one block.
+  void adopt_earlier_pieces() {
+    probe("store.built_on_earlier_put");
+    has_looked_around_ = true;
+    const Placement found = fetcher_.locate(block_.id, Fetcher::Until::all_answer).placement;
+    block_.held.copies.insert(found.copies.begin(), found.copies.end());
+    for (const auto& [worker, shapes] : found.fragments)
+      block_.held.fragments[worker].insert(shapes.begin(), shapes.end());
+  }
+
+  Error failure() const {
+    if (const std::string* worker = full_worker()) {
       return error(Code::no_space, "too few workers have room for {}; {} is full", describe(block_.id),
-                   worker);
+                   *worker);
     }
     return error(Code::unavailable, "too few workers or sites answer to store {} safely",
                  describe(block_.id));
@@ -224,12 +254,14 @@ class Delivery {
   bool all_transfers_are_late() const { return std::ranges::all_of(transfers_, &Transfer::late); }
 
   Peers& peers_;
+  Fetcher& fetcher_;
   Consignment block_;
   std::shared_ptr<const Roster> roster_;
   std::list<Transfer> transfers_;
   std::map<std::string, Refusal> refusals_;
   int needed_ = 0;  // by the code that was sent last
   std::optional<Instant> recode_wanted_since_;
+  bool has_looked_around_ = false;
   Bytes sent_ = 0;
   Bytes wan_bytes_ = 0;
   Signal changed_;
@@ -238,8 +270,8 @@ class Delivery {
 
 }  // namespace
 
-Spreader::Spreader(Runtime& runtime, Peers& peers)
-    : peers_(peers), memory_(kMemoryInFlight), scope_(runtime) {}
+Spreader::Spreader(Runtime& runtime, Peers& peers, Fetcher& fetcher)
+    : peers_(peers), fetcher_(fetcher), memory_(kMemoryInFlight), scope_(runtime) {}
 
 Result<Spreader::Outcome> Spreader::spread(Consignment consignment) {
   const Bytes memory = kExpansion * consignment.bytes.size() + kMemoryPerCall * peers_.roster()->width();
@@ -249,7 +281,7 @@ Result<Spreader::Outcome> Spreader::spread(Consignment consignment) {
   };
   auto underway = std::make_shared<Underway>();
   underway->permit = memory_.acquire(memory);
-  const auto outcome = underway->delivery.emplace(peers_, std::move(consignment)).protect();
+  const auto outcome = underway->delivery.emplace(peers_, fetcher_, std::move(consignment)).protect();
   if (outcome) {
     scope_.spawn([underway]() mutable {
       const auto last_owner = std::move(underway);

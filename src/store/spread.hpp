@@ -1,6 +1,7 @@
 #pragma once
 
 #include "store/cover.hpp"
+#include "store/fetch.hpp"
 #include "store/peers.hpp"
 
 namespace farsolve::store {
@@ -23,13 +24,14 @@ class Spreader {
     Bytes sent = 0;
   };
 
-  Spreader(Runtime& runtime, Peers& peers);
+  Spreader(Runtime& runtime, Peers& peers, Fetcher& fetcher);
 
   // Returns as soon as the block is protected. The writes that are its slack go on in the background.
   Result<Outcome> spread(Consignment consignment);
 
  private:
   Peers& peers_;
+  Fetcher& fetcher_;
   Semaphore memory_;
   Scope scope_;
 };

@@ -67,7 +67,7 @@ struct Store::Parts {
   Peers peers;
   Shelf shelf{runtime, disk};
   Fetcher fetcher{peers, shelf};
-  Spreader spreader{runtime, peers};
+  Spreader spreader{runtime, peers, fetcher};
   Eraser eraser{runtime, peers};
   // From open() on.
   std::optional<ShelfService> service;
