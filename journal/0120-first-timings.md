@@ -18,3 +18,16 @@ one log that I read has no line saying that an epoch ended in a fault. The likel
 order to move tiles, and the next muster left out the dead without comment.
 
 Commit bb3eb67 answers the last two points. It has not been timed yet.
+
+## Measured again, at b5c42c1 and 27f0c7e
+
+With moves made harder (bb3eb67), all five healthy FP64 runs with default settings sent 1.64 times the matrix and
+moved no tiles. Crashes cost 1.09 to 1.28 times the fastest healthy run on their machine, site cuts 1.37 to 1.63, and
+every fault that fell was in `recoveries`. [The results](../docs/recovery-results.md) list each run.
+
+- The pacer is still too eager. In 8 of the 20 pinned runs it logged, before any fault, that it meant to move tiles.
+  In only two did tiles move. Why the others came to nothing was not looked into.
+- Healthy runs still differ by a quarter (46.2 to 58.4 s) with no tile moved, so moves were not the whole cause of the
+  slow runs above.
+- Aiming a fault by the clock failed twice: one meant for 90% fell at step 59 of 125, and one came after its job.
+- A build without checkpoints took 48.8 s against 46.2 and 58.4 s with them: the noise hides the cost.
