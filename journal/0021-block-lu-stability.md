@@ -10,8 +10,8 @@ unrefined solve, ‖b − Sx‖∞ / (max|S|·‖x‖₁), in units of the preci
 ![Growth against n and d](0021-growth.png)
 
 The points are in [0021-growth.csv](0021-growth.csv); `bench/plot_growth.py` draws them. The points above
-n = 8,000 come from a cluster of 16 workers, and only at d = 256. The service reports max|U| of S without dividing by
-max|S|, so its 482 and 603 are halved here, taking max|S| as 2, its upper bound.
+n = 8,000 come from a cluster of 16 workers. The service reports max|U| of S without dividing by
+max|S|, so its figures are halved here, taking max|S| as 2, its upper bound.
 
 | n = 8,000 | | partial pivoting | d = 16 | 64 | 256 | 1,024 |
 |---|---|---|---|---|---|---|
