@@ -25,5 +25,8 @@ holders fetch them. It is a recovery with one more source of tiles, so a move th
   worker that has no idle time.
 - I let tiles go to any worker. One in another row group must also receive that group's multipliers, here across the WAN, and
   bytes cost these machines about eight times what my model said. Since `c3b8846`, tiles leave their group only if all of it is slow.
+- I expected moves to pay on uneven machines. After they were made rarer still (a gain of 20%, in three looks), one move on 16 such
+  machines gave 79.6 s, against 76.7 s with `least_move_gain = 1`, which turns them off. The paces drift too much. Their worth for a site that
+  really is slow has been shown only in the model and the simulation.
 
 The model's price of a byte is still a constant. It should be measured.

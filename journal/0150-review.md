@@ -21,6 +21,6 @@ and those that need a queue set `max_running_jobs = 1`.
 words "too large", and counts the machines itself. That flagged seed 527, where the refusal was right: a worker was gone for good
 and the voters were new, so nobody knew of it. Only that case and a drain are excused.
 
-**Open.** The stricter check fails on seeds 1190 and 1292, beyond the usual thousand. New voters do not know the workers that
+**Found.** The stricter check failed on seeds 1190 and 1292, beyond the usual thousand. New voters do not know the workers that
 happen to be down, so until those return, a job that needs their memory is refused as too large (exit 2), where exit 3 would be
-right. No acknowledged job is affected. [Since fixed](0150-recovery-hears-everyone.md).
+right. No acknowledged job is affected. [Since fixed](0152-recovery-hears-everyone.md).
