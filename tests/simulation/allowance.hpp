@@ -33,7 +33,6 @@ class Allowance {
   bool take_link(const std::string& site, const std::string& other);
   // How many more workers may lose their data.
   Index workers_left() const;
-  bool is_gone(const std::string& name) const { return gone_.contains(name); }
   const std::set<std::string>& gone() const { return gone_; }
   bool all_that_remain_are_among(const std::vector<Member>& members) const;
 

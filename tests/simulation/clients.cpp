@@ -33,8 +33,8 @@ bool same_data(const System& one, const System& other) {
 
 }  // namespace
 
-Clients::Clients(Cluster& cluster, const Scenario& scenario, const Allowance& allowance)
-    : cluster_(cluster), scenario_(scenario), allowance_(allowance), dice_(scenario.client_seed) {}
+Clients::Clients(Cluster& cluster, const Scenario& scenario)
+    : cluster_(cluster), scenario_(scenario), dice_(scenario.client_seed) {}
 
 // Repeats the request, at any worker, for as long as the reply says that this is safe and may help.
 template <class Request>
@@ -163,13 +163,12 @@ void Clients::check_refusal(const Errand& errand, const Error& refusal) {
 }
 
 // By the machines, not by the service's list of them: that may be short for no good reason. One that is
-// down still counts, unless it is gone for good and the voters are new.
+// down still counts.
 bool Clients::fits_what_is_left(const System& system) const {
   Index workers = 0;
   Bytes memory = 0;
   for (const Machine& machine : scenario_.machines) {
-    const bool never_known = cluster_.etcd_rebuilds() > 0 && allowance_.is_gone(machine.name);
-    if (!never_known && !cluster_.drained().contains(machine.name)) ++workers, memory += machine.memory;
+    if (!cluster_.drained().contains(machine.name)) ++workers, memory += machine.memory;
   }
   return solve::memory_needed(system.n, system.rhs_count, workers) <= memory;
 }

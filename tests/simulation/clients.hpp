@@ -5,7 +5,8 @@
 #include <set>
 #include <string>
 
-#include "tests/simulation/allowance.hpp"
+#include "tests/simulation/cluster.hpp"
+#include "tests/simulation/scenario.hpp"
 
 namespace farsolve::simulation {
 
@@ -13,7 +14,7 @@ namespace farsolve::simulation {
 // against all the replies before it.
 class Clients {
  public:
-  Clients(Cluster& cluster, const Scenario& scenario, const Allowance& allowance);
+  Clients(Cluster& cluster, const Scenario& scenario);
 
   // Returns when every errand is over, and every acknowledged job has been seen to end.
   void run();
@@ -49,7 +50,6 @@ class Clients {
 
   Cluster& cluster_;
   const Scenario& scenario_;
-  const Allowance& allowance_;
   Dice dice_;
   std::map<std::string, Known> known_;
   std::set<const Errand*> running_;

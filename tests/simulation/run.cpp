@@ -47,10 +47,10 @@ void log_in_virtual_time(world::World& world) {
   spdlog::set_level(spdlog::level::debug);
 }
 
-void play(Cluster& cluster, const Scenario& scenario, Faults& faults, const Allowance& allowance) {
+void play(Cluster& cluster, const Scenario& scenario, Faults& faults) {
   expect(world::eventually([&] { return cluster.all_know_each_other(); }, kTimeToJoin),
          "the workers did not find each other");
-  Clients clients(cluster, scenario, allowance);
+  Clients clients(cluster, scenario);
   const auto keep_time = [&] {
     sleep_for(kTimeToFinish);
     expect(false, "the clients still wait, {} s after the last fault:{}", kTimeToFinish.count(),
@@ -85,7 +85,7 @@ std::uint64_t run(const Scenario& scenario, bool with_log) {
     allowance.on_write(entry);
   });
   cluster.world().run([&] {
-    race({[&] { play(cluster, scenario, faults, allowance); }, [&] { auditor.watch_workers(); }}).value();
+    race({[&] { play(cluster, scenario, faults); }, [&] { auditor.watch_workers(); }}).value();
     cluster.world().shut_down();
   });
   cluster.on_moment({});
