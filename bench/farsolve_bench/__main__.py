@@ -39,6 +39,7 @@ def parse() -> argparse.Namespace:
                        help="of the healthy run time; for faults, 0.25 0.5 0.9 by default")
     alone.add_argument("--load-cases", nargs="+", type=int, default=[], metavar="COUNT",
                        help="after the healthy run, a job of so many new right-hand sides on its matrix")
+    alone.add_argument("--timelines", type=Path, metavar="FOLDER", help="keep each run's, for Perfetto")
     beside = commands.add_parser("peers", parents=[common_options()], help="beside HPL and ScaLAPACK")
     beside.add_argument("--xhpl", type=Path, help="HPL's program, built with MPICH and OpenBLAS")
     beside.add_argument("--baseline", type=Path, help="an older farsolve program")
@@ -55,7 +56,8 @@ def main() -> None:
     options = parse()
     case = Case(**{field.name: getattr(options, field.name) for field in dataclasses.fields(Case)})
     if options.command == "solve":
-        tables = solve.benchmark(case, options.repeats, options.disturb, options.at, options.load_cases)
+        tables = solve.benchmark(case, options.repeats, options.disturb, options.at, options.load_cases,
+                                 options.timelines)
     elif options.command == "burst":
         tables = burst.benchmark(case, options.repeats, options.clients, options.compare, options.xhpl)
     else:

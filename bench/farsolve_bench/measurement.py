@@ -69,7 +69,7 @@ def _poll_to_the_end(cluster: Cluster, result: Measurement) -> None:
 
 
 def measure(case: Case, system: System, disturbance: Disturbance | None = None,
-            program: Path | None = None,
+            program: Path | None = None, timeline: Path | None = None,
             afterwards: Callable[[Cluster], object] | None = None) -> Measurement:
     """`afterwards` gets the cluster while it still holds the solved job."""
     result = Measurement()
@@ -89,6 +89,8 @@ def measure(case: Case, system: System, disturbance: Disturbance | None = None,
         cluster.resume(*cluster.workers())
         result.job = cluster.ask("wait", JOB)
         cluster.ask("result", JOB, "-o", system.x)
+        if timeline:
+            cluster.run("timeline", JOB, "-o", timeline).checked()
         if afterwards:
             afterwards(cluster)
     result.backward_error = system.check().normwise

@@ -3,6 +3,7 @@
 import statistics
 from collections.abc import Sequence
 from functools import partial
+from pathlib import Path
 
 from farsolve_lab import Cluster, System
 
@@ -63,7 +64,7 @@ def _add_load_cases(table: Table, system: System, counts: Sequence[int], cluster
 
 
 def benchmark(case: Case, repeats: int, disturbances: Sequence[str], fractions: Sequence[float],
-              load_cases: Sequence[int]) -> list[Table]:
+              load_cases: Sequence[int], timelines: Path | None) -> list[Table]:
     times = Table(f"Seconds: {case}.")
     traffic = Table("Bytes between sites, as multiples of the matrix.")
     memory = Table("Peak resident memory, in MB.")
@@ -72,14 +73,16 @@ def benchmark(case: Case, repeats: int, disturbances: Sequence[str], fractions: 
     for repeat in range(1, repeats + 1):
         label = {"run": str(repeat)}
         with case.system(seed=repeat) as system:
-            healthy = measure(case, system, afterwards=partial(_add_load_cases, reuse, system, load_cases))
+            healthy = measure(case, system, afterwards=partial(_add_load_cases, reuse, system, load_cases),
+                              timeline=timelines / f"healthy-{repeat}.json" if timelines else None)
             times.add(label | _times(healthy))
             traffic.add(label | _traffic(case, healthy))
             memory.add(label | _memory(case, healthy))
             for name in disturbances:
                 kind = KINDS[name]
                 for fraction in fractions or kind.default_fractions:
-                    run = measure(case, system, Disturbance(kind, fraction * healthy.solve_s, seed=repeat))
+                    run = measure(case, system, Disturbance(kind, fraction * healthy.solve_s, seed=repeat),
+                                  timeline=timelines / f"{name}-{repeat}.json" if timelines else None)
                     what = {"what": name, "at": f"{fraction:.0%}"}
                     harm.add(label | what | _harm(run, healthy, kind.is_fault))
     return [table for table in (times, traffic, memory, reuse, harm) if table.rows]
