@@ -43,11 +43,16 @@ void subtract_product(View<T> c, Op op, In<T> a, In<T> b) {
 }
 
 template <Scalar T>
-void subtract_product(View<T> c, Multiplication how, In<T> a, In<T> b) {
-  if constexpr (std::same_as<T, float>) {
-    if (how == Multiplication::split && kernels_in_use().split) return split::subtract_product(c, a, b);
+void subtract_products(View<T> c, Multiplication how, std::span<const Product<T>> terms) {
+  for (const auto& [a, b] : terms) {
+    if constexpr (std::same_as<T, float>) {
+      if (how == Multiplication::split && kernels_in_use().split) {
+        split::subtract_product(c, a, b);
+        continue;
+      }
+    }
+    subtract_product<T>(c, Op::plain, a, b);
   }
-  subtract_product<T>(c, Op::plain, a, b);
 }
 
 template <Scalar T>
@@ -61,10 +66,10 @@ double max_abs(View<const T> a) {
   return largest_magnitude(a);
 }
 
-#define INSTANTIATE(T)                                                      \
-  template void subtract_product<T>(View<T>, Op, In<T>, In<T>);             \
-  template void subtract_product<T>(View<T>, Multiplication, In<T>, In<T>); \
-  template void copy<T>(In<T>, View<T>);                                    \
+#define INSTANTIATE(T)                                                                      \
+  template void subtract_product<T>(View<T>, Op, In<T>, In<T>);                             \
+  template void subtract_products<T>(View<T>, Multiplication, std::span<const Product<T>>); \
+  template void copy<T>(In<T>, View<T>);                                                    \
   template double max_abs<T>(View<const T>);
 FARSOLVE_FOR_EACH_SCALAR(INSTANTIATE)
 
