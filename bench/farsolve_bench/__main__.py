@@ -6,7 +6,7 @@ import shlex
 import sys
 from pathlib import Path
 
-from . import burst, compare, solve
+from . import burst, compare, solve, upkeep
 from .case import Case
 from .disturbances import KINDS
 
@@ -49,6 +49,11 @@ def parse() -> argparse.Namespace:
     many.add_argument("--clients", type=int, default=4, help="each is a user, and uploads one job at a time")
     many.add_argument("--compare", nargs="+", default=[], choices=burst.RIVAL_SETTINGS)
     many.add_argument("--xhpl", type=Path, help="compare with one HPL run in each site, side by side")
+    idle = commands.add_parser("upkeep", parents=[common_options()], help="connections, CPU, etcd's load")
+    idle.add_argument("--sizes", nargs="+", type=int, default=[], metavar="WORKERS")
+    idle.add_argument("--window", type=float, default=15, help="seconds for which an idle cluster is watched")
+    idle.add_argument("--rest", type=float, default=45, help="seconds before that, from the start or the job")
+    idle.add_argument("--kill", action="store_true", help="a worker, a quarter of the way through the job")
     return parser.parse_args()
 
 
@@ -60,6 +65,8 @@ def main() -> None:
                                  options.timelines)
     elif options.command == "burst":
         tables = burst.benchmark(case, options.repeats, options.clients, options.compare, options.xhpl)
+    elif options.command == "upkeep":
+        tables = upkeep.benchmark(case, options.sizes, options.window, options.rest, options.kill)
     else:
         tables = compare.benchmark(case, options.repeats, options.only, options.xhpl, options.baseline)
     report = "\n".join(map(str, tables))

@@ -29,3 +29,31 @@ def peak_resident_bytes(pid: int | None) -> int:
         if found := re.search(r"VmHWM:\s*(\d+) kB", Path(f"/proc/{pid}/status").read_text()):
             return int(found[1]) * 1024
     return 0
+
+
+@dataclass(frozen=True)
+class Usage:
+    cpu_s: float
+    threads: int
+    resident_bytes: int  # its own, without the program's and the libraries' shared pages
+
+
+def usage(pid: int, thread: str | None = None) -> Usage:
+    """With `thread`, only the time of the threads of that name is counted."""
+    folder = Path(f"/proc/{pid}")
+    status = dict(line.split(":", 1) for line in (folder / "status").read_text().splitlines())
+    nanoseconds = 0
+    for task in folder.glob("task/*"):
+        with suppress(OSError):
+            if thread in (None, (task / "comm").read_text().strip()):
+                nanoseconds += int((task / "schedstat").read_text().split()[0])
+    return Usage(nanoseconds / 1e9, int(status["Threads"]), int(status["RssAnon"].split()[0]) * 1024)
+
+
+def connections(pid: int) -> int:
+    """All of its sockets, the few that only listen among them."""
+    count = 0
+    for descriptor in Path(f"/proc/{pid}/fd").iterdir():
+        with suppress(OSError):
+            count += str(descriptor.readlink()).startswith("socket:")
+    return count
