@@ -1,0 +1,1 @@
+"""Benchmarks on separate machines. They need only the standard library and the bundle."""

@@ -1,0 +1,52 @@
+"""A benchmark on separate machines. Run the same command on all of them, each with its own --host."""
+
+import argparse
+import dataclasses
+import socket
+import time
+from pathlib import Path
+
+from . import report
+from .machine import Machine
+from .run import Job, lead, take_part
+
+
+def parse() -> argparse.Namespace:
+    parser = argparse.ArgumentParser("bench/machines", description=__doc__)
+    bundled = Path(__file__).parents[2] / "dist/farsolve/bin/farsolve"
+    parser.add_argument("--program", type=Path, default=bundled)
+    parser.add_argument("--folder", type=Path, required=True, help="for configuration, logs and records")
+    parser.add_argument("--host", default=socket.gethostname(), help="this machine's name in the inventory")
+    commands = parser.add_subparsers(dest="command", required=True)
+    start = commands.add_parser("start", help="start this machine's nodes; one machine waits for all")
+    start.add_argument("inventory", type=Path)
+    start.add_argument("--set", dest="settings", action="append", default=[], metavar="KEY=VALUE")
+    run = commands.add_parser("run", help="upload, solve and check a job; one machine reports")
+    run.add_argument("id")
+    run.add_argument("example")
+    run.add_argument("n", type=int)
+    run.add_argument("--seed", type=int, default=1)
+    run.add_argument("--precision", default="auto", choices=["auto", "fp64"])
+    run.add_argument("-d", "--panel-width", type=int)
+    run.add_argument("--pause-all", action="store_true",
+                     help="from the first byte on, each worker stops for 2 s in every 30, at its own phase")
+    return parser.parse_args()
+
+
+def main() -> None:
+    options = parse()
+    machine = Machine(options.program, options.folder, options.host)
+    if options.command == "start":
+        machine.start(options.inventory, options.settings)
+        while machine.host == machine.chair and len(machine.live_nodes()) < len(machine.nodes):
+            time.sleep(1)
+        return
+    job = Job(**{field.name: getattr(options, field.name) for field in dataclasses.fields(Job)})
+    if machine.host != machine.chair:
+        return take_part(machine, job)
+    record = lead(machine, job)
+    print(report.describe(record, machine.folder / f"{job.id}.trace.json"))
+    raise SystemExit(0 if report.verdict(record)["verified"] else 1)
+
+
+main()

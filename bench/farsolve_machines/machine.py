@@ -1,0 +1,73 @@
+"""One machine of a cluster: its nodes, and the command line."""
+
+import json
+import os
+import subprocess
+import sys
+import time
+import tomllib
+from functools import cached_property
+from pathlib import Path
+from typing import Any
+
+TRIES = 20
+UNAVAILABLE = 3
+
+
+class Machine:
+    def __init__(self, program: Path, folder: Path, host: str) -> None:
+        self.program, self.folder, self.host = program, folder, host
+
+    def ask(self, *words: object) -> Any:
+        """Repeats a command whose exit code says that this is safe, as a user would."""
+        environment = os.environ | {"FARSOLVE_CONFIG": str(self.folder / "client.toml")}
+        for _ in range(TRIES):
+            done = subprocess.run([self.program, "--json", *map(str, words)], env=environment,
+                                  capture_output=True, text=True)
+            if done.returncode == 0:
+                return json.loads(done.stdout)
+            print(f"{words}: exit {done.returncode}: {done.stderr.strip()}", file=sys.stderr, flush=True)
+            if done.returncode != UNAVAILABLE:
+                break
+            time.sleep(1)
+        raise SystemExit(done.returncode)
+
+    def start(self, inventory: Path, settings: list[str]) -> None:
+        nodes = self.ask("init", inventory, self.folder, *(f"--set={each}" for each in settings))
+        (self.folder / "nodes.json").write_text(json.dumps(nodes))
+        for node in (node for node in nodes if node["host"] == self.host):
+            with open(self.folder / f"{node['name']}.log", "a") as log:
+                process = subprocess.Popen([self.program, "node", "--config", node["config"]], stdout=log,
+                                           stderr=log, stdin=subprocess.DEVNULL, start_new_session=True)
+            (self.folder / f"{node['name']}.pid").write_text(str(process.pid))
+
+    def live_nodes(self) -> set[str]:
+        cluster = self.ask("cluster")
+        return {node["name"] for node in cluster["nodes"] if node["live"] and cluster["quorum"]}
+
+    @cached_property
+    def nodes(self) -> list[dict[str, str]]:
+        return json.loads((self.folder / "nodes.json").read_text())
+
+    @cached_property
+    def workers(self) -> dict[str, str]:
+        """Their names, by host."""
+        return {node["host"]: node["name"] for node in self.nodes if node["name"].startswith("worker")}
+
+    @property
+    def chair(self) -> str:
+        """The host that commits, polls and reports: one without a voter, if there is any."""
+        voters = {node["host"] for node in self.nodes if node["name"].startswith("voter")}
+        return min(self.workers, key=voters.__contains__)
+
+    @property
+    def worker(self) -> str:
+        return self.workers[self.host]
+
+    @property
+    def worker_pid(self) -> int:
+        return int((self.folder / f"{self.worker}.pid").read_text())
+
+    @property
+    def worker_config(self) -> dict[str, Any]:
+        return tomllib.loads((self.folder / f"nodes/{self.worker}.toml").read_text())

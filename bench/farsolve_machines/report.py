@@ -1,0 +1,59 @@
+"""A run's record as a few figures."""
+
+import json
+import statistics
+from collections import Counter
+from pathlib import Path
+from typing import Any
+
+NORMS = ("residual_norm", "matrix_norm", "x_norm", "rhs_norm")
+DETAILS = ("attempts", "refinement_steps", "moved_tiles", "recoveries")
+
+
+def verdict(record: dict[str, Any]) -> dict[str, Any]:
+    """Of the independent check. Each norm is a maximum over rows, and so over the shares."""
+    shares = [machine["residual"] for machine in record["machines"]]
+    if sum(share["end_row"] - share["first_row"] for share in shares) != record["run"]["n"]:
+        return {"verified": False}
+    r, a, x, b = (max(share[norm] for share in shares) for norm in NORMS)
+    backward, componentwise = r / (a * x + b), max(share["componentwise_error"] for share in shares)
+    return {"verified": max(backward, componentwise) <= shares[0]["bound"],
+            "backward_error": backward, "componentwise_error": componentwise}
+
+
+def usage(record: dict[str, Any], phase: str) -> dict[str, tuple[float, float]]:
+    """Each figure's mean and maximum over the machines."""
+    machines = [machine["usage"][phase] for machine in record["machines"]]
+    names = dict.fromkeys(name for machine in machines for name in machine)
+    columns = {name: [machine.get(name, 0) for machine in machines] for name in names}
+    return {name: (statistics.fmean(column), max(column)) for name, column in columns.items()}
+
+
+def compute_seconds(trace_file: Path) -> dict[str, float]:
+    """What the workers' compute threads did, as a mean over the workers in the timeline."""
+    spans = [event for event in json.loads(trace_file.read_text())["traceEvents"]
+             if event["ph"] == "X" and event["tid"] == 1]
+    workers = len({span["pid"] for span in spans})
+    microseconds: Counter[str] = Counter()
+    for span in spans:
+        microseconds[span["name"]] += span["dur"]
+    return {name: total / workers / 1e6 for name, total in microseconds.most_common()}
+
+
+def describe(record: dict[str, Any], trace_file: Path) -> str:
+    job = record["job"]
+    lines = [f"{job['id']}: {job['state']} {job['reason']}".strip(),
+             f"first byte to acknowledgement {record['upload_s']:.1f} s, to answer {record['total_s']:.1f} s",
+             "seconds: " + ", ".join(f"{name} {value:.1f}" for name, value in job["seconds"].items()),
+             "WAN, in matrices: " + ", ".join(f"{name} {value / 8 / job['n'] ** 2:.2f}"
+                                              for name, value in job["wan_bytes"].items()),
+             f"independent check: {verdict(record)}",
+             *(f"{name}: {job[name]}" for name in DETAILS),
+             f"stalls, as polled: {record['stalls']}"]
+    for phase in ("upload", "solve"):
+        lines.append(f"{phase}, mean/max of machines: " + ", ".join(
+            f"{name} {mean:.2f}/{most:.2f}" for name, (mean, most) in usage(record, phase).items()))
+    if trace_file.exists():
+        lines.append("compute thread: " + ", ".join(
+            f"{name} {seconds:.1f}" for name, seconds in compute_seconds(trace_file).items()))
+    return "\n".join(lines)

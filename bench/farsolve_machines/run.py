@@ -1,0 +1,116 @@
+"""One job from its first byte to an independent check of its answer."""
+
+import array
+import json
+import random
+import time
+from contextlib import AbstractContextManager, nullcontext
+from dataclasses import asdict, dataclass
+from pathlib import Path
+from typing import Any
+
+from .machine import Machine
+from .meeting import Chair, join
+from .pauses import PAUSE_PERIOD_S, pausing
+from .usage import Meter
+from .watch import stalls, watch
+
+
+@dataclass(frozen=True)
+class Job:
+    id: str
+    example: str
+    n: int
+    seed: int
+    precision: str
+    panel_width: int | None
+    pause_all: bool
+
+
+class Share:
+    """What every machine does."""
+
+    def __init__(self, machine: Machine, job: Job) -> None:
+        self.machine, self.job = machine, job
+        self.b_file = machine.folder / "b.npy"
+        self.meter = Meter(machine.worker_pid, Path(machine.worker_config["data_dir"]))
+        self.usage: dict[str, Any] = {}
+
+    def disturbed(self) -> AbstractContextManager[None]:
+        phase_s = random.Random(f"{self.job.seed} {self.machine.host}").uniform(0, PAUSE_PERIOD_S)
+        return pausing(self.machine.worker_pid, phase_s) if self.job.pause_all else nullcontext()
+
+    def upload(self) -> list[tuple[int, float]]:
+        """Generates and uploads the rows that this machine's worker will hold. Returns their entries of b."""
+        job = self.job
+        self.meter.lap()
+        self.machine.ask("--via", self.machine.worker, "upload", "--id", job.id, "--n", job.n, "--example",
+                         job.example, "--seed", job.seed, "--share", "home", "--rhs-out", self.b_file)
+        entries = array.array("d", self.b_file.read_bytes()[-8 * job.n:])
+        return [(row, value) for row, value in enumerate(entries) if value]
+
+    def end_of(self, phase: str) -> None:
+        self.usage[phase] = self.meter.lap()
+
+    def check(self, checkers: list[str]) -> dict[str, Any]:
+        """Generates a share of the rows again, and measures the residual in them without the service."""
+        job, x_file = self.job, self.machine.folder / "x.npy"
+        self.machine.ask("--via", self.machine.worker, "result", job.id, "-o", x_file)
+        residual = self.machine.ask("example", job.example, job.n, "--seed", job.seed, "--check", x_file,
+                                    "--share", f"{checkers.index(self.machine.host)}/{len(checkers)}")
+        return {"host": self.machine.host, "residual": residual, "usage": self.usage}
+
+
+def take_part(machine: Machine, job: Job) -> None:
+    share, chair = Share(machine, job), join(machine.chair, machine.host)
+    chair.receive()
+    with share.disturbed():
+        chair.send(share.upload())
+        chair.receive()
+        share.end_of("upload")
+        checkers = chair.receive()
+        share.end_of("solve")
+    if checkers:
+        chair.send(share.check(checkers))
+
+
+def lead(machine: Machine, job: Job) -> dict[str, Any]:
+    """Returns the run's record. Machines whose workers are lost during the solve take no further part."""
+    share, guests = Share(machine, job), Chair(machine.host, len(machine.workers) - 1)
+    began_s = time.time()
+    guests.announce("begin")
+    with share.disturbed(), open(machine.folder / f"{job.id}.polls", "w") as polls:
+        _commit(share, guests.gather(share.upload()))
+        upload_s = time.time() - began_s
+        guests.announce("acknowledged")
+        share.end_of("upload")
+        document, sightings = watch(machine.worker_config["api_address"], job.id, began_s, polls)
+        share.end_of("solve")
+    record = {"run": asdict(job), "workers": len(machine.workers), "began_at_s": began_s,
+              "upload_s": upload_s, "total_s": sightings[-1].at_s, "job": document,
+              "stalls": stalls(sightings), "machines": []}
+    record_file = machine.folder / f"{job.id}.json"
+    record_file.write_text(json.dumps(record))  # already, in case a machine is lost during the check
+
+    live = machine.live_nodes()
+    survivors = [host for host, worker in machine.workers.items() if worker in live]
+    checkers = survivors if document["state"] == "solved" else []
+    guests.keep_only(survivors)
+    guests.announce(checkers)
+    if checkers:
+        record["machines"] = guests.gather(share.check(checkers))
+    record["protection"] = machine.ask("cluster")["protection"]
+    record_file.write_text(json.dumps(record))
+    machine.ask("timeline", job.id, "-o", machine.folder / f"{job.id}.trace.json")
+    return record
+
+
+def _commit(share: Share, entries_by_machine: list[list[tuple[int, float]]]) -> None:
+    job = share.job
+    b = array.array("d", bytes(8 * job.n))
+    for entries in entries_by_machine:
+        for row, value in entries:
+            b[row] = value
+    share.b_file.write_bytes(share.b_file.read_bytes()[:-8 * job.n] + b.tobytes())
+    width = ["--panel-width", job.panel_width] if job.panel_width else []
+    share.machine.ask("commit", job.id, share.b_file, "--precision", job.precision, *width)

@@ -1,0 +1,46 @@
+"""The benchmark for separate machines, with a loopback address and a folder for each."""
+
+import json
+import os
+import signal
+from collections.abc import Callable, Iterator
+from contextlib import suppress
+from pathlib import Path
+
+import pytest
+
+from farsolve_lab import Running
+from farsolve_lab.command import program
+
+BENCH = Path(__file__).parents[2] / "bench/machines"
+HOSTS = [f"127.251.{os.getpid() % 256}.{site}" for site in (1, 2, 3, 4)]
+
+OnEveryMachine = Callable[..., str]
+
+
+@pytest.fixture
+def on_every_machine(scratch: Path) -> Iterator[OnEveryMachine]:
+    def run(*words: object) -> str:
+        commands = [Running(BENCH, "--program", program(), "--folder", scratch / host, "--host", host, *words)
+                    for host in HOSTS]
+        try:
+            return "".join(command.wait().checked().stdout for command in commands)
+        finally:
+            for command in commands:
+                command.kill()
+
+    yield run
+    for file in scratch.glob("*/*.pid"):
+        with suppress(ProcessLookupError):
+            os.killpg(int(file.read_text()), signal.SIGKILL)
+
+
+def test_machines_that_each_upload_their_rows_check_all_rows_of_the_answer(
+        on_every_machine: OnEveryMachine, scratch: Path) -> None:
+    sites = "\n".join(f'site{number} = ["{host}"]' for number, host in enumerate(HOSTS))
+    (scratch / "inventory.toml").write_text(f'data_dir = "{scratch}/data"\n[sites]\n{sites}\n')
+    on_every_machine("start", scratch / "inventory.toml")
+
+    assert "'verified': True" in on_every_machine("run", "job", "dam", 900, "--pause-all")
+    record = json.loads((scratch / HOSTS[0] / "job.json").read_text())
+    assert sorted(machine["host"] for machine in record["machines"]) == HOSTS
