@@ -17,7 +17,7 @@ Layout::Layout(Index n, Index panel_width, Index rows_per_part, std::vector<Inde
   for (Index part = 0; part < std::ssize(group_of_part_); ++part) {
     Index& height = heights_[group_of_part_[part]];
     first_place_.push_back(height);
-    height += std::min(rows_per_part, n - part * rows_per_part);
+    height += rows_in_part(part);
   }
 }
 

@@ -30,6 +30,8 @@ class Layout {
   Index groups() const { return std::ssize(heights_); }
   Index height(Index group) const { return heights_[group]; }
   Index rows_per_part() const { return rows_per_part_; }
+  Index first_row(Index part) const { return std::min(n_, part * rows_per_part_); }
+  Index rows_in_part(Index part) const { return first_row(part + 1) - first_row(part); }
   const std::vector<Index>& group_of_part() const { return group_of_part_; }
   Index group_of(Index row) const { return group_of_part_[row / rows_per_part_]; }
   // Where the row lies in its group's tiles when they are loaded.

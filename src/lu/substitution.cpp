@@ -1,151 +1,92 @@
 #include "lu/substitution.hpp"
 
-#include <cmath>
-#include <set>
+#include "numeric/narrow_product.hpp"
 
 namespace farsolve::lu {
 
 using numeric::Matrix;
 using numeric::Op;
 using numeric::Scalar;
+using numeric::subtract_narrow_product;
 using numeric::View;
 
-std::vector<Band> cut_into_bands(const Layout& layout, Index workers, Bytes scalar_bytes) {
-  constexpr Index kSmallBand = 1024;
-  constexpr Index kLargeBand = 8192;
-  Index for_memory = std::max<Index>(8, std::ceil(2 * std::sqrt(workers)));
-  if (scalar_bytes < Bytes(sizeof(double)))
-    for_memory = std::clamp(ceil_div(layout.n(), kLargeBand), for_memory / 2, for_memory);
-  const Index count = std::min({layout.steps(), for_memory, std::max<Index>(3, layout.n() / kSmallBand)});
-  std::vector<Band> bands;
-  for (Index band = 0; band < count; ++band) {
-    const Index first = band * layout.steps() / count, end = (band + 1) * layout.steps() / count;
-    bands.push_back({first, end, layout.first_col(first), layout.first_col(end)});
+template <Scalar T>
+Patch<T> patch_of(const Shard& shard, TileId tile, const Stretch& band) {
+  const FactorIndex index(shard);
+  const Positions& positions = index.rows_of(tile);
+  Positions rows, places;
+  for (Index i = 0; i < std::ssize(positions); ++i) {
+    if (positions[i] < band.first || positions[i] >= band.end) continue;
+    rows.push_back(positions[i]);
+    places.push_back(i);
   }
-  return bands;
+  return {rows, gather_rows<T>(shard.matrix<T>(shard.tiles.at(tile)), places)};
 }
 
-FactorIndex::FactorIndex(const Shard& shard) : shard_(shard) {
-  const Layout& layout = shard.layout;
-  for (const auto& [id, tile] : shard.tiles) {
-    require(tile.finished(), "only finished tiles are solved with");
-    orders_.try_emplace(id.group, layout, id.group).first->second.follow(layout, shard.log);
-  }
-  const auto winners = shard.log.winners(0, layout.steps());
-  for (Index position = 0; position < layout.n(); ++position) {
-    const Index group = layout.group_of(winners[position]);
-    if (orders_.contains(group)) final_positions_[group].push_back(position);
-  }
-  // A finished tile has missed the swaps of later steps, so undo those on the way to it.
-  for (const auto& [group, order] : orders_) {
-    Positions positions = final_positions_[group];
-    for (Index step = layout.steps() - 1; step >= 0; --step) {
-      if (shard.tiles.contains({group, step})) positions_[{group, step}] = positions;
-      const auto swaps = order.swaps(step);
-      for (Index i = std::ssize(swaps) - 1; i >= 0; --i)
-        std::swap(positions[order.first_live(step) + i], positions[swaps[i]]);
+template <Scalar T>
+GatheredSlab<T>::GatheredSlab(const Layout& layout, Slab slab, Buffer memory)
+    : layout_(layout), slab_(slab), elements_(std::move(memory), slab.band.size(), slab.columns.size()) {}
+
+template <Scalar T>
+View<T> GatheredSlab<T>::block(Index first_row, Index end_row, Index step) const {
+  return elements_.block(first_row - slab_.band.first, layout_.first_col(step) - slab_.columns.first,
+                         end_row - first_row, layout_.width(step));
+}
+
+// Patches interleave, so putting each one's rows in place at once would sweep the memory once for each.
+template <Scalar T>
+void GatheredSlab<T>::add(Index step, const Patch<T>& patch) {
+  Positions& rows = arrived_[step];
+  const Index top = slab_.band.first + std::ssize(rows);
+  require(top + patch.values.rows <= slab_.band.end, "a row is in one patch");
+  numeric::copy<T>(patch.values, block(top, top + patch.values.rows, step));
+  rows.insert(rows.end(), patch.rows.begin(), patch.rows.end());
+}
+
+template <Scalar T>
+Growth GatheredSlab<T>::finish(Index step) {
+  if (const auto arrived = arrived_.extract(step)) {
+    const Positions& rows = arrived.mapped();
+    const View<T> columns = block(slab_.band.first, slab_.band.end, step);
+    require(std::ssize(rows) == columns.rows, "every row is in a patch");
+    std::vector<T> unsorted(columns.rows);
+    for (Index j = 0; j < columns.cols; ++j) {
+      std::copy_n(columns.column(j), columns.rows, unsorted.begin());
+      for (Index i = 0; i < columns.rows; ++i) columns(rows[i] - slab_.band.first, j) = unsorted[i];
     }
   }
-}
-
-std::vector<FactorIndex::Slice> FactorIndex::whole_tiles(const Band& band) const {
-  std::vector<Slice> slices;
-  for (const auto& [id, positions] : positions_) {
-    if (id.column < band.first_step || id.column >= band.end_step) continue;
-    slices.push_back({&shard_.tiles.at(id), 0, std::ssize(positions), positions});
-  }
-  return slices;
-}
-
-std::vector<FactorIndex::Slice> FactorIndex::off_diagonal(const Band& band, Triangle triangle) const {
-  auto slices = whole_tiles(band);
-  for (Slice& slice : slices) {
-    const RowOrder& order = orders_.at(slice.tile->id.group);
-    if (triangle == Triangle::lower) slice.first = order.first_live(slice.tile->id.column + 1);
-    if (triangle == Triangle::upper) slice.end = order.first_live(band.first_step);
-    slice.positions = slice.positions.subspan(slice.first, slice.end - slice.first);
-  }
-  return slices;
-}
-
-Positions FactorIndex::rows_in(const Band& band) const {
-  Positions rows;
-  for (const auto& [group, positions] : final_positions_) {
-    const RowOrder& order = orders_.at(group);
-    rows.insert(rows.end(), positions.begin() + order.first_live(band.first_step),
-                positions.begin() + order.first_live(band.end_step));
-  }
-  return rows;
-}
-
-Positions FactorIndex::columns_in(const Band& band) const {
-  std::set<Index> blocks;
-  for (const Slice& slice : whole_tiles(band)) blocks.insert(slice.tile->id.column);
-  Positions columns;
-  for (const Index block : blocks) {
-    for (Index j = 0; j < shard_.layout.width(block); ++j)
-      columns.push_back(shard_.layout.first_col(block) + j);
-  }
-  return columns;
-}
-
-template <Scalar T>
-std::vector<Patch<T>> diagonal_patches(const FactorIndex& index, const Band& band) {
-  std::vector<Patch<T>> patches;
-  for (const auto& slice : index.whole_tiles(band)) {
-    Positions rows, places;
-    for (Index i = 0; i < slice.end; ++i) {
-      if (slice.positions[i] < band.first || slice.positions[i] >= band.end) continue;
-      rows.push_back(slice.positions[i]);
-      places.push_back(i);
-    }
-    patches.push_back(
-        {slice.tile->id.column, rows, gather_rows<T>(index.shard().matrix<T>(*slice.tile), places)});
-  }
-  return patches;
-}
-
-template <Scalar T>
-DiagonalBlock<T>::DiagonalBlock(const Layout& layout, Band band, Buffer memory)
-    : layout_(layout), band_(band), elements_(std::move(memory), band.size(), band.size()) {}
-
-template <Scalar T>
-void DiagonalBlock<T>::add(const Patch<T>& patch) {
-  const Index left = layout_.first_col(patch.column) - band_.first;
-  for (Index j = 0; j < patch.values.cols; ++j) {
-    for (Index i = 0; i < patch.values.rows; ++i)
-      elements_(patch.rows[i] - band_.first, left + j) = patch.values(i, j);
-  }
-}
-
-template <Scalar T>
-Growth DiagonalBlock<T>::factor() {
-  Growth growth;
-  for (Index step = band_.first_step; step < band_.end_step; ++step) {
-    const Index corner = layout_.first_col(step) - band_.first, width = layout_.width(step);
-    const auto& lu = pivots_.emplace_back(elements_.block(corner, corner, width, width));
-    growth.include({.max_u = lu.max_abs_u(), .zero_pivot = lu.singular()});
-  }
-  return growth;
+  const View<const T> a11 = block(layout_.first_col(step), layout_.first_col(step + 1), step);
+  const auto& lu = pivots_.try_emplace(step, a11).first->second;
+  return {.max_u = lu.max_abs_u(), .zero_pivot = lu.singular()};
 }
 
 // L has identities on its diagonal, and U has the steps' A11.
 template <Scalar T>
-void DiagonalBlock<T>::solve(Triangle triangle, Op op, View<T> b) const {
+void GatheredSlab<T>::solve(Triangle triangle, Op op, View<T> b) const {
   const bool lower = triangle == Triangle::lower, ascending = lower == (op == Op::plain);
-  const Index steps = band_.end_step - band_.first_step;
-  for (Index turn = 0; turn < steps; ++turn) {
-    const Index k = ascending ? turn : steps - 1 - turn;
-    const Index first = layout_.first_col(band_.first_step + k) - band_.first;
-    const Index end = first + layout_.width(band_.first_step + k);
-    const Index others_first = lower ? end : 0, others_end = lower ? band_.size() : first;
-    const View<T> block = elements_.col_range(first, end).row_range(others_first, others_end);
-    const View<T> own = b.row_range(first, end), others = b.row_range(others_first, others_end);
+  const Stretch& square = slab_.columns;
+  const auto part_of_b = [&](Index first, Index end) {
+    return b.row_range(first - square.first, end - square.first);
+  };
+  for (Index turn = 0; turn < square.end_step - square.first_step; ++turn) {
+    const Index step = ascending ? square.first_step + turn : square.end_step - 1 - turn;
+    const Index first = layout_.first_col(step), end = layout_.first_col(step + 1);
+    const Index others_first = lower ? end : square.first, others_end = lower ? square.end : first;
+    const View<T> a = block(others_first, others_end, step);
+    const View<T> own = part_of_b(first, end), others = part_of_b(others_first, others_end);
 
-    if (op == Op::adjoint) numeric::subtract_product<T>(own, op, block, others);
-    if (!lower) pivots_[k].solve(op, own);
-    if (op == Op::plain) numeric::subtract_product<T>(others, op, block, own);
+    if (op == Op::adjoint) subtract_narrow_product<T>(own, op, a, others);
+    if (!lower) pivots_.at(step).solve(op, own);
+    if (op == Op::plain) subtract_narrow_product<T>(others, op, a, own);
   }
+}
+
+template <Scalar T>
+Matrix<T> GatheredSlab<T>::partial_sums(const Stretch& rows, Op op, View<const T> x) const {
+  const View<T> a = elements_.row_range(rows.first - slab_.band.first, rows.end - slab_.band.first);
+  const auto sums = Matrix<T>::zeros(op == Op::plain ? a.rows : a.cols, x.cols);
+  subtract_narrow_product<T>(sums, op, a, x);
+  return sums;
 }
 
 template <Scalar T>
@@ -153,42 +94,51 @@ Sweep<T>::Sweep(const FactorIndex& index, Triangle triangle, Op op, Index rhs_co
     : index_(index),
       triangle_(triangle),
       op_(op),
-      sums_(Matrix<T>::zeros(index.shard().layout.n(), rhs_count)),
-      unknowns_(Matrix<T>::zeros(sums_.rows, rhs_count)) {}
+      by_row_(Matrix<T>::zeros(index.shard().layout.n(), rhs_count)),
+      by_column_(Matrix<T>::zeros(by_row_.rows, rhs_count)) {}
 
 template <Scalar T>
-Matrix<T> Sweep<T>::partial_sums(const Band& band, const Positions& positions) {
-  const Shard& shard = index_.shard();
-  for (const auto& slice : index_.off_diagonal(band, triangle_)) {
-    if (plain()) break;
-    const Index column = slice.tile->id.column;
-    numeric::subtract_product<T>(
-        sums_.row_range(shard.layout.first_col(column), shard.layout.first_col(column + 1)), op_,
-        shard.matrix<T>(*slice.tile).row_range(slice.first, slice.end),
-        gather_rows<T>(unknowns_, slice.positions));
-  }
-  return gather_rows<T>(sums_, positions);
+Positions Sweep<T>::gives(const Slab& slab) const {
+  return plain() ? index_.rows_in(slab.columns) : index_.columns_in(slab.columns);
 }
 
 template <Scalar T>
-void Sweep<T>::learn(const Band& band, const Positions& positions, View<const T> unknowns) {
-  add_to_rows<T>(unknowns_, positions, unknowns);
+Positions Sweep<T>::needs(const Slab& slab) const {
+  return plain() ? index_.columns_in(slab.columns) : index_.rows_in(slab.columns);
+}
+
+template <Scalar T>
+View<T> Sweep<T>::of_columns(const Tile& tile) const {
+  const Layout& layout = index_.shard().layout;
+  return by_column_.row_range(layout.first_col(tile.id.column), layout.first_col(tile.id.column + 1));
+}
+
+template <Scalar T>
+Matrix<T> Sweep<T>::partial_sums(const Slab& slab) {
+  if (plain()) return gather_rows<T>(by_row_, gives(slab));
+  for (const auto& [tile, first, end, positions] : index_.off_diagonal(slab, triangle_)) {
+    subtract_narrow_product<T>(of_columns(*tile), op_, index_.shard().matrix<T>(*tile).row_range(first, end),
+                               gather_rows<T>(by_row_, positions));
+  }
+  return gather_rows<T>(by_column_, gives(slab));
+}
+
+template <Scalar T>
+void Sweep<T>::learn(const Slab& slab, View<const T> needed) {
+  add_to_rows<T>(plain() ? by_column_ : by_row_, needs(slab), needed);
   if (!plain()) return;
-  const Shard& shard = index_.shard();
-  for (const auto& slice : index_.off_diagonal(band, triangle_)) {
-    const Index column = slice.tile->id.column;
-    const auto product = Matrix<T>::zeros(slice.end - slice.first, sums_.cols);
-    numeric::subtract_product<T>(
-        product, op_, shard.matrix<T>(*slice.tile).row_range(slice.first, slice.end),
-        unknowns_.row_range(shard.layout.first_col(column), shard.layout.first_col(column + 1)));
-    add_to_rows<T>(sums_, slice.positions, product);
+  for (const auto& [tile, first, end, positions] : index_.off_diagonal(slab, triangle_)) {
+    const auto product = Matrix<T>::zeros(end - first, by_row_.cols);
+    subtract_narrow_product<T>(product, op_, index_.shard().matrix<T>(*tile).row_range(first, end),
+                               of_columns(*tile));
+    add_to_rows<T>(by_row_, positions, product);
   }
 }
 
-template std::vector<Patch<float>> diagonal_patches(const FactorIndex&, const Band&);
-template std::vector<Patch<double>> diagonal_patches(const FactorIndex&, const Band&);
-template class DiagonalBlock<float>;
-template class DiagonalBlock<double>;
+template Patch<float> patch_of(const Shard&, TileId, const Stretch&);
+template Patch<double> patch_of(const Shard&, TileId, const Stretch&);
+template class GatheredSlab<float>;
+template class GatheredSlab<double>;
 template class Sweep<float>;
 template class Sweep<double>;
 

@@ -19,8 +19,6 @@ namespace {
   if (blas_thread_shutdown_ != nullptr) blas_thread_shutdown_();
 }
 
-struct KeepSubnormals {};
-
 template <Scalar T>
 constexpr bool kSinglePrecision = sizeof(std::abs(T{})) == sizeof(float);
 

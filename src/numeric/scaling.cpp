@@ -50,6 +50,19 @@ void scaled_columns(const Scaling& scaling, Index first_row, RowBlock block, std
   }
 }
 
+bool may_scale_columns_later(const Scaling& scaling) { return std::ranges::max(scaling.col_exponents) <= 64; }
+
+template <Scalar T>
+void scale_columns(const Scaling& scaling, std::span<const Index> columns, View<T> a) {
+  for (Index j = 0; j < a.cols; ++j) {
+    const T factor = power_of_two(scaling.col_exponents[columns[j]]);
+    if (factor == 1) continue;
+    for (T& entry : std::span(a.column(j), a.rows)) entry *= factor;
+  }
+}
+
+template void scale_columns(const Scaling&, std::span<const Index>, View<float>);
+template void scale_columns(const Scaling&, std::span<const Index>, View<double>);
 template void scaled_columns(const Scaling&, Index, RowBlock, std::span<const Index>, View<float>);
 template void scaled_columns(const Scaling&, Index, RowBlock, std::span<const Index>, View<double>);
 

@@ -35,7 +35,8 @@ struct Scaling {
 class Survey {
  public:
   explicit Survey(Index n);
-  void add(Index first_row, RowBlock block);
+  // Returns the rows' exponents.
+  std::vector<int> add(Index first_row, RowBlock block);
   void add(const Survey& other);
   // Needs every row to have been added.
   Scaling scaling() const;
@@ -74,5 +75,12 @@ class Survey {
 template <Scalar T>
 void scaled_columns(const Scaling& scaling, Index first_row, RowBlock block, std::span<const Index> columns,
                     View<T> out);
+
+// Whether R·A may be rounded to FP32 before C is applied. What underflows is then under 2⁻⁶² in S.
+bool may_scale_columns_later(const Scaling& scaling);
+
+// Turns those columns of R·A into S's.
+template <Scalar T>
+void scale_columns(const Scaling& scaling, std::span<const Index> columns, View<T> a);
 
 }  // namespace farsolve::numeric

@@ -20,4 +20,6 @@ class FlushSubnormals {
 #endif
 };
 
+struct KeepSubnormals {};
+
 }  // namespace farsolve::numeric

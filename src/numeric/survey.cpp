@@ -51,9 +51,14 @@ int exponent_of(Wide magnitude) { return magnitude == 0 ? 0 : std::ilogb(magnitu
 
 Survey::Survey(Index n) : n_(n), col_max_(n), col_sum_(n) {}
 
-void Survey::add(Index first_row, RowBlock block) {
+std::vector<int> Survey::add(Index first_row, RowBlock block) {
   require(block.n == n_ && first_row >= 0 && first_row + block.rows <= n_, "the rows are in the matrix");
-  for (Index i = 0; i < block.rows; ++i) add_row(first_row + i, block.row(i));
+  std::vector<int> exponents;
+  for (Index i = 0; i < block.rows; ++i) {
+    add_row(first_row + i, block.row(i));
+    exponents.push_back(rows_.back().exponent);
+  }
+  return exponents;
 }
 
 void Survey::add_row(Index index, std::span<const double> row) {

@@ -1,204 +1,307 @@
 #include "solve/band_solver.hpp"
 
 #include <map>
-#include <numeric>
-#include <set>
+
+#include "core/probe.hpp"
+#include "lu/substitution.hpp"
 
 namespace farsolve::solve {
 namespace {
 
-using lu::Band;
 using lu::Positions;
+using lu::Slab;
 using lu::Triangle;
 using numeric::Matrix;
 using numeric::Op;
 
-constexpr Index kPatchesInFlight = 8;
-
-Positions all_of(const Band& band) {
-  Positions positions(band.size());
-  std::iota(positions.begin(), positions.end(), band.first);
-  return positions;
-}
+constexpr Bytes kPatchBytesInFlight = 48 * kMiB;
+constexpr Index kLeastPatchesInFlight = 4;
+constexpr Index kMostPatchesInFlight = 256;
 
 template <class Field>
 std::span<const std::int32_t> as_span(const Field& field) {
   return {field.data(), std::size_t(field.size())};
 }
 
+// One triangle of one solve, with the slabs in the order in which it takes them.
+struct Course {
+  Course(const lu::BandPlan& plan, const wire::Substitute& request, Triangle of)
+      : solve(request), triangle(of), op(request.adjoint() ? Op::adjoint : Op::plain) {
+    const bool ascending = (triangle == Triangle::lower) == (op == Op::plain);
+    const Index count = std::ssize(plan.slabs);
+    for (Index turn = 0; turn < count; ++turn) {
+      const Index slab = ascending ? turn : count - 1 - turn;
+      if (bands.empty() || plan.slabs[bands.back()[0]].band != plan.slabs[slab].band) bands.emplace_back();
+      bands.back().push_back(slab);
+    }
+  }
+
+  struct Place {
+    bool in_first_band;
+    std::span<const Index> earlier, later;  // slabs of the same band
+  };
+  Place place_of(Index slab) const {
+    auto band = bands.begin();
+    while (std::ranges::count(*band, slab) == 0) ++band;
+    const auto at = std::ranges::find(*band, slab);
+    return {band == bands.begin(), {band->begin(), at}, {at + 1, band->end()}};
+  }
+
+  const wire::Substitute& solve;
+  Triangle triangle;
+  Op op;
+  std::vector<std::vector<Index>> bands;
+};
+
 template <class T>
 class BandSolverOf final : public BandSolver {
  public:
-  BandSolverOf(Peers& peers, const Factors& factors, const wire::Prepare& plan)
-      : peers_(peers),
-        shard_(factors.shard),
+  BandSolverOf(const Services& services, Peers& peers, Factors& factors, const wire::Prepare& plan)
+      : services_(services),
+        peers_(peers),
+        factors_(factors),
+        layout_(factors.shard.layout),
         epoch_(plan.epoch()),
-        plan_(shard_.layout, {plan.holders().data(), std::size_t(plan.holders_size())},
-              plan.attempt().precision()) {}
+        placement_(decode_placement(plan)),
+        plan_(layout_, placement_, sizeof(T)) {
+    std::erase_if(factors.slabs,
+                  [this](const auto& kept) { return std::ranges::count(plan_.slabs, kept.first) == 0; });
+  }
 
-  lu::Growth gather() override {
+  lu::Growth gather(Index number) override {
+    const Slab& slab = plan_.slabs.at(number);
+    const bool kept = factors_.slabs.contains(slab);
+    const Buffer memory = kept ? factors_.slabs.at(slab)
+                               : allocate_slab(factors_, slab.elements() * Bytes(sizeof(T)), services_);
+    lu::GatheredSlab<T> gathered(layout_, slab, memory);
     lu::Growth growth;
-    for (Index band = 0; band < std::ssize(plan_.bands); ++band) {
-      if (plan_.owner(band) == peers_.self()) growth.include(gather(band));
+    if (kept) {
+      probe("solve.reused_slab");
+      for (Index step = slab.columns.first_step; step < slab.columns.end_step; ++step)
+        offload(Lane::compute, [&] { growth.include(gathered.finish(step)); });
+    } else {
+      growth = fetch_patches(number, gathered);
     }
+    factors_.slabs[slab] = memory;
+    slabs_.emplace(number, std::move(gathered));
+    gathered_.notify();
     return growth;
   }
 
-  With<wire::Patches> patches(Index band) override {
-    const lu::FactorIndex& rows = index();
-    With<wire::Patches> reply;
+  bool has_patch(const wire::GetPatch& request) const override {
+    const lu::Tile& tile = factors_.shard.tiles.at(layout_.tile(request.tile()));
+    return tile.finished() && !tile.busy &&
+           factors_.shard.log.steps() >= plan_.slabs.at(request.slab()).band.end_step;
+  }
+
+  With<wire::Patch> patch(const wire::GetPatch& request) override {
+    // The engine may extend the shard's log while the thread reads it.
+    const lu::TileId id = layout_.tile(request.tile());
+    lu::Shard copy(layout_);
+    copy.log = factors_.shard.log;
+    copy.tiles[id] = factors_.shard.tiles.at(id);
+    With<wire::Patch> reply;
     offload(Lane::compute, [&] {
-      std::vector<Buffer> values;
-      for (const auto& patch : lu::diagonal_patches<T>(rows, plan_.bands.at(band))) {
-        auto& described = *reply.message.add_patches();
-        described.set_column(patch.column);
-        assign(described.mutable_rows(), patch.rows);
-        values.push_back(patch.values.buffer());
-      }
-      reply.payload = concatenate(values);
+      const auto patch = lu::patch_of<T>(copy, id, plan_.slabs.at(request.slab()).band);
+      assign(reply.message.mutable_rows(), patch.rows);
+      reply.payload = patch.values.buffer();
     });
     return reply;
   }
 
-  // op(L·U)⁻¹: first the triangle that is solved from the top, then the other.
-  Buffer substitute(const wire::Substitute& request, const Buffer& own_bands) override {
-    std::map<Index, Matrix<T>> vectors;
-    Bytes offset = 0;
-    for (const auto& [band, block] : blocks_) {
-      const Bytes size = plan_.bands[band].size() * request.rhs_count() * Bytes(sizeof(T));
-      vectors[band] = Matrix<T>(own_bands.slice(offset, size), plan_.bands[band].size(), request.rhs_count());
-      offset += size;
-    }
-    sweep(request, request.adjoint() ? Triangle::upper : Triangle::lower, true, vectors);
-    sweep(request, request.adjoint() ? Triangle::lower : Triangle::upper, false, vectors);
+  // op(L·U)⁻¹. The worker's tiles and each of its slabs take part by themselves, as their inputs come.
+  Buffer substitute(const wire::Substitute& request, const Buffer& own_slabs) override {
+    const Course first(plan_, request, request.adjoint() ? Triangle::upper : Triangle::lower),
+        second(plan_, request, request.adjoint() ? Triangle::lower : Triangle::upper);
+    std::vector<std::function<void()>> parts{[&] { sweep(first); }, [&] { sweep(second); }};
     std::vector<Buffer> solved;
-    for (const auto& [band, vector] : vectors) solved.push_back(vector.buffer());
+    for (Index slab = 0, offset = 0; slab < std::ssize(plan_.slabs); ++slab) {
+      if (plan_.slabs[slab].owner != peers_.self()) continue;
+      const Index rows = plan_.slabs[slab].columns.size();
+      const Matrix<T> b(own_slabs.slice(offset, rows * request.rhs_count() * Bytes(sizeof(T))), rows,
+                        request.rhs_count());
+      offset += b.buffer().size();
+      parts.push_back([&, slab, b, place = solved.size()] {
+        gathered_.wait([&] { return slabs_.contains(slab); });
+        solved[place] = host(second, slab, host(first, slab, b)).buffer();
+      });
+      solved.emplace_back();
+    }
+    for_each_index(std::ssize(parts), std::ssize(parts), [&](Index i) { parts[i](); }).value();
     return concatenate(solved);
   }
 
   Buffer contribute(const wire::Contribute& request, const Buffer& partial_sums) override {
-    const Band& band = plan_.bands.at(request.band());
-    const Index count = request.solve().rhs_count();
-    const std::tuple key(request.solve().solve(), request.lower(), request.band());
-    if (!meetings_.contains(key))
-      (meetings_[key] = std::make_shared<Meeting>())->sums = Matrix<T>::zeros(band.size(), count);
-    const auto meeting = meetings_[key];
-
-    lu::add_to_rows<T>(meeting->sums, as_span(request.gives()),
-                       Matrix<T>(partial_sums, request.gives_size(), count), band.first);
-    if (++meeting->arrived == std::ssize(plan_.workers)) {
-      meetings_.erase(key);
-      offload(Lane::compute, [&] {
-        blocks_.at(request.band())
-            .solve(request.lower() ? Triangle::lower : Triangle::upper, op_of(request.solve()),
-                   meeting->sums);
-      });
-      meeting->solved = true;
-      meeting->signal.notify();
+    const Course course(plan_, request.solve(), request.lower() ? Triangle::lower : Triangle::upper);
+    const auto meeting = attend(course, request.slab());
+    const Index origin = plan_.slabs[request.slab()].columns.first;
+    if (request.awaited()) {
+      lu::add_to_rows<T>(meeting->sums, as_span(request.gives()),
+                         Matrix<T>(partial_sums, request.gives_size(), meeting->sums.cols), origin);
+      if (--meeting->awaited == 0) meeting->changed.notify();
     }
-    meeting->signal.wait([&] { return meeting->solved; });
-    return lu::gather_rows<T>(meeting->sums, as_span(request.needs()), band.first).buffer();
+    if (request.needs().empty()) return {};
+    meeting->changed.wait([&] { return meeting->solved; });
+    return lu::gather_rows<T>(meeting->sums, as_span(request.needs()), origin).buffer();
   }
 
  private:
-  // All workers' partial sums for one band of one sweep, which become its unknowns.
+  using Gift = lu::Patch<T>;  // of partial sums
+
+  // The partial sums for one slab in one course, which become its unknowns.
   struct Meeting {
     Matrix<T> sums;
-    Index arrived = 0;
+    Index awaited;  // contributions
+    Index absent;   // callers, awaited or not, and the owner
     bool solved = false;
-    Signal signal;
+    Signal changed;
   };
 
-  static Op op_of(const wire::Substitute& request) { return request.adjoint() ? Op::adjoint : Op::plain; }
-
-  const lu::FactorIndex& index() {
-    const auto permit = indexing_.acquire();
-    if (!index_) offload(Lane::compute, [this] { index_.emplace(shard_); });
-    return *index_;
-  }
-
-  lu::Growth gather(Index band) {
-    const Index size = plan_.bands[band].size();
-    auto& block = blocks_
-                      .try_emplace(band, shard_.layout, plan_.bands[band],
-                                   Buffer::allocate(size * size * Bytes(sizeof(T))))
-                      .first->second;
-    wire::GetPatches request;
-    request.set_epoch(epoch_);
-    request.set_band(band);
-    const Index workers = std::ssize(plan_.workers);
-    for_each_index(workers, kPatchesInFlight, [&](Index i) {
-      const auto reply =
-          peers_.call<wire::Patches>(plan_.workers[(i + peers_.self()) % workers], request).value();
-      offload(Lane::compute, [&] {
-        Bytes offset = 0;
-        for (const auto& patch : reply.message.patches()) {
-          const Index width = shard_.layout.width(patch.column());
-          const Bytes bytes = patch.rows_size() * width * Bytes(sizeof(T));
-          block.add({patch.column(),
-                     {patch.rows().begin(), patch.rows().end()},
-                     Matrix<T>(reply.payload.slice(offset, bytes), patch.rows_size(), width)});
-          offset += bytes;
-        }
+  lu::Growth fetch_patches(Index number, lu::GatheredSlab<T>& gathered) {
+    const Slab& slab = plan_.slabs[number];
+    const Index groups = layout_.groups(), steps = slab.columns.end_step - slab.columns.first_step;
+    const Index patch_bytes = ceil_div(slab.elements() * Bytes(sizeof(T)), steps * groups);
+    const Index width =
+        std::clamp(kPatchBytesInFlight / patch_bytes, kLeastPatchesInFlight, kMostPatchesInFlight);
+    std::map<Index, Index> arrived;
+    Semaphore one_at_a_time(1);
+    lu::Growth growth;
+    for_each_index(steps * groups, width, [&](Index i) {
+      const Index step = slab.columns.first_step + i / groups;
+      wire::GetPatch request;
+      request.set_epoch(epoch_);
+      request.set_slab(number);
+      request.set_tile(layout_.number({i % groups, step}));
+      const auto reply = peers_.call<wire::Patch>(placement_.holders[request.tile()], request).value();
+      const auto& rows = reply.message.rows();
+      const auto permit = one_at_a_time.acquire();
+      offload(Lane::compute, [&, last = ++arrived[step] == groups] {
+        gathered.add(step, {{rows.begin(), rows.end()}, {reply.payload, rows.size(), layout_.width(step)}});
+        if (last) growth.include(gathered.finish(step));
       });
     }).value();
-    lu::Growth growth;
-    offload(Lane::compute, [&] { growth = block.factor(); });
     return growth;
   }
 
-  // A band's owner also adds the right-hand side, and keeps all the unknowns as the next one.
-  void sweep(const wire::Substitute& solve, Triangle triangle, bool ascending,
-             std::map<Index, Matrix<T>>& vectors) {
-    lu::Sweep<T> sweep(index(), triangle, op_of(solve), solve.rhs_count());
-    wire::Contribute request;
-    *request.mutable_solve() = solve;
-    request.set_lower(triangle == Triangle::lower);
-    const Index bands = std::ssize(plan_.bands);
-    for (Index turn = 0; turn < bands; ++turn) {
-      const Index number = ascending ? turn : bands - 1 - turn;
-      const Band& band = plan_.bands[number];
-      const bool own = vectors.contains(number);
-      const Positions gives = own ? all_of(band) : sweep.gives(band), needs = own ? gives : sweep.needs(band);
-      Matrix<T> sums;
-      offload(Lane::compute, [&] {
-        sums = sweep.partial_sums(band, gives);
-        if (own) lu::add_to_rows<T>(sums, gives, vectors.at(number), band.first);
-      });
+  const lu::FactorIndex& index() {
+    const auto permit = indexing_.acquire();
+    if (!index_) offload(Lane::compute, [this] { index_.emplace(factors_.shard); });
+    return *index_;
+  }
 
-      request.set_band(number);
-      assign(request.mutable_gives(), gives);
-      assign(request.mutable_needs(), needs);
-      const Buffer reply =
-          peers_.call<wire::Done>(plan_.owner(number), request, sums.buffer()).value().payload;
-      const Matrix<T> unknowns(reply, std::ssize(needs), solve.rhs_count());
-      if (own) vectors[number] = unknowns;
-      if (turn + 1 < bands) offload(Lane::compute, [&] { sweep.learn(band, needs, unknowns); });
+  // The first band has no earlier unknowns to wait for, and the last one's are of no use to any tile.
+  void sweep(const Course& course) {
+    const lu::FactorIndex& tiles = index();
+    std::optional<lu::Sweep<T>> sweep;
+    offload(Lane::compute,
+            [&] { sweep.emplace(tiles, course.triangle, course.op, course.solve.rhs_count()); });
+    Semaphore one_at_a_time(1);
+    for (const std::vector<Index>& band : course.bands) {
+      const bool first = &band == &course.bands.front(), last = &band == &course.bands.back();
+      std::vector<std::optional<Gift>> gifts(band.size());
+      offload(Lane::compute, [&] {
+        for (Index i = 0; !first && i < std::ssize(band); ++i)
+          gifts[i] = {sweep->gives(plan_.slabs[band[i]]), sweep->partial_sums(plan_.slabs[band[i]])};
+      });
+      for_each_index(std::ssize(band), std::ssize(band), [&](Index i) {
+        const Slab& slab = plan_.slabs[band[i]];
+        const Matrix<T> unknowns = visit(course, band[i], gifts[i], last ? Positions() : sweep->needs(slab));
+        if (unknowns.rows == 0) return;
+        const auto permit = one_at_a_time.acquire();
+        offload(Lane::compute, [&] { sweep->learn(slab, unknowns); });
+      }).value();
     }
   }
 
+  // Returns the slab's unknowns. A slab is columns, so it adds to the later slabs' equations, and its adjoint
+  // needs the earlier slabs' unknowns.
+  Matrix<T> host(const Course& course, Index slab, const Matrix<T>& b) {
+    const lu::GatheredSlab<T>& gathered = slabs_.at(slab);
+    const Course::Place place = course.place_of(slab);
+    const auto meeting = attend(course, slab);
+    const Positions own = lu::positions_in(plan_.slabs[slab].columns);
+    const auto add = [&](const Matrix<T>& sums) { lu::add_to_rows<T>(meeting->sums, own, sums, own[0]); };
+    const auto product = [&](Index other, const Matrix<T>& x) {
+      Matrix<T> sums;
+      offload(Lane::compute, [&] { sums = gathered.partial_sums(plan_.slabs[other].columns, course.op, x); });
+      return sums;
+    };
+    const auto with_each = [&](std::span<const Index> others, const auto& body) {
+      for_each_index(std::ssize(others), std::ssize(others), [&](Index i) {
+        body(others[i], lu::positions_in(plan_.slabs[others[i]].columns));
+      }).value();
+    };
+
+    add(b);
+    if (course.op == Op::adjoint) {
+      with_each(place.earlier, [&](Index other, const Positions& all) {
+        add(product(other, visit(course, other, std::nullopt, all)));
+      });
+    }
+    meeting->changed.wait([&] { return meeting->awaited == 0; });
+    offload(Lane::compute, [&] { gathered.solve(course.triangle, course.op, meeting->sums); });
+    meeting->solved = true;
+    meeting->changed.notify();
+    if (course.op == Op::plain) {
+      with_each(place.later, [&](Index other, const Positions& all) {
+        visit(course, other, Gift{all, product(other, meeting->sums)}, {});
+      });
+    }
+    return meeting->sums;
+  }
+
+  // At the slab's owner.
+  std::shared_ptr<Meeting> attend(const Course& course, Index slab) {
+    const std::tuple key(course.solve.solve(), course.triangle, slab);
+    auto& entry = meetings_[key];
+    if (!entry) {
+      const Course::Place place = course.place_of(slab);
+      const bool plain = course.op == Op::plain;
+      const Index workers = std::ssize(plan_.workers),
+                  neighbours = std::ssize(plain ? place.earlier : place.later);
+      entry = std::make_shared<Meeting>();
+      entry->sums = Matrix<T>::zeros(plan_.slabs[slab].columns.size(), course.solve.rhs_count());
+      entry->awaited = (place.in_first_band ? 0 : workers) + (plain ? neighbours : 0);
+      entry->absent = workers + neighbours + 1;
+    }
+    const auto meeting = entry;
+    if (--meeting->absent == 0) meetings_.erase(key);
+    return meeting;
+  }
+
+  Matrix<T> visit(const Course& course, Index slab, const std::optional<Gift>& gift, const Positions& needs) {
+    wire::Contribute request;
+    *request.mutable_solve() = course.solve;
+    request.set_lower(course.triangle == Triangle::lower);
+    request.set_slab(slab);
+    request.set_awaited(gift.has_value());
+    if (gift) assign(request.mutable_gives(), gift->rows);
+    assign(request.mutable_needs(), needs);
+    const Buffer sums = gift ? gift->values.buffer() : Buffer();
+    const Buffer unknowns = peers_.call<wire::Done>(plan_.slabs[slab].owner, request, sums).value().payload;
+    return {unknowns, std::ssize(needs), course.solve.rhs_count()};
+  }
+
+  const Services& services_;
   Peers& peers_;
-  const lu::Shard& shard_;
+  Factors& factors_;
+  const lu::Layout& layout_;
   const Epoch epoch_;
-  const BandPlan plan_;
+  const lu::Placement placement_;
+  const lu::BandPlan plan_;
   Semaphore indexing_{1};
   std::optional<lu::FactorIndex> index_;
-  std::map<Index, lu::DiagonalBlock<T>> blocks_;
-  std::map<std::tuple<Index, bool, Index>, std::shared_ptr<Meeting>> meetings_;
+  std::map<Index, lu::GatheredSlab<T>> slabs_;
+  Signal gathered_;
+  std::map<std::tuple<Index, Triangle, Index>, std::shared_ptr<Meeting>> meetings_;
 };
 
 }  // namespace
 
-BandPlan::BandPlan(const lu::Layout& layout, std::span<const WorkerId> holders, pb::Precision precision) {
-  const std::set<WorkerId> distinct(holders.begin(), holders.end());
-  workers.assign(distinct.begin(), distinct.end());
-  bands = lu::cut_into_bands(layout, std::ssize(workers), scalar_bytes(precision));
-}
-
-std::unique_ptr<BandSolver> BandSolver::create(Peers& peers, const Factors& factors,
+std::unique_ptr<BandSolver> BandSolver::create(const Services& services, Peers& peers, Factors& factors,
                                                const wire::Prepare& plan) {
   return with_scalar(factors.attempt.precision(), [&]<class T>(T) -> std::unique_ptr<BandSolver> {
-    return std::make_unique<BandSolverOf<T>>(peers, factors, plan);
+    return std::make_unique<BandSolverOf<T>>(services, peers, factors, plan);
   });
 }
 

@@ -1,34 +1,26 @@
 #pragma once
 
 #include <memory>
-#include <span>
-#include <vector>
 
-#include "lu/substitution.hpp"
 #include "solve/factors.hpp"
 #include "solve/peers.hpp"
 
 namespace farsolve::solve {
 
-// Who takes part in the triangular solves, and who holds each band's diagonal block.
-struct BandPlan {
-  BandPlan(const lu::Layout& layout, std::span<const WorkerId> holders, pb::Precision precision);
-
-  WorkerId owner(Index band) const { return workers[band * std::ssize(workers) / std::ssize(bands)]; }
-
-  std::vector<WorkerId> workers;
-  std::vector<lu::Band> bands;
-};
-
-// One worker's part in the solves with finished factors. See lu/substitution.hpp.
+// One worker's part in the solves with the factors. See lu/bands.hpp and lu/substitution.hpp.
 class BandSolver {
  public:
-  static std::unique_ptr<BandSolver> create(Peers& peers, const Factors& factors, const wire::Prepare& plan);
+  static std::unique_ptr<BandSolver> create(const Services& services, Peers& peers, Factors& factors,
+                                            const wire::Prepare& plan);
   virtual ~BandSolver() = default;
 
-  virtual lu::Growth gather() = 0;
-  virtual With<wire::Patches> patches(Index band) = 0;
-  virtual Buffer substitute(const wire::Substitute& request, const Buffer& own_bands) = 0;
+  // These work while later steps are still being factored.
+  virtual lu::Growth gather(Index slab) = 0;
+  virtual bool has_patch(const wire::GetPatch& request) const = 0;
+  virtual With<wire::Patch> patch(const wire::GetPatch& request) = 0;
+
+  // All tiles must be finished. It waits for slabs that are still being gathered.
+  virtual Buffer substitute(const wire::Substitute& request, const Buffer& own_slabs) = 0;
   virtual Buffer contribute(const wire::Contribute& request, const Buffer& partial_sums) = 0;
 };
 

@@ -126,9 +126,44 @@ EpochRun::Ending EpochRun::work() {
   ledger_.job().clear_reason();
 
   enter_phase("factoring");
+  std::optional<Ending> ending;
+  race({[&] { ending = factor_and_refine(restarted); }, [&] { ending = get_ready_to_refine(); }}).value();
+  return std::move(*ending);
+}
+
+EpochRun::Ending EpochRun::factor_and_refine(const std::vector<wire::TileState>& restarted) {
   if (auto ending = factor(restarted)) return *ending;
   enter_phase("refining");
   return refine();
+}
+
+// Runs beside the factorisation and the first solves. Returns only if the diagonal blocks doom the attempt.
+Setback EpochRun::get_ready_to_refine() {
+  const pb::Job& job = ledger_.job();
+  const auto wait_for_steps = [this](Index steps) {
+    tracker_.wait([&] { return tracker_.log().steps() >= steps; });
+  };
+  const auto fetch_loads = [&] {
+    if (ledger_.attempt().reused_factors()) certificate_ = certificate_from(services_, job);
+    const Buffer rows = services_.store.get_blob(job.rhs()).value();
+    Matrix<double> b;
+    offload(Lane::io,
+            [&] { b = numeric::transposed<double>(Matrix<double>(rows, job.rhs_count(), job.n())); });
+    b_ = b;
+    got_ready_.notify();
+  };
+  const auto gather = [&] {
+    const lu::Growth growth = system_.gather_slabs(wait_for_steps);
+    // A zero pivot is final unless elements grew, so all of the tiles' growth comes first.
+    tracker_.wait([this] { return tracker_.finished(); });
+    tracker_.include(growth);
+    gathered_ = true;
+    got_ready_.notify();
+  };
+  wait_for_steps(ledger_.layout().steps() / 2);
+  side_by_side(fetch_loads, gather);
+  got_ready_.wait([this] { return doomed(ledger_.attempt(), tracker_.growth()).has_value(); });
+  return *doomed(ledger_.attempt(), tracker_.growth());
 }
 
 // Returns the tiles that no worker had, with the steps that they start from.
@@ -152,6 +187,7 @@ std::vector<wire::TileState> EpochRun::prepare() {
   for_each_index(crew_.size(), kPlansInFlight, [&](WorkerId worker) {
     wire::Prepare request = common;
     request.set_self(worker);
+    request.set_wants_scaling(!carried_.scaling && worker == crew_.peers().self());
     assign(request.mutable_parts(), parts[worker]);
     if (!plan_.snapshots.empty()) assign(request.mutable_snapshots(), plan_.snapshots[worker]);
     if (!plan_.handovers.empty()) assign(request.mutable_handovers(), plan_.handovers[worker]);
@@ -159,6 +195,7 @@ std::vector<wire::TileState> EpochRun::prepare() {
     if (!reply && reply.error().code == Code::no_space) crew_.relieve(worker);
     const wire::Prepared& prepared = reply->message;
     crew_.set_prepared(worker);
+    if (!prepared.scaling().empty()) carried_.scaling = decode_scaling(prepared.scaling());
     pb::Progress& progress = *ledger_.job().mutable_progress();
     progress.set_moved_tiles(progress.moved_tiles() + request.handovers_size());
     restarted.insert(restarted.end(), prepared.restored().begin(), prepared.restored().end());
@@ -169,12 +206,12 @@ std::vector<wire::TileState> EpochRun::prepare() {
 }
 
 std::optional<Setback> EpochRun::load(const std::vector<wire::TileState>& restarted) {
-  if (!carried_.scaling) carried_.scaling = system_.survey();
-  if (auto setback = flaw_in(*carried_.scaling)) return setback;
   std::vector<Index> empty;
   for (const wire::TileState& tile : restarted) {
     if (history_of(tile) == 0) empty.push_back(tile.number());
   }
+  if (!carried_.scaling) carried_.scaling = system_.survey(empty);
+  if (auto setback = flaw_in(*carried_.scaling)) return setback;
   system_.load(*carried_.scaling, empty);
   return std::nullopt;
 }
@@ -203,22 +240,13 @@ std::optional<EpochRun::Ending> EpochRun::factor(const std::vector<wire::TileSta
 }
 
 EpochRun::Ending EpochRun::refine() {
-  const pb::Job& job = ledger_.job();
-  Matrix<double> b;
-  std::optional<numeric::Certificate> certificate;
-  side_by_side([&] { tracker_.include(system_.gather_bands()); },
-               [&] {
-                 if (ledger_.attempt().reused_factors()) certificate = certificate_from(services_, job);
-                 const Buffer rows = services_.store.get_blob(job.rhs()).value();
-                 offload(Lane::io, [&] {
-                   b = numeric::transposed<double>(Matrix<double>(rows, job.rhs_count(), job.n()));
-                 });
-               });
+  got_ready_.wait([this] { return b_.has_value(); });
+  numeric::RemoteSystem remote = system_.as_remote(*carried_.scaling, tracker_.log());
+  remote.certificate = certificate_;
+  numeric::Answer answer = numeric::find_answer(remote, *b_);
+  got_ready_.wait([this] { return gathered_; });
   if (auto setback = doomed(ledger_.attempt(), tracker_.growth())) return *setback;
 
-  numeric::RemoteSystem remote = system_.as_remote(*carried_.scaling, tracker_.log());
-  remote.certificate = certificate;
-  numeric::Answer answer = numeric::find_answer(remote, b);
   pb::Accuracy& accuracy = *ledger_.job().mutable_accuracy();
   accuracy.set_backward_error(answer.backward_error);
   accuracy.set_componentwise_error(answer.componentwise_error);

@@ -40,6 +40,8 @@ class EpochRun {
   std::vector<wire::TileState> prepare();
   std::optional<Setback> load(const std::vector<wire::TileState>& restarted);
   std::optional<Ending> factor(const std::vector<wire::TileState>& restarted);
+  Ending factor_and_refine(const std::vector<wire::TileState>& restarted);
+  Setback get_ready_to_refine();
   Ending refine();
   void enter_phase(const char* phase);
 
@@ -52,7 +54,11 @@ class EpochRun {
   Tracker tracker_;
   Pacer pacer_;
   SpreadSystem system_;
-  Instant clock_;  // up to when the phases' times are counted
+  std::optional<numeric::Matrix<double>> b_;
+  std::optional<numeric::Certificate> certificate_;
+  bool gathered_ = false;
+  Signal got_ready_;  // for each of those three
+  Instant clock_;     // up to when the phases' times are counted
   bool keep_tiles_ = true;
 };
 

@@ -20,6 +20,12 @@ void lay_out(Factors& factors, std::span<const lu::TileId> tiles, const Buffer& 
   }
 }
 
+Buffer spill(Bytes size, const Services& services) {
+  const auto area = services.disk.spill_area(size);
+  if (!area) services.store.make_room(size);
+  return area.value();
+}
+
 // The tiles of the first columns spill if any must: they finish soonest, and then are seldom read.
 void allocate(Factors& factors, std::vector<lu::TileId> tiles, const Services& services) {
   const auto size_of = [&](lu::TileId id) {
@@ -41,9 +47,7 @@ void allocate(Factors& factors, std::vector<lu::TileId> tiles, const Services& s
 
   if (spilled > 0) {
     probe("solve.spilled_tiles");
-    const auto area = services.disk.spill_area(spilled);
-    if (!area) services.store.make_room(spilled);
-    lay_out(factors, {tiles.begin(), first_resident}, area.value());
+    lay_out(factors, {tiles.begin(), first_resident}, spill(spilled, services));
   }
   lay_out(factors, {first_resident, tiles.end()}, Buffer::allocate(resident));
   factors.resident_bytes += resident;
@@ -55,6 +59,21 @@ Bytes Factors::bytes() const {
   Bytes total = 0;
   for (const auto& [id, tile] : shard.tiles) total += tile.elements.size();
   return total;
+}
+
+Bytes Factors::slab_bytes() const {
+  Bytes total = 0;
+  for (const auto& [slab, elements] : slabs) total += elements.size();
+  return total;
+}
+
+// By now the engine needs little of the working memory.
+Buffer allocate_slab(const Factors& factors, Bytes size, const Services& services) {
+  const Bytes in_use = factors.resident_bytes + factors.slab_bytes() + factors.others_bytes;
+  if (in_use + size + kFixedWorkingMemory / 2 <= services.directory.self().memory)
+    return Buffer::allocate(size);
+  probe("solve.spilled_slab");
+  return spill(size, services);
 }
 
 std::vector<lu::TileId> adopt_plan(Factors& factors, const wire::Prepare& plan, const Services& services) {
@@ -74,6 +93,10 @@ std::vector<lu::TileId> adopt_plan(Factors& factors, const wire::Prepare& plan, 
     if (plan.holders(shard.layout.number(tile->first)) != plan.self())
       factors.given_away.insert(shard.tiles.extract(tile));
   }
+  std::erase_if(factors.slabs, [&](const auto& entry) {
+    const Index history = entry.first.band.end_step;
+    return history > shard.log.steps() || !log.starts_with(history, shard.log.fingerprint(history));
+  });
   shard.log = std::move(log);
   if (shard.tiles.empty() && factors.given_away.empty()) factors.resident_bytes = 0;
 
@@ -86,7 +109,7 @@ std::vector<lu::TileId> adopt_plan(Factors& factors, const wire::Prepare& plan, 
   return missing;
 }
 
-// A band's diagonal block takes up to a quarter of a healthy share.
+// The slabs take about a quarter of a healthy share.
 Bytes working_memory(Bytes tile_bytes) { return kFixedWorkingMemory + tile_bytes / 4; }
 
 Bytes memory_needed(Index n, Index rhs_count, Index workers) {

@@ -1,8 +1,10 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <vector>
 
+#include "lu/bands.hpp"
 #include "lu/tile.hpp"
 #include "solve/solver.hpp"
 #include "solve/wire.hpp"
@@ -15,11 +17,14 @@ struct Factors {
       : attempt(std::move(of)), matrix(std::move(matrix_key)), shard(std::move(layout)) {}
 
   bool complete() const { return shard.log.steps() == shard.layout.steps(); }
-  Bytes bytes() const;
+  Bytes bytes() const;  // of the tiles
+  Bytes slab_bytes() const;
 
   pb::Attempt attempt;
   std::string matrix;
   lu::Shard shard;
+  std::optional<numeric::Scaling> scaling;
+  std::map<lu::Slab, Buffer> slabs;           // that are gathered whole
   std::map<lu::TileId, lu::Tile> given_away;  // until the epoch starts, for their new holders to fetch
   Bytes resident_bytes = 0;                   // the rest may be paged out to disk
   Bytes others_bytes = 0;                     // of the worker's memory, in use by other running jobs
@@ -30,6 +35,9 @@ struct Factors {
 // Takes on the epoch's log and the worker's tiles in it. Tiles that are no longer its own, or belong
 // to another history, go. Returns the tiles that it lacked; they are at step 0 and hold nothing yet.
 std::vector<lu::TileId> adopt_plan(Factors& factors, const wire::Prepare& plan, const Services& services);
+
+// In memory if there is room, and otherwise paged to disk.
+Buffer allocate_slab(const Factors& factors, Bytes size, const Services& services);
 
 // What a worker leaves free for messages, the store and its own code.
 Bytes working_memory(Bytes tile_bytes);

@@ -53,7 +53,9 @@ void FactorsShelf::make_room(Factors& current, Bytes needed, const std::set<Fact
     if (factors.get() == &current) continue;
     if (running.contains(id) || in_use(id)) {
       probe("solve.jobs_shared_a_worker");
-      current.others_bytes += factors->resident_bytes + working_memory(factors->bytes()) - working_memory(0);
+      current.others_bytes +=
+          factors->resident_bytes +
+          std::max(factors->slab_bytes(), working_memory(factors->bytes()) - working_memory(0));
     } else {
       idle.push_back(factors.get());
     }
@@ -61,7 +63,8 @@ void FactorsShelf::make_room(Factors& current, Bytes needed, const std::set<Fact
   std::ranges::stable_sort(idle, std::greater{}, &Factors::last_used);
   Bytes total = needed + current.others_bytes, largest = total;
   for (const Factors* other : idle) {
-    const Bytes with_it = total + other->bytes(), larger = std::max(largest, other->bytes());
+    const Bytes size = other->bytes() + other->slab_bytes();
+    const Bytes with_it = total + size, larger = std::max(largest, size);
     const bool fits = with_it <= larger + kCacheAllowance && with_it + working_memory(needed) <= memory;
     if (fits && other->complete() && other->matrix != current.matrix) {
       total = with_it, largest = larger;

@@ -1,5 +1,6 @@
 #include "solve/input_reader.hpp"
 
+#include <cmath>
 #include <map>
 
 #include "numeric/answer.hpp"
@@ -12,20 +13,26 @@ using numeric::Matrix;
 using numeric::RowBlock;
 using numeric::Survey;
 
-constexpr Index kFanOut = 4;
+// A worker goes on reading while this much waits for holders that are slow or paused.
+constexpr Bytes kRowBytesInFlight = 48 * kMiB;
+constexpr Index kLongestDirectList = 8;
 
-// One branch for each other site, and a few for this one.
+// Any worker on the way may be paused, so the tree has only two levels: √W branches, each within a site.
 std::vector<std::vector<WorkerId>> branches_of(const wire::InputPass& request, const Peers& peers) {
-  std::map<std::pair<Index, Index>, std::vector<WorkerId>> branches;
-  Index nearby = 0;
+  std::map<Index, std::vector<WorkerId>> sites;
   for (const WorkerId worker : request.workers()) {
-    if (worker == peers.self()) continue;
-    const Index site = peers[worker].site();
-    branches[{site, site == peers[peers.self()].site() ? nearby++ % kFanOut : 0}].push_back(worker);
+    if (worker != peers.self()) sites[peers[worker].site()].push_back(worker);
   }
-  std::vector<std::vector<WorkerId>> result;
-  for (auto& [key, workers] : branches) result.push_back(std::move(workers));
-  return result;
+  const Index longest = std::max<Index>(kLongestDirectList, std::ceil(std::sqrt(peers.size())));
+  std::vector<std::vector<WorkerId>> branches;
+  for (const auto& [site, workers] : sites) {
+    const Index size = std::ssize(workers), first = std::ssize(branches);
+    const bool direct = site == peers[peers.self()].site() && size <= longest;
+    const Index count = direct ? size : ceil_div(size, longest);
+    branches.resize(first + count);
+    for (Index i = 0; i < size; ++i) branches[first + i % count].push_back(workers[i]);
+  }
+  return branches;
 }
 
 // The column blocks of one row group that one worker is waiting for.
@@ -70,10 +77,16 @@ With<wire::InputRead> InputReader::pass(const wire::InputPass& request, const Bu
 }
 
 With<wire::InputRead> InputReader::own_pass(const wire::InputPass& request, const Buffer& payload) {
-  if (request.task() == wire::InputPass::SURVEY) return survey();
   if (request.task() == wire::InputPass::MULTIPLY) return multiply(payload);
-  scaling_ = decode_scaling(payload);
-  deal(request);
+  if (request.task() == wire::InputPass::SURVEY) {
+    Survey survey(layout_.n());
+    deal(request, &survey);
+    With<wire::InputRead> found;
+    offload(Lane::compute, [&] { found.payload = survey.encode(); });
+    return found;
+  }
+  factors_.scaling = decode_scaling(payload.view());
+  request.task() == wire::InputPass::DEAL ? deal(request, nullptr) : scale_columns(request);
   return {};
 }
 
@@ -104,54 +117,71 @@ void InputReader::for_each_part(const std::function<bool(Index part)>& needed, c
                              .get({plan_.matrix_bucket(), part.index(), part.digest()},
                                   {part.holders().begin(), part.holders().end()})
                              .value();
-    const Index first_row = part.index() * layout_.rows_per_part();
-    const RowBlock block{bytes.as<const double>().data(),
-                         std::min(layout_.rows_per_part(), layout_.n() - first_row), layout_.n()};
+    const RowBlock block{bytes.as<const double>().data(), layout_.rows_in_part(part.index()), layout_.n()};
     require(bytes.size() == block.rows * block.n * Bytes(sizeof(double)), "a stored part has whole rows");
-    visit(part.index(), first_row, block);
+    visit(part.index(), layout_.first_row(part.index()), block);
   }).value();
 }
 
-With<wire::InputRead> InputReader::survey() {
-  Survey found(layout_.n());
-  Semaphore one_at_a_time(1);
-  for_each_part([](Index) { return true; },
-                [&](Index, Index first_row, RowBlock block) {
-                  const auto permit = one_at_a_time.acquire();
-                  offload(Lane::compute, [&] { found.add(first_row, block); });
-                });
-  return {{}, found.encode()};
+void InputReader::deal(const wire::InputPass& request, Survey* survey) {
+  auto orders = orders_by_group(request, plan_, layout_);
+  const std::vector<int> zeros(layout_.n());
+  numeric::Scaling scaling = survey ? numeric::Scaling{zeros, zeros} : *factors_.scaling;
+  Semaphore surveying(1), in_flight(kRowBytesInFlight);
+  Status delivered;
+  Scope deliveries;
+  const auto needed = [&](Index part) { return survey || orders.contains(layout_.group_of_part()[part]); };
+  for_each_part(needed, [&](Index part, Index first_row, RowBlock block) {
+    if (survey) {
+      const auto permit = surveying.acquire();
+      offload(Lane::compute, [&] {
+        std::ranges::copy(survey->add(first_row, block), scaling.row_exponents.begin() + first_row);
+      });
+    }
+    for (const Order& order : orders[layout_.group_of_part()[part]]) {
+      const Index size = block.rows * std::ssize(order.columns) * scalar_bytes(plan_.attempt().precision());
+      const auto permit = in_flight.acquire(size);
+      delivered.value();
+      const Buffer slice = Buffer::allocate(size);
+      offload(Lane::compute, [&] {
+        with_scalar(plan_.attempt().precision(), [&]<class T>(T) {
+          numeric::scaled_columns<T>(scaling, first_row, block, order.columns,
+                                     Matrix<T>(slice, block.rows, std::ssize(order.columns)));
+        });
+      });
+      deliveries.spawn([&, part, slice, permit] {
+        wire::PartRows rows;
+        rows.set_epoch(plan_.epoch());
+        rows.set_part(part);
+        assign(rows.mutable_columns(), order.blocks);
+        if (const auto reply = peers_.call<wire::Done>(order.holder, rows, slice); !reply)
+          delivered = reply.error();
+      });
+    }
+  });
+  deliveries.join();
+  delivered.value();
 }
 
-void InputReader::deal(const wire::InputPass& request) {
-  const auto orders = orders_by_group(request, plan_, layout_);
-  const auto needed = [&](Index part) { return orders.contains(layout_.group_of_part()[part]); };
-  for_each_part(needed, [&](Index part, Index first_row, RowBlock block) {
-    const auto& of_group = orders.at(layout_.group_of_part()[part]);
-    std::vector<Buffer> slices;
+void InputReader::scale_columns(const wire::InputPass& request) {
+  const auto columns = column_order(plan_.attempt(), layout_.n());
+  const numeric::Scaling& scaling = *factors_.scaling;
+  for_each_index(request.empty_tiles_size(), services_.directory.self().threads, [&](Index i) {
+    if (plan_.holders(request.empty_tiles(i)) != peers_.self()) return;
+    const lu::Tile& tile = factors_.shard.tiles.at(layout_.tile(request.empty_tiles(i)));
+    require(tile.history() == 0, "only tiles at step 0 are scaled");
     offload(Lane::compute, [&] {
-      for (const Order& order : of_group) {
-        with_scalar(plan_.attempt().precision(), [&]<class T>(T) {
-          const Matrix<T> slice(block.rows, std::ssize(order.columns));
-          numeric::scaled_columns<T>(scaling_, first_row, block, order.columns, slice);
-          slices.push_back(slice.buffer());
-        });
-      }
+      with_scalar(plan_.attempt().precision(), [&]<class T>(T) {
+        numeric::scale_columns<T>(scaling, std::span(columns).subspan(layout_.first_col(tile.id.column)),
+                                  factors_.shard.matrix<T>(tile));
+      });
     });
-    for_each_index(std::ssize(of_group), std::ssize(of_group), [&](Index i) {
-      wire::PartRows rows;
-      rows.set_epoch(plan_.epoch());
-      rows.set_part(part);
-      assign(rows.mutable_columns(), of_group[i].blocks);
-      peers_.call<wire::Done>(of_group[i].holder, rows, std::move(slices[i])).value();
-    }).value();
-  });
+  }).value();
 }
 
 void InputReader::receive(const wire::PartRows& rows, const Buffer& elements) {
-  const Index first_row = rows.part() * layout_.rows_per_part();
-  const Index height = std::min(layout_.rows_per_part(), layout_.n() - first_row),
-              top = layout_.place_of(first_row);
+  const Index first_row = layout_.first_row(rows.part());
+  const Index height = layout_.rows_in_part(rows.part()), top = layout_.place_of(first_row);
   offload(Lane::compute, [&] {
     with_scalar(plan_.attempt().precision(), [&]<class T>(T) {
       const Matrix<T> slice(elements, height, elements.size() / (height * Bytes(sizeof(T))));
@@ -176,7 +206,7 @@ With<wire::InputRead> InputReader::multiply(const Buffer& x_bytes) {
                 [&](Index part, Index first_row, RowBlock block) {
                   const Matrix<double> both(block.rows, 2 * x.cols);
                   offload(Lane::compute, [&] {
-                    numeric::multiply_rows(scaling_, first_row, block, x, both.col_range(0, x.cols),
+                    numeric::multiply_rows(*factors_.scaling, first_row, block, x, both.col_range(0, x.cols),
                                            both.col_range(x.cols, both.cols));
                   });
                   result.message.add_parts(part);

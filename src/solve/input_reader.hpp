@@ -21,8 +21,9 @@ class InputReader {
   using Visit = std::function<void(Index part, Index first_row, numeric::RowBlock block)>;
 
   With<wire::InputRead> own_pass(const wire::InputPass& request, const Buffer& payload);
-  With<wire::InputRead> survey();
-  void deal(const wire::InputPass& request);
+  // With a survey, it takes the rows' exponents from that.
+  void deal(const wire::InputPass& request, numeric::Survey* survey);
+  void scale_columns(const wire::InputPass& request);
   With<wire::InputRead> multiply(const Buffer& x);
   void for_each_part(const std::function<bool(Index part)>& needed, const Visit& visit);
   With<wire::InputRead> combine(wire::InputPass::Task task,
@@ -33,7 +34,6 @@ class InputReader {
   Factors& factors_;
   const lu::Layout& layout_;
   const wire::Prepare& plan_;
-  numeric::Scaling scaling_;
 };
 
 }  // namespace farsolve::solve

@@ -7,6 +7,7 @@ namespace farsolve::solve {
 namespace {
 
 constexpr Seconds kLeastPollInterval{0.25};
+constexpr Seconds kPatchInterval{0.1};
 constexpr double kPollsPerSecond = 1000;  // that a coordinator takes from its whole crew
 
 // A crewmate is unreachable once losses have come for this long, none further apart than the second figure.
@@ -22,11 +23,13 @@ Shift::Shift(const Services& services, std::shared_ptr<Factors> factors, wire::P
       factors_(std::move(factors)),
       peers_(services.rpc, {plan_.crew().begin(), plan_.crew().end()}, plan_.self()),
       input_(services, peers_, *factors_, plan_),
-      bands_(BandSolver::create(peers_, *factors_, plan_)) {
+      bands_(BandSolver::create(services, peers_, *factors_, plan_)) {
   SavedTiles saved;
   std::vector<lu::TileId> missing = adopt_plan(*factors_, plan_, services);
   fetch_handovers(peers_, *factors_, plan_, missing);
   prepared_ = restore_tiles(services, *factors_, plan_, missing, saved);
+  if (plan_.wants_scaling() && factors_->scaling)
+    prepared_.set_scaling(std::string(encode(*factors_->scaling).view()));
   driver_ = std::make_unique<EngineDriver>(services, peers_, *factors_, plan_, timeline, turns);
   snapshotter_ =
       std::make_unique<Snapshotter>(services, peers_, *factors_, plan_, *driver_, std::move(saved));
@@ -87,6 +90,12 @@ wire::Pulse Shift::poll(const wire::Poll& request) {
     if (trouble.last - trouble.first > kTroubleToComplain) pulse.add_unreachable(peer);
   }
   return pulse;
+}
+
+With<wire::Patch> Shift::patch(const wire::GetPatch& request) {
+  // The driver signals only the end of its last tile.
+  while (!driver_->progress().wait_for(kPatchInterval, [&] { return bands_->has_patch(request); })) continue;
+  return bands_->patch(request);
 }
 
 void Shift::on_loss(const Address& address) {

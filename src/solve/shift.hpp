@@ -29,6 +29,7 @@ class Shift {
   void run(const std::function<void()>& handler);
   wire::Started start(const wire::Start& request);
   wire::Pulse poll(const wire::Poll& request);
+  With<wire::Patch> patch(const wire::GetPatch& request);
   void on_loss(const Address& peer);
 
  private:

@@ -2,6 +2,9 @@
 
 #include <limits>
 
+#include "core/probe.hpp"
+#include "solve/factors.hpp"
+
 namespace farsolve::solve {
 
 using numeric::Matrix;
@@ -14,7 +17,7 @@ SpreadSystem::SpreadSystem(Crew& crew, Epoch epoch, const pb::Attempt& attempt, 
       epoch_(epoch),
       precision_(attempt.precision()),
       layout_(layout),
-      bands_(layout, placement.holders, precision_),
+      bands_(layout, placement, scalar_bytes(precision_)),
       columns_(column_order(attempt, layout.n())) {}
 
 With<wire::InputRead> SpreadSystem::pass(wire::InputPass::Task task, Buffer payload,
@@ -27,21 +30,32 @@ With<wire::InputRead> SpreadSystem::pass(wire::InputPass::Task task, Buffer payl
   return crew_.peers().call<wire::InputRead>(crew_.peers().self(), request, std::move(payload)).value();
 }
 
-numeric::Scaling SpreadSystem::survey() {
-  return numeric::Survey::decode(layout_.n(), pass(wire::InputPass::SURVEY, {}).payload).scaling();
+numeric::Scaling SpreadSystem::survey(const std::vector<Index>& empty_tiles) {
+  const Buffer survey = pass(wire::InputPass::SURVEY, {}, empty_tiles).payload;
+  surveyed_ = true;
+  numeric::Scaling scaling;
+  offload(Lane::compute, [&] { scaling = numeric::Survey::decode(layout_.n(), survey).scaling(); });
+  return scaling;
 }
 
 void SpreadSystem::load(const numeric::Scaling& scaling, const std::vector<Index>& empty_tiles) {
-  pass(wire::InputPass::DEAL, encode(scaling), empty_tiles);
+  const bool filled = surveyed_ && numeric::may_scale_columns_later(scaling);
+  if (surveyed_ && !filled) probe("solve.loaded_again_for_faint_columns");
+  pass(filled ? wire::InputPass::SCALE_COLUMNS : wire::InputPass::DEAL, encode(scaling), empty_tiles);
 }
 
-lu::Growth SpreadSystem::gather_bands() {
-  wire::GatherBands request;
-  request.set_epoch(epoch_);
+// The last third of the steps has a twenty-seventh of the arithmetic, and leaves cores and links idle.
+lu::Growth SpreadSystem::gather_slabs(const std::function<void(Index steps)>& wait_for_steps) {
+  constexpr Index kStepsForNews = 4;
   lu::Growth growth;
-  crew_.each([&](WorkerId worker) {
-    growth.include(decode(crew_.peers().call<wire::Growth>(worker, request).value().message));
-  });
+  for_each_index(std::ssize(bands_.slabs), std::ssize(bands_.slabs), [&](Index number) {
+    const lu::Slab& slab = bands_.slabs[number];
+    wait_for_steps(std::max(2 * layout_.steps() / 3, slab.band.end_step - kStepsForNews));
+    wire::GatherSlab request;
+    request.set_epoch(epoch_);
+    request.set_slab(number);
+    growth.include(decode(crew_.peers().call<wire::Growth>(slab.owner, request).value().message));
+  }).value();
   return growth;
 }
 
@@ -63,8 +77,7 @@ numeric::Products SpreadSystem::multiply(View<const double> x) {
   const numeric::Products products{Matrix<double>(x.rows, x.cols), Matrix<double>(x.rows, x.cols)};
   const double* next = reply.payload.as<const double>().data();
   for (const Index part : reply.message.parts()) {
-    const Index first = part * layout_.rows_per_part(),
-                rows = std::min(layout_.rows_per_part(), x.rows - first);
+    const Index first = layout_.first_row(part), rows = layout_.rows_in_part(part);
     for (const View<double> sums : {products.signed_sum, products.absolute_sum}) {
       numeric::copy<double>({next, rows, x.cols, rows}, sums.row_range(first, first + rows));
       next += rows * x.cols;
@@ -89,9 +102,9 @@ Matrix<double> SpreadSystem::solve(Op op, View<const double> b, std::span<const 
     const WorkerId worker = bands_.workers[i];
     // Visits the worker's own elements in the order of the payloads.
     const auto each_element = [&](auto visit) {
-      for (Index band = 0; band < std::ssize(bands_.bands); ++band) {
-        for (Index j = 0; j < b.cols && bands_.owner(band) == worker; ++j) {
-          for (Index p = bands_.bands[band].first; p < bands_.bands[band].end; ++p) visit(p, j);
+      for (const lu::Slab& slab : bands_.slabs) {
+        for (Index j = 0; j < b.cols && slab.owner == worker; ++j) {
+          for (Index p = slab.columns.first; p < slab.columns.end; ++p) visit(p, j);
         }
       }
     };
@@ -100,7 +113,7 @@ Matrix<double> SpreadSystem::solve(Op op, View<const double> b, std::span<const 
     const Matrix<T> sent(count, 1);
     each_element([&, next = sent.data](Index p, Index j) mutable { *next++ = T(b(from[p], j)); });
     const Buffer solved = crew_.peers().call<wire::Done>(worker, request, sent.buffer()).value().payload;
-    require(solved.size() == sent.buffer().size(), "a worker returns its own bands");
+    require(solved.size() == sent.buffer().size(), "a worker returns its own slabs");
     each_element(
         [&, next = solved.as<const T>().data()](Index p, Index j) mutable { x(to[p], j) = *next++; });
   }).value();

@@ -1,7 +1,7 @@
 #pragma once
 
+#include "lu/bands.hpp"
 #include "numeric/answer.hpp"
-#include "solve/band_solver.hpp"
 #include "solve/crew.hpp"
 
 namespace farsolve::solve {
@@ -12,12 +12,13 @@ class SpreadSystem {
   SpreadSystem(Crew& crew, Epoch epoch, const pb::Attempt& attempt, const lu::Layout& layout,
                const lu::Placement& placement);
 
-  numeric::Scaling survey();
+  // Fills the empty tiles from the input as well, which load() then only has to scale.
+  numeric::Scaling survey(const std::vector<Index>& empty_tiles);
   // Fills the empty tiles from the input, and tells every worker the scaling.
   void load(const numeric::Scaling& scaling, const std::vector<Index>& empty_tiles);
-  // Once the factors are finished. Returns the growth inside the steps' diagonal blocks.
-  lu::Growth gather_bands();
-  // After all of the above. `log` and this must outlive the result.
+  // Follows the factorisation by `wait_for_steps`. Returns the growth inside the steps' diagonal blocks.
+  lu::Growth gather_slabs(const std::function<void(Index steps)>& wait_for_steps);
+  // For finished factors, whose slabs are gathered or will be. `log` and this must outlive the result.
   numeric::RemoteSystem as_remote(const numeric::Scaling& scaling, const lu::PanelLog& log);
 
  private:
@@ -32,8 +33,9 @@ class SpreadSystem {
   const Epoch epoch_;
   const pb::Precision precision_;
   const lu::Layout& layout_;
-  const BandPlan bands_;
+  const lu::BandPlan bands_;
   const std::vector<Index> columns_;
+  bool surveyed_ = false;
   Index solves_ = 0;
 };
 

@@ -35,16 +35,34 @@ lu::Growth decode(const wire::Growth& growth) {
 }
 
 Buffer encode(const numeric::Scaling& scaling) {
-  const Buffer bytes = Buffer::allocate(2 * std::ssize(scaling.row_exponents) * Bytes(sizeof(std::int16_t)));
-  std::ranges::copy(scaling.col_exponents,
-                    std::ranges::copy(scaling.row_exponents, bytes.as<std::int16_t>().begin()).out);
-  return bytes;
+  std::vector<std::int16_t> exponents(scaling.row_exponents.begin(), scaling.row_exponents.end());
+  exponents.insert(exponents.end(), scaling.col_exponents.begin(), scaling.col_exponents.end());
+  wire::Scaling message;
+  message.set_exponents(exponents.data(), std::span(exponents).size_bytes());
+  message.set_norm1(scaling.norm1);
+  message.set_norm_inf(scaling.norm_inf);
+  message.set_norm_inf_exponent(scaling.norm_inf_exponent);
+  return Buffer::copy_of(message.SerializeAsString());
 }
 
-numeric::Scaling decode_scaling(const Buffer& bytes) {
-  const auto exponents = bytes.as<const std::int16_t>();
+numeric::Scaling decode_scaling(std::string_view bytes) {
+  wire::Scaling message;
+  if (!message.ParseFromArray(bytes.data(), int(bytes.size())))
+    throw Failure(error(Code::corrupt, "the matrix's scaling arrived damaged"));
+  const Buffer aligned = Buffer::copy_of(message.exponents());
+  const auto exponents = aligned.as<const std::int16_t>();
   const auto middle = exponents.begin() + exponents.size() / 2;
-  return {.row_exponents = {exponents.begin(), middle}, .col_exponents = {middle, exponents.end()}};
+  return {.row_exponents = {exponents.begin(), middle},
+          .col_exponents = {middle, exponents.end()},
+          .norm1 = message.norm1(),
+          .norm_inf = message.norm_inf(),
+          .norm_inf_exponent = message.norm_inf_exponent()};
+}
+
+lu::Placement decode_placement(const wire::Prepare& plan) {
+  lu::Placement placement{.holders = {plan.holders().begin(), plan.holders().end()}};
+  for (const auto& crewmate : plan.crew()) placement.seats.push_back({.site = crewmate.site()});
+  return placement;
 }
 
 wire::TileState state_of(const lu::Tile& tile, const lu::Shard& shard) {

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "farsolve/solve.pb.h"
+#include "lu/placement.hpp"
 #include "lu/tile.hpp"
 #include "numeric/scaling.hpp"
 
@@ -18,9 +19,12 @@ lu::Layout decode(const wire::Layout& layout);
 wire::Growth encode(const lu::Growth& growth);
 lu::Growth decode(const wire::Growth& growth);
 
-// Only the exponents.
+// Of a matrix without flaws.
 Buffer encode(const numeric::Scaling& scaling);
-numeric::Scaling decode_scaling(const Buffer& bytes);
+numeric::Scaling decode_scaling(std::string_view bytes);
+
+// Only the holders and their sites.
+lu::Placement decode_placement(const wire::Prepare& plan);
 
 wire::TileState state_of(const lu::Tile& tile, const lu::Shard& shard);
 inline Index history_of(const wire::TileState& tile) { return tile.step() + tile.retired(); }

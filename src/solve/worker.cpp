@@ -92,9 +92,9 @@ class Worker::State {
   static Epoch epoch_of(const wire::Contribute& request) { return request.solve().epoch(); }
   static Epoch epoch_of(const auto& request) { return request.epoch(); }
   static std::string span_name(const wire::InputPass& pass) {
-    return std::array{"survey", "load", "residual"}[pass.task()];
+    return std::array{"survey and load", "load", "residual", "scale columns"}[pass.task()];
   }
-  static std::string span_name(const wire::GatherBands&) { return "gather bands"; }
+  static std::string span_name(const wire::GatherSlab&) { return "gather a slab"; }
   static std::string span_name(const wire::Substitute&) { return "triangular solves"; }
   static std::string span_name(const auto&) { return {}; }
   const std::string& name() const { return services_.directory.self().name; }
@@ -143,11 +143,11 @@ class Worker::State {
         [](Shift& shift, const auto& start, const Buffer&) { return With{shift.start(start)}; });
     serve_in_shift<wire::Poll, wire::Pulse>(
         [](Shift& shift, const auto& poll, const Buffer&) { return With{shift.poll(poll)}; });
-    serve_in_shift<wire::GatherBands, wire::Growth>(
-        [](Shift& shift, const auto&, const Buffer&) { return With{encode(shift.bands().gather())}; });
-    serve_in_shift<wire::GetPatches, wire::Patches>([](Shift& shift, const auto& request, const Buffer&) {
-      return shift.bands().patches(request.band());
+    serve_in_shift<wire::GatherSlab, wire::Growth>([](Shift& shift, const auto& request, const Buffer&) {
+      return With{encode(shift.bands().gather(request.slab()))};
     });
+    serve_in_shift<wire::GetPatch, wire::Patch>(
+        [](Shift& shift, const auto& request, const Buffer&) { return shift.patch(request); });
     serve_in_shift<wire::Substitute, wire::Done>([](Shift& shift, const auto& request, const Buffer& b) {
       return Done{{}, shift.bands().substitute(request, b)};
     });

@@ -41,7 +41,7 @@ const std::vector<Aim>& aims() {
                                      at<wire::InputPass>(4),   at<wire::PartRows>(4),
                                      at<wire::Start>(1),       at<wire::Piece>(10),
                                      at<wire::Piece>(60),      at<wire::Piece>(60),
-                                     at<wire::Poll>(20),       at<wire::GetPatches>(2),
+                                     at<wire::Poll>(20),       at<wire::GetPatch>(2),
                                      at<wire::Contribute>(30), at<wire::Dismiss>(1)};
   return aims;
 }

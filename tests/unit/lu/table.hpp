@@ -66,11 +66,11 @@ class Table {
   numeric::Matrix<double> factors() const {
     const numeric::Matrix<double> whole(a_.n, a_.n);
     for (const Shard& shard : shards) {
-      const FactorIndex index(shard);
-      for (const auto& patch : diagonal_patches<double>(index, {0, layout().steps(), 0, a_.n})) {
+      for (const auto& [id, tile] : shard.tiles) {
+        const auto patch = patch_of<double>(shard, id, {0, layout().steps(), 0, a_.n});
         for (Index j = 0; j < patch.values.cols; ++j) {
           for (Index i = 0; i < patch.values.rows; ++i)
-            whole(patch.rows[i], layout().first_col(patch.column) + j) = patch.values(i, j);
+            whole(patch.rows[i], layout().first_col(id.column) + j) = patch.values(i, j);
         }
       }
     }

@@ -108,6 +108,19 @@ TEST_P(ScalingOver, GathersScaledColumnsExactly) {
   }
 }
 
+TEST_P(ScalingOver, ScalesColumnsLaterOnlyIfNothingOfWeightUnderflows) {
+  std::vector<Index> columns(kN);
+  std::iota(columns.rbegin(), columns.rend(), 0);
+  Scaling of_rows{Survey(kN).add(0, rows_of(stored, 0, kN)), std::vector<int>(kN)};
+  const Matrix<float> later(kN, kN), at_once(kN, kN);
+  scaled_columns<float>(of_rows, 0, rows_of(stored, 0, kN), columns, later);
+  scaled_columns<float>(scaling, 0, rows_of(stored, 0, kN), columns, at_once);
+  EXPECT_EQ(of_rows.row_exponents, scaling.row_exponents);
+  if (!may_scale_columns_later(scaling)) return;
+  scale_columns<float>(scaling, columns, later);
+  EXPECT_LE(distance<float>(later, at_once), 0x1p-62);
+}
+
 TEST_P(ScalingOver, MultipliesRowsToWorkingPrecision) {
   for (const Index count : {1, 3, 5, 130}) {
     const Matrix<double> x = gaussian(kN, count, 3), signed_sum(43, count), absolute_sum(43, count);

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <vector>
+
+#include "lu/placement.hpp"
+
+// How the triangular solves are cut up. Going from one band to the next takes a wide-area round trip and
+// waits for every worker, so bands are few. That makes their diagonal blocks too large for one worker, so
+// each is cut into slabs, whose owners lie in one site and wait only for each other.
+namespace farsolve::lu {
+
+// Consecutive steps, and the positions that they eliminate.
+struct Stretch {
+  Index first_step;
+  Index end_step;
+  Index first;
+  Index end;
+
+  Index size() const { return end - first; }
+  auto operator<=>(const Stretch&) const = default;
+};
+
+// Some columns of a band's diagonal block.
+struct Slab {
+  Stretch band;
+  Stretch columns;
+  WorkerId owner;
+
+  Index elements() const { return band.size() * columns.size(); }
+  auto operator<=>(const Slab&) const = default;
+};
+
+struct BandPlan {
+  BandPlan(const Layout& layout, const Placement& placement, Bytes scalar_bytes);
+
+  std::vector<WorkerId> workers;  // that hold tiles
+  std::vector<Slab> slabs;        // from left to right
+};
+
+}  // namespace farsolve::lu

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <span>
+#include <vector>
+
+#include "lu/bands.hpp"
+#include "lu/row_order.hpp"
+#include "lu/tile.hpp"
+
+// The factors are indexed by position: row p is the p-th winner, and column p the p-th eliminated.
+namespace farsolve::lu {
+
+using Positions = std::vector<std::int32_t>;
+
+Positions positions_in(const Stretch& stretch);
+
+enum class Triangle { lower, upper };
+
+// The positions of the rows of a shard's tiles, which must be finished. Rows that have yet to win get n.
+class FactorIndex {
+ public:
+  explicit FactorIndex(const Shard& shard);
+
+  struct Slice {
+    const Tile* tile;
+    Index first;  // rows of the tile
+    Index end;
+    std::span<const std::int32_t> positions;
+  };
+  // The parts of the slab's columns that lie in the triangle, outside the band's diagonal block. The lower
+  // one also has rows of the band itself, which a sweep makes harmless.
+  std::vector<Slice> off_diagonal(const Slab& slab, Triangle triangle) const;
+  const Positions& rows_of(TileId tile) const { return positions_.at(tile); }
+
+  Positions rows_in(const Stretch& stretch) const;
+  Positions columns_in(const Stretch& stretch) const;
+  const Shard& shard() const { return shard_; }
+
+ private:
+  const Shard& shard_;
+  std::map<Index, RowOrder> orders_;
+  std::map<Index, Positions> final_positions_;  // by group
+  std::map<TileId, Positions> positions_;
+};
+
+// Row i of the result is row positions[i] − origin of `from`.
+template <class T>
+numeric::Matrix<T> gather_rows(numeric::View<const T> from, std::span<const std::int32_t> positions,
+                               Index origin = 0) {
+  numeric::Matrix<T> result(std::ssize(positions), from.cols);
+  for (Index j = 0; j < from.cols; ++j) {
+    for (Index i = 0; i < result.rows; ++i) result(i, j) = from(positions[i] - origin, j);
+  }
+  return result;
+}
+
+template <class T>
+void add_to_rows(numeric::View<T> to, std::span<const std::int32_t> positions, numeric::In<T> rows,
+                 Index origin = 0) {
+  for (Index j = 0; j < to.cols; ++j) {
+    for (Index i = 0; i < rows.rows; ++i) to(positions[i] - origin, j) += rows(i, j);
+  }
+}
+
+}  // namespace farsolve::lu

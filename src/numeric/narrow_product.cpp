@@ -1,0 +1,93 @@
+#include "numeric/narrow_product.hpp"
+
+#include <numeric>
+
+#include "numeric/subnormals.hpp"
+#include "numeric/vectorize.hpp"
+
+namespace farsolve::numeric {
+namespace {
+
+constexpr Index kMostColumns = 8;  // of B
+constexpr Index kStreams = 8;      // columns of A that are read side by side
+
+template <class T>
+constexpr Index kLanes = 128 / sizeof(T);
+
+// Otherwise memory stands still while the lanes in hand go through B's columns.
+template <class T>
+[[gnu::always_inline]] inline void prefetch_streams(View<const T> a, Index row) {
+  const Index ahead = row + 4 * kLanes<T>;
+  for (Index j = 0; j < kStreams; ++j) {
+    __builtin_prefetch(&a(ahead, j));
+    __builtin_prefetch(&a(ahead + kLanes<T> / 2, j));
+  }
+}
+
+// A has kStreams columns, and whole runs of lanes. So it has in the next function.
+template <class T>
+FARSOLVE_VECTORIZED void subtract_streams(View<T> c, View<const T> a, View<const T> b) {
+  for (Index i = 0; i < a.rows; i += kLanes<T>) {
+    prefetch_streams(a, i);
+    for (Index k = 0; k < b.cols; ++k) {
+      T* to = &c(i, k);
+#pragma GCC ivdep
+#pragma GCC unroll 1
+      for (Index lane = 0; lane < kLanes<T>; ++lane) {
+        T sum = 0;
+#pragma GCC unroll kStreams
+        for (Index j = 0; j < kStreams; ++j) sum += a(i + lane, j) * b(j, k);
+        to[lane] -= sum;
+      }
+    }
+  }
+}
+
+template <class T>
+FARSOLVE_VECTORIZED void subtract_adjoint_streams(View<T> c, View<const T> a, View<const T> b) {
+  T sums[kMostColumns][kStreams][kLanes<T>];
+  std::fill_n(&sums[0][0][0], b.cols * kStreams * kLanes<T>, T(0));
+  for (Index i = 0; i < a.rows; i += kLanes<T>) {
+    prefetch_streams(a, i);
+    for (Index k = 0; k < b.cols; ++k) {
+#pragma GCC ivdep
+#pragma GCC unroll 1
+      for (Index lane = 0; lane < kLanes<T>; ++lane) {
+#pragma GCC unroll kStreams
+        for (Index j = 0; j < kStreams; ++j) sums[k][j][lane] += a(i + lane, j) * b(i + lane, k);
+      }
+    }
+  }
+  for (Index k = 0; k < b.cols; ++k) {
+    for (Index j = 0; j < kStreams; ++j) c(j, k) -= std::reduce(sums[k][j], sums[k][j] + kLanes<T>);
+  }
+}
+
+}  // namespace
+
+template <std::floating_point T>
+void subtract_narrow_product(View<T> c, Op op, In<T> a, In<T> b) {
+  const Index rows = a.rows - a.rows % kLanes<T>, cols = a.cols - a.cols % kStreams;
+  if (b.cols > kMostColumns || rows == 0 || cols == 0) return subtract_product<T>(c, op, a, b);
+  const bool plain = op == Op::plain;
+  require(c.rows == (plain ? a.rows : a.cols) && b.rows == (plain ? a.cols : a.rows) && b.cols == c.cols,
+          "the shapes of a product agree");
+  [[maybe_unused]] const std::conditional_t<std::same_as<T, float>, FlushSubnormals, KeepSubnormals> mode{};
+  for (Index j = 0; j < cols; j += kStreams) {
+    const View<const T> streams = a.block(0, j, rows, kStreams);
+    plain ? subtract_streams<T>(c, streams, b.row_range(j, j + kStreams))
+          : subtract_adjoint_streams<T>(c.row_range(j, j + kStreams), streams, b);
+  }
+  const auto subtract_edge = [&](Index first_row, Index first_col, Index end_row) {
+    const View<const T> edge = a.row_range(first_row, end_row).col_range(first_col, a.cols);
+    plain ? subtract_product<T>(c.row_range(first_row, end_row), op, edge, b.row_range(first_col, a.cols))
+          : subtract_product<T>(c.row_range(first_col, a.cols), op, edge, b.row_range(first_row, end_row));
+  };
+  if (cols < a.cols) subtract_edge(0, cols, rows);
+  if (rows < a.rows) subtract_edge(rows, 0, a.rows);
+}
+
+template void subtract_narrow_product<float>(View<float>, Op, In<float>, In<float>);
+template void subtract_narrow_product<double>(View<double>, Op, In<double>, In<double>);
+
+}  // namespace farsolve::numeric
