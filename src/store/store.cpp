@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "core/probe.hpp"
 #include "store/eraser.hpp"
 #include "store/plan.hpp"
 #include "store/scrub.hpp"
@@ -112,7 +113,13 @@ Result<Buffer> Store::get(const BlockId& id, const std::vector<std::string>& hol
 }
 
 Result<std::vector<Holding>> Store::inventory(const std::string& bucket) {
-  return holdings(survey(parts_->peers, bucket, {.pin = true}));
+  const Survey found = survey(parts_->peers, bucket, {.pin = true});
+  std::vector<Holding> listed = holdings(found);
+  const bool all_answered = found.answered.size() >= found.roster->live().size();
+  if (all_answered || std::ranges::all_of(listed, &Holding::protected_fully)) return listed;
+  // Of many workers, more can be pausing at any moment than a code has slack.
+  probe("store.inventory_waited_for_the_silent");
+  return holdings(survey(parts_->peers, bucket, {.wait = Peers::Wait::for_failure_timeout, .pin = true}));
 }
 
 Result<std::vector<Holding>> Store::inventory(const std::string& bucket,

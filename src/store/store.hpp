@@ -87,6 +87,7 @@ class Store {
   // Checked bytes, from this disk, else from `holders`, else from any copy, else from parity.
   Result<Buffer> get(const BlockId& id, const std::vector<std::string>& holders = {});
   // What the workers that answer in time hold of a bucket, sorted. Lists the blocks that can be read.
+  // Silent workers get the whole failure timeout only if a block seems unprotected without them.
   Result<std::vector<Holding>> inventory(const std::string& bucket);
   // The same, asking only the named workers, and giving each the whole failure timeout to answer.
   Result<std::vector<Holding>> inventory(const std::string& bucket, const std::vector<std::string>& workers);

@@ -173,7 +173,7 @@ void Warden::inspect(const std::string& bucket, Ward& ward) {
     ward.protection.set_complete(true);
     return;
   }
-  const Survey found = survey(peers_, bucket, {});
+  const Survey found = survey(peers_, bucket, {.wait = Peers::Wait::for_failure_timeout});
   ward.protection = summarise(found);
   if (std::ssize(found.answered) < std::ssize(found.roster->live())) ward.due = now() + kAbsenceGrace;
   std::vector<BlockId> overdue = review(found, ward);
