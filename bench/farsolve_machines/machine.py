@@ -39,7 +39,7 @@ class Machine:
             with open(self.folder / f"{node['name']}.log", "a") as log:
                 process = subprocess.Popen([self.program, "node", "--config", node["config"]], stdout=log,
                                            stderr=log, stdin=subprocess.DEVNULL, start_new_session=True)
-            (self.folder / f"{node['name']}.pid").write_text(str(process.pid))
+            (self.folder / f"{node['name']}.pid").write_text(f"{process.pid}\n")
 
     def live_nodes(self) -> set[str]:
         cluster = self.ask("cluster")
