@@ -296,6 +296,7 @@ components:
         user: {type: string}
         workers: {type: integer, description: How many hold its tiles.}
         berth: {type: array, items: {type: string}, description: The workers that it was given. None stands for all.}
+        row_groups: {type: integer, description: The height of the grid of workers that it was given.}
         moved_tiles: {type: integer, description: Off slow workers.}
         coordinator: {type: string}
         epoch: {type: integer}

@@ -50,6 +50,7 @@ pb::Job outline_of(const pb::Job& job) {
   outline.mutable_matrix()->set_bucket(job.matrix().bucket());
   *outline.mutable_options() = job.options();
   *outline.mutable_berth() = job.berth();
+  outline.set_panel_width(job.panel_width());
   *outline.mutable_progress() = job.progress();
   return outline;
 }

@@ -135,7 +135,9 @@ Result<pb::Job> JobTable::begin_epoch(const std::string& id, const std::string& 
     if (job.state() == pb::QUEUED) {
       draft.also.puts.push_back({kServed.key(job.user()), ""});
       job.set_first_epoch(job.epoch());
-      job.mutable_berth()->Assign(berth.begin(), berth.end());
+      job.mutable_berth()->Assign(berth.workers.begin(), berth.workers.end());
+      job.set_row_groups(berth.row_groups);
+      job.set_panel_width(berth.panel_width);
     }
     job.set_state(pb::RUNNING);
     job.set_coordinator(coordinator);

@@ -23,8 +23,12 @@ struct QueuePlace {
   pb::Job outline = {};      // see JobSummary
 };
 
-// The names of the workers that are meant to hold a job's tiles. None stands for all.
-using Berth = std::vector<std::string>;
+// Where and how a job is meant to run.
+struct Berth {
+  std::vector<std::string> workers = {};  // that hold its tiles; none stands for all
+  Index row_groups = 0;
+  Index panel_width = 0;
+};
 
 // A job that is being uploaded.
 struct Upload {

@@ -26,6 +26,7 @@ inline constexpr Folder kServed{"served/"};   // empty; modified when one of the
 inline constexpr Folder kWorkers{"worker/"};  // WorkerRecord
 inline constexpr Folder kBeats{"beat/"};      // pb::Heartbeat
 inline constexpr char kEpochKey[] = "epoch";  // the highest so far, in decimal
+inline constexpr char kCorrectionsKey[] = "corrections";  // Corrections
 
 // Every heartbeat reads these.
 inline constexpr Folder kCluster{"cluster/"};

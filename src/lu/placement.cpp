@@ -54,7 +54,7 @@ struct Burden {
 
 }  // namespace
 
-Grid::Grid(std::vector<Seat> seats) : seats_(std::move(seats)) {
+Grid::Grid(std::vector<Seat> seats, Index groups) : seats_(std::move(seats)) {
   std::map<SiteId, std::vector<WorkerId>> sites;
   Index working = 0;
   for (WorkerId worker = 0; worker < std::ssize(seats_); ++worker) {
@@ -63,8 +63,9 @@ Grid::Grid(std::vector<Seat> seats) : seats_(std::move(seats)) {
     ++working;
   }
   require(working > 0, "a grid has a worker");
+  const double team_size = groups > 0 ? std::max(1.0, double(working) / groups) : std::sqrt(working);
   for (const auto& [site, workers] : sites) {
-    const Index teams = std::max<Index>(1, std::llround(workers.size() / std::sqrt(working)));
+    const Index teams = std::max<Index>(1, std::llround(workers.size() / team_size));
     const Index first = std::ssize(teams_);
     teams_.resize(first + teams, Team{.site = site});
     for (Index i = 0; i < std::ssize(workers); ++i) {

@@ -29,10 +29,11 @@ struct Placement {
   std::vector<WorkerId> holders;  // by Layout::number
 };
 
-// A fresh attempt: a near-square grid with each row group inside one site.
+// A fresh attempt: a grid with each row group inside one site.
 class Grid {
  public:
-  explicit Grid(std::vector<Seat> seats);
+  // With about `groups` row groups, or near-square if that is zero.
+  explicit Grid(std::vector<Seat> seats, Index groups = 0);
 
   // Deals parts to row groups evenly along the matrix, each to a site that stores it where that is
   // possible. copies[p] lists the sites that store part p, best first.

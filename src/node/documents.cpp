@@ -136,6 +136,7 @@ Json job_document(const JobView& view) {
           {"estimated_start_s", view.estimated_start ? Json(view.estimated_start->count()) : Json()},
           {"workers", progress.workers()},
           {"berth", job.berth()},
+          {"row_groups", job.row_groups()},
           {"coordinator", job.coordinator()},
           {"epoch", job.epoch()},
           {"stored_at_sites", job.stored_at_sites()},

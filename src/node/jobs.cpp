@@ -27,12 +27,13 @@ JobView paused(pb::Job job, const Error& outage) {
 }  // namespace
 
 Jobs::Jobs(control::JobTable& table, control::Membership& members, store::Store& store, Records& records,
-           UnfinishedJobs& unfinished, const Settings& settings)
+           UnfinishedJobs& unfinished, solve::Gauge& gauge, const Settings& settings)
     : table_(table),
       members_(members),
       store_(store),
       records_(records),
       unfinished_(unfinished),
+      gauge_(gauge),
       settings_(settings) {}
 
 Result<JobView> Jobs::status(const std::string& id, Seconds wait) {
@@ -85,9 +86,10 @@ pb::Job Jobs::shown(pb::Job job) {
 }
 
 void Jobs::explain_waits(std::span<JobView> views) {
+  if (std::ranges::none_of(views, [](const JobView& view) { return view.job.state() == pb::QUEUED; })) return;
   const auto queue = table_.queue();
   if (!queue) return;
-  const auto outlooks = solve::forecast(queue.value(), members_.workers(), settings_);
+  const auto outlooks = solve::forecast(queue.value(), members_.workers(), settings_, gauge_.hardware());
   for (JobView& view : views) {
     if (view.job.state() != pb::QUEUED) continue;
     // If the queue no longer has it waiting, it has only just started.

@@ -8,6 +8,7 @@
 #include "control/job_table.hpp"
 #include "control/membership.hpp"
 #include "node/records.hpp"
+#include "solve/gauge.hpp"
 #include "store/store.hpp"
 
 namespace farsolve::node {
@@ -23,7 +24,7 @@ struct JobView {
 class Jobs {
  public:
   Jobs(control::JobTable& table, control::Membership& members, store::Store& store, Records& records,
-       UnfinishedJobs& unfinished, const Settings& settings);
+       UnfinishedJobs& unfinished, solve::Gauge& gauge, const Settings& settings);
 
   // Answers after `wait`, or as soon as the job has ended.
   Result<JobView> status(const std::string& id, Seconds wait = {});
@@ -49,6 +50,7 @@ class Jobs {
   store::Store& store_;
   Records& records_;
   UnfinishedJobs& unfinished_;
+  solve::Gauge& gauge_;
   const Settings& settings_;
 };
 

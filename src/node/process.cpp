@@ -68,15 +68,20 @@ Bytes spendable_memory(const Settings& settings) {
   return std::min(memory_limit(), machine - std::min(machine / 6, 2 * kGiB));
 }
 
+// A vector holds half as many FP64 numbers.
+solve::Speed speed_of(const numeric::KernelRates& gflops) {
+  return {.fp64 = 1e9 * gflops.openblas / 2, .fp32 = 1e9 * std::max(gflops.openblas, gflops.onednn)};
+}
+
 // A worker in the real world. Make and destroy it in a fiber.
 class RealWorker {
  public:
-  RealWorker(EventLoop& loop, const NodeConfig& config)
+  RealWorker(EventLoop& loop, const NodeConfig& config, solve::Speed speed)
       : disk_(config.data_dir, config.settings.disk_mb * kMiB),
         network_(net::listen_tcp(loop, config.address).value()),
         rpc_(loop, *network_),
         etcd_(control::connect_to_etcd(loop, config)),
-        worker_({loop, disk_, rpc_, *etcd_}, config, spendable_memory(config.settings)),
+        worker_({loop, disk_, rpc_, *etcd_}, config, spendable_memory(config.settings), speed),
         api_(loop, worker_) {
     server_.emplace(loop, config.api_address,
                     [this](const HttpRequest& request) { return api_.handle(request); });
@@ -108,7 +113,7 @@ void run_worker(const NodeConfig& config) {
   allow_many_connections();
   EventLoop loop(config.settings.threads);
   std::unique_ptr<RealWorker> worker;
-  block_on(loop, [&] { worker = std::make_unique<RealWorker>(loop, config); });
+  block_on(loop, [&] { worker = std::make_unique<RealWorker>(loop, config, speed_of(rates)); });
   spdlog::info("Worker of site {}: nodes reach it on {}, clients on {}", config.site, config.address,
                config.api_address);
 

@@ -21,16 +21,17 @@ Member member_of(const NodeConfig& config, Bytes memory) {
 
 }  // namespace
 
-Worker::Worker(Seams seams, NodeConfig config, Bytes memory)
+Worker::Worker(Seams seams, NodeConfig config, Bytes memory, solve::Speed speed)
     : seams_(seams),
       config_(std::move(config)),
       table_(seams.etcd),
       members_(seams.runtime, seams.etcd, seams.disk, config_, member_of(config_, memory)),
       store_(seams.runtime, seams.rpc, seams.disk, members_, config_.settings),
+      gauge_(seams.runtime, seams.rpc, members_, seams.etcd, speed),
       unfinished_(seams.runtime, seams.rpc, members_, table_),
       records_(seams.runtime, members_, table_, store_, unfinished_),
       uploads_(seams.runtime, table_, members_, store_, records_, config_.settings),
-      jobs_(table_, members_, store_, records_, unfinished_, config_.settings),
+      jobs_(table_, members_, store_, records_, unfinished_, gauge_, config_.settings),
       scope_(seams.runtime) {
   store_.open().value();
   store_.maintain([this](const std::string& bucket) {
@@ -39,7 +40,9 @@ Worker::Worker(Seams seams, NodeConfig config, Bytes memory)
   solver_.emplace(services());
   dispatcher_.emplace(
       seams.runtime, table_, members_, config_.settings,
-      [this](const auto& queue) { return solve::admit(queue, members_.workers(), config_.settings); },
+      [this](const auto& queue) {
+        return solve::admit(queue, members_.workers(), config_.settings, gauge_.hardware());
+      },
       [this](const control::Admission& admission) { return run_job(admission); });
   scope_.spawn([this] { keep_records_while_coordinator(); });
 }
@@ -56,9 +59,16 @@ solve::Services Worker::services() {
 Status Worker::run_job(const control::Admission& admission) {
   const std::string& id = admission.job_id;
   spdlog::info("Coordinating job {}", id);
+  const bool began_alone = jobs_begun_ == jobs_ended_;
+  const Index number = ++jobs_begun_;
+  const std::shared_ptr<void> count_ending(nullptr, [this](void*) { ++jobs_ended_; });
   const Status outcome =
       solve::coordinate(services(), id, admission.berth, [this] { members_.stand_aside(); });
-  scope_.spawn([this, id] { records_.secure(table_.get(id).value()).value(); });
+  scope_.spawn([this, id, alone = began_alone && number == jobs_begun_] {
+    const pb::Job job = table_.get(id).value();
+    records_.secure(job).value();
+    if (alone) gauge_.learn_from(job);
+  });
   return outcome;
 }
 

@@ -28,7 +28,7 @@ struct Seams {
 class Worker {
  public:
   // Joins in the background. `memory` is what it may spend on jobs. Throws Failure if its disk is unreadable.
-  Worker(Seams seams, NodeConfig config, Bytes memory);
+  Worker(Seams seams, NodeConfig config, Bytes memory, solve::Speed speed = {});
 
   // Hands over the coordinator's role and says that it is down, so that nobody waits for a timeout.
   void leave();
@@ -50,11 +50,13 @@ class Worker {
   control::JobTable table_;
   control::Membership members_;
   store::Store store_;
+  solve::Gauge gauge_;
   UnfinishedJobs unfinished_;
   Records records_;
   Uploads uploads_;
   Jobs jobs_;
   CoordinatorWatch coordinator_watch_{seams_.runtime, seams_.rpc, members_};
+  Index jobs_begun_ = 0, jobs_ended_ = 0;  // as their coordinator
   std::optional<solve::Worker> solver_;
   std::optional<control::Dispatcher> dispatcher_;
   Scope scope_;

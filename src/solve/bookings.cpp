@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <numeric>
+#include <set>
 
+#include "solve/ladder.hpp"
 #include "solve/solver.hpp"
 
 namespace farsolve::solve {
@@ -10,50 +12,80 @@ namespace {
 
 using control::QueuePlace;
 
-// From this order up, a job that has the cluster to itself gets every site.
-constexpr Index kWideWhenAlone = 4000;
-// Among others, a job may take this much longer for leaving the other sites to them.
-constexpr double kOneSitePatience = 1.5;
-// One job's gaps are filled by one more. A third would only slow both.
-constexpr Index kMostWideJobs = 2;
-// A wide job does not wait for one that has this many times its own length still to go.
+// From this order up, a job that has the cluster to itself gets every site, and this many workers or more.
+constexpr Index kSpreadWhenAlone = 4000;
+constexpr Index kLeastSpread = 16;
+// A job may take this much longer than it must for using fewer workers: a little, or much in a long queue.
+constexpr double kLeastPatience = 1.04;
+constexpr double kMostPatience = 2.5;
+// Two more jobs fill the gaps of one. A fourth would only slow the others.
+constexpr Index kMostJobsOnWorker = 3;
+// A job does not wait for one that has this many times its own length still to go. While it computes beside
+// older jobs, they do this many times as much (see ComputeTurns).
 constexpr double kMuchLonger = 4;
+// Of the queue, for the backlog.
+constexpr Index kMostCounted = 32;
 
-template <class... Args>
-Error must_wait(fmt::format_string<Args...> reason, Args&&... args) {
-  return error(Code::unavailable, reason, std::forward<Args>(args)...);
+// Keeps those that pass, unless none does.
+void prefer(std::vector<Booking>& bookings, const auto& passes) {
+  if (std::ranges::any_of(bookings, passes)) std::erase_if(bookings, std::not_fn(passes));
 }
 
 }  // namespace
 
-Bookings::Bookings(std::span<const QueuePlace> queue, std::vector<Member> workers, const Settings& settings)
+Bookings::Bookings(std::span<const QueuePlace> queue, std::vector<Member> workers, const Settings& settings,
+                   const Hardware& hardware)
     : settings_(settings),
       alone_(queue.size() == 1 || settings.max_running_jobs == 1),
+      hardware_(hardware),
       workers_(std::move(workers)) {
   std::erase_if(workers_, [](const Member& worker) { return !worker.live || worker.draining; });
   // The list is only a hint, so jobs still start, one at a time, and find out who is there.
   if (workers_.empty()) workers_.emplace_back();
-  for (Index i = 0; i < std::ssize(workers_); ++i) sites_[workers_[i].site].push_back(i);
-  for (const QueuePlace& place : queue) {
-    if (place.running) running_.push_back(book_running(place));
+  std::map<std::string, Index> numbers;
+  for (Index i = 0; i < std::ssize(workers_); ++i) {
+    site_of_.push_back(numbers.try_emplace(workers_[i].site, std::ssize(numbers)).first->second);
+    sites_.resize(numbers.size());
+    sites_[site_of_[i]].push_back(i);
   }
+  hardware_.workers = std::ssize(workers_);
+  hardware_.sites = std::ssize(sites_);
+  for (Index i = 0; i < std::ssize(queue) && (queue[i].running || i < kMostCounted); ++i) {
+    const Booking booking = queue[i].running ? book_running(queue[i]) : on_all_workers(queue[i]);
+    backlog_ += booking.busy * booking.workers.size() / workers_.size();
+    if (queue[i].running) running_.push_back(booking);
+  }
+  count_loads();
 }
 
 Booking Bookings::book(const QueuePlace& place, std::vector<Index> workers) const {
   const pb::Job& job = place.outline;
-  Team team{.workers = std::ssize(workers), .threads = 0};
-  Index most_threads = 1;
+  Index threads = 0, most_threads = 1;
+  std::vector<bool> used(sites_.size());
   for (const Index worker : workers) {
-    team.threads += workers_[worker].threads;
+    threads += workers_[worker].threads;
     most_threads = std::max(most_threads, workers_[worker].threads);
+    used[site_of_[worker]] = true;
   }
-  const bool wide = workers.size() == workers_.size();
-  team.across_sites = wide && sites_.size() > 1;
-  const Cost cost = cost_of(job, team, std::ssize(sites_));
+  const pb::Attempt attempt = next_attempt(job).value();
+  const Problem problem{job.n(), attempt.precision()};
+  const bool has_width = place.running || job.options().panel_width() > 0;
+  const Team team = arrange(problem,
+                            {.workers = std::ssize(workers),
+                             .threads = double(threads) / workers.size(),
+                             .sites = std::ranges::count(used, true),
+                             .panel_width = has_width ? attempt.panel_width() : 0},
+                            hardware_);
+  const Cost cost = cost_of(problem, team, hardware_);
   // In FP64 whatever the first attempt's precision: any job may fall back to it, even from its refinement.
-  const Index shares = std::max<Index>(1, team.threads / most_threads);
-  const Bytes memory = memory_needed(job.n(), job.rhs_count(), shares) / shares;
-  return {&place, std::move(workers), wide, memory, cost, cost.arithmetic - cost.latency, cost.total()};
+  const Index shares = std::max<Index>(1, threads / most_threads);
+  return {.place = &place,
+          .workers = std::move(workers),
+          .team = team,
+          .memory = memory_needed(job.n(), job.rhs_count(), shares) / shares,
+          .busy = cost.busy,
+          .idle = cost.total() - cost.busy,
+          .ends = cost.total()};
 }
 
 Booking Bookings::on_all_workers(const QueuePlace& place) const {
@@ -63,92 +95,137 @@ Booking Bookings::on_all_workers(const QueuePlace& place) const {
 }
 
 Booking Bookings::book_running(const QueuePlace& place) const {
-  const auto& berth = place.outline.berth();
+  const std::set<std::string_view> berth(place.outline.berth().begin(), place.outline.berth().end());
   std::vector<Index> left;
   for (Index i = 0; i < std::ssize(workers_); ++i) {
-    if (std::ranges::count(berth, workers_[i].name) > 0) left.push_back(i);
+    if (berth.contains(workers_[i].name)) left.push_back(i);
   }
   // As in Crew::confine_to().
-  Booking booking =
-      2 * std::ssize(left) > berth.size() ? book(place, std::move(left)) : on_all_workers(place);
+  Booking booking = 2 * left.size() > berth.size() ? book(place, std::move(left)) : on_all_workers(place);
   const pb::Progress& progress = place.outline.progress();
   if (progress.step() == 0 || progress.steps() == 0) return booking;
-  const Seconds arithmetic = booking.cost.arithmetic * (1 - progress.fraction());
-  const Seconds latency = booking.cost.latency * (1 - double(progress.step()) / progress.steps());
-  booking.ends = std::max(arithmetic + latency, Seconds(progress.estimated_remaining_s()));
-  booking.tail = arithmetic - latency;
+  booking.busy *= std::max(0.0, 1 - progress.fraction());
+  const Seconds idle = booking.idle * (1 - double(progress.step()) / progress.steps());
+  booking.ends = std::max(booking.busy + idle, Seconds(progress.estimated_remaining_s()));
+  booking.idle = booking.ends - booking.busy;
   return booking;
 }
 
-std::vector<Bytes> Bookings::free_memory(std::span<const Booking> others) const {
-  std::vector<Bytes> free;
-  for (const Member& worker : workers_) free.push_back(worker.memory);
-  for (const Booking& other : others) {
-    for (const Index worker : other.workers) free[worker] -= other.memory;
-  }
-  return free;
-}
-
-// Tries 1, 2, 4, ... and all of each site's workers that have no other job of one site.
-std::optional<Booking> Bookings::best_in_one_site(const QueuePlace& place,
-                                                  std::span<const Booking> others) const {
-  std::vector<Bytes> free = free_memory(others);
-  for (const Booking& other : others) {
-    for (const Index worker : other.workers) free[worker] = other.wide ? free[worker] : 0;
-  }
-  std::optional<Booking> best;
-  for (auto [site, workers] : sites_) {
-    std::erase_if(workers, [&](Index worker) { return free[worker] <= 0; });
-    std::ranges::stable_sort(workers, std::greater{}, [&](Index worker) { return free[worker]; });
-    for (Index tried = 1; tried < 2 * std::ssize(workers); tried *= 2) {
-      const Index count = std::min(tried, std::ssize(workers));
-      Booking booking = book(place, {workers.begin(), workers.begin() + count});
-      const bool fits = !booking.wide && booking.memory <= free[workers[count - 1]];
-      if (fits && (!best || booking.ends < best->ends)) best = std::move(booking);
+void Bookings::count_loads() {
+  loads_.assign(workers_.size(), {});
+  for (const Booking& booking : running_) {
+    for (const Index worker : booking.workers) {
+      Load& load = loads_[worker];
+      ++load.jobs, load.busy += booking.busy, load.memory += booking.memory;
+      if (!load.first_to_end || booking.ends < load.first_to_end->ends) load.first_to_end = &booking;
+      if (!load.last_to_end || booking.ends > load.last_to_end->ends) load.last_to_end = &booking;
     }
   }
-  return best;
+  for (auto& site : sites_) {
+    std::ranges::sort(site, {}, [&](Index i) {
+      return std::tuple(loads_[i].busy, loads_[i].jobs, loads_[i].memory - workers_[i].memory, i);
+    });
+  }
 }
 
-Result<Booking> Bookings::find_room(const QueuePlace& place) const {
+// 1, 2, 4, ... or all workers from each of some sites: any one site, or the least loaded few.
+std::vector<Booking> Bookings::candidates(const QueuePlace& place) const {
+  std::vector<Booking> bookings{on_all_workers(place)};
+  if (place.outline.options().panel_width() > 0) return bookings;
+  const auto consider = [&](const std::vector<Index>& workers) {
+    Booking booking = book(place, workers);
+    const auto holds_it = [&](Index worker) { return booking.memory <= workers_[worker].memory; };
+    if (workers.size() < workers_.size() && std::ranges::all_of(workers, holds_it))
+      bookings.push_back(std::move(booking));
+  };
+  const std::size_t largest = std::ranges::max(sites_, {}, &std::vector<Index>::size).size();
+  for (std::size_t count = 1; count < 2 * largest; count *= 2) {
+    std::vector<std::vector<Index>> picks;
+    for (const auto& site : sites_)
+      picks.emplace_back(site.begin(), site.begin() + std::min(count, site.size()));
+    std::ranges::stable_sort(picks, {}, [&](const auto& pick) { return loads_[pick.back()].busy; });
+    std::vector<Index> together;
+    for (const auto& pick : picks) {
+      consider(pick);
+      together.insert(together.end(), pick.begin(), pick.end());
+      if (together.size() > pick.size()) consider(together);
+    }
+  }
+  return bookings;
+}
+
+// A worker takes another job once those that it has will leave it idle for half of their time.
+void Bookings::fit_in(Booking& booking) const {
+  const Seconds length = booking.ends;
+  Seconds busy{};
+  const auto wait_for = [&](Seconds time, const auto& reason) {
+    if (time <= booking.starts && !booking.reason.empty()) return;
+    booking.starts = time;
+    booking.reason = reason();
+  };
+  for (const Index worker : booking.workers) {
+    const Load& load = loads_[worker];
+    if (load.jobs == 0) continue;
+    const Booking &first = *load.first_to_end, &last = *load.last_to_end;
+    busy = std::max(busy, load.busy);
+    if (load.memory + booking.memory > workers_[worker].memory) {
+      wait_for(first.ends, [&] {
+        return fmt::format("Waiting for memory: it needs {:.2f} GB on each of {} workers.",
+                           booking.memory / 1e9, booking.workers.size());
+      });
+    } else if (load.jobs >= kMostJobsOnWorker) {
+      wait_for(first.ends, [&] { return fmt::format("Waiting for job {} to end.", first.place->id); });
+    } else if (2 * load.busy > last.ends && last.ends < kMuchLonger * length) {
+      wait_for(2 * load.busy - last.ends,
+               [&] { return fmt::format("Waiting for job {} to near its end.", last.place->id); });
+    }
+  }
+  booking.ends += booking.starts + std::clamp(busy - booking.starts, Seconds(0), kMuchLonger * booking.busy);
+}
+
+// Fewer workers waste less. A job may use so few that it ends with the queue's backlog, since no choice
+// would make the slowest job faster than that.
+Booking Bookings::choose(std::vector<Booking> candidates) const {
+  const Seconds soonest = std::ranges::min_element(candidates, {}, &Booking::ends)->ends;
+  const Seconds deadline =
+      std::clamp(alone_ ? Seconds(0) : backlog_, kLeastPatience * soonest, kMostPatience * soonest);
+  prefer(candidates, [&](const Booking& booking) { return booking.ends <= deadline; });
+  prefer(candidates, [](const Booking& booking) { return booking.reason.empty(); });
+  return *std::ranges::min_element(candidates, {}, [](const Booking& booking) {
+    return std::pair((booking.busy + booking.idle) * booking.workers.size(), booking.ends);
+  });
+}
+
+Booking Bookings::offer(const QueuePlace& place) const {
   const pb::Job& job = place.outline;
+  const auto after = [&](const Booking& other, std::string reason) {
+    return Booking{.place = &place, .workers = {}, .starts = other.ends, .reason = std::move(reason)};
+  };
   for (const Booking& other : running_) {
     if (other.place->outline.matrix().bucket() == job.matrix().bucket())
-      return must_wait("Waiting for job {}, whose factors it may use.", other.place->id);
+      return after(other, fmt::format("Waiting for job {}, whose factors it may use.", other.place->id));
   }
-  if (std::ssize(running_) >= settings_.max_running_jobs)
-    return must_wait("Waiting for a running job to end: max_running_jobs is {}.", settings_.max_running_jobs);
-
-  const Booking wide = on_all_workers(place);
-  const bool confined = job.n() <= settings_.one_site_up_to_n;
-  const bool spread = job.options().panel_width() > 0 || (alone_ && job.n() >= kWideWhenAlone && !confined);
-  const auto ideal = spread ? std::nullopt : best_in_one_site(place, {});
-  if (ideal && (confined || ideal->ends <= (alone_ ? 1 : kOneSitePatience) * wide.ends)) {
-    const auto actual = best_in_one_site(place, running_);
-    if (actual && actual->ends <= kOneSitePatience * std::max(ideal->ends, wide.ends)) return *actual;
-    return must_wait("Waiting for a site with free workers and memory.");
+  if (std::ssize(running_) >= settings_.max_running_jobs) {
+    return after(*std::ranges::min_element(running_, {}, &Booking::ends),
+                 fmt::format("Waiting for a running job to end: max_running_jobs is {}.", running_.size()));
   }
-  if (const Status room = check_overlap(wide); !room) return room.error();
-  return wide;
-}
-
-Status Bookings::check_overlap(const Booking& wide) const {
-  if (running_.empty()) return {};
-  if (std::ranges::count(running_, true, &Booking::wide) >= kMostWideJobs)
-    return must_wait("Waiting for one of the jobs that run on all workers to end.");
-  if (std::ranges::min(free_memory(running_)) < wide.memory)
-    return must_wait("Waiting for memory: it needs {:.2f} GB on each worker.", wide.memory / 1e9);
-  for (const Booking& other : running_) {
-    if (other.wide && other.tail > Seconds(0) && other.ends < kMuchLonger * wide.ends)
-      return must_wait("Waiting for job {} to near its end.", other.place->id);
+  std::vector<Booking> bookings = candidates(place);
+  if (job.n() <= settings_.one_site_up_to_n)
+    prefer(bookings, [](const Booking& booking) { return booking.team.sites == 1; });
+  if (alone_ && job.n() >= kSpreadWhenAlone) {
+    prefer(bookings, [&](const Booking& booking) {
+      return booking.team.sites == hardware_.sites &&
+             booking.team.workers >= std::min(kLeastSpread, hardware_.workers);
+    });
   }
-  return {};
+  for (Booking& booking : bookings) fit_in(booking);
+  return choose(std::move(bookings));
 }
 
 control::Berth Bookings::berth_of(const Booking& booking) const {
-  control::Berth berth;
-  if (booking.wide) return berth;
-  for (const Index worker : booking.workers) berth.push_back(workers_[worker].name);
+  control::Berth berth{.row_groups = booking.team.groups, .panel_width = booking.team.panel_width};
+  if (booking.workers.size() == workers_.size()) return berth;
+  for (const Index worker : booking.workers) berth.workers.push_back(workers_[worker].name);
   return berth;
 }
 
@@ -158,14 +235,19 @@ Seconds Bookings::last_end() const {
   return last;
 }
 
-Seconds Bookings::skip_to_next_change() {
-  require(!running_.empty(), "only running jobs keep another waiting");
-  Seconds skipped = Seconds::max();
-  for (const Booking& booking : running_)
-    skipped = std::min(skipped, booking.tail > Seconds(0) ? booking.tail : booking.ends);
-  for (Booking& booking : running_) booking.tail -= skipped, booking.ends -= skipped;
+void Bookings::add(Booking booking) {
+  running_.push_back(std::move(booking));
+  count_loads();
+}
+
+void Bookings::let_pass(Seconds time) {
+  backlog_ = std::max(Seconds(0), backlog_ - time);
+  for (Booking& booking : running_) {
+    booking.ends -= time;
+    booking.busy = std::clamp(booking.ends - booking.idle, Seconds(0), booking.busy);
+  }
   std::erase_if(running_, [](const Booking& booking) { return !(booking.ends > Seconds(0)); });
-  return skipped;
+  count_loads();
 }
 
 }  // namespace farsolve::solve

@@ -12,45 +12,61 @@
 
 namespace farsolve::solve {
 
-// What one job takes of the cluster, and for how long from now.
+// What one job takes of the cluster. Times are from now.
 struct Booking {
   const control::QueuePlace* place;
   std::vector<Index> workers;
-  bool wide = false;  // it has all of them
-  Bytes memory = 0;   // on each
-  Cost cost = {};
-  Seconds tail{};  // from when it leaves room for the next wide job
+  Team team = {};
+  Bytes memory = 0;  // on each
+  Seconds busy{};    // what is left of its work, on each
+  Seconds idle{};    // and of its waiting
+  Seconds starts{};
   Seconds ends{};
+  std::string reason = {};  // why it does not start now; empty if it can
 };
 
 // The cluster as the running jobs have it booked. The queue must outlive it.
 class Bookings {
  public:
-  Bookings(std::span<const control::QueuePlace> queue, std::vector<Member> workers, const Settings& settings);
+  Bookings(std::span<const control::QueuePlace> queue, std::vector<Member> workers, const Settings& settings,
+           const Hardware& hardware);
 
-  // Where a waiting job could start now, or the reason why it cannot. It always can if nothing runs.
-  Result<Booking> find_room(const control::QueuePlace& place) const;
+  // The best place for a waiting job, now or later. It is now if nothing runs.
+  Booking offer(const control::QueuePlace& place) const;
   Booking on_all_workers(const control::QueuePlace& place) const;
   control::Berth berth_of(const Booking& booking) const;
   Seconds last_end() const;
 
-  // For forecasts. The second goes to the next tail or end, and returns how far that was.
-  void add(Booking booking) { running_.push_back(std::move(booking)); }
-  Seconds skip_to_next_change();
+  // For forecasts.
+  void add(Booking booking);
+  void let_pass(Seconds time);
 
  private:
+  // What the running jobs have of one worker.
+  struct Load {
+    Index jobs = 0;
+    Seconds busy{};
+    Bytes memory = 0;
+    const Booking* first_to_end = nullptr;
+    const Booking* last_to_end = nullptr;
+  };
+
   Booking book(const control::QueuePlace& place, std::vector<Index> workers) const;
   Booking book_running(const control::QueuePlace& place) const;
-  std::optional<Booking> best_in_one_site(const control::QueuePlace& place,
-                                          std::span<const Booking> others) const;
-  std::vector<Bytes> free_memory(std::span<const Booking> others) const;
-  Status check_overlap(const Booking& wide) const;
+  void count_loads();
+  std::vector<Booking> candidates(const control::QueuePlace& place) const;
+  void fit_in(Booking& booking) const;
+  Booking choose(std::vector<Booking> candidates) const;
 
   const Settings& settings_;
   const bool alone_;  // there is only one job, or only one may run
+  Hardware hardware_;
   std::vector<Member> workers_;
-  std::map<std::string, std::vector<Index>> sites_;
+  std::vector<Index> site_of_;
+  std::vector<std::vector<Index>> sites_;  // each one's workers, the least loaded first
   std::vector<Booking> running_;
+  std::vector<Load> loads_;
+  Seconds backlog_{};  // the whole queue's work, if all workers shared it
 };
 
 }  // namespace farsolve::solve

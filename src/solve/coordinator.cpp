@@ -119,7 +119,7 @@ class Coordinator {
 
   static Plan start(Ledger& ledger, const pb::Attempt& attempt, const Crew& crew, const Input& input) {
     const pb::Job& job = ledger.job();
-    lu::Grid grid(paced_seats(crew, {}));
+    lu::Grid grid(paced_seats(crew, {}), job.row_groups());
     ledger.start_attempt(
         attempt, grid.deal(job.n(), attempt.panel_width(), job.matrix().rows_per_part(), input.sites()));
     return {ledger.checkpoint(), grid.place(ledger.layout())};

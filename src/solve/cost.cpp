@@ -1,40 +1,195 @@
 #include "solve/cost.hpp"
 
+#include <algorithm>
 #include <cmath>
+#include <vector>
 
-#include "solve/ladder.hpp"
+#include "solve/factors.hpp"
 #include "solve/wire.hpp"
 
 namespace farsolve::solve {
 namespace {
 
-constexpr double kFp64FlopsPerThread = 50e9;  // a second; twice that in FP32
-constexpr double kLoadedBytesPerThread = 400e6;
-constexpr double kBytesPerPairOfSites = 250e6;
-constexpr Seconds kStepAcrossSites{0.09};
-constexpr Seconds kStepAlone{0.002};
-constexpr Seconds kStepPerMerge{0.004};  // for each level of the tournament inside a site
-constexpr Seconds kRefinementAcrossSites{2};
-constexpr Seconds kRefinementInOneSite{1};
+constexpr double kUpdateEfficiency = 0.92;  // of the kernel's own speed, for a very wide panel
+constexpr double kHalfSpeedWidth = 16;      // the d at which a product runs at half its speed
+constexpr double kPanelSlowdown = 3;        // of an LU of a tall slice, against a product
+constexpr double kTransferCpu = 0.6;        // the part of a thread that a worker's full bandwidth takes
+constexpr double kHopsPerStep = 3;          // proposals, the decision, the winners' rows
+constexpr Seconds kHandoff{0.0015};         // until a busy worker turns to a message
+constexpr Seconds kStall{0.004};            // of a step, for each holder of its panel: any may be pausing
+constexpr double kSurveyedBytesPerS = 500e6, kMultipliedBytesPerS = 3e9;  // by one reader
+constexpr double kRoundTripsToStart = 12, kRoundTripsToPublish = 10;
+
+constexpr std::array<Index, 5> kPanelWidths{256, 384, 512, 768, 1024};
+// A step's multipliers and pivot rows, in FP64, may take one of so many parts of the working memory.
+constexpr double kPanelsInMemory = 5;
+// A long job is sure to meet pauses, which cost by the step.
+constexpr Index kLongJob = 100'000, kNarrowestInLongJob = 512;
+// The square grid moves the fewest bytes, so another must promise this much more speed.
+constexpr double kWorthAnotherGrid = 1.1;
+
+constexpr double kMostErrorLearnt = 4, kLargestCorrection = 20;
+
+// Activities overlap, but not perfectly: two of equal length take 1.26 times as long as one.
+Seconds overlapped(std::initializer_list<Seconds> activities) {
+  double cubes = 0;
+  for (const Seconds each : activities) cubes += each.count() * each.count() * each.count();
+  return Seconds(std::cbrt(cubes));
+}
+
+// One attempt on a P × Q grid. Over the steps, the live rows number n/2 on average.
+class Model {
+ public:
+  Model(const Problem& problem, const Team& team, const Hardware& hardware)
+      : hardware_(hardware),
+        team_(team),
+        n_(problem.n),
+        d_(std::min(team.panel_width, problem.n)),
+        p_(team.groups),
+        q_(team.workers / p_),
+        scalar_(scalar_bytes(problem.precision)),
+        flops_per_s_((problem.precision == pb::FP64 ? hardware.speed.fp64 : hardware.speed.fp32) *
+                     kUpdateEfficiency * d_ / (d_ + kHalfSpeedWidth)) {}
+
+  Cost cost() const {
+    const Seconds working = arithmetic(own_flops()) / team_.threads + transfer_cpu(received());
+    const Seconds factoring = overlapped({working, transfer(received()), over_links(), critical_path()});
+    const Seconds reading = input_pass(kSurveyedBytesPerS) + passes() * input_pass(kMultipliedBytesPerS);
+    Cost cost{loading() * correction(Hardware::loading), factoring,
+              refining() * correction(Hardware::refining)};
+    cost.busy = std::min(cost.total(), working + transfer_cpu(tile_elements()) + reading);
+    return cost;
+  }
+
+ private:
+  double correction(Hardware::Term term) const { return hardware_.corrections[term]; }
+  Seconds arithmetic(double flops) const {
+    return Seconds(flops / flops_per_s_ * correction(Hardware::arithmetic));
+  }
+  Seconds transfer(double elements) const {
+    return Seconds(elements * scalar_ / hardware_.worker_bytes_per_s * correction(Hardware::transfers));
+  }
+  Seconds transfer_cpu(double elements) const { return transfer(elements) * kTransferCpu / team_.threads; }
+  Seconds link(double elements) const {
+    return Seconds(elements * scalar_ / hardware_.link_bytes_per_s * correction(Hardware::links));
+  }
+  Seconds input_pass(double bytes_per_s) const {
+    return Seconds(n_ * n_ * sizeof(double) / hardware_.workers / bytes_per_s);
+  }
+  Seconds hop() const { return team_.sites > 1 ? hardware_.round_trip / 2 : Seconds(0); }
+  double tile_elements() const { return n_ * n_ / team_.workers; }
+
+  // Of the busiest worker, which has half a column block more than the average.
+  double own_flops() const {
+    const double updates = 2 * n_ * n_ * n_ / (3 * p_ * q_) + n_ * n_ * d_ * (q_ - 1) / (2 * p_ * q_);
+    return updates + kPanelSlowdown * n_ * n_ * d_ / (2 * p_ * q_);
+  }
+
+  // Multipliers from its own row of the grid, and winners' rows from its own column.
+  double received() const { return n_ * n_ / 2 * ((q_ - 1) / q_ / p_ + (p_ - 1) / p_ / q_); }
+
+  // Each site sends its share of the winners' rows to each other site.
+  Seconds over_links() const { return team_.sites > 1 ? link(n_ * n_ / 2 / team_.sites) : Seconds(0); }
+
+  // Each step: update a slice, factor it, merge twice, invert A11, then form and send the multipliers.
+  Seconds critical_path() const {
+    const double slice = n_ / 2 / p_, merged = p_ / team_.sites + team_.sites;
+    const double flops = ((4 + kPanelSlowdown) * slice + kPanelSlowdown * (merged + 1) * d_) * d_ * d_;
+    const double elements = (p_ > 1 ? merged * d_ * d_ : 0) + (q_ > 1 ? slice * d_ : 0);
+    const Seconds waits = kHopsPerStep * hop() + kHandoff * q_ + kStall * p_;
+    return std::ceil(n_ / d_) *
+           (arithmetic(flops) + transfer(elements) + waits * correction(Hardware::steps));
+  }
+
+  // A part has whole copies at two sites. If the team has neither, it comes over a link, already rounded.
+  Seconds loading() const {
+    const double all = hardware_.sites, own = team_.sites, others = all - own;
+    const Seconds fetching =
+        others >= 2 ? link(n_ * n_ * (others - 1) / (all * (all - 1) * own)) : Seconds(0);
+    return kRoundTripsToStart * hardware_.round_trip + input_pass(kSurveyedBytesPerS) +
+           overlapped({transfer(tile_elements()), fetching});
+  }
+
+  double passes() const { return scalar_ == sizeof(double) ? 3 : 5; }
+
+  // Each pass is a residual from the stored input, and two triangular solves in about 2√W bands each.
+  Seconds refining() const {
+    const Seconds solves = 4 * std::sqrt(team_.workers) * (hop() + kHandoff) +
+                           Seconds(tile_elements() * scalar_ / kMultipliedBytesPerS);
+    return passes() * (solves + input_pass(kMultipliedBytesPerS) + 2 * hardware_.round_trip) +
+           kRoundTripsToPublish * hardware_.round_trip;
+  }
+
+  const Hardware& hardware_;
+  const Team& team_;
+  const double n_, d_, p_, q_, scalar_, flops_per_s_;
+};
+
+// Every site has the same number of row groups. The square grid comes first.
+std::vector<Index> group_counts(const Team& team) {
+  if (team.groups > 0) return {team.groups};
+  const double per_site = std::sqrt(team.workers) / team.sites;
+  std::vector<Index> counts;
+  for (const double stretch : {1.0, 2.0, 0.5}) {
+    const Index count = team.sites * std::max<Index>(1, std::llround(per_site * stretch));
+    if (counts.empty() || (count <= team.workers && count != counts[0])) counts.push_back(count);
+  }
+  return counts;
+}
+
+bool panels_fit(Index n, const Team& team) {
+  const double rows_and_columns = double(n) / team.groups + double(n) * team.groups / team.workers;
+  return kPanelsInMemory * rows_and_columns * team.panel_width * sizeof(double) <=
+         working_memory(n * n * Bytes(sizeof(double)) / team.workers);
+}
 
 }  // namespace
 
-Seconds step_time(Index workers, bool across_sites) {
-  return across_sites ? kStepAcrossSites : kStepAlone + kStepPerMerge * std::log2(workers);
+Cost cost_of(const Problem& problem, const Team& team, const Hardware& hardware) {
+  return Model(problem, team, hardware).cost();
 }
 
-Cost cost_of(const pb::Job& job, const Team& team, Index sites) {
-  const pb::Attempt attempt = next_attempt(job).value();
-  const double n = job.n(), scalar = scalar_bytes(attempt.precision());
-  Cost cost{.loading = Seconds(n * n * sizeof(double) / (team.threads * kLoadedBytesPerThread)),
-            .arithmetic =
-                Seconds(2 * n * n * n / 3 / (team.threads * kFp64FlopsPerThread * sizeof(double) / scalar)),
-            .latency = step_time(team.workers, team.across_sites) * ceil_div(job.n(), attempt.panel_width()) +
-                       (team.across_sites ? kRefinementAcrossSites : kRefinementInOneSite)};
-  // A part has a copy at two sites. One site gets the other parts from their readers, already rounded.
-  if (!team.across_sites && sites > 2)
-    cost.loading += Seconds(n * n * scalar * (1 - 2.0 / sites) / ((sites - 1) * kBytesPerPairOfSites));
-  return cost;
+Team arrange(const Problem& problem, Team team, const Hardware& hardware) {
+  const Index asked = team.panel_width;
+  const std::vector<Index> counts = group_counts(team);
+  const Index narrowest = problem.n >= kLongJob ? kNarrowestInLongJob : kPanelWidths[0];
+  Team best;
+  Seconds shortest = Seconds::max();
+  for (const Index groups : counts) {
+    team.groups = groups;
+    for (const Index width : kPanelWidths) {
+      team.panel_width = asked > 0 ? asked : width;
+      if (width < narrowest) continue;
+      if (width > narrowest && (asked > 0 || !panels_fit(problem.n, team))) break;
+      const Seconds time =
+          cost_of(problem, team, hardware).factoring * (groups == counts[0] ? 1 : kWorthAnotherGrid);
+      if (time < shortest) shortest = time, best = team;
+    }
+  }
+  return best;
+}
+
+// One step of normalised least mean squares, on the logarithms of the times and of the corrections.
+void learn(Hardware& hardware, const Problem& problem, const Team& team, const Cost& measured,
+           double weight) {
+  constexpr double kNudge = 1.01;
+  for (const auto phase : {&Cost::factoring, &Cost::loading, &Cost::refining}) {
+    const Seconds predicted = cost_of(problem, team, hardware).*phase;
+    std::array<double, Hardware::kTerms> slopes;
+    double norm = 0;
+    for (Index term = 0; term < Hardware::kTerms; ++term) {
+      Hardware nudged = hardware;
+      nudged.corrections[term] *= kNudge;
+      slopes[term] = std::log(cost_of(problem, team, nudged).*phase / predicted) / std::log(kNudge);
+      norm += slopes[term] * slopes[term];
+    }
+    const double ratio = std::clamp(measured.*phase / predicted, 1 / kMostErrorLearnt, kMostErrorLearnt);
+    for (Index term = 0; term < Hardware::kTerms; ++term) {
+      double& correction = hardware.corrections[term];
+      correction = std::clamp(correction * std::pow(ratio, weight * slopes[term] / norm),
+                              1 / kLargestCorrection, kLargestCorrection);
+    }
+  }
 }
 
 }  // namespace farsolve::solve

@@ -1,30 +1,63 @@
 #pragma once
 
+#include <array>
+
 #include "core/units.hpp"
 #include "farsolve/job.pb.h"
 
-// A rough model of a healthy job's first attempt. It only chooses between placements and estimates starts.
+// How long a healthy attempt takes. It chooses a job's workers, grid and d, and estimates starts; no answer
+// depends on it. docs/queue.md has the equations.
 namespace farsolve::solve {
 
-// The workers that would hold the tiles.
+// Of one thread's matrix products, in flops a second.
+struct Speed {
+  double fp64 = 50e9;
+  double fp32 = 100e9;
+};
+
+// What is known of a cluster. The defaults stand until something has been measured.
+struct Hardware {
+  // Each correction multiplies one kind of time. They are learnt from finished jobs.
+  enum Term { arithmetic, transfers, links, steps, loading, refining, kTerms };
+
+  Speed speed = {};
+  double worker_bytes_per_s = 250e6;  // each way
+  double link_bytes_per_s = 250e6;    // from one site to another
+  Seconds round_trip{0.032};          // between sites
+  Index workers = 1;                  // that store the input
+  Index sites = 1;
+  std::array<double, kTerms> corrections{1, 1, 1, 1, 1, 1};
+};
+
+struct Problem {
+  Index n = 1;
+  pb::Precision precision = pb::FP64;
+};
+
+// The workers that hold the tiles, and how the matrix is cut among them.
 struct Team {
   Index workers = 1;
-  Index threads = 1;
-  bool across_sites = false;
+  double threads = 1;  // of each
+  Index sites = 1;
+  Index groups = 0;       // of rows; zero is left to arrange()
+  Index panel_width = 0;  // likewise
 };
 
 struct Cost {
-  Seconds total() const { return loading + arithmetic + latency; }
+  Seconds total() const { return loading + factoring + refining; }
 
   Seconds loading;
-  Seconds arithmetic;
-  Seconds latency;  // of the steps and the refinement, which another job's arithmetic can fill
+  Seconds factoring;
+  Seconds refining;
+  Seconds busy{};  // of the total, on each holder's threads. Another job can use the rest.
 };
 
-// `sites` is how many the input is stored across.
-Cost cost_of(const pb::Job& job, const Team& team, Index sites);
+Cost cost_of(const Problem& problem, const Team& team, const Hardware& hardware);
 
-// What a step takes however little arithmetic it has.
-Seconds step_time(Index workers, bool across_sites);
+// Fills in the fastest grid and panel width whose panels fit a worker's memory.
+Team arrange(const Problem& problem, Team team, const Hardware& hardware);
+
+// Moves the corrections by the least that would explain `weight` of the error in each phase.
+void learn(Hardware& hardware, const Problem& problem, const Team& team, const Cost& measured, double weight);
 
 }  // namespace farsolve::solve

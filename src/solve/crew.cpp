@@ -117,7 +117,7 @@ Crew Crew::without_broken_links() {
   return {services_, epoch_, shunned_, std::move(members), std::move(remains)};
 }
 
-void Crew::confine_to(const control::Berth& berth) {
+void Crew::confine_to(const std::vector<std::string>& berth) {
   if (berth.empty()) return;
   const auto inside = [&](const Member& member) {
     return !member.draining && std::ranges::count(berth, member.name) > 0;

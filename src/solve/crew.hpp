@@ -32,7 +32,7 @@ class Crew {
   // After a fault. Shuns those that other workers cannot reach, and returns the crew of the rest.
   Crew without_broken_links();
   // The others only read the input and keep the tiles that they have, unless too few of the berth are left.
-  void confine_to(const control::Berth& berth);
+  void confine_to(const std::vector<std::string>& berth);
 
   Index size() const { return std::ssize(members_); }
   Peers& peers() { return peers_; }

@@ -8,6 +8,7 @@
 namespace farsolve::solve {
 namespace {
 
+constexpr Index kUsualPanel = 256;
 // A wider panel would make tiles too large to send and to save.
 constexpr Index kWidestPanel = 1024;
 // Each step costs a wide-area synchronization, so the last rung takes at most this many.
@@ -25,7 +26,10 @@ constexpr double kMostSplitDensity = 0.05;
 
 Index first_panel_width(const pb::Job& job) {
   const Index asked = job.options().panel_width();
-  return std::min({asked > 0 ? asked : job.n() < 48'000 ? 256 : 512, kWidestPanel, job.n()});
+  return std::min({asked > 0               ? asked
+                   : job.panel_width() > 0 ? job.panel_width()
+                                           : kUsualPanel,
+                   kWidestPanel, job.n()});
 }
 
 pb::Attempt rung(pb::Precision precision, Index panel_width, bool shuffled) {

@@ -10,8 +10,10 @@ namespace {
 using control::QueuePlace;
 
 // These bound the work for a long queue.
-constexpr Index kMostPassed = 32;
-constexpr Index kMostForecast = 64;
+constexpr Index kMostPassed = 16;
+constexpr Index kMostForecast = 32;
+// Of the time that the running jobs have left, the least by which a forecast moves on.
+constexpr double kShortestSkip = 0.02;
 
 // A user with more jobs in the queue passes another's only with the first that it starts since that one came.
 bool may_pass(std::span<const QueuePlace> queue, const QueuePlace& place, const QueuePlace& blocked) {
@@ -25,42 +27,46 @@ bool may_pass(std::span<const QueuePlace> queue, const QueuePlace& place, const 
 }  // namespace
 
 std::optional<control::Admission> admit(std::span<const QueuePlace> queue, std::vector<Member> workers,
-                                        const Settings& settings) {
+                                        const Settings& settings, const Hardware& hardware) {
   if (queue.empty() || queue.back().running) return std::nullopt;
-  const Bookings bookings(queue, std::move(workers), settings);
+  const Bookings bookings(queue, std::move(workers), settings, hardware);
   std::vector<const QueuePlace*> blocked;
   for (const QueuePlace& place : queue) {
     if (place.running) continue;
     if (std::ssize(blocked) == kMostPassed) break;
-    const auto booking = bookings.find_room(place);
+    const Booking booking = bookings.offer(place);
     // Whatever passes ends well before the running jobs do, so a blocked job's start is not put off.
-    const bool in_turn = blocked.empty() || (booking && 2 * booking->ends <= bookings.last_end() &&
+    const bool in_turn = blocked.empty() || (2 * booking.ends <= bookings.last_end() &&
                                              std::ranges::all_of(blocked, [&](const QueuePlace* other) {
                                                return may_pass(queue, place, *other);
                                              }));
-    if (booking && in_turn) return control::Admission{place.id, bookings.berth_of(booking.value())};
+    if (booking.reason.empty() && in_turn) return control::Admission{place.id, bookings.berth_of(booking)};
     blocked.push_back(&place);
   }
   return std::nullopt;
 }
 
 std::map<std::string, Outlook> forecast(std::span<const QueuePlace> queue, std::vector<Member> workers,
-                                        const Settings& settings) {
+                                        const Settings& settings, const Hardware& hardware) {
   std::map<std::string, Outlook> outlooks;
-  Bookings bookings(queue, std::move(workers), settings);
+  Bookings bookings(queue, std::move(workers), settings, hardware);
   Seconds clock{};
   for (const QueuePlace& place : queue) {
     if (place.running) continue;
     if (std::ssize(outlooks) >= kMostForecast) {
-      outlooks[place.id] = {place.reason, clock += bookings.on_all_workers(place).cost.total()};
+      outlooks[place.id] = {place.reason, clock += bookings.on_all_workers(place).ends};
       continue;
     }
-    auto booking = bookings.find_room(place);
-    const std::string reason = !outlooks.empty() ? place.reason
-                               : booking         ? "Next to start."
-                                                 : booking.error().message;
-    for (; !booking; booking = bookings.find_room(place)) clock += bookings.skip_to_next_change();
-    bookings.add(booking.value());
+    Booking booking = bookings.offer(place);
+    const std::string reason = outlooks.empty() && !booking.reason.empty() ? booking.reason
+                               : outlooks.empty()                          ? "Next to start."
+                                                                           : place.reason;
+    for (; !booking.reason.empty(); booking = bookings.offer(place)) {
+      const Seconds wait = std::max(booking.starts, kShortestSkip * bookings.last_end());
+      bookings.let_pass(wait);
+      clock += wait;
+    }
+    bookings.add(booking);
     outlooks[place.id] = {reason, clock};
   }
   return outlooks;

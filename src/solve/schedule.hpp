@@ -7,14 +7,17 @@
 
 #include "control/dispatcher.hpp"
 #include "core/directory.hpp"
+#include "solve/cost.hpp"
 
-// Which job starts when, and on which workers; docs/queue.md has the rules. It is a function of the queue
-// and the list of workers alone, so a new coordinator needs no handover and any worker can explain a wait.
+// Which job starts when, and on which workers; docs/queue.md has the rules. It is a function of the queue,
+// the workers and the hardware alone, so a new coordinator needs no handover and any worker can explain a
+// wait.
 namespace farsolve::solve {
 
 // `queue` is in the order of JobTable::queue().
 std::optional<control::Admission> admit(std::span<const control::QueuePlace> queue,
-                                        std::vector<Member> workers, const Settings& settings);
+                                        std::vector<Member> workers, const Settings& settings,
+                                        const Hardware& hardware);
 
 struct Outlook {
   std::string reason;
@@ -23,6 +26,7 @@ struct Outlook {
 
 // For each waiting job, by its id.
 std::map<std::string, Outlook> forecast(std::span<const control::QueuePlace> queue,
-                                        std::vector<Member> workers, const Settings& settings);
+                                        std::vector<Member> workers, const Settings& settings,
+                                        const Hardware& hardware);
 
 }  // namespace farsolve::solve

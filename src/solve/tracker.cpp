@@ -1,9 +1,8 @@
 #include "solve/tracker.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <set>
-
-#include "solve/cost.hpp"
 
 namespace farsolve::solve {
 namespace {
@@ -13,6 +12,12 @@ constexpr Index kStepsToJudgeRate = 3;
 constexpr Seconds kRefinement{3};
 // Of the budget for lost work, what is planned for. The rest covers the lag of polls and snapshots.
 constexpr double kPlannedLoss = 0.85;
+
+// What a step is taken to cost however little arithmetic it has.
+Seconds step_time(Index workers, bool across_sites) {
+  constexpr Seconds kAcrossSites{0.09}, kAlone{0.002}, kPerMerge{0.004};
+  return across_sites ? kAcrossSites : kAlone + kPerMerge * std::log2(workers);
+}
 
 }  // namespace
 

@@ -53,7 +53,7 @@ def test_small_jobs_end_beside_a_long_one_and_leave_it_undisturbed(new_cluster: 
 def test_a_light_user_goes_before_a_sweep_and_every_wait_is_explained(new_cluster: NewCluster,
                                                                       example: Example) -> None:
     cluster = new_cluster(workers=4)
-    for job_id in ("first", "second"):
+    for job_id in ("first", "second", "third"):
         start_endless(cluster, example, job_id)
     system = example("random", 200)
     for job_id, user in [*((f"sweep{i}", "ann") for i in range(4)), ("light", "bob")]:

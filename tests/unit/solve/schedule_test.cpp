@@ -29,9 +29,9 @@ class Schedule : public testing::Test {
 
   // Starts the job that is admitted, and returns its id.
   std::string start_next() {
-    const auto admitted = admit(queue, workers, settings);
+    const auto admitted = admit(queue, workers, settings, hardware);
     if (!admitted) return "none";
-    berth = admitted->berth;
+    berth = admitted->berth.workers;
     QueuePlace& place = *std::ranges::find(queue, admitted->job_id, &QueuePlace::id);
     place.running = true;
     place.outline.mutable_berth()->Assign(berth.begin(), berth.end());
@@ -49,13 +49,14 @@ class Schedule : public testing::Test {
     progress.set_fraction(1 - std::pow(1 - percent / 100.0, 3));
   }
 
-  Outlook outlook(const std::string& id) const { return forecast(queue, workers, settings).at(id); }
+  Outlook outlook(const std::string& id) const { return forecast(queue, workers, settings, hardware).at(id); }
 
   std::vector<Member> workers;
   Settings settings;
+  Hardware hardware;
   std::vector<QueuePlace> queue;
   control::Revision revision = 0;
-  control::Berth berth;  // of the latest start
+  std::vector<std::string> berth;  // of the latest start
 };
 
 TEST_F(Schedule, ALoneJobGetsOneWorkerOneSiteOrAllByItsSize) {
@@ -74,18 +75,19 @@ TEST_F(Schedule, APanelWidthAsksForAllSites) {
 }
 
 TEST_F(Schedule, SmallJobsTakeOneSiteEach) {
-  for (const char* id : {"1", "2", "3", "4", "5"}) add(id, 8000);
+  for (const char* id : {"1", "2", "3", "4", "5"})
+    add(id, 8000).outline.mutable_options()->set_fp64_only(true);
   for (const char site : {'a', 'b', 'c', 'd'}) {
     ASSERT_NE(start_next(), "none");
     EXPECT_THAT(berth,
                 testing::AllOf(testing::SizeIs(4), testing::Each(testing::StartsWith(std::string(1, site)))));
   }
   EXPECT_EQ(start_next(), "none");
-  EXPECT_THAT(outlook("5").reason, HasSubstr("a site"));
+  EXPECT_THAT(outlook("5").reason, HasSubstr("job 1"));
 }
 
-TEST_F(Schedule, TheNextLargeJobStartsInTheTailAndAThirdWaits) {
-  for (const char* id : {"1", "2", "3"}) add(id, 48'000);
+TEST_F(Schedule, TheNextJobOnTheSameWorkersStartsInTheTail) {
+  for (const char* id : {"1", "2", "3"}) add(id, 48'000).outline.mutable_options()->set_panel_width(256);
   ASSERT_EQ(start_next(), "1");
   bring_to_step(queue[0], 10);
   EXPECT_EQ(start_next(), "none");
@@ -95,8 +97,43 @@ TEST_F(Schedule, TheNextLargeJobStartsInTheTailAndAThirdWaits) {
   bring_to_step(queue[0], 80);
   EXPECT_EQ(outlook("2").start, Seconds(0));
   ASSERT_EQ(start_next(), "2");
-  bring_to_step(queue[1], 80);
   EXPECT_EQ(start_next(), "none");
+}
+
+TEST_F(Schedule, AWorkerHoldsThreeJobsAtMostHoweverIdleTheyLeaveIt) {
+  for (const char* id : {"1", "2", "3", "4"}) add(id, 4000).outline.mutable_options()->set_panel_width(1);
+  for (const char* id : {"1", "2", "3", "none"}) EXPECT_EQ(start_next(), id);
+}
+
+TEST_F(Schedule, ALongQueueGivesEachJobFewerWorkers) {
+  for (const char* id : {"1", "2", "3", "4", "5", "6"}) add(id, 32'000);
+  for (const char* id : {"1", "2"}) {
+    ASSERT_EQ(start_next(), id);
+    EXPECT_THAT(berth, testing::SizeIs(testing::AllOf(testing::Gt(0), testing::Le(8))));
+  }
+}
+
+TEST_F(Schedule, AThousandWorkersAreAllUsedOnlyByAJobThatGainsOrInsists) {
+  workers.clear();
+  for (int i = 0; i < 1000; ++i)
+    workers.push_back({.name = std::to_string(i), .site = std::to_string(i % 4), .memory = 3 * kGiB});
+  hardware = {.speed = {54e9, 220e9}, .worker_bytes_per_s = 120e6};
+  const auto holders = [&](Index n, Index panel_width) {
+    queue.clear();
+    add("job", n).outline.mutable_options()->set_panel_width(panel_width);
+    start_next();
+    return berth.empty() ? 1000 : std::ssize(berth);
+  };
+  EXPECT_THAT(holders(64'000, 0), testing::AllOf(testing::Ge(64), testing::Le(256)));
+  EXPECT_EQ(holders(64'000, 512), 1000);
+  EXPECT_EQ(holders(450'000, 0), 1000);
+}
+
+TEST_F(Schedule, AJobGetsEnoughWorkersForItsFallbackToFp64) {
+  for (Member& worker : workers) worker.memory = 400 * kMiB;
+  for (const char* id : {"1", "2", "3", "4", "5"}) add(id, 6000);
+  ASSERT_EQ(start_next(), "1");
+  EXPECT_TRUE(berth.empty() || berth.size() >= 8) << berth.size();
 }
 
 TEST_F(Schedule, JobsThatFitTogetherOnlyInFp32DoNotOverlap) {
@@ -154,7 +191,7 @@ TEST_F(Schedule, JobsOnOneMatrixTakeTurns) {
 
 TEST_F(Schedule, EveryJobOfALongQueueHasAReasonAndALaterStart) {
   for (int i = 0; i < 200; ++i) add(std::to_string(i), 1000 + 7919 * i % 60'000);
-  const auto outlooks = forecast(queue, workers, settings);
+  const auto outlooks = forecast(queue, workers, settings, hardware);
   for (int i = 1; i < 200; ++i) {
     EXPECT_NE(outlooks.at(std::to_string(i)).reason, "");
     EXPECT_GE(outlooks.at(std::to_string(i)).start, outlooks.at(std::to_string(i - 1)).start);

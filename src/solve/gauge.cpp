@@ -1,0 +1,162 @@
+#include "solve/gauge.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "control/keys.hpp"
+#include "farsolve/control.pb.h"
+#include "solve/wire.hpp"
+
+namespace farsolve::solve {
+namespace {
+
+// The interval doubles, since a new cluster's first readings find few workers, and those busy starting.
+constexpr Seconds kFirstInterval{0.5}, kLongestInterval{300};
+// Load only ever makes a reading worse, so the best of this many counts.
+constexpr Index kReadingsKept = 6;
+constexpr Index kAskedPerSite = 2;
+constexpr Seconds kPatience{3};
+// Messages to a neighbour grow until one takes long enough to be timed.
+constexpr Bytes kSmallestMessage = 256 * kKiB, kLargestMessage = 4 * kMiB;
+constexpr Seconds kLongEnough{0.02};
+
+constexpr Seconds kShortestLesson{3};
+constexpr double kWeightOfOneJob = 0.4;
+
+template <class Values, class Projection = std::identity>
+auto median(Values values, Projection projection = {}) {
+  std::ranges::stable_sort(values, {}, projection);
+  return values[values.size() / 2];
+}
+
+}  // namespace
+
+Gauge::Gauge(Runtime& runtime, Rpc& rpc, const Directory& directory, control::KeyValue& etcd, Speed speed)
+    : runtime_(runtime),
+      rpc_(rpc),
+      directory_(directory),
+      etcd_(etcd),
+      hardware_{speed},
+      interval_(kFirstInterval),
+      scope_(runtime) {
+  registration_ = rpc.serve<wire::GetSpeed, wire::Speed>([speed](const auto&, Buffer) {
+    With<wire::Speed> reply;
+    reply.message.set_fp64(speed.fp64);
+    reply.message.set_fp32(speed.fp32);
+    return reply;
+  });
+}
+
+Hardware Gauge::hardware() {
+  if (scope_.size() == 0 && runtime_.now() >= due_) {
+    due_ = runtime_.now() + interval_;
+    interval_ = std::min(2 * interval_, kLongestInterval);
+    scope_.spawn([this] {
+      measure();
+      std::ignore = capture([this] { read_corrections(); });  // the heartbeat reports an outage
+    });
+  }
+  return hardware_;
+}
+
+void Gauge::measure() {
+  std::vector<Member> asked;
+  std::map<std::string, Index> per_site;
+  for (const Member& worker : directory_.workers()) {
+    if (worker.live && worker.name != directory_.self().name && ++per_site[worker.site] <= kAskedPerSite)
+      asked.push_back(worker);
+  }
+  std::vector<Speed> speeds;
+  std::vector<Seconds> round_trips;
+  const Member* neighbour = nullptr;
+  for_each_index(std::ssize(asked), std::ssize(asked), [&](Index i) {
+    // The first call may have to connect.
+    const auto round_trip = time_call(asked[i], 0, speeds) ? time_call(asked[i], 0, speeds) : std::nullopt;
+    if (round_trip && asked[i].site == directory_.self().site) neighbour = &asked[i];
+    if (round_trip && asked[i].site != directory_.self().site) round_trips.push_back(*round_trip);
+  }).value();
+  if (speeds.empty()) return;
+
+  readings_.push_back({median(speeds, &Speed::fp32),
+                       round_trips.empty() ? std::nullopt : std::optional(median(round_trips)),
+                       neighbour ? bandwidth_to(*neighbour) : std::nullopt});
+  if (std::ssize(readings_) > kReadingsKept) readings_.pop_front();
+  Seconds shortest = Seconds::max();
+  double fastest = 0;
+  for (const Reading& reading : readings_) {
+    shortest = std::min(shortest, reading.round_trip.value_or(shortest));
+    fastest = std::max(fastest, reading.worker_bytes_per_s.value_or(0));
+  }
+  hardware_.speed = readings_.back().speed;
+  if (shortest < Seconds::max()) hardware_.round_trip = shortest;
+  if (fastest > 0) hardware_.worker_bytes_per_s = fastest;
+}
+
+std::optional<Seconds> Gauge::time_call(const Member& worker, Bytes size, std::vector<Speed>& speeds) {
+  const Buffer payload = Buffer::allocate(size);
+  std::fill_n(payload.data(), size, std::byte{});
+  const Instant began = now();
+  const auto reply = rpc_.call<wire::Speed>(worker.address, wire::GetSpeed(), kPatience, payload);
+  if (!reply) return std::nullopt;
+  speeds.push_back({reply->message.fp64(), reply->message.fp32()});
+  return std::max<Seconds>(now() - began, Seconds(1e-6));
+}
+
+std::optional<double> Gauge::bandwidth_to(const Member& neighbour) {
+  std::vector<Speed> unused;
+  for (Bytes size = kSmallestMessage;; size *= 2) {
+    const auto time = time_call(neighbour, size, unused);
+    if (!time) return std::nullopt;
+    if (*time >= kLongEnough || size >= kLargestMessage) return size / time->count();
+  }
+}
+
+control::Revision Gauge::read_corrections() {
+  const control::Entry entry = etcd_.peek({{control::KeyRange::only(control::kCorrectionsKey)}})->single(0);
+  const auto stored = control::decode<pb::Corrections>(entry);
+  if (stored.factors_size() == Hardware::kTerms)
+    std::ranges::copy(stored.factors(), hardware_.corrections.begin());
+  return entry.modified;
+}
+
+void Gauge::learn_from(const pb::Job& job) {
+  const pb::Timing& timing = job.timing();
+  if (job.state() != pb::SOLVED || job.attempts_size() != 1 || job.attempts(0).reused_factors() ||
+      !job.recoveries().empty() || job.rhs_count() > 1 || Seconds(timing.factor_s()) < kShortestLesson)
+    return;
+  const control::Revision seen = read_corrections();
+  Hardware hardware = hardware_;
+  std::set<std::string> sites, own_sites;
+  Index workers = 0, threads = 0;
+  for (const Member& worker : directory_.workers()) {
+    if (!worker.live) continue;
+    ++workers, threads += worker.threads;
+    sites.insert(worker.site);
+    if (job.berth().empty() || std::ranges::count(job.berth(), worker.name) > 0)
+      own_sites.insert(worker.site);
+  }
+  if (own_sites.empty() || job.progress().workers() < job.row_groups() || job.row_groups() == 0) return;
+  hardware.workers = workers, hardware.sites = std::ssize(sites);
+  const Problem problem{job.n(), job.attempts(0).precision()};
+  const Team team{job.progress().workers(), double(threads) / workers, std::ssize(own_sites),
+                  job.row_groups(), job.attempts(0).panel_width()};
+  const Seconds rest(timing.solve_s() - timing.load_s() - timing.factor_s());
+  spdlog::info("job {}: the model expected {:.1f} s, at {:.0f} MB/s a worker and {:.0f} ms", job.id(),
+               cost_of(problem, team, hardware).total().count(), hardware.worker_bytes_per_s / 1e6,
+               hardware.round_trip.count() * 1e3);
+  learn(hardware, problem, team, {Seconds(timing.load_s()), Seconds(timing.factor_s()), rest},
+        kWeightOfOneJob);
+
+  hardware_.corrections = hardware.corrections;
+  pb::Corrections stored;
+  assign(stored.mutable_factors(), hardware.corrections);
+  etcd_
+      .commit({.conditions = {{control::kCorrectionsKey, seen}},
+               .puts = {{control::kCorrectionsKey, stored.SerializeAsString()}}})
+      .value();
+}
+
+}  // namespace farsolve::solve

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "control/key_value.hpp"
+#include "core/directory.hpp"
+#include "core/fiber.hpp"
+#include "core/rpc.hpp"
+#include "solve/cost.hpp"
+
+namespace farsolve::solve {
+
+// Measures the cluster for the cost model. One in every worker, and silent in those that are never asked.
+// It sends no bulk between sites: the links' bandwidth is among what finished jobs teach it.
+class Gauge {
+ public:
+  // `speed` is this worker's own.
+  Gauge(Runtime& runtime, Rpc& rpc, const Directory& directory, control::KeyValue& etcd, Speed speed);
+
+  // What is known now, without the numbers of workers and sites. If that is old, measures in the background.
+  Hardware hardware();
+  // From a job that had the cluster to itself, if it was healthy. Waits in a fiber, and throws Failure.
+  void learn_from(const pb::Job& job);
+
+ private:
+  struct Reading {
+    Speed speed;
+    std::optional<Seconds> round_trip;
+    std::optional<double> worker_bytes_per_s;
+  };
+
+  void measure();
+  std::optional<Seconds> time_call(const Member& worker, Bytes size, std::vector<Speed>& speeds);
+  std::optional<double> bandwidth_to(const Member& neighbour);
+  control::Revision read_corrections();
+
+  Runtime& runtime_;
+  Rpc& rpc_;
+  const Directory& directory_;
+  control::KeyValue& etcd_;
+  Hardware hardware_;
+  std::deque<Reading> readings_;  // the latest few
+  Instant due_{};
+  Seconds interval_;
+  Rpc::Registration registration_;
+  Scope scope_;
+};
+
+}  // namespace farsolve::solve
