@@ -64,7 +64,8 @@ def test_a_light_user_goes_before_a_sweep_and_every_wait_is_explained(new_cluste
     assert all(job["reason"] and job["estimated_start_s"] > 0 for job in waiting)
     assert "bob" in cluster.run("status", "light").checked().stdout
 
-    cluster.ask("cancel", "second")
+    for job_id in ("first", "second", "third"):
+        cluster.ask("cancel", job_id)
     epochs = [cluster.finish(job["id"], system)["epoch"] for job in waiting]
     assert epochs == sorted(epochs)
 
