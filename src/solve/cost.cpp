@@ -15,6 +15,7 @@ constexpr double kHalfSpeedWidth = 16;      // the d at which a product runs at 
 constexpr double kPanelSlowdown = 3;        // of an LU of a tall slice, against a product
 constexpr double kTransferCpu = 0.6;        // the part of a thread that a worker's full bandwidth takes
 constexpr double kHopsPerStep = 3;          // proposals, the decision, the winners' rows
+constexpr double kHopsPerSolve = 16;        // two for each band, down and up
 constexpr Seconds kHandoff{0.0015};         // until a busy worker turns to a message
 constexpr Seconds kStall{0.004};            // of a step, for each holder of its panel: any may be pausing
 constexpr double kSurveyedBytesPerS = 500e6, kMultipliedBytesPerS = 3e9;  // by one reader
@@ -22,9 +23,11 @@ constexpr double kRoundTripsToStart = 12, kRoundTripsToPublish = 10;
 
 constexpr std::array<Index, 5> kPanelWidths{256, 384, 512, 768, 1024};
 // A step's multipliers and pivot rows, in FP64, may take one of so many parts of the working memory.
-constexpr double kPanelsInMemory = 5;
-// A long job is sure to meet pauses, which cost by the step.
-constexpr Index kLongJob = 100'000, kNarrowestInLongJob = 512;
+constexpr double kPanelsInMemory = 6;
+// Pauses cost by the step, and more with more row groups. So much healthy time is given for a step less.
+constexpr Seconds kPauseAllowancePerGroup{0.02};
+// From this order up they would cost minutes, and only the widest panel is used.
+constexpr Index kLongJob = 150'000;
 // The square grid moves the fewest bytes, so another must promise this much more speed.
 constexpr double kWorthAnotherGrid = 1.1;
 
@@ -112,10 +115,10 @@ class Model {
 
   double passes() const { return scalar_ == sizeof(double) ? 3 : 5; }
 
-  // Each pass is a residual from the stored input, and two triangular solves in about 2√W bands each.
+  // Each pass is a residual from the stored input, and two triangular solves.
   Seconds refining() const {
-    const Seconds solves = 4 * std::sqrt(team_.workers) * (hop() + kHandoff) +
-                           Seconds(tile_elements() * scalar_ / kMultipliedBytesPerS);
+    const Seconds solves =
+        kHopsPerSolve * (hop() + kHandoff) + Seconds(tile_elements() * scalar_ / kMultipliedBytesPerS);
     return passes() * (solves + input_pass(kMultipliedBytesPerS) + 2 * hardware_.round_trip) +
            kRoundTripsToPublish * hardware_.round_trip;
   }
@@ -152,7 +155,7 @@ Cost cost_of(const Problem& problem, const Team& team, const Hardware& hardware)
 Team arrange(const Problem& problem, Team team, const Hardware& hardware) {
   const Index asked = team.panel_width;
   const std::vector<Index> counts = group_counts(team);
-  const Index narrowest = problem.n >= kLongJob ? kNarrowestInLongJob : kPanelWidths[0];
+  const Index narrowest = problem.n >= kLongJob ? kPanelWidths.back() : kPanelWidths.front();
   Team best;
   Seconds shortest = Seconds::max();
   for (const Index groups : counts) {
@@ -162,7 +165,8 @@ Team arrange(const Problem& problem, Team team, const Hardware& hardware) {
       if (width < narrowest) continue;
       if (width > narrowest && (asked > 0 || !panels_fit(problem.n, team))) break;
       const Seconds time =
-          cost_of(problem, team, hardware).factoring * (groups == counts[0] ? 1 : kWorthAnotherGrid);
+          cost_of(problem, team, hardware).factoring * (groups == counts[0] ? 1 : kWorthAnotherGrid) +
+          kPauseAllowancePerGroup * (counts[0] - 1) * problem.n / team.panel_width;
       if (time < shortest) shortest = time, best = team;
     }
   }

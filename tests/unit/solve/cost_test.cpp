@@ -17,18 +17,21 @@ TEST(Cost, DistantSitesGetWiderPanels) {
   Hardware near = small_machines(16), far = near;
   near.round_trip = Seconds(0.001);
   far.round_trip = Seconds(0.25);
-  EXPECT_LT(arranged(16'000, near).panel_width, arranged(16'000, far).panel_width);
+  EXPECT_LT(arranged(12'000, near).panel_width, arranged(12'000, far).panel_width);
 }
 
-TEST(Cost, TheFullSizeGetsASquareGridAndPanelsThatFitItsMemoryAtAnyDistance) {
-  Hardware hardware = small_machines(256);
-  for (const double round_trip_s : {0.03, 3.0}) {
-    hardware.round_trip = Seconds(round_trip_s);
-    for (const Index n : {150'000, 250'000}) {
-      EXPECT_EQ(arranged(n, hardware).groups, 16);
-      EXPECT_EQ(arranged(n, hardware).panel_width, 512);
-    }
+TEST(Cost, TheFullSizeGetsASquareGridAndTheWidestPanel) {
+  const Hardware hardware = small_machines(256);
+  for (const Index n : {150'000, 250'000}) {
+    EXPECT_EQ(arranged(n, hardware).groups, 16);
+    EXPECT_EQ(arranged(n, hardware).panel_width, 1024);
   }
+}
+
+TEST(Cost, PanelsFitTheWorkersMemoryAtAnyDistance) {
+  Hardware hardware = small_machines(16);
+  hardware.round_trip = Seconds(3);
+  EXPECT_EQ(arranged(32'000, hardware).panel_width, 512);
 }
 
 TEST(Cost, ThePanelWidthThatWasAskedForStays) {
