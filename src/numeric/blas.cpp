@@ -19,9 +19,6 @@ namespace {
   if (blas_thread_shutdown_ != nullptr) blas_thread_shutdown_();
 }
 
-template <Scalar T>
-constexpr bool kSinglePrecision = sizeof(std::abs(T{})) == sizeof(float);
-
 blasint narrow(Index size) {
   require(size >= 0 && std::in_range<blasint>(size), "a dimension fits BLAS's integers");
   return blasint(size);
@@ -33,7 +30,7 @@ blasint leading(View<T> a) {
 }
 
 template <Scalar T>
-CBLAS_TRANSPOSE transpose(Op op) {
+CBLAS_TRANSPOSE transposition(Op op) {
   if (op == Op::plain) return CblasNoTrans;
   return std::floating_point<T> ? CblasTrans : CblasConjTrans;
 }
@@ -61,14 +58,14 @@ void gemm(T alpha, Op op, In<T> a, In<T> b, T beta, View<T> c) {
   const auto [outer, inner] = op == Op::plain ? std::pair(a.rows, a.cols) : std::pair(a.cols, a.rows);
   require(outer == c.rows && inner == b.rows && b.cols == c.cols, "the shapes of a product agree");
   if (c.rows == 0 || c.cols == 0) return;
-  [[maybe_unused]] const std::conditional_t<kSinglePrecision<T>, FlushSubnormals, KeepSubnormals> mode{};
+  [[maybe_unused]] const SubnormalMode<T> mode{};
   if (c.cols == 1 && inner > 0) {
     routine<T>(cblas_sgemv, cblas_dgemv, cblas_cgemv, cblas_zgemv)(
-        CblasColMajor, transpose<T>(op), narrow(a.rows), narrow(a.cols), factor(alpha), a.data, leading(a),
-        b.data, 1, factor(beta), c.data, 1);
+        CblasColMajor, transposition<T>(op), narrow(a.rows), narrow(a.cols), factor(alpha), a.data,
+        leading(a), b.data, 1, factor(beta), c.data, 1);
   } else {
     routine<T>(cblas_sgemm, cblas_dgemm, cblas_cgemm, cblas_zgemm)(
-        CblasColMajor, transpose<T>(op), CblasNoTrans, narrow(c.rows), narrow(c.cols), narrow(inner),
+        CblasColMajor, transposition<T>(op), CblasNoTrans, narrow(c.rows), narrow(c.cols), narrow(inner),
         factor(alpha), a.data, leading(a), b.data, leading(b), factor(beta), c.data, leading(c));
   }
 }
@@ -82,10 +79,10 @@ void trsm(Triangle triangle, Op op, In<T> a, View<T> b) {
   const T one = 1;
   if (b.cols == 1) {
     routine<T>(cblas_strsv, cblas_dtrsv, cblas_ctrsv, cblas_ztrsv)(
-        CblasColMajor, half, transpose<T>(op), diagonal, narrow(a.rows), a.data, leading(a), b.data, 1);
+        CblasColMajor, half, transposition<T>(op), diagonal, narrow(a.rows), a.data, leading(a), b.data, 1);
   } else {
     routine<T>(cblas_strsm, cblas_dtrsm, cblas_ctrsm, cblas_ztrsm)(
-        CblasColMajor, CblasLeft, half, transpose<T>(op), diagonal, narrow(b.rows), narrow(b.cols),
+        CblasColMajor, CblasLeft, half, transposition<T>(op), diagonal, narrow(b.rows), narrow(b.cols),
         factor(one), a.data, leading(a), b.data, leading(b));
   }
 }

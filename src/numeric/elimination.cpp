@@ -3,7 +3,10 @@
 #include <numeric>
 #include <span>
 
+#include "numeric/avx512.hpp"
 #include "numeric/blas.hpp"
+#include "numeric/cache.hpp"
+#include "numeric/kernel_choice.hpp"
 #include "numeric/kernels.hpp"
 #include "numeric/range.hpp"
 #include "numeric/vectorize.hpp"
@@ -142,18 +145,43 @@ void factor(View<T> a, std::span<Index> swaps) {
   for (Index& row : swaps.subspan(h)) row += h;
 }
 
-// Columns start on cache lines, and an odd number of them apart so that they do not evict each other.
 template <Scalar T>
 Matrix<T> padded(Index rows, Index cols) {
-  constexpr Index kLine = 64 / sizeof(T);
-  return Matrix<T>((ceil_div(rows, kLine) | 1) * kLine, cols);
+  return Matrix<T>(padded_stride<T>(rows), cols);
+}
+
+template <Scalar T>
+Matrix<T> padded_identity(Index size) {
+  const auto identity = Matrix<T>::zeros(padded_stride<T>(size), size);
+  for (Index k = 0; k < size; ++k) identity(k, k) = 1;
+  return identity;
+}
+
+// Which rows end up first.
+std::vector<Index> order_after(std::span<const Index> swaps, Index rows) {
+  std::vector<Index> order(rows);
+  std::iota(order.begin(), order.end(), 0);
+  swap_rows(View<Index>{order.data(), rows, 1, rows}, swaps);
+  order.resize(swaps.size());
+  return order;
 }
 
 }  // namespace
 
 template <Scalar T>
-SquareLu<T>::SquareLu(View<const T> a) : factors_(Matrix<T>::copy_of(a)), swaps_(a.rows) {
+SquareLu<T>::SquareLu(View<const T> a)
+    : padded_(padded_identity<T>(round_up(a.rows, avx512::kWidth))),
+      factors_(padded_.block(0, 0, a.rows, a.rows)),
+      swaps_(a.rows) {
   require(a.rows == a.cols, "the matrix is square");
+  if (a.rows == 0) return;
+  if constexpr (std::floating_point<T>) {
+    if (kernels_in_use().avx512) {
+      transpose<T>(avx512::factor<T>(a, swaps_).block(0, 0, a.rows, a.rows), factors_);
+      return;
+    }
+  }
+  copy(a, factors_);
   factor<T>(factors_, swaps_);
 }
 
@@ -196,9 +224,10 @@ void SquareLu<T>::solve_from_right(View<T> b) const {
   const Index d = factors_.rows;
   require(b.cols == d, "the left-hand side has the matrix's width");
   if (b.rows == 0 || d == 0) return;
-  std::vector<Index> order(d);
-  std::iota(order.begin(), order.end(), 0);
-  swap_rows(View<Index>{order.data(), d, 1, d}, swaps_);
+  const std::vector<Index> order = order_after(swaps_, d);
+  if constexpr (std::floating_point<T>) {
+    if (kernels_in_use().avx512) return avx512::solve_from_right<T>(padded_, order, b);
+  }
 
   const Index height = std::max<Index>(kCacheBytes / (d * Index(sizeof(T))) / 192, 1) * 192;
   const Matrix<T> scratch = padded<T>(std::min(height, b.rows), d);
@@ -216,14 +245,18 @@ template <Scalar T>
 std::vector<Index> pivot_order(View<const T> a) {
   const Index count = std::min(a.rows, a.cols);
   if (count == 0) return {};
+  std::vector<Index> swaps(count);
+  if constexpr (std::floating_point<T>) {
+    if (kernels_in_use().avx512) {
+      avx512::factor<T>(a.col_range(0, count), swaps);
+      return order_after(swaps, a.rows);
+    }
+  }
   const Matrix<T> scratch = padded<T>(a.rows, count);
   const View<T> work = scratch.row_range(0, a.rows);
   copy(a.col_range(0, count), work);
-  std::vector<Index> swaps(count), order(a.rows);
   factor<T>(work, swaps);
-  std::iota(order.begin(), order.end(), 0);
-  swap_rows(View<Index>{order.data(), a.rows, 1, a.rows}, swaps);
-  return {order.begin(), order.begin() + count};
+  return order_after(swaps, a.rows);
 }
 
 #define INSTANTIATE(T)        \

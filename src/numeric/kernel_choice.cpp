@@ -47,7 +47,8 @@ KernelRates measure_kernels() {
   for (int round = 0; round < kRounds; ++round) {
     keep_best(rates.openblas, [&] { blas::gemm<float>(-1, Op::plain, a, b, 1, c); });
     keep_best(rates.onednn, [&] { onednn::subtract_product(c, Op::plain, a, b); });
-    if (split::available()) keep_best(rates.split, [&] { split::subtract_product(c, a, b); });
+    if (split::available())
+      keep_best(rates.split, [&] { split::subtract_products(c, std::array{Product<float>{a, b}}); });
   }
   return rates;
 }

@@ -9,6 +9,7 @@ enum class Library { openblas, onednn };
 
 struct KernelChoice {
   Library fp32 = Library::openblas;
+  bool avx512 = false;
   bool split = false;  // or else Multiplication::split is the same as full
 };
 

@@ -1,5 +1,6 @@
 #include "numeric/kernels.hpp"
 
+#include "numeric/avx512.hpp"
 #include "numeric/blas.hpp"
 #include "numeric/kernel_choice.hpp"
 #include "numeric/onednn.hpp"
@@ -44,15 +45,13 @@ void subtract_product(View<T> c, Op op, In<T> a, In<T> b) {
 
 template <Scalar T>
 void subtract_products(View<T> c, Multiplication how, std::span<const Product<T>> terms) {
-  for (const auto& [a, b] : terms) {
-    if constexpr (std::same_as<T, float>) {
-      if (how == Multiplication::split && kernels_in_use().split) {
-        split::subtract_product(c, a, b);
-        continue;
-      }
-    }
-    subtract_product<T>(c, Op::plain, a, b);
+  if constexpr (std::floating_point<T>) {
+    if (how == Multiplication::full && kernels_in_use().avx512) return avx512::subtract_products(c, terms);
   }
+  if constexpr (std::same_as<T, float>) {
+    if (how == Multiplication::split && kernels_in_use().split) return split::subtract_products(c, terms);
+  }
+  for (const auto& [a, b] : terms) subtract_product<T>(c, Op::plain, a, b);
 }
 
 template <Scalar T>

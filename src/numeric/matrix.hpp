@@ -15,6 +15,9 @@ concept Scalar = std::same_as<T, float> || std::same_as<T, double> || std::same_
 
 #define FARSOLVE_FOR_EACH_SCALAR(F) F(float) F(double) F(std::complex<float>) F(std::complex<double>)
 
+// More rows or columns than any matrix has.
+inline constexpr Index kAll = Index(1) << 60;
+
 // A window on column-major elements that someone else owns.
 template <class T>
 struct View {
@@ -27,6 +30,11 @@ struct View {
   T* column(Index j) const { return data + j * stride; }
   View block(Index row, Index col, Index height, Index width) const {
     return {data + row + col * stride, height, width, stride};
+  }
+  // As much of that block as lies inside the window.
+  View clipped(Index row, Index col, Index height, Index width) const {
+    row = std::min(row, rows), col = std::min(col, cols);
+    return block(row, col, std::min(height, rows - row), std::min(width, cols - col));
   }
   View row_range(Index first, Index end) const { return block(first, 0, end - first, cols); }
   View col_range(Index first, Index end) const { return block(0, first, rows, end - first); }
@@ -63,12 +71,22 @@ class Matrix : public View<T> {
   Buffer buffer_;
 };
 
+// A few columns at a time, so that each cache line is used whole.
+template <class T>
+void transpose(In<T> from, View<T> to) {
+  constexpr Index kRun = 16;
+  for (Index first = 0; first < from.cols; first += kRun) {
+    const Index end = std::min(first + kRun, from.cols);
+    for (Index i = 0; i < from.rows; ++i) {
+      for (Index j = first; j < end; ++j) to(j, i) = from(i, j);
+    }
+  }
+}
+
 template <class T>
 Matrix<T> transposed(View<const T> source) {
   Matrix<T> result(source.cols, source.rows);
-  for (Index j = 0; j < source.cols; ++j) {
-    for (Index i = 0; i < source.rows; ++i) result(j, i) = source(i, j);
-  }
+  transpose<T>(source, result);
   return result;
 }
 

@@ -11,6 +11,7 @@
 #include <unistd.h>
 
 #include "numeric/subnormals.hpp"
+#include "numeric/terms.hpp"
 
 #define FARSOLVE_AMX [[gnu::target("avx512f,amx-tile,amx-bf16,prfchw")]]
 
@@ -20,10 +21,9 @@ namespace {
 constexpr Index kLanes = 16;
 // Four registers sum a square of C with this side, and take this much of the depth at a time.
 constexpr Index kSide = 2 * kLanes;
-constexpr Index kMostDepth = 512;
-// A's slices stay in the second-level cache.
-constexpr Bytes kPackedBytes = kMiB;
+constexpr Index kMostDepth = 512, kMostWidth = 2048;
 
+using Batch = std::span<const Product<float>>;
 using Floats = float __attribute__((vector_size(64)));
 using Words = std::uint32_t __attribute__((vector_size(64)));
 
@@ -55,13 +55,21 @@ FARSOLVE_AMX inline void split_into(Slice& slice, Index row, Floats x, Floats y)
   slice.low[row] = nearest_bf16(x - Floats(high_x)) >> 16 | nearest_bf16(y - Floats(high_y));
 }
 
-// The slices of each 32 rows lie together.
-FARSOLVE_AMX void pack_left(View<const float> a, Slice* slices) {
-  const Index count = ceil_div(a.cols, kSide);
-  for (Index s = 0; s < count; ++s) {
+Index slice_count(Batch batch) {
+  Index count = 0;
+  for (const Product<float>& term : batch) count += ceil_div(term.a.cols, kSide);
+  return count;
+}
+
+// The slices of each 32 rows lie together, `count` of them.
+FARSOLVE_AMX void pack_left(View<const float> a, Slice* slices, Index count) {
+  constexpr Index kAhead = 2;
+  for (Index s = 0; s < ceil_div(a.cols, kSide); ++s) {
     for (Index p = 0; p < kLanes; ++p) {
-      const Index k = s * kSide + p;
+      const Index k = s * kSide + p, later = k + kAhead + (p + kAhead < kLanes ? 0 : kLanes);
       for (Index i = 0; i < round_up(a.rows, kSide); i += kLanes) {
+        __builtin_prefetch(&a(i, later), 0, 2);
+        __builtin_prefetch(&a(i, later + kLanes), 0, 2);
         split_into(slices[i / kSide * count + s], i % kSide + p, load(a, i, k), load(a, i, k + kLanes));
       }
     }
@@ -75,24 +83,6 @@ FARSOLVE_AMX void pack_right(View<const float> b, Slice* slices) {
     }
   }
 }
-
-// Asks for a block's cache lines, a few at a time.
-class Prefetcher {
- public:
-  Prefetcher(View<const float> block, Index calls)
-      : block_(block), share_(ceil_div(ceil_div(block.rows, kLanes) * block.cols, calls)) {}
-
-  void advance() {
-    for (Index line = 0; line < share_ && j_ < block_.cols; ++line) {
-      __builtin_prefetch(&block_(i_, j_), 0, 2);
-      if ((i_ += kLanes) >= block_.rows) i_ = 0, ++j_;
-    }
-  }
-
- private:
-  View<const float> block_;
-  Index share_, i_ = 0, j_ = 0;
-};
 
 // Registers 0-3 hold the sums, 4-5 a part of B's slice, and 6-7 a part of A's.
 FARSOLVE_AMX inline void add_slices(const Slice& a, const Slice& b) {
@@ -139,37 +129,50 @@ FARSOLVE_AMX inline void subtract_sums(View<float> c) {
   }
 }
 
-template <class T>
-View<T> strip_at(View<T> a, Index j) {
-  return a.col_range(std::min(j, a.cols), std::min(j + kSide, a.cols));
+// C -= A·B, for 32 columns.
+FARSOLVE_AMX void subtract_packed(View<float> c, const Slice* left, const Slice* right, Index count,
+                                  const Prefetcher& next) {
+  const Index share = ceil_div(next.lines(), count * ceil_div(c.rows, kSide));
+  Prefetcher::Cursor ahead = next.start();
+  fence();
+  for (Index i = 0; i < c.rows; i += kSide) {
+    _tile_zero(0);
+    _tile_zero(1);
+    _tile_zero(2);
+    _tile_zero(3);
+    for (Index s = 0; s < count; ++s) {
+      add_slices(*left++, right[s]);
+      for (Index line = 0; line < share; ++line) ahead.advance();
+    }
+    subtract_sums(c.clipped(i, 0, kSide, kSide));
+  }
 }
 
-// C -= A·B, by strips of 32 columns. The next strip comes from memory while this one is multiplied.
-FARSOLVE_AMX void subtract_packed(View<float> c, const Slice* left, View<const float> b, Slice* right) {
-  const Index count = ceil_div(b.rows, kSide), steps = count * ceil_div(c.rows, kSide);
+// The rows of C from `top`. The top block packs B as it goes, for those below it, unless there are none.
+FARSOLVE_AMX void subtract_block(View<float> c, Index top, Batch batch, Slice* left, std::span<Slice> right) {
+  const Index count = slice_count(batch);
+  Slice* place = left;
+  for (const Product<float>& term : batch) {
+    pack_left(term.a.row_range(top, top + c.rows), place, count);
+    place += ceil_div(term.a.cols, kSide);
+  }
+  const bool kept = std::ssize(right) >= count * ceil_div(c.cols, kSide);
+  Prefetcher next;
   _tile_loadconfig(&kShapes);
   for (Index j = 0; j < c.cols; j += kSide) {
-    pack_right(strip_at(b, j), right);
-    fence();
-    Prefetcher next_c(strip_at(c, j + kSide), steps), next_b(strip_at(b, j + kSide), steps);
-    for (Index i = 0; i < c.rows; i += kSide) {
-      _tile_zero(0);
-      _tile_zero(1);
-      _tile_zero(2);
-      _tile_zero(3);
-      for (Index s = 0; s < count; ++s) {
-        add_slices(left[i / kSide * count + s], right[s]);
-        next_c.advance();
-        next_b.advance();
-      }
-      subtract_sums(strip_at(c, j).row_range(i, std::min(i + kSide, c.rows)));
+    Slice* const packed = place = &right[kept ? j / kSide * count : 0];
+    next.clear();
+    for (const Product<float>& term : top == 0 ? batch : Batch()) {
+      pack_right(term.b.clipped(0, j, kAll, kSide), place);
+      place += ceil_div(term.b.rows, kSide);
+      next.add(term.b.clipped(0, j + kSide, kAll, kSide));
     }
+    if (kept && j + kSide < c.cols) next.add(View<Slice>{packed + count, count, 1, count});
+    next.add(c.clipped(0, j + kSide, kAll, kSide));
+    subtract_packed(c.clipped(0, j, kAll, kSide), left, packed, count, next);
   }
   _tile_release();
 }
-
-// The size of the fewest like pieces, none over `most`, that cover `size`.
-Index piece_size(Index size, Index most) { return round_up(ceil_div(size, ceil_div(size, most)), kSide); }
 
 bool ask_for_the_unit() {
   constexpr unsigned kAmxBf16 = 1U << 22, kAmxTile = 1U << 24;
@@ -187,22 +190,21 @@ bool available() {
   return granted;
 }
 
-void subtract_product(View<float> c, View<const float> a, View<const float> b) {
+void subtract_products(View<float> c, std::span<const Product<float>> terms) {
   require(available(), "split products run only where the CPU has them");
-  require(a.rows == c.rows && a.cols == b.rows && b.cols == c.cols, "the shapes of a product agree");
-  if (c.rows == 0 || c.cols == 0 || a.cols == 0) return;
+  const Index count = std::min(slice_count(terms), kMostDepth / kSide);
+  if (c.rows == 0 || c.cols == 0 || count == 0) return;
   const FlushSubnormals mode;
-  const Index depth = piece_size(a.cols, kMostDepth), count = depth / kSide;
-  const Index height = piece_size(c.rows, kPackedBytes / (count * Bytes(sizeof(Slice))) * kSide);
-  const Buffer scratch = Buffer::allocate(kPackedBytes + kMostDepth / kSide * Bytes(sizeof(Slice)));
-  Slice *left = scratch.as<Slice>().data(), *right = left + kPackedBytes / sizeof(Slice);
-
-  for (Index i = 0; i < c.rows; i += height) {
-    const Index end_row = std::min(i + height, c.rows);
-    for (Index k = 0; k < a.cols; k += depth) {
-      const Index end = std::min(k + depth, a.cols);
-      pack_left(a.row_range(i, end_row).col_range(k, end), left);
-      subtract_packed(c.row_range(i, end_row), left, b.row_range(k, end), right);
+  const Index height = piece_size(c.rows, resident_bytes() / (count * Bytes(sizeof(Slice))) * kSide, kSide),
+              width = c.rows > height ? piece_size(c.cols, kMostWidth, kSide) : c.cols;
+  const Matrix<Slice> left(count, height / kSide), right(count, c.rows > height ? width / kSide : 1);
+  for (Index j = 0; j < c.cols; j += width) {
+    std::vector<Product<float>> narrowed;
+    for (const auto& [a, b] : terms) narrowed.push_back({a, b.clipped(0, j, kAll, width)});
+    for (const auto& batch : batches_of<Product<float>>(narrowed, count * kSide, kSide)) {
+      for (Index i = 0; i < c.rows; i += height) {
+        subtract_block(c.clipped(i, j, height, width), i, batch, left.data, right.buffer().as<Slice>());
+      }
     }
   }
 }
@@ -213,7 +215,7 @@ void subtract_product(View<float> c, View<const float> a, View<const float> b) {
 
 bool farsolve::numeric::split::available() { return false; }
 
-void farsolve::numeric::split::subtract_product(View<float>, View<const float>, View<const float>) {
+void farsolve::numeric::split::subtract_products(View<float>, std::span<const Product<float>>) {
   require(false, "split products run only where the CPU has them");
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "numeric/matrix.hpp"
+#include "numeric/kernels.hpp"
 
 // FP32 products on the CPU's bf16 matrix unit (Intel AMX). Each factor is split into two bf16 numbers,
 // x ≈ high + low, and a·b ≈ low(a)·high(b) + high(a)·high(b) + high(a)·low(b) is summed in FP32.
@@ -10,7 +10,7 @@ namespace farsolve::numeric::split {
 // Whether the CPU has the unit and the system lets this process use it.
 bool available();
 
-// C -= A·B, if available(). Subnormal numbers count as zero. It borrows about 1 MiB.
-void subtract_product(View<float> c, View<const float> a, View<const float> b);
+// C -= A₁·B₁ + A₂·B₂ + …, if available(). Subnormal numbers count as zero. It borrows about 5 MiB.
+void subtract_products(View<float> c, std::span<const Product<float>> terms);
 
 }  // namespace farsolve::numeric::split

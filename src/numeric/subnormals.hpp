@@ -1,5 +1,8 @@
 #pragma once
 
+#include <complex>
+#include <type_traits>
+
 #ifdef __x86_64__
 #include <pmmintrin.h>
 #endif
@@ -21,5 +24,12 @@ class FlushSubnormals {
 };
 
 struct KeepSubnormals {};
+
+template <class T>
+inline constexpr bool kSinglePrecision = sizeof(std::abs(T{})) == sizeof(float);
+
+// How products of T's treat them, for as long as it lives.
+template <class T>
+using SubnormalMode = std::conditional_t<kSinglePrecision<T>, FlushSubnormals, KeepSubnormals>;
 
 }  // namespace farsolve::numeric
