@@ -13,8 +13,3 @@ pkg_check_modules(grpc REQUIRED IMPORTED_TARGET grpc++)
 pkg_check_modules(isal REQUIRED IMPORTED_TARGET libisal)
 pkg_check_modules(lapacke REQUIRED IMPORTED_TARGET lapacke)
 pkg_check_modules(openblas REQUIRED IMPORTED_TARGET openblas)
-
-# oneDNN's own package file asks for OpenCL's headers, which only its GPU side needs.
-find_library(ONEDNN_LIBRARY dnnl REQUIRED)
-add_library(onednn INTERFACE)
-target_link_libraries(onednn INTERFACE ${ONEDNN_LIBRARY} gomp)

@@ -6,6 +6,8 @@
 
 #include "commands.hpp"
 #include "numeric/answer.hpp"
+#include "numeric/kernel_choice.hpp"
+#include "numeric/split_product.hpp"
 
 namespace farsolve::bench {
 namespace {
@@ -59,6 +61,25 @@ void time_panel(int m, int d, auto getrf, auto trsm) {
   });
 }
 
+// C is m × n, and the terms come from so many steps of width d.
+template <class T>
+void time_update(Index m, Index n, Index steps, Index d) {
+  const Matrix<T> a = random_matrix<T>(m, steps * d), b = random_matrix<T>(d, steps * n),
+                  c = random_matrix<T>(m, n);
+  std::vector<Product<T>> terms;
+  for (Index k = 0; k < steps; ++k) terms.push_back({a.block(0, k * d, m, d), b.block(0, k * n, d, n)});
+  const auto measure = [&](const char* kernel, KernelChoice choice) {
+    use_kernels(choice);
+    time(
+        fmt::format("update fp{} {}x{} by {}x{} {}", 8 * sizeof(T), m, n, steps, d, kernel),
+        2.0 * m * n * steps * d, [&] { subtract_products<T>(c, Multiplication::split, terms); }, 3);
+  };
+  measure("OpenBLAS", {.avx512 = false});
+  if (avx512::available()) measure("AVX-512", {});
+  if (std::same_as<T, float> && split::available()) measure("split", {.split = true});
+  use_kernels({});
+}
+
 // Passes over a gigabyte of rows, so that they come from memory.
 void time_passes(Index block_rows) {
   constexpr Index n = 32'000, kRows = 4096;
@@ -107,6 +128,11 @@ void time_kernels() {
   for (const auto& [m, d] : {std::pair(512, 256), {2048, 256}, {8000, 128}, {8000, 256}, {16000, 512}}) {
     time_panel<float>(m, d, LAPACKE_sgetrf_work, cblas_strsm);
     time_panel<double>(m, d, LAPACKE_dgetrf_work, cblas_dtrsm);
+  }
+  for (const auto& [m, n, steps, d] :
+       {std::array{4000, 512, 1, 256}, {4000, 2048, 4, 256}, {4000, 2048, 1, 1024}, {64, 4096, 8, 256}}) {
+    time_update<float>(m, n, steps, d);
+    time_update<double>(m, n, steps, d);
   }
   for (const Index block_rows : {8, 64}) time_passes(block_rows);
 }

@@ -57,28 +57,8 @@ FARSOLVE_AVX512 void solve_patch(View<T> x, View<const T> t, Index j, Prefetcher
   }
 }
 
-// Zeros pad it to whole strips. A few strips at a time, since each is a stream of writes.
 template <class T>
-FARSOLVE_AVX512 void pack(View<const T> from, const Strips<T>& to) {
-  constexpr Index kRun = 8 * kHeight<T>, kAhead = 4;
-  for (Index first = 0; first < from.rows; first += kRun) {
-    const Index end = std::min(first + kRun, from.rows);
-    for (Index j = 0; j < round_up(from.cols, kWidth); ++j) {
-      const Index rows = j < from.cols ? from.rows : 0;
-      for (Index i = first; i < end; i += kHeight<T>) {
-        T* const column = to.at(i).column(j);
-        FARSOLVE_UNROLLED for (Index v = 0; v < kHeight<T>; v += kLanes<T>) {
-          __builtin_prefetch(&from(i + v, j + kAhead), 0, 2);
-          __builtin_prefetch(column + v + kAhead * kHeight<T>, 0, 2);
-          store(column + v, load(&from(i + v, j), rows - i - v));
-        }
-      }
-    }
-  }
-}
-
-template <class T>
-FARSOLVE_AVX512 void unpack(const Strips<T>& from, std::span<const Index> order, View<T> to) {
+FARSOLVE_AVX512 void unpack(Strips<T> from, std::span<const Index> order, View<T> to) {
   for (Index k = 0; k < to.cols; ++k) {
     T* const column = to.column(order[k]);
     for (Index i = 0; i < to.rows; i += kHeight<T>) {
@@ -133,9 +113,10 @@ class Elimination {
       : rows_(a.rows),
         width_(round_up(a.cols, kWidth)),
         swaps_(swaps),
-        live_(rows_, width_),
+        storage_(Strips<T>::storage(rows_, width_)),
+        live_{storage_.row_range(0, kHeight<T> * width_)},
         pivots_(Matrix<T>::zeros(padded_stride<T>(width_ + kHeight<T>), width_)) {
-    pack(a, live_);
+    live_.pack(a);
     factor(0, width_);
   }
 
@@ -241,6 +222,7 @@ class Elimination {
 
   const Index rows_, width_;
   const std::span<Index> swaps_;
+  const Matrix<T> storage_;
   const Strips<T> live_;
   const Matrix<T> pivots_;  // column k is pivot row k, with a strip's worth of padding below
   Prefetcher next_;
@@ -260,11 +242,12 @@ template <std::floating_point T>
 void solve_from_right(View<const T> lu, std::span<const Index> order, View<T> b) {
   [[maybe_unused]] const SubnormalMode<T> mode{};
   const Index height = piece_size(b.rows, resident_bytes() / 2 / (lu.cols * Bytes(sizeof(T))), kHeight<T>);
-  const Strips<T> x(height, lu.cols);
+  const Matrix<T> storage = Strips<T>::storage(height, lu.cols);
+  const Strips<T> x{storage.row_range(0, kHeight<T> * lu.cols)};
   Prefetcher next;
   for (Index first = 0; first < b.rows; first += height) {
     const View<T> rows = b.clipped(first, 0, height, kAll);
-    pack<T>(rows, x);
+    x.pack(rows);
     next.clear();
     next.add(b.clipped(first + height, 0, height, kAll));
     Prefetcher::Cursor nothing, ahead = next.start();

@@ -3,7 +3,6 @@
 #include <ctime>
 
 #include "numeric/blas.hpp"
-#include "numeric/onednn.hpp"
 #include "numeric/split_product.hpp"
 
 namespace farsolve::numeric {
@@ -12,7 +11,7 @@ namespace {
 constexpr Index kRows = 800, kCols = 384, kDepth = 384;
 constexpr int kRounds = 10;
 // Like machines should choose alike in spite of noise, since a replay is then exact to the bit.
-constexpr double kClearlyFaster = 1.25;
+constexpr double kClearlyFaster = 1.5;
 // Split products may cost a step of refinement.
 constexpr double kWorthSplitting = 1.3;
 
@@ -42,20 +41,20 @@ Matrix<float> ones(Index rows, Index cols) {
 
 KernelRates measure_kernels() {
   const Matrix<float> a = ones(kRows, kDepth), b = ones(kDepth, kCols), c = ones(kRows, kCols);
+  const Product<float> terms[] = {{a, b}};
   KernelRates rates;
   // By turns, so that a busy spell slows all alike.
   for (int round = 0; round < kRounds; ++round) {
     keep_best(rates.openblas, [&] { blas::gemm<float>(-1, Op::plain, a, b, 1, c); });
-    keep_best(rates.onednn, [&] { onednn::subtract_product(c, Op::plain, a, b); });
-    if (split::available())
-      keep_best(rates.split, [&] { split::subtract_products(c, std::array{Product<float>{a, b}}); });
+    if (avx512::available()) keep_best(rates.avx512, [&] { avx512::subtract_products<float>(c, terms); });
+    if (split::available()) keep_best(rates.split, [&] { split::subtract_products(c, terms); });
   }
   return rates;
 }
 
 KernelChoice fastest(const KernelRates& rates) {
-  return {.fp32 = rates.onednn > kClearlyFaster * rates.openblas ? Library::onednn : Library::openblas,
-          .split = rates.split > kWorthSplitting * std::max(rates.openblas, rates.onednn)};
+  return {.avx512 = kClearlyFaster * rates.avx512 > rates.openblas,
+          .split = rates.split > kWorthSplitting * std::max(rates.openblas, rates.avx512)};
 }
 
 void use_kernels(KernelChoice choice) { in_use = choice; }
@@ -64,11 +63,10 @@ KernelChoice kernels_in_use() { return in_use; }
 
 std::string describe(KernelChoice choice, const KernelRates& rates) {
   return fmt::format(
-      "FP32 products use {}{}. Gflop/s of a core: OpenBLAS ({}) {:.0f}, oneDNN ({}) {:.0f}, split bf16 "
-      "{:.0f}",
-      choice.fp32 == Library::onednn ? "oneDNN" : "OpenBLAS",
+      "Products use {}{}. FP32 Gflop/s of a core: OpenBLAS ({}) {:.0f}, AVX-512 {:.0f}, split bf16 {:.0f}",
+      choice.avx512 ? "our AVX-512 kernels" : "OpenBLAS",
       choice.split ? ", or split bf16 where an attempt allows it" : "", blas::core_name(), rates.openblas,
-      onednn::instruction_set(), rates.onednn, rates.split);
+      rates.avx512, rates.split);
 }
 
 }  // namespace farsolve::numeric

@@ -2,22 +2,22 @@
 
 #include <string>
 
-// Which library multiplies FP32 matrices in this process. OpenBLAS does, until use_kernels() is called.
+#include "numeric/avx512.hpp"
+
+// Which kernels compute with real matrices in this process. Until use_kernels() is called, the choice
+// depends only on the kind of CPU.
 namespace farsolve::numeric {
 
-enum class Library { openblas, onednn };
-
 struct KernelChoice {
-  Library fp32 = Library::openblas;
-  bool avx512 = false;
-  bool split = false;  // or else Multiplication::split is the same as full
+  bool avx512 = avx512::available();  // or else OpenBLAS
+  bool split = false;                 // or else Multiplication::split is the same as full
 };
 
-// Gflop/s of one core, on a product shaped like a trailing update.
+// FP32 Gflop/s of one core, on a product shaped like a trailing update. Zero if the CPU cannot.
 struct KernelRates {
   double openblas = 0;
-  double onednn = 0;
-  double split = 0;  // zero if the CPU cannot
+  double avx512 = 0;
+  double split = 0;
 };
 
 // Takes about a tenth of a second of the calling thread's CPU time.

@@ -3,7 +3,6 @@
 #include "numeric/avx512.hpp"
 #include "numeric/blas.hpp"
 #include "numeric/kernel_choice.hpp"
-#include "numeric/onednn.hpp"
 #include "numeric/range.hpp"
 #include "numeric/split_product.hpp"
 #include "numeric/vectorize.hpp"
@@ -37,21 +36,23 @@ double largest_magnitude(View<const std::complex<Real>> a) {
 
 template <Scalar T>
 void subtract_product(View<T> c, Op op, In<T> a, In<T> b) {
-  if constexpr (std::same_as<T, float>) {
-    if (kernels_in_use().fp32 == Library::onednn && c.cols > 1) return onednn::subtract_product(c, op, a, b);
-  }
+  if (op == Op::plain) return subtract_product<T>(c, Multiplication::full, a, b);
   blas::gemm<T>(-1, op, a, b, 1, c);
 }
 
 template <Scalar T>
 void subtract_products(View<T> c, Multiplication how, std::span<const Product<T>> terms) {
-  if constexpr (std::floating_point<T>) {
-    if (how == Multiplication::full && kernels_in_use().avx512) return avx512::subtract_products(c, terms);
+  for (const auto& [a, b] : terms) {
+    require(a.rows == c.rows && a.cols == b.rows && b.cols == c.cols, "the shapes of a product agree");
   }
   if constexpr (std::same_as<T, float>) {
     if (how == Multiplication::split && kernels_in_use().split) return split::subtract_products(c, terms);
   }
-  for (const auto& [a, b] : terms) subtract_product<T>(c, Op::plain, a, b);
+  if constexpr (std::floating_point<T>) {
+    // Packing A does not pay for a single column.
+    if (kernels_in_use().avx512 && c.cols > 1) return avx512::subtract_products(c, terms);
+  }
+  for (const auto& [a, b] : terms) blas::gemm<T>(-1, Op::plain, a, b, 1, c);
 }
 
 template <Scalar T>

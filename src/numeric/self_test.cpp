@@ -15,6 +15,7 @@ using Exact = std::complex<double>;
 using Vector = std::vector<Exact>;
 
 constexpr const char* kSplitProduct = "split bf16 GEMM";
+constexpr const char* kOwnProduct = "AVX-512 GEMM";
 
 template <Scalar T>
 class SelfTest {
@@ -25,7 +26,9 @@ class SelfTest {
     constexpr Index kShapes[][3] = {{1, 1, 1},    {7, 1, 5},     {301, 1, 67},  {17, 3, 9},     {33, 13, 31},
                                     {64, 64, 64}, {1031, 8, 16}, {5, 259, 130}, {709, 211, 470}};
     for (const auto& [m, n, k] : kShapes) {
-      if (!product_is_exact(Op::plain, m, n, k) || !product_is_exact(Op::adjoint, m, n, k)) return "GEMM";
+      if (!product_is_exact(Op::adjoint, m, n, k)) return "GEMM";
+      if (!product_is_exact(Op::plain, m, n, k))
+        return std::floating_point<T> && kernels_in_use().avx512 && n > 1 ? kOwnProduct : "GEMM";
       if (std::same_as<T, float> && kernels_in_use().split && !split_product_is_exact(m, n, k))
         return kSplitProduct;
     }
@@ -144,16 +147,9 @@ template <Scalar T>
 Status test(std::string_view precision) {
   const char* wrong = SelfTest<T>().run();
   if (wrong == nullptr) return {};
-  if (wrong == kSplitProduct) {
-    return error(Code::failed, "This machine's matrix unit computes wrong results in {}. Test the hardware.",
-                 wrong);
-  }
-  if (std::same_as<T, float> && kernels_in_use().fp32 == Library::onednn) {
-    return error(
-        Code::failed,
-        "This machine computes wrong results in {} ({}) with oneDNN beside OpenBLAS's {} kernels. Set "
-        "ONEDNN_MAX_CPU_ISA or OPENBLAS_CORETYPE to an older family, or test the hardware.",
-        wrong, precision, blas::core_name());
+  if (wrong == kSplitProduct || wrong == kOwnProduct) {
+    return error(Code::failed, "This machine computes wrong results in {} ({}). Test the hardware.", wrong,
+                 precision);
   }
   return error(
       Code::failed,

@@ -10,8 +10,8 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include "numeric/blocked_product.hpp"
 #include "numeric/subnormals.hpp"
-#include "numeric/terms.hpp"
 
 #define FARSOLVE_AMX [[gnu::target("avx512f,amx-tile,amx-bf16,prfchw")]]
 
@@ -21,9 +21,7 @@ namespace {
 constexpr Index kLanes = 16;
 // Four registers sum a square of C with this side, and take this much of the depth at a time.
 constexpr Index kSide = 2 * kLanes;
-constexpr Index kMostDepth = 512, kMostWidth = 2048;
 
-using Batch = std::span<const Product<float>>;
 using Floats = float __attribute__((vector_size(64)));
 using Words = std::uint32_t __attribute__((vector_size(64)));
 
@@ -53,35 +51,6 @@ FARSOLVE_AMX inline void split_into(Slice& slice, Index row, Floats x, Floats y)
   const Words high_x = nearest_bf16(x), high_y = nearest_bf16(y);
   slice.high[row] = high_x >> 16 | high_y;
   slice.low[row] = nearest_bf16(x - Floats(high_x)) >> 16 | nearest_bf16(y - Floats(high_y));
-}
-
-Index slice_count(Batch batch) {
-  Index count = 0;
-  for (const Product<float>& term : batch) count += ceil_div(term.a.cols, kSide);
-  return count;
-}
-
-// The slices of each 32 rows lie together, `count` of them.
-FARSOLVE_AMX void pack_left(View<const float> a, Slice* slices, Index count) {
-  constexpr Index kAhead = 2;
-  for (Index s = 0; s < ceil_div(a.cols, kSide); ++s) {
-    for (Index p = 0; p < kLanes; ++p) {
-      const Index k = s * kSide + p, later = k + kAhead + (p + kAhead < kLanes ? 0 : kLanes);
-      for (Index i = 0; i < round_up(a.rows, kSide); i += kLanes) {
-        __builtin_prefetch(&a(i, later), 0, 2);
-        __builtin_prefetch(&a(i, later + kLanes), 0, 2);
-        split_into(slices[i / kSide * count + s], i % kSide + p, load(a, i, k), load(a, i, k + kLanes));
-      }
-    }
-  }
-}
-
-FARSOLVE_AMX void pack_right(View<const float> b, Slice* slices) {
-  for (Index j = 0; j < kSide; ++j) {
-    for (Index k = 0; k < b.rows; k += kSide) {
-      split_into(slices[k / kSide], j, load(b, k, j), load(b, k + kLanes, j));
-    }
-  }
 }
 
 // Registers 0-3 hold the sums, 4-5 a part of B's slice, and 6-7 a part of A's.
@@ -129,48 +98,53 @@ FARSOLVE_AMX inline void subtract_sums(View<float> c) {
   }
 }
 
-// C -= A·B, for 32 columns.
-FARSOLVE_AMX void subtract_packed(View<float> c, const Slice* left, const Slice* right, Index count,
-                                  const Prefetcher& next) {
-  const Index share = ceil_div(next.lines(), count * ceil_div(c.rows, kSide));
-  Prefetcher::Cursor ahead = next.start();
-  fence();
-  for (Index i = 0; i < c.rows; i += kSide) {
-    _tile_zero(0);
-    _tile_zero(1);
-    _tile_zero(2);
-    _tile_zero(3);
-    for (Index s = 0; s < count; ++s) {
-      add_slices(*left++, right[s]);
-      for (Index line = 0; line < share; ++line) ahead.advance();
-    }
-    subtract_sums(c.clipped(i, 0, kSide, kSide));
-  }
-}
+// A run is a row of slices.
+struct MatrixUnit {
+  static constexpr Index kHeight = kSide, kWidth = kSide, kGrain = kSide;
 
-// The rows of C from `top`. The top block packs B as it goes, for those below it, unless there are none.
-FARSOLVE_AMX void subtract_block(View<float> c, Index top, Batch batch, Slice* left, std::span<Slice> right) {
-  const Index count = slice_count(batch);
-  Slice* place = left;
-  for (const Product<float>& term : batch) {
-    pack_left(term.a.row_range(top, top + c.rows), place, count);
-    place += ceil_div(term.a.cols, kSide);
-  }
-  const bool kept = std::ssize(right) >= count * ceil_div(c.cols, kSide);
-  Prefetcher next;
-  _tile_loadconfig(&kShapes);
-  for (Index j = 0; j < c.cols; j += kSide) {
-    Slice* const packed = place = &right[kept ? j / kSide * count : 0];
-    next.clear();
-    for (const Product<float>& term : top == 0 ? batch : Batch()) {
-      pack_right(term.b.clipped(0, j, kAll, kSide), place);
-      place += ceil_div(term.b.rows, kSide);
-      next.add(term.b.clipped(0, j + kSide, kAll, kSide));
+  FARSOLVE_AMX static void pack_left(View<const float> a, View<float> runs) {
+    for (Index k = 0; k < a.cols; k += kSide) {
+      for (Index p = 0; p < kLanes; ++p) {
+        for (Index i = 0; i < round_up(a.rows, kSide); i += kLanes) {
+          split_into(reinterpret_cast<Slice*>(runs.column(i / kSide))[k / kSide], i % kSide + p,
+                     load(a, i, k + p), load(a, i, k + p + kLanes));
+        }
+      }
     }
-    if (kept && j + kSide < c.cols) next.add(View<Slice>{packed + count, count, 1, count});
-    next.add(c.clipped(0, j + kSide, kAll, kSide));
-    subtract_packed(c.clipped(0, j, kAll, kSide), left, packed, count, next);
   }
+
+  FARSOLVE_AMX static void pack_right(View<const float> b, float* run) {
+    for (Index j = 0; j < kSide; ++j) {
+      for (Index k = 0; k < b.rows; k += kSide) {
+        split_into(reinterpret_cast<Slice*>(run)[k / kSide], j, load(b, k, j), load(b, k + kLanes, j));
+      }
+    }
+  }
+
+  FARSOLVE_AMX static void subtract(View<float> c, View<float> left, const float* right, Index depth,
+                                    const Prefetcher& next) {
+    const Index count = depth / kSide, share = ceil_div(next.lines(), count * ceil_div(c.rows, kSide));
+    const auto* const b = reinterpret_cast<const Slice*>(right);
+    Prefetcher::Cursor ahead = next.start();
+    fence();
+    for (Index i = 0; i < c.rows; i += kSide) {
+      const auto* const a = reinterpret_cast<const Slice*>(left.column(i / kSide));
+      _tile_zero(0);
+      _tile_zero(1);
+      _tile_zero(2);
+      _tile_zero(3);
+      for (Index s = 0; s < count; ++s) {
+        add_slices(a[s], b[s]);
+        for (Index line = 0; line < share; ++line) ahead.advance();
+      }
+      subtract_sums(c.clipped(i, 0, kSide, kSide));
+    }
+  }
+};
+
+FARSOLVE_AMX void subtract_on_the_unit(View<float> c, std::span<const Product<float>> terms) {
+  _tile_loadconfig(&kShapes);
+  BlockedProduct<float, MatrixUnit>::subtract(c, terms);
   _tile_release();
 }
 
@@ -192,21 +166,8 @@ bool available() {
 
 void subtract_products(View<float> c, std::span<const Product<float>> terms) {
   require(available(), "split products run only where the CPU has them");
-  const Index count = std::min(slice_count(terms), kMostDepth / kSide);
-  if (c.rows == 0 || c.cols == 0 || count == 0) return;
   const FlushSubnormals mode;
-  const Index height = piece_size(c.rows, resident_bytes() / (count * Bytes(sizeof(Slice))) * kSide, kSide),
-              width = c.rows > height ? piece_size(c.cols, kMostWidth, kSide) : c.cols;
-  const Matrix<Slice> left(count, height / kSide), right(count, c.rows > height ? width / kSide : 1);
-  for (Index j = 0; j < c.cols; j += width) {
-    std::vector<Product<float>> narrowed;
-    for (const auto& [a, b] : terms) narrowed.push_back({a, b.clipped(0, j, kAll, width)});
-    for (const auto& batch : batches_of<Product<float>>(narrowed, count * kSide, kSide)) {
-      for (Index i = 0; i < c.rows; i += height) {
-        subtract_block(c.clipped(i, j, height, width), i, batch, left.data, right.buffer().as<Slice>());
-      }
-    }
-  }
+  subtract_on_the_unit(c, terms);
 }
 
 }  // namespace farsolve::numeric::split

@@ -82,20 +82,39 @@ FARSOLVE_AVX512_INLINE void multiply_add(Vector<T>& sum, Vector<T> x, Vector<T> 
 #endif
 }
 
-// A matrix whose strips each lie together, column after column.
+// A window on a matrix whose strips each lie together, column after column.
 template <class T>
-class Strips {
- public:
-  Strips(Index rows, Index cols) : cols_(cols), all_(kHeight<T>, ceil_div(rows, kHeight<T>) * pitch()) {}
+struct Strips {
+  View<T> runs;  // a strip in each column
+
+  static Matrix<T> storage(Index rows, Index cols) {
+    return {padded_stride<T>(kHeight<T> * cols), ceil_div(rows, kHeight<T>)};
+  }
 
   // The strip that holds row i.
-  View<T> at(Index i) const { return {&all_(0, i / kHeight<T> * pitch()), kHeight<T>, cols_, kHeight<T>}; }
+  View<T> at(Index i) const {
+    return {runs.column(i / kHeight<T>), kHeight<T>, runs.rows / kHeight<T>, kHeight<T>};
+  }
 
- private:
-  Index pitch() const { return cols_ | 1; }  // odd, so that strips do not evict each other
-
-  Index cols_;
-  Matrix<T> all_;
+  // Zeros pad it to whole strips. A few strips at a time, since each is a stream of writes.
+  FARSOLVE_AVX512 void pack(View<const T> from) const {
+    constexpr Index kRun = 8 * kHeight<T>, kAhead = 4;
+    const Strips to = *this;  // the stores below could otherwise alias it
+    for (Index first = 0; first < from.rows; first += kRun) {
+      const Index end = std::min(first + kRun, from.rows);
+      for (Index j = 0; j < to.at(0).cols; ++j) {
+        const Index rows = j < from.cols ? from.rows : 0;
+        for (Index i = first; i < end; i += kHeight<T>) {
+          T* const column = to.at(i).column(j);
+          FARSOLVE_UNROLLED for (Index v = 0; v < kHeight<T>; v += kLanes<T>) {
+            __builtin_prefetch(&from(i + v, j + kAhead), 0, 2);
+            __builtin_prefetch(column + v + kAhead * kHeight<T>, 0, 2);
+            store(column + v, load(&from(i + v, j), rows - i - v));
+          }
+        }
+      }
+    }
+  }
 };
 
 // The right-hand factor of a patch: entry (k, j) is data[k·down + j·across].
@@ -122,14 +141,14 @@ struct Patch {
     }
   }
 
-  // C −= sign·this, where C may be smaller.
-  FARSOLVE_AVX512_INLINE void subtract_from(View<T> c, T sign = 1) const {
+  // C −= this, where C may be smaller.
+  FARSOLVE_AVX512_INLINE void subtract_from(View<T> c) const {
     FARSOLVE_UNROLLED for (Index j = 0; j < kWidth; ++j) {
       if (j >= c.cols) break;
       FARSOLVE_UNROLLED for (Index v = 0; v < Vectors; ++v) {
         T* const place = &c(v * kLanes<T>, j);
         const Index count = c.rows - v * kLanes<T>;
-        store(place, count, load(place, count) - sign * columns[j][v]);
+        store(place, count, load(place, count) - columns[j][v]);
       }
     }
   }

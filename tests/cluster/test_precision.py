@@ -17,6 +17,6 @@ def attempts(job: Json) -> list[tuple[str, str]]:
 def test_products_are_split_only_for_boundary_elements_and_only_where_workers_chose_to(
         cluster: Cluster, example: Callable[..., System], family: str) -> None:
     logs = [path.read_text() for path in cluster.folder.glob("logs/worker*.log")]
-    assert logs and all("FP32 products use" in log for log in logs)
+    assert logs and all("Products use" in log for log in logs)
     split = family == "dam" and any("or split bf16" in log for log in logs)
     assert attempts(cluster.solve(example(family, N))) == [("bf16x3" if split else "fp32", "solved")]

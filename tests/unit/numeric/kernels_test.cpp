@@ -7,17 +7,33 @@
 #include <set>
 
 #include "matrices.hpp"
+#include "numeric/blas.hpp"
+#include "numeric/kernel_choice.hpp"
 
 namespace farsolve::numeric {
 namespace {
 
-template <class T>
-class Kernels : public testing::Test {};
-using Scalars = testing::Types<float, double, std::complex<float>, std::complex<double>>;
+// With our own kernels, or with OpenBLAS.
+template <class T, bool Own = false>
+struct With {
+  using Entry = T;
+  static constexpr bool kOwn = Own;
+};
+
+template <class Setting>
+class Kernels : public testing::Test {
+  void SetUp() override {
+    if (Setting::kOwn && !avx512::available()) GTEST_SKIP() << "this CPU has no AVX-512";
+    use_kernels({.avx512 = Setting::kOwn});
+  }
+  void TearDown() override { use_kernels({}); }
+};
+using Scalars = testing::Types<With<float>, With<double>, With<float, true>, With<double, true>,
+                               With<std::complex<float>>, With<std::complex<double>>>;
 TYPED_TEST_SUITE(Kernels, Scalars);
 
 TYPED_TEST(Kernels, ProductsMatchPlainLoopsOnEmptyAndRaggedShapes) {
-  using T = TypeParam;
+  using T = typename TypeParam::Entry;
   for (const Index m : {0, 1, 37}) {
     for (const Index n : {0, 1, 19}) {
       for (const Index k : {0, 1, 50}) {
@@ -32,8 +48,25 @@ TYPED_TEST(Kernels, ProductsMatchPlainLoopsOnEmptyAndRaggedShapes) {
   }
 }
 
+TYPED_TEST(Kernels, ASumOfProductsIsExactOnIntegersAndTouchesNothingAroundC) {
+  using T = typename TypeParam::Entry;
+  for (const auto& [m, n] : {std::pair(1, 2), {9, 2100}, {17, 9}, {49, 15}, {700, 2060}}) {
+    const SumOfProducts<T> sum(m, n, {0, 3, 250, 17, 700, 1});
+    EXPECT_TRUE(sum.is_subtracted_exactly(Multiplication::full)) << m << "×" << n;
+  }
+}
+
+TYPED_TEST(Kernels, MultipliersOfAWidePanelAreBackwardStable) {
+  using T = typename TypeParam::Entry;
+  const auto a = gaussian<T>(611, 611, 1), b = gaussian<T>(500, 611, 2), m = Matrix<T>::copy_of(b);
+  SquareLu<T>(a).solve_from_right(m);
+  blas::gemm<T>(-1, Op::plain, m, a, 1, b);
+  EXPECT_LE(max_abs<T>(b), 611 * kEpsilonOf<T> * max_abs<T>(a) * max_abs<T>(m));
+  EXPECT_LT(max_abs<T>(m), 1e4);
+}
+
 TYPED_TEST(Kernels, MaxAbsSeesOnlyItsWindowAndNeverLosesANan) {
-  using T = TypeParam;
+  using T = typename TypeParam::Entry;
   const auto a = gaussian<T>(100, 3, 1);
   a(40, 1) = -50;
   for (Index i = 0; i < 99; ++i) {
@@ -47,7 +80,7 @@ TYPED_TEST(Kernels, MaxAbsSeesOnlyItsWindowAndNeverLosesANan) {
 }
 
 TYPED_TEST(Kernels, EverySolveIsBackwardStableEvenWithNearlyDependentColumns) {
-  using T = TypeParam;
+  using T = typename TypeParam::Entry;
   for (const Index d : {1, 2, 8, 9, 17, 100}) {
     for (const Index count : {0, 1, 5, 1500}) {
       const auto a = gaussian<T>(d, d, 3), b = gaussian<T>(d, count, 4), wide = adjoint<T>(b);
@@ -67,7 +100,7 @@ TYPED_TEST(Kernels, EverySolveIsBackwardStableEvenWithNearlyDependentColumns) {
 }
 
 TYPED_TEST(Kernels, AZeroPivotIsReported) {
-  using T = TypeParam;
+  using T = typename TypeParam::Entry;
   const auto a = gaussian<T>(20, 20, 5);
   EXPECT_FALSE(SquareLu<T>(a).singular());
   std::fill_n(a.column(11), 20, T(0));
@@ -76,7 +109,7 @@ TYPED_TEST(Kernels, AZeroPivotIsReported) {
 }
 
 TYPED_TEST(Kernels, PivotOrderGivesDistinctRowsWhateverTheEntries) {
-  using T = TypeParam;
+  using T = typename TypeParam::Entry;
   using Limits = std::numeric_limits<decltype(std::abs(T{}))>;
   const T poisons[] = {0, Limits::quiet_NaN(), Limits::infinity(), Limits::denorm_min(), Limits::max()};
   std::mt19937 random(6);
@@ -94,7 +127,7 @@ TYPED_TEST(Kernels, PivotOrderGivesDistinctRowsWhateverTheEntries) {
 }
 
 TEST(PivotOrder, IsLapacks) {
-  for (const auto& [rows, cols] : {std::pair(1, 1), {5, 40}, {64, 64}, {1000, 1}, {1000, 77}}) {
+  for (const auto& [rows, cols] : {std::pair(1, 1), {5, 40}, {64, 64}, {1000, 1}, {1000, 77}, {1300, 650}}) {
     const auto a = gaussian(rows, cols, 7);
     const std::vector<Index> order = pivot_order<double>(a);
     std::vector<lapack_int> swaps(std::min(rows, cols));
@@ -117,7 +150,11 @@ TEST(PivotOrder, IsUnchangedByASubnormalColumnScale) {
 TEST(Blas, FlushesSubnormalsOnlyInsideFp32Products) {
   const auto a = gaussian<float>(9, 9, 1);
   subtract_product<float>(Matrix<float>::zeros(9, 9), Op::plain, a, a);
-  const auto c = Matrix<double>::zeros(1, 1), tiny = Matrix<double>::zeros(1, 1);
+  const auto flushed = Matrix<float>::zeros(2, 2), small = Matrix<float>::zeros(2, 2);
+  small(0, 0) = 0x1p-70F;
+  subtract_product<float>(flushed, Op::plain, small, small);
+  EXPECT_EQ(flushed(0, 0), 0);
+  const auto c = Matrix<double>::zeros(2, 2), tiny = Matrix<double>::zeros(2, 2);
   tiny(0, 0) = 0x1p-530;
   subtract_product<double>(c, Op::plain, tiny, tiny);
   EXPECT_EQ(std::ilogb(c(0, 0)), -1060);

@@ -56,4 +56,38 @@ double distance(View<const T> a, View<const T> b) {
   return result;
 }
 
+// Terms of the given depths and a C, all windows on larger matrices of small integers.
+template <Scalar T>
+class SumOfProducts {
+ public:
+  SumOfProducts(Index m, Index n, const std::vector<Index>& depths) : m_(m), n_(n) {
+    for (const Index k : depths) {
+      const auto a = integers(m + 3, k), b = integers(k + 2, n);
+      kept_.insert(kept_.end(), {a, b});
+      terms_.push_back({a.row_range(1, m + 1), b.row_range(1, k + 1)});
+    }
+  }
+
+  bool is_subtracted_exactly(Multiplication how) const {
+    const auto frame = integers(m_ + 50, n_ + 40), expected = Matrix<T>::copy_of(frame);
+    for (const auto& [a, b] : terms_) {
+      subtract_product<T>(expected.block(1, 1, m_, n_), Op::adjoint, adjoint<T>(a), b);  // by OpenBLAS
+    }
+    subtract_products<T>(frame.block(1, 1, m_, n_), how, terms_);
+    return distance<T>(frame, expected) == 0;
+  }
+
+ private:
+  Matrix<T> integers(Index rows, Index cols) const {
+    std::minstd_rand random(kept_.size() + 1);
+    const Matrix<T> a(rows, cols);
+    for (T& entry : std::span(a.data, rows * cols)) entry = float(random() % 9) - 4;
+    return a;
+  }
+
+  Index m_, n_;
+  std::vector<Matrix<T>> kept_;
+  std::vector<Product<T>> terms_;
+};
+
 }  // namespace farsolve::numeric

@@ -46,6 +46,13 @@ TEST_F(SplitProduct, KeepsFifteenBitsAndTouchesNothingAroundC) {
   }
 }
 
+TEST_F(SplitProduct, SumsTermsOfAnyDepths) {
+  for (const auto& [m, n] : {std::pair(1, 2), {9, 2100}, {700, 2060}}) {
+    EXPECT_TRUE(
+        SumOfProducts<float>(m, n, {0, 3, 250, 17, 700, 1}).is_subtracted_exactly(Multiplication::split));
+  }
+}
+
 // A replay cuts the tiles into other chunks.
 TEST_F(SplitProduct, GivesTheSameBitsHoweverCIsCut) {
   const auto a = gaussian<float>(1100, 700, 1), b = gaussian<float>(700, 70, 2);
