@@ -72,7 +72,7 @@ void subtract_narrow_product(View<T> c, Op op, In<T> a, In<T> b) {
   const bool plain = op == Op::plain;
   require(c.rows == (plain ? a.rows : a.cols) && b.rows == (plain ? a.cols : a.rows) && b.cols == c.cols,
           "the shapes of a product agree");
-  [[maybe_unused]] const std::conditional_t<std::same_as<T, float>, FlushSubnormals, KeepSubnormals> mode{};
+  [[maybe_unused]] const SubnormalMode<T> mode{};
   for (Index j = 0; j < cols; j += kStreams) {
     const View<const T> streams = a.block(0, j, rows, kStreams);
     plain ? subtract_streams<T>(c, streams, b.row_range(j, j + kStreams))
