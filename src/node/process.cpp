@@ -70,7 +70,8 @@ Bytes spendable_memory(const Settings& settings) {
 
 // A vector holds half as many FP64 numbers.
 solve::Speed speed_of(const numeric::KernelRates& gflops) {
-  return {.fp64 = 1e9 * gflops.openblas / 2, .fp32 = 1e9 * std::max(gflops.openblas, gflops.onednn)};
+  const double fp32 = 1e9 * (numeric::fastest(gflops).avx512 ? gflops.avx512 : gflops.openblas);
+  return {.fp64 = fp32 / 2, .fp32 = fp32};
 }
 
 // A worker in the real world. Make and destroy it in a fiber.
