@@ -13,6 +13,8 @@ namespace {
 // Together they outlast a pause of 2 s.
 constexpr Seconds kSilenceBeforeHealthCheck{1};
 constexpr Seconds kHealthPatience{1.5};
+// A request that takes long is checked on again and again, so some check begins just as a pause does.
+constexpr Seconds kLaterHealthPatience{3};
 // A worker counts an outage from its first unanswered heartbeat if most voters are out of reach. Otherwise
 // it starts 4.5 s later, so this outlasts an election. Longer when it would cut short what has begun.
 constexpr Seconds kOutagePatience{6};
@@ -35,9 +37,8 @@ Result<Json> decode(const Reply& reply) {
   return Error{code_of_http_status(reply.status), document.value("message", reply.body)};
 }
 
-Result<Json> health_of(const Address& address, std::stop_token stop = {}) {
-  const auto reply =
-      Connection(address).exchange({"GET", "/v1/health"}, {.silence = kHealthPatience, .stop = stop});
+Result<Json> health_of(const Address& address, Seconds patience, std::stop_token stop = {}) {
+  const auto reply = Connection(address).exchange({"GET", "/v1/health"}, {.silence = patience, .stop = stop});
   return reply ? decode(reply.value()) : reply.error();
 }
 
@@ -112,7 +113,7 @@ Failover::Choice Failover::survey() {
   Choice best{nullptr, Seconds(0)};
   std::size_t finished = 0;
   const auto check = [&](std::stop_token stop, Worker* worker) {
-    const auto health = health_of(worker->endpoint.address, stop);
+    const auto health = health_of(worker->endpoint.address, kHealthPatience, stop);
     const std::lock_guard lock(mutex);
     if (health && best.outage) {
       // As of the survey's start, so that early and late answers compare.
@@ -148,8 +149,10 @@ Result<Json> Failover::ask(Worker& worker, const Request& request) {
 Result<Reply> Failover::exchange(const Address& address, const Request& request) {
   const Instant started = now();
   bool gave_up = false;
+  Seconds patience = kHealthPatience;
   const auto keep_waiting = [&] {
-    gave_up = now() - started > kReplyPatience || !health_of(address);
+    gave_up = now() - started > kReplyPatience ||
+              !health_of(address, std::exchange(patience, kLaterHealthPatience));
     return !gave_up;
   };
   for (auto connection = take_idle(address);; connection = nullptr) {

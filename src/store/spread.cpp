@@ -9,7 +9,9 @@
 namespace farsolve::store {
 namespace {
 
-constexpr Bytes kMemoryInFlight = 144 * kMiB;
+// A put waits for the slowest of many workers, so it takes several at once to keep a link busy.
+constexpr Bytes kLeastInFlight = 144 * kMiB, kMostInFlight = 384 * kMiB;
+constexpr Index kMemoryPerByteInFlight = 10;
 // A block in flight takes about this many times its size here and on its receivers...
 constexpr Bytes kExpansion = 3;
 // ...and this much for each call.
@@ -271,7 +273,10 @@ class Delivery {
 }  // namespace
 
 Spreader::Spreader(Runtime& runtime, Peers& peers, Fetcher& fetcher)
-    : peers_(peers), fetcher_(fetcher), memory_(kMemoryInFlight), scope_(runtime) {}
+    : peers_(peers),
+      fetcher_(fetcher),
+      memory_(std::clamp(peers.self().memory / kMemoryPerByteInFlight, kLeastInFlight, kMostInFlight)),
+      scope_(runtime) {}
 
 Result<Spreader::Outcome> Spreader::spread(Consignment consignment) {
   const Bytes memory = kExpansion * consignment.bytes.size() + kMemoryPerCall * peers_.roster()->width();
