@@ -7,3 +7,5 @@ target_link_libraries(store_bench PRIVATE store net)
 
 add_executable(transport_bench net/transport.cpp net/rivals.cpp net/tls_network.cpp)
 target_link_libraries(transport_bench PRIVATE net lab OpenSSL::SSL)
+add_executable(forecast lu/forecast.cpp)
+target_link_libraries(forecast PRIVATE lu)

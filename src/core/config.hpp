@@ -30,7 +30,8 @@ struct Settings {
   double upload_expiry_s = 3600;     // after which an untouched upload is collected
   Index max_running_jobs = 8;        // at once; 1 gives each job the cluster to itself
   Index one_site_up_to_n = 0;        // jobs up to this order stay in one site even if that is slower
-  double least_move_gain = 0.2;      // of a job's time left, for its tiles to move; 1 never moves them
+  double least_move_gain = 0.1;      // of a job's time left, for its tiles to move; 1 never moves them
+  Index lend_tiles = 1;              // 0 leaves a worker that falls behind to itself
 };
 
 // A node's TOML file. The keys are the members' names.

@@ -30,7 +30,7 @@ struct Operation {
   std::function<void(Index chunk)> run;               // on any thread, perhaps several at once
   std::function<void()> finish;                       // on the engine's thread, after the last chunk
   std::function<void(Index chunk)> after_chunk = {};  // on the engine's thread
-  double flops = 0;  // only of trailing updates, which are alike enough to compare workers by
+  double flops = 0;  // only of products, which are alike enough to compare workers by
 };
 
 // One chunk: call `work` on any thread, then `done` on the engine's.

@@ -99,15 +99,28 @@ class ArithmeticOf final : public Arithmetic {
     return encode(winners, order);
   }
 
-  double retire(Rows top, std::span<const Index> swaps) const override {
+  void swap(Rows top, std::span<const Index> swaps) const override {
     for (Index j = 0; j < top.width; ++j) {
       T* column = reinterpret_cast<T*>(top.tile) + j * top.height;
       for (Index i = 0; i < top.count(); ++i) std::swap(column[top.first + i], column[swaps[i]]);
     }
-    return numeric::max_abs<T>(view<T>(top));
   }
 
-  Buffer cut(Rows rows) const override { return Matrix<T>::copy_of(view<T>(rows)).buffer(); }
+  double max_abs(Rows rows) const override { return numeric::max_abs<T>(view<T>(rows)); }
+
+  Buffer allocate(Index elements) const override { return Buffer::allocate(elements * scalar_bytes()); }
+
+  Buffer cut(Rows rows, const Buffer& header) const override {
+    const Bytes size = rows.count() * rows.width * scalar_bytes();
+    const Buffer piece = Buffer::allocate(header.size() + size);
+    std::copy_n(header.data(), header.size(), piece.data());
+    numeric::copy<T>(view<T>(rows), with_width<T>(piece.slice(header.size(), size), rows.width));
+    return piece;
+  }
+
+  void paste(const Buffer& piece, Rows rows) const override {
+    numeric::copy<T>(with_width<T>(piece, rows.width), view<T>(rows));
+  }
 
   Buffer stack(std::span<const Buffer> shares, Index width) const override {
     Bytes size = 0;
@@ -122,15 +135,27 @@ class ArithmeticOf final : public Arithmetic {
     return stacked.buffer();
   }
 
+  Buffer join(std::span<const Buffer> pivot_rows) const override { return concatenate(pivot_rows); }
+
   std::unique_ptr<Divider> divider(const Buffer& a11, Index width) const override {
     return std::make_unique<DividerOf<T>>(with_width<T>(a11, width));
   }
 
-  void update(Rows rows, const Buffer& multipliers, const Buffer& a12,
+  std::vector<Buffer> select(std::span<const Multipliers> steps, Rows rows) const override {
+    std::vector<Buffer> selected;
+    for (const Multipliers& step : steps) selected.push_back(step.select<T>(rows.first, rows.end));
+    return selected;
+  }
+
+  void update(Rows rows, std::span<const Buffer> m, std::span<const Buffer> a12,
               numeric::Multiplication how) const override {
-    const Matrix<T> u = with_width<T>(a12, rows.width), m = with_width<T>(multipliers, u.rows);
-    require(m.rows == rows.count(), "multipliers and pivot rows are of one step");
-    numeric::subtract_product<T>(view<T>(rows), how, m, u);
+    std::vector<numeric::Product<T>> products;
+    for (Index i = 0; i < std::ssize(m); ++i) {
+      const Matrix<T> right = with_width<T>(a12[i], rows.width), left = with_width<T>(m[i], right.rows);
+      require(left.rows == rows.count(), "multipliers and pivot rows are of one step");
+      products.push_back({left, right});
+    }
+    if (!products.empty()) numeric::subtract_products<T>(view<T>(rows), how, products);
   }
 };
 

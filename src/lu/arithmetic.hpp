@@ -4,6 +4,7 @@
 #include <span>
 #include <vector>
 
+#include "lu/multipliers.hpp"
 #include "lu/tile.hpp"
 #include "numeric/kernels.hpp"
 
@@ -40,10 +41,15 @@ class Arithmetic {
   // Merges, and orders the winners by row group, so that A12 is the groups' shares one below another.
   virtual Buffer decide(std::span<const Buffer> proposals, Index width, const Layout& layout) const = 0;
 
-  // Swaps the winners into `top`, and returns their largest magnitude.
-  virtual double retire(Rows top, std::span<const Index> swaps) const = 0;
-  virtual Buffer cut(Rows rows) const = 0;
+  // Brings the winners into `top`.
+  virtual void swap(Rows top, std::span<const Index> swaps) const = 0;
+  virtual double max_abs(Rows rows) const = 0;
+  virtual Buffer allocate(Index elements) const = 0;
+  virtual Buffer cut(Rows rows, const Buffer& header = {}) const = 0;
+  virtual void paste(const Buffer& piece, Rows rows) const = 0;
   virtual Buffer stack(std::span<const Buffer> shares, Index width) const = 0;
+  // The A12 of neighbouring column blocks, side by side.
+  virtual Buffer join(std::span<const Buffer> pivot_rows) const = 0;
 
   // Factors A11 once, for any number of threads.
   class Divider {
@@ -54,8 +60,10 @@ class Arithmetic {
   };
   virtual std::unique_ptr<Divider> divider(const Buffer& a11, Index width) const = 0;
 
-  // A22 −= M·A12, for the rows that `multipliers` is of.
-  virtual void update(Rows rows, const Buffer& multipliers, const Buffer& a12,
+  // The M of these rows for each of several steps.
+  virtual std::vector<Buffer> select(std::span<const Multipliers> steps, Rows rows) const = 0;
+  // A22 −= M·A12, for each of those steps.
+  virtual void update(Rows rows, std::span<const Buffer> m, std::span<const Buffer> a12,
                       numeric::Multiplication how) const = 0;
 };
 

@@ -11,25 +11,30 @@ namespace {
 // A want travels two wide-area hops to reach the proposers, and must be there before they are ready.
 constexpr Index kTournamentsAskedAhead = 3;
 constexpr Bytes kLeastCache = 32 * kMiB;
-constexpr Bytes kMostCache = 160 * kMiB;
+constexpr Index kLeastWindow = 3;
+constexpr Index kMostWindow = 12;
 
 }  // namespace
 
-Engine::Engine(Shard& shard, Placement placement, WorkerId self, const Arithmetic& arithmetic, Index window)
+Engine::Engine(Shard& shard, Placement placement, WorkerId self, const Arithmetic& arithmetic, Bytes window)
     : shard_(shard),
       layout_(shard.layout),
       arithmetic_(arithmetic),
       window_(window),
       adopted_steps_(shard.log.steps()),
       routes_(layout_, std::move(placement), self),
-      exchange_(routes_, std::clamp(window * layout_.elements({0, 0}) * arithmetic.scalar_bytes(),
-                                    kLeastCache, kMostCache)),
+      exchange_(routes_, std::max(window / 2, kLeastCache)),
       winners_asked_(adopted_steps_) {
-  for (const auto& [id, tile] : shard.tiles) {
+  for (auto& [id, tile] : shard.tiles) {
+    if (!tile.finished()) active_.push_back(&tile);
     require(tile.history() <= adopted_steps_, "no tile is ahead of the log");
     orders_.try_emplace(id.group, layout_, id.group).first->second.follow(layout_, shard.log);
   }
   exchange_.forget_tournaments_before(adopted_steps_ - 1);
+}
+
+void Engine::on_want(const PieceId& id, WorkerId by) {
+  exchange_.want(id, by, id.of_tournament() ? nullptr : input(id));
 }
 
 void Engine::on_piece(const PieceId& id, const Buffer& bytes) {
@@ -39,9 +44,16 @@ void Engine::on_piece(const PieceId& id, const Buffer& bytes) {
 Outbox Engine::advance() {
   do {
     while (exchange_.has_events()) {
-      const auto [id, bytes] = exchange_.next_event();
-      bytes ? take(id, *bytes) : make(id);
+      const auto [id, bytes, by] = exchange_.next_event();
+      if (id.of_loan()) {
+        bytes ? take_for_loan(id, *bytes) : make_for_loan(id, by);
+      } else {
+        bytes ? take(id, *bytes) : make(id);
+      }
     }
+    seek_relief();
+    tend_loans();
+    tend_guests();
     start_short_operations();
     ask_ahead();
   } while (exchange_.has_events());
@@ -49,8 +61,9 @@ Outbox Engine::advance() {
 }
 
 bool Engine::urgent(const PieceId& id) const {
-  if (id.kind == Kind::multipliers) return false;
-  return id.of_tournament() || id.kind == Kind::winners || id.column - id.step <= 2;
+  if (id.kind == Kind::multipliers || id.kind == Kind::lent_tile || id.kind == Kind::returned_tile)
+    return false;
+  return id.of_tournament() || id.of_loan() || id.kind == Kind::winners || id.column - id.step <= 2;
 }
 
 bool Engine::finished() const {
@@ -72,7 +85,12 @@ void Engine::make(const PieceId& id) {
     exchange_.want({Kind::decision, id.step}, routes_.self());
   } else if (id.kind == Kind::share) {
     const Tile& tile = shard_.tiles.at({id.source, id.column});
-    if (tile.history() > id.step) supply_share(tile, id.step);
+    const auto loan = loans_.find(tile.id);
+    if (tile.history() > id.step) {
+      supply_share(tile, id.step);
+    } else if (loan != loans_.end() && loan->second.shares.contains(id.step)) {
+      exchange_.supply(id, loan->second.shares.at(id.step));
+    }
   } else if (id.kind == Kind::multipliers) {
     const Tile& tile = shard_.tiles.at({id.source, id.step});
     if (tile.finished()) supply_multipliers(tile, id.column);
@@ -126,7 +144,8 @@ void Engine::learn_winners(Index step, const Buffer& winners) {
 }
 
 void Engine::supply_share(const Tile& tile, Index step) {
-  const PieceId id{Kind::share, step, tile.id.group, tile.id.column};
+  const PieceId id{guests_.contains(tile.id) ? Kind::guest_share : Kind::share, step, tile.id.group,
+                   tile.id.column};
   if (exchange_.wanted(id)) exchange_.supply(id, arithmetic_.cut(rows(tile, step, step + 1)));
 }
 
@@ -157,6 +176,43 @@ const Buffer* Engine::input(const PieceId& id) const {
   return entry != inputs_.end() && entry->second.bytes ? &*entry->second.bytes : nullptr;
 }
 
+// A step that leaves no row live changes nothing more, and so needs nothing.
+bool Engine::has_inputs(const Tile& tile, Index step) const {
+  const Rows live = rows(tile, step + 1);
+  if (live.count() == 0) return true;
+  if (!input(pivots_for(tile.id, step))) return false;
+  for (Index stripe = layout_.stripes(tile.id.group) - 1; stripe >= first_stripe(live); --stripe) {
+    if (!input({Kind::multipliers, step, tile.id.group, stripe})) return false;
+  }
+  return true;
+}
+
+// Of the steps from the tile's own to `end_step`.
+std::vector<Multipliers> Engine::multipliers_for(const Tile& tile, Index end_step, Index history) const {
+  const Index group = tile.id.group;
+  std::vector<Multipliers> steps;
+  for (Index step = tile.step; step < end_step; ++step) {
+    std::vector<Buffer> stripes;
+    for (Index stripe = first_stripe(rows(tile, step + 1)); stripe < layout_.stripes(group); ++stripe)
+      stripes.push_back(*input({Kind::multipliers, step, group, stripe}));
+    steps.emplace_back(std::move(stripes), layout_, orders_.at(group), step, history);
+  }
+  return steps;
+}
+
+Index Engine::steps_in_window(Index oldest) const {
+  Index elements = 1;
+  for (const auto& [group, order] : orders_) {
+    const Index live = order.height() - order.first_live(std::min(oldest, shard_.log.steps()));
+    elements += live * layout_.panel_width();
+  }
+  std::set<Index> columns;
+  for (const Tile* tile : active_) columns.insert(tile->id.column);
+  elements += std::ssize(columns) * layout_.panel_width() * layout_.panel_width();
+  return std::clamp((window_ - guest_bytes()) / (elements * arithmetic_.scalar_bytes()), kLeastWindow,
+                    kMostWindow);
+}
+
 // The cluster's oldest step is inside every window that contains it, so windows cannot deadlock.
 void Engine::ask_ahead() {
   for (; winners_asked_ < std::min(layout_.steps(), shard_.log.steps() + kTournamentsAskedAhead);
@@ -164,29 +220,35 @@ void Engine::ask_ahead() {
     exchange_.want({Kind::winners, winners_asked_}, routes_.self());
   }
   Index oldest = layout_.steps();
-  for (const auto& [id, tile] : shard_.tiles) {
-    if (!tile.finished()) oldest = std::min(oldest, tile.step);
+  for (const Tile* tile : active_) oldest = std::min(oldest, tile->step);
+  for (const auto& [id, loan] : loans_) oldest = std::min(oldest, loan.end);
+  if (oldest != std::exchange(oldest_step_, oldest)) window_end_ = oldest + steps_in_window(oldest);
+
+  for (const Tile* tile : active_) ask_inputs(tile->id, tile->step, end_step(*tile));
+  for (const auto& [id, loan] : loans_) ask_inputs(id, loan.end, id.column + 1);
+}
+
+void Engine::ask_inputs(TileId tile, Index first_step, Index end_step) {
+  auto& asked = asked_[tile];
+  for (Index step = first_step + std::ssize(asked); step < std::min(end_step, window_end_); ++step) {
+    for (const PieceId& piece : asked.emplace_back(inputs_of(tile, step))) {
+      if (inputs_[piece].users++ == 0) exchange_.want(piece, routes_.self());
+    }
   }
-  inputs_asked_ = std::max(inputs_asked_, oldest);
-  for (; inputs_asked_ < std::min(layout_.steps(), oldest + window_); ++inputs_asked_) {
-    for (const auto& [id, tile] : shard_.tiles) {
-      if (inputs_asked_ < tile.step || inputs_asked_ > id.column) continue;
-      for (const PieceId& piece : asked_[id].emplace_back(inputs_of(id, inputs_asked_))) {
-        if (inputs_[piece].users++ == 0) exchange_.want(piece, routes_.self());
-      }
+}
+
+void Engine::release_inputs(TileId tile, Index steps) {
+  for (auto& asked = asked_[tile]; steps > 0 && !asked.empty(); --steps, asked.pop_front()) {
+    for (const PieceId& piece : asked.front()) {
+      if (--inputs_.at(piece).users == 0) inputs_.erase(piece);
     }
   }
 }
 
 void Engine::complete_step(Tile& tile) {
-  if (auto& asked = asked_[tile.id]; !asked.empty()) {
-    for (const PieceId& piece : asked.front()) {
-      if (--inputs_.at(piece).users == 0) inputs_.erase(piece);
-    }
-    asked.pop_front();
-  }
+  release_inputs(tile.id, 1);
   ++tile.step;
-  tile.retired = false;
+  --tile.retired;
   tile.busy = false;
 }
 

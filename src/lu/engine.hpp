@@ -18,13 +18,15 @@ namespace farsolve::lu {
 // so tiles that were lost catch up by the same rules, with their steps' winners already in the log.
 class Engine {
  public:
-  // Inputs are fetched for `window` steps from the worker's oldest, which bounds memory and look-ahead.
-  Engine(Shard& shard, Placement placement, WorkerId self, const Arithmetic& arithmetic, Index window);
+  // Inputs are fetched for as many steps from the worker's oldest as fit in `window`, which so bounds
+  // look-ahead too.
+  Engine(Shard& shard, Placement placement, WorkerId self, const Arithmetic& arithmetic, Bytes window);
 
   // Only before the first task.
   void set_multiplication(numeric::Multiplication how) { multiplication_ = how; }
+  void forbid_loans() { lends_ = false; }
 
-  void on_want(const PieceId& id, WorkerId by) { exchange_.want(id, by); }
+  void on_want(const PieceId& id, WorkerId by);
   void on_piece(const PieceId& id, const Buffer& bytes);
   void ask_again(std::optional<WorkerId> source) { exchange_.ask_again(source); }
 
@@ -49,6 +51,31 @@ class Engine {
     std::map<PieceId, Buffer> ingredients;
     Index expected;
   };
+
+  // One of this worker's tiles, while a teammate brings it to step `end`.
+  struct Loan {
+    Index end;
+    std::map<Index, Buffer> shares;  // by step
+    std::optional<Buffer> returned;
+  };
+  // A teammate's tile: what was last asked for, and the copy that is on its way there.
+  struct Request {
+    Index end = 0;
+    std::optional<Buffer> lent;
+  };
+  struct Guest {
+    Tile tile;
+    Index first_step;  // whose winners are retired here
+    Index end;
+  };
+  // The search for a borrower in one step.
+  struct Inquiry {
+    Index step = -1;
+    Index asked = 0;
+    Index turn = 0;
+    WorkerId teammate = 0;
+    std::optional<PieceId> open;
+  };
   using Run = std::vector<Tile*>;
 
   // Pieces.
@@ -63,20 +90,47 @@ class Engine {
   std::vector<PieceId> inputs_of(TileId tile, Index step) const;
   PieceId pivots_for(TileId tile, Index step) const;
   const Buffer* input(const PieceId& id) const;
+  bool has_inputs(const Tile& tile, Index step) const;
+  std::vector<Multipliers> multipliers_for(const Tile& tile, Index end_step, Index history) const;
+  Index steps_in_window(Index oldest) const;
   void ask_ahead();
+  void ask_inputs(TileId tile, Index first_step, Index end_step);
+  void release_inputs(TileId tile, Index steps);
   void complete_step(Tile& tile);
 
   // Tiles.
+  void activate(Tile& tile);
+  Index end_step(const Tile& tile) const;
   void start_short_operations();
   void propose(Tile& tile);
-  void retire(Run tiles, Rank rank);
+  bool can_retire(const Tile& tile) const;
+  void retire(Run tiles);
   void divide(Tile& tile, const Buffer& a11);
   void update(Run run);
   bool can_update(const Tile& tile) const;
+  Index ready_steps(const Tile& tile) const;
   Rank update_rank(const Tile& tile) const;
   Run best_run();
-  bool near_panel(Index column, Index step) const { return column - step < window_; }
+  static bool near_panel(const Tile& tile);
   Rows rows(const Tile& tile, Index first_step, std::optional<Index> end_step = std::nullopt) const;
+
+  // Loans.
+  double backlog() const;
+  Bytes guest_bytes() const;
+  Index end_of_term(const Tile& tile) const;
+  Tile* tile_to_lend(std::optional<Index> group = std::nullopt) const;
+  void seek_relief();
+  void take_offer(const PieceId& offer, bool yes);
+  void tend_loans();
+  void take_back(Tile& tile, const Loan& loan);
+  void make_offer(const PieceId& offer);
+  void tend_guests();
+  void host(TileId id, Request& request);
+  void dismiss_guest(TileId id);
+  void send_rows(Tile& tile, const PieceId& id, Index first_step, const Buffer& header,
+                 std::function<void()> then);
+  void make_for_loan(const PieceId& id, WorkerId by);
+  void take_for_loan(const PieceId& id, const Buffer& bytes);
 
   Rows stripe_of(Rows rows, Index stripe) const;
   Index first_stripe(Rows rows) const { return rows.first / layout_.stripe_height(); }
@@ -84,12 +138,20 @@ class Engine {
   Shard& shard_;
   const Layout& layout_;
   const Arithmetic& arithmetic_;
-  const Index window_;
+  const Bytes window_;
   const Index adopted_steps_;  // decided in earlier epochs
   numeric::Multiplication multiplication_ = numeric::Multiplication::full;
   Routes routes_;
   Exchange exchange_;
   Agenda agenda_;
+
+  std::vector<Tile*> active_;  // unfinished, in the order of their ids; with guests, without lent tiles
+  std::map<TileId, Loan> loans_;
+  std::map<TileId, Request> requests_;
+  std::map<TileId, Guest> guests_;
+  bool lends_ = true;
+  Inquiry inquiry_;
+  Index offered_in_step_ = -1;
 
   std::map<Index, RowOrder> orders_;  // by group
   std::map<Index, Buffer> early_winners_;
@@ -97,7 +159,9 @@ class Engine {
   std::map<PieceId, Input> inputs_;
   std::map<TileId, std::deque<std::vector<PieceId>>> asked_;  // for each tile, from its step on
   std::set<TileId> proposed_;
-  Index inputs_asked_ = 0;  // for all steps before this one
+  Index far_retirements_ = 0;  // started and not finished
+  Index oldest_step_ = -1;
+  Index window_end_ = 0;
   Index winners_asked_;
 };
 

@@ -7,7 +7,10 @@ namespace farsolve::lu {
 namespace {
 
 // Neighbouring tiles are updated by one product, which then packs the multipliers only once.
-constexpr Index kWidestRun = 1024;
+constexpr Index kWidestRun = 2048;
+// Several steps are applied by one product, which then reads and writes the tiles only once.
+constexpr Index kDeepestUpdate = 512;
+constexpr Index kPanelsAhead = 3;
 
 // A value that the first chunk to need it computes for all.
 template <class T>
@@ -41,25 +44,43 @@ Rows Engine::stripe_of(Rows rows, Index stripe) const {
   return rows;
 }
 
-// Updates start as late as possible, in next_task(), so that they can be joined. The rest start at once.
+void Engine::activate(Tile& tile) {
+  active_.insert(std::ranges::lower_bound(active_, tile.id, {}, &Tile::id), &tile);
+}
+
+// Where this worker's part in the tile ends.
+Index Engine::end_step(const Tile& tile) const {
+  const auto guest = guests_.find(tile.id);
+  return guest == guests_.end() ? tile.id.column + 1 : guest->second.end;
+}
+
+// A tile that lags far must begin to catch up sooner.
+bool Engine::near_panel(const Tile& tile) {
+  return tile.id.column - tile.history() < kPanelsAhead + tile.retired / 2;
+}
+
+// Updates start as late as possible, in next_task(), so that they can be joined. The rest start at once,
+// except that far tiles wait for the retirement before theirs, to be joined too.
 void Engine::start_short_operations() {
-  Run near, far;
-  for (auto& [id, tile] : shard_.tiles) {
-    if (tile.busy || tile.finished()) continue;
-    if (tile.retired && rows(tile, tile.step + 1).count() == 0) complete_step(tile);
+  std::map<std::tuple<bool, Index, Index, Index>, Run> alike;
+  for (Tile* each : active_) {
+    Tile& tile = *each;
+    const TileId id = tile.id;
+    if (tile.busy) continue;
+    while (tile.retired > 0 && rows(tile, tile.history()).count() == 0) complete_step(tile);
     if (tile.finished()) continue;
 
     const bool is_panel = tile.step == id.column;
-    if (tile.step == shard_.log.steps()) {
-      if (is_panel && proposed_.insert(id).second) propose(tile);
-    } else if (!tile.retired) {
-      (near_panel(id.column, tile.step) ? near : far).push_back(&tile);
+    if (can_retire(tile)) {
+      alike[{near_panel(tile), id.group, tile.step, tile.retired}].push_back(&tile);
+    } else if (is_panel && tile.step == shard_.log.steps()) {
+      if (proposed_.insert(id).second) propose(tile);
     } else if (const Buffer* piece = is_panel ? input(pivots_for(id, tile.step)) : nullptr) {
       divide(tile, tile.step < adopted_steps_ ? *piece : rows_of_decision(*piece, layout_.width(id.column)));
     }
   }
-  if (!near.empty()) retire(near, {Rank::tournament});
-  if (!far.empty()) retire(far, {Rank::feed_others});
+  for (auto& [likeness, tiles] : alike) retire(std::move(tiles));
+  std::erase_if(active_, [](const Tile* tile) { return tile->finished(); });
 }
 
 void Engine::propose(Tile& tile) {
@@ -75,30 +96,68 @@ void Engine::propose(Tile& tile) {
                .finish = [this, id, proposal] { exchange_.supply(id, *proposal); }});
 }
 
-void Engine::retire(Run tiles, Rank rank) {
+bool Engine::can_retire(const Tile& tile) const {
+  if (tile.history() == shard_.log.steps() || tile.history() == end_step(tile)) return false;
+  if (tile.retired == Tile::kMostRetired || (far_retirements_ > 0 && !near_panel(tile))) return false;
+  return ready_steps(tile) == tile.retired;
+}
+
+// Swaps the next winners to the top, and applies to them alone the steps that the tiles have put off.
+void Engine::retire(Run tiles) {
+  const Tile& first = *tiles[0];
+  const Index step = first.history();
+  const bool near = near_panel(first);
+  const auto swaps = orders_.at(first.id.group).swaps(step);
+  const Index end_step = swaps.empty() ? first.step : step;
+  const auto m = std::make_shared<Lazy<std::vector<Buffer>>>(
+      [this, steps = multipliers_for(first, end_step, step + 1), top = rows(first, step, step + 1)] {
+        return arithmetic_.select(steps, top);
+      });
+
   struct Retirement {
+    Tile* tile;
     Rows top;
-    std::span<const Index> swaps;
+    std::vector<Buffer> a12;
     double largest = 0;
   };
   const auto work = std::make_shared<std::vector<Retirement>>();
+  double flops = 0;
   for (Tile* tile : tiles) {
     tile->busy = true;
-    work->push_back({rows(*tile, tile->step, tile->step + 1), orders_.at(tile->id.group).swaps(tile->step)});
+    Retirement& one = work->emplace_back(Retirement{tile, rows(*tile, step, step + 1)});
+    for (Index earlier = tile->step; earlier < end_step; ++earlier)
+      one.a12.push_back(*input(pivots_for(tile->id, earlier)));
+    flops += 2.0 * one.top.count() * one.top.width * std::ssize(one.a12) * layout_.panel_width();
   }
-  const auto run = [this, work](Index) {
-    for (Retirement& one : *work) one.largest = arithmetic_.retire(one.top, one.swaps);
+  const Index per_chunk = ceil_div(kWidestRun, layout_.panel_width());
+  const auto of = [work, per_chunk](Index chunk) {
+    const auto rest = std::span(*work).subspan(chunk * per_chunk);
+    return rest.first(std::min(per_chunk, std::ssize(rest)));
   };
-  const auto finish = [this, work, tiles] {
-    for (Index i = 0; i < std::ssize(tiles); ++i) {
-      Tile& tile = *tiles[i];
-      tile.growth.include({.max_u = (*work)[i].largest});
-      tile.retired = true;
-      tile.busy = false;
-      supply_share(tile, tile.step);
+  const auto run = [=, this](Index chunk) {
+    for (Retirement& one : of(chunk)) {
+      arithmetic_.swap(one.top, swaps);
+      arithmetic_.update(one.top, m->get(), one.a12, multiplication_);
+      one.largest = arithmetic_.max_abs(one.top);
     }
   };
-  agenda_.add({.name = "retire", .step = tiles[0]->step, .rank = rank, .run = run, .finish = finish});
+  const auto share = [=, this](Index chunk) {
+    for (const Retirement& one : of(chunk)) {
+      one.tile->growth.include({.max_u = one.largest});
+      ++one.tile->retired;
+      one.tile->busy = false;
+      supply_share(*one.tile, step);
+    }
+  };
+  far_retirements_ += !near;
+  agenda_.add({"retire",
+               step,
+               {near ? Rank::tournament : Rank::feed_others},
+               ceil_div(std::ssize(tiles), per_chunk),
+               run,
+               [this, near] { far_retirements_ -= !near; },
+               share,
+               flops});
 }
 
 // M = A21·A11⁻¹. Each stripe is sent on as soon as it is done.
@@ -122,74 +181,85 @@ void Engine::divide(Tile& tile, const Buffer& a11) {
   agenda_.add({"multipliers", tile.step, {Rank::tournament, tile.step}, stripes - first, run, finish, send});
 }
 
-// A22 −= M·A12
+// A22 −= M·A12, for one step or a few.
 void Engine::update(Run run) {
   const Tile& first = *run[0];
-  Rows live = rows(first, first.step + 1);
+  Index depth = std::max<Index>(1, kDeepestUpdate / layout_.panel_width());
+  Rows live = rows(first, first.history());
   live.width = 0;
-  std::vector<Buffer> pivot_rows, multipliers;
   for (Tile* tile : run) {
+    depth = std::min(depth, ready_steps(*tile));
     tile->busy = true;
     live.width += layout_.width(tile->id.column);
-    pivot_rows.push_back(*input(pivots_for(tile->id, tile->step)));
   }
-  for (Index stripe = first_stripe(live); stripe < layout_.stripes(first.id.group); ++stripe) {
-    multipliers.push_back(*input({Kind::multipliers, first.step, first.id.group, stripe}));
+  std::vector<std::vector<Buffer>> pivot_rows(depth);
+  for (Index i = 0; i < depth; ++i) {
+    for (Tile* tile : run) pivot_rows[i].push_back(*input(pivots_for(tile->id, first.step + i)));
   }
-  const auto a12 = std::make_shared<Lazy<Buffer>>([pivot_rows] { return concatenate(pivot_rows); });
+  const auto a12 = std::make_shared<Lazy<std::vector<Buffer>>>([this, pivot_rows] {
+    std::vector<Buffer> joined;
+    for (const auto& pieces : pivot_rows) joined.push_back(arithmetic_.join(pieces));
+    return joined;
+  });
 
-  const auto multiply = [=, this](Index chunk) {
-    arithmetic_.update(stripe_of(live, first_stripe(live) + chunk), multipliers[chunk], a12->get(),
-                       multiplication_);
+  const auto multiply = [=, this,
+                         m = multipliers_for(first, first.step + depth, first.history())](Index chunk) {
+    const Rows stripe = stripe_of(live, first_stripe(live) + chunk);
+    arithmetic_.update(stripe, arithmetic_.select(m, stripe), a12->get(), multiplication_);
   };
-  const auto finish = [this, run] {
-    for (Tile* tile : run) complete_step(*tile);
+  const auto finish = [this, run, depth] {
+    for (Tile* tile : run) {
+      for (Index i = 0; i < depth; ++i) complete_step(*tile);
+    }
   };
   const Rank rank = update_rank(first);
-  const bool trailing = rank.tier == Rank::trailing;
-  const double flops = trailing ? 2.0 * live.count() * live.width * layout_.width(first.step) : 0;
-  agenda_.add({trailing ? "update" : "look ahead",
+  const Index stripes = layout_.stripes(first.id.group) - first_stripe(live);
+  const double flops = 2.0 * live.count() * live.width * depth * layout_.panel_width();
+  agenda_.add({rank.tier == Rank::trailing ? "update" : "look ahead",
                first.step,
                rank,
-               std::ssize(multipliers),
+               stripes,
                multiply,
                finish,
                {},
                flops});
 }
 
+// How many updates the tile could have now, one after another.
+Index Engine::ready_steps(const Tile& tile) const {
+  const Index end = std::min(tile.history(), tile.id.column);
+  Index step = tile.step;
+  while (step < end && has_inputs(tile, step)) ++step;
+  return step - tile.step;
+}
+
 bool Engine::can_update(const Tile& tile) const {
-  if (tile.busy || !tile.retired || tile.step >= tile.id.column || !input(pivots_for(tile.id, tile.step)))
-    return false;
-  const Rows live = rows(tile, tile.step + 1);
-  for (Index stripe = layout_.stripes(tile.id.group) - 1; stripe >= first_stripe(live); --stripe) {
-    if (!input({Kind::multipliers, tile.step, tile.id.group, stripe})) return false;
-  }
-  return live.count() > 0;
+  return !tile.busy && tile.retired > 0 && tile.step < tile.id.column &&
+         rows(tile, tile.history()).count() > 0 && has_inputs(tile, tile.step);
 }
 
 Rank Engine::update_rank(const Tile& tile) const {
-  if (near_panel(tile.id.column, tile.step)) return {Rank::next_panels, tile.id.column};
+  if (near_panel(tile)) return {Rank::next_panels, tile.id.column};
   return {Rank::trailing, tile.step, tile.id.column};
 }
 
 Engine::Run Engine::best_run() {
-  auto best = shard_.tiles.end();
-  for (auto at = shard_.tiles.begin(); at != shard_.tiles.end(); ++at) {
-    const bool better = best == shard_.tiles.end() || update_rank(at->second) < update_rank(best->second);
-    if (better && can_update(at->second)) best = at;
+  auto best = active_.end();
+  for (auto at = active_.begin(); at != active_.end(); ++at) {
+    const bool better = best == active_.end() || update_rank(**at) < update_rank(**best);
+    if (better && can_update(**at)) best = at;
   }
-  if (best == shard_.tiles.end()) return {};
+  if (best == active_.end()) return {};
 
-  Run run{&best->second};
-  if (update_rank(best->second).tier != Rank::trailing) return run;
-  while (++best != shard_.tiles.end() && std::ssize(run) * layout_.panel_width() < kWidestRun) {
-    const Tile &last = *run.back(), &next = best->second;
+  Run run{*best};
+  if (update_rank(**best).tier != Rank::trailing) return run;
+  while (++best != active_.end() && std::ssize(run) * layout_.panel_width() < kWidestRun) {
+    const Tile &last = *run.back(), &next = **best;
     if (next.id.group != last.id.group) break;
     // Tiles that came in a later epoch lie elsewhere in memory, and form runs of their own.
     if (next.elements.data() != last.elements.data() + last.elements.size()) continue;
-    if (next.step != last.step || !can_update(next)) break;
-    run.push_back(&best->second);
+    if (next.step != last.step || next.retired != last.retired || !can_update(next)) break;
+    run.push_back(*best);
   }
   return run;
 }

@@ -9,7 +9,8 @@ constexpr Bytes kCacheEntryOverhead = 4 * kKiB;
 
 }  // namespace
 
-void Exchange::want(const PieceId& id, WorkerId by) {
+void Exchange::want(const PieceId& id, WorkerId by, const Buffer* held) {
+  if (held) return deliver(id, *held, by);
   if (id.of_tournament() && id.step < oldest_tournament_) return;
   if (const auto known = recent_.find(id); known != recent_.end()) return deliver(id, known->second, by);
 
@@ -18,7 +19,12 @@ void Exchange::want(const PieceId& id, WorkerId by) {
   if (std::ranges::count(wanters, by) == 0) wanters.push_back(by);
   if (!fresh) return;
   source = routes_.source(id, id.step < oldest_tournament_);
-  source == routes_.self() ? events_.push_back({id}) : outbox_.wants[source].push_back(id);
+  source == routes_.self() ? events_.push_back({id, {}, by}) : outbox_.wants[source].push_back(id);
+}
+
+void Exchange::want_from(WorkerId source, const PieceId& id) {
+  demands_[id] = {source, {routes_.self()}};
+  outbox_.wants[source].push_back(id);
 }
 
 void Exchange::supply(const PieceId& id, const Buffer& bytes) {
@@ -54,7 +60,7 @@ void Exchange::deliver(const PieceId& id, const Buffer& bytes, WorkerId to) {
 }
 
 void Exchange::remember(const PieceId& id, const Buffer& bytes) {
-  if (id.kind == Kind::share) return;  // as cheap to cut from its tile again
+  if (id.kind == Kind::share || id.of_loan()) return;  // only one worker is likely to ask
   if (!recent_.try_emplace(id, bytes).second || id.of_tournament()) return;
   evictable_.push_back(id);
   evictable_bytes_ += bytes.size() + kCacheEntryOverhead;

@@ -30,7 +30,10 @@ class Exchange {
  public:
   Exchange(const Routes& routes, Bytes cache_limit) : routes_(routes), cache_limit_(cache_limit) {}
 
-  void want(const PieceId& id, WorkerId by);
+  // `held` is the piece, if the caller has it.
+  void want(const PieceId& id, WorkerId by, const Buffer* held = nullptr);
+  void want_from(WorkerId source, const PieceId& id);
+  void cancel(const PieceId& id) { demands_.erase(id); }
   void supply(const PieceId& id, const Buffer& bytes);
   bool wanted(const PieceId& id) const { return demands_.contains(id); }
 
@@ -42,6 +45,7 @@ class Exchange {
   struct Event {
     PieceId id;
     std::optional<Buffer> bytes;
+    WorkerId by = 0;  // who asked first for a piece to be made
   };
   Event next_event();
   bool has_events() const { return !events_.empty(); }

@@ -14,6 +14,10 @@ namespace {
 // A row group may run this many parts ahead of its share before a part is fetched from another site.
 constexpr double kDealingSlack = 2;
 
+// A worker with this many column blocks gets them in pairs. Every other panel then follows on the same
+// workers, without waiting for multipliers to travel, or for a fresh set of workers to be all awake.
+constexpr Index kBlocksForPairs = 7;
+
 // Hands out turns in proportion to weights, as evenly as possible.
 class Turns {
  public:
@@ -106,8 +110,10 @@ Placement Grid::place(const Layout& layout) const {
     std::vector<double> weights;
     for (const WorkerId worker : team.workers) weights.push_back(seats_[worker].speed());
     Turns turns(weights);
+    const Index together = layout.steps() >= kBlocksForPairs * std::ssize(team.workers) ? 2 : 1;
     for (Index column = 0; column < layout.steps(); ++column) {
-      placement.holders.push_back(team.workers[turns.take()]);
+      placement.holders.push_back(column % together == 0 ? team.workers[turns.take()]
+                                                         : placement.holders.back());
     }
   }
   return placement;

@@ -18,6 +18,9 @@ constexpr double kLargestShare = 1.25;
 // The first columns have too little work left to pay for their move.
 constexpr double kColumnsLeftAlone = 0.1;
 
+// Of a slow worker's arithmetic. Its teammates take the rest without a move.
+constexpr double kNeverLent = 0.75;
+
 // Loads are in flops per eliminated column.
 struct Holder {
   double speed = 0;
@@ -115,6 +118,19 @@ class Balancer {
   double even_time_;
 };
 
+double time_with_loans(const std::vector<Seat>& seats, const std::vector<double>& flops) {
+  std::map<SiteId, Holder> sites;
+  double slowest = 0;
+  for (WorkerId worker = 0; worker < std::ssize(seats); ++worker) {
+    if (seats[worker].speed() == 0) continue;
+    slowest = std::max(slowest, kNeverLent * flops[worker] / seats[worker].speed());
+    sites[seats[worker].site].load += flops[worker];
+    sites[seats[worker].site].speed += seats[worker].speed();
+  }
+  for (const auto& [id, site] : sites) slowest = std::max(slowest, site.time());
+  return slowest;
+}
+
 }  // namespace
 
 Placement rebalance(const Layout& layout, Placement placement, Index step) {
@@ -141,12 +157,7 @@ double time_to_finish(const Layout& layout, const Placement& placement, Index st
       elements = std::max(elements, work / (2 * layout.width(tile.column)));
     }
     for (const auto& [key, elements] : multipliers) flops[key.first] += kFlopsPerElementReceived * elements;
-    double slowest = 0;
-    for (WorkerId worker = 0; worker < std::ssize(flops); ++worker) {
-      if (placement.seats[worker].speed() > 0)
-        slowest = std::max(slowest, flops[worker] / placement.seats[worker].speed());
-    }
-    total += slowest;
+    total += time_with_loans(placement.seats, flops);
   }
   return total;
 }

@@ -8,7 +8,7 @@ namespace farsolve::lu {
 // the moved tiles are spread along the columns: each step, not just their sum, must be balanced.
 Placement rebalance(const Layout& layout, Placement placement, Index step);
 
-// How long the slowest worker takes from `step` on, in flops divided by its speed.
+// How long the slowest worker or site takes from `step` on, in flops divided by its speed.
 double time_to_finish(const Layout& layout, const Placement& placement, Index step);
 
 }  // namespace farsolve::lu

@@ -34,8 +34,22 @@ WorkerId Routes::source(const PieceId& piece, bool late) const {
       return relay(site(self_), piece.column).value();
     case Kind::multipliers:
       return upstream(piece.source, piece.step, late);
+    case Kind::offer:
+    case Kind::lent_tile:
+    case Kind::guest_share:
+    case Kind::returned_tile:
+      return self_;  // whoever asks for these knows whom to ask
   }
   broken_invariant("every piece has a route", std::source_location::current());
+}
+
+std::vector<WorkerId> Routes::teammates(Index group, Index step) const {
+  std::set<WorkerId> found;
+  for (Index column = step + 1; column < layout_.steps(); ++column) {
+    const WorkerId other = holder(group, column);
+    if (other != self_ && site(other) == site(self_)) found.insert(other);
+  }
+  return {found.begin(), found.end()};
 }
 
 std::vector<PieceId> Routes::ingredients(const PieceId& piece) const {

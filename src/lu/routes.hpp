@@ -14,6 +14,9 @@ class Routes {
   Routes(const Layout& layout, Placement placement, WorkerId self);
 
   WorkerId self() const { return self_; }
+  Index workers() const { return std::ssize(placement_.seats); }
+  // The others in this site that still hold a tile of the group after this step.
+  std::vector<WorkerId> teammates(Index group, Index step) const;
   // self() if this worker makes the piece. `late` says that the others have had it already.
   WorkerId source(const PieceId& piece, bool late) const;
   // The pieces from which this one is merged or stacked, in order. Empty if it comes from a tile.

@@ -20,8 +20,9 @@ class RowOrder {
   // The number of rows that steps before `step` retired.
   Index first_live(Index step) const { return first_live_.at(step); }
   // The step swaps row first_live(step) + i with row swaps(step)[i], in turn. The span stays valid.
-  std::span<const Index> swaps(Index step) const {
-    return {swaps_.data() + first_live(step), swaps_.data() + first_live(step + 1)};
+  std::span<const Index> swaps(Index step) const { return swaps(step, step + 1); }
+  std::span<const Index> swaps(Index first_step, Index end_step) const {
+    return {swaps_.data() + first_live(first_step), swaps_.data() + first_live(end_step)};
   }
   // The matrix's rows, in their order after the last step taken in.
   std::span<const Index> rows() const { return rows_; }

@@ -22,12 +22,16 @@ struct Growth {
 
 // Step k does two things to a tile. It retires the group's winners, which then never change again:
 // they are rows of U. Then it updates the live rows, or, in column block k, turns them into multipliers.
+// Others wait only for the first, which is cheap, so it runs several steps ahead of the second.
 struct Tile {
+  // More would turn wide products into thin ones, and gain no slack.
+  static constexpr Index kMostRetired = 4;
+
   TileId id;
-  Buffer elements;       // column-major
-  Index step = 0;        // steps completed
-  bool retired = false;  // whether the winners of `step` are retired already
-  bool busy = false;     // a thread may be using it
+  Buffer elements;    // column-major
+  Index step = 0;     // steps completed
+  Index retired = 0;  // steps from `step` on whose winners are retired already
+  bool busy = false;  // a thread may be using it
   Growth growth;
 
   // The length of the prefix of the log that the elements depend on.

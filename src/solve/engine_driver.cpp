@@ -5,9 +5,7 @@
 namespace farsolve::solve {
 namespace {
 
-constexpr Bytes kWindowMemory = 160 * kMiB;
-constexpr Index kLeastWindow = 3;
-constexpr Index kMostWindow = 6;
+constexpr Bytes kLeastWindow = 160 * kMiB;
 
 // A task that took this long was paused, which says nothing about the worker's pace.
 constexpr Seconds kPause{1};
@@ -16,27 +14,18 @@ constexpr Seconds kRetryInterval{0.25};
 // Losses are normally reported by the network. This many silent intervals count as one all the same.
 constexpr Index kSilentIntervals = 24;
 
-lu::Placement placement_of(const wire::Prepare& plan) {
-  lu::Placement placement{.holders = {plan.holders().begin(), plan.holders().end()}};
-  for (const auto& crewmate : plan.crew()) placement.seats.push_back({.site = crewmate.site()});
-  return placement;
-}
-
 const lu::Arithmetic& arithmetic_of(const Factors& factors) {
   return *with_scalar(factors.attempt.precision(),
                       [](auto scalar) { return &lu::Arithmetic::of<decltype(scalar)>(); });
 }
 
-// Each step of the window may hold one piece of multipliers for each of the worker's row groups.
-Index window_for(const Factors& factors) {
-  const lu::Layout& layout = factors.shard.layout;
-  std::set<Index> groups;
-  Bytes step_bytes = 1;
-  for (const auto& [id, tile] : factors.shard.tiles) {
-    if (groups.insert(id.group).second)
-      step_bytes += layout.elements({id.group, 0}) * arithmetic_of(factors).scalar_bytes();
-  }
-  return std::clamp(kWindowMemory / step_bytes, kLeastWindow, kMostWindow);
+// A wide window lets a worker go on while others pause. It gets most of the working memory, and what
+// single precision has left free.
+Bytes window_for(const Factors& factors, Bytes memory) {
+  const Bytes tiles = factors.bytes();
+  const Bytes saved = tiles * Bytes(sizeof(double)) / arithmetic_of(factors).scalar_bytes() - tiles;
+  const Bytes spare = memory - factors.resident_bytes - factors.others_bytes - working_memory(tiles);
+  return kLeastWindow + tiles / 4 + std::clamp<Bytes>(spare / 2, 0, saved / 2);
 }
 
 void encode(const lu::PieceId& id, wire::PieceName* name) {
@@ -58,9 +47,12 @@ EngineDriver::EngineDriver(const Services& services, Peers& peers, Factors& fact
       peers_(peers),
       timeline_(timeline),
       epoch_(plan.epoch()),
-      engine_(factors.shard, placement_of(plan), peers.self(), arithmetic_of(factors), window_for(factors)),
+      engine_(factors.shard, decode_placement(plan), peers.self(), arithmetic_of(factors),
+              window_for(factors, services.directory.self().memory)),
       claim_(turns, plan.seniority(), [this] { return launch_task(); }),
-      scope_(services.runtime) {}
+      scope_(services.runtime) {
+  if (services.settings.lend_tiles == 0) engine_.forbid_loans();
+}
 
 EngineDriver::~EngineDriver() {
   const Shield shield;

@@ -30,7 +30,7 @@ class EngineDriver {
   void wake();
 
   bool finished() const { return started_ && engine_.finished(); }
-  // The trailing updates so far, and the threads' time in them.
+  // The products so far, and the threads' time in them.
   double timed_flops() const { return timed_flops_; }
   Seconds timed() const { return timed_; }
   Signal& progress() { return progress_; }

@@ -10,16 +10,18 @@
 namespace farsolve::solve {
 namespace {
 
-constexpr Seconds kShortestLook{1.5};
-constexpr double kLookPartOfEpoch = 0.25;
-// Paces are noisy, so a move must promise much more than it costs.
-// It stops everybody for a new epoch, and for the bytes of the worker that sends or gets most.
-constexpr double kNewEpochS = 0.8;
-constexpr double kMovedBytesPerS = 100e6;
+constexpr Seconds kShortestLook{1};
+constexpr double kLookPartOfEpoch = 0.1;
+// Paces wander, so an imbalance is expected to last only this many times as long as it already has.
+constexpr double kPersistence = 1.5;
+constexpr Seconds kForEver{HUGE_VAL};
+// A move stops everybody for a new epoch, for a step, and for the bytes of the worker that moves most.
+constexpr double kNewEpochS = 1;
+constexpr double kMovedBytesPerS = 200e6;
 // Differences between remembered paces this small are noise.
 constexpr double kPaceNoise = 0.12;
 
-// Parts of a look that a worker spends in trailing updates.
+// Parts of a look that a worker spends in products.
 constexpr double kLeastBusy = 0.05;
 constexpr double kSaturated = 0.75;
 constexpr double kFastest = 1.15;
@@ -63,43 +65,53 @@ void Pacer::on_pulse(WorkerId worker, const wire::Pulse& pulse) {
   efforts_[worker] = {pulse.timed_flops(), pulse.timed_s()};
 }
 
-// Slowness counts only if it shows in three looks in a row, and keeps the worker busy throughout: one that
-// has time to spare only seems slow, because its transfers come in the same bursts as its arithmetic.
 Paces Pacer::wait_for_imbalance(const std::function<Index()>& step, Index earlier_moves) {
   const Instant began = now();
-  std::vector<Effort> earlier(crew_.size());
-  for (Index verdicts = 0; verdicts < 2;) {
-    const std::vector<Effort> before = efforts_;
-    const Seconds look =
-        std::max(kShortestLook * std::exp2(earlier_moves), kLookPartOfEpoch * (now() - began));
+  Instant since = began;
+  for (std::vector<Effort> before = efforts_;;) {
+    const std::vector<Effort> last_look = efforts_;
+    const Seconds look = std::max(kShortestLook, kLookPartOfEpoch * (now() - began));
     sleep_for(look);
-    std::vector<double> rates(crew_.size());
-    std::vector<bool> saturated(crew_.size());
-    for (WorkerId worker = 0; worker < crew_.size(); ++worker) {
-      const double thread_seconds = look.count() * crew_.members()[worker].threads;
-      const Effort latest{(efforts_[worker].flops - before[worker].flops) / thread_seconds,
-                          (efforts_[worker].seconds - before[worker].seconds) / thread_seconds};
-      const Effort last = std::exchange(earlier[worker], latest);
-      const double busy = std::min(latest.seconds, last.seconds);
-      if (busy > kLeastBusy)
-        rates[worker] = std::max(latest.flops / latest.seconds, last.flops / last.seconds);
-      saturated[worker] = busy > kSaturated;
+    if (!pays(prospect(last_look, look, step()), kForEver)) {
+      before = efforts_, since = now();
+      continue;
     }
-    const double usual = median(rates);
-    if (2 * std::ranges::count(rates, 0) >= crew_.size()) continue;
-    for (WorkerId worker = 0; worker < crew_.size(); ++worker) {
-      const double pace = rates[worker] / usual;
-      placement_.seats[worker].pace = saturated[worker] ? pace : std::clamp(pace, 1.0, kFastest);
-    }
-    verdicts = worth_moving(usual, step()) ? verdicts + 1 : 0;
+    const Seconds lasted = now() - since;
+    const auto steady = prospect(before, lasted, step());
+    if (!pays(steady, kPersistence * lasted / std::exp2(earlier_moves))) continue;
+    spdlog::info("moving tiles at step {} should cut the time left from {:.1f} to {:.1f} s", step(),
+                 steady->staying_s, steady->moved_s + steady->cost_s);
+    Paces paces;
+    for (WorkerId worker = 0; worker < crew_.size(); ++worker)
+      paces[crew_.members()[worker].name] = placement_.seats[worker].pace;
+    return paces;
   }
-  Paces paces;
-  for (WorkerId worker = 0; worker < crew_.size(); ++worker)
-    paces[crew_.members()[worker].name] = placement_.seats[worker].pace;
-  return paces;
 }
 
-bool Pacer::worth_moving(double usual, Index step) const {
+// Slowness counts only if it keeps the worker busy throughout: one that has time to spare only seems slow,
+// because its transfers come in the same bursts as its arithmetic.
+std::optional<double> Pacer::measure_paces(const std::vector<Effort>& before, Seconds elapsed) {
+  std::vector<double> rates(crew_.size());
+  std::vector<bool> saturated(crew_.size());
+  for (WorkerId worker = 0; worker < crew_.size(); ++worker) {
+    const double seconds = efforts_[worker].seconds - before[worker].seconds;
+    const double busy = seconds / (elapsed.count() * crew_.members()[worker].threads);
+    if (busy > kLeastBusy) rates[worker] = (efforts_[worker].flops - before[worker].flops) / seconds;
+    saturated[worker] = busy > kSaturated;
+  }
+  if (2 * std::ranges::count(rates, 0) >= crew_.size()) return std::nullopt;
+  const double usual = median(rates);
+  for (WorkerId worker = 0; worker < crew_.size(); ++worker) {
+    const double pace = rates[worker] / usual;
+    placement_.seats[worker].pace = saturated[worker] ? pace : std::clamp(pace, 1.0, kFastest);
+  }
+  return usual;
+}
+
+std::optional<Pacer::Prospect> Pacer::prospect(const std::vector<Effort>& before, Seconds elapsed,
+                                               Index step) {
+  const auto usual = measure_paces(before, elapsed);
+  if (!usual || step >= layout_.steps()) return std::nullopt;
   const lu::Placement moved = lu::rebalance(layout_, placement_, step);
   std::vector<double> bytes(crew_.size());
   for (Index number = 0; number < layout_.tiles(); ++number) {
@@ -108,13 +120,17 @@ bool Pacer::worth_moving(double usual, Index step) const {
       bytes[end] += layout_.elements(layout_.tile(number)) * scalar_bytes_;
     }
   }
-  const double staying_s = lu::time_to_finish(layout_, placement_, step) / usual;
-  const double moving_s = lu::time_to_finish(layout_, moved, step) / usual + kNewEpochS +
-                          std::ranges::max(bytes) / kMovedBytesPerS;
-  if (moving_s > (1 - least_gain_) * staying_s) return false;
-  spdlog::info("moving tiles at step {} should cut the time left from {:.1f} to {:.1f} s", step, staying_s,
-               moving_s);
-  return true;
+  const double staying_s = lu::time_to_finish(layout_, placement_, step) / *usual;
+  return Prospect{
+      staying_s, lu::time_to_finish(layout_, moved, step) / *usual,
+      kNewEpochS + staying_s / (layout_.steps() - step) + std::ranges::max(bytes) / kMovedBytesPerS};
+}
+
+bool Pacer::pays(const std::optional<Prospect>& prospect, Seconds imbalance_lasts) const {
+  if (!prospect) return false;
+  const double horizon_s = std::min(prospect->staying_s, imbalance_lasts.count());
+  return horizon_s * prospect->moved_s / prospect->staying_s + prospect->cost_s <=
+         (1 - least_gain_) * horizon_s;
 }
 
 }  // namespace farsolve::solve

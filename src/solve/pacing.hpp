@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -30,7 +31,17 @@ class Pacer {
     double seconds = 0;
   };
 
-  bool worth_moving(double usual, Index step) const;
+  // The time that is left with and without a move, and what the move itself takes.
+  struct Prospect {
+    double staying_s;
+    double moved_s;
+    double cost_s;
+  };
+
+  // Sets the seats' paces, and returns the median thread's flops a second. Nothing if most workers idled.
+  std::optional<double> measure_paces(const std::vector<Effort>& before, Seconds elapsed);
+  std::optional<Prospect> prospect(const std::vector<Effort>& before, Seconds elapsed, Index step);
+  bool pays(const std::optional<Prospect>& prospect, Seconds imbalance_lasts) const;
 
   const Crew& crew_;
   const lu::Layout& layout_;

@@ -10,6 +10,7 @@ namespace farsolve::solve {
 namespace {
 
 constexpr Index kMostAttempts = 16;
+constexpr Index kStatesOfStep = lu::Tile::kMostRetired + 1;
 constexpr Index kBlocksInFlight = 2;
 // Saving starts at this part of the limit, and the arithmetic waits for it only at the limit itself.
 constexpr double kEagerness = 0.7;
@@ -47,12 +48,12 @@ bool restore(const Services& services, Factors& factors, lu::Tile& tile, const s
 }  // namespace
 
 Index SnapshotName::index(const lu::Layout& layout) const {
-  return ((step * 2 + retired) * layout.tiles() + tile) * kMostAttempts + attempt % kMostAttempts;
+  return ((step * kStatesOfStep + retired) * layout.tiles() + tile) * kMostAttempts + attempt % kMostAttempts;
 }
 
 SnapshotName SnapshotName::of(Index index, const lu::Layout& layout) {
-  const Index rest = index / kMostAttempts, half_steps = rest / layout.tiles();
-  return {index % kMostAttempts, rest % layout.tiles(), half_steps / 2, half_steps % 2 == 1};
+  const Index rest = index / kMostAttempts, state = rest / layout.tiles();
+  return {index % kMostAttempts, rest % layout.tiles(), state / kStatesOfStep, state % kStatesOfStep};
 }
 
 wire::Prepared restore_tiles(const Services& services, Factors& factors, const wire::Prepare& plan,

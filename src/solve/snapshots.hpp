@@ -16,7 +16,7 @@ struct SnapshotName {
   Index attempt;
   Index tile;
   Index step;
-  bool retired;
+  Index retired;
 
   Index index(const lu::Layout& layout) const;
   static SnapshotName of(Index index, const lu::Layout& layout);

@@ -134,18 +134,28 @@ void Auditor::check_tile(const std::string& worker, const solve::Factors& factor
   const lu::Shard& shard = factors.shard;
   Replay* replay = &input_of(factors);
   for (Index step = 0; step < tile.step; ++step) replay = &replay->after(shard.log.winners(step));
+  // A row that was retired ahead of the tile is as it was when it won.
+  std::map<Index, const Replay*> retired_ahead;
+  Replay* ahead = replay;
+  for (Index step = tile.step + 1; step < tile.history(); ++step) {
+    ahead = &ahead->after(shard.log.winners(step - 1));
+    for (const Index winner : shard.log.winners(step)) retired_ahead[winner] = ahead;
+  }
   if (!replay->is_meaningful()) return probe("audit.tile_too_sensitive_to_judge");
 
   probe("audit.tile");
+  if (tile.retired > 1) probe("audit.tile_with_rows_retired_ahead");
   const std::vector<Index> rows = rows_in(shard, tile);
   for (Index j = 0; j < shard.layout.width(tile.id.column); ++j) {
     const Index col = shard.layout.first_col(tile.id.column) + j;
     for (Index i = 0; i < std::ssize(rows); ++i) {
-      const double actual = element(factors, tile, i, j), expected = replay->at(rows[i], col);
-      expect(std::abs(actual - expected) <= replay->tolerance(col),
+      const Replay& judge = retired_ahead.contains(rows[i]) ? *retired_ahead[rows[i]] : *replay;
+      if (!judge.is_meaningful()) continue;
+      const double actual = element(factors, tile, i, j), expected = judge.at(rows[i], col);
+      expect(std::abs(actual - expected) <= judge.tolerance(col),
              "tile ({}, {}) of {} at step {} has {} in row {}, column {}, and its log gives {} ± {:.2g}",
              tile.id.group, tile.id.column, worker, tile.step, actual, rows[i], col, expected,
-             replay->tolerance(col));
+             judge.tolerance(col));
     }
   }
 }

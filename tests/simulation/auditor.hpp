@@ -24,7 +24,7 @@ class Auditor {
   using FactorsId = std::uint64_t;
   using History = std::vector<Index>;  // the winners of all steps, end to end
   // A tile is judged again whenever any of these changes.
-  using TileVersion = std::tuple<Epoch, Index, bool, const void*, std::uint64_t>;
+  using TileVersion = std::tuple<Epoch, Index, Index, const void*, std::uint64_t>;
 
   void check_change(const Address& writer, const pb::Job& before, const pb::Job& after) const;
   void check_checkpoint(const pb::Job& job);

@@ -95,6 +95,39 @@ TEST(Engine, ReplaysLostTilesAtAnyStepAndDuringAReplay) {
   }
 }
 
+TEST(Engine, RetiresWinnersSeveralStepsAheadOfTheUpdates) {
+  const Dense a("random", 400);
+  Table table(a, 8, kFourByFour, 1);
+  table.slow = {4};
+  ASSERT_TRUE(table.run_until([&] {
+    return std::ranges::any_of(table.shards[4].tiles,
+                               [](const auto& entry) { return entry.second.retired > 2; });
+  }));
+  expect_factored(a, table);
+}
+
+TEST(Engine, GivesASlowWorkersArithmeticToItsTeammates) {
+  const Dense a("random", 600);
+  Table table(a, 6, kFourByFour, 1);
+  table.slow = {4};
+  expect_factored(a, table);
+  EXPECT_LT(table.flops[4], 0.7 * table.flops[5]);
+  EXPECT_EQ(table.wan_bytes[Kind::lent_tile] + table.wan_bytes[Kind::multipliers], 0);
+}
+
+TEST(Engine, LoansSurviveLostMessagesAndTheLossOfEitherSide) {
+  for (std::uint64_t seed = 0; seed < 60; ++seed) {
+    SCOPED_TRACE(seed);
+    const Dense a("random", 200, seed);
+    Table table(a, 4, kFourByFour, seed);
+    table.slow = {4, 10};
+    ASSERT_TRUE(table.run_until([&] { return table.tasks_launched["loan"] > Index(seed % 7); }));
+    if (seed % 2 == 0) table.lose({WorkerId(4 + seed % 3)});
+    table.loss = seed % 2 == 0 ? 0 : 0.2;
+    expect_factored(a, table);
+  }
+}
+
 TEST(Engine, StillJoinsUpdatesWhenAdoptedTilesAlternateWithItsOwn) {
   const Dense a("random", 120);
   Table table(a, 2, {2}, 1);

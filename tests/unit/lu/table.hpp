@@ -3,6 +3,7 @@
 #include <deque>
 #include <numeric>
 #include <random>
+#include <set>
 
 #include "lu/engine.hpp"
 #include "lu/substitution.hpp"
@@ -79,17 +80,22 @@ class Table {
 
   std::vector<Seat> seats;
   std::deque<Shard> shards;
-  double loss = 0;  // the chance that a message is dropped
+  std::set<WorkerId> slow;  // most of whose turns to finish a task pass unused
+  double loss = 0;          // the chance that a message is dropped
+  std::map<WorkerId, double> flops;
   std::map<Kind, Bytes> wan_bytes;
   std::map<std::string, Index> tasks_launched;  // by name
 
  private:
+  static constexpr std::uint64_t kSlowdown = 8;
+
   void begin(const Placement& placement, const PanelLog& adopted) {
     engines_.clear();
     for (WorkerId worker = 0; worker < std::ssize(shards); ++worker) {
       shards[worker].log = adopted;
       load(worker, placement);
-      engines_.emplace_back(shards[worker], placement, worker, Arithmetic::of<double>(), 2 + worker % 3);
+      engines_.emplace_back(shards[worker], placement, worker, Arithmetic::of<double>(),
+                            (1 + worker % 3) * a_.n * layout().panel_width() * 16);
     }
     for (WorkerId worker = 0; worker < std::ssize(shards); ++worker) turn(worker);
   }
@@ -141,6 +147,8 @@ class Table {
     if (messages_.empty() && tasks_.empty()) return false;
     if (random_() % (messages_.size() + tasks_.size()) < tasks_.size()) {
       const auto [worker, task] = draw(tasks_);
+      if (slow.contains(worker) && random_() % kSlowdown != 0) return tasks_.emplace_back(worker, task), true;
+      flops[worker] += task.flops;
       task.work(), task.done(), turn(worker);
     } else if (const auto [to, deliver] = draw(messages_); !std::bernoulli_distribution(loss)(random_)) {
       deliver(engines_[to]), turn(to);
