@@ -27,4 +27,4 @@ because a step costs 0.17 to 0.25 s even with no arithmetic left. On one machine
 **Still open.** All holders of a column block move in step, since each needs the others' winners. So a paused worker
 stops its column after one step, whatever the window. That, and not the depth of look-ahead, is why pauses hurt. A lagging
 tile could compute just its winners' rows ahead of its trailing update; with updates several steps deep, that would
-decouple the sites. The tail would still need a second holder.
+decouple the sites. That was built later, and the diagnosis was only half right: see 0160 and 0161.
