@@ -3,11 +3,11 @@
 #include <sys/mman.h>
 
 #include <algorithm>
-#include <bit>
 #include <cstring>
-#include <deque>
+#include <map>
 #include <mutex>
 #include <new>
+#include <set>
 #include <vector>
 
 #include "core/error.hpp"
@@ -18,19 +18,13 @@ namespace {
 constexpr std::align_val_t kVectorAlignment{64};
 constexpr Bytes kLarge = 64 * kKiB;
 constexpr Bytes kHugePage = 2 * kMiB;
-constexpr Bytes kPoolCapacity = 64 * kMiB;
-constexpr Bytes kLargestPooled = 36 * kMiB;
+// The pool keeps this much, or one part in so many of what is in use: pieces grow with the job.
+constexpr Bytes kLeastKept = 64 * kMiB, kUsedPerKept = 16;
 
 struct Region {
   std::byte* start;
   Bytes size;
 };
-
-// Sixteen sizes to each power of two: near sizes can reuse each other, and waste at most a sixteenth.
-Bytes size_class(Bytes size) {
-  const Bytes grain = size > kLargestPooled ? kPageSize : Bytes(std::bit_floor(std::uint64_t(size))) / 16;
-  return round_up(size, grain);
-}
 
 void unmap(Region region) {
   if (region.size > 0) munmap(region.start, region.size);
@@ -52,40 +46,71 @@ Region map(Bytes size) {
   return {start + lead, size};
 }
 
-// Regions whose pages are already faulted in. The oldest make way for the newest.
+// Pages that are already faulted in. Pieces shrink at every step, so few sizes recur: idle regions are cut
+// to fit, and neighbours join again (journal/0182).
 class Pool {
  public:
   Region take(Bytes size) {
     std::unique_lock lock(mutex_);
-    const auto found = std::ranges::find(idle_, size, &Region::size);
-    if (found == idle_.end()) {
-      lock.unlock();
-      return map(size);
+    if (const auto fit = by_size_.lower_bound({size, nullptr}); fit != by_size_.end()) {
+      used_ += size;
+      return cut(fit->second, size);
     }
-    const Region region = *found;
-    idle_.erase(found);
-    held_ -= size;
-    return region;
+    lock.unlock();
+    const Region fresh = map(size);
+    lock.lock();
+    used_ += size;
+    return fresh;
   }
 
   void give_back(Region region) {
-    if (region.size > kLargestPooled) return unmap(region);
     std::vector<Region> evicted;
     {
       const std::lock_guard lock(mutex_);
-      idle_.push_front(region);
-      for (held_ += region.size; held_ > kPoolCapacity; idle_.pop_back()) {
-        evicted.push_back(idle_.back());
-        held_ -= idle_.back().size;
+      used_ -= region.size;
+      add(joined(region));
+      for (const Bytes limit = round_up(std::max(kLeastKept, used_ / kUsedPerKept), kPageSize);
+           idle_ > limit;) {
+        const auto [size, start] = *by_size_.begin();
+        evicted.push_back(cut(start, std::min(size, idle_ - limit)));
       }
     }
     std::ranges::for_each(evicted, unmap);
   }
 
  private:
+  void add(Region region) {
+    by_start_.emplace(region.start, region.size);
+    by_size_.emplace(region.size, region.start);
+    idle_ += region.size;
+  }
+
+  Bytes remove(std::byte* start) {
+    const Bytes size = by_start_.extract(start).mapped();
+    by_size_.erase({size, start});
+    idle_ -= size;
+    return size;
+  }
+
+  // Takes the front of an idle region.
+  Region cut(std::byte* start, Bytes size) {
+    if (const Bytes rest = remove(start) - size; rest > 0) add({start + size, rest});
+    return {start, size};
+  }
+
+  // With the idle regions on either side of it.
+  Region joined(Region region) {
+    if (by_start_.contains(region.start + region.size)) region.size += remove(region.start + region.size);
+    const auto next = by_start_.lower_bound(region.start);
+    if (next == by_start_.begin()) return region;
+    const auto [start, size] = *std::prev(next);
+    return start + size == region.start ? Region{start, remove(start) + region.size} : region;
+  }
+
   std::mutex mutex_;
-  std::deque<Region> idle_;
-  Bytes held_ = 0;
+  std::map<std::byte*, Bytes> by_start_;
+  std::set<std::pair<Bytes, std::byte*>> by_size_;
+  Bytes idle_ = 0, used_ = 0;
 };
 
 Pool& pool() {
@@ -102,7 +127,7 @@ Buffer Buffer::allocate(Bytes size) {
     auto* start = static_cast<std::byte*>(::operator new(size, kVectorAlignment));
     return {{start, [](std::byte* bytes) { ::operator delete(bytes, kVectorAlignment); }}, size};
   }
-  const Region region = pool().take(size_class(size));
+  const Region region = pool().take(round_up(size, kPageSize));
   return {{region.start, [region](std::byte*) { pool().give_back(region); }}, size};
 }
 

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <random>
 #include <thread>
 
 #include "core/buffer.hpp"
@@ -18,17 +19,38 @@ TEST(Buffer, IsAlignedForVectorsAndLargeOnesForPages) {
   }
 }
 
-TEST(Buffer, ALargeOneIsRecycled) {
-  Buffer::allocate(3 * kMiB).as<char>()[0] = 'x';
-  EXPECT_EQ(Buffer::allocate(3 * kMiB - 1).view()[0], 'x');
+// Fills the pool, and leaves nothing else in it.
+void leave_marked_pages(Bytes size) { std::ranges::fill(Buffer::allocate(size).as<char>(), 'x'); }
+
+bool is_recycled(const Buffer& buffer) { return buffer.view().front() == 'x' && buffer.view().back() == 'x'; }
+
+TEST(Buffer, LargeOnesAreRecycledWhateverTheirSizes) {
+  leave_marked_pages(100 * kMiB);
+  for (const Index count : {7, 1, 50, 3, 1}) {
+    std::vector<Buffer> buffers(count);
+    for (Buffer& buffer : buffers) buffer = Buffer::allocate(60 * kMiB / count);
+    EXPECT_TRUE(std::ranges::all_of(buffers, is_recycled)) << count;
+    for (Index k = 0; k < count; k += 2) buffers[k] = {};
+  }
 }
 
 TEST(Buffer, OnlyABoundedAmountIsKeptForRecycling) {
+  leave_marked_pages(256 * kMiB);
   std::vector<Buffer> buffers(32);
-  for (Buffer& buffer : buffers) (buffer = Buffer::allocate(8 * kMiB)).as<char>()[0] = 'x';
-  std::ranges::fill(buffers, Buffer());
   for (Buffer& buffer : buffers) buffer = Buffer::allocate(8 * kMiB);
-  EXPECT_EQ(std::ranges::count_if(buffers, [](const Buffer& buffer) { return buffer.view()[0] == 'x'; }), 8);
+  EXPECT_EQ(std::ranges::count_if(buffers, is_recycled), 8);
+}
+
+TEST(Buffer, LiveOnesNeverOverlap) {
+  std::minstd_rand random(1);
+  std::vector<Buffer> buffers(100);
+  for (int round = 0; round < 3000; ++round) {
+    const std::size_t k = random() % buffers.size();
+    const std::span<char> old = buffers[k].as<char>();
+    for (std::size_t at = 0; at < old.size(); at += kPageSize) ASSERT_EQ(old[at], char(k));
+    buffers[k] = random() % 3 == 0 ? Buffer() : Buffer::allocate(64 * kKiB + random() % (3 * kMiB));
+    for (Bytes at = 0; at < buffers[k].size(); at += kPageSize) buffers[k].as<char>()[at] = char(k);
+  }
 }
 
 TEST(Buffer, ASliceKeepsItsBytesAlive) {
