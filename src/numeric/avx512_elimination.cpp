@@ -134,7 +134,7 @@ class Elimination {
     factor(first, middle);
     finish_pivot_rows(first, middle, end);
     const Index depth = piece_size(middle - first, 256, kWidth),
-                width = piece_size(end - middle, resident_bytes() / 2 / (depth * Bytes(sizeof(T))), kWidth);
+                width = piece_size(end - middle, kResidentBytes / (depth * Bytes(sizeof(T))), kWidth);
     for (Index j = middle; j < end; j += width) {
       for (Index k = first; k < middle; k += depth) {
         update(middle, k, std::min(k + depth, middle), j, std::min(j + width, end));
@@ -241,7 +241,7 @@ Matrix<T> factor(View<const T> a, std::span<Index> swaps) {
 template <std::floating_point T>
 void solve_from_right(View<const T> lu, std::span<const Index> order, View<T> b) {
   [[maybe_unused]] const SubnormalMode<T> mode{};
-  const Index height = piece_size(b.rows, resident_bytes() / 2 / (lu.cols * Bytes(sizeof(T))), kHeight<T>);
+  const Index height = piece_size(b.rows, kResidentBytes / (lu.cols * Bytes(sizeof(T))), kHeight<T>);
   const Matrix<T> storage = Strips<T>::storage(height, lu.cols);
   const Strips<T> x{storage.row_range(0, kHeight<T> * lu.cols)};
   Prefetcher next;

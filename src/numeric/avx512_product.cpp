@@ -9,6 +9,7 @@ namespace {
 template <class T>
 struct VectorUnit {
   static constexpr Index kHeight = avx512::kHeight<T>, kWidth = avx512::kWidth, kGrain = kLanes<T>;
+  static constexpr Bytes kBlockBytes = kResidentBytes;
 
   static void pack_left(View<const T> a, View<T> runs) { Strips<T>{runs}.pack(a); }
 

@@ -36,7 +36,7 @@ class BlockedProduct {
 
   BlockedProduct(View<T> c, Index depth)
       : c_(c),
-        height_(piece_size(c.rows, resident_bytes() / (depth * Bytes(sizeof(T))), Unit::kHeight)),
+        height_(piece_size(c.rows, Unit::kBlockBytes / (depth * Bytes(sizeof(T))), Unit::kHeight)),
         width_(keeps_right() ? piece_size(c.cols, kMostWidth, Unit::kWidth) : c.cols),
         left_(padded_stride<T>(Unit::kHeight * depth), height_ / Unit::kHeight),
         right_(Unit::kWidth * depth, keeps_right() ? width_ / Unit::kWidth : 1) {}

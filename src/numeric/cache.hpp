@@ -1,7 +1,5 @@
 #pragma once
 
-#include <unistd.h>
-
 #include <vector>
 
 #include "numeric/matrix.hpp"
@@ -9,12 +7,6 @@
 namespace farsolve::numeric {
 
 inline constexpr Bytes kCacheLine = 64;
-
-// What a kernel may keep in the second-level cache while other data streams through it.
-inline Bytes resident_bytes() {
-  static const Bytes bytes = std::clamp<Bytes>(sysconf(_SC_LEVEL2_CACHE_SIZE) / 2, 256 * kKiB, kMiB);
-  return bytes;
-}
 
 // Columns that start on cache lines, an odd number of them apart, do not evict each other.
 template <class T>

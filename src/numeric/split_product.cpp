@@ -101,6 +101,7 @@ FARSOLVE_AMX inline void subtract_sums(View<float> c) {
 // A run is a row of slices.
 struct MatrixUnit {
   static constexpr Index kHeight = kSide, kWidth = kSide, kGrain = kSide;
+  static constexpr Bytes kBlockBytes = kMiB;  // half of these CPUs' second-level cache
 
   FARSOLVE_AMX static void pack_left(View<const float> a, View<float> runs) {
     for (Index k = 0; k < a.cols; k += kSide) {

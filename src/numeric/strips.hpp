@@ -31,6 +31,10 @@ inline constexpr int kVectors = 3;
 template <class T>
 inline constexpr Index kHeight = kLanes<T>* kVectors;
 
+// What stays in the second-level cache while other data streams through it: half of the smallest such cache,
+// or of a thread's share of a larger one.
+inline constexpr Bytes kResidentBytes = 512 * kKiB;
+
 template <class T>
 FARSOLVE_AVX512_INLINE Vector<T> load(const T* from) {
   Vector<T> x;
@@ -124,7 +128,7 @@ struct Scalars {
   Index down, across;
 };
 
-inline constexpr Index kDepthGrain = 2;
+inline constexpr Index kDepthGrain = 8;
 
 template <class T, int Vectors = kVectors>
 struct Patch {
@@ -136,8 +140,8 @@ struct Patch {
       FARSOLVE_UNROLLED for (Index step = 0; step < kDepthGrain; ++step) {
         add_outer_product(a.data, b);
         a.data += a.stride, b.data += b.down;
+        if (step % 4 == 0) ahead.advance();
       }
-      ahead.advance();
     }
   }
 
