@@ -25,9 +25,9 @@ void ClusterClock::inherit(const Entry& own_beat) {
   runtime_.correct_clock(Seconds(decode<pb::Heartbeat>(own_beat).clock_correction_s()));
 }
 
-void ClusterClock::follow(const Entry& coordinators_beat, Instant asked_at) {
+void ClusterClock::follow(const Entry& coordinators_beat, Instant asked_at, bool hint) {
   const auto before =
-      std::exchange(last_look_, Look{coordinators_beat.key, coordinators_beat.modified, asked_at});
+      std::exchange(last_look_, Look{coordinators_beat.key, coordinators_beat.modified, asked_at, hint});
   // Only a beat that was written between two looks has a known age.
   if (!before || before->key != coordinators_beat.key || before->modified >= coordinators_beat.modified)
     return;
@@ -36,7 +36,8 @@ void ClusterClock::follow(const Entry& coordinators_beat, Instant asked_at) {
   const auto agrees = [&](double time_s) {
     return time_s >= stamped_s - kToleranceS && time_s <= stamped_s + oldest_s + kToleranceS;
   };
-  if (agrees(runtime_.cluster_time_s())) return;
+  in_doubt_ = !agrees(runtime_.cluster_time_s());
+  if (!in_doubt_ || before->hint) return;
   if (agrees(runtime_.unix_time_s())) return runtime_.correct_clock({});
 
   const Seconds correction(stamped_s - runtime_.unix_time_s());

@@ -17,24 +17,28 @@ void CoordinatorRole::observe(const Entry& role, const Entry& holders_beat) {
   role_ = role;
 }
 
-void CoordinatorRole::act(bool wanted, const std::string& crashed) {
-  if (wanted == mine()) return;
+Revision CoordinatorRole::act(bool wanted, const std::string& crashed) {
+  if (wanted == mine()) return 0;
   if (!wanted) return change({.erasures = {KeyRange::only(kCoordinatorKey)}});
   if (holder().empty()) return change({.puts = {{kCoordinatorKey, self_}}});
-  if (neglect() < pace_.depose_after && holder() != crashed) return;
+  if (neglect() < pace_.depose_after && holder() != crashed) return 0;
 
   const std::string silent = holder();
-  change({.conditions = {{kBeats.key(silent), silence_.revision()}}, .puts = {{kCoordinatorKey, self_}}});
-  if (!mine()) return;
+  const Revision tried =
+      change({.conditions = {{kBeats.key(silent), silence_.revision()}}, .puts = {{kCoordinatorKey, self_}}});
+  if (!mine()) return tried;
   probe("control.coordinator_deposed");
   spdlog::warn("{} takes over as coordinator from {}, which is silent", self_, silent);
+  return tried;
 }
 
-void CoordinatorRole::change(Transaction transaction) {
+Revision CoordinatorRole::change(Transaction transaction) {
   transaction.conditions.push_back({kCoordinatorKey, role_.modified});
   transaction.reads = {{KeyRange::only(kCoordinatorKey)}};
-  role_ = etcd_.commit(transaction).value().single(0);
+  const Outcome outcome = etcd_.commit(transaction).value();
+  role_ = outcome.single(0);
   silence_ = {};
+  return outcome.revision;
 }
 
 }  // namespace farsolve::control

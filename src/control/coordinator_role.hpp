@@ -21,11 +21,12 @@ class CoordinatorRole {
 
   // The entries at kCoordinatorKey and at the heartbeat of the holder as known before, read together.
   void observe(const Entry& role, const Entry& holders_beat);
-  // Takes the role if it is vacant or its holder is silent or is `crashed`, or gives it up. Throws Failure.
-  void act(bool wanted, const std::string& crashed = {});
+  // Takes the role if it is vacant or its holder is silent or is `crashed`, or gives it up. Returns the
+  // revision at which it tried, or 0. Throws Failure.
+  Revision act(bool wanted, const std::string& crashed = {});
 
  private:
-  void change(Transaction transaction);
+  Revision change(Transaction transaction);
 
   KeyValue& etcd_;
   std::string self_;

@@ -11,8 +11,10 @@ namespace farsolve::control {
 namespace {
 
 // Only the coordinator polls, and only its nearest voter. Unlike a watch, a poll cannot miss anything.
-constexpr Seconds kIdlePoll{0.05};
-constexpr Seconds kBusyPoll{0.2};
+constexpr Seconds kPoll{0.4};
+// After news of a change, until the voter has surely applied it.
+constexpr Seconds kEagerPoll{0.03};
+constexpr Seconds kEagerFor{0.5};
 constexpr Seconds kPauseAfterOutage{0.2};
 constexpr Seconds kPauseAfterError{5};
 constexpr Seconds kTimeToTidyUp{30};
@@ -22,7 +24,8 @@ constexpr Index kErrorsThatFailAJob = 3;
 
 Dispatcher::Dispatcher(Runtime& runtime, JobTable& jobs, Membership& membership, const Settings& settings,
                        Admit admit, RunJob run_job)
-    : jobs_(jobs),
+    : runtime_(runtime),
+      jobs_(jobs),
       membership_(membership),
       upload_expiry_(settings.upload_expiry_s),
       admit_(std::move(admit)),
@@ -35,10 +38,20 @@ Dispatcher::Dispatcher(Runtime& runtime, JobTable& jobs, Membership& membership,
   });
 }
 
+void Dispatcher::expect_change() {
+  eager_until_ = runtime_.now() + kEagerFor;
+  ++news_;
+  told_.notify();
+}
+
+void Dispatcher::await_change() {
+  told_.wait_for(now() < eager_until_ ? kEagerPoll : kPoll,
+                 [this, before = news_] { return news_ > before; });
+}
+
 void Dispatcher::serve_queue() {
   std::set<std::string> active;
   std::set<std::string> ended;  // a hint may still list them
-  Signal one_stopped;
   Scope runs;
   auto freshness = Freshness::confirmed;  // at first, so as not to overlook a predecessor's running jobs
   for (;;) {
@@ -52,14 +65,15 @@ void Dispatcher::serve_queue() {
       next = next_to_run(queue.value(), active);
     }
     if (!next) {
-      one_stopped.wait_for(kIdlePoll, [&, before = active.size()] { return active.size() < before; });
+      await_change();
       continue;
     }
     active.insert(next->job_id);
+    expect_change();
     runs.spawn([&, admission = *next] {
       if (see_through(admission)) ended.insert(admission.job_id);
       active.erase(admission.job_id);
-      one_stopped.notify();
+      expect_change();
     });
   }
 }
@@ -127,7 +141,7 @@ Status Dispatcher::give_up(const pb::Job& seen, const Error& cause) {
 
 bool Dispatcher::wait_until_unwanted(const std::string& job_id) {
   for (;;) {
-    sleep_for(kBusyPoll);
+    await_change();
     const Quorum quorum = membership_.quorum();
     if (quorum.etcd_answers && !quorum.check()) {
       probe("control.job_paused");

@@ -30,7 +30,11 @@ class Dispatcher {
   Dispatcher(Runtime& runtime, JobTable& jobs, Membership& membership, const Settings& settings, Admit admit,
              RunJob run_job);
 
+  // A job has been queued or has ended. Without this hint it is noticed a little later.
+  void expect_change();
+
  private:
+  void await_change();
   void serve_queue();
   std::optional<Admission> next_to_run(const std::vector<QueuePlace>& queue,
                                        const std::set<std::string>& active) const;
@@ -40,11 +44,15 @@ class Dispatcher {
   Status give_up(const pb::Job& seen, const Error& cause);
   void expire_uploads();
 
+  Runtime& runtime_;
   JobTable& jobs_;
   Membership& membership_;
   Seconds upload_expiry_;
   Admit admit_;
   RunJob run_job_;
+  Instant eager_until_;
+  Index news_ = 0;
+  Signal told_;
   Scope scope_;
 };
 

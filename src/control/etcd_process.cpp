@@ -40,8 +40,8 @@ std::vector<std::string> command_line(const EtcdLaunch& launch) {
       fmt::format("--initial-cluster={}", fmt::join(members, ",")),
       fmt::format("--initial-cluster-state={}", launch.joining ? "existing" : "new"),
       "--pre-vote",
-      "--heartbeat-interval=100",
-      "--election-timeout=3000",  // rides out a 2 s pause of the leader
+      "--heartbeat-interval=300",  // each wakes every voter
+      "--election-timeout=3000",   // rides out a 2 s pause of the leader
       // The check refuses any new member while another is unreachable, so two wiped voters would block
       // each other. We add only learners, which do not count towards the quorum that it protects.
       "--strict-reconfig-check=false",
@@ -57,7 +57,8 @@ std::vector<std::string> command_line(const EtcdLaunch& launch) {
 
 // Proxies and ETCD_ settings meant for other programs must not reach it.
 std::vector<std::string> environment() {
-  std::vector<std::string> variables;
+  // More threads only spin: etcd has little to do.
+  std::vector<std::string> variables{"GOMAXPROCS=1"};
   for (const char* name : {"PATH", "LD_LIBRARY_PATH", "ETCD_UNSUPPORTED_ARCH"}) {
     if (const char* value = std::getenv(name)) variables.push_back(fmt::format("{}={}", name, value));
   }

@@ -1,3 +1,4 @@
+#include <grpc/support/cpu.h>
 #include <grpcpp/generic/generic_stub.h>
 #include <grpcpp/grpcpp.h>
 
@@ -7,6 +8,11 @@
 #include <thread>
 
 #include "control/etcd_transport.hpp"
+
+// gRPC starts a thread for each core that it counts, up to 32, and has no setting for it. These two take the
+// place of the library's own, since we make only a few calls a second.
+unsigned gpr_cpu_num_cores() { return 1; }
+unsigned gpr_cpu_current_cpu() { return 0; }
 
 namespace farsolve::control {
 namespace {

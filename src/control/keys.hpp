@@ -28,7 +28,7 @@ inline constexpr Folder kBeats{"beat/"};      // pb::Heartbeat
 inline constexpr char kEpochKey[] = "epoch";  // the highest so far, in decimal
 inline constexpr char kCorrectionsKey[] = "corrections";  // Corrections
 
-// Every heartbeat reads these.
+// Each of a worker's looks reads these.
 inline constexpr Folder kCluster{"cluster/"};
 inline constexpr char kCoordinatorKey[] = "cluster/coordinator";     // a worker's name
 inline constexpr char kLineageKey[] = "cluster/lineage";             // Lineage

@@ -11,6 +11,7 @@
 #include "control/lineage.hpp"
 #include "control/roster.hpp"
 #include "control/roster_memory.hpp"
+#include "control/vigil.hpp"
 #include "control/voter_watch.hpp"
 #include "core/fiber.hpp"
 #include "core/probe.hpp"
@@ -18,7 +19,8 @@
 namespace farsolve::control {
 namespace {
 
-constexpr Index kJudgesPerSite = 2;
+constexpr Index kDeputiesPerSite = 2;
+constexpr double kLooksPerBeat = 256;  // by all other workers together
 // One failed heartbeat may be a slow election. After this many, somebody else probably has the role.
 constexpr Index kFailuresThatEndDuty = 2;
 constexpr Seconds kPatienceToLeave{1};
@@ -46,15 +48,16 @@ Status Quorum::check() const {
   return recovering ? Status(recovery_pending()) : Status();
 }
 
-// Heartbeats are plain writes and not leases, so nothing can expire: a worker is down only once another
-// has watched it stay silent while etcd was taking writes.
+// Voters share workers' cores, and a write costs them twenty times a read. So while all is well only the
+// coordinator writes heartbeats. The others look at a nearby voter, whose rising revision shows a quorum.
+// Nothing is a lease, so nothing can expire.
 class Membership::State {
  public:
-  State(Runtime& runtime, KeyValue& etcd, Disk& disk, const NodeConfig& config, Member member)
+  State(Runtime& runtime, Rpc& rpc, KeyValue& etcd, Disk& disk, const NodeConfig& config, Member member)
       : self(std::move(member)),
         sites(config.sites()),
         pace(Seconds(config.settings.failure_timeout_s)),
-        roster(etcd, pace),
+        roster(etcd),
         lineage(etcd, disk),
         etcd_(etcd),
         disk_(disk),
@@ -63,9 +66,11 @@ class Membership::State {
         clock_(runtime),
         role_(etcd, self.name, pace),
         voters_(etcd, config.voters, pace),
+        vigil_(runtime, rpc, etcd, roster, self.name, pace, [this] { return joined && !in_doubt(); }),
         scope_(runtime) {
     measure_disk();
-    scope_.spawn([this] { beat_for_ever(); });
+    scope_.spawn([this] { look_for_ever(); });
+    scope_.spawn([this] { vigil_.keep(); });
     scope_.spawn([this] { watch_voters(); });
     scope_.spawn([this] { remember_roster(); });
   }
@@ -129,51 +134,60 @@ class Membership::State {
   Signal changed;
 
  private:
-  void beat_for_ever() {
+  void look_for_ever() {
     for (;;) {
       const Instant began = now();
-      beat_began_ = began;
-      const Status outcome = capture([&] { beat(); });
-      beat_began_.reset();
-      if (!outcome && failures_ == 0) {
-        unanswered_since_ = std::max<Instant>(began, now() - kLongestBeat);
-        probe("control.quorum_lost");
-        spdlog::warn("{}: {}", self.name, outcome.error().message);
-      }
-      if (!outcome) ++failures_;
-      changed.notify();
-      changed.wait_for(std::max<Seconds>(began + next_interval() - now(), pace.beat / 20),
+      if (must_beat() || began >= next_look_) look_and_count_failures();
+      // Uneven, so that the looks spread out. The coordinator's is the shorter, so each of them finds news.
+      const double jitter = 0.1 * double(this_runtime().random() % 1024) / 1024;
+      const Seconds interval = pace.beat * (role_.mine() ? 0.5 - jitter : 0.5 + jitter);
+      changed.wait_for(std::max<Seconds>(began + interval - now(), pace.beat / 20),
                        [&] { return !crashed.empty(); });
     }
   }
 
-  // Uneven, so that the workers' looks at the role spread over the whole interval.
-  Seconds next_interval() const {
-    const bool alert = role_.mine() || role_.neglect() > pace.beat || failures_ > 0;
-    const double jitter = 0.8 + 0.2 * double(this_runtime().random() % 1024) / 1024;
-    return pace.beat * jitter * (alert ? 0.5 : 1);
+  void look_and_count_failures() {
+    const Instant began = now();
+    look_began_ = began;
+    const Status outcome = capture([&] { look(); });
+    look_began_.reset();
+    if (!outcome && failures_ == 0) {
+      unanswered_since_ = std::max<Instant>(began, now() - kLongestBeat);
+      probe("control.quorum_lost");
+      spdlog::warn("{}: {}", self.name, outcome.error().message);
+    }
+    if (!outcome) ++failures_;
+    next_look_ =
+        began + (is_deputy() ? Seconds(0) : pace.beat * std::ssize(roster.workers()) / kLooksPerBeat);
+    changed.notify();
   }
 
-  // In a large cluster an ordinary worker skips most beats. It only looks, which costs the voters no
-  // write, and beats at once if anything has changed.
-  bool may_skip_beat() {
-    const Seconds longest = (crowding(std::ssize(roster.workers())) - 1) * pace.beat;
-    if (!joined || failures_ > 0 || role_.neglect() > pace.beat || is_judge() ||
-        now() - beaten_at_ >= longest)
-      return false;
-    const auto seen = etcd_.peek({{kCluster.all()}});
-    return seen && std::ranges::all_of(seen->reads[0],
-                                       [&](const Entry& entry) { return entry.modified <= last_beat_; });
+  bool must_beat() const {
+    const bool unseen = !vigil_.is_watched() && now() - beaten_at_ > pace.beat;
+    return !joined || failures_ > 0 || role_.mine() || !crashed.empty() || clock_.in_doubt() || unseen;
   }
 
-  void beat() {
+  // A few workers look often however large the cluster is, so that one soon succeeds a silent coordinator.
+  bool is_deputy() const {
+    const auto goes_before = [&](const Member& worker) {
+      return worker.live && worker.site == self.site && worker.name < self.name;
+    };
+    return std::ranges::count_if(roster.workers(), goes_before) < kDeputiesPerSite;
+  }
+
+  void look() {
+    const Instant asked_at = now();
+    const bool urgent = must_beat();
     const std::string reported = std::exchange(crashed, {});
-    if (reported.empty() && may_skip_beat()) return;
-    beaten_at_ = now();
-    const Outcome seen = write_heartbeat();
-    const auto& cluster = seen.reads[2];
-    if (!role_.mine()) clock_.follow(seen.single(1), beaten_at_);
-    role_.observe(entry_at(kCoordinatorKey, cluster), seen.single(1));
+    const std::vector<Read> reads{{KeyRange::only(kBeats.key(role_.holder()))}, {kCluster.all()}};
+    Outcome seen = urgent ? Outcome() : etcd_.peek(reads).value();
+    const bool hint = seen.revision > seen_to_;
+    if (!hint) seen = write_heartbeat(reads);
+    seen_to_ = seen.revision;
+
+    const auto& cluster = seen.reads[1];
+    if (!role_.mine()) clock_.follow(seen.single(0), asked_at, hint);
+    role_.observe(entry_at(kCoordinatorKey, cluster), seen.single(0));
     voters_.observe(entry_at(kSilentVotersKey, cluster));
     follow_lineage(entry_at(kLineageKey, cluster));
     failures_ = 0;
@@ -185,28 +199,26 @@ class Membership::State {
     const Member* listed = roster.find(self.name);
     self.draining = listed && listed->draining;
     joined = joined || (listed && listed->live);
-
-    role_.act(wants_role(), reported);
-    changed.notify();
-    if (is_judge()) roster.mark_silent_workers();
+    seen_to_ = std::max(seen_to_, role_.act(wants_role(), reported));
   }
 
   // Each beat names the one before, so that a worker that can send but not hear falls silent too.
-  Outcome write_heartbeat() {
+  Outcome write_heartbeat(std::vector<Read> reads) {
+    beaten_at_ = now();
     const std::string key = kBeats.key(self.name);
-    Transaction transaction{
-        .conditions = {{key, last_beat_}},
-        .puts = {{key, clock_.stamp()}},
-        .reads = {{KeyRange::only(key)}, {KeyRange::only(kBeats.key(role_.holder()))}, {kCluster.all()}}};
-    Outcome seen = etcd_.commit(transaction).value();
-    last_beat_ = seen.single(0).modified;
+    const std::size_t own = reads.size();
+    reads.push_back({KeyRange::only(key)});
+    const auto write = [&] {
+      Outcome seen =
+          etcd_.commit({.conditions = {{key, last_beat_}}, .puts = {{key, clock_.stamp()}}, .reads = reads})
+              .value();
+      last_beat_ = seen.single(own).modified;
+      return seen;
+    };
+    const Outcome seen = write();
     if (seen.held || joined) return seen;
-    transaction.conditions = {{key, last_beat_}};  // this process's predecessor had left one
-    clock_.inherit(seen.single(0));
-    transaction.puts = {{key, clock_.stamp()}};
-    seen = etcd_.commit(transaction).value();
-    last_beat_ = seen.single(0).modified;
-    return seen;
+    clock_.inherit(seen.single(own));  // this process's predecessor had left one
+    return write();
   }
 
   void follow_lineage(const Entry& seen) {
@@ -226,7 +238,10 @@ class Membership::State {
   // Apart from the heartbeat, which a slow disk must not delay.
   void remember_roster() {
     changed.wait([&] { return joined; });
-    for (;; sleep_for(pace.beat)) memory_.keep(roster.workers());
+    for (Index kept = -1;; sleep_for(pace.beat)) {
+      const Index version = roster.version();
+      if (kept != version && memory_.keep(roster.workers())) kept = version;
+    }
   }
 
   void measure_disk() {
@@ -243,22 +258,11 @@ class Membership::State {
     return !candidacy_.expired() && (!self.draining || std::ranges::none_of(roster.workers(), can_serve));
   }
 
-  // Only a few workers read all the heartbeats, unless the lasting lack of a coordinator shows that those are
-  // gone.
-  bool is_judge() const {
-    const auto goes_before = [&](const Member& worker) {
-      return worker.live && worker.site == self.site && worker.name < self.name;
-    };
-    return role_.mine() || role_.neglect() > 2 * pace.depose_after ||
-           std::ranges::count_if(roster.workers(), goes_before) < kJudgesPerSite;
-  }
+  bool in_doubt() const { return failures_ > 0 || (look_began_ && now() - *look_began_ > 2 * pace.beat); }
 
+  // Probing as soon as a look is overdue tells, by the time it fails, whether this is an election.
   void watch_voters() {
     for (;;) {
-      // Looking as soon as a beat is overdue tells, by the time it fails, whether this is an election.
-      const auto in_doubt = [&] {
-        return failures_ > 0 || (beat_began_ && now() - *beat_began_ > 2 * pace.beat);
-      };
       if (!changed.wait_for(pace.beat, [&] { return in_doubt() || role_.mine(); })) continue;
       const Instant began = now();
       if (in_doubt()) {
@@ -277,19 +281,23 @@ class Membership::State {
   ClusterClock clock_;
   CoordinatorRole role_;
   VoterWatch voters_;
+  Vigil vigil_;
   std::weak_ptr<void> candidacy_;
   std::string etcd_id_;
   Revision last_beat_ = 0;
+  Revision seen_to_ = 0;
   Instant beaten_at_;
-  Index failures_ = 0;                 // of heartbeats, in a row
-  std::optional<Instant> beat_began_;  // while one is under way
+  Instant next_look_;
+  Index failures_ = 0;                 // of looks, in a row
+  std::optional<Instant> look_began_;  // while one is under way
   Instant unanswered_since_;           // the start of the first that failed
   bool recovering_ = false;
   Scope scope_;
 };
 
-Membership::Membership(Runtime& runtime, KeyValue& etcd, Disk& disk, const NodeConfig& config, Member self)
-    : state_(std::make_unique<State>(runtime, etcd, disk, config, std::move(self))) {}
+Membership::Membership(Runtime& runtime, Rpc& rpc, KeyValue& etcd, Disk& disk, const NodeConfig& config,
+                       Member self)
+    : state_(std::make_unique<State>(runtime, rpc, etcd, disk, config, std::move(self))) {}
 
 Membership::~Membership() = default;
 

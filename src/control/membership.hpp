@@ -10,7 +10,7 @@
 #include "core/config.hpp"
 #include "core/directory.hpp"
 #include "core/disk.hpp"
-#include "core/runtime.hpp"
+#include "core/rpc.hpp"
 
 namespace farsolve::control {
 
@@ -43,11 +43,11 @@ struct Roll {
   bool rebuilt = false;  // a worker has reported that it knew an earlier etcd
 };
 
-// This worker's place in the cluster: its heartbeat, its view of the others, and the coordinator's role.
+// This worker's place in the cluster: its signs of life, its view of the others, and the coordinator's role.
 class Membership final : public Directory {
  public:
   // Joins in the background, and again whenever it has been given up. Fills in `self`'s disk figures.
-  Membership(Runtime& runtime, KeyValue& etcd, Disk& disk, const NodeConfig& config, Member self);
+  Membership(Runtime& runtime, Rpc& rpc, KeyValue& etcd, Disk& disk, const NodeConfig& config, Member self);
   ~Membership() override;
 
   const Member& self() const override;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 
 #include "control/keys.hpp"
@@ -12,10 +13,10 @@
 namespace farsolve::control {
 namespace {
 
-// Disk figures spread more slowly in a larger cluster, so that etcd serves this many refreshes a second at
-// most.
-constexpr double kRefreshesPerSecond = 32;
-constexpr Index kMarksAtOnce = 32;
+// Disk figures spread more slowly in a larger cluster, so that etcd serves this many reads and writes of them
+// a second at most.
+constexpr double kRefreshesPerSecond = 16;
+constexpr double kDiskFiguresPerSecond = 8;
 
 Member member_of(const std::string& name, const pb::WorkerRecord& record) {
   return {.name = name,
@@ -52,11 +53,11 @@ const Member* Roster::find(const std::string& name) const {
   return found != workers_.end() && found->name == name ? &*found : nullptr;
 }
 
-void Roster::refresh(Revision version) {
-  if (version <= complete_to_ && now() < next_refresh_) return;
+void Roster::refresh(Revision revision) {
+  if (revision <= complete_to_ && now() < next_refresh_) return;
   const std::vector<Read> reads{{.range = kWorkers.all(), .modified_after = complete_to_}};
   Outcome seen = etcd_.peek(reads).value();
-  if (seen.revision < version) seen = etcd_.commit({.reads = reads}).value();
+  if (seen.revision < revision) seen = etcd_.commit({.reads = reads}).value();
   absorb(seen.reads[0]);
   complete_to_ = std::max(complete_to_, seen.revision);
   next_refresh_ = now() + Seconds(std::max(1.5, double(rows_.size()) / kRefreshesPerSecond));
@@ -64,7 +65,6 @@ void Roster::refresh(Revision version) {
 
 void Roster::forget() {
   rows_.clear();
-  silences_.clear();
   complete_to_ = 0;
   next_refresh_ = {};
 }
@@ -93,7 +93,9 @@ void Roster::announce(const Member& self) {
   row.record.set_draining(listed.record.draining());
   row.record.set_disk_free(listed.record.disk_free());
   const bool news = row.record.SerializeAsString() != listed.record.SerializeAsString();
-  if (!news && !differ_notably(self.disk_free, listed.record.disk_free())) return;
+  if (!news && (now() < next_disk_figure_ || !differ_notably(self.disk_free, listed.record.disk_free())))
+    return;
+  next_disk_figure_ = now() + Seconds(double(rows_.size()) / kDiskFiguresPerSecond);
 
   if (listed.record.down()) probe("control.worker_rejoined");
   row.record.set_disk_free(self.disk_free);
@@ -111,41 +113,29 @@ void Roster::edit(const std::string& name, const std::function<void(pb::WorkerRe
   }
 }
 
-void Roster::mark_silent_workers() {
-  const Outcome seen = etcd_.peek({{kBeats.all()}}).value();
-  std::map<std::string, Seconds> site_silences;
-  for (const Entry& beat : seen.reads[0]) {
-    Silence& silence = silences_[kBeats.name(beat)];
-    silence.observe(beat.modified, now(), pace_);
-    if (const Member* worker = find(kBeats.name(beat))) {
-      Seconds& shortest = site_silences.try_emplace(worker->site, silence.length()).first->second;
-      shortest = std::min(shortest, silence.length());
-    }
+void Roster::mark_down(const std::map<std::string, Revision>& silent) {
+  std::vector<Read> reads;
+  for (const auto& [name, beat] : silent) reads.push_back({KeyRange::only(kWorkers.key(name))});
+  const auto absorb_all = [this](const Outcome& outcome) {
+    std::vector<Entry> entries;
+    for (const auto& read : outcome.reads) entries.insert(entries.end(), read.begin(), read.end());
+    absorb(entries);
+    return outcome.held;
+  };
+  absorb_all(etcd_.peek(reads).value());  // their disk figures may have changed
+
+  Transaction transaction{.puts = {kTellEveryone}, .reads = reads};
+  for (const auto& [name, beat] : silent) {
+    if (!rows_.contains(name) || rows_.at(name).record.down()) continue;
+    Row row = rows_.at(name);
+    row.record.set_down(true);
+    transaction.conditions.push_back({kBeats.key(name), beat});
+    transaction.conditions.push_back({kWorkers.key(name), row.modified});
+    transaction.puts.push_back({kWorkers.key(name), row.record.SerializeAsString()});
   }
-  // One worker may be skipping beats, but not a whole site.
-  const Seconds skipped = (crowding(std::ssize(workers_)) - 1) * pace_.beat;
-  std::vector<std::string> silent;
-  for (const auto& [name, silence] : silences_) {
-    const Member* worker = find(name);
-    if (worker && worker->live &&
-        std::max(silence.length() - skipped, site_silences[worker->site]) >= pace_.down_after)
-      silent.push_back(name);
-  }
-  // In batches, since a whole site may have gone. One that came back spoils its batch until the next look.
-  for (Index first = 0; first < std::ssize(silent); first += kMarksAtOnce) {
-    Transaction transaction{.puts = {kTellEveryone}};
-    for (Index i = first; i < std::min(first + kMarksAtOnce, std::ssize(silent)); ++i) {
-      Row row = rows_[silent[i]];
-      row.record.set_down(true);
-      transaction.conditions.push_back({kBeats.key(silent[i]), silences_[silent[i]].revision()});
-      transaction.conditions.push_back({kWorkers.key(silent[i]), row.modified});
-      transaction.puts.push_back({kWorkers.key(silent[i]), row.record.SerializeAsString()});
-    }
-    if (!etcd_.commit(transaction).value().held) return;
-    probe("control.worker_marked_down");
-    spdlog::warn("{} silent workers are marked down, the first being {}", transaction.puts.size() - 1,
-                 silent[first]);
-  }
+  if (transaction.conditions.empty() || !absorb_all(etcd_.commit(transaction).value())) return;
+  probe("control.worker_marked_down");
+  spdlog::warn("Marked down as silent: {}", fmt::join(std::views::keys(silent), ", "));
 }
 
 bool Roster::write(const std::string& name, const Row& row, Transaction transaction) {
@@ -164,6 +154,7 @@ void Roster::absorb(const std::vector<Entry>& entries) {
     Row& row = rows_[kWorkers.name(entry)];
     if (entry.modified > row.modified) row = {decode<pb::WorkerRecord>(entry), entry.modified};
   }
+  ++version_;
   workers_.clear();
   for (const auto& [name, row] : rows_) {
     if (row.modified != 0 && !row.record.removed()) workers_.push_back(member_of(name, row.record));

@@ -6,7 +6,6 @@
 #include <vector>
 
 #include "control/key_value.hpp"
-#include "control/silence.hpp"
 #include "core/directory.hpp"
 #include "farsolve/control.pb.h"
 
@@ -19,15 +18,19 @@ pb::WorkerRecord record_of(const Member& member);
 // a fiber and throw Failure.
 class Roster {
  public:
-  Roster(KeyValue& etcd, Pace pace) : etcd_(etcd), pace_(pace) {}
+  static constexpr Index kMarksAtOnce = 32;  // a transaction holds 128 operations
+
+  explicit Roster(KeyValue& etcd) : etcd_(etcd) {}
 
   // Sorted by name, without the removed ones.
   const std::vector<Member>& workers() const { return workers_; }
   const Member* find(const std::string& name) const;
+  // Rises whenever workers() may have changed.
+  Index version() const { return version_; }
 
-  // Reads the records that changed, if `version`, the revision of kRosterKey, is new or the disk figures are
+  // Reads the records that changed, if `revision`, that of kRosterKey, is new or the disk figures are
   // old.
-  void refresh(Revision version);
+  void refresh(Revision revision);
   // Reads every record, with a quorum.
   void read_all();
   // Starts afresh, for another etcd. The old workers() stand in until that has been read.
@@ -38,8 +41,8 @@ class Roster {
   void announce(const Member& self);
   // Fails with not_found for a worker that is not listed.
   void edit(const std::string& name, const std::function<void(pb::WorkerRecord&)>& change);
-  // Looks at every heartbeat, and marks the workers down that have been silent through its recent calls.
-  void mark_silent_workers();
+  // Given the revisions of their last heartbeats. Does nothing if one of them has beaten since.
+  void mark_down(const std::map<std::string, Revision>& silent);
 
  private:
   struct Row {
@@ -51,12 +54,12 @@ class Roster {
   void absorb(const std::vector<Entry>& entries);
 
   KeyValue& etcd_;
-  Pace pace_;
   std::map<std::string, Row> rows_;
   std::vector<Member> workers_;
-  std::map<std::string, Silence> silences_;
+  Index version_ = 0;
   Revision complete_to_ = 0;
   Instant next_refresh_;
+  Instant next_disk_figure_;
 };
 
 }  // namespace farsolve::control

@@ -18,7 +18,7 @@ pb::RememberedWorkers RosterMemory::recall() {
   return workers;
 }
 
-void RosterMemory::keep(const std::vector<Member>& workers) {
+bool RosterMemory::keep(const std::vector<Member>& workers) {
   latest_.emplace();
   for (const Member& worker : workers) {
     latest_->add_names(worker.name);
@@ -27,6 +27,7 @@ void RosterMemory::keep(const std::vector<Member>& workers) {
   }
   const std::string bytes = latest_->SerializeAsString();
   if (bytes != on_disk_ && save_sealed(disk_, kFile, bytes)) on_disk_ = bytes;
+  return bytes == on_disk_;
 }
 
 }  // namespace farsolve::control

@@ -17,8 +17,8 @@ class RosterMemory {
 
   // Each is listed as down. Empty if the file is missing or damaged.
   pb::RememberedWorkers recall();
-  // Writes only if the file differs, so a write that failed is tried again by the next call.
-  void keep(const std::vector<Member>& workers);
+  // Writes only if the file differs. Returns whether the file is up to date.
+  bool keep(const std::vector<Member>& workers);
 
  private:
   Disk& disk_;

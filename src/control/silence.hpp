@@ -12,16 +12,14 @@ struct Pace {
   explicit Pace(Seconds failure_timeout)
       : beat(std::min(Seconds(1), failure_timeout / 3.5)),
         depose_after(failure_timeout),
-        down_after(failure_timeout + 1.25 * beat) {}
+        unwatched_after(3 * beat),
+        down_after(failure_timeout + beat / 2) {}
 
-  Seconds beat;          // the coordinator's is half of it
-  Seconds depose_after;  // of the coordinator's silence
-  Seconds down_after;    // of any worker's
+  Seconds beat;             // the coordinator's is half of it
+  Seconds depose_after;     // of the coordinator's silence
+  Seconds unwatched_after;  // without a hail: longer than a pause, and soon enough not to be marked down
+  Seconds down_after;       // of any worker's silence
 };
-
-// In a large cluster ordinary workers write to etcd this many times less often, because voters share
-// workers' cores, and every step of a job waits for the slowest worker.
-inline double crowding(Index workers) { return std::clamp(double(workers) / 16, 1.0, 12.0); }
 
 // How long a key has been seen not to change, on the observer's own clock. A gap between two looks counts
 // for little more than one beat: it means that the observer was paused or that etcd was electing, and

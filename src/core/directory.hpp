@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <string>
 #include <vector>
 
@@ -19,6 +20,12 @@ struct Member {
   bool live = true;       // a hint, some seconds old
   bool draining = false;  // takes no new blocks or tiles
 };
+
+// On the network of a very large cluster, the first packet to a peer can take seconds. Whoever waits for a
+// peer that it has not talked to of late adds this to its patience.
+inline Seconds first_contact(Index workers) {
+  return Seconds(std::clamp(double(workers - 256) / 100, 0.0, 8.0));
+}
 
 // What a worker knows of the others. Never waits.
 class Directory {

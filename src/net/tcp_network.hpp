@@ -13,7 +13,7 @@ struct TcpOptions {
   // kernel still acknowledges.
   Seconds silence_limit{8};
   Seconds connect_limit{6};  // for each of two tries
-  Seconds idle_limit{300};
+  Seconds idle_limit{30};    // so that a worker soon drops the connections of an upload or a job
   Bytes queue_limit = kGiB;  // for each peer and priority
 };
 

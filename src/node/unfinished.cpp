@@ -2,13 +2,13 @@
 
 #include <set>
 
-#include "control/silence.hpp"
 #include "farsolve/node.pb.h"
 
 namespace farsolve::node {
 namespace {
 
-constexpr Seconds kRefreshInterval{2};
+constexpr Seconds kLeastRefreshInterval{2};
+constexpr double kRefreshesPerSecond = 8;  // by all workers together
 
 }  // namespace
 
@@ -18,7 +18,9 @@ UnfinishedJobs::UnfinishedJobs(Runtime& runtime, Rpc& rpc, const Directory& dire
   announcements_ =
       rpc.listen<pb::JobNews>([this](const Address&, const pb::JobNews& news, Buffer) { note(news.job()); });
   scope_.spawn([this] {
-    for (;; sleep_for(kRefreshInterval * control::crowding(std::ssize(directory_.workers())))) refresh();
+    for (;; refresh())
+      sleep_for(
+          std::max(kLeastRefreshInterval, Seconds(std::ssize(directory_.workers()) / kRefreshesPerSecond)));
   });
 }
 

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "control/retention.hpp"
+#include "farsolve/node.pb.h"
 #include "solve/schedule.hpp"
 
 namespace farsolve::node {
@@ -25,7 +26,7 @@ Worker::Worker(Seams seams, NodeConfig config, Bytes memory, solve::Speed speed)
     : seams_(seams),
       config_(std::move(config)),
       table_(seams.etcd),
-      members_(seams.runtime, seams.etcd, seams.disk, config_, member_of(config_, memory)),
+      members_(seams.runtime, seams.rpc, seams.etcd, seams.disk, config_, member_of(config_, memory)),
       store_(seams.runtime, seams.rpc, seams.disk, members_, config_.settings),
       gauge_(seams.runtime, seams.rpc, members_, seams.etcd, speed),
       unfinished_(seams.runtime, seams.rpc, members_, table_),
@@ -44,6 +45,9 @@ Worker::Worker(Seams seams, NodeConfig config, Bytes memory, solve::Speed speed)
         return solve::admit(queue, members_.workers(), config_.settings, gauge_.hardware());
       },
       [this](const control::Admission& admission) { return run_job(admission); });
+  news_ = seams.rpc.listen<pb::JobNews>([this](const Address&, const pb::JobNews&, Buffer) {
+    if (dispatcher_) dispatcher_->expect_change();
+  });
   scope_.spawn([this] { keep_records_while_coordinator(); });
 }
 

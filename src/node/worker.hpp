@@ -59,6 +59,7 @@ class Worker {
   Index jobs_begun_ = 0, jobs_ended_ = 0;  // as their coordinator
   std::optional<solve::Worker> solver_;
   std::optional<control::Dispatcher> dispatcher_;
+  Rpc::Registration news_;
   Scope scope_;
 };
 

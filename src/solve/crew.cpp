@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "control/silence.hpp"
 #include "core/probe.hpp"
 #include "solve/link_check.hpp"
 
@@ -10,6 +9,8 @@ namespace farsolve::solve {
 namespace {
 
 constexpr Seconds kTick{0.1};
+// Of the failure timeout. Workers that are this close to it are given up along with the first.
+constexpr double kSilentTogether = 0.25;
 // A refused connection is a death, but one reset connection is not.
 constexpr Index kFailedCallsForDeath = 3;
 // Long enough for the directory to learn of a death by itself.
@@ -190,7 +191,7 @@ Fault Crew::watch(const std::function<wire::Poll(WorkerId)>& next_poll,
             give_up(own_fault ? std::vector{worker} : std::vector<WorkerId>(accused.begin(), accused.end()),
                     "could not be reached by other workers", {}, kShunUnreachable);
       } else if (failures == kFailedCallsForDeath) {
-        fault = give_up({worker}, "went down", silence[worker], kShunSilent * control::crowding(size()));
+        fault = give_up({worker}, "went down", silence[worker], kShunSilent + first_contact(size()));
       } else if (!pulse && answered && prepared) {
         fault = give_up({worker}, "restarted", {}, {});
       } else if (!pulse) {
@@ -202,7 +203,8 @@ Fault Crew::watch(const std::function<wire::Poll(WorkerId)>& next_poll,
   for (WorkerId worker = 0; worker < size(); ++worker)
     pollers.spawn([&, worker] { poll_until_lost(worker); });
 
-  const Seconds patience(services_.settings.failure_timeout_s + size() / 500.0);
+  const Seconds patience = Seconds(services_.settings.failure_timeout_s) + poll_interval(size()) -
+                           kLeastPollInterval + Seconds(size() / 500.0);
   while (!fault) {
     // Silence is counted in ticks, so that a pause of the coordinator itself is not blamed on the others.
     sleep_for(kTick);
@@ -210,9 +212,10 @@ Fault Crew::watch(const std::function<wire::Poll(WorkerId)>& next_poll,
     if (fault || std::ranges::max(silence) < patience) continue;
     std::vector<WorkerId> silent;
     for (WorkerId worker = 0; worker < size(); ++worker) {
-      if (silence[worker] > 0.75 * patience) silent.push_back(worker);
+      if (silence[worker] > patience - Seconds(kSilentTogether * services_.settings.failure_timeout_s))
+        silent.push_back(worker);
     }
-    fault = give_up(silent, "stopped answering", patience, kShunSilent * control::crowding(size()));
+    fault = give_up(silent, "stopped answering", patience, kShunSilent + first_contact(size()));
   }
   return *fault;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <vector>
 
 #include "core/rpc.hpp"
@@ -12,6 +13,12 @@ using lu::WorkerId;
 
 // For calls that take as long as their work does. The coordinator notices a dead worker long before.
 inline constexpr Seconds kUntilDone{3600};
+
+// How long a worker holds a poll. The coordinator computes too, so it takes 200 answers a second if it can.
+inline constexpr Seconds kLeastPollInterval{0.25};
+inline Seconds poll_interval(Index crew) {
+  return std::clamp(Seconds(crew / 200.0), kLeastPollInterval, Seconds(4));
+}
 
 // The workers of one epoch, as one of them sees the others. Counts the bytes that cross between sites.
 class Peers {

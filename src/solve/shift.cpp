@@ -6,9 +6,7 @@
 namespace farsolve::solve {
 namespace {
 
-constexpr Seconds kLeastPollInterval{0.25};
 constexpr Seconds kPatchInterval{0.1};
-constexpr double kPollsPerSecond = 1000;  // that a coordinator takes from its whole crew
 
 // A crewmate is unreachable once losses have come for this long, none further apart than the second figure.
 constexpr Seconds kTroubleToComplain{6};
@@ -70,7 +68,8 @@ wire::Started Shift::start(const wire::Start& request) {
 
 wire::Pulse Shift::poll(const wire::Poll& request) {
   snapshotter_->on_poll(request);
-  const Seconds interval = std::max(kLeastPollInterval, Seconds(peers_.size() / kPollsPerSecond));
+  // The coordinator's own worker keeps the job's record fresh.
+  const Seconds interval = request.is_local() ? kLeastPollInterval : poll_interval(peers_.size());
   driver_->progress().wait_for(interval, [&] { return driver_->finished() && !request.seen_finished(); });
 
   const lu::Shard& shard = factors_->shard;

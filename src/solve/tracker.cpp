@@ -46,6 +46,7 @@ wire::Poll Tracker::next_poll(WorkerId worker) const {
   poll.set_known_steps(log_.steps());
   poll.set_checkpoint_step(ledger_.checkpoint().steps());
   poll.set_unsaved_flops_limit(unsaved_flops_limit());
+  poll.set_is_local(worker == crew_.peers().self());
   return poll;
 }
 

@@ -81,7 +81,7 @@ class Cluster {
       config.settings = settings;
       const auto connection = etcd.connect(node);
       JobTable jobs(*connection);
-      Membership members(node.runtime(), *connection, node.disk(), config,
+      Membership members(node.runtime(), node.rpc(), *connection, node.disk(), config,
                          {.name = node.name(), .site = node.site(), .address = node.address()});
       std::optional<Dispatcher> dispatcher;
       dispatcher.emplace(
@@ -108,6 +108,9 @@ class Cluster {
     pb::Job job = job_named(id, pb::QUEUED, user);
     job.set_n(steps);
     on(via, [&](Worker& worker) { return worker.jobs.create(job); }).value();
+    for (const auto& [name, worker] : workers_) {
+      if (worker.dispatcher) worker.dispatcher->expect_change();
+    }
   }
   Result<pb::Job> job(const std::string& via, const std::string& id) {
     return on(via, [&](Worker& worker) { return worker.jobs.get(id); });
