@@ -19,6 +19,8 @@ namespace {
 
 // How often to send again what the cluster lost between a part's upload and the commit.
 constexpr int kMaxRounds = 6;
+// Learning what is stored takes a call to every worker. Smaller shares are simply sent again.
+constexpr Index kMostSharesThatAsk = 32;
 
 // Consecutive entries of A or b.
 struct Part {
@@ -51,12 +53,15 @@ class Uploader {
   Uploader(Failover& cluster, const std::string& id, const UploadObserver& observer)
       : cluster_(cluster), path_(job_path(id)), observer_(observer) {}
 
-  // Creates the job if need be, and learns what the cluster holds of it.
+  // Creates the job if need be.
   void open(const Json& shape) {
     plan_ = call_with_room({"PUT", path_, dump(shape)}).value();
     observer_.on_created(plan_.at("job"));
     rhs_count_ = shape.value("rhs_count", Index(1));
     closed_ = plan_.at("job").at("state") != "uploading";
+  }
+
+  void learn_what_is_stored() {
     stored_.clear();
     if (closed_ || !plan_.at("resumed")) return;
     const Json stored = cluster_.call({"GET", path_ + "/parts"}).value();
@@ -202,8 +207,11 @@ Result<Json> submit(Failover& cluster, const Submission& submission, const Uploa
   Uploader uploader(cluster, submission.id, observer);
   std::vector<Part> parts;
   for (int round = 1;; ++round) {
-    if (const Status opened = capture([&] { uploader.open(shape_of(submission)); }); !opened)
-      return opened.error();
+    const Status opened = capture([&] {
+      uploader.open(shape_of(submission));
+      uploader.learn_what_is_stored();
+    });
+    if (!opened) return opened.error();
     if (parts.empty()) {
       parts = uploader.rhs_parts(*submission.rhs);
       if (submission.matrix)
@@ -235,9 +243,11 @@ Result<UploadCounts> upload_rows(Failover& cluster, const RowUpload& upload, con
     Uploader uploader(cluster, upload.id, observer);
     uploader.open({{"n", cut.n}});
     std::vector<Part> parts = uploader.matrix_parts(*upload.rows, upload.first_row);
-    std::erase_if(parts, [&](const Part& part) {
-      return !upload.wanted(part.index, part.home) || (upload.only_missing && uploader.holds_some(part));
-    });
+    std::erase_if(parts, [&](const Part& part) { return !upload.wanted(part.index, part.home); });
+    if (upload.only_missing || kMostSharesThatAsk * std::ssize(parts) >= cut.count())
+      uploader.learn_what_is_stored();
+    if (upload.only_missing)
+      std::erase_if(parts, [&](const Part& part) { return uploader.holds_some(part); });
     if (!uploader.closed()) uploader.send(parts);
     if (uploader.closed()) throw Failure(error(Code::conflict, "job {} takes no more rows", upload.id));
     return UploadCounts{std::ssize(parts), uploader.sent()};

@@ -23,11 +23,6 @@ Index site_number(const Services& services, const Member& member) {
   return std::ranges::find(sites, member.site) - sites.begin();
 }
 
-// In a large cluster, opening all the connections takes seconds by itself.
-Seconds muster_patience(const Services& services, Index workers) {
-  return Seconds(services.settings.failure_timeout_s) * (1 + workers / 128);
-}
-
 Peers peers_of(const Services& services, const std::vector<Member>& members) {
   std::vector<wire::Crewmate> crew;
   for (const Member& member : members) {
@@ -59,6 +54,33 @@ void excuse_draining(const Directory& directory, const std::vector<Member>& aske
   for (const Index i : excused) answers[i].reset();
 }
 
+// Waits for each worker until it answers, refuses, is listed as down, or has had its time.
+std::vector<std::optional<wire::Remains>> call_roll(const Services& services, const wire::Fence& fence,
+                                                    const std::vector<Member>& asked) {
+  std::vector<std::optional<wire::Remains>> answers(asked.size());
+  std::set<std::string> awaited;
+  for (const Member& worker : asked) awaited.insert(worker.name);
+  const Instant deadline = now() + contact_patience(services, std::ssize(asked));
+  const auto ask = [&](Index i) {
+    for (Index tries = 0; !answers[i] && tries < kFailedCallsForDeath && now() < deadline; ++tries) {
+      const auto reply = services.rpc.call<wire::Remains>(asked[i].address, fence, deadline - now());
+      if (reply) answers[i] = reply->message;
+      if (!reply && reply.error().code == Code::fenced) reply.value();
+    }
+    awaited.erase(asked[i].name);
+  };
+  const auto until_the_rest_are_down = [&] {
+    const auto may_answer = [&](const Member& worker) {
+      return worker.live && awaited.contains(worker.name);
+    };
+    sleep_for(Seconds(services.settings.failure_timeout_s));
+    while (std::ranges::any_of(services.directory.workers(), may_answer)) sleep_for(2 * kTick);
+  };
+  race({[&] { for_each_index(std::ssize(asked), std::ssize(asked), ask).value(); }, until_the_rest_are_down})
+      .value();
+  return answers;
+}
+
 }  // namespace
 
 Crew Crew::muster(const Services& services, const wire::Fence& fence, Shunned& shunned) {
@@ -69,15 +91,7 @@ Crew Crew::muster(const Services& services, const wire::Fence& fence, Shunned& s
     return worker.name != services.directory.self().name &&
            (!worker.live || shunned.absent.contains(worker.name));
   });
-  std::vector<std::optional<wire::Remains>> answers(asked.size());
-  for_each_index(std::ssize(asked), std::ssize(asked), [&](Index i) {
-    const Instant deadline = now() + muster_patience(services, std::ssize(asked));
-    for (Index tries = 0; !answers[i] && tries < kFailedCallsForDeath && now() < deadline; ++tries) {
-      const auto reply = services.rpc.call<wire::Remains>(asked[i].address, fence, deadline - now());
-      if (reply) answers[i] = reply->message;
-      if (!reply && reply.error().code == Code::fenced) reply.value();
-    }
-  }).value();
+  auto answers = call_roll(services, fence, asked);
   excuse_draining(services.directory, asked, answers);
 
   std::vector<Member> members;
@@ -97,8 +111,7 @@ Crew Crew::without_broken_links() {
   std::vector<wire::Links> links(size());
   each([&](WorkerId worker) {
     request.set_self(worker);
-    const Seconds patience =
-        muster_patience(services_, size()) + Seconds(services_.settings.failure_timeout_s);
+    const Seconds patience = 2 * contact_patience(services_, size());
     if (const auto reply = services_.rpc.call<wire::Links>(members_[worker].address, request, patience))
       links[worker] = reply->message;
   });

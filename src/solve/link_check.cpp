@@ -42,6 +42,10 @@ std::set<WorkerId> in_severed_sites(const Peers& crew, const std::vector<wire::L
 
 }  // namespace
 
+Seconds contact_patience(const Services& services, Index workers) {
+  return Seconds(services.settings.failure_timeout_s) * (1 + workers / 256) + first_contact(workers);
+}
+
 LinkTester::LinkTester(const Services& services) : services_(services) {
   Rpc& rpc = services.rpc;
   registrations_ = {rpc.on_loss([this](const Address& peer) { lost_at_[peer] = services_.runtime.now(); }),
@@ -63,16 +67,18 @@ wire::Links LinkTester::test(const wire::TestLinks& request) {
         peers.push_back(worker);
     }
   }
+  const Seconds patience = contact_patience(services_, request.crew_size());
   wire::Links links;
   for_each_index(std::ssize(peers), std::ssize(peers), [&](Index i) {
-    answers(request.crew(peers[i]).address()) ? links.add_working(peers[i]) : links.add_broken(peers[i]);
+    answers(request.crew(peers[i]).address(), patience) ? links.add_working(peers[i])
+                                                        : links.add_broken(peers[i]);
   }).value();
   return links;
 }
 
 // One reset connection is not a broken link.
-bool LinkTester::answers(const Address& peer) {
-  const Instant deadline = now() + Seconds(services_.settings.failure_timeout_s);
+bool LinkTester::answers(const Address& peer, Seconds patience) {
+  const Instant deadline = now() + patience;
   for (; now() < deadline; sleep_for(kPingAgainAfter)) {
     if (services_.rpc.call<wire::Done>(peer, wire::Ping(), deadline - now())) return true;
   }

@@ -11,6 +11,9 @@
 // sites is down. Their epochs would fail one after another with nobody to blame.
 namespace farsolve::solve {
 
+// For a peer's first answer, when all of `workers` open connections at once.
+Seconds contact_patience(const Services& services, Index workers);
+
 // Tries a worker's links on request: to the peers that it has lost of late, and to one in each other site.
 class LinkTester {
  public:
@@ -18,7 +21,7 @@ class LinkTester {
 
  private:
   wire::Links test(const wire::TestLinks& request);
-  bool answers(const Address& peer);
+  bool answers(const Address& peer, Seconds patience);
 
   const Services& services_;
   std::map<Address, Instant> lost_at_;

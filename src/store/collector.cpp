@@ -13,17 +13,17 @@ constexpr Seconds kGrace{5};
 constexpr Seconds kRoomIsHeld{30};
 constexpr Bytes kLargeBucket = kMiB;
 // How long the cluster as a whole may take to notice a change.
-constexpr Seconds kLargeBucketDelay{3};
+constexpr Seconds kLeastDelay{3};
 constexpr Seconds kLongestDelay{600};
 constexpr Seconds kLongestInterval{6 * 3600};
 constexpr double kRoutineAsksPerSecond = 100;  // by the whole cluster
 
 bool is_settled(const Shelf::BucketState& state) { return now() - state.touched_at >= kGrace; }
 
-// The longer a small bucket has been left alone, the less likely and the less urgent a change.
+// The longer a bucket has been left alone, the less likely a change, and a small one's is less urgent too.
 Seconds delay(const Shelf::BucketState& state) {
-  if (state.bytes >= kLargeBucket) return kLargeBucketDelay;
-  return std::clamp((now() - state.touched_at) / 10, kLargeBucketDelay, kLongestDelay);
+  const double share_of_age = state.bytes >= kLargeBucket ? 0.02 : 0.1;
+  return std::clamp(share_of_age * (now() - state.touched_at), kLeastDelay, kLongestDelay);
 }
 
 }  // namespace

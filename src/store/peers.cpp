@@ -31,6 +31,7 @@ Peers::Peers(Runtime& runtime, Rpc& rpc, const Directory& directory, const Setti
 
 std::shared_ptr<const Roster> Peers::roster() const {
   std::vector<Member> workers = directory_.workers();
+  workers_ = std::ssize(workers);
   const bool doubtful = !most_are_live(workers);
   for (Member& worker : workers) {
     worker.live = worker.live || worker.name == self().name || (doubtful && has_just_answered(worker));
@@ -107,16 +108,18 @@ void Peers::ping(const Member& worker) {
   contact.pinging = true;
   const Instant start = runtime_.now();
   const auto ended = std::make_shared<bool>(false);
+  const bool stranger = !within(contact.heard_at, kMemory) && !within(contact.unanswered_at, kMemory);
+  const Seconds grace = stranger ? first_contact(workers_) : Seconds(0);
   // The call outlasts our patience, since a late answer ends the silence and shows how busy things are.
-  scope_.spawn([this, worker, start, ended] {
-    if (call<pb::StoreDone>(worker, pb::StorePing(), failure_timeout_)) {
+  scope_.spawn([this, worker, start, ended, grace] {
+    if (call<pb::StoreDone>(worker, pb::StorePing(), failure_timeout_ + grace) && grace == Seconds(0)) {
       usual_ping_ += kWeightOfLatest * (std::min(now() - start, failure_timeout_) - usual_ping_);
     }
     *ended = true;
     pinged_.notify();
   });
-  scope_.spawn([this, &contact, start, ended] {
-    const Seconds patience = ping_patience();
+  scope_.spawn([this, &contact, start, ended, grace] {
+    const Seconds patience = ping_patience() + grace;
     pinged_.wait_for(patience, [&] { return *ended; });
     // A wait far past its limit means that we were paused ourselves, which says nothing of the peer.
     const bool we_stalled = now() - start > patience + kRoundTrip;

@@ -95,6 +95,7 @@ class Peers {
   Rpc& rpc_;
   const Directory& directory_;
   const Seconds failure_timeout_;
+  mutable Index workers_ = 0;  // in the latest roster
   std::map<std::string, Contact> contacts_;
   Seconds usual_transfer_{0};
   Seconds usual_ping_{0};

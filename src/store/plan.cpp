@@ -44,10 +44,27 @@ int ideal_needed(Bytes size, Index width, const Roster& roster) {
   return int(std::clamp<Index>(ceil_div(size, kSmallFragment), 1, with_slack));
 }
 
+// The ring, in the order in which a block's pieces are dealt. If it is wider than a code, the stretch around
+// the home worker goes first, so that a worker that uploads talks to the same few hundred for all its blocks.
+Workers dealing_order(const PlanRequest& request, const Roster& roster) {
+  Workers order = roster.ring();
+  if (order.empty()) return order;
+  const Index size = std::ssize(order);
+  const Index home = std::ranges::find(order, request.home_worker, &Member::name) - order.begin();
+  const Index start = size > kCodeWidth && home < size ? (home + size - kCodeWidth / 2) % size
+                                                       : pick(request.block, kRootOfThree, size);
+  std::ranges::rotate(order, order.begin() + start);
+  return order;
+}
+
 class Planner {
  public:
   Planner(const PlanRequest& request, const Placement& held, const Roster& roster)
-      : request_(request), held_(held), roster_(roster), usable_(select(roster.ring(), request.usable)) {
+      : request_(request),
+        held_(held),
+        roster_(roster),
+        order_(dealing_order(request, roster)),
+        usable_(select(roster.ring(), request.usable)) {
     holders_ = select(usable_, [&](const Member& worker) { return held.copies.contains(worker.name); });
   }
 
@@ -58,6 +75,12 @@ class Planner {
 
  private:
   bool holds_copy(const Member& worker) const { return std::ranges::count(holders_, &worker) > 0; }
+
+  Workers within_code(const Workers& workers) const {
+    if (std::ssize(order_) <= kCodeWidth) return workers;
+    const std::set<const Member*> near(order_.begin(), order_.begin() + kCodeWidth);
+    return select(workers, [&](const Member& worker) { return near.contains(&worker); });
+  }
 
   bool has_copies() const {
     if (!roster_.spans_sites())
@@ -79,6 +102,7 @@ class Planner {
           at_home, [&](const Member& w) { return w.name == request_.home_worker && request_.usable(w); });
       const Member* worker =
           has_home ? nullptr : choose(request_, preferred.empty() ? at_home : preferred, kGoldenRatio);
+      if (!worker && has_home) worker = choose(request_, within_code(candidates), kRootOfTwo);
       if (!worker) worker = choose(request_, candidates, has_home ? kRootOfTwo : kGoldenRatio);
       if (!worker) return false;
       assignments_.push_back({worker, Shape{}, !std::exchange(has_home, true)});
@@ -137,10 +161,8 @@ class Planner {
     const Index lacking = wanted - std::ssize(holders_) - std::ssize(counted);
 
     std::vector<Assignment> missing;
-    const Workers& ring = roster_.ring();
-    const Index start = pick(request_.block, kRootOfThree, std::ssize(ring));
-    for (Index i = 0; i < std::ssize(ring) && std::ssize(missing) < lacking; ++i) {
-      const Member* worker = ring[(start + i) % std::ssize(ring)];
+    for (const Member* worker : order_) {
+      if (std::ssize(missing) >= lacking) break;
       if (!request_.usable(*worker) || holds_copy(*worker) || counted.contains(worker->name)) continue;
       int number = roster_.usual_number(*worker);
       while (taken[number]) number = (number + 1) % kCodeWidth;
@@ -153,6 +175,7 @@ class Planner {
   const PlanRequest& request_;
   const Placement& held_;
   const Roster& roster_;
+  const Workers order_;
   const Workers usable_;
   Workers holders_;  // of whole copies
   std::vector<Assignment> assignments_;

@@ -12,6 +12,11 @@ constexpr Index kWardens = 8;
 constexpr Seconds kTick{1};
 constexpr Seconds kLeastBetweenPatrols{5};
 constexpr Seconds kMostBetweenPatrols{600};
+// A patrol calls every worker, so in a large cluster it is rarer, and waits until workers have stopped
+// joining.
+constexpr double kWorkersPerRoutinePatrol = 32;
+constexpr Seconds kSettlingPerWorker{0.01};
+constexpr Seconds kLongestSettling{60};
 // A block that lacks pieces may be in the middle of its put.
 constexpr Seconds kPutGrace{5};
 // An absent worker may be restarting, and come back with all that it had.
@@ -28,6 +33,10 @@ std::vector<Member> wardens(const Roster& roster) {
     if (std::ssize(first) < kWardens) first.push_back(*worker);
   }
   return first;
+}
+
+bool guards(const std::string& worker, const std::string& bucket, const std::vector<Member>& wardens) {
+  return !wardens.empty() && wardens[shard_of(bucket, std::ssize(wardens))].name == worker;
 }
 
 std::uint64_t membership_hash(const Roster& roster) {
@@ -69,7 +78,13 @@ pb::StoreProtection summarise(const Survey& found) {
 }  // namespace
 
 Warden::Warden(Runtime& runtime, Rpc& rpc, Peers& peers, Shelf& shelf, Mender& mender, AskRetention retention)
-    : peers_(peers), shelf_(shelf), mender_(mender), retention_(std::move(retention)), scope_(runtime) {
+    : peers_(peers),
+      shelf_(shelf),
+      mender_(mender),
+      retention_(std::move(retention)),
+      changed_at_(runtime.now()),
+      unsettled_since_(changed_at_),
+      scope_(runtime) {
   services_.push_back(serve<pb::StoreAlert>(rpc, [this](const pb::StoreAlert& alert) {
     on_alert(alert);
     return pb::StoreDone();
@@ -84,7 +99,11 @@ Warden::Warden(Runtime& runtime, Rpc& rpc, Peers& peers, Shelf& shelf, Mender& m
 }
 
 void Warden::raise_alerts() {
-  // We may have come back with an old or empty disk, too quickly for anyone to notice.
+  // We may have come back with an old or empty disk, too quickly for anyone to notice. Until the directory
+  // has been read there is nobody to tell.
+  for (const Instant began = now();
+       peers_.roster()->workers().size() == 1 && now() - began < kLongestSettling;)
+    sleep_for(kTick);
   std::optional<pb::StoreAlert> alert{std::in_place};
   std::set<std::string> told;
   for (;; sleep_for(kTick)) {
@@ -94,8 +113,15 @@ void Warden::raise_alerts() {
       alert.emplace().mutable_buckets()->Assign(changed.begin(), changed.end());
       told.clear();
     }
-    std::vector<Member> untold = wardens(*peers_.roster());
-    std::erase_if(untold, [&](const Member& warden) { return told.contains(warden.name); });
+    const auto roster = peers_.roster();
+    if (alert->buckets().empty() && !has_settled(*roster)) continue;
+    const std::vector<Member> all = wardens(*roster);
+    std::vector<Member> untold;
+    std::ranges::copy_if(all, std::back_inserter(untold), [&](const Member& warden) {
+      const auto is_its_ward = [&](const std::string& bucket) { return guards(warden.name, bucket, all); };
+      return !told.contains(warden.name) &&
+             (alert->buckets().empty() || std::ranges::any_of(alert->buckets(), is_its_ward));
+    });
     const auto replies = peers_.ask<pb::StoreDone>(untold, *alert, Peers::Wait::unless_silent);
     for (const auto& [warden, reply] : replies) told.insert(warden);
     if (replies.size() == untold.size()) alert.reset();
@@ -123,9 +149,13 @@ void Warden::on_alert(const pb::StoreAlert& alert) {
   if (alert.buckets().empty()) list_is_stale_ = true;
   const std::vector<Member> all = wardens(*peers_.roster());
   for (const std::string& bucket : alert.buckets()) {
-    if (!all.empty() && all[shard_of(bucket, std::ssize(all))].name == peers_.self().name)
-      alerted_.insert(bucket);
+    if (guards(peers_.self().name, bucket, all)) alerted_.insert(bucket);
   }
+}
+
+bool Warden::has_settled(const Roster& roster) const {
+  const Seconds settling = kSettlingPerWorker * roster.workers().size();
+  return settling < kTick || now() - changed_at_ > settling || now() - unsettled_since_ > kLongestSettling;
 }
 
 void Warden::patrol() {
@@ -133,10 +163,16 @@ void Warden::patrol() {
   for (;; sleep_for(kTick)) {
     const auto roster = peers_.roster();
     const std::uint64_t latest = membership_hash(*roster);
-    if (std::exchange(membership, latest) != latest) list_is_stale_ = true;
-    if (!listed_at_ || now() - *listed_at_ > (list_is_stale_ ? kLeastBetweenPatrols : kMostBetweenPatrols)) {
-      list_wards(*roster);
+    if (std::exchange(membership, latest) != latest) {
+      if (!list_is_stale_) unsettled_since_ = now();
+      changed_at_ = now();
+      list_is_stale_ = true;
     }
+    const Seconds routine =
+        kMostBetweenPatrols * std::max(1.0, double(roster->workers().size()) / kWorkersPerRoutinePatrol);
+    const bool is_due =
+        !listed_at_ || now() - *listed_at_ > (list_is_stale_ ? kLeastBetweenPatrols : routine);
+    if (is_due && has_settled(*roster)) list_wards(*roster);
     for (const std::string& bucket : std::exchange(alerted_, {})) wards_[bucket].due = now();
 
     std::vector<std::string> due;

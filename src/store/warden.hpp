@@ -27,6 +27,7 @@ class Warden {
   // The buckets of which this worker has gained or lost pieces since the last call.
   std::set<std::string> take_changes();
   void on_alert(const pb::StoreAlert& alert);
+  bool has_settled(const Roster& roster) const;
   void patrol();
   void list_wards(const Roster& roster);
   void inspect(const std::string& bucket, Ward& ward);
@@ -43,6 +44,8 @@ class Warden {
   std::map<std::string, Index> pieces_told_;
   std::optional<Instant> listed_at_;
   bool list_is_stale_ = true;
+  Instant changed_at_;       // the membership
+  Instant unsettled_since_;  // its first change since the last patrol
   std::vector<Rpc::Registration> services_;
   Scope scope_;
 };
