@@ -40,8 +40,8 @@ Address Plan::next_address(const std::string& host, int first_port) {
 }
 
 NodeConfig& Plan::add(Role role, const std::string& name, const std::string& site) {
-  return nodes_.emplace_back(NodeConfig{
-      .name = name, .site = site, .role = role, .data_dir = data_root_ / name, .settings = settings_});
+  return nodes_.emplace_back(
+      NodeConfig{.name = name, .site = site, .role = role, .data_dir = data_root_ / name});
 }
 
 const NodeConfig& Plan::add_voter(const std::string& site, const std::string& host) {
@@ -60,9 +60,12 @@ const NodeConfig& Plan::add_worker(const std::string& site, const std::string& h
 }
 
 void Plan::write(const std::filesystem::path& folder) {
+  if (settings_.founding_workers == 0)
+    settings_.founding_workers = Index(nodes_.size() - voters_.size()) / 2 + 1;
   for (; written_ < nodes_.size(); ++written_) {
     NodeConfig& node = nodes_[written_];
     node.voters = voters_;
+    node.settings = settings_;
     const std::filesystem::path file = node_config_file(folder, node.name);
     create_directories(file.parent_path());
     replace_file(file, to_toml(node));

@@ -66,8 +66,9 @@ std::string Lineage::remembered() {
   return id_.empty() ? *on_disk_ : id_;
 }
 
-Entry Lineage::settle(Entry entry) {
+Entry Lineage::settle(Entry entry, bool may_found) {
   const std::string remembered = this->remembered();
+  if (entry.modified == 0 && remembered.empty() && !may_found) return entry;
   auto lineage = decode<pb::Lineage>(entry);
   while (lineage.id().empty() || (!remembered.empty() && !mentions(lineage, remembered))) {
     if (lineage.id().empty()) lineage.set_id(fmt::format("{:016x}", this_runtime().random()));

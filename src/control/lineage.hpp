@@ -26,8 +26,9 @@ class Lineage {
   Lineage(KeyValue& etcd, Disk& disk) : etcd_(etcd), disk_(disk) {}
 
   // Given the entry at kLineageKey: founds the lineage, adopts it, or reports that this disk belongs to
-  // another. Returns the entry as it is then. Throws Failure.
-  Entry settle(Entry lineage);
+  // another. Returns the entry as it is then. Throws Failure. A new disk cannot tell a new etcd from a
+  // rebuilt one, so it founds the lineage only if `may_found`.
+  Entry settle(Entry lineage, bool may_found);
   const std::string& id() const { return id_; }
   // The etcd that this disk belongs to. Empty if the disk is new.
   std::string remembered();

@@ -45,6 +45,11 @@ Status Quorum::check() const {
                  "Only {} sites have a live voter, and {} must. Work resumes by itself when they do.",
                  live_sites, needed_sites);
   }
+  if (founders_missing > 0) {
+    return error(Code::unavailable,
+                 "The voters are new. Start {} more workers, so that it is clear whether the cluster is too.",
+                 founders_missing);
+  }
   return recovering ? Status(recovery_pending()) : Status();
 }
 
@@ -63,6 +68,7 @@ class Membership::State {
         disk_(disk),
         memory_(disk),
         failure_timeout_(config.settings.failure_timeout_s),
+        founding_workers_(config.settings.founding_workers),
         clock_(runtime),
         role_(etcd, self.name, pace),
         voters_(etcd, config.voters, pace),
@@ -79,7 +85,8 @@ class Membership::State {
     Quorum quorum{.etcd_answers = joined && failures_ == 0,
                   .needed_sites = std::ssize(sites) / 2 + 1,
                   .coordinator = role_.holder(),
-                  .recovering = recovering_};
+                  .recovering = recovering_,
+                  .founders_missing = etcd_id_.empty() ? std::max<Index>(1, founders_missing()) : 0};
     quorum.voters = voters_.statuses(quorum.etcd_answers);
     std::set<std::string> live_sites;
     for (const VoterStatus& voter : quorum.voters) {
@@ -189,13 +196,14 @@ class Membership::State {
     if (!role_.mine()) clock_.follow(seen.single(0), asked_at, hint);
     role_.observe(entry_at(kCoordinatorKey, cluster), seen.single(0));
     voters_.observe(entry_at(kSilentVotersKey, cluster));
-    follow_lineage(entry_at(kLineageKey, cluster));
+    follow_lineage(entry_at(kLineageKey, cluster), founding_workers_ <= 1);
     failures_ = 0;
     changed.notify();
 
     roster.refresh(entry_at(kRosterKey, cluster).modified);
     measure_disk();
     roster.announce(self);
+    if (etcd_id_.empty() && founders_missing() <= 0) follow_lineage({}, true);
     const Member* listed = roster.find(self.name);
     self.draining = listed && listed->draining;
     joined = joined || (listed && listed->live);
@@ -221,17 +229,22 @@ class Membership::State {
     return write();
   }
 
-  void follow_lineage(const Entry& seen) {
+  // Most workers have their disks, and one of those would have reported an earlier etcd before it joined.
+  Index founders_missing() const {
+    return founding_workers_ - std::ranges::count(roster.workers(), true, &Member::live);
+  }
+
+  void follow_lineage(const Entry& seen, bool may_found) {
     const std::string remembered = lineage.remembered();
     if (remembered.empty()) newcomer_until = now() + failure_timeout_;
     // First, so that whoever sees that etcd awaits recovery also sees whom to wait for.
     const bool restores = !remembered.empty() && !accounts_for(seen, remembered) &&
                           (etcd_id_.empty() || etcd_id_ != decode<pb::Lineage>(seen).id());
     if (restores) roster.restore(memory_.recall());
-    const Entry settled = lineage.settle(seen);
+    const Entry settled = lineage.settle(seen, may_found);
     recovering_ = awaits_recovery(settled);
     const std::string etcd_id = decode<pb::Lineage>(settled).id();
-    if (std::exchange(etcd_id_, etcd_id) != etcd_id) roster.forget();
+    if (std::exchange(etcd_id_, etcd_id) != etcd_id || etcd_id.empty()) roster.forget();
     if (restores) roster.read_all();
   }
 
@@ -278,6 +291,7 @@ class Membership::State {
   Disk& disk_;
   RosterMemory memory_;
   const Seconds failure_timeout_;
+  const Index founding_workers_;
   ClusterClock clock_;
   CoordinatorRole role_;
   VoterWatch voters_;

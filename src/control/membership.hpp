@@ -24,10 +24,11 @@ struct VoterStatus {
 struct Quorum {
   bool etcd_answers = false;
   std::vector<VoterStatus> voters;
-  Index live_sites = 0;     // with a live voter
-  Index needed_sites = 0;   // a majority of the configured ones
-  std::string coordinator;  // empty if there is none
-  bool recovering = false;  // etcd was rebuilt, and waits for `farsolve recover`
+  Index live_sites = 0;        // with a live voter
+  Index needed_sites = 0;      // a majority of the configured ones
+  std::string coordinator;     // empty if there is none
+  bool recovering = false;     // etcd was rebuilt, and waits for `farsolve recover`
+  Index founders_missing = 0;  // workers that must join before it is known whether the cluster is new
 
   // If etcd does not answer and most voters are out of reach, which no election explains: since when.
   std::optional<Instant> cut_off_since = {};

@@ -28,7 +28,7 @@ Vigil::Vigil(Runtime& runtime, Rpc& rpc, KeyValue& etcd, Roster& roster, std::st
       watched_at_(runtime.now()),
       hails_(runtime) {
   service_ = rpc.serve<pb::Hail, pb::Hailed>([this](const pb::Hail& hail, Buffer) {
-    if (!hail.last_went_unanswered()) watched_at_ = now();
+    if (hail.watching()) watched_at_ = now();
     if (!in_touch_()) throw Failure(error(Code::unavailable, "{} cannot reach the voters", self_));
     return With<pb::Hailed>{};
   });
@@ -46,7 +46,7 @@ void Vigil::keep() {
     const std::set<std::string> unheard(wards.begin(), first_heard);
 
     wards = choose_wards(std::ssize(unheard));
-    for (const std::string& ward : wards) hail(ward, unheard.contains(ward));
+    for (const std::string& ward : wards) hail(ward, ward == wards.front() && !unheard.contains(ward));
     judge({wards.begin(), std::ranges::find_if(wards, [&](auto& ward) { return !unheard.contains(ward); })});
     sleep_for(std::max<Seconds>(began + pace_.beat / 2 - now(), pace_.beat / 4));
   }
@@ -70,9 +70,9 @@ std::vector<std::string> Vigil::choose_wards(Index silent) {
   return {successors_.begin(), successors_.begin() + std::min(wanted, std::ssize(successors_))};
 }
 
-void Vigil::hail(const std::string& ward, bool was_silent) {
+void Vigil::hail(const std::string& ward, bool watching) {
   pb::Hail hail;
-  hail.set_last_went_unanswered(was_silent);
+  hail.set_watching(watching);
   hails_.spawn([this, hail, ward, address = roster_.find(ward)->address] {
     if (rpc_.call<pb::Hailed>(address, hail, pace_.down_after)) answered_.insert(ward);
   });

@@ -21,14 +21,14 @@ class Vigil {
   Vigil(Runtime& runtime, Rpc& rpc, KeyValue& etcd, Roster& roster, std::string self, Pace pace,
         std::function<bool()> in_touch);
 
-  // Whether another worker has lately been hearing this one. If not, it must write heartbeats.
+  // Whether the worker before it has lately been hearing this one. If not, it must write heartbeats.
   bool is_watched() const;
   // Hails the wards and marks the silent ones down, for ever.
   void keep();
 
  private:
   std::vector<std::string> choose_wards(Index silent);
-  void hail(const std::string& ward, bool was_silent);
+  void hail(const std::string& ward, bool watching);
   void judge(const std::vector<std::string>& silent);
 
   Runtime& runtime_;

@@ -12,6 +12,8 @@
 #include <thread>
 #include <unordered_map>
 
+#include "core/hang_watch.hpp"
+
 namespace farsolve {
 namespace {
 
@@ -35,20 +37,29 @@ struct EventLoop::State {
     Callback callback;
   };
 
-  explicit State(Index compute_threads) : compute(std::max<Index>(compute_threads, 1)) {}
+  State(Index compute_threads, Seconds hang_timeout)
+      : hang_watch(hang_timeout), compute(std::max<Index>(compute_threads, 1)) {}
 
   asio::io_context context{1};
   asio::executor_work_guard<asio::io_context::executor_type> keep_running{context.get_executor()};
   std::unordered_map<Timer, Alarm> alarms;
   Timer next_timer = 1;
   std::mt19937_64 chance = seeded_by_the_system();
+  HangWatch hang_watch;
   asio::thread_pool compute;
   asio::thread_pool io{kIoThreads};
   std::thread thread{[this] { context.run(); }};
 };
 
-EventLoop::EventLoop(Index compute_threads) : state_(std::make_unique<State>(compute_threads)) {
+EventLoop::EventLoop(Index compute_threads, Seconds hang_timeout)
+    : state_(std::make_unique<State>(compute_threads, hang_timeout)) {
   pthread_setname_np(state_->thread.native_handle(), "loop");
+  post([this] { watch_for_hangs(); });
+}
+
+void EventLoop::watch_for_hangs() {
+  state_->hang_watch.hold_while_work_hangs();
+  after(state_->hang_watch.interval(), [this] { watch_for_hangs(); });
 }
 
 EventLoop::~EventLoop() {
@@ -83,8 +94,9 @@ void EventLoop::cancel(Timer timer) { const auto removed = state_->alarms.extrac
 
 void EventLoop::offload(Lane lane, Callback work, Callback done) {
   asio::post(lane == Lane::compute ? state_->compute : state_->io,
-             [&context = state_->context, work = std::move(work), done = std::move(done)]() mutable {
-               work();
+             [&context = state_->context, &watch = state_->hang_watch, work = std::move(work),
+              done = std::move(done)]() mutable {
+               watch.run(work);
                // `work` goes back too, so that its captures are destroyed on the loop.
                asio::post(context, [work = std::move(work), done = std::move(done)]() mutable {
                  work = nullptr;

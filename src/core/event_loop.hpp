@@ -14,7 +14,8 @@ namespace farsolve {
 // or block_on().
 class EventLoop final : public Runtime {
  public:
-  explicit EventLoop(Index compute_threads = 1);
+  // See HangWatch for `hang_timeout`.
+  explicit EventLoop(Index compute_threads = 1, Seconds hang_timeout = Seconds(3600));
   // Not from the loop. Waits for work that has begun and drops the rest, so end all fibers first.
   ~EventLoop() override;
 
@@ -29,6 +30,8 @@ class EventLoop final : public Runtime {
   boost::asio::io_context& context();  // for sockets
 
  private:
+  void watch_for_hangs();
+
   struct State;
   std::unique_ptr<State> state_;
 };

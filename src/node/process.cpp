@@ -112,7 +112,7 @@ void run_worker(const NodeConfig& config) {
     throw Failure(error(Code::failed, "this worker refuses to join: {}", kernels.error().message));
   }
   allow_many_connections();
-  EventLoop loop(config.settings.threads);
+  EventLoop loop(config.settings.threads, Seconds(config.settings.hang_timeout_s));
   std::unique_ptr<RealWorker> worker;
   block_on(loop, [&] { worker = std::make_unique<RealWorker>(loop, config, speed_of(rates)); });
   spdlog::info("Worker of site {}: nodes reach it on {}, clients on {}", config.site, config.address,

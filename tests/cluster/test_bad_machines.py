@@ -1,4 +1,4 @@
-"""Workers whose clock, arithmetic or network card is wrong."""
+"""Workers whose clock, arithmetic, disk or network card is wrong."""
 
 import sysconfig
 import time
@@ -32,6 +32,26 @@ def test_a_worker_whose_blas_is_wrong_refuses_to_join(new_cluster: Callable[...,
     wait_until(lambda: cluster.node("worker3").state == "down", "the worker to give up")
     assert "refuses to join: This machine computes wrong results in GEMM (FP64)" in cluster.log_tails()
     assert cluster.solve(example("random", 500), precision="fp64", panel_width=64)["workers"] == 7
+
+
+@pytest.mark.parametrize("what", ["disk", "kernel"])
+def test_a_worker_that_answers_while_it_hangs_is_left_out_and_later_rejoins(
+        new_cluster: Callable[..., Cluster], example: Callable[..., System], scratch: Path, what: str) -> None:
+    cluster = new_cluster(settings={"hang_timeout_s": 1})
+    victim = next(name for name in cluster.workers() if name != cluster.ask("cluster")["coordinator"])
+    switch, system = scratch / "hang", example("random", 1000)
+
+    def victim_is_live() -> bool:
+        return any(node["name"] == victim and node["live"] for node in cluster.ask("cluster")["nodes"])
+
+    preload(cluster, victim, BUILT / "hanging_calls.so", HANG_IN=what, HANG_WHILE=switch)
+    wait_until(lambda: cluster.run("list", via=victim, timeout=2).code == 0, "the worker to return")
+    switch.touch()
+    job = cluster.solve(system, precision="fp64", panel_width=32)
+    assert job["workers"] == 7 and victim in job["recoveries"][0]["cause"]
+    wait_until(lambda: not victim_is_live(), "the worker to be listed as down")
+    switch.unlink()
+    wait_until(victim_is_live, "the worker to rejoin")
 
 
 def test_bits_flipped_in_messages_are_noticed_and_never_give_a_wrong_answer(trial: Trial,

@@ -202,3 +202,18 @@ def test_every_job_is_recovered_after_half_of_the_voters_are_lost(new_cluster: N
     assert cluster.run("submit", other.a, other.b, id="deleted").code == TAKEN
     assert cluster.run("result", "deleted", "-o", other.x).code == NO_SUCH_JOB
     cluster.solve(other)
+
+
+def test_recovery_waits_for_workers_that_are_down_unless_it_is_forced(new_cluster: NewCluster,
+                                                                      example: Example) -> None:
+    cluster = new_cluster()
+    system = example("random", 200)
+    result = cluster.solve(system, id="solved")["result_sha256"]
+    cluster.wipe("worker2", "worker7", *cluster.voters())
+    cluster.restart(*cluster.voters())
+    wait_until(lambda: cluster.run("cluster", json=True).json["recovering"], "the workers to notice")
+
+    assert cluster.run("recover", timeout=3).code == UNAVAILABLE
+    assert cluster.run("status", "solved", timeout=3).code == UNAVAILABLE
+    assert cluster.ask("recover", force=True)["jobs"] == ["solved"]
+    assert cluster.finish("solved", system)["result_sha256"] == result

@@ -25,11 +25,12 @@ bool is_decision(std::uint64_t type, const Packet& packet) {
 
 Cluster::Cluster(const Scenario& scenario)
     : world_(scenario.world_seed, scenario.conditions), etcd_(world_, kSites) {
+  Settings settings = scenario.settings;
+  settings.founding_workers = std::ssize(scenario.machines) / 2 + 1;
   for (const Machine& spec : scenario.machines) {
     world::Node& machine = *workers_.emplace_back(&world_.add_node(spec.name, spec.site));
     machine.set_slowdown(spec.slowdown);
-    machine.boot(
-        [this, &machine, spec, settings = scenario.settings] { run_worker(machine, spec, settings); });
+    machine.boot([this, &machine, spec, settings] { run_worker(machine, spec, settings); });
   }
   world_.links().set_filter([this](const Address& from, const Address& to, const Packet& packet) {
     observe(from, to, packet);

@@ -14,6 +14,9 @@ struct Conditions {
   double straggler_chance = 0.02;  // of a packet taking up to `straggler_delay` longer still
   Seconds straggler_delay{0.02};
   double reset_chance = 0;  // of a packet being lost to a broken connection, which both ends notice
+  // Between two nodes that have not talked for `path_forgotten_after`, packets wait up to this long.
+  Seconds first_packet_delay{0};
+  Seconds path_forgotten_after{30};
   double node_bytes_per_s = 120e6;
   Seconds silence_noticed_after{8};  // when on_loss reports packets that vanished
 

@@ -40,6 +40,17 @@ bool Links::reachable(const Address& from, const Address& to) const {
          });
 }
 
+Seconds Links::wait_for_path(const Address& from, const Address& to) {
+  if (conditions_.first_packet_delay == Seconds(0) || from == to) return {};
+  const Instant now = timeline_.now();
+  const auto [entry, fresh] = paths_.try_emplace(std::minmax(from, to));
+  Path& path = entry->second;
+  if (fresh || now - path.used_at > conditions_.path_forgotten_after)
+    path.open_at = now + conditions_.first_packet_delay * timeline_.fraction();
+  path.used_at = now;
+  return std::max<Seconds>(path.open_at - now, Seconds(0));
+}
+
 Seconds Links::latency(const Address& from, const Address& to) {
   Seconds round_trip = conditions_.site_round_trip;
   if (site_of(from) != site_of(to)) {
@@ -48,7 +59,7 @@ Seconds Links::latency(const Address& from, const Address& to) {
     const Seconds spread = conditions_.most_wan_round_trip - conditions_.least_wan_round_trip;
     round_trip = conditions_.least_wan_round_trip + spread * distance->second;
   }
-  Seconds delay = round_trip / 2 * (1 + conditions_.jitter * timeline_.fraction());
+  Seconds delay = wait_for_path(from, to) + round_trip / 2 * (1 + conditions_.jitter * timeline_.fraction());
   if (timeline_.happens(conditions_.straggler_chance))
     delay += conditions_.straggler_delay * timeline_.fraction();
   return delay;

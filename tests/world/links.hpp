@@ -62,6 +62,12 @@ class Links {
  private:
   friend class Port;
 
+  struct Path {
+    Instant open_at;
+    Instant used_at;
+  };
+
+  Seconds wait_for_path(const Address& from, const Address& to);
   const std::string& site_of(const Address& address) const;
   void send(Port& sender, const Address& to, Packet packet, Priority priority);
   void arrive(Port& sender, Port& receiver, Packet packet);
@@ -74,6 +80,7 @@ class Links {
   std::map<Address, Port*> ports_;  // the latest at each address
   std::vector<std::pair<Names, Names>> blocks_;
   std::map<std::pair<std::string, std::string>, double> distances_;  // between sites, from 0 to 1
+  std::map<std::pair<Address, Address>, Path> paths_;
   Filter filter_;
   Bytes wan_bytes_ = 0;
 };

@@ -71,6 +71,36 @@ TEST_P(Members, ALongOutageOfEtcdMarksNobodyDown) {
   });
 }
 
+TEST_P(Members, BrokenLinksBetweenWorkersMarkNobodyDown) {
+  cluster.run([&] {
+    expect_calm([&] { world.partition_one_way(cluster.names, cluster.names); }, Seconds(30),
+                [&] { world.heal(); });
+    expect_calm(
+        [&] {
+          world.partition({"a1", "b2"}, {"a2", "b1", "c1", "c2", "d1", "d2"});
+        },
+        Seconds(30), [&] { world.heal(); });
+  });
+}
+
+TEST_P(Members, AWorkerThatReachesItsPeersAndNoVoterShowsAsDown) {
+  cluster.run([&] {
+    std::vector<std::string> voters;
+    for (const Node* voter : cluster.etcd.voters()) voters.push_back(voter->name());
+    world.partition({"c2"}, voters);
+    EXPECT_TRUE(eventually([&] { return cluster.live_workers("a1") == 7; }, Seconds(12)));
+  });
+}
+
+TEST_P(Members, TheLastWorkerFindsAllTheOthersDown) {
+  cluster.run([&] {
+    for (const std::string& name : cluster.names) {
+      if (name != "b2") world.node(name).lose_power();
+    }
+    EXPECT_TRUE(eventually([&] { return cluster.live_workers("b2") == 1; }, Seconds(10)));
+  });
+}
+
 TEST_P(Members, ACrashedCoordinatorIsReplacedAfterTheFailureTimeout) {
   cluster.run([&] {
     const std::string holder = cluster.coordinator();
@@ -159,6 +189,27 @@ TEST(MembersAtScale, AnIdleWorkerCallsEtcdAboutOnceASecondAndALostSiteIsNoticedA
     EXPECT_LT(cluster.etcd.calls() - before, 256 * 10 * 1.5);
     for (Index i = 1; i <= 64; ++i) cluster.world.node(fmt::format("d{}", i)).crash();
     EXPECT_TRUE(eventually([&] { return cluster.live_workers("a9") == 192; }, Seconds(8)));
+  });
+}
+
+TEST(MembersAtScale, WorkersThatAllPauseNowAndThenAreNotMarkedDownAndWriteNothing) {
+  Cluster cluster(1, 64);
+  cluster.run([&] {
+    sleep_for(Seconds(10));
+    Index writes = 0;
+    cluster.etcd.on_write([&](const Address&, const Entry&) { ++writes; });
+    auto before = probe_counts();
+    for_each_index(std::ssize(cluster.names), std::ssize(cluster.names), [&](Index i) {
+      Node& node = cluster.world.node(cluster.names[i]);
+      sleep_for(Seconds(30.0 * double(i) / double(cluster.names.size())));
+      node.pause();
+      sleep_for(Seconds(2));
+      node.resume();
+    }).value();
+    cluster.etcd.on_write({});
+    EXPECT_LT(writes, 32 * 5);
+    for (const char* alarm : {"control.worker_marked_down", "control.coordinator_deposed"})
+      EXPECT_EQ(probe_counts()[alarm], before[alarm]) << alarm;
   });
 }
 

@@ -103,13 +103,16 @@ class Cluster {
     });
   }
 
+  Settings settings;  // of the workers that start from now on
   world::World world;
   world::SimulatedEtcd etcd;
 
  private:
   void serve(world::Node& node) {
     const auto connection = etcd.connect(node);
-    Worker worker({node.runtime(), node.disk(), node.rpc(), *connection}, etcd.config_for(node), kGiB);
+    NodeConfig config = etcd.config_for(node);
+    config.settings = settings;
+    Worker worker({node.runtime(), node.disk(), node.rpc(), *connection}, config, kGiB);
     Worker*& entry = workers_[node.name()];
     const std::shared_ptr<void> listed(entry = &worker, [&entry](void*) { entry = nullptr; });
     world::sleep_forever();

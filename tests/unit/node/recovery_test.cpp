@@ -116,6 +116,47 @@ TEST_P(LostVoters, AWipedWorkerThatJoinsFirstDoesNotDenyAJob) {
   });
 }
 
+TEST_P(LostVoters, WipedWorkersNeitherDenyNorTakeAnIdHoweverLongTheyAreAlone) {
+  cluster.settings.founding_workers = 5;
+  cluster.run([&] {
+    solve();
+    const std::string answer = cluster.result("a1", "job").value();
+    const Names wiped{"a1", "b1", "c1"}, intact{"a2", "b2", "c2", "d1", "d2"};
+    each(intact, &world::Node::crash);
+    each(wiped, &world::Node::wipe);
+    cluster.etcd.rebuild();
+    each(wiped, &world::Node::restart);
+    EXPECT_THAT(cluster.result("a1", "job").error().message, HasSubstr("Start 2 more workers"));
+    EXPECT_EQ(cluster.upload("b1", System("job", 24, 2)).error().code, Code::unavailable);
+
+    each(intact, &world::Node::restart);
+    EXPECT_THAT(cluster.result("a1", "job").error().message, HasSubstr("farsolve recover"));
+    EXPECT_THAT(recover().value(), ElementsAre("job"));
+    EXPECT_EQ(cluster.result("a1", "job").value(), answer);
+  });
+}
+
+TEST_P(LostVoters, RecoveryRefusesARosterOfTooFewSitesUnlessItIsForced) {
+  cluster.run([&] {
+    solve();
+    const Names known{"a1", "a2", "b1", "b2"};
+    each(known, [](world::Node& node) {
+      node.run([&] { node.disk().remove("control/roster").value(); });
+      node.crash();
+    });
+    each({"c1", "c2", "d1", "d2"}, &world::Node::crash);
+    cluster.etcd.rebuild();
+    each(known, &world::Node::restart);
+    sleep_for(kUntilAllIsQuiet);
+    const auto refusal = recover();
+    EXPECT_EQ(refusal.error().code, Code::invalid);
+    EXPECT_THAT(refusal.error().message, HasSubstr("only 2 of 4 sites"));
+    EXPECT_EQ(cluster.result("a1", "job").error().code, Code::unavailable);
+    EXPECT_THAT(recover({.other_sites = true}).value(), ElementsAre("job"));
+    EXPECT_TRUE(cluster.result("a1", "job"));
+  });
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, LostVoters, testing::Range(1, 6));
 
 }  // namespace

@@ -1,0 +1,28 @@
+// Preloaded into a worker, makes the calls named by $HANG_IN, "disk" or "kernel", hang for as long as the
+// file $HANG_WHILE exists. A kernel spins, and the disk blocks.
+#include <dlfcn.h>
+#include <unistd.h>
+
+#include <cstdlib>
+#include <string_view>
+
+namespace {
+
+bool hangs(std::string_view what) {
+  return what == std::getenv("HANG_IN") && access(std::getenv("HANG_WHILE"), F_OK) == 0;
+}
+
+}  // namespace
+
+extern "C" ssize_t pread(int file, void* buffer, size_t size, off_t offset) {
+  static const auto real = reinterpret_cast<decltype(&pread)>(dlsym(RTLD_NEXT, "pread"));
+  while (hangs("disk")) usleep(200'000);
+  return real(file, buffer, size, offset);
+}
+
+extern "C" void cblas_dgemm(int order, int op_a, int op_b, int m, int n, int k, double alpha, const double* a,
+                            int lda, const double* b, int ldb, double beta, double* c, int ldc) {
+  static const auto real = reinterpret_cast<decltype(&cblas_dgemm)>(dlsym(RTLD_NEXT, "cblas_dgemm"));
+  while (hangs("kernel")) continue;
+  real(order, op_a, op_b, m, n, k, alpha, a, lda, b, ldb, beta, c, ldc);
+}
