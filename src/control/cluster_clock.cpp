@@ -36,8 +36,9 @@ void ClusterClock::follow(const Entry& coordinators_beat, Instant asked_at, bool
   const auto agrees = [&](double time_s) {
     return time_s >= stamped_s - kToleranceS && time_s <= stamped_s + oldest_s + kToleranceS;
   };
-  in_doubt_ = !agrees(runtime_.cluster_time_s());
-  if (!in_doubt_ || before->hint) return;
+  // One beat may have been held up by an election.
+  const bool doubted_before = std::exchange(in_doubt_, !agrees(runtime_.cluster_time_s()));
+  if (!in_doubt_ || !doubted_before || before->hint) return;
   if (agrees(runtime_.unix_time_s())) return runtime_.correct_clock({});
 
   const Seconds correction(stamped_s - runtime_.unix_time_s());

@@ -35,6 +35,7 @@ class Delivery {
     const Instant start = now();
     Instant hopeful_at = start;
     while (true) {
+      pieces_to_await_ = 0;
       if (!has_looked_around_ && space_is_short()) {
         adopt_earlier_pieces();
         if (is_protected()) return outcome();
@@ -68,7 +69,13 @@ class Delivery {
     Instant at;
   };
 
-  bool is_protected() const { return Cover(block_.held, *roster_).is_protected(*roster_); }
+  // A piece adds one to the tolerance at most, so a wide code need not be counted at every arrival.
+  bool is_protected() {
+    if (pieces_to_await_ > 0) return false;
+    const Cover cover(block_.held, *roster_);
+    pieces_to_await_ = roster_->wanted_tolerance() - cover.tolerance();
+    return cover.is_protected(*roster_);
+  }
 
   Spreader::Outcome outcome() const {
     const Cover cover(block_.held, *roster_);
@@ -206,6 +213,7 @@ class Delivery {
       const Piece& piece = transfer->loaded.piece;
       if (const Status written = write(*transfer)) {
         block_.held.add(transfer->worker.name, piece.shape, piece.label);
+        --pieces_to_await_;
         peers_.note_transfer(now() - transfer->start);
       } else {
         refusals_.insert_or_assign(transfer->worker.name, Refusal{written.error(), now()});
@@ -263,6 +271,7 @@ class Delivery {
   std::map<std::string, Refusal> refusals_;
   int needed_ = 0;  // by the code that was sent last
   std::optional<Instant> recode_wanted_since_;
+  Index pieces_to_await_ = 0;
   bool has_looked_around_ = false;
   Bytes sent_ = 0;
   Bytes wan_bytes_ = 0;

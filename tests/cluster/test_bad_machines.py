@@ -36,7 +36,8 @@ def test_a_worker_whose_blas_is_wrong_refuses_to_join(new_cluster: Callable[...,
 
 @pytest.mark.parametrize("what", ["disk", "kernel"])
 def test_a_worker_that_answers_while_it_hangs_is_left_out_and_later_rejoins(
-        new_cluster: Callable[..., Cluster], example: Callable[..., System], scratch: Path, what: str) -> None:
+        new_cluster: Callable[..., Cluster], example: Callable[..., System], scratch: Path,
+        what: str) -> None:
     cluster = new_cluster(settings={"hang_timeout_s": 1})
     victim = next(name for name in cluster.workers() if name != cluster.ask("cluster")["coordinator"])
     switch, system = scratch / "hang", example("random", 1000)
