@@ -103,7 +103,7 @@ void Warden::raise_alerts() {
   // has been read there is nobody to tell.
   for (const Instant began = now();
        peers_.roster()->workers().size() == 1 && now() - began < kLongestSettling;)
-    sleep_for(kTick);
+    sleep_for(kTick / 10);
   std::optional<pb::StoreAlert> alert{std::in_place};
   std::set<std::string> told;
   for (;; sleep_for(kTick)) {
@@ -124,7 +124,9 @@ void Warden::raise_alerts() {
     });
     const auto replies = peers_.ask<pb::StoreDone>(untold, *alert, Peers::Wait::unless_silent);
     for (const auto& [warden, reply] : replies) told.insert(warden);
-    if (replies.size() == untold.size()) alert.reset();
+    if (replies.size() < untold.size()) continue;
+    alert.reset();
+    has_reported_start_ = true;
   }
 }
 
@@ -159,11 +161,10 @@ bool Warden::has_settled(const Roster& roster) const {
 }
 
 void Warden::patrol() {
-  std::uint64_t membership = 0;
   for (;; sleep_for(kTick)) {
     const auto roster = peers_.roster();
     const std::uint64_t latest = membership_hash(*roster);
-    if (std::exchange(membership, latest) != latest) {
+    if (std::exchange(membership_, latest) != latest) {
       if (!list_is_stale_) unsettled_since_ = now();
       changed_at_ = now();
       list_is_stale_ = true;
@@ -188,6 +189,8 @@ void Warden::patrol() {
 void Warden::list_wards(const Roster& roster) {
   listed_at_ = now();
   list_is_stale_ = false;
+  listing_ = true;
+  const std::shared_ptr<void> listed(nullptr, [this](void*) { listing_ = false; });
   const std::vector<Member> all = wardens(roster);
   const auto self = std::ranges::find(all, peers_.self().name, &Member::name);
   if (self == all.end()) return wards_.clear();
@@ -199,7 +202,10 @@ void Warden::list_wards(const Roster& roster) {
   const Listing listing = list_buckets(peers_, live, request);
   if (2 * std::ssize(listing.answered) <= std::ssize(live)) list_is_stale_ = true;
   std::erase_if(wards_, [&](const auto& ward) { return !listing.buckets.contains(ward.first); });
-  for (const std::string& bucket : listing.buckets) wards_[bucket].due = now();
+  for (const std::string& bucket : listing.buckets) {
+    wards_[bucket].due = now();
+    wards_[bucket].protection.set_complete(false);
+  }
 }
 
 void Warden::inspect(const std::string& bucket, Ward& ward) {
@@ -243,7 +249,9 @@ std::vector<BlockId> Warden::review(const Survey& found, Ward& ward) {
 
 pb::StoreProtection Warden::summary() const {
   pb::StoreProtection sum;
-  sum.set_complete(listed_at_ && !list_is_stale_);
+  const auto roster = peers_.roster();
+  const bool accounted_for = has_reported_start_ || roster->workers().size() == 1;
+  sum.set_complete(accounted_for && !list_is_stale_ && !listing_ && membership_ == membership_hash(*roster));
   for (const auto& [bucket, ward] : wards_) add_to(sum, ward.protection);
   return sum;
 }

@@ -44,6 +44,9 @@ class Warden {
   std::map<std::string, Index> pieces_told_;
   std::optional<Instant> listed_at_;
   bool list_is_stale_ = true;
+  bool listing_ = false;
+  bool has_reported_start_ = false;
+  std::uint64_t membership_ = 0;  // its hash
   Instant changed_at_;       // the membership
   Instant unsettled_since_;  // its first change since the last patrol
   std::vector<Rpc::Registration> services_;
