@@ -47,8 +47,8 @@ class Warden {
   bool listing_ = false;
   bool has_reported_start_ = false;
   std::uint64_t membership_ = 0;  // its hash
-  Instant changed_at_;       // the membership
-  Instant unsettled_since_;  // its first change since the last patrol
+  Instant changed_at_;            // the membership
+  Instant unsettled_since_;       // its first change since the last patrol
   std::vector<Rpc::Registration> services_;
   Scope scope_;
 };
