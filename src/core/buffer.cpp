@@ -118,6 +118,12 @@ Pool& pool() {
   return *pool;
 }
 
+void advise(const Buffer& slice, int advice) {
+  const auto address = reinterpret_cast<std::intptr_t>(slice.data());
+  const Bytes first = round_up(address, kPageSize) - address, pages = (slice.size() - first) / kPageSize;
+  if (pages > 0) ::madvise(slice.data() + first, pages * kPageSize, advice);
+}
+
 }  // namespace
 
 Buffer Buffer::allocate(Bytes size) {
@@ -142,11 +148,8 @@ Buffer Buffer::slice(Bytes offset, Bytes size) const {
   return {{data_, data() + offset}, size};
 }
 
-void discard(const Buffer& slice) {
-  const auto address = reinterpret_cast<std::intptr_t>(slice.data());
-  const Bytes first = round_up(address, kPageSize) - address, pages = (slice.size() - first) / kPageSize;
-  if (pages > 0) ::madvise(slice.data() + first, pages * kPageSize, MADV_DONTNEED);
-}
+void discard(const Buffer& slice) { advise(slice, MADV_DONTNEED); }
+void populate(const Buffer& slice) { advise(slice, MADV_POPULATE_WRITE); }
 
 Buffer concatenate(std::span<const Buffer> pieces) {
   if (pieces.size() == 1) return pieces[0];

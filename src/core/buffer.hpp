@@ -38,6 +38,9 @@ class Buffer {
 // Gives the whole pages of a slice that nobody will read again back to the system.
 void discard(const Buffer& slice);
 
+// Has the system provide the whole pages of a slice now, rather than at their first use. Changes no byte.
+void populate(const Buffer& slice);
+
 // The pieces end to end. A single piece is not copied.
 Buffer concatenate(std::span<const Buffer> pieces);
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -10,6 +11,9 @@ namespace farsolve {
 
 // Whether the bytes will be read again soon, and so deserve the page cache.
 enum class Reuse { soon, rarely };
+
+// Is shown bytes a stretch at a time, off the loop. They are valid only during the call.
+using Scanner = std::function<void(Bytes offset, const Buffer& stretch)>;
 
 // The seam for a node's data folder. Paths are relative to it, and folders appear as needed.
 // Calls wait in the calling fiber. A power loss keeps only what sync() has confirmed.
@@ -33,6 +37,9 @@ class Disk {
   virtual Status sync(const std::string& path) = 0;
   // Fails with not_found if there is no such file, and with corrupt if it is too short.
   virtual Result<Buffer> read(const std::string& path, Bytes offset, Bytes size) = 0;
+  // Reads `stride` bytes at a time, few enough for the processor's cache. Offsets count from `offset`.
+  virtual Status scan(const std::string& path, Bytes offset, Bytes size, Bytes stride,
+                      const Scanner& scanner) = 0;
   // Atomic and durable.
   virtual Status rename(const std::string& from, const std::string& to) = 0;
   // Removes a file or a whole folder, if it is there.

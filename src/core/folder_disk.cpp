@@ -110,6 +110,20 @@ Result<Buffer> FolderDisk::read(const std::string& path, Bytes offset, Bytes siz
   return on_io_lane([&] { return PosixFile(locate(path), O_RDONLY).read(offset, size); });
 }
 
+Status FolderDisk::scan(const std::string& path, Bytes offset, Bytes size, Bytes stride,
+                        const Scanner& scanner) {
+  return on_io_lane([&] {
+    const PosixFile file(locate(path), O_RDONLY);
+    file.read_ahead(offset, size);
+    const Buffer memory = Buffer::allocate(std::min(size, stride));
+    for (Bytes done = 0; done < size; done += stride) {
+      const Buffer stretch = memory.slice(0, std::min(stride, size - done));
+      file.read_into(offset + done, stretch);
+      scanner(done, stretch);
+    }
+  });
+}
+
 Status FolderDisk::rename(const std::string& from, const std::string& to) {
   return on_io_lane([&] {
     const fs::path source = locate(from), target = locate(to);

@@ -20,6 +20,8 @@ class FolderDisk final : public Disk {
   Status write(const std::string& path, Bytes offset, std::vector<Buffer> pieces, Reuse reuse) override;
   Status sync(const std::string& path) override;
   Result<Buffer> read(const std::string& path, Bytes offset, Bytes size) override;
+  Status scan(const std::string& path, Bytes offset, Bytes size, Bytes stride,
+              const Scanner& scanner) override;
   Status rename(const std::string& from, const std::string& to) override;
   Status remove(const std::string& path) override;
   Result<std::vector<Entry>> list(const std::string& folder) override;

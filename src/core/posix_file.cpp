@@ -48,18 +48,29 @@ Bytes PosixFile::size() const {
   return status.st_size;
 }
 
+Failure PosixFile::too_short() const {
+  return Failure(error(Code::corrupt, "{} is too short", path_.string()));
+}
+
 Buffer PosixFile::read(Bytes offset, Bytes size) const {
-  const auto too_short = [this] { return Failure(error(Code::corrupt, "{} is too short", path_.string())); };
   if (offset < 0 || size < 0 || offset > this->size() - size) throw too_short();
-  Buffer bytes = Buffer::allocate(size);
-  for (Bytes done = 0; done < size;) {
+  const Buffer bytes = Buffer::allocate(size);
+  read_into(offset, bytes);
+  return bytes;
+}
+
+void PosixFile::read_into(Bytes offset, const Buffer& bytes) const {
+  for (Bytes done = 0; done < bytes.size();) {
     const Bytes count =
-        TEMP_FAILURE_RETRY(pread(descriptor_, bytes.data() + done, size - done, offset + done));
+        TEMP_FAILURE_RETRY(pread(descriptor_, bytes.data() + done, bytes.size() - done, offset + done));
     if (count < 0) throw_file_error(errno, "read", path_);
     if (count == 0) throw too_short();
     done += count;
   }
-  return bytes;
+}
+
+void PosixFile::read_ahead(Bytes offset, Bytes size) const {
+  posix_fadvise(descriptor_, offset, size, POSIX_FADV_WILLNEED);
 }
 
 void PosixFile::write(Bytes offset, const std::vector<Buffer>& pieces) {

@@ -20,6 +20,8 @@ class PosixFile {
 
   Bytes size() const;
   Buffer read(Bytes offset, Bytes size) const;
+  void read_into(Bytes offset, const Buffer& bytes) const;
+  void read_ahead(Bytes offset, Bytes size) const;  // a hint
   void write(Bytes offset, const std::vector<Buffer>& pieces);
   // Past the page cache where the file system allows it. Starts on a page, and pads with zeros to one.
   void write_pages(Bytes offset, const std::vector<Buffer>& pieces);
@@ -29,6 +31,7 @@ class PosixFile {
   Buffer map(Bytes size);
 
  private:
+  Failure too_short() const;
   void write_all(Bytes offset, std::string_view bytes);
   void set_direct(bool direct);
 

@@ -194,6 +194,7 @@ HttpReply Api::put_part(const HttpRequest& request) {
   (request.path[3] == "rhs" ? uploads.put_rhs_part(part)
                             : uploads.put_matrix_part(part, parameter(request, "home_site")))
       .value();
+  if (request.path[3] != "rhs") worker_.solver().expect(part.shape.n);
   return reply_with();
 }
 

@@ -38,6 +38,7 @@ class Worker {
   Records& records() { return records_; }
   control::Membership& members() { return members_; }
   store::Store& store() { return store_; }
+  solve::Worker& solver() { return *solver_; }
   const solve::Worker& solver() const { return *solver_; }
   solve::Services services();
 

@@ -15,6 +15,9 @@ struct Products {
   Matrix<double> absolute_sum;
 };
 
+// Up to this many columns of X, multiply_rows() is as fast on a few rows as on many.
+inline constexpr Index kFewColumns = 4;
+
 // Fills the rows of the products that belong to `block`. Shares no code with the factorisation.
 void multiply_rows(const Scaling& scaling, Index first_row, RowBlock block, View<const double> x,
                    View<double> signed_sum, View<double> absolute_sum);

@@ -8,7 +8,6 @@
 namespace farsolve::numeric {
 namespace {
 
-constexpr Index kFewColumns = 4;
 // An entry of R·A that underflows is then at most 2⁻⁵⁰⁰ of its column's largest.
 constexpr int kMaxOrdinaryColExponent = 500;
 

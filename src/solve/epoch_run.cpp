@@ -140,9 +140,6 @@ EpochRun::Ending EpochRun::factor_and_refine(const std::vector<wire::TileState>&
 // Runs beside the factorisation and the first solves. Returns only if the diagonal blocks doom the attempt.
 Setback EpochRun::get_ready_to_refine() {
   const pb::Job& job = ledger_.job();
-  const auto wait_for_steps = [this](Index steps) {
-    tracker_.wait([&] { return tracker_.log().steps() >= steps; });
-  };
   const auto fetch_loads = [&] {
     if (ledger_.attempt().reused_factors()) certificate_ = certificate_from(services_, job);
     const Buffer rows = services_.store.get_blob(job.rhs()).value();
@@ -153,14 +150,15 @@ Setback EpochRun::get_ready_to_refine() {
     got_ready_.notify();
   };
   const auto gather = [&] {
-    const lu::Growth growth = system_.gather_slabs(wait_for_steps);
+    const lu::Growth growth = system_.gather_slabs();
     // A zero pivot is final unless elements grew, so all of the tiles' growth comes first.
     tracker_.wait([this] { return tracker_.finished(); });
     tracker_.include(growth);
     gathered_ = true;
     got_ready_.notify();
   };
-  wait_for_steps(ledger_.layout().steps() / 2);
+  // The last third of the steps has a twenty-seventh of the arithmetic, and leaves cores and links idle.
+  tracker_.wait([this] { return tracker_.log().steps() >= 2 * ledger_.layout().steps() / 3; });
   side_by_side(fetch_loads, gather);
   got_ready_.wait([this] { return doomed(ledger_.attempt(), tracker_.growth()).has_value(); });
   return *doomed(ledger_.attempt(), tracker_.growth());

@@ -20,6 +20,16 @@ void lay_out(Factors& factors, std::span<const lu::TileId> tiles, const Buffer& 
   }
 }
 
+// Each cut goes back to the system by itself.
+Buffer take_memory(Factors& factors, Bytes size) {
+  const Bytes pages = round_up(size, kPageSize);
+  if (pages > factors.warm.size()) drop_warm_memory(factors);
+  if (factors.warm.empty()) return Buffer::allocate(size);
+  const Buffer cut = factors.warm.slice(0, pages);
+  factors.warm = factors.warm.slice(pages, factors.warm.size() - pages);
+  return {{cut.data(), [cut](std::byte*) { discard(cut); }}, size};
+}
+
 Buffer spill(Bytes size, const Services& services) {
   const auto area = services.disk.spill_area(size);
   if (!area) services.store.make_room(size);
@@ -49,7 +59,7 @@ void allocate(Factors& factors, std::vector<lu::TileId> tiles, const Services& s
     probe("solve.spilled_tiles");
     lay_out(factors, {tiles.begin(), first_resident}, spill(spilled, services));
   }
-  lay_out(factors, {first_resident, tiles.end()}, Buffer::allocate(resident));
+  lay_out(factors, {first_resident, tiles.end()}, take_memory(factors, resident));
   factors.resident_bytes += resident;
 }
 
@@ -68,13 +78,15 @@ Bytes Factors::slab_bytes() const {
 }
 
 // By now the engine needs little of the working memory.
-Buffer allocate_slab(const Factors& factors, Bytes size, const Services& services) {
+Buffer allocate_slab(Factors& factors, Bytes size, const Services& services) {
   const Bytes in_use = factors.resident_bytes + factors.slab_bytes() + factors.others_bytes;
   if (in_use + size + kFixedWorkingMemory / 2 <= services.directory.self().memory)
-    return Buffer::allocate(size);
+    return take_memory(factors, size);
   probe("solve.spilled_slab");
   return spill(size, services);
 }
+
+void drop_warm_memory(Factors& factors) { discard(std::exchange(factors.warm, {})); }
 
 std::vector<lu::TileId> adopt_plan(Factors& factors, const wire::Prepare& plan, const Services& services) {
   lu::Shard& shard = factors.shard;

@@ -26,6 +26,7 @@ struct Factors {
   std::optional<numeric::Scaling> scaling;
   std::map<lu::Slab, Buffer> slabs;           // that are gathered whole
   std::map<lu::TileId, lu::Tile> given_away;  // until the epoch starts, for their new holders to fetch
+  Buffer warm;                                // pages for new tiles and slabs, until the shift ends
   Bytes resident_bytes = 0;                   // the rest may be paged out to disk
   Bytes others_bytes = 0;                     // of the worker's memory, in use by other running jobs
   bool in_use = false;                        // by a shift
@@ -37,7 +38,9 @@ struct Factors {
 std::vector<lu::TileId> adopt_plan(Factors& factors, const wire::Prepare& plan, const Services& services);
 
 // In memory if there is room, and otherwise paged to disk.
-Buffer allocate_slab(const Factors& factors, Bytes size, const Services& services);
+Buffer allocate_slab(Factors& factors, Bytes size, const Services& services);
+
+void drop_warm_memory(Factors& factors);
 
 // What a worker leaves free for messages, the store and its own code.
 Bytes working_memory(Bytes tile_bytes);

@@ -12,10 +12,16 @@ namespace {
 using numeric::Matrix;
 using numeric::RowBlock;
 using numeric::Survey;
+using numeric::View;
 
 // A worker goes on reading while this much waits for holders that are slow or paused.
 constexpr Bytes kRowBytesInFlight = 48 * kMiB;
 constexpr Index kLongestDirectList = 8;
+constexpr Bytes kCachedBytes = 512 * kKiB;
+
+std::vector<std::string> holders_of(const wire::StoredBlock& part) {
+  return {part.holders().begin(), part.holders().end()};
+}
 
 // Any worker on the way may be paused, so the tree has only two levels: √W branches, each within a site.
 std::vector<std::vector<WorkerId>> branches_of(const wire::InputPass& request, const Peers& peers) {
@@ -108,19 +114,26 @@ With<wire::InputRead> InputReader::combine(wire::InputPass::Task task,
   return combined;
 }
 
-void InputReader::for_each_part(const std::function<bool(Index part)>& needed, const Visit& visit) {
-  // One part is read or sent while each thread works on another.
+// One part is read or sent while each thread works on another.
+void InputReader::for_each_part(const std::function<void(const wire::StoredBlock&)>& visit) {
   for_each_index(plan_.parts_size(), services_.directory.self().threads + 2, [&](Index i) {
-    const wire::StoredBlock& part = plan_.parts(i);
-    if (!needed(part.index())) return;
-    const Buffer bytes = services_.store
-                             .get({plan_.matrix_bucket(), part.index(), part.digest()},
-                                  {part.holders().begin(), part.holders().end()})
-                             .value();
-    const RowBlock block{bytes.as<const double>().data(), layout_.rows_in_part(part.index()), layout_.n()};
-    require(bytes.size() == block.rows * block.n * Bytes(sizeof(double)), "a stored part has whole rows");
-    visit(part.index(), layout_.first_row(part.index()), block);
+    visit(plan_.parts(i));
   }).value();
+}
+
+store::BlockId InputReader::id_of(const wire::StoredBlock& part) const {
+  return {plan_.matrix_bucket(), part.index(), part.digest()};
+}
+
+Buffer InputReader::read(const wire::StoredBlock& part) {
+  const Buffer bytes = services_.store.get(id_of(part), holders_of(part)).value();
+  require(rows_in(bytes).rows == layout_.rows_in_part(part.index()), "a stored part has all its rows");
+  return bytes;
+}
+
+RowBlock InputReader::rows_in(const Buffer& bytes) const {
+  const auto entries = bytes.as<const double>();
+  return {entries.data(), std::ssize(entries) / layout_.n(), layout_.n()};
 }
 
 void InputReader::deal(const wire::InputPass& request, Survey* survey) {
@@ -130,15 +143,19 @@ void InputReader::deal(const wire::InputPass& request, Survey* survey) {
   Semaphore surveying(1), in_flight(kRowBytesInFlight);
   Status delivered;
   Scope deliveries;
-  const auto needed = [&](Index part) { return survey || orders.contains(layout_.group_of_part()[part]); };
-  for_each_part(needed, [&](Index part, Index first_row, RowBlock block) {
+  for_each_part([&](const wire::StoredBlock& stored) {
+    const Index part = stored.index(), first_row = layout_.first_row(part);
+    const std::vector<Order>& of_group = orders[layout_.group_of_part()[part]];
+    if (!survey && of_group.empty()) return;
+    const Buffer bytes = read(stored);
+    const RowBlock block = rows_in(bytes);
     if (survey) {
       const auto permit = surveying.acquire();
       offload(Lane::compute, [&] {
         std::ranges::copy(survey->add(first_row, block), scaling.row_exponents.begin() + first_row);
       });
     }
-    for (const Order& order : orders[layout_.group_of_part()[part]]) {
+    for (const Order& order : of_group) {
       const Index size = block.rows * std::ssize(order.columns) * scalar_bytes(plan_.attempt().precision());
       const auto permit = in_flight.acquire(size);
       delivered.value();
@@ -202,18 +219,36 @@ With<wire::InputRead> InputReader::multiply(const Buffer& x_bytes) {
   const Matrix<double> x(x_bytes, layout_.n(), x_bytes.size() / (layout_.n() * Bytes(sizeof(double))));
   With<wire::InputRead> result;
   std::vector<Buffer> sums;
-  for_each_part([](Index) { return true; },
-                [&](Index part, Index first_row, RowBlock block) {
-                  const Matrix<double> both(block.rows, 2 * x.cols);
-                  offload(Lane::compute, [&] {
-                    numeric::multiply_rows(*factors_.scaling, first_row, block, x, both.col_range(0, x.cols),
-                                           both.col_range(x.cols, both.cols));
-                  });
-                  result.message.add_parts(part);
-                  sums.push_back(both.buffer());
-                });
+  for_each_part([&](const wire::StoredBlock& part) {
+    const Matrix<double> both(layout_.rows_in_part(part.index()), 2 * x.cols);
+    multiply_part(part, x, both);
+    result.message.add_parts(part.index());
+    sums.push_back(both.buffer());
+  });
   result.payload = concatenate(sums);
   return result;
+}
+
+// With few columns, the time goes on moving the rows, so they are used while the cache has them.
+void InputReader::multiply_part(const wire::StoredBlock& part, View<const double> x, View<double> sums) {
+  const Bytes row_bytes = layout_.n() * Bytes(sizeof(double));
+  Index end = 0;
+  const Scanner multiply_stretch = [&](Bytes offset, const Buffer& stretch) {
+    const Index first = offset / row_bytes;
+    end = first + rows_in(stretch).rows;
+    require(end <= sums.rows, "a stored part has only its rows");
+    const View<double> out = sums.row_range(first, end);
+    numeric::multiply_rows(*factors_.scaling, layout_.first_row(part.index()) + first, rows_in(stretch), x,
+                           out.col_range(0, x.cols), out.col_range(x.cols, out.cols));
+  };
+  if (x.cols <= numeric::kFewColumns) {
+    const Bytes stride = row_bytes * std::max<Index>(2, kCachedBytes / row_bytes);
+    services_.store.scan(id_of(part), holders_of(part), stride, multiply_stretch).value();
+  } else {
+    const Buffer bytes = read(part);
+    offload(Lane::compute, [&] { multiply_stretch(0, bytes); });
+  }
+  require(end == sums.rows, "every row is multiplied");
 }
 
 }  // namespace farsolve::solve

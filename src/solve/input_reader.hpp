@@ -18,14 +18,17 @@ class InputReader {
   void receive(const wire::PartRows& rows, const Buffer& elements);
 
  private:
-  using Visit = std::function<void(Index part, Index first_row, numeric::RowBlock block)>;
-
   With<wire::InputRead> own_pass(const wire::InputPass& request, const Buffer& payload);
   // With a survey, it takes the rows' exponents from that.
   void deal(const wire::InputPass& request, numeric::Survey* survey);
   void scale_columns(const wire::InputPass& request);
   With<wire::InputRead> multiply(const Buffer& x);
-  void for_each_part(const std::function<bool(Index part)>& needed, const Visit& visit);
+  void multiply_part(const wire::StoredBlock& part, numeric::View<const double> x,
+                     numeric::View<double> sums);
+  void for_each_part(const std::function<void(const wire::StoredBlock&)>& visit);
+  store::BlockId id_of(const wire::StoredBlock& part) const;
+  Buffer read(const wire::StoredBlock& part);
+  numeric::RowBlock rows_in(const Buffer& bytes) const;
   With<wire::InputRead> combine(wire::InputPass::Task task,
                                 const std::vector<With<wire::InputRead>>& results) const;
 

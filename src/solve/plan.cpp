@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "core/probe.hpp"
 #include "lu/rebalance.hpp"
@@ -11,6 +12,21 @@ namespace farsolve::solve {
 namespace {
 
 constexpr Bytes kDigestBytes = 32;
+// Every pass over the input waits for the busiest reader. Past this much of a share, the other copy is read.
+constexpr double kReadingSlack = 1.1;
+
+// For each row group, the site with most of its tiles.
+std::vector<lu::SiteId> sites_of_groups(const lu::Layout& layout, const lu::Placement& placement) {
+  std::vector<lu::SiteId> sites;
+  for (Index group = 0; group < layout.groups(); ++group) {
+    std::map<lu::SiteId, Index> tiles;
+    for (Index column = 0; column < layout.steps(); ++column)
+      ++tiles[placement.seats[placement.holders[layout.number({group, column})]].site];
+    sites.push_back(
+        std::ranges::max_element(tiles, {}, [](const auto& entry) { return entry.second; })->first);
+  }
+  return sites;
+}
 
 wire::StoredBlock describe(const store::Holding& holding) {
   wire::StoredBlock block;
@@ -90,6 +106,8 @@ std::vector<std::vector<lu::SiteId>> Input::sites() const {
 
 std::vector<std::vector<wire::StoredBlock>> Input::readers(const lu::Layout& layout,
                                                            const lu::Placement& placement) const {
+  const std::set<WorkerId> holders(placement.holders.begin(), placement.holders.end());
+  const std::vector<lu::SiteId> sites = sites_of_groups(layout, placement);
   std::vector<std::vector<wire::StoredBlock>> readers(crew_.size());
   for (const wire::StoredBlock& part : parts_) {
     std::vector<WorkerId> candidates;
@@ -99,10 +117,11 @@ std::vector<std::vector<wire::StoredBlock>> Input::readers(const lu::Layout& lay
     const bool only_parity = candidates.empty();
     for (WorkerId worker = 0; only_parity && worker < crew_.size(); ++worker) candidates.push_back(worker);
 
-    const WorkerId first_holder = placement.holders[layout.number({layout.group_of_part()[part.index()], 0})];
+    const lu::SiteId site = sites[layout.group_of_part()[part.index()]];
+    const double due = 1 + kReadingSlack * (part.index() + 1) / std::ssize(holders);
     const WorkerId reader = std::ranges::min(candidates, {}, [&](WorkerId worker) {
-      return std::pair(placement.seats[worker].site != placement.seats[first_holder].site,
-                       readers[worker].size());
+      const Index load = std::ssize(readers[worker]);
+      return std::pair(load > due || placement.seats[worker].site != site, load);
     });
     readers[reader].push_back(part);
   }

@@ -40,6 +40,7 @@ Shift::~Shift() {
   changed_.notify();
   changed_.wait([this] { return handlers_ == 0; });
   factors_->last_used = now();
+  drop_warm_memory(*factors_);
 }
 
 void Shift::run(const std::function<void()>& handler) {

@@ -32,6 +32,9 @@ class Worker {
   explicit Worker(Services services);
   ~Worker();
 
+  // A hint that a matrix of this order is being uploaded. Never waits.
+  void expect(Index n);
+
   // Shows the tiles of each attempt, with the epoch that is working on them, or zero. Never waits.
   void inspect(const std::function<void(const Factors&, Epoch)>& visit) const;
 

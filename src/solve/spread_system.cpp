@@ -44,17 +44,14 @@ void SpreadSystem::load(const numeric::Scaling& scaling, const std::vector<Index
   pass(filled ? wire::InputPass::SCALE_COLUMNS : wire::InputPass::DEAL, encode(scaling), empty_tiles);
 }
 
-// The last third of the steps has a twenty-seventh of the arithmetic, and leaves cores and links idle.
-lu::Growth SpreadSystem::gather_slabs(const std::function<void(Index steps)>& wait_for_steps) {
-  constexpr Index kStepsForNews = 4;
+lu::Growth SpreadSystem::gather_slabs() {
   lu::Growth growth;
   for_each_index(std::ssize(bands_.slabs), std::ssize(bands_.slabs), [&](Index number) {
-    const lu::Slab& slab = bands_.slabs[number];
-    wait_for_steps(std::max(2 * layout_.steps() / 3, slab.band.end_step - kStepsForNews));
     wire::GatherSlab request;
     request.set_epoch(epoch_);
     request.set_slab(number);
-    growth.include(decode(crew_.peers().call<wire::Growth>(slab.owner, request).value().message));
+    growth.include(
+        decode(crew_.peers().call<wire::Growth>(bands_.slabs[number].owner, request).value().message));
   }).value();
   return growth;
 }

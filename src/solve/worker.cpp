@@ -7,6 +7,7 @@
 #include "solve/link_check.hpp"
 #include "solve/shift.hpp"
 #include "solve/solver.hpp"
+#include "solve/warm_memory.hpp"
 
 namespace farsolve::solve {
 namespace {
@@ -15,6 +16,7 @@ namespace {
 constexpr Seconds kOrphaned{60};
 constexpr Seconds kTidyInterval{5};
 constexpr Seconds kTimeToJudgePace{3};
+constexpr Bytes kLeastWarmShare = 64 * kMiB;
 constexpr Index kEndedJobsKept = 12;  // for their timelines
 
 // What a worker knows of one job. Each job is fenced by itself.
@@ -54,6 +56,17 @@ class Worker::State {
     serve_shift();
     listen();
     scope_.spawn([this] { tidy(); });
+  }
+
+  // The precision is not known yet. A worker that holds much will reuse those pages, or has none to spare.
+  void expect(Index n) {
+    Bytes held = 0;
+    for (const auto& [id, factors] : shelf_.all()) held += factors->bytes();
+    const Index workers = std::ranges::count(services_.directory.workers(), true, &Member::live);
+    const Bytes share = n * n * Bytes(sizeof(double)) / std::max<Index>(workers, 1),
+                memory = services_.directory.self().memory;
+    if (share < kLeastWarmShare || held > kLeastWarmShare || share + working_memory(share) > memory) return;
+    warm_.prepare(share + share / 2, std::min(share + share / 3, memory / 4));
   }
 
   void inspect(const std::function<void(const Factors&, Epoch)>& visit) const {
@@ -247,6 +260,7 @@ class Worker::State {
       if (!other->ended && other->factors) running.insert(*other->factors);
     }
     const auto factors = shelf_.take(plan, running, services_.directory.self().memory);
+    factors->warm = warm_.take();
 
     // Restoring snapshots takes a while, and must not hold up a later epoch.
     const auto until_fenced = [&] {
@@ -281,6 +295,7 @@ class Worker::State {
   const Services services_;
   LinkTester link_tester_{services_};
   FactorsShelf shelf_;
+  WarmMemory warm_{services_.runtime};
   ComputeTurns turns_;
   std::map<std::string, std::shared_ptr<Post>> posts_;  // by job
   double bytes_flops_per_s_ = 0;
@@ -290,6 +305,8 @@ class Worker::State {
 
 Worker::Worker(Services services) : state_(std::make_unique<State>(services)) {}
 Worker::~Worker() = default;
+
+void Worker::expect(Index n) { state_->expect(n); }
 
 void Worker::inspect(const std::function<void(const Factors&, Epoch)>& visit) const {
   state_->inspect(visit);

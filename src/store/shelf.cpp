@@ -169,6 +169,21 @@ Result<LoadedPiece> Shelf::read(const BlockId& id, Shape shape) {
   return error(Code::corrupt, "this worker's piece of {} is damaged", describe(id));
 }
 
+bool Shelf::scan(const BlockId& id, Bytes stride, const Scanner& scanner) {
+  const Slot* found = find(id, Shape{});
+  if (!found) return false;
+  const Slot slot = *found;
+  std::uint64_t sum = 0;
+  const Status scanned = disk_.scan(slot.segment->name.data_path(), slot.offset, slot.label.size, stride,
+                                    [&](Bytes offset, const Buffer& stretch) {
+                                      sum = checksum(stretch.view(), sum);
+                                      scanner(offset, stretch);
+                                    });
+  if (scanned && sum == slot.label.checksum) return true;
+  probe("store.scan_failed");
+  return false;
+}
+
 void Shelf::erase(const BlockId& id) {
   for (const Piece& piece : pieces_of(id)) {
     Bucket& bucket = buckets_.at(id.bucket);

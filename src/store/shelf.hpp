@@ -38,6 +38,8 @@ class Shelf {
   Status write(const LoadedPiece& loaded);
   // Checks the bytes. A damaged piece is forgotten, and its bucket noted for take_damaged().
   Result<LoadedPiece> read(const BlockId& id, Shape shape);
+  // Returns whether a whole copy is here, and what the scanner was shown of it was intact.
+  bool scan(const BlockId& id, Bytes stride, const Scanner& scanner);
   void erase(const BlockId& id);
 
   void pin(const std::string& bucket);

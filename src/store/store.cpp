@@ -112,6 +112,15 @@ Result<Buffer> Store::get(const BlockId& id, const std::vector<std::string>& hol
   return copy->bytes;
 }
 
+Status Store::scan(const BlockId& id, const std::vector<std::string>& holders, Bytes stride,
+                   const Scanner& scanner) {
+  if (parts_->shelf.scan(id, stride, scanner)) return {};
+  const auto bytes = get(id, holders);
+  if (!bytes) return bytes.error();
+  offload(Lane::io, [&] { scanner(0, bytes.value()); });
+  return {};
+}
+
 Result<std::vector<Holding>> Store::inventory(const std::string& bucket) {
   const Survey found = survey(parts_->peers, bucket, {.pin = true});
   std::vector<Holding> listed = holdings(found);

@@ -86,6 +86,10 @@ class Store {
                       const std::string& home_worker = {});
   // Checked bytes, from this disk, else from `holders`, else from any copy, else from parity.
   Result<Buffer> get(const BlockId& id, const std::vector<std::string>& holders = {});
+  // The same, faster, for work that can be done again: the scanner sees this disk's bytes before they are
+  // checked, and if they were damaged it is shown all of the block once more.
+  Status scan(const BlockId& id, const std::vector<std::string>& holders, Bytes stride,
+              const Scanner& scanner);
   // What the workers that answer in time hold of a bucket, sorted. Lists the blocks that can be read.
   // Silent workers get the whole failure timeout only if a block seems unprotected without them.
   Result<std::vector<Holding>> inventory(const std::string& bucket);

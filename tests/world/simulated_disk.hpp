@@ -28,6 +28,14 @@ class SimulatedDisk final : public Disk {
   Result<Buffer> read(const std::string& path, Bytes offset, Bytes size) override {
     return after(transfer_time(size), [&] { return drive_.read(path, offset, size); });
   }
+  Status scan(const std::string& path, Bytes offset, Bytes size, Bytes stride,
+              const Scanner& scanner) override {
+    const auto bytes = read(path, offset, size);
+    if (!bytes) return bytes.error();
+    for (Bytes done = 0; done < size; done += stride)
+      scanner(done, bytes->slice(done, std::min(stride, size - done)));
+    return {};
+  }
   Status rename(const std::string& from, const std::string& to) override {
     return after(conditions_.sync_time, [&] { return drive_.rename(from, to); });
   }

@@ -58,6 +58,19 @@ TYPED_TEST(AnyDisk, ReadsWhatWasWrittenAndZerosInHoles) {
   });
 }
 
+TYPED_TEST(AnyDisk, ScansAStretchAtATimeAndNotPastTheEnd) {
+  this->run([](Disk& disk) {
+    put(disk, "file", "abcdefgh").value();
+    std::string seen;
+    const Scanner note = [&](Bytes at, const Buffer& stretch) {
+      seen += std::to_string(at).append(stretch.view());
+    };
+    EXPECT_TRUE(disk.scan("file", 1, 7, 3, note));
+    EXPECT_EQ(seen, "0bcd3efg6h");
+    EXPECT_EQ(disk.scan("file", 1, 8, 3, note).error().code, Code::corrupt);
+  });
+}
+
 TYPED_TEST(AnyDisk, TellsMissingFilesFromShortOnes) {
   this->run([](Disk& disk) {
     put(disk, "file", "abc").value();

@@ -262,6 +262,27 @@ TEST(Get, NeverReturnsDamagedBytes) {
   EXPECT_GT(forgotten.count(), 0);
 }
 
+TEST(Scan, EndsWithTheTrueBytesWhateverIsDamaged) {
+  const Probe failed("store.scan_failed");
+  for_seeds(10, [](Cluster& cluster) {
+    const auto blocks = cluster.fill("matrix", 6);
+    for (const std::string& name : cluster.some(7)) {
+      for (int i = 0; i < 20; ++i) cluster.world.node(name).drive().flip_random_bit();
+    }
+    for (const std::string& name : cluster.names()) {
+      for (const auto& block : blocks) {
+        std::string seen(block.bytes.size(), '?');
+        const Scanner note = [&](Bytes at, const Buffer& stretch) {
+          seen.replace(at, stretch.size(), stretch.view());
+        };
+        EXPECT_TRUE(cluster.on(name, [&](Store& store) { return store.scan(block.id, {}, 100, note); }));
+        EXPECT_TRUE(seen == block.bytes.view());
+      }
+    }
+  });
+  EXPECT_GT(failed.count(), 0);
+}
+
 TEST(Blob, ComesBackWhateverItsSize) {
   for_seeds(1, {2, 1, 1, 1}, Cluster::Upkeep::off, [](Cluster& cluster) {
     for (const Bytes size : {Bytes(0), Bytes(3), kBlobBlockSize + 5}) {

@@ -1,0 +1,30 @@
+#include "solve/warm_memory.hpp"
+
+#include <utility>
+
+namespace farsolve::solve {
+namespace {
+
+constexpr Seconds kPatience{30};
+constexpr Bytes kTouchedAtOnce = 2 * kMiB;
+
+}  // namespace
+
+void WarmMemory::prepare(Bytes size, Bytes touched) {
+  wanted_until_ = now() + kPatience;
+  if (!memory_.empty()) return;
+  memory_ = Buffer::allocate(size);
+  scope_.spawn([this, touched, memory = memory_] {
+    for (Bytes done = 0; done < touched; done += kTouchedAtOnce)
+      offload(Lane::compute, [&] { populate(memory.slice(done, std::min(kTouchedAtOnce, touched - done))); });
+    while (now() < wanted_until_) sleep_for(wanted_until_ - now());
+    memory_ = {};
+  });
+}
+
+Buffer WarmMemory::take() {
+  scope_.cancel();
+  return std::exchange(memory_, {});
+}
+
+}  // namespace farsolve::solve
