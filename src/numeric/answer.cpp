@@ -22,13 +22,19 @@ constexpr Refinement::Goal kLoadGoal{&Errors::unguarded, 3 * kEpsilon, 8 * kEpsi
 // If uᵀS = 0 for a unit vector u, no y brings ‖c − Sy‖₂ under |uᵀc|. For the probe's random c, the
 // chance that this is under the target is about the target.
 constexpr Refinement::Goal kProbeGoal{&Errors::residual, 1e-7, 1e-7};
+// Low-precision factors that are far off in k directions leave a residual of about √k·‖c‖ or more, and GCR
+// takes a step for each.
+constexpr double kHopelessResidual = 100;
 
 // A right-hand side that has nothing to do with the matrix, so that a singular system cannot satisfy it.
-Refinement make_probe(Index n) {
+Refinement make_probe(const RemoteSystem& system) {
+  const Index n = system.n();
   std::mt19937_64 random(2);
   Trial trial{.c = Vector(n), .y = Vector(n)};
   for (double& entry : trial.c) entry = double(std::int64_t(random())) * 0x1p-63;
-  return {std::move(trial), kProbeGoal};
+  Refinement::Goal goal = kProbeGoal;
+  if (system.low_precision()) goal.hopeless = kHopelessResidual * std::sqrt(n / 3.0);
+  return {std::move(trial), goal};
 }
 
 class Search {
@@ -82,7 +88,7 @@ class Search {
     system_.compute([&] {
       for (const Index k : columns)
         batch.emplace_back(gate_.scale(std::span(b_.column(k), b_.rows)), kLoadGoal);
-      if (first) batch.push_back(make_probe(b_.rows));
+      if (first) batch.push_back(make_probe(system_));
     });
     const auto refine = [&] { Refinement::refine(system_, gate_, batch); };
     if (first) {

@@ -145,6 +145,7 @@ bool Refinement::finished(Index patience) const {
   if (best().errors.*goal_.measure <= goal_.target || (tolerable() && !gaining(goal_.measure, 1)))
     return true;
   if (std::ssize(steps_) == kMaxSteps || steps_.back().errors.residual == kInfinity) return true;
+  if (steps_.back().errors.*goal_.measure > goal_.hopeless) return true;
   return !gaining(goal_.measure, patience) && !gaining(&Errors::residual, patience);
 }
 

@@ -13,8 +13,9 @@ class Refinement {
  public:
   struct Goal {
     double Errors::*measure;
-    double target;     // stop here
-    double tolerable;  // stop here unless the last step gained
+    double target;                // stop here
+    double tolerable;             // stop here unless the last step gained
+    double hopeless = kInfinity;  // stop above this
   };
   struct Step {
     Errors errors;

@@ -283,7 +283,7 @@ TEST(Answer, TakesFewPassesOverTheInput) {
   EXPECT_LE(count_products(random.factored(), random.b, Verdict::solved), 2);
   EXPECT_LE(count_products(dam.factored<float>(), dam.b, Verdict::solved), 4);
   EXPECT_LE(count_products(random.factored<float>(), random.b, Verdict::solved), 5);
-  EXPECT_LE(count_products(hopeless.factored<float>(), hopeless.b, Verdict::ill_conditioned), 5);
+  EXPECT_LE(count_products(hopeless.factored<float>(), hopeless.b, Verdict::ill_conditioned), 2);
 }
 
 // Rounding decides whether any one of them does.
