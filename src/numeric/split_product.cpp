@@ -82,21 +82,37 @@ FARSOLVE_AMX inline void add_slices(const Slice& a, const Slice& b) {
 // The compiler does not know that register loads and stores touch memory.
 void fence() { asm volatile("" ::: "memory"); }
 
-FARSOLVE_AMX inline void subtract_sums(View<float> c) {
-  Floats sums[kSide][2];
-  _tile_stored(0, &sums[0][0], sizeof(sums[0]));
-  _tile_stored(1, &sums[0][1], sizeof(sums[0]));
-  _tile_stored(2, &sums[kLanes][0], sizeof(sums[0]));
-  _tile_stored(3, &sums[kLanes][1], sizeof(sums[0]));
-  fence();
-  const __mmask16 masks[] = {first_lanes(c.rows), first_lanes(c.rows - kLanes)};
-  for (Index j = 0; j < c.cols; ++j) {
-    for (Index half = 0; half < 2; ++half) {
-      float* to = c.column(j) + half * kLanes;
-      _mm512_mask_storeu_ps(to, masks[half], _mm512_maskz_loadu_ps(masks[half], to) - sums[j][half]);
+// A finished square of sums. It goes into C a few columns at a time, while the unit works on the next.
+class Sums {
+ public:
+  FARSOLVE_AMX [[gnu::always_inline]] void take_from_registers(View<float> c) {
+    subtract_columns(kSide);
+    fence();
+    _tile_stored(0, &sums_[0][0], sizeof(sums_[0]));
+    _tile_stored(1, &sums_[0][1], sizeof(sums_[0]));
+    _tile_stored(2, &sums_[kLanes][0], sizeof(sums_[0]));
+    _tile_stored(3, &sums_[kLanes][1], sizeof(sums_[0]));
+    fence();
+    c_ = c, next_ = 0;
+  }
+
+  FARSOLVE_AMX [[gnu::always_inline]] void subtract_columns(Index count) {
+    const View<float> c = c_;
+    const Index first = next_, end = next_ = std::min(first + count, c.cols);
+    for (Index j = first; j < end; ++j) {
+      for (Index half = 0; half < 2; ++half) {
+        float* const to = c.column(j) + half * kLanes;
+        const __mmask16 mask = first_lanes(c.rows - half * kLanes);
+        _mm512_mask_storeu_ps(to, mask, _mm512_maskz_loadu_ps(mask, to) - sums_[j][half]);
+      }
     }
   }
-}
+
+ private:
+  Floats sums_[kSide][2];
+  View<float> c_;
+  Index next_ = 0;
+};
 
 // A run is a row of slices.
 struct MatrixUnit {
@@ -126,7 +142,9 @@ struct MatrixUnit {
                                     const Prefetcher& next) {
     const Index count = depth / kSide, share = ceil_div(next.lines(), count * ceil_div(c.rows, kSide));
     const auto* const b = reinterpret_cast<const Slice*>(right);
+    const Index columns = ceil_div(kSide, count);
     Prefetcher::Cursor ahead = next.start();
+    Sums finished;
     fence();
     for (Index i = 0; i < c.rows; i += kSide) {
       const auto* const a = reinterpret_cast<const Slice*>(left.column(i / kSide));
@@ -137,9 +155,11 @@ struct MatrixUnit {
       for (Index s = 0; s < count; ++s) {
         add_slices(a[s], b[s]);
         for (Index line = 0; line < share; ++line) ahead.advance();
+        finished.subtract_columns(columns);
       }
-      subtract_sums(c.clipped(i, 0, kSide, kSide));
+      finished.take_from_registers(c.clipped(i, 0, kSide, kSide));
     }
+    finished.subtract_columns(kSide);
   }
 };
 
