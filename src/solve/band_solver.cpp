@@ -4,6 +4,7 @@
 
 #include "core/probe.hpp"
 #include "lu/substitution.hpp"
+#include "solve/ladder.hpp"
 
 namespace farsolve::solve {
 namespace {
@@ -78,7 +79,7 @@ class BandSolverOf final : public BandSolver {
     if (kept) {
       probe("solve.reused_slab");
       for (Index step = slab.columns.first_step; step < slab.columns.end_step; ++step)
-        offload(Lane::compute, [&] { growth.include(gathered.finish(step)); });
+        offload(Lane::compute, [&] { growth.include(finish(gathered, step)); });
     } else {
       growth = fetch_patches(number, gathered);
     }
@@ -157,6 +158,13 @@ class BandSolverOf final : public BandSolver {
     Signal changed;
   };
 
+  lu::Growth finish(lu::GatheredSlab<T>& gathered, Index step) const {
+    lu::Growth growth = gathered.finish(step);
+    growth.zero_pivot |=
+        pivots_drowned(factors_.attempt, *factors_.scaling, layout_.width(step), growth.max_u);
+    return growth;
+  }
+
   lu::Growth fetch_patches(Index number, lu::GatheredSlab<T>& gathered) {
     const Slab& slab = plan_.slabs[number];
     const Index groups = layout_.groups(), steps = slab.columns.end_step - slab.columns.first_step;
@@ -177,7 +185,7 @@ class BandSolverOf final : public BandSolver {
       const auto permit = one_at_a_time.acquire();
       offload(Lane::compute, [&, last = ++arrived[step] == groups] {
         gathered.add(step, {{rows.begin(), rows.end()}, {reply.payload, rows.size(), layout_.width(step)}});
-        if (last) growth.include(gathered.finish(step));
+        if (last) growth.include(finish(gathered, step));
       });
     }).value();
     return growth;

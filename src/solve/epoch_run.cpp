@@ -150,10 +150,14 @@ Setback EpochRun::get_ready_to_refine() {
     got_ready_.notify();
   };
   const auto gather = [&] {
-    const lu::Growth growth = system_.gather_slabs();
-    // A zero pivot is final unless elements grew, so all of the tiles' growth comes first.
+    // In FP64 a zero pivot ends the job unless elements grew, so it waits for all of the growth.
+    lu::Growth all;
+    system_.gather_slabs([&](const lu::Growth& growth) {
+      all.include(growth);
+      if (ledger_.attempt().precision() != pb::FP64) tracker_.include(growth);
+    });
     tracker_.wait([this] { return tracker_.finished(); });
-    tracker_.include(growth);
+    tracker_.include(all);
     gathered_ = true;
     got_ready_.notify();
   };

@@ -18,6 +18,10 @@ constexpr Index kMostSteps = 1500;
 constexpr double kMostGrowthFp64 = 1e10;
 constexpr double kMostGrowthFp32 = 1e5;
 
+// FP32 pivots stop falling at about 2e-7·‖S‖₁, and refinement needs them well above that (journal/0172).
+constexpr double kNoisePerNorm = 1.2e-6;
+constexpr Index kManyPivots = 64;
+
 // Below this, a step of refinement costs more than split products save.
 constexpr Index kLeastSplitOrder = 6000;
 // Of the scaled entries' mean magnitude in the heaviest column: about 1 if random, under 0.04 for boundary
@@ -73,6 +77,11 @@ bool may_split_products(const pb::Attempt& attempt, const numeric::Scaling& scal
          scaling.norm1 <= kMostSplitDensity * double(n);
 }
 
+bool pivots_drowned(const pb::Attempt& attempt, const numeric::Scaling& scaling, Index width,
+                    double largest) {
+  return attempt.precision() == pb::FP32 && width >= kManyPivots && largest < kNoisePerNorm * scaling.norm1;
+}
+
 std::optional<Setback> doomed(const pb::Attempt& attempt, const lu::Growth& growth) {
   const bool low = attempt.precision() == pb::FP32;
   const double limit = low ? kMostGrowthFp32 : kMostGrowthFp64;
@@ -81,7 +90,7 @@ std::optional<Setback> doomed(const pb::Attempt& attempt, const lu::Growth& grow
                                          growth.max_u, growth.max_multiplier)};
   }
   if (!growth.zero_pivot) return std::nullopt;
-  if (low) return Setback{"ill_conditioned", "a pivot is zero in single precision"};
+  if (low) return Setback{"ill_conditioned", "pivots vanish in single precision"};
   return Setback{"singular", numeric::singular_reason("elimination met an exactly zero pivot"), true};
 }
 

@@ -27,6 +27,10 @@ bool may_reuse(const pb::Job& job, const pb::Attempt& earlier);
 // Whether the workers that are faster at it may multiply in split bf16, with twelve times FP32's error.
 bool may_split_products(const pb::Attempt& attempt, const numeric::Scaling& scaling);
 
+// Whether a step's pivots, of which `largest` is the largest, are all nothing but the attempt's rounding
+// errors. Refinement cannot make up for so many.
+bool pivots_drowned(const pb::Attempt& attempt, const numeric::Scaling& scaling, Index width, double largest);
+
 // Whether the elements have grown so that the attempt is not worth finishing.
 std::optional<Setback> doomed(const pb::Attempt& attempt, const lu::Growth& growth);
 

@@ -44,16 +44,13 @@ void SpreadSystem::load(const numeric::Scaling& scaling, const std::vector<Index
   pass(filled ? wire::InputPass::SCALE_COLUMNS : wire::InputPass::DEAL, encode(scaling), empty_tiles);
 }
 
-lu::Growth SpreadSystem::gather_slabs() {
-  lu::Growth growth;
+void SpreadSystem::gather_slabs(const std::function<void(const lu::Growth&)>& report) {
   for_each_index(std::ssize(bands_.slabs), std::ssize(bands_.slabs), [&](Index number) {
     wire::GatherSlab request;
     request.set_epoch(epoch_);
     request.set_slab(number);
-    growth.include(
-        decode(crew_.peers().call<wire::Growth>(bands_.slabs[number].owner, request).value().message));
+    report(decode(crew_.peers().call<wire::Growth>(bands_.slabs[number].owner, request).value().message));
   }).value();
-  return growth;
 }
 
 numeric::RemoteSystem SpreadSystem::as_remote(const numeric::Scaling& scaling, const lu::PanelLog& log) {

@@ -16,8 +16,8 @@ class SpreadSystem {
   numeric::Scaling survey(const std::vector<Index>& empty_tiles);
   // Fills the empty tiles from the input, and tells every worker the scaling.
   void load(const numeric::Scaling& scaling, const std::vector<Index>& empty_tiles);
-  // Ends only after the factorisation. Returns the growth inside the steps' diagonal blocks.
-  lu::Growth gather_slabs();
+  // Ends only after the factorisation. Reports the growth inside the steps' diagonal blocks, slab by slab.
+  void gather_slabs(const std::function<void(const lu::Growth&)>& report);
   // For finished factors, whose slabs are gathered or will be. `log` and this must outlive the result.
   numeric::RemoteSystem as_remote(const numeric::Scaling& scaling, const lu::PanelLog& log);
 

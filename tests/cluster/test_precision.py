@@ -20,3 +20,11 @@ def test_products_are_split_only_for_boundary_elements_and_only_where_workers_ch
     assert logs and all("Products use" in log for log in logs)
     split = family == "dam" and any("or split bf16" in log for log in logs)
     assert attempts(cluster.solve(example(family, N))) == [("bf16x3" if split else "fp32", "solved")]
+
+
+def test_single_precision_is_given_up_without_refining_once_its_pivots_are_rounding_noise(
+        cluster: Cluster, example: Callable[..., System]) -> None:
+    job = cluster.solve(example("large-condition-1e10", 2000), panel_width=64)
+    assert attempts(job) == [("fp32", "ill_conditioned"), ("fp64", "solved")]
+    assert "pivots vanish" in job["attempts"][0]["detail"]
+    assert attempts(cluster.solve(example("large-condition-1e6", 2000), panel_width=64)) == [("fp32", "solved")]
