@@ -27,4 +27,5 @@ def test_single_precision_is_given_up_without_refining_once_its_pivots_are_round
     job = cluster.solve(example("large-condition-1e10", 2000), panel_width=64)
     assert attempts(job) == [("fp32", "ill_conditioned"), ("fp64", "solved")]
     assert "pivots vanish" in job["attempts"][0]["detail"]
-    assert attempts(cluster.solve(example("large-condition-1e6", 2000), panel_width=64)) == [("fp32", "solved")]
+    job = cluster.solve(example("large-condition-1e6", 2000), panel_width=64)
+    assert attempts(job) == [("fp32", "solved")]
