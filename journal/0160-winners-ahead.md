@@ -26,7 +26,8 @@ its whole update (0004).
 | the same with d = 256 | 36.6 | 36.5 | 38.6 | 62.1, 53.9, 62.5 |
 
 The window is now a number of bytes, so it holds more steps as the matrix shrinks. With ten times the memory, the three draws
-were 47.0, 42.4 and 45.7.
+were 47.0, 42.4 and 45.7. Asking for multipliers further ahead than for winners' rows stretches the same memory, but over six draws it gave
+a mean of 45.3 s against 45.5, and was dropped.
 
 **What I got wrong.** I expected this to cure the pauses. It absorbs wandering speeds, and does little for pauses: on 256
 workers the forecast was 793.8 s with and without it. There the tournament's own path is the bound. See 0161.

@@ -8,6 +8,7 @@
 
 #include "bench/lu/priced_arithmetic.hpp"
 #include "lu/engine.hpp"
+#include "lu/rebalance.hpp"
 
 namespace farsolve::bench {
 namespace {
@@ -28,6 +29,7 @@ struct Options {
   double link_mb = 120;
   double cpu_s_per_gb = 3;
   double unevenness = 0;
+  double first_site_pace = 1;
   double wander_s = 4;
   Bytes window_mb = 900;
   std::uint64_t seed = 1;
@@ -79,6 +81,8 @@ class Forecast {
     const Layout layout = grid.deal(options.n, options.panel_width, kRowsPerPart,
                                     std::vector<std::vector<SiteId>>(ceil_div(options.n, kRowsPerPart)));
     placement_ = grid.place(layout);
+    for (Seat& seat : placement_.seats) seat.pace = seat.site == 0 ? options.first_site_pace : 1;
+    if (options.first_site_pace < 1) placement_ = rebalance(layout, placement_, 0);
     std::mt19937_64 random(options.seed);
     std::uniform_real_distribution<double> phase(0, kPausePeriodS);
     for (WorkerId worker = 0; worker < options.workers; ++worker) {
@@ -145,7 +149,7 @@ class Forecast {
     task->work();
     // Each worker's speed wanders, as it does on a shared host.
     const double seconds =
-        arithmetic_.take_seconds() *
+        arithmetic_.take_seconds() / placement_.seats[worker].pace *
         (1 + options_.unevenness * std::sin(now_ / options_.wander_s + machine.speed_phase));
     machine.computing = true;
     machine.arithmetic_s += seconds;
@@ -204,6 +208,7 @@ int main(int count, char** words) {
   app.add_option("--cpu-s-per-gb", options.cpu_s_per_gb, "sent or received");
   app.add_option("--unevenness", options.unevenness, "by which part the speeds wander");
   app.add_option("--wander-s", options.wander_s, "a sixth of the time in which they do");
+  app.add_option("--first-site-pace", options.first_site_pace, "tiles have been moved to suit it");
   app.add_option("--window-mb", options.window_mb);
   app.add_option("--seed", options.seed);
   CLI11_PARSE(app, count, words);

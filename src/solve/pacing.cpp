@@ -13,7 +13,7 @@ namespace {
 constexpr Seconds kShortestLook{1};
 constexpr double kLookPartOfEpoch = 0.1;
 // Paces wander, so an imbalance is expected to last only this many times as long as it already has.
-constexpr double kPersistence = 1.5;
+constexpr double kPersistence = 3;
 constexpr Seconds kForEver{HUGE_VAL};
 // A move stops everybody for a new epoch, for a step, and for the bytes of the worker that moves most.
 constexpr double kNewEpochS = 1;
