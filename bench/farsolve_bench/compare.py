@@ -1,6 +1,8 @@
 """farsolve and its peers in turn, so that a change in the machine's mood touches them all."""
 
+import dataclasses
 import statistics
+import sys
 from collections.abc import Callable, Sequence
 from functools import partial
 from pathlib import Path
@@ -11,7 +13,7 @@ from .measurement import measure
 from .table import Table
 
 Contender = Callable[[int], float]  # from a run's number to its seconds
-NAMES = ("farsolve", "baseline", "hpl", "hpl-one-site", "scalapack", "limit")
+NAMES = ("farsolve", "same-blas", "dam", "baseline", "hpl", "hpl-one-site", "scalapack", "limit")
 
 
 def _farsolve(case: Case, program: Path | None, run: int) -> float:
@@ -20,7 +22,10 @@ def _farsolve(case: Case, program: Path | None, run: int) -> float:
 
 
 def _contenders(case: Case, xhpl: Path | None, baseline: Path | None) -> dict[str, Contender]:
-    contenders: dict[str, Contender] = {"farsolve": partial(_farsolve, case, None)}
+    same_blas = dataclasses.replace(case, settings=[*case.settings, "own_kernels=0"])
+    dam = dataclasses.replace(case, example="dam", precision="auto")
+    contenders: dict[str, Contender] = {name: partial(_farsolve, each, None) for name, each in
+                                        {"farsolve": case, "same-blas": same_blas, "dam": dam}.items()}
     if baseline:
         contenders["baseline"] = partial(_farsolve, case, baseline)
     if xhpl:
@@ -46,6 +51,7 @@ def benchmark(case: Case, repeats: int, only: Sequence[str], xhpl: Path | None,
     for run in range(1, repeats + 1):
         for name, times in seconds.items():
             times.append(contenders[name](run))
+            print(f"run {run}, {name}: {times[-1]:.2f} s", file=sys.stderr)
         runs.add({"run": str(run)} | {name: f"{times[-1]:.2f}" for name, times in seconds.items()})
 
     medians = {name: statistics.median(times) for name, times in seconds.items()}

@@ -105,7 +105,8 @@ class RealWorker {
 
 void run_worker(const NodeConfig& config) {
   const int stop = stop_descriptor();
-  const numeric::KernelRates rates = numeric::measure_kernels();
+  numeric::KernelRates rates = numeric::measure_kernels();
+  if (config.settings.own_kernels == 0) rates.avx512 = rates.split = 0;
   numeric::use_kernels(numeric::fastest(rates));
   spdlog::info("{}", numeric::describe(numeric::kernels_in_use(), rates));
   if (const Status kernels = numeric::test_kernels(); !kernels) {
