@@ -25,6 +25,9 @@ A term is up to 12 steps. Lag in steps is the wrong signal: a slow worker's colu
 Eager loans chase noise, and pay for it in bytes. Loans even out a team, not the teams: of four workers' spread, half remains.
 
 **Moves** remain for a slow site or a very slow worker. They now assume that an imbalance will last three times as long as it
-already has, and that loans cover a quarter of a worker's arithmetic. With one and a half times, a site at half speed was noticed only after
+already has, and that loans cover all but two fifths of a worker's arithmetic. With one and a half times, a site at half speed was noticed only after
 about 10 s, and the job took 1.42 times as long. Even with its tiles moved from the start, the forecast is 1.27 and not the ideal 1.14: each
 helper receives a second group's multipliers, and the slow site still factors its slices of the panels.
+
+I first assumed that loans cover only a quarter. On 64 machines (`dam`, n = 64,000, `37ad393`) single slow workers then caused three moves, and
+the factorisation took 85.5 s. A move costs more than it did: it ends all loans, and every window has to be fetched again.

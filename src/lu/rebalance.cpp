@@ -19,7 +19,7 @@ constexpr double kLargestShare = 1.25;
 constexpr double kColumnsLeftAlone = 0.1;
 
 // Of a slow worker's arithmetic. Its teammates take the rest without a move.
-constexpr double kNeverLent = 0.75;
+constexpr double kNeverLent = 0.4;
 
 // Loads are in flops per eliminated column.
 struct Holder {
