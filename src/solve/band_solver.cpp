@@ -15,8 +15,8 @@ using lu::Triangle;
 using numeric::Matrix;
 using numeric::Op;
 
-constexpr Bytes kPatchBytesInFlight = 48 * kMiB;
-constexpr Index kLeastPatchesInFlight = 4;
+constexpr Bytes kPatchBytesInFlight = 24 * kMiB;
+constexpr Index kLeastPatchesInFlight = 3;
 constexpr Index kMostPatchesInFlight = 256;
 
 template <class Field>
@@ -67,6 +67,14 @@ class BandSolverOf final : public BandSolver {
         plan_(layout_, placement_, sizeof(T)) {
     std::erase_if(factors.slabs,
                   [this](const auto& kept) { return std::ranges::count(plan_.slabs, kept.first) == 0; });
+  }
+
+  Bytes memory_needed() const override {
+    Bytes total = 0;
+    for (const Slab& slab : plan_.slabs) {
+      if (slab.owner == peers_.self()) total += round_up(slab.elements() * Bytes(sizeof(T)), kPageSize);
+    }
+    return total;
   }
 
   lu::Growth gather(Index number) override {

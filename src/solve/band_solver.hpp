@@ -14,6 +14,9 @@ class BandSolver {
                                             const wire::Prepare& plan);
   virtual ~BandSolver() = default;
 
+  // For the worker's own slabs, in whole pages.
+  virtual Bytes memory_needed() const = 0;
+
   // These work while later steps are still being factored.
   virtual lu::Growth gather(Index slab) = 0;
   virtual bool has_patch(const wire::GetPatch& request) const = 0;

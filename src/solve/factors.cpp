@@ -23,7 +23,7 @@ void lay_out(Factors& factors, std::span<const lu::TileId> tiles, const Buffer& 
 // Each cut goes back to the system by itself.
 Buffer take_memory(Factors& factors, Bytes size) {
   const Bytes pages = round_up(size, kPageSize);
-  if (pages > factors.warm.size()) drop_warm_memory(factors);
+  if (pages > factors.warm.size()) trim_warm_memory(factors);
   if (factors.warm.empty()) return Buffer::allocate(size);
   const Buffer cut = factors.warm.slice(0, pages);
   factors.warm = factors.warm.slice(pages, factors.warm.size() - pages);
@@ -86,7 +86,12 @@ Buffer allocate_slab(Factors& factors, Bytes size, const Services& services) {
   return spill(size, services);
 }
 
-void drop_warm_memory(Factors& factors) { discard(std::exchange(factors.warm, {})); }
+void trim_warm_memory(Factors& factors, Bytes kept) {
+  const Buffer warm = std::exchange(factors.warm, {});
+  if (kept > warm.size()) kept = 0;
+  discard(warm.slice(kept, warm.size() - kept));
+  if (kept > 0) factors.warm = warm.slice(0, kept);
+}
 
 std::vector<lu::TileId> adopt_plan(Factors& factors, const wire::Prepare& plan, const Services& services) {
   lu::Shard& shard = factors.shard;

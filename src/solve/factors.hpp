@@ -40,7 +40,8 @@ std::vector<lu::TileId> adopt_plan(Factors& factors, const wire::Prepare& plan, 
 // In memory if there is room, and otherwise paged to disk.
 Buffer allocate_slab(Factors& factors, Bytes size, const Services& services);
 
-void drop_warm_memory(Factors& factors);
+// Frees all of the warm memory but so much.
+void trim_warm_memory(Factors& factors, Bytes kept = 0);
 
 // What a worker leaves free for messages, the store and its own code.
 Bytes working_memory(Bytes tile_bytes);

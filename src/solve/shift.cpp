@@ -24,6 +24,7 @@ Shift::Shift(const Services& services, std::shared_ptr<Factors> factors, wire::P
       bands_(BandSolver::create(services, peers_, *factors_, plan_)) {
   SavedTiles saved;
   std::vector<lu::TileId> missing = adopt_plan(*factors_, plan_, services);
+  trim_warm_memory(*factors_, bands_->memory_needed());
   fetch_handovers(peers_, *factors_, plan_, missing);
   prepared_ = restore_tiles(services, *factors_, plan_, missing, saved);
   if (plan_.wants_scaling() && factors_->scaling)
@@ -40,7 +41,7 @@ Shift::~Shift() {
   changed_.notify();
   changed_.wait([this] { return handlers_ == 0; });
   factors_->last_used = now();
-  drop_warm_memory(*factors_);
+  trim_warm_memory(*factors_);
 }
 
 void Shift::run(const std::function<void()>& handler) {
