@@ -1,5 +1,7 @@
 # Triangular solves in a few bands
 
+[Journal 0170](0170-slabs.md) has since made the bands fewer.
+
 **Problem.** Solving step by step costs n/d wide-area hops for each triangle: by calculation 5 s a solve at n = 32,000,
 and refinement with the condition estimate needs five to ten solves.
 

@@ -36,3 +36,19 @@ mostly idle. The last band cannot be, so it is about half as wide, and arrives d
 
 The libraries were oneDNN and OpenBLAS. Without prefetching, the own loop fell to 11.0 GB/s at four columns in FP64.
 
+**Measured**, in seconds after the factorisation. The machine's other cores were overloaded, and each figure is one run.
+
+| case | before (6b37e46) | after |
+|---|---|---|
+| 16 pinned workers, n = 32,000, `dam` | 7.5 | 3.9 and 4.1 at 844df71; 2.9 with [journal 0171](0171-loading-and-passes.md) |
+| the same, `random` in FP64 | 5.1 | 2.5, 2.7, 2.7 |
+| 64 workers on 16 cores, all pausing, n = 12,000, `dam` | 120 | 15 |
+
+With all 16 workers pausing, `dam` took 4.7 s instead of 3.1. The slabs and the scaling stay with the factors, so a new load case on `dam` took
+2.7 s after a first solve of 21.0.
+
+**Not done.**
+- Giving a slab's two triangles to different workers would halve the waits for one, by calculation 5 s of the 32 that a step of
+  refinement takes at the full size under pauses. Starting the first forward sweep in the tail would save 11 s, once.
+- Many load cases spend two thirds of each step on the links and in the coordinator. Refining two halves of a batch side by
+  side took 49 and 35 s against 27 and 42 s (349 columns, n = 12,000): noise hid any gain, so it was left out.

@@ -18,7 +18,8 @@ constexpr Index kMostSteps = 1500;
 constexpr double kMostGrowthFp64 = 1e10;
 constexpr double kMostGrowthFp32 = 1e5;
 
-// FP32 pivots stop falling at about 2e-7·‖S‖₁, and refinement needs them well above that (journal/0172).
+// FP32 pivots stop falling at a floor of rounding errors, and refinement needs them well above it
+// (journal/0172).
 constexpr double kNoisePerNorm = 1.2e-6;
 constexpr Index kManyPivots = 64;
 
