@@ -23,7 +23,7 @@ Engine::Engine(Shard& shard, Placement placement, WorkerId self, const Arithmeti
       window_(window),
       adopted_steps_(shard.log.steps()),
       routes_(layout_, std::move(placement), self),
-      exchange_(routes_, std::max(window / 2, kLeastCache)),
+      exchange_(routes_, std::max(window / 4, kLeastCache)),
       winners_asked_(adopted_steps_) {
   for (auto& [id, tile] : shard.tiles) {
     if (!tile.finished()) active_.push_back(&tile);

@@ -23,7 +23,7 @@ constexpr double kPaceNoise = 0.12;
 
 // Parts of a look that a worker spends in products.
 constexpr double kLeastBusy = 0.05;
-constexpr double kSaturated = 0.75;
+constexpr double kSaturated = 0.55;
 constexpr double kFastest = 1.15;
 
 // Of the values that are known.
@@ -69,15 +69,10 @@ Paces Pacer::wait_for_imbalance(const std::function<Index()>& step, Index earlie
   const Instant began = now();
   Instant since = began;
   for (std::vector<Effort> before = efforts_;;) {
-    const std::vector<Effort> last_look = efforts_;
-    const Seconds look = std::max(kShortestLook, kLookPartOfEpoch * (now() - began));
-    sleep_for(look);
-    if (!pays(prospect(last_look, look, step()), kForEver)) {
-      before = efforts_, since = now();
-      continue;
-    }
+    sleep_for(std::max(kShortestLook, kLookPartOfEpoch * (now() - began)));
     const Seconds lasted = now() - since;
     const auto steady = prospect(before, lasted, step());
+    if (!pays(steady, kForEver)) before = efforts_, since = now();
     if (!pays(steady, kPersistence * lasted / std::exp2(earlier_moves))) continue;
     spdlog::info("moving tiles at step {} should cut the time left from {:.1f} to {:.1f} s", step(),
                  steady->staying_s, steady->moved_s + steady->cost_s);
@@ -88,7 +83,7 @@ Paces Pacer::wait_for_imbalance(const std::function<Index()>& step, Index earlie
   }
 }
 
-// Slowness counts only if it keeps the worker busy throughout: one that has time to spare only seems slow,
+// Slowness counts only if it keeps the worker busy: one that has time to spare only seems slow,
 // because its transfers come in the same bursts as its arithmetic.
 std::optional<double> Pacer::measure_paces(const std::vector<Effort>& before, Seconds elapsed) {
   std::vector<double> rates(crew_.size());
