@@ -18,8 +18,6 @@ namespace {
 constexpr Seconds kRetryGap{0.05};
 constexpr Seconds kHelloLimit{60};
 
-using Acceptor = asio::basic_socket_acceptor<Tcp, asio::io_context::executor_type>;
-
 class TcpNetwork final : public Network {
  public:
   TcpNetwork(EventLoop& loop, Address address, TcpOptions options, Acceptor acceptor)
@@ -186,6 +184,7 @@ Acceptor bound_acceptor(EventLoop& loop, const HostAndPort& address) {
   if (!problem) acceptor.bind({literal, address.port}, problem);
   // A name, or an address in front of a NAT. Any other problem shows itself again here.
   if (problem) acceptor.bind({asio::ip::address_v4::any(), address.port});
+  tune_for_receiving(acceptor);
   acceptor.listen();
   return acceptor;
 }
