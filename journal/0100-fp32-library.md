@@ -1,5 +1,7 @@
 # Which library multiplies FP32 matrices
 
+Superseded by entry 0180: oneDNN is no longer used.
+
 **Problem.** The one-core machines have AVX-512, but set `OPENBLAS_CORETYPE=Haswell`, which we respect. OpenBLAS then
 uses AVX2 there. oneDNN picks its own kernels.
 
