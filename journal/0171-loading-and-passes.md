@@ -17,7 +17,8 @@ That is 170 MB/s a core for touching memory. This virtual machine hands its free
 runs of [journal 0120](0120-first-timings.md).
 
 **So a worker touches the memory while the job is being uploaded**, once it has stored a part, and if it holds no other factors. The
-precision is not known then, so it touches an FP64 share and a slab, up to a quarter of its memory, and frees what the plan does not need. In
+precision is not known then, so it touches an FP64 share, up to a quarter of its memory, and frees what the plan does not need. (Touching
+an FP64 slab too, as the runs here did, raised the peak to 1,143 MB of the 1,168 allowed.) In
 back-to-back runs in FP64, loading took 2.25 s against 4.39, and the upload 11.9 s against 12.35: the cost overlaps, and has not merely moved. A
 job that waits in the queue for more than 30 s, or behind another, does not gain.
 

@@ -66,7 +66,8 @@ class Worker::State {
     const Bytes share = n * n * Bytes(sizeof(double)) / std::max<Index>(workers, 1),
                 memory = services_.directory.self().memory;
     if (share < kLeastWarmShare || held > kLeastWarmShare || share + working_memory(share) > memory) return;
-    warm_.prepare(share + share / 2, std::min(share + share / 3, memory / 4));
+    // Enough for FP32 tiles and a slab. An FP64 slab would add to the engine's peak.
+    warm_.prepare(share + share / 2, std::min(share, memory / 4));
   }
 
   void inspect(const std::function<void(const Factors&, Epoch)>& visit) const {
