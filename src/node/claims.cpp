@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 
 #include "core/buckets.hpp"
 #include "core/parts.hpp"
@@ -22,6 +23,12 @@ constexpr Index kWaitersThatMeasure = 8;
 constexpr Index kInputPerRepairRoom = 8;
 // On the slow side, so that a job that takes snapshots has been expected to.
 constexpr double kFlopsPerThread = 5e9;
+
+// Jobs run side by side only while they fit the workers' memory together.
+Bytes most_running(const std::vector<Bytes>& sizes, Bytes memory) {
+  if (sizes.empty()) return 0;
+  return std::min(std::reduce(sizes.begin(), sizes.end()), std::max(std::ranges::max(sizes), memory));
+}
 
 }  // namespace
 
@@ -112,13 +119,16 @@ Bytes Claims::disk_needed(const pb::Claim& own, const Line& line) const {
       others.push_back(upload.claim);
     }
   }
-  Bytes largest = own.matrix_size(), snapshot = 0;
+  Bytes memory = 0;
+  for (const Member& worker : takers(directory_)) memory += worker.memory;
+  std::vector<Bytes> all{own.matrix_size()}, saving;
   for (const pb::Claim& claim : others) {
     to_store += claim.matrix_size() / kInputPerRepairRoom;
-    largest = std::max(largest, claim.matrix_size());
-    if (needs_snapshots(claim)) snapshot = std::max(snapshot, claim.matrix_size());
+    all.push_back(claim.matrix_size());
+    if (needs_snapshots(claim)) saving.push_back(claim.matrix_size());
   }
-  return stored_size(to_store + snapshot) + largest / 2;  // the running job's multipliers
+  // Half of the running jobs' tiles may have to spill, if workers are lost.
+  return stored_size(to_store + most_running(saving, memory)) + most_running(all, memory) / 2;
 }
 
 bool Claims::needs_snapshots(const pb::Claim& claim) const {
