@@ -15,6 +15,8 @@ constexpr std::size_t kMaxIdLength = 100;
 constexpr std::size_t kMaxUserLength = 100;
 // Refinement keeps several arrays of this size on one worker.
 constexpr Bytes kMaxRhsBytes = 512 * kMiB;
+// A stand-in gets at most one part in so many more than the others.
+constexpr Index kRoundsWithStandIns = 16;
 
 double gigabytes(Bytes bytes) { return double(bytes) / 1e9; }
 
@@ -22,6 +24,20 @@ double gigabytes(Bytes bytes) { return double(bytes) / 1e9; }
 Bytes disk_per_worker(const Shape& shape, Index workers, const store::Store& store) {
   return store.bytes_per_worker(shape.matrix_size() + 2 * shape.rhs_size()) +
          shape.matrix_size() / 2 / workers;
+}
+
+std::vector<Index> round_the_sites(const std::vector<Member>& workers) {
+  std::map<std::string, Index> site_size, dealt;
+  for (const Member& worker : workers) ++site_size[worker.site];
+  // Each site's workers are spaced evenly over the unit interval.
+  std::vector<std::pair<double, std::string>> places;
+  for (const Member& worker : workers) {
+    places.emplace_back((double(dealt[worker.site]++) + 0.5) / double(site_size[worker.site]), worker.site);
+  }
+  std::vector<Index> homes(workers.size());
+  std::iota(homes.begin(), homes.end(), 0);
+  std::ranges::sort(homes, {}, [&](Index i) { return places[i]; });
+  return homes;
 }
 
 }  // namespace
@@ -86,17 +102,21 @@ std::vector<Member> takers(const Directory& directory) {
   return workers;
 }
 
-std::vector<Index> deal_homes(const std::vector<Member>& workers) {
-  std::map<std::string, Index> site_size, dealt;
-  for (const Member& worker : workers) ++site_size[worker.site];
-  // Each site's workers are spaced evenly over the unit interval.
-  std::vector<std::pair<double, std::string>> places;
-  for (const Member& worker : workers) {
-    places.emplace_back((double(dealt[worker.site]++) + 0.5) / double(site_size[worker.site]), worker.site);
+std::vector<Index> deal_homes(std::vector<Member> workers) {
+  std::erase_if(workers, [](const Member& worker) { return worker.draining; });
+  std::vector<Index> among_takers;
+  Index live = 0;
+  for (const Member& worker : workers) among_takers.push_back(worker.live ? live++ : -1);
+  require(live > 0, "some worker takes parts");
+  const std::vector<Index> order = round_the_sites(workers);
+  std::vector<Index> stand_ins, homes;
+  for (const Index worker : order) {
+    if (workers[worker].live) stand_ins.push_back(among_takers[worker]);
   }
-  std::vector<Index> homes(workers.size());
-  std::iota(homes.begin(), homes.end(), 0);
-  std::ranges::sort(homes, {}, [&](Index i) { return places[i]; });
+  for (Index round = 0, turn = 0; round < (live == std::ssize(workers) ? 1 : kRoundsWithStandIns); ++round) {
+    for (const Index worker : order)
+      homes.push_back(workers[worker].live ? among_takers[worker] : stand_ins[turn++ % live]);
+  }
   return homes;
 }
 

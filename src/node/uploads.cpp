@@ -60,15 +60,15 @@ Result<UploadPlan> Uploads::create(const std::string& id, const Shape& shape, co
     members_.quorum().check().value();
     const auto earlier = table_.peek(id);
     if (!earlier && earlier.error().code != Code::not_found) earlier.value();
-    UploadPlan plan{
-        .job = open(id, shape, matrix_of), .resumed = earlier.ok(), .endpoints = takers(members_)};
+    UploadPlan plan{.job = open(id, shape, matrix_of), .resumed = earlier.ok()};
     // A rival may have given the upload another shape by now, and the plan is for this one.
     if (pb::Job latest = claims_.obtain(plan.job); latest.state() != pb::UPLOADING) plan.job = latest;
     if (plan.job.state() == pb::UPLOADING) plan.job.clear_reason();
     records_.secure(plan.job).value();
     refuse_if_spent(plan.job);
     if (plan.job.n() != shape.n) throw Failure(taken(id));
-    plan.homes = deal_homes(plan.endpoints);
+    plan.endpoints = takers(members_);
+    plan.homes = deal_homes(members_.workers());
     return plan;
   });
 }
@@ -140,7 +140,8 @@ Status Uploads::put_matrix_part(const Part& part, const std::string& home_site) 
     check_index(part, parts.count());
     check_part(part, parts.size(part.index), "A", parts.n, parts.first_row(part.index) * parts.n);
     const std::vector<Member> workers = takers(members_);
-    const Member& home = workers[deal_homes(workers)[part.index % workers.size()]];
+    const std::vector<Index> homes = deal_homes(members_.workers());
+    const Member& home = workers[homes[part.index % homes.size()]];
     put_part(part, "matrix", home_site.empty() ? home.site : home_site, home.name);
   });
 }

@@ -133,5 +133,17 @@ TEST(Homes, GoRoundTheSitesInProportionToTheirWorkers) {
   EXPECT_EQ(sites, "abcaabca");
 }
 
+TEST(Homes, OfLiveWorkersStayWhenAnotherIsDownAndItsPartsAreShared) {
+  std::vector<Member> workers;
+  for (const char site : std::string("aabbccdd")) workers.push_back({.site = {site}});
+  const std::vector<Index> before = deal_homes(workers);
+  workers.back().live = false;
+  const std::vector<Index> after = deal_homes(workers);
+  for (std::size_t part = 0; part < after.size(); ++part)
+    EXPECT_TRUE(before[part % 8] == 7 || after[part] == before[part % 8]) << part;
+  for (Index taker = 0; taker < 7; ++taker)
+    EXPECT_NEAR(std::ranges::count(after, taker), after.size() / 7.0, 1);
+}
+
 }  // namespace
 }  // namespace farsolve::node
