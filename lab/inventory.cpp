@@ -53,12 +53,12 @@ std::vector<Placement> write_cluster_files(const std::filesystem::path& inventor
   for (const auto& [site, hosts] : inventory.hosts_by_site) {
     for (std::size_t voter = 0; voter < kVotersPerSite; ++voter) {
       const std::string& host = hosts[voter % hosts.size()];
-      placements.push_back({host, plan.add_voter(site, host).name});
+      placements.push_back({host, plan.add_voter(site, host).name, site});
     }
   }
   for (const auto& [site, hosts] : inventory.hosts_by_site) {
     for (const std::string& host : hosts)
-      placements.push_back({host, plan.add_worker(site, host, host).name});
+      placements.push_back({host, plan.add_worker(site, host, host).name, site});
   }
   plan.write(folder);
   return placements;

@@ -7,6 +7,7 @@ namespace farsolve::lab {
 struct Placement {
   std::string host;
   std::string node;
+  std::string site;
 };
 
 // Plans a cluster of separate machines from an inventory file (see docs/deploy.md), writes its files into

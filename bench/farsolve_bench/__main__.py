@@ -6,7 +6,9 @@ import shlex
 import sys
 from pathlib import Path
 
-from . import burst, compare, solve, upkeep
+from farsolve_machines.day.schedule import Day
+
+from . import burst, compare, day, solve, upkeep
 from .case import Case
 from .disturbances import KINDS
 
@@ -47,8 +49,10 @@ def parse() -> argparse.Namespace:
     many = commands.add_parser("burst", parents=[common_options()], help="12 mixed jobs, of orders n/4 to n")
     many.set_defaults(n=32000)
     many.add_argument("--clients", type=int, default=4, help="each is a user, and uploads one job at a time")
-    many.add_argument("--compare", nargs="+", default=[], choices=burst.RIVAL_SETTINGS)
+    many.add_argument("--ways", nargs="*", default=["farsolve"], choices=burst.WAYS)
+    many.add_argument("--matrices", type=Path, help="where they go, if --scratch has no room for them")
     many.add_argument("--xhpl", type=Path, help="compare with one HPL run in each site, side by side")
+    Day.add_options(commands.add_parser("day", parents=[common_options()], help="30 jobs, among faults"))
     idle = commands.add_parser("upkeep", parents=[common_options()], help="connections, CPU, etcd's load")
     idle.add_argument("--sizes", nargs="+", type=int, default=[], metavar="WORKERS")
     idle.add_argument("--window", type=float, default=15, help="seconds for which an idle cluster is watched")
@@ -64,7 +68,10 @@ def main() -> None:
         tables = solve.benchmark(case, options.repeats, options.disturb, options.at, options.load_cases,
                                  options.timelines)
     elif options.command == "burst":
-        tables = burst.benchmark(case, options.repeats, options.clients, options.compare, options.xhpl)
+        tables = burst.benchmark(case, options.repeats, options.clients, options.ways, options.xhpl,
+                                 options.matrices)
+    elif options.command == "day":
+        tables = day.benchmark(case, Day.of(options))
     elif options.command == "upkeep":
         tables = upkeep.benchmark(case, options.sizes, options.window, options.rest, options.kill)
     else:

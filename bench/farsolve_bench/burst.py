@@ -20,7 +20,9 @@ from .table import Table
 # Orders in eighths of the largest. The clients take the jobs in turn.
 MIX = [("dam", 8), ("random", 2), ("dam", 4), ("random", 6), ("dam", 2), ("random", 4),
        ("dam", 6), ("random", 3), ("dam", 3), ("random", 8), ("dam", 2), ("random", 2)]
-RIVAL_SETTINGS = {"one-at-a-time": "max_running_jobs=1", "one-a-site": "one_site_up_to_n=1000000"}
+PHASES = ("upload", "queued", "solve", "load", "factor", "refine")
+WAYS: dict[str, list[str]] = {
+    "farsolve": [], "one-at-a-time": ["max_running_jobs=1"], "one-a-site": ["one_site_up_to_n=1000000"]}
 
 
 @dataclass(frozen=True)
@@ -38,7 +40,7 @@ def _orders(case: Case) -> list[int]:
 
 def _details(job: Json) -> dict[str, str]:
     return {"user": job["user"], "workers": str(job["workers"]),
-            **{phase: f"{job['seconds'][phase]:.1f}" for phase in ("upload", "queued", "solve")},
+            **{phase: f"{job['seconds'][phase]:.1f}" for phase in PHASES},
             "attempts": " ".join(attempt["precision"] for attempt in job["attempts"]),
             "recoveries": str(len(job["recoveries"]))}
 
@@ -106,12 +108,11 @@ def _summary(outcomes: Sequence[Outcome]) -> dict[str, str]:
             "median job": f"{statistics.median(times):.1f}", "slowest job": f"{max(times):.1f}"}
 
 
-def benchmark(case: Case, repeats: int, clients: int, rivals: Sequence[str],
-              xhpl: Path | None) -> list[Table]:
-    contenders: dict[str, Callable[[Sequence[System]], list[Outcome]]] = {
-        "farsolve": partial(_farsolve, case, clients)}
-    for name in rivals:
-        other = dataclasses.replace(case, settings=[*case.settings, RIVAL_SETTINGS[name]])
+def benchmark(case: Case, repeats: int, clients: int, ways: Sequence[str], xhpl: Path | None,
+              matrices: Path | None) -> list[Table]:
+    contenders: dict[str, Callable[[Sequence[System]], list[Outcome]]] = {}
+    for name in ways:
+        other = dataclasses.replace(case, settings=[*case.settings, *WAYS[name]])
         contenders[name] = partial(_farsolve, other, clients)
     if xhpl:
         contenders["hpl"] = partial(_hpl, case, xhpl)
@@ -119,9 +120,10 @@ def benchmark(case: Case, repeats: int, clients: int, rivals: Sequence[str],
     totals = Table(f"{len(MIX)} jobs from {clients} clients, in seconds, uploads counted. The largest is "
                    f"{dataclasses.replace(case, example='dam')}.")
     jobs = Table("Each job, in seconds.")
+    home = dataclasses.replace(case, scratch=matrices or case.scratch)
     for run in range(1, repeats + 1):
         with ExitStack() as folders, ThreadPoolExecutor() as generators:
-            places = [folders.enter_context(case.folder()) for _ in MIX]
+            places = [folders.enter_context(home.folder()) for _ in MIX if ways]
             seeds = range(run * len(MIX), (run + 1) * len(MIX))
             examples = [example for example, _ in MIX]
             systems = list(generators.map(System.example, places, examples, _orders(case), seeds))

@@ -2,11 +2,19 @@
 
 import argparse
 import dataclasses
+import json
 import socket
+import threading
 import time
 from pathlib import Path
 
+from farsolve_bench.table import Table
+
 from . import report
+from .day import report as day_report
+from .day.chair import Desk
+from .day.guest import Guest
+from .day.schedule import Day
 from .machine import Machine
 from .run import Job, lead, take_part
 
@@ -30,7 +38,21 @@ def parse() -> argparse.Namespace:
     run.add_argument("-d", "--panel-width", type=int)
     run.add_argument("--pause-all", action="store_true",
                      help="from the first byte on, each worker stops for 2 s in every 30, at its own phase")
+    day = commands.add_parser("day", help="a compressed working day; one machine reports")
+    day.add_argument("-n", type=int, default=64000, help="the largest order; the smallest is a quarter of it")
+    Day.add_options(day)
     return parser.parse_args()
+
+
+def play_day(machine: Machine, day: Day) -> None:
+    if machine.host != machine.chair:
+        return Guest(machine, day).play()
+    threading.Thread(target=lambda: Guest(machine, day).play(), daemon=True).start()
+    record = Desk(machine, day).play()
+    (machine.folder / f"day{day.seed}.json").write_text(json.dumps(record))
+    print(Table("Each job, in seconds.", day_report.job_rows(record)))
+    print("\n".join(f"{name}: {value}" for name, value in day_report.summary(record).items()))
+    raise SystemExit(0 if day_report.passed(record) else 1)
 
 
 def main() -> None:
@@ -41,6 +63,8 @@ def main() -> None:
         while machine.host == machine.chair and len(machine.live_nodes()) < len(machine.nodes):
             time.sleep(1)
         return
+    if options.command == "day":
+        return play_day(machine, Day.of(options))
     job = Job(**{field.name: getattr(options, field.name) for field in dataclasses.fields(Job)})
     if machine.host != machine.chair:
         return take_part(machine, job)

@@ -2,6 +2,7 @@
 
 import json
 import os
+import signal
 import subprocess
 import sys
 import time
@@ -36,10 +37,19 @@ class Machine:
         nodes = self.ask("init", inventory, self.folder, *(f"--set={each}" for each in settings))
         (self.folder / "nodes.json").write_text(json.dumps(nodes))
         for node in (node for node in nodes if node["host"] == self.host):
-            with open(self.folder / f"{node['name']}.log", "a") as log:
-                process = subprocess.Popen([self.program, "node", "--config", node["config"]], stdout=log,
-                                           stderr=log, stdin=subprocess.DEVNULL, start_new_session=True)
-            (self.folder / f"{node['name']}.pid").write_text(f"{process.pid}\n")
+            self._start_node(node)
+
+    def _start_node(self, node: dict[str, str]) -> None:
+        with open(self.folder / f"{node['name']}.log", "a") as log:
+            process = subprocess.Popen([self.program, "node", "--config", node["config"]], stdout=log,
+                                       stderr=log, stdin=subprocess.DEVNULL, start_new_session=True)
+        (self.folder / f"{node['name']}.pid").write_text(f"{process.pid}\n")
+
+    def kill_worker(self) -> None:
+        os.kill(self.worker_pid, signal.SIGKILL)
+
+    def restart_worker(self) -> None:
+        self._start_node(next(node for node in self.nodes if node["name"] == self.worker))
 
     def live_nodes(self) -> set[str]:
         cluster = self.ask("cluster")

@@ -34,6 +34,9 @@ class Chair:
     def keep_only(self, hosts: Iterable[str]) -> None:
         self._guests = {host: self._guests[host] for host in hosts if host in self._guests}
 
+    def lines(self) -> list[Line]:
+        return list(self._guests.values())
+
     def announce(self, document: Any) -> None:
         for line in self._guests.values():
             line.send(document)

@@ -11,9 +11,12 @@ DETAILS = ("attempts", "refinement_steps", "moved_tiles", "recoveries")
 
 
 def verdict(record: dict[str, Any]) -> dict[str, Any]:
+    return combined_verdict([machine["residual"] for machine in record["machines"]], record["run"]["n"])
+
+
+def combined_verdict(shares: list[dict[str, Any]], n: int) -> dict[str, Any]:
     """Of the independent check. Each norm is a maximum over rows, and so over the shares."""
-    shares = [machine["residual"] for machine in record["machines"]]
-    if sum(share["end_row"] - share["first_row"] for share in shares) != record["run"]["n"]:
+    if sum(share["end_row"] - share["first_row"] for share in shares) != n:
         return {"verified": False}
     r, a, x, b = (max(share[norm] for share in shares) for norm in NORMS)
     backward, componentwise = r / (a * x + b), max(share["componentwise_error"] for share in shares)

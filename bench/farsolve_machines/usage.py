@@ -13,7 +13,7 @@ SAMPLE_PERIOD_S = 2
 Figures = dict[str, float]
 
 
-def _gigabytes(file: str, key: str) -> float:
+def gigabytes(file: str, key: str) -> float:
     line = next((line for line in Path(file).read_text().splitlines() if line.startswith(key)), "_ 0")
     return int(line.split()[1]) * 1024 / 1e9
 
@@ -49,8 +49,8 @@ class Meter:
         used_at_first = shutil.disk_usage(self._data_dir).used
         while True:
             with suppress(FileNotFoundError, ProcessLookupError):
-                self._note("worker_memory_gb", _gigabytes(f"{self._process}/status", "VmRSS"))
-            total, available = (_gigabytes("/proc/meminfo", key) for key in ("MemTotal", "MemAvailable"))
+                self._note("worker_memory_gb", gigabytes(f"{self._process}/status", "VmRSS"))
+            total, available = (gigabytes("/proc/meminfo", key) for key in ("MemTotal", "MemAvailable"))
             self._note("machine_memory_gb", total - available)
             self._note("disk_gb", (shutil.disk_usage(self._data_dir).used - used_at_first) / 1e9)
             time.sleep(SAMPLE_PERIOD_S)

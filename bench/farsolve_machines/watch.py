@@ -9,6 +9,7 @@ from typing import Any, TextIO
 POLL_PERIOD_S = 0.5
 PATIENCE_S = 10
 ENDINGS = {"solved", "failed", "cancelled"}
+OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
 @dataclass(frozen=True)
@@ -22,14 +23,17 @@ class Sighting:
     recoveries: int
 
 
+def fetch_job(api_address: str, job_id: str) -> Any:
+    """By HTTP, as a process for each poll would slow this machine's worker."""
+    return json.load(OPENER.open(f"http://{api_address}/v1/jobs/{job_id}", timeout=PATIENCE_S))
+
+
 def watch(api_address: str, job_id: str, origin_s: float, log: TextIO) -> tuple[Any, list[Sighting]]:
-    """The job's last document, and what came before. It uses HTTP, as a process for each poll would slow this
-    machine's worker."""
+    """The job's last document, and what came before."""
     sightings = []
-    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     while True:
         try:
-            job = json.load(opener.open(f"http://{api_address}/v1/jobs/{job_id}", timeout=PATIENCE_S))
+            job = fetch_job(api_address, job_id)
         except OSError as problem:
             print(f"{time.time() - origin_s:.1f}", problem, file=log, flush=True)
         else:

@@ -19,9 +19,10 @@ void add_init_command(CLI::App& app, Invocation& invocation) {
   init->callback([options, &invocation] {
     const Settings settings = lab::parse_settings(options->settings);
     lab::Json nodes = lab::Json::array();
-    for (const auto& [host, node] : lab::write_cluster_files(options->inventory, options->folder, settings)) {
+    for (const auto& [host, node, site] :
+         lab::write_cluster_files(options->inventory, options->folder, settings)) {
       const std::string config = lab::node_config_file(options->folder, node);
-      nodes.push_back({{"host", host}, {"name", node}, {"config", config}});
+      nodes.push_back({{"host", host}, {"name", node}, {"site", site}, {"config", config}});
       if (!invocation.json) fmt::print("on {}: farsolve node --config {}\n", host, config);
     }
     if (invocation.json) fmt::print("{}\n", nodes.dump(2));

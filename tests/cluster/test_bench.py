@@ -20,5 +20,6 @@ def test_the_solve_benchmark_writes_its_tables(scratch: Path) -> None:
 
 @pytest.mark.wan
 def test_the_burst_benchmark_solves_twelve_jobs_in_each_way() -> None:
-    report = Running(BENCH, "burst", "-n", 800, "--workers", 8, "--compare", "one-a-site").wait().checked()
+    ways = ["--ways", "farsolve", "one-a-site"]
+    report = Running(BENCH, "burst", "-n", 800, "--workers", 8, *ways).wait().checked()
     assert report.stdout.count("| farsolve ") == report.stdout.count("| one-a-site ") == 1 + 12

@@ -44,3 +44,5 @@ def test_machines_that_each_upload_their_rows_check_all_rows_of_the_answer(
     assert "'verified': True" in on_every_machine("run", "job", "dam", 900, "--pause-all")
     record = json.loads((scratch / HOSTS[0] / "job.json").read_text())
     assert sorted(machine["host"] for machine in record["machines"]) == HOSTS
+
+    assert "verified: 8 of 8" in on_every_machine("day", "-n", 600, "--jobs", 8, "--length-s", 5)

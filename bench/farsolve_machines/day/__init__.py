@@ -1,0 +1,1 @@
+"""A compressed working day: many users' jobs, while workers crash and pause."""

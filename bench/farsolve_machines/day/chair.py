@@ -1,0 +1,68 @@
+"""What one machine does besides: commits each job once all have sent their rows, and times its answer."""
+
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import asdict
+from typing import Any
+
+from ..machine import Machine
+from ..meeting import PATIENCE_S, Chair, Line
+from .loads import write_load
+from .schedule import Arrival, Day
+
+
+class Desk:
+    def __init__(self, machine: Machine, day: Day) -> None:
+        self._machine, self._day = machine, day
+        self._arrivals = day.arrivals(len(machine.workers))
+        self._shares = {job.id: threading.Semaphore(0) for job in self._arrivals}
+        self._submitted = {job.id: threading.Event() for job in self._arrivals}
+        self._guests = Chair(machine.host, len(machine.workers))
+        self._origin = time.monotonic()
+        self._guests.announce("begin")
+
+    def play(self) -> dict[str, Any]:
+        """Returns the day's record."""
+        lines = self._guests.lines()
+        with ThreadPoolExecutor(len(lines) + len(self._arrivals)) as threads:
+            listening = threads.map(self._listen, lines)
+            jobs = list(threads.map(self._see_through, self._arrivals))
+            list(listening)
+        cluster = self._machine.ask("cluster")
+        self._guests.announce([job["id"] for job in jobs if job["status"].get("state") == "solved"])
+        return {"day": asdict(self._day), "jobs": jobs, "cluster": cluster,
+                "machines": [line.receive() for line in lines]}
+
+    def _clock_s(self) -> float:
+        return time.monotonic() - self._origin
+
+    def _listen(self, line: Line) -> None:
+        for _ in range(sum(not job.matrix_of for job in self._arrivals)):
+            self._shares[line.receive()].release()
+
+    def _submit(self, job: Arrival) -> None:
+        load = write_load(self._machine.folder, job)
+        if job.matrix_of:
+            self._submitted[job.matrix_of].wait()
+            time.sleep(max(0, job.at_s - self._clock_s()))
+            self._machine.ask("submit", "--matrix-of", job.matrix_of, load, "--id", job.id,
+                              "--user", job.user)
+        elif all(self._shares[job.id].acquire(timeout=self._day.length_s + PATIENCE_S)
+                 for _ in self._machine.workers):
+            self._machine.ask("commit", job.id, load, "--user", job.user)
+
+    def _see_through(self, job: Arrival) -> dict[str, Any]:
+        """A job that is refused or fails is in the record without a status."""
+        try:
+            self._submit(job)
+            self._submitted[job.id].set()
+            status = self._machine.ask("wait", job.id)
+            self._machine.ask("result", job.id, "-o", self._machine.folder / f"{job.id}.x.npy")
+        except SystemExit:
+            status = {}
+            self._submitted[job.id].set()
+        ended_s = self._clock_s()
+        print(f"{ended_s:.0f} s: {job.id}, n = {job.n}, {status.get('state', 'LOST')} after "
+              f"{ended_s - job.at_s:.0f} s", flush=True)
+        return asdict(job) | {"ended_s": ended_s, "status": status}

@@ -1,0 +1,133 @@
+"""What every machine does: uploads its rows, disturbs its own worker, and checks its rows of the answers."""
+
+import random
+import threading
+import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import AbstractContextManager, nullcontext, suppress
+from http.client import HTTPException
+from pathlib import Path
+from typing import Any
+
+from ..machine import Machine
+from ..meeting import join
+from ..pauses import PAUSE_PERIOD_S, pausing
+from ..usage import gigabytes
+from ..watch import ENDINGS, fetch_job
+from .loads import write_load
+from .schedule import Arrival, Day
+
+SAMPLE_PERIOD_S = 5
+POLL_PERIOD_S = 0.5
+
+
+def home_share(machine: Machine) -> str:
+    """The share of the rows that its worker will hold, if all are live. Unlike `--share home` it is the same
+    when some are not, so the machines still send every row."""
+    workers = sorted((node["name"], node["site"]) for node in machine.nodes
+                     if node["name"] in machine.workers.values())
+    sizes = Counter(site for _, site in workers)
+    places = {name: ((sum(other == site for _, other in workers[:i]) + 0.5) / sizes[site], site)
+              for i, (name, site) in enumerate(workers)}
+    return f"{sorted(places, key=places.__getitem__).index(machine.worker)}/{len(workers)}"
+
+
+def _disk_gb(folder: Path) -> float:
+    blocks = 0
+    with suppress(FileNotFoundError):
+        for file in folder.rglob("*"):
+            with suppress(FileNotFoundError):
+                blocks += file.stat().st_blocks
+    return blocks * 512 / 1e9
+
+
+class Guest:
+    def __init__(self, machine: Machine, day: Day) -> None:
+        self._machine, self._day = machine, day
+        self._arrivals = day.arrivals(len(machine.workers))
+        self._chair = join(machine.chair, machine.host)
+        self._sending = threading.Lock()
+        self._over = threading.Event()
+        self._chair.receive()
+        self._origin = time.monotonic()
+
+    def play(self) -> None:
+        users = {arrival.user for arrival in self._arrivals}
+        with ThreadPoolExecutor(len(users) + 2) as threads:
+            samples, crashes = threads.submit(self._sample), threads.submit(self._disturb)
+            try:
+                list(threads.map(self._upload_for, users))
+                solved = self._chair.receive()
+            finally:
+                self._over.set()
+        residuals = {each.id: self._check(each) for each in self._arrivals if each.id in solved}
+        self._chair.send({"worker": self._machine.worker, "samples": samples.result(),
+                          "crashes": crashes.result(), "residuals": residuals})
+
+    def _clock_s(self) -> float:
+        return time.monotonic() - self._origin
+
+    def _upload_for(self, user: str) -> None:
+        """A user sends one matrix after another."""
+        for job in (each for each in self._arrivals if each.user == user and not each.matrix_of):
+            time.sleep(max(0, job.at_s - self._clock_s()))
+            with suppress(SystemExit):  # then the commit fails too, and the job is reported as lost
+                self._machine.ask("upload", "--id", job.id, "--n", job.n, "--example", job.example, "--seed",
+                                  job.seed, "--share", home_share(self._machine))
+            with self._sending:
+                self._chair.send(job.id)
+
+    def _sample(self) -> list[tuple[float, float, float]]:
+        """Seconds into the day, and the worker's GB of memory and of disk."""
+        samples: list[tuple[float, float, float]] = []
+        folder = Path(self._machine.worker_config["data_dir"])
+        while not self._over.wait(SAMPLE_PERIOD_S if samples else 0):
+            memory = 0.0
+            with suppress(FileNotFoundError, ProcessLookupError):
+                memory = gigabytes(f"/proc/{self._machine.worker_pid}/status", "RssAnon")
+            samples.append((round(self._clock_s()), round(memory, 3), round(_disk_gb(folder), 3)))
+        return samples
+
+    def _pausing(self) -> AbstractContextManager[None]:
+        phase_s = random.Random(f"{self._day.seed} {self._machine.worker}").uniform(0, PAUSE_PERIOD_S)
+        first_s = (phase_s - self._clock_s()) % PAUSE_PERIOD_S
+        return nullcontext() if self._day.calm else pausing(self._machine.worker_pid, first_s)
+
+    def _disturb(self) -> list[str]:
+        """Returns the jobs that were running when it killed the worker for them."""
+        own = sorted(self._machine.workers.values()).index(self._machine.worker)
+        hit = []
+        for job in self._arrivals:
+            if not job.crash or job.crash.victim != own:
+                continue
+            with self._pausing():
+                if not self._wait_for_progress(job, job.crash.fraction):
+                    continue
+            self._machine.kill_worker()
+            hit.append(job.id)
+            time.sleep(job.crash.down_s)
+            self._machine.restart_worker()
+        with self._pausing():
+            self._over.wait()
+        return hit
+
+    def _wait_for_progress(self, job: Arrival, fraction: float) -> bool:
+        """False if the job ended first."""
+        self._over.wait(job.at_s - self._clock_s())
+        while not self._over.wait(POLL_PERIOD_S):
+            with suppress(OSError, HTTPException):
+                status = fetch_job(self._machine.worker_config["api_address"], job.id)
+                if status["state"] in ENDINGS:
+                    break
+                if status["step"] > fraction * status["steps"]:
+                    return True
+        return False
+
+    def _check(self, job: Arrival) -> Any:
+        """None if the answer cannot be had, or is wrong in this share."""
+        machine, x_file = self._machine, self._machine.folder / "x.npy"
+        with suppress(SystemExit):
+            machine.ask("--via", machine.worker, "result", job.id, "-o", x_file)
+            return machine.ask("example", job.example, job.n, "--seed", job.seed, "--check", x_file,
+                               "--rhs", write_load(machine.folder, job), "--share", home_share(machine))

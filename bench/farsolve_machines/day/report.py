@@ -1,0 +1,111 @@
+"""A day's record as rows of figures, and whether it kept the day's conditions."""
+
+import statistics
+from collections import Counter
+from typing import Any
+
+from ..report import combined_verdict
+from .schedule import BUSY_USERS
+
+MOST_JOBS_AHEAD = 2
+PHASES = ("queued", "solve", "load", "factor", "refine")
+
+Record = dict[str, Any]
+
+
+def _took_s(job: Record) -> float:
+    return float(job["ended_s"] - job["at_s"])
+
+
+def _moments(job: Record) -> tuple[float, float, float]:
+    """Its acknowledgement, start and end, by the cluster's clock."""
+    seconds = job["status"]["seconds"]
+    acknowledged = job["status"]["created_at_s"] + seconds["upload"]
+    return acknowledged, acknowledged + seconds["queued"], acknowledged + seconds["queued"] + seconds["solve"]
+
+
+def jobs_ahead(job: Record, jobs: list[Record]) -> int:
+    """The most jobs of one other, busy user that started or ended while this one was in the queue."""
+    acknowledged, started, _ = _moments(job)
+    ahead = Counter(other["user"] for other in jobs
+                    if other["status"] and other["user"] in BUSY_USERS and other["user"] != job["user"]
+                    and any(acknowledged < moment < started for moment in _moments(other)[1:]))
+    return max(ahead.values(), default=0)
+
+
+def _verdict(job: Record, record: Record) -> Record:
+    shares = [machine["residuals"].get(job["id"]) for machine in record["machines"]]
+    return combined_verdict([share for share in shares if share], job["n"])
+
+
+def _factored(job: Record) -> bool:
+    return any(not attempt["reused_factors"] for attempt in job["status"].get("attempts", []))
+
+
+def job_rows(record: Record) -> list[dict[str, str]]:
+    rows = []
+    for job in record["jobs"]:
+        row = {"job": job["id"], "user": job["user"], "matrix": job["matrix_of"] or job["example"],
+               "n": str(job["n"]), "arrived": f"{job['at_s']:.0f}", "took": f"{_took_s(job):.0f}"}
+        if status := job["status"]:
+            seconds, verdict = status["seconds"], _verdict(job, record)
+            row |= {"until queued": f"{_took_s(job) - seconds['queued'] - seconds['solve']:.0f}",
+                    **{phase: f"{seconds[phase]:.0f}" for phase in PHASES},
+                    "workers": str(status["workers"]), "d": str(status["attempts"][-1]["panel_width"]),
+                    "attempts": " ".join("reused" if attempt["reused_factors"] else attempt["precision"]
+                                         for attempt in status["attempts"]),
+                    "recoveries": str(len(status["recoveries"])),
+                    "behind": str(jobs_ahead(job, record["jobs"])),
+                    "error": f"{verdict['componentwise_error']:.0e}" if verdict["verified"] else "WRONG"}
+        rows.append(row)
+    return rows
+
+
+def _busy_s(jobs: list[Record]) -> float:
+    """The time in which some job was between its first byte and its answer."""
+    busy_s = until_s = 0.0
+    for job in jobs:
+        busy_s += max(0, job["ended_s"] - max(job["at_s"], until_s))
+        until_s = max(until_s, job["ended_s"])
+    return busy_s
+
+
+def _by_thirds(record: Record, column: int, over_time: Any) -> str:
+    """Of the worker for which it is largest."""
+    third_s = max(job["ended_s"] for job in record["jobs"]) / 3
+    figures = [max(over_time([sample[column] for sample in machine["samples"]
+                              if min(2, sample[0] // third_s) == third] or [0])
+                   for machine in record["machines"]) for third in range(3)]
+    return ", ".join(f"{figure:.2f}" for figure in figures)
+
+
+def _verified(record: Record) -> list[Record]:
+    return [job for job in record["jobs"] if _verdict(job, record)["verified"]]
+
+
+def _most_ahead_of_light_user(record: Record) -> int:
+    return max((jobs_ahead(job, record["jobs"]) for job in record["jobs"]
+                if job["status"] and job["user"] not in BUSY_USERS), default=0)
+
+
+def passed(record: Record) -> bool:
+    all_verified = len(_verified(record)) == len(record["jobs"])
+    return all_verified and _most_ahead_of_light_user(record) <= MOST_JOBS_AHEAD
+
+
+def summary(record: Record) -> dict[str, str]:
+    jobs, verified = record["jobs"], _verified(record)
+    slowest, factored = max(jobs, key=_took_s), sum(map(_factored, verified))
+    return {
+        "verified": f"{len(verified)} of {len(jobs)}",
+        "slowest job, s": f"{_took_s(slowest):.0f} ({slowest['id']})",
+        "median job, s": f"{statistics.median(map(_took_s, jobs)):.0f}",
+        "factorisations an hour": f"{3600 * factored / max(job['ended_s'] for job in jobs):.0f}",
+        "the same, while there was work": f"{3600 * factored / _busy_s(jobs):.0f}",
+        "crashes": str(sum(len(machine["crashes"]) for machine in record["machines"])),
+        "jobs that recovered": str(sum(bool(job["status"]["recoveries"]) for job in verified)),
+        "most of a busy user's jobs ahead of a light user's": str(_most_ahead_of_light_user(record)),
+        "a worker's most memory by thirds, GB": _by_thirds(record, 1, max),
+        "its median memory by thirds, GB": _by_thirds(record, 1, statistics.median),
+        "its most disk by thirds, GB": _by_thirds(record, 2, max),
+    }

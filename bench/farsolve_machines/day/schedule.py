@@ -1,0 +1,81 @@
+"""What happens when. Every machine draws the same day from the seed."""
+
+import argparse
+import random
+from dataclasses import dataclass
+
+USERS = 40
+BUSY_USERS = ("user1", "user2", "user3")
+OPENING_SWEEP, OPENING_BURST = 4, 6
+SWEEP_CHANCE = 0.25
+LOAD_CASE_CHANCE = 0.3
+CRASH_CHANCE = 0.8
+
+
+@dataclass(frozen=True)
+class Crash:
+    victim: int      # among the workers, in the order of their names
+    fraction: float  # of the job's steps
+    down_s: float
+
+
+@dataclass(frozen=True)
+class Arrival:
+    id: str
+    user: str
+    at_s: float
+    example: str
+    n: int
+    seed: int  # of the matrix
+    matrix_of: str | None
+    crash: Crash | None
+
+
+@dataclass(frozen=True)
+class Day:
+    n: int
+    jobs: int
+    length_s: float
+    seed: int
+    calm: bool
+
+    @staticmethod
+    def add_options(parser: argparse.ArgumentParser) -> None:
+        parser.add_argument("--jobs", type=int, default=30)
+        parser.add_argument("--length-s", type=float, default=1200, help="over which the jobs arrive")
+        parser.add_argument("--seed", type=int, default=1, help="it is also in the jobs' ids")
+        parser.add_argument("--calm", action="store_true", help="no crashes and no pauses")
+
+    @staticmethod
+    def of(options: argparse.Namespace) -> "Day":
+        return Day(options.n, options.jobs, options.length_s, options.seed, options.calm)
+
+    def arrivals(self, workers: int) -> list[Arrival]:
+        """Orders are uniform from n/4 to n. A load case uses one of the last three matrices."""
+        chance = random.Random(self.seed)
+        arrivals: list[Arrival] = []
+        for number, (at_s, user) in enumerate(self._submissions(chance), 1):
+            crash = Crash(chance.randrange(workers), chance.uniform(0.05, 0.8), chance.uniform(5, 20))
+            crashes = chance.random() < CRASH_CHANCE and not self.calm
+            matrix = ("dam" if chance.random() < 0.8 else "random", chance.randint(self.n // 4, self.n),
+                      chance.randrange(1 << 30))
+            owner = None
+            if at_s > 0 and user not in BUSY_USERS and chance.random() < LOAD_CASE_CHANCE:
+                owner = chance.choice([each for each in arrivals if not each.matrix_of][-3:])
+                matrix = owner.example, owner.n, owner.seed
+            arrivals.append(Arrival(f"day{self.seed}-{number}", user, at_s, *matrix,
+                                    owner.id if owner else None, crash if crashes else None))
+        return arrivals
+
+    def _submissions(self, chance: random.Random) -> list[tuple[float, str]]:
+        """Busy users send sweeps of three or four jobs at once, which make about half of all."""
+        light = [f"user{number}" for number in range(len(BUSY_USERS) + 1, USERS + 1)]
+        users = [BUSY_USERS[0]] * OPENING_SWEEP + chance.sample(light, OPENING_BURST - OPENING_SWEEP)
+        submissions = [(0.0, user) for user in users]
+        while len(submissions) < self.jobs:
+            at_s = chance.uniform(0.05, 1) * self.length_s
+            if chance.random() < SWEEP_CHANCE:
+                submissions += [(at_s, chance.choice(BUSY_USERS))] * chance.randint(3, 4)
+            else:
+                submissions.append((at_s, chance.choice(light)))
+        return sorted(submissions[:self.jobs], key=lambda submission: submission[0])
