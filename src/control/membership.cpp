@@ -111,10 +111,10 @@ class Membership::State {
   }
 
   Roll roll() {
-    const bool rebuilt =
-        has_predecessor(etcd_.commit({.reads = {{KeyRange::only(kLineageKey)}}}).value().single(0));
+    const Entry seen = etcd_.commit({.reads = {{KeyRange::only(kLineageKey)}}}).value().single(0);
+    if (seen.modified == 0) throw Failure(error(Code::unavailable, "No worker has joined these voters yet."));
     roster.read_all();
-    return {roster.workers(), rebuilt};
+    return {roster.workers(), has_predecessor(seen)};
   }
 
   void leave() {

@@ -13,7 +13,8 @@ class Submissions : public testing::TestWithParam<int> {
              cluster.once_at("b2", [](Worker& w) -> Result<bool> { return w.members().quorum().recovering; })
                  .value();
     }));
-    ASSERT_TRUE(cluster.at("b2", [](Worker& worker) { return worker.records().recover(); }));
+    const auto recovered = cluster.at("b2", [](Worker& worker) { return worker.records().recover(); });
+    ASSERT_TRUE(recovered) << recovered.error().message;
   }
 
   Cluster cluster{std::uint64_t(GetParam())};
