@@ -127,8 +127,9 @@ Bytes Claims::disk_needed(const pb::Claim& own, const Line& line) const {
     all.push_back(claim.matrix_size());
     if (needs_snapshots(claim)) saving.push_back(claim.matrix_size());
   }
-  // Half of the running jobs' tiles may have to spill, if workers are lost.
-  return stored_size(to_store + most_running(saving, memory)) + most_running(all, memory) / 2;
+  // Half of the largest job, or else whatever of the running jobs' tiles half of the workers cannot hold.
+  const Bytes spill = std::max(std::ranges::max(all) / 2, most_running(all, memory) - memory / 2);
+  return stored_size(to_store + most_running(saving, memory)) + spill;
 }
 
 bool Claims::needs_snapshots(const pb::Claim& claim) const {

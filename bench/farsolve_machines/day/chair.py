@@ -1,5 +1,6 @@
 """What one machine does besides: commits each job once all have sent their rows, and times its answer."""
 
+import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -64,5 +65,5 @@ class Desk:
             self._submitted[job.id].set()
         ended_s = self._clock_s()
         print(f"{ended_s:.0f} s: {job.id}, n = {job.n}, {status.get('state', 'LOST')} after "
-              f"{ended_s - job.at_s:.0f} s", flush=True)
+              f"{ended_s - job.at_s:.0f} s", file=sys.stderr, flush=True)
         return asdict(job) | {"ended_s": ended_s, "status": status}
