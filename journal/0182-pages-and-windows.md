@@ -31,8 +31,15 @@ slowly. `transport_bench bursts`, 25 ms, one run; milliseconds for each of a con
 | CUBIC | 213 | 55 | 33 | 32 |
 | CUBIC, receive buffer forced | 135 | 32 | 32 | 32 |
 
-With `dam` at n = 16,000 and d = 512 on 16 pinned workers, one run each, the factorisation took 6.72 s before, 5.43 s with
-the forced buffer, and 4.65 s with CUBIC as well.
+Seconds to factor on 16 pinned workers with d = 512, one run each, while other work ran on the machine:
+
+| | before | **buffer forced** | and CUBIC |
+|---|---|---|---|
+| `dam`, n = 16,000 | 6.72 | 5.43 | 4.65 |
+| `random`, n = 24,000, FP64 | 23.56 | 21.93 | 23.69 |
+
+The forced buffer gains in both. CUBIC gains where the steps' latency is all, probably because BBR paces a burst, and it
+lost with more traffic. It has not met a link that loses packets either. So BBR stays; CUBIC is in commit cda354e.
 
 The first call still pays for two handshakes. Opening a piece's connection when it is asked for, not when it is ready,
 would hide one. That is not built.

@@ -3,8 +3,6 @@
 #include <netinet/tcp.h>
 
 #include <algorithm>
-#include <array>
-#include <fstream>
 
 namespace farsolve::net {
 namespace {
@@ -19,13 +17,6 @@ void try_option(auto& socket, int level, int name, const auto& value) {
   setsockopt(socket.native_handle(), level, name, &value, sizeof value);
 }
 
-// Our traffic comes in bursts. CUBIC sends one at the link's speed, where BBR spreads it over a round trip.
-// But unless the host is tuned, CUBIC starts slowly again after each gap, and BBR remembers the rate.
-std::array<char, 16> congestion_control() {
-  static const bool tuned = std::ifstream("/proc/sys/net/ipv4/tcp_slow_start_after_idle").get() == '0';
-  return tuned ? std::array<char, 16>{"cubic"} : std::array<char, 16>{"bbr"};
-}
-
 }  // namespace
 
 void watch_for_silence(Stream& stream, Seconds limit) {
@@ -37,7 +28,8 @@ void watch_for_silence(Stream& stream, Seconds limit) {
 
 void tune_for_sending(Stream& stream, Priority priority) {
   try_option(stream.lowest_layer(), IPPROTO_TCP, TCP_NODELAY, 1);
-  try_option(stream.lowest_layer(), IPPROTO_TCP, TCP_CONGESTION, congestion_control());
+  // Our traffic comes in bursts. CUBIC starts slowly again after each gap; BBR remembers the rate.
+  try_option(stream.lowest_layer(), IPPROTO_TCP, TCP_CONGESTION, "bbr");
   if (priority == Priority::urgent) return;
   // Needs CAP_NET_ADMIN. Without it autotuning stays on, up to net.ipv4.tcp_wmem, whereas plain SO_SNDBUF
   // would turn that off and then be capped far lower.
