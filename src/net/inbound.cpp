@@ -8,8 +8,10 @@
 
 namespace farsolve::net {
 
-void Inbound::start(Seconds silence_limit) {
-  watch_for_silence(stream_, silence_limit);
+void Inbound::start(const TcpOptions& options, bool probed) {
+  if (probed) watch_for_silence(stream_, options.silence_limit);
+  // A peer that has not said goodbye by the later time is gone.
+  probe_when_idle(stream_, probed ? options.silence_limit / 2 : 1.5 * options.idle_limit);
   read();
 }
 

@@ -4,6 +4,7 @@
 
 #include "net/frame.hpp"
 #include "net/stream.hpp"
+#include "net/tcp_network.hpp"
 
 namespace farsolve::net {
 
@@ -18,7 +19,7 @@ class Inbound : public std::enable_shared_from_this<Inbound> {
 
   Inbound(Socket socket, Listener listener) : stream_(std::move(socket)), listener_(std::move(listener)) {}
 
-  void start(Seconds silence_limit);
+  void start(const TcpOptions& options, bool probed);
   void close();  // no callback follows
   bool greeted() const { return peer_.has_value(); }
 

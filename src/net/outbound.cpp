@@ -29,7 +29,8 @@ Outbound::Outbound(EventLoop& loop, const TcpOptions& options, Address peer, Pri
       resolver_(loop.context()),
       stream_(loop.context()) {}
 
-void Outbound::start(const Address& own_address, Seconds delay) {
+void Outbound::start(const Address& own_address, Seconds delay, bool probed) {
+  probed_ = probed;
   push({FrameKind::hello, {own_address}});
   timer_ = loop_.after(delay, guarded([this] { resolve(); }));
 }
@@ -72,6 +73,7 @@ void Outbound::connect(const Tcp::resolver::results_type& endpoints, int tries_l
 void Outbound::begin_sending() {
   connected_ = true;
   watch_for_silence(stream_, options_.silence_limit);
+  if (probed_) probe_when_idle(stream_, options_.silence_limit / 2);
   tune_for_sending(stream_, priority_);
   // The peer answers only a goodbye, so this read is also how a dead connection shows itself.
   stream_.async_read_some(asio::buffer(&confirmation_, 1), guarded([this](ErrorCode problem, std::size_t) {

@@ -17,7 +17,7 @@ class Outbound : public std::enable_shared_from_this<Outbound> {
 
   Outbound(EventLoop& loop, const TcpOptions& options, Address peer, Priority priority, OnEnd on_end);
 
-  void start(const Address& own_address, Seconds delay);
+  void start(const Address& own_address, Seconds delay, bool probed);
   // False if the queue is full.
   bool send(Packet packet);
   // Ends once the peer has confirmed that everything arrived. Send nothing afterwards.
@@ -61,6 +61,7 @@ class Outbound : public std::enable_shared_from_this<Outbound> {
   Runtime::Timer timer_ = 0;
   Instant last_write_;
   char confirmation_ = 0;
+  bool probed_ = false;
   bool connected_ = false;
   bool writing_ = false;
   bool leaving_ = false;

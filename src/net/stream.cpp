@@ -21,7 +21,10 @@ void try_option(auto& socket, int level, int name, const auto& value) {
 
 void watch_for_silence(Stream& stream, Seconds limit) {
   try_option(stream.lowest_layer(), IPPROTO_TCP, TCP_USER_TIMEOUT, int(limit.count() * 1000));
-  try_option(stream.lowest_layer(), IPPROTO_TCP, TCP_KEEPIDLE, std::max(1, int(limit.count() / 2)));
+}
+
+void probe_when_idle(Stream& stream, Seconds idle) {
+  try_option(stream.lowest_layer(), IPPROTO_TCP, TCP_KEEPIDLE, std::max(1, int(idle.count())));
   try_option(stream.lowest_layer(), IPPROTO_TCP, TCP_KEEPINTVL, 1);
   try_option(stream.lowest_layer(), SOL_SOCKET, SO_KEEPALIVE, 1);
 }

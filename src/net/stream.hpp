@@ -19,8 +19,10 @@ using Acceptor = asio::basic_socket_acceptor<Tcp, asio::io_context::executor_typ
 // stream can take its place.
 using Stream = Socket;
 
-// Makes the kernel give the connection up after `limit` without an acknowledgement, even when idle.
+// Makes the kernel give the connection up after `limit` without an acknowledgement of data or of a probe.
 void watch_for_silence(Stream& stream, Seconds limit);
+// Has the kernel probe the connection once it has been idle for `idle`, and then for some seconds.
+void probe_when_idle(Stream& stream, Seconds idle);
 void tune_for_sending(Stream& stream, Priority priority);
 // Call it before listening. Every connection then opens its whole window at once.
 void tune_for_receiving(Acceptor& acceptor);

@@ -79,6 +79,8 @@ class TcpNetwork final : public Network {
     return {alive_, std::move(handler)};
   }
 
+  bool may_probe() const { return std::ssize(outbound_) + std::ssize(inbound_) < options_.most_probed; }
+
   void open(const Address& peer, Priority priority, Route& route) {
     const Id id = next_id_++;
     const auto connection =
@@ -88,7 +90,7 @@ class TcpNetwork final : public Network {
           if (lossy) report_loss(peer);
           outbound_.erase(id);
         });
-    connection->start(address_, route.not_before - loop_.now());
+    connection->start(address_, route.not_before - loop_.now(), may_probe());
     route.connection = connection.get();
     outbound_.emplace(id, connection);
   }
@@ -115,7 +117,7 @@ class TcpNetwork final : public Network {
         }};
     const auto connection = std::make_shared<Inbound>(std::move(socket), std::move(listener));
     inbound_.emplace(id, Accepted{connection, loop_.now()});
-    connection->start(options_.silence_limit);
+    connection->start(options_, may_probe());
   }
 
   void deliver(const Address& from, Packet packet) {
