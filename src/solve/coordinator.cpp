@@ -69,9 +69,10 @@ class Coordinator {
       fresh->set_factors(services_.runtime.random());
     }
     Crew crew = muster(ledger);
-    last_crew_ = crew.names();
     crew.confine_to({job.berth().begin(), job.berth().end()});
     const Input input(services_, job, crew);
+    crew.release_bystanders(input.keepers());
+    last_crew_ = crew.names();
     Plan plan = fresh ? start(ledger, *fresh, crew, input)
                       : plan_recovery(services_, job, crew, ledger.layout(), ledger.checkpoint(),
                                       std::exchange(carried_.paces, {}));

@@ -140,6 +140,20 @@ void Crew::confine_to(const std::vector<std::string>& berth) {
   for (Member& member : members_) member.draining = !inside(member);
 }
 
+void Crew::release_bystanders(const std::set<WorkerId>& readers) {
+  const std::vector<lu::Seat> seats = this->seats();
+  for (WorkerId worker = size() - 1; worker >= 0; --worker) {
+    const bool has_part =
+        seats[worker].threads > 0 || !remains_[worker].tiles().empty() || readers.contains(worker);
+    if (has_part || worker == peers_.self()) continue;
+    probe("solve.released_bystander");
+    members_.erase(members_.begin() + worker);
+    remains_.erase(remains_.begin() + worker);
+  }
+  prepared_.resize(members_.size());
+  peers_ = peers_of(services_, members_);
+}
+
 Crew::Crew(const Services& services, Epoch epoch, Shunned& shunned, std::vector<Member> members,
            std::vector<wire::Remains> remains)
     : services_(services),
@@ -172,7 +186,7 @@ std::optional<WorkerId> Crew::find(const std::string& name) const {
 }
 
 Index Crew::worst_loss() const {
-  Index worst = (size() - 1) / 2;
+  Index worst = (std::ssize(mustered_) - 1) / 2;
   for (const std::string& site : services_.directory.sites()) {
     worst = std::max<Index>(worst, std::ranges::count(members_, site, &Member::site));
   }

@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -33,12 +34,16 @@ class Crew {
   Crew without_broken_links();
   // The others only read the input and keep the tiles that they have, unless too few of the berth are left.
   void confine_to(const std::vector<std::string>& berth);
+  // Lets go of those that get no tiles, have none and are not `readers`, so that their faults end no epoch.
+  void release_bystanders(const std::set<WorkerId>& readers);
 
   Index size() const { return std::ssize(members_); }
   Peers& peers() { return peers_; }
   const std::vector<Member>& members() const { return members_; }
   const std::vector<wire::Remains>& remains() const { return remains_; }
   std::vector<std::string> names() const;
+  // Of all that answered, the bystanders too. The store's pieces are on any of them.
+  const std::vector<std::string>& mustered() const { return mustered_; }
   std::vector<lu::Seat> seats() const;
   std::optional<WorkerId> find(const std::string& name) const;
   // The most workers that one covered fault takes: a minority, or a site.
@@ -67,6 +72,7 @@ class Crew {
   std::vector<Member> members_;
   std::vector<wire::Remains> remains_;
   std::vector<bool> prepared_;
+  const std::vector<std::string> mustered_ = names();
   Peers peers_;
 };
 

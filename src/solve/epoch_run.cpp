@@ -9,7 +9,7 @@ using numeric::Matrix;
 using numeric::Verdict;
 
 constexpr Seconds kCheckpointInterval{0.4};
-constexpr Index kPlansInFlight = 64;
+constexpr Bytes kPlansInFlight = 96 * kMiB;
 // When a call fails, the watch gets this long to name the worker that is to blame.
 constexpr Seconds kTimeToBlame{0.5};
 
@@ -177,7 +177,6 @@ std::vector<wire::TileState> EpochRun::prepare() {
   common.set_attempt_number(job.attempts_size());
   common.set_matrix(matrix_key(job));
   *common.mutable_layout() = encode(ledger_.layout());
-  *common.mutable_log() = winners_since(plan_.log, 0);
   assign(common.mutable_crew(), crew_.peers().all());
   assign(common.mutable_holders(), plan_.placement.holders);
   common.set_matrix_bucket(job.matrix().bucket());
@@ -186,8 +185,15 @@ std::vector<wire::TileState> EpochRun::prepare() {
   const auto parts = input_.readers(ledger_.layout(), plan_.placement);
 
   std::vector<wire::TileState> restarted;
-  for_each_index(crew_.size(), kPlansInFlight, [&](WorkerId worker) {
+  Semaphore memory(kPlansInFlight);
+  const Bytes common_size = Bytes(common.SpaceUsedLong());
+  crew_.each([&](WorkerId worker) {
+    const wire::Remains& remains = crew_.remains()[worker];
+    const Index known = plan_.log.starts_with(remains.steps(), remains.fingerprint()) ? remains.steps() : 0;
+    const auto permit = memory.acquire(common_size + Bytes(plan_.log.winners_since(known).size_bytes()));
     wire::Prepare request = common;
+    *request.mutable_log() = winners_since(plan_.log, known);
+    request.set_known_fingerprint(plan_.log.fingerprint(known));
     request.set_self(worker);
     request.set_wants_scaling(!carried_.scaling && worker == crew_.peers().self());
     assign(request.mutable_parts(), parts[worker]);
@@ -202,7 +208,7 @@ std::vector<wire::TileState> EpochRun::prepare() {
     progress.set_moved_tiles(progress.moved_tiles() + request.handovers_size());
     restarted.insert(restarted.end(), prepared.restored().begin(), prepared.restored().end());
     for (const Index number : prepared.empty()) restarted.emplace_back().set_number(number);
-  }).value();
+  });
   std::ranges::sort(restarted, {}, &wire::TileState::number);
   return restarted;
 }

@@ -95,8 +95,14 @@ void trim_warm_memory(Factors& factors, Bytes kept) {
 
 std::vector<lu::TileId> adopt_plan(Factors& factors, const wire::Prepare& plan, const Services& services) {
   lu::Shard& shard = factors.shard;
+  if (!shard.log.starts_with(plan.log().first_step(), plan.known_fingerprint())) {
+    probe("solve.lost_log_since_fence");
+    throw Failure(error(Code::unavailable, "{} no longer has the log that it reported",
+                        services.directory.self().name));
+  }
   shard.tiles.merge(std::exchange(factors.given_away, {}));
   lu::PanelLog log(shard.layout);
+  log.extend(shard.log.winners(0, plan.log().first_step()));
   extend(log, plan.log(), shard.layout);
   std::erase_if(shard.tiles, [&](const auto& entry) {
     const Index history = entry.second.history();

@@ -24,7 +24,7 @@ inline Seconds poll_interval(Index crew) {
 class Peers {
  public:
   Peers(Rpc& rpc, std::vector<wire::Crewmate> crew, WorkerId self)
-      : rpc_(rpc), crew_(std::move(crew)), self_(self) {}
+      : rpc_(&rpc), crew_(std::move(crew)), self_(self) {}
 
   Index size() const { return std::ssize(crew_); }
   WorkerId self() const { return self_; }
@@ -36,7 +36,7 @@ class Peers {
   template <class Reply, class Request>
   Result<With<Reply>> call(WorkerId to, const Request& request, Buffer payload = {}) {
     count(to, request, payload);
-    auto reply = rpc_.call<Reply>((*this)[to].address(), request, kUntilDone, std::move(payload));
+    auto reply = rpc_->call<Reply>((*this)[to].address(), request, kUntilDone, std::move(payload));
     if (reply) count(to, reply->message, reply->payload);
     return reply;
   }
@@ -44,7 +44,7 @@ class Peers {
   template <class Message>
   void tell(WorkerId to, const Message& message, Buffer payload, Priority priority) {
     count(to, message, payload);
-    rpc_.tell((*this)[to].address(), message, std::move(payload), priority);
+    rpc_->tell((*this)[to].address(), message, std::move(payload), priority);
   }
 
  private:
@@ -52,7 +52,7 @@ class Peers {
     if ((*this)[other].site() != (*this)[self_].site()) wan_bytes_ += message.ByteSizeLong() + payload.size();
   }
 
-  Rpc& rpc_;
+  Rpc* rpc_;
   std::vector<wire::Crewmate> crew_;
   WorkerId self_;
   Bytes wan_bytes_ = 0;

@@ -48,7 +48,7 @@ lu::PanelLog longest_history(const Crew& crew, const lu::Layout& layout, lu::Pan
 std::map<Index, wire::StoredBlock> newest_snapshots(const Services& services, const pb::Job& job,
                                                     const Crew& crew, const lu::Layout& layout) {
   std::map<Index, wire::StoredBlock> newest;
-  const auto holdings = services.store.inventory(snapshot_bucket(job.id()), crew.names());
+  const auto holdings = services.store.inventory(snapshot_bucket(job.id()), crew.mustered());
   if (!holdings) return newest;
   // They are sorted by index, and so by step.
   for (const store::Holding& holding : holdings.value()) {
@@ -79,7 +79,7 @@ Input::Input(const Services& services, const pb::Job& job, const Crew& crew) : c
   Buffer manifest;
   std::vector<store::Holding> holdings;
   side_by_side([&] { manifest = services.store.get_blob(job.matrix().manifest()).value(); },
-               [&] { holdings = services.store.inventory(job.matrix().bucket(), crew.names()).value(); });
+               [&] { holdings = services.store.inventory(job.matrix().bucket(), crew.mustered()).value(); });
   for (Index part = 0; part < manifest.size() / kDigestBytes; ++part) {
     parts_.push_back(
         describe({.id = {.index = part,
@@ -92,14 +92,37 @@ Input::Input(const Services& services, const pb::Job& job, const Crew& crew) : c
   }
 }
 
+std::vector<WorkerId> Input::holders_of(const wire::StoredBlock& part) const {
+  std::vector<WorkerId> holders;
+  for (const std::string& holder : part.holders()) {
+    if (const auto worker = crew_.find(holder)) holders.push_back(*worker);
+  }
+  return holders;
+}
+
+std::set<WorkerId> Input::keepers() const {
+  const auto seats = crew_.seats();
+  std::set<lu::SiteId> working_sites;
+  for (const lu::Seat& seat : seats) {
+    if (seat.threads > 0) working_sites.insert(seat.site);
+  }
+  std::set<WorkerId> keepers;
+  for (const wire::StoredBlock& part : parts_) {
+    const std::vector<WorkerId> holders = holders_of(part);
+    if (holders.empty()) continue;
+    keepers.insert(std::ranges::max(holders, {}, [&](WorkerId worker) {
+      return std::pair(seats[worker].threads > 0, working_sites.contains(seats[worker].site));
+    }));
+  }
+  return keepers;
+}
+
 std::vector<std::vector<lu::SiteId>> Input::sites() const {
   const auto seats = crew_.seats();
   std::vector<std::vector<lu::SiteId>> sites;
   for (const wire::StoredBlock& part : parts_) {
     auto& of_part = sites.emplace_back();
-    for (const std::string& holder : part.holders()) {
-      if (const auto worker = crew_.find(holder)) of_part.push_back(seats[*worker].site);
-    }
+    for (const WorkerId worker : holders_of(part)) of_part.push_back(seats[worker].site);
   }
   return sites;
 }
@@ -110,10 +133,7 @@ std::vector<std::vector<wire::StoredBlock>> Input::readers(const lu::Layout& lay
   const std::vector<lu::SiteId> sites = sites_of_groups(layout, placement);
   std::vector<std::vector<wire::StoredBlock>> readers(crew_.size());
   for (const wire::StoredBlock& part : parts_) {
-    std::vector<WorkerId> candidates;
-    for (const std::string& holder : part.holders()) {
-      if (const auto worker = crew_.find(holder)) candidates.push_back(*worker);
-    }
+    std::vector<WorkerId> candidates = holders_of(part);
     const bool only_parity = candidates.empty();
     for (WorkerId worker = 0; only_parity && worker < crew_.size(); ++worker) candidates.push_back(worker);
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <string>
 #include <vector>
 
@@ -13,6 +14,8 @@ class Input {
  public:
   Input(const Services& services, const pb::Job& job, const Crew& crew);
 
+  // Workers that have a copy of every part between them, as near to the tiles as can be.
+  std::set<WorkerId> keepers() const;
   // For each part, the sites that store it, the home copy's first.
   std::vector<std::vector<lu::SiteId>> sites() const;
   // For each worker, the parts that it is to read: those on its own disk, for tiles in its own site, if it
@@ -21,6 +24,8 @@ class Input {
                                                       const lu::Placement& placement) const;
 
  private:
+  std::vector<WorkerId> holders_of(const wire::StoredBlock& part) const;
+
   const Crew& crew_;
   std::vector<wire::StoredBlock> parts_;
 };

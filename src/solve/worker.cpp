@@ -241,6 +241,8 @@ class Worker::State {
     post->factors = request.factors();
     lu::Shard& shard = entry->second->shard;
     shard.tiles.merge(std::exchange(entry->second->given_away, {}));
+    remains.set_steps(shard.log.steps());
+    remains.set_fingerprint(shard.log.fingerprint(remains.steps()));
     if (shard.log.starts_with(request.steps(), request.fingerprint())) {
       *remains.mutable_later() = winners_since(shard.log, request.steps());
     }
