@@ -30,9 +30,10 @@ inline constexpr char kCorrectionsKey[] = "corrections";  // Corrections
 
 // Each of a worker's looks reads these.
 inline constexpr Folder kCluster{"cluster/"};
-inline constexpr char kCoordinatorKey[] = "cluster/coordinator";     // a worker's name
-inline constexpr char kLineageKey[] = "cluster/lineage";             // Lineage
-inline constexpr char kRosterKey[] = "cluster/roster";               // empty; modified with kWorkers
+inline constexpr char kCoordinatorKey[] = "cluster/coordinator";  // a worker's name
+inline constexpr char kDisksKey[] = "cluster/disks";              // empty; modified with only a disk's figure
+inline constexpr char kLineageKey[] = "cluster/lineage";          // Lineage
+inline constexpr char kRosterKey[] = "cluster/roster";            // empty; modified with kWorkers
 inline constexpr char kSilentVotersKey[] = "cluster/silent-voters";  // SilentVoters
 
 inline std::string log_prefix(const std::string& job_id) { return "log/" + to_hex(job_id) + "/"; }

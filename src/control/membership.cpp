@@ -200,7 +200,7 @@ class Membership::State {
     failures_ = 0;
     changed.notify();
 
-    roster.refresh(entry_at(kRosterKey, cluster).modified);
+    roster.refresh(entry_at(kRosterKey, cluster).modified, entry_at(kDisksKey, cluster).modified);
     measure_disk();
     roster.announce(self);
     if (etcd_id_.empty() && founders_missing() <= 0) follow_lineage({}, true);

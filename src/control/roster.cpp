@@ -53,11 +53,11 @@ const Member* Roster::find(const std::string& name) const {
   return found != workers_.end() && found->name == name ? &*found : nullptr;
 }
 
-void Roster::refresh(Revision revision) {
-  if (revision <= complete_to_ && now() < next_refresh_) return;
+void Roster::refresh(Revision members, Revision disks) {
+  if (members <= complete_to_ && (disks <= complete_to_ || now() < next_refresh_)) return;
   const std::vector<Read> reads{{.range = kWorkers.all(), .modified_after = complete_to_}};
   Outcome seen = etcd_.peek(reads).value();
-  if (seen.revision < revision) seen = etcd_.commit({.reads = reads}).value();
+  if (seen.revision < members) seen = etcd_.commit({.reads = reads}).value();
   absorb(seen.reads[0]);
   complete_to_ = std::max(complete_to_, seen.revision);
   next_refresh_ = now() + Seconds(std::max(1.5, double(rows_.size()) / kRefreshesPerSecond));
@@ -99,7 +99,7 @@ void Roster::announce(const Member& self) {
 
   if (listed.record.down()) probe("control.worker_rejoined");
   row.record.set_disk_free(self.disk_free);
-  write(self.name, row, news ? Transaction{.puts = {kTellEveryone}} : Transaction{});
+  write(self.name, row, {.puts = {news ? kTellEveryone : Transaction::Put{kDisksKey, ""}}});
 }
 
 void Roster::edit(const std::string& name, const std::function<void(pb::WorkerRecord&)>& change) {

@@ -28,9 +28,8 @@ class Roster {
   // Rises whenever workers() may have changed.
   Index version() const { return version_; }
 
-  // Reads the records that changed, if `revision`, that of kRosterKey, is new or the disk figures are
-  // old.
-  void refresh(Revision revision);
+  // Reads the records that changed, given the revisions of kRosterKey and kDisksKey. Disk figures can wait.
+  void refresh(Revision members, Revision disks);
   // Reads every record, with a quorum.
   void read_all();
   // Starts afresh, for another etcd. The old workers() stand in until that has been read.

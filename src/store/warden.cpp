@@ -161,8 +161,9 @@ bool Warden::has_settled(const Roster& roster) const {
 }
 
 void Warden::patrol() {
-  for (;; sleep_for(kTick)) {
+  for (Seconds tick;; sleep_for(tick)) {
     const auto roster = peers_.roster();
+    tick = std::max(kTick, kSettlingPerWorker * roster->workers().size() / 2);
     const std::uint64_t latest = membership_hash(*roster);
     if (std::exchange(membership_, latest) != latest) {
       if (!list_is_stale_) unsettled_since_ = now();
