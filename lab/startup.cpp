@@ -4,9 +4,11 @@
 #include <unistd.h>
 
 #include <cstdlib>
+#include <set>
 #include <thread>
 
 #include "client/connection.hpp"
+#include "client/parallel.hpp"
 #include "lab/keeper.hpp"
 
 namespace farsolve::lab {
@@ -17,6 +19,7 @@ using Clock = std::chrono::steady_clock;
 
 constexpr Seconds kPollInterval{0.02};
 constexpr Seconds kPatienceWithWorker{5};
+constexpr Index kWorkersAtOnce = 16;
 
 std::string end_of_log(const fs::path& folder, const std::string& process) {
   constexpr std::size_t kShown = 1500;
@@ -67,11 +70,13 @@ Status check_view(const Json& worker, const Json& nodes) {
   if (reply->status != 200) return error(Code::unavailable, "it answers {}", reply->body);
   const Json view = Json::parse(reply->body);
   if (!view.at("quorum")) return error(Code::unavailable, "it sees no quorum");
+  std::set<std::string> live;
+  for (const Json& seen : view.at("nodes")) {
+    if (seen.at("live")) live.insert(seen.at("name"));
+  }
   for (const Json& node : nodes) {
     const std::string name = node.at("name");
-    const auto is_live = [&](const Json& seen) { return seen.at("name") == name && seen.at("live"); };
-    if (std::ranges::none_of(view.at("nodes"), is_live))
-      return error(Code::unavailable, "it does not see {}", name);
+    if (!live.contains(name)) return error(Code::unavailable, "it does not see {}", name);
   }
   return {};
 }
@@ -87,17 +92,22 @@ Json running_nodes(const fs::path& folder) {
 }
 
 void await_readiness(const fs::path& folder, Instant deadline) {
-  for (const Json& node : running_nodes(folder)) {
-    if (node.at("role") != "worker") continue;
-    const std::string name = node.at("name");
-    for (Status view; !(view = check_view(node, running_nodes(folder)));) {
+  const Json nodes = running_nodes(folder);
+  std::vector<Json> workers;
+  std::ranges::copy_if(nodes, std::back_inserter(workers),
+                       [](const Json& node) { return node.at("role") == "worker"; });
+  const auto await_worker = [&](Index i) {
+    const std::string name = workers[i].at("name");
+    for (Status view; !(view = check_view(workers[i], nodes)); running_nodes(folder)) {
       if (Clock::now() > deadline) {
         throw Failure(error(Code::unavailable, "{} is not ready in time: {}; see {}", name,
                             view.error().message, log_file(folder, name).string()));
       }
-      std::this_thread::sleep_for(kPollInterval);
+      std::this_thread::sleep_for(kPollInterval * (1 + workers.size() / 32));
     }
-  }
+  };
+  if (!workers.empty()) await_worker(0);  // alone, since this is the long wait
+  client::in_parallel(std::ssize(workers), kWorkersAtOnce, await_worker);
 }
 
 }  // namespace

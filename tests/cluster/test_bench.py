@@ -23,3 +23,10 @@ def test_the_burst_benchmark_solves_twelve_jobs_in_each_way() -> None:
     ways = ["--ways", "farsolve", "one-a-site"]
     report = Running(BENCH, "burst", "-n", 800, "--workers", 8, *ways).wait().checked()
     assert report.stdout.count("| farsolve ") == report.stdout.count("| one-a-site ") == 1 + 12
+
+
+@pytest.mark.wan
+def test_the_upkeep_benchmark_watches_a_cluster_before_during_and_after_a_job() -> None:
+    report = Running(BENCH, "upkeep", "-n", 1000, "-d", 16, "--sizes", 4, "--rest", 0, "--window", 0.5,
+                     "--kill").wait().checked()
+    assert report.stdout.count("\n| 4 ") == 3 + 1

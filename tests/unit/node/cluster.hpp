@@ -36,9 +36,12 @@ struct System {
 // Whole workers a1, a2, b1, ... d2 in the simulated world.
 class Cluster {
  public:
-  explicit Cluster(std::uint64_t seed) : world(seed), etcd(world, {"a", "b", "c", "d"}) {
+  explicit Cluster(std::uint64_t seed, Index workers_per_site = 2)
+      : world(seed), etcd(world, {"a", "b", "c", "d"}) {
     spdlog::set_level(spdlog::level::err);
-    for (const std::string name : {"a1", "a2", "b1", "b2", "c1", "c2", "d1", "d2"}) {
+    for (Index i = 0; i < 4 * workers_per_site; ++i) {
+      const std::string name =
+          fmt::format("{}{}", char('a' + i / workers_per_site), i % workers_per_site + 1);
       workers_[name] = nullptr;
       world::Node& node = world.add_node(name, name.substr(0, 1));
       node.boot([this, &node] { serve(node); });

@@ -39,6 +39,18 @@ TEST(Plan, SpreadsCopiesEvenlyThoughASiteSeesOnlyEveryFewIndices) {
   }
 }
 
+TEST(Plan, KeepsAllBlocksOfOneHomeAmongTheSameWorkersInAClusterWiderThanTheCode) {
+  const Roster roster(workers(1000, 4));
+  std::set<const Member*> holders;
+  for (Index index = 0; index < 200; index += 4) {
+    PlanRequest homed = request(index, 4);
+    homed.home_worker = "w0040";
+    const auto assignments = plan(homed, {}, roster).value();
+    for (const Assignment& assignment : assignments) holders.insert(assignment.worker);
+  }
+  EXPECT_EQ(holders.size(), 256);
+}
+
 TEST(Plan, ReachesFullProtectionFromWhateverEarlierClustersLeft) {
   std::mt19937_64 random(1);
   for (int trial = 0; trial < 200; ++trial) {
