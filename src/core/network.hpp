@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 #include <string>
 
 #include "core/buffer.hpp"
@@ -31,6 +32,8 @@ class Network {
   virtual void attach(Receiver receiver) = 0;
   // Never waits, so senders bound what they have in flight. A node may send to itself.
   virtual void send(const Address& to, Packet packet, Priority priority) = 0;
+  // While the result lives, idle connections stay open.
+  [[nodiscard]] virtual std::shared_ptr<void> keep_connections() { return {}; }
 };
 
 }  // namespace farsolve

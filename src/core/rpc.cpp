@@ -205,6 +205,8 @@ Rpc::~Rpc() {
 
 const Address& Rpc::address() const { return state_->network->address(); }
 
+Rpc::Registration Rpc::keep_connections() { return state_->network->keep_connections(); }
+
 bool Rpc::parse(std::string_view bytes, AnyMessage& message) {
   if (message.ParseFromArray(bytes.data(), int(bytes.size()))) return true;
   probe("rpc.dropped_malformed");

@@ -46,6 +46,8 @@ class Rpc {
   void tell(const Address& to, const Message& message, Buffer payload, Priority priority);
 
   [[nodiscard]] Registration on_loss(std::function<void(const Address& peer)> handler);
+  // For work that returns to its peers only now and then, and cannot wait for a new connection.
+  [[nodiscard]] Registration keep_connections();
 
  private:
   using TypeId = std::uint64_t;

@@ -8,10 +8,9 @@
 
 namespace farsolve::net {
 
-void Inbound::start(const TcpOptions& options, bool probed) {
-  if (probed) watch_for_silence(stream_, options.silence_limit);
-  // A peer that has not said goodbye by the later time is gone.
-  probe_when_idle(stream_, probed ? options.silence_limit / 2 : 1.5 * options.idle_limit);
+void Inbound::start(const TcpOptions& options, bool prompt, double chance) {
+  if (prompt) watch_for_silence(stream_, options.silence_limit);
+  probe_when_idle(stream_, prompt ? options.silence_limit / 2 : options.rare_probe * (1 - chance / 2));
   read();
 }
 

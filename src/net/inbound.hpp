@@ -19,7 +19,8 @@ class Inbound : public std::enable_shared_from_this<Inbound> {
 
   Inbound(Socket socket, Listener listener) : stream_(std::move(socket)), listener_(std::move(listener)) {}
 
-  void start(const TcpOptions& options, bool probed);
+  // `chance` is uniform from 0 to 1.
+  void start(const TcpOptions& options, bool prompt, double chance);
   void close();  // no callback follows
   bool greeted() const { return peer_.has_value(); }
 

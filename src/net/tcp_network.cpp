@@ -51,6 +51,8 @@ class TcpNetwork final : public Network {
     report_loss(to);
   }
 
+  std::shared_ptr<void> keep_connections() override { return keepers_; }
+
  private:
   using Id = std::uint64_t;
 
@@ -79,7 +81,9 @@ class TcpNetwork final : public Network {
     return {alive_, std::move(handler)};
   }
 
-  bool may_probe() const { return std::ssize(outbound_) + std::ssize(inbound_) < options_.most_probed; }
+  bool has_few_connections() const {
+    return std::ssize(outbound_) + std::ssize(inbound_) < options_.most_probed_promptly;
+  }
 
   void open(const Address& peer, Priority priority, Route& route) {
     const Id id = next_id_++;
@@ -90,7 +94,7 @@ class TcpNetwork final : public Network {
           if (lossy) report_loss(peer);
           outbound_.erase(id);
         });
-    connection->start(address_, route.not_before - loop_.now(), may_probe());
+    connection->start(address_, route.not_before - loop_.now(), has_few_connections());
     route.connection = connection.get();
     outbound_.emplace(id, connection);
   }
@@ -117,7 +121,7 @@ class TcpNetwork final : public Network {
         }};
     const auto connection = std::make_shared<Inbound>(std::move(socket), std::move(listener));
     inbound_.emplace(id, Accepted{connection, loop_.now()});
-    connection->start(options_, may_probe());
+    connection->start(options_, has_few_connections(), double(loop_.random() % 1024) / 1024);
   }
 
   void deliver(const Address& from, Packet packet) {
@@ -136,9 +140,10 @@ class TcpNetwork final : public Network {
   // Closes idle connections, and those of strangers who never said hello.
   void sweep() {
     const Instant now = loop_.now();
+    const bool kept = keepers_.use_count() > 1;
     for (auto& [priority, routes] : routes_) {
       for (auto& [peer, route] : routes) {
-        if (!route.connection || !route.connection->idle_since(now - options_.idle_limit)) continue;
+        if (kept || !route.connection || !route.connection->idle_since(now - options_.idle_limit)) continue;
         probe("net.closed_idle");
         std::exchange(route.connection, nullptr)->say_goodbye();
       }
@@ -167,6 +172,7 @@ class TcpNetwork final : public Network {
   std::map<Priority, std::map<Address, Route>> routes_;
   std::set<Address> unreported_;
   Runtime::Timer sweep_timer_ = 0;
+  const std::shared_ptr<void> keepers_ = std::make_shared<char>();
   const std::shared_ptr<void> alive_ = std::make_shared<char>();
 };
 

@@ -12,9 +12,10 @@ struct TcpOptions {
   // A connection whose data or probes go unacknowledged for this long is given up. A paused peer's
   // kernel still acknowledges.
   Seconds silence_limit{8};
-  // A connection that is made when a node has this many already is not probed in the time that it stays open
-  // idle. Those of an upload would all send their probes together, and drown the real traffic.
-  Index most_probed = 128;
+  // Past this many connections, new ones are probed only from the receiving end, and at uneven times within
+  // `rare_probe`. Those of an upload would all be probed together, and drown the real traffic.
+  Index most_probed_promptly = 128;
+  Seconds rare_probe{25};    // before a large network forgets the path
   Seconds connect_limit{6};  // for each of two tries
   Seconds idle_limit{30};    // so that a worker soon drops the connections of an upload or a job
   Bytes queue_limit = kGiB;  // for each peer and priority

@@ -41,6 +41,7 @@ class Shift {
   const Services& services_;
   const wire::Prepare plan_;
   const std::shared_ptr<Factors> factors_;
+  const Rpc::Registration connections_ = services_.rpc.keep_connections();
   Peers peers_;
   InputReader input_;
   std::unique_ptr<BandSolver> bands_;

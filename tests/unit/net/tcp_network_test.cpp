@@ -171,6 +171,23 @@ TEST_F(TcpNetwork, IdleConnectionsCloseWithoutLosingOrReportingAnything) {
   });
 }
 
+TEST_F(TcpNetwork, AnIdleConnectionStaysOpenForAsLongAsItIsKept) {
+  run([&] {
+    Endpoint keeper(loop, {.idle_limit = Seconds(0.002)}), other(loop, {.idle_limit = Seconds(0.02)}),
+        b(loop);
+    auto kept = keeper.network->keep_connections();
+    const Index before = probe_counts()["net.closed_idle"];
+    keeper.send(b.address, "x");
+    b.await_packets(1);
+    other.send(b.address, "x");
+    await_probe("net.closed_idle");
+    EXPECT_EQ(b.packets.size(), 2) << "the kept connection closed first";
+    EXPECT_EQ(probe_counts()["net.closed_idle"], before + 1);
+    kept.reset();
+    await_probe("net.closed_idle");
+  });
+}
+
 TEST_F(TcpNetwork, AFullQueueDropsAndReportsButKeepsWhatItHolds) {
   run([&] {
     Endpoint a(loop, {.queue_limit = 3 * kMiB}), b(loop);
