@@ -29,4 +29,6 @@ holders fetch them. It is a recovery with one more source of tiles, so a move th
   machines gave 79.6 s, against 76.7 s with `least_move_gain = 1`, which turns them off. The paces drift too much. Their worth for a site that
   really is slow has been shown only in the model and the simulation.
 
-The model's price of a byte is still a constant. It should be measured.
+The price of a byte was a constant until a run on 64 machines (n = 125,000, `37ad393`) stood nearly still for 45 s. The timeline showed one
+worker sending and receiving about 1.5 GB for 11 steps. It had probably collected tiles of several row groups, through a recovery and two
+moves. The price now comes from the measured speed and bandwidth.

@@ -137,6 +137,7 @@ Result<pb::Job> JobTable::begin_epoch(const std::string& id, const std::string& 
       job.set_first_epoch(job.epoch());
       job.mutable_berth()->Assign(berth.workers.begin(), berth.workers.end());
       job.set_row_groups(berth.row_groups);
+      job.set_flops_per_element(berth.flops_per_element);
       job.set_panel_width(berth.panel_width);
     }
     job.set_state(pb::RUNNING);

@@ -28,6 +28,7 @@ struct Berth {
   std::vector<std::string> workers = {};  // that hold its tiles; none stands for all
   Index row_groups = 0;
   Index panel_width = 0;
+  double flops_per_element = 0;  // received
 };
 
 // A job that is being uploaded.

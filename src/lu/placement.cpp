@@ -170,22 +170,24 @@ Placement replace_lost(const Layout& layout, std::vector<Seat> seats, std::span<
         (layout.flops(tile) - layout.flops(tile, step)) / (2 * layout.width(tile.column));
     const double pivot_rows =
         double(layout.first_col(tile.column) - layout.first_col(step)) * layout.width(tile.column);
-    const auto added = [&](const Burden& burden) {
-      return replay + kFlopsPerElementReceived * ((burden.groups.contains(tile.group) ? 0 : multipliers) +
-                                                  (burden.columns.contains(tile.column) ? 0 : pivot_rows));
+    const auto added = [&](WorkerId worker) {
+      const Burden& burden = burdens[worker];
+      return replay + placement.seats[worker].flops_per_element *
+                          ((burden.groups.contains(tile.group) ? 0 : multipliers) +
+                           (burden.columns.contains(tile.column) ? 0 : pivot_rows));
     };
     const auto finish = [&](WorkerId worker) {
       const Burden& burden = burdens[worker];
       const double own = placement.seats[worker].speed();
       if (own == 0) return HUGE_VAL;
-      return (burden.replay + added(burden)) / own +
+      return (burden.replay + added(worker)) / own +
              std::max((burden.future + future_of(tile)) / own, future / speed);
     };
     WorkerId best = 0;
     for (WorkerId worker = 1; worker < std::ssize(burdens); ++worker) {
       if (finish(worker) < finish(best)) best = worker;
     }
-    assign(tile, best, added(burdens[best]));
+    assign(tile, best, added(best));
   }
   return placement;
 }

@@ -12,16 +12,17 @@ namespace farsolve::lu {
 using WorkerId = Index;
 using SiteId = Index;
 
+// Receiving one element costs a worker at least as much as this much arithmetic, however fast its link.
+inline constexpr double kLeastFlopsPerElement = 1000;
+
 struct Seat {
   SiteId site = 0;
   Index threads = 1;  // zero for a worker that takes no new tiles
   double pace = 1;    // of each, relative to the other workers'
+  double flops_per_element = kLeastFlopsPerElement;
 
   double speed() const { return threads * pace; }
 };
-
-// Receiving one element costs a worker about as much as this much arithmetic.
-inline constexpr double kFlopsPerElementReceived = 1000;
 
 // The table from tiles to workers.
 struct Placement {

@@ -24,6 +24,7 @@ constexpr double kNeverLent = 0.4;
 // Loads are in flops per eliminated column.
 struct Holder {
   double speed = 0;
+  double flops_per_element = 0;
   double load = 0;
   double room = 0;                               // in elements
   std::map<Index, std::vector<TileId>> movable;  // by group; has every group that it receives multipliers of
@@ -36,6 +37,8 @@ class Balancer {
  public:
   Balancer(const Layout& layout, const Placement& placement, Index step)
       : layout_(layout), holders_(placement.seats.size()) {
+    for (WorkerId worker = 0; worker < std::ssize(holders_); ++worker)
+      holders_[worker].flops_per_element = placement.seats[worker].flops_per_element;
     const Index first_movable = step + std::llround(kColumnsLeftAlone * (layout.steps() - step)) + 1;
     for (Index number = 0; number < layout.tiles(); ++number) {
       const TileId tile = layout.tile(number);
@@ -110,7 +113,7 @@ class Balancer {
  private:
   double elements(Index group) const { return layout_.elements({group, 0}); }
   double cost_of_joining(const Holder& holder, Index group) const {
-    return holder.movable.contains(group) ? 0 : kFlopsPerElementReceived * layout_.height(group);
+    return holder.movable.contains(group) ? 0 : holder.flops_per_element * layout_.height(group);
   }
 
   const Layout& layout_;
@@ -156,7 +159,8 @@ double time_to_finish(const Layout& layout, const Placement& placement, Index st
       double& elements = multipliers[{placement.holders[number], tile.group}];
       elements = std::max(elements, work / (2 * layout.width(tile.column)));
     }
-    for (const auto& [key, elements] : multipliers) flops[key.first] += kFlopsPerElementReceived * elements;
+    for (const auto& [key, elements] : multipliers)
+      flops[key.first] += placement.seats[key.first].flops_per_element * elements;
     total += time_with_loans(placement.seats, flops);
   }
   return total;

@@ -223,7 +223,9 @@ Booking Bookings::offer(const QueuePlace& place) const {
 }
 
 control::Berth Bookings::berth_of(const Booking& booking) const {
-  control::Berth berth{.row_groups = booking.team.groups, .panel_width = booking.team.panel_width};
+  control::Berth berth{.row_groups = booking.team.groups,
+                       .panel_width = booking.team.panel_width,
+                       .flops_per_element = flops_per_element(hardware_)};
   if (booking.workers.size() == workers_.size()) return berth;
   for (const Index worker : booking.workers) berth.workers.push_back(workers_[worker].name);
   return berth;

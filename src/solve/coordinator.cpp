@@ -120,7 +120,7 @@ class Coordinator {
 
   Plan start(Ledger& ledger, const pb::Attempt& attempt, const Crew& crew, const Input& input) {
     const pb::Job& job = ledger.job();
-    lu::Grid grid(paced_seats(crew, {}), job.row_groups());
+    lu::Grid grid(paced_seats(job, crew, {}), job.row_groups());
     ledger.start_attempt(
         attempt, grid.deal(job.n(), attempt.panel_width(), job.matrix().rows_per_part(), input.sites()));
     if (services_.settings.panels_in_one_site)

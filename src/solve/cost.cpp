@@ -152,6 +152,11 @@ Cost cost_of(const Problem& problem, const Team& team, const Hardware& hardware)
   return Model(problem, team, hardware).cost();
 }
 
+// Either precision gives the same, since FP64 has half the speed and twice the bytes.
+double flops_per_element(const Hardware& hardware) {
+  return hardware.speed.fp32 * sizeof(float) * kTransferCpu / hardware.worker_bytes_per_s;
+}
+
 Team arrange(const Problem& problem, Team team, const Hardware& hardware) {
   const Index asked = team.panel_width;
   const std::vector<Index> counts = group_counts(team);

@@ -54,6 +54,9 @@ struct Cost {
 
 Cost cost_of(const Problem& problem, const Team& team, const Hardware& hardware);
 
+// The arithmetic that a worker could have done instead of receiving one element and passing it on.
+double flops_per_element(const Hardware& hardware);
+
 // Fills in the fastest grid and panel width whose panels fit a worker's memory.
 Team arrange(const Problem& problem, Team team, const Hardware& hardware);
 

@@ -36,13 +36,14 @@ double median(std::vector<double> values) {
 
 }  // namespace
 
-std::vector<lu::Seat> paced_seats(const Crew& crew, const Paces& paces) {
+std::vector<lu::Seat> paced_seats(const pb::Job& job, const Crew& crew, const Paces& paces) {
   std::vector<double> remembered;
   for (const wire::Remains& remains : crew.remains()) remembered.push_back(remains.bytes_flops_per_s());
   const double usual = median(remembered);
 
   std::vector<lu::Seat> seats = crew.seats();
   for (WorkerId worker = 0; worker < crew.size(); ++worker) {
+    seats[worker].flops_per_element = std::max(lu::kLeastFlopsPerElement, job.flops_per_element());
     if (const auto measured = paces.find(crew.members()[worker].name); measured != paces.end()) {
       seats[worker].pace = measured->second;
     } else if (remembered[worker] > 0 && std::abs(remembered[worker] / usual - 1) > kPaceNoise) {

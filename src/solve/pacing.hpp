@@ -13,7 +13,7 @@ namespace farsolve::solve {
 using Paces = std::map<std::string, double>;
 
 // The crew's seats with those paces, or else with the ones that the workers remember from earlier jobs.
-std::vector<lu::Seat> paced_seats(const Crew& crew, const Paces& paces);
+std::vector<lu::Seat> paced_seats(const pb::Job& job, const Crew& crew, const Paces& paces);
 
 // Measures how fast each worker updates its tiles, and tells when moving tiles would pay.
 class Pacer {

@@ -164,7 +164,7 @@ Plan plan_recovery(const Services& services, const pb::Job& job, const Crew& cre
       if (best.holder ? tile.step() > best.step : tile.step() >= best.step) best = {worker, tile.step()};
     }
   }
-  plan.placement = lu::replace_lost(layout, paced_seats(crew, paces), remnants, plan.log.steps());
+  plan.placement = lu::replace_lost(layout, paced_seats(job, crew, paces), remnants, plan.log.steps());
   if (!paces.empty()) move_tiles(plan, crew, layout);
   plan.snapshots.resize(crew.size());
   for (const auto& [tile, block] : snapshots) plan.snapshots[plan.placement.holders[tile]].push_back(block);

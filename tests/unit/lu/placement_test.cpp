@@ -64,6 +64,25 @@ TEST(Placement, SpreadsALostSiteOverAllSurvivorsAndMovesNothingElse) {
   EXPECT_EQ(*std::max_element(flops.begin(), flops.begin() + 4), 0);
 }
 
+TEST(Placement, KeepsALostWorkersTilesInItsTeamWhereBytesAreDear) {
+  const auto strangers = [](double flops_per_element) {
+    std::vector<Seat> seats;
+    for (Index worker = 0; worker < 16; ++worker) seats.push_back({worker / 4, 1, 1, flops_per_element});
+    Grid grid(seats);
+    const Layout layout = grid.deal(32'000, 512, 100, std::vector<std::vector<SiteId>>(320));
+    std::vector<Remnant> remnants;
+    for (const WorkerId holder : grid.place(layout).holders)
+      remnants.push_back({holder == 0 ? std::nullopt : std::optional(holder)});
+    seats[0].threads = 0;
+    const auto holders = replace_lost(layout, seats, remnants, 2).holders;
+    // An early tile needs few multipliers, and is cheap anywhere.
+    return std::count_if(holders.begin() + layout.steps() / 2, holders.begin() + layout.steps(),
+                         [](WorkerId to) { return to >= 4; });
+  };
+  EXPECT_GT(strangers(kLeastFlopsPerElement), 0);
+  EXPECT_EQ(strangers(20 * kLeastFlopsPerElement), 0);
+}
+
 TEST(Rebalance, LeavesAnEvenClusterAlone) {
   const Dealt dealt(4, 32'000);
   EXPECT_EQ(rebalance(*dealt.layout, dealt.placement, 10).holders, dealt.placement.holders);
