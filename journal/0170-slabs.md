@@ -20,7 +20,7 @@ Leaving out a paused worker's sums, and letting refinement make up for it, would
 
 **Choice.** A band's diagonal block is cut into slabs of columns, each on its own worker, all in one site. Inside a band only
 the owners wait for each other. Memory fixes bands × slabs, and the two kinds of wait then balance at 30 slabs a band: three or
-four bands in FP32, four to six in FP64. The slabs are gathered during the last third of the steps, when cores and links are
+four bands in FP32, four to seven in FP64. The slabs are gathered during the last third of the steps, when cores and links are
 mostly idle. The last band cannot be, so it is about half as wide, and arrives during the first solve. The price on 16 workers is
 0.11 of the matrix more between sites in FP64 (1.64 to 1.75), and 0.04 in FP32.
 
@@ -44,7 +44,14 @@ The libraries were oneDNN and OpenBLAS. Without prefetching, the own loop fell t
 | the same, `random` in FP64 | 5.1 | 2.5, 2.7, 2.7 |
 | 64 workers on 16 cores, all pausing, n = 12,000, `dam` | 120 | 15 |
 
-With all 16 workers pausing, `dam` took 4.7 s instead of 3.1. The slabs and the scaling stay with the factors, so a new load case on `dam` took
+On 64 separate machines, `dam` at n = 64,000 took 5.5 s instead of 11.2, and `random` in FP64 7.4 s instead of 12. With all of them pausing,
+`dam` at n = 125,000 took 66 s. A worker peaked at 3.0 GB in that run, so a slab is now held to about a quarter of a share in FP64, not a third.
+
+**Pauses still cost too much on 16 workers.** With all pausing, `dam` took 4.7 s instead of 3.1, and `random` in FP64 10.1 s instead of 2.9; loading
+took 6 s instead of 2 in both. Nobody is paused for only a third of the time, and every band needs everybody. Only a second copy of the
+factors would change that.
+
+The slabs and the scaling stay with the factors, so a new load case on `dam` took
 2.7 s after a first solve of 21.0.
 
 **Not done.**

@@ -29,3 +29,6 @@ They stop falling at a floor of rounding errors, about 7e-8·n. An attempt ends 
 1.2e-6·‖S‖₁. The norm stands for n because the errors of a boundary-element matrix, whose entries decay, do not add up so. A wrong alarm
 costs time and never an answer. The slabs' owners factor those blocks anyway, so they raise it, at 78% of the steps. The engine could at 56%, when
 91% of the arithmetic is done.
+
+**Result.** The same job took 41.9 s against 25.6, or 1.63 times: still a miss, in one pair of runs on a busy machine. FP32 was given up after
+11.9 s, which is 0.46 of the direct run; the FP64 attempt that followed was 4 s slower than the direct one, for a reason that was not found.

@@ -16,7 +16,7 @@ constexpr Index kSlabsWorthABand = 30;
 // Within these bounds a band has more slabs than memory demands, to gather and solve it in parallel.
 constexpr Index kSlabsForSpeed = 8;
 constexpr Index kNarrowSlab = 1024;
-constexpr Bytes kNegligibleMemory = 64 * kMiB;
+constexpr Bytes kNegligibleMemory = 48 * kMiB;
 
 using Sites = std::map<SiteId, std::vector<WorkerId>>;
 
@@ -29,7 +29,7 @@ struct Shape {
 Shape choose_shape(const Layout& layout, Index workers, Index sites, Bytes scalar_bytes) {
   const bool low = scalar_bytes < Bytes(sizeof(double));
   const double n = layout.n(), fp64_share = n * n * sizeof(double) / workers;
-  const double room = std::max<double>(kNegligibleMemory, fp64_share * (low ? 0.55 : 1.0 / 3));
+  const double room = kNegligibleMemory + fp64_share / (low ? 2 : 4);
   for (Index bands = low ? 3 : 4; bands < layout.steps(); ++bands) {
     const double side = n / (bands - 1 + kLastBand), bytes = side * side * scalar_bytes;
     const Index for_speed =

@@ -45,7 +45,7 @@ TEST(Bands, AreCutIntoSlabsThatCoverEveryColumnOnce) {
 }
 
 TEST(Bands, AreFewAndEachInOneSiteAtTheFullSize) {
-  for (const auto& [scalar_bytes, bands] : {std::pair(4, 4), {8, 6}}) {
+  for (const auto& [scalar_bytes, bands] : {std::pair(4, 4), {8, 7}}) {
     const Cut cut(256, 250'000, 512, scalar_bytes);
     EXPECT_EQ(cut.sites_of_band.size(), bands);
     for (const auto& [band, sites] : cut.sites_of_band) EXPECT_EQ(sites.size(), 1);
