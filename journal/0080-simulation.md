@@ -73,7 +73,7 @@ UndefinedBehaviorSanitizer.
 With `FARSOLVE_WORKERS=1000`, seeds 1 and 2 passed. The first took 75 s of processor time and 1.8 GB. The second
 cut 250 workers off and then crashed another. With 256, seeds 1, 2 and 5 passed. Seeds 3 and 4, whose budgets
 for lost work are under 2 s, were stopped unfinished after five minutes and 6 GB each. The likely cause is that
-every small snapshot goes to all 256 workers; that was not confirmed.
+every small snapshot goes to all 256 workers, as [0202](0202-a-thousand-workers.md) later confirmed.
 
 **A wrong reference.** Seeds 33589 and 75641 (`twin-rows`, FP64) found a tile 4e-10 and 1e-10 from the replay. Exact rational
 arithmetic on the same input and winners put the engine within 8e-16 and 3e-15. The replay divided by Gauss-Jordan elimination, which is not
