@@ -13,15 +13,17 @@ namespace {
 
 constexpr Bytes kLargestUrgent = 64 * kKiB;
 constexpr Index kMostHandlersOfAType = 4096;
+// A caller does not hear that a reply was lost with a connection that never opened. So it asks now and then.
+constexpr Seconds kRemindAfter{20};
 
-enum class Kind : char { one_way = 1, request, reply, failure };
+enum class Kind : char { one_way = 1, request, reply, failure, reminder };
 
 // A packet's header is the kind (1 byte), the subject (8), the call's id (8), and then the body.
 struct Envelope {
   static constexpr std::size_t kSize = 17;
 
   Kind kind;
-  std::uint64_t subject = 0;  // the message's type, or a failure's Code
+  std::uint64_t subject = 0;  // the message's type, a failure's Code, or the seconds that a call has waited
   std::uint64_t call = 0;
 
   std::string encode(std::size_t body_size) const {
@@ -114,6 +116,7 @@ struct Rpc::State {
   std::map<TypeId, Service*> services = {};
   std::map<TypeId, Subscribers<Listener>> listeners = {};
   Subscribers<std::function<void(const Address&)>> loss_listeners = {};
+  std::map<Address, Instant> lost_at = {};
 
   void send(const Address& to, Packet packet) {
     const bool small = std::ssize(packet.header) + packet.payload.size() <= kLargestUrgent;
@@ -134,6 +137,8 @@ struct Rpc::State {
         return settle(envelope->call, std::move(packet));
       case Kind::failure:
         return settle(envelope->call, Error{Code(envelope->subject), std::string(body_of(packet))});
+      case Kind::reminder:
+        return on_reminder(from, *envelope);
     }
     probe("rpc.dropped_malformed");
   }
@@ -142,7 +147,15 @@ struct Rpc::State {
     if (const auto found = calls.find(call); found != calls.end()) found->second->settle(std::move(outcome));
   }
 
+  void on_reminder(const Address& from, const Envelope& envelope) {
+    const auto lost = lost_at.find(from);
+    if (lost == lost_at.end() || runtime.now() - lost->second > Seconds(envelope.subject)) return;
+    probe("rpc.told_caller_of_loss");
+    send(from, failure_packet(envelope.call, error(Code::unavailable, "the reply may have been lost")));
+  }
+
   void lose(const Address& peer) {
+    lost_at[peer] = runtime.now();
     for (const auto& [id, call] : calls) {
       if (call->to == peer) call->settle(error(Code::unavailable, "lost the connection to {}", peer));
     }
@@ -243,8 +256,12 @@ Result<Buffer> Rpc::exchange(const Address& to, TypeId type, const AnyMessage& r
   const Registration listed = when_dropped(state_, [state = state_.get(), id] { state->calls.erase(id); });
   state_->send(to, {Envelope{Kind::request, type, id}.around(request), std::move(payload)});
 
-  if (!call.settled.wait_for(patience, [&] { return call.outcome.has_value(); })) {
-    return error(Code::unavailable, "{} did not answer within {:.3g} s", call.to, patience.count());
+  const auto settled = [&] { return call.outcome.has_value(); };
+  for (Seconds waited{0}; !call.settled.wait_for(std::min(patience - waited, kRemindAfter), settled);) {
+    waited += kRemindAfter;
+    if (waited >= patience)
+      return error(Code::unavailable, "{} did not answer within {:.3g} s", call.to, patience.count());
+    state_->send(call.to, {Envelope{Kind::reminder, std::uint64_t(waited.count()), id}.encode(0)});
   }
   if (!call.outcome->ok()) return call.outcome->error();
   Packet& packet = call.outcome->value();

@@ -34,7 +34,7 @@ class Rpc {
   template <class Request, class Reply>
   [[nodiscard]] Registration serve(std::function<With<Reply>(const Request&, Buffer payload)> handler);
 
-  // Fails with unavailable when `patience` runs out, or at once when the network reports a loss; the
+  // Fails with unavailable when `patience` runs out, or when the network reports a loss at either end; the
   // handler may or may not have run. Requests and replies over 64 KiB travel as bulk.
   template <class Reply, class Request>
   Result<With<Reply>> call(const Address& to, const Request& request, Seconds patience, Buffer payload = {});

@@ -79,6 +79,32 @@ TEST_F(RpcTest, ACallFailsAtOnceWhenTheServerDies) {
   world.run([&] { EXPECT_EQ(call(1).error().code, Code::unavailable); }, Seconds(2));
 }
 
+// Loses its first packet as a connection does that never opens: only the sender hears of it.
+struct SlowToConnect final : Network {
+  explicit SlowToConnect(Network& real) : real(real) {}
+  const Address& address() const override { return real.address(); }
+  void attach(Receiver to) override { real.attach(receiver = to); }
+  void send(const Address& to, Packet packet, Priority priority) override {
+    std::exchange(connects, true) ? real.send(to, std::move(packet), priority) : receiver.on_loss(to);
+  }
+
+  Network& real;
+  Receiver receiver;
+  bool connects = false;
+};
+
+TEST_F(RpcTest, ACallFailsWhenOnlyTheServerKnowsThatItsReplyWasLost) {
+  server.boot([this] {
+    SlowToConnect network(server.network());
+    Rpc rpc(server.runtime(), network);
+    const auto service = rpc.serve<Number, Number>(
+        [](const Number& request, Buffer) { return sleep_for(Seconds(request.value())), With<Number>{}; });
+    world::sleep_forever();
+  });
+  world.run([&] { EXPECT_THAT(call(30).error().message, HasSubstr("may have been lost")); }, Seconds(45));
+  world.run([&] { EXPECT_TRUE(call(90)) << "an earlier loss is nothing to a later call"; });
+}
+
 TEST_F(RpcTest, ACancelledCallReturnsAtOnceAndItsReplyIsIgnored) {
   serve([](Index value) { return sleep_for(Seconds(5)), value; });
   world.run([&] { race({[&] { call(1).value(); }, [] { sleep_for(Seconds(1)); }}).value(); }, Seconds(2));
