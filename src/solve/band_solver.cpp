@@ -65,23 +65,20 @@ class BandSolverOf final : public BandSolver {
         epoch_(plan.epoch()),
         placement_(decode_placement(plan)),
         plan_(layout_, placement_, sizeof(T)) {
-    std::erase_if(factors.slabs,
-                  [this](const auto& kept) { return std::ranges::count(plan_.slabs, kept.first) == 0; });
+    // The worker's number may have passed to another since.
+    std::erase_if(factors.slabs, [this](const auto& kept) {
+      return kept.first.owner != peers_.self() || std::ranges::count(plan_.slabs, kept.first) == 0;
+    });
   }
 
-  Bytes memory_needed() const override {
-    Bytes total = 0;
-    for (const Slab& slab : plan_.slabs) {
-      if (slab.owner == peers_.self()) total += round_up(slab.elements() * Bytes(sizeof(T)), kPageSize);
-    }
-    return total;
-  }
+  Bytes memory_needed() const override { return own_bytes_before(std::ssize(plan_.slabs)); }
 
   lu::Growth gather(Index number) override {
     const Slab& slab = plan_.slabs.at(number);
     const bool kept = factors_.slabs.contains(slab);
     const Buffer memory = kept ? factors_.slabs.at(slab)
-                               : allocate_slab(factors_, slab.elements() * Bytes(sizeof(T)), services_);
+                               : allocate_slab(factors_, slab.elements() * Bytes(sizeof(T)),
+                                               own_bytes_before(number), services_);
     lu::GatheredSlab<T> gathered(layout_, slab, memory);
     lu::Growth growth;
     if (kept) {
@@ -165,6 +162,14 @@ class BandSolverOf final : public BandSolver {
     bool solved = false;
     Signal changed;
   };
+
+  Bytes own_bytes_before(Index number) const {
+    Bytes total = 0;
+    for (const Slab& slab : std::span(plan_.slabs).first(number)) {
+      if (slab.owner == peers_.self()) total += round_up(slab.elements() * Bytes(sizeof(T)), kPageSize);
+    }
+    return total;
+  }
 
   lu::Growth finish(lu::GatheredSlab<T>& gathered, Index step) const {
     lu::Growth growth = gathered.finish(step);

@@ -78,8 +78,8 @@ Bytes Factors::slab_bytes() const {
 }
 
 // By now the engine needs little of the working memory.
-Buffer allocate_slab(Factors& factors, Bytes size, const Services& services) {
-  const Bytes in_use = factors.resident_bytes + factors.slab_bytes() + factors.others_bytes;
+Buffer allocate_slab(Factors& factors, Bytes size, Bytes earlier, const Services& services) {
+  const Bytes in_use = factors.resident_bytes + earlier + factors.others_bytes;
   if (in_use + size + kFixedWorkingMemory / 2 <= services.directory.self().memory)
     return take_memory(factors, size);
   probe("solve.spilled_slab");

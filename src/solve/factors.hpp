@@ -37,8 +37,8 @@ struct Factors {
 // to another history, go. Returns the tiles that it lacked; they are at step 0 and hold nothing yet.
 std::vector<lu::TileId> adopt_plan(Factors& factors, const wire::Prepare& plan, const Services& services);
 
-// In memory if there is room, and otherwise paged to disk.
-Buffer allocate_slab(Factors& factors, Bytes size, const Services& services);
+// In memory if there is room beside the worker's `earlier` slabs, and otherwise paged to disk.
+Buffer allocate_slab(Factors& factors, Bytes size, Bytes earlier, const Services& services);
 
 // Frees all of the warm memory but so much.
 void trim_warm_memory(Factors& factors, Bytes kept = 0);
