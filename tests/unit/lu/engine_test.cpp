@@ -128,6 +128,28 @@ TEST(Engine, LoansSurviveLostMessagesAndTheLossOfEitherSide) {
   }
 }
 
+// After a loss, workers hold several groups, and lend tiles that are being replayed.
+TEST(Engine, TheNarrowestWindowsSurviveLoansLostMessagesAndLostWorkersAtOnce) {
+  const std::vector<std::vector<WorkerId>> losses{{5}, {0, 1}, {8, 9, 10, 11}, {0, 2, 5, 7}};
+  Index loans = 0;
+  for (std::uint64_t seed = 0; seed < 60; ++seed) {
+    SCOPED_TRACE(seed);
+    const Dense a(seed % 7 == 0 ? "dam" : "random", 130 + seed % 50, seed);
+    Table table(a, 4, {8, 4}, seed, seed % 5 * 6);
+    table.slow = {3, 6};
+    table.loss = seed % 3 * 0.01;
+    ASSERT_TRUE(table.run_until([&] { return table.log().steps() >= Index(seed % 23); }));
+    table.lose(losses[seed % losses.size()]);
+    const Index loans_before_loss = table.tasks_launched["loan"];
+    Index events = 0;
+    table.run_until([&] { return ++events > Index(seed % 61 * 100); });
+    table.lose({2});
+    expect_factored(a, table);
+    loans += table.tasks_launched["loan"] - loans_before_loss;
+  }
+  EXPECT_GT(loans, 0);
+}
+
 TEST(Engine, StillJoinsUpdatesWhenAdoptedTilesAlternateWithItsOwn) {
   const Dense a("random", 120);
   Table table(a, 2, {2}, 1);

@@ -14,8 +14,12 @@ namespace farsolve::lu {
 // Several engines on one table. Messages and tasks happen in a random order.
 class Table {
  public:
-  Table(const examples::Dense& a, Index d, const std::vector<Index>& site_sizes, std::uint64_t seed)
-      : a_(a), random_(seed) {
+  // A worker's window is one to three times so many bytes for each element of a panel.
+  static constexpr Index kWideWindow = 16;
+
+  Table(const examples::Dense& a, Index d, const std::vector<Index>& site_sizes, std::uint64_t seed,
+        Index window = kWideWindow)
+      : a_(a), window_(window), random_(seed) {
     for (SiteId site = 0; site < std::ssize(site_sizes); ++site)
       seats.insert(seats.end(), site_sizes[site], {site});
     Grid grid(seats);
@@ -95,7 +99,7 @@ class Table {
       shards[worker].log = adopted;
       load(worker, placement);
       engines_.emplace_back(shards[worker], placement, worker, Arithmetic::of<double>(),
-                            (1 + worker % 3) * a_.n * layout().panel_width() * 16);
+                            (1 + worker % 3) * a_.n * layout().panel_width() * window_);
     }
     for (WorkerId worker = 0; worker < std::ssize(shards); ++worker) turn(worker);
   }
@@ -157,6 +161,7 @@ class Table {
   }
 
   const examples::Dense& a_;
+  const Index window_;
   std::mt19937_64 random_;
   std::deque<Engine> engines_;
   std::vector<std::pair<WorkerId, std::function<void(Engine&)>>> messages_;
