@@ -10,7 +10,7 @@ namespace {
 
 constexpr Index kRows = 800, kCols = 384, kDepth = 384;
 constexpr int kRounds = 10;
-// Like machines should choose alike in spite of noise, since a replay is then exact to the bit.
+// Like machines should choose alike in spite of noise.
 constexpr double kClearlyFaster = 1.5;
 // Split products may cost a step of refinement.
 constexpr double kWorthSplitting = 1.3;
