@@ -59,3 +59,4 @@ The slabs and the scaling stay with the factors, so a new load case on `dam` too
   refinement takes at the full size under pauses. Starting the first forward sweep in the tail would save 11 s, once.
 - Many load cases spend two thirds of each step on the links and in the coordinator. Refining two halves of a batch side by
   side took 49 and 35 s against 27 and 42 s (349 columns, n = 12,000): noise hid any gain, so it was left out.
+- A thousand load cases at n = 32,000 in FP64 took 100 s, on an overloaded machine. That path was not improved.

@@ -32,3 +32,6 @@ costs time and never an answer. The slabs' owners factor those blocks anyway, so
 
 **Result.** The same job took 41.9 s against 25.6, or 1.63 times: still a miss, in one pair of runs on a busy machine. FP32 was given up after
 11.9 s, which is 0.46 of the direct run; the FP64 attempt that followed was 4 s slower than the direct one, for a reason that was not found.
+
+The whole gallery, 694 jobs, has the same verdicts as before. It shows one wrong alarm: `lehmer` at n = 4,099, which FP32 used to solve, now
+goes on to FP64.
