@@ -26,7 +26,6 @@ void each_setting(AnySettings& settings, Visit visit) {
   visit("upload_expiry_s", settings.upload_expiry_s, 0.001);
   visit("max_running_jobs", settings.max_running_jobs, 1);
   visit("one_site_up_to_n", settings.one_site_up_to_n, 0);
-  visit("panels_in_one_site", settings.panels_in_one_site, 0);
   visit("least_move_gain", settings.least_move_gain, 0);
   visit("own_kernels", settings.own_kernels, 0);
   visit("lend_tiles", settings.lend_tiles, 0);

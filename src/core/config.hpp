@@ -35,7 +35,6 @@ struct Settings {
   double least_move_gain = 0.1;      // of a job's time left, for its tiles to move; 1 never moves them
   Index own_kernels = 1;             // 0 leaves all arithmetic to OpenBLAS
   Index lend_tiles = 1;              // 0 leaves a worker that falls behind to itself
-  Index panels_in_one_site = 0;      // 1 deals columns across sites, and not rows
 };
 
 // A node's TOML file. The keys are the members' names.

@@ -119,22 +119,6 @@ Placement Grid::place(const Layout& layout) const {
   return placement;
 }
 
-Placement Grid::place_panels_in_sites(const Layout& layout) const {
-  std::map<SiteId, std::vector<WorkerId>> by_site;
-  for (WorkerId worker = 0; worker < std::ssize(seats_); ++worker) {
-    if (seats_[worker].threads > 0) by_site[seats_[worker].site].push_back(worker);
-  }
-  const Index sites = std::ssize(by_site);
-  Placement placement{.seats = seats_};
-  for (Index number = 0; number < layout.tiles(); ++number) {
-    const TileId tile = layout.tile(number);
-    const auto& workers = std::next(by_site.begin(), tile.column % sites)->second;
-    placement.holders.push_back(
-        workers[(tile.column / sites * layout.groups() + tile.group) % workers.size()]);
-  }
-  return placement;
-}
-
 Placement replace_lost(const Layout& layout, std::vector<Seat> seats, std::span<const Remnant> remnants,
                        Index logged_steps) {
   Placement placement{std::move(seats), std::vector<WorkerId>(layout.tiles())};

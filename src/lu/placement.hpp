@@ -40,8 +40,6 @@ class Grid {
   // possible. copies[p] lists the sites that store part p, best first.
   Layout deal(Index n, Index panel_width, Index rows_per_part, std::span<const std::vector<SiteId>> copies);
   Placement place(const Layout& layout) const;
-  // The other way round: each column block lies inside one site, so its tournament does too.
-  Placement place_panels_in_sites(const Layout& layout) const;
 
  private:
   struct Team {

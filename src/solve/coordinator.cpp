@@ -118,13 +118,11 @@ class Coordinator {
     return fence;
   }
 
-  Plan start(Ledger& ledger, const pb::Attempt& attempt, const Crew& crew, const Input& input) {
+  static Plan start(Ledger& ledger, const pb::Attempt& attempt, const Crew& crew, const Input& input) {
     const pb::Job& job = ledger.job();
     lu::Grid grid(paced_seats(job, crew, {}), job.row_groups());
     ledger.start_attempt(
         attempt, grid.deal(job.n(), attempt.panel_width(), job.matrix().rows_per_part(), input.sites()));
-    if (services_.settings.panels_in_one_site)
-      return {ledger.checkpoint(), grid.place_panels_in_sites(ledger.layout())};
     return {ledger.checkpoint(), grid.place(ledger.layout())};
   }
 
