@@ -9,3 +9,6 @@ add_executable(transport_bench net/transport.cpp net/rivals.cpp net/tls_network.
 target_link_libraries(transport_bench PRIVATE net lab OpenSSL::SSL)
 add_executable(forecast lu/forecast.cpp)
 target_link_libraries(forecast PRIVATE lu)
+
+add_executable(model_bench model/main.cpp model/real_day.cpp)
+target_link_libraries(model_bench PRIVATE solve)

@@ -8,7 +8,7 @@ from pathlib import Path
 
 from farsolve_machines.day.schedule import Day
 
-from . import burst, compare, day, solve, upkeep
+from . import burst, compare, day, model, solve, upkeep
 from .case import Case
 from .disturbances import KINDS
 
@@ -58,6 +58,11 @@ def parse() -> argparse.Namespace:
     idle.add_argument("--window", type=float, default=15, help="seconds for which an idle cluster is watched")
     idle.add_argument("--rest", type=float, default=45, help="seconds before that, from the start or the job")
     idle.add_argument("--kill", action="store_true", help="a worker, a quarter of the way through the job")
+    fit = commands.add_parser("model", parents=[common_options()], help="predictions from measured runs")
+    fit.add_argument("runs", type=Path, metavar="RUNS.csv")
+    fit.add_argument("--commits", nargs="+", default=[], help="use only their runs")
+    fit.add_argument("--slowdowns", nargs="+", type=float, default=[1.25, 2], help="of a solve, by faults")
+    fit.add_argument("--plot", type=Path, metavar="FILE.png", help="draw strong and weak scaling")
     return parser.parse_args()
 
 
@@ -72,6 +77,8 @@ def main() -> None:
                                  options.matrices)
     elif options.command == "day":
         tables = day.benchmark(case, Day.of(options))
+    elif options.command == "model":
+        tables = model.benchmark(options.runs, options.commits, options.slowdowns, options.plot)
     elif options.command == "upkeep":
         tables = upkeep.benchmark(case, options.sizes, options.window, options.rest, options.kill)
     else:

@@ -1,0 +1,98 @@
+// Fits the cost model to measured runs, and predicts with it. `bench/run model` gives it JSON on standard
+// input.
+#include <iostream>
+#include <nlohmann/json.hpp>
+
+#include "bench/model/real_day.hpp"
+#include "solve/bookings.hpp"
+
+namespace farsolve::bench {
+namespace {
+
+using Json = nlohmann::json;
+
+constexpr Index kSites = 4, kFittingRounds = 200, kDaysPlayed = 9, kLargestBurst = 10;
+constexpr double kBytesPerGigabit = 125e6;
+
+struct Run {
+  Run(const Json& row, solve::Hardware hardware)
+      : problem{row.at("n"), row.at("precision") == "fp64" ? pb::FP64 : pb::FP32},
+        team(solve::arrange(
+            problem, {row.at("workers"), 1, row.at("sites"), row.at("row_groups"), row.at("panel_width")},
+            hardware)),
+        machines(row.at("machines")),
+        healthy(row.at("conditions") == "healthy") {
+    const double load_s = row.at("load_s"), factor_s = row.at("factor_s"), solve_s = row.at("solve_s");
+    measured = {Seconds(load_s), Seconds(factor_s), Seconds(solve_s - load_s - factor_s)};
+  }
+
+  solve::Problem problem;
+  solve::Team team;
+  Index machines;
+  bool healthy;
+  solve::Cost measured;
+};
+
+// Returns each run's fitted seconds. Only the healthy ones are learnt from.
+std::vector<double> fit(solve::Hardware& hardware, const std::vector<Run>& runs) {
+  for (Index round = 0; round < kFittingRounds; ++round) {
+    for (const Run& run : runs) {
+      hardware.workers = run.machines;
+      if (run.healthy) solve::learn(hardware, run.problem, run.team, run.measured, 1 / (2 + round / 4.0));
+    }
+  }
+  std::vector<double> fitted;
+  for (const Run& run : runs) {
+    hardware.workers = run.machines;
+    fitted.push_back(solve::cost_of(run.problem, run.team, hardware).total().count());
+  }
+  return fitted;
+}
+
+// A job that has the cluster to itself.
+Json predict(const Json& point, const solve::Hardware& hardware) {
+  std::vector<control::QueuePlace> queue(1);
+  queue[0].outline.set_n(point.at("n"));
+  queue[0].outline.mutable_options()->set_fp64_only(point.at("precision") == "fp64");
+  const Settings settings;
+  const solve::Bookings bookings(queue, small_machines(point.at("machines")), settings, hardware);
+  const solve::Booking chosen = bookings.offer(queue[0]);
+  return {{"on_all_s", bookings.on_all_workers(queue[0]).ends.count()},
+          {"chosen_s", chosen.ends.count()},
+          {"chosen_workers", chosen.team.workers}};
+}
+
+// For bursts of 1, 2, ...: the slowest job of each of several days.
+Json play_days(RealDay day) {
+  Json bursts;
+  for (day.burst = 1; day.burst <= kLargestBurst; ++day.burst) {
+    std::vector<double> slowest;
+    for (day.seed = 1; day.seed <= kDaysPlayed; ++day.seed) slowest.push_back(slowest_job(day).count());
+    bursts.push_back(slowest);
+  }
+  return bursts;
+}
+
+Json answer(const Json& request) {
+  solve::Hardware hardware{.speed = {request.at("fp64_flops_per_s"), request.at("fp32_flops_per_s")},
+                           .worker_bytes_per_s = request.at("worker_bytes_per_s"),
+                           .link_bytes_per_s = request.at("link_gbit").get<double>() * kBytesPerGigabit,
+                           .sites = kSites};
+  std::vector<Run> runs;
+  for (const Json& row : request.at("runs")) runs.emplace_back(row, hardware);
+  Json reply;
+  reply["fitted_s"] = fit(hardware, runs);
+  reply["corrections"] = hardware.corrections;
+  for (const Json& point : request.at("points")) reply["points"].push_back(predict(point, hardware));
+  for (const Json& day : request.at("days")) {
+    hardware.link_bytes_per_s = day.at("link_gbit").get<double>() * kBytesPerGigabit;
+    hardware.corrections[solve::Hardware::links] = 1;
+    reply["days"].push_back(play_days({hardware, day.at("uploaded_bytes_per_s"), day.at("fault_slowdown")}));
+  }
+  return reply;
+}
+
+}  // namespace
+}  // namespace farsolve::bench
+
+int main() { std::cout << farsolve::bench::answer(nlohmann::json::parse(std::cin)) << '\n'; }
