@@ -20,6 +20,8 @@ from .schedule import Arrival, Day
 
 SAMPLE_PERIOD_S = 5
 POLL_PERIOD_S = 0.5
+# A small machine has no memory for more clients. A job's time counts from its arrival all the same.
+UPLOADS_AT_ONCE = 3
 
 
 def home_share(machine: Machine) -> str:
@@ -53,11 +55,10 @@ class Guest:
         self._origin = time.monotonic()
 
     def play(self) -> None:
-        users = {arrival.user for arrival in self._arrivals}
-        with ThreadPoolExecutor(len(users) + 2) as threads:
+        with ThreadPoolExecutor(2) as threads, ThreadPoolExecutor(UPLOADS_AT_ONCE) as uploaders:
             samples, crashes = threads.submit(self._sample), threads.submit(self._disturb)
             try:
-                list(threads.map(self._upload_for, users))
+                list(uploaders.map(self._upload, [job for job in self._arrivals if not job.matrix_of]))
                 solved = self._chair.receive()
             finally:
                 self._over.set()
@@ -68,15 +69,13 @@ class Guest:
     def _clock_s(self) -> float:
         return time.monotonic() - self._origin
 
-    def _upload_for(self, user: str) -> None:
-        """A user sends one matrix after another."""
-        for job in (each for each in self._arrivals if each.user == user and not each.matrix_of):
-            time.sleep(max(0, job.at_s - self._clock_s()))
-            with suppress(SystemExit):  # then the commit fails too, and the job is reported as lost
-                self._machine.ask("upload", "--id", job.id, "--n", job.n, "--example", job.example, "--seed",
-                                  job.seed, "--share", home_share(self._machine))
-            with self._sending:
-                self._chair.send(job.id)
+    def _upload(self, job: Arrival) -> None:
+        time.sleep(max(0, job.at_s - self._clock_s()))
+        with suppress(SystemExit):  # then the commit fails too, and the job is reported as lost
+            self._machine.ask("upload", "--id", job.id, "--n", job.n, "--example", job.example, "--seed",
+                              job.seed, "--share", home_share(self._machine))
+        with self._sending:
+            self._chair.send(job.id)
 
     def _sample(self) -> list[tuple[float, float, float]]:
         """Seconds into the day, and the worker's GB of memory and of disk."""
