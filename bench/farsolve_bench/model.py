@@ -4,7 +4,7 @@ import csv
 import json
 import statistics
 import subprocess
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -20,9 +20,10 @@ COUNTS = ("n", "machines", "workers", "sites", "row_groups", "panel_width")
 TIMES = ("upload_s", "load_s", "factor_s", "solve_s")
 TERMS = ("arithmetic", "transfers", "links", "steps", "loading", "refining")
 SIZES = (16, 32, 64, 128, 256, 512, 1000)
-SCALINGS = {"Strong scaling: n = 64,000": lambda _: 64_000,
-            "Weak scaling: 0.5 GB a machine": lambda machines: round(8000 * machines**0.5),
-            "Weak scaling: 1.95 GB a machine": lambda machines: round(15_625 * machines**0.5)}
+SCALINGS: dict[str, Callable[[int], int]] = {
+    "Strong scaling: n = 64,000": lambda _: 64_000,
+    "Weak scaling: 0.5 GB a machine": lambda machines: round(8000 * machines**0.5),
+    "Weak scaling: 1.95 GB a machine": lambda machines: round(15_625 * machines**0.5)}
 PRECISIONS = ("fp32", "fp64")
 LONGEST_JOB_S = 7200
 OPENING_BURST = 6

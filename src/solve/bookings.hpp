@@ -15,7 +15,7 @@ namespace farsolve::solve {
 // What one job takes of the cluster. Times are from now.
 struct Booking {
   const control::QueuePlace* place;
-  std::vector<Index> workers;
+  std::vector<Index> workers;  // none if no room would let it start
   Team team = {};
   Bytes memory = 0;  // on each
   Seconds busy{};    // what is left of its work, on each

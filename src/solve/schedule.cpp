@@ -31,17 +31,18 @@ std::optional<control::Admission> admit(std::span<const QueuePlace> queue, std::
   if (queue.empty() || queue.back().running) return std::nullopt;
   const Bookings bookings(queue, std::move(workers), settings, hardware);
   std::vector<const QueuePlace*> blocked;
+  bool room_is_awaited = false;  // a job that waits for its matrix has no use for idle workers
   for (const QueuePlace& place : queue) {
     if (place.running) continue;
     if (std::ssize(blocked) == kMostPassed) break;
     const Booking booking = bookings.offer(place);
     // Whatever passes ends well before the running jobs do, so a blocked job's start is not put off.
-    const bool in_turn = blocked.empty() || (2 * booking.ends <= bookings.last_end() &&
-                                             std::ranges::all_of(blocked, [&](const QueuePlace* other) {
-                                               return may_pass(queue, place, *other);
-                                             }));
+    const bool in_turn =
+        (!room_is_awaited || 2 * booking.ends <= bookings.last_end()) &&
+        std::ranges::all_of(blocked, [&](const QueuePlace* other) { return may_pass(queue, place, *other); });
     if (booking.reason.empty() && in_turn) return control::Admission{place.id, bookings.berth_of(booking)};
     blocked.push_back(&place);
+    room_is_awaited |= !booking.workers.empty();
   }
   return std::nullopt;
 }

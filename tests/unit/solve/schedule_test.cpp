@@ -189,6 +189,14 @@ TEST_F(Schedule, JobsOnOneMatrixTakeTurns) {
   EXPECT_THAT(outlook("loads").reason, HasSubstr("owner"));
 }
 
+TEST_F(Schedule, AJobThatWaitsForItsMatrixLeavesIdleWorkersToOthers) {
+  add("owner", 100);
+  add("loads", 100, "bob").outline.mutable_matrix()->set_bucket("owner");
+  add("long", 30'000, "cat");
+  ASSERT_EQ(start_next(), "owner");
+  EXPECT_EQ(start_next(), "long");
+}
+
 TEST_F(Schedule, EveryJobOfALongQueueHasAReasonAndALaterStart) {
   for (int i = 0; i < 200; ++i) add(std::to_string(i), 1000 + 7919 * i % 60'000);
   const auto outlooks = forecast(queue, workers, settings, hardware);
