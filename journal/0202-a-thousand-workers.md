@@ -22,7 +22,10 @@ within 5 s of each other, about 15 s after the upload. Our reading is that the u
 and overflowed the emulated links; we did not capture packets. Past 128 connections a node now probes only its incoming ones, every 12 to 25 s.
 
 The second run did not finish its job in five minutes. Another benchmark had taken the machine to a load average of 550, the voters lost their
-quorum, and 769,000 connections timed out. That run does not show whether the load was the only cause.
+quorum, and 769,000 connections timed out. We blamed the load, wrongly: a third run
+without that benchmark collapsed too. Three workers stopped answering 15 s into the job, and 619,000 connections then timed out. **The cause
+is not known, and the change to the probes did not cure it.** Since the first run, that change, keeping connections during a job, preparing all
+workers at once and a forced receive buffer had all come in. With 256 workers, and without the kept connections, the same job passed.
 
 **The two seeds of [0080](0080-simulation.md) that did not finish** were slow, not stuck. Their budgets make them save 834 and 1,295
 snapshots of a few hundred bytes, each to all 256 workers. A profile showed that work spread over the simulator, and a put counting its
