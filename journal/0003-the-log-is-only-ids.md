@@ -25,8 +25,8 @@ worker that returns from an abandoned history cannot contribute a tile of it.
 
 **What it costs.**
 - A replay fetches the winners' rows again, some across the WAN: an eighth of the matrix for one of 16 workers.
-- A replayed row of U may differ in its last bits from the one that the survivors used. With the full log the
-  same holds for a replayed row of L. Refinement repairs both, and the gate has the last word.
+- A replayed row of U may differ in its last bits from the one that the survivors used. I thought that refinement would
+  repair that. It may not: see 0163.
 - Multipliers stay in their tiles, in memory, and go to disk only when memory is short. So a power loss everywhere
   keeps the pivots and repeats the arithmetic since the last snapshots. Promise 4 does not cover that fault.
 

@@ -58,16 +58,10 @@ class PricedArithmetic final : public lu::Arithmetic {
     return std::make_unique<PricedDivider>(*this);
   }
 
-  std::vector<Buffer> select(std::span<const lu::Multipliers> steps, lu::Rows) const override {
-    return std::vector<Buffer>(steps.size());
-  }
-  void update(lu::Rows rows, std::span<const Buffer>, std::span<const Buffer> a12,
-              numeric::Multiplication) const override {
-    if (rows.count() == 0) return;
-    for (const Buffer& piece : a12) {
-      const double depth = double(piece.size()) / (rows.width * scalar_);
-      seconds_ += 2 * depth * (rows.count() + kPackingRows) * (rows.width + kPackingRows) / rate_;
-    }
+  Buffer select(const lu::Multipliers&, lu::Rows) const override { return {}; }
+  void update(lu::Rows rows, const Buffer&, const Buffer& a12, numeric::Multiplication) const override {
+    const double depth = double(a12.size()) / (rows.width * scalar_);
+    seconds_ += 2 * depth * (rows.count() + kPackingRows) * (rows.width + kPackingRows) / rate_;
   }
 
  private:

@@ -66,13 +66,14 @@ template <class T>
 void time_update(Index m, Index n, Index steps, Index d) {
   const Matrix<T> a = random_matrix<T>(m, steps * d), b = random_matrix<T>(d, steps * n),
                   c = random_matrix<T>(m, n);
-  std::vector<Product<T>> terms;
-  for (Index k = 0; k < steps; ++k) terms.push_back({a.block(0, k * d, m, d), b.block(0, k * n, d, n)});
+  const auto update = [&] {
+    for (Index k = 0; k < steps; ++k)
+      subtract_product<T>(c, Multiplication::split, a.block(0, k * d, m, d), b.block(0, k * n, d, n));
+  };
   const auto measure = [&](const char* kernel, KernelChoice choice) {
     use_kernels(choice);
-    time(
-        fmt::format("update fp{} {}x{} by {}x{} {}", 8 * sizeof(T), m, n, steps, d, kernel),
-        2.0 * m * n * steps * d, [&] { subtract_products<T>(c, Multiplication::split, terms); }, 3);
+    time(fmt::format("update fp{} {}x{} by {}x{} {}", 8 * sizeof(T), m, n, steps, d, kernel),
+         2.0 * m * n * steps * d, update, 3);
   };
   measure("OpenBLAS", {.avx512 = false});
   if (avx512::available()) measure("AVX-512", {});

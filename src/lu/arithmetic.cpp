@@ -141,21 +141,14 @@ class ArithmeticOf final : public Arithmetic {
     return std::make_unique<DividerOf<T>>(with_width<T>(a11, width));
   }
 
-  std::vector<Buffer> select(std::span<const Multipliers> steps, Rows rows) const override {
-    std::vector<Buffer> selected;
-    for (const Multipliers& step : steps) selected.push_back(step.select<T>(rows.first, rows.end));
-    return selected;
+  Buffer select(const Multipliers& multipliers, Rows rows) const override {
+    return multipliers.select<T>(rows.first, rows.end);
   }
 
-  void update(Rows rows, std::span<const Buffer> m, std::span<const Buffer> a12,
-              numeric::Multiplication how) const override {
-    std::vector<numeric::Product<T>> products;
-    for (Index i = 0; i < std::ssize(m); ++i) {
-      const Matrix<T> right = with_width<T>(a12[i], rows.width), left = with_width<T>(m[i], right.rows);
-      require(left.rows == rows.count(), "multipliers and pivot rows are of one step");
-      products.push_back({left, right});
-    }
-    if (!products.empty()) numeric::subtract_products<T>(view<T>(rows), how, products);
+  void update(Rows rows, const Buffer& m, const Buffer& a12, numeric::Multiplication how) const override {
+    const Matrix<T> right = with_width<T>(a12, rows.width), left = with_width<T>(m, right.rows);
+    require(left.rows == rows.count(), "multipliers and pivot rows are of one step");
+    numeric::subtract_product<T>(view<T>(rows), how, left, right);
   }
 };
 

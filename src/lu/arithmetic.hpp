@@ -60,11 +60,10 @@ class Arithmetic {
   };
   virtual std::unique_ptr<Divider> divider(const Buffer& a11, Index width) const = 0;
 
-  // The M of these rows for each of several steps.
-  virtual std::vector<Buffer> select(std::span<const Multipliers> steps, Rows rows) const = 0;
-  // A22 −= M·A12, for each of those steps.
-  virtual void update(Rows rows, std::span<const Buffer> m, std::span<const Buffer> a12,
-                      numeric::Multiplication how) const = 0;
+  // The M of these rows.
+  virtual Buffer select(const Multipliers& multipliers, Rows rows) const = 0;
+  // A22 −= M·A12. Never for several steps at once: a replay must round alike, whatever its schedule.
+  virtual void update(Rows rows, const Buffer& m, const Buffer& a12, numeric::Multiplication how) const = 0;
 };
 
 inline Buffer ids_of_decision(const Buffer& decision, Index width) {

@@ -187,17 +187,12 @@ bool Engine::has_inputs(const Tile& tile, Index step) const {
   return true;
 }
 
-// Of the steps from the tile's own to `end_step`.
-std::vector<Multipliers> Engine::multipliers_for(const Tile& tile, Index end_step, Index history) const {
+Multipliers Engine::multipliers_for(const Tile& tile, Index step, Index history) const {
   const Index group = tile.id.group;
-  std::vector<Multipliers> steps;
-  for (Index step = tile.step; step < end_step; ++step) {
-    std::vector<Buffer> stripes;
-    for (Index stripe = first_stripe(rows(tile, step + 1)); stripe < layout_.stripes(group); ++stripe)
-      stripes.push_back(*input({Kind::multipliers, step, group, stripe}));
-    steps.emplace_back(std::move(stripes), layout_, orders_.at(group), step, history);
-  }
-  return steps;
+  std::vector<Buffer> stripes;
+  for (Index stripe = first_stripe(rows(tile, step + 1)); stripe < layout_.stripes(group); ++stripe)
+    stripes.push_back(*input({Kind::multipliers, step, group, stripe}));
+  return {std::move(stripes), layout_, orders_.at(group), step, history};
 }
 
 Index Engine::steps_in_window(Index oldest) const {

@@ -91,7 +91,7 @@ class Engine {
   PieceId pivots_for(TileId tile, Index step) const;
   const Buffer* input(const PieceId& id) const;
   bool has_inputs(const Tile& tile, Index step) const;
-  std::vector<Multipliers> multipliers_for(const Tile& tile, Index end_step, Index history) const;
+  Multipliers multipliers_for(const Tile& tile, Index step, Index history) const;
   Index steps_in_window(Index oldest) const;
   void ask_ahead();
   void ask_inputs(TileId tile, Index first_step, Index end_step);

@@ -8,8 +8,6 @@ namespace {
 
 // Neighbouring tiles are updated by one product, which then packs the multipliers only once.
 constexpr Index kWidestRun = 2048;
-// Several steps are applied by one product, which then reads and writes the tiles only once.
-constexpr Index kDeepestUpdate = 512;
 constexpr Index kPanelsAhead = 3;
 
 // A value that the first chunk to need it computes for all.
@@ -109,9 +107,14 @@ void Engine::retire(Run tiles) {
   const bool near = near_panel(first);
   const auto swaps = orders_.at(first.id.group).swaps(step);
   const Index end_step = swaps.empty() ? first.step : step;
-  const auto m = std::make_shared<Lazy<std::vector<Buffer>>>(
-      [this, steps = multipliers_for(first, end_step, step + 1), top = rows(first, step, step + 1)] {
-        return arithmetic_.select(steps, top);
+  std::vector<Multipliers> put_off;
+  for (Index earlier = first.step; earlier < end_step; ++earlier)
+    put_off.push_back(multipliers_for(first, earlier, step + 1));
+  const auto m =
+      std::make_shared<Lazy<std::vector<Buffer>>>([this, put_off, top = rows(first, step, step + 1)] {
+        std::vector<Buffer> selected;
+        for (const Multipliers& each : put_off) selected.push_back(arithmetic_.select(each, top));
+        return selected;
       });
 
   struct Retirement {
@@ -137,7 +140,8 @@ void Engine::retire(Run tiles) {
   const auto run = [=, this](Index chunk) {
     for (Retirement& one : of(chunk)) {
       arithmetic_.swap(one.top, swaps);
-      arithmetic_.update(one.top, m->get(), one.a12, multiplication_);
+      for (std::size_t i = 0; i < one.a12.size(); ++i)
+        arithmetic_.update(one.top, m->get()[i], one.a12[i], multiplication_);
       one.largest = arithmetic_.max_abs(one.top);
     }
   };
@@ -181,40 +185,30 @@ void Engine::divide(Tile& tile, const Buffer& a11) {
   agenda_.add({"multipliers", tile.step, {Rank::tournament, tile.step}, stripes - first, run, finish, send});
 }
 
-// A22 −= M·A12, for one step or a few.
+// A22 −= M·A12
 void Engine::update(Run run) {
   const Tile& first = *run[0];
-  Index depth = std::max<Index>(1, kDeepestUpdate / layout_.panel_width());
   Rows live = rows(first, first.history());
   live.width = 0;
+  std::vector<Buffer> pivot_rows;
   for (Tile* tile : run) {
-    depth = std::min(depth, ready_steps(*tile));
     tile->busy = true;
     live.width += layout_.width(tile->id.column);
+    pivot_rows.push_back(*input(pivots_for(tile->id, tile->step)));
   }
-  std::vector<std::vector<Buffer>> pivot_rows(depth);
-  for (Index i = 0; i < depth; ++i) {
-    for (Tile* tile : run) pivot_rows[i].push_back(*input(pivots_for(tile->id, first.step + i)));
-  }
-  const auto a12 = std::make_shared<Lazy<std::vector<Buffer>>>([this, pivot_rows] {
-    std::vector<Buffer> joined;
-    for (const auto& pieces : pivot_rows) joined.push_back(arithmetic_.join(pieces));
-    return joined;
-  });
+  const auto a12 =
+      std::make_shared<Lazy<Buffer>>([this, pivot_rows] { return arithmetic_.join(pivot_rows); });
 
-  const auto multiply = [=, this,
-                         m = multipliers_for(first, first.step + depth, first.history())](Index chunk) {
+  const auto multiply = [=, this, m = multipliers_for(first, first.step, first.history())](Index chunk) {
     const Rows stripe = stripe_of(live, first_stripe(live) + chunk);
     arithmetic_.update(stripe, arithmetic_.select(m, stripe), a12->get(), multiplication_);
   };
-  const auto finish = [this, run, depth] {
-    for (Tile* tile : run) {
-      for (Index i = 0; i < depth; ++i) complete_step(*tile);
-    }
+  const auto finish = [this, run] {
+    for (Tile* tile : run) complete_step(*tile);
   };
   const Rank rank = update_rank(first);
   const Index stripes = layout_.stripes(first.id.group) - first_stripe(live);
-  const double flops = 2.0 * live.count() * live.width * depth * layout_.panel_width();
+  const double flops = 2.0 * live.count() * live.width * layout_.panel_width();
   agenda_.add({rank.tier == Rank::trailing ? "update" : "look ahead",
                first.step,
                rank,

@@ -14,9 +14,9 @@ inline constexpr Index kWidth = 8;
 
 bool available();
 
-// C -= A₁·B₁ + A₂·B₂ + …
+// C -= A·B
 template <std::floating_point T>
-void subtract_products(View<T> c, std::span<const Product<T>> terms);
+void subtract_product(View<T> c, In<T> a, In<T> b);
 
 // Partial pivoting on a copy of A, for rows ≥ cols. Row k changed places with row swaps[k]. Returns the
 // transpose of the pivot rows' L and U.

@@ -62,12 +62,12 @@ bool available() {
 }
 
 template <std::floating_point T>
-void subtract_products(View<T> c, std::span<const Product<T>> terms) {
+void subtract_product(View<T> c, In<T> a, In<T> b) {
   [[maybe_unused]] const SubnormalMode<T> mode{};
-  BlockedProduct<T, VectorUnit<T>>::subtract(c, terms);
+  BlockedProduct<T, VectorUnit<T>>::subtract(c, a, b);
 }
 
-template void subtract_products<float>(View<float>, std::span<const Product<float>>);
-template void subtract_products<double>(View<double>, std::span<const Product<double>>);
+template void subtract_product<float>(View<float>, In<float>, In<float>);
+template void subtract_product<double>(View<double>, In<double>, In<double>);
 
 }  // namespace farsolve::numeric::avx512

@@ -41,13 +41,12 @@ Matrix<float> ones(Index rows, Index cols) {
 
 KernelRates measure_kernels() {
   const Matrix<float> a = ones(kRows, kDepth), b = ones(kDepth, kCols), c = ones(kRows, kCols);
-  const Product<float> terms[] = {{a, b}};
   KernelRates rates;
   // By turns, so that a busy spell slows all alike.
   for (int round = 0; round < kRounds; ++round) {
     keep_best(rates.openblas, [&] { blas::gemm<float>(-1, Op::plain, a, b, 1, c); });
-    if (avx512::available()) keep_best(rates.avx512, [&] { avx512::subtract_products<float>(c, terms); });
-    if (split::available()) keep_best(rates.split, [&] { split::subtract_products(c, terms); });
+    if (avx512::available()) keep_best(rates.avx512, [&] { avx512::subtract_product<float>(c, a, b); });
+    if (split::available()) keep_best(rates.split, [&] { split::subtract_product(c, a, b); });
   }
   return rates;
 }

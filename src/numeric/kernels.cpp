@@ -1,5 +1,6 @@
 #include "numeric/kernels.hpp"
 
+#include "numeric/avx2_product.hpp"
 #include "numeric/avx512.hpp"
 #include "numeric/blas.hpp"
 #include "numeric/kernel_choice.hpp"
@@ -32,27 +33,60 @@ double largest_magnitude(View<const std::complex<Real>> a) {
   return double(std::sqrt(largest_square));
 }
 
+// OpenBLAS sums in another order at the ragged edges of C, and cuts the depth by C's size. So it gets only
+// whole register tiles, and a depth that it does not cut.
+constexpr Index kEvenRows = 48, kEvenCols = 24, kUncutDepth = 256;
+
+template <Scalar T>
+Matrix<T> padded(View<const T> a, Index rows, Index cols) {
+  const auto frame = Matrix<T>::zeros(rows, cols);
+  copy<T>(a, frame.block(0, 0, a.rows, a.cols));
+  return frame;
+}
+
+template <Scalar T>
+void subtract_evenly(View<T> c, In<T> a, In<T> b) {
+  if (c.rows == 0 || c.cols == 0) return;
+  const Index rows = round_up(c.rows, kEvenRows), cols = round_up(c.cols, kEvenCols);
+  if (rows == c.rows && cols == c.cols) {
+    for (Index k = 0; k < a.cols; k += kUncutDepth)
+      blas::gemm<T>(-1, Op::plain, a.clipped(0, k, kAll, kUncutDepth), b.clipped(k, 0, kUncutDepth, kAll), 1,
+                    c);
+  } else if (const Index top = rows - kEvenRows; rows > c.rows && top > 0) {
+    subtract_evenly<T>(c.row_range(0, top), a.row_range(0, top), b);
+    subtract_evenly<T>(c.row_range(top, c.rows), a.row_range(top, c.rows), b);
+  } else if (const Index left = cols - kEvenCols; cols > c.cols && left > 0) {
+    subtract_evenly<T>(c.col_range(0, left), a, b.col_range(0, left));
+    subtract_evenly<T>(c.col_range(left, c.cols), a, b.col_range(left, c.cols));
+  } else {
+    const Matrix<T> frame = padded<T>(c, rows, cols);
+    const Matrix<T> taller = rows > c.rows ? padded<T>(a, rows, a.cols) : Matrix<T>();
+    const Matrix<T> wider = cols > c.cols ? padded<T>(b, b.rows, cols) : Matrix<T>();
+    subtract_evenly<T>(frame, rows > c.rows ? In<T>(taller) : a, cols > c.cols ? In<T>(wider) : b);
+    copy<T>(frame.block(0, 0, c.rows, c.cols), c);
+  }
+}
+
 }  // namespace
 
 template <Scalar T>
 void subtract_product(View<T> c, Op op, In<T> a, In<T> b) {
-  if (op == Op::plain) return subtract_product<T>(c, Multiplication::full, a, b);
+  // Packing A does not pay for a single column.
+  if (op == Op::plain && c.cols > 1) return subtract_product<T>(c, Multiplication::full, a, b);
   blas::gemm<T>(-1, op, a, b, 1, c);
 }
 
 template <Scalar T>
-void subtract_products(View<T> c, Multiplication how, std::span<const Product<T>> terms) {
-  for (const auto& [a, b] : terms) {
-    require(a.rows == c.rows && a.cols == b.rows && b.cols == c.cols, "the shapes of a product agree");
-  }
+void subtract_product(View<T> c, Multiplication how, In<T> a, In<T> b) {
+  require(a.rows == c.rows && a.cols == b.rows && b.cols == c.cols, "the shapes of a product agree");
   if constexpr (std::same_as<T, float>) {
-    if (how == Multiplication::split && kernels_in_use().split) return split::subtract_products(c, terms);
+    if (how == Multiplication::split && kernels_in_use().split) return split::subtract_product(c, a, b);
+    if (!kernels_in_use().avx512 && avx2::available()) return avx2::subtract_product(c, a, b);
   }
   if constexpr (std::floating_point<T>) {
-    // Packing A does not pay for a single column.
-    if (kernels_in_use().avx512 && c.cols > 1) return avx512::subtract_products(c, terms);
+    if (kernels_in_use().avx512) return avx512::subtract_product<T>(c, a, b);
   }
-  for (const auto& [a, b] : terms) blas::gemm<T>(-1, Op::plain, a, b, 1, c);
+  subtract_evenly<T>(c, a, b);
 }
 
 template <Scalar T>
@@ -66,10 +100,10 @@ double max_abs(View<const T> a) {
   return largest_magnitude(a);
 }
 
-#define INSTANTIATE(T)                                                                      \
-  template void subtract_product<T>(View<T>, Op, In<T>, In<T>);                             \
-  template void subtract_products<T>(View<T>, Multiplication, std::span<const Product<T>>); \
-  template void copy<T>(In<T>, View<T>);                                                    \
+#define INSTANTIATE(T)                                                      \
+  template void subtract_product<T>(View<T>, Op, In<T>, In<T>);             \
+  template void subtract_product<T>(View<T>, Multiplication, In<T>, In<T>); \
+  template void copy<T>(In<T>, View<T>);                                    \
   template double max_abs<T>(View<const T>);
 FARSOLVE_FOR_EACH_SCALAR(INSTANTIATE)
 

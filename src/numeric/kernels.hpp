@@ -1,6 +1,5 @@
 #pragma once
 
-#include <span>
 #include <vector>
 
 #include "core/error.hpp"
@@ -20,21 +19,9 @@ void subtract_product(View<T> c, Op op, In<T> a, In<T> b);
 // numbers each, where that is faster: see split_product.hpp.
 enum class Multiplication { full, split };
 
+// C -= A·B. How an entry is rounded does not depend on the shape of C, which replays rely on.
 template <Scalar T>
-struct Product {
-  View<const T> a, b;
-};
-
-// C -= A₁·B₁ + A₂·B₂ + …, for any heights and depths. One call passes over C less often than a call for each.
-template <Scalar T>
-void subtract_products(View<T> c, Multiplication how, std::span<const Product<T>> terms);
-
-// C -= A·B
-template <Scalar T>
-void subtract_product(View<T> c, Multiplication how, In<T> a, In<T> b) {
-  const Product<T> term{a, b};
-  subtract_products<T>(c, how, {&term, 1});
-}
+void subtract_product(View<T> c, Multiplication how, In<T> a, In<T> b);
 
 template <Scalar T>
 void copy(In<T> from, View<T> to);

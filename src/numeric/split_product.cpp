@@ -163,9 +163,9 @@ struct MatrixUnit {
   }
 };
 
-FARSOLVE_AMX void subtract_on_the_unit(View<float> c, std::span<const Product<float>> terms) {
+FARSOLVE_AMX void subtract_on_the_unit(View<float> c, In<float> a, In<float> b) {
   _tile_loadconfig(&kShapes);
-  BlockedProduct<float, MatrixUnit>::subtract(c, terms);
+  BlockedProduct<float, MatrixUnit>::subtract(c, a, b);
   _tile_release();
 }
 
@@ -185,10 +185,10 @@ bool available() {
   return granted;
 }
 
-void subtract_products(View<float> c, std::span<const Product<float>> terms) {
+void subtract_product(View<float> c, In<float> a, In<float> b) {
   require(available(), "split products run only where the CPU has them");
   const FlushSubnormals mode;
-  subtract_on_the_unit(c, terms);
+  subtract_on_the_unit(c, a, b);
 }
 
 }  // namespace farsolve::numeric::split
@@ -197,7 +197,7 @@ void subtract_products(View<float> c, std::span<const Product<float>> terms) {
 
 bool farsolve::numeric::split::available() { return false; }
 
-void farsolve::numeric::split::subtract_products(View<float>, std::span<const Product<float>>) {
+void farsolve::numeric::split::subtract_product(View<float>, In<float>, In<float>) {
   require(false, "split products run only where the CPU has them");
 }
 

@@ -10,7 +10,7 @@ namespace farsolve::numeric::split {
 // Whether the CPU has the unit and the system lets this process use it.
 bool available();
 
-// C -= A₁·B₁ + A₂·B₂ + …, if available(). Subnormal numbers count as zero. It borrows about 5 MiB.
-void subtract_products(View<float> c, std::span<const Product<float>> terms);
+// C -= A·B, if available(). Subnormal numbers count as zero. It borrows about 5 MiB.
+void subtract_product(View<float> c, In<float> a, In<float> b);
 
 }  // namespace farsolve::numeric::split

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "numeric/kernel_choice.hpp"
 #include "tests/unit/lu/table.hpp"
 
 namespace farsolve::lu {
@@ -149,6 +150,27 @@ TEST(Engine, TheNarrowestWindowsSurviveLoansLostMessagesAndLostWorkersAtOnce) {
   }
   EXPECT_GT(loans, 0);
 }
+
+// A replay mixes new rows with the survivors' old ones, and that amplifies any difference at every step.
+void expect_exact_replays(numeric::KernelChoice kernels) {
+  numeric::use_kernels(kernels);
+  const auto bits = [](const Table& table) { return std::string(table.factors().buffer().view()); };
+  for (const auto& [n, d] : {std::pair<Index, Index>{400, 8}, {321, 16}, {900, 128}}) {
+    const Dense a("random", n);
+    Table table(a, d, kFourByFour, n);
+    table.slow = {4, 10};
+    ASSERT_TRUE(table.finish());
+    const std::string before = bits(table);
+    table.lose({0, 1, 2, 3, 4, 10});
+    ASSERT_TRUE(table.finish());
+    EXPECT_TRUE(bits(table) == before) << "n = " << n << ", d = " << d;
+  }
+  numeric::use_kernels({});
+}
+
+TEST(Engine, ReplaysToTheLastBitWhateverTheSchedule) { expect_exact_replays({}); }
+
+TEST(Engine, ReplaysToTheLastBitWithOpenBlasToo) { expect_exact_replays({.avx512 = false}); }
 
 TEST(Engine, StillJoinsUpdatesWhenAdoptedTilesAlternateWithItsOwn) {
   const Dense a("random", 120);

@@ -48,6 +48,23 @@ TYPED_TEST(Kernels, ProductsMatchPlainLoopsOnEmptyAndRaggedShapes) {
   }
 }
 
+TYPED_TEST(Kernels, AnEntryOfAProductIsRoundedAlikeWhateverTheShapeAroundIt) {
+  using T = typename TypeParam::Entry;
+  for (const Index depth : {5, 256, 700}) {
+    const Matrix<T> a = gaussian<T>(333, depth, 1), b = gaussian<T>(depth, 77, 2),
+                    whole = gaussian<T>(333, 77, 3);
+    const auto pieced = Matrix<T>::copy_of(whole);
+    subtract_product<T>(whole, Multiplication::full, a, b);
+    for (const auto& [top, bottom] : {std::pair(0, 1), {1, 14}, {14, 333}}) {
+      for (const auto& [left, right] : {std::pair(0, 66), {66, 76}, {76, 77}}) {
+        subtract_product<T>(pieced.block(top, left, bottom - top, right - left), Multiplication::full,
+                            a.row_range(top, bottom), b.col_range(left, right));
+      }
+    }
+    EXPECT_EQ(distance<T>(whole, pieced), 0) << "depth " << depth;
+  }
+}
+
 TYPED_TEST(Kernels, ASumOfProductsIsExactOnIntegersAndTouchesNothingAroundC) {
   using T = typename TypeParam::Entry;
   for (const auto& [m, n] : {std::pair(1, 2), {9, 2100}, {17, 9}, {49, 15}, {700, 2060}}) {

@@ -73,7 +73,7 @@ class SumOfProducts {
     for (const auto& [a, b] : terms_) {
       subtract_product<T>(expected.block(1, 1, m_, n_), Op::adjoint, adjoint<T>(a), b);  // by OpenBLAS
     }
-    subtract_products<T>(frame.block(1, 1, m_, n_), how, terms_);
+    for (const auto& [a, b] : terms_) subtract_product<T>(frame.block(1, 1, m_, n_), how, a, b);
     return distance<T>(frame, expected) == 0;
   }
 
@@ -87,7 +87,7 @@ class SumOfProducts {
 
   Index m_, n_;
   std::vector<Matrix<T>> kept_;
-  std::vector<Product<T>> terms_;
+  std::vector<std::pair<View<const T>, View<const T>>> terms_;
 };
 
 }  // namespace farsolve::numeric
