@@ -32,6 +32,7 @@ class Peers {
   bool is_slow(const Member& worker) const;
   void note_slow(const Member& worker);
   void note_transfer(Seconds duration);
+  Seconds usual_transfer() const { return usual_transfer_; }
   Seconds slow_after() const;
 
   template <class Reply, class Request>

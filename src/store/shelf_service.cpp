@@ -90,10 +90,14 @@ Buffer ShelfService::cut(const pb::StoreCut& request) {
   arrived_.wait_for(Seconds(request.patience_s()), [&] {
     return arriving_.contains(piece.block) || !shelf_.pieces_of(piece.block).empty();
   });
+  const auto turn = reads_.acquire();
   const auto found = arriving_.find(piece.block);
   const Buffer block = found != arriving_.end() ? found->second : shelf_.read(piece.block, {})->bytes;
   Buffer bytes;
-  offload(Lane::io, [&] { bytes = encode(block, piece.shape.needed, {piece.shape.number}).front(); });
+  // A copy, since a slice would keep the whole block for as long as the reply is queued.
+  offload(Lane::io, [&] {
+    bytes = Buffer::copy_of(encode(block, piece.shape.needed, {piece.shape.number}).front().view());
+  });
   return bytes;
 }
 

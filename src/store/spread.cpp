@@ -9,9 +9,9 @@
 namespace farsolve::store {
 namespace {
 
-// A put waits for the slowest of many workers, so it takes several at once to keep a link busy.
-constexpr Bytes kLeastInFlight = 144 * kMiB, kMostInFlight = 384 * kMiB;
-constexpr Index kMemoryPerByteInFlight = 10;
+// Three of the largest blocks. A put waits for the slowest of many workers, so fewer leave the link idle.
+// More only queue up in the network, where they delay the pings.
+constexpr Bytes kMemoryInFlight = 176 * kMiB;
 // A block in flight takes about this many times its size here and on its receivers...
 constexpr Bytes kExpansion = 3;
 // ...and this much for each call.
@@ -22,6 +22,8 @@ constexpr Seconds kRetryAfter{1};
 constexpr Seconds kRecodeAfter{0.9};
 constexpr Index kNearlyFull = 16;  // one part in this many is free
 constexpr Bytes kWorthADetour = 16 * kKiB;
+// In a wider code, so many neighbours would turn to one holder that it could not keep up.
+constexpr int kMostNeededForDetours = 16;
 
 // One block's way out. It plans again whenever a worker drops out, building on what has arrived.
 class Delivery {
@@ -155,7 +157,7 @@ class Delivery {
       return false;
     }
     if (!recode_wanted_since_) recode_wanted_since_ = now();
-    return now() - *recode_wanted_since_ < kRecodeAfter;
+    return now() - *recode_wanted_since_ < kRecodeAfter + 2 * peers_.usual_transfer();
   }
 
   void send(const std::vector<Assignment>& assignments) {
@@ -188,7 +190,8 @@ class Delivery {
   Address neighbour_of(const Assignment& fragment, const std::vector<Assignment>& assignments) const {
     const auto [needed, number] = fragment.shape;
     if (number >= needed || fragment.worker->site == peers_.self().site) return {};
-    if (fragment_size(block_.bytes.size(), needed) < kWorthADetour) return {};
+    if (needed > kMostNeededForDetours || fragment_size(block_.bytes.size(), needed) < kWorthADetour)
+      return {};
     const auto copy = std::ranges::find_if(assignments, [&](const Assignment& other) {
       return other.shape.whole() && other.worker->site == fragment.worker->site;
     });
@@ -282,10 +285,7 @@ class Delivery {
 }  // namespace
 
 Spreader::Spreader(Runtime& runtime, Peers& peers, Fetcher& fetcher)
-    : peers_(peers),
-      fetcher_(fetcher),
-      memory_(std::clamp(peers.self().memory / kMemoryPerByteInFlight, kLeastInFlight, kMostInFlight)),
-      scope_(runtime) {}
+    : peers_(peers), fetcher_(fetcher), memory_(kMemoryInFlight), scope_(runtime) {}
 
 Result<Spreader::Outcome> Spreader::spread(Consignment consignment) {
   const Bytes memory = kExpansion * consignment.bytes.size() + kMemoryPerCall * peers_.roster()->width();
