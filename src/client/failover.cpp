@@ -15,6 +15,8 @@ constexpr Seconds kSilenceBeforeHealthCheck{1};
 constexpr Seconds kHealthPatience{1.5};
 // A request that takes long is checked on again and again, so some check begins just as a pause does.
 constexpr Seconds kLaterHealthPatience{3};
+// A pinned client has nobody to turn to, and a worker whose core is saturated by an upload answers late.
+constexpr Seconds kPinnedHealthPatience{20};
 // A worker counts an outage from its first unanswered heartbeat if most voters are out of reach. Otherwise
 // it starts 4.5 s later, so this outlasts an election. Longer when it would cut short what has begun.
 constexpr Seconds kOutagePatience{6};
@@ -151,6 +153,7 @@ Result<Reply> Failover::exchange(const Address& address, const Request& request)
   bool gave_up = false;
   Seconds patience = kHealthPatience;
   const auto keep_waiting = [&] {
+    if (reach_ != Reach::any_worker && under_way_) patience = kPinnedHealthPatience;
     gave_up = now() - started > kReplyPatience ||
               !health_of(address, std::exchange(patience, kLaterHealthPatience));
     return !gave_up;
