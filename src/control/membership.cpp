@@ -336,9 +336,10 @@ void Membership::wait_until_joined() {
 }
 
 bool Membership::wait_while_newcomer() {
+  constexpr Seconds kGlance{0.2};
   const Seconds left = state_->newcomer_until - now();
   if (left <= Seconds(0)) return false;
-  sleep_for(left);
+  sleep_for(std::min(left, kGlance));
   return true;
 }
 

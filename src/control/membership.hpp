@@ -59,7 +59,8 @@ class Membership final : public Directory {
   // These wait in a fiber.
   void wait_until_joined();
   // A worker with an empty disk cannot tell a rebuilt etcd from a new one. This gives the others a failure
-  // timeout, from when it joined, to say which it is. Returns whether it had to wait.
+  // timeout, from when it joined, to say which it is. Waits for a little of that, so that the caller can look
+  // again, and returns whether any was left.
   bool wait_while_newcomer();
   // Also brings workers() up to date.
   Result<Roll> roll();
