@@ -15,14 +15,14 @@ health check, which outlasts a pause that begins with the request. But a part wa
 second, so one check always began with the pause. The part was then sent again while its first put went on. Later checks now get 3 s.
 
 **3. Too few puts in flight.** In the same run the cores were about half idle. 144 MiB allowed two parts at a time, and each waited for the slowest
-of 62 holders. The allowance is now a tenth of the worker's memory, from 144 to 384 MiB.
+of 62 holders. We raised the allowance to a tenth of the worker's memory, which was six parts. That was [too much for 256 workers](0191-the-first-upload-to-256.md), and it is now three.
 
 | 64 machines, n = 125,000, all pausing | written to a worker's disk, MB/s | upload, s |
 |---|---|---|
 | before 2 and 3 | 28 | over 300 |
 | after both, on other machines | 52 in the first minute | 241 |
 
-We did not measure the two apart.
+We did not measure the two apart. Without pauses the same upload took 173 s.
 
 **What bounds it now.** A gigabyte in and a gigabyte out cost these machines 3 to 9 CPU-seconds in a test with bare sockets, nearly all of it in
 their tunnels, and the same with BBR as with CUBIC. A worker moves 3.1 times its share each way.
