@@ -217,8 +217,9 @@ void Engine::ask_ahead() {
   Index oldest = layout_.steps();
   for (const Tile* tile : active_) oldest = std::min(oldest, tile->step);
   for (const auto& [id, loan] : loans_) oldest = std::min(oldest, loan.end);
-  if (oldest != std::exchange(oldest_step_, oldest)) window_end_ = oldest + steps_in_window(oldest);
+  if (oldest == std::exchange(oldest_step_, oldest)) return;
 
+  window_end_ = oldest + steps_in_window(oldest);
   for (const Tile* tile : active_) ask_inputs(tile->id, tile->step, end_step(*tile));
   for (const auto& [id, loan] : loans_) ask_inputs(id, loan.end, id.column + 1);
 }

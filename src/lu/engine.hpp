@@ -115,7 +115,7 @@ class Engine {
   Rows rows(const Tile& tile, Index first_step, std::optional<Index> end_step = std::nullopt) const;
 
   // Loans.
-  double backlog() const;
+  bool has_backlog(double steps) const;
   Bytes guest_bytes() const;
   Index end_of_term(const Tile& tile) const;
   Tile* tile_to_lend(std::optional<Index> group = std::nullopt) const;

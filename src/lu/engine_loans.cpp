@@ -41,11 +41,14 @@ Index history_of_lent(const Buffer& piece) {
 
 }  // namespace
 
-// The work that is waiting for this worker alone.
-double Engine::backlog() const {
-  double steps = 0;
-  for (const Tile* tile : active_) steps += ready_steps(*tile);
-  return active_.empty() ? 0 : steps / std::ssize(active_);
+// Whether the updates that wait for this worker alone amount to so many steps.
+bool Engine::has_backlog(double steps) const {
+  const double least = steps * std::ssize(active_);
+  Index most = 0;
+  for (const Tile* tile : active_) most += tile->retired;
+  for (auto tile = active_.begin(); tile != active_.end() && most >= least; ++tile)
+    most -= (*tile)->retired - ready_steps(**tile);
+  return most > 0 && most >= least;
 }
 
 Bytes Engine::guest_bytes() const {
@@ -80,12 +83,11 @@ void Engine::seek_relief() {
     inquiry_.asked = 0;
     if (const auto unanswered = std::exchange(inquiry_.open, std::nullopt)) exchange_.cancel(*unanswered);
   }
-  if (!lends_ || inquiry_.open || inquiry_.asked >= kTeammatesAsked || backlog() < kBehind) return;
+  if (!lends_ || inquiry_.open || inquiry_.asked >= kTeammatesAsked || !has_backlog(kBehind)) return;
   const Tile* tile = tile_to_lend();
   if (!tile) return;
   const std::vector<WorkerId> teammates = routes_.teammates(tile->id.group, step);
-  if (inquiry_.asked >= std::ssize(teammates)) return;
-  ++inquiry_.asked;
+  if (inquiry_.asked++ >= std::ssize(teammates)) return;
   inquiry_.teammate = teammates[++inquiry_.turn % std::ssize(teammates)];
   inquiry_.open = {Kind::offer, step, tile->id.group, inquiry_.turn * routes_.workers() + routes_.self()};
   exchange_.want_from(inquiry_.teammate, *inquiry_.open);
@@ -147,7 +149,7 @@ void Engine::take_back(Tile& tile, const Loan& loan) {
 void Engine::make_offer(const PieceId& offer) {
   const Bytes tile_bytes = layout_.elements({offer.source, 0}) * arithmetic_.scalar_bytes();
   const bool yes = offered_in_step_ < shard_.log.steps() && orders_.contains(offer.source) &&
-                   kGuestPart * (guest_bytes() + tile_bytes) <= window_ && backlog() < kAhead;
+                   kGuestPart * (guest_bytes() + tile_bytes) <= window_ && !has_backlog(kAhead);
   if (yes) offered_in_step_ = shard_.log.steps();
   exchange_.supply(offer, Buffer::copy_of(yes ? "yes" : ""));
 }

@@ -44,6 +44,7 @@ Rows Engine::stripe_of(Rows rows, Index stripe) const {
 
 void Engine::activate(Tile& tile) {
   active_.insert(std::ranges::lower_bound(active_, tile.id, {}, &Tile::id), &tile);
+  ask_inputs(tile.id, tile.step, end_step(tile));
 }
 
 // Where this worker's part in the tile ends.
