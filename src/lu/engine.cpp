@@ -13,6 +13,8 @@ constexpr Index kTournamentsAskedAhead = 3;
 constexpr Bytes kLeastCache = 32 * kMiB;
 constexpr Index kLeastWindow = 3;
 constexpr Index kMostWindow = 12;
+// With very narrow tiles, keeping track of the pieces costs more than the pieces do.
+constexpr Index kMostTileSteps = 2048;
 
 }  // namespace
 
@@ -204,8 +206,9 @@ Index Engine::steps_in_window(Index oldest) const {
   std::set<Index> columns;
   for (const Tile* tile : active_) columns.insert(tile->id.column);
   elements += std::ssize(columns) * layout_.panel_width() * layout_.panel_width();
-  return std::clamp((window_ - guest_bytes()) / (elements * arithmetic_.scalar_bytes()), kLeastWindow,
-                    kMostWindow);
+  const Index affordable = std::min((window_ - guest_bytes()) / (elements * arithmetic_.scalar_bytes()),
+                                    kMostTileSteps / (std::ssize(active_) + 1));
+  return std::clamp(affordable, kLeastWindow, kMostWindow);
 }
 
 // The cluster's oldest step is inside every window that contains it, so windows cannot deadlock.
