@@ -29,5 +29,8 @@ The window is now a number of bytes, so it holds more steps as the matrix shrink
 were 47.0, 42.4 and 45.7. Asking for multipliers further ahead than for winners' rows stretches the same memory, but over six draws it gave
 a mean of 45.3 s against 45.5, and was dropped.
 
+It is bounded by the number of tiles too. With d = 1 a worker has thousands, and twelve steps of their pieces kept its loop so busy that a
+third such job did not start within two minutes.
+
 **What I got wrong.** I expected this to cure the pauses. It absorbs wandering speeds, and does little for pauses: on 256
 workers the forecast was 793.8 s with and without it. There the tournament's own path is the bound. See 0161.

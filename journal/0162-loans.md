@@ -22,12 +22,16 @@ A term is up to 12 steps. Lag in steps is the wrong signal: a slow worker's colu
 | ask at 3, agree below 0.3 | 29.8 | 30.2 | 34.4 | 90.9 | 92.2 | 99.0 |
 | the same, terms of 24 | 29.8 | 31.6 | 33.7 | 90.9 | 93.4 | 98.3 |
 
+Measured, `random` in FP64 at n = 32,000, with and without: 47.5 and 55.0 s of factorisation on a host with very uneven cores (one run each, before
+`cbb4d64`); 46.8 to 50.4 and 47.6 to 50.7 s of solve on an idle one (three each). On 64 machines, where bytes are dear, `dam` took 104.2 and 104.1 s, and
+FP64 202.8 and 194.0 (one each, with moves in all four, and another d in the last). **So loans have paid only where a core was slow, and not its link.**
+
 Eager loans chase noise, and pay for it in bytes. Loans even out a team, not the teams: of four workers' spread, half remains.
 
 **Moves** remain for a slow site or a very slow worker. They now assume that an imbalance will last three times as long as it
 already has, and that loans cover all but two fifths of a worker's arithmetic. With one and a half times, a site at half speed was noticed only after
 about 10 s, and the job took 1.42 times as long. Even with its tiles moved from the start, the forecast is 1.27 and not the ideal 1.14: each
-helper receives a second group's multipliers, and the slow site still factors its slices of the panels.
+worker that helps receives a second group's multipliers, and the slow site still factors its slices of the panels.
 
 I first assumed that loans cover only a quarter. On 64 machines (`dam`, n = 64,000, `37ad393`) single slow workers then caused three moves, and
 the factorisation took 85.5 s. A move costs more than it did: it ends all loans, and every window has to be fetched again.
