@@ -22,7 +22,7 @@ between sites; with them, 64 machines had sent 2.3.
 
 **What was left.** Nearly all machines were done by 220 s. At least 15 slow ones had a worker that missed a health check by seconds, so their clients gave up, and
 on the next try sent their whole share again. Two of them, both with voters, did so twice and finished last. A client that is pinned to a worker has nobody else to ask, so it now
-waits 20 s for it. A share that is sent again after a failure is still sent whole.
+waits 20 s for it. With that, n = 250,000 took 262 s while every worker paused, and no client gave up. A share that is sent again after a failure is still sent whole.
 
 **Wrong guess.** We took the 64-machine run as proof for the store, since it had the same bytes a worker. But the calls a block, and the connections
 a worker, grow with the code's width.
