@@ -1,10 +1,7 @@
 """The HTTP API as docs/openapi.yaml describes it, without the farsolve client."""
 
 import hashlib
-import http.client
-import json
 import re
-import socket
 import uuid
 from pathlib import Path
 from typing import Any
@@ -43,21 +40,18 @@ class Api:
     """One job's requests. Every reply is checked against the specification."""
 
     def __init__(self, cluster: Cluster) -> None:
-        self.address = cluster.nodes("worker")[0].api_address
+        self.cluster = cluster
         self.id = uuid.uuid4().hex
 
     def call(self, method: str, path: str, body: bytes | Json = b"", **values: object) -> tuple[int, Any]:
         query = "&".join(f"{key}={value}" for key, value in values.items() if "{" + key + "}" not in path)
-        connection = http.client.HTTPConnection(self.address, timeout=120)
-        connection.request(method, path.format(id=self.id, **values) + "?" + query,
-                           body if isinstance(body, bytes) else json.dumps(body))
-        reply = connection.getresponse()
+        reply = self.cluster.request(method, path.format(id=self.id, **values) + "?" + query, body)
         responses = resolved(SPECIFICATION["paths"][path][method.lower()]["responses"])
         kind = reply.headers["Content-Type"]
         schema = responses["200" if reply.status == 200 else "default"]["content"][kind]["schema"]
         if kind != "application/json":
-            return reply.status, reply.read()
-        document = json.load(reply)
+            return reply.status, reply.body
+        document = reply.json
         jsonschema.validate(document, schema)
         return reply.status, document
 
@@ -150,8 +144,7 @@ def test_a_malformed_document_is_refused(api: Api, body: bytes | Json) -> None:
     b"PUT /v1/jobs/a HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n",
 ], ids=lambda message: str(message)[2:40])
 def test_a_malformed_request_is_refused(api: Api, message: bytes) -> None:
-    host, port = api.address.split(":")
-    with socket.create_connection((host, int(port)), timeout=120) as connection:
+    with api.cluster.connect() as connection:
         connection.sendall(message)
         assert connection.recv(1000).startswith(b"HTTP/1.1 400")
     api.ok("GET", "/v1/health")

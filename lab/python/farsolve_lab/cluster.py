@@ -1,10 +1,13 @@
 """A cluster on this machine: its jobs, its nodes and their faults."""
 
 import os
+import socket
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
 
+from . import api
 from .command import Json, Reply, Running, flags, program
 from .system import System
 from .waiting import wait_until
@@ -60,6 +63,14 @@ class Cluster:
         """Runs a client command that must succeed, and returns its JSON."""
         document: Json = self.run(*words, json=True, **options).checked().json
         return document
+
+    def request(self, method: str, path: str, body: bytes | Json = b"", **options: Any) -> api.Response:
+        """One HTTP request, whatever its status. The options are via, token, headers and timeout_s."""
+        return api.request(self.config, method, path, body, **options)
+
+    def connect(self, via: str | None = None) -> socket.socket:
+        """A connection to the API, for bytes that no HTTP library would send."""
+        return api.connect(self.config, via)
 
     def submit(self, system: System, **options: object) -> Json:
         return self.ask("submit", system.a, system.b, **options)
