@@ -8,7 +8,8 @@ info:
     To solve a system: create the job, put its parts (in any order, in parallel, from any number of
     machines), commit it, wait for it, and fetch the result. Only a successful commit acknowledges the job.
 
-    Numbers travel as little-endian float64, row after row. Digests are SHA-256 in lower-case hex.
+    Numbers travel as little-endian float64, row after row; a complex128 entry is its real part and then its
+    imaginary part. Digests are SHA-256 in lower-case hex.
     Bodies need a Content-Length.
 paths:
   /v1/health:
@@ -93,6 +94,8 @@ paths:
               properties:
                 n: {type: integer, minimum: 1}
                 rhs_count: {type: integer, minimum: 1, default: 1}
+                dtype: {$ref: "#/components/schemas/Dtype"}
+                matrix_dtype: {$ref: "#/components/schemas/MatrixDtype"}
                 matrix_of: {type: string, description: A job whose stored matrix this one shares.}
       responses:
         "200":
@@ -137,6 +140,8 @@ paths:
       parameters:
         - {$ref: "#/components/parameters/sha256"}
         - {name: n, in: query, required: true, schema: {type: integer, minimum: 1}}
+        - {name: dtype, in: query, schema: {$ref: "#/components/schemas/Dtype"}}
+        - {name: matrix_dtype, in: query, schema: {$ref: "#/components/schemas/MatrixDtype"}}
         - name: home_site
           in: query
           description: Where the rows should be factored. By default, where the plan says.
@@ -153,6 +158,7 @@ paths:
         - {$ref: "#/components/parameters/sha256"}
         - {name: n, in: query, required: true, schema: {type: integer, minimum: 1}}
         - {name: rhs_count, in: query, schema: {type: integer, minimum: 1, default: 1}}
+        - {name: dtype, in: query, schema: {$ref: "#/components/schemas/Dtype"}}
       requestBody: {$ref: "#/components/requestBodies/Numbers"}
       responses:
         "200": {$ref: "#/components/responses/Done"}
@@ -180,7 +186,7 @@ paths:
   /v1/jobs/{id}/result:
     parameters: [{$ref: "#/components/parameters/id"}]
     get:
-      summary: x, as n × rhs_count numbers whose digest is the job's result_sha256.
+      summary: x, as n × rhs_count entries of the job's dtype, whose digest is the job's result_sha256.
       responses:
         "200":
           description: The verified result.
@@ -218,6 +224,13 @@ components:
       content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
   schemas:
     Digest: {type: string, pattern: "^[0-9a-f]{64}$"}
+    Dtype: {type: string, enum: [float64, complex128], default: float64, description: Of b and x.}
+    MatrixDtype:
+      type: string
+      enum: [float64, complex128]
+      description: >-
+        Of A; by default the same as dtype. A real matrix may have complex load cases, but a complex one takes
+        no real ones. With matrix_of it is the stored matrix's, and the plan says which dtype b must have.
     Measure: {type: number, nullable: true, description: "Null if unknown or not finite."}
     Error:
       type: object
@@ -246,7 +259,9 @@ components:
         resumed: {type: boolean, description: Some parts may be stored already.}
         job: {$ref: "#/components/schemas/Job"}
         n: {type: integer}
-        rows_per_part: {type: integer, description: Depends on n alone.}
+        dtype: {$ref: "#/components/schemas/Dtype"}
+        matrix_dtype: {$ref: "#/components/schemas/MatrixDtype"}
+        rows_per_part: {type: integer, description: Depends on n and matrix_dtype alone.}
         rhs_part_bytes: {type: integer}
         endpoints:
           type: array
@@ -265,6 +280,8 @@ components:
       properties:
         n: {type: integer, minimum: 1}
         rhs_count: {type: integer, minimum: 1, default: 1}
+        dtype: {$ref: "#/components/schemas/Dtype"}
+        matrix_dtype: {$ref: "#/components/schemas/MatrixDtype"}
         rhs_is_vector: {type: boolean, default: false, description: "b has the shape (n), not (n, 1)."}
         matrix_parts:
           type: array
@@ -282,6 +299,8 @@ components:
         id: {type: string}
         n: {type: integer}
         rhs_count: {type: integer}
+        dtype: {$ref: "#/components/schemas/Dtype"}
+        matrix_dtype: {$ref: "#/components/schemas/MatrixDtype"}
         rhs_is_vector: {type: boolean}
         matrix_of: {type: string, nullable: true}
         state: {type: string, enum: [uploading, queued, running, paused, solved, failed, cancelled]}

@@ -56,10 +56,9 @@ std::unique_ptr<client::RowSource> open_vector(const std::string& file, Index n)
 
 void check_answer(Invocation& invocation, const Options& options, const client::GeneratedRows& a,
                   client::RowRange rows) {
-  std::vector<double> x(options.n);
-  open_vector(options.answer, options.n)->read(0, x);
+  const auto x = open_vector(options.answer, options.n);
   const auto own_rhs = options.rhs.empty() ? nullptr : open_vector(options.rhs, options.n);
-  const client::Residual residual = measure_residual(a, own_rhs ? *own_rhs : a.rhs(), x, rows);
+  const client::Residual residual = measure_residual(a, own_rhs ? *own_rhs : a.rhs(), *x, rows);
   const double bound = 100 * double(options.n) * DBL_EPSILON;
   const bool passed = residual.backward_error() <= bound;
   print_outcome(invocation,
@@ -85,7 +84,7 @@ void run_example(Invocation& invocation, const Options& options) {
   if (options.list) return list_families(invocation);
   if (options.name.empty()) throw Failure(error(Code::invalid, "give NAME N DIR, or --list for the names"));
   const client::GeneratedRows a(examples::make_example(options.name, options.n, options.seed).value());
-  const client::RowRange rows = Share::parse(options.share)->rows(options.n);
+  const client::RowRange rows = Share::parse(options.share)->rows({options.n, a.dtype()});
   options.answer.empty() ? write_system(invocation, options, a, rows)
                          : check_answer(invocation, options, a, rows);
 }

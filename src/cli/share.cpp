@@ -2,8 +2,6 @@
 
 #include <sstream>
 
-#include "core/parts.hpp"
-
 namespace farsolve::cli {
 
 Result<Share> Share::parse(const std::string& text) {
@@ -16,8 +14,7 @@ Result<Share> Share::parse(const std::string& text) {
   return error(Code::invalid, "a share is I/N with I from 0 to N - 1, such as 0/4, and not '{}'", text);
 }
 
-client::RowRange Share::rows(Index n) const {
-  const MatrixParts parts{n};
+client::RowRange Share::rows(const MatrixParts& parts) const {
   return {parts.first_row(parts.count() * index / count),
           parts.first_row(parts.count() * (index + 1) / count)};
 }

@@ -3,6 +3,7 @@
 #include <string>
 
 #include "client/generated.hpp"
+#include "core/parts.hpp"
 
 namespace farsolve::cli {
 
@@ -13,8 +14,8 @@ struct Share {
 
   // From "I/N"; empty is everything.
   static Result<Share> parse(const std::string& text);
-  // Its consecutive rows of an n x n matrix, in whole parts.
-  client::RowRange rows(Index n) const;
+  // Its consecutive rows of a matrix, in whole parts.
+  client::RowRange rows(const MatrixParts& parts) const;
 };
 
 }  // namespace farsolve::cli

@@ -23,6 +23,7 @@ struct Options {
   std::string user;
 
   Index n = 0;
+  std::string dtype = name_of(pb::FLOAT64);
   Index first_row = 0;
   std::string share;
   bool only_missing = false;
@@ -81,11 +82,11 @@ void solve(Invocation& invocation, const Options& options) {
 }
 
 void print_rows(Invocation& invocation, const Options& options) {
-  const auto [first, end] = Share::parse(options.share)->rows(options.n);
-  print_outcome(
-      invocation,
-      {{"first_row", first}, {"end_row", end}, {"rows_per_part", MatrixParts{options.n}.rows_per_part()}},
-      fmt::format("A[{}:{}]\n", first, end));
+  const MatrixParts parts{options.n, parse_dtype(options.dtype).value()};
+  const auto [first, end] = Share::parse(options.share)->rows(parts);
+  print_outcome(invocation,
+                {{"first_row", first}, {"end_row", end}, {"rows_per_part", parts.rows_per_part()}},
+                fmt::format("A[{}:{}]\n", first, end));
 }
 
 // A file holds either the share's rows or all of them.
@@ -95,13 +96,14 @@ void choose_file_rows(const Options& options, client::RowUpload& upload) {
     misuse(fmt::format("the file has {} columns, and n is {}", file.cols(), options.n));
   upload.first_row = options.first_row;
   if (options.share.empty()) return;
-  const client::RowRange rows = Share::parse(options.share)->rows(options.n);
+  const MatrixParts parts{options.n, file.dtype()};
+  const client::RowRange rows = Share::parse(options.share)->rows(parts);
   if (file.rows() != options.n && file.rows() != rows.end - rows.first) {
     misuse(fmt::format("share {} is A[{}:{}], and the file has {} rows", options.share, rows.first, rows.end,
                        file.rows()));
   }
   if (file.rows() != options.n) upload.first_row = rows.first;
-  upload.wanted = [rows, parts = MatrixParts{options.n}](Index part, const client::Endpoint&) {
+  upload.wanted = [rows, parts](Index part, const client::Endpoint&) {
     return parts.first_row(part) >= rows.first && parts.first_row(part) < rows.end;
   };
 }
@@ -146,7 +148,8 @@ void upload(Invocation& invocation, const Options& options) {
 std::unique_ptr<RowSource> sum_of_files(const std::vector<std::string>& files) {
   auto first = client::open_npy(files.front()).value();
   if (files.size() == 1) return first;
-  auto sum = std::make_unique<client::RowsInMemory>(first->rows(), first->cols(), first->is_vector());
+  auto sum = std::make_unique<client::RowsInMemory>(first->rows(), first->cols(), first->is_vector(),
+                                                    first->dtype());
   for (const std::string& file : files) sum->add(*client::open_npy(file).value());
   return sum;
 }
@@ -231,6 +234,7 @@ void add_submit_commands(CLI::App& app, Invocation& invocation) {
       ->required()
       ->check(CLI::Range(Index(1), kMaxOrder));
   rows.add_option("--share", options->share, "I/N: machine I of N, from 0")->required();
+  rows.add_option("--dtype", options->dtype, "The matrix's: float64 or complex128");
 
   add_upload_options(add("upload", "Upload this machine's rows of a matrix; commit follows", upload),
                      *options);

@@ -13,32 +13,35 @@ namespace farsolve::client {
 // A vector or matrix that is held whole.
 class RowsInMemory final : public RowSource {
  public:
-  RowsInMemory(Index rows, Index cols, bool is_vector)
-      : numbers_(rows * cols), cols_(cols), is_vector_(is_vector) {}
+  RowsInMemory(Index rows, Index cols, bool is_vector, Dtype dtype = pb::FLOAT64)
+      : numbers_(rows * cols * numbers_per_entry(dtype)), cols_(cols), is_vector_(is_vector), dtype_(dtype) {}
 
-  Index rows() const override { return std::ssize(numbers_) / cols_; }
+  Index rows() const override { return std::ssize(numbers_) / numbers_per_row(); }
   Index cols() const override { return cols_; }
   bool is_vector() const override { return is_vector_; }
+  Dtype dtype() const override { return dtype_; }
   void read(Index first_row, std::span<double> out) const override;
 
   std::span<double> numbers() { return numbers_; }
-  // Adds a source of the same shape, entry by entry.
+  // Adds a source of the same shape and dtype, entry by entry.
   void add(const RowSource& other);
 
  private:
   std::vector<double> numbers_;
   Index cols_;
   bool is_vector_;
+  Dtype dtype_;
 };
 
 // An example's A, computed as it is read.
 class GeneratedRows final : public RowSource {
  public:
   explicit GeneratedRows(std::unique_ptr<examples::Example> example)
-      : example_(std::move(example)), rhs_(example_->n(), 1, true) {}
+      : example_(std::move(example)), rhs_(example_->n(), 1, true, example_->dtype()) {}
 
   Index rows() const override { return example_->n(); }
   Index cols() const override { return example_->n(); }
+  Dtype dtype() const override { return example_->dtype(); }
   void read(Index first_row, std::span<double> out) const override;
 
   // The entries of b come with the rows: those of the rows not read so far are zero.
@@ -74,6 +77,6 @@ struct Residual {
 };
 
 // By plain loops in extended precision. Each entry of `b` is read after its row of `a`.
-Residual measure_residual(const RowSource& a, const RowSource& b, std::span<const double> x, RowRange range);
+Residual measure_residual(const RowSource& a, const RowSource& b, const RowSource& x, RowRange range);
 
 }  // namespace farsolve::client

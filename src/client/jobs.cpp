@@ -81,7 +81,7 @@ Status download_result(Failover& cluster, const Json& job, NpyWriter& file) {
   return capture([&] {
     std::vector<Index> shape = {job.at("n").get<Index>()};
     if (!job.at("rhs_is_vector")) shape.push_back(job.at("rhs_count"));
-    file.set_shape(shape);
+    file.set_shape(shape, parse_dtype(job.value("dtype", name_of(pb::FLOAT64))).value());
     for (int tries = 0; tries < 3; ++tries) {
       cluster.call(request).value();
       if (to_hex(digest.finish()) == job.at("result_sha256")) return file.publish();

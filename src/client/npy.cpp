@@ -35,26 +35,36 @@ bool widen(std::span<double> numbers, bool big_endian) {
   return exact;
 }
 
-struct Dtype {
-  Bytes size;
+struct Encoding {
+  Bytes size;  // of a number
   bool (*widen)(std::span<double>, bool big_endian);
+  Dtype dtype;
   bool big_endian = false;
 };
 
-template <class Element>
-constexpr Dtype kDtype = {sizeof(Element), widen<Element>};
+template <class Element, Dtype dtype = pb::FLOAT64>
+constexpr Encoding kDtype = {sizeof(Element), widen<Element>, dtype};
 
-Result<Dtype> dtype_named(const std::string& name) {
-  static const std::map<std::string, Dtype> known = {
-      {"f8", kDtype<double>},        {"f4", kDtype<float>},         {"i8", kDtype<std::int64_t>},
-      {"i4", kDtype<std::int32_t>},  {"i2", kDtype<std::int16_t>},  {"i1", kDtype<std::int8_t>},
-      {"u8", kDtype<std::uint64_t>}, {"u4", kDtype<std::uint32_t>}, {"u2", kDtype<std::uint16_t>},
-      {"u1", kDtype<std::uint8_t>}};
+Result<Encoding> dtype_named(const std::string& name) {
+  static const std::map<std::string, Encoding> known = {{"f8", kDtype<double>},
+                                                        {"f4", kDtype<float>},
+                                                        {"i8", kDtype<std::int64_t>},
+                                                        {"i4", kDtype<std::int32_t>},
+                                                        {"i2", kDtype<std::int16_t>},
+                                                        {"i1", kDtype<std::int8_t>},
+                                                        {"u8", kDtype<std::uint64_t>},
+                                                        {"u4", kDtype<std::uint32_t>},
+                                                        {"u2", kDtype<std::uint16_t>},
+                                                        {"u1", kDtype<std::uint8_t>},
+                                                        {"c16", kDtype<double, pb::COMPLEX128>},
+                                                        {"c8", kDtype<float, pb::COMPLEX128>}};
   const auto found = name.find_first_of("<>|=") == 0 ? known.find(name.substr(1)) : known.end();
   if (found == known.end()) {
-    return error(Code::invalid, "has the unsupported dtype '{}'; use float64, float32 or integers", name);
+    return error(Code::invalid,
+                 "has the unsupported dtype '{}'; use float64, float32, complex128, complex64 or integers",
+                 name);
   }
-  Dtype dtype = found->second;
+  Encoding dtype = found->second;
   dtype.big_endian = name.front() == '>';
   return dtype;
 }
@@ -76,10 +86,13 @@ class NpyArray {
   Index rows() const { return header_.shape[0]; }
   Index cols() const { return is_vector() ? 1 : header_.shape[1]; }
   bool is_vector() const { return header_.shape.size() == 1; }
+  Dtype dtype() const { return dtype_.dtype; }
+  Index width() const { return numbers_per_entry(dtype()); }
   bool lies_by_columns() const { return header_.fortran_order && cols() > 1; }
 
   void read(Index first, std::span<double> out) const {
-    file_.read(header_.data_offset + first * dtype_.size, std::ssize(out) * dtype_.size, out.data());
+    file_.read(header_.data_offset + first * width() * dtype_.size, std::ssize(out) * dtype_.size,
+               out.data());
     if (dtype_.widen(out, dtype_.big_endian)) return;
     throw Failure(error(Code::invalid, "{} has integers that float64 cannot hold exactly", file_.name()));
   }
@@ -92,16 +105,16 @@ class NpyArray {
     }
     if (rows() == 0 || cols() == 0) return error(Code::invalid, "is empty: its shape is {}", shape);
     const Bytes present = file_.size() - header_.data_offset;
-    if (present / dtype_.size / cols() < rows()) {
+    if (present / dtype_.size / width() / cols() < rows()) {
       return error(Code::invalid, "is truncated: its shape {} needs {:.0f} bytes of data, and it has {}",
-                   shape, double(rows()) * double(cols()) * double(dtype_.size), present);
+                   shape, double(rows()) * double(cols()) * double(width() * dtype_.size), present);
     }
     return {};
   }
 
   InputFile file_;
   NpyHeader header_;
-  Dtype dtype_;
+  Encoding dtype_;
 };
 
 // In Fortran order a few rows are a few bytes from every column. So rows are fetched a slab at a time,
@@ -109,15 +122,18 @@ class NpyArray {
 class Slabs {
  public:
   explicit Slabs(const NpyArray& array)
-      : array_(array), height_(std::clamp<Index>(48 * kMiB / kNumberBytes / array.cols(), 1, array.rows())) {}
+      : array_(array),
+        height_(std::clamp<Index>(48 * kMiB / entry_bytes(array.dtype()) / array.cols(), 1, array.rows())) {}
 
   void read(Index first_row, std::span<double> out) {
-    const Index cols = array_.cols();
+    const Index cols = array_.cols() * array_.width();
     const Index end_row = first_row + std::ssize(out) / cols;
     for (Index row = first_row; row < end_row;) {
       const auto slab = slab_with(row);
       const Index count = std::min(end_row, slab->first_row + slab->rows) - row;
-      transpose(*slab, row - slab->first_row, count, &out[(row - first_row) * cols]);
+      double* const to = &out[(row - first_row) * cols];
+      array_.width() == 1 ? transpose<1>(*slab, row - slab->first_row, count, to)
+                          : transpose<2>(*slab, row - slab->first_row, count, to);
       row += count;
     }
   }
@@ -154,20 +170,23 @@ class Slabs {
 
   std::shared_ptr<const Slab> load(Index first_row) const {
     const Index rows = std::min(height_, array_.rows() - first_row);
-    auto numbers = std::make_unique_for_overwrite<double[]>(rows * array_.cols());
+    const Index column = rows * array_.width();
+    auto numbers = std::make_unique_for_overwrite<double[]>(column * array_.cols());
     for (Index j = 0; j < array_.cols(); ++j) {
-      array_.read(j * array_.rows() + first_row, {&numbers[j * rows], std::size_t(rows)});
+      array_.read(j * array_.rows() + first_row, {&numbers[j * column], std::size_t(column)});
     }
     return std::make_shared<Slab>(Slab{first_row, rows, std::move(numbers)});
   }
 
+  template <Index kWidth>
   void transpose(const Slab& slab, Index first, Index count, double* out) const {
     constexpr Index kStrip = 32;  // columns whose cache lines stay at hand from one row to the next
     const Index cols = array_.cols();
     for (Index strip = 0; strip < cols; strip += kStrip) {
       for (Index i = 0; i < count; ++i) {
         for (Index j = strip; j < std::min(cols, strip + kStrip); ++j) {
-          out[i * cols + j] = slab.by_columns[j * slab.rows + first + i];
+          std::memcpy(&out[(i * cols + j) * kWidth], &slab.by_columns[(j * slab.rows + first + i) * kWidth],
+                      kWidth * kNumberBytes);
         }
       }
     }
@@ -189,6 +208,7 @@ class NpyRows final : public RowSource {
   Index rows() const override { return array_.rows(); }
   Index cols() const override { return array_.cols(); }
   bool is_vector() const override { return array_.is_vector(); }
+  Dtype dtype() const override { return array_.dtype(); }
   void read(Index first_row, std::span<double> out) const override {
     array_.lies_by_columns() ? slabs_.read(first_row, out) : array_.read(first_row * cols(), out);
   }
@@ -204,8 +224,8 @@ Result<std::unique_ptr<RowSource>> open_npy(const std::filesystem::path& path) {
   return capture([&]() -> std::unique_ptr<RowSource> { return std::make_unique<NpyRows>(path); });
 }
 
-void NpyWriter::set_shape(const std::vector<Index>& shape) {
-  const std::string header = npy_header_for(shape);
+void NpyWriter::set_shape(const std::vector<Index>& shape, Dtype dtype) {
+  const std::string header = npy_header_for(shape, dtype);
   file_.write(0, header);
   data_offset_ = std::ssize(header);
 }

@@ -9,16 +9,16 @@
 
 namespace farsolve::client {
 
-// A vector or matrix in either order and either endianness, of float64, float32 or integers. Reading an
-// integer that float64 cannot hold exactly fails.
+// A vector or matrix in either order and either endianness, of float64, float32, their complex
+// kinds, or integers. Reading an integer that float64 cannot hold exactly fails.
 Result<std::unique_ptr<RowSource>> open_npy(const std::filesystem::path& path);
 
-// Writes float64 in C order, from any number of threads. The file appears on publish().
+// Writes in C order, from any number of threads. The file appears on publish().
 class NpyWriter {
  public:
   explicit NpyWriter(std::filesystem::path path) : file_(std::move(path)) {}
 
-  void set_shape(const std::vector<Index>& shape);
+  void set_shape(const std::vector<Index>& shape, Dtype dtype = pb::FLOAT64);
   // `offset` counts from the first number.
   void write(Bytes offset, std::string_view numbers) const { file_.write(data_offset_ + offset, numbers); }
   void publish() { file_.publish(); }

@@ -98,10 +98,11 @@ Result<NpyHeader> parse_npy_header(std::string_view start) {
   });
 }
 
-std::string npy_header_for(const std::vector<Index>& shape) {
+std::string npy_header_for(const std::vector<Index>& shape, Dtype dtype) {
   constexpr char kLength = 118;  // so that the numbers start at byte 128
-  const auto dictionary = fmt::format("{{'descr': '<f8', 'fortran_order': False, 'shape': ({}{}), }}",
-                                      fmt::join(shape, ", "), shape.size() == 1 ? "," : "");
+  const auto dictionary = fmt::format("{{'descr': '{}', 'fortran_order': False, 'shape': ({}{}), }}",
+                                      dtype == pb::COMPLEX128 ? "<c16" : "<f8", fmt::join(shape, ", "),
+                                      shape.size() == 1 ? "," : "");
   return fmt::format("{}{}{:<{}}\n", kMagic, std::string{1, 0, kLength, 0}, dictionary, kLength - 1);
 }
 

@@ -4,8 +4,7 @@
 #include <string_view>
 #include <vector>
 
-#include "core/error.hpp"
-#include "core/units.hpp"
+#include "core/dtype.hpp"
 
 namespace farsolve::client {
 
@@ -22,7 +21,7 @@ inline constexpr Bytes kMaxNpyHeaderBytes = 128 * kKiB;
 // `start` is the beginning of a file of format version 1, 2 or 3. An error completes "<the file> ...".
 Result<NpyHeader> parse_npy_header(std::string_view start);
 
-// For little-endian float64 in C order.
-std::string npy_header_for(const std::vector<Index>& shape);
+// For little-endian numbers in C order.
+std::string npy_header_for(const std::vector<Index>& shape, Dtype dtype = pb::FLOAT64);
 
 }  // namespace farsolve::client

@@ -2,7 +2,7 @@
 
 #include <span>
 
-#include "core/units.hpp"
+#include "core/dtype.hpp"
 
 namespace farsolve::client {
 
@@ -15,6 +15,8 @@ class RowSource {
   virtual Index cols() const = 0;
   // Whether its shape is (rows), not (rows, 1).
   virtual bool is_vector() const { return false; }
+  virtual Dtype dtype() const { return pb::FLOAT64; }
+  Index numbers_per_row() const { return cols() * numbers_per_entry(dtype()); }
 
   // Fills `out` with whole rows from `first_row` on, row after row, or throws a Failure. Any number of
   // threads may call it at once; it is fastest when they move through the rows together.

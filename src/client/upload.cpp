@@ -6,6 +6,7 @@
 #include <set>
 #include <thread>
 
+#include "client/complex_rows.hpp"
 #include "client/files.hpp"
 #include "client/generated.hpp"
 #include "client/jobs.hpp"
@@ -33,18 +34,22 @@ struct Part {
   Endpoint home = {};
   std::string sha256 = {};  // once it has been read
 
-  Bytes size() const { return count * kNumberBytes; }
+  Bytes size() const { return count * entry_bytes(source->dtype()); }
 };
 
 // Throws unless every entry is finite.
 std::string_view read_part(const Part& part, std::vector<double>& scratch) {
-  const Index cols = part.source->cols();
+  const Index cols = part.source->cols(), width = numbers_per_entry(part.source->dtype());
   const Index skipped = part.first % cols;  // a part of b may begin and end inside a row
-  scratch.resize(ceil_div(skipped + part.count, cols) * cols);
+  scratch.resize(ceil_div(skipped + part.count, cols) * cols * width);
   part.source->read(part.first / cols - part.first_row, scratch);
-  const auto numbers = std::span(scratch).subspan(skipped, part.count);
-  check_finite(part.kind == "rhs" ? "b" : "A", cols, part.first, numbers).value();
+  const auto numbers = std::span(scratch).subspan(skipped * width, part.count * width);
+  check_finite(part.kind == "rhs" ? "b" : "A", cols, part.first, numbers, part.source->dtype()).value();
   return bytes_of(numbers);
+}
+
+Dtype matrix_dtype_in(const Json& document) {
+  return parse_dtype(document.value("matrix_dtype", name_of(pb::FLOAT64))).value();
 }
 
 // One job's upload. Its calls throw Failure.
@@ -71,12 +76,13 @@ class Uploader {
   }
 
   Index n() const { return plan_.at("n"); }
+  Dtype matrix_dtype() const { return matrix_dtype_in(plan_); }
   bool closed() const { return closed_; }
   Index sent() const { return sent_; }
   bool holds_some(const Part& part) const { return stored_.contains({part.kind, part.index}); }
 
   std::vector<Part> matrix_parts(const RowSource& rows, Index first_row) const {
-    const MatrixParts cut{n()};
+    const MatrixParts cut{n(), rows.dtype()};
     const Json& homes = plan_.at("homes");
     std::vector<Part> parts;
     for (Index p = first_row / cut.rows_per_part(); cut.first_row(p) < first_row + rows.rows(); ++p) {
@@ -88,7 +94,7 @@ class Uploader {
   }
 
   std::vector<Part> rhs_parts(const RowSource& rhs) const {
-    const Index each = plan_.at("rhs_part_bytes").get<Bytes>() / kNumberBytes;
+    const Index each = plan_.at("rhs_part_bytes").get<Bytes>() / entry_bytes(rhs.dtype());
     const Index all = rhs.rows() * rhs.cols();
     std::vector<Part> parts;
     for (Index p = 0; p * each < all; ++p)
@@ -130,8 +136,8 @@ class Uploader {
 
     const auto detail = part.kind == "rhs" ? fmt::format("rhs_count={}", rhs_count_)
                                            : fmt::format("home_site={}", escape(part.home.site));
-    const auto target =
-        fmt::format("{}/{}/{}?n={}&{}&sha256={}", path_, part.kind, part.index, n(), detail, part.sha256);
+    const auto target = fmt::format("{}/{}/{}?n={}&dtype={}&{}&sha256={}", path_, part.kind, part.index, n(),
+                                    name_of(part.source->dtype()), detail, part.sha256);
     const auto reply = call_with_room({"PUT", target, bytes, "application/octet-stream"}, part.home);
     if (!reply && reply.error().code == Code::conflict) {
       closed_ = true;  // somebody else has committed; our commit will tell whether with the same data
@@ -162,36 +168,43 @@ class Uploader {
   std::atomic<Index> sent_ = 0;
 };
 
-Result<Index> order_of_matrix(Failover& cluster, const Submission& submission) {
+// A matrix that is shared is taken to be real and to fit b. The service knows better.
+MatrixParts describe_matrix(Failover& cluster, const Submission& submission) {
   if (const RowSource* a = submission.matrix) {
-    if (a->is_vector()) return error(Code::invalid, "A must be square, and it is a vector of {}", a->rows());
-    if (a->rows() == a->cols()) return a->rows();
-    return error(Code::invalid, "A must be square, and it is {} x {}", a->rows(), a->cols());
+    if (a->is_vector())
+      throw Failure(error(Code::invalid, "A must be square, and it is a vector of {}", a->rows()));
+    if (a->rows() == a->cols()) return {a->rows(), a->dtype()};
+    throw Failure(error(Code::invalid, "A must be square, and it is {} x {}", a->rows(), a->cols()));
   }
-  if (!submission.matrix_of.empty()) return submission.rhs->rows();  // the service compares them
-  return capture([&] { return status(cluster, submission.id)->at("n").get<Index>(); });
+  if (!submission.matrix_of.empty()) return {submission.rhs->rows()};
+  const Json upload = status(cluster, submission.id).value();
+  return {upload.at("n"), matrix_dtype_in(upload)};
 }
 
-// Finds what is wrong with the input before the job exists, short of reading all of A.
-void check_input(Failover& cluster, const Submission& submission) {
+// Finds what is wrong with the input before the job exists, short of reading all of A. Returns A's dtype.
+Dtype check_input(Failover& cluster, const Submission& submission) {
   const RowSource& b = *submission.rhs;
-  const Index n = order_of_matrix(cluster, submission).value();
+  const auto [n, matrix_dtype] = describe_matrix(cluster, submission);
   if (b.rows() != n) {
     throw Failure(error(Code::invalid, "b has the wrong length: it has {} rows, and A has {}", b.rows(), n));
   }
   scan_rows(b, {0, n}, [&](Index first_row, std::span<const double> rows) {
-    check_finite("b", b.cols(), first_row * b.cols(), rows).value();
+    check_finite("b", b.cols(), first_row * b.cols(), rows, b.dtype()).value();
   });
+  return matrix_dtype;
 }
 
-Json shape_of(const Submission& submission) {
-  Json shape = {{"n", submission.rhs->rows()}, {"rhs_count", submission.rhs->cols()}};
+Json shape_of(const Submission& submission, Dtype matrix_dtype) {
+  Json shape = {{"n", submission.rhs->rows()},
+                {"rhs_count", submission.rhs->cols()},
+                {"dtype", name_of(common_dtype(submission.rhs->dtype(), matrix_dtype))},
+                {"matrix_dtype", name_of(matrix_dtype)}};
   if (!submission.matrix_of.empty()) shape["matrix_of"] = submission.matrix_of;
   return shape;
 }
 
-Json commit_document(const Submission& submission, const std::vector<Part>& parts) {
-  Json document = shape_of(submission);
+Json commit_document(const Submission& submission, Dtype matrix_dtype, const std::vector<Part>& parts) {
+  Json document = shape_of(submission, matrix_dtype);
   document["rhs_is_vector"] = submission.rhs->is_vector();
   document["precision"] = submission.fp64_only ? "fp64" : "auto";
   document["panel_width"] = submission.panel_width;
@@ -203,23 +216,27 @@ Json commit_document(const Submission& submission, const std::vector<Part>& part
 }  // namespace
 
 Result<Json> submit(Failover& cluster, const Submission& submission, const UploadObserver& observer) {
-  if (const Status sound = capture([&] { check_input(cluster, submission); }); !sound) return sound.error();
+  const auto checked = capture([&] { return check_input(cluster, submission); });
+  if (!checked) return checked.error();
+  Dtype matrix_dtype = checked.value();
+  const ComplexRows complex_rhs(*submission.rhs);
   Uploader uploader(cluster, submission.id, observer);
   std::vector<Part> parts;
   for (int round = 1;; ++round) {
     const Status opened = capture([&] {
-      uploader.open(shape_of(submission));
+      uploader.open(shape_of(submission, matrix_dtype));
       uploader.learn_what_is_stored();
     });
     if (!opened) return opened.error();
     if (parts.empty()) {
-      parts = uploader.rhs_parts(*submission.rhs);
+      if (!submission.matrix_of.empty()) matrix_dtype = uploader.matrix_dtype();
+      parts = uploader.rhs_parts(matrix_dtype == pb::COMPLEX128 ? complex_rhs : *submission.rhs);
       if (submission.matrix)
         std::ranges::copy(uploader.matrix_parts(*submission.matrix, 0), back_inserter(parts));
     }
     const auto job = capture([&] {
       uploader.send(parts);
-      return uploader.commit(commit_document(submission, parts)).value();
+      return uploader.commit(commit_document(submission, matrix_dtype, parts)).value();
     });
     const bool expired = !job && job.error().code == Code::not_found && submission.matrix;
     if (job || (job.error().code != Code::corrupt && !expired)) return job;
@@ -229,7 +246,7 @@ Result<Json> submit(Failover& cluster, const Submission& submission, const Uploa
 }
 
 Result<UploadCounts> upload_rows(Failover& cluster, const RowUpload& upload, const UploadObserver& observer) {
-  const MatrixParts cut{upload.rows->cols()};
+  const MatrixParts cut{upload.rows->cols(), upload.rows->dtype()};
   const Index end_row = upload.first_row + upload.rows->rows();
   if (end_row > cut.n) return error(Code::invalid, "the rows end at {}, past n = {}", end_row, cut.n);
   if (upload.first_row % cut.rows_per_part() != 0 ||
@@ -241,7 +258,7 @@ Result<UploadCounts> upload_rows(Failover& cluster, const RowUpload& upload, con
   }
   return capture([&] {
     Uploader uploader(cluster, upload.id, observer);
-    uploader.open({{"n", cut.n}});
+    uploader.open({{"n", cut.n}, {"dtype", name_of(cut.dtype)}});
     std::vector<Part> parts = uploader.matrix_parts(*upload.rows, upload.first_row);
     std::erase_if(parts, [&](const Part& part) { return !upload.wanted(part.index, part.home); });
     if (upload.only_missing || kMostSharesThatAsk * std::ssize(parts) >= cut.count())

@@ -20,8 +20,8 @@ bool same(const google::protobuf::MessageLite& a, const google::protobuf::Messag
 }
 
 bool same_input(const pb::Job& a, const pb::Job& b) {
-  return a.n() == b.n() && a.rhs_count() == b.rhs_count() && a.input_digest() == b.input_digest() &&
-         same(a.matrix(), b.matrix()) && same(a.rhs(), b.rhs());
+  return a.n() == b.n() && a.rhs_count() == b.rhs_count() && a.dtype() == b.dtype() &&
+         a.input_digest() == b.input_digest() && same(a.matrix(), b.matrix()) && same(a.rhs(), b.rhs());
 }
 
 // Promise 3: an id names one input, and ends once.
@@ -46,8 +46,10 @@ pb::Job outline_of(const pb::Job& job) {
   pb::Job outline;
   outline.set_n(job.n());
   outline.set_rhs_count(job.rhs_count());
+  outline.set_dtype(job.dtype());
   outline.set_epoch(job.epoch());
   outline.mutable_matrix()->set_bucket(job.matrix().bucket());
+  outline.mutable_matrix()->set_dtype(job.matrix().dtype());
   *outline.mutable_options() = job.options();
   *outline.mutable_berth() = job.berth();
   outline.set_panel_width(job.panel_width());

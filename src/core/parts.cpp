@@ -18,10 +18,11 @@ bool are_finite(std::span<const double> numbers) {
 
 }  // namespace
 
-Status check_finite(std::string_view name, Index cols, Index first, std::span<const double> numbers) {
+Status check_finite(std::string_view name, Index cols, Index first, std::span<const double> numbers,
+                    Dtype dtype) {
   if (are_finite(numbers)) return {};
   const auto bad = std::ranges::find_if(numbers, [](double number) { return !std::isfinite(number); });
-  const Index entry = first + (bad - numbers.begin());
+  const Index entry = first + (bad - numbers.begin()) / numbers_per_entry(dtype);
   return error(Code::invalid, "{} has {} at row {}, column {} (counting from 0); every entry must be finite",
                name, std::isnan(*bad) ? "a NaN" : "an infinity", entry / cols, entry % cols);
 }

@@ -4,8 +4,7 @@
 #include <span>
 #include <string_view>
 
-#include "core/error.hpp"
-#include "core/units.hpp"
+#include "core/dtype.hpp"
 #include "examples/noise.hpp"
 
 namespace farsolve::examples {
@@ -13,15 +12,17 @@ namespace farsolve::examples {
 // One system Ax = b, of which any rows can be produced anywhere.
 class Example {
  public:
-  explicit Example(Index n) : n_(n) {}
+  explicit Example(Index n, Dtype dtype = pb::FLOAT64) : n_(n), dtype_(dtype) {}
   virtual ~Example() = default;
 
   Index n() const { return n_; }
+  Dtype dtype() const { return dtype_; }  // of A and b
 
-  // Writes b.size() rows of A, from `first_row` on, row after row into `a`, and their entries of b into `b`.
+  // Fills `a` with rows of A, from `first_row` on, row after row, and `b` with their entries of b.
   // Any number of threads may call it at once. The bits depend on neither the range nor the machine.
   void fill(Index first_row, std::span<double> a, std::span<double> b) const {
-    require(first_row >= 0 && first_row + std::ssize(b) <= n_, "the rows lie within the matrix");
+    require(first_row >= 0 && first_row + std::ssize(b) / numbers_per_entry(dtype_) <= n_,
+            "the rows lie within the matrix");
     require(std::ssize(a) == std::ssize(b) * n_, "there is one row of A for each entry of b");
     fill_rows(first_row, a, b);
   }
@@ -30,6 +31,7 @@ class Example {
   virtual void fill_rows(Index first_row, std::span<double> a, std::span<double> b) const = 0;
 
   Index n_;
+  Dtype dtype_;
 };
 
 // What a solver should make of a family's systems.

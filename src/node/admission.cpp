@@ -4,7 +4,6 @@
 #include <map>
 #include <numeric>
 
-#include "core/parts.hpp"
 #include "solve/solver.hpp"
 
 namespace farsolve::node {
@@ -42,9 +41,11 @@ std::vector<Index> round_the_sites(const std::vector<Member>& workers) {
 
 }  // namespace
 
-Bytes Shape::matrix_size() const { return n * n * kNumberBytes; }
+Bytes Shape::matrix_size() const { return n * n * entry_bytes(matrix_dtype); }
 
-Bytes Shape::rhs_size() const { return n * rhs_count * kNumberBytes; }
+Bytes Shape::rhs_size() const { return n * rhs_count * entry_bytes(dtype); }
+
+Shape shape_of(const pb::Job& job) { return {job.n(), job.rhs_count(), job.dtype(), job.matrix().dtype()}; }
 
 Status check_job_id(const std::string& id) {
   const auto allowed = [](unsigned char c) { return std::isalnum(c) || c == '.' || c == '_' || c == '-'; };
@@ -62,12 +63,15 @@ Status check_user(const std::string& user) {
 
 Status check_shape(const Shape& shape) {
   if (shape.n < 1 || shape.rhs_count < 1) return error(Code::invalid, "n and rhs_count must be at least 1");
-  if (shape.n > kMaxOrder) {
+  if (shape.dtype == pb::COMPLEX128) return error(Code::invalid, "complex systems cannot be solved yet");
+  if (shape.dtype != common_dtype(shape.dtype, shape.matrix_dtype))
+    return error(Code::invalid, "b must be complex128, since the matrix is");
+  if (const Index largest = kMaxOrder / numbers_per_entry(shape.matrix_dtype); shape.n > largest) {
     return error(Code::invalid,
                  "the job is too large: n = {} needs {:.3g} GB, and no cluster takes n above {}", shape.n,
-                 double(shape.n) * double(shape.n) * kNumberBytes / 1e9, kMaxOrder);
+                 double(shape.n) * double(shape.n) * entry_bytes(shape.matrix_dtype) / 1e9, largest);
   }
-  const Index most = kMaxRhsBytes / kNumberBytes / shape.n;
+  const Index most = kMaxRhsBytes / entry_bytes(shape.dtype) / shape.n;
   if (shape.rhs_count <= most) return {};
   return error(Code::invalid,
                "b is too large: at n = {} a job takes at most {} right-hand sides, not {}; submit the rest "
@@ -85,7 +89,7 @@ Status check_capacity(const Shape& shape, const std::vector<Member>& workers, co
     disk += worker.disk_total;
   }
   if (count == 0) return error(Code::unavailable, "no worker is taking jobs");
-  const Bytes memory_needed = solve::memory_needed(shape.n, shape.rhs_count, count);
+  const Bytes memory_needed = solve::memory_needed(shape.matrix_size(), shape.rhs_size(), count);
   const Bytes disk_needed = count * disk_per_worker(shape, count, store);
   if (memory_needed <= memory && disk_needed <= disk) return {};
   return error(

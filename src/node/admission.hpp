@@ -5,6 +5,8 @@
 
 #include "core/directory.hpp"
 #include "core/error.hpp"
+#include "core/parts.hpp"
+#include "farsolve/job.pb.h"
 #include "store/store.hpp"
 
 // What the cluster takes on, and where it wants the rows.
@@ -13,10 +15,18 @@ namespace farsolve::node {
 struct Shape {
   Index n = 0;
   Index rhs_count = 1;
+  Dtype dtype = pb::FLOAT64;  // of b and x
+  Dtype matrix_dtype = dtype;
 
+  bool operator==(const Shape&) const = default;
+  MatrixParts parts() const { return {n, matrix_dtype}; }
+  // For load cases on a stored matrix.
+  Shape with_matrix(Dtype stored) const { return {n, rhs_count, common_dtype(dtype, stored), stored}; }
   Bytes matrix_size() const;
   Bytes rhs_size() const;
 };
+
+Shape shape_of(const pb::Job& job);
 
 Status check_job_id(const std::string& id);
 Status check_user(const std::string& user);

@@ -182,9 +182,12 @@ HttpReply Api::stored_parts(const HttpRequest& request) {
 }
 
 HttpReply Api::put_part(const HttpRequest& request) {
+  std::string dtype = parameter(request, "dtype", name_of(pb::FLOAT64));
+  if (request.path[3] != "rhs") dtype = parameter(request, "matrix_dtype", dtype);
   Part part{.job_id = job_id(request),
             .shape = {parse_number<Index>("n", parameter(request, "n")),
-                      parse_number<Index>("rhs_count", parameter(request, "rhs_count", "1"))},
+                      parse_number<Index>("rhs_count", parameter(request, "rhs_count", "1")),
+                      parse_dtype(dtype).value()},
             .index = parse_number<Index>("the part", request.path[4]),
             .digest = parse_digest(parameter(request, "sha256"))};
   limit_body(request, std::max(kMaxPartBytes, store::kBlobBlockSize));
@@ -194,7 +197,7 @@ HttpReply Api::put_part(const HttpRequest& request) {
   (request.path[3] == "rhs" ? uploads.put_rhs_part(part)
                             : uploads.put_matrix_part(part, parameter(request, "home_site")))
       .value();
-  if (request.path[3] != "rhs") worker_.solver().expect(part.shape.n);
+  if (request.path[3] != "rhs") worker_.solver().expect(part.shape.matrix_size());
   return reply_with();
 }
 

@@ -135,7 +135,8 @@ Bytes Claims::disk_needed(const pb::Claim& own, const Line& line) const {
 bool Claims::needs_snapshots(const pb::Claim& claim) const {
   double flops_per_s = 0;
   for (const Member& worker : takers(directory_)) flops_per_s += kFlopsPerThread * double(worker.threads);
-  const double flops = 2.0 / 3 * std::pow(double(claim.matrix_size() / kNumberBytes), 1.5);
+  const Index entries = claim.matrix_size() / entry_bytes(claim.matrix_dtype());
+  const double flops = 2.0 / 3 * std::pow(double(entries), 1.5) * products_per_entry(claim.matrix_dtype());
   return flops > flops_per_s * max_lost_work_.count();
 }
 

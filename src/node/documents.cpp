@@ -123,6 +123,8 @@ Json job_document(const JobView& view) {
           {"n", job.n()},
           {"rhs_count", job.rhs_count()},
           {"rhs_is_vector", job.rhs_is_vector()},
+          {"dtype", name_of(job.dtype())},
+          {"matrix_dtype", name_of(job.matrix().dtype())},
           {"matrix_of", job.matrix_of().empty() ? Json() : Json(job.matrix_of())},
           {"state", view.paused ? "paused" : lower_case(pb::JobState_Name(job.state()))},
           {"reason", job.reason()},
@@ -166,7 +168,9 @@ Json plan_document(const UploadPlan& plan) {
   return {{"job", job_document({plan.job})},
           {"resumed", plan.resumed},
           {"n", plan.job.n()},
-          {"rows_per_part", MatrixParts{plan.job.n()}.rows_per_part()},
+          {"dtype", name_of(plan.job.dtype())},
+          {"matrix_dtype", name_of(plan.job.matrix().dtype())},
+          {"rows_per_part", shape_of(plan.job).parts().rows_per_part()},
           {"rhs_part_bytes", store::kBlobBlockSize},
           {"endpoints", endpoints},
           {"homes", plan.homes}};
@@ -217,7 +221,9 @@ Digest parse_digest(const std::string& hex) {
 }
 
 Shape parse_shape(const Json& document) {
-  return {integer_in(document, "n"), integer_in(document, "rhs_count", 1)};
+  const std::string dtype = document.value("dtype", name_of(pb::FLOAT64));
+  return {integer_in(document, "n"), integer_in(document, "rhs_count", 1), parse_dtype(dtype).value(),
+          parse_dtype(document.value("matrix_dtype", dtype)).value()};
 }
 
 Submission parse_submission(const std::string& job_id, const Json& document) {

@@ -57,14 +57,15 @@ Array array_of(const std::string& name, const pb::Blob& blob, bool shared) {
 class InputCheck {
  public:
   InputCheck(store::Store& store, const Directory& directory, const Submission& submission)
-      : store_(store), submission_(submission), parts_{submission.shape.n} {
+      : store_(store), submission_(submission), parts_(submission.shape.parts()) {
     for (const Member& worker : directory.workers()) site_of_[worker.name] = worker.site;
   }
 
   void secure_own_matrix() {
-    Array a{"A", bucket_name("matrix", submission_.job_id), part_sizes()};
+    Array a{"A", bucket_name("matrix", submission_.job_id), sizes_of(parts_)};
     a.digests = submission_.matrix_parts ? *submission_.matrix_parts : only_digests(a);
     input_.matrix.set_bucket(a.bucket);
+    input_.matrix.set_dtype(parts_.dtype);
     input_.matrix.set_rows_per_part(parts_.rows_per_part());
     const auto store_manifest = [&] {
       const Buffer manifest = Buffer::copy_of(joined(a.digests));
@@ -78,7 +79,7 @@ class InputCheck {
     for (const std::string& bucket : {shared.bucket(), shared.manifest().bucket()}) store_.reconsider(bucket);
     secure(array_of("the manifest", shared.manifest(), true));
     const Buffer manifest = store_.get_blob(shared.manifest()).value();
-    Array a{"A", shared.bucket(), part_sizes(), {}, true};
+    Array a{"A", shared.bucket(), sizes_of({parts_.n, shared.dtype()}), {}, true};
     for (Bytes at = 0; at < manifest.size(); at += kDigestSize)
       a.digests.emplace_back(manifest.view().substr(at, kDigestSize));
     secure(a);
@@ -95,9 +96,9 @@ class InputCheck {
   const StoredInput& input() const { return input_; }
 
  private:
-  std::vector<Bytes> part_sizes() const {
+  static std::vector<Bytes> sizes_of(const MatrixParts& parts) {
     std::vector<Bytes> sizes;
-    for (Index p = 0; p < parts_.count(); ++p) sizes.push_back(parts_.size(p));
+    for (Index p = 0; p < parts.count(); ++p) sizes.push_back(parts.size(p));
     return sizes;
   }
 
@@ -201,7 +202,7 @@ Status check_submission(const Submission& submission) {
   if (const Status user = check_user(submission.user); !user) return user;
   if (submission.matrix_parts && !submission.matrix_of.empty())
     return error(Code::invalid, "give matrix_parts or matrix_of, not both");
-  const Index matrix_parts = MatrixParts{submission.shape.n}.count();
+  const Index matrix_parts = submission.shape.parts().count();
   if (submission.matrix_parts && std::ssize(*submission.matrix_parts) != matrix_parts) {
     return error(Code::invalid, "matrix_parts must have {} digests, and it has {}", matrix_parts,
                  submission.matrix_parts->size());
@@ -231,10 +232,11 @@ pb::Blob manifest_of(const std::string& job_id, const std::vector<Digest>& parts
   return blob;
 }
 
+// The manifest implies the matrix's dtype: complex parts are longer, or there are more of them.
 Digest input_digest(const Submission& submission, const pb::Blob& manifest) {
-  return sha256(fmt::format("float64 {} {} {} {}{}", submission.shape.n, submission.shape.rhs_count,
-                            submission.rhs_is_vector, fmt::join(manifest.digests(), ""),
-                            joined(submission.rhs_parts)));
+  return sha256(fmt::format("{} {} {} {} {}{}", name_of(submission.shape.dtype), submission.shape.n,
+                            submission.shape.rhs_count, submission.rhs_is_vector,
+                            fmt::join(manifest.digests(), ""), joined(submission.rhs_parts)));
 }
 
 }  // namespace farsolve::node

@@ -21,7 +21,8 @@ Error taken(const std::string& id) {
 }
 
 // `first` is the number of the part's first entry, in an array of `cols` columns.
-void check_part(const Part& part, Bytes expected_size, std::string_view array, Index cols, Index first) {
+void check_part(const Part& part, Bytes expected_size, std::string_view array, Index cols, Index first,
+                Dtype dtype) {
   if (part.bytes.size() != expected_size) {
     throw Failure(error(Code::invalid, "part {} of {} must have {} bytes, and it has {}", part.index, array,
                         expected_size, part.bytes.size()));
@@ -31,8 +32,26 @@ void check_part(const Part& part, Bytes expected_size, std::string_view array, I
       throw Failure(error(Code::corrupt, "part {} of {} does not have the digest given; send it again",
                           part.index, array));
     }
-    check_finite(array, cols, first, part.bytes.as<const double>()).value();
+    check_finite(array, cols, first, part.bytes.as<const double>(), dtype).value();
   });
+}
+
+void set_shape(pb::Job& job, const Shape& shape) {
+  job.set_n(shape.n);
+  job.set_rhs_count(shape.rhs_count);
+  job.set_dtype(shape.dtype);
+}
+
+// Where no digests say which parts are meant, parts of the other dtype could pass for them by their size.
+Status check_dtypes(const pb::Job& upload, const Submission& submission) {
+  const Dtype stored = upload.matrix().dtype();
+  if (!submission.matrix_of.empty()) {
+    if (upload.matrix_of() != submission.matrix_of) return {};  // the commit will find it begun again
+    return check_shape({submission.shape.n, submission.shape.rhs_count, submission.shape.dtype, stored});
+  }
+  if (submission.matrix_parts || submission.shape.matrix_dtype == stored) return {};
+  return error(Code::invalid, "the matrix of job {} was uploaded as {}; commit it with that matrix_dtype",
+               upload.id(), name_of(stored));
 }
 
 void check_index(const Part& part, Index count) {
@@ -74,11 +93,15 @@ Result<UploadPlan> Uploads::create(const std::string& id, const Shape& shape, co
 }
 
 // Returns the job that holds the id. If that is still an upload, it now has this shape.
-pb::Job Uploads::open(const std::string& id, const Shape& shape, const std::string& matrix_of) {
+pb::Job Uploads::open(const std::string& id, Shape shape, const std::string& matrix_of) {
   pb::Job fresh;
   const Status admitted = capture([&] {
     // Naming the shared matrix in the job table is what keeps it from being evicted.
-    if (!matrix_of.empty()) *fresh.mutable_matrix() = matrix_to_share(matrix_of, shape);
+    if (!matrix_of.empty()) {
+      *fresh.mutable_matrix() = matrix_to_share(matrix_of, shape);
+      shape = shape.with_matrix(fresh.matrix().dtype());
+      check_shape(shape).value();
+    }
     check_capacity(shape, members_.workers(), store_).value();
   });
   if (!admitted) {
@@ -89,30 +112,30 @@ pb::Job Uploads::open(const std::string& id, const Shape& shape, const std::stri
     admitted.value();
   }
   fresh.set_id(id);
-  fresh.set_n(shape.n);
-  fresh.set_rhs_count(shape.rhs_count);
+  set_shape(fresh, shape);
+  if (shape.matrix_dtype != fresh.matrix().dtype()) fresh.mutable_matrix()->set_dtype(shape.matrix_dtype);
   fresh.set_matrix_of(matrix_of);
   fresh.mutable_claim()->set_state(pb::Claim::WAITING);
   fresh.mutable_claim()->set_matrix_size(matrix_of.empty() ? shape.matrix_size() : 0);
+  fresh.mutable_claim()->set_matrix_dtype(shape.matrix_dtype);
   fresh.mutable_claim()->set_rhs_size(shape.rhs_size());
   fresh.mutable_timing()->set_created_at_s(this_runtime().cluster_time_s());
 
   const pb::Job holder = table_.create(fresh).value();
   // The workers share one clock, so a rival's upload may bear the same time.
   const bool is_ours = holder.timing().created_at_s() == fresh.timing().created_at_s() &&
-                       holder.n() == shape.n && holder.rhs_count() == shape.rhs_count &&
-                       holder.matrix_of() == matrix_of;
+                       shape_of(holder) == shape && holder.matrix_of() == matrix_of;
   if (holder.state() != pb::UPLOADING || is_ours) return holder;
   touch_now_and_then(id);
   const auto reshape = [&](pb::Job& job) -> Status {
     if (job.state() != pb::UPLOADING) return {};
-    job.set_n(fresh.n());
-    job.set_rhs_count(fresh.rhs_count());
+    set_shape(job, shape);
     job.set_matrix_of(fresh.matrix_of());
     *job.mutable_matrix() = fresh.matrix();
     pb::Claim& claim = *job.mutable_claim();
     if (fresh.claim().matrix_size() > claim.matrix_size()) claim.set_state(pb::Claim::WAITING);
     claim.set_matrix_size(fresh.claim().matrix_size());
+    claim.set_matrix_dtype(shape.matrix_dtype);
     claim.set_rhs_size(fresh.claim().rhs_size());
     return {};
   };
@@ -136,9 +159,10 @@ pb::StoredMatrix Uploads::matrix_to_share(const std::string& owner, const Shape&
 Status Uploads::put_matrix_part(const Part& part, const std::string& home_site) {
   return capture([&] {
     check_shape(part.shape).value();
-    const MatrixParts parts{part.shape.n};
+    const MatrixParts parts = part.shape.parts();
     check_index(part, parts.count());
-    check_part(part, parts.size(part.index), "A", parts.n, parts.first_row(part.index) * parts.n);
+    check_part(part, parts.size(part.index), "A", parts.n, parts.first_row(part.index) * parts.n,
+               parts.dtype);
     const std::vector<Member> workers = takers(members_);
     const std::vector<Index> homes = deal_homes(members_.workers());
     const Member& home = workers[homes[part.index % homes.size()]];
@@ -152,7 +176,7 @@ Status Uploads::put_rhs_part(const Part& part) {
     const std::vector<Bytes> sizes = blob_block_sizes(part.shape.rhs_size());
     check_index(part, std::ssize(sizes));
     check_part(part, sizes[part.index], "b", part.shape.rhs_count,
-               part.index * store::kBlobBlockSize / kNumberBytes);
+               part.index * store::kBlobBlockSize / entry_bytes(part.shape.dtype), part.shape.dtype);
     put_part(part, "rhs", {}, {});
   });
 }
@@ -227,7 +251,11 @@ Result<pb::Job> Uploads::commit(const Submission& submission) {
 
 // Returns the job that holds the id now, which may be a rival's.
 pb::Job Uploads::acknowledge(const pb::Job& upload, const Submission& submission) {
-  check_capacity(submission.shape, members_.workers(), store_).value();
+  check_dtypes(upload, submission).value();
+  const bool shares = !submission.matrix_of.empty();
+  check_capacity(shares ? submission.shape.with_matrix(upload.matrix().dtype()) : submission.shape,
+                 members_.workers(), store_)
+      .value();
   const auto secured = secure_input(store_, members_, submission, upload.matrix());
   if (!secured) {
     // A rival's commit drops the parts that it does not name.
@@ -242,15 +270,14 @@ pb::Job Uploads::acknowledge(const pb::Job& upload, const Submission& submission
     // If it expired, lost its claim or let go of the shared matrix in between, what was checked may be gone.
     if (job.timing().created_at_s() != upload.timing().created_at_s() || !control::holds_room(job.claim()) ||
         job.claim().grants() != upload.claim().grants() ||
-        (!submission.matrix_of.empty() && job.matrix_of() != submission.matrix_of)) {
+        (shares && job.matrix_of() != submission.matrix_of)) {
       return error(Code::unavailable, "the upload of job {} was begun again during the commit", job.id());
     }
     job.set_state(pb::QUEUED);
     job.clear_reason();
     job.clear_progress();
     job.set_user(submission.user);
-    job.set_n(submission.shape.n);
-    job.set_rhs_count(submission.shape.rhs_count);
+    set_shape(job, submission.shape);
     job.set_rhs_is_vector(submission.rhs_is_vector);
     job.set_matrix_of(submission.matrix_of);
     job.set_input_digest(input_digest(submission, input.matrix.manifest()));

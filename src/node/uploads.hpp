@@ -67,7 +67,7 @@ class Uploads {
   Result<pb::Job> commit(const Submission& submission);
 
  private:
-  pb::Job open(const std::string& id, const Shape& shape, const std::string& matrix_of);
+  pb::Job open(const std::string& id, Shape shape, const std::string& matrix_of);
   pb::StoredMatrix matrix_to_share(const std::string& owner, const Shape& shape);
   void put_part(const Part& part, const std::string& kind, const std::string& home_site,
                 const std::string& home_worker);

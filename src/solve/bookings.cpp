@@ -68,7 +68,7 @@ Booking Bookings::book(const QueuePlace& place, std::vector<Index> workers) cons
     used[site_of_[worker]] = true;
   }
   const pb::Attempt attempt = next_attempt(job).value();
-  const Problem problem{job.n(), attempt.precision()};
+  const Problem problem{job.n(), attempt.precision(), attempt.dtype()};
   const bool has_width = place.running || job.options().panel_width() > 0;
   const Team team = arrange(problem,
                             {.workers = std::ssize(workers),
@@ -82,7 +82,9 @@ Booking Bookings::book(const QueuePlace& place, std::vector<Index> workers) cons
   return {.place = &place,
           .workers = std::move(workers),
           .team = team,
-          .memory = memory_needed(job.n(), job.rhs_count(), shares) / shares,
+          .memory = memory_needed(job.n() * job.n() * entry_bytes(problem.dtype),
+                                  job.n() * job.rhs_count() * entry_bytes(job.dtype()), shares) /
+                    shares,
           .busy = cost.busy,
           .idle = cost.total() - cost.busy,
           .ends = cost.total()};
@@ -223,9 +225,10 @@ Booking Bookings::offer(const QueuePlace& place) const {
 }
 
 control::Berth Bookings::berth_of(const Booking& booking) const {
-  control::Berth berth{.row_groups = booking.team.groups,
-                       .panel_width = booking.team.panel_width,
-                       .flops_per_element = flops_per_element(hardware_)};
+  control::Berth berth{
+      .row_groups = booking.team.groups,
+      .panel_width = booking.team.panel_width,
+      .flops_per_element = flops_per_element(hardware_, booking.place->outline.matrix().dtype())};
   if (booking.workers.size() == workers_.size()) return berth;
   for (const Index worker : booking.workers) berth.workers.push_back(workers_[worker].name);
   return berth;

@@ -50,9 +50,10 @@ class Model {
         d_(std::min(team.panel_width, problem.n)),
         p_(team.groups),
         q_(team.workers / p_),
-        scalar_(scalar_bytes(problem.precision)),
+        entry_(entry_bytes(problem.dtype)),
+        scalar_(number_bytes(problem.precision) * numbers_per_entry(problem.dtype)),
         flops_per_s_((problem.precision == pb::FP64 ? hardware.speed.fp64 : hardware.speed.fp32) *
-                     kUpdateEfficiency * d_ / (d_ + kHalfSpeedWidth)) {}
+                     kUpdateEfficiency * d_ / (d_ + kHalfSpeedWidth) / products_per_entry(problem.dtype)) {}
 
   Cost cost() const {
     const Seconds working = arithmetic(own_flops()) / team_.threads + transfer_cpu(received());
@@ -77,7 +78,7 @@ class Model {
     return Seconds(elements * scalar_ / hardware_.link_bytes_per_s * correction(Hardware::links));
   }
   Seconds input_pass(double bytes_per_s) const {
-    return Seconds(n_ * n_ * sizeof(double) / hardware_.workers / bytes_per_s);
+    return Seconds(n_ * n_ * entry_ / hardware_.workers / bytes_per_s);
   }
   Seconds hop() const { return team_.sites > 1 ? hardware_.round_trip / 2 : Seconds(0); }
   double tile_elements() const { return n_ * n_ / team_.workers; }
@@ -113,7 +114,7 @@ class Model {
            overlapped({transfer(tile_elements()), fetching});
   }
 
-  double passes() const { return scalar_ == sizeof(double) ? 3 : 5; }
+  double passes() const { return scalar_ == entry_ ? 3 : 5; }
 
   // Each pass is a residual from the stored input, and two triangular solves.
   Seconds refining() const {
@@ -125,7 +126,7 @@ class Model {
 
   const Hardware& hardware_;
   const Team& team_;
-  const double n_, d_, p_, q_, scalar_, flops_per_s_;
+  const double n_, d_, p_, q_, entry_, scalar_, flops_per_s_;
 };
 
 // Every site has the same number of row groups. The square grid comes first.
@@ -140,10 +141,12 @@ std::vector<Index> group_counts(const Team& team) {
   return counts;
 }
 
-bool panels_fit(Index n, const Team& team) {
+bool panels_fit(const Problem& problem, const Team& team) {
+  const Index n = problem.n;
+  const Bytes entry = entry_bytes(problem.dtype);
   const double rows_and_columns = double(n) / team.groups + double(n) * team.groups / team.workers;
-  return kPanelsInMemory * rows_and_columns * team.panel_width * sizeof(double) <=
-         working_memory(n * n * Bytes(sizeof(double)) / team.workers);
+  return kPanelsInMemory * rows_and_columns * team.panel_width * entry <=
+         working_memory(n * n * entry / team.workers);
 }
 
 }  // namespace
@@ -152,9 +155,11 @@ Cost cost_of(const Problem& problem, const Team& team, const Hardware& hardware)
   return Model(problem, team, hardware).cost();
 }
 
-// Either precision gives the same, since FP64 has half the speed and twice the bytes.
-double flops_per_element(const Hardware& hardware) {
-  return hardware.speed.fp32 * sizeof(float) * kTransferCpu / hardware.worker_bytes_per_s;
+// Either precision gives the same, since FP64 has half the speed and twice the bytes. A complex element has
+// twice the bytes too, but its arithmetic takes four times as long.
+double flops_per_element(const Hardware& hardware, Dtype dtype) {
+  return hardware.speed.fp32 * sizeof(float) * kTransferCpu / hardware.worker_bytes_per_s /
+         numbers_per_entry(dtype);
 }
 
 Team arrange(const Problem& problem, Team team, const Hardware& hardware) {
@@ -168,7 +173,7 @@ Team arrange(const Problem& problem, Team team, const Hardware& hardware) {
     for (const Index width : kPanelWidths) {
       team.panel_width = asked > 0 ? asked : width;
       if (width < narrowest) continue;
-      if (width > narrowest && (asked > 0 || !panels_fit(problem.n, team))) break;
+      if (width > narrowest && (asked > 0 || !panels_fit(problem, team))) break;
       const Seconds time =
           cost_of(problem, team, hardware).factoring * (groups == counts[0] ? 1 : kWorthAnotherGrid) +
           kPauseAllowancePerGroup * (counts[0] - 1) * problem.n / team.panel_width;

@@ -2,7 +2,7 @@
 
 #include <array>
 
-#include "core/units.hpp"
+#include "core/dtype.hpp"
 #include "farsolve/job.pb.h"
 
 // How long a healthy attempt takes. It chooses a job's workers, grid and d, and estimates starts; no answer
@@ -32,6 +32,7 @@ struct Hardware {
 struct Problem {
   Index n = 1;
   pb::Precision precision = pb::FP64;
+  Dtype dtype = pb::FLOAT64;  // of the matrix
 };
 
 // The workers that hold the tiles, and how the matrix is cut among them.
@@ -55,7 +56,7 @@ struct Cost {
 Cost cost_of(const Problem& problem, const Team& team, const Hardware& hardware);
 
 // The arithmetic that a worker could have done instead of receiving one element and passing it on.
-double flops_per_element(const Hardware& hardware);
+double flops_per_element(const Hardware& hardware, Dtype dtype);
 
 // Fills in the fastest grid and panel width whose panels fit a worker's memory.
 Team arrange(const Problem& problem, Team team, const Hardware& hardware);

@@ -23,7 +23,7 @@ const lu::Arithmetic& arithmetic_of(const Factors& factors) {
 // single precision has left free.
 Bytes window_for(const Factors& factors, Bytes memory) {
   const Bytes tiles = factors.bytes();
-  const Bytes saved = tiles * Bytes(sizeof(double)) / arithmetic_of(factors).scalar_bytes() - tiles;
+  const Bytes saved = tiles * kNumberBytes / number_bytes(factors.attempt.precision()) - tiles;
   const Bytes spare = memory - factors.resident_bytes - factors.others_bytes - working_memory(tiles);
   return kLeastWindow + tiles / 4 + std::clamp<Bytes>(spare / 2, 0, saved / 2);
 }

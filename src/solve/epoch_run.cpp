@@ -59,7 +59,7 @@ EpochRun::EpochRun(const Services& services, Ledger& ledger, Crew& crew, const I
       plan_(std::move(plan)),
       carried_(carried),
       tracker_(services, ledger, crew, plan_, carried.recoveries),
-      pacer_(crew, ledger.layout(), plan_.placement, scalar_bytes(ledger.attempt().precision()),
+      pacer_(crew, ledger.layout(), plan_.placement, scalar_bytes(ledger.attempt()),
              services.settings.least_move_gain),
       system_(crew, ledger.epoch(), ledger.attempt(), ledger.layout(), plan_.placement),
       clock_(now()) {}

@@ -14,7 +14,7 @@ constexpr Bytes kFixedWorkingMemory = 350 * kMiB;
 void lay_out(Factors& factors, std::span<const lu::TileId> tiles, const Buffer& memory) {
   Bytes offset = 0;
   for (const lu::TileId id : tiles) {
-    const Bytes size = factors.shard.layout.elements(id) * scalar_bytes(factors.attempt.precision());
+    const Bytes size = factors.shard.layout.elements(id) * scalar_bytes(factors.attempt);
     factors.shard.tiles[id] = {.id = id, .elements = memory.slice(offset, size)};
     offset += size;
   }
@@ -39,7 +39,7 @@ Buffer spill(Bytes size, const Services& services) {
 // The tiles of the first columns spill if any must: they finish soonest, and then are seldom read.
 void allocate(Factors& factors, std::vector<lu::TileId> tiles, const Services& services) {
   const auto size_of = [&](lu::TileId id) {
-    return factors.shard.layout.elements(id) * scalar_bytes(factors.attempt.precision());
+    return factors.shard.layout.elements(id) * scalar_bytes(factors.attempt);
   };
   Bytes resident = 0, spilled = 0;
   for (const lu::TileId id : tiles) resident += size_of(id);
@@ -135,10 +135,10 @@ std::vector<lu::TileId> adopt_plan(Factors& factors, const wire::Prepare& plan, 
 // The slabs take about a quarter of a healthy share.
 Bytes working_memory(Bytes tile_bytes) { return kFixedWorkingMemory + tile_bytes / 4; }
 
-Bytes memory_needed(Index n, Index rhs_count, Index workers) {
-  const Bytes share = ceil_div(n * n * Bytes(sizeof(double)), workers);
+Bytes memory_needed(Bytes matrix_size, Bytes rhs_size, Index workers) {
+  const Bytes share = ceil_div(matrix_size, workers);
   constexpr Index kCopiesOfX = 4;
-  return workers * (share + working_memory(share)) + kCopiesOfX * n * rhs_count * Bytes(sizeof(double));
+  return workers * (share + working_memory(share)) + kCopiesOfX * rhs_size;
 }
 
 std::vector<Index> column_order(const pb::Attempt& attempt, Index n) {

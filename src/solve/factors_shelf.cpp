@@ -13,7 +13,7 @@ Bytes own_tile_bytes(const lu::Layout& layout, const wire::Prepare& plan) {
   for (Index number = 0; number < plan.holders_size(); ++number) {
     if (plan.holders(number) == plan.self()) elements += layout.elements(layout.tile(number));
   }
-  return elements * scalar_bytes(plan.attempt().precision());
+  return elements * scalar_bytes(plan.attempt());
 }
 
 }  // namespace

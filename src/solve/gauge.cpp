@@ -140,7 +140,7 @@ void Gauge::learn_from(const pb::Job& job) {
   }
   if (own_sites.empty() || job.progress().workers() < job.row_groups() || job.row_groups() == 0) return;
   hardware.workers = workers, hardware.sites = std::ssize(sites);
-  const Problem problem{job.n(), job.attempts(0).precision()};
+  const Problem problem{job.n(), job.attempts(0).precision(), job.matrix().dtype()};
   const Team team{job.progress().workers(), double(threads) / workers, std::ssize(own_sites),
                   job.row_groups(), job.attempts(0).panel_width()};
   const Seconds rest(timing.solve_s() - timing.load_s() - timing.factor_s());

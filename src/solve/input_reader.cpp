@@ -156,7 +156,7 @@ void InputReader::deal(const wire::InputPass& request, Survey* survey) {
       });
     }
     for (const Order& order : of_group) {
-      const Index size = block.rows * std::ssize(order.columns) * scalar_bytes(plan_.attempt().precision());
+      const Index size = block.rows * std::ssize(order.columns) * scalar_bytes(plan_.attempt());
       const auto permit = in_flight.acquire(size);
       delivered.value();
       const Buffer slice = Buffer::allocate(size);

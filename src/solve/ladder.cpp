@@ -61,9 +61,10 @@ std::vector<pb::Attempt> rungs_of(const pb::Job& job) {
 }  // namespace
 
 std::optional<pb::Attempt> next_attempt(const pb::Job& job) {
-  const auto rungs = rungs_of(job);
+  auto rungs = rungs_of(job);
   const auto climbed = std::ranges::count(job.attempts(), false, &pb::Attempt::reused_factors);
   if (climbed >= std::ssize(rungs)) return std::nullopt;
+  rungs[climbed].set_dtype(job.matrix().dtype());
   return rungs[climbed];
 }
 

@@ -32,8 +32,8 @@ class Worker {
   explicit Worker(Services services);
   ~Worker();
 
-  // A hint that a matrix of this order is being uploaded. Never waits.
-  void expect(Index n);
+  // A hint that a matrix of this size is being uploaded. Never waits.
+  void expect(Bytes matrix_size);
 
   // Shows the tiles of each attempt, with the epoch that is working on them, or zero. Never waits.
   void inspect(const std::function<void(const Factors&, Epoch)>& visit) const;
@@ -51,6 +51,6 @@ Status coordinate(Services services, const std::string& job_id, const control::B
                   std::function<void()> stand_aside);
 
 // The memory that all workers together need to solve a system of this size in FP64.
-Bytes memory_needed(Index n, Index rhs_count, Index workers);
+Bytes memory_needed(Bytes matrix_size, Bytes rhs_size, Index workers);
 
 }  // namespace farsolve::solve

@@ -17,7 +17,7 @@ SpreadSystem::SpreadSystem(Crew& crew, Epoch epoch, const pb::Attempt& attempt, 
       epoch_(epoch),
       precision_(attempt.precision()),
       layout_(layout),
-      bands_(layout, placement, scalar_bytes(precision_)),
+      bands_(layout, placement, scalar_bytes(attempt)),
       columns_(column_order(attempt, layout.n())) {}
 
 With<wire::InputRead> SpreadSystem::pass(wire::InputPass::Task task, Buffer payload,

@@ -3,6 +3,7 @@
 #include <span>
 #include <vector>
 
+#include "core/dtype.hpp"
 #include "farsolve/solve.pb.h"
 #include "lu/placement.hpp"
 #include "lu/tile.hpp"
@@ -47,8 +48,12 @@ auto with_scalar(pb::Precision precision, Body&& body) {
   return precision == pb::FP32 ? body(float{}) : body(double{});
 }
 
-inline Bytes scalar_bytes(pb::Precision precision) {
-  return with_scalar(precision, [](auto scalar) { return Bytes(sizeof(scalar)); });
+inline Bytes number_bytes(pb::Precision precision) {
+  return precision == pb::FP32 ? sizeof(float) : sizeof(double);
+}
+
+inline Bytes scalar_bytes(const pb::Attempt& attempt) {
+  return number_bytes(attempt.precision()) * numbers_per_entry(attempt.dtype());
 }
 
 }  // namespace farsolve::solve

@@ -59,12 +59,11 @@ class Worker::State {
   }
 
   // The precision is not known yet. A worker that holds much will reuse those pages, or has none to spare.
-  void expect(Index n) {
+  void expect(Bytes matrix_size) {
     Bytes held = 0;
     for (const auto& [id, factors] : shelf_.all()) held += factors->bytes();
     const Index workers = std::ranges::count(services_.directory.workers(), true, &Member::live);
-    const Bytes share = n * n * Bytes(sizeof(double)) / std::max<Index>(workers, 1),
-                memory = services_.directory.self().memory;
+    const Bytes share = matrix_size / std::max<Index>(workers, 1), memory = services_.directory.self().memory;
     if (share < kLeastWarmShare || held > kLeastWarmShare || share + working_memory(share) > memory) return;
     // Enough for FP32 tiles and a slab. An FP64 slab would add to the engine's peak.
     warm_.prepare(share + share / 2, std::min(share, memory / 4));
@@ -221,7 +220,8 @@ class Worker::State {
   void end_shift(Post& post) {
     const auto shift = std::move(post.shift);
     if (shift && shift->driver().timed() > kTimeToJudgePace) {
-      bytes_flops_per_s_ = scalar_bytes(shift->factors().attempt.precision()) *
+      const pb::Attempt& attempt = shift->factors().attempt;
+      bytes_flops_per_s_ = number_bytes(attempt.precision()) * products_per_entry(attempt.dtype()) *
                            shift->driver().timed_flops() / shift->driver().timed().count();
     }
   }
@@ -309,7 +309,7 @@ class Worker::State {
 Worker::Worker(Services services) : state_(std::make_unique<State>(services)) {}
 Worker::~Worker() = default;
 
-void Worker::expect(Index n) { state_->expect(n); }
+void Worker::expect(Bytes matrix_size) { state_->expect(matrix_size); }
 
 void Worker::inspect(const std::function<void(const Factors&, Epoch)>& visit) const {
   state_->inspect(visit);

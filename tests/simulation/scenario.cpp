@@ -94,7 +94,7 @@ Errand one_random_job(Dice& dice, Index n, Index panel_width) {
 Bytes scarce_memory(const std::vector<Errand>& errands, Index workers) {
   Bytes most = 0;
   for (const Errand& errand : errands)
-    most = std::max(most, solve::memory_needed(errand.system->n, errand.system->rhs_count, workers));
+    most = std::max(most, solve::memory_needed(errand.system->a.size(), errand.system->b.size(), workers));
   return ceil_div(most, workers);
 }
 

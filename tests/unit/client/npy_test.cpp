@@ -22,7 +22,7 @@ std::string npy(char version, const std::string& dictionary, std::string_view da
 }
 
 std::vector<double> all_of(const RowSource& source) {
-  std::vector<double> numbers(source.rows() * source.cols());
+  std::vector<double> numbers(source.rows() * source.numbers_per_row());
   source.read(0, numbers);
   return numbers;
 }
@@ -69,6 +69,17 @@ TEST(Npy, NarrowBigEndianColumnsBecomeRowsOfDoubles) {
   const auto file =
       npy(1, "{'descr': '>i2', 'fortran_order': True, 'shape': (2, 2)}", {"\0\1\xff\xfe\1\0\0\4", 8});
   EXPECT_THAT(all_of(*open_npy(folder.put("A.npy", file)).value()), ElementsAre(1, 256, -2, 4));
+}
+
+TEST(Npy, Complex64ColumnsBecomeRowsOfComplex128) {
+  const ScratchFolder folder;
+  const std::vector<float> by_columns = {1, -1, 2, -2, 3, -3, 4, -4, 5, -5, 6, -6};
+  const auto bytes = npy(1, "{'descr': '<c8', 'fortran_order': True, 'shape': (3, 2)}",
+                         {reinterpret_cast<const char*>(by_columns.data()), 48});
+  const auto file = open_npy(folder.put("A.npy", bytes)).value();
+  EXPECT_EQ(file->dtype(), pb::COMPLEX128);
+  EXPECT_THAT(all_of(*file), ElementsAre(1, -1, 4, -4, 2, -2, 5, -5, 3, -3, 6, -6));
+  EXPECT_FALSE(open_npy(folder.put("short.npy", bytes.substr(0, bytes.size() - 1))));
 }
 
 TEST(Npy, FortranOrderIsReadAcrossManySlabsByManyThreads) {
