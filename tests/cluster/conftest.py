@@ -76,6 +76,13 @@ def cluster() -> Iterator[Cluster]:
 
 
 @pytest.fixture
+def configured(cluster: Cluster, monkeypatch: pytest.MonkeyPatch) -> None:
+    """This process and its children find the shared cluster and the Python package, as a user's would."""
+    monkeypatch.setenv("FARSOLVE_CONFIG", str(cluster.config))
+    monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[2] / "clients/python"))
+
+
+@pytest.fixture
 def new_cluster() -> Iterator[Callable[..., Cluster]]:
     with Clusters() as clusters:
         yield clusters

@@ -1,0 +1,23 @@
+"""Solves huge dense linear systems on a farsolve cluster, as scipy.linalg.solve solves small ones.
+
+    x = farsolve.solve(A, b)
+
+The functions here use the cluster that $FARSOLVE_CONFIG names. A Client can name another.
+"""
+
+from numpy.linalg import LinAlgError
+from scipy.linalg import LinAlgWarning
+
+from .client import Client, attach, estimate, solve, submit
+from .errors import (Error, IdTaken, Inaccurate, InvalidInput, JobCancelled, JobFailed, NoSuchJob, NotAllowed,
+                     SingularMatrix, Timeout, Unavailable)
+from .job import Job
+from .parts import share_of_rows
+from .status import Attempt, Recovery, Status
+
+__all__ = [
+    "solve", "submit", "attach", "estimate", "share_of_rows",
+    "Client", "Job", "Status", "Attempt", "Recovery",
+    "Error", "InvalidInput", "JobFailed", "SingularMatrix", "Inaccurate", "JobCancelled", "Unavailable",
+    "Timeout", "IdTaken", "NoSuchJob", "NotAllowed", "LinAlgError", "LinAlgWarning",
+]

@@ -1,0 +1,159 @@
+"""The entry points: a Client for one cluster, and functions for the one that $FARSOLVE_CONFIG names."""
+
+from contextlib import ExitStack
+from urllib.parse import urlencode
+
+import numpy as np
+from numpy.typing import DTypeLike
+
+from .config import PathLike, read_config
+from .deadline import Deadline
+from .errors import InvalidInput, concerning
+from .failover import Failover, Json
+from .inputs import Matrix, Numbers, System, open_share, open_system, read_rhs
+from .job import Job, Precision, Session, acknowledge, solver_options
+from .progress import ProgressBar
+from .rows import Array, travels_as
+from .status import Status
+from .upload import Uploader
+
+
+class Client:
+    """A cluster, as `config` names it. `via` pins the client to one worker. Threads may share it."""
+
+    def __init__(self, config: PathLike | None = None, *, via: str | None = None,
+                 progress: bool | None = None) -> None:
+        self._cluster = Failover(read_config(config, via), pinned=via is not None)
+        self._session = Session(self._cluster, progress)
+
+    def solve(self, a: Matrix, b: Numbers, *, id: str | None = None, precision: Precision = "auto",
+              panel_width: int | None = None, timeout: float | None = None) -> Array:
+        """As farsolve.solve."""
+        deadline, options = Deadline(timeout), solver_options(precision, panel_width)
+        with ExitStack() as open_files:
+            system = open_system(a, b, open_files)
+            if system.a and system.b.size == 0:
+                return np.empty_like(system.b, np.result_type(system.a.dtype, system.b.dtype))
+            job = acknowledge(self._session, id, system, options, deadline)
+        return job.result(deadline.remaining_s())
+
+    def submit(self, a: Matrix, b: Numbers, *, id: str | None = None, precision: Precision = "auto",
+               panel_width: int | None = None, timeout: float | None = None) -> Job:
+        """As farsolve.submit."""
+        deadline, options = Deadline(timeout), solver_options(precision, panel_width)
+        with ExitStack() as open_files:
+            job = acknowledge(self._session, id, open_system(a, b, open_files), options, deadline)
+        return job
+
+    def attach(self, id: str) -> Job:
+        """As farsolve.attach."""
+        job = Job(self._session, id)
+        job.status()
+        return job
+
+    def estimate(self, n: int, *, rhs_count: int = 1, dtype: DTypeLike = float,
+                 precision: Precision = "auto") -> Json:
+        """As farsolve.estimate."""
+        query = {"n": n, "rhs_count": rhs_count, "dtype": travels_as(np.dtype(dtype), "A").name,
+                 "precision": precision}
+        return self._cluster.ask("GET", f"/v1/estimate?{urlencode(query)}", Deadline())
+
+    def upload(self, a_rows: Matrix, *, id: str, n: int, rows: range, timeout: float | None = None) -> None:
+        """Uploads this machine's `rows` of an n x n matrix: see share_of_rows. One machine then commits."""
+        deadline = Deadline(timeout)
+        if rows.step != 1 or not 0 <= rows.start <= rows.stop <= n:
+            raise InvalidInput(f"{rows} is not a run of rows of a matrix with n = {n}")
+        if not rows:
+            return
+        with ExitStack() as open_files, ProgressBar(self._session.progress) as bar:
+            with concerning(id, "It is safe to repeat the call."):
+                share = open_share(a_rows, n, rows, open_files)
+                Uploader(self._cluster, id, deadline, bar).upload_share(share, rows)
+
+    def commit(self, id: str, b: Numbers, *, precision: Precision = "auto", panel_width: int | None = None,
+               timeout: float | None = None) -> Job:
+        """Adds b to the rows that were uploaded, and returns once the job is acknowledged."""
+        deadline, options = Deadline(timeout), solver_options(precision, panel_width)
+        status = Job(self._session, id).status()
+        options["matrix_dtype"] = status.document.get("matrix_dtype", "float64")
+        return acknowledge(self._session, id, System(None, read_rhs(b, status.n)), options, deadline)
+
+    def jobs(self) -> list[Status]:
+        """Your jobs and those shared with you, oldest first."""
+        return [Status.of(job) for job in self._cluster.ask("GET", "/v1/jobs", Deadline())["jobs"]]
+
+    def cluster(self) -> Json:
+        """Sites, nodes, quorum, protection and disk."""
+        return self._cluster.ask("GET", "/v1/cluster", Deadline())
+
+    def close(self) -> None:
+        """Closes idle connections. The client and its jobs open new ones when they are used again."""
+        self._cluster.close()
+
+    def __enter__(self) -> "Client":
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+
+def solve(a: Matrix, b: Numbers, *, id: str | None = None, precision: Precision = "auto",
+          panel_width: int | None = None, timeout: float | None = None,
+          progress: bool | None = None) -> Array:
+    """Solves Ax = b on the cluster, and returns the verified x.
+
+    Parameters
+    ----------
+    a : (n, n) array, memory map, HDF5 dataset, path, or a function that yields blocks of rows
+        It is read a few rows at a time. A function is called again if the cluster needs some rows twice.
+    b : (n,) or (n, k) array, HDF5 dataset or path
+    id : str, optional
+        Names the job. Repeating a call with the same id and numbers is always safe, and sends only what
+        is missing. By default each call is a new job.
+    precision : {"auto", "fp64"}
+        "auto" may factor in low precision. The answer passes the same gate either way.
+    panel_width : int, optional
+        Columns per step. By default the service chooses.
+    timeout : float, optional
+        Seconds, for the whole call. Neither it nor Ctrl-C cancels the job.
+    progress : bool, optional
+        By default a bar shows in terminals and notebooks.
+
+    Returns
+    -------
+    x : array in b's shape, of float64, or of complex128 if a or b is complex
+
+    Raises
+    ------
+    ValueError
+        For a wrong shape, a NaN or an infinity.
+    LinAlgError
+        If the matrix is singular.
+    farsolve.Error
+        The base of these two and of all others.
+
+    Warns
+    -----
+    LinAlgWarning
+        If few of x's digits can be trusted.
+    """
+    with Client(progress=progress) as client:
+        return client.solve(a, b, id=id, precision=precision, panel_width=panel_width, timeout=timeout)
+
+
+def submit(a: Matrix, b: Numbers, *, id: str | None = None, precision: Precision = "auto",
+           panel_width: int | None = None, timeout: float | None = None, progress: bool | None = None) -> Job:
+    """Uploads as solve does, and returns once the job is acknowledged. From then on it cannot be lost."""
+    with Client(progress=progress) as client:
+        return client.submit(a, b, id=id, precision=precision, panel_width=panel_width, timeout=timeout)
+
+
+def attach(id: str, *, progress: bool | None = None) -> Job:
+    """The job with this id, whoever submitted it. Another user's is OWNER/ID."""
+    return Client(progress=progress).attach(id)
+
+
+def estimate(n: int, *, rhs_count: int = 1, dtype: DTypeLike = float, precision: Precision = "auto") -> Json:
+    """The memory, disk and time that such a system would take on this cluster."""
+    with Client() as client:
+        return client.estimate(n, rhs_count=rhs_count, dtype=dtype, precision=precision)

@@ -1,0 +1,120 @@
+"""One HTTP connection to one worker, whose user decides after each silence whether to wait on."""
+
+import http.client
+import io
+import socket
+import ssl
+from collections.abc import Callable
+from contextlib import suppress
+from dataclasses import dataclass
+from typing import Any, TypeVar
+
+from .config import Config
+
+T = TypeVar("T")
+
+MAX_REPLY_BYTES = 1 << 30  # the largest x
+SEND_BYTES = 1 << 19  # TLS reports no progress within one write, so this much must fit between silences
+
+
+class Broken(Exception):
+    """The worker gave no reply."""
+
+
+@dataclass(frozen=True)
+class Request:
+    method: str
+    target: str
+    body: bytes | memoryview = b""
+    content_type: str = "application/json"
+
+
+@dataclass(frozen=True)
+class Reply:
+    status: int
+    body: bytearray
+
+
+@dataclass(frozen=True)
+class Patience:
+    silence_s: float
+    keep_waiting: Callable[[], bool] = lambda: False
+
+    def await_(self, operation: Callable[..., T], *arguments: Any) -> T:
+        while True:
+            try:
+                return operation(*arguments)
+            except TimeoutError:
+                if not self.keep_waiting():
+                    raise Broken("no answer") from None
+
+
+class _PatientSocket(io.RawIOBase):
+    """What http.client needs of a socket. Its own use of one cannot go on after a timeout."""
+
+    def __init__(self, connected: socket.socket, patience: Patience) -> None:
+        self._socket = connected
+        self._patience = patience
+        connected.settimeout(patience.silence_s)
+
+    def sendall(self, data: bytes | memoryview) -> None:
+        rest = memoryview(data)
+        while rest:
+            rest = rest[self._patience.await_(self._socket.send, rest[:SEND_BYTES]):]
+
+    def makefile(self, mode: str) -> io.BufferedReader:
+        return io.BufferedReader(_PatientSocket(self._socket, self._patience))
+
+    def readable(self) -> bool:
+        return True
+
+    def readinto(self, buffer: Any) -> int:
+        return self._patience.await_(self._socket.recv_into, buffer)
+
+
+class Connection:
+    def __init__(self, address: str, config: Config) -> None:
+        self.address = address
+        self._config = config
+        self._socket: socket.socket | None = None
+
+    def exchange(self, request: Request, patience: Patience) -> Reply:
+        """Closes the connection unless it returns."""
+        try:
+            return self._exchange(request, patience)
+        except BaseException as problem:
+            self.close()
+            if isinstance(problem, OSError | http.client.HTTPException | Broken):
+                raise Broken(f"{self.address}: {problem}") from problem
+            raise
+
+    def close(self) -> None:
+        if self._socket:
+            self._socket.close()
+        self._socket = None
+
+    def _exchange(self, request: Request, patience: Patience) -> Reply:
+        protocol = http.client.HTTPConnection(self.address)
+        protocol.sock = _PatientSocket(self._socket or self._connect(protocol, patience), patience)
+        headers = {"Content-Type": request.content_type}
+        if self._config.token:
+            headers["Authorization"] = f"Bearer {self._config.token}"
+        # A worker that refuses a large body hangs up, and has said why.
+        with suppress(ConnectionError, ssl.SSLEOFError):
+            protocol.request(request.method, request.target, request.body, headers)
+        with protocol.getresponse() as reply:
+            if reply.length is None or reply.length > MAX_REPLY_BYTES:
+                raise Broken("the endpoint does not speak farsolve's API")
+            body = bytearray(reply.length)
+            if reply.readinto(body) != len(body):
+                raise Broken("the reply was cut short")
+            return Reply(reply.status, body)
+
+    def _connect(self, where: http.client.HTTPConnection, patience: Patience) -> socket.socket:
+        self._socket = patience.await_(socket.create_connection, (where.host, where.port), patience.silence_s)
+        self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        if self._config.tls:
+            self._socket = secured = self._config.tls.wrap_socket(
+                self._socket, server_hostname=where.host, do_handshake_on_connect=False)
+            patience.await_(secured.do_handshake)
+        return self._socket

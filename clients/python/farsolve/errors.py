@@ -1,0 +1,79 @@
+"""What can go wrong. Each class is also the one that SciPy or Python would raise in its place."""
+
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+from numpy.linalg import LinAlgError
+
+
+class Error(Exception):
+    """The base of all of farsolve's errors."""
+
+    job_id: str | None = None
+
+
+class InvalidInput(Error, ValueError):
+    """A wrong shape, a number that is not finite, an unreadable file, or a job too large for the cluster."""
+
+
+class JobFailed(Error):
+    """The job has ended without an answer, and its id will never yield one."""
+
+
+class SingularMatrix(JobFailed, LinAlgError):
+    """The matrix is singular to working precision."""
+
+
+class Inaccurate(JobFailed, LinAlgError):
+    """No attempt gave an answer that passed the accuracy gate."""
+
+
+class JobCancelled(JobFailed):
+    """Somebody cancelled the job."""
+
+
+class Unavailable(Error):
+    """The cluster is out of reach or has no quorum. It is safe to repeat the call with the same id."""
+
+
+class Timeout(Unavailable, TimeoutError):
+    """The call's `timeout` has passed. An acknowledged job carries on."""
+
+
+class IdTaken(Error):
+    """The id belongs to different data, or was deleted."""
+
+
+class NoSuchJob(Error, LookupError):
+    """No job that you may see has this id, or its matrix has been evicted."""
+
+
+class NotAllowed(Error):
+    """The token is missing or revoked, or gives no right to do this."""
+
+
+class PartsLost(Unavailable):
+    """The cluster wants some parts again."""
+
+
+class NoSpace(Unavailable):
+    """The upload must wait for disk space."""
+
+
+BY_HTTP_STATUS: dict[int, type[Error]] = {
+    400: InvalidInput, 401: NotAllowed, 403: NotAllowed, 404: NoSuchJob, 409: IdTaken, 410: JobFailed,
+    422: PartsLost, 507: NoSpace,
+}
+
+
+@contextmanager
+def concerning(job_id: str, how_to_go_on: str) -> Iterator[None]:
+    """Errors learn their job. Those that only interrupt it say how to go on, as the id may be generated."""
+    try:
+        yield
+    except (Error, KeyboardInterrupt) as problem:
+        if isinstance(problem, Error):
+            problem.job_id = job_id
+        if isinstance(problem, Unavailable | KeyboardInterrupt):
+            problem.add_note(how_to_go_on)
+        raise

@@ -1,0 +1,230 @@
+"""Gets each request answered by some worker.
+
+A slow worker is told from a silent one by asking for its health on the side, so no request needs a long
+timeout. The times are those of src/client/failover.cpp, which gives their reasons.
+"""
+
+import itertools
+import json
+import math
+import random
+import threading
+import weakref
+from collections import deque
+from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
+from dataclasses import dataclass
+from time import monotonic
+from typing import Any
+
+from .config import Config, Endpoint
+from .connection import Broken, Connection, Patience, Reply, Request
+from .deadline import Deadline
+from .errors import BY_HTTP_STATUS, Error, Unavailable
+
+Json = dict[str, Any]
+
+SILENCE_BEFORE_HEALTH_CHECK_S = 1.0
+HEALTH_PATIENCE_S = 1.5
+LATER_HEALTH_PATIENCE_S = 3.0
+PINNED_HEALTH_PATIENCE_S = 20.0
+OUTAGE_PATIENCE_S = 6.0
+OUTAGE_PATIENCE_UNDER_WAY_S = 20.0
+RETRY_PATIENCE_S = 45.0
+REPLY_PATIENCE_S = 300.0
+AVOIDANCE_S = 15.0
+SURVEY_STAGGER_S = 0.02
+SURVEY_SIZE = 32
+MAX_IDLE_CONNECTIONS = 64
+
+_dice = random.Random()  # the global one is the user's, who may have seeded it
+
+
+@dataclass(eq=False)
+class _Worker:
+    endpoint: Endpoint
+    answered: bool = False  # its latest request
+    failures: int = 0       # in a row
+    avoided_until: float = 0.0
+
+
+@dataclass(frozen=True)
+class _Choice:
+    worker: _Worker | None
+    quorum_lost_at: float = math.inf
+
+
+class _Elsewhere(Exception):
+    """Another worker may do better."""
+
+
+def _document(body: bytearray) -> Json:
+    try:
+        document = json.loads(body)
+    except ValueError:
+        document = None
+    if not isinstance(document, dict):
+        raise Unavailable("the endpoint does not speak farsolve's API")
+    return document
+
+
+def _refusal(reply: Reply) -> Error | _Elsewhere:
+    try:
+        message = _document(reply.body).get("message", f"HTTP status {reply.status}")
+    except Unavailable as foreign:
+        return _Elsewhere(str(foreign))
+    return BY_HTTP_STATUS[reply.status](message) if reply.status in BY_HTTP_STATUS else _Elsewhere(message)
+
+
+def _close_all(connections: deque[Connection]) -> None:
+    while connections:
+        connections.pop().close()
+
+
+class Failover:
+    """Any number of threads may use it."""
+
+    def __init__(self, config: Config, pinned: bool) -> None:
+        self._config = config
+        self._pinned = pinned
+        self._under_way = False  # some call has succeeded
+        self._last_trouble = ""  # of a health check
+        self._lock = threading.Lock()
+        self._workers = {endpoint.name: _Worker(endpoint) for endpoint in config.endpoints}
+        self._idle: deque[Connection] = deque()
+        weakref.finalize(self, _close_all, self._idle)
+
+    def close(self) -> None:
+        with self._lock:
+            _close_all(self._idle)
+
+    def ask(self, method: str, target: str, deadline: Deadline, document: Json | None = None) -> Json:
+        body = b"" if document is None else json.dumps(document).encode()
+        return _document(self.call(Request(method, target, body), deadline))
+
+    def call(self, request: Request, deadline: Deadline, preferred: Endpoint | None = None) -> bytearray:
+        """Tries `preferred`, then its site, then the rest. Returns the body or raises the service's error."""
+        failing_since = outage_since = math.inf
+        for failures in itertools.count():
+            deadline.check()
+            started = monotonic()
+            choice = self._choose_known(preferred) or self._survey(deadline)
+            try:
+                return self._ask(choice.worker, request, deadline)
+            except _Elsewhere as problem:
+                deadline.check()
+                failing_since = min(failing_since, monotonic())
+                in_outage = choice.quorum_lost_at < math.inf
+                outage_since = min(outage_since, started, choice.quorum_lost_at) if in_outage else math.inf
+                patience_s = OUTAGE_PATIENCE_UNDER_WAY_S if self._under_way else OUTAGE_PATIENCE_S
+                if monotonic() > min(outage_since + patience_s, failing_since + RETRY_PATIENCE_S):
+                    raise Unavailable(str(problem)) from None
+            # Trying the workers that answered before, one by one, is slow when many of them are cut off.
+            if failures > 0 or monotonic() - started > SILENCE_BEFORE_HEALTH_CHECK_S:
+                self.look_again()
+            deadline.sleep(0.05 * min(failures, 10))
+        raise AssertionError("unreachable")
+
+    def look_again(self) -> None:
+        """Makes the next call look afresh for a worker that has a quorum."""
+        with self._lock:
+            for worker in self._workers.values():
+                worker.answered = False
+
+    def _choose_known(self, preferred: Endpoint | None) -> _Choice | None:
+        with self._lock:
+            if preferred and not self._pinned:
+                # An address from our own file comes first: the worker's may be unreachable from here.
+                worker = self._workers.setdefault(preferred.name, _Worker(preferred))
+                if monotonic() >= worker.avoided_until:
+                    return _Choice(worker)
+            answering = [worker for worker in self._workers.values() if worker.answered]
+        near = [worker for worker in answering if preferred and worker.endpoint.site == preferred.site]
+        return _Choice(_dice.choice(near or answering)) if answering else None
+
+    def _survey(self, deadline: Deadline) -> _Choice:
+        """Asks workers for their health, one a little after the other, until one has a quorum."""
+        with self._lock:
+            waiting = sorted(self._workers.values(), key=lambda worker: (worker.failures, _dice.random()))
+        del waiting[SURVEY_SIZE:]
+        patience_s = min(HEALTH_PATIENCE_S, deadline.remaining_s())
+        best = _Choice(None, monotonic())
+        checks: set[Future[_Choice | None]] = set()
+        pool = ThreadPoolExecutor(SURVEY_SIZE)
+        while (waiting or checks) and best.quorum_lost_at < math.inf:
+            if waiting:
+                checks.add(pool.submit(self._health, waiting.pop(0), patience_s))
+            done, checks = wait(checks, SURVEY_STAGGER_S if waiting else None, FIRST_COMPLETED)
+            for choice in filter(None, (check.result() for check in done)):
+                if not best.worker or choice.quorum_lost_at > best.quorum_lost_at:
+                    best = choice
+        pool.shutdown(wait=False)
+        return best
+
+    def _health(self, worker: _Worker, patience_s: float) -> _Choice | None:
+        connection = Connection(worker.endpoint.address, self._config)
+        try:
+            reply = connection.exchange(Request("GET", "/v1/health"), Patience(max(patience_s, 0.01)))
+            health = _document(reply.body)
+        except (Broken, Unavailable) as problem:
+            self._last_trouble = str(problem)
+            return None
+        finally:
+            connection.close()
+        lost_at = math.inf if health.get("quorum") else monotonic() - health.get("without_quorum_s", 0)
+        return _Choice(worker, lost_at)
+
+    def _ask(self, worker: _Worker | None, request: Request, deadline: Deadline) -> bytearray:
+        if not worker:
+            raise _Elsewhere(f"no worker can be reached ({self._last_trouble})")
+        try:
+            reply = self._exchange(worker, request, deadline)
+            refusal = None if reply.status == 200 else _refusal(reply)
+        except Broken as problem:
+            deadline.check()  # the worker is not to blame for that
+            refusal = _Elsewhere(str(problem))
+        with self._lock:
+            worker.answered = not isinstance(refusal, _Elsewhere)
+            worker.failures = 0 if worker.answered else worker.failures + 1
+            worker.avoided_until = monotonic() + AVOIDANCE_S * min(worker.failures, 8)
+        if refusal:
+            raise refusal
+        self._under_way = True
+        return reply.body
+
+    def _exchange(self, worker: _Worker, request: Request, deadline: Deadline) -> Reply:
+        started = monotonic()
+        health_patience_s = HEALTH_PATIENCE_S
+        gave_up = False
+
+        def keep_waiting() -> bool:
+            nonlocal health_patience_s, gave_up
+            if self._pinned and self._under_way:
+                health_patience_s = PINNED_HEALTH_PATIENCE_S
+            left_s = min(deadline.remaining_s(), started + REPLY_PATIENCE_S - monotonic())
+            gave_up = left_s <= 0 or not self._health(worker, min(health_patience_s, left_s))
+            health_patience_s = LATER_HEALTH_PATIENCE_S
+            return not gave_up
+
+        patience = Patience(min(SILENCE_BEFORE_HEALTH_CHECK_S, deadline.remaining_s() + 0.01), keep_waiting)
+        if idle := self._take_idle(worker.endpoint.address):
+            try:
+                return self._exchange_and_keep(idle, request, patience)
+            except Broken:
+                if gave_up:  # otherwise the worker may only have closed an idle connection
+                    raise
+        return self._exchange_and_keep(Connection(worker.endpoint.address, self._config), request, patience)
+
+    def _exchange_and_keep(self, connection: Connection, request: Request, patience: Patience) -> Reply:
+        reply = connection.exchange(request, patience)
+        with self._lock:
+            self._idle.append(connection)
+            if len(self._idle) > MAX_IDLE_CONNECTIONS:
+                self._idle.popleft().close()
+        return reply
+
+    def _take_idle(self, address: str) -> Connection | None:
+        with self._lock:
+            found = next((connection for connection in self._idle if connection.address == address), None)
+            if found:
+                self._idle.remove(found)
+            return found

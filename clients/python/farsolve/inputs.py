@@ -1,0 +1,90 @@
+"""From whatever the user gives as A and b, to rows that can be uploaded."""
+
+import os
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import ExitStack
+from dataclasses import dataclass
+from typing import Any, TypeGuard
+
+import numpy as np
+from numpy.typing import ArrayLike
+
+from . import hdf5
+from .config import PathLike
+from .errors import InvalidInput
+from .files import open_file
+from .rows import Array, Rows, YieldedRows, as_array, rows_of_array
+
+Blocks = Callable[[], Iterable[ArrayLike]] | Iterator[ArrayLike]
+Numbers = ArrayLike | PathLike  # datasets of h5py and the like count as ArrayLike
+Matrix = Numbers | Blocks
+
+MAX_RHS_ENTRIES = 1 << 26
+
+
+@dataclass(frozen=True)
+class System:
+    a: Rows | None  # none if the cluster has it
+    b: Array
+
+
+def check_finite(name: str, block: Array, first_row: int = 0) -> None:
+    finite = np.isfinite(block)
+    if not finite.all():
+        row, column = np.argwhere(~finite.reshape(len(block), -1))[0]
+        raise InvalidInput(f"{name} has a NaN or an infinity at row {first_row + row}, column {column} "
+                           "(counting from 0); every entry must be finite")
+
+
+def _is_blocks(given: Matrix) -> TypeGuard[Blocks]:
+    return callable(given) or isinstance(given, Iterator)
+
+
+def _open(given: Any, name: str, open_files: ExitStack, *, rows: int | None = None,
+          columns: int | None = None, square: bool = False) -> Rows:
+    if isinstance(given, str | os.PathLike):
+        return open_file(given, open_files, (rows, columns), square)
+    if hdf5.is_dataset(given):
+        return hdf5.rows_of_dataset(given, name)
+    if hasattr(given, "toarray"):
+        raise InvalidInput(f"{name} is sparse, and farsolve solves dense systems")
+    # Arrays of zarr, dask and the like, which may not fit in memory.
+    if isinstance(getattr(given, "dtype", None), np.dtype) and not isinstance(given, np.ndarray | np.generic):
+        return rows_of_array(given, name)
+    array = as_array(given, name)
+    return rows_of_array(np.atleast_1d(array) if name == "b" else np.atleast_2d(array), name)
+
+
+def read_rhs(given: Numbers, n: int | None) -> Array:
+    with ExitStack() as open_files:
+        rows = _open(given, "b", open_files, rows=n)
+        if len(rows.shape) not in (1, 2):
+            raise InvalidInput(f"b must be a vector or a matrix, and its shape is {rows.shape}")
+        if n is not None and rows.shape[0] != n:
+            raise InvalidInput(f"b has the wrong length: it has {rows.shape[0]} rows, and A has {n}")
+        if np.prod(rows.shape) > MAX_RHS_ENTRIES:
+            raise InvalidInput(f"b may have {MAX_RHS_ENTRIES} entries, and its shape is {rows.shape}")
+        if 0 in rows.shape:
+            return np.empty(rows.shape, rows.dtype)
+        b = np.ascontiguousarray(next(rows.blocks(rows.shape[0])), rows.dtype)
+    check_finite("b", b)
+    return b
+
+
+def open_system(a: Matrix, b: Numbers, open_files: ExitStack) -> System:
+    """Finds what is wrong with the input before the job exists, short of reading all of A."""
+    if _is_blocks(a):
+        rhs = read_rhs(b, None)
+        return System(YieldedRows(a, (len(rhs), len(rhs))), rhs)
+    matrix = _open(a, "A", open_files, square=True)
+    if len(matrix.shape) != 2 or matrix.shape[0] != matrix.shape[1]:
+        raise InvalidInput(f"A must be square, and its shape is {matrix.shape}")
+    return System(matrix, read_rhs(b, matrix.shape[0]))
+
+
+def open_share(given: Matrix, n: int, rows: range, open_files: ExitStack) -> Rows:
+    shape = (len(rows), n)
+    share = YieldedRows(given, shape) if _is_blocks(given) else _open(given, "A", open_files, columns=n)
+    if share.shape != shape:
+        raise InvalidInput(f"A[{rows.start}:{rows.stop}] must have the shape {shape}, and has {share.shape}")
+    return share

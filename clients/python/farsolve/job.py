@@ -1,0 +1,190 @@
+"""A handle on a job. It holds only the id: all else is in the cluster."""
+
+import hashlib
+import inspect
+import secrets
+import time
+import warnings
+from collections.abc import Callable
+from contextlib import AbstractContextManager, suppress
+from dataclasses import dataclass
+from typing import Literal, TypeVar
+from urllib.parse import quote
+
+import numpy as np
+from scipy.linalg import LinAlgWarning
+
+from .connection import Request
+from .deadline import Deadline
+from .errors import InvalidInput, Unavailable, concerning
+from .failover import Failover, Json
+from .inputs import Numbers, System, read_rhs
+from .progress import ProgressBar
+from .rows import Array
+from .status import Status, job_path
+from .upload import Uploader
+
+Precision = Literal["auto", "fp64"]
+T = TypeVar("T")
+
+POLL_S = 2.0
+VISIBLE_POLL_S = 0.25
+OUTAGE_POLL_S = 0.3
+DOWNLOAD_TRIES = 3
+
+
+@dataclass(frozen=True)
+class Session:
+    """What a client shares with its jobs."""
+
+    cluster: Failover
+    progress: bool | None
+
+
+class Job:
+    def __init__(self, session: Session, id: str) -> None:
+        self.id = id
+        self._session = session
+        self._cluster = session.cluster
+        self._path = job_path(id)
+
+    def __repr__(self) -> str:
+        return f"<farsolve.Job {self.id}>"
+
+    def status(self) -> Status:
+        """The job as it is now."""
+        with self._concerned():
+            return self._status(Deadline())
+
+    def report(self) -> str:
+        """The status for people: accuracy, times, attempts and recoveries."""
+        return str(self.status())
+
+    def wait(self, timeout: float | None = None) -> Status:
+        """Returns once the job has ended, in whatever way. It waits through outages."""
+        with self._concerned():
+            return self._wait(Deadline(timeout))
+
+    def result(self, timeout: float | None = None) -> Array:
+        """Waits, and returns x in b's shape. Raises JobFailed, and warns if few digits can be trusted."""
+        deadline = Deadline(timeout)
+        with self._concerned():
+            status = self._wait(deadline)
+            if failure := status.failure():
+                raise failure
+            x = self._download(status, deadline)
+        if status.warning:
+            _warn_the_caller(f"job {self.id}: {status.warning}")
+        return x
+
+    def cancel(self) -> Status:
+        """Stops the job. One that has ended stays as it is."""
+        return Status.of(self._ask("POST", "/cancel"))
+
+    def delete(self) -> None:
+        """Drops the job's data and result. Its id stays taken."""
+        self._ask("DELETE", "")
+
+    def share(self, user: str) -> None:
+        """Lets another user read the job and solve on its matrix. They know it as OWNER/ID."""
+        self._ask("PUT", "/shares/" + quote(user, safe=""))
+
+    def unshare(self, user: str) -> None:
+        """Takes that back."""
+        self._ask("DELETE", "/shares/" + quote(user, safe=""))
+
+    def submit(self, b: Numbers, *, id: str | None = None, precision: Precision = "auto",
+               panel_width: int | None = None, timeout: float | None = None) -> "Job":
+        """New load cases on this job's matrix, which is neither uploaded nor, as a rule, factored again."""
+        deadline = Deadline(timeout)
+        options = {**solver_options(precision, panel_width), "matrix_of": self.id}
+        with self._concerned():
+            n = self._status(deadline).n
+        return acknowledge(self._session, id, System(None, read_rhs(b, n)), options, deadline)
+
+    def solve(self, b: Numbers, *, id: str | None = None, precision: Precision = "auto",
+              panel_width: int | None = None, timeout: float | None = None) -> Array:
+        """submit, and then its result."""
+        deadline = Deadline(timeout)
+        job = self.submit(b, id=id, precision=precision, panel_width=panel_width, timeout=timeout)
+        return job.result(deadline.remaining_s())
+
+    def _concerned(self) -> AbstractContextManager[None]:
+        return concerning(self.id, f"The job is untouched: farsolve.attach({self.id!r}) returns to it.")
+
+    def _ask(self, method: str, suffix: str) -> Json:
+        with concerning(self.id, "It is safe to repeat the call."):
+            return self._cluster.ask(method, self._path + suffix, Deadline())
+
+    def _status(self, deadline: Deadline, wait_s: float = 0) -> Status:
+        job = self._cluster.ask("GET", f"{self._path}?wait_s={wait_s}", deadline)
+        if job["state"] == "paused":  # perhaps only in the eyes of a worker that is cut off
+            self._cluster.look_again()
+            job = self._cluster.ask("GET", self._path, deadline)
+        return Status.of(job)
+
+    def _wait(self, deadline: Deadline) -> Status:
+        with ProgressBar(self._session.progress) as bar:
+            wait_s = 0.0
+            while True:
+                status = _through_outages(lambda: self._status(deadline, wait_s), deadline)
+                if status.ended:
+                    return status
+                _show(status, bar)
+                wait_s = VISIBLE_POLL_S if bar.visible else POLL_S
+                if status.state == "paused":
+                    deadline.sleep(OUTAGE_POLL_S)
+
+    def _download(self, status: Status, deadline: Deadline) -> Array:
+        request = Request("GET", self._path + "/result")
+        for _ in range(DOWNLOAD_TRIES):
+            body = _through_outages(lambda: self._cluster.call(request, deadline), deadline)
+            if hashlib.sha256(body).hexdigest() == status.result_sha256:
+                x = np.frombuffer(body, np.dtype(status.document.get("dtype", "float64")).newbyteorder("<"))
+                return x if status.document["rhs_is_vector"] else x.reshape(status.n, status.rhs_count)
+            self._cluster.look_again()
+        raise Unavailable("the result keeps being damaged on its way here")
+
+
+def solver_options(precision: Precision, panel_width: int | None) -> Json:
+    """Checked here, since the service sees them only after the upload."""
+    if precision not in ("auto", "fp64"):
+        raise InvalidInput(f"precision is 'auto' or 'fp64', and not {precision!r}")
+    if panel_width is not None and panel_width < 1:
+        raise InvalidInput("panel_width must be 1 or more")
+    return {"precision": precision, "panel_width": int(panel_width or 0)}
+
+
+def acknowledge(session: Session, id: str | None, system: System, options: Json, deadline: Deadline) -> Job:
+    if system.b.size == 0:
+        raise InvalidInput(f"b is empty: its shape is {system.b.shape}")
+    if id is None:
+        id = f"{time.strftime('%Y%m%d-%H%M%S', time.gmtime())}-{secrets.token_hex(4)}"
+    with concerning(id, f"Repeat the call with id={id!r}, and it sends only what is missing."):
+        with ProgressBar(session.progress) as bar:
+            return Job(session, Uploader(session.cluster, id, deadline, bar).submit(system, options)["id"])
+
+
+def _through_outages(call: Callable[[], T], deadline: Deadline) -> T:
+    """Once a job is acknowledged, no outage is a reason to give up."""
+    while True:
+        with suppress(Unavailable):
+            return call()
+        deadline.sleep(OUTAGE_POLL_S)
+
+
+def _show(status: Status, bar: ProgressBar) -> None:
+    if status.state != "running":
+        start = "" if status.estimated_start_s is None else f" Starts in {status.estimated_start_s:.0f} s."
+        bar.show(status.state, status.fraction or 0, status.reason + start)
+        return
+    left = f", {status.estimated_remaining_s:.0f} s left" if status.estimated_remaining_s else ""
+    bar.show(status.phase or "running", status.fraction or 0, f"step {status.step} of {status.steps}{left}")
+
+
+def _warn_the_caller(message: str) -> None:
+    """Python shows a warning once for each place, so the place must be in the user's code."""
+    level, frame = 1, inspect.currentframe()
+    while frame and frame.f_globals.get("__package__") == __package__:
+        level, frame = level + 1, frame.f_back
+    warnings.warn(message, LinAlgWarning, level)

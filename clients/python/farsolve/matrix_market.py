@@ -1,0 +1,63 @@
+"""Matrix Market's array format: text, a column after the other. scipy.io.mmread would hold it all at once."""
+
+import warnings
+from collections.abc import Callable, Iterable, Iterator
+from typing import IO, Any
+
+import numpy as np
+
+from .errors import InvalidInput
+from .mapped import mapped_rows
+from .rows import COMPLEX, REAL, Array, Rows
+
+BANNER = b"%%matrixmarket"
+TEXT_BYTES = 4 << 20  # parsed at a time
+MIRRORS: dict[str, Callable[[Array], Array]] = {
+    "symmetric": np.positive, "skew-symmetric": np.negative, "hermitian": np.conjugate}
+
+
+def _numbers(text: IO[bytes], name: str) -> Iterator[Array]:
+    while chunk := (text.read(TEXT_BYTES) + text.readline()).strip():
+        with warnings.catch_warnings():
+            warnings.simplefilter("error")  # numpy only warns of what is not a number
+            try:
+                numbers = np.fromstring(chunk, sep=" ")
+            except (ValueError, DeprecationWarning):
+                raise InvalidInput(f"{name} has something that is not a number") from None
+        yield numbers
+
+
+def _columns(text: IO[bytes], name: str, heights: Iterable[int], dtype: np.dtype[Any]) -> Iterator[Array]:
+    chunks = _numbers(text, name)
+    held = np.empty(0)
+    for height in heights:
+        count = height * dtype.itemsize // REAL.itemsize
+        while len(held) < count:
+            if (chunk := next(chunks, None)) is None:
+                raise InvalidInput(f"{name} has fewer numbers than its size line says")
+            held = np.concatenate([held, chunk])
+        yield held[:count].view(dtype)
+        held = held[count:]
+    if len(held) or next(chunks, None) is not None:
+        raise InvalidInput(f"{name} has more numbers than its size line says")
+
+
+def read_matrix_market(text: IO[bytes], name: str, spool: IO[bytes]) -> Rows:
+    """Converts the text into `spool`, a temporary file."""
+    _, _, layout, field, symmetry = text.readline().decode().lower().split()
+    if layout != "array":
+        raise InvalidInput(f"{name} is a sparse matrix; farsolve reads Matrix Market's array format")
+    size_line = next((line for line in text if line.strip() and not line.startswith(b"%")), b"")
+    rows, columns = map(int, size_line.split())
+    if symmetry != "general" and (symmetry not in MIRRORS or rows != columns):
+        raise InvalidInput(f"{name} cannot be a {symmetry} matrix of {rows} x {columns}")
+    dtype = COMPLEX if field == "complex" else REAL
+
+    below = rows - (symmetry == "skew-symmetric")  # which leaves out its diagonal of zeros
+    heights = [rows] * columns if symmetry == "general" else range(below, below - columns, -1)
+    matrix = np.memmap(spool, dtype, "w+", shape=(rows, columns), order="F")
+    for index, column in enumerate(_columns(text, name, heights, dtype)):
+        if symmetry != "general":
+            matrix[index, rows - len(column):] = MIRRORS[symmetry](column)
+        matrix[rows - len(column):, index] = column
+    return mapped_rows(spool, name, (rows, columns), dtype, "F")

@@ -1,0 +1,117 @@
+"""A matrix or a vector that is read a few rows at a time, wherever it lies."""
+
+import itertools
+from abc import ABC, abstractmethod
+from collections.abc import Callable, Iterable, Iterator
+from typing import Any
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+from .errors import InvalidInput, Unavailable
+
+Array = NDArray[Any]
+Shape = tuple[int, ...]
+
+SLAB_BYTES = 64 << 20
+REAL = np.dtype("<f8")
+COMPLEX = np.dtype("<c16")
+
+
+def travels_as(dtype: np.dtype[Any], name: str) -> np.dtype[Any]:
+    if dtype.kind not in "biufc":
+        raise InvalidInput(f"{name} must be a dense array of numbers, and its dtype is {dtype}")
+    return COMPLEX if dtype.kind == "c" else REAL
+
+
+def as_array(given: ArrayLike, name: str) -> Array:
+    if isinstance(given, np.ma.MaskedArray):
+        raise InvalidInput(f"{name} is a masked array; fill it first")
+    try:
+        array = np.asarray(given)
+    except ValueError as problem:
+        raise InvalidInput(f"{name} is not an array: {problem}") from None
+    travels_as(array.dtype, name)
+    return array
+
+
+class Rows(ABC):
+    shape: Shape
+    dtype: np.dtype[Any]  # in which it travels
+
+    @abstractmethod
+    def blocks(self, height: int) -> Iterator[Array]:
+        """All rows in order, `height` at a time. Blocks have any layout and dtype, and stay as they are."""
+
+
+class SlicedRows(Rows):
+    """`read(first, end)` gives those rows. It is asked for a slab at a time, so that reads are long."""
+
+    def __init__(self, shape: Shape, dtype: np.dtype[Any], read: Callable[[int, int], Array],
+                 least_slab_rows: int = 1) -> None:
+        self.shape = shape
+        self.dtype = dtype
+        self._read = read
+        self._least_slab_rows = least_slab_rows
+
+    def blocks(self, height: int) -> Iterator[Array]:
+        row_bytes = self.dtype.itemsize * int(np.prod(self.shape[1:]))
+        slab_rows = max(self._least_slab_rows, SLAB_BYTES // row_bytes)
+        slab_rows = max(1, slab_rows // height) * height
+        for first in range(0, self.shape[0], slab_rows):
+            slab = self._read(first, min(first + slab_rows, self.shape[0]))
+            yield from (slab[row:row + height] for row in range(0, len(slab), height))
+
+
+def rows_of_array(array: Any, name: str) -> Rows:
+    """Of anything with a shape, a dtype and slices. numpy's own arrays are not copied."""
+    dtype = travels_as(array.dtype, name)
+    return SlicedRows(tuple(array.shape), dtype, lambda first, end: np.asarray(array[first:end]))
+
+
+class YieldedRows(Rows):
+    """Rows that arrive in blocks of any heights. Only the first block tells whether they are complex."""
+
+    def __init__(self, given: Callable[[], Iterable[ArrayLike]] | Iterator[ArrayLike], shape: Shape) -> None:
+        self.shape = shape
+        self._start = given if callable(given) else None
+        blocks = iter(given() if callable(given) else given)
+        first = [as_array(block, "a block of A") for block in itertools.islice(blocks, 1)]
+        self.dtype = travels_as(first[0].dtype, "A") if first else REAL
+        self._begun: Iterator[ArrayLike] | None = itertools.chain(iter(first), blocks)
+
+    def blocks(self, height: int) -> Iterator[Array]:
+        rows, columns = self.shape
+        done = filled = 0
+        for given in self._once_more():
+            rest = self._checked(given, done)
+            while len(rest):
+                if filled == 0:
+                    # A copy, since the function may fill one buffer again and again.
+                    block = np.empty((min(height, rows - done), columns), self.dtype)
+                count = min(len(block) - filled, len(rest))
+                block[filled:filled + count] = rest[:count]
+                rest, done, filled = rest[count:], done + count, (filled + count) % len(block)
+                if filled == 0:
+                    yield block
+        if done < rows:
+            raise InvalidInput(f"the blocks of A end after {done} rows, and {rows} are needed")
+
+    def _once_more(self) -> Iterable[ArrayLike]:
+        begun, self._begun = self._begun, None
+        if begun:
+            return begun
+        if not self._start:
+            raise Unavailable("the cluster needs some rows again, and an iterator gives them only once")
+        return self._start()
+
+    def _checked(self, given: ArrayLike, first_row: int) -> Array:
+        rows, columns = self.shape
+        block = np.atleast_2d(as_array(given, "a block of A"))
+        if block.shape[1:] != (columns,):
+            raise InvalidInput(f"the block at row {first_row} has the shape {block.shape}; n is {columns}")
+        if first_row + len(block) > rows:
+            raise InvalidInput(f"the blocks of A have more than {rows} rows")
+        if block.dtype.kind == "c" and self.dtype != COMPLEX:
+            raise InvalidInput(f"the block at row {first_row} is complex, so the first must be complex too")
+        return block

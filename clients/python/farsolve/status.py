@@ -1,0 +1,114 @@
+"""What the service says of a job. docs/openapi.yaml describes each field."""
+
+from dataclasses import dataclass, field, fields
+from typing import Any, Literal, TypeVar
+from urllib.parse import quote
+
+from .errors import Inaccurate, JobCancelled, JobFailed, SingularMatrix
+from .failover import Json
+
+State = Literal["uploading", "queued", "running", "paused", "solved", "failed", "cancelled"]
+T = TypeVar("T")
+
+
+def job_path(job_id: str) -> str:
+    return "/v1/jobs/" + quote(job_id, safe="")
+
+
+def _filled(kind: type[T], document: Json) -> T:
+    """A newer service may know more fields than we do."""
+    return kind(**{known.name: document[known.name] for known in fields(kind) if known.name in document})
+
+
+@dataclass(frozen=True)
+class Attempt:
+    precision: str
+    panel_width: int
+    outcome: str
+    detail: str = ""
+    shuffled_columns: bool = False
+    reused_factors: bool = False
+
+
+@dataclass(frozen=True)
+class Recovery:
+    cause: str
+    resumed_from_step: int
+    lost_work_s: float | None
+    recovery_s: float | None
+
+
+@dataclass(frozen=True)
+class Status:
+    """str() of it is the report. A measure that is not known yet is None."""
+
+    id: str
+    state: State
+    reason: str
+    n: int
+    rhs_count: int
+    phase: str
+    step: int
+    steps: int
+    fraction: float | None
+    estimated_start_s: float | None
+    estimated_remaining_s: float | None
+    stored_at_sites: list[str]
+    backward_error: float | None
+    componentwise_error: float | None
+    forward_error_estimate: float | None
+    condition_estimate: float | None
+    growth: float | None
+    warning: str
+    result_sha256: str | None
+    seconds: dict[str, float]
+    attempts: list[Attempt]
+    recoveries: list[Recovery]
+    document: dict[str, Any] = field(repr=False)  # all that the service said
+
+    @staticmethod
+    def of(document: Json) -> "Status":
+        return _filled(Status, {**document, "document": document,
+                                "attempts": [_filled(Attempt, each) for each in document["attempts"]],
+                                "recoveries": [_filled(Recovery, each) for each in document["recoveries"]]})
+
+    @property
+    def ended(self) -> bool:
+        return self.state in ("solved", "failed", "cancelled")
+
+    def failure(self) -> JobFailed | None:
+        """The error that Job.result raises."""
+        if self.state == "cancelled":
+            return JobCancelled(f"job {self.id} was cancelled")
+        if self.state != "failed":
+            return None
+        outcome = self.attempts[-1].outcome if self.attempts else ""
+        kind = {"singular": SingularMatrix, "inaccurate": Inaccurate}.get(outcome, JobFailed)
+        return kind(f"job {self.id} failed: {self.reason}")
+
+    def __str__(self) -> str:
+        lines = [("reason", self.reason), ("WARNING", self.warning),
+                 ("system", f"n = {self.n}, {self.rhs_count} right-hand side{'s' * (self.rhs_count != 1)}"),
+                 ("stored at", ", ".join(self.stored_at_sites))]
+        if self.state in ("running", "paused"):
+            lines.append(("progress", f"{self.phase} step {self.step} of {self.steps}"))
+        if self.state == "solved":
+            lines += self._accuracy()
+        lines += [("attempt", f"{a.precision}, panel width {a.panel_width}: {a.outcome} {a.detail}".strip())
+                  for a in self.attempts]
+        lines += [("recovery", f"{r.cause}: resumed from step {r.resumed_from_step}, "
+                               f"losing {_measure(r.lost_work_s)} s of work") for r in self.recoveries]
+        return f"job {self.id}: {self.state}" + "".join(f"\n  {key:<22}{text}" for key, text in lines if text)
+
+    def _accuracy(self) -> list[tuple[str, str]]:
+        return [("backward error", f"{_measure(self.backward_error)} normwise, "
+                                   f"{_measure(self.componentwise_error)} componentwise"),
+                ("forward error", f"about {_measure(self.forward_error_estimate)}"),
+                ("condition", f"{_measure(self.condition_estimate)} after scaling"),
+                ("growth", _measure(self.growth)),
+                ("time", ", ".join(f"{key} {seconds:.1f} s" for key, seconds in self.seconds.items())),
+                ("result sha256", self.result_sha256 or "")]
+
+
+def _measure(value: float | None) -> str:
+    return "unknown" if value is None else f"{value:.2g}"

@@ -1,0 +1,180 @@
+"""Sends what the cluster does not hold yet, in parallel and in bounded memory."""
+
+import hashlib
+import itertools
+import json
+import time
+from collections import defaultdict
+from collections.abc import Iterable
+from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
+from urllib.parse import urlencode
+
+import numpy as np
+
+from .config import Endpoint
+from .connection import Request
+from .deadline import Deadline
+from .errors import IdTaken, InvalidInput, NoSpace, NoSuchJob, PartsLost, Unavailable
+from .failover import Failover, Json
+from .inputs import System
+from .parts import Part, matrix_parts, rhs_parts
+from .progress import ProgressBar
+from .rows import COMPLEX, REAL, Rows
+from .status import job_path
+
+MAX_ROUNDS = 6  # of sending again what the cluster lost between a part's upload and the commit
+MAX_THREADS = 48
+BYTES_IN_FLIGHT = 256 << 20
+WAIT_FOR_SPACE_S = 2.0
+REDRAW_S = 0.5
+# Learning what is stored takes a call to every worker. Smaller shares are simply sent again.
+MOST_SHARES_THAT_ASK = 32
+
+
+class Uploader:
+    """One call's upload. The caller's thread reads the rows, and others check, digest and send them."""
+
+    def __init__(self, cluster: Failover, job_id: str, deadline: Deadline, bar: ProgressBar) -> None:
+        self._cluster = cluster
+        self._path = job_path(job_id)
+        self._deadline = deadline
+        self._bar = bar
+        self._plan: Json = {}
+        self._shape: Json = {}
+        self._closed = False  # the job takes no more parts
+        self._waiting_for = ""
+        self._stored: dict[tuple[str, int], set[str]] = defaultdict(set)
+        self._digests: dict[tuple[str, int], str] = {}
+
+    def submit(self, system: System, options: Json) -> Json:
+        """Returns the job once it is acknowledged. `options` are the commit's, and may name matrix_of."""
+        a, b = system.a, system.b
+        dtype = COMPLEX if COMPLEX in (b.dtype, a.dtype if a else REAL) else REAL
+        shape = {"n": len(b), "rhs_count": b.size // len(b), "dtype": dtype.name,
+                 **({"matrix_dtype": a.dtype.name} if a else {}),
+                 **{key: options[key] for key in ("matrix_of", "matrix_dtype") if key in options}}
+        for _ in range(MAX_ROUNDS):
+            self._open(shape)
+            self._learn_what_is_stored()
+            dtype = np.dtype(self._shape["dtype"])
+            parts = itertools.chain(rhs_parts(b, dtype, self._plan["rhs_part_bytes"]),
+                                    matrix_parts(a, self._plan["rows_per_part"]) if a else ())
+            try:
+                self._send(parts, b.size * dtype.itemsize + (_size_of(a) if a else 0))
+                return self._commit({**options, "rhs_is_vector": b.ndim == 1})
+            except (PartsLost, NoSuchJob) as problem:  # an idle upload expires
+                if isinstance(problem, NoSuchJob) and not a:
+                    raise
+                trouble = str(problem)
+        raise Unavailable(trouble)
+
+    def upload_share(self, share: Rows, rows: range) -> None:
+        n = share.shape[1]
+        self._open({"n": n, "dtype": share.dtype.name})
+        height = self._plan["rows_per_part"]
+        if rows.start % height or (rows.stop % height and rows.stop != n):
+            raise InvalidInput(f"rows {rows.start} to {rows.stop} are not whole parts of {height} rows; "
+                               "farsolve.share_of_rows gives ranges that are")
+        if MOST_SHARES_THAT_ASK * len(rows) >= n:
+            self._learn_what_is_stored()
+        if not self._closed:
+            self._send(matrix_parts(share, height, rows.start), _size_of(share))
+        if self._closed:
+            raise IdTaken(f"job {self._plan['job']['id']} takes no more rows")
+
+    def _open(self, shape: Json) -> None:
+        self._plan = self._ask_with_room("PUT", self._path, shape)
+        self._shape = {**shape, "dtype": self._plan.get("dtype", shape["dtype"])}
+        self._closed = self._plan["job"]["state"] != "uploading"
+
+    def _learn_what_is_stored(self) -> None:
+        self._stored.clear()
+        if self._plan["resumed"] and not self._closed:
+            stored = self._cluster.ask("GET", f"{self._path}/parts", self._deadline)
+            for kind in ("matrix", "rhs"):
+                for part in stored[kind]:
+                    self._stored[kind, part["part"]].add(part["sha256"])
+
+    def _commit(self, options: Json) -> Json:
+        digests = defaultdict(list)
+        for (kind, _), digest in sorted(self._digests.items()):
+            digests[f"{kind}_parts"].append(digest)
+        return self._ask_with_room("POST", f"{self._path}/commit", {**options, **self._shape, **digests})
+
+    def _send(self, parts: Iterable[Part], total: int) -> None:
+        started, done = time.monotonic(), 0
+        under_way: dict[Future[None], int] = {}
+
+        def collect() -> None:
+            nonlocal done
+            for future in wait(under_way, REDRAW_S, FIRST_COMPLETED).done:
+                future.result()
+                done += under_way.pop(future)
+            rate = f"{total / 1e9:.3g} GB at {done / 1e6 / (time.monotonic() - started):.0f} MB/s"
+            self._bar.show("uploading", done / total, self._waiting_for or rate)
+
+        pool = ThreadPoolExecutor(MAX_THREADS, "farsolve-upload")
+        try:
+            for part in parts:
+                under_way[pool.submit(self._send_one, part)] = part.size
+                while (len(under_way) >= MAX_THREADS or sum(under_way.values()) >= BYTES_IN_FLIGHT
+                       or any(future.done() for future in under_way)):
+                    collect()
+                self._deadline.check()
+            while under_way:
+                collect()
+        finally:
+            with self._deadline.passed_for_now():
+                pool.shutdown(cancel_futures=True)
+
+    def _needed(self, key: tuple[str, int]) -> bool:
+        return not self._closed and self._digests[key] not in self._stored.get(key, ())
+
+    def _send_one(self, part: Part) -> None:
+        key = part.kind, part.index
+        if key in self._digests and not self._needed(key):
+            return
+        body = part.read()
+        digest = hashlib.sha256(body).hexdigest()
+        if self._digests.setdefault(key, digest) != digest:
+            raise InvalidInput(f"the rows from {part.first_row} on had other numbers when read again")
+        if not self._needed(key):
+            return
+        home = self._home_of(part)
+        query = {"n": self._shape["n"], "sha256": digest,
+                 **{name: self._shape[name] for name in ("dtype", "matrix_dtype") if name in self._shape},
+                 **({"home_site": home.site} if home else {"rhs_count": self._shape["rhs_count"]})}
+        target = f"{self._path}/{part.kind}/{part.index}?{urlencode(query)}"
+        try:
+            self._call_with_room(Request("PUT", target, body, "application/octet-stream"), home)
+        except IdTaken:
+            self._closed = True  # by somebody else's commit; ours will tell whether with the same data
+
+    def _home_of(self, part: Part) -> Endpoint | None:
+        if part.kind != "matrix":
+            return None
+        homes = self._plan["homes"]
+        home = self._plan["endpoints"][homes[part.index % len(homes)]]
+        return Endpoint(home["name"], home["site"], home["address"])
+
+    def _ask_with_room(self, method: str, target: str, document: Json) -> Json:
+        request = Request(method, target, json.dumps(document).encode())
+        return json.loads(self._call_with_room(request, shown=True))
+
+    def _call_with_room(self, request: Request, home: Endpoint | None = None,
+                        shown: bool = False) -> bytearray:
+        """Waits for as long as the disks are short. Only the caller's thread may draw."""
+        while True:
+            try:
+                reply = self._cluster.call(request, self._deadline, home)
+                self._waiting_for = ""
+                return reply
+            except NoSpace as shortage:
+                self._waiting_for = str(shortage)
+            if shown:
+                self._bar.show("waiting", 0, self._waiting_for)
+            self._deadline.sleep(WAIT_FOR_SPACE_S)
+
+
+def _size_of(rows: Rows) -> int:
+    return rows.shape[0] * rows.shape[1] * rows.dtype.itemsize

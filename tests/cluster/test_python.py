@@ -1,0 +1,224 @@
+"""The Python package on a healthy cluster, as a user of scipy.linalg.solve would expect it."""
+
+import hashlib
+import pickle
+import uuid
+import warnings
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pytest
+import scipy.linalg
+import scipy.sparse
+
+import farsolve
+from farsolve_lab import Cluster, System
+from farsolve_lab.system import Array
+
+N = 150
+
+pytestmark = pytest.mark.usefixtures("configured")
+
+
+def new_id() -> str:
+    return uuid.uuid4().hex
+
+
+def random_system(n: int = N, seed: int = 1) -> tuple[Array, Array]:
+    """A is far from symmetric, so that its transpose gives another x."""
+    random = np.random.default_rng(seed)
+    return random.standard_normal((n, n)), random.standard_normal(n)
+
+
+def assert_solves(x: Array, a: Any, b: Any) -> None:
+    expected = scipy.linalg.solve(np.asarray(a) + np.zeros(1), np.asarray(b) + np.zeros(1))
+    assert (x.shape, x.dtype) == (expected.shape, expected.dtype)
+    assert np.abs(x - expected).max() <= 1e-9 * np.abs(expected).max()
+
+
+def reusing_one_buffer(a: Array) -> Callable[[], Iterator[Array]]:
+    def blocks() -> Iterator[Array]:
+        buffer = np.empty((7, len(a)), a.dtype)
+        for first in range(0, len(a), 7):
+            block = buffer[:len(a[first:first + 7])]
+            block[:] = a[first:first + 7]
+            yield block
+
+    return blocks
+
+
+FORMS: dict[str, Callable[[Array], Any]] = {
+    "by rows": np.ascontiguousarray,
+    "by columns": np.asfortranarray,
+    "strided": lambda a: np.repeat(np.repeat(a, 2, axis=0), 3, axis=1)[::2, ::3],
+    "reversed": lambda a: a[::-1, ::-1].copy()[::-1, ::-1],
+    "big-endian": lambda a: a.astype(">f8"),
+    "float32": lambda a: a.astype(np.float32),
+    "float16": lambda a: a.astype(np.float16),
+    "long double": lambda a: a.astype(np.longdouble),
+    "int8": lambda a: a.astype(np.int8),
+    "lists": lambda a: a.tolist(),
+    "a function of blocks": reusing_one_buffer,
+    "a function of one block": lambda a: lambda: [a],
+    "an iterator of rows": iter,
+}
+
+
+def test_every_form_of_the_same_numbers_is_the_command_lines_job(cluster: Cluster, scratch: Path) -> None:
+    a, b = random_system()
+    a, job_id = np.trunc(10 * a) + 0.0, new_id()
+    system = System.of(scratch, a, b)
+    cluster.solve(system, id=job_id)
+    for name, form in FORMS.items():
+        assert np.array_equal(farsolve.solve(form(a), b, id=job_id), np.load(system.x)), name
+    with pytest.raises(farsolve.IdTaken):
+        farsolve.solve(a.T, b, id=job_id)
+
+
+@pytest.mark.parametrize("form", ["by rows", "by columns", "a function of blocks"])
+def test_the_answer_is_scipys(form: str) -> None:
+    a, b = random_system()
+    x = farsolve.solve(FORMS[form](a), b)
+    assert_solves(x, a, b)
+    x[0] = 0  # it is the caller's own
+
+
+@pytest.mark.parametrize("columns", [1, 3, 7100])
+def test_x_has_the_shape_of_b(columns: int) -> None:
+    a, _ = random_system()
+    b = np.random.default_rng(2).standard_normal((columns, N)).T
+    assert_solves(farsolve.solve(a, b), a, b)
+
+
+@pytest.mark.parametrize("a, b", [([[4]], [2]), (4.0, 2.0), ([[True, False], [True, True]], [[1], [3]])])
+def test_the_smallest_systems_are_solved(a: Any, b: Any) -> None:
+    assert_solves(farsolve.solve(a, b), a, b)
+
+
+@pytest.mark.parametrize("n, shape", [(0, (0,)), (0, (0, 2)), (3, (3, 0))])
+def test_an_empty_system_has_an_empty_answer(n: int, shape: tuple[int, ...]) -> None:
+    assert farsolve.solve(np.eye(n), np.empty(shape)).shape == shape
+
+
+def with_entry(array: Array, index: tuple[int, ...], value: float) -> Array:
+    array[index] = value
+    return array
+
+
+@pytest.mark.parametrize("a, b, message", [
+    (np.ones((2, 3)), np.ones(2), "must be square"),
+    (np.ones((2, 2, 2)), np.ones(2), "must be square"),
+    (np.eye(3), np.ones(2), "wrong length"),
+    (np.eye(2), np.ones((2, 1, 1)), "vector or a matrix"),
+    (with_entry(np.eye(99), (70, 5), np.nan), np.ones(99), "A has a NaN or an infinity at row 70, column 5"),
+    (np.eye(3), with_entry(np.ones(3), (2,), np.inf), "b has a NaN or an infinity at row 2"),
+    (scipy.sparse.eye(3), np.ones(3), "sparse"),
+    (np.ma.MaskedArray(np.eye(2)), np.ones(2), "masked"),  # type: ignore[no-untyped-call]
+    ([["a"]], [1], "numbers"),
+    (None, [1], "numbers"),
+    (lambda: [np.eye(3)[:2]], np.ones(3), "end after 2 rows"),
+    (lambda: [np.eye(3), np.ones(3)], np.ones(3), "more than 3 rows"),
+    (lambda: [np.ones((3, 2))], np.ones(3), "n is 3"),
+    (lambda: [np.ones(2), [1j, 1]], np.ones(2), "the first must be complex too"),
+    ("nowhere.npy", np.ones(3), "no such file"),
+])
+def test_bad_input_is_a_value_error(a: Any, b: Any, message: str) -> None:
+    with pytest.raises(ValueError, match=message) as raised:
+        farsolve.solve(a, b)
+    assert isinstance(raised.value, farsolve.InvalidInput)
+
+
+def test_an_error_in_the_users_function_reaches_the_caller_and_makes_no_job() -> None:
+    def blocks() -> Iterator[Array]:
+        yield np.eye(N)[:100]
+        raise ZeroDivisionError
+
+    job_id = new_id()
+    with pytest.raises(ZeroDivisionError):
+        farsolve.solve(blocks, np.ones(N), id=job_id)
+    assert farsolve.attach(job_id).status().state == "uploading"
+
+
+@pytest.mark.parametrize("family", ["singular-consistent", "zero-row"])
+def test_a_singular_matrix_is_a_linalg_error(example: Callable[..., System], family: str) -> None:
+    system = example(family, N)
+    with pytest.raises(np.linalg.LinAlgError, match="singular") as raised:
+        farsolve.solve(system.a, system.b)
+    error = pickle.loads(pickle.dumps(raised.value))  # as a pool of processes would
+    assert isinstance(error, farsolve.SingularMatrix) and error.job_id
+    assert farsolve.attach(error.job_id).wait().state == "failed"
+
+
+def test_only_an_ill_conditioned_matrix_warns_and_does_so_in_the_callers_name() -> None:
+    with pytest.warns(scipy.linalg.LinAlgWarning, match="ill-conditioned") as caught:
+        farsolve.solve(scipy.linalg.hilbert(10), np.ones(10))
+    assert [warning.filename for warning in caught] == [__file__]
+    with warnings.catch_warnings():
+        warnings.simplefilter("error")
+        farsolve.solve(*random_system())
+
+
+def test_a_handle_follows_a_job_from_submission_to_deletion(cluster: Cluster) -> None:
+    a, b = random_system()
+    job = farsolve.submit(a, b, precision="fp64", panel_width=32)
+    assert len(job.status().stored_at_sites) >= 2
+    status = farsolve.attach(job.id).wait()
+    assert [(each.precision, each.panel_width) for each in status.attempts] == [("fp64", 32)]
+    assert hashlib.sha256(job.result().data).hexdigest() == cluster.status(job.id)["result_sha256"]
+    assert "componentwise" in job.report()
+    assert job.id in [each.id for each in farsolve.Client().jobs()]
+    job.delete()
+    with pytest.raises(farsolve.NoSuchJob):
+        farsolve.attach(job.id)
+    with pytest.raises(farsolve.IdTaken):
+        farsolve.submit(a, b, id=job.id)
+
+
+def test_a_timeout_leaves_the_job_running_until_it_is_cancelled() -> None:
+    with pytest.raises(TimeoutError) as raised:
+        farsolve.submit(*random_system(900), panel_width=1).result(timeout=0.2)
+    assert isinstance(raised.value, farsolve.Timeout) and raised.value.job_id
+    job = farsolve.attach(raised.value.job_id)
+    assert not job.status().ended
+    assert job.cancel().state == "cancelled"
+    with pytest.raises(farsolve.JobCancelled):
+        job.result()
+
+
+def test_new_load_cases_reuse_the_stored_matrix() -> None:
+    a, b = random_system()
+    first = farsolve.submit(a, b)
+    loads = np.random.default_rng(3).standard_normal((N, 2))
+    assert_solves(first.solve(loads), a, loads)
+    assert first.submit(b * 2).wait().attempts[-1].reused_factors
+    with pytest.raises(ValueError, match="wrong length"):
+        first.solve(b[1:])
+
+
+def test_several_machines_upload_their_own_rows(cluster: Cluster) -> None:
+    a, b = random_system(333)
+    job_id, client = new_id(), farsolve.Client()
+    shares = [farsolve.share_of_rows(333, index, 4) for index in range(4)]
+    printed = cluster.ask("rows", n=333, share="2/4")
+    assert shares[2] == range(printed["first_row"], printed["end_row"])
+
+    def upload(rows: range) -> None:
+        client.upload(a[rows], id=job_id, n=333, rows=rows)
+
+    with ThreadPoolExecutor() as machines:
+        list(machines.map(upload, shares[:3]))
+    with pytest.raises(farsolve.Error, match="missing"):
+        client.commit(job_id, b)
+    with pytest.raises(ValueError, match="not whole parts"):
+        upload(range(1, 333))
+    upload(shares[3])
+    assert_solves(client.commit(job_id, b).result(), a, b)
+
+
+def test_a_missing_configuration_says_what_to_set(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.delenv("FARSOLVE_CONFIG")
+    with pytest.raises(farsolve.InvalidInput, match="FARSOLVE_CONFIG"):
+        farsolve.solve([[1]], [1])

@@ -1,0 +1,179 @@
+"""The Python package while workers die, links lie, and the user presses Ctrl-C."""
+
+import signal
+import subprocess
+import sys
+import threading
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import farsolve
+from farsolve_lab import Cluster, wait_until
+from farsolve_lab.system import Array
+
+N = 640
+A = np.random.default_rng(6).standard_normal((N, N))
+B = np.random.default_rng(7).standard_normal(N)
+
+
+def stored_parts(cluster: Cluster, job_id: str) -> int:
+    reply = cluster.request("GET", f"/v1/jobs/{job_id}/parts")
+    return len(reply.json["matrix"]) if reply.status == 200 else 0
+
+
+def halves(cluster: Cluster, job_id: str, between: Callable[[], None]) -> Iterator[Array]:
+    yield A[:N // 2]
+    wait_until(lambda: stored_parts(cluster, job_id) == 16, "the first half to be stored")
+    between()
+    yield A[N // 2:]
+
+
+def test_an_upload_outlives_a_killed_and_a_frozen_worker(new_cluster: Callable[..., Cluster]) -> None:
+    cluster = new_cluster()
+
+    def strike() -> None:
+        cluster.kill("worker3")
+        cluster.pause("worker6")
+
+    x = farsolve.Client(cluster.config).solve(halves(cluster, "struck", strike), B, id="struck")
+    assert np.allclose(A @ x, B)
+
+
+def test_lost_parts_are_read_and_sent_again_but_never_mixed_with_others(
+        new_cluster: Callable[..., Cluster]) -> None:
+    cluster = new_cluster(workers=4, settings={"upload_expiry_s": 2})
+    client = farsolve.Client(cluster.config)
+
+    def expiring_once(job_id: str, second: Array) -> Callable[[], Iterator[Array]]:
+        def expire() -> None:
+            wait_until(lambda: cluster.request("GET", f"/v1/jobs/{job_id}").status == 404, "its expiry")
+
+        passes = iter([halves(cluster, job_id, expire)])
+        return lambda: next(passes, iter(second))
+
+    with ThreadPoolExecutor() as pool:
+        same = pool.submit(client.solve, expiring_once("same", A), B, id="same")
+        other = pool.submit(client.solve, expiring_once("other", A + 1), B, id="other")
+        once = pool.submit(client.solve, expiring_once("once", A)(), B, id="once")
+    assert np.allclose(A @ same.result(), B)
+    with pytest.raises(farsolve.InvalidInput, match="other numbers"):
+        other.result()
+    with pytest.raises(farsolve.Unavailable, match="only once"):
+        once.result()
+
+
+def test_a_wait_outlasts_the_loss_of_every_worker_and_a_submission_does_not(
+        new_cluster: Callable[..., Cluster]) -> None:
+    cluster = new_cluster(workers=4)
+    job = farsolve.Client(cluster.config).submit(A, B)
+    cluster.kill(*cluster.workers())
+    with ThreadPoolExecutor() as pool:
+        x = pool.submit(job.result, 120)
+        with pytest.raises(farsolve.Unavailable, match="no worker can be reached.*refused") as raised:
+            farsolve.Client(cluster.config).solve(A, B)
+        assert f"id={raised.value.job_id!r}" in raised.value.__notes__[0]
+        cluster.restart(*cluster.workers())
+    assert np.allclose(A @ x.result(), B)
+
+
+INTERRUPTED = """
+import sys, threading, farsolve, numpy
+A = numpy.random.default_rng(6).standard_normal((640, 640))
+B = numpy.random.default_rng(7).standard_normal(640)
+def stalling():
+    yield A[:320]
+    threading.Event().wait()
+farsolve.solve(stalling if sys.argv[2] == "upload" else A, B, id=sys.argv[1], panel_width=1)
+"""
+
+
+@pytest.mark.usefixtures("configured")
+@pytest.mark.parametrize("during", ["upload", "wait"])
+def test_ctrl_c_stops_the_client_keeps_the_work_and_says_how_to_go_on(cluster: Cluster, during: str) -> None:
+    job_id = f"interrupted-{during}"
+    with subprocess.Popen([sys.executable, "-c", INTERRUPTED, job_id, during], stderr=subprocess.PIPE,
+                          text=True) as script:
+        try:
+            if during == "upload":
+                wait_until(lambda: stored_parts(cluster, job_id) == 16, "half of the matrix")
+            else:
+                cluster.watch(job_id, lambda job: job["step"] > 0)
+        finally:
+            script.send_signal(signal.SIGINT)
+        _, said = script.communicate(timeout=30)
+    assert script.returncode == -signal.SIGINT
+    assert (f"id='{job_id}'" if during == "upload" else f"attach('{job_id}')") in said
+    job = farsolve.attach(job_id)
+    assert job.status().state == ("uploading" if during == "upload" else "running")
+    if during == "upload":
+        assert np.allclose(A @ farsolve.solve(A, B, id=job_id), B)
+    job.cancel()
+
+
+class Tap(ThreadingHTTPServer):
+    """Stands between a client and the cluster. It notes the parts that pass, and can flip a bit of x."""
+
+    def __init__(self, cluster: Cluster, folder: Path) -> None:
+        super().__init__(("127.0.0.1", 0), TappedRequest)
+        self.cluster = cluster
+        self.parts: list[str] = []
+        self.results_to_damage = 0
+        config = folder / "tapped.toml"
+        config.write_text(f'[[endpoints]]\nname = "tap"\naddress = "127.0.0.1:{self.server_port}"')
+        self.client = farsolve.Client(config, via="tap")
+
+
+class TappedRequest(BaseHTTPRequestHandler):
+    """It hangs up after each reply, as a worker does on a connection that has been idle."""
+
+    server: Tap
+
+    def do_GET(self) -> None:
+        sent = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        reply = self.server.cluster.request(self.command, self.path, sent)
+        body = bytearray(reply.body)
+        if "/matrix/" in self.path:
+            self.server.parts.append(self.path)
+        if self.path.endswith("/result") and self.server.results_to_damage:
+            self.server.results_to_damage -= 1
+            body[0] ^= 1
+        self.send_response(reply.status)
+        self.send_header("Content-Length", str(len(body)))
+        self.end_headers()
+        self.wfile.write(body)
+
+    do_PUT = do_POST = do_GET
+
+
+@pytest.fixture
+def tap(cluster: Cluster, scratch: Path) -> Iterator[Tap]:
+    with Tap(cluster, scratch) as tap:
+        threading.Thread(target=tap.serve_forever).start()
+        yield tap
+        tap.shutdown()
+
+
+def test_a_repeated_upload_sends_only_what_is_missing(tap: Tap) -> None:
+    tap.client.upload(A[:400], id="resumed", n=N, rows=range(400))
+    tap.parts.clear()
+    x = tap.client.solve(A, B, id="resumed")
+    assert np.allclose(A @ x, B)
+    assert len(set(tap.parts)) == 12
+    tap.parts.clear()
+    assert np.array_equal(tap.client.solve(A, B, id="resumed"), x)
+    assert not tap.parts
+
+
+def test_a_damaged_result_is_fetched_again_and_never_returned(tap: Tap) -> None:
+    job = tap.client.submit(A[:9, :9], B[:9])
+    x = job.result()
+    tap.results_to_damage = 2
+    assert np.array_equal(job.result(), x)
+    tap.results_to_damage = 3
+    with pytest.raises(farsolve.Unavailable, match="damaged"):
+        job.result()
