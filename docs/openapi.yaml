@@ -26,6 +26,23 @@ paths:
         "200":
           description: The cluster as this worker sees it.
           content: {application/json: {schema: {$ref: "#/components/schemas/Cluster"}}}
+  /v1/may-stop:
+    get:
+      summary: Whether these nodes can be stopped together now, as for a rolling restart.
+      parameters:
+        - {name: nodes, in: query, required: true, description: "Workers and voters, separated by commas.", schema: {type: string}}
+      responses:
+        "200":
+          description: The verdict, from asking every other node.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [may_stop, reason]
+                properties:
+                  may_stop: {type: boolean}
+                  reason: {type: string, description: Why not yet.}
+        default: {$ref: "#/components/responses/Error"}
   /v1/workers/{name}/drain:
     parameters: [{$ref: "#/components/parameters/name"}]
     post:

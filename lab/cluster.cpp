@@ -5,11 +5,14 @@
 
 #include <csignal>
 #include <numeric>
+#include <thread>
 
 #include "lab/network_namespace.hpp"
 
 namespace farsolve::lab {
 namespace {
+
+constexpr Seconds kTimeToStop{10};
 
 namespace fs = std::filesystem;
 
@@ -195,6 +198,18 @@ void Cluster::signal(const Words& names, int number) {
 void Cluster::kill(const Words& names) {
   signal(names, SIGKILL);
   for (Node* node : find(names)) node->processes.reset();
+}
+
+// As a service manager does it: only the node gets the signal, and it stops its own etcd.
+void Cluster::stop(const Words& names) {
+  for (const Node* node : find(names)) {
+    if (node->processes) ::kill(node->processes->leader(), SIGTERM);
+  }
+  const auto runs = [](const Node* node) { return node->processes && !node->processes->leader_ended(); };
+  const auto deadline = std::chrono::steady_clock::now() + kTimeToStop;
+  while (std::ranges::any_of(find(names), runs) && std::chrono::steady_clock::now() < deadline)
+    std::this_thread::sleep_for(Seconds(0.01));
+  kill(names);
 }
 
 void Cluster::restart(const Words& names, const Words& environment) {

@@ -45,6 +45,7 @@ class Cluster {
   }
 
   // Each acts on all the named nodes at once, or on none if a name is unknown.
+  void stop(const Words& names);
   void kill(const Words& names);
   void restart(const Words& names, const Words& environment);
   void wipe(const Words& names);

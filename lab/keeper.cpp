@@ -69,6 +69,7 @@ class Keeper {
 
   void change(const std::string& verb, const Json& request) {
     const Words names = request.value("names", Words());
+    if (verb == "stop") return cluster_->stop(names);
     if (verb == "kill") return cluster_->kill(names);
     if (verb == "restart") return cluster_->restart(names, request.value("environment", Words()));
     if (verb == "wipe") return cluster_->wipe(names);

@@ -1,4 +1,6 @@
-// node, cluster, drain, remove and recover.
+// node, cluster, may-stop, drain, remove and recover.
+
+#include <thread>
 
 #include "cli/report.hpp"
 #include "cli/session.hpp"
@@ -12,6 +14,8 @@ namespace {
 struct Options {
   std::string config;
   std::string worker;
+  std::vector<std::string> nodes;
+  bool wait = false;
   bool undo = false;
   std::vector<std::string> without;
   bool force = false;
@@ -26,6 +30,21 @@ void run_node(Invocation&, const Options& options) {
 void show_cluster(Invocation& invocation, const Options&) {
   const Json cluster = connect(invocation)->call({"GET", "/v1/cluster"}).value();
   print_outcome(invocation, cluster, cluster_report(cluster));
+}
+
+void may_stop(Invocation& invocation, const Options& options) {
+  const std::string names = fmt::to_string(fmt::join(options.nodes, ","));
+  const auto cluster = connect(invocation);
+  std::string told;
+  for (;; std::this_thread::sleep_for(Seconds(0.25))) {
+    const auto verdict = cluster->call({"GET", "/v1/may-stop?nodes=" + client::escape(names)});
+    if (!verdict && verdict.error().code != Code::unavailable) throw Failure(verdict.error());
+    if (verdict && verdict->at("may_stop"))
+      return print_outcome(invocation, verdict.value(), names + " may stop now\n");
+    const std::string reason = verdict ? verdict->at("reason").get<std::string>() : verdict.error().message;
+    if (!options.wait) throw Failure(error(Code::unavailable, "not yet: {}", reason));
+    if (std::exchange(told, reason) != reason) fmt::print(stderr, "waiting: {}\n", reason);
+  }
 }
 
 void drain(Invocation& invocation, const Options& options) {
@@ -62,6 +81,10 @@ void add_cluster_commands(CLI::App& app, Invocation& invocation) {
       ->add_option("--config", options->config, "The node's TOML file")
       ->required();
   add("cluster", "Show sites, nodes, quorum, protection and disk", show_cluster);
+  CLI::App* stopping = add("may-stop", "Exit with 0 if nodes can be stopped for a restart now", may_stop);
+  stopping->add_option("NODE", options->nodes, "Workers and voters, with any that are down anyway")
+      ->required();
+  stopping->add_flag("--wait", options->wait, "Wait until they can");
   CLI::App* draining = add("drain", "Move work and data off a worker", drain);
   draining->add_option("worker", options->worker)->required();
   draining->add_flag("--undo", options->undo, "Put it back to work");

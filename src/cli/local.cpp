@@ -164,6 +164,7 @@ class LocalCommand {
 
   void add_node_faults() {
     for (const auto& [verb, help] : {std::pair{"kill", "Kill nodes; they stay down"},
+                                     {"stop", "Stop nodes cleanly, with SIGTERM; they stay down"},
                                      {"restart", "Start nodes again, killing those that still run"},
                                      {"wipe", "Kill nodes and empty their disks; they stay down"},
                                      {"pause", "Freeze nodes"},

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "control/key_value.hpp"
+#include "core/data_format.hpp"
 #include "core/digest.hpp"
 
 // Everything that is in etcd. The values are in proto/farsolve/control.proto.
@@ -45,7 +46,8 @@ inline std::string log_key(const std::string& job_id, Index sequence) {
 template <class Message>
 Message decode(const Entry& entry) {
   Message message;
-  if (!message.ParseFromString(entry.value)) {
+  const std::string_view bytes = unstamped(entry.value, entry.key).value();
+  if (!message.ParseFromArray(bytes.data(), int(bytes.size()))) {
     throw Failure(error(Code::corrupt, "The entry {} in etcd cannot be read.", entry.key));
   }
   return message;

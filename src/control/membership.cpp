@@ -36,6 +36,7 @@ Entry entry_at(const std::string& key, const std::vector<Entry>& entries) {
 }  // namespace
 
 Status Quorum::check() const {
+  if (refusal) return *refusal;
   if (!etcd_answers) {
     return error(Code::unavailable,
                  "This worker cannot reach a majority of the voters. Work resumes by itself when it can.");
@@ -87,6 +88,7 @@ class Membership::State {
                   .coordinator = role_.holder(),
                   .recovering = recovering_,
                   .founders_missing = etcd_id_.empty() ? std::max<Index>(1, founders_missing()) : 0};
+    quorum.refusal = refusal_;
     quorum.voters = voters_.statuses(quorum.etcd_answers);
     std::set<std::string> live_sites;
     for (const VoterStatus& voter : quorum.voters) {
@@ -141,8 +143,9 @@ class Membership::State {
   Signal changed;
 
  private:
+  // Falls silent in a cluster whose records are too new, so that the others take over its duties.
   void look_for_ever() {
-    for (;;) {
+    while (!refusal_) {
       const Instant began = now();
       if (must_beat() || began >= next_look_) look_and_count_failures();
       // Uneven, so that the looks spread out. The coordinator's is the shorter, so each of them finds news.
@@ -193,6 +196,7 @@ class Membership::State {
     seen_to_ = seen.revision;
 
     const auto& cluster = seen.reads[1];
+    check_format(entry_at(kLineageKey, cluster));
     if (!role_.mine()) clock_.follow(seen.single(0), asked_at, hint);
     role_.observe(entry_at(kCoordinatorKey, cluster), seen.single(0));
     voters_.observe(entry_at(kSilentVotersKey, cluster));
@@ -208,6 +212,15 @@ class Membership::State {
     self.draining = listed && listed->draining;
     joined = joined || (listed && listed->live);
     seen_to_ = std::max(seen_to_, role_.act(wants_role(), reported));
+  }
+
+  // The lineage's stamp stands for all of etcd: a later format may keep things under other keys.
+  void check_format(const Entry& lineage_entry) {
+    const auto known = unstamped(lineage_entry.value, "The cluster's etcd");
+    if (known) return;
+    refusal_ = known.error();
+    joined = false;
+    throw Failure(*refusal_);
   }
 
   // Each beat names the one before, so that a worker that can send but not hear falls silent too.
@@ -306,6 +319,7 @@ class Membership::State {
   std::optional<Instant> look_began_;  // while one is under way
   Instant unanswered_since_;           // the start of the first that failed
   bool recovering_ = false;
+  std::optional<Error> refusal_;
   Scope scope_;
 };
 

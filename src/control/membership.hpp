@@ -32,6 +32,7 @@ struct Quorum {
 
   // If etcd does not answer and most voters are out of reach, which no election explains: since when.
   std::optional<Instant> cut_off_since = {};
+  std::optional<Error> refusal = {};  // of etcd's data format, by this worker
 
   bool held() const { return etcd_answers && live_sites >= needed_sites; }
   // Whether jobs may be submitted and run; if not, unavailable and why.

@@ -19,6 +19,7 @@ pb::RememberedWorkers RosterMemory::recall() {
 }
 
 bool RosterMemory::keep(const std::vector<Member>& workers) {
+  if (!latest_) recall();  // throws rather than let a later release's file be overwritten
   latest_.emplace();
   for (const Member& worker : workers) {
     latest_->add_names(worker.name);

@@ -1,5 +1,6 @@
 #include "control/sealed_file.hpp"
 
+#include "core/data_format.hpp"
 #include "core/digest.hpp"
 
 namespace farsolve::control {
@@ -14,7 +15,7 @@ std::string seal_of(std::string_view body) { return fmt::format("{:016x}", check
 }  // namespace
 
 Status save_sealed(Disk& disk, const std::string& path, const std::string& contents) {
-  std::string body = to_hex(contents);
+  std::string body = to_hex(stamped(contents));
   body.resize(ceil_div(kSealSize + std::ssize(body) + 1, kPageSize) * kPageSize - kSealSize, ' ');
   return capture([&] {
     disk.write(path + ".new", 0, {Buffer::copy_of(seal_of(body) + body)}, Reuse::soon).value();
@@ -31,7 +32,9 @@ Result<std::string> load_sealed(Disk& disk, const std::string& path) {
   }
   const std::string_view body = std::string_view(file).substr(kSealSize);
   if (!file.starts_with(seal_of(body))) return error(Code::corrupt, "{} is damaged.", path);
-  return from_hex(body.substr(0, body.find(' ')));
+  const auto contents = from_hex(body.substr(0, body.find(' ')));
+  if (!contents) return error(Code::corrupt, "{} is damaged.", path);
+  return std::string(unstamped(contents.value(), path).value());
 }
 
 }  // namespace farsolve::control

@@ -4,6 +4,7 @@
 #include <sstream>
 
 #include "core/parts.hpp"
+#include "node/stopping.hpp"
 #include "node/trace.hpp"
 #include "solve/timeline.hpp"
 
@@ -40,6 +41,13 @@ std::string parameter(const HttpRequest& request, const std::string& name,
   return request.query.contains(name) ? request.query.at(name) : otherwise;
 }
 
+std::set<std::string> names_in(const HttpRequest& request, const std::string& list) {
+  std::set<std::string> names;
+  std::istringstream text(parameter(request, list));
+  for (std::string name; std::getline(text, name, ',');) names.insert(name);
+  return names;
+}
+
 template <class Number>
 Number parse_number(std::string_view name, std::string_view text) {
   Number number{};
@@ -58,6 +66,7 @@ void limit_body(const HttpRequest& request, Bytes most) {
 const std::vector<Api::Route> Api::kRoutes = {
     {"GET", "/v1/health", &Api::health},
     {"GET", "/v1/cluster", &Api::cluster},
+    {"GET", "/v1/may-stop", &Api::may_stop},
     {"POST", "/v1/workers/{name}/drain", &Api::drain},
     {"DELETE", "/v1/workers/{name}/drain", &Api::drain},
     {"DELETE", "/v1/workers/{name}", &Api::remove_worker},
@@ -123,6 +132,11 @@ HttpReply Api::health(const HttpRequest&) {
 
 HttpReply Api::cluster(const HttpRequest&) { return reply_with(cluster_document(worker_)); }
 
+HttpReply Api::may_stop(const HttpRequest& request) {
+  const std::string objection = objection_to_stopping(names_in(request, "nodes"), worker_);
+  return reply_with({{"may_stop", objection.empty()}, {"reason", objection}});
+}
+
 HttpReply Api::drain(const HttpRequest& request) {
   worker_.members().set_draining(request.path[2], request.method == "POST").value();
   return reply_with();
@@ -137,9 +151,7 @@ HttpReply Api::recover(const HttpRequest& request) {
   const control::Quorum quorum = worker_.members().quorum();
   if (!quorum.held()) quorum.check().value();
   const bool forced = parameter(request, "force") == "true";
-  Waiver waiver{.other_sites = forced};
-  std::istringstream names(parameter(request, "without"));
-  for (std::string name; std::getline(names, name, ',');) waiver.workers.insert(name);
+  Waiver waiver{.workers = names_in(request, "without"), .other_sites = forced};
   const control::Roll roll = worker_.members().roll().value();
   for (const Member& worker : roll.workers) {
     if (forced && !worker.live) waiver.workers.insert(worker.name);

@@ -26,6 +26,7 @@ class Api {
 
   HttpReply health(const HttpRequest&);
   HttpReply cluster(const HttpRequest&);
+  HttpReply may_stop(const HttpRequest&);
   HttpReply drain(const HttpRequest&);
   HttpReply remove_worker(const HttpRequest&);
   HttpReply recover(const HttpRequest&);

@@ -3,13 +3,10 @@
 #include <fcntl.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
-#include <sys/file.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
 #include <csignal>
-#include <cstring>
-#include <thread>
 
 #include "control/etcd_client.hpp"
 #include "control/voter.hpp"
@@ -18,6 +15,7 @@
 #include "core/memory_limit.hpp"
 #include "net/tcp_network.hpp"
 #include "node/api.hpp"
+#include "node/data_folder.hpp"
 #include "numeric/kernel_choice.hpp"
 #include "numeric/kernels.hpp"
 
@@ -26,19 +24,6 @@ namespace {
 
 // After which a stop is as good as a crash, which the cluster survives too.
 constexpr unsigned kStopPatienceS = 5;
-
-// The folder itself is locked, for as long as the process lives, so that it may still look empty.
-Status lock_folder(const std::filesystem::path& folder) {
-  std::error_code reported_by_open;
-  create_directories(folder, reported_by_open);
-  const int descriptor = ::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
-  if (descriptor < 0) return error(Code::invalid, "cannot use {}: {}", folder.string(), std::strerror(errno));
-  // A predecessor that was just killed may take a moment to let go.
-  for (int tries = 0; tries < 30; ++tries, std::this_thread::sleep_for(Seconds(0.1))) {
-    if (::flock(descriptor, LOCK_EX | LOCK_NB) == 0) return {};
-  }
-  return error(Code::invalid, "another node is using the data folder {}", folder.string());
-}
 
 void allow_many_connections() {
   rlimit files = {};
@@ -133,8 +118,9 @@ Status run(const NodeConfig& config) {
   spdlog::set_default_logger(spdlog::stderr_logger_mt(config.name));
   spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %n %l: %v", spdlog::pattern_time_type::utc);
   return capture([&] {
-    lock_folder(config.data_dir).value();
+    claim_data_folder(config.data_dir).value();
     config.role == Role::voter ? control::run_voter(config).value() : run_worker(config);
+    spdlog::info("Stopped");
   });
 }
 

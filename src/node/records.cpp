@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "core/buckets.hpp"
+#include "core/data_format.hpp"
 #include "core/probe.hpp"
 
 namespace farsolve::node {
@@ -56,7 +57,7 @@ Status Records::secure(const pb::Job& job) {
   const pb::JobState state = job.state() == pb::RUNNING ? pb::QUEUED : job.state();
   if (job.recorded_state() == state) return {};
   unfinished_.announce(job);
-  const std::string bytes = record_of(job).SerializeAsString();
+  const std::string bytes = stamped(record_of(job).SerializeAsString());
   const auto receipt =
       store_.put({bucket_name(kKind, job.id()), stage_of(state), sha256(bytes)}, Buffer::copy_of(bytes));
   if (!receipt) {
@@ -89,7 +90,7 @@ Result<pb::Job> Records::latest_record(const std::string& bucket, const std::vec
     const store::Holding& latest = holdings.back();
     const auto bytes = store_.get(latest.id, latest.holders);
     pb::Job job;
-    if (bytes && job.ParseFromArray(bytes->data(), int(bytes->size()))) return job;
+    if (bytes && job.ParseFromString(std::string(unstamped(bytes->view(), bucket).value()))) return job;
     throw Failure(error(Code::unavailable, "the record in {} cannot be read now", bucket));
   });
 }

@@ -37,6 +37,7 @@ class Worker {
   Jobs& jobs() { return jobs_; }
   Records& records() { return records_; }
   control::Membership& members() { return members_; }
+  control::KeyValue& etcd() { return seams_.etcd; }
   store::Store& store() { return store_; }
   solve::Worker& solver() { return *solver_; }
   const solve::Worker& solver() const { return *solver_; }

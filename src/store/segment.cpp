@@ -4,6 +4,7 @@
 #include <cstdio>
 #include <cstring>
 
+#include "core/data_format.hpp"
 #include "core/probe.hpp"
 
 namespace farsolve::store {
@@ -20,7 +21,7 @@ constexpr Bytes kChecksumSize = sizeof(FramePrefix::checksum);
 Bytes header_size(Bytes frame_size, Bytes piece_size) { return piece_size >= kMiB ? kPageSize : frame_size; }
 
 std::string frame(const google::protobuf::Message& message, std::uint64_t seed) {
-  std::string bytes(kPrefixSize, '\0');
+  std::string bytes = std::string(kPrefixSize, '\0') + stamped({});
   message.AppendToString(&bytes);
   FramePrefix prefix{0, Bytes(bytes.size()) - kPrefixSize};
   std::memcpy(bytes.data(), &prefix, kPrefixSize);
@@ -29,7 +30,7 @@ std::string frame(const google::protobuf::Message& message, std::uint64_t seed) 
   return bytes;
 }
 
-// The size of the frame at the start of `bytes`, if there is a sound one.
+// The size of the frame at the start of `bytes`, if there is a sound one. Throws Failure if it is too new.
 std::optional<Bytes> unframe(std::string_view bytes, std::uint64_t seed, google::protobuf::Message& message) {
   FramePrefix prefix{};
   if (Bytes(bytes.size()) < kPrefixSize) return std::nullopt;
@@ -38,7 +39,8 @@ std::optional<Bytes> unframe(std::string_view bytes, std::uint64_t seed, google:
   const Bytes size = kPrefixSize + prefix.length;
   if (checksum(bytes.substr(kChecksumSize, size - kChecksumSize), seed) != prefix.checksum)
     return std::nullopt;
-  if (!message.ParseFromArray(bytes.data() + kPrefixSize, int(prefix.length))) return std::nullopt;
+  const std::string_view body = unstamped(bytes.substr(kPrefixSize, prefix.length), "A record").value();
+  if (!message.ParseFromArray(body.data(), int(body.size()))) return std::nullopt;
   return size;
 }
 

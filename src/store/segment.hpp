@@ -8,7 +8,7 @@
 
 // The store's files. A segment is an append-only row of records, each starting on a page:
 //
-//   | frame: checksum, length, StorePiece | the piece's bytes | zeros up to the next page |
+//   | frame: checksum, length, stamp, StorePiece | the piece's bytes | zeros up to the next page |
 //
 // Beside it lies an index, one frame that lists the records so that opening need not read them. The
 // index is never fsynced: whatever it fails to cover is scanned.
@@ -47,7 +47,7 @@ struct SegmentContents {
   bool index_is_stale = false;
 };
 
-// Skips torn and damaged records. Fails only if the disk does.
+// Skips torn and damaged records. Fails only if the disk does, or the format is too new.
 Result<SegmentContents> read_segment(Disk& disk, const SegmentName& segment, Bytes size, Bytes index_size);
 
 }  // namespace farsolve::store

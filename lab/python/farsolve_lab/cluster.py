@@ -133,6 +133,9 @@ class Cluster:
     def voters(self, site: str | None = None) -> list[str]:
         return [node.name for node in self.nodes("voter", site)]
 
+    def stop(self, *nodes: str) -> None:
+        self.local("stop", *nodes)
+
     def kill(self, *nodes: str) -> None:
         self.local("kill", *nodes)
 

@@ -1,5 +1,6 @@
 #include "store/shelf.hpp"
 
+#include "core/data_format.hpp"
 #include "tests/unit/store/cluster.hpp"
 
 namespace farsolve::store {
@@ -33,6 +34,23 @@ struct Machine {
   world::World world;
   world::Node& node;
 };
+
+TEST(Shelf, LeavesASegmentOfALaterFormatAsItIs) {
+  Machine machine;
+  machine.world.run([&] {
+    const SegmentName name{1, 0};
+    const std::string record = stamped("what a later release writes", kDataFormat + 1);
+    const auto bytes_of = [](std::uint64_t word) { return std::string(reinterpret_cast<char*>(&word), 8); };
+    const std::string frame = bytes_of(record.size()) + record, file = bytes_of(checksum(frame)) + frame;
+    machine.node.drive().write(name.data_path(), 0, {Buffer::copy_of(file)}, Reuse::soon).value();
+
+    const Probe refused("core.refused_newer_format");
+    machine.with_shelf([](Shelf& shelf) { shelf.write(piece(1, 10)).value(), sleep_for(Seconds(10)); })
+        .value();
+    EXPECT_EQ(refused.count(), 1);
+    EXPECT_EQ(machine.node.drive().files().at(name.data_path()).bytes, file);
+  });
+}
 
 TEST(Shelf, KeepsEveryConfirmedPieceAndListsNoTornOneWheneverPowerIsLost) {
   const Probe torn("store.torn_record_skipped");

@@ -1,0 +1,32 @@
+#include "core/data_format.hpp"
+
+#include "core/probe.hpp"
+
+namespace farsolve {
+namespace {
+
+constexpr std::string_view kTag = "\xf8\x7f";
+static_assert(kDataFormat < 128, "the number is a varint of one byte");
+
+}  // namespace
+
+Error too_new(std::string_view what, Index format) {
+  probe("core.refused_newer_format");
+  return error(Code::unavailable,
+               "{} is in data format {}, and this farsolve knows only up to {}. It has been left as it is. "
+               "Upgrade farsolve on this node.",
+               what, format, kDataFormat);
+}
+
+std::string stamped(std::string_view record, Index format) {
+  return std::string(kTag).append(1, char(format)).append(record);
+}
+
+Result<std::string_view> unstamped(std::string_view bytes, std::string_view what) {
+  if (!bytes.starts_with(kTag) || bytes.size() == kTag.size()) return bytes;
+  const Index format = static_cast<unsigned char>(bytes[kTag.size()]);
+  if (format > kDataFormat) return too_new(what, format);
+  return bytes.substr(kTag.size() + 1);
+}
+
+}  // namespace farsolve

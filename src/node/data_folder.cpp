@@ -1,0 +1,60 @@
+#include "node/data_folder.hpp"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <unistd.h>
+
+#include <charconv>
+#include <cstring>
+#include <fstream>
+#include <thread>
+
+#include "core/data_format.hpp"
+
+namespace farsolve::node {
+namespace {
+
+namespace fs = std::filesystem;
+
+// The number is in the name of an empty file, so no torn write or flipped byte can hide it.
+constexpr std::string_view kMarker = "format-";
+
+Index format_of(const fs::path& folder) {
+  Index highest = 0;
+  for (const fs::directory_entry& entry : fs::directory_iterator(folder)) {
+    const std::string name = entry.path().filename();
+    Index format = 0;
+    if (name.starts_with(kMarker))
+      std::from_chars(name.data() + kMarker.size(), name.data() + name.size(), format);
+    highest = std::max(highest, format);
+  }
+  return highest;
+}
+
+// A predecessor that was just killed may take a moment to let go.
+bool lock(int descriptor) {
+  for (int tries = 0; tries < 30; ++tries, std::this_thread::sleep_for(Seconds(0.1))) {
+    if (::flock(descriptor, LOCK_EX | LOCK_NB) == 0) return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+Status claim_data_folder(const fs::path& folder) {
+  std::error_code reported_by_open;
+  create_directories(folder, reported_by_open);
+  const int descriptor = ::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+  if (descriptor < 0) return error(Code::invalid, "cannot use {}: {}", folder.string(), std::strerror(errno));
+  if (!lock(descriptor))
+    return error(Code::invalid, "another node is using the data folder {}", folder.string());
+
+  const Index format = format_of(folder);
+  // Invalid, since starting it again will not help.
+  if (format > kDataFormat) return Error{Code::invalid, too_new(folder.string(), format).message};
+  // A folder without a marker is of format 1, so a full disk need not keep the node out.
+  if (format == 0 && std::ofstream(folder / fmt::format("{}{}", kMarker, kDataFormat))) ::fsync(descriptor);
+  return {};
+}
+
+}  // namespace farsolve::node

@@ -1,0 +1,83 @@
+#include "core/data_format.hpp"
+
+#include <gmock/gmock.h>
+
+#include "control/keys.hpp"
+#include "tests/unit/node/cluster.hpp"
+
+namespace farsolve::node {
+namespace {
+
+using testing::HasSubstr;
+
+const std::string kLater = stamped("what a later release writes", kDataFormat + 1);
+constexpr Seconds kTimeToCollect{900};
+
+struct SolvedJob : testing::Test {
+  void run(const std::function<void()>& body) {
+    cluster.run([&] {
+      const System system("job", 20, 1);
+      cluster.upload("a1", system).value();
+      cluster.commit("a1", system).value();
+      answer = cluster.result("a1", "job").value();
+      sleep_for(Seconds(5));  // in which its ending goes on record
+      body();
+    });
+  }
+
+  std::string stored(const std::string& key) {
+    return cluster.etcd.entries(control::KeyRange::only(key)).at(0).value;
+  }
+
+  void commit(const control::Transaction& transaction) {
+    cluster.at("a1", [&](Worker& worker) { return worker.etcd().commit(transaction); }).value();
+  }
+
+  Cluster cluster{1, 1};
+  std::string answer;
+};
+
+TEST_F(SolvedJob, WhoseRecordIsOfALaterFormatIsRefusedAndNeitherOverwrittenNorCollected) {
+  run([&] {
+    const std::string key = control::kJobs.key("job"), record = stored(key);
+    commit({.puts = {{key, kLater}}});
+    sleep_for(Seconds(1));
+    const Status erased = cluster.once_at("b1", [](Worker& worker) { return worker.jobs().erase("job"); });
+    ASSERT_FALSE(erased);
+    EXPECT_THAT(erased.error().message, HasSubstr("Upgrade farsolve"));
+    sleep_for(kTimeToCollect);
+    EXPECT_EQ(stored(key), kLater);
+
+    commit({.puts = {{key, record}}});
+    EXPECT_EQ(cluster.result("c1", "job").value(), answer);
+  });
+}
+
+TEST_F(SolvedJob, KeepsItsBlocksWhileEtcdIsOfALaterFormatThatHasItsRecordElsewhere) {
+  run([&] {
+    const std::string key = control::kJobs.key("job"), record = stored(key);
+    const std::string lineage = stored(control::kLineageKey);
+    commit({.puts = {{control::kLineageKey, kLater}}, .erasures = {control::KeyRange::only(key)}});
+    cluster.world.node("b1").restart();
+    sleep_for(kTimeToCollect);
+    for (const char* name : {"a1", "b1"}) {
+      const Status working =
+          cluster.once_at(name, [](Worker& worker) { return worker.members().quorum().check(); });
+      ASSERT_FALSE(working);
+      EXPECT_THAT(working.error().message, HasSubstr("etcd is in data format 2"));
+    }
+    EXPECT_EQ(stored(control::kLineageKey), kLater);
+
+    commit({.puts = {{control::kLineageKey, lineage}, {key, record}}});
+    for (const char* name : {"a1", "b1", "c1", "d1"}) cluster.world.node(name).restart();
+    EXPECT_EQ(cluster.result("c1", "job").value(), answer);
+  });
+}
+
+TEST(DataFormat, ARecordWithoutAStampIsOfTheFirstFormat) {
+  EXPECT_EQ(unstamped("record", "It").value(), "record");
+  EXPECT_EQ(unstamped(stamped("record"), "It").value(), "record");
+}
+
+}  // namespace
+}  // namespace farsolve::node
