@@ -10,8 +10,8 @@ list(TRANSFORM entries PREPEND --undefined= OUTPUT_VARIABLE pull_entries)
 list(TRANSFORM entries PREPEND --keep-global-symbol= OUTPUT_VARIABLE keep_entries)
 add_custom_command(
   OUTPUT ${sealed_tmglib}
-  COMMAND ${CMAKE_LINKER} --relocatable ${pull_entries} --wrap=dlarnv_ --wrap=xerbla_ ${TMGLIB_ARCHIVE}
+  COMMAND ld --relocatable ${pull_entries} --wrap=dlarnv_ --wrap=xerbla_ ${TMGLIB_ARCHIVE}
           ${REFERENCE_BLAS_ARCHIVE} -o ${sealed_tmglib}
-  COMMAND ${CMAKE_OBJCOPY} ${keep_entries} ${sealed_tmglib}
+  COMMAND objcopy ${keep_entries} ${sealed_tmglib}
   DEPENDS ${TMGLIB_ARCHIVE} ${REFERENCE_BLAS_ARCHIVE})
 target_sources(examples PRIVATE ${sealed_tmglib})

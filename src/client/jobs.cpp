@@ -84,7 +84,7 @@ Status download_result(Failover& cluster, const Json& job, NpyWriter& file) {
     file.set_shape(shape, parse_dtype(job.value("dtype", name_of(pb::FLOAT64))).value());
     for (int tries = 0; tries < 3; ++tries) {
       cluster.call(request).value();
-      if (to_hex(digest.finish()) == job.at("result_sha256")) return file.publish();
+      if (to_hex(digest.finish()) == job.at("result_sha256").get<std::string>()) return file.publish();
       cluster.look_again();
     }
     throw Failure(error(Code::unavailable, "the result keeps being damaged on its way here"));

@@ -2,6 +2,7 @@
 
 #include <cxxabi.h>
 #include <sanitizer/asan_interface.h>
+#include <sanitizer/tsan_interface.h>
 
 #include <boost/context/fixedsize_stack.hpp>
 #include <boost/context/protected_fixedsize_stack.hpp>
@@ -75,8 +76,8 @@ struct PooledStack {
   void deallocate(context::stack_context& stack) { stack_pool.give_back(stack); }
 };
 
-// AddressSanitizer has to be told of each change of stack.
-#ifdef __SANITIZE_ADDRESS__
+// AddressSanitizer has to be told of each change of stack. Its header gives GCC a __has_feature too.
+#if __has_feature(address_sanitizer) || defined(__SANITIZE_ADDRESS__)
 void leave_for(Coroutine::Stack next) { __sanitizer_start_switch_fiber(nullptr, next.bottom, next.size); }
 void arrive_from(Coroutine::Stack& last) {
   __sanitizer_finish_switch_fiber(nullptr, &last.bottom, &last.size);
@@ -88,7 +89,14 @@ void arrive_from(Coroutine::Stack&) {}
 
 }  // namespace
 
+// To ThreadSanitizer a coroutine is a thread of its own, and each switch orders what comes before and after
+// it. It counts calls and returns on each, so both switches are made in this one frame.
 void Coroutine::resume() {
+#if __has_feature(thread_sanitizer)
+  void* const outer_thread = __tsan_get_current_fiber();
+  if (!started_) sanitizer_thread_ = __tsan_create_fiber(0);
+  __tsan_switch_to_fiber(sanitizer_thread_, 0);
+#endif
   if (!std::exchange(started_, true)) {
     inside_ =
         context::fiber(std::allocator_arg, PooledStack{&other_stack_}, [this](context::fiber&& outside) {
@@ -105,6 +113,10 @@ void Coroutine::resume() {
   inside_ = std::move(inside_).resume();
   arrive_from(other_stack_);
   std::swap(thread_exceptions, exceptions_);
+#if __has_feature(thread_sanitizer)
+  __tsan_switch_to_fiber(outer_thread, 0);
+  if (!inside_) __tsan_destroy_fiber(sanitizer_thread_);
+#endif
 }
 
 void Coroutine::yield() {

@@ -33,6 +33,7 @@ class Coroutine {
   boost::context::fiber outside_;
   Stack other_stack_;  // whichever of the two is not running
   ExceptionState exceptions_;
+  void* sanitizer_thread_ = nullptr;
   bool started_ = false;
 };
 

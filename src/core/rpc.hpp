@@ -17,6 +17,8 @@ struct With {
   Message message;
   Buffer payload = {};
 };
+template <class Message>
+With(Message) -> With<Message>;
 
 // Calls and one-way messages between nodes, dispatched by the message's type.
 class Rpc {

@@ -43,8 +43,8 @@ class Port final : public Network {
 class Links {
  public:
   using Names = std::vector<std::string>;  // of sites, or addresses of nodes
-  // Sees each packet as it is sent. Returning false loses it in silence.
-  using Filter = std::function<bool(const Address& from, const Address& to, const Packet&)>;
+  // Sees each packet as it is sent, and may change it. Returning false loses it in silence.
+  using Filter = std::function<bool(const Address& from, const Address& to, Packet&)>;
 
   Links(Timeline& timeline, const Conditions& conditions) : timeline_(timeline), conditions_(conditions) {}
 
