@@ -1,0 +1,141 @@
+"""The commands in the documents work. docs/testing.md says how a page marks its blocks."""
+
+import os
+import re
+import shutil
+import subprocess
+import sys
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+
+import pytest
+from markdown_it import MarkdownIt
+from markdown_it.token import Token
+
+from farsolve_lab import program
+from farsolve_lab.manual import manual_of
+
+ROOT = Path(__file__).parents[2]
+PAGES = ["README.md", *sorted(str(page.relative_to(ROOT)) for page in ROOT.glob("docs/**/*.md"))]
+MARKS = re.compile(r"(sh|python)( needs=(machines|root|time))?|usage|(text|toml|json|yaml)( file=\S+)?")
+PROGRAMS = re.compile(r"(?:^|[\s(])(?:build/bin/)?(farsolve|(?:bench|scripts)/[\w-]+)(?=\s|$)([^;&)]*)")
+
+
+@dataclass(frozen=True)
+class Block:
+    where: str
+    mark: str
+    text: str
+
+
+def tokens(page: str) -> Iterator[Token]:
+    for token in MarkdownIt().enable("table").parse((ROOT / page).read_text()):
+        yield from [token, *(token.children or [])]
+
+
+def blocks(page: str) -> list[Block]:
+    return [Block(f"{page}:{token.map[0] + 1}", token.info, token.content)
+            for token in tokens(page) if token.type in ("fence", "code_block") and token.map]
+
+
+def commands(text: str) -> Iterator[tuple[str, list[str]]]:
+    """Each use of one of our programs, without the brackets of a synopsis."""
+    for line in text.replace("\\\n", " ").splitlines():
+        for piece in re.sub(r"(^|\s)#.*", "", line).split(" | "):
+            for name, rest in PROGRAMS.findall(piece):
+                yield name, re.sub(r"[][]", " ", rest).partition(" -- ")[0].split()
+
+
+def mistakes(name: str, words: list[str]) -> list[str]:
+    file = program() if name == "farsolve" else ROOT / name
+    if not file.exists():
+        return [f"there is no {name}"]
+    options = [word.partition("=")[0] for word in words if re.match("--?[a-z]", word)]
+    # The other scripts hand their arguments on, and would start work if they were asked for help.
+    if name != "farsolve" and not re.search(r"python3.* -m farsolve_(?!lab)", file.read_text()):
+        return []
+    path = [manual_of(str(file))]
+    for word in words:
+        if word in path[-1].subcommands:
+            path.append(path[-1].of(word))
+    if path[-1].subcommands and any(word[0].islower() and word not in path[-1].command for word in words):
+        return [f"{name} {' '.join(words)}: there is no such command"]
+    known = {option for manual in path for option in manual.options}
+    return [f"{name} {' '.join(words)}: there is no {option}" for option in options if option not in known]
+
+
+@pytest.mark.parametrize("page", PAGES)
+def test_every_block_is_marked_and_every_command_has_its_options(page: str) -> None:
+    assert [block.where for block in blocks(page) if not MARKS.fullmatch(block.mark)] == []
+    for block in blocks(page):
+        if block.mark.startswith("sh"):
+            subprocess.run(["bash", "-n"], input=block.text, text=True, check=True)
+        if block.mark.startswith("python"):
+            compile(block.text, block.where, "exec")
+    texts = [block.text for block in blocks(page) if block.mark.startswith(("sh", "usage"))]
+    texts += [token.content for token in tokens(page) if token.type == "code_inline"]
+    assert [mistake for text in texts for command in commands(text) for mistake in mistakes(*command)] == []
+
+
+@pytest.mark.parametrize("wrong", [
+    "farsolve solve A.npy b.npy [--panel-wdth D]", "sudo build/bin/farsolve local start DIR", "scripts/tests",
+    "farsolve wait ID --matrix-of ID", "N=$(farsolve --json lst | jq length)", "bench/run day \\\n --pinned",
+])
+def test_a_wrong_command_would_be_noticed(wrong: str) -> None:
+    assert any(mistakes(*command) for command in commands(wrong))
+
+
+def anchors(page: Path) -> set[str]:
+    headings = re.findall(r"^#+ (.*)", page.read_text(), re.MULTILINE)
+    return {re.sub(r"[^\w -]", "", heading.lower()).replace(" ", "-") for heading in headings}
+
+
+@pytest.mark.parametrize("page", PAGES)
+def test_every_link_leads_somewhere(page: str) -> None:
+    links = [str(token.attrs.get("href") or token.attrs["src"])
+             for token in tokens(page) if token.type in ("link_open", "image")]
+    for file, _, anchor in (link.partition("#") for link in links if "://" not in link):
+        target = (ROOT / page).parent / file if file else ROOT / page
+        assert target.exists(), file
+        assert not anchor or anchor in anchors(target), f"{file}#{anchor}"
+
+
+def run_in_shell(block: Block, monkeypatch: pytest.MonkeyPatch, state: Path) -> None:
+    """Its variables and its folder carry over to the blocks that follow, in either language."""
+    print(f"--- {block.where}", flush=True)
+    subprocess.run(["bash", "-aexo", "pipefail", "-c", f"{block.text}\nenv -0 > {state}"], check=True,
+                   stdin=subprocess.DEVNULL, timeout=600)
+    for variable in filter(None, state.read_text().split("\0")):
+        monkeypatch.setenv(*variable.split("=", 1))
+    monkeypatch.chdir(os.environ["PWD"])
+
+
+@pytest.fixture
+def checkout(scratch: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    """A working folder that looks like a built checkout, in which pip stays offline."""
+    folder = scratch / "checkout"
+    shutil.copytree(ROOT / "clients", folder / "clients")  # pip builds inside it
+    (folder / "build").mkdir()
+    (folder / "build/bin").symlink_to(program().parent)
+    for shared in ("bench", "deploy", "docs", "scripts"):
+        (folder / shared).symlink_to(ROOT / shared)
+    monkeypatch.chdir(folder)
+    monkeypatch.setenv("PATH", f"{program().parent}:{Path(sys.executable).parent}", prepend=":")
+    monkeypatch.setenv("PIP_NO_INDEX", "1")
+    monkeypatch.setenv("PIP_NO_BUILD_ISOLATION", "0")  # pip reads this one backwards
+    monkeypatch.setenv("no_proxy", "*")
+
+
+@pytest.mark.usefixtures("configured", "checkout")
+@pytest.mark.parametrize("page", [page for page in PAGES
+                                  if any(block.mark in ("sh", "python") for block in blocks(page))])
+def test_the_blocks_of_a_page_run_in_order(page: str, scratch: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    names: dict[str, object] = {}
+    for block in blocks(page):
+        if block.mark == "sh":
+            run_in_shell(block, monkeypatch, scratch / "environment")
+        elif block.mark == "python":
+            exec(compile(block.text, block.where, "exec"), names)
+        elif file := block.mark.partition(" file=")[2]:
+            Path(file).write_text(block.text)
