@@ -7,6 +7,7 @@
 #include "control/key_value.hpp"
 #include "core/data_format.hpp"
 #include "core/digest.hpp"
+#include "core/outside.hpp"
 
 // Everything that is in etcd. The values are in proto/farsolve/control.proto.
 namespace farsolve::control {
@@ -46,8 +47,7 @@ inline std::string log_key(const std::string& job_id, Index sequence) {
 template <class Message>
 Message decode(const Entry& entry) {
   Message message;
-  const std::string_view bytes = unstamped(entry.value, entry.key).value();
-  if (!message.ParseFromArray(bytes.data(), int(bytes.size()))) {
+  if (!parse_bounded(unstamped(entry.value, entry.key).value(), message)) {
     throw Failure(error(Code::corrupt, "The entry {} in etcd cannot be read.", entry.key));
   }
   return message;

@@ -2,6 +2,7 @@
 
 #include "control/roster.hpp"
 #include "control/sealed_file.hpp"
+#include "core/outside.hpp"
 
 namespace farsolve::control {
 namespace {
@@ -14,7 +15,8 @@ pb::RememberedWorkers RosterMemory::recall() {
   if (latest_) return *latest_;
   pb::RememberedWorkers workers;
   const auto loaded = load_sealed(disk_, kFile);
-  if (!loaded || !workers.ParseFromString(loaded.value())) workers.Clear();
+  if (!loaded || !parse_bounded(loaded.value(), workers) || workers.names_size() != workers.records_size())
+    workers.Clear();
   return workers;
 }
 

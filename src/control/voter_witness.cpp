@@ -7,6 +7,7 @@
 #include "control/sealed_file.hpp"
 #include "core/address.hpp"
 #include "core/digest.hpp"
+#include "core/outside.hpp"
 #include "core/probe.hpp"
 
 namespace farsolve::control {
@@ -31,7 +32,8 @@ bool in_good_standing(const State& state) {
 // A new etcd asks its peers, in the order of their addresses, whether it has run before, and loses a second
 // on each that is still asking too. So the first has a head start.
 bool is_first_and_unstarted(const State& state) {
-  return state.standing() == State::FOUNDING && state.disk() == state.founders(0);
+  return state.standing() == State::FOUNDING && !state.founders().empty() &&
+         state.disk() == state.founders(0);
 }
 
 }  // namespace
@@ -54,14 +56,15 @@ VoterWitness::VoterWitness(Rpc& rpc, Disk& disk, const std::string& self, std::v
   const auto saved = load_sealed(disk_, kFile);
   if (!saved && saved.error().code != Code::not_found && saved.error().code != Code::corrupt)
     throw Failure(saved.error());
-  if (!saved || !state_.ParseFromString(saved.value())) {
+  if (!saved || !parse_bounded(saved.value(), state_) || state_.ticks().empty()) {
+    state_.Clear();
     state_.set_standing(has_etcd_log ? State::STALE : State::BLANK);
     state_.set_voter_list(voter_list);
     state_.set_disk(this_runtime().random());
     state_.mutable_ticks()->Resize(int(voters_.size()), 0);
     save(state_).value();
   }
-  if (state_.voter_list() != voter_list) {
+  if (state_.voter_list() != voter_list || state_.ticks_size() != std::ssize(voters_)) {
     throw Failure(error(Code::invalid,
                         "This data folder belongs to another list of voters. Restore that list, or "
                         "follow the recovery procedure in docs/control.md."));

@@ -6,6 +6,7 @@
 
 #include "core/disk_ledger.hpp"
 #include "core/fiber.hpp"
+#include "core/outside.hpp"
 #include "core/probe.hpp"
 
 namespace farsolve {
@@ -174,7 +175,11 @@ Disk::Space FolderDisk::space() {
   std::error_code problem;
   const fs::space_info system = fs::space(root_, problem);
   if (problem) return {0, 0};
-  const Space whole{Bytes(system.capacity), Bytes(system.available)};
+  // Some virtual file systems claim exabytes.
+  const auto bounded = [](std::uintmax_t size) {
+    return Bytes(std::min<std::uintmax_t>(size, kLargestNumber));
+  };
+  const Space whole{bounded(system.capacity), bounded(system.available)};
   const Bytes quota = ledger_->quota();
   if (quota == 0) return whole;
   return {std::min(quota, whole.total), std::clamp<Bytes>(quota - ledger_->used(), 0, whole.free)};

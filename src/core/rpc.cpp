@@ -6,6 +6,7 @@
 #include <map>
 #include <vector>
 
+#include "core/outside.hpp"
 #include "core/probe.hpp"
 
 namespace farsolve {
@@ -221,7 +222,7 @@ const Address& Rpc::address() const { return state_->network->address(); }
 Rpc::Registration Rpc::keep_connections() { return state_->network->keep_connections(); }
 
 bool Rpc::parse(std::string_view bytes, AnyMessage& message) {
-  if (message.ParseFromArray(bytes.data(), int(bytes.size()))) return true;
+  if (parse_bounded(bytes, message)) return true;
   probe("rpc.dropped_malformed");
   return false;
 }

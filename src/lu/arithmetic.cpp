@@ -119,6 +119,7 @@ class ArithmeticOf final : public Arithmetic {
   }
 
   void paste(const Buffer& piece, Rows rows) const override {
+    require(piece.size() == rows.count() * rows.width * scalar_bytes(), "a loan moves all of the live rows");
     numeric::copy<T>(with_width<T>(piece, rows.width), view<T>(rows));
   }
 

@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "core/error.hpp"
+#include "core/outside.hpp"
 
 namespace farsolve::lu {
 namespace {
@@ -36,11 +37,14 @@ Engine::Engine(Shard& shard, Placement placement, WorkerId self, const Arithmeti
 }
 
 void Engine::on_want(const PieceId& id, WorkerId by) {
+  demand(exists(id) && is_below(by, routes_.workers()), "a crewmate wants a piece of this matrix");
   exchange_.want(id, by, id.of_tournament() ? nullptr : input(id));
 }
 
 void Engine::on_piece(const PieceId& id, const Buffer& bytes) {
-  if (exchange_.wanted(id)) exchange_.supply(id, bytes);
+  if (!exchange_.wanted(id)) return;
+  demand(is_well_formed(id, bytes), "a piece has the shape that its name says");
+  exchange_.supply(id, bytes);
 }
 
 Outbox Engine::advance() {
@@ -119,8 +123,11 @@ void Engine::take(const PieceId& id, const Buffer& bytes) {
 void Engine::assemble(const PieceId& id, const Assembly& assembly) {
   std::vector<Buffer> pieces;
   for (const auto& [ingredient, bytes] : assembly.ingredients) pieces.push_back(bytes);
-  if (id.kind == Kind::pivot_rows)
-    return exchange_.supply(id, arithmetic_.stack(pieces, layout_.width(id.column)));
+  if (id.kind == Kind::pivot_rows) {
+    const Buffer stacked = arithmetic_.stack(pieces, layout_.width(id.column));
+    require(is_well_formed(id, stacked), "the shares add up to the step's winners");
+    return exchange_.supply(id, stacked);
+  }
   if (id.kind == Kind::site_proposal && pieces.size() == 1) return exchange_.supply(id, pieces[0]);
 
   const auto merged = std::make_shared<Buffer>();

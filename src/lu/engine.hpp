@@ -26,6 +26,7 @@ class Engine {
   void set_multiplication(numeric::Multiplication how) { multiplication_ = how; }
   void forbid_loans() { lends_ = false; }
 
+  // These two throw Failure, and change nothing, if the name or the piece cannot be right.
   void on_want(const PieceId& id, WorkerId by);
   void on_piece(const PieceId& id, const Buffer& bytes);
   void ask_again(std::optional<WorkerId> source) { exchange_.ask_again(source); }
@@ -77,6 +78,11 @@ class Engine {
     std::optional<PieceId> open;
   };
   using Run = std::vector<Tile*>;
+
+  // Of what other workers send.
+  bool exists(const PieceId& id) const;
+  bool is_well_formed(const PieceId& id, const Buffer& bytes) const;
+  bool is_lent_tile(const PieceId& id, const Buffer& bytes) const;
 
   // Pieces.
   void make(const PieceId& id);

@@ -4,6 +4,7 @@
 // arithmetic.
 #include <algorithm>
 
+#include "core/outside.hpp"
 #include "core/probe.hpp"
 #include "lu/engine.hpp"
 
@@ -145,6 +146,13 @@ void Engine::take_back(Tile& tile, const Loan& loan) {
 }
 
 // The borrower's side.
+
+bool Engine::is_lent_tile(const PieceId& id, const Buffer& bytes) const {
+  if (bytes.size() < Bytes(sizeof(LoanHeader))) return false;
+  const LoanHeader header = bytes.as<const LoanHeader>()[0];
+  return is_below(header.step, id.step) && is_below(header.retired, Tile::kMostRetired + 1) &&
+         history_of_lent(bytes) <= id.step;
+}
 
 void Engine::make_offer(const PieceId& offer) {
   const Bytes tile_bytes = layout_.elements({offer.source, 0}) * arithmetic_.scalar_bytes();

@@ -17,7 +17,7 @@ void PanelLog::extend(std::span<const Index> winners) {
 }
 
 std::span<const Index> PanelLog::winners(Index first_step, Index end_step) const {
-  require(first_step <= end_step && end_step <= steps(), "only logged steps are read");
+  require(0 <= first_step && first_step <= end_step && end_step <= steps(), "only logged steps are read");
   return {winners_.data() + std::min(n_, first_step * panel_width_),
           winners_.data() + std::min(n_, end_step * panel_width_)};
 }

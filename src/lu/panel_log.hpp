@@ -24,7 +24,7 @@ class PanelLog {
 
   std::uint64_t fingerprint(Index steps) const { return fingerprints_.at(steps); }
   bool starts_with(Index steps, std::uint64_t fingerprint) const {
-    return steps <= this->steps() && fingerprints_[steps] == fingerprint;
+    return 0 <= steps && steps <= this->steps() && fingerprints_[steps] == fingerprint;
   }
 
  private:

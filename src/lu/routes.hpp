@@ -15,6 +15,9 @@ class Routes {
 
   WorkerId self() const { return self_; }
   Index workers() const { return std::ssize(placement_.seats); }
+  SiteId site(WorkerId worker) const { return placement_.seats[worker].site; }
+  // Through which a column's pieces enter the site, if it has a tile of the column.
+  std::optional<WorkerId> relay(SiteId site, Index column) const;
   // The others in this site that still hold a tile of the group after this step.
   std::vector<WorkerId> teammates(Index group, Index step) const;
   // self() if this worker makes the piece. `late` says that the others have had it already.
@@ -28,10 +31,8 @@ class Routes {
   WorkerId holder(Index group, Index column) const {
     return placement_.holders[layout_.number({group, column})];
   }
-  SiteId site(WorkerId worker) const { return placement_.seats[worker].site; }
   std::vector<Index> groups_at(SiteId site, Index column) const;
   std::vector<SiteId> panel_sites(Index step) const;
-  std::optional<WorkerId> relay(SiteId site, Index column) const;
   WorkerId upstream(Index group, Index step, bool late) const;
   WorkerId decider(Index step) const;
   WorkerId through(std::optional<WorkerId> relay, WorkerId origin) const;

@@ -1,5 +1,6 @@
 #include "lu/substitution.hpp"
 
+#include "core/outside.hpp"
 #include "numeric/narrow_product.hpp"
 
 namespace farsolve::lu {
@@ -38,7 +39,7 @@ template <Scalar T>
 void GatheredSlab<T>::add(Index step, const Patch<T>& patch) {
   Positions& rows = arrived_[step];
   const Index top = slab_.band.first + std::ssize(rows);
-  require(top + patch.values.rows <= slab_.band.end, "a row is in one patch");
+  demand(top + patch.values.rows <= slab_.band.end, "a row is in one patch");
   numeric::copy<T>(patch.values, block(top, top + patch.values.rows, step));
   rows.insert(rows.end(), patch.rows.begin(), patch.rows.end());
 }
@@ -48,7 +49,7 @@ Growth GatheredSlab<T>::finish(Index step) {
   if (const auto arrived = arrived_.extract(step)) {
     const Positions& rows = arrived.mapped();
     const View<T> columns = block(slab_.band.first, slab_.band.end, step);
-    require(std::ssize(rows) == columns.rows, "every row is in a patch");
+    demand(std::ssize(rows) == columns.rows, "every row is in a patch");
     std::vector<T> unsorted(columns.rows);
     for (Index j = 0; j < columns.cols; ++j) {
       std::copy_n(columns.column(j), columns.rows, unsorted.begin());

@@ -6,6 +6,7 @@
 
 #include "core/buckets.hpp"
 #include "core/data_format.hpp"
+#include "core/outside.hpp"
 #include "core/probe.hpp"
 
 namespace farsolve::node {
@@ -90,7 +91,7 @@ Result<pb::Job> Records::latest_record(const std::string& bucket, const std::vec
     const store::Holding& latest = holdings.back();
     const auto bytes = store_.get(latest.id, latest.holders);
     pb::Job job;
-    if (bytes && job.ParseFromString(std::string(unstamped(bytes->view(), bucket).value()))) return job;
+    if (bytes && parse_bounded(unstamped(bytes->view(), bucket).value(), job)) return job;
     throw Failure(error(Code::unavailable, "the record in {} cannot be read now", bucket));
   });
 }

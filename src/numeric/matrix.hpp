@@ -6,6 +6,7 @@
 #include <type_traits>
 
 #include "core/buffer.hpp"
+#include "core/outside.hpp"
 
 namespace farsolve::numeric {
 
@@ -52,7 +53,11 @@ class Matrix : public View<T> {
   Matrix() = default;
   Matrix(Index rows, Index cols) : Matrix(Buffer::allocate(rows * cols * Index(sizeof(T))), rows, cols) {}
   Matrix(Buffer buffer, Index rows, Index cols)
-      : View<T>{reinterpret_cast<T*>(buffer.data()), rows, cols, rows}, buffer_(std::move(buffer)) {}
+      : View<T>{reinterpret_cast<T*>(buffer.data()), rows, cols, rows}, buffer_(std::move(buffer)) {
+    // The buffer, or the shape, may have come in a message.
+    demand(rows >= 0 && cols >= 0 && (rows == 0 || cols <= buffer_.size() / Index(sizeof(T)) / rows),
+           "a matrix has all its elements");
+  }
 
   static Matrix zeros(Index rows, Index cols) {
     Matrix result(rows, cols);

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "core/outside.hpp"
 #include "core/probe.hpp"
 #include "lu/substitution.hpp"
 #include "solve/ladder.hpp"
@@ -18,6 +19,7 @@ using numeric::Op;
 constexpr Bytes kPatchBytesInFlight = 24 * kMiB;
 constexpr Index kLeastPatchesInFlight = 3;
 constexpr Index kMostPatchesInFlight = 256;
+constexpr Index kMostUnknowns = Index(1) << 28;  // more than a message can carry
 
 template <class Field>
 std::span<const std::int32_t> as_span(const Field& field) {
@@ -74,7 +76,8 @@ class BandSolverOf final : public BandSolver {
   Bytes memory_needed() const override { return own_bytes_before(std::ssize(plan_.slabs)); }
 
   lu::Growth gather(Index number) override {
-    const Slab& slab = plan_.slabs.at(number);
+    const Slab& slab = own_slab(number);
+    demand(factors_.scaling.has_value(), "the input is loaded before slabs are gathered");
     const bool kept = factors_.slabs.contains(slab);
     const Buffer memory = kept ? factors_.slabs.at(slab)
                                : allocate_slab(factors_, slab.elements() * Bytes(sizeof(T)),
@@ -95,6 +98,9 @@ class BandSolverOf final : public BandSolver {
   }
 
   bool has_patch(const wire::GetPatch& request) const override {
+    demand(is_below(request.slab(), std::ssize(plan_.slabs)) &&
+               factors_.shard.tiles.contains(layout_.tile(request.tile())),
+           "a patch is of one of this worker's tiles");
     const lu::Tile& tile = factors_.shard.tiles.at(layout_.tile(request.tile()));
     return tile.finished() && !tile.busy &&
            factors_.shard.log.steps() >= plan_.slabs.at(request.slab()).band.end_step;
@@ -117,6 +123,8 @@ class BandSolverOf final : public BandSolver {
 
   // op(L·U)⁻¹. The worker's tiles and each of its slabs take part by themselves, as their inputs come.
   Buffer substitute(const wire::Substitute& request, const Buffer& own_slabs) override {
+    check(request);
+    demand(factors_.complete(), "a solve follows the factorisation");
     const Course first(plan_, request, request.adjoint() ? Triangle::upper : Triangle::lower),
         second(plan_, request, request.adjoint() ? Triangle::lower : Triangle::upper);
     std::vector<std::function<void()>> parts{[&] { sweep(first); }, [&] { sweep(second); }};
@@ -124,8 +132,9 @@ class BandSolverOf final : public BandSolver {
     for (Index slab = 0, offset = 0; slab < std::ssize(plan_.slabs); ++slab) {
       if (plan_.slabs[slab].owner != peers_.self()) continue;
       const Index rows = plan_.slabs[slab].columns.size();
-      const Matrix<T> b(own_slabs.slice(offset, rows * request.rhs_count() * Bytes(sizeof(T))), rows,
-                        request.rhs_count());
+      const Bytes size = rows * request.rhs_count() * Bytes(sizeof(T));
+      demand(offset + size <= own_slabs.size(), "a solve comes with its right-hand sides");
+      const Matrix<T> b(own_slabs.slice(offset, size), rows, request.rhs_count());
       offset += b.buffer().size();
       parts.push_back([&, slab, b, place = solved.size()] {
         gathered_.wait([&] { return slabs_.contains(slab); });
@@ -138,9 +147,14 @@ class BandSolverOf final : public BandSolver {
   }
 
   Buffer contribute(const wire::Contribute& request, const Buffer& partial_sums) override {
+    check(request.solve());
+    const lu::Stretch& columns = own_slab(request.slab()).columns;
+    demand(all_between(request.gives(), columns.first, columns.end) &&
+               all_between(request.needs(), columns.first, columns.end),
+           "a contribution is to its slab's rows");
     const Course course(plan_, request.solve(), request.lower() ? Triangle::lower : Triangle::upper);
     const auto meeting = attend(course, request.slab());
-    const Index origin = plan_.slabs[request.slab()].columns.first;
+    const Index origin = columns.first;
     if (request.awaited()) {
       lu::add_to_rows<T>(meeting->sums, as_span(request.gives()),
                          Matrix<T>(partial_sums, request.gives_size(), meeting->sums.cols), origin);
@@ -162,6 +176,17 @@ class BandSolverOf final : public BandSolver {
     bool solved = false;
     Signal changed;
   };
+
+  const Slab& own_slab(Index number) const {
+    demand(is_below(number, std::ssize(plan_.slabs)) && plan_.slabs[number].owner == peers_.self(),
+           "a slab is with its owner");
+    return plan_.slabs[number];
+  }
+
+  void check(const wire::Substitute& solve) const {
+    demand(0 < solve.rhs_count() && solve.rhs_count() <= kMostUnknowns / layout_.n(),
+           "a solve has right-hand sides");
+  }
 
   Bytes own_bytes_before(Index number) const {
     Bytes total = 0;
@@ -195,6 +220,7 @@ class BandSolverOf final : public BandSolver {
       request.set_tile(layout_.number({i % groups, step}));
       const auto reply = peers_.call<wire::Patch>(placement_.holders[request.tile()], request).value();
       const auto& rows = reply.message.rows();
+      demand(all_between(rows, slab.band.first, slab.band.end), "a patch is of its band's rows");
       const auto permit = one_at_a_time.acquire();
       offload(Lane::compute, [&, last = ++arrived[step] == groups] {
         gathered.add(step, {{rows.begin(), rows.end()}, {reply.payload, rows.size(), layout_.width(step)}});
@@ -286,6 +312,7 @@ class BandSolverOf final : public BandSolver {
       entry->absent = workers + neighbours + 1;
     }
     const auto meeting = entry;
+    demand(meeting->sums.cols == course.solve.rhs_count(), "a solve has one width");
     if (--meeting->absent == 0) meetings_.erase(key);
     return meeting;
   }

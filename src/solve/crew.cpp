@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/outside.hpp"
 #include "core/probe.hpp"
 #include "solve/link_check.hpp"
 
@@ -114,6 +115,8 @@ Crew Crew::without_broken_links() {
     const Seconds patience = 2 * contact_patience(services_, size());
     if (const auto reply = services_.rpc.call<wire::Links>(members_[worker].address, request, patience))
       links[worker] = reply->message;
+    demand(all_below(links[worker].working(), size()) && all_below(links[worker].broken(), size()),
+           "links lead to crewmates");
   });
 
   const std::set<WorkerId> left_out = workers_to_leave_out(peers_, links);
@@ -209,6 +212,7 @@ Fault Crew::watch(const std::function<wire::Poll(WorkerId)>& next_poll,
       failures = answered ? 0 : failures + 1;
       if (answered) silence[worker] = {};
       if (fault) return;
+      if (pulse) demand(all_below(pulse->message.unreachable(), size()), "only crewmates are accused");
       if (pulse) on_pulse(worker, pulse->message);
 
       if (pulse && !pulse->message.unreachable().empty()) {

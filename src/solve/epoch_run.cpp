@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "solve/checks.hpp"
+
 namespace farsolve::solve {
 namespace {
 
@@ -202,8 +204,10 @@ std::vector<wire::TileState> EpochRun::prepare() {
     const auto reply = crew_.peers().call<wire::Prepared>(worker, request);
     if (!reply && reply.error().code == Code::no_space) crew_.relieve(worker);
     const wire::Prepared& prepared = reply->message;
+    check(prepared, ledger_.layout());
     crew_.set_prepared(worker);
-    if (!prepared.scaling().empty()) carried_.scaling = decode_scaling(prepared.scaling());
+    if (!prepared.scaling().empty())
+      carried_.scaling = decode_scaling(prepared.scaling(), ledger_.layout().n());
     pb::Progress& progress = *ledger_.job().mutable_progress();
     progress.set_moved_tiles(progress.moved_tiles() + request.handovers_size());
     restarted.insert(restarted.end(), prepared.restored().begin(), prepared.restored().end());

@@ -1,5 +1,6 @@
 #include "solve/factors_shelf.hpp"
 
+#include "core/outside.hpp"
 #include "core/probe.hpp"
 
 namespace farsolve::solve {
@@ -39,6 +40,9 @@ std::shared_ptr<Factors> FactorsShelf::take(const wire::Prepare& plan, const std
   auto& entry = factors_[id];
   if (!entry) entry = std::make_shared<Factors>(plan.attempt(), plan.matrix(), decode(plan.layout()));
   const auto factors = entry;
+  demand(encode(factors->shard.layout).SerializeAsString() == plan.layout().SerializeAsString() &&
+             factors->attempt.precision() == plan.attempt().precision(),
+         "an attempt keeps its layout and its precision");
   make_room(*factors, own_tile_bytes(factors->shard.layout, plan), running, memory);
   factors->in_use = true;
   return {factors.get(), [factors](Factors*) { factors->in_use = false; }};

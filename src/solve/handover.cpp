@@ -2,6 +2,7 @@
 
 #include <cstring>
 
+#include "core/outside.hpp"
 #include "core/probe.hpp"
 
 namespace farsolve::solve {
@@ -27,7 +28,7 @@ void fetch_handovers(Peers& peers, Factors& factors, const wire::Prepare& plan,
     if (!reply) return;
 
     lu::Tile& tile = shard.tiles.at(id);
-    require(reply->payload.size() == tile.elements.size(), "a tile has one size");
+    demand(reply->payload.size() == tile.elements.size(), "a tile has one size");
     offload(Lane::io,
             [&] { std::memcpy(tile.elements.data(), reply->payload.data(), tile.elements.size()); });
     tile.step = state.step();

@@ -3,8 +3,10 @@
 #include <cmath>
 #include <map>
 
+#include "core/outside.hpp"
 #include "numeric/answer.hpp"
 #include "numeric/kernels.hpp"
+#include "solve/checks.hpp"
 
 namespace farsolve::solve {
 namespace {
@@ -70,6 +72,7 @@ InputReader::InputReader(const Services& services, Peers& peers, Factors& factor
     : services_(services), peers_(peers), factors_(factors), layout_(factors.shard.layout), plan_(plan) {}
 
 With<wire::InputRead> InputReader::pass(const wire::InputPass& request, const Buffer& payload) {
+  check(request, plan_);
   const auto branches = branches_of(request, peers_);
   const Index count = std::ssize(branches) + 1;
   std::vector<With<wire::InputRead>> results(count);
@@ -91,7 +94,7 @@ With<wire::InputRead> InputReader::own_pass(const wire::InputPass& request, cons
     offload(Lane::compute, [&] { found.payload = survey.encode(); });
     return found;
   }
-  factors_.scaling = decode_scaling(payload.view());
+  factors_.scaling = decode_scaling(payload.view(), layout_.n());
   request.task() == wire::InputPass::DEAL ? deal(request, nullptr) : scale_columns(request);
   return {};
 }
@@ -127,7 +130,7 @@ store::BlockId InputReader::id_of(const wire::StoredBlock& part) const {
 
 Buffer InputReader::read(const wire::StoredBlock& part) {
   const Buffer bytes = services_.store.get(id_of(part), holders_of(part)).value();
-  require(rows_in(bytes).rows == layout_.rows_in_part(part.index()), "a stored part has all its rows");
+  demand(rows_in(bytes).rows == layout_.rows_in_part(part.index()), "a stored part has all its rows");
   return bytes;
 }
 
@@ -186,7 +189,7 @@ void InputReader::scale_columns(const wire::InputPass& request) {
   for_each_index(request.empty_tiles_size(), services_.directory.self().threads, [&](Index i) {
     if (plan_.holders(request.empty_tiles(i)) != peers_.self()) return;
     const lu::Tile& tile = factors_.shard.tiles.at(layout_.tile(request.empty_tiles(i)));
-    require(tile.history() == 0, "only tiles at step 0 are scaled");
+    demand(tile.history() == 0, "only tiles at step 0 are scaled");
     offload(Lane::compute, [&] {
       with_scalar(plan_.attempt().precision(), [&]<class T>(T) {
         numeric::scale_columns<T>(scaling, std::span(columns).subspan(layout_.first_col(tile.id.column)),
@@ -197,6 +200,7 @@ void InputReader::scale_columns(const wire::InputPass& request) {
 }
 
 void InputReader::receive(const wire::PartRows& rows, const Buffer& elements) {
+  check(rows, factors_.shard);
   const Index first_row = layout_.first_row(rows.part());
   const Index height = layout_.rows_in_part(rows.part()), top = layout_.place_of(first_row);
   offload(Lane::compute, [&] {
@@ -205,8 +209,8 @@ void InputReader::receive(const wire::PartRows& rows, const Buffer& elements) {
       Index left = 0;
       for (const Index column : rows.columns()) {
         const lu::Tile& tile = factors_.shard.tiles.at({layout_.group_of(first_row), column});
-        require(tile.history() == 0, "the input goes only into tiles at step 0");
         const Index right = left + layout_.width(column);
+        demand(right <= slice.cols, "a part's rows come with all their columns");
         numeric::copy<T>(slice.col_range(left, right),
                          factors_.shard.matrix<T>(tile).row_range(top, top + height));
         left = right;
@@ -216,6 +220,7 @@ void InputReader::receive(const wire::PartRows& rows, const Buffer& elements) {
 }
 
 With<wire::InputRead> InputReader::multiply(const Buffer& x_bytes) {
+  demand(factors_.scaling.has_value(), "the input is loaded before it is multiplied");
   const Matrix<double> x(x_bytes, layout_.n(), x_bytes.size() / (layout_.n() * Bytes(sizeof(double))));
   With<wire::InputRead> result;
   std::vector<Buffer> sums;
@@ -236,7 +241,7 @@ void InputReader::multiply_part(const wire::StoredBlock& part, View<const double
   const Scanner multiply_stretch = [&](Bytes offset, const Buffer& stretch) {
     const Index first = offset / row_bytes;
     end = first + rows_in(stretch).rows;
-    require(end <= sums.rows, "a stored part has only its rows");
+    demand(end <= sums.rows, "a stored part has only its rows");
     const View<double> out = sums.row_range(first, end);
     numeric::multiply_rows(*factors_.scaling, layout_.first_row(part.index()) + first, rows_in(stretch), x,
                            out.col_range(0, x.cols), out.col_range(x.cols, out.cols));
@@ -248,7 +253,7 @@ void InputReader::multiply_part(const wire::StoredBlock& part, View<const double
     const Buffer bytes = read(part);
     offload(Lane::compute, [&] { multiply_stretch(0, bytes); });
   }
-  require(end == sums.rows, "every row is multiplied");
+  demand(end == sums.rows, "every row is multiplied");
 }
 
 }  // namespace farsolve::solve

@@ -1,5 +1,6 @@
 #include "solve/ledger.hpp"
 
+#include "core/outside.hpp"
 #include "solve/wire.hpp"
 
 namespace farsolve::solve {
@@ -10,7 +11,7 @@ constexpr Index kMostWinnersInEntry = 32'768;
 template <class Message>
 Message parse(const std::string& entry) {
   Message message;
-  require(message.ParseFromString(entry), "etcd returns what was written");
+  demand(parse_bounded(entry, message), "etcd returns what was written");
   return message;
 }
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/outside.hpp"
+
 namespace farsolve::solve {
 namespace {
 
@@ -55,6 +57,7 @@ LinkTester::LinkTester(const Services& services) : services_(services) {
 }
 
 wire::Links LinkTester::test(const wire::TestLinks& request) {
+  demand(is_below(request.self(), request.crew_size()), "a worker is in its own crew");
   std::erase_if(lost_at_, [](const auto& loss) { return now() - loss.second > kLossRemembered; });
   const auto sites = by_site(request.crew());
   const auto& own_site = sites.at(request.crew(request.self()).site());

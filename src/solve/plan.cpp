@@ -6,6 +6,7 @@
 
 #include "core/probe.hpp"
 #include "lu/rebalance.hpp"
+#include "solve/checks.hpp"
 #include "solve/snapshots.hpp"
 
 namespace farsolve::solve {
@@ -158,6 +159,7 @@ Plan plan_recovery(const Services& services, const pb::Job& job, const Crew& cre
     remnants[tile].step = SnapshotName::of(block.index(), layout).step;
   for (WorkerId worker = 0; worker < crew.size(); ++worker) {
     for (const wire::TileState& tile : crew.remains()[worker].tiles()) {
+      check(tile, layout);
       if (!plan.log.starts_with(history_of(tile), tile.fingerprint())) continue;
       // A worker that was once given up may be back with an older copy.
       lu::Remnant& best = remnants[tile.number()];

@@ -35,6 +35,7 @@ bool restore(const Services& services, Factors& factors, lu::Tile& tile, const s
   Trailer trailer;
   std::memcpy(&trailer, bytes->data() + tile.elements.size(), sizeof trailer);
   const auto name = SnapshotName::of(id.index, factors.shard.layout);
+  if (name.step + name.retired > tile.id.column + 1) return false;
   if (trailer.factors != factors.attempt.factors()) return false;
   if (!factors.shard.log.starts_with(name.step + name.retired, trailer.fingerprint)) return false;
 

@@ -1,7 +1,9 @@
 #include "solve/spread_system.hpp"
 
 #include <limits>
+#include <set>
 
+#include "core/outside.hpp"
 #include "core/probe.hpp"
 #include "solve/factors.hpp"
 
@@ -67,10 +69,15 @@ numeric::RemoteSystem SpreadSystem::as_remote(const numeric::Scaling& scaling, c
 
 numeric::Products SpreadSystem::multiply(View<const double> x) {
   const auto reply = pass(wire::InputPass::MULTIPLY, Matrix<double>::copy_of(x).buffer());
-  require(reply.message.parts_size() == std::ssize(layout_.group_of_part()), "every part is read once");
+  const auto& parts = reply.message.parts();
+  const Index count = std::ssize(layout_.group_of_part());
+  demand(parts.size() == count && all_below(parts, count) &&
+             std::ssize(std::set(parts.begin(), parts.end())) == count &&
+             reply.payload.size() == 2 * x.rows * x.cols * Bytes(sizeof(*x.data)),
+         "every part is read once");
   const numeric::Products products{Matrix<double>(x.rows, x.cols), Matrix<double>(x.rows, x.cols)};
   const double* next = reply.payload.as<const double>().data();
-  for (const Index part : reply.message.parts()) {
+  for (const Index part : parts) {
     const Index first = layout_.first_row(part), rows = layout_.rows_in_part(part);
     for (const View<double> sums : {products.signed_sum, products.absolute_sum}) {
       numeric::copy<double>({next, rows, x.cols, rows}, sums.row_range(first, first + rows));
@@ -85,6 +92,7 @@ template <class T>
 Matrix<double> SpreadSystem::solve(Op op, View<const double> b, std::span<const Index> winners) {
   const std::span<const Index> from = op == Op::plain ? winners : columns_,
                                to = op == Op::plain ? columns_ : winners;
+  demand(std::ssize(winners) == layout_.n(), "a finished factorisation has all its winners");
   wire::Substitute request;
   request.set_epoch(epoch_);
   request.set_solve(solves_++);
@@ -107,7 +115,7 @@ Matrix<double> SpreadSystem::solve(Op op, View<const double> b, std::span<const 
     const Matrix<T> sent(count, 1);
     each_element([&, next = sent.data](Index p, Index j) mutable { *next++ = T(b(from[p], j)); });
     const Buffer solved = crew_.peers().call<wire::Done>(worker, request, sent.buffer()).value().payload;
-    require(solved.size() == sent.buffer().size(), "a worker returns its own slabs");
+    demand(solved.size() == sent.buffer().size(), "a worker returns its own slabs");
     each_element(
         [&, next = solved.as<const T>().data()](Index p, Index j) mutable { x(to[p], j) = *next++; });
   }).value();

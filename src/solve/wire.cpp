@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "core/error.hpp"
+#include "core/outside.hpp"
+#include "solve/checks.hpp"
 
 namespace farsolve::solve {
 
@@ -16,6 +18,7 @@ wire::Layout encode(const lu::Layout& layout) {
 }
 
 lu::Layout decode(const wire::Layout& layout) {
+  check(layout);
   return {layout.n(),
           layout.panel_width(),
           layout.rows_per_part(),
@@ -45,9 +48,10 @@ Buffer encode(const numeric::Scaling& scaling) {
   return Buffer::copy_of(message.SerializeAsString());
 }
 
-numeric::Scaling decode_scaling(std::string_view bytes) {
+numeric::Scaling decode_scaling(std::string_view bytes, Index n) {
   wire::Scaling message;
-  if (!message.ParseFromArray(bytes.data(), int(bytes.size())))
+  if (!parse_bounded(bytes, message) ||
+      std::ssize(message.exponents()) != 2 * n * Bytes(sizeof(std::int16_t)))
     throw Failure(error(Code::corrupt, "the matrix's scaling arrived damaged"));
   const Buffer aligned = Buffer::copy_of(message.exponents());
   const auto exponents = aligned.as<const std::int16_t>();
@@ -83,7 +87,11 @@ wire::Winners winners_between(const lu::PanelLog& log, Index first_step, Index e
 
 void extend(lu::PanelLog& log, const wire::Winners& winners, const lu::Layout& layout) {
   if (winners.rows().empty()) return;
-  require(winners.first_step() <= log.steps(), "the log has no gaps");
+  demand(is_below(winners.first_step(), log.steps() + 1), "the log has no gaps");
+  const Index end = layout.first_col(winners.first_step()) + winners.rows_size();
+  demand(end <= layout.n() && (end == layout.n() || end % layout.panel_width() == 0) &&
+             all_below(winners.rows(), layout.n()),
+         "the log grows by whole steps of the matrix's rows");
   const Index known = layout.first_col(log.steps()) - layout.first_col(winners.first_step());
   const std::span<const Index> rows(winners.rows().data(), winners.rows().size());
   if (known < std::ssize(rows)) log.extend(rows.subspan(known));

@@ -9,7 +9,7 @@
 #include "lu/tile.hpp"
 #include "numeric/scaling.hpp"
 
-// Conversions between the engine's types and the messages.
+// Conversions between the engine's types and the messages. Decoding throws Failure.
 namespace farsolve::solve {
 
 namespace wire = pb::solving;
@@ -22,7 +22,7 @@ lu::Growth decode(const wire::Growth& growth);
 
 // Of a matrix without flaws.
 Buffer encode(const numeric::Scaling& scaling);
-numeric::Scaling decode_scaling(std::string_view bytes);
+numeric::Scaling decode_scaling(std::string_view bytes, Index n);
 
 // Only the holders and their sites.
 lu::Placement decode_placement(const wire::Prepare& plan);
@@ -32,7 +32,7 @@ inline Index history_of(const wire::TileState& tile) { return tile.step() + tile
 
 wire::Winners winners_between(const lu::PanelLog& log, Index first_step, Index end_step);
 inline wire::Winners winners_since(const lu::PanelLog& log, Index step) {
-  return winners_between(log, std::min(step, log.steps()), log.steps());
+  return winners_between(log, std::clamp<Index>(step, 0, log.steps()), log.steps());
 }
 // Appends the steps that the log lacks. The caller knows that both are of one history.
 void extend(lu::PanelLog& log, const wire::Winners& winners, const lu::Layout& layout);

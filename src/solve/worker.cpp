@@ -2,6 +2,7 @@
 #include <ranges>
 
 #include "core/probe.hpp"
+#include "solve/checks.hpp"
 #include "solve/factors_shelf.hpp"
 #include "solve/handover.hpp"
 #include "solve/link_check.hpp"
@@ -253,6 +254,7 @@ class Worker::State {
   }
 
   wire::Prepared prepare(const wire::Prepare& plan) {
+    check(plan);
     const auto post = post_of(plan.job_id());
     const auto permit = post->changing_shift.acquire();
     post->enter(plan.epoch());

@@ -169,7 +169,7 @@ Result<LoadedPiece> Fetcher::read_from(const BlockId& id, const Source& source) 
   if (!reply) return reply.error();
   peers_.note_transfer(now() - start);
   const LoadedPiece loaded{from_message(reply->message), reply->payload};
-  if (is_intact(loaded.piece.label, loaded.bytes)) return loaded;
+  if (loaded.piece.shape == source.shape && is_intact(loaded.piece.label, loaded.bytes)) return loaded;
   probe("store.damaged_in_transit");
   return error(Code::corrupt, "a piece of {} was damaged on its way", describe(id));
 }

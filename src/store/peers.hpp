@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 
+#include "store/checks.hpp"
 #include "store/piece.hpp"
 #include "store/roster.hpp"
 
@@ -40,6 +41,8 @@ class Peers {
                            Buffer payload = {}) {
     auto reply = rpc_.call<Reply>(worker.address, request, patience, std::move(payload));
     if (reply) note_heard(worker.name);
+    if (reply && !is_sound(reply->message))
+      return error(Code::corrupt, "{} sent a malformed reply", worker.name);
     return reply;
   }
 

@@ -5,7 +5,9 @@
 #include <cstring>
 
 #include "core/data_format.hpp"
+#include "core/outside.hpp"
 #include "core/probe.hpp"
+#include "store/checks.hpp"
 
 namespace farsolve::store {
 namespace {
@@ -40,8 +42,15 @@ std::optional<Bytes> unframe(std::string_view bytes, std::uint64_t seed, google:
   if (checksum(bytes.substr(kChecksumSize, size - kChecksumSize), seed) != prefix.checksum)
     return std::nullopt;
   const std::string_view body = unstamped(bytes.substr(kPrefixSize, prefix.length), "A record").value();
-  if (!message.ParseFromArray(body.data(), int(body.size()))) return std::nullopt;
+  if (!parse_bounded(body, message)) return std::nullopt;
   return size;
+}
+
+bool is_sound_index(const pb::StoreSegmentIndex& index) {
+  const auto is_sound_record = [](const auto& record) {
+    return record.offset() >= 0 && is_sound(record.piece());
+  };
+  return index.covered() >= 0 && std::ranges::all_of(index.records(), is_sound_record);
 }
 
 // Returns how far the index covers the segment.
@@ -49,7 +58,7 @@ Bytes read_index(Disk& disk, const SegmentName& segment, Bytes index_size, std::
   if (index_size == 0) return 0;
   const auto bytes = disk.read(segment.index_path(), 0, index_size);
   pb::StoreSegmentIndex index;
-  if (!bytes || !unframe(bytes->view(), segment.nonce, index)) {
+  if (!bytes || !unframe(bytes->view(), segment.nonce, index) || !is_sound_index(index)) {
     probe("store.index_damaged");
     return 0;
   }
@@ -63,7 +72,7 @@ void scan(Disk& disk, const SegmentName& segment, Bytes start, Bytes size, std::
     const Buffer page = disk.read(segment.data_path(), start, std::min(kPageSize, size - start)).value();
     pb::StorePiece header;
     const auto frame_size = unframe(page.view(), segment.nonce + start, header);
-    if (!frame_size) {
+    if (!frame_size || !is_sound(header)) {
       start += kPageSize;
       continue;
     }

@@ -63,7 +63,8 @@ Status Shelf::open() {
 void Shelf::load(const SegmentName& name, Bytes size, const SegmentContents& contents) {
   const auto segment = std::make_shared<Segment>(Segment{.name = name, .size = size});
   for (const Record& record : contents.records) {
-    segment->bucket = record.piece.block.bucket;
+    if (segment->bucket.empty()) segment->bucket = record.piece.block.bucket;
+    if (segment->bucket.empty() || segment->bucket != record.piece.block.bucket) continue;
     // A piece is written again only if its first record was damaged.
     const Slot* other = find(record.piece.block, record.piece.shape);
     if (!other || other->segment->name <= name) insert(record, segment);

@@ -1,6 +1,8 @@
 #include "store/shelf_service.hpp"
 
+#include "core/outside.hpp"
 #include "core/probe.hpp"
+#include "store/checks.hpp"
 #include "store/erasure.hpp"
 #include "store/survey.hpp"
 
@@ -43,6 +45,7 @@ ShelfService::ShelfService(Rpc& rpc, Shelf& shelf) : rpc_(rpc), shelf_(shelf) {
 }
 
 pb::StoreWritten ShelfService::write(const pb::StoreWrite& request, Buffer bytes) {
+  demand(is_sound(request), "a piece is one of a block");
   pb::StoreWritten reply;
   if (waiting_for_disk_ >= kMostWaitingForDisk) {
     probe("store.too_busy_to_write");
@@ -86,6 +89,7 @@ Result<Buffer> ShelfService::from_neighbour(const pb::StoreWrite& request) {
 
 // The receiver checks it against the checksum that the block's sender made.
 Buffer ShelfService::cut(const pb::StoreCut& request) {
+  demand(is_sound(request), "a cut is a fragment of a block");
   const Piece piece = from_message(request.piece());
   arrived_.wait_for(Seconds(request.patience_s()), [&] {
     return arriving_.contains(piece.block) || !shelf_.pieces_of(piece.block).empty();

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 #include <cstring>
-#include <limits>
 
+#include "core/outside.hpp"
 #include "core/probe.hpp"
 
 namespace farsolve::store {
@@ -199,7 +199,7 @@ Survey survey(Peers& peers, const std::string& bucket, const SurveyOptions& opti
     tally.learn(open);
     tally.count_confirmed(open, roster);
   });
-  request.set_digest_limit(std::numeric_limits<Index>::max());
+  request.set_digest_limit(kLargestNumber);
   constexpr std::size_t kMostAtOnce = 32;
   for (std::size_t count = 2; !open.empty(); count = std::min(2 * count, kMostAtOnce)) {
     probe("store.survey_asked_for_digests");

@@ -1,0 +1,48 @@
+#include "core/outside.hpp"
+
+#include <google/protobuf/message.h>
+
+#include "core/probe.hpp"
+
+namespace farsolve {
+namespace {
+
+using google::protobuf::FieldDescriptor;
+using google::protobuf::Message;
+
+bool is_bounded(Index number) { return -kLargestNumber <= number && number <= kLargestNumber; }
+
+bool is_bounded(const Message& message) {
+  const auto& values = *message.GetReflection();
+  const auto& type = *message.GetDescriptor();
+  for (int number = 0; number < type.field_count(); ++number) {
+    const FieldDescriptor* field = type.field(number);
+    const bool nests = field->cpp_type() == FieldDescriptor::CPPTYPE_MESSAGE;
+    if (!nests && field->cpp_type() != FieldDescriptor::CPPTYPE_INT64) continue;
+    if (field->is_repeated()) {
+      for (int i = 0, count = values.FieldSize(message, field); i < count; ++i) {
+        if (nests ? !is_bounded(values.GetRepeatedMessage(message, field, i))
+                  : !is_bounded(values.GetRepeatedInt64(message, field, i)))
+          return false;
+      }
+    } else if (nests ? values.HasField(message, field) && !is_bounded(values.GetMessage(message, field))
+                     : !is_bounded(values.GetInt64(message, field))) {
+      return false;
+    }
+  }
+  return true;
+}
+
+}  // namespace
+
+bool parse_bounded(std::string_view bytes, Message& message) {
+  return message.ParseFromArray(bytes.data(), int(bytes.size())) && is_bounded(message);
+}
+
+void demand(bool holds, std::string_view claim) {
+  if (holds) return;
+  probe("core.refused_malformed");
+  throw Failure(error(Code::corrupt, "a message or record is malformed: it should hold that {}", claim));
+}
+
+}  // namespace farsolve
