@@ -10,7 +10,7 @@ add_subdirectory(proto)
 
 # Each layer may use only those above it.
 add_layer(src/core USES farsolve_proto spdlog::spdlog Boost::context PkgConfig::isal OpenSSL::Crypto
-                        tomlplusplus::tomlplusplus Threads::Threads)
+                        tomlplusplus::tomlplusplus nlohmann_json::nlohmann_json Threads::Threads)
 add_layer(src/numeric USES core PkgConfig::openblas PkgConfig::lapacke)
 add_layer(src/examples USES numeric)
 # An example's bits must not depend on whether the CPU can fuse a multiply with an add.

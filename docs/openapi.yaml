@@ -329,6 +329,7 @@ components:
         fraction: {$ref: "#/components/schemas/Measure"}
         estimated_remaining_s: {$ref: "#/components/schemas/Measure"}
         estimated_start_s: {type: number, nullable: true, description: "While queued: seconds from now."}
+        estimated_finish_s: {type: number, nullable: true, description: "While queued or running: seconds from now."}
         user: {type: string}
         workers: {type: integer, description: How many hold its tiles.}
         berth: {type: array, items: {type: string}, description: The workers that it was given. None stands for all.}

@@ -23,8 +23,9 @@ struct Options {
 
 std::string worker_path(const Options& options) { return "/v1/workers/" + client::escape(options.worker); }
 
-void run_node(Invocation&, const Options& options) {
-  node::run(read_node_config(options.config).value()).value();
+void run_node(Invocation& invocation, const Options& options) {
+  const Status logged = node::run(read_node_config(options.config).value());
+  if (!logged) invocation.exit_code = exit_code_of(logged.error().code);
 }
 
 void show_cluster(Invocation& invocation, const Options&) {

@@ -6,6 +6,8 @@
 #include <cstdint>
 #include <string>
 
+#include "core/error.hpp"
+
 namespace farsolve::cli {
 
 // What every command shares. A command runs in its subcommand's callback, and fails by throwing a
@@ -17,6 +19,8 @@ struct Invocation {
   // For a command that has printed its own report and still did not succeed.
   int exit_code = 0;
 };
+
+inline int exit_code_of(Code code) { return int(code <= Code::not_found ? code : Code::unavailable); }
 
 inline constexpr std::uint64_t kDefaultSeed = 1;  // of examples
 

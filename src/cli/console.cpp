@@ -25,8 +25,6 @@ void print_document(const Json& document) {
   fmt::print("{}\n", document.dump(2, ' ', false, Json::error_handler_t::replace));
 }
 
-int exit_code_of(Code code) { return int(code <= Code::not_found ? code : Code::unavailable); }
-
 void print_error_once(const Invocation& invocation, const Error& error) {
   if (std::exchange(outcome.printed, true)) return;
   fmt::print(stderr, "{}farsolve: {}\n", ::isatty(STDERR_FILENO) ? "\r\033[K" : "", error.message);

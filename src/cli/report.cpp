@@ -27,7 +27,9 @@ std::string progress_of(const Json& job) {
 
 std::string expected_start(const Json& job) {
   if (text(job, "estimated_start_s").empty()) return "";
-  return "in about " + format_duration(number_in(job, "estimated_start_s"));
+  const std::string start = "in about " + format_duration(number_in(job, "estimated_start_s"));
+  if (text(job, "estimated_finish_s").empty()) return start;
+  return start + ", to finish in " + format_duration(number_in(job, "estimated_finish_s"));
 }
 
 std::string detail_of(const Json& job) {

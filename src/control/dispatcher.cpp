@@ -1,10 +1,9 @@
 #include "control/dispatcher.hpp"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 #include <map>
 
+#include "core/log.hpp"
 #include "core/probe.hpp"
 
 namespace farsolve::control {
@@ -117,7 +116,7 @@ void Dispatcher::run_until_ended(const Admission& admission) {
     probe("control.job_resumed");
     const Error cause =
         outcome ? error(Code::failed, "The job stopped without an outcome.") : outcome.error();
-    spdlog::warn("Job {} was interrupted: {}", job_id, cause.message);
+    JobLog{job_id}.warn("Interrupted: {}", cause.message);
     const bool passing = !job || cause.code == Code::unavailable || cause.code == Code::fenced;
     if (!passing && ++errors >= kErrorsThatFailAJob && give_up(job.value(), cause)) return;
     do {

@@ -24,6 +24,12 @@ Json seconds_of(const pb::Timing& timing) {
           {"refine", timing.refine_s()}};
 }
 
+Json estimated_finish_of(const JobView& view) {
+  if (view.estimated_finish) return view.estimated_finish->count();
+  return measure(view.job.state() == pb::RUNNING && !view.paused,
+                 view.job.progress().estimated_remaining_s());
+}
+
 Json attempts_of(const pb::Job& job) {
   Json attempts = Json::array();
   for (const pb::Attempt& attempt : job.attempts()) {
@@ -136,6 +142,7 @@ Json job_document(const JobView& view) {
           {"estimated_remaining_s", measure(running && !view.paused, progress.estimated_remaining_s())},
           {"moved_tiles", progress.moved_tiles()},
           {"estimated_start_s", view.estimated_start ? Json(view.estimated_start->count()) : Json()},
+          {"estimated_finish_s", estimated_finish_of(view)},
           {"workers", progress.workers()},
           {"berth", job.berth()},
           {"row_groups", job.row_groups()},

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "core/probe.hpp"
-#include "solve/schedule.hpp"
 
 namespace farsolve::node {
 namespace {
@@ -25,6 +24,16 @@ JobView paused(pb::Job job, const Error& outage) {
 }
 
 }  // namespace
+
+void explain(JobView& view, const solve::Outlook& outlook) {
+  if (view.job.state() == pb::QUEUED) {
+    view.job.set_reason(outlook.reason.empty() ? "Next to start." : outlook.reason);
+    view.estimated_start = outlook.start;
+  }
+  // Once a job has measured its own rate, it knows better than the model.
+  if (view.job.progress().flops_per_s() == 0 && outlook.finish > Seconds(0))
+    view.estimated_finish = outlook.finish;
+}
 
 Jobs::Jobs(control::JobTable& table, control::Membership& members, store::Store& store, Records& records,
            UnfinishedJobs& unfinished, solve::Gauge& gauge, const Settings& settings)
@@ -94,9 +103,7 @@ void Jobs::explain_waits(std::span<JobView> views) {
     if (view.job.state() != pb::QUEUED) continue;
     // If the queue no longer has it waiting, it has only just started.
     const auto found = outlooks.find(view.job.id());
-    const solve::Outlook outlook = found == outlooks.end() ? solve::Outlook{"Next to start."} : found->second;
-    view.job.set_reason(outlook.reason);
-    view.estimated_start = outlook.start;
+    explain(view, found == outlooks.end() ? solve::Outlook() : found->second);
   }
 }
 

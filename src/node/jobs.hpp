@@ -9,6 +9,7 @@
 #include "control/membership.hpp"
 #include "node/records.hpp"
 #include "solve/gauge.hpp"
+#include "solve/schedule.hpp"
 #include "store/store.hpp"
 
 namespace farsolve::node {
@@ -18,7 +19,11 @@ struct JobView {
   pb::Job job;
   bool paused = false;  // there is no quorum, and `job` is the last that is known of it
   std::optional<Seconds> estimated_start = {};  // from now, if it is queued
+  std::optional<Seconds> estimated_finish = {};
 };
+
+// Gives a queued or running job the reason and the times of its forecast.
+void explain(JobView& view, const solve::Outlook& outlook);
 
 // What clients do with jobs that exist. Calls wait in a fiber, and are safe to repeat at any worker.
 class Jobs {

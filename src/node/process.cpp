@@ -1,8 +1,6 @@
 #include "node/process.hpp"
 
 #include <fcntl.h>
-#include <spdlog/sinks/stdout_sinks.h>
-#include <spdlog/spdlog.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
@@ -12,6 +10,7 @@
 #include "control/voter.hpp"
 #include "core/event_loop.hpp"
 #include "core/folder_disk.hpp"
+#include "core/log.hpp"
 #include "core/memory_limit.hpp"
 #include "net/tcp_network.hpp"
 #include "node/api.hpp"
@@ -115,13 +114,14 @@ void run_worker(const NodeConfig& config) {
 }  // namespace
 
 Status run(const NodeConfig& config) {
-  spdlog::set_default_logger(spdlog::stderr_logger_mt(config.name));
-  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %n %l: %v", spdlog::pattern_time_type::utc);
-  return capture([&] {
+  start_node_log(config.name, config.site);
+  const Status outcome = capture([&] {
     claim_data_folder(config.data_dir).value();
     config.role == Role::voter ? control::run_voter(config).value() : run_worker(config);
     spdlog::info("Stopped");
   });
+  if (!outcome) spdlog::critical("{}", outcome.error().message);
+  return outcome;
 }
 
 }  // namespace farsolve::node

@@ -1,8 +1,7 @@
 #include "node/worker.hpp"
 
-#include <spdlog/spdlog.h>
-
 #include "control/retention.hpp"
+#include "core/log.hpp"
 #include "farsolve/node.pb.h"
 #include "solve/schedule.hpp"
 
@@ -57,12 +56,12 @@ void Worker::leave() {
 }
 
 solve::Services Worker::services() {
-  return {seams_.runtime, seams_.rpc, seams_.disk, members_, store_, table_, config_.settings};
+  return {seams_.runtime, seams_.rpc, seams_.disk, members_, store_, table_, config_.settings, efforts_};
 }
 
 Status Worker::run_job(const control::Admission& admission) {
   const std::string& id = admission.job_id;
-  spdlog::info("Coordinating job {}", id);
+  JobLog{id}.info("Coordinating it");
   const bool began_alone = jobs_begun_ == jobs_ended_;
   const Index number = ++jobs_begun_;
   const std::shared_ptr<void> count_ending(nullptr, [this](void*) { ++jobs_ended_; });

@@ -11,6 +11,7 @@
 #include "node/jobs.hpp"
 #include "node/records.hpp"
 #include "node/uploads.hpp"
+#include "solve/effort_meter.hpp"
 #include "solve/solver.hpp"
 #include "store/store.hpp"
 
@@ -58,6 +59,7 @@ class Worker {
   Uploads uploads_;
   Jobs jobs_;
   CoordinatorWatch coordinator_watch_{seams_.runtime, seams_.rpc, members_};
+  solve::EffortMeter efforts_{seams_.rpc};
   Index jobs_begun_ = 0, jobs_ended_ = 0;  // as their coordinator
   std::optional<solve::Worker> solver_;
   std::optional<control::Dispatcher> dispatcher_;

@@ -36,6 +36,7 @@ class Bookings {
   Booking on_all_workers(const control::QueuePlace& place) const;
   control::Berth berth_of(const Booking& booking) const;
   Seconds last_end() const;
+  const std::vector<Booking>& running() const { return running_; }
 
   // For forecasts.
   void add(Booking booking);

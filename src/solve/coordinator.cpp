@@ -1,6 +1,5 @@
 // One job's life: a new epoch for each attempt and after each fault, until it has ended.
-#include <spdlog/spdlog.h>
-
+#include "core/log.hpp"
 #include "core/probe.hpp"
 #include "solve/epoch_run.hpp"
 #include "solve/solver.hpp"
@@ -31,7 +30,7 @@ class Coordinator {
       if (status && control::has_ended(ledger.job().state())) return;
       if (status) continue;
 
-      spdlog::warn("job {}: epoch {} ended: {}", job_id_, ledger.epoch(), status.error().message);
+      JobLog{job_id_, ledger.epoch()}.warn("The epoch ended: {}", status.error().message);
       if (!carried_.fault) carried_.fault = {status.error().message, now(), {}};
       if (isolated_since_ && now() - *isolated_since_ > kLongestIsolation) stand_aside_();
       failures = now() - began > kLongestBackoff ? 0 : failures + 1;
@@ -76,8 +75,8 @@ class Coordinator {
     Plan plan = fresh ? start(ledger, *fresh, crew, input)
                       : plan_recovery(services_, job, crew, ledger.layout(), ledger.checkpoint(),
                                       std::exchange(carried_.paces, {}));
-    spdlog::info("job {}: epoch {}, attempt {}, {} workers, from step {}", job_id_, ledger.epoch(),
-                 job.attempts_size(), crew.size(), plan.log.steps());
+    JobLog{job_id_, ledger.epoch()}.info("Attempt {}, {} workers, from step {}", job.attempts_size(),
+                                         crew.size(), plan.log.steps());
 
     EpochRun run(services_, ledger, crew, input, std::move(plan), carried_);
     std::visit([&](const auto& ending) { conclude(ledger, ending); }, run.run());
@@ -159,6 +158,7 @@ class Coordinator {
 
   void conclude(Ledger& ledger, const Setback& setback) {
     probe("solve.attempt_" + setback.outcome);
+    JobLog{job_id_, ledger.epoch()}.warn("The attempt was given up: {}", setback.detail);
     ledger.attempt().set_outcome(setback.outcome);
     ledger.attempt().set_detail(setback.detail);
     // Factors that have lain in memory since another job do not get the last word.
@@ -189,7 +189,8 @@ class Coordinator {
     job.mutable_timing()->set_solve_s(elapsed_s());
     job.mutable_timing()->set_ended_at_s(services_.runtime.cluster_time_s());
     ledger.save();
-    spdlog::info("job {}: {} after {:.1f} s {}", job_id_, pb::JobState_Name(state), elapsed_s(), reason);
+    JobLog{job_id_, ledger.epoch()}.info("{} after {:.1f} s {}", pb::JobState_Name(state), elapsed_s(),
+                                         reason);
   }
 
   double elapsed_s() const { return (now() - carried_.job_started).count(); }

@@ -62,7 +62,7 @@ EpochRun::EpochRun(const Services& services, Ledger& ledger, Crew& crew, const I
       carried_(carried),
       tracker_(services, ledger, crew, plan_, carried.recoveries),
       pacer_(crew, ledger.layout(), plan_.placement, scalar_bytes(ledger.attempt()),
-             services.settings.least_move_gain),
+             services.settings.least_move_gain, {ledger.job().id(), ledger.epoch()}),
       system_(crew, ledger.epoch(), ledger.attempt(), ledger.layout(), plan_.placement),
       clock_(now()) {}
 
@@ -176,6 +176,7 @@ std::vector<wire::TileState> EpochRun::prepare() {
   wire::Prepare common;
   common.set_epoch(ledger_.epoch());
   *common.mutable_attempt() = ledger_.attempt();
+  common.mutable_attempt()->clear_growth_curve();
   common.set_attempt_number(job.attempts_size());
   common.set_matrix(matrix_key(job));
   *common.mutable_layout() = encode(ledger_.layout());

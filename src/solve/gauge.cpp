@@ -1,12 +1,11 @@
 #include "solve/gauge.hpp"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 #include <map>
 #include <set>
 
 #include "control/keys.hpp"
+#include "core/log.hpp"
 #include "farsolve/control.pb.h"
 #include "solve/wire.hpp"
 
@@ -144,9 +143,9 @@ void Gauge::learn_from(const pb::Job& job) {
   const Team team{job.progress().workers(), double(threads) / workers, std::ssize(own_sites),
                   job.row_groups(), job.attempts(0).panel_width()};
   const Seconds rest(timing.solve_s() - timing.load_s() - timing.factor_s());
-  spdlog::info("job {}: the model expected {:.1f} s, at {:.0f} MB/s a worker and {:.0f} ms", job.id(),
-               cost_of(problem, team, hardware).total().count(), hardware.worker_bytes_per_s / 1e6,
-               hardware.round_trip.count() * 1e3);
+  JobLog{job.id()}.info("The model expected {:.1f} s, at {:.0f} MB/s a worker and {:.0f} ms",
+                        cost_of(problem, team, hardware).total().count(), hardware.worker_bytes_per_s / 1e6,
+                        hardware.round_trip.count() * 1e3);
   learn(hardware, problem, team, {Seconds(timing.load_s()), Seconds(timing.factor_s()), rest},
         kWeightOfOneJob);
 

@@ -1,7 +1,5 @@
 #include "solve/pacing.hpp"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 #include <cmath>
 
@@ -54,12 +52,13 @@ std::vector<lu::Seat> paced_seats(const pb::Job& job, const Crew& crew, const Pa
 }
 
 Pacer::Pacer(const Crew& crew, const lu::Layout& layout, lu::Placement placement, Bytes scalar_bytes,
-             double least_gain)
+             double least_gain, JobLog log)
     : crew_(crew),
       layout_(layout),
       placement_(std::move(placement)),
       scalar_bytes_(scalar_bytes),
       least_gain_(least_gain),
+      log_(log),
       efforts_(crew.size()) {}
 
 void Pacer::on_pulse(WorkerId worker, const wire::Pulse& pulse) {
@@ -75,8 +74,8 @@ Paces Pacer::wait_for_imbalance(const std::function<Index()>& step, Index earlie
     const auto steady = prospect(before, lasted, step());
     if (!pays(steady, kForEver)) before = efforts_, since = now();
     if (!pays(steady, kPersistence * lasted / std::exp2(earlier_moves))) continue;
-    spdlog::info("moving tiles at step {} should cut the time left from {:.1f} to {:.1f} s", step(),
-                 steady->staying_s, steady->moved_s + steady->cost_s);
+    log_.info("Moving tiles at step {} should cut the time left from {:.1f} to {:.1f} s", step(),
+              steady->staying_s, steady->moved_s + steady->cost_s);
     Paces paces;
     for (WorkerId worker = 0; worker < crew_.size(); ++worker)
       paces[crew_.members()[worker].name] = placement_.seats[worker].pace;

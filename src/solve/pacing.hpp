@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "core/log.hpp"
 #include "solve/crew.hpp"
 
 namespace farsolve::solve {
@@ -19,7 +20,7 @@ std::vector<lu::Seat> paced_seats(const pb::Job& job, const Crew& crew, const Pa
 class Pacer {
  public:
   Pacer(const Crew& crew, const lu::Layout& layout, lu::Placement placement, Bytes scalar_bytes,
-        double least_gain);
+        double least_gain, JobLog log);
 
   void on_pulse(WorkerId worker, const wire::Pulse& pulse);
   // Waits until it would. `step` tells how far the job is. Each earlier move doubles the evidence needed.
@@ -48,6 +49,7 @@ class Pacer {
   lu::Placement placement_;
   const Bytes scalar_bytes_;
   const double least_gain_;
+  const JobLog log_;
   std::vector<Effort> efforts_;
 };
 

@@ -51,24 +51,29 @@ std::map<std::string, Outlook> forecast(std::span<const QueuePlace> queue, std::
                                         const Settings& settings, const Hardware& hardware) {
   std::map<std::string, Outlook> outlooks;
   Bookings bookings(queue, std::move(workers), settings, hardware);
+  for (const Booking& booking : bookings.running()) outlooks[booking.place->id].finish = booking.ends;
   Seconds clock{};
+  Index ahead = 0;
   for (const QueuePlace& place : queue) {
     if (place.running) continue;
-    if (std::ssize(outlooks) >= kMostForecast) {
-      outlooks[place.id] = {place.reason, clock += bookings.on_all_workers(place).ends};
+    const bool first = ahead++ == 0;
+    if (ahead > kMostForecast) {
+      const Seconds length = bookings.on_all_workers(place).ends;
+      clock += length;
+      outlooks[place.id] = {place.reason, clock, clock + length};
       continue;
     }
     Booking booking = bookings.offer(place);
-    const std::string reason = outlooks.empty() && !booking.reason.empty() ? booking.reason
-                               : outlooks.empty()                          ? "Next to start."
-                                                                           : place.reason;
+    const std::string reason = !first                   ? place.reason
+                               : booking.reason.empty() ? "Next to start."
+                                                        : booking.reason;
     for (; !booking.reason.empty(); booking = bookings.offer(place)) {
       const Seconds wait = std::max(booking.starts, kShortestSkip * bookings.last_end());
       bookings.let_pass(wait);
       clock += wait;
     }
     bookings.add(booking);
-    outlooks[place.id] = {reason, clock};
+    outlooks[place.id] = {reason, clock, clock + booking.ends};
   }
   return outlooks;
 }

@@ -22,9 +22,10 @@ std::optional<control::Admission> admit(std::span<const control::QueuePlace> que
 struct Outlook {
   std::string reason;
   Seconds start{};  // from now
+  Seconds finish{};
 };
 
-// For each waiting job, by its id.
+// For each job, by its id.
 std::map<std::string, Outlook> forecast(std::span<const control::QueuePlace> queue,
                                         std::vector<Member> workers, const Settings& settings,
                                         const Hardware& hardware);

@@ -1,9 +1,8 @@
 #include "solve/snapshots.hpp"
 
-#include <spdlog/spdlog.h>
-
 #include <cstring>
 
+#include "core/log.hpp"
 #include "core/probe.hpp"
 
 namespace farsolve::solve {
@@ -117,7 +116,7 @@ void Snapshotter::review() {
     saving_.insert(tile->id);
     scope_.spawn([this, tile] {
       if (const Status saved = save(*tile); !saved) {
-        spdlog::warn("a snapshot was not saved: {}", saved.error().message);
+        JobLog{plan_.job_id(), plan_.epoch()}.warn("A snapshot was not saved: {}", saved.error().message);
         store_failing_until_ = now() + kPauseAfterFailure;
       }
       saving_.erase(tile->id);

@@ -13,6 +13,8 @@
 
 namespace farsolve::solve {
 
+class EffortMeter;
+
 // The parts of a worker that solving uses.
 struct Services {
   Runtime& runtime;
@@ -22,6 +24,7 @@ struct Services {
   store::Store& store;
   control::JobTable& jobs;
   const Settings& settings;
+  EffortMeter& efforts;
 };
 
 struct Factors;

@@ -4,6 +4,9 @@
 #include <cmath>
 #include <set>
 
+#include "solve/effort_meter.hpp"
+#include "solve/growth_curve.hpp"
+
 namespace farsolve::solve {
 namespace {
 
@@ -61,6 +64,9 @@ double Tracker::unsaved_flops_limit() const {
 void Tracker::on_pulse(WorkerId worker, const wire::Pulse& pulse) {
   extend(log_, pulse.later(), ledger_.layout());
   growth_.include(decode(pulse.growth()));
+  note_growth(*ledger_.attempt().mutable_growth_curve(), log_.steps(), ledger_.layout().steps(), growth_);
+  services_.efforts.on_pulse(ledger_.attempt().factors(), ledger_.epoch(), crew_.size(),
+                             crew_.members()[worker], pulse);
   pulses_[worker] = pulse;
   changed_.notify();
 }
@@ -131,6 +137,7 @@ void Tracker::update_record() {
   const Seconds synchronizations = step_time(holders_, across_sites_) * (progress.steps() - log_.steps());
   progress.set_estimated_remaining_s((std::max(Seconds(arithmetic), synchronizations) + kRefinement).count());
   ledger_.attempt().set_growth(growth_.max_u);
+  note_growth(*ledger_.attempt().mutable_growth_curve(), log_.steps(), progress.steps(), growth_);
 
   std::erase_if(recoveries_, [&](const auto& entry) {
     const auto& [place, open] = entry;

@@ -4,6 +4,7 @@
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
+#include "core/log.hpp"
 #include "tests/simulation/auditor.hpp"
 #include "tests/simulation/clients.hpp"
 #include "tests/simulation/expect.hpp"
@@ -29,7 +30,8 @@ class Whereabouts final : public spdlog::custom_flag_formatter {
     for (world::Node& node : world_.nodes()) {
       if (in_fiber() && &node.runtime() == &this_runtime()) name = node.name();
     }
-    fmt::format_to(std::back_inserter(out), "{:8.3f} {:9}", world_.now().time_since_epoch().count(), name);
+    fmt::format_to(std::back_inserter(out), "{:8.3f} {:9} {}", world_.now().time_since_epoch().count(), name,
+                   log_subject());
   }
   std::unique_ptr<custom_flag_formatter> clone() const override {
     return std::make_unique<Whereabouts>(world_);
@@ -42,7 +44,7 @@ class Whereabouts final : public spdlog::custom_flag_formatter {
 void log_in_virtual_time(world::World& world) {
   spdlog::set_default_logger(spdlog::stderr_logger_st("simulation"));
   auto formatter = std::make_unique<spdlog::pattern_formatter>();
-  formatter->add_flag<Whereabouts>('*', std::ref(world)).set_pattern("%* %v");
+  formatter->add_flag<Whereabouts>('*', std::ref(world)).set_pattern("%*%v");
   spdlog::set_formatter(std::move(formatter));
   spdlog::set_level(spdlog::level::debug);
 }

@@ -202,6 +202,7 @@ TEST_F(Schedule, EveryJobOfALongQueueHasAReasonAndALaterStart) {
   const auto outlooks = forecast(queue, workers, settings, hardware);
   for (int i = 1; i < 200; ++i) {
     EXPECT_NE(outlooks.at(std::to_string(i)).reason, "");
+    EXPECT_GT(outlooks.at(std::to_string(i)).finish, outlooks.at(std::to_string(i)).start);
     EXPECT_GE(outlooks.at(std::to_string(i)).start, outlooks.at(std::to_string(i - 1)).start);
   }
 }

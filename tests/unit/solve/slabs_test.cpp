@@ -1,6 +1,7 @@
 #include <numeric>
 
 #include "solve/band_solver.hpp"
+#include "solve/effort_meter.hpp"
 #include "tests/unit/store/cluster.hpp"
 #include "tests/world/simulated_etcd.hpp"
 
@@ -36,7 +37,15 @@ class Slabs : public testing::Test {
       const auto connection = etcd.connect(node);
       control::JobTable jobs(*connection);
       Peers peers(node.rpc(), {plan.crew().begin(), plan.crew().end()}, 0);
-      body({node.runtime(), node.rpc(), node.disk(), store::Cluster::View(cluster, self), store, jobs, {}},
+      EffortMeter efforts(node.rpc());
+      body({node.runtime(),
+            node.rpc(),
+            node.disk(),
+            store::Cluster::View(cluster, self),
+            store,
+            jobs,
+            {},
+            efforts},
            peers);
       return true;
     };
