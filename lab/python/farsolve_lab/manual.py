@@ -21,7 +21,7 @@ class Manual:
 
     @property
     def subcommands(self) -> list[str]:
-        if choices := re.search(r"\{([\w,-]+)\}\s+\.\.\.", self.text.partition("\n\n")[0]):
+        if choices := re.search(r"\s\{([\w,-]+)\}\s+\.\.\.", self.text.partition("\n\n")[0]):
             return choices[1].split(",")
         return re.findall(r"^  ([\w-]+)", self.text.partition("\nSubcommands:\n")[2], re.MULTILINE)
 
