@@ -77,7 +77,6 @@ class BandSolverOf final : public BandSolver {
 
   lu::Growth gather(Index number) override {
     const Slab& slab = own_slab(number);
-    demand(factors_.scaling.has_value(), "the input is loaded before slabs are gathered");
     const bool kept = factors_.slabs.contains(slab);
     const Buffer memory = kept ? factors_.slabs.at(slab)
                                : allocate_slab(factors_, slab.elements() * Bytes(sizeof(T)),
@@ -197,6 +196,7 @@ class BandSolverOf final : public BandSolver {
   }
 
   lu::Growth finish(lu::GatheredSlab<T>& gathered, Index step) const {
+    demand(factors_.scaling.has_value(), "the input is loaded before slabs are gathered");
     lu::Growth growth = gathered.finish(step);
     growth.zero_pivot |=
         pivots_drowned(factors_.attempt, *factors_.scaling, layout_.width(step), growth.max_u);

@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "core/outside.hpp"
 #include "core/probe.hpp"
 #include "lu/rebalance.hpp"
 #include "solve/checks.hpp"
@@ -88,7 +89,7 @@ Input::Input(const Services& services, const pb::Job& job, const Crew& crew) : c
   }
   for (const store::Holding& holding : holdings) {
     const Index part = holding.id.index;
-    if (part < std::ssize(parts_) && parts_[part].digest() == holding.id.digest)
+    if (is_below(part, std::ssize(parts_)) && parts_[part].digest() == holding.id.digest)
       parts_[part] = describe(holding);
   }
 }

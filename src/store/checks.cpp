@@ -21,7 +21,7 @@ bool is_sound(const pb::StoreReport::Series& series) {
   for (int i = 0; i + 1 < series.runs_size(); i += 2) {
     const Index first = end + series.runs(i);
     end = first + series.runs(i + 1);
-    if (first < 0 || end < first || end > kLargestNumber) return false;
+    if (first < -kLargestNumber || end < first || end > kLargestNumber + 1) return false;
   }
   return is_fragment(series.needed(), series.number());
 }
@@ -32,7 +32,7 @@ bool is_sound(const pb::StorePiece& piece) {
   const pb::StoreBlock& block = piece.block();
   const bool whole = piece.needed() == 0 && piece.number() == 0;
   return (whole || is_fragment(piece.needed(), piece.number())) && is_below(piece.size(), kLargestBlock) &&
-         is_below(piece.block_size(), kLargestBlock) && is_below(block.index(), kLargestNumber) &&
+         is_below(piece.block_size(), kLargestBlock) &&
          block.bucket().size() + block.digest().size() <= kLongestName;
 }
 
@@ -41,8 +41,7 @@ bool is_sound(const pb::StorePieces& pieces) {
 }
 
 bool is_sound(const pb::StoreReport& report) {
-  return std::ranges::all_of(report.copies(), [](const auto& copy) { return copy.index() >= 0; }) &&
-         std::ranges::all_of(report.series(), [](const auto& series) { return is_sound(series); });
+  return std::ranges::all_of(report.series(), [](const auto& series) { return is_sound(series); });
 }
 
 bool is_sound(const pb::StoreWrite& request) {
