@@ -12,6 +12,8 @@ add_subdirectory(proto)
 add_layer(src/core USES farsolve_proto spdlog::spdlog Boost::context PkgConfig::isal OpenSSL::Crypto
                         tomlplusplus::tomlplusplus nlohmann_json::nlohmann_json Threads::Threads)
 add_layer(src/numeric USES core PkgConfig::openblas PkgConfig::lapacke)
+# Square roots vectorize only if they need not set errno.
+target_compile_options(numeric PRIVATE -fno-math-errno)
 add_layer(src/examples USES numeric)
 # An example's bits must not depend on whether the CPU can fuse a multiply with an add.
 target_compile_options(examples PRIVATE -ffp-contract=off -fno-math-errno)

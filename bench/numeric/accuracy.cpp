@@ -13,7 +13,7 @@ struct System {
         .value()
         ->fill(0, std::span(stored.data, n * n), std::span(b.data, n));
   }
-  RowBlock rows() const { return {stored.data, b.rows, b.rows}; }
+  RowBlock<double> rows() const { return {stored.data, b.rows, b.rows}; }
 
   Matrix<double> stored, b;
 };
@@ -54,7 +54,7 @@ void print_answers(const Cases& cases, const std::string& family, const System& 
                                        "unrepresentable"};
   const Index n = system.b.rows;
   for (const Index d : cases.widths) {
-    const Answer answer = find_answer(
+    const Answer<double> answer = find_answer(
         local_system<T>(system.rows(), d, Dealing::cyclic(n, cases.run, cases.groups, 4)), system.b);
     fmt::print("{},fp{},{},{},{},{},{:.2g},{:.2g},{:.2g},{:.2g}\n", family, 8 * sizeof(T), n, d,
                kVerdicts[int(answer.verdict)], answer.refinement_steps + 1, answer.backward_error,

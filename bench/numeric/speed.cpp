@@ -90,7 +90,8 @@ void time_passes(Index block_rows) {
     time(
         fmt::format("{} by {} rows", kernel, block_rows), amount,
         [&] {
-          for (Index i = 0; i < rows; i += block_rows) on_block(i, RowBlock{stored.column(i), block_rows, n});
+          for (Index i = 0; i < rows; i += block_rows)
+            on_block(i, RowBlock<double>{stored.column(i), block_rows, n});
         },
         3);
   };
@@ -102,12 +103,12 @@ void time_passes(Index block_rows) {
   const Matrix<double> fp64(2000, n);
 
   pass("max_abs", bytes, kRows,
-       [&](Index i, RowBlock) { max_abs<double>(stored.col_range(i, i + block_rows)); });
-  pass("survey", bytes, kRows, [&](Index i, RowBlock block) { survey.add(i, block); });
-  pass("scaled_columns fp32", bytes, kRows, [&](Index i, RowBlock block) {
+       [&](Index i, RowBlock<double>) { max_abs<double>(stored.col_range(i, i + block_rows)); });
+  pass("survey", bytes, kRows, [&](Index i, RowBlock<double> block) { survey.add(i, block); });
+  pass("scaled_columns fp32", bytes, kRows, [&](Index i, RowBlock<double> block) {
     scaled_columns(scaling, i, block, columns, fp32.block(i % 1920, 0, block_rows, n));
   });
-  pass("scaled_columns fp64", bytes, kRows, [&](Index i, RowBlock block) {
+  pass("scaled_columns fp64", bytes, kRows, [&](Index i, RowBlock<double> block) {
     scaled_columns(scaling, i, block, columns, fp64.block(i % 1920, 0, block_rows, n));
   });
   for (const Index count : {1, 2, 4, 5, 8, 128, 1000}) {
@@ -116,7 +117,7 @@ void time_passes(Index block_rows) {
     const bool many = count > 8;
     pass(fmt::format("multiply_rows {} columns ({})", count, many ? "flops" : "bytes"),
          many ? 4.0 * 128 * n * count : bytes, many ? 128 : kRows,
-         [&](Index i, RowBlock block) { multiply_rows(scaling, i, block, x, sum, absolute); });
+         [&](Index i, RowBlock<double> block) { multiply_rows(scaling, i, block, x, sum, absolute); });
   }
 }
 

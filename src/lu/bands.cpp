@@ -26,9 +26,9 @@ struct Shape {
 };
 
 // Low precision needs more solves and has memory to spare, so it gets fewer bands.
-Shape choose_shape(const Layout& layout, Index workers, Index sites, Bytes scalar_bytes) {
-  const bool low = scalar_bytes < Bytes(sizeof(double));
-  const double n = layout.n(), fp64_share = n * n * sizeof(double) / workers;
+Shape choose_shape(const Layout& layout, Index workers, Index sites, Bytes scalar_bytes, Bytes full_bytes) {
+  const bool low = scalar_bytes < full_bytes;
+  const double n = layout.n(), fp64_share = n * n * full_bytes / workers;
   const double room = kNegligibleMemory + fp64_share / (low ? 2 : 4);
   for (Index bands = low ? 3 : 4; bands < layout.steps(); ++bands) {
     const double side = n / (bands - 1 + kLastBand), bytes = side * side * scalar_bytes;
@@ -57,13 +57,13 @@ void choose_owners(std::vector<Slab>& slabs, const Sites& sites) {
 
 }  // namespace
 
-BandPlan::BandPlan(const Layout& layout, const Placement& placement, Bytes scalar_bytes) {
+BandPlan::BandPlan(const Layout& layout, const Placement& placement, Bytes scalar_bytes, Bytes full_bytes) {
   const std::set<WorkerId> holders(placement.holders.begin(), placement.holders.end());
   workers.assign(holders.begin(), holders.end());
   Sites sites;
   for (const WorkerId worker : workers) sites[placement.seats[worker].site].push_back(worker);
 
-  const Shape shape = choose_shape(layout, std::ssize(workers), std::ssize(sites), scalar_bytes);
+  const Shape shape = choose_shape(layout, std::ssize(workers), std::ssize(sites), scalar_bytes, full_bytes);
   const auto stretch = [&](Index first_step, Index end_step) {
     return Stretch{first_step, end_step, layout.first_col(first_step), layout.first_col(end_step)};
   };

@@ -31,7 +31,9 @@ struct Slab {
 };
 
 struct BandPlan {
-  BandPlan(const Layout& layout, const Placement& placement, Bytes scalar_bytes);
+  // `full_bytes` is what a scalar would take in FP64.
+  BandPlan(const Layout& layout, const Placement& placement, Bytes scalar_bytes,
+           Bytes full_bytes = sizeof(double));
 
   std::vector<WorkerId> workers;  // that hold tiles
   std::vector<Slab> slabs;        // from left to right

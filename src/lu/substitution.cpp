@@ -136,11 +136,10 @@ void Sweep<T>::learn(const Slab& slab, View<const T> needed) {
   }
 }
 
-template Patch<float> patch_of(const Shard&, TileId, const Stretch&);
-template Patch<double> patch_of(const Shard&, TileId, const Stretch&);
-template class GatheredSlab<float>;
-template class GatheredSlab<double>;
-template class Sweep<float>;
-template class Sweep<double>;
+#define INSTANTIATE(T)                                              \
+  template Patch<T> patch_of(const Shard&, TileId, const Stretch&); \
+  template class GatheredSlab<T>;                                   \
+  template class Sweep<T>;
+FARSOLVE_FOR_EACH_SCALAR(INSTANTIATE)
 
 }  // namespace farsolve::lu

@@ -63,7 +63,6 @@ Status check_user(const std::string& user) {
 
 Status check_shape(const Shape& shape) {
   if (shape.n < 1 || shape.rhs_count < 1) return error(Code::invalid, "n and rhs_count must be at least 1");
-  if (shape.dtype == pb::COMPLEX128) return error(Code::invalid, "complex systems cannot be solved yet");
   if (shape.dtype != common_dtype(shape.dtype, shape.matrix_dtype))
     return error(Code::invalid, "b must be complex128, since the matrix is");
   if (const Index largest = kMaxOrder / numbers_per_entry(shape.matrix_dtype); shape.n > largest) {

@@ -18,32 +18,34 @@ constexpr double kSingularCondition = 2 / kEpsilon;
 constexpr double kWarningError = 1e-6;
 
 // As small as sound FP64 factors get it. Lesser ones must reach the tolerable error, or make way.
-constexpr Refinement::Goal kLoadGoal{&Errors::unguarded, 3 * kEpsilon, 8 * kEpsilon};
+constexpr Goal kLoadGoal{&Errors::unguarded, 3 * kEpsilon, 8 * kEpsilon};
 // If uᵀS = 0 for a unit vector u, no y brings ‖c − Sy‖₂ under |uᵀc|. For the probe's random c, the
 // chance that this is under the target is about the target.
-constexpr Refinement::Goal kProbeGoal{&Errors::residual, 1e-7, 1e-7};
+constexpr Goal kProbeGoal{&Errors::residual, 1e-7, 1e-7};
 // Low-precision factors that are far off in k directions leave a residual of about √k·‖c‖ or more, and GCR
 // takes a step for each.
 constexpr double kHopelessResidual = 100;
 
 // A right-hand side that has nothing to do with the matrix, so that a singular system cannot satisfy it.
-Refinement make_probe(const RemoteSystem& system) {
+template <Entry E>
+Refinement<E> make_probe(const RemoteSystem<E>& system) {
   const Index n = system.n();
   std::mt19937_64 random(2);
-  Trial trial{.c = Vector(n), .y = Vector(n)};
-  for (double& entry : trial.c) entry = double(std::int64_t(random())) * 0x1p-63;
-  Refinement::Goal goal = kProbeGoal;
-  if (system.low_precision()) goal.hopeless = kHopelessResidual * std::sqrt(n / 3.0);
+  Trial<E> trial{.c = Vector<E>(n), .y = Vector<E>(n)};
+  for (double& entry : as_reals(std::span(trial.c))) entry = double(std::int64_t(random())) * 0x1p-63;
+  Goal goal = kProbeGoal;
+  if (system.low_precision()) goal.hopeless = kHopelessResidual * std::sqrt(n * kRealsIn<E> / 3.0);
   return {std::move(trial), goal};
 }
 
+template <Entry E>
 class Search {
  public:
-  Search(const RemoteSystem& system, View<const double> b) : system_(system), gate_(system), b_(b) {}
+  Search(const RemoteSystem<E>& system, View<const E> b) : system_(system), gate_(system), b_(b) {}
 
-  Answer run() {
+  Answer<E> run() {
     system_.compute([&] { list_loads(); });
-    const Index batch_size = std::max(kMinBatch, kBatchBytes / (b_.rows * Index(sizeof(double))));
+    const Index batch_size = std::max(kMinBatch, kBatchBytes / (b_.rows * Index(sizeof(E))));
     std::span<const Index> rest = loads_;
     const bool certified = system_.certificate && system_.low_precision();
     if (certified) {
@@ -62,7 +64,7 @@ class Search {
 
  private:
   bool solved() const { return answer_.verdict == Verdict::solved; }
-  std::span<double> x(Index k) const { return std::span(answer_.x.column(k), b_.rows); }
+  std::span<E> x(Index k) const { return std::span(answer_.x.column(k), b_.rows); }
 
   void refuse(Verdict verdict, std::string reason) {
     answer_.verdict = verdict;
@@ -72,40 +74,41 @@ class Search {
 
   // The columns of b that are not zero; the others' x stays zero.
   void list_loads() {
-    answer_.x = Matrix<double>::zeros(b_.rows, b_.cols);
+    answer_.x = Matrix<E>::zeros(b_.rows, b_.cols);
     for (Index k = 0; k < b_.cols; ++k) {
-      const double largest = max_abs(b_.col_range(k, k + 1));
+      const double largest = max_abs(as_reals(b_.col_range(k, k + 1)));
       if (largest == kInfinity) {
         return refuse(Verdict::unrepresentable,
-                      fmt::format("Right-hand side {} holds a NaN or an infinity. Check the loads.", k));
+                      fmt::format("Right-hand side {} holds a NaN or an infinity. Check the loads.",
+                                  k / system_.columns_per_load));
       }
       if (largest > 0) loads_.push_back(k);
     }
   }
 
   void solve_batch(std::span<const Index> columns, bool first) {
-    std::vector<Refinement> batch;
+    std::vector<Refinement<E>> batch;
     system_.compute([&] {
       for (const Index k : columns)
         batch.emplace_back(gate_.scale(std::span(b_.column(k), b_.rows)), kLoadGoal);
       if (first) batch.push_back(make_probe(system_));
     });
-    const auto refine = [&] { Refinement::refine(system_, gate_, batch); };
+    const auto refine = [&] { Refinement<E>::refine(system_, gate_, batch); };
     if (first) {
       system_.both(refine, [&] { inverse_ = estimate_inverse_norms(system_); });
       judge_matrix(batch.back());
     } else {
       refine();
     }
-    for (const Refinement& refinement : batch) {
+    for (const Refinement<E>& refinement : batch) {
       answer_.refinement_steps = std::max(answer_.refinement_steps, std::ssize(refinement.steps()) - 1);
     }
     for (std::size_t k = 0; solved() && k < columns.size(); ++k) judge_load(columns[k], batch[k]);
     if (solved()) deliver(columns, batch);
   }
 
-  void judge_matrix(const Refinement& probe_case) {
-    const Refinement::Step &first = probe_case.steps().front(), &best = probe_case.best();
+  void judge_matrix(const Refinement<E>& probe_case) {
+    const RefinementStep &first = probe_case.steps().front(), &best = probe_case.best();
     const bool certified = probe_case.tolerable();
     // The estimates are of the factors' inverse. Refinement shows how much larger the matrix's is.
     if (certified && best.size > first.size) {
@@ -151,25 +154,25 @@ class Search {
 
   // A singular matrix's factors are nonsingular by their rounding errors alone, which can put the
   // estimate just under the threshold. Then each correction is as large as the solution.
-  static bool settles(const Refinement& probe_case) {
-    const std::vector<Refinement::Step>& steps = probe_case.steps();
+  static bool settles(const Refinement<E>& probe_case) {
+    const std::vector<RefinementStep>& steps = probe_case.steps();
     return std::all_of(steps.begin() + 1, steps.end(),
-                       [&](const Refinement::Step& step) { return step.correction <= steps[0].size / 4; });
+                       [&](const RefinementStep& step) { return step.correction <= steps[0].size / 4; });
   }
 
-  void judge_load(Index column, const Refinement& load) {
+  void judge_load(Index column, const Refinement<E>& load) {
     const Errors& errors = load.best().errors;
     const bool best_possible = sound_ && !system_.low_precision();
     if (gate_.passes(errors) && (best_possible || load.tolerable())) return;
     refuse(Verdict::inaccurate,
            fmt::format("Refinement of right-hand side {} stopped at a backward error of {:.1e} ({:.1e} "
                        "componentwise), which is not accurate enough.",
-                       column, errors.normwise, errors.unguarded));
+                       column / system_.columns_per_load, errors.normwise, errors.unguarded));
   }
 
   // Unscaling is exact unless x leaves FP64's range. Then the rounded x must pass the gate itself.
-  void deliver(std::span<const Index> columns, std::span<Refinement> batch) {
-    std::vector<Trial*> rounded;
+  void deliver(std::span<const Index> columns, std::span<Refinement<E>> batch) {
+    std::vector<Trial<E>*> rounded;
     system_.compute([&] {
       for (std::size_t k = 0; k < columns.size(); ++k) {
         if (gate_.unscale(batch[k].trial(), x(columns[k]))) {
@@ -181,7 +184,7 @@ class Search {
     });
     if (rounded.empty()) return;
     probe("numeric.x_left_range");
-    for (const Measurement& measurement : gate_.measure(rounded)) {
+    for (const Measurement<E>& measurement : gate_.measure(rounded)) {
       if (!gate_.passes(measurement.errors)) {
         return refuse(Verdict::unrepresentable,
                       "The solution is too large or too small for FP64 (about 1e-308 to "
@@ -220,21 +223,25 @@ class Search {
         "{} of x's largest entries can be trusted, although x fits the equations: {}.", trust, cause);
   }
 
-  const RemoteSystem& system_;
-  const Gate gate_;
-  View<const double> b_;
+  const RemoteSystem<E>& system_;
+  const Gate<E> gate_;
+  View<const E> b_;
   std::vector<Index> loads_;
   InverseNorms inverse_;
   bool sound_ = false;  // the factors are as good as their precision allows
-  Answer answer_{.verdict = Verdict::solved};
+  Answer<E> answer_{{.verdict = Verdict::solved}};
 };
 
 }  // namespace
 
-Answer find_answer(const RemoteSystem& system, View<const double> b) {
+template <Entry E>
+Answer<E> find_answer(const RemoteSystem<E>& system, In<E> b) {
   require(b.rows == system.n() && b.rows > 0, "b has a row for each equation");
-  return Search(system, b).run();
+  return Search<E>(system, b).run();
 }
+
+#define INSTANTIATE(E) template Answer<E> find_answer<E>(const RemoteSystem<E>&, In<E>);
+FARSOLVE_FOR_EACH_ENTRY(INSTANTIATE)
 
 std::string singular_reason(std::string_view evidence) {
   return fmt::format(

@@ -10,8 +10,9 @@
 namespace farsolve::numeric {
 
 // Some rows of R·A·X and of R·|A|·|X|, with R the scaling's, which keeps them in range.
+template <Entry E>
 struct Products {
-  Matrix<double> signed_sum;
+  Matrix<E> signed_sum;
   Matrix<double> absolute_sum;
 };
 
@@ -19,8 +20,9 @@ struct Products {
 inline constexpr Index kFewColumns = 4;
 
 // Fills the rows of the products that belong to `block`. Shares no code with the factorisation.
-void multiply_rows(const Scaling& scaling, Index first_row, RowBlock block, View<const double> x,
-                   View<double> signed_sum, View<double> absolute_sum);
+template <Entry E>
+void multiply_rows(const Scaling& scaling, Index first_row, RowBlock<E> block, In<E> x, View<E> signed_sum,
+                   View<double> absolute_sum);
 
 // What an accepted answer has shown of the matrix itself: it is not singular, and its inverse is so large.
 struct Certificate {
@@ -30,19 +32,22 @@ struct Certificate {
 
 // A system whose matrix and factors lie elsewhere. Its calls are slow, cost little more for many
 // columns than for one, and may throw.
+template <Entry E>
 struct RemoteSystem {
   Scaling scaling;
   double factor_roundoff;  // of the precision that S was factored in
   // op(S)⁻¹·B through the factors. The caller keeps each column of B within FP32's range.
-  std::function<Matrix<double>(Op, View<const double> b)> solve;
+  std::function<Matrix<E>(Op, View<const E> b)> solve;
   // All n rows, from the stored input.
-  std::function<Products(View<const double> x)> multiply;
+  std::function<Products<E>(View<const E> x)> multiply;
   // Runs both, perhaps overlapping their waits. Each may call solve.
   std::function<void(std::function<void()>, std::function<void()>)> both;
   // Runs arithmetic that may take a large part of a second and makes none of the calls above.
   std::function<void(std::function<void()>)> compute = [](const std::function<void()>& work) { work(); };
   // From an earlier answer with these low-precision factors. It spares the probe and the condition estimate.
   std::optional<Certificate> certificate = {};
+  // Two, if each right-hand side is complex and given to a real matrix as its real and its imaginary part.
+  Index columns_per_load = 1;
 
   Index n() const { return std::ssize(scaling.row_exponents); }
   bool low_precision() const { return factor_roundoff > kEpsilon; }
@@ -56,11 +61,11 @@ enum class Verdict {
   unrepresentable,  // x overflows or underflows FP64; no other attempt can help
 };
 
-struct Answer {
+// All of an answer but x.
+struct Findings {
   Verdict verdict;
   std::string reason;  // unless solved: what happened and what to do about it
   std::string warning;
-  Matrix<double> x;  // only if solved
   double backward_error = 0;
   double componentwise_error = 0;
   double forward_error_estimate = 0;
@@ -69,8 +74,14 @@ struct Answer {
   Index refinement_steps = 0;
 };
 
+template <Entry E>
+struct Answer : Findings {
+  Matrix<E> x;  // only if solved
+};
+
 // Solves, refines, estimates the condition and applies the gate to the very x that it returns.
-Answer find_answer(const RemoteSystem& system, View<const double> b);
+template <Entry E>
+Answer<E> find_answer(const RemoteSystem<E>& system, In<E> b);
 
 // What to tell the engineer about a singular matrix, given a clause that says how it showed.
 std::string singular_reason(std::string_view evidence);

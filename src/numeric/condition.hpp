@@ -12,6 +12,7 @@ struct InverseNorms {
 };
 
 // Takes three solves, one after the other.
-InverseNorms estimate_inverse_norms(const RemoteSystem& system);
+template <Entry E>
+InverseNorms estimate_inverse_norms(const RemoteSystem<E>& system);
 
 }  // namespace farsolve::numeric

@@ -13,15 +13,16 @@ struct Norms {
   Wide one = 0;
   Wide inf = 0;
 
-  void add(Wide entry) {
-    one += std::abs(entry);
-    inf = std::max(inf, std::abs(entry));
+  void add(Wide magnitude) {
+    one += magnitude;
+    inf = std::max(inf, magnitude);
   }
 };
 
 }  // namespace
 
-Gate::Gate(const RemoteSystem& system)
+template <Entry E>
+Gate<E>::Gate(const RemoteSystem<E>& system)
     : system_(system),
       n_(system.n()),
       row_scale_(powers_of_two(system.scaling.row_exponents, 1)),
@@ -29,52 +30,58 @@ Gate::Gate(const RemoteSystem& system)
       col_scale_(powers_of_two(system.scaling.col_exponents, 1)),
       col_unscale_(powers_of_two(system.scaling.col_exponents, -1)) {}
 
-Trial Gate::scale(std::span<const double> b) const {
+template <Entry E>
+Trial<E> Gate<E>::scale(std::span<const E> b) const {
   Wide largest = 0;
-  for (Index i = 0; i < n_; ++i) largest = std::max(largest, std::abs(b[i] * row_scale_[i]));
-  Trial trial{.c = Vector(n_), .unit = wide_power_of_two(std::ilogb(largest)), .y = Vector(n_)};
+  for (Index i = 0; i < n_; ++i) largest = std::max(largest, modulus(widened(b[i])) * row_scale_[i]);
+  Trial<E> trial{.c = Vector<E>(n_), .unit = wide_power_of_two(std::ilogb(largest)), .y = Vector<E>(n_)};
   const Wide per_unit = 1 / trial.unit;
-  for (Index i = 0; i < n_; ++i) trial.c[i] = double(b[i] * row_scale_[i] * per_unit);
+  for (Index i = 0; i < n_; ++i) trial.c[i] = E(widened(b[i]) * row_scale_[i] * per_unit);
   return trial;
 }
 
 // x ← C·y·unit in FP64, and y ← what that x stands for.
-bool Gate::round_through(Vector& y, Wide unit, std::span<double> x) const {
+template <Entry E>
+bool Gate<E>::round_through(Vector<E>& y, Wide unit, std::span<E> x) const {
   const Wide per_unit = 1 / unit;
   bool exact = true;
   for (Index j = 0; j < n_; ++j) {
-    x[j] = double(y[j] * col_scale_[j] * unit);
-    const double rounded = double(x[j] * per_unit * col_unscale_[j]);
+    x[j] = E(widened(y[j]) * col_scale_[j] * unit);
+    const E rounded = E(widened(x[j]) * per_unit * col_unscale_[j]);
     exact &= rounded == y[j];
     y[j] = rounded;
   }
   return exact;
 }
 
-bool Gate::unscale(Trial& trial, std::span<double> x) const { return round_through(trial.y, trial.unit, x); }
+template <Entry E>
+bool Gate<E>::unscale(Trial<E>& trial, std::span<E> x) const {
+  return round_through(trial.y, trial.unit, x);
+}
 
 // x ← C·y·unit for a unit, which it returns, such that neither x nor R·|A|·|x| overflows.
-Wide Gate::fit_into_range(Trial& trial, std::span<double> x) const {
+template <Entry E>
+Wide Gate<E>::fit_into_range(Trial<E>& trial, std::span<E> x) const {
   constexpr int kHighest = 1000;
   Wide largest = 1;
-  for (Index j = 0; j < n_; ++j) largest = std::max(largest, std::abs(trial.y[j] * col_scale_[j]));
+  for (Index j = 0; j < n_; ++j) largest = std::max(largest, modulus(widened(trial.y[j])) * col_scale_[j]);
   const Wide unit = std::isinf(largest) ? 1 : wide_power_of_two(std::min(0, kHighest - std::ilogb(largest)));
   round_through(trial.y, unit, x);
   return unit;
 }
 
-std::vector<Measurement> Gate::measure(std::span<Trial* const> trials) const {
-  const Matrix<double> x(n_, std::ssize(trials));
+template <Entry E>
+std::vector<Measurement<E>> Gate<E>::measure(std::span<Trial<E>* const> trials) const {
+  const Matrix<E> x(n_, std::ssize(trials));
   std::vector<Wide> units;
   system_.compute([&] {
     for (Index k = 0; k < x.cols; ++k)
       units.push_back(fit_into_range(*trials[k], std::span(x.column(k), n_)));
   });
-  const Products products = system_.multiply(x);
-  for (const Matrix<double>& sum : {products.signed_sum, products.absolute_sum}) {
-    require(sum.rows == n_ && sum.cols == x.cols, "the products have the shape of x");
-  }
-  std::vector<Measurement> measurements;
+  const Products<E> products = system_.multiply(x);
+  const auto fits = [&](const auto& sum) { return sum.rows == n_ && sum.cols == x.cols; };
+  require(fits(products.signed_sum) && fits(products.absolute_sum), "the products have the shape of x");
+  std::vector<Measurement<E>> measurements;
   system_.compute([&] {
     for (Index k = 0; k < x.cols; ++k) {
       measurements.push_back(
@@ -85,24 +92,29 @@ std::vector<Measurement> Gate::measure(std::span<Trial* const> trials) const {
 }
 
 // `product` is S·y·unit and `magnitude` is |S|·|y|·unit. The trial's own unit cancels in every ratio.
-Measurement Gate::compare(const Trial& trial, const double* product, const double* magnitude,
-                          Wide unit) const {
+template <Entry E>
+Measurement<E> Gate<E>::compare(const Trial<E>& trial, const E* product, const double* magnitude,
+                                Wide unit) const {
   Norms y, x, c, b, r, unscaled_r, sizes;
-  for (Index j = 0; j < n_; ++j) y.add(trial.y[j]), x.add(trial.y[j] * col_scale_[j]);
-  for (Index i = 0; i < n_; ++i) c.add(trial.c[i]), b.add(trial.c[i] * row_unscale_[i]);
+  for (Index i = 0; i < n_; ++i) {
+    const Wide unknown = modulus(widened(trial.y[i])), load = modulus(widened(trial.c[i]));
+    y.add(unknown), x.add(unknown * col_scale_[i]);
+    c.add(load), b.add(load * row_unscale_[i]);
+  }
 
   // Arioli, Demmel and Duff (1989) measure a row whose terms all vanish beside ‖y‖ against ‖y‖ instead.
   // We do so only if its residual is below the rounding of y too.
   const Wide vanishing_size = 1000 * n_ * kEpsilon * y.inf, vanishing_residual = kEpsilon * y.inf;
   const Wide per_unit = 1 / unit;
   Wide unguarded = 0, guarded = 0, squares = 0;
-  Measurement result{.residual = Vector(n_)};
+  Measurement<E> result{.residual = Vector<E>(n_)};
   for (Index i = 0; i < n_; ++i) {
-    const Wide residual = trial.c[i] - product[i] * per_unit, error = std::abs(residual);
-    const Wide size = magnitude[i] * per_unit + std::abs(trial.c[i]);
-    result.residual[i] = double(residual);
-    r.add(residual), unscaled_r.add(residual * row_unscale_[i]), sizes.add(size);
-    squares += residual * residual;
+    const auto residual = widened(trial.c[i]) - widened(product[i]) * per_unit;
+    const Wide error = modulus(residual);
+    const Wide size = magnitude[i] * per_unit + modulus(widened(trial.c[i]));
+    result.residual[i] = E(residual);
+    r.add(error), unscaled_r.add(error * row_unscale_[i]), sizes.add(size);
+    squares += error * error;
     if (error == 0) continue;
     const bool vanishes = size <= vanishing_size && error <= vanishing_residual;
     const Wide ratio = std::abs(error / size);
@@ -121,5 +133,8 @@ Measurement Gate::compare(const Trial& trial, const double* product, const doubl
                    .perturbation = (r.inf + kEpsilon * sizes.inf) / x.inf};
   return result;
 }
+
+template class Gate<double>;
+template class Gate<Complex>;
 
 }  // namespace farsolve::numeric

@@ -7,17 +7,20 @@
 
 namespace farsolve::numeric {
 
-using Vector = std::vector<double>;
+template <Entry E>
+using Vector = std::vector<E>;
 
 // One right-hand side in scaled form, S·y = c, where c = R·b / unit and x = C·y·unit.
 // The unit is a power of two that keeps c near 1, whatever the magnitudes of A and b.
+template <Entry E>
 struct Trial {
-  Vector c;
+  Vector<E> c;
   Wide unit = 1;
-  Vector y;
+  Vector<E> y;
 };
 
 // How far a trial is from solving the stored system. A NaN anywhere makes all of these infinite.
+// For complex entries, |·| is the modulus.
 struct Errors {
   // ‖b − Ax‖∞ / (‖A‖∞‖x‖∞ + ‖b‖∞)
   double normwise = kInfinity;
@@ -33,35 +36,38 @@ struct Errors {
   Wide perturbation = kInfinity;
 };
 
+template <Entry E>
 struct Measurement {
-  Vector residual;  // c − S·y
+  Vector<E> residual;  // c − S·y
   Errors errors;
 };
 
 // Measures trials against the stored input, without the factors.
+template <Entry E>
 class Gate {
  public:
-  explicit Gate(const RemoteSystem& system);
+  explicit Gate(const RemoteSystem<E>& system);
 
-  double bound() const { return 100 * double(n_) * kEpsilon; }
+  // A complex load's normwise error can be √2 times the larger of its two parts'.
+  double bound() const { return 100 * double(n_) * kEpsilon / std::sqrt(system_.columns_per_load); }
   bool passes(const Errors& errors) const {
     return errors.normwise <= bound() && errors.componentwise <= bound();
   }
 
   // With y = 0. `b` must be finite and not all zero.
-  Trial scale(std::span<const double> b) const;
+  Trial<E> scale(std::span<const E> b) const;
   // Writes x, and makes y correspond to it. Returns false if that changed y: x overflowed or underflowed.
-  bool unscale(Trial& trial, std::span<double> x) const;
+  bool unscale(Trial<E>& trial, std::span<E> x) const;
 
   // One pass over the input for all the trials. Where C·y spans more than FP64's range, y is rounded first.
-  std::vector<Measurement> measure(std::span<Trial* const> trials) const;
+  std::vector<Measurement<E>> measure(std::span<Trial<E>* const> trials) const;
 
  private:
-  Wide fit_into_range(Trial& trial, std::span<double> x) const;
-  bool round_through(Vector& y, Wide unit, std::span<double> x) const;
-  Measurement compare(const Trial& trial, const double* product, const double* magnitude, Wide unit) const;
+  Wide fit_into_range(Trial<E>& trial, std::span<E> x) const;
+  bool round_through(Vector<E>& y, Wide unit, std::span<E> x) const;
+  Measurement<E> compare(const Trial<E>& trial, const E* product, const double* magnitude, Wide unit) const;
 
-  const RemoteSystem& system_;
+  const RemoteSystem<E>& system_;
   Index n_;
   std::vector<Wide> row_scale_, row_unscale_, col_scale_, col_unscale_;
 };

@@ -16,7 +16,7 @@ Matrix<To> converted(View<const From> a) {
 }  // namespace
 
 template <Scalar T>
-Matrix<T> scaled_matrix(const Scaling& scaling, RowBlock a) {
+Matrix<T> scaled_matrix(const Scaling& scaling, RowBlock<EntryOf<T>> a) {
   std::vector<Index> columns(a.n);
   std::iota(columns.begin(), columns.end(), 0);
   Matrix<T> s(a.n, a.n);
@@ -24,36 +24,43 @@ Matrix<T> scaled_matrix(const Scaling& scaling, RowBlock a) {
   return s;
 }
 
-Scaling scaling_of(RowBlock a) {
+template <Entry E>
+Scaling scaling_of(RowBlock<E> a) {
   Survey survey(a.n);
   survey.add(0, a);
   return survey.scaling();
 }
 
 template <Scalar T>
-RemoteSystem local_system(RowBlock a, Index d, const Dealing& dealing, Multiplication how) {
+RemoteSystem<EntryOf<T>> local_system(RowBlock<EntryOf<T>> a, Index d, const Dealing& dealing,
+                                      Multiplication how) {
+  using E = EntryOf<T>;
   const Scaling scaling = scaling_of(a);
   const auto lu = std::make_shared<ReferenceLu<T>>(scaled_matrix<T>(scaling, a), d, dealing, how);
-  const auto solve = [lu](Op op, View<const double> b) {
-    const Matrix<T> x = converted<T, double>(b);
+  const auto solve = [lu](Op op, View<const E> b) {
+    const Matrix<T> x = converted<T, E>(b);
     lu->solve(op, x);
-    return converted<double, T>(x);
+    return converted<E, T>(x);
   };
-  const auto multiply = [scaling, a](View<const double> x) {
-    const Products products{{a.n, x.cols}, {a.n, x.cols}};
-    multiply_rows(scaling, 0, a, x, products.signed_sum, products.absolute_sum);
+  const auto multiply = [scaling, a](View<const E> x) {
+    const Products<E> products{{a.n, x.cols}, {a.n, x.cols}};
+    multiply_rows<E>(scaling, 0, a, x, products.signed_sum, products.absolute_sum);
     return products;
   };
   const auto in_turn = [](const std::function<void()>& first, const std::function<void()>& second) {
     first();
     second();
   };
-  return {scaling, std::numeric_limits<T>::epsilon() / 2, solve, multiply, in_turn};
+  return {scaling, std::numeric_limits<RealOf<T>>::epsilon() / 2, solve, multiply, in_turn};
 }
 
-template Matrix<float> scaled_matrix(const Scaling&, RowBlock);
-template Matrix<double> scaled_matrix(const Scaling&, RowBlock);
-template RemoteSystem local_system<float>(RowBlock, Index, const Dealing&, Multiplication);
-template RemoteSystem local_system<double>(RowBlock, Index, const Dealing&, Multiplication);
+template Scaling scaling_of(RowBlock<double>);
+template Scaling scaling_of(RowBlock<Complex>);
+
+#define INSTANTIATE(T)                                                                           \
+  template Matrix<T> scaled_matrix(const Scaling&, RowBlock<EntryOf<T>>);                        \
+  template RemoteSystem<EntryOf<T>> local_system<T>(RowBlock<EntryOf<T>>, Index, const Dealing&, \
+                                                    Multiplication);
+FARSOLVE_FOR_EACH_SCALAR(INSTANTIATE)
 
 }  // namespace farsolve::numeric

@@ -7,14 +7,15 @@ namespace farsolve::numeric {
 
 // The whole of S = R·A·C in one matrix.
 template <Scalar T>
-Matrix<T> scaled_matrix(const Scaling& scaling, RowBlock a);
+Matrix<T> scaled_matrix(const Scaling& scaling, RowBlock<EntryOf<T>> a);
 
-Scaling scaling_of(RowBlock a);
+template <Entry E>
+Scaling scaling_of(RowBlock<E> a);
 
 // A system that lies in this process's memory, factored in precision T by the reference LU. `a` must outlive
 // it.
 template <Scalar T>
-RemoteSystem local_system(RowBlock a, Index d, const Dealing& dealing,
-                          Multiplication how = Multiplication::full);
+RemoteSystem<EntryOf<T>> local_system(RowBlock<EntryOf<T>> a, Index d, const Dealing& dealing,
+                                      Multiplication how = Multiplication::full);
 
 }  // namespace farsolve::numeric

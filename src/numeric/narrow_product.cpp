@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "numeric/blas.hpp"
 #include "numeric/subnormals.hpp"
 #include "numeric/vectorize.hpp"
 
@@ -63,10 +64,8 @@ FARSOLVE_VECTORIZED void subtract_adjoint_streams(View<T> c, View<const T> a, Vi
   }
 }
 
-}  // namespace
-
 template <std::floating_point T>
-void subtract_narrow_product(View<T> c, Op op, In<T> a, In<T> b) {
+void subtract_real(View<T> c, Op op, In<T> a, In<T> b) {
   const Index rows = a.rows - a.rows % kLanes<T>, cols = a.cols - a.cols % kStreams;
   if (b.cols > kMostColumns || rows == 0 || cols == 0) return subtract_product<T>(c, op, a, b);
   const bool plain = op == Op::plain;
@@ -87,7 +86,18 @@ void subtract_narrow_product(View<T> c, Op op, In<T> a, In<T> b) {
   if (rows < a.rows) subtract_edge(rows, 0, a.rows);
 }
 
-template void subtract_narrow_product<float>(View<float>, Op, In<float>, In<float>);
-template void subtract_narrow_product<double>(View<double>, Op, In<double>, In<double>);
+}  // namespace
+
+template <Scalar T>
+void subtract_narrow_product(View<T> c, Op op, In<T> a, In<T> b) {
+  if constexpr (std::floating_point<T>) {
+    subtract_real<T>(c, op, a, b);
+  } else {
+    blas::gemm<T>(-1, op, a, b, 1, c);  // it packs A as it is, where our kernels would double it first
+  }
+}
+
+#define INSTANTIATE(T) template void subtract_narrow_product<T>(View<T>, Op, In<T>, In<T>);
+FARSOLVE_FOR_EACH_SCALAR(INSTANTIATE)
 
 }  // namespace farsolve::numeric

@@ -11,46 +11,55 @@ constexpr Bytes kDirectionBytes = 256 * kMiB;
 
 // The steps over which progress is judged. GCR stands still while it finds the few directions in which
 // the factors are far off, and the larger n is, the more steps a new factorisation is worth.
-Index patience_for(const RemoteSystem& system) {
+template <Entry E>
+Index patience_for(const RemoteSystem<E>& system) {
   return system.low_precision() ? std::clamp<Index>(system.n() / 6000, 4, 12) : 1;
 }
 
-double dot(const Vector& a, const Vector& b) {
-  return std::transform_reduce(a.begin(), a.end(), b.begin(), 0.0);
+// aᴴ·b
+template <Entry E>
+E dot(const Vector<E>& a, const Vector<E>& b) {
+  return std::transform_reduce(a.begin(), a.end(), b.begin(), E(0), std::plus(),
+                               [](E u, E v) { return conjugate(u) * v; });
 }
 
-double norm1(const Vector& a) {
-  return std::transform_reduce(a.begin(), a.end(), 0.0, std::plus(), [](double v) { return std::abs(v); });
+template <Entry E>
+double norm1(const Vector<E>& a) {
+  return std::transform_reduce(a.begin(), a.end(), 0.0, std::plus(), [](E v) { return modulus(v); });
 }
 
-void add_multiple(Vector& y, double factor, const Vector& x) {
+template <Entry E>
+void add_multiple(Vector<E>& y, std::type_identity_t<E> factor, const Vector<E>& x) {
   for (std::size_t i = 0; i < y.size(); ++i) y[i] += factor * x[i];
 }
 
 }  // namespace
 
-Refinement::Refinement(Trial trial, Goal goal) : trial_(std::move(trial)), goal_(goal), residual_(trial_.c) {}
+template <Entry E>
+Refinement<E>::Refinement(Trial<E> trial, Goal goal)
+    : trial_(std::move(trial)), goal_(goal), residual_(trial_.c) {}
 
-void Refinement::refine(const RemoteSystem& system, const Gate& gate, std::span<Refinement> batch) {
+template <Entry E>
+void Refinement<E>::refine(const RemoteSystem<E>& system, const Gate<E>& gate, std::span<Refinement> batch) {
   const Index n = system.n(), patience = patience_for(system);
   std::vector<Refinement*> active;
   for (Refinement& refinement : batch) active.push_back(&refinement);
 
   while (!active.empty()) {
-    const Matrix<double> residuals(n, std::ssize(active));
+    const Matrix<E> residuals(n, std::ssize(active));
     system.compute([&] {
       for (Index k = 0; k < residuals.cols; ++k) active[k]->write_residual(residuals.column(k));
     });
-    const Matrix<double> corrections = system.solve(Op::plain, residuals);  // δy = F⁻¹·r
+    const Matrix<E> corrections = system.solve(Op::plain, residuals);  // δy = F⁻¹·r
     require(corrections.rows == n && corrections.cols == residuals.cols, "a solve keeps the shape");
-    std::vector<Trial*> trials;
+    std::vector<Trial<E>*> trials;
     system.compute([&] {
       for (Index k = 0; k < residuals.cols; ++k) {
         active[k]->correct(corrections.column(k));  // y += δy
         trials.push_back(&active[k]->trial_);
       }
     });
-    std::vector<Measurement> measurements = gate.measure(trials);  // r = c − S·y
+    std::vector<Measurement<E>> measurements = gate.measure(trials);  // r = c − S·y
     system.compute([&] {
       const Index depth = system.low_precision() ? kDirectionBytes / (2 * residuals.buffer().size()) : 0;
       bool doomed = false;
@@ -71,20 +80,23 @@ void Refinement::refine(const RemoteSystem& system, const Gate& gate, std::span<
 }
 
 // Scaled to about 1, since residuals soon fall out of FP32's range.
-void Refinement::write_residual(double* out) {
+template <Entry E>
+void Refinement<E>::write_residual(E* out) {
   const Index n = std::ssize(residual_);
-  const double largest = max_abs<double>({residual_.data(), n, 1, n});
+  const double largest = max_abs<E>({residual_.data(), n, 1, n});
   residual_unit_ = power_of_two(std::clamp(std::ilogb(largest), -1022, 1022));
   for (Index i = 0; i < n; ++i) out[i] = residual_[i] / residual_unit_;
 }
 
-void Refinement::correct(const double* correction) {
+template <Entry E>
+void Refinement<E>::correct(const E* correction) {
   correction_.assign(correction, correction + residual_.size());
-  for (double& entry : correction_) entry *= residual_unit_;
+  for (E& entry : correction_) entry *= residual_unit_;
   add_multiple(trial_.y, 1, correction_);
 }
 
-void Refinement::record(const Measurement& measurement, const Gate& gate) {
+template <Entry E>
+void Refinement<E>::record(const Measurement<E>& measurement, const Gate<E>& gate) {
   // Among iterates that need the gate's guard, the guarded error decides.
   const auto rank = [&](const Errors& errors) {
     const bool guarded = goal_.measure == &Errors::unguarded && errors.unguarded > gate.bound();
@@ -97,40 +109,43 @@ void Refinement::record(const Measurement& measurement, const Gate& gate) {
   }
 }
 
-void Refinement::accelerate(Vector residual, Index depth) {
+template <Entry E>
+void Refinement<E>::accelerate(Vector<E> residual, Index depth) {
   Direction latest{std::move(correction_), std::move(residual_)};
   residual_ = std::move(residual);
   if (depth == 0 || steps_.size() == 1) return;
 
   add_multiple(latest.image, -1, residual_);  // S·δy = r before − r after
-  const double whole = dot(latest.image, latest.image);
+  const double whole = std::real(dot(latest.image, latest.image));
   while (std::ssize(directions_) >= depth) directions_.pop_front();
   for (const Direction& earlier : directions_) {
-    const double overlap = dot(earlier.image, latest.image);
+    const E overlap = dot(earlier.image, latest.image);
     add_multiple(latest.image, -overlap, earlier.image);
     add_multiple(latest.dy, -overlap, earlier.dy);
   }
   // If next to nothing of it is new, that remainder is rounding noise.
-  if (const double fresh = dot(latest.image, latest.image); fresh > 1e-12 * whole) {
+  if (const double fresh = std::real(dot(latest.image, latest.image)); fresh > 1e-12 * whole) {
     const double factor = 1 / std::sqrt(fresh);
-    for (double& entry : latest.image) entry *= factor;
-    for (double& entry : latest.dy) entry *= factor;
+    for (E& entry : latest.image) entry *= factor;
+    for (E& entry : latest.dy) entry *= factor;
     directions_.push_back(std::move(latest));
   }
   for (const Direction& direction : directions_) {
-    const double share = dot(direction.image, residual_);
+    const E share = dot(direction.image, residual_);
     add_multiple(residual_, -share, direction.image);
     add_multiple(trial_.y, share, direction.dy);
   }
 }
 
-void Refinement::settle_on_best() {
+template <Entry E>
+void Refinement<E>::settle_on_best() {
   trial_.y = std::move(best_y_);
   directions_.clear();
 }
 
 // Whether the last `span` steps halved the measure once each, on average.
-bool Refinement::gaining(double Errors::*measure, Index span) const {
+template <Entry E>
+bool Refinement<E>::gaining(double Errors::*measure, Index span) const {
   const Index count = std::ssize(steps_);
   if (count <= span) return true;
   double before = kInfinity, after = kInfinity;
@@ -141,12 +156,16 @@ bool Refinement::gaining(double Errors::*measure, Index span) const {
   return after < std::ldexp(before, -int(span));
 }
 
-bool Refinement::finished(Index patience) const {
+template <Entry E>
+bool Refinement<E>::finished(Index patience) const {
   if (best().errors.*goal_.measure <= goal_.target || (tolerable() && !gaining(goal_.measure, 1)))
     return true;
   if (std::ssize(steps_) == kMaxSteps || steps_.back().errors.residual == kInfinity) return true;
   if (steps_.back().errors.*goal_.measure > goal_.hopeless) return true;
   return !gaining(goal_.measure, patience) && !gaining(&Errors::residual, patience);
 }
+
+template class Refinement<double>;
+template class Refinement<Complex>;
 
 }  // namespace farsolve::numeric

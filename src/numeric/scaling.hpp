@@ -3,23 +3,24 @@
 #include <span>
 #include <vector>
 
-#include "numeric/matrix.hpp"
-#include "numeric/range.hpp"
+#include "numeric/entry.hpp"
 
 namespace farsolve::numeric {
 
 // Whole rows of A as they are stored: row after row.
+template <Entry E>
 struct RowBlock {
-  const double* data;
+  const E* data;
   Index rows;
   Index n;
 
-  std::span<const double> row(Index i) const { return {data + i * n, std::size_t(n)}; }
+  std::span<const E> row(Index i) const { return {data + i * n, std::size_t(n)}; }
 };
 
 // The equilibration S = R·A·C, where R = diag(2^row_exponents) and C = diag(2^col_exponents).
 // It brings each row's largest entry into [1, 2), and then each column's. The exponents are exact, so
 // they do not depend on how the rows were shared out; norm1 does, in its seventh digit.
+// For that, a complex entry counts as the larger of its two parts. The norms are of the moduli.
 struct Scaling {
   std::vector<int> row_exponents;
   std::vector<int> col_exponents;
@@ -36,7 +37,8 @@ class Survey {
  public:
   explicit Survey(Index n);
   // Returns the rows' exponents.
-  std::vector<int> add(Index first_row, RowBlock block);
+  template <Entry E>
+  std::vector<int> add(Index first_row, RowBlock<E> block);
   void add(const Survey& other);
   // Needs every row to have been added.
   Scaling scaling() const;
@@ -57,7 +59,8 @@ class Survey {
     Wide sum = 0;
   };
 
-  void add_row(Index index, std::span<const double> row);
+  template <Entry E>
+  void add_row(Index index, std::span<const E> row);
   void add_to_column(Index j, Column more);
   Column column(Index j) const;
 
@@ -73,8 +76,8 @@ class Survey {
 
 // out(i, j) = S(first_row + i, columns[j]), rounded to T.
 template <Scalar T>
-void scaled_columns(const Scaling& scaling, Index first_row, RowBlock block, std::span<const Index> columns,
-                    View<T> out);
+void scaled_columns(const Scaling& scaling, Index first_row, RowBlock<EntryOf<T>> block,
+                    std::span<const Index> columns, View<T> out);
 
 // Whether R·A may be rounded to FP32 before C is applied. What underflows is then under 2⁻⁶² in S.
 bool may_scale_columns_later(const Scaling& scaling);

@@ -26,16 +26,24 @@ FARSOLVE_VECTORIZED Extremes extremes(std::span<const double> row) {
   return {std::bit_cast<double>(largest), std::bit_cast<double>(below_smallest + 1)};
 }
 
+[[gnu::always_inline]] inline double larger_part(double x) { return std::abs(x); }
+[[gnu::always_inline]] inline double larger_part(const Complex& z) {
+  const double a = std::abs(z.real()), b = std::abs(z.imag());
+  return a > b ? a : b;
+}
+
 // Adds scale·|row| to the columns' maxima and sums, and returns its sum.
-FARSOLVE_VECTORIZED double accumulate(std::span<const double> row, double scale, double* __restrict col_max,
+template <Entry E>
+FARSOLVE_VECTORIZED double accumulate(std::span<const E> row, double scale, double* __restrict col_max,
                                       double* __restrict col_sum) {
   constexpr std::size_t kRun = 256;
   double lanes[kRun] = {};
   for (std::size_t first = 0; first < row.size(); first += kRun) {
     const std::size_t count = std::min(kRun, row.size() - first);
     for (std::size_t k = 0; k < count; ++k) {
-      const double magnitude = std::abs(row[first + k]) * scale, so_far = col_max[first + k];
-      col_max[first + k] = so_far > magnitude ? so_far : magnitude;
+      const E scaled = row[first + k] * scale;
+      const double magnitude = modulus(scaled), part = larger_part(scaled), so_far = col_max[first + k];
+      col_max[first + k] = so_far > part ? so_far : part;
       col_sum[first + k] += magnitude;
       lanes[k] += magnitude;
     }
@@ -51,7 +59,8 @@ int exponent_of(Wide magnitude) { return magnitude == 0 ? 0 : std::ilogb(magnitu
 
 Survey::Survey(Index n) : n_(n), col_max_(n), col_sum_(n) {}
 
-std::vector<int> Survey::add(Index first_row, RowBlock block) {
+template <Entry E>
+std::vector<int> Survey::add(Index first_row, RowBlock<E> block) {
   require(block.n == n_ && first_row >= 0 && first_row + block.rows <= n_, "the rows are in the matrix");
   std::vector<int> exponents;
   for (Index i = 0; i < block.rows; ++i) {
@@ -61,8 +70,12 @@ std::vector<int> Survey::add(Index first_row, RowBlock block) {
   return exponents;
 }
 
-void Survey::add_row(Index index, std::span<const double> row) {
-  const auto [largest, smallest] = extremes(row);
+template std::vector<int> Survey::add(Index, RowBlock<double>);
+template std::vector<int> Survey::add(Index, RowBlock<Complex>);
+
+template <Entry E>
+void Survey::add_row(Index index, std::span<const E> row) {
+  const auto [largest, smallest] = extremes(as_reals(row));
   if (largest == 0 || !std::isfinite(largest)) {
     Index& first = largest == 0 ? zero_row_ : nonfinite_row_;
     first = first_of(first, index);
@@ -76,8 +89,8 @@ void Survey::add_row(Index index, std::span<const double> row) {
     sum = accumulate(row, double(scale), col_max_.data(), col_sum_.data());
   } else {
     for (Index j = 0; j < n_; ++j) {
-      const Wide magnitude = std::abs(row[j]) * scale;
-      add_to_column(j, {magnitude, magnitude});
+      const Wide magnitude = modulus(widened(row[j])) * scale;
+      add_to_column(j, {larger_part(row[j]) * scale, magnitude});
       sum += magnitude;
     }
   }

@@ -66,7 +66,7 @@ class BandSolverOf final : public BandSolver {
         layout_(factors.shard.layout),
         epoch_(plan.epoch()),
         placement_(decode_placement(plan)),
-        plan_(layout_, placement_, sizeof(T)) {
+        plan_(layout_, placement_, sizeof(T), sizeof(numeric::EntryOf<T>)) {
     // The worker's number may have passed to another since.
     std::erase_if(factors.slabs, [this](const auto& kept) {
       return kept.first.owner != peers_.self() || std::ranges::count(plan_.slabs, kept.first) == 0;
@@ -348,7 +348,7 @@ class BandSolverOf final : public BandSolver {
 
 std::unique_ptr<BandSolver> BandSolver::create(const Services& services, Peers& peers, Factors& factors,
                                                const wire::Prepare& plan) {
-  return with_scalar(factors.attempt.precision(), [&]<class T>(T) -> std::unique_ptr<BandSolver> {
+  return with_scalar(factors.attempt, [&]<class T>(T) -> std::unique_ptr<BandSolver> {
     return std::make_unique<BandSolverOf<T>>(services, peers, factors, plan);
   });
 }

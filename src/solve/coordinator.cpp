@@ -2,6 +2,7 @@
 #include "core/log.hpp"
 #include "core/probe.hpp"
 #include "solve/epoch_run.hpp"
+#include "solve/loads.hpp"
 #include "solve/solver.hpp"
 
 namespace farsolve::solve {
@@ -167,11 +168,11 @@ class Coordinator {
   }
 
   // x is in the store, at two sites, before the one write that makes it the job's result.
-  void conclude(Ledger& ledger, const numeric::Answer& answer) {
+  void conclude(Ledger& ledger, const Solution& solution) {
     pb::Job& job = ledger.job();
     Buffer rows;
     offload(Lane::io, [&] {
-      rows = numeric::transposed<double>(answer.x).buffer();
+      rows = columns_to_rows(job, solution.columns);
       job.set_result_sha256(sha256(rows.view()));
     });
     *job.mutable_result() = services_.store.put_blob(bucket_name("result", job_id_), rows).value();

@@ -15,8 +15,7 @@ constexpr Seconds kRetryInterval{0.25};
 constexpr Index kSilentIntervals = 24;
 
 const lu::Arithmetic& arithmetic_of(const Factors& factors) {
-  return *with_scalar(factors.attempt.precision(),
-                      [](auto scalar) { return &lu::Arithmetic::of<decltype(scalar)>(); });
+  return *with_scalar(factors.attempt, [](auto scalar) { return &lu::Arithmetic::of<decltype(scalar)>(); });
 }
 
 // A wide window lets a worker go on while others pause. It gets most of the working memory, and what

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "solve/checks.hpp"
+#include "solve/loads.hpp"
 
 namespace farsolve::solve {
 namespace {
@@ -15,7 +16,7 @@ constexpr Bytes kPlansInFlight = 96 * kMiB;
 // When a call fails, the watch gets this long to name the worker that is to blame.
 constexpr Seconds kTimeToBlame{0.5};
 
-Setback setback_of(const numeric::Answer& answer) {
+Setback setback_of(const numeric::Findings& answer) {
   if (answer.verdict == Verdict::singular) return {"singular", answer.reason, true};
   if (answer.verdict == Verdict::ill_conditioned) return {"ill_conditioned", answer.reason};
   return {"inaccurate", answer.reason, answer.verdict == Verdict::unrepresentable};
@@ -87,8 +88,7 @@ EpochRun::Ending EpochRun::run() {
   race({do_work, watch, [this] { keep_record(); }}).value();
   update_record();
   keep_tiles_ = !std::holds_alternative<Setback>(*ending);
-  while (std::holds_alternative<numeric::Answer>(*ending) &&
-         ledger_.checkpoint().steps() < tracker_.log().steps())
+  while (std::holds_alternative<Solution>(*ending) && ledger_.checkpoint().steps() < tracker_.log().steps())
     ledger_.commit(tracker_.log()).value();
   return std::move(*ending);
 }
@@ -145,9 +145,8 @@ Setback EpochRun::get_ready_to_refine() {
   const auto fetch_loads = [&] {
     if (ledger_.attempt().reused_factors()) certificate_ = certificate_from(services_, job);
     const Buffer rows = services_.store.get_blob(job.rhs()).value();
-    Matrix<double> b;
-    offload(Lane::io,
-            [&] { b = numeric::transposed<double>(Matrix<double>(rows, job.rhs_count(), job.n())); });
+    Buffer b;
+    offload(Lane::io, [&] { b = rows_to_columns(job, rows); });
     b_ = b;
     got_ready_.notify();
   };
@@ -252,11 +251,21 @@ std::optional<EpochRun::Ending> EpochRun::factor(const std::vector<wire::TileSta
   return ending;
 }
 
+template <numeric::Entry E>
+std::pair<numeric::Findings, Solution> EpochRun::find_answer() {
+  const pb::Job& job = ledger_.job();
+  numeric::RemoteSystem<E> remote = system_.as_remote<E>(*carried_.scaling, tracker_.log());
+  remote.certificate = certificate_;
+  remote.columns_per_load = columns_per_load(job);
+  const Matrix<E> b(*b_, job.n(), job.rhs_count() * remote.columns_per_load);
+  const numeric::Answer<E> answer = numeric::find_answer(remote, b);
+  return {answer, {answer.x.buffer()}};
+}
+
 EpochRun::Ending EpochRun::refine() {
   got_ready_.wait([this] { return b_.has_value(); });
-  numeric::RemoteSystem remote = system_.as_remote(*carried_.scaling, tracker_.log());
-  remote.certificate = certificate_;
-  numeric::Answer answer = numeric::find_answer(remote, *b_);
+  const auto [answer, solution] =
+      with_entry(ledger_.attempt().dtype(), [this]<class E>(E) { return find_answer<E>(); });
   got_ready_.wait([this] { return gathered_; });
   if (auto setback = doomed(ledger_.attempt(), tracker_.growth())) return *setback;
 
@@ -271,7 +280,7 @@ EpochRun::Ending EpochRun::refine() {
   accuracy.set_log2_inverse_norm(answer.log2_inverse_norm);
   accuracy.set_warning(answer.warning);
   if (answer.verdict != Verdict::solved) return setback_of(answer);
-  return answer;
+  return solution;
 }
 
 }  // namespace farsolve::solve

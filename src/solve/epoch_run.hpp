@@ -21,10 +21,15 @@ struct Carried {
   std::optional<numeric::Scaling> scaling;
 };
 
+// A verified x, column after column.
+struct Solution {
+  Buffer columns;
+};
+
 // Takes an attempt from where its plan starts to an answer or a setback, unless a fault comes first.
 class EpochRun {
  public:
-  using Ending = std::variant<numeric::Answer, Setback, Paces>;  // the last: move tiles, and go on
+  using Ending = std::variant<Solution, Setback, Paces>;  // the last: move tiles, and go on
 
   EpochRun(const Services& services, Ledger& ledger, Crew& crew, const Input& input, Plan plan,
            Carried& carried);
@@ -43,6 +48,8 @@ class EpochRun {
   Ending factor_and_refine(const std::vector<wire::TileState>& restarted);
   Setback get_ready_to_refine();
   Ending refine();
+  template <numeric::Entry E>
+  std::pair<numeric::Findings, Solution> find_answer();
   void enter_phase(const char* phase);
 
   const Services& services_;
@@ -54,7 +61,7 @@ class EpochRun {
   Tracker tracker_;
   Pacer pacer_;
   SpreadSystem system_;
-  std::optional<numeric::Matrix<double>> b_;
+  std::optional<Buffer> b_;  // column after column
   std::optional<numeric::Certificate> certificate_;
   bool gathered_ = false;
   Signal got_ready_;  // for each of those three

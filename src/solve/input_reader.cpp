@@ -4,7 +4,6 @@
 #include <map>
 
 #include "core/outside.hpp"
-#include "numeric/answer.hpp"
 #include "numeric/kernels.hpp"
 #include "solve/checks.hpp"
 
@@ -14,7 +13,6 @@ namespace {
 using numeric::Matrix;
 using numeric::RowBlock;
 using numeric::Survey;
-using numeric::View;
 
 // A worker goes on reading while this much waits for holders that are slow or paused.
 constexpr Bytes kRowBytesInFlight = 48 * kMiB;
@@ -86,7 +84,8 @@ With<wire::InputRead> InputReader::pass(const wire::InputPass& request, const Bu
 }
 
 With<wire::InputRead> InputReader::own_pass(const wire::InputPass& request, const Buffer& payload) {
-  if (request.task() == wire::InputPass::MULTIPLY) return multiply(payload);
+  if (request.task() == wire::InputPass::MULTIPLY)
+    return with_entry(plan_.attempt().dtype(), [&]<class E>(E) { return multiply<E>(payload); });
   if (request.task() == wire::InputPass::SURVEY) {
     Survey survey(layout_.n());
     deal(request, &survey);
@@ -130,12 +129,15 @@ store::BlockId InputReader::id_of(const wire::StoredBlock& part) const {
 
 Buffer InputReader::read(const wire::StoredBlock& part) {
   const Buffer bytes = services_.store.get(id_of(part), holders_of(part)).value();
-  demand(rows_in(bytes).rows == layout_.rows_in_part(part.index()), "a stored part has all its rows");
+  demand(bytes.size() == layout_.rows_in_part(part.index()) * row_size(), "a stored part has all its rows");
   return bytes;
 }
 
-RowBlock InputReader::rows_in(const Buffer& bytes) const {
-  const auto entries = bytes.as<const double>();
+Bytes InputReader::row_size() const { return layout_.n() * entry_bytes(plan_.attempt().dtype()); }
+
+template <numeric::Entry E>
+RowBlock<E> InputReader::rows_in(const Buffer& bytes) const {
+  const auto entries = bytes.as<const E>();
   return {entries.data(), std::ssize(entries) / layout_.n(), layout_.n()};
 }
 
@@ -151,22 +153,25 @@ void InputReader::deal(const wire::InputPass& request, Survey* survey) {
     const std::vector<Order>& of_group = orders[layout_.group_of_part()[part]];
     if (!survey && of_group.empty()) return;
     const Buffer bytes = read(stored);
-    const RowBlock block = rows_in(bytes);
+    const Index height = layout_.rows_in_part(part);
     if (survey) {
       const auto permit = surveying.acquire();
       offload(Lane::compute, [&] {
-        std::ranges::copy(survey->add(first_row, block), scaling.row_exponents.begin() + first_row);
+        with_entry(plan_.attempt().dtype(), [&]<class E>(E) {
+          std::ranges::copy(survey->add(first_row, rows_in<E>(bytes)),
+                            scaling.row_exponents.begin() + first_row);
+        });
       });
     }
     for (const Order& order : of_group) {
-      const Index size = block.rows * std::ssize(order.columns) * scalar_bytes(plan_.attempt());
+      const Index size = height * std::ssize(order.columns) * scalar_bytes(plan_.attempt());
       const auto permit = in_flight.acquire(size);
       delivered.value();
       const Buffer slice = Buffer::allocate(size);
       offload(Lane::compute, [&] {
-        with_scalar(plan_.attempt().precision(), [&]<class T>(T) {
-          numeric::scaled_columns<T>(scaling, first_row, block, order.columns,
-                                     Matrix<T>(slice, block.rows, std::ssize(order.columns)));
+        with_scalar(plan_.attempt(), [&]<class T>(T) {
+          numeric::scaled_columns<T>(scaling, first_row, rows_in<numeric::EntryOf<T>>(bytes), order.columns,
+                                     Matrix<T>(slice, height, std::ssize(order.columns)));
         });
       });
       deliveries.spawn([&, part, slice, permit] {
@@ -191,7 +196,7 @@ void InputReader::scale_columns(const wire::InputPass& request) {
     const lu::Tile& tile = factors_.shard.tiles.at(layout_.tile(request.empty_tiles(i)));
     demand(tile.history() == 0, "only tiles at step 0 are scaled");
     offload(Lane::compute, [&] {
-      with_scalar(plan_.attempt().precision(), [&]<class T>(T) {
+      with_scalar(plan_.attempt(), [&]<class T>(T) {
         numeric::scale_columns<T>(scaling, std::span(columns).subspan(layout_.first_col(tile.id.column)),
                                   factors_.shard.matrix<T>(tile));
       });
@@ -204,7 +209,7 @@ void InputReader::receive(const wire::PartRows& rows, const Buffer& elements) {
   const Index first_row = layout_.first_row(rows.part());
   const Index height = layout_.rows_in_part(rows.part()), top = layout_.place_of(first_row);
   offload(Lane::compute, [&] {
-    with_scalar(plan_.attempt().precision(), [&]<class T>(T) {
+    with_scalar(plan_.attempt(), [&]<class T>(T) {
       const Matrix<T> slice(elements, height, elements.size() / (height * Bytes(sizeof(T))));
       Index left = 0;
       for (const Index column : rows.columns()) {
@@ -219,32 +224,36 @@ void InputReader::receive(const wire::PartRows& rows, const Buffer& elements) {
   });
 }
 
+template <numeric::Entry E>
 With<wire::InputRead> InputReader::multiply(const Buffer& x_bytes) {
   demand(factors_.scaling.has_value(), "the input is loaded before it is multiplied");
-  const Matrix<double> x(x_bytes, layout_.n(), x_bytes.size() / (layout_.n() * Bytes(sizeof(double))));
+  const Matrix<E> x(x_bytes, layout_.n(), x_bytes.size() / row_size());
   With<wire::InputRead> result;
   std::vector<Buffer> sums;
   for_each_part([&](const wire::StoredBlock& part) {
-    const Matrix<double> both(layout_.rows_in_part(part.index()), 2 * x.cols);
-    multiply_part(part, x, both);
+    const Index rows = layout_.rows_in_part(part.index());
+    const numeric::Products<E> products{{rows, x.cols}, {rows, x.cols}};
+    multiply_part<E>(part, x, products);
     result.message.add_parts(part.index());
-    sums.push_back(both.buffer());
+    sums.insert(sums.end(), {products.signed_sum.buffer(), products.absolute_sum.buffer()});
   });
   result.payload = concatenate(sums);
   return result;
 }
 
 // With few columns, the time goes on moving the rows, so they are used while the cache has them.
-void InputReader::multiply_part(const wire::StoredBlock& part, View<const double> x, View<double> sums) {
-  const Bytes row_bytes = layout_.n() * Bytes(sizeof(double));
+template <numeric::Entry E>
+void InputReader::multiply_part(const wire::StoredBlock& part, numeric::In<E> x,
+                                const numeric::Products<E>& sums) {
+  const Bytes row_bytes = row_size();
   Index end = 0;
   const Scanner multiply_stretch = [&](Bytes offset, const Buffer& stretch) {
     const Index first = offset / row_bytes;
-    end = first + rows_in(stretch).rows;
-    demand(end <= sums.rows, "a stored part has only its rows");
-    const View<double> out = sums.row_range(first, end);
-    numeric::multiply_rows(*factors_.scaling, layout_.first_row(part.index()) + first, rows_in(stretch), x,
-                           out.col_range(0, x.cols), out.col_range(x.cols, out.cols));
+    end = first + rows_in<E>(stretch).rows;
+    demand(end <= sums.signed_sum.rows, "a stored part has only its rows");
+    numeric::multiply_rows<E>(*factors_.scaling, layout_.first_row(part.index()) + first, rows_in<E>(stretch),
+                              x, sums.signed_sum.row_range(first, end),
+                              sums.absolute_sum.row_range(first, end));
   };
   if (x.cols <= numeric::kFewColumns) {
     const Bytes stride = row_bytes * std::max<Index>(2, kCachedBytes / row_bytes);
@@ -253,7 +262,7 @@ void InputReader::multiply_part(const wire::StoredBlock& part, View<const double
     const Buffer bytes = read(part);
     offload(Lane::compute, [&] { multiply_stretch(0, bytes); });
   }
-  demand(end == sums.rows, "every row is multiplied");
+  demand(end == sums.signed_sum.rows, "every row is multiplied");
 }
 
 }  // namespace farsolve::solve

@@ -3,6 +3,7 @@
 #include <functional>
 #include <vector>
 
+#include "numeric/answer.hpp"
 #include "solve/factors.hpp"
 #include "solve/peers.hpp"
 
@@ -22,13 +23,16 @@ class InputReader {
   // With a survey, it takes the rows' exponents from that.
   void deal(const wire::InputPass& request, numeric::Survey* survey);
   void scale_columns(const wire::InputPass& request);
+  template <numeric::Entry E>
   With<wire::InputRead> multiply(const Buffer& x);
-  void multiply_part(const wire::StoredBlock& part, numeric::View<const double> x,
-                     numeric::View<double> sums);
+  template <numeric::Entry E>
+  void multiply_part(const wire::StoredBlock& part, numeric::In<E> x, const numeric::Products<E>& sums);
   void for_each_part(const std::function<void(const wire::StoredBlock&)>& visit);
   store::BlockId id_of(const wire::StoredBlock& part) const;
   Buffer read(const wire::StoredBlock& part);
-  numeric::RowBlock rows_in(const Buffer& bytes) const;
+  Bytes row_size() const;
+  template <numeric::Entry E>
+  numeric::RowBlock<E> rows_in(const Buffer& bytes) const;
   With<wire::InputRead> combine(wire::InputPass::Task task,
                                 const std::vector<With<wire::InputRead>>& results) const;
 

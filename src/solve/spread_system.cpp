@@ -19,7 +19,7 @@ SpreadSystem::SpreadSystem(Crew& crew, Epoch epoch, const pb::Attempt& attempt, 
       epoch_(epoch),
       precision_(attempt.precision()),
       layout_(layout),
-      bands_(layout, placement, scalar_bytes(attempt)),
+      bands_(layout, placement, scalar_bytes(attempt), entry_bytes(attempt.dtype())),
       columns_(column_order(attempt, layout.n())) {}
 
 With<wire::InputRead> SpreadSystem::pass(wire::InputPass::Task task, Buffer payload,
@@ -55,41 +55,50 @@ void SpreadSystem::gather_slabs(const std::function<void(const lu::Growth&)>& re
   }).value();
 }
 
-numeric::RemoteSystem SpreadSystem::as_remote(const numeric::Scaling& scaling, const lu::PanelLog& log) {
-  return with_scalar(precision_, [&]<class T>(T) {
-    return numeric::RemoteSystem{
+template <numeric::Entry E>
+numeric::RemoteSystem<E> SpreadSystem::as_remote(const numeric::Scaling& scaling, const lu::PanelLog& log) {
+  const auto with_factors_of = [&]<class T>(T) {
+    return numeric::RemoteSystem<E>{
         .scaling = scaling,
-        .factor_roundoff = std::numeric_limits<T>::epsilon() / 2,
-        .solve = [this, &log](Op op, View<const double> b) { return solve<T>(op, b, log.winners_since(0)); },
-        .multiply = [this](View<const double> x) { return multiply(x); },
+        .factor_roundoff = std::numeric_limits<numeric::RealOf<T>>::epsilon() / 2,
+        .solve = [this, &log](Op op, View<const E> b) { return solve<T>(op, b, log.winners_since(0)); },
+        .multiply = [this](View<const E> x) { return multiply(x); },
         .both = side_by_side,
         .compute = [](const std::function<void()>& work) { offload(Lane::compute, work); }};
-  });
+  };
+  using Low = std::conditional_t<std::floating_point<E>, float, std::complex<float>>;
+  return precision_ == pb::FP32 ? with_factors_of(Low{}) : with_factors_of(E{});
 }
 
-numeric::Products SpreadSystem::multiply(View<const double> x) {
-  const auto reply = pass(wire::InputPass::MULTIPLY, Matrix<double>::copy_of(x).buffer());
+template numeric::RemoteSystem<double> SpreadSystem::as_remote(const numeric::Scaling&, const lu::PanelLog&);
+template numeric::RemoteSystem<numeric::Complex> SpreadSystem::as_remote(const numeric::Scaling&,
+                                                                         const lu::PanelLog&);
+
+template <numeric::Entry E>
+numeric::Products<E> SpreadSystem::multiply(View<const E> x) {
+  const auto reply = pass(wire::InputPass::MULTIPLY, Matrix<E>::copy_of(x).buffer());
   const auto& parts = reply.message.parts();
   const Index count = std::ssize(layout_.group_of_part());
   demand(parts.size() == count && all_below(parts, count) &&
              std::ssize(std::set(parts.begin(), parts.end())) == count &&
-             reply.payload.size() == 2 * x.rows * x.cols * Bytes(sizeof(*x.data)),
+             reply.payload.size() == x.rows * x.cols * Bytes(sizeof(E) + sizeof(double)),
          "every part is read once");
-  const numeric::Products products{Matrix<double>(x.rows, x.cols), Matrix<double>(x.rows, x.cols)};
-  const double* next = reply.payload.as<const double>().data();
+  const numeric::Products<E> products{{x.rows, x.cols}, {x.rows, x.cols}};
+  const double* next = reply.payload.template as<const double>().data();
   for (const Index part : parts) {
-    const Index first = layout_.first_row(part), rows = layout_.rows_in_part(part);
-    for (const View<double> sums : {products.signed_sum, products.absolute_sum}) {
-      numeric::copy<double>({next, rows, x.cols, rows}, sums.row_range(first, first + rows));
-      next += rows * x.cols;
+    const Index first = layout_.first_row(part), end = layout_.first_row(part + 1);
+    for (const View<double> sums :
+         {as_reals(products.signed_sum.row_range(first, end)), products.absolute_sum.row_range(first, end)}) {
+      numeric::copy<double>({next, sums.rows, x.cols, sums.rows}, sums);
+      next += sums.rows * x.cols;
     }
   }
   return products;
 }
 
 // P·S·Q = L·U, where P puts the winners in order and Q shuffles the columns.
-template <class T>
-Matrix<double> SpreadSystem::solve(Op op, View<const double> b, std::span<const Index> winners) {
+template <numeric::Scalar T, numeric::Entry E>
+Matrix<E> SpreadSystem::solve(Op op, View<const E> b, std::span<const Index> winners) {
   const std::span<const Index> from = op == Op::plain ? winners : columns_,
                                to = op == Op::plain ? columns_ : winners;
   demand(std::ssize(winners) == layout_.n(), "a finished factorisation has all its winners");
@@ -99,7 +108,7 @@ Matrix<double> SpreadSystem::solve(Op op, View<const double> b, std::span<const 
   request.set_adjoint(op == Op::adjoint);
   request.set_rhs_count(b.cols);
 
-  const Matrix<double> x(b.rows, b.cols);
+  const Matrix<E> x(b.rows, b.cols);
   for_each_index(std::ssize(bands_.workers), std::ssize(bands_.workers), [&](Index i) {
     const WorkerId worker = bands_.workers[i];
     // Visits the worker's own elements in the order of the payloads.

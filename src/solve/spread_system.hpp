@@ -19,15 +19,16 @@ class SpreadSystem {
   // Ends only after the factorisation. Reports the growth inside the steps' diagonal blocks, slab by slab.
   void gather_slabs(const std::function<void(const lu::Growth&)>& report);
   // For finished factors, whose slabs are gathered or will be. `log` and this must outlive the result.
-  numeric::RemoteSystem as_remote(const numeric::Scaling& scaling, const lu::PanelLog& log);
+  template <numeric::Entry E>
+  numeric::RemoteSystem<E> as_remote(const numeric::Scaling& scaling, const lu::PanelLog& log);
 
  private:
   With<wire::InputRead> pass(wire::InputPass::Task task, Buffer payload,
                              const std::vector<Index>& empty_tiles = {});
-  numeric::Products multiply(numeric::View<const double> x);
-  template <class T>
-  numeric::Matrix<double> solve(numeric::Op op, numeric::View<const double> b,
-                                std::span<const Index> winners);
+  template <numeric::Entry E>
+  numeric::Products<E> multiply(numeric::View<const E> x);
+  template <numeric::Scalar T, numeric::Entry E>
+  numeric::Matrix<E> solve(numeric::Op op, numeric::View<const E> b, std::span<const Index> winners);
 
   Crew& crew_;
   const Epoch epoch_;

@@ -42,10 +42,18 @@ void assign(Field* field, const Range& values) {
   field->Assign(values.begin(), values.end());
 }
 
-// Calls `body` with a value of the precision's scalar type.
+// Calls `body` with a value of the type of the attempt's tiles.
 template <class Body>
-auto with_scalar(pb::Precision precision, Body&& body) {
-  return precision == pb::FP32 ? body(float{}) : body(double{});
+auto with_scalar(const pb::Attempt& attempt, Body&& body) {
+  const bool low = attempt.precision() == pb::FP32;
+  if (attempt.dtype() == pb::COMPLEX128) return low ? body(std::complex<float>{}) : body(numeric::Complex{});
+  return low ? body(float{}) : body(double{});
+}
+
+// Calls `body` with a value of the dtype.
+template <class Body>
+auto with_entry(Dtype dtype, Body&& body) {
+  return dtype == pb::COMPLEX128 ? body(numeric::Complex{}) : body(double{});
 }
 
 inline Bytes number_bytes(pb::Precision precision) {

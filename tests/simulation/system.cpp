@@ -17,7 +17,7 @@ using numeric::Matrix;
 constexpr std::array<std::string_view, 4> kGrowthFamilies{"wilkinson", "foster", "wright", "tournament-trap"};
 
 Matrix<double> equilibrated(const Buffer& a, Index n) {
-  const numeric::RowBlock rows{a.as<const double>().data(), n, n};
+  const numeric::RowBlock<double> rows{a.as<const double>().data(), n, n};
   numeric::Survey survey(n);
   survey.add(0, rows);
   std::vector<Index> columns(n);

@@ -13,7 +13,7 @@ double relative_error(View<const double> x, View<const double> exact) {
 }
 
 // Passes each result of `solve` through `damage`.
-void tamper(RemoteSystem& system, std::function<void(Op, const Matrix<double>&)> damage) {
+void tamper(RemoteSystem<double>& system, std::function<void(Op, const Matrix<double>&)> damage) {
   system.solve = [solve = system.solve, damage](Op op, View<const double> b) {
     const Matrix<double> x = solve(op, b);
     damage(op, x);
@@ -23,9 +23,9 @@ void tamper(RemoteSystem& system, std::function<void(Op, const Matrix<double>&)>
 
 // What the gate makes of a given x.
 std::pair<bool, Errors> judge(const Problem& problem, View<const double> x) {
-  const RemoteSystem system = problem.factored();
-  const Gate gate(system);
-  Trial trial = gate.scale(std::span(problem.b.data, problem.n));
+  const RemoteSystem<double> system = problem.factored();
+  const Gate<double> gate(system);
+  Trial<double> trial = gate.scale(std::span(problem.b.data, problem.n));
   for (Index j = 0; j < problem.n; ++j) {
     trial.y[j] = double(std::ldexp(x(j, 0) / trial.unit, -system.scaling.col_exponents[j]));
   }
@@ -86,8 +86,8 @@ TEST(Answer, RefusesAStalledFp32SolveThatPassesTheNormwiseBound) {
     stalled(j, 0) += 3.7 * max_abs<double>(exact) * weak(j, 0) / max_abs<double>(weak);
   ASSERT_LE(problem.errors_of(stalled).normwise, 100 * 300 * kEpsilon);
 
-  RemoteSystem system = problem.factored<float>();
-  const Trial scaled = Gate(system).scale(std::span(problem.b.data, 300));
+  RemoteSystem<double> system = problem.factored<float>();
+  const Trial<double> scaled = Gate(system).scale(std::span(problem.b.data, 300));
   bool planted = false;
   tamper(system, [&](Op, const Matrix<double>& y) {
     for (Index j = 0; !planted && j < 300; ++j) {
@@ -102,8 +102,8 @@ TEST(Answer, RefusesSingularSystemsAlthoughTheirAnswersPassBothBounds) {
   for (const char* family : {"singular-consistent", "unsupported-balanced", "repeated-column"}) {
     for (examples::Seed seed = 1; seed <= 8; ++seed) {
       const Problem problem(family, 200 + 13 * seed, seed);
-      const RemoteSystem system = problem.factored();
-      const Answer answer = find_answer(system, problem.b);
+      const RemoteSystem<double> system = problem.factored();
+      const Answer<double> answer = find_answer(system, problem.b);
       EXPECT_NE(answer.verdict, Verdict::solved) << family << " " << seed;
       if (answer.condition_estimate < kInfinity) {
         EXPECT_EQ(answer.verdict, Verdict::singular) << family << " " << seed << answer.reason;
@@ -117,20 +117,20 @@ TEST(Answer, RefusesSingularSystemsAlthoughTheirAnswersPassBothBounds) {
 
 TEST(Answer, RefusesASingularSystemWhoseConditionEstimateIsUnderTheThreshold) {
   const Problem problem("singular-consistent", 300);
-  RemoteSystem system = problem.factored();
+  RemoteSystem<double> system = problem.factored();
   // Factors of a matrix that is a few roundings away, as a longer factorisation leaves them.
   const Problem nearby("singular-consistent", 300);
   const auto noise = gaussian(300, 300, 4);
   for (Index k = 0; k < 300 * 300; ++k) nearby.stored.data[k] *= 1 + 600 * kEpsilon * noise.data[k];
   system.solve = nearby.factored().solve;
-  const Answer answer = find_answer(system, problem.b);
+  const Answer<double> answer = find_answer(system, problem.b);
   EXPECT_LT(answer.condition_estimate, 2 / kEpsilon);
   EXPECT_EQ(answer.verdict, Verdict::singular) << answer.reason;
 }
 
 TEST(Answer, ToZeroLoadsIsZeroUnlessTheMatrixIsSingular) {
   const auto zero = Matrix<double>::zeros(50, 2);
-  const Answer answer = find_answer(Problem("random", 50).factored(), zero);
+  const Answer<double> answer = find_answer(Problem("random", 50).factored(), zero);
   ASSERT_EQ(answer.verdict, Verdict::solved);
   EXPECT_EQ(max_abs<double>(answer.x) + answer.backward_error + answer.componentwise_error, 0);
   EXPECT_EQ(find_answer(Problem("singular-consistent", 50).factored(), zero).verdict, Verdict::singular);
@@ -141,7 +141,7 @@ TEST(Answer, EstimatesTheConditionAndBoundsTheForwardError) {
        {"random", "dam", "condition-1e4", "condition-1e12", "scaled-both", "tridiagonal"}) {
     SCOPED_TRACE(family);
     Problem problem(family, 300);
-    const RemoteSystem system = problem.factored();
+    const RemoteSystem<double> system = problem.factored();
     const auto exact = gaussian(300, 1, 5), inverse = Matrix<double>::zeros(300, 300);
     problem.aim_at(exact);
     for (Index j = 0; j < 300; ++j) inverse(j, j) = 1;
@@ -149,7 +149,7 @@ TEST(Answer, EstimatesTheConditionAndBoundsTheForwardError) {
     const double condition =
         system.scaling.norm1 * LAPACKE_dlange(LAPACK_COL_MAJOR, '1', 300, 300, inverse.data, 300);
 
-    const Answer answer = find_answer(system, problem.b);
+    const Answer<double> answer = find_answer(system, problem.b);
     ASSERT_EQ(answer.verdict, Verdict::solved) << answer.reason;
     EXPECT_GE(answer.condition_estimate, condition / 3);
     EXPECT_LE(answer.condition_estimate, condition * 1.01);
@@ -168,7 +168,7 @@ TEST(Answer, WarnsOnlyWhenFewDigitsCanBeTrusted) {
 TEST(Answer, BlamesGrownFactorsAndNotTheMatrix) {
   for (const char* family : {"wilkinson", "foster", "wright"}) {
     const Problem problem(family, 800);
-    const Answer answer = find_answer(problem.factored(), problem.b);
+    const Answer<double> answer = find_answer(problem.factored(), problem.b);
     EXPECT_EQ(answer.verdict, Verdict::inaccurate) << family << answer.reason;
   }
 }
@@ -177,14 +177,14 @@ TEST(Answer, BlamesGrownFactorsAndNotTheMatrix) {
 // bit of its sign and exponent flipped.
 TEST(Answer, IsRightOrBlamesTheFactorsWhateverBitOfThemIsFlipped) {
   const Problem problem("random", 60);
-  const RemoteSystem healthy = problem.factored();
+  const RemoteSystem<double> healthy = problem.factored();
   const Matrix<double> exact = problem.by_dgesvx().x;
   std::mt19937 random(6);
   int refused = 0;
   for (int trial = 0; trial < 64 * 8; ++trial) {
     const ReferenceLu<double> lu(scaled_matrix<double>(healthy.scaling, problem.rows()), 1 + trial % 7,
                                  Dealing::cyclic(60, 1, 1, 1));
-    RemoteSystem system = healthy;
+    RemoteSystem<double> system = healthy;
     system.solve = [&](Op op, View<const double> b) {
       const auto x = Matrix<double>::copy_of(b);
       lu.solve(op, x);
@@ -196,7 +196,7 @@ TEST(Answer, IsRightOrBlamesTheFactorsWhateverBitOfThemIsFlipped) {
       if (bit < 52 && bit != trial % 64) continue;
       SCOPED_TRACE(testing::Message() << "trial " << trial << ", bit " << bit);
       victim = std::bit_cast<double>(intact ^ (1ULL << bit));
-      const Answer answer = find_answer(system, problem.b);
+      const Answer<double> answer = find_answer(system, problem.b);
       if (answer.verdict == Verdict::solved) {
         EXPECT_LE(relative_error(answer.x, exact), 1e-11);
         EXPECT_LE(problem.errors_of(answer.x).componentwise, 10 * kEpsilon);
@@ -213,14 +213,14 @@ TEST(Answer, IsRightOrBlamesTheFactorsWhateverBitOfThemIsFlipped) {
 
 TEST(Answer, DoesNotCallAMatrixSingularBecauseOneSolveWasDamaged) {
   const Problem problem("random", 60);
-  RemoteSystem system = problem.factored();
+  RemoteSystem<double> system = problem.factored();
   tamper(system, [](Op op, const Matrix<double>& x) { x(3, 0) *= op == Op::adjoint ? 0x1p512 : 1; });
   EXPECT_EQ(find_answer(system, problem.b).verdict, Verdict::inaccurate);
 }
 
 TEST(Answer, DoesNotCallAnIllConditionedMatrixSingularBecauseOneCorrectionWasDamaged) {
   const Problem problem("one-small-value", 60);
-  RemoteSystem system = problem.factored();
+  RemoteSystem<double> system = problem.factored();
   int solves = 0;
   tamper(system, [&](Op, const Matrix<double>& x) { x(3, x.cols - 1) *= ++solves == 2 ? 0x1p128 : 1; });
   EXPECT_EQ(find_answer(system, problem.b).verdict, Verdict::inaccurate);
@@ -230,7 +230,7 @@ TEST(Answer, SaysSoWhenXLeavesTheRangeOfFp64) {
   for (const auto& [family, load] : {std::pair("tiny", 1e100), {"huge", 1e-100}, {"huge", 1e-19}}) {
     const Problem problem(family, 40);
     std::fill_n(problem.b.data, 40, load);
-    const Answer answer = find_answer(problem.factored(), problem.b);
+    const Answer<double> answer = find_answer(problem.factored(), problem.b);
     EXPECT_EQ(answer.verdict, Verdict::unrepresentable) << load;
     EXPECT_THAT(answer.reason, HasSubstr("units"));
   }
@@ -239,7 +239,7 @@ TEST(Answer, SaysSoWhenXLeavesTheRangeOfFp64) {
 TEST(Answer, ReportsTheErrorsOfTheRoundedXWhenItIsBarelySubnormal) {
   const Problem problem("huge", 40);
   std::fill_n(problem.b.data, 40, 1e-10);
-  const Answer answer = find_answer(problem.factored(), problem.b);
+  const Answer<double> answer = find_answer(problem.factored(), problem.b);
   ASSERT_EQ(answer.verdict, Verdict::solved) << answer.reason;
   EXPECT_GT(answer.componentwise_error, 5 * kEpsilon);
   EXPECT_NEAR(answer.componentwise_error, problem.errors_of(answer.x).componentwise, 2 * kEpsilon);
@@ -250,7 +250,7 @@ TEST(Answer, SolvesColumnsScaledAcrossNearlyAllOfFp64) {
   for (Index i = 0; i < 40; ++i) {
     for (Index j = 0; j < 40; ++j) problem.a(i, j) = std::ldexp(problem.a(i, j), int(j * 50 - 980));
   }
-  const Answer answer = find_answer(problem.factored<float>(), problem.b);
+  const Answer<double> answer = find_answer(problem.factored<float>(), problem.b);
   ASSERT_EQ(answer.verdict, Verdict::solved) << answer.reason;
   EXPECT_LE(problem.errors_of(answer.x).componentwise, 10 * kEpsilon);
 }
@@ -261,16 +261,16 @@ TEST(Answer, TakesLoadsOfAnySizeInBoundedBatches) {
   for (Index k = 0; k < problem.b.cols; ++k) {
     for (Index i = 0; i < 64; ++i) problem.b(i, k) *= k % 100 == 0 ? 0 : power_of_two(int(k % 1800) - 900);
   }
-  RemoteSystem system = problem.factored<float>();
+  RemoteSystem<double> system = problem.factored<float>();
   Bytes largest = 0;
   tamper(system, [&](Op, const Matrix<double>& x) { largest = std::max(largest, x.buffer().size()); });
-  const Answer answer = find_answer(system, problem.b);
+  const Answer<double> answer = find_answer(system, problem.b);
   ASSERT_EQ(answer.verdict, Verdict::solved) << answer.reason;
   EXPECT_LE(problem.errors_of(answer.x).componentwise, 10 * kEpsilon);
   EXPECT_LE(largest, 33 * kMiB);
 }
 
-Index count_products(RemoteSystem system, View<const double> b, Verdict expected) {
+Index count_products(RemoteSystem<double> system, View<const double> b, Verdict expected) {
   Index products = 0;
   system.multiply = [&, multiply = system.multiply](View<const double> x) { return ++products, multiply(x); };
   EXPECT_EQ(find_answer(system, b).verdict, expected);
@@ -292,9 +292,9 @@ TEST(Answer, OftenConvergesInFp32WhenAFewDirectionsAreBeyondItsReach) {
   for (Index n = 280; n < 320; ++n) {
     const Problem problem("random", n);
     for (Index j = 0; j < n; ++j) problem.a(0, j) = problem.a(1, j) + 1e-6 * problem.a(0, j);
-    const Answer low = find_answer(problem.factored<float>(), problem.b);
+    const Answer<double> low = find_answer(problem.factored<float>(), problem.b);
     if (low.verdict == Verdict::ill_conditioned) continue;
-    const Answer high = find_answer(problem.factored(), problem.b);
+    const Answer<double> high = find_answer(problem.factored(), problem.b);
     ASSERT_EQ(low.verdict, Verdict::solved) << low.reason;
     EXPECT_LE(relative_error(low.x, high.x), low.forward_error_estimate) << n;
     EXPECT_NEAR(std::log2(low.condition_estimate / high.condition_estimate), 0, 1.6) << n;
@@ -304,8 +304,8 @@ TEST(Answer, OftenConvergesInFp32WhenAFewDirectionsAreBeyondItsReach) {
 }
 
 template <Scalar T = float>
-RemoteSystem with_certificate(const Problem& problem, const Answer& earlier) {
-  RemoteSystem system = problem.factored<T>();
+RemoteSystem<double> with_certificate(const Problem& problem, const Answer<double>& earlier) {
+  RemoteSystem<double> system = problem.factored<T>();
   system.certificate = Certificate{earlier.condition_estimate, earlier.log2_inverse_norm};
   return system;
 }
@@ -314,14 +314,14 @@ TEST(Certificate, SparesTheEstimateAndChangesNothingThatIsReported) {
   for (const char* family : {"random", "dam", "condition-1e4", "scaled-both", "tiny", "huge"}) {
     SCOPED_TRACE(family);
     Problem problem(family, 200);
-    const Answer earlier = find_answer(problem.factored<float>(), problem.b);
+    const Answer<double> earlier = find_answer(problem.factored<float>(), problem.b);
     ASSERT_EQ(earlier.verdict, Verdict::solved) << earlier.reason;
     problem.aim_at(gaussian(200, 3, 8));
-    const Answer afresh = find_answer(problem.factored<float>(), problem.b);
+    const Answer<double> afresh = find_answer(problem.factored<float>(), problem.b);
 
-    RemoteSystem system = with_certificate(problem, earlier);
+    RemoteSystem<double> system = with_certificate(problem, earlier);
     tamper(system, [](Op op, const Matrix<double>& x) { EXPECT_TRUE(op == Op::plain && x.cols <= 3); });
-    const Answer answer = find_answer(system, problem.b);
+    const Answer<double> answer = find_answer(system, problem.b);
     ASSERT_EQ(answer.verdict, Verdict::solved) << answer.reason;
     EXPECT_LE(problem.errors_of(answer.x).componentwise, 10 * kEpsilon);
     EXPECT_EQ(answer.condition_estimate, earlier.condition_estimate);
@@ -333,9 +333,9 @@ TEST(Certificate, SparesTheEstimateAndChangesNothingThatIsReported) {
 
 TEST(Certificate, DoesNotVouchForFactorsThatWereDamagedSince) {
   const Problem problem("random", 100);
-  RemoteSystem system = with_certificate(problem, find_answer(problem.factored<float>(), problem.b));
+  RemoteSystem<double> system = with_certificate(problem, find_answer(problem.factored<float>(), problem.b));
   for (const double damage : {0.0, 1e30, double(NAN)}) {
-    RemoteSystem damaged = system;
+    RemoteSystem<double> damaged = system;
     tamper(damaged, [=](Op, const Matrix<double>& x) { x(3, 0) = damage; });
     EXPECT_EQ(find_answer(damaged, problem.b).verdict, Verdict::inaccurate) << damage;
   }
@@ -344,23 +344,23 @@ TEST(Certificate, DoesNotVouchForFactorsThatWereDamagedSince) {
 // The matrix's job was solved in FP64, and a later one finds FP32 factors that were left behind.
 TEST(Certificate, FromFp64DoesNotMakeFp32FactorsGoodEnough) {
   const Problem problem("condition-1e12", 300);
-  const Answer earlier = find_answer(problem.factored(), problem.b);
+  const Answer<double> earlier = find_answer(problem.factored(), problem.b);
   ASSERT_EQ(earlier.verdict, Verdict::solved) << earlier.reason;
   EXPECT_EQ(find_answer(with_certificate(problem, earlier), problem.b).verdict, Verdict::inaccurate);
 }
 
 TEST(Certificate, IsIgnoredInFp64) {
   const Problem regular("random", 200), singular("singular-consistent", 200);
-  const Answer earlier = find_answer(regular.factored(), regular.b);
+  const Answer<double> earlier = find_answer(regular.factored(), regular.b);
   EXPECT_EQ(find_answer(with_certificate<double>(singular, earlier), singular.b).verdict, Verdict::singular);
 }
 
 TEST(Certificate, AnswersZeroLoadsAndRefusesNonFiniteOnesWithoutASolve) {
   const Problem problem("random", 50);
-  RemoteSystem system = with_certificate(problem, find_answer(problem.factored<float>(), problem.b));
+  RemoteSystem<double> system = with_certificate(problem, find_answer(problem.factored<float>(), problem.b));
   tamper(system, [](Op, const Matrix<double>&) { ADD_FAILURE(); });
   const auto b = Matrix<double>::zeros(50, 2);
-  const Answer answer = find_answer(system, b);
+  const Answer<double> answer = find_answer(system, b);
   ASSERT_EQ(answer.verdict, Verdict::solved);
   EXPECT_EQ(answer.x.cols, 2);
   EXPECT_EQ(max_abs<double>(answer.x), 0);

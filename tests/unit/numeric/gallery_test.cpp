@@ -18,8 +18,8 @@ INSTANTIATE_TEST_SUITE_P(Families, Gallery,
                          });
 
 // FP32, then FP64, then a smaller d with shuffled columns.
-Answer climb_ladder(const Problem& problem) {
-  Answer answer = find_answer(problem.factored<float>(32), problem.b);
+Answer<double> climb_ladder(const Problem& problem) {
+  Answer<double> answer = find_answer(problem.factored<float>(32), problem.b);
   EXPECT_NE(answer.verdict, Verdict::singular) << "FP32 cannot know that";
   if (answer.verdict != Verdict::solved) answer = find_answer(problem.factored(32), problem.b);
   if (answer.verdict != Verdict::inaccurate) return answer;
@@ -35,7 +35,7 @@ TEST_P(Gallery, IsSolvedAsWellAsByDgesvxOrRefusedIfSingular) {
     const LapackAnswer lapack = problem.by_dgesvx();
     const bool lapack_solves = lapack.info == 0 && lapack.berr <= 100 * n * kEpsilon;
     const BackwardErrors theirs = lapack_solves ? problem.errors_of(lapack.x) : BackwardErrors{};
-    const Answer answer = climb_ladder(problem);
+    const Answer<double> answer = climb_ladder(problem);
 
     if (family.nature == Nature::singular) {
       EXPECT_NE(answer.verdict, Verdict::solved) << answer.condition_estimate;

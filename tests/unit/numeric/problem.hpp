@@ -28,10 +28,10 @@ struct Problem {
   }
 
   double& a(Index i, Index j) const { return stored(j, i); }
-  RowBlock rows() const { return {stored.data, n, n}; }
+  RowBlock<double> rows() const { return {stored.data, n, n}; }
 
   template <Scalar T = double>
-  RemoteSystem factored(Index d = 16) const {
+  RemoteSystem<double> factored(Index d = 16) const {
     return local_system<T>(rows(), d, Dealing::cyclic(n, 4, 8, 4));
   }
 

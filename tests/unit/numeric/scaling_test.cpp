@@ -13,7 +13,7 @@ namespace {
 constexpr Index kN = 301;
 
 // Column i of `stored` is row i of A.
-RowBlock rows_of(const Matrix<double>& stored, Index first, Index end) {
+RowBlock<double> rows_of(const Matrix<double>& stored, Index first, Index end) {
   return {stored.column(first), end - first, stored.rows};
 }
 
@@ -96,7 +96,7 @@ TEST_P(ScalingOver, GathersScaledColumnsExactly) {
   const Matrix<double> fp64(kN, kN);
   const Matrix<float> fp32(kN, kN);
   for (Index first = 0; first < kN; first += 43) {
-    const RowBlock block = rows_of(stored, first, first + 43);
+    const RowBlock<double> block = rows_of(stored, first, first + 43);
     scaled_columns(scaling, first, block, columns, fp64.row_range(first, first + 43));
     scaled_columns(scaling, first, block, columns, fp32.row_range(first, first + 43));
   }

@@ -79,7 +79,7 @@ TEST_F(SplitProduct, IsUsedOnlyIfBothTheAttemptAndTheWorkerChoseIt) {
   EXPECT_EQ(distance<float>(negated_product(Multiplication::split, a, a), full), 0);
 }
 
-Answer answer_by(Multiplication how, const Problem& problem) {
+Answer<double> answer_by(Multiplication how, const Problem& problem) {
   return find_answer(local_system<float>(problem.rows(), 32, Dealing::cyclic(problem.n, 4, 8, 4), how),
                      problem.b);
 }
@@ -87,7 +87,7 @@ Answer answer_by(Multiplication how, const Problem& problem) {
 TEST_F(SplitProduct, CostsABoundaryElementSystemAtMostOneStepOfRefinement) {
   for (const char* family : {"dam", "bridge", "thin-walled"}) {
     const Problem problem(family, 600);
-    const Answer answer = answer_by(Multiplication::split, problem);
+    const Answer<double> answer = answer_by(Multiplication::split, problem);
     ASSERT_EQ(answer.verdict, Verdict::solved) << family << answer.reason;
     EXPECT_LE(problem.errors_of(answer.x).componentwise, 10 * kEpsilon) << family;
     EXPECT_LE(answer.refinement_steps, answer_by(Multiplication::full, problem).refinement_steps + 1)
