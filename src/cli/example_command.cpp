@@ -24,12 +24,15 @@ void list_families(const Invocation& invocation) {
   constexpr std::array kNatures = {"regular", "borderline", "singular"};
   Json families = Json::array();
   std::string text;
-  for (const examples::Family& family : examples::catalogue()) {
-    families.push_back({{"name", family.name},
-                        {"description", family.description},
-                        {"nature", kNatures.at(std::size_t(family.nature))},
-                        {"max_n", family.max_n}});
-    text += fmt::format("{:<24}{}\n", family.name, family.description);
+  for (const Dtype dtype : {pb::FLOAT64, pb::COMPLEX128}) {
+    for (const examples::Family& family : examples::catalogue(dtype)) {
+      families.push_back({{"name", family.name},
+                          {"description", family.description},
+                          {"nature", kNatures.at(std::size_t(family.nature))},
+                          {"dtype", name_of(dtype)},
+                          {"max_n", family.max_n}});
+      text += fmt::format("{:<24}{}\n", family.name, family.description);
+    }
   }
   print_outcome(invocation, families, text);
 }

@@ -5,7 +5,8 @@
 
 namespace farsolve::examples {
 
-std::span<const Family> catalogue() {
+std::span<const Family> catalogue(Dtype dtype) {
+  if (dtype == pb::COMPLEX128) return complex_families();
   static const std::vector<Family> families = [] {
     std::vector<Family> all;
     for (const auto chapter :
@@ -19,17 +20,17 @@ std::span<const Family> catalogue() {
 }
 
 Result<std::unique_ptr<Example>> make_example(std::string_view name, Index n, Seed seed) {
-  const auto family = std::ranges::find(catalogue(), name, &Family::name);
-  if (family == catalogue().end()) {
-    std::vector<std::string_view> names;
-    for (const Family& known : catalogue()) names.push_back(known.name);
-    return error(Code::invalid, "There is no example called '{}'. Choose one of: {}.", name,
-                 fmt::join(names, ", "));
+  std::vector<std::string_view> names;
+  for (const Dtype dtype : {pb::FLOAT64, pb::COMPLEX128}) {
+    for (const Family& family : catalogue(dtype)) {
+      names.push_back(family.name);
+      if (family.name != name) continue;
+      if (n >= 1 && n <= family.max_n) return family.make(n, Noise(seed));
+      return error(Code::invalid, "The example '{}' needs an n from 1 to {}, not {}.", name, family.max_n, n);
+    }
   }
-  if (n < 1 || n > family->max_n) {
-    return error(Code::invalid, "The example '{}' needs an n from 1 to {}, not {}.", name, family->max_n, n);
-  }
-  return family->make(n, Noise(seed));
+  return error(Code::invalid, "There is no example called '{}'. Choose one of: {}.", name,
+               fmt::join(names, ", "));
 }
 
 }  // namespace farsolve::examples

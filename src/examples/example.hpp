@@ -49,7 +49,8 @@ struct Family {
   Index max_n = 10'000'000;
 };
 
-std::span<const Family> catalogue();
+// The real families, or the complex ones.
+std::span<const Family> catalogue(Dtype dtype = pb::FLOAT64);
 
 // Fails with Code::invalid if there is no such family, or n is not from 1 to its max_n.
 Result<std::unique_ptr<Example>> make_example(std::string_view name, Index n, Seed seed);

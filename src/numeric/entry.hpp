@@ -18,6 +18,8 @@ concept Entry = std::same_as<E, double> || std::same_as<E, Complex>;
 
 template <Scalar T>
 using EntryOf = std::conditional_t<std::floating_point<T>, double, Complex>;
+template <Entry E>
+using LowPrecision = std::conditional_t<std::floating_point<E>, float, std::complex<float>>;
 template <class T>
 using RealOf = decltype(std::abs(T{}));
 template <class T>

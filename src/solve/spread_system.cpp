@@ -66,8 +66,7 @@ numeric::RemoteSystem<E> SpreadSystem::as_remote(const numeric::Scaling& scaling
         .both = side_by_side,
         .compute = [](const std::function<void()>& work) { offload(Lane::compute, work); }};
   };
-  using Low = std::conditional_t<std::floating_point<E>, float, std::complex<float>>;
-  return precision_ == pb::FP32 ? with_factors_of(Low{}) : with_factors_of(E{});
+  return precision_ == pb::FP32 ? with_factors_of(numeric::LowPrecision<E>{}) : with_factors_of(E{});
 }
 
 template numeric::RemoteSystem<double> SpreadSystem::as_remote(const numeric::Scaling&, const lu::PanelLog&);

@@ -1,4 +1,4 @@
-"""Runs the example families through a cluster, and judges each outcome beside LAPACK's dgesvx."""
+"""Runs the example families through a cluster, and judges each outcome beside LAPACK's gesvx."""
 
 from dataclasses import dataclass
 
@@ -18,6 +18,7 @@ class Family:
     name: str
     description: str
     nature: str  # regular, borderline or singular
+    dtype: str
     max_n: int
 
 
@@ -27,7 +28,8 @@ def catalogue() -> list[Family]:
 
 def measure(system: System, x: Array) -> Errors:
     """In extended precision, whose range holds every product and whose rounding is far below ε."""
-    a, b, x = (np.asarray(values, np.longdouble) for values in (np.load(system.a), np.load(system.b), x))
+    wide = np.result_type(x, np.longdouble)
+    a, b, x = (np.asarray(values, wide) for values in (np.load(system.a), np.load(system.b), x))
     with np.errstate(invalid="ignore", divide="ignore"):
         residual = np.abs(b - a @ x)
         a, b, x = np.abs(a), np.abs(b), np.abs(x)
@@ -40,7 +42,7 @@ def measure(system: System, x: Array) -> Errors:
 
 @dataclass(frozen=True)
 class Reference:
-    """What dgesvx, with equilibration and refinement, makes of a system."""
+    """What dgesvx or zgesvx, with equilibration and refinement, makes of a system."""
 
     info: int
     berr: float
@@ -50,7 +52,8 @@ class Reference:
     @staticmethod
     def of(system: System) -> "Reference":
         threadpool_limits(1)  # beside a busy cluster, OpenBLAS's threads spin for seconds on each other
-        *_, x, rcond, _, berr, info = lapack.dgesvx(np.load(system.a), np.load(system.b)[:, None], fact="E")
+        a, b = np.load(system.a), np.load(system.b)
+        *_, x, rcond, _, berr, info = lapack.get_lapack_funcs("gesvx", (a, b))(a, b[:, None], fact="E")
         return Reference(info, float(berr[0]), rcond, measure(system, x[:, 0]))
 
     @property

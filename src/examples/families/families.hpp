@@ -13,5 +13,6 @@ std::span<const Family> slices_families();
 std::span<const Family> growth_families();
 std::span<const Family> classic_families();
 std::span<const Family> singular_families();
+std::span<const Family> complex_families();
 
 }  // namespace farsolve::examples

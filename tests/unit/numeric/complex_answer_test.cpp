@@ -1,0 +1,185 @@
+#include <gmock/gmock.h>
+
+#include "examples/complex_formula.hpp"
+#include "numeric/condition.hpp"
+#include "numeric/gate.hpp"
+#include "problem.hpp"
+
+namespace farsolve::numeric {
+namespace {
+
+using examples::Nature;
+using Complex64 = std::complex<float>;
+
+// A system in memory, and judgements of answers to it that owe nothing to the code under test.
+struct ComplexProblem {
+  ComplexProblem(std::string_view family, Index size) : n(size), stored(n, n), b(n, 1) {
+    examples::make_example(family, n, 1)
+        .value()
+        ->fill(0, stored.buffer().as<double>(), b.buffer().as<double>());
+  }
+
+  // With a phase for each equation and each unknown, which leaves it as hard as it was.
+  explicit ComplexProblem(const Problem& real) : n(real.n), stored(n, n), b(n, 1) {
+    const examples::Noise phases(1);
+    for (Index i = 0; i < n; ++i) {
+      for (Index j = 0; j < n; ++j)
+        a(i, j) = real.a(i, j) * examples::phasor(phases.uniform(i) + phases.uniform(n + j));
+      b(i, 0) = real.b(i, 0) * examples::phasor(phases.uniform(i));
+    }
+  }
+
+  Complex& a(Index i, Index j) const { return stored(j, i); }
+  RowBlock<Complex> rows() const { return {stored.data, n, n}; }
+
+  template <Scalar T = Complex>
+  RemoteSystem<Complex> factored(Index d = 16) const {
+    return local_system<T>(rows(), d, Dealing::cyclic(n, 4, 8, 4));
+  }
+
+  // By their definitions, in extended precision. The worst over the columns.
+  BackwardErrors errors_of(View<const Complex> x) const {
+    BackwardErrors errors;
+    for (Index k = 0; k < x.cols; ++k) {
+      Wide norm_r = 0, norm_a = 0, norm_x = 0, norm_b = 0;
+      for (Index i = 0; i < n; ++i) {
+        std::complex<Wide> residual = b(i, k);
+        Wide size = std::abs(residual), row_sum = 0;
+        norm_b = worst(norm_b, size), norm_x = worst(norm_x, std::abs(widened(x(i, k))));
+        for (Index j = 0; j < n; ++j) {
+          const std::complex<Wide> entry = a(i, j), term = entry * widened(x(j, k));
+          residual -= term, size += std::sqrt(std::norm(term)), row_sum += std::sqrt(std::norm(entry));
+        }
+        if (size != 0) errors.componentwise = worst(errors.componentwise, double(std::abs(residual) / size));
+        norm_r = worst(norm_r, std::abs(residual)), norm_a = worst(norm_a, row_sum);
+      }
+      if (norm_r != 0) errors.normwise = worst(errors.normwise, double(norm_r / (norm_a * norm_x + norm_b)));
+    }
+    return errors;
+  }
+
+  void expect_solved_by(const Answer<Complex>& answer) const {
+    ASSERT_EQ(answer.verdict, Verdict::solved) << answer.reason;
+    const BackwardErrors errors = errors_of(answer.x);
+    EXPECT_LE(errors.normwise, 10 * kEpsilon);
+    EXPECT_NEAR(answer.backward_error, errors.normwise, 3 * kEpsilon);
+    EXPECT_NEAR(answer.componentwise_error, errors.componentwise, 3 * kEpsilon);
+  }
+
+  Index n;
+  Matrix<Complex> stored;  // column i is row i of A
+  Matrix<Complex> b;
+};
+
+Answer<Complex> climb_ladder(const ComplexProblem& problem) {
+  const Answer<Complex> low = find_answer(problem.factored<Complex64>(), problem.b);
+  return low.verdict == Verdict::solved ? low : find_answer(problem.factored(), problem.b);
+}
+
+TEST(ComplexAnswer, EveryFamilyIsSolvedOrRefusedIfSingular) {
+  for (const examples::Family& family : examples::catalogue(pb::COMPLEX128)) {
+    for (const Index n : {1, 2, 7, 100, 333}) {
+      SCOPED_TRACE(fmt::format("{}, n = {}", family.name, n));
+      const ComplexProblem problem(family.name, n);
+      const Answer<Complex> answer = climb_ladder(problem);
+      if (family.nature == Nature::regular) problem.expect_solved_by(answer);
+      if (family.nature == Nature::singular) {
+        EXPECT_EQ(answer.verdict, Verdict::singular);
+      }
+    }
+  }
+}
+
+TEST(ComplexAnswer, EntriesAtTheEdgesOfTheRangeAreSolvedForWithFewLoadsOrMany) {
+  for (const char* family : {"huge", "near-overflow", "tiny", "subnormal", "scaled-both", "extreme-rows",
+                             "wide-entries", "graded", "lower-triangular", "dam"}) {
+    SCOPED_TRACE(family);
+    ComplexProblem problem(Problem(family, 90));
+    problem.expect_solved_by(climb_ladder(problem));
+    const Matrix<Complex> one = std::exchange(problem.b, Matrix<Complex>(problem.n, 2 * kFewColumns));
+    for (Index k = 0; k < problem.b.cols; ++k) {
+      for (Index i = 0; i < problem.n; ++i)
+        problem.b(i, k) = one(i, 0) * examples::phasor(k / 7.0) / (k + 1.0);
+    }
+    problem.expect_solved_by(climb_ladder(problem));
+  }
+}
+
+TEST(ComplexAnswer, AnEntryMayBeFiniteWhileItsModulusIsNot) {
+  const ComplexProblem problem("complex-random", 20);
+  for (double& part : problem.stored.buffer().as<double>()) part *= 0x1p1023;
+  problem.a(3, 4) = {1.7e308, -1.7e308};
+  problem.b(3, 0) = {1.7e308, 1.7e308};
+  problem.expect_solved_by(climb_ladder(problem));
+}
+
+TEST(ComplexAnswer, TheGateMeasuresModuli) {
+  const ComplexProblem problem("helmholtz", 120);
+  const RemoteSystem<Complex> system = problem.factored();
+  const Matrix<Complex> x = find_answer(system, problem.b).x;
+  const Gate<Complex> gate(system);
+  for (const Complex change : {Complex(1e-6, 0), Complex(0, 1e-6), Complex(NAN, 0), Complex(0, NAN)}) {
+    const auto wrong = Matrix<Complex>::copy_of(x);
+    wrong(17, 0) += change;
+    Trial<Complex> trial = gate.scale(std::span(problem.b.data, problem.n));
+    for (Index j = 0; j < problem.n; ++j)
+      trial.y[j] = wrong(j, 0) * double(std::ldexp(1 / trial.unit, -system.scaling.col_exponents[j]));
+    const Errors measured = gate.measure(std::array{&trial}).front().errors;
+    EXPECT_FALSE(gate.passes(measured));
+    if (std::isnan(std::norm(change))) continue;
+    EXPECT_NEAR(measured.normwise / problem.errors_of(wrong).normwise, 1, 1e-5);
+    EXPECT_NEAR(measured.componentwise / problem.errors_of(wrong).componentwise, 1, 1e-5);
+  }
+}
+
+// One column of S⁻¹ is heavy, and its entries point every way. Their signs add it up, and the conjugates of
+// their signs would not.
+TEST(ComplexAnswer, TheConditionEstimateFindsOneHeavyColumnOfTheInverse) {
+  constexpr Index n = 400, kHeavy = 123;
+  const auto inverse = Matrix<Complex>::zeros(n, n);
+  for (Index i = 0; i < n; ++i) inverse(i, kHeavy) = 2.0 * examples::phasor(double(i) / n);
+  for (Index i = 0; i < n; ++i) inverse(i, i) += 1e-3;
+  // Decoys, which are lighter and which the conjugates would add up.
+  for (Index j = 0; j < 8; ++j) {
+    for (Index i = 0; i < n; ++i) inverse(i, j) += (j % 2 == 0 ? 0.1 : -0.1) * std::conj(inverse(i, kHeavy));
+  }
+  RemoteSystem<Complex> system{.scaling = {std::vector<int>(n), std::vector<int>(n)}};
+  system.solve = [&](Op op, View<const Complex> b) {
+    return product<Complex>(op == Op::plain ? inverse : adjoint<Complex>(inverse), b);
+  };
+  EXPECT_NEAR(estimate_inverse_norms(system).scaled, 2 * n, 0.01);
+}
+
+TEST(ComplexAnswer, TheConditionEstimateIsWithinAFactorOfThree) {
+  for (const char* family : {"complex-random", "complex-condition-1e6", "helmholtz", "fourier"}) {
+    const ComplexProblem problem(family, 200);
+    const RemoteSystem<Complex> system = problem.factored();
+    const auto identity = Matrix<Complex>::zeros(problem.n, problem.n);
+    for (Index i = 0; i < problem.n; ++i) identity(i, i) = 1;
+    const Matrix<Complex> inverse = system.solve(Op::plain, identity);
+    const double exact = LAPACKE_zlange(LAPACK_COL_MAJOR, '1', problem.n, problem.n,
+                                        reinterpret_cast<lapack_complex_double*>(inverse.data), problem.n);
+    EXPECT_THAT(estimate_inverse_norms(system).scaled / exact,
+                testing::AllOf(testing::Gt(1.0 / 3), testing::Lt(1.001)))
+        << family;
+  }
+}
+
+// The solves turn three equations by different angles. Plain refinement diverges, and GCR with real
+// coefficients would need twice the steps.
+TEST(ComplexAnswer, RefinementTakesOneStepForEachDirectionInWhichTheFactorsAreOff) {
+  const ComplexProblem problem("helmholtz", 100);
+  RemoteSystem<Complex> system = problem.factored<Complex64>();
+  system.solve = [exact = problem.factored().solve](Op op, View<const Complex> b) {
+    const auto turned = Matrix<Complex>::copy_of(b);
+    for (Index i = 0; i < 3; ++i) turned(i, 0) *= examples::phasor(0.1 + 0.1 * i);
+    return exact(op, turned);
+  };
+  system.certificate = Certificate{10, 3};
+  const Answer<Complex> answer = find_answer(system, problem.b);
+  problem.expect_solved_by(answer);
+  EXPECT_LE(answer.refinement_steps, 6);
+}
+
+}  // namespace
+}  // namespace farsolve::numeric
