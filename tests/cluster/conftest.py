@@ -104,8 +104,8 @@ def example(scratch: Path) -> Callable[..., System]:
 @pytest.fixture
 def new_trial(new_cluster: Callable[..., Cluster], scratch: Path) -> Callable[..., Trial]:
     """A new cluster whose clients are recorded, to be checked against the promises."""
-    def start(**options: Any) -> Trial:
-        return Trial(new_cluster(**options), scratch / "audit")
+    def start(family: str = "dam", **options: Any) -> Trial:
+        return Trial(new_cluster(**options), scratch / "audit", family)
 
     return start
 

@@ -33,10 +33,15 @@ std::vector<Index> rows_in(const lu::Shard& shard, const lu::Tile& tile) {
   return rows;
 }
 
-double element(const solve::Factors& factors, const lu::Tile& tile, Index i, Index j) {
-  if (factors.attempt.precision() == pb::FP32) return factors.shard.matrix<float>(tile)(i, j);
-  return factors.shard.matrix<double>(tile)(i, j);
+template <numeric::Entry E>
+E element(const solve::Factors& factors, const lu::Tile& tile, Index i, Index j) {
+  if (factors.attempt.precision() == pb::FP32)
+    return factors.shard.matrix<numeric::LowPrecision<E>>(tile)(i, j);
+  return factors.shard.matrix<E>(tile)(i, j);
 }
+
+double shown(double x) { return x; }
+std::string shown(numeric::Complex z) { return fmt::format("{}{:+}i", z.real(), z.imag()); }
 
 }  // namespace
 
@@ -126,51 +131,56 @@ void Auditor::check_factors(const std::string& worker, const solve::Factors& fac
     expect(tile.history() <= log.steps(), "a tile of {} is ahead of its log", worker);
     const TileVersion version{epoch, tile.step, tile.retired, tile.elements.data(),
                               log.fingerprint(tile.history())};
-    if (std::exchange(judged[id], version) != version) check_tile(worker, factors, tile);
+    if (std::exchange(judged[id], version) == version) continue;
+    solve::with_entry(factors.attempt.dtype(),
+                      [&, &tile = tile]<class E>(E) { check_tile<E>(worker, factors, tile); });
   }
 }
 
+template <numeric::Entry E>
 void Auditor::check_tile(const std::string& worker, const solve::Factors& factors, const lu::Tile& tile) {
   const lu::Shard& shard = factors.shard;
-  Replay* replay = &input_of(factors);
+  Replay<E>* replay = &input_of<E>(factors);
   for (Index step = 0; step < tile.step; ++step) replay = &replay->after(shard.log.winners(step));
   // A row that was retired ahead of the tile is as it was when it won.
-  std::map<Index, const Replay*> retired_ahead;
-  Replay* ahead = replay;
+  std::map<Index, const Replay<E>*> retired_ahead;
+  Replay<E>* ahead = replay;
   for (Index step = tile.step + 1; step < tile.history(); ++step) {
     ahead = &ahead->after(shard.log.winners(step - 1));
     for (const Index winner : shard.log.winners(step)) retired_ahead[winner] = ahead;
   }
   if (!replay->is_meaningful()) return probe("audit.tile_too_sensitive_to_judge");
 
-  probe("audit.tile");
+  probe(std::floating_point<E> ? "audit.tile" : "audit.complex_tile");
   if (tile.retired > 1) probe("audit.tile_with_rows_retired_ahead");
   const std::vector<Index> rows = rows_in(shard, tile);
   for (Index j = 0; j < shard.layout.width(tile.id.column); ++j) {
     const Index col = shard.layout.first_col(tile.id.column) + j;
     for (Index i = 0; i < std::ssize(rows); ++i) {
-      const Replay& judge = retired_ahead.contains(rows[i]) ? *retired_ahead[rows[i]] : *replay;
+      const Replay<E>& judge = retired_ahead.contains(rows[i]) ? *retired_ahead[rows[i]] : *replay;
       if (!judge.is_meaningful()) continue;
-      const double actual = element(factors, tile, i, j), expected = judge.at(rows[i], col);
+      const E actual = element<E>(factors, tile, i, j), expected = judge.at(rows[i], col);
       expect(std::abs(actual - expected) <= judge.tolerance(col),
              "tile ({}, {}) of {} at step {} has {} in row {}, column {}, and its log gives {} ± {:.2g}",
-             tile.id.group, tile.id.column, worker, tile.step, actual, rows[i], col, expected,
+             tile.id.group, tile.id.column, worker, tile.step, shown(actual), rows[i], col, shown(expected),
              judge.tolerance(col));
     }
   }
 }
 
-Replay& Auditor::input_of(const solve::Factors& factors) {
+template <numeric::Entry E>
+Replay<E>& Auditor::input_of(const solve::Factors& factors) {
   const FactorsId id = factors.attempt.factors();
-  if (const auto known = replays_.find(id); known != replays_.end()) return known->second;
+  auto& replays = std::get<Replays<E>>(replays_);
+  if (const auto known = replays.find(id); known != replays.end()) return known->second;
   expect(systems_.contains(id), "a worker has tiles of an attempt that is in no job's record");
   const System& system = *systems_.at(id);
-  const numeric::Matrix<double> input(system.n, system.n);
+  const numeric::Matrix<E> scaled(system.scaled, system.n, system.n), input(system.n, system.n);
   const std::vector<Index> order = solve::column_order(factors.attempt, system.n);
-  for (Index j = 0; j < system.n; ++j) std::copy_n(system.scaled.column(order[j]), system.n, input.column(j));
+  for (Index j = 0; j < system.n; ++j) std::copy_n(scaled.column(order[j]), system.n, input.column(j));
   const double roundoff = factors.attempt.precision() == pb::FP32 ? std::numeric_limits<float>::epsilon()
                                                                   : std::numeric_limits<double>::epsilon();
-  return replays_.try_emplace(id, input, roundoff / 2).first->second;
+  return replays.try_emplace(id, input, roundoff / 2).first->second;
 }
 
 }  // namespace farsolve::simulation

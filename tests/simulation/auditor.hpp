@@ -23,6 +23,8 @@ class Auditor {
  private:
   using FactorsId = std::uint64_t;
   using History = std::vector<Index>;  // the winners of all steps, end to end
+  template <numeric::Entry E>
+  using Replays = std::map<FactorsId, Replay<E>>;
   // A tile is judged again whenever any of these changes.
   using TileVersion = std::tuple<Epoch, Index, Index, const void*, std::uint64_t>;
 
@@ -31,8 +33,10 @@ class Auditor {
   void check_agreement(Epoch epoch, FactorsId factors, std::span<const Index> winners,
                        std::string_view whose);
   void check_factors(const std::string& worker, const solve::Factors& factors, Epoch epoch);
+  template <numeric::Entry E>
   void check_tile(const std::string& worker, const solve::Factors& factors, const lu::Tile& tile);
-  Replay& input_of(const solve::Factors& factors);
+  template <numeric::Entry E>
+  Replay<E>& input_of(const solve::Factors& factors);
 
   Cluster& cluster_;
   const Scenario& scenario_;
@@ -41,7 +45,7 @@ class Auditor {
   std::map<std::pair<std::string, FactorsId>, History> checkpoints_;  // by job and attempt
   std::map<std::pair<Epoch, FactorsId>, History> histories_;
   std::map<FactorsId, const System*> systems_;
-  std::map<FactorsId, Replay> replays_;
+  std::tuple<Replays<double>, Replays<numeric::Complex>> replays_;
   std::map<std::pair<std::string, FactorsId>, std::map<lu::TileId, TileVersion>> judged_;  // by worker
 };
 

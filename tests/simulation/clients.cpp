@@ -14,7 +14,9 @@ constexpr Seconds kLongPoll{3};
 constexpr Index kPartsAtOnce = 16;
 constexpr Index kLastLooks = 2;
 
-node::Shape shape_of(const Errand& errand) { return {errand.system->n, errand.system->rhs_count}; }
+node::Shape shape_of(const Errand& errand) {
+  return {errand.system->n, errand.system->rhs_count, errand.system->dtype, errand.system->matrix_dtype};
+}
 
 node::Submission submission_of(const Errand& errand) {
   node::Submission submission{.job_id = errand.id,
@@ -28,7 +30,7 @@ node::Submission submission_of(const Errand& errand) {
 }
 
 bool same_data(const System& one, const System& other) {
-  return one.a.view() == other.a.view() && one.b.view() == other.b.view();
+  return one.a.view() == other.a.view() && one.b.view() == other.b.view() && one.dtype == other.dtype;
 }
 
 }  // namespace
@@ -254,6 +256,7 @@ void Clients::fetch_result(const std::string& id) {
 
   probe("client.checked_result");
   const System& system = *known.acknowledged->system;
+  if (system.dtype != system.matrix_dtype) probe("client.checked_complex_load_on_real_matrix");
   expect(system.family.nature != examples::Nature::singular, "the singular {} has a result", id);
   const double error = system.backward_error(x.value());
   expect(error <= 100 * system.n * std::numeric_limits<double>::epsilon(), "{} has a backward error of {}",

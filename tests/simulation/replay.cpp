@@ -15,7 +15,8 @@ constexpr double kMargin = 50;
 // A tile of another step or history is wrong in its first digit, so a looser tolerance would prove little.
 constexpr double kLoosestTolerance = 0.1;
 
-double largest(numeric::View<const double> a) {
+template <numeric::Entry E>
+double largest(numeric::View<const E> a) {
   double most = 0;
   for (Index j = 0; j < a.cols; ++j) {
     for (Index i = 0; i < a.rows; ++i) most = std::max(most, std::abs(a(i, j)));
@@ -25,15 +26,16 @@ double largest(numeric::View<const double> a) {
 
 // M = A21·A11⁻¹, by column operations that make A11 lower triangular, and then substitution. Clearing both
 // triangles at once, as Gauss and Jordan do, would not be backward stable.
-void divide(Matrix<double> a11, numeric::View<double> a21) {
+template <numeric::Entry E>
+void divide(Matrix<E> a11, numeric::View<E> a21) {
   for (Index k = 0; k < a11.cols; ++k) {
     Index best = k;
     for (Index j = k; j < a11.cols; ++j) best = std::abs(a11(k, j)) > std::abs(a11(k, best)) ? j : best;
-    for (const numeric::View<double> block : {a21, numeric::View<double>(a11)}) {
-      const double pivot = a11(k, best);
+    for (const numeric::View<E> block : {a21, numeric::View<E>(a11)}) {
+      const E pivot = a11(k, best);
       for (Index i = 0; i < block.rows; ++i) block(i, best) /= pivot;
       for (Index j = k; j < block.cols; ++j) {
-        const double factor = j == best ? 0 : a11(k, j);
+        const E factor = j == best ? E(0) : a11(k, j);
         for (Index i = 0; i < block.rows; ++i) block(i, j) -= factor * block(i, best);
       }
       std::swap_ranges(block.column(k), block.column(k) + block.rows, block.column(best));
@@ -46,8 +48,9 @@ void divide(Matrix<double> a11, numeric::View<double> a21) {
   }
 }
 
-Matrix<double> rows_of(const Matrix<double>& a, std::span<const Index> rows, Index first_col, Index end_col) {
-  const Matrix<double> block(std::ssize(rows), end_col - first_col);
+template <numeric::Entry E>
+Matrix<E> rows_of(const Matrix<E>& a, std::span<const Index> rows, Index first_col, Index end_col) {
+  const Matrix<E> block(std::ssize(rows), end_col - first_col);
   for (Index j = 0; j < block.cols; ++j) {
     for (Index i = 0; i < block.rows; ++i) block(i, j) = a(rows[i], first_col + j);
   }
@@ -55,15 +58,16 @@ Matrix<double> rows_of(const Matrix<double>& a, std::span<const Index> rows, Ind
 }
 
 // A21 ← M, A22 ← A22 − M·A12
-Matrix<double> eliminate(const Matrix<double>& before, Index first_col, std::span<const Index> winners,
-                         std::span<const Index> live) {
+template <numeric::Entry E>
+Matrix<E> eliminate(const Matrix<E>& before, Index first_col, std::span<const Index> winners,
+                    std::span<const Index> live) {
   const Index width = std::ssize(winners);
-  const auto a = Matrix<double>::copy_of(before);
-  const Matrix<double> below = rows_of(a, live, first_col, a.cols);
-  divide(rows_of(a, winners, first_col, first_col + width), below.col_range(0, width));
+  const auto a = Matrix<E>::copy_of(before);
+  const Matrix<E> below = rows_of(a, live, first_col, a.cols);
+  divide<E>(rows_of(a, winners, first_col, first_col + width), below.col_range(0, width));
   for (Index j = 0; j < below.cols; ++j) {
     for (Index k = 0; j >= width && k < width; ++k) {
-      const double u = a(winners[k], first_col + j);
+      const E u = a(winners[k], first_col + j);
       for (Index i = 0; i < below.rows; ++i) below(i, j) -= below(i, k) * u;
     }
     for (Index i = 0; i < below.rows; ++i) a(live[i], first_col + j) = below(i, j);
@@ -73,18 +77,17 @@ Matrix<double> eliminate(const Matrix<double>& before, Index first_col, std::spa
 
 }  // namespace
 
-Replay::Replay(numeric::View<const double> input, double roundoff)
-    : roundoff_(roundoff),
-      live_(input.rows),
-      exact_(Matrix<double>::copy_of(input)),
-      tolerances_(input.cols) {
+template <numeric::Entry E>
+Replay<E>::Replay(numeric::View<const E> input, double roundoff)
+    : roundoff_(roundoff), live_(input.rows), exact_(Matrix<E>::copy_of(input)), tolerances_(input.cols) {
   std::iota(live_.begin(), live_.end(), 0);
-  for (Matrix<double>& copy : shaken_) copy = Matrix<double>::copy_of(input);
+  for (Matrix<E>& copy : shaken_) copy = Matrix<E>::copy_of(input);
   shake();
   measure_tolerances();
 }
 
-Replay::Replay(const Replay& before, std::span<const Index> winners)
+template <numeric::Entry E>
+Replay<E>::Replay(const Replay& before, std::span<const Index> winners)
     : roundoff_(before.roundoff_),
       eliminated_(before.eliminated_),
       live_(before.live_),
@@ -100,28 +103,33 @@ Replay::Replay(const Replay& before, std::span<const Index> winners)
   eliminated_ += std::ssize(winners);
 }
 
-Replay& Replay::after(std::span<const Index> winners) {
+template <numeric::Entry E>
+Replay<E>& Replay<E>::after(std::span<const Index> winners) {
   auto& next = next_[{winners.begin(), winners.end()}];
   if (!next) next.reset(new Replay(*this, winners));
   return *next;
 }
 
-void Replay::shake() {
+template <numeric::Entry E>
+void Replay<E>::shake() {
   const examples::Noise noise(live_.size());
-  const double unit = roundoff_ * largest(exact_.col_range(eliminated_, exact_.cols));
+  const double unit = roundoff_ * largest<E>(exact_.col_range(eliminated_, exact_.cols));
   Index drawn = 0;
-  for (const Matrix<double>& copy : shaken_) {
+  for (const Matrix<E>& copy : shaken_) {
     for (Index j = eliminated_; j < copy.cols; ++j) {
-      for (const Index i : live_)
-        copy(i, j) += unit * (noise.sign(drawn) + noise.uniform(drawn + 1) / 2), drawn += 2;
+      for (const Index i : live_) {
+        for (double& part : numeric::as_reals(std::span(&copy(i, j), 1)))
+          part += unit * (noise.sign(drawn) + noise.uniform(drawn + 1) / 2), drawn += 2;
+      }
     }
   }
 }
 
-void Replay::measure_tolerances() {
+template <numeric::Entry E>
+void Replay<E>::measure_tolerances() {
   for (Index j = eliminated_; j < exact_.cols; ++j) {
-    const double size = std::max(1.0, largest(exact_.col_range(j, j + 1)));
-    for (const Matrix<double>& copy : shaken_) {
+    const double size = std::max(1.0, largest<E>(exact_.col_range(j, j + 1)));
+    for (const Matrix<E>& copy : shaken_) {
       for (const Index i : live_) {
         const double tolerance = kMargin * std::abs(copy(i, j) - exact_(i, j));
         tolerances_[j] = std::max(tolerances_[j], tolerance);
@@ -130,5 +138,8 @@ void Replay::measure_tolerances() {
     }
   }
 }
+
+template class Replay<double>;
+template class Replay<numeric::Complex>;
 
 }  // namespace farsolve::simulation

@@ -6,7 +6,7 @@
 #include <span>
 #include <vector>
 
-#include "numeric/matrix.hpp"
+#include "numeric/entry.hpp"
 #include "tests/simulation/dice.hpp"
 
 namespace farsolve::simulation {
@@ -16,16 +16,17 @@ namespace farsolve::simulation {
 //
 // How far rounding can move the elements is measured, not assumed: a few copies go through the same steps
 // with every element shaken by a unit of round-off.
+template <numeric::Entry E>
 class Replay {
  public:
-  Replay(numeric::View<const double> input, double roundoff);
+  Replay(numeric::View<const E> input, double roundoff);
 
   // One step on. Histories form a tree, and each is computed once.
   Replay& after(std::span<const Index> winners);
 
   // False once rounding decides the elements, as it does after a singular diagonal block.
   bool is_meaningful() const { return meaningful_; }
-  double at(Index row, Index col) const { return exact_(row, col); }
+  E at(Index row, Index col) const { return exact_(row, col); }
   double tolerance(Index col) const { return tolerances_[col]; }
 
  private:
@@ -36,8 +37,8 @@ class Replay {
   double roundoff_;
   Index eliminated_ = 0;
   std::vector<Index> live_;
-  numeric::Matrix<double> exact_;
-  std::array<numeric::Matrix<double>, 3> shaken_;
+  numeric::Matrix<E> exact_;
+  std::array<numeric::Matrix<E>, 3> shaken_;
   std::vector<double> tolerances_;
   bool meaningful_ = true;
   std::map<std::vector<Index>, std::unique_ptr<Replay>> next_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <map>
 
 #include "solve/solver.hpp"
 
@@ -16,8 +17,8 @@ constexpr Seed kOneSeedIsolatesIn = 61;
 constexpr Seed kOneSeedStragglesIn = 23;
 constexpr Seed kOneSeedLosesVotersIn = 17;
 
-const examples::Family& family_named(std::string_view name) {
-  return *std::ranges::find(examples::catalogue(), name, &examples::Family::name);
+const examples::Family& family_named(std::string_view name, Dtype dtype = pb::FLOAT64) {
+  return *std::ranges::find(examples::catalogue(dtype), name, &examples::Family::name);
 }
 
 const examples::Family& draw_family(Dice& dice) {
@@ -88,6 +89,29 @@ Errand one_random_job(Dice& dice, Index n, Index panel_width) {
   errand.options.set_panel_width(panel_width);
   errand.options.set_fp64_only(dice.happens(0.5));
   return errand;
+}
+
+// Systems that had one matrix still have one.
+void make_complex(Dice& dice, std::vector<Errand>& errands, bool only_random) {
+  std::map<std::vector<Digest>, std::shared_ptr<const System>> by_matrix;
+  std::map<Digest, std::shared_ptr<const System>> by_system;
+  for (Errand& errand : errands) {
+    const System& real = *errand.system;
+    auto& matrix = by_matrix[real.part_digests];
+    if (!matrix && !only_random && dice.happens(0.25)) matrix = errand.system;
+    if (!matrix) {
+      const bool random = only_random || dice.happens(0.4);
+      matrix = std::make_shared<System>(random ? family_named("complex-random", pb::COMPLEX128)
+                                               : dice.pick(examples::catalogue(pb::COMPLEX128)),
+                                        real.n, 1, dice);
+    }
+    auto& system = by_system[sha256(real.a.view()) + sha256(real.b.view())];
+    if (!system) {
+      const System loaded = matrix->with_other_loads(real.rhs_count, dice);
+      system = std::make_shared<System>(dice.happens(0.7) ? loaded.with_complex_loads(dice) : loaded);
+    }
+    errand.system = system;
+  }
 }
 
 // The least with which every job is admitted, so that tiles spill as soon as a share is uneven.
@@ -163,6 +187,16 @@ Scenario Scenario::draw(Seed seed, Index workers) {
   return scenario;
 }
 
+Scenario Scenario::draw_complex(Seed seed, Index workers) {
+  Scenario scenario = draw(seed, workers);
+  Dice dice(~seed);
+  make_complex(dice, scenario.errands,
+               scenario.forks_history || scenario.haunts_next_epoch || scenario.has_stragglers);
+  const Bytes least = scarce_memory(scenario.errands, std::ssize(scenario.machines));
+  for (Machine& machine : scenario.machines) machine.memory = std::max(machine.memory, least);
+  return scenario;
+}
+
 Scenario Scenario::draw_burst(Seed seed, Index workers) {
   Scenario scenario = draw(seed, workers);
   Dice dice(~seed);
@@ -207,8 +241,9 @@ std::string Scenario::describe() const {
   for (const Machine& machine : machines) text += " " + machine.site;
   for (const Errand& errand : errands) {
     const System& system = *errand.system;
-    text += fmt::format("\n{}: {}, n {}, {} loads, condition {:.2g}, {}", errand.id, system.family.name,
-                        system.n, system.rhs_count, system.condition, errand.options.ShortDebugString());
+    text += fmt::format("\n{}: {}, n {}, {} {} loads, condition {:.2g}, {}", errand.id, system.family.name,
+                        system.n, system.rhs_count, name_of(system.dtype), system.condition,
+                        errand.options.ShortDebugString());
   }
   return text;
 }

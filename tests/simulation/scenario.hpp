@@ -45,6 +45,8 @@ enum class Weather {
 struct Scenario {
   // Without `workers`, the seed chooses up to 16.
   static Scenario draw(Seed seed, Index workers = 0);
+  // Likewise, but most matrices are complex, and the real ones have real or complex loads.
+  static Scenario draw_complex(Seed seed, Index workers = 0);
   // The same world, with many jobs of a few users close together, half of them free to stay in one site.
   static Scenario draw_burst(Seed seed, Index workers = 0);
   // A world with stragglers, whose only fault falls between the two epochs of a move.

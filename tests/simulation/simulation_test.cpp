@@ -11,6 +11,7 @@ namespace {
 
 constexpr Seed kUsualSeeds = 1000;
 constexpr Seed kBurstSeeds = 200;
+constexpr Seed kComplexSeeds = 150;
 constexpr Seed kHiddenFaultSeeds = 24;
 constexpr Seed kLoneCoordinatorSeeds = 12;
 
@@ -90,6 +91,21 @@ TEST(Simulation, KeepsEveryPromiseInABurstOfJobs) {
   if (findings.traces.size() < kBurstSeeds || campaign.workers != 0) return;
   for (const char* path : {"solve.jobs_shared_a_worker", "solve.left_berth", "solve.reused_factors",
                            "solve.stopped_ended_job"}) {
+    EXPECT_TRUE(findings.paths.contains(path)) << path << " never ran";
+  }
+}
+
+TEST(Simulation, KeepsEveryPromiseForComplexJobs) {
+  Campaign campaign = chosen_campaign(kComplexSeeds);
+  campaign.draw = Scenario::draw_complex;
+  const Campaign::Findings findings = campaign.run();
+  EXPECT_TRUE(findings.failures.empty()) << "replay with FARSOLVE_SEEDS=" << *findings.failures.begin();
+  if (findings.traces.size() < kComplexSeeds || campaign.workers != 0) return;
+  for (const char* path :
+       {"audit.complex_tile", "client.checked_complex_load_on_real_matrix", "client.saw_FAILED",
+        "lu.lent_tile", "node.id_taken", "node.recovered_from_records", "solve.attempt_ill_conditioned",
+        "solve.moved_tile", "solve.restored_tile_from_snapshot", "solve.reused_factors",
+        "solve.spilled_tiles", "solve.took_over_job"}) {
     EXPECT_TRUE(findings.paths.contains(path)) << path << " never ran";
   }
 }

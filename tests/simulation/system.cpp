@@ -3,28 +3,23 @@
 #include <lapacke.h>
 
 #include <array>
-#include <numeric>
 
 #include "core/parts.hpp"
-#include "numeric/scaling.hpp"
+#include "numeric/local_system.hpp"
 
 namespace farsolve::simulation {
 namespace {
 
+using numeric::Complex;
 using numeric::Matrix;
 
 // Well conditioned, but made to defeat pivoting.
 constexpr std::array<std::string_view, 4> kGrowthFamilies{"wilkinson", "foster", "wright", "tournament-trap"};
 
-Matrix<double> equilibrated(const Buffer& a, Index n) {
-  const numeric::RowBlock<double> rows{a.as<const double>().data(), n, n};
-  numeric::Survey survey(n);
-  survey.add(0, rows);
-  std::vector<Index> columns(n);
-  std::iota(columns.begin(), columns.end(), 0);
-  const Matrix<double> scaled(n, n);
-  numeric::scaled_columns<double>(survey.scaling(), 0, rows, columns, scaled);
-  return scaled;
+template <numeric::Entry E>
+Matrix<E> equilibrated(const Buffer& a, Index n) {
+  const numeric::RowBlock<E> rows{a.as<const E>().data(), n, n};
+  return numeric::scaled_matrix<E>(numeric::scaling_of(rows), rows);
 }
 
 double condition_of(const Matrix<double>& matrix) {
@@ -38,47 +33,78 @@ double condition_of(const Matrix<double>& matrix) {
   return 1 / reciprocal;
 }
 
+// Of the real matrix that does the same to real and imaginary parts, which is within a factor of two.
+double condition_of(const Matrix<Complex>& matrix) {
+  const Matrix<Complex> both(matrix.rows, 2 * matrix.cols);
+  for (Index j = 0; j < matrix.cols; ++j) {
+    for (Index i = 0; i < matrix.rows; ++i)
+      both(i, 2 * j) = matrix(i, j), both(i, 2 * j + 1) = Complex(0, 1) * matrix(i, j);
+  }
+  return condition_of(Matrix<double>(both.buffer(), both.cols, both.cols));
+}
+
+std::complex<long double> entry_of(const Buffer& array, Dtype dtype, Index k) {
+  return dtype == pb::COMPLEX128 ? array.as<Complex>()[k] : array.as<double>()[k];
+}
+
 }  // namespace
 
-System::System(const examples::Family& of, Index order, Index loads, Dice& dice)
-    : family(of), n(order), a(Buffer::allocate(n * n * kNumberBytes)), b(Buffer::allocate(n * kNumberBytes)) {
-  examples::make_example(family.name, n, dice.seed()).value()->fill(0, a.as<double>(), b.as<double>());
-  for (Index index = 0; index < MatrixParts{n}.count(); ++index)
+System::System(const examples::Family& of, Index order, Index loads, Dice& dice) : family(of), n(order) {
+  const auto example = examples::make_example(family.name, n, dice.seed()).value();
+  dtype = matrix_dtype = example->dtype();
+  a = Buffer::allocate(n * n * entry_bytes(dtype));
+  b = Buffer::allocate(n * entry_bytes(dtype));
+  example->fill(0, a.as<double>(), b.as<double>());
+  for (Index index = 0; index < MatrixParts{n, dtype}.count(); ++index)
     part_digests.push_back(sha256(part(index).view()));
-  scaled = equilibrated(a, n);
-  condition = condition_of(scaled);
+  const auto keep = [this](const auto& matrix) {
+    scaled = matrix.buffer(), condition = condition_of(matrix);
+  };
+  dtype == pb::COMPLEX128 ? keep(equilibrated<Complex>(a, n)) : keep(equilibrated<double>(a, n));
   if (loads > 1) *this = with_other_loads(loads, dice);
 }
 
 // Each equation's load keeps its order of magnitude, so that x stays within range.
 System System::with_other_loads(Index count, Dice& dice) const {
+  const Index width = numbers_per_entry(dtype);
   System other = *this;
   other.rhs_count = count;
-  other.b = Buffer::allocate(n * count * kNumberBytes);
-  for (Index i = 0; i < n * count; ++i)
-    other.b.as<double>()[i] = b.as<double>()[i / count * rhs_count] * dice.between(0.5, 1);
+  other.b = Buffer::allocate(n * count * entry_bytes(dtype));
+  for (Index i = 0; i < n * count * width; ++i) {
+    const Index row = i / (count * width);
+    other.b.as<double>()[i] = b.as<double>()[row * rhs_count * width + i % width] * dice.between(0.5, 1);
+  }
+  return other;
+}
+
+System System::with_complex_loads(Dice& dice) const {
+  if (dtype == pb::COMPLEX128) return *this;
+  System other = with_other_loads(2 * rhs_count, dice);
+  other.rhs_count = rhs_count;
+  other.dtype = pb::COMPLEX128;
   return other;
 }
 
 Buffer System::part(Index index) const {
-  const MatrixParts parts{n};
-  return a.slice(parts.first_row(index) * n * kNumberBytes, parts.size(index));
+  const MatrixParts parts{n, matrix_dtype};
+  return a.slice(parts.first_row(index) * parts.row_size(), parts.size(index));
 }
 
 double System::backward_error(const Buffer& x) const {
   if (x.size() != b.size()) return HUGE_VAL;
   long double worst = 0;
   for (Index k = 0; k < rhs_count; ++k) {
-    const auto entry = [&](const Buffer& array, Index i) -> long double {
-      return array.as<double>()[i * rhs_count + k];
+    const auto entry = [&](const Buffer& array, Index i) {
+      return entry_of(array, dtype, i * rhs_count + k);
     };
     long double residual = 0, norm_a = 0, norm_x = 0, norm_b = 0;
     for (Index i = 0; i < n; ++i) {
-      if (!std::isfinite(entry(x, i))) return HUGE_VAL;
-      long double rest = entry(b, i), row = 0;
+      if (!std::isfinite(std::abs(entry(x, i)))) return HUGE_VAL;
+      std::complex<long double> rest = entry(b, i);
+      long double row = 0;
       for (Index j = 0; j < n; ++j) {
-        rest -= a.as<double>()[i * n + j] * entry(x, j);
-        row += std::abs(a.as<double>()[i * n + j]);
+        rest -= entry_of(a, matrix_dtype, i * n + j) * entry(x, j);
+        row += std::sqrt(std::norm(entry_of(a, matrix_dtype, i * n + j)));
       }
       residual = std::max(residual, std::abs(rest));
       norm_a = std::max(norm_a, row);

@@ -4,7 +4,6 @@
 
 #include "core/digest.hpp"
 #include "examples/example.hpp"
-#include "numeric/matrix.hpp"
 #include "tests/simulation/dice.hpp"
 
 namespace farsolve::simulation {
@@ -13,6 +12,8 @@ namespace farsolve::simulation {
 struct System {
   System(const examples::Family& family, Index n, Index rhs_count, Dice& dice);
   System with_other_loads(Index rhs_count, Dice& dice) const;
+  // Leaves the matrix as it is.
+  System with_complex_loads(Dice& dice) const;
 
   Buffer part(Index index) const;
   // Promise 2's measure for the worst right-hand side, in extended precision.
@@ -24,11 +25,13 @@ struct System {
   examples::Family family;
   Index n;
   Index rhs_count = 1;
+  Dtype dtype;  // of b
+  Dtype matrix_dtype;
   Buffer a;  // row after row
   Buffer b;  // likewise
   std::vector<Digest> part_digests;
-  numeric::Matrix<double> scaled;  // the equilibrated A, which is what gets factored
-  double condition = 0;            // of that, by LAPACK
+  Buffer scaled;         // the equilibrated A, column after column, which is what gets factored
+  double condition = 0;  // of that, by LAPACK
 };
 
 }  // namespace farsolve::simulation

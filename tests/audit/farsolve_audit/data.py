@@ -9,6 +9,8 @@ from pathlib import Path
 
 REGULAR = ["random", "dam", "bridge", "thin-walled", "dominant", "zero-diagonal", "scaled-both", "twin-rows"]
 SINGULAR = ["singular-consistent", "singular-inconsistent", "repeated-column", "unsupported-balanced"]
+COMPLEX = ["helmholtz", "complex-random", "complex-condition-1e6"]
+COMPLEX_SINGULAR = "complex-singular"
 
 
 @dataclass(frozen=True)
@@ -18,10 +20,11 @@ class Recipe:
     seed: int
     load_cases: int = 0  # 0 keeps the family's own b; otherwise b is random, n × load_cases
     load_seed: int = 0
+    complex_loads: bool = False  # of those random ones, whatever the matrix is
 
     @property
     def singular(self) -> bool:
-        return self.family in SINGULAR
+        return self.family in SINGULAR or self.family == COMPLEX_SINGULAR
 
 
 @dataclass(frozen=True)
@@ -42,8 +45,9 @@ def file_digest(*files: Path) -> str:
 
 def _write_loads(file: Path, recipe: Recipe) -> None:
     draw = random.Random(recipe.load_seed)
-    count = recipe.n * recipe.load_cases
-    header = f"{{'descr': '<f8', 'fortran_order': False, 'shape': ({recipe.n}, {recipe.load_cases}), }}"
+    descr, width = ("<c16", 2) if recipe.complex_loads else ("<f8", 1)
+    count = recipe.n * recipe.load_cases * width
+    header = f"{{'descr': '{descr}', 'fortran_order': False, 'shape': ({recipe.n}, {recipe.load_cases}), }}"
     numbers = struct.pack(f"<{count}d", *(draw.random() - 0.5 for _ in range(count)))
     file.write_bytes(b"\x93NUMPY\x01\x00\x76\x00" + header.ljust(117).encode() + b"\n" + numbers)
 

@@ -10,12 +10,13 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass, replace
 
-from .data import REGULAR, SINGULAR, Data, Recipe
+from .data import COMPLEX, COMPLEX_SINGULAR, REGULAR, SINGULAR, Data, Recipe
 from .history import Call
 from .recorder import Recorder
 
 REPEATS = 4  # of a command that exits 3; the final phase follows up what is left
 MOST_STEPS = 60
+COMPLEX_SHARE = 0.2  # of the matrices, and of the random loads
 
 
 @dataclass(frozen=True)
@@ -41,6 +42,8 @@ class User:
                  stop: threading.Event) -> None:
         self._recorder, self._load, self._known_ids, self._stop = recorder, load, known_ids, stop
         self._draw = random.Random(f"{load.seed}/{name}")
+        # A sequence of its own, so that what else a seed does is the same at any COMPLEX_SHARE.
+        self._draw_dtype = random.Random(f"{load.seed}/{name}/dtype")
         self._sites = recorder.sites()
         run = uuid.uuid4().hex[:4]  # a cluster never takes an id twice, but may see a seed twice
         self._ids = (f"{name}{run}-{number}" for number in itertools.count(1))
@@ -116,6 +119,8 @@ class User:
 
     def singular(self) -> None:
         recipe = Recipe(self._draw.choice(SINGULAR), self._draw.randint(100, 400), self._seed())
+        if self._is_complex():
+            recipe = replace(recipe, family=COMPLEX_SINGULAR)
         self._follow(self._submit(recipe).id)
 
     def look_back(self) -> None:
@@ -140,15 +145,21 @@ class User:
     def _seed(self) -> int:
         return self._draw.getrandbits(31)
 
+    def _is_complex(self) -> bool:
+        return self._draw_dtype.random() < COMPLEX_SHARE
+
     def _recipe(self) -> Recipe:
         """Half the sizes are spread evenly in log n, to reach the tiny ones."""
         position, most = self._draw.random(), self._load.max_n
         n = round(most**position) if self._draw.random() < 0.5 else math.ceil(most * position**2)
         recipe = Recipe(self._draw.choice(REGULAR) if n >= 100 else "random", max(n, 1), self._seed())
+        if self._is_complex():
+            recipe = replace(recipe, family=self._draw_dtype.choice(COMPLEX))
         return self._other_loads(recipe) if self._draw.random() < 0.15 else recipe
 
     def _other_loads(self, recipe: Recipe) -> Recipe:
-        return replace(recipe, load_cases=self._draw.randint(1, 3), load_seed=self._seed())
+        return replace(recipe, load_cases=self._draw.randint(1, 3), load_seed=self._seed(),
+                       complex_loads=self._is_complex())
 
     def _variant(self, recipe: Recipe) -> Recipe:
         """Other data, mostly of the same shape, so that a mixture of the two would fit together."""

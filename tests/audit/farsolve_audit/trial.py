@@ -30,18 +30,19 @@ def is_factoring(job: Json, fraction: float = 0.3) -> bool:
 
 
 class Trial:
-    def __init__(self, cluster: Cluster, folder: Path) -> None:
+    def __init__(self, cluster: Cluster, folder: Path, family: str = "dam") -> None:
         self.cluster = cluster
         self.recorder = Recorder(cluster.program, cluster.config, folder)
         self.faults = FaultLog(self.recorder)
         self._pool = ThreadPoolExecutor(16)
         self._submissions: list[Future[Call]] = []
+        self._family = family
         self._seeds = itertools.count(1)
 
     def submit(self, job_id: str, n: int = N, *, via: str = "", options: Sequence[str] = ON_ALL_SITES,
                started: Callable[[int], None] | None = None) -> Future[Call]:
         """Submits a fresh model in the background, and repeats the command until it is acknowledged."""
-        recipe = Recipe("dam", n, next(self._seeds))
+        recipe = Recipe(self._family, n, next(self._seeds))
 
         def insist() -> Call:
             with self.recorder.data(recipe) as data:
