@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "core/buffer.hpp"
 #include "core/digest.hpp"
 #include "examples/example.hpp"
 #include "tests/simulation/dice.hpp"

@@ -84,7 +84,8 @@ TEST(ComplexAnswer, EveryFamilyIsSolvedOrRefusedIfSingular) {
       const Answer<Complex> answer = climb_ladder(problem);
       if (family.nature == Nature::regular) problem.expect_solved_by(answer);
       if (family.nature == Nature::singular) {
-        EXPECT_EQ(answer.verdict, Verdict::singular);
+        EXPECT_THAT(answer.reason, testing::HasSubstr("singular"));
+        EXPECT_EQ(answer.x.data, nullptr);
       }
     }
   }
