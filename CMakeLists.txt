@@ -14,6 +14,9 @@ add_layer(src/core USES farsolve_proto spdlog::spdlog Boost::context PkgConfig::
 add_layer(src/numeric USES core PkgConfig::openblas PkgConfig::lapacke)
 # Square roots vectorize only if they need not set errno.
 target_compile_options(numeric PRIVATE -fno-math-errno)
+# What a replay repeats must round alike on every CPU, so the compiler may not fuse operations as it sees fit.
+set_source_files_properties(src/numeric/avx2_kernels.cpp src/numeric/avx512_kernels.cpp src/numeric/elimination.cpp
+                            PROPERTIES COMPILE_OPTIONS -ffp-contract=off)
 add_layer(src/examples USES numeric)
 # An example's bits must not depend on whether the CPU can fuse a multiply with an add.
 target_compile_options(examples PRIVATE -ffp-contract=off -fno-math-errno)

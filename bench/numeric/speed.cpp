@@ -75,8 +75,10 @@ void time_update(Index m, Index n, Index steps, Index d) {
     time(fmt::format("update fp{} {}x{} by {}x{} {}", 8 * sizeof(T), m, n, steps, d, kernel),
          2.0 * m * n * steps * d, update, 3);
   };
-  measure("OpenBLAS", {.avx512 = false});
-  if (avx512::available()) measure("AVX-512", {});
+  measure("OpenBLAS", {.own = nullptr});
+  for (const OwnKernels* own : {avx2_kernels(), avx512_kernels()}) {
+    if (own) measure(own->name, {.own = own});
+  }
   if (std::same_as<T, float> && split::available()) measure("split", {.split = true});
   use_kernels({});
 }

@@ -28,6 +28,7 @@ void each_setting(AnySettings& settings, Visit visit) {
   visit("one_site_up_to_n", settings.one_site_up_to_n, 0);
   visit("least_move_gain", settings.least_move_gain, 0);
   visit("own_kernels", settings.own_kernels, 0);
+  visit("most_vector_bits", settings.most_vector_bits, 256);
   visit("lend_tiles", settings.lend_tiles, 0);
 }
 

@@ -16,7 +16,7 @@
 #include "node/api.hpp"
 #include "node/data_folder.hpp"
 #include "numeric/kernel_choice.hpp"
-#include "numeric/kernels.hpp"
+#include "numeric/split_product.hpp"
 
 namespace farsolve::node {
 namespace {
@@ -52,10 +52,18 @@ Bytes spendable_memory(const Settings& settings) {
   return std::min(memory_limit(), machine - std::min(machine / 6, 2 * kGiB));
 }
 
-// A vector holds half as many FP64 numbers.
-solve::Speed speed_of(const numeric::KernelRates& gflops) {
-  const double fp32 = 1e9 * (numeric::fastest(gflops).avx512 ? gflops.avx512 : gflops.openblas);
-  return {.fp64 = fp32 / 2, .fp32 = fp32};
+// Returns their speed.
+solve::Speed set_up_kernels(const Settings& settings) {
+  const Index bits = settings.own_kernels == 0 ? 0 : settings.most_vector_bits;
+  numeric::use_kernels(
+      {.own = numeric::widest_kernels(bits), .split = bits >= 512 && numeric::split::available()});
+  if (const Status kernels = numeric::test_kernels(); !kernels) {
+    throw Failure(error(Code::failed, "this worker refuses to join: {}", kernels.error().message));
+  }
+  numeric::use_kernels(numeric::measure_kernels());
+  spdlog::info("{}", numeric::describe(numeric::kernels_in_use()));
+  const double fp32 = 1e9 * numeric::kernels_in_use().full_rate;
+  return {.fp64 = fp32 / 2, .fp32 = fp32};  // a vector holds half as many FP64 numbers
 }
 
 // A worker in the real world. Make and destroy it in a fiber.
@@ -89,17 +97,11 @@ class RealWorker {
 
 void run_worker(const NodeConfig& config) {
   const int stop = stop_descriptor();
-  numeric::KernelRates rates = numeric::measure_kernels();
-  if (config.settings.own_kernels == 0) rates.avx512 = rates.split = 0;
-  numeric::use_kernels(numeric::fastest(rates));
-  spdlog::info("{}", numeric::describe(numeric::kernels_in_use(), rates));
-  if (const Status kernels = numeric::test_kernels(); !kernels) {
-    throw Failure(error(Code::failed, "this worker refuses to join: {}", kernels.error().message));
-  }
+  const solve::Speed speed = set_up_kernels(config.settings);
   allow_many_connections();
   EventLoop loop(config.settings.threads, Seconds(config.settings.hang_timeout_s));
   std::unique_ptr<RealWorker> worker;
-  block_on(loop, [&] { worker = std::make_unique<RealWorker>(loop, config, speed_of(rates)); });
+  block_on(loop, [&] { worker = std::make_unique<RealWorker>(loop, config, speed); });
   spdlog::info("Worker of site {}: nodes reach it on {}, clients on {}", config.site, config.address,
                config.api_address);
 

@@ -3,7 +3,6 @@
 #include <numeric>
 #include <span>
 
-#include "numeric/avx512.hpp"
 #include "numeric/blas.hpp"
 #include "numeric/cache.hpp"
 #include "numeric/kernel_choice.hpp"
@@ -49,14 +48,37 @@ FARSOLVE_VECTORIZED Index find_pivot(const T* x, Index count) {
   return position;
 }
 
+// Not cloned for wider vectors, where the compiler would fuse the parts of a complex product.
 template <Scalar T>
-FARSOLVE_VECTORIZED void divide(T* x, Index count, T pivot) {
+void divide(T* x, Index count, T pivot) {
   const T inverse = T(1) / pivot;
   if (std::isnormal(std::abs(inverse))) {
     for (Index i = 0; i < count; ++i) x[i] *= inverse;
   } else {
     for (Index i = 0; i < count; ++i) x[i] /= pivot;
   }
+}
+
+// c −= A·b, for one column. Complex numbers get a plain loop, which rounds alike on every CPU.
+template <Scalar T>
+void subtract_column(View<T> c, In<T> a, In<T> b) {
+  if constexpr (std::floating_point<T>) {
+    subtract_product<T>(c, Op::plain, a, b);
+  } else {
+    for (Index k = 0; k < a.cols; ++k) {
+      const auto re = b(k, 0).real(), im = b(k, 0).imag();
+      for (Index i = 0; i < c.rows; ++i) {
+        const T x = a(i, k);
+        c(i, 0) -= T(x.real() * re - x.imag() * im, x.real() * im + x.imag() * re);
+      }
+    }
+  }
+}
+
+// C −= A·B
+template <Scalar T>
+void subtract(View<T> c, In<T> a, In<T> b) {
+  c.cols == 1 ? subtract_column<T>(c, a, b) : subtract_product<T>(c, Multiplication::full, a, b);
 }
 
 template <class T>
@@ -66,14 +88,24 @@ void swap_rows(View<T> a, std::span<const Index> swaps) {
   }
 }
 
+template <Scalar T>
+void substitute_forwards(In<T> l, View<T> b) {
+  if constexpr (std::floating_point<T>) return blas::trsm(Triangle::unit_lower, Op::plain, l, b);
+  for (Index j = 0; j < b.cols; ++j) {
+    for (Index k = 1; k < l.rows; ++k)
+      subtract_column<T>(b.block(k, j, l.rows - k, 1), l.block(k, k - 1, l.rows - k, 1),
+                         b.block(k - 1, j, 1, 1));
+  }
+}
+
 // B ← L⁻¹·B
 template <Scalar T>
 void solve_unit_lower(In<T> l, View<T> b) {
   const Index n = l.rows;
-  if (n <= 2 * kLeafWidth) return blas::trsm(Triangle::unit_lower, Op::plain, l, b);
+  if (n <= 2 * kLeafWidth) return substitute_forwards<T>(l, b);
   const Index h = split(n);
   solve_unit_lower(l.block(0, 0, h, h), b.row_range(0, h));
-  subtract_product(b.row_range(h, n), Op::plain, l.block(h, 0, n - h, h), b.row_range(0, h));
+  subtract<T>(b.row_range(h, n), l.block(h, 0, n - h, h), b.row_range(0, h));
   solve_unit_lower(l.block(h, h, n - h, n - h), b.row_range(h, n));
 }
 
@@ -83,14 +115,14 @@ void solve_upper_from_right(In<T> u, View<T> b) {
   const Index n = u.rows;
   if (n <= kLeafWidth) {
     for (Index j = 0; j < n; ++j) {
-      if (j > 0) subtract_product(b.col_range(j, j + 1), Op::plain, b.col_range(0, j), u.block(0, j, j, 1));
+      if (j > 0) subtract<T>(b.col_range(j, j + 1), b.col_range(0, j), u.block(0, j, j, 1));
       divide(b.column(j), b.rows, u(j, j));
     }
     return;
   }
   const Index h = split(n);
   solve_upper_from_right(u.block(0, 0, h, h), b.col_range(0, h));
-  subtract_product(b.col_range(h, n), Op::plain, b.col_range(0, h), u.block(0, h, h, n - h));
+  subtract<T>(b.col_range(h, n), b.col_range(0, h), u.block(0, h, h, n - h));
   solve_upper_from_right(u.block(h, h, n - h, n - h), b.col_range(h, n));
 }
 
@@ -100,14 +132,13 @@ void solve_unit_lower_from_right(In<T> l, View<T> b) {
   const Index n = l.rows;
   if (n <= kLeafWidth) {
     for (Index j = n - 2; j >= 0; --j) {
-      subtract_product(b.col_range(j, j + 1), Op::plain, b.col_range(j + 1, n),
-                       l.block(j + 1, j, n - j - 1, 1));
+      subtract<T>(b.col_range(j, j + 1), b.col_range(j + 1, n), l.block(j + 1, j, n - j - 1, 1));
     }
     return;
   }
   const Index h = split(n);
   solve_unit_lower_from_right(l.block(h, h, n - h, n - h), b.col_range(h, n));
-  subtract_product(b.col_range(0, h), Op::plain, b.col_range(h, n), l.block(h, 0, n - h, h));
+  subtract<T>(b.col_range(0, h), b.col_range(h, n), l.block(h, 0, n - h, h));
   solve_unit_lower_from_right(l.block(0, 0, h, h), b.col_range(0, h));
 }
 
@@ -119,8 +150,7 @@ void factor_leaf(View<T> a, std::span<Index> swaps) {
       for (Index k = 0; k < i; ++k) a(i, j) -= a(i, k) * a(k, j);
     }
     const Index live = a.rows - j;
-    if (j > 0)
-      subtract_product(a.block(j, j, live, 1), Op::plain, a.block(j, 0, live, j), a.block(0, j, j, 1));
+    if (j > 0) subtract<T>(a.block(j, j, live, 1), a.block(j, 0, live, j), a.block(0, j, j, 1));
     swaps[j] = j + find_pivot(&a(j, j), live);
     for (Index k = 0; k < a.cols; ++k) std::swap(a(j, k), a(swaps[j], k));
     if (a(j, j) != T(0)) divide(&a(j, j) + 1, live - 1, a(j, j));
@@ -138,8 +168,8 @@ void factor(View<T> a, std::span<Index> swaps) {
 
   factor(a.col_range(0, h), swaps.first(h));
   swap_rows(a.col_range(h, n), swaps.first(h));
-  solve_unit_lower(a11, a12);                  // U12 = L11⁻¹·A12
-  subtract_product(a22, Op::plain, a21, a12);  // A22 −= L21·U12
+  solve_unit_lower(a11, a12);  // U12 = L11⁻¹·A12
+  subtract<T>(a22, a21, a12);  // A22 −= L21·U12
   factor(a22, swaps.subspan(h));
   swap_rows(a21, swaps.subspan(h));
   for (Index& row : swaps.subspan(h)) row += h;
@@ -170,14 +200,14 @@ std::vector<Index> order_after(std::span<const Index> swaps, Index rows) {
 
 template <Scalar T>
 SquareLu<T>::SquareLu(View<const T> a)
-    : padded_(padded_identity<T>(round_up(a.rows, avx512::kWidth))),
+    : padded_(padded_identity<T>(round_up(a.rows, OwnKernels::kWidth))),
       factors_(padded_.block(0, 0, a.rows, a.rows)),
       swaps_(a.rows) {
   require(a.rows == a.cols, "the matrix is square");
   if (a.rows == 0) return;
   if constexpr (std::floating_point<T>) {
-    if (kernels_in_use().avx512) {
-      transpose<T>(avx512::factor<T>(a, swaps_).block(0, 0, a.rows, a.rows), factors_);
+    if (const OwnKernels* own = kernels_in_use().own) {
+      transpose<T>(own->of<T>().factor(a, swaps_).block(0, 0, a.rows, a.rows), factors_);
       return;
     }
   }
@@ -226,7 +256,7 @@ void SquareLu<T>::solve_from_right(View<T> b) const {
   if (b.rows == 0 || d == 0) return;
   const std::vector<Index> order = order_after(swaps_, d);
   if constexpr (std::floating_point<T>) {
-    if (kernels_in_use().avx512) return avx512::solve_from_right<T>(padded_, order, b);
+    if (const OwnKernels* own = kernels_in_use().own) return own->of<T>().solve_from_right(padded_, order, b);
   }
 
   const Index height = std::max<Index>(kCacheBytes / (d * Index(sizeof(T))) / 192, 1) * 192;
@@ -247,8 +277,8 @@ std::vector<Index> pivot_order(View<const T> a) {
   if (count == 0) return {};
   std::vector<Index> swaps(count);
   if constexpr (std::floating_point<T>) {
-    if (kernels_in_use().avx512) {
-      avx512::factor<T>(a.col_range(0, count), swaps);
+    if (const OwnKernels* own = kernels_in_use().own) {
+      own->of<T>().factor(a.col_range(0, count), swaps);
       return order_after(swaps, a.rows);
     }
   }

@@ -1,17 +1,16 @@
 #include "numeric/kernel_choice.hpp"
 
 #include <ctime>
+#include <random>
 
+#include "core/digest.hpp"
 #include "numeric/blas.hpp"
-#include "numeric/split_product.hpp"
 
 namespace farsolve::numeric {
 namespace {
 
 constexpr Index kRows = 800, kCols = 384, kDepth = 384;
 constexpr int kRounds = 10;
-// Like machines should choose alike in spite of noise.
-constexpr double kClearlyFaster = 1.5;
 // Split products may cost a step of refinement.
 constexpr double kWorthSplitting = 1.3;
 
@@ -31,41 +30,67 @@ void keep_best(double& rate, const auto& product) {
   if (seconds > 0) rate = std::max(rate, 2e-9 * kRows * kCols * kDepth / seconds);
 }
 
-Matrix<float> ones(Index rows, Index cols) {
-  const Matrix<float> a(rows, cols);
-  std::fill_n(a.data, rows * cols, 1);
+// Its entries use every digit, so that each operation on them rounds.
+template <Scalar T>
+Matrix<T> noise(Index rows, Index cols) {
+  using Real = decltype(std::abs(T{}));
+  std::mt19937_64 random(rows + cols);
+  const Matrix<T> a(rows, cols);
+  for (Real& part : a.buffer().template as<Real>()) part = Real(std::int64_t(random())) * Real(0x1p-63);
   return a;
+}
+
+// `d` is wide enough for the kernels to cut their sums, and no shape fits their registers.
+template <Scalar T>
+std::uint64_t digest_of_a_step(Index d, std::uint64_t so_far) {
+  const Matrix<T> m = noise<T>(61, d), a22 = noise<T>(61, 29);
+  SquareLu<T>(noise<T>(d, d)).solve_from_right(m);
+  subtract_product<T>(a22, Multiplication::full, m, noise<T>(d, 29));
+  return checksum(a22.buffer().view(), checksum(m.buffer().view(), so_far));
 }
 
 }  // namespace
 
-KernelRates measure_kernels() {
-  const Matrix<float> a = ones(kRows, kDepth), b = ones(kDepth, kCols), c = ones(kRows, kCols);
-  KernelRates rates;
-  // By turns, so that a busy spell slows all alike.
-  for (int round = 0; round < kRounds; ++round) {
-    keep_best(rates.openblas, [&] { blas::gemm<float>(-1, Op::plain, a, b, 1, c); });
-    if (avx512::available()) keep_best(rates.avx512, [&] { avx512::subtract_product<float>(c, a, b); });
-    if (split::available()) keep_best(rates.split, [&] { split::subtract_product(c, a, b); });
-  }
-  return rates;
+const OwnKernels* widest_kernels(Index most_vector_bits) {
+  if (most_vector_bits >= 512 && avx512_kernels() != nullptr) return avx512_kernels();
+  return most_vector_bits >= 256 ? avx2_kernels() : nullptr;
 }
 
-KernelChoice fastest(const KernelRates& rates) {
-  return {.avx512 = kClearlyFaster * rates.avx512 > rates.openblas,
-          .split = rates.split > kWorthSplitting * std::max(rates.openblas, rates.avx512)};
-}
+bool KernelChoice::gains_from_splitting() const { return split && split_rate > kWorthSplitting * full_rate; }
 
 void use_kernels(KernelChoice choice) { in_use = choice; }
 
-KernelChoice kernels_in_use() { return in_use; }
+const KernelChoice& kernels_in_use() { return in_use; }
 
-std::string describe(KernelChoice choice, const KernelRates& rates) {
-  return fmt::format(
-      "Products use {}{}. FP32 Gflop/s of a core: OpenBLAS ({}) {:.0f}, AVX-512 {:.0f}, split bf16 {:.0f}",
-      choice.avx512 ? "our AVX-512 kernels" : "OpenBLAS",
-      choice.split ? ", or split bf16 where an attempt allows it" : "", blas::core_name(), rates.openblas,
-      rates.avx512, rates.split);
+KernelChoice measure_kernels() {
+  const auto a = noise<float>(kRows, kDepth), b = noise<float>(kDepth, kCols), c = noise<float>(kRows, kCols);
+  KernelChoice measured = in_use;
+  // By turns, so that a busy spell slows both alike.
+  for (int round = 0; round < kRounds; ++round) {
+    keep_best(measured.full_rate, [&] { subtract_product<float>(c, Multiplication::full, a, b); });
+    if (!measured.split) continue;
+    keep_best(measured.split_rate, [&] { subtract_product<float>(c, Multiplication::split, a, b); });
+  }
+  measured.rounding = rounding_digest();
+  return measured;
+}
+
+std::uint64_t rounding_digest() {
+  const std::uint64_t real = digest_of_a_step<double>(531, digest_of_a_step<float>(531, 0));
+  return digest_of_a_step<std::complex<double>>(133, digest_of_a_step<std::complex<float>>(133, real));
+}
+
+std::string describe(const KernelChoice& choice) {
+  const std::string kernels = choice.own ? fmt::format("our {} kernels", choice.own->name)
+                                         : fmt::format("OpenBLAS's {} kernels", blas::core_name());
+  const std::string split = choice.split
+                                ? fmt::format(", or {:.0f} in split bf16, which is {}worth it",
+                                              choice.split_rate, choice.gains_from_splitting() ? "" : "not ")
+                                : "";
+  const bool borrows = !choice.own && avx2_kernels() != nullptr;
+  return fmt::format("Products use {}{}, with rounding {:016x}. FP32 Gflop/s of a core: {:.0f}{}", kernels,
+                     borrows ? " in FP64 and our AVX2 kernel in FP32" : "", choice.rounding, choice.full_rate,
+                     split);
 }
 
 }  // namespace farsolve::numeric

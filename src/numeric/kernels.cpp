@@ -1,7 +1,5 @@
 #include "numeric/kernels.hpp"
 
-#include "numeric/avx2_product.hpp"
-#include "numeric/avx512.hpp"
 #include "numeric/blas.hpp"
 #include "numeric/kernel_choice.hpp"
 #include "numeric/range.hpp"
@@ -67,6 +65,32 @@ void subtract_evenly(View<T> c, In<T> a, In<T> b) {
   }
 }
 
+// The parts of each entry, one above the other.
+template <class Real, class Complex>
+View<Real> as_real(View<Complex> a) {
+  return {reinterpret_cast<Real*>(a.data), 2 * a.rows, a.cols, 2 * a.stride};
+}
+
+// a·b = a·Re b + (i·a)·Im b, which makes it one real product with no wasted arithmetic: Van Zee,
+// "Implementing high-performance complex matrix multiplication via the 1m method", SIAM J. Sci. Comput. 42.
+template <class Real, class T = std::complex<Real>>
+void subtract_as_real(View<T> c, Multiplication how, In<T> a, In<T> b) {
+  constexpr Index kRun = 384;
+  const Matrix<T> scratch(std::min(kRun, a.rows), 2 * a.cols);
+  for (Index top = 0; top < a.rows; top += kRun) {
+    const View<T> doubled = scratch.clipped(0, 0, a.rows - top, kAll);
+    for (Index k = 0; k < a.cols; ++k) {
+      for (Index i = 0; i < doubled.rows; ++i) {
+        const T entry = a(top + i, k);
+        doubled(i, 2 * k) = entry;
+        doubled(i, 2 * k + 1) = {-entry.imag(), entry.real()};
+      }
+    }
+    subtract_product<Real>(as_real<Real>(c.clipped(top, 0, kRun, kAll)), how, as_real<Real>(doubled),
+                           as_real<const Real>(b));
+  }
+}
+
 }  // namespace
 
 template <Scalar T>
@@ -79,12 +103,16 @@ void subtract_product(View<T> c, Op op, In<T> a, In<T> b) {
 template <Scalar T>
 void subtract_product(View<T> c, Multiplication how, In<T> a, In<T> b) {
   require(a.rows == c.rows && a.cols == b.rows && b.cols == c.cols, "the shapes of a product agree");
+  const OwnKernels* own = kernels_in_use().own;
   if constexpr (std::same_as<T, float>) {
     if (how == Multiplication::split && kernels_in_use().split) return split::subtract_product(c, a, b);
-    if (!kernels_in_use().avx512 && avx2::available()) return avx2::subtract_product(c, a, b);
+    // Where the CPU has AVX2, OpenBLAS may round an entry by its position in C.
+    if (!own) own = avx2_kernels();
   }
   if constexpr (std::floating_point<T>) {
-    if (kernels_in_use().avx512) return avx512::subtract_product<T>(c, a, b);
+    if (own) return own->of<T>().subtract_product(c, a, b);
+  } else if (own || std::same_as<T, std::complex<float>>) {
+    return subtract_as_real<typename T::value_type>(c, how, a, b);
   }
   subtract_evenly<T>(c, a, b);
 }

@@ -45,7 +45,7 @@ class SquareLu {
   void solve_from_right(View<T> b) const;
 
  private:
-  Matrix<T> padded_;  // with the identity, to whole patches for the AVX-512 kernels
+  Matrix<T> padded_;  // with the identity, to whole patches for our own kernels
   View<T> factors_;
   std::vector<Index> swaps_;  // row k changed places with row swaps_[k]
 };

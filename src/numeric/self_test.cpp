@@ -1,6 +1,7 @@
 // The test that a worker runs on its kernels before it joins: some builds of OpenBLAS compute wrong
 // results on some CPUs. Entries are small integers, so that products are exact in every precision.
 #include <array>
+#include <optional>
 #include <random>
 
 #include "numeric/blas.hpp"
@@ -14,30 +15,33 @@ namespace {
 using Exact = std::complex<double>;
 using Vector = std::vector<Exact>;
 
-constexpr const char* kSplitProduct = "split bf16 GEMM";
-constexpr const char* kOwnProduct = "AVX-512 GEMM";
+struct Flaw {
+  const char* kernel;
+  bool ours;  // or else OpenBLAS's
+};
 
 template <Scalar T>
 class SelfTest {
  public:
-  // The name of the first kernel that is wrong, or null.
-  const char* run() {
+  // The first kernel that is wrong.
+  std::optional<Flaw> run() {
+    const bool own = kernels_in_use().own != nullptr;
     // On both sides of the library's register tiles, its small-matrix path and its cache blocks.
     constexpr Index kShapes[][3] = {{1, 1, 1},    {7, 1, 5},     {301, 1, 67},  {17, 3, 9},     {33, 13, 31},
                                     {64, 64, 64}, {1031, 8, 16}, {5, 259, 130}, {709, 211, 470}};
     for (const auto& [m, n, k] : kShapes) {
-      if (!product_is_exact(Op::adjoint, m, n, k)) return "GEMM";
-      if (!product_is_exact(Op::plain, m, n, k))
-        return std::floating_point<T> && kernels_in_use().avx512 && n > 1 ? kOwnProduct : "GEMM";
+      if (!product_is_exact(Op::adjoint, m, n, k)) return Flaw{"GEMM", false};
+      if (!product_is_exact(Op::plain, m, n, k)) return Flaw{"GEMM", own && n > 1};
       if (std::same_as<T, float> && kernels_in_use().split && !split_product_is_exact(m, n, k))
-        return kSplitProduct;
+        return Flaw{"split bf16 GEMM", true};
     }
     for (const Index d : {1, 7, 37, 130}) {
-      if (!copy_and_max_agree(d)) return "copy or maximum";
-      if (!finds_planted_pivots(d)) return "pivot search";
-      if (!solves(d, 1) || !solves(d, 45)) return "LU solve";
+      if (!copy_and_max_agree(d)) return Flaw{"copy or maximum", true};
+      if (!finds_planted_pivots(d)) return Flaw{"pivot search", own};
+      if (!solves_from_right(d, 1) || !solves_from_right(d, 45)) return Flaw{"LU solve", own};
+      if (!solves(d, 1) || !solves(d, 45)) return Flaw{"LU solve", false};
     }
-    return nullptr;
+    return std::nullopt;
   }
 
  private:
@@ -134,6 +138,12 @@ class SelfTest {
       lu.solve(op, x);
       if (!close(times(op, a, times(Op::plain, x, w)), b)) return false;
     }
+    return true;
+  }
+
+  bool solves_from_right(Index d, Index count) {
+    const Matrix<T> a = with_planted_pivots(d, d);
+    const SquareLu<T> lu(a);
     const Matrix<T> x = integers(count, d);
     const Vector w = weights(d), b = times(Op::plain, x, w);
     lu.solve_from_right(x);
@@ -145,17 +155,18 @@ class SelfTest {
 
 template <Scalar T>
 Status test(std::string_view precision) {
-  const char* wrong = SelfTest<T>().run();
-  if (wrong == nullptr) return {};
-  if (wrong == kSplitProduct || wrong == kOwnProduct) {
-    return error(Code::failed, "This machine computes wrong results in {} ({}). Test the hardware.", wrong,
-                 precision);
+  const std::optional<Flaw> flaw = SelfTest<T>().run();
+  if (!flaw) return {};
+  if (flaw->ours) {
+    return error(Code::failed,
+                 "This machine computes wrong results in {} ({}) with our own kernels. Test the hardware.",
+                 flaw->kernel, precision);
   }
   return error(
       Code::failed,
       "This machine computes wrong results in {} ({}) with OpenBLAS's {} kernels. Set "
       "OPENBLAS_CORETYPE to an older family such as Haswell, upgrade OpenBLAS, or test the hardware.",
-      wrong, precision, blas::core_name());
+      flaw->kernel, precision, blas::core_name());
 }
 
 }  // namespace

@@ -2,88 +2,63 @@
 
 #include <cstring>
 
-#include "numeric/avx512.hpp"
 #include "numeric/cache.hpp"
+#include "numeric/own_kernels.hpp"
 
-#ifdef __x86_64__
-#include <immintrin.h>
-#define FARSOLVE_AVX512 [[gnu::target("avx512f,avx512dq,fma")]]
-#else
-#define FARSOLVE_AVX512
-#endif
-#define FARSOLVE_AVX512_INLINE FARSOLVE_AVX512 [[gnu::always_inline]] inline
+#define FARSOLVE_TARGET_INLINE FARSOLVE_TARGET [[gnu::always_inline]] inline
 #define FARSOLVE_UNROLLED _Pragma("GCC unroll 8")
 
-// What the AVX-512 kernels share. A strip is three vectors' worth of a matrix's rows, and a patch is eight
-// columns of a strip: 24 of the 32 registers.
-namespace farsolve::numeric::avx512 {
+// What our kernels share. A strip is three vectors' worth of a matrix's rows, and a patch is eight columns of
+// a strip. No entry's rounding may depend on the strip's height, and every fused operation is spelt out.
+//
+// The file that includes this first describes its instruction set: FARSOLVE_TARGET, kVectorBytes,
+// kColumnsInRegisters, load_first(), store_first(), fuse(), and the kResidentBytes that stay in the
+// second-level cache while other data streams through it.
+namespace farsolve::numeric {
+namespace {
+
+constexpr Index kWidth = OwnKernels::kWidth;
 
 template <class T>
 struct VectorOf {
-  using Type [[gnu::vector_size(64)]] = T;
+  using Type [[gnu::vector_size(kVectorBytes)]] = T;
 };
 template <class T>
 using Vector = typename VectorOf<T>::Type;
 
 template <class T>
-inline constexpr Index kLanes = 64 / sizeof(T);
+inline constexpr Index kLanes = kVectorBytes / sizeof(T);
 inline constexpr int kVectors = 3;
 template <class T>
 inline constexpr Index kHeight = kLanes<T>* kVectors;
 
-// What stays in the second-level cache while other data streams through it: half of the smallest such cache,
-// or of a thread's share of a larger one.
-inline constexpr Bytes kResidentBytes = 512 * kKiB;
-
 template <class T>
-FARSOLVE_AVX512_INLINE Vector<T> load(const T* from) {
+FARSOLVE_TARGET_INLINE Vector<T> load(const T* from) {
   Vector<T> x;
   std::memcpy(&x, from, sizeof x);
   return x;
 }
 
 template <class T>
-FARSOLVE_AVX512_INLINE void store(T* to, Vector<T> x) {
+FARSOLVE_TARGET_INLINE void store(T* to, Vector<T> x) {
   std::memcpy(to, &x, sizeof x);
-}
-
-template <class T>
-unsigned first_lanes(Index count) {
-  return (1U << std::clamp<Index>(count, 0, kLanes<T>)) - 1;
 }
 
 // These touch only the first `count` lanes, which may be none or more than all. The others load as zeros.
 template <class T>
-FARSOLVE_AVX512_INLINE Vector<T> load(const T* from, Index count) {
-#ifdef __x86_64__
-  if constexpr (std::same_as<T, float>) return _mm512_maskz_loadu_ps(first_lanes<T>(count), from);
-  if constexpr (std::same_as<T, double>) return _mm512_maskz_loadu_pd(first_lanes<T>(count), from);
-#else
-  Vector<T> x{};
-  std::memcpy(&x, from, std::clamp<Index>(count, 0, kLanes<T>) * sizeof(T));
-  return x;
-#endif
+FARSOLVE_TARGET_INLINE Vector<T> load(const T* from, Index count) {
+  return load_first(from, std::clamp<Index>(count, 0, kLanes<T>));
 }
 
 template <class T>
-FARSOLVE_AVX512_INLINE void store(T* to, Index count, Vector<T> x) {
-#ifdef __x86_64__
-  if constexpr (std::same_as<T, float>) _mm512_mask_storeu_ps(to, first_lanes<T>(count), x);
-  if constexpr (std::same_as<T, double>) _mm512_mask_storeu_pd(to, first_lanes<T>(count), x);
-#else
-  std::memcpy(to, &x, std::clamp<Index>(count, 0, kLanes<T>) * sizeof(T));
-#endif
+FARSOLVE_TARGET_INLINE void store(T* to, Index count, Vector<T> x) {
+  store_first(to, std::clamp<Index>(count, 0, kLanes<T>), x);
 }
 
-// sum += x·y. Left to itself, GCC moves a patch from register to register and then spills it.
+// sum += x·y, rounded once.
 template <class T>
-FARSOLVE_AVX512_INLINE void multiply_add(Vector<T>& sum, Vector<T> x, Vector<T> y) {
-#ifdef __x86_64__
-  if constexpr (std::same_as<T, float>) asm("vfmadd231ps %2, %1, %0" : "+v"(sum) : "v"(x), "v"(y));
-  if constexpr (std::same_as<T, double>) asm("vfmadd231pd %2, %1, %0" : "+v"(sum) : "v"(x), "v"(y));
-#else
-  sum += x * y;
-#endif
+FARSOLVE_TARGET_INLINE void multiply_add(Vector<T>& sum, Vector<T> x, T y) {
+  fuse(sum, x, y - Vector<T>{});
 }
 
 // A window on a matrix whose strips each lie together, column after column.
@@ -101,7 +76,7 @@ struct Strips {
   }
 
   // Zeros pad it to whole strips. A few strips at a time, since each is a stream of writes.
-  FARSOLVE_AVX512 void pack(View<const T> from) const {
+  FARSOLVE_TARGET void pack(View<const T> from) const {
     constexpr Index kRun = 8 * kHeight<T>, kAhead = 4;
     const Strips to = *this;  // the stores below could otherwise alias it
     for (Index first = 0; first < from.rows; first += kRun) {
@@ -126,27 +101,53 @@ template <class T>
 struct Scalars {
   const T* data;
   Index down, across;
+
+  const T* at(Index k, Index j) const { return data + k * down + j * across; }
 };
 
 inline constexpr Index kDepthGrain = 8;
 
+// The sums of as many of a patch's columns as fit the registers.
+template <class T, int Vectors>
+struct Sums {
+  Vector<T> columns[kColumnsInRegisters][Vectors] = {};
+
+  FARSOLVE_TARGET_INLINE void add_outer_product(const T* column, const T* row, Index across) {
+    Vector<T> x[Vectors];
+    FARSOLVE_UNROLLED for (Index v = 0; v < Vectors; ++v) x[v] = load(column + v * kLanes<T>);
+    FARSOLVE_UNROLLED for (Index j = 0; j < kColumnsInRegisters; ++j) {
+      FARSOLVE_UNROLLED for (Index v = 0; v < Vectors; ++v)
+          multiply_add<T>(columns[j][v], x[v], row[j * across]);
+    }
+  }
+};
+
 template <class T, int Vectors = kVectors>
 struct Patch {
-  Vector<T> columns[kWidth][Vectors] = {};
+  Vector<T> columns[kWidth][Vectors];
 
-  // += A·B, where A has a multiple of kDepthGrain columns, and whole vectors of it can be read.
-  FARSOLVE_AVX512_INLINE void add_product(View<const T> a, Scalars<T> b, Prefetcher::Cursor& ahead) {
-    for (Index k = 0; k < a.cols; k += kDepthGrain) {
-      FARSOLVE_UNROLLED for (Index step = 0; step < kDepthGrain; ++step) {
-        add_outer_product(a.data, b);
-        a.data += a.stride, b.data += b.down;
-        if (step % 4 == 0) ahead.advance();
+  // A·B, where A has a multiple of kDepthGrain columns, and whole vectors of it can be read.
+  template <class Right>
+  FARSOLVE_TARGET_INLINE Patch(View<const T> a, Right b, Prefetcher::Cursor& ahead) {
+    _Pragma("GCC unroll 1") for (Index first = 0; first < kWidth; first += kColumnsInRegisters) {
+      Sums<T, Vectors> sums;
+      const T* left = a.data;
+      for (Index k = 0; k < a.cols; k += kDepthGrain) {
+        const T* right = b.at(k, first);
+        FARSOLVE_UNROLLED for (Index step = 0; step < kDepthGrain; ++step) {
+          sums.add_outer_product(left, right, b.across);
+          left += a.stride, right += b.down;
+          if (step % 4 == 0) ahead.advance();
+        }
+      }
+      FARSOLVE_UNROLLED for (Index j = 0; j < kColumnsInRegisters; ++j) {
+        FARSOLVE_UNROLLED for (Index v = 0; v < Vectors; ++v) columns[first + j][v] = sums.columns[j][v];
       }
     }
   }
 
   // C −= this, where C may be smaller.
-  FARSOLVE_AVX512_INLINE void subtract_from(View<T> c) const {
+  FARSOLVE_TARGET_INLINE void subtract_from(View<T> c) const {
     FARSOLVE_UNROLLED for (Index j = 0; j < kWidth; ++j) {
       if (j >= c.cols) break;
       FARSOLVE_UNROLLED for (Index v = 0; v < Vectors; ++v) {
@@ -156,16 +157,7 @@ struct Patch {
       }
     }
   }
-
- private:
-  FARSOLVE_AVX512_INLINE void add_outer_product(const T* column, Scalars<T> row) {
-    Vector<T> x[Vectors];
-    FARSOLVE_UNROLLED for (Index v = 0; v < Vectors; ++v) x[v] = load(column + v * kLanes<T>);
-    FARSOLVE_UNROLLED for (Index j = 0; j < kWidth; ++j) {
-      const Vector<T> y = row.data[j * row.across] - Vector<T>{};
-      FARSOLVE_UNROLLED for (Index v = 0; v < Vectors; ++v) multiply_add<T>(columns[j][v], x[v], y);
-    }
-  }
 };
 
-}  // namespace farsolve::numeric::avx512
+}  // namespace
+}  // namespace farsolve::numeric

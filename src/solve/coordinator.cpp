@@ -3,6 +3,7 @@
 #include "core/probe.hpp"
 #include "solve/epoch_run.hpp"
 #include "solve/loads.hpp"
+#include "solve/rounding.hpp"
 #include "solve/solver.hpp"
 
 namespace farsolve::solve {
@@ -70,6 +71,9 @@ class Coordinator {
     }
     Crew crew = muster(ledger);
     crew.confine_to({job.berth().begin(), job.berth().end()});
+    if (fresh) fresh->set_rounding(commonest_rounding(crew));
+    keep_to_rounding(crew, fresh ? *fresh : ledger.attempt(),
+                     job.berth().empty() ? crew.size() : job.berth_size());
     const Input input(services_, job, crew);
     crew.release_bystanders(input.keepers());
     last_crew_ = crew.names();

@@ -143,6 +143,11 @@ void Crew::confine_to(const std::vector<std::string>& berth) {
   for (Member& member : members_) member.draining = !inside(member);
 }
 
+void Crew::bar(WorkerId worker) {
+  members_[worker].draining = true;
+  barred_.insert(members_[worker].name);
+}
+
 void Crew::release_bystanders(const std::set<WorkerId>& readers) {
   const std::vector<lu::Seat> seats = this->seats();
   for (WorkerId worker = size() - 1; worker >= 0; --worker) {
@@ -177,7 +182,8 @@ std::vector<lu::Seat> Crew::seats() const {
   const bool all_draining = std::ranges::all_of(members_, &Member::draining);
   std::vector<lu::Seat> seats;
   for (const Member& member : members_) {
-    seats.push_back({site_number(services_, member), member.draining && !all_draining ? 0 : member.threads});
+    const bool excused = member.draining && (!all_draining || barred_.contains(member.name));
+    seats.push_back({site_number(services_, member), excused ? 0 : member.threads});
   }
   return seats;
 }

@@ -34,6 +34,8 @@ class Crew {
   Crew without_broken_links();
   // The others only read the input and keep the tiles that they have, unless too few of the berth are left.
   void confine_to(const std::vector<std::string>& berth);
+  // It gets no tiles, even if all the others are draining.
+  void bar(WorkerId worker);
   // Lets go of those that get no tiles, have none and are not `readers`, so that their faults end no epoch.
   void release_bystanders(const std::set<WorkerId>& readers);
 
@@ -72,6 +74,7 @@ class Crew {
   std::vector<Member> members_;
   std::vector<wire::Remains> remains_;
   std::vector<bool> prepared_;
+  std::set<std::string> barred_;
   const std::vector<std::string> mustered_ = names();
   Peers peers_;
 };

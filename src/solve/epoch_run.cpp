@@ -4,6 +4,7 @@
 
 #include "solve/checks.hpp"
 #include "solve/loads.hpp"
+#include "solve/rounding.hpp"
 
 namespace farsolve::solve {
 namespace {
@@ -229,14 +230,16 @@ std::optional<Setback> EpochRun::load(const std::vector<wire::TileState>& restar
 }
 
 std::optional<EpochRun::Ending> EpochRun::factor(const std::vector<wire::TileState>& restarted) {
+  pb::Attempt& attempt = ledger_.attempt();
+  if (!attempt.has_split_products() && may_split_products(attempt, *carried_.scaling)) {
+    attempt.set_split_products(should_split_products(crew_));
+    ledger_.save();  // before any tile depends on it
+  }
   tracker_.start_factoring(std::ssize(restarted) == ledger_.layout().tiles() && plan_.log.steps() == 0);
   wire::Start start;
   start.set_epoch(ledger_.epoch());
-  start.set_may_split_products(may_split_products(ledger_.attempt(), *carried_.scaling));
-  crew_.each([&](WorkerId worker) {
-    if (crew_.peers().call<wire::Started>(worker, start).value().message.split_products())
-      ledger_.attempt().set_split_products(true);
-  });
+  if (attempt.has_split_products()) start.set_split_products(attempt.split_products());
+  crew_.each([&](WorkerId worker) { crew_.peers().call<wire::Done>(worker, start).value(); });
 
   std::optional<Ending> ending;
   race({[&] {

@@ -24,7 +24,7 @@ std::optional<pb::Attempt> next_attempt(const pb::Job& job);
 // Whether the job's options allow it to use factors that an earlier job made.
 bool may_reuse(const pb::Job& job, const pb::Attempt& earlier);
 
-// Whether the workers that are faster at it may multiply in split bf16, with twelve times FP32's error.
+// Whether the workers may multiply in split bf16, with twelve times FP32's error.
 bool may_split_products(const pb::Attempt& attempt, const numeric::Scaling& scaling);
 
 // Whether a step's pivots, of which `largest` is the largest, are all nothing but the attempt's rounding

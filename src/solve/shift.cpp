@@ -1,6 +1,5 @@
 #include "solve/shift.hpp"
 
-#include "numeric/kernel_choice.hpp"
 #include "solve/handover.hpp"
 
 namespace farsolve::solve {
@@ -57,15 +56,11 @@ void Shift::run(const std::function<void()>& handler) {
   race({handler, until_fenced}).value();
 }
 
-wire::Started Shift::start(const wire::Start& request) {
-  const bool split = request.may_split_products() && numeric::kernels_in_use().split;
+void Shift::start(const wire::Start& request) {
   drop_given_away(*factors_);
-  driver_->start(split ? numeric::Multiplication::split : numeric::Multiplication::full);
-  // The tiles bear the mark into later epochs, and into the jobs that reuse them.
-  if (split) factors_->attempt.set_split_products(true);
-  wire::Started started;
-  started.set_split_products(factors_->attempt.split_products());
-  return started;
+  driver_->start(request.split_products() ? numeric::Multiplication::split : numeric::Multiplication::full);
+  // The tiles bear the mark into the jobs that reuse them.
+  if (request.has_split_products()) factors_->attempt.set_split_products(request.split_products());
 }
 
 wire::Pulse Shift::poll(const wire::Poll& request) {

@@ -27,7 +27,7 @@ class Shift {
 
   // Runs a request's handler, which may use all of the above. Throws fenced if the shift ends first.
   void run(const std::function<void()>& handler);
-  wire::Started start(const wire::Start& request);
+  void start(const wire::Start& request);
   wire::Pulse poll(const wire::Poll& request);
   With<wire::Patch> patch(const wire::GetPatch& request);
   void on_loss(const Address& peer);

@@ -2,6 +2,7 @@
 #include <ranges>
 
 #include "core/probe.hpp"
+#include "numeric/kernel_choice.hpp"
 #include "solve/checks.hpp"
 #include "solve/factors_shelf.hpp"
 #include "solve/handover.hpp"
@@ -153,8 +154,8 @@ class Worker::State {
     serve_in_shift<wire::PartRows, wire::Done>([](Shift& shift, const auto& rows, const Buffer& payload) {
       return shift.input().receive(rows, payload), Done{};
     });
-    serve_in_shift<wire::Start, wire::Started>(
-        [](Shift& shift, const auto& start, const Buffer&) { return With{shift.start(start)}; });
+    serve_in_shift<wire::Start, wire::Done>(
+        [](Shift& shift, const auto& start, const Buffer&) { return shift.start(start), Done{}; });
     serve_in_shift<wire::Poll, wire::Pulse>(
         [](Shift& shift, const auto& poll, const Buffer&) { return With{shift.poll(poll)}; });
     serve_in_shift<wire::GatherSlab, wire::Growth>([](Shift& shift, const auto& request, const Buffer&) {
@@ -237,6 +238,10 @@ class Worker::State {
 
     wire::Remains remains;
     remains.set_bytes_flops_per_s(bytes_flops_per_s_);
+    const numeric::KernelChoice& kernels = numeric::kernels_in_use();
+    remains.set_rounding(kernels.rounding);
+    remains.set_can_split(kernels.split);
+    remains.set_gains_from_splitting(kernels.gains_from_splitting());
     const auto entry = shelf_.all().find(request.factors());
     if (entry == shelf_.all().end()) return remains;
     post->factors = request.factors();

@@ -14,11 +14,11 @@ def attempts(job: Json) -> list[tuple[str, str]]:
 
 
 @pytest.mark.parametrize("family", ["dam", "random"])
-def test_products_are_split_only_for_boundary_elements_and_only_where_workers_chose_to(
+def test_products_are_split_only_for_boundary_elements_and_only_if_most_workers_gain(
         cluster: Cluster, example: Callable[..., System], family: str) -> None:
     logs = [path.read_text() for path in cluster.folder.glob("logs/worker*.log")]
     assert logs and all("Products use" in log for log in logs)
-    split = family == "dam" and any("or split bf16" in log for log in logs)
+    split = family == "dam" and 2 * sum("which is worth it" in log for log in logs) > len(logs)
     assert attempts(cluster.solve(example(family, N))) == [("bf16x3" if split else "fp32", "solved")]
 
 

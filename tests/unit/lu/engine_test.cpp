@@ -170,7 +170,7 @@ void expect_exact_replays(numeric::KernelChoice kernels) {
 
 TEST(Engine, ReplaysToTheLastBitWhateverTheSchedule) { expect_exact_replays({}); }
 
-TEST(Engine, ReplaysToTheLastBitWithOpenBlasToo) { expect_exact_replays({.avx512 = false}); }
+TEST(Engine, ReplaysToTheLastBitWithOpenBlasToo) { expect_exact_replays({.own = nullptr}); }
 
 TEST(Engine, StillJoinsUpdatesWhenAdoptedTilesAlternateWithItsOwn) {
   const Dense a("random", 120);

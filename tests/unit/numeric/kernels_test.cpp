@@ -13,24 +13,31 @@
 namespace farsolve::numeric {
 namespace {
 
-// With our own kernels, or with OpenBLAS.
-template <class T, bool Own = false>
+// With our own kernels for vectors of so many bits, or with OpenBLAS.
+template <class T, Index Bits = 0>
 struct With {
   using Entry = T;
-  static constexpr bool kOwn = Own;
+  static constexpr Index kBits = Bits;
 };
 
 template <class Setting>
 class Kernels : public testing::Test {
   void SetUp() override {
-    if (Setting::kOwn && !avx512::available()) GTEST_SKIP() << "this CPU has no AVX-512";
-    use_kernels({.avx512 = Setting::kOwn});
+    const OwnKernels* own = widest_kernels(Setting::kBits);
+    if (Setting::kBits > 0 && own == widest_kernels(Setting::kBits / 2)) GTEST_SKIP() << "this CPU cannot";
+    use_kernels({.own = own});
   }
   void TearDown() override { use_kernels({}); }
 };
-using Scalars = testing::Types<With<float>, With<double>, With<float, true>, With<double, true>,
-                               With<std::complex<float>>, With<std::complex<double>>>;
+using Scalars =
+    testing::Types<With<float>, With<double>, With<float, 256>, With<double, 256>, With<float, 512>,
+                   With<double, 512>, With<std::complex<float>>, With<std::complex<double>>,
+                   With<std::complex<float>, 256>, With<std::complex<double>, 256>>;
 TYPED_TEST_SUITE(Kernels, Scalars);
+
+// Each part of a complex term is two real ones.
+template <class T>
+constexpr double kTermError = (std::floating_point<T> ? 1 : 2) * kEpsilonOf<T>;
 
 TYPED_TEST(Kernels, ProductsMatchPlainLoopsOnEmptyAndRaggedShapes) {
   using T = typename TypeParam::Entry;
@@ -41,8 +48,8 @@ TYPED_TEST(Kernels, ProductsMatchPlainLoopsOnEmptyAndRaggedShapes) {
         const auto plain = product<T>(a, b), transposed = product<T>(a, b);
         subtract_product<T>(plain, Op::plain, a, b);
         subtract_product<T>(transposed, Op::adjoint, adjoint<T>(a), b);
-        EXPECT_LE(max_abs<T>(plain), 4 * k * kEpsilonOf<T>);
-        EXPECT_LE(max_abs<T>(transposed), 4 * k * kEpsilonOf<T>);
+        EXPECT_LE(max_abs<T>(plain), 4 * k * kTermError<T>);
+        EXPECT_LE(max_abs<T>(transposed), 4 * k * kTermError<T>);
       }
     }
   }
@@ -78,7 +85,7 @@ TYPED_TEST(Kernels, MultipliersOfAWidePanelAreBackwardStable) {
   const auto a = gaussian<T>(611, 611, 1), b = gaussian<T>(500, 611, 2), m = Matrix<T>::copy_of(b);
   SquareLu<T>(a).solve_from_right(m);
   blas::gemm<T>(-1, Op::plain, m, a, 1, b);
-  EXPECT_LE(max_abs<T>(b), 611 * kEpsilonOf<T> * max_abs<T>(a) * max_abs<T>(m));
+  EXPECT_LE(max_abs<T>(b), 611 * kTermError<T> * max_abs<T>(a) * max_abs<T>(m));
   EXPECT_LT(max_abs<T>(m), 1e4);
 }
 

@@ -2,7 +2,7 @@
 #include <dlfcn.h>
 #include <gmock/gmock.h>
 
-#include "numeric/kernels.hpp"
+#include "numeric/kernel_choice.hpp"
 
 namespace {
 // From this height up, the two routines below get their last entry slightly wrong.
@@ -33,7 +33,10 @@ namespace {
 using testing::HasSubstr;
 
 class SelfTest : public testing::Test {
-  void TearDown() override { faulty_dgemm_rows = faulty_strsm_rows = INT_MAX; }
+  void TearDown() override {
+    faulty_dgemm_rows = faulty_strsm_rows = INT_MAX;
+    use_kernels({});
+  }
 };
 
 TEST_F(SelfTest, PassesOnThisMachine) { EXPECT_NO_THROW(test_kernels().value()); }
@@ -51,6 +54,31 @@ TEST_F(SelfTest, FindsAWrongTriangularSolve) {
   const Status status = test_kernels();
   ASSERT_FALSE(status);
   EXPECT_THAT(status.error().message, HasSubstr("LU solve (FP32)"));
+}
+
+TEST_F(SelfTest, FindsOneWrongEntryInEachOfOurOwnKernels) {
+  if (!widest_kernels()) GTEST_SKIP() << "this CPU runs none of them";
+  OwnKernels product = *widest_kernels(), factor = product, solve = product;
+  product.fp32.subtract_product = [](View<float> c, View<const float> a, View<const float> b) {
+    widest_kernels()->fp32.subtract_product(c, a, b);
+    if (c.rows > 500) c(c.rows - 1, c.cols - 1) += 1e-2F;
+  };
+  factor.fp64.factor = [](View<const double> a, std::span<Index> swaps) {
+    const Matrix<double> lu = widest_kernels()->fp64.factor(a, swaps);
+    if (a.cols > 100) lu(70, 90) += 1e-6;
+    return lu;
+  };
+  solve.fp64.solve_from_right = [](View<const double> lu, std::span<const Index> order, View<double> b) {
+    widest_kernels()->fp64.solve_from_right(lu, order, b);
+    if (b.rows > 40) b(b.rows - 1, 0) += 1e-6;
+  };
+  for (const auto& [own, name] :
+       {std::pair(&product, "GEMM (FP32)"), {&factor, "LU solve (FP64)"}, {&solve, "LU solve (FP64)"}}) {
+    use_kernels({.own = own});
+    const Status status = test_kernels();
+    ASSERT_FALSE(status) << name;
+    EXPECT_THAT(status.error().message, testing::AllOf(HasSubstr(name), HasSubstr("our own kernels")));
+  }
 }
 
 }  // namespace

@@ -1,10 +1,12 @@
 // Partial pivoting and triangular solves on strips. The matrix is packed once, and every product then
 // reads it where it lies.
+#pragma once
+
 #include "numeric/range.hpp"
 #include "numeric/strips.hpp"
 #include "numeric/subnormals.hpp"
 
-namespace farsolve::numeric::avx512 {
+namespace farsolve::numeric {
 namespace {
 
 // x / pivot, by a multiplication unless the reciprocal is out of range.
@@ -13,7 +15,7 @@ class Divisor {
  public:
   explicit Divisor(T pivot) : pivot_(pivot), inverse_(1 / pivot), ordinary_(std::isnormal(inverse_)) {}
 
-  FARSOLVE_AVX512_INLINE void divide(Vector<T> (&x)[kVectors]) const {
+  FARSOLVE_TARGET_INLINE void divide(Vector<T> (&x)[kVectors]) const {
     if (ordinary_) [[likely]] {
       FARSOLVE_UNROLLED for (Vector<T>& part : x) part *= inverse_;
     } else {
@@ -31,12 +33,11 @@ enum class Triangle { upper, unit_upper, unit_lower };
 // Columns j to j + 8 of X ← X·T⁻¹, once the columns that they depend on are done. X is at most a strip high,
 // and a whole strip of it can be read.
 template <Triangle Shape, class T>
-FARSOLVE_AVX512 void solve_patch(View<T> x, View<const T> t, Index j, Prefetcher::Cursor& cursor) {
+FARSOLVE_TARGET void solve_patch(View<T> x, View<const T> t, Index j, Prefetcher::Cursor& cursor) {
   constexpr bool kUpper = Shape != Triangle::unit_lower;
   const Index first = kUpper ? 0 : j + kWidth, end = kUpper ? j : t.cols;
   Prefetcher::Cursor ahead = cursor;
-  Patch<T> patch;
-  patch.add_product(x.col_range(first, end), {&t(first, j), 1, t.stride}, ahead);
+  Patch<T> patch(x.col_range(first, end), Scalars<T>{&t(first, j), 1, t.stride}, ahead);
   cursor = ahead;
 
   FARSOLVE_UNROLLED for (Index step = 0; step < kWidth; ++step) {
@@ -51,14 +52,14 @@ FARSOLVE_AVX512 void solve_patch(View<T> x, View<const T> t, Index j, Prefetcher
     FARSOLVE_UNROLLED for (Index later = 0; later < kWidth; ++later) {
       if (kUpper ? later <= k : later >= k) continue;
       FARSOLVE_UNROLLED for (Index v = 0; v < kVectors; ++v) {
-        patch.columns[later][v] += solved[v] * t(j + k, j + later);
+        multiply_add<T>(patch.columns[later][v], solved[v], t(j + k, j + later));
       }
     }
   }
 }
 
 template <class T>
-FARSOLVE_AVX512 void unpack(Strips<T> from, std::span<const Index> order, View<T> to) {
+FARSOLVE_TARGET void unpack(Strips<T> from, std::span<const Index> order, View<T> to) {
   for (Index k = 0; k < to.cols; ++k) {
     T* const column = to.column(order[k]);
     for (Index i = 0; i < to.rows; i += kHeight<T>) {
@@ -77,11 +78,11 @@ class PivotSearch {
   using Bits = decltype(magnitude_bits(T()));
 
  public:
-  FARSOLVE_AVX512_INLINE PivotSearch(Index first, Index end) : first_(Bits(first)), end_(Bits(end)) {
+  FARSOLVE_TARGET_INLINE PivotSearch(Index first, Index end) : first_(Bits(first)), end_(Bits(end)) {
     for (Index lane = 0; lane < kLanes<T>; ++lane) lanes_[lane] = Bits(lane);
   }
 
-  FARSOLVE_AVX512_INLINE void consider(Vector<T> x, Index row) {
+  FARSOLVE_TARGET_INLINE void consider(Vector<T> x, Index row) {
     Vector<Bits> rank = Vector<Bits>(x) & std::numeric_limits<Bits>::max();
     const Vector<Bits> rows = lanes_ + Bits(row);
     if (row < first_ || row + kLanes < T >> end_) [[unlikely]] {
@@ -92,7 +93,7 @@ class PivotSearch {
     best_ = rank > best_ ? rank : best_;
   }
 
-  FARSOLVE_AVX512_INLINE Index row() const {
+  FARSOLVE_TARGET_INLINE Index row() const {
     const Vector<Bits> ranks = best_, rows = where_;
     std::pair<Bits, Bits> winner(-1, 0);
     for (Index lane = 0; lane < kLanes<T>; ++lane) winner = std::max(winner, {ranks[lane], -rows[lane]});
@@ -154,7 +155,7 @@ class Elimination {
   }
 
   // A22 −= L21·U12 from row `top` down, for some of L21's columns and some of A22's.
-  FARSOLVE_AVX512 void update(Index top, Index first_k, Index end_k, Index first_j, Index end_j) {
+  FARSOLVE_TARGET void update(Index top, Index first_k, Index end_k, Index first_j, Index end_j) {
     for (Index i = strip_of(top); i < rows_; i += kHeight<T>) {
       next_.clear();
       if (i + kHeight<T> < rows_) {
@@ -164,8 +165,8 @@ class Elimination {
       Prefetcher::Cursor ahead = next_.start();
       const View<T> strip = live_.at(i);
       for (Index j = first_j; j < end_j; j += kWidth) {
-        Patch<T> patch;
-        patch.add_product(strip.col_range(first_k, end_k), {&pivots_(j, first_k), pivots_.stride, 1}, ahead);
+        const Patch<T> patch(strip.col_range(first_k, end_k),
+                             Scalars<T>{&pivots_(j, first_k), pivots_.stride, 1}, ahead);
         patch.subtract_from(strip.col_range(j, j + kWidth));
       }
     }
@@ -181,17 +182,18 @@ class Elimination {
     if (pivots_(j, j) != 0) divide(j);
   }
 
-  FARSOLVE_AVX512 Index update_and_search(Index first, Index j) const {
-    T u[kWidth];
-    for (Index k = first; k < j; ++k) u[k - first] = pivots_(j, k);
+  FARSOLVE_TARGET Index update_and_search(Index first, Index j) const {
+    T minus_u[kWidth];
+    for (Index k = first; k < j; ++k) minus_u[k - first] = -pivots_(j, k);
     PivotSearch<T> search(j, rows_);
     for (Index i = strip_of(j); i < rows_; i += kHeight<T>) {
       const View<T> strip = live_.at(i);
       Vector<T> x[kVectors];
       FARSOLVE_UNROLLED for (Index v = 0; v < kVectors; ++v) x[v] = load(&strip(v * kLanes<T>, j));
       for (Index k = first; k < j; ++k) {
-        FARSOLVE_UNROLLED for (Index v = 0; v < kVectors; ++v) x[v] -=
-            load(&strip(v * kLanes<T>, k)) * u[k - first];
+        FARSOLVE_UNROLLED for (Index v = 0; v < kVectors; ++v) {
+          multiply_add<T>(x[v], load(&strip(v * kLanes<T>, k)), minus_u[k - first]);
+        }
       }
       FARSOLVE_UNROLLED for (Index v = 0; v < kVectors; ++v) {
         store(&strip(v * kLanes<T>, j), x[v]);
@@ -209,7 +211,7 @@ class Elimination {
     for (Index c = 0; c < width_; ++c) pivot[c] = std::exchange(winner[c * kHeight<T>], top[c * kHeight<T>]);
   }
 
-  FARSOLVE_AVX512 void divide(Index j) const {
+  FARSOLVE_TARGET void divide(Index j) const {
     const Divisor<T> pivot(pivots_(j, j));
     for (Index i = strip_of(j); i < rows_; i += kHeight<T>) {
       T* const column = live_.at(i).column(j);
@@ -227,8 +229,6 @@ class Elimination {
   const Matrix<T> pivots_;  // column k is pivot row k, with a strip's worth of padding below
   Prefetcher next_;
 };
-
-}  // namespace
 
 template <std::floating_point T>
 Matrix<T> factor(View<const T> a, std::span<Index> swaps) {
@@ -262,10 +262,5 @@ void solve_from_right(View<const T> lu, std::span<const Index> order, View<T> b)
   }
 }
 
-#define INSTANTIATE(T)                                           \
-  template Matrix<T> factor<T>(View<const T>, std::span<Index>); \
-  template void solve_from_right<T>(View<const T>, std::span<const Index>, View<T>);
-INSTANTIATE(float)
-INSTANTIATE(double)
-
-}  // namespace farsolve::numeric::avx512
+}  // namespace
+}  // namespace farsolve::numeric

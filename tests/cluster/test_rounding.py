@@ -1,0 +1,60 @@
+"""Workers with different kernels share a job, or are kept apart, and a recovery repeats its bits."""
+
+import re
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
+
+from farsolve_lab import Cluster, Json, System, wait_until
+
+ODD = ["worker2", "worker4", "worker6"]
+EVERYWHERE = {"panel_width": 48, "precision": "fp64"}
+
+
+def kernels_of(cluster: Cluster, name: str) -> list[str]:
+    return re.findall(r"Products use (.*?), with", Path(cluster.node(name).log).read_text())
+
+
+def restart_with(cluster: Cluster, names: list[str], setting: str, value: int) -> None:
+    for name in names:
+        config = Path(cluster.node(name).config)
+        text = re.sub(rf"(?m)^{setting} = .*\n", "", config.read_text())
+        config.write_text(text.replace("[settings]\n", f"[settings]\n{setting} = {value}\n"))
+    starts = {name: len(kernels_of(cluster, name)) for name in names}
+    cluster.restart(*names)
+    for name in names:
+        wait_until(lambda: len(kernels_of(cluster, name)) > starts[name]
+                   and cluster.run("list", via=name, timeout=2).code == 0, f"{name} to return")
+
+
+def solve_despite_losing(cluster: Cluster, system: System, holders: int, victims: list[str]) -> Json:
+    job_id = cluster.submit(system, **EVERYWHERE)["id"]
+    seen = cluster.watch(job_id, lambda job: 3 * job.get("step", 0) > 2 * job.get("steps", 0) > 0)
+    assert seen["workers"] == holders
+    cluster.kill(*victims)
+    job = cluster.finish(job_id, system)
+    assert job["recoveries"] and job["recoveries"][0]["replayed_tiles"] > 0
+    return job
+
+
+def test_avx2_and_avx512_workers_replay_each_others_tiles(new_cluster: Callable[..., Cluster],
+                                                          example: Callable[..., System]) -> None:
+    cluster = new_cluster(settings={"least_move_gain": 1})
+    if kernels_of(cluster, "worker1") != ["our AVX-512 kernels"]:
+        pytest.skip("this CPU has no AVX-512")
+    restart_with(cluster, ODD, "most_vector_bits", 256)
+    assert kernels_of(cluster, ODD[0])[-1] == "our AVX2 kernels"
+    job = solve_despite_losing(cluster, example("random", 3000), 8, ODD)
+    assert [attempt["outcome"] for attempt in job["attempts"]] == ["solved"]
+
+
+def test_workers_that_round_otherwise_get_no_tiles_even_after_a_fault(new_cluster: Callable[..., Cluster],
+                                                                      example: Callable[..., System]) -> None:
+    cluster = new_cluster(settings={"least_move_gain": 1})
+    if "OpenBLAS" in kernels_of(cluster, "worker1")[0]:
+        pytest.skip("this CPU runs none of our kernels")
+    restart_with(cluster, ODD, "own_kernels", 0)
+    job = solve_despite_losing(cluster, example("random", 3000), 5, ["worker1", "worker3"])
+    assert [attempt["outcome"] for attempt in job["attempts"]] == ["solved"]
+    assert job["workers"] == 3
