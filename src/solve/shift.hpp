@@ -42,6 +42,7 @@ class Shift {
   const wire::Prepare plan_;
   const std::shared_ptr<Factors> factors_;
   const Rpc::Registration connections_ = services_.rpc.keep_connections();
+  const std::shared_ptr<void> right_of_way_ = services_.store.make_way();
   Peers peers_;
   InputReader input_;
   std::unique_ptr<BandSolver> bands_;

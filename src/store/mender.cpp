@@ -15,12 +15,12 @@ constexpr Index kMostOrdersAtOnce = 512;
 
 }  // namespace
 
-Mender::Mender(Rpc& rpc, Peers& peers, Fetcher& fetcher, Spreader& spreader)
-    : peers_(peers), fetcher_(fetcher), spreader_(spreader) {
+Mender::Mender(Rpc& rpc, Peers& peers, Fetcher& fetcher, Spreader& spreader, const UpkeepPace& upkeep)
+    : peers_(peers), fetcher_(fetcher), spreader_(spreader), upkeep_(upkeep) {
   service_ = serve<pb::StoreMend>(rpc, [this](const pb::StoreMend& request) {
     const auto turn = (request.throttled() ? throttled_turns_ : turns_).acquire();
-    const Bytes moved = mend(from_message(request.block()));
-    if (request.throttled()) sleep_for(Seconds(double(moved) / kThrottledBytesPerSecond));
+    const Seconds rest = mend(from_message(request.block()));
+    if (request.throttled()) sleep_for(rest);
     return pb::StoreDone();
   });
 }
@@ -62,17 +62,19 @@ Status Mender::order(const BlockId& id, const Survey& survey, Pace pace) {
   return outcome;
 }
 
-Bytes Mender::mend(const BlockId& id) {
+Seconds Mender::mend(const BlockId& id) {
   Placement held = fetcher_.locate(id, Fetcher::Until::all_answer).placement;
   const auto roster = peers_.roster();
-  if (!Cover(held, *roster).needs_repair(*roster)) return 0;
+  const Cover cover(held, *roster);
+  if (!cover.needs_repair(*roster)) return {};
+  const bool can_wait = 2 * cover.tolerance() > roster->wanted_tolerance();
   const LoadedPiece copy = fetcher_.fetch(id, held).value();
   // Reading may have shown pieces to be damaged.
   held = fetcher_.locate(id, Fetcher::Until::all_answer).placement;
   const auto spread = spreader_.spread({id, copy.bytes, copy.piece.label.checksum, {}, std::move(held)});
   const Bytes moved = spread->sent + copy.bytes.size();
   probe("store.block_repaired");
-  return moved;
+  return (can_wait ? upkeep_.slowdown() : 1) * Seconds(double(moved) / kThrottledBytesPerSecond);
 }
 
 }  // namespace farsolve::store

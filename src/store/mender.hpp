@@ -3,6 +3,7 @@
 #include "store/fetch.hpp"
 #include "store/spread.hpp"
 #include "store/survey.hpp"
+#include "store/upkeep_pace.hpp"
 
 namespace farsolve::store {
 
@@ -12,19 +13,20 @@ class Mender {
  public:
   enum class Pace { full_speed, throttled };
 
-  Mender(Rpc& rpc, Peers& peers, Fetcher& fetcher, Spreader& spreader);
+  Mender(Rpc& rpc, Peers& peers, Fetcher& fetcher, Spreader& spreader, const UpkeepPace& upkeep);
 
   // Tries all of `blocks`, which are in `survey`. Returns the last failure.
   Status mend_all(const std::vector<BlockId>& blocks, const Survey& survey, Pace pace);
 
  private:
   Status order(const BlockId& id, const Survey& survey, Pace pace);
-  // Returns the bytes that it moved.
-  Bytes mend(const BlockId& id);
+  // Returns how long throttled repair should rest after it.
+  Seconds mend(const BlockId& id);
 
   Peers& peers_;
   Fetcher& fetcher_;
   Spreader& spreader_;
+  const UpkeepPace& upkeep_;
   Semaphore throttled_turns_{1};
   Semaphore turns_{3};
   Rpc::Registration service_;

@@ -10,7 +10,7 @@ constexpr Seconds kRestBetweenPasses{300};
 
 }  // namespace
 
-void scrub(Shelf& shelf) {
+void scrub(Shelf& shelf, const UpkeepPace& pace) {
   while (true) {
     sleep_for(kRestBetweenPasses);
     for (const std::string& bucket : shelf.buckets()) {
@@ -19,7 +19,7 @@ void scrub(Shelf& shelf) {
           const auto loaded = shelf.read({bucket, key->index, key->digest}, key->shape);
           return loaded ? loaded->bytes.size() : 0;
         }();
-        sleep_for(kLeastPerPiece + Seconds(double(size) / kBytesPerSecond));
+        sleep_for(pace.slowdown() * (kLeastPerPiece + Seconds(double(size) / kBytesPerSecond)));
       }
     }
   }

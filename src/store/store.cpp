@@ -70,6 +70,7 @@ struct Store::Parts {
   Fetcher fetcher{peers, shelf};
   Spreader spreader{runtime, peers, fetcher};
   Eraser eraser{runtime, peers};
+  UpkeepPace pace;
   // From open() on.
   std::optional<ShelfService> service;
   std::optional<Mender> mender;
@@ -89,7 +90,7 @@ Status Store::open() {
   Parts& parts = *parts_;
   if (const Status opened = parts.shelf.open(); !opened) return opened;
   parts.service.emplace(parts.rpc, parts.shelf);
-  parts.mender.emplace(parts.rpc, parts.peers, parts.fetcher, parts.spreader);
+  parts.mender.emplace(parts.rpc, parts.peers, parts.fetcher, parts.spreader, parts.pace);
   return {};
 }
 
@@ -205,8 +206,10 @@ void Store::maintain(std::function<Result<Retention>(const std::string& bucket)>
   };
   parts.collector.emplace(parts.runtime, parts.rpc, parts.peers, parts.disk, parts.shelf, parts.retention);
   parts.warden.emplace(parts.runtime, parts.rpc, parts.peers, parts.shelf, *parts.mender, parts.retention);
-  parts.scrubbing.spawn([&parts] { scrub(parts.shelf); });
+  parts.scrubbing.spawn([&parts] { scrub(parts.shelf, parts.pace); });
 }
+
+std::shared_ptr<void> Store::make_way() { return parts_->pace.make_way(); }
 
 void Store::reconsider(const std::string& bucket) {
   pb::StoreReconsider hint;

@@ -110,6 +110,9 @@ class Store {
 
   // Starts collection, repair and scrubbing. `retention` may wait; when it fails, the bucket is kept.
   void maintain(std::function<Result<Retention>(const std::string& bucket)> retention);
+  // For as long as the result lives, this worker scrubs more slowly, and so it repairs the blocks that still
+  // have over half of their protection.
+  std::shared_ptr<void> make_way();
   // Hints to every worker that a bucket's retention has changed. They would find out by themselves.
   void reconsider(const std::string& bucket);
   // Asks every worker to evict caches until this much of its disk is free. Holds for half a minute.

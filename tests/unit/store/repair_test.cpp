@@ -57,6 +57,32 @@ TEST(Repair, LeavesAloneAWorkerThatIsBackSoon) {
   });
 }
 
+// From the first block's repair to the last one's.
+Seconds time_to_repair(Index lost, bool jobs_run) {
+  constexpr Index kBlocks = 64;
+  Cluster cluster(1, {4, 4, 4, 4}, Cluster::Upkeep::on);
+  Seconds took{};
+  cluster.run([&] {
+    cluster.fill("matrix", kBlocks, kMiB);
+    cluster.destroy(cluster.some(lost));
+    std::vector<std::shared_ptr<void>> jobs;
+    for (const std::string& name : cluster.names()) {
+      if (jobs_run && cluster.member(name).live) jobs.push_back(cluster.store(name)->make_way());
+    }
+    const Probe repaired("store.block_repaired");
+    ASSERT_TRUE(world::eventually([&] { return repaired.count() > 0; }, Seconds(120)));
+    const Instant start = now();
+    ASSERT_TRUE(world::eventually([&] { return repaired.count() >= kBlocks; }, Seconds(120)));
+    took = now() - start;
+  });
+  return took;
+}
+
+TEST(Repair, YieldsToRunningJobsUnlessProtectionIsLow) {
+  EXPECT_GT(time_to_repair(3, true), 1.5 * time_to_repair(3, false));
+  EXPECT_LT(time_to_repair(7, true), 1.1 * time_to_repair(7, false));
+}
+
 TEST(Repair, WidensTheCoverAsTheClusterGrows) {
   for_seeds(5, {1, 1, 1, 1}, Cluster::Upkeep::on, [](Cluster& cluster) {
     const auto blocks = cluster.fill("matrix", 8);

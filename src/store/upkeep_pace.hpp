@@ -1,0 +1,22 @@
+#pragma once
+
+#include <memory>
+
+namespace farsolve::store {
+
+// Repair and scrubbing share a small worker's core, disk and link with its jobs, and yield to them.
+class UpkeepPace {
+ public:
+  // For as long as the result lives.
+  std::shared_ptr<void> make_way() const { return jobs_; }
+
+  // By which work that can wait is drawn out.
+  double slowdown() const { return jobs_.use_count() > 1 ? kSlowdownForJobs : 1; }
+
+ private:
+  static constexpr double kSlowdownForJobs = 4;
+
+  const std::shared_ptr<void> jobs_ = std::make_shared<char>();
+};
+
+}  // namespace farsolve::store
