@@ -32,6 +32,8 @@ struct Options {
   double first_site_pace = 1;
   double wander_s = 4;
   Bytes window_mb = 900;
+  Index lost_workers = 0;
+  Index lost_at_step = 0;
   std::uint64_t seed = 1;
 };
 
@@ -52,10 +54,11 @@ struct Machine {
   std::optional<double> pause_phase;
   double speed_phase = 0;
   Link out, in;
-  bool computing = false;
-  double transfers_cpu_s = 0;  // that the running task has yet to make up for
+  std::function<void()> finish_task;  // while one runs
+  double transfers_cpu_s = 0;         // that the running task has yet to make up for
   double arithmetic_s = 0;
   Bytes received = 0;
+  Bytes sent = 0;
 
   double awake_at(double at) const {
     if (!pause_phase) return at;
@@ -89,19 +92,16 @@ class Forecast {
       Machine& machine = machines_.emplace_back(Shard(layout));
       machine.speed_phase = phase(random);
       if (worker < options.pausing) machine.pause_phase = phase(random);
-      give_tiles(machine.shard, worker);
-      machine.engine.emplace(machine.shard, placement_, worker, arithmetic_, options.window_mb * kMiB);
     }
   }
 
   void run() {
-    for (WorkerId worker = 0; worker < options_.workers; ++worker) turn(worker);
+    begin_epoch(PanelLog(machines_[0].shard.layout));
+    if (options_.lost_workers > 0) replay();
     std::string tenths;
     for (Index tenth = 1; !events_.empty();) {
-      const auto event = events_.extract(events_.begin());
-      now_ = event.key();
-      event.mapped()();
-      const Shard& shard = machines_[0].shard;
+      happen();
+      const Shard& shard = machines_.back().shard;
       if (10 * shard.log.steps() >= tenth * shard.layout.steps())
         ++tenth, tenths += fmt::format(" {:.0f}", now_);
     }
@@ -116,12 +116,67 @@ class Forecast {
   }
 
  private:
+  void happen() {
+    const auto event = events_.extract(events_.begin());
+    now_ = event.key();
+    event.mapped()();
+  }
+
+  void begin_epoch(const PanelLog& log) {
+    for (WorkerId worker = 0; worker < options_.workers; ++worker) {
+      Machine& machine = machines_[worker];
+      machine.shard.log = log;
+      give_tiles(machine.shard, worker);
+      machine.engine.emplace(machine.shard, placement_, worker, arithmetic_, options_.window_mb * kMiB);
+    }
+    for (WorkerId worker = 0; worker < options_.workers; ++worker) turn(worker);
+  }
+
+  // Noticing the fault and reading the input take no time here.
+  void replay() {
+    const PanelLog& seen = machines_.back().shard.log;
+    while (seen.steps() < options_.lost_at_step) happen();
+    const PanelLog log = stop_epoch();
+    const Layout layout = machines_[0].shard.layout;
+    std::vector<Seat> seats = placement_.seats;
+    std::vector<Remnant> remnants(layout.tiles());
+    for (WorkerId worker = 0; worker < options_.workers; ++worker) {
+      Machine& machine = machines_[worker];
+      if (worker < options_.lost_workers) machine.shard.tiles.clear(), seats[worker].threads = 0;
+      for (const auto& [id, tile] : machine.shard.tiles) remnants[layout.number(id)] = {worker, tile.step};
+      seats[worker].flops_per_element = options_.gflops * options_.scalar_bytes * options_.cpu_s_per_gb;
+      machine.sent = 0;
+    }
+    placement_ = replace_lost(layout, seats, remnants, log.steps());
+    const double fault_s = now_;
+    begin_epoch(log);
+    while (seen.steps() <= log.steps() + 1) happen();
+    Bytes most = 0, all = 0;
+    for (const Machine& machine : machines_) most = std::max(most, machine.sent), all += machine.sent;
+    fmt::print(
+        "fault at {:.0f} s; replay {:.0f} s, in which a worker sends {:.2f} GB, and the busiest {:.2f}\n",
+        fault_s, now_ - fault_s, all / 1e9 / (options_.workers - options_.lost_workers), most / 1e9);
+  }
+
+  // Returns the longest log.
+  PanelLog stop_epoch() {
+    events_.clear();
+    for (Machine& machine : machines_) {
+      if (machine.finish_task) std::exchange(machine.finish_task, {})();
+      while (const auto task = machine.engine->next_started_task()) task->work(), task->done();
+      machine.out = machine.in = {};
+    }
+    arithmetic_.take_seconds();
+    return std::ranges::max_element(machines_, {}, [](const Machine& each) { return each.shard.log.steps(); })
+        ->shard.log;
+  }
+
   void give_tiles(Shard& shard, WorkerId worker) const {
     const Layout& layout = shard.layout;
     const Buffer memory = PricedArithmetic::hollow(layout.n() * layout.n() * options_.scalar_bytes);
     for (Index number = 0, offset = 0; number < layout.tiles(); ++number) {
-      if (placement_.holders[number] != worker) continue;
       const TileId id = layout.tile(number);
+      if (placement_.holders[number] != worker || shard.tiles.contains(id)) continue;
       shard.tiles[id] = {id, memory.slice(offset, layout.elements(id) * options_.scalar_bytes)};
       offset += shard.tiles[id].elements.size();
     }
@@ -143,7 +198,7 @@ class Forecast {
       send(worker, to, bytes.size(), machine.engine->urgent(id),
            [id, bytes](Engine& engine) { engine.on_piece(id, bytes); });
     }
-    if (machine.computing) return;
+    if (machine.finish_task) return;
     const auto task = machine.engine->next_task();
     if (!task) return;
     task->work();
@@ -151,17 +206,16 @@ class Forecast {
     const double seconds =
         arithmetic_.take_seconds() / placement_.seats[worker].pace *
         (1 + options_.unevenness * std::sin(now_ / options_.wander_s + machine.speed_phase));
-    machine.computing = true;
+    machine.finish_task = task->done;
     machine.arithmetic_s += seconds;
-    work(worker, seconds, task->done);
+    work(worker, seconds);
   }
 
-  void work(WorkerId worker, double seconds, const std::function<void()>& done) {
+  void work(WorkerId worker, double seconds) {
     at(machines_[worker].after_working(now_, seconds), worker, [=, this] {
       Machine& machine = machines_[worker];
-      if (machine.transfers_cpu_s > 0) return work(worker, std::exchange(machine.transfers_cpu_s, 0), done);
-      machine.computing = false;
-      done();
+      if (machine.transfers_cpu_s > 0) return work(worker, std::exchange(machine.transfers_cpu_s, 0));
+      std::exchange(machine.finish_task, {})();
       turn(worker);
     });
   }
@@ -174,8 +228,10 @@ class Forecast {
     at(sent - seconds + hop, to, [=, this] {
       at(machines_[to].in.carry(now_, seconds, urgent), to, [=, this] {
         for (const WorkerId end : {from, to}) {
-          if (machines_[end].computing) machines_[end].transfers_cpu_s += size * options_.cpu_s_per_gb / 1e9;
+          if (machines_[end].finish_task)
+            machines_[end].transfers_cpu_s += size * options_.cpu_s_per_gb / 1e9;
         }
+        machines_[from].sent += size;
         machines_[to].received += size;
         deliver(*machines_[to].engine);
         turn(to);
@@ -210,6 +266,8 @@ int main(int count, char** words) {
   app.add_option("--wander-s", options.wander_s, "a sixth of the time in which they do");
   app.add_option("--first-site-pace", options.first_site_pace, "tiles have been moved to suit it");
   app.add_option("--window-mb", options.window_mb);
+  app.add_option("--lost-workers", options.lost_workers, "the first ones; a quarter is a site");
+  app.add_option("--lost-at-step", options.lost_at_step);
   app.add_option("--seed", options.seed);
   CLI11_PARSE(app, count, words);
   farsolve::bench::Forecast(options).run();

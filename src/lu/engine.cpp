@@ -25,7 +25,7 @@ Engine::Engine(Shard& shard, Placement placement, WorkerId self, const Arithmeti
       arithmetic_(arithmetic),
       window_(window),
       adopted_steps_(shard.log.steps()),
-      routes_(layout_, std::move(placement), self),
+      routes_(layout_, std::move(placement), self, adopted_steps_),
       exchange_(routes_, std::max(window / 4, kLeastCache)),
       winners_asked_(adopted_steps_) {
   for (auto& [id, tile] : shard.tiles) {

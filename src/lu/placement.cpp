@@ -139,6 +139,7 @@ Placement replace_lost(const Layout& layout, std::vector<Seat> seats, std::span<
   for (Index number = 0; number < layout.tiles(); ++number) {
     const TileId tile = layout.tile(number);
     future += future_of(tile);
+    placement.first_steps.push_back(remnants[number].step);
     remnants[number].holder ? assign(tile, *remnants[number].holder, 0) : lost.push_back(tile);
   }
   double speed = 0;

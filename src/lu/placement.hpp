@@ -28,6 +28,8 @@ struct Seat {
 struct Placement {
   std::vector<Seat> seats;
   std::vector<WorkerId> holders;  // by Layout::number
+  // Likewise, after a recovery: the step that each tile starts from, so that others know what it will need.
+  std::vector<Index> first_steps;
 };
 
 // A fresh attempt: a grid with each row group inside one site.

@@ -1,6 +1,7 @@
 #include "lu/routes.hpp"
 
 #include <algorithm>
+#include <map>
 #include <set>
 
 #include "core/error.hpp"
@@ -16,8 +17,8 @@ T pick(const std::vector<T>& candidates, Index key) {
 
 }  // namespace
 
-Routes::Routes(const Layout& layout, Placement placement, WorkerId self)
-    : layout_(layout), placement_(std::move(placement)), self_(self) {}
+Routes::Routes(const Layout& layout, Placement placement, WorkerId self, Index adopted_steps)
+    : layout_(layout), placement_(std::move(placement)), self_(self), adopted_steps_(adopted_steps) {}
 
 WorkerId Routes::source(const PieceId& piece, bool late) const {
   switch (piece.kind) {
@@ -33,6 +34,7 @@ WorkerId Routes::source(const PieceId& piece, bool late) const {
     case Kind::pivot_rows:
       return relay(site(self_), piece.column).value();
     case Kind::multipliers:
+      if (piece.step < adopted_steps_) return upstream_in_replay(piece.source, piece.step);
       return upstream(piece.source, piece.step, late);
     case Kind::offer:
     case Kind::lent_tile:
@@ -84,6 +86,22 @@ WorkerId Routes::upstream(Index group, Index step, bool late) const {
     if (site(next) == site(self_) && std::ranges::count(chain, next) == 0) chain.push_back(next);
   }
   return late && chain.size() > 1 ? chain[1] : chain.back();
+}
+
+// In a replay, only the workers whose tiles have yet to take the step form the chains. They may be in any
+// site, so the chains' first workers form one too: nobody sends a stripe more than twice (journal/0301).
+WorkerId Routes::upstream_in_replay(Index group, Index step) const {
+  const WorkerId origin = holder(group, step);
+  WorkerId last_head = origin;
+  std::set<WorkerId> seen{origin};
+  std::map<SiteId, WorkerId> tails{{site(origin), origin}};
+  for (Index column = step + 1; column < layout_.steps() && origin != self_; ++column) {
+    const WorkerId next = holder(group, column);
+    if (placement_.first_steps.at(layout_.number({group, column})) > step) continue;
+    if (next == self_) break;
+    if (seen.insert(next).second && tails.insert_or_assign(site(next), next).second) last_head = next;
+  }
+  return tails.contains(site(self_)) ? tails.at(site(self_)) : last_head;
 }
 
 std::vector<Index> Routes::groups_at(SiteId at, Index column) const {

@@ -11,7 +11,7 @@ namespace farsolve::lu {
 // they bring a piece into a site once, through a relay there.
 class Routes {
  public:
-  Routes(const Layout& layout, Placement placement, WorkerId self);
+  Routes(const Layout& layout, Placement placement, WorkerId self, Index adopted_steps);
 
   WorkerId self() const { return self_; }
   Index workers() const { return std::ssize(placement_.seats); }
@@ -34,12 +34,14 @@ class Routes {
   std::vector<Index> groups_at(SiteId site, Index column) const;
   std::vector<SiteId> panel_sites(Index step) const;
   WorkerId upstream(Index group, Index step, bool late) const;
+  WorkerId upstream_in_replay(Index group, Index step) const;
   WorkerId decider(Index step) const;
   WorkerId through(std::optional<WorkerId> relay, WorkerId origin) const;
 
   const Layout& layout_;
   Placement placement_;
   WorkerId self_;
+  Index adopted_steps_;  // that earlier epochs decided
 };
 
 }  // namespace farsolve::lu

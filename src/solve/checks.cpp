@@ -32,6 +32,9 @@ void check(const wire::Prepare& plan) {
   demand(plan.holders_size() == layout.tiles() && all_below(plan.holders(), plan.crew_size()) &&
              is_below(plan.self(), plan.crew_size()),
          "every tile has a holder in the crew");
+  demand(plan.first_steps_size() == layout.tiles() ||
+             (plan.log().first_step() == 0 && plan.log().rows().empty()),
+         "a recovery says where every tile starts");
   for (const wire::StoredBlock& part : plan.parts())
     demand(is_below(part.index(), plan.layout().group_of_part_size()), "a part is in the matrix");
   for (const wire::StoredBlock& snapshot : plan.snapshots())

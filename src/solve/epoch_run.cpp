@@ -182,6 +182,7 @@ std::vector<wire::TileState> EpochRun::prepare() {
   *common.mutable_layout() = encode(ledger_.layout());
   assign(common.mutable_crew(), crew_.peers().all());
   assign(common.mutable_holders(), plan_.placement.holders);
+  assign(common.mutable_first_steps(), plan_.placement.first_steps);
   common.set_matrix_bucket(job.matrix().bucket());
   common.set_job_id(job.id());
   common.set_seniority(job.first_epoch());

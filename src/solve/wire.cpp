@@ -64,7 +64,8 @@ numeric::Scaling decode_scaling(std::string_view bytes, Index n) {
 }
 
 lu::Placement decode_placement(const wire::Prepare& plan) {
-  lu::Placement placement{.holders = {plan.holders().begin(), plan.holders().end()}};
+  lu::Placement placement{.holders = {plan.holders().begin(), plan.holders().end()},
+                          .first_steps = {plan.first_steps().begin(), plan.first_steps().end()}};
   for (const auto& crewmate : plan.crew()) placement.seats.push_back({.site = crewmate.site()});
   return placement;
 }

@@ -172,6 +172,20 @@ TEST(Engine, ReplaysToTheLastBitWhateverTheSchedule) { expect_exact_replays({});
 
 TEST(Engine, ReplaysToTheLastBitWithOpenBlasToo) { expect_exact_replays({.own = nullptr}); }
 
+TEST(Engine, NoWorkerSendsReplayedMultipliersToMoreThanTwoOthers) {
+  const Dense a("random", 320);
+  Table table(a, 8, kFourByFour, 1);
+  ASSERT_TRUE(table.finish());
+  table.receivers.clear();
+  table.lose({0, 1, 2, 3});
+  expect_factored(a, table);
+  std::size_t most = 0;
+  for (const auto& [sent, receivers] : table.receivers) {
+    if (sent.second.kind == Kind::multipliers) most = std::max(most, receivers.size());
+  }
+  EXPECT_EQ(most, 2);
+}
+
 TEST(Engine, StillJoinsUpdatesWhenAdoptedTilesAlternateWithItsOwn) {
   const Dense a("random", 120);
   Table table(a, 2, {2}, 1);

@@ -88,7 +88,8 @@ class Table {
   double loss = 0;          // the chance that a message is dropped
   std::map<WorkerId, double> flops;
   std::map<Kind, Bytes> wan_bytes;
-  std::map<std::string, Index> tasks_launched;  // by name
+  std::map<std::pair<WorkerId, PieceId>, std::set<WorkerId>> receivers;  // by sender
+  std::map<std::string, Index> tasks_launched;                           // by name
 
  private:
   static constexpr std::uint64_t kSlowdown = 8;
@@ -128,6 +129,7 @@ class Table {
     }
     for (const Delivery& sent : outbox.deliveries) {
       if (seats[sent.to].site != seats[worker].site) wan_bytes[sent.id.kind] += sent.bytes.size();
+      receivers[{worker, sent.id}].insert(sent.to);
       messages_.push_back({sent.to, [sent](Engine& engine) { engine.on_piece(sent.id, sent.bytes); }});
     }
     const Index threads = 1 + worker % 2;
