@@ -11,6 +11,7 @@
 #include <atomic>
 #include <cmath>
 #include <deque>
+#include <fstream>
 #include <mutex>
 #include <thread>
 
@@ -26,6 +27,7 @@ using Device = std::shared_ptr<const Descriptor>;
 constexpr Seconds kLongestSleep{0.05};  // bounds the wait for the thread to stop
 constexpr int kReadsBetweenDeliveries = 8;
 constexpr int kNiceness = -15;  // a real link does not slow down when the machines at its ends are busy
+constexpr int kSessionNiceness = -20;
 
 Device new_tun_device(const LinkEnd& end) {
   const Visit site(end.network_namespace);
@@ -37,6 +39,13 @@ Device new_tun_device(const LinkEnd& end) {
   return std::make_shared<const Descriptor>(std::move(device));
 }
 
+// Linux may first divide the processors among sessions, and each node has one of its own. A thread's niceness
+// then counts only within its session. Without the right to do this, links are slower under load.
+void favour_this_thread() {
+  setpriority(PRIO_PROCESS, gettid(), kNiceness);
+  std::ofstream("/proc/self/autogroup") << kSessionNiceness;
+}
+
 // One thread reads the packets that leave one site, holds each until it is due, and writes it into the other.
 class UserSpaceLink : public Link {
  public:
@@ -44,7 +53,7 @@ class UserSpaceLink : public Link {
       : source_(std::move(source)),
         destination_(std::move(destination)),
         thread_([this](std::stop_token stop) {
-          setpriority(PRIO_PROCESS, gettid(), kNiceness);
+          favour_this_thread();
           while (!stop.stop_requested()) carry();
         }) {}
 
