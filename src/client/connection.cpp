@@ -32,8 +32,7 @@ class Connection::State {
     const std::stop_callback on_stop(patience.stop, [this] { asio::post(io_, [] {}); });
     try {
       if (!socket_.is_open()) connect();
-      send(request);
-      return receive(request);
+      return converse(request);
     } catch (const Broken& broken) {
       return error(Code::unavailable, "{}: {}", address_, broken.why);
     }
@@ -50,16 +49,28 @@ class Connection::State {
     socket_.set_option(tcp::no_delay(true), problem);
   }
 
-  void send(const Request& request) {
+  // A heavy body stays here until the worker has room for it. In its socket, it would take the memory that
+  // the worker's other connections need.
+  Reply converse(const Request& request) {
     http::request<http::span_body<const char>> message(http::string_to_verb(request.method), request.target,
                                                        11);
     message.set(http::field::host, address_);
     message.set(http::field::content_type, request.content_type);
+    if (request.is_heavy()) message.set(http::field::expect, "100-continue");
     message.body() = {request.body.data(), request.body.size()};
     message.prepare_payload();
     http::request_serializer<http::span_body<const char>> serializer(message);
+    if (request.is_heavy()) {
+      await([&](auto done) { http::async_write_header(socket_, serializer, done); });
+      if (Reply refusal = receive(request); refusal.status != int(http::status::continue_)) {
+        ErrorCode ignored;
+        socket_.close(ignored);
+        return refusal;
+      }
+    }
     while (!serializer.is_done())
       await([&](auto done) { http::async_write_some(socket_, serializer, done); });
+    return receive(request);
   }
 
   Reply receive(const Request& request) {
@@ -68,6 +79,7 @@ class Connection::State {
     parser.eager(false);
     await([&](auto done) { http::async_read_header(socket_, incoming_, parser, done); });
     Reply reply{int(parser.get().result_int())};
+    if (reply.status == int(http::status::continue_)) return reply;
     if (!parser.content_length()) throw Broken{"the reply has no length"};
     const Bytes length = Bytes(*parser.content_length());
     const bool to_sink = request.sink && reply.status == 200;

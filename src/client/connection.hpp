@@ -18,6 +18,8 @@ struct Request {
   std::string content_type = "application/json";
   // If set, takes a successful reply's body piece by piece. A repeated request starts again from 0.
   std::function<void(Bytes offset, std::string_view piece)> sink = {};
+
+  bool is_heavy() const { return std::ssize(body) > kMiB; }
 };
 
 struct Reply {

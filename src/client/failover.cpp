@@ -15,6 +15,9 @@ constexpr Seconds kSilenceBeforeHealthCheck{1};
 constexpr Seconds kHealthPatience{1.5};
 // A request that takes long is checked on again and again, so some check begins just as a pause does.
 constexpr Seconds kLaterHealthPatience{3};
+// Turning to another worker moves a part twice more, and crowds that worker. So this outlasts a pause that
+// comes on top of a saturated core.
+constexpr Seconds kHeavyHealthPatience{6};
 // A pinned client has nobody to turn to, and a worker whose core is saturated by an upload answers late.
 constexpr Seconds kPinnedHealthPatience{20};
 // A worker counts an outage from its first unanswered heartbeat if most voters are out of reach. Otherwise
@@ -47,7 +50,7 @@ Result<Json> health_of(const Address& address, Seconds patience, std::stop_token
 }  // namespace
 
 Failover::Failover(const std::vector<Endpoint>& endpoints, Reach reach) : reach_(reach) {
-  for (const Endpoint& endpoint : endpoints) workers_.push_back({endpoint});
+  for (const Endpoint& endpoint : endpoints) workers_.emplace_back(endpoint);
 }
 
 Result<Json> Failover::call(const Request& request, const Endpoint& preferred) {
@@ -87,7 +90,7 @@ Failover::Worker* Failover::choose_known(const Endpoint& preferred) {
   if (reach_ == Reach::any_worker && !preferred.name.empty()) {
     // An address from the client's own file comes first: the worker's may not be reachable from here.
     const auto known = std::ranges::find(workers_, preferred.name, [](auto& w) { return w.endpoint.name; });
-    Worker& worker = known != workers_.end() ? *known : workers_.emplace_back(Worker{preferred});
+    Worker& worker = known != workers_.end() ? *known : workers_.emplace_back(preferred);
     if (now() >= worker.avoided_until) return &worker;
   }
   std::vector<Worker*> near, far;
@@ -142,20 +145,32 @@ Failover::Choice Failover::survey() {
 }
 
 Result<Json> Failover::ask(Worker& worker, const Request& request) {
-  const auto reply = exchange(worker.endpoint.address, request);
+  const auto reply = exchange(worker, request);
   Result<Json> answer = reply ? decode(reply.value()) : reply.error();
   note(worker, answer || answer.error().code != Code::unavailable);
   return answer;
 }
 
-Result<Reply> Failover::exchange(const Address& address, const Request& request) {
+// Many requests may wait at one worker, and one check in a second does for them all.
+bool Failover::is_alive(Worker& worker, Seconds patience) {
+  const std::lock_guard lock(worker.checking);
+  if (now() - worker.checked_at > kSilenceBeforeHealthCheck) {
+    worker.alive = health_of(worker.endpoint.address, patience).ok();
+    worker.checked_at = now();
+  }
+  return worker.alive;
+}
+
+Result<Reply> Failover::exchange(Worker& worker, const Request& request) {
+  const Address& address = worker.endpoint.address;
   const Instant started = now();
   bool gave_up = false;
   Seconds patience = kHealthPatience;
+  const Seconds least_patience = request.is_heavy() ? kHeavyHealthPatience : Seconds(0);
   const auto keep_waiting = [&] {
     if (reach_ != Reach::any_worker && under_way_) patience = kPinnedHealthPatience;
     gave_up = now() - started > kReplyPatience ||
-              !health_of(address, std::exchange(patience, kLaterHealthPatience));
+              !is_alive(worker, std::max(std::exchange(patience, kLaterHealthPatience), least_patience));
     return !gave_up;
   };
   for (auto connection = take_idle(address);; connection = nullptr) {

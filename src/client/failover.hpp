@@ -39,6 +39,10 @@ class Failover {
     bool answered = false;  // its latest request
     Index failures = 0;     // in a row
     Instant avoided_until = {};
+
+    std::mutex checking = {};  // guards the two below
+    Instant checked_at = {};
+    bool alive = true;
   };
   struct Choice {
     Worker* worker = nullptr;
@@ -49,7 +53,8 @@ class Failover {
   Worker* choose_known(const Endpoint& preferred);
   Choice survey();
   Result<Json> ask(Worker& worker, const Request& request);
-  Result<Reply> exchange(const Address& address, const Request& request);
+  bool is_alive(Worker& worker, Seconds patience);
+  Result<Reply> exchange(Worker& worker, const Request& request);
   std::unique_ptr<Connection> take_idle(const Address& address);
   void note(Worker& worker, bool answered);
 
