@@ -5,6 +5,7 @@
 #include <set>
 
 #include "control/etcd_wire.hpp"
+#include "control/silence.hpp"
 #include "core/digest.hpp"
 #include "core/fiber.hpp"
 #include "core/probe.hpp"
@@ -17,11 +18,20 @@ constexpr Seconds kHedgeAfter{0.5};  // of one voter's silence, the next is aske
 constexpr Seconds kShunFor{5};       // a voter that failed is asked last
 constexpr Seconds kRetryAfter{0.2};  // once all have failed: an election must not be met by a storm
 constexpr Seconds kProbePatience{1};
+// In a crowd, a hedge is one more write for voters that may be behind already. So only a worker that has
+// just been answered promptly takes silence for a fault, and none goes round all the voters quickly.
+constexpr Seconds kPromptnessRemembered{10};
+constexpr Seconds kCrowdsHedgeAfter = kPatience / 2;
+constexpr Seconds kCrowdsRetryAfter{1};
+constexpr std::size_t kCrowdsQuickTries = 3;
 
 class EtcdClient final : public KeyValue {
  public:
   EtcdClient(std::unique_ptr<EtcdTransport> transport, const NodeConfig& config)
-      : transport_(std::move(transport)), voters_(config.voters), shunned_until_(voters_.size()) {
+      : transport_(std::move(transport)),
+        voters_(config.voters),
+        shunned_until_(voters_.size()),
+        crowded_(is_crowd(config.settings.planned_workers())) {
     require(!voters_.empty(), "a cluster has voters");
     // The own site first. Each worker has its own order, which spreads the load.
     const auto rank = [&](std::size_t voter) {
@@ -33,11 +43,11 @@ class EtcdClient final : public KeyValue {
   }
 
   Result<Outcome> commit(const Transaction& transaction) override {
-    return ask_until_answered(commit_request(transaction));
+    return ask_until_answered(commit_request(transaction), prompt_commit_at_);
   }
 
   Result<Outcome> peek(const std::vector<Read>& reads) override {
-    return ask_until_answered(peek_request(reads));
+    return ask_until_answered(peek_request(reads), prompt_peek_at_);
   }
 
   Result<Outcome> peek_without_quorum(const std::vector<Read>& reads) override {
@@ -104,12 +114,19 @@ class EtcdClient final : public KeyValue {
     return order;
   }
 
+  Seconds gap_after(std::size_t turn) const {
+    if (crowded_) return turn + 1 < kCrowdsQuickTries ? Seconds(0) : kCrowdsRetryAfter;
+    return turn + 1 < voters_.size() ? Seconds(0) : kRetryAfter;
+  }
+
   // Asks one voter after another without giving up on the earlier ones, and takes the first answer.
-  Result<Outcome> ask_until_answered(const pb::etcd::Txn& request) {
+  Result<Outcome> ask_until_answered(const pb::etcd::Txn& request, std::optional<Instant>& prompt_at) {
     const Instant deadline = now() + kPatience;
     const auto inbox = std::make_shared<Inbox>();
     const auto order = most_promising_first();
     EtcdCall call{.method = kTxnMethod, .request = request.SerializeAsString(), .needs_leader = true};
+    const bool wary = crowded_ && !(prompt_at && now() - *prompt_at < kPromptnessRemembered);
+    const Seconds hedge_after = wary ? kCrowdsHedgeAfter : kHedgeAfter;
     std::string complaint = "no voter answers";
 
     for (std::size_t turn = 0; now() < deadline; ++turn) {
@@ -117,13 +134,14 @@ class EtcdClient final : public KeyValue {
       call.patience = std::max<Seconds>(deadline - now(), kProbePatience);
       const Instant asked_at = now();
       send(asked, call, inbox);
-      inbox->arrived.wait_for(std::min<Seconds>(kHedgeAfter, deadline - now()),
+      inbox->arrived.wait_for(std::min<Seconds>(hedge_after, deadline - now()),
                               [&] { return !inbox->replies.empty(); });
 
       for (const auto& [voter, bytes] : std::exchange(inbox->replies, {})) {
         pb::etcd::TxnReply reply;
         if (bytes && reply.ParseFromString(bytes.value())) {
           shunned_until_[voter] = {};
+          prompt_at = voter == asked && now() - asked_at < kHedgeAfter ? std::optional(now()) : std::nullopt;
           return outcome_of(reply);
         }
         if (bytes) continue;
@@ -132,8 +150,10 @@ class EtcdClient final : public KeyValue {
       }
       probe("control.voter_failed_over");
       shunned_until_[asked] = now() + kShunFor;
-      if (turn + 1 >= order.size()) sleep_for(std::max<Seconds>(asked_at + kRetryAfter - now(), Seconds(0)));
+      const Seconds rest = asked_at + gap_after(turn) - now();
+      if (rest > Seconds(0)) sleep_for(rest);
     }
+    prompt_at.reset();
     return error(Code::unavailable,
                  "The voters have no quorum that this worker can reach ({}). Try again later.", complaint);
   }
@@ -141,6 +161,8 @@ class EtcdClient final : public KeyValue {
   std::unique_ptr<EtcdTransport> transport_;
   std::vector<VoterConfig> voters_;
   std::vector<Instant> shunned_until_;
+  const bool crowded_;
+  std::optional<Instant> prompt_commit_at_, prompt_peek_at_;
   std::vector<std::size_t> nearest_first_;
   std::vector<std::pair<Instant, std::shared_ptr<Inbox>>> probes_;
 };

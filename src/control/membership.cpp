@@ -21,6 +21,7 @@ namespace {
 
 constexpr Index kDeputiesPerSite = 2;
 constexpr double kLooksPerBeat = 256;  // by all other workers together
+constexpr double kJoinsPerBeat = 32;   // by a crowd, once its first tries have failed
 // One failed heartbeat may be a slow election. After this many, somebody else probably has the role.
 constexpr Index kFailuresThatEndDuty = 2;
 constexpr Seconds kPatienceToLeave{1};
@@ -32,6 +33,8 @@ Entry entry_at(const std::string& key, const std::vector<Entry>& entries) {
   const auto found = std::ranges::find(entries, key, &Entry::key);
   return found == entries.end() ? Entry{} : *found;
 }
+
+double chance() { return double(this_runtime().random() % 1024) / 1024; }
 
 }  // namespace
 
@@ -70,6 +73,7 @@ class Membership::State {
         memory_(disk),
         failure_timeout_(config.settings.failure_timeout_s),
         founding_workers_(config.settings.founding_workers),
+        planned_workers_(config.settings.planned_workers()),
         clock_(runtime),
         role_(etcd, self.name, pace),
         voters_(etcd, config.voters, pace),
@@ -89,7 +93,7 @@ class Membership::State {
                   .recovering = recovering_,
                   .founders_missing = etcd_id_.empty() ? std::max<Index>(1, founders_missing()) : 0};
     quorum.refusal = refusal_;
-    quorum.voters = voters_.statuses(quorum.etcd_answers);
+    quorum.voters = voters_.statuses(quorum.etcd_answers || in_crowd());
     std::set<std::string> live_sites;
     for (const VoterStatus& voter : quorum.voters) {
       if (voter.live) live_sites.insert(voter.site);
@@ -149,7 +153,7 @@ class Membership::State {
       const Instant began = now();
       if (must_beat() || began >= next_look_) look_and_count_failures();
       // Uneven, so that the looks spread out. The coordinator's is the shorter, so each of them finds news.
-      const double jitter = 0.1 * double(this_runtime().random() % 1024) / 1024;
+      const double jitter = 0.1 * chance();
       const Seconds interval = pace.beat * (role_.mine() ? 0.5 - jitter : 0.5 + jitter);
       changed.wait_for(std::max<Seconds>(began + interval - now(), pace.beat / 20),
                        [&] { return !crashed.empty(); });
@@ -169,11 +173,23 @@ class Membership::State {
     if (!outcome) ++failures_;
     next_look_ =
         began + (is_deputy() ? Seconds(0) : pace.beat * std::ssize(roster.workers()) / kLooksPerBeat);
+    if (holds_back()) {
+      probe("control.held_back_in_crowd");
+      next_look_ = now() + chance() * pace.beat * size() / (joined ? kLooksPerBeat : kJoinsPerBeat);
+    }
     changed.notify();
   }
 
+  Index size() const { return std::max(planned_workers_, std::ssize(roster.workers())); }
+  bool in_crowd() const { return is_crowd(size()) && !role_.mine() && !(joined && is_deputy()); }
+  // It only looks, now and then, until the voters get ahead again.
+  bool holds_back() const { return failures_ > 0 && in_crowd(); }
+
   bool must_beat() const {
-    const bool unseen = !vigil_.is_watched() && now() - beaten_at_ > pace.beat;
+    if (holds_back()) return false;
+    // A newcomer's watcher needs some time to learn of it.
+    const bool unseen =
+        !vigil_.is_watched() && now() - beaten_at_ > pace.beat && now() - joined_at_ > first_contact(size());
     return !joined || failures_ > 0 || role_.mine() || !crashed.empty() || clock_.in_doubt() || unseen;
   }
 
@@ -187,7 +203,7 @@ class Membership::State {
 
   void look() {
     const Instant asked_at = now();
-    const bool urgent = must_beat();
+    const bool urgent = must_beat() || !joined;
     const std::string reported = std::exchange(crashed, {});
     const std::vector<Read> reads{{KeyRange::only(kBeats.key(role_.holder()))}, {kCluster.all()}};
     Outcome seen = urgent ? Outcome() : etcd_.peek(reads).value();
@@ -210,6 +226,7 @@ class Membership::State {
     if (etcd_id_.empty() && founders_missing() <= 0) follow_lineage({}, true);
     const Member* listed = roster.find(self.name);
     self.draining = listed && listed->draining;
+    if (!joined) joined_at_ = now();
     joined = joined || (listed && listed->live);
     seen_to_ = std::max(seen_to_, role_.act(wants_role(), reported));
   }
@@ -289,7 +306,7 @@ class Membership::State {
   // Probing as soon as a look is overdue tells, by the time it fails, whether this is an election.
   void watch_voters() {
     for (;;) {
-      if (!changed.wait_for(pace.beat, [&] { return in_doubt() || role_.mine(); })) continue;
+      if (!changed.wait_for(pace.beat, [&] { return (in_doubt() && !in_crowd()) || role_.mine(); })) continue;
       const Instant began = now();
       if (in_doubt()) {
         voters_.probe_alone();
@@ -304,7 +321,7 @@ class Membership::State {
   Disk& disk_;
   RosterMemory memory_;
   const Seconds failure_timeout_;
-  const Index founding_workers_;
+  const Index founding_workers_, planned_workers_;
   ClusterClock clock_;
   CoordinatorRole role_;
   VoterWatch voters_;
@@ -314,6 +331,7 @@ class Membership::State {
   Revision last_beat_ = 0;
   Revision seen_to_ = 0;
   Instant beaten_at_;
+  Instant joined_at_;
   Instant next_look_;
   Index failures_ = 0;                 // of looks, in a row
   std::optional<Instant> look_began_;  // while one is under way

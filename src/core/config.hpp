@@ -36,6 +36,8 @@ struct Settings {
   Index own_kernels = 1;             // 0 gives FP64 to OpenBLAS, and does without AVX-512 and AMX
   Index most_vector_bits = 512;      // 256 keeps our kernels to AVX2, where wider ones slow the CPU down
   Index lend_tiles = 1;              // 0 leaves a worker that falls behind to itself
+
+  Index planned_workers() const { return 2 * founding_workers; }
 };
 
 // A node's TOML file. The keys are the members' names.

@@ -192,6 +192,24 @@ TEST(MembersAtScale, AnIdleWorkerCallsEtcdAboutOnceASecondAndALostSiteIsNoticedA
   });
 }
 
+// One-core voters apply some 300 writes a second, and never catch up if retries bring more.
+TEST(MembersAtScale, ACrowdSparesVotersThatDoNotAnswerAndComesBackWhole) {
+  Cluster cluster(1, 64);
+  cluster.settings.founding_workers = 129;
+  cluster.run([&] {
+    const auto marked_down = probe_counts()["control.worker_marked_down"];
+    for (Node* voter : cluster.etcd.voters()) voter->pause();
+    sleep_for(Seconds(10));
+    const Index before = cluster.etcd.calls();
+    sleep_for(Seconds(20));
+    EXPECT_LT(cluster.etcd.calls() - before, 256 * 20);
+    for (Node* voter : cluster.etcd.voters()) voter->resume();
+    EXPECT_TRUE(eventually([&] { return cluster.settled(); }, Seconds(15)));
+    sleep_for(Seconds(10));
+    EXPECT_EQ(probe_counts()["control.worker_marked_down"], marked_down);
+  });
+}
+
 TEST(MembersAtScale, WorkersThatAllPauseNowAndThenAreNotMarkedDownAndWriteNothing) {
   Cluster cluster(1, 64);
   cluster.run([&] {
