@@ -12,6 +12,7 @@ namespace {
 constexpr Seconds kTick{0.1};
 // Of the failure timeout. Workers that are this close to it are given up along with the first.
 constexpr double kSilentTogether = 0.25;
+constexpr double kWorkersPerTimeout = 80, kMostTimeouts = 3;
 // A refused connection is a death, but one reset connection is not.
 constexpr Index kFailedCallsForDeath = 3;
 // Long enough for the directory to learn of a death by itself.
@@ -36,6 +37,14 @@ Peers peers_of(const Services& services, const std::vector<Member>& members) {
   if (self == members.end())
     throw Failure(error(Code::unavailable, "the coordinator is not among the workers"));
   return {services.rpc, std::move(crew), self - members.begin()};
+}
+
+// Among more workers, some pause is likelier to meet a saturated core or a lost packet, and a needless
+// recovery stops more of them. A refused connection still ends the wait at once.
+Seconds silence_tolerated(const Settings& settings, Index workers) {
+  const double stretch = std::clamp(workers / kWorkersPerTimeout, 1.0, kMostTimeouts);
+  return stretch * Seconds(settings.failure_timeout_s) + poll_interval(workers) - kLeastPollInterval +
+         Seconds(workers / 500.0);
 }
 
 // A draining worker may be stopped at any time, which need not interrupt a job that has no tiles there.
@@ -240,8 +249,7 @@ Fault Crew::watch(const std::function<wire::Poll(WorkerId)>& next_poll,
   for (WorkerId worker = 0; worker < size(); ++worker)
     pollers.spawn([&, worker] { poll_until_lost(worker); });
 
-  const Seconds patience = Seconds(services_.settings.failure_timeout_s) + poll_interval(size()) -
-                           kLeastPollInterval + Seconds(size() / 500.0);
+  const Seconds patience = silence_tolerated(services_.settings, size());
   while (!fault) {
     // Silence is counted in ticks, so that a pause of the coordinator itself is not blamed on the others.
     sleep_for(kTick);
