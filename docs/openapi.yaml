@@ -43,6 +43,30 @@ paths:
                   may_stop: {type: boolean}
                   reason: {type: string, description: Why not yet.}
         default: {$ref: "#/components/responses/Error"}
+  /v1/estimate:
+    get:
+      summary: What a job would need, and how long it would wait and take.
+      description: >
+        If the cluster is idle and has not been measured for ten minutes, that is done first, in about five seconds.
+        docs/sizing.md explains the figures.
+      parameters:
+        - {name: n, in: query, required: true, schema: {type: integer}}
+        - {name: rhs_count, in: query, schema: {type: integer, default: 1}}
+        - {name: dtype, in: query, schema: {type: string, enum: [float64, complex128], default: float64}}
+        - {name: precision, in: query, description: That of seconds.solve., schema: {type: string, enum: [auto, fp64], default: auto}}
+      responses:
+        "200":
+          description: The estimate, even of a job that does not fit.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Estimate"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/discard:
+    put:
+      summary: Throws away up to 16 MiB, so that a client can time its connection.
+      requestBody:
+        content: {application/octet-stream: {schema: {type: string, format: binary}}}
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/workers/{name}/drain:
     parameters: [{$ref: "#/components/parameters/name"}]
     post:
@@ -255,6 +279,51 @@ components:
       properties:
         code: {type: string, enum: [invalid, not_found, conflict, failed, corrupt, unavailable, no_space]}
         message: {type: string}
+    Estimate:
+      type: object
+      required: [n, rhs_count, dtype, precision, input_bytes, workers, fits, reason, queue, memory, disk, seconds, precisions, basis]
+      properties:
+        n: {type: integer}
+        rhs_count: {type: integer}
+        dtype: {type: string}
+        precision: {type: string}
+        input_bytes: {type: integer}
+        workers: {type: integer, description: That are live and not draining.}
+        fits: {type: boolean, description: Whether the cluster would accept it.}
+        reason: {type: string, description: Why not.}
+        queue:
+          type: object
+          properties: {running: {type: integer}, queued: {type: integer}}
+        memory:
+          type: object
+          properties:
+            bytes: {type: integer, description: The sum of the workers' expected peaks.}
+            bytes_per_worker: {type: integer}
+            reserved_bytes: {type: integer, description: What the queue sets aside for it.}
+            total_bytes: {type: integer, description: What the workers have.}
+        disk:
+          type: object
+          properties: {bytes: {type: integer}, bytes_per_worker: {type: integer}, free_bytes: {type: integer}, total_bytes: {type: integer}}
+        seconds:
+          type: object
+          properties:
+            upload: {type: number, description: If its clients send as fast as the cluster stores.}
+            queued: {type: number, description: If it were acknowledged now.}
+            solve: {type: number, description: Alone on a healthy cluster.}
+        precisions:
+          type: object
+          description: For auto and for fp64.
+          additionalProperties:
+            type: object
+            properties:
+              workers: {type: integer, description: That would hold its tiles.}
+              solve_s: {type: number}
+              load_cases_s: {type: number, description: "For as many right-hand sides again, with matrix_of."}
+        basis:
+          type: object
+          properties:
+            rehearsal: {type: object, nullable: true, description: "One worker's measured rates, and their age.", additionalProperties: {type: number}}
+            jobs: {type: integer, description: Recent ones that corrected it.}
     Health:
       type: object
       required: [name, site, quorum, without_quorum_s]

@@ -4,6 +4,7 @@ import threading
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -22,6 +23,8 @@ ENDED = ("solved", "failed", "cancelled")
 @dataclass
 class Measurement:
     job: Json = field(default_factory=dict)
+    estimate: Json = field(default_factory=dict)  # from before the upload
+    disk_bytes: int = 0  # that a worker used, on average
     backward_error: float = float("nan")  # by numpy
     upload_link_bytes: int = 0
     solve_link_bytes: int = 0
@@ -60,6 +63,14 @@ def _upload(case: Case, cluster: Cluster, system: System, result: Measurement) -
     result.upload_link_bytes = cluster.wan_bytes() - before
 
 
+def _disk_bytes(cluster: Cluster) -> int:
+    total = 0
+    for file in (file for node in cluster.nodes("worker") for file in Path(node.data_dir).rglob("*")):
+        with suppress(FileNotFoundError):
+            total += file.stat().st_blocks * 512
+    return total
+
+
 def _poll_to_the_end(cluster: Cluster, result: Measurement) -> None:
     def record(job: Json) -> bool:
         result.polls.append((time.monotonic(), job))
@@ -70,10 +81,12 @@ def _poll_to_the_end(cluster: Cluster, result: Measurement) -> None:
 
 def measure(case: Case, system: System, disturbance: Disturbance | None = None,
             program: Path | None = None, timeline: Path | None = None,
-            afterwards: Callable[[Cluster], object] | None = None) -> Measurement:
+            afterwards: Callable[[Cluster], object] | None = None, estimate: bool = False) -> Measurement:
     """`afterwards` gets the cluster while it still holds the solved job."""
     result = Measurement()
     with case.cluster(program=program) as cluster, ThreadPoolExecutor() as background:
+        if estimate:
+            result.estimate = cluster.ask("estimate", case.n, precision=case.precision)
         _upload(case, cluster, system, result)
         origin = time.monotonic()  # on an idle cluster a job starts as it is acknowledged
         over = threading.Event()
@@ -86,6 +99,7 @@ def measure(case: Case, system: System, disturbance: Disturbance | None = None,
         result.disturbed_at = playing.result() if playing else None
         result.solve_link_bytes = cluster.wan_bytes() - before
         result.worker_peak_bytes = [peak_resident_bytes(node.pid) for node in cluster.nodes("worker")]
+        result.disk_bytes = _disk_bytes(cluster) // case.workers
         cluster.resume(*cluster.workers())
         result.job = cluster.ask("wait", JOB)
         cluster.ask("result", JOB, "-o", system.x)

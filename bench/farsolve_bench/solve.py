@@ -6,6 +6,7 @@ from functools import partial
 from pathlib import Path
 
 from farsolve_lab import Cluster, System
+from farsolve_machines.estimate import compare
 
 from .case import Case
 from .disturbances import KINDS, Disturbance
@@ -41,6 +42,11 @@ def _memory(case: Case, run: Measurement) -> dict[str, str]:
             "each worker": " ".join(f"{peak / MB:.0f}" for peak in peaks)}
 
 
+def _estimated(run: Measurement) -> dict[str, str]:
+    return compare(run.estimate, upload_s=run.job["seconds"]["upload"], solve_s=run.solve_s,
+                   memory_mb=max(run.worker_peak_bytes) / MB, disk_mb=run.disk_bytes / MB)
+
+
 def _harm(run: Measurement, healthy: Measurement, is_fault: bool) -> dict[str, str]:
     passed_s = run.seconds_to_pass_old_step()
     passed = f"{passed_s:.1f} s" if is_fault and passed_s is not None else ""
@@ -54,11 +60,15 @@ def _harm(run: Measurement, healthy: Measurement, is_fault: bool) -> dict[str, s
 
 
 def _add_load_cases(table: Table, system: System, counts: Sequence[int], cluster: Cluster) -> None:
-    first_s = cluster.status(JOB)["seconds"]["solve"]
+    first = cluster.status(JOB)
+    first_s = first["seconds"]["solve"]
+    precision = "fp64" if first["attempts"][-1]["precision"] == "fp64" else "auto"
     for count in counts:
+        estimate = cluster.ask("estimate", first["n"], rhs_count=count)["precisions"][precision]
         run = solve_load_cases(cluster, JOB, system, count)
         solve_s = run.job["seconds"]["solve"]
         table.add({"right-hand sides": str(count), "solve": f"{solve_s:.2f}",
+                   "estimate": f"{estimate['load_cases_s']:.2f}",
                    "× first solve": f"{solve_s / first_s:.2f}", "for the client": f"{run.client_s:.2f}",
                    "backward error (numpy)": f"{run.backward_error:.1e}"})
 
@@ -68,16 +78,19 @@ def benchmark(case: Case, repeats: int, disturbances: Sequence[str], fractions: 
     times = Table(f"Seconds: {case}.")
     traffic = Table("Bytes between sites, as multiples of the matrix.")
     memory = Table("Peak resident memory, in MB.")
+    estimates = Table("`farsolve estimate` on the fresh cluster, for what then happened.")
     reuse = Table("Seconds for new load cases on the stored matrix.")
     harm = Table("Disturbed runs, each beside the healthy run of the same matrix.")
     for repeat in range(1, repeats + 1):
         label = {"run": str(repeat)}
         with case.system(seed=repeat) as system:
             healthy = measure(case, system, afterwards=partial(_add_load_cases, reuse, system, load_cases),
-                              timeline=timelines / f"healthy-{repeat}.json" if timelines else None)
+                              timeline=timelines / f"healthy-{repeat}.json" if timelines else None,
+                              estimate=True)
             times.add(label | _times(healthy))
             traffic.add(label | _traffic(case, healthy))
             memory.add(label | _memory(case, healthy))
+            estimates.add(label | _estimated(healthy))
             for name in disturbances:
                 kind = KINDS[name]
                 for fraction in fractions or kind.default_fractions:
@@ -85,4 +98,4 @@ def benchmark(case: Case, repeats: int, disturbances: Sequence[str], fractions: 
                                   timeline=timelines / f"{name}-{repeat}.json" if timelines else None)
                     what = {"what": name, "at": f"{fraction:.0%}"}
                     harm.add(label | what | _harm(run, healthy, kind.is_fault))
-    return [table for table in (times, traffic, memory, reuse, harm) if table.rows]
+    return [table for table in (times, traffic, memory, estimates, reuse, harm) if table.rows]

@@ -6,6 +6,8 @@ from collections import Counter
 from pathlib import Path
 from typing import Any
 
+from .estimate import compare
+
 NORMS = ("residual_norm", "matrix_norm", "x_norm", "rhs_norm")
 DETAILS = ("attempts", "refinement_steps", "moved_tiles", "recoveries")
 
@@ -43,6 +45,16 @@ def compute_seconds(trace_file: Path) -> dict[str, float]:
     return {name: total / workers / 1e6 for name, total in microseconds.most_common()}
 
 
+def estimated(record: dict[str, Any]) -> str:
+    def peak_mb(name: str) -> float:
+        return 1e3 * max(usage(record, phase).get(name, (0, 0))[1] for phase in ("upload", "solve"))
+
+    figures = compare(record["estimate"], upload_s=record["upload_s"],
+                      solve_s=record["job"]["seconds"]["solve"],
+                      memory_mb=peak_mb("worker_memory_gb"), disk_mb=peak_mb("disk_gb"))
+    return "; ".join(f"{name} {text}" for name, text in figures.items())
+
+
 def describe(record: dict[str, Any], trace_file: Path) -> str:
     job = record["job"]
     lines = [f"{job['id']}: {job['state']} {job['reason']}".strip(),
@@ -50,6 +62,7 @@ def describe(record: dict[str, Any], trace_file: Path) -> str:
              "seconds: " + ", ".join(f"{name} {value:.1f}" for name, value in job["seconds"].items()),
              "WAN, in matrices: " + ", ".join(f"{name} {value / 8 / job['n'] ** 2:.2f}"
                                               for name, value in job["wan_bytes"].items()),
+             f"estimate, for what happened: {estimated(record)}",
              f"independent check: {verdict(record)}",
              *(f"{name}: {job[name]}" for name in DETAILS),
              f"stalls, as polled: {record['stalls']}"]

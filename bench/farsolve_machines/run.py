@@ -77,6 +77,8 @@ def take_part(machine: Machine, job: Job) -> None:
 def lead(machine: Machine, job: Job) -> dict[str, Any]:
     """Returns the run's record. Machines whose workers are lost during the solve take no further part."""
     share, guests = Share(machine, job), Chair(machine.host, len(machine.workers) - 1)
+    estimate = machine.ask("estimate", job.n, "--precision", job.precision,
+                           "--uploaders", len(machine.workers))
     began_s = time.time()
     guests.announce("begin")
     with share.disturbed(), open(machine.folder / f"{job.id}.polls", "w") as polls:
@@ -88,7 +90,7 @@ def lead(machine: Machine, job: Job) -> dict[str, Any]:
         share.end_of("solve")
     record = {"run": asdict(job), "workers": len(machine.workers), "began_at_s": began_s,
               "upload_s": upload_s, "total_s": sightings[-1].at_s, "job": document,
-              "stalls": stalls(sightings), "machines": []}
+              "stalls": stalls(sightings), "estimate": estimate, "machines": []}
     record_file = machine.folder / f"{job.id}.json"
     record_file.write_text(json.dumps(record))  # already, in case a machine is lost during the check
 

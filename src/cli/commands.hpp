@@ -28,6 +28,7 @@ void add_submit_commands(CLI::App& app, Invocation& invocation);
 void add_job_commands(CLI::App& app, Invocation& invocation);
 void add_example_command(CLI::App& app, Invocation& invocation);
 void add_cluster_commands(CLI::App& app, Invocation& invocation);
+void add_estimate_command(CLI::App& app, Invocation& invocation);
 void add_init_command(CLI::App& app, Invocation& invocation);
 void add_local_command(CLI::App& app, Invocation& invocation);
 

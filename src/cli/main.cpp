@@ -26,6 +26,7 @@ int run(int argc, char** argv) {
 
   add_submit_commands(app, invocation);
   add_job_commands(app, invocation);
+  add_estimate_command(app, invocation);
   add_example_command(app, invocation);
   add_cluster_commands(app, invocation);
   add_init_command(app, invocation);

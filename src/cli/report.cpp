@@ -15,10 +15,6 @@ std::string measure(const Json& document, const char* key) {
   return document.at(key).is_number() ? fmt::format("{:.2g}", number_in(document, key)) : "unknown";
 }
 
-std::string line(std::string_view label, const std::string& value) {
-  return value.empty() ? "" : fmt::format("  {:<22}{}\n", label, value);
-}
-
 std::string progress_of(const Json& job) {
   if (job.at("steps") == 0) return text(job, "phase");
   return fmt::format("{} step {} of {} (checkpoint {}) on {} workers", text(job, "phase"), text(job, "step"),
@@ -80,6 +76,10 @@ std::string node_summary(const Json& node) {
 }
 
 }  // namespace
+
+std::string line(std::string_view label, const std::string& value) {
+  return value.empty() ? "" : fmt::format("  {:<22}{}\n", label, value);
+}
 
 std::string format_duration(double seconds) {
   if (seconds < 100) return fmt::format("{:.1f} s", seconds);

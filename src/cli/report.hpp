@@ -9,6 +9,8 @@ namespace farsolve::cli {
 
 std::string format_duration(double seconds);
 std::string format_bytes(double bytes);
+// One labelled line of a report, or nothing if there is no value.
+std::string line(std::string_view label, const std::string& value);
 // Zero for null.
 double number_in(const client::Json& document, const char* key);
 

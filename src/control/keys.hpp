@@ -29,6 +29,7 @@ inline constexpr Folder kWorkers{"worker/"};  // WorkerRecord
 inline constexpr Folder kBeats{"beat/"};      // pb::Heartbeat
 inline constexpr char kEpochKey[] = "epoch";  // the highest so far, in decimal
 inline constexpr char kCorrectionsKey[] = "corrections";  // Corrections
+inline constexpr char kRehearsalKey[] = "rehearsal";      // checkup.proto's Rehearsal
 
 // Each of a worker's looks reads these.
 inline constexpr Folder kCluster{"cluster/"};

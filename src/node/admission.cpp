@@ -19,12 +19,6 @@ constexpr Index kRoundsWithStandIns = 16;
 
 double gigabytes(Bytes bytes) { return double(bytes) / 1e9; }
 
-// For A, b and x in the store, and for the multipliers, which are half of the factors.
-Bytes disk_per_worker(const Shape& shape, Index workers, const store::Store& store) {
-  return store.bytes_per_worker(shape.matrix_size() + 2 * shape.rhs_size()) +
-         shape.matrix_size() / 2 / workers;
-}
-
 std::vector<Index> round_the_sites(const std::vector<Member>& workers) {
   std::map<std::string, Index> site_size, dealt;
   for (const Member& worker : workers) ++site_size[worker.site];
@@ -76,6 +70,11 @@ Status check_shape(const Shape& shape) {
                "b is too large: at n = {} a job takes at most {} right-hand sides, not {}; submit the rest "
                "with --matrix-of",
                shape.n, most, shape.rhs_count);
+}
+
+Bytes disk_per_worker(const Shape& shape, Index workers, const store::Store& store) {
+  return store.bytes_per_worker(shape.matrix_size() + 2 * shape.rhs_size()) +
+         shape.matrix_size() / 2 / workers;
 }
 
 Status check_capacity(const Shape& shape, const std::vector<Member>& workers, const store::Store& store) {

@@ -4,6 +4,7 @@
 #include <sstream>
 
 #include "core/parts.hpp"
+#include "node/estimate.hpp"
 #include "node/stopping.hpp"
 #include "node/trace.hpp"
 #include "solve/timeline.hpp"
@@ -67,6 +68,8 @@ const std::vector<Api::Route> Api::kRoutes = {
     {"GET", "/v1/health", &Api::health},
     {"GET", "/v1/cluster", &Api::cluster},
     {"GET", "/v1/may-stop", &Api::may_stop},
+    {"GET", "/v1/estimate", &Api::estimate},
+    {"PUT", "/v1/discard", &Api::discard},
     {"POST", "/v1/workers/{name}/drain", &Api::drain},
     {"DELETE", "/v1/workers/{name}/drain", &Api::drain},
     {"DELETE", "/v1/workers/{name}", &Api::remove_worker},
@@ -135,6 +138,21 @@ HttpReply Api::cluster(const HttpRequest&) { return reply_with(cluster_document(
 HttpReply Api::may_stop(const HttpRequest& request) {
   const std::string objection = objection_to_stopping(names_in(request, "nodes"), worker_);
   return reply_with({{"may_stop", objection.empty()}, {"reason", objection}});
+}
+
+HttpReply Api::estimate(const HttpRequest& request) {
+  const Shape shape{parse_number<Index>("n", parameter(request, "n")),
+                    parse_number<Index>("rhs_count", parameter(request, "rhs_count", "1")),
+                    parse_dtype(parameter(request, "dtype", name_of(pb::FLOAT64))).value()};
+  const auto permit = estimates_.acquire();
+  return reply_with(estimate_document(worker_, shape, parameter(request, "precision", "auto"), ""));
+}
+
+HttpReply Api::discard(const HttpRequest& request) {
+  limit_body(request, kMaxPartBytes);
+  const auto permit = part_memory_.acquire(request.content_length);
+  request.read_body();
+  return reply_with();
 }
 
 HttpReply Api::drain(const HttpRequest& request) {

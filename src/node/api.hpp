@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "checkup/examiner.hpp"
 #include "node/documents.hpp"
 #include "node/http_server.hpp"
 #include "node/worker.hpp"
@@ -27,6 +28,8 @@ class Api {
   HttpReply health(const HttpRequest&);
   HttpReply cluster(const HttpRequest&);
   HttpReply may_stop(const HttpRequest&);
+  HttpReply estimate(const HttpRequest&);
+  HttpReply discard(const HttpRequest&);
   HttpReply drain(const HttpRequest&);
   HttpReply remove_worker(const HttpRequest&);
   HttpReply recover(const HttpRequest&);
@@ -44,6 +47,8 @@ class Api {
   Json read_document(const HttpRequest& request);
 
   Worker& worker_;
+  checkup::Examiner examiner_{worker_.services()};
+  Semaphore estimates_{2};
   Semaphore part_memory_{64 * kMiB};
   Semaphore document_memory_{32 * kMiB};
   Semaphore result_memory_{64 * kMiB};

@@ -227,6 +227,11 @@ Digest parse_digest(const std::string& hex) {
   throw Failure(error(Code::invalid, "a SHA-256 is 64 hexadecimal digits"));
 }
 
+bool is_fp64_only(const std::string& precision) {
+  if (precision == "auto" || precision == "fp64") return precision == "fp64";
+  throw Failure(error(Code::invalid, "precision is auto or fp64"));
+}
+
 Shape parse_shape(const Json& document) {
   const std::string dtype = document.value("dtype", name_of(pb::FLOAT64));
   return {integer_in(document, "n"), integer_in(document, "rhs_count", 1), parse_dtype(dtype).value(),
@@ -240,11 +245,8 @@ Submission parse_submission(const std::string& job_id, const Json& document) {
                         .matrix_of = document.value("matrix_of", ""),
                         .rhs_parts = parse_digests(document.at("rhs_parts"))};
   if (document.contains("matrix_parts")) submission.matrix_parts = parse_digests(document["matrix_parts"]);
-  const std::string precision = document.value("precision", "auto");
-  if (precision != "auto" && precision != "fp64")
-    throw Failure(error(Code::invalid, "precision is auto or fp64"));
   submission.user = document.value("user", "");
-  submission.options.set_fp64_only(precision == "fp64");
+  submission.options.set_fp64_only(is_fp64_only(document.value("precision", "auto")));
   submission.options.set_panel_width(integer_in(document, "panel_width", 0));
   return submission;
 }

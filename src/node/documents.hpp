@@ -16,6 +16,7 @@ Json cluster_document(Worker& worker);
 
 // These throw Failure, or Json::exception, if the document is malformed.
 Digest parse_digest(const std::string& hex);
+bool is_fp64_only(const std::string& precision);
 Shape parse_shape(const Json& document);
 Submission parse_submission(const std::string& job_id, const Json& document);
 

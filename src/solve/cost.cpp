@@ -114,7 +114,7 @@ class Model {
            overlapped({transfer(tile_elements()), fetching});
   }
 
-  double passes() const { return scalar_ == entry_ ? 3 : 5; }
+  double passes() const { return refinement_passes(scalar_ == entry_ ? pb::FP64 : pb::FP32); }
 
   // Each pass is a residual from the stored input, and two triangular solves.
   Seconds refining() const {

@@ -53,6 +53,9 @@ struct Cost {
   Seconds busy{};  // of the total, on each holder's threads. Another job can use the rest.
 };
 
+// Over the stored input, usually.
+constexpr double refinement_passes(pb::Precision precision) { return precision == pb::FP64 ? 3 : 5; }
+
 Cost cost_of(const Problem& problem, const Team& team, const Hardware& hardware);
 
 // The arithmetic that a worker could have done instead of receiving one element and passing it on.

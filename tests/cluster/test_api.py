@@ -106,6 +106,13 @@ def test_the_cluster_is_described_as_the_specification_says(api: Api) -> None:
     assert api.call("DELETE", "/v1/workers/{name}", name="worker1")[0] == 409
 
 
+def test_an_estimate_is_as_the_specification_says(api: Api) -> None:
+    assert api.ok("GET", "/v1/estimate", n=1000, dtype="complex128", precision="fp64")["fits"]
+    assert api.call("GET", "/v1/estimate", n=0)[0] == 400
+    assert api.call("GET", "/v1/estimate", n=9, precision=8)[0] == 400
+    api.ok("PUT", "/v1/discard", bytes(1000))
+
+
 def test_the_server_checks_every_part_itself(api: Api) -> None:
     row = np.ones(4).tobytes()
     assert api.put("matrix", 0, row, 4)[0] == 404

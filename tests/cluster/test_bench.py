@@ -14,7 +14,7 @@ def test_the_solve_benchmark_writes_its_tables(scratch: Path) -> None:
     report = scratch / "report.md"
     Running(BENCH, "solve", "-n", 1500, "-d", 32, "--workers", 8, "--disturb", "crash", "--at", 0.3,
             "--write", report).wait().checked()
-    assert report.read_text().count("\n| 1 ") == 4
+    assert report.read_text().count("\n| 1 ") == 5
     assert "| crash | 30% |" in report.read_text()
 
 

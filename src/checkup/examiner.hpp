@@ -1,0 +1,29 @@
+#pragma once
+
+#include <vector>
+
+#include "farsolve/checkup.pb.h"
+#include "solve/solver.hpp"
+
+namespace farsolve::checkup {
+
+// Measures this worker when another asks, one thing at a time, and for a few seconds at most.
+class Examiner {
+ public:
+  explicit Examiner(solve::Services services);
+
+ private:
+  template <class Request, class Reply>
+  void serve(Reply (Examiner::*measure)(const Request&));
+
+  wire::KernelRates time_kernels(const wire::TimeKernels& request);
+  wire::RoundTrips time_round_trips(const wire::TimeRoundTrips& request);
+  wire::Moved time_transfers(const wire::TimeTransfers& request);
+  wire::Moved time_puts(const wire::TimePuts& request);
+
+  const solve::Services services_;
+  Semaphore turn_{1};
+  std::vector<Rpc::Registration> registrations_;
+};
+
+}  // namespace farsolve::checkup

@@ -1,0 +1,151 @@
+#include "checkup/predictor.hpp"
+
+#include <cmath>
+#include <set>
+
+#include "core/dtype.hpp"
+#include "solve/bookings.hpp"
+#include "solve/ladder.hpp"
+
+namespace farsolve::checkup {
+namespace {
+
+// Of what a worker sends when it does nothing else. In a job its bytes come in bursts, between products.
+constexpr double kUsableBandwidth = 0.5;
+// The work of an upload, against that of storing its blocks: they also have to be received and checked.
+constexpr double kUploadOverhead = 1.25;
+constexpr double kRoundTripsToUpload = 20, kRoundTripsToStart = 12;
+// In each pass, for each right-hand side: flops for each entry of A, and trips of x to every worker.
+constexpr double kFlopsPerEntry = 6, kTripsOfX = 2;
+
+constexpr Index kMostPrecedents = 16;
+constexpr double kSimilarOrder = 0.35;  // as the logarithm of a ratio
+constexpr double kWeightOfOtherKind = 0.3, kWeightOfOlder = 0.7, kWeightOfModel = 0.1;
+constexpr double kMostCorrection = 4;
+
+Bytes matrix_bytes(const pb::Job& job) { return job.n() * job.n() * entry_bytes(job.matrix().dtype()); }
+Bytes rhs_bytes(const pb::Job& job) { return job.n() * job.rhs_count() * entry_bytes(job.dtype()); }
+
+// From 0 to 1.
+double similarity(const pb::Job& one, const pb::Job& other) {
+  return std::exp(-std::pow(std::log(double(one.n()) / double(other.n())) / kSimilarOrder, 2) / 2);
+}
+
+bool overlap(const pb::Job& solved, const pb::Job& other) {
+  const pb::Timing &one = solved.timing(), &two = other.timing();
+  return &solved != &other && two.acknowledged_at_s() > 0 && two.created_at_s() < one.ended_at_s() &&
+         (two.ended_at_s() == 0 || two.ended_at_s() > one.started_at_s());
+}
+
+bool went_smoothly(const pb::Job& job) {
+  return job.state() == pb::SOLVED && job.attempts_size() == 1 && !job.attempts(0).reused_factors() &&
+         job.recoveries().empty() && job.row_groups() > 0 && job.progress().workers() >= job.row_groups();
+}
+
+// The latest jobs that had a healthy cluster to themselves.
+std::vector<pb::Job> precedents_among(std::span<const pb::Job> jobs) {
+  std::vector<const pb::Job*> smooth;
+  for (const pb::Job& job : jobs) {
+    if (went_smoothly(job)) smooth.push_back(&job);
+  }
+  std::ranges::stable_sort(smooth, std::greater(), [](auto* job) { return job->timing().ended_at_s(); });
+  std::vector<pb::Job> alone;
+  for (const pb::Job* job : smooth) {
+    if (std::ssize(alone) == kMostPrecedents) break;
+    if (std::ranges::none_of(jobs, [&](const pb::Job& other) { return overlap(*job, other); }))
+      alone.push_back(*job);
+  }
+  return alone;
+}
+
+}  // namespace
+
+Predictor::Predictor(const wire::Rehearsal& rehearsal, std::vector<Member> workers, const Settings& settings,
+                     std::span<const pb::Job> jobs)
+    : workers_(std::move(workers)), settings_(settings), precedents_(precedents_among(jobs)) {
+  std::set<std::string> sites;
+  for (const Member& worker : workers_) {
+    sites.insert(worker.site);
+    threads_ += double(worker.threads) / double(workers_.size());
+  }
+  hardware_.workers = std::ssize(workers_);
+  hardware_.sites = std::ssize(sites);
+  if (rehearsal.measured_at_s() == 0) return;
+  hardware_.speed = {rehearsal.kernels().fp64(), rehearsal.kernels().fp32()};
+  hardware_.worker_bytes_per_s = kUsableBandwidth * rehearsal.worker_bytes_per_s();
+  if (rehearsal.link_bytes_per_s() > 0) hardware_.link_bytes_per_s = rehearsal.link_bytes_per_s();
+  hardware_.round_trip = Seconds(rehearsal.round_trip_s());
+  split_speedup_ = rehearsal.kernels().split() / rehearsal.kernels().fp32();
+  stored_bytes_per_s_ = rehearsal.stored_bytes_per_s();
+}
+
+Predictor::Run Predictor::run(const pb::Job& job) const {
+  const std::vector<control::QueuePlace> queue{{.id = {}, .user = {}, .reason = {}, .outline = job}};
+  const solve::Team team = solve::Bookings(queue, workers_, settings_, hardware_).offer(queue[0]).team;
+  pb::Attempt attempt = solve::next_attempt(job).value();
+  attempt.set_split_products(attempt.precision() == pb::FP32);  // as for boundary elements
+  Run run = modelled(job, attempt, team);
+  const double factor = correction(job, attempt);
+  run.solve *= factor, run.load_cases *= factor;
+  return run;
+}
+
+Predictor::Run Predictor::modelled(const pb::Job& job, const pb::Attempt& attempt,
+                                   const solve::Team& team) const {
+  solve::Hardware hardware = hardware_;
+  if (attempt.split_products()) hardware.speed.fp32 *= split_speedup_;
+  const solve::Cost cost =
+      solve::cost_of({job.n(), attempt.precision(), job.matrix().dtype()}, team, hardware);
+
+  const double workers = double(hardware.workers), x_bytes = double(rhs_bytes(job));
+  const double flops = kFlopsPerEntry * double(matrix_bytes(job)) / sizeof(double) * x_bytes /
+                       double(job.n() * Bytes(sizeof(double)));
+  const Seconds pass(flops / (workers * threads_ * hardware.speed.fp64) +
+                     kTripsOfX * workers * x_bytes / hardware.worker_bytes_per_s);
+  const Seconds columns = solve::refinement_passes(attempt.precision()) * pass;
+  return {team.workers, cost.total() + columns,
+          kRoundTripsToStart * hardware.round_trip + cost.refining + columns};
+}
+
+// A weighted geometric mean of measured ÷ modelled, in which the model itself counts a little, as 1.
+double Predictor::correction(const pb::Job& job, const pb::Attempt& attempt) const {
+  double sum = 0, weights = kWeightOfModel, youth = 1;
+  for (const pb::Job& past : precedents_) {
+    const pb::Attempt& made = past.attempts(0);
+    const solve::Team team{past.progress().workers(), threads_, std::min(hardware_.sites, past.row_groups()),
+                           past.row_groups(), made.panel_width()};
+    const double ratio = Seconds(past.timing().solve_s()) / modelled(past, made, team).solve;
+    const bool same_kind =
+        made.precision() == attempt.precision() && past.matrix().dtype() == job.matrix().dtype();
+    const double likeness = similarity(job, past) * (same_kind ? 1 : kWeightOfOtherKind);
+    sum += youth * likeness * std::log(std::clamp(ratio, 1 / kMostCorrection, kMostCorrection));
+    weights += youth * likeness;
+    youth *= std::pow(kWeightOfOlder, likeness);
+  }
+  return std::exp(sum / weights);
+}
+
+Seconds Predictor::modelled_upload(const pb::Job& job) const {
+  const double bytes = double(matrix_bytes(job) + rhs_bytes(job));
+  return kRoundTripsToUpload * hardware_.round_trip +
+         Seconds(kUploadOverhead * bytes / stored_bytes_per_s_ / double(hardware_.workers));
+}
+
+// A slow upload may have been its client's fault, so only the fastest says what the cluster can do.
+Seconds Predictor::upload(const pb::Job& job) const {
+  std::vector<double> ratios;
+  for (const pb::Job& past : precedents_) {
+    const Seconds took(past.timing().acknowledged_at_s() - past.timing().created_at_s());
+    if (past.matrix_of().empty() && similarity(job, past) > 0.1)
+      ratios.push_back(took / modelled_upload(past));
+  }
+  const double ratio = ratios.empty() ? 1 : std::ranges::min(ratios);
+  return modelled_upload(job) * std::clamp(ratio, 1 / kMostCorrection, kMostCorrection);
+}
+
+// Fitted to measured peaks (journal/0270). The precision hardly matters.
+Bytes peak_memory(Bytes share) {
+  return Bytes(1.3 * double(share) + std::min(450e6, 120e6 + 0.6 * double(share)));
+}
+
+}  // namespace farsolve::checkup

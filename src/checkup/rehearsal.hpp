@@ -1,0 +1,14 @@
+#pragma once
+
+#include "control/key_value.hpp"
+#include "farsolve/checkup.pb.h"
+#include "solve/solver.hpp"
+
+namespace farsolve::checkup {
+
+// What the workers can do when all of them compute, send or store at once, as in a job. A reading of one idle
+// worker says little about that. If the last rehearsal is out of date and the cluster is idle, holds a new
+// one, which takes about five seconds. Waits in a fiber, and throws Failure.
+wire::Rehearsal latest_rehearsal(solve::Services services, control::KeyValue& etcd);
+
+}  // namespace farsolve::checkup

@@ -1,0 +1,107 @@
+#include "cli/report.hpp"
+#include "cli/session.hpp"
+#include "client/uplink.hpp"
+
+namespace farsolve::cli {
+namespace {
+
+struct Options {
+  Index n = 0;
+  Index rhs_count = 1;
+  std::string dtype = "float64";
+  std::string precision = "auto";
+  Index uploaders = 1;
+};
+
+// The service knows how fast it stores, and only the client how fast it sends.
+void allow_for_client(Json& estimate, client::Failover& cluster, Index uploaders) {
+  const Bytes bytes = estimate.at("input_bytes");
+  const double uplink = client::measure_uplink(cluster, bytes);
+  const double storing_s = estimate.at("seconds").at("upload");
+  const double sending_s = double(bytes) / uplink / double(uploaders);
+  estimate["upload"] = {{"uploaders", uploaders},
+                        {"client_bytes_per_s", uplink},
+                        {"sending_s", sending_s},
+                        {"storing_s", storing_s}};
+  Json& seconds = estimate["seconds"];
+  seconds["upload"] = std::max(sending_s, storing_s);
+  seconds["total"] =
+      number_in(seconds, "upload") + number_in(seconds, "queued") + number_in(seconds, "solve");
+}
+
+std::string time_in(const Json& document, const char* key) {
+  return format_duration(number_in(document, key));
+}
+std::string size_in(const Json& document, const char* key) { return format_bytes(number_in(document, key)); }
+
+std::string upload_summary(const Json& upload) {
+  if (number_in(upload, "sending_s") <= number_in(upload, "storing_s"))
+    return time_in(upload, "storing_s") + ", as fast as the cluster stores";
+  return fmt::format("{}, at this machine's {}/s; from enough machines, {}", time_in(upload, "sending_s"),
+                     size_in(upload, "client_bytes_per_s"), time_in(upload, "storing_s"));
+}
+
+std::string basis_summary(const Json& basis) {
+  const Json& rehearsal = basis.at("rehearsal");
+  return fmt::format("{}, and {} recent jobs",
+                     rehearsal.is_null()
+                         ? "assumed speeds, since the cluster could not be measured"
+                         : "a measurement of the cluster " + time_in(rehearsal, "age_s") + " ago",
+                     number_in(basis, "jobs"));
+}
+
+std::string estimate_report(const Json& estimate) {
+  const Json &memory = estimate.at("memory"), &disk = estimate.at("disk"), &queue = estimate.at("queue");
+  const Json &seconds = estimate.at("seconds"), &precisions = estimate.at("precisions");
+  const auto in_both = [&](const char* key) {
+    return fmt::format("{} by default, {} with --precision fp64", time_in(precisions.at("auto"), key),
+                       time_in(precisions.at("fp64"), key));
+  };
+  const bool waits_for_disk = estimate.at("fits") && disk.at("bytes") > disk.at("free_bytes");
+  return fmt::format("n = {}, {}, {} right-hand side{}: {} on {} workers\n", number_in(estimate, "n"),
+                     estimate.at("dtype").get<std::string>(), number_in(estimate, "rhs_count"),
+                     estimate.at("rhs_count") == 1 ? "" : "s", size_in(estimate, "input_bytes"),
+                     number_in(estimate, "workers")) +
+         line("fits", !estimate.at("fits") ? "NO: " + estimate.at("reason").get<std::string>()
+                      : waits_for_disk     ? "yes, once cached matrices or other jobs have made room on disk"
+                                           : "yes") +
+         line("memory", fmt::format("{} a worker; {} of {} in all", size_in(memory, "bytes_per_worker"),
+                                    size_in(memory, "bytes"), size_in(memory, "total_bytes"))) +
+         line("disk", fmt::format("{} a worker; {} in all, with {} free", size_in(disk, "bytes_per_worker"),
+                                  size_in(disk, "bytes"), size_in(disk, "free_bytes"))) +
+         line("upload", upload_summary(estimate.at("upload"))) +
+         line("queue", fmt::format("{}, with {} jobs running and {} queued", time_in(seconds, "queued"),
+                                   number_in(queue, "running"), number_in(queue, "queued"))) +
+         line("solve", in_both("solve_s")) + line("first byte to answer", time_in(seconds, "total")) +
+         line("new load cases", in_both("load_cases_s")) +
+         line("based on", basis_summary(estimate.at("basis")));
+}
+
+void estimate(Invocation& invocation, const Options& options) {
+  const auto cluster = connect(invocation);
+  const std::string target = fmt::format("/v1/estimate?n={}&rhs_count={}&dtype={}&precision={}", options.n,
+                                         options.rhs_count, options.dtype, options.precision);
+  Json estimate = cluster->call({"GET", target}).value();
+  allow_for_client(estimate, *cluster, options.uploaders);
+  print_outcome(invocation, estimate, estimate_report(estimate));
+}
+
+}  // namespace
+
+void add_estimate_command(CLI::App& app, Invocation& invocation) {
+  const auto options = std::make_shared<Options>();
+  CLI::App& command =
+      *app.add_subcommand("estimate", "Say what a job would need here, and how long it would take");
+  command.callback([options, &invocation] { estimate(invocation, *options); });
+  command.add_option("n", options->n, "The order of the matrix")->required()->check(CLI::PositiveNumber);
+  command.add_option("--rhs-count", options->rhs_count, "The number of right-hand sides")
+      ->check(CLI::PositiveNumber);
+  command.add_option("--dtype", options->dtype, "Of the matrix")
+      ->check(CLI::IsMember({"float64", "complex128"}));
+  command.add_option("--precision", options->precision, "That of the total; both are shown")
+      ->check(CLI::IsMember({"auto", "fp64"}));
+  command.add_option("--uploaders", options->uploaders, "How many machines like this one share the upload")
+      ->check(CLI::PositiveNumber);
+}
+
+}  // namespace farsolve::cli

@@ -1,0 +1,44 @@
+"""`farsolve estimate`. How near its times are is for the benchmarks to say."""
+
+from collections.abc import Callable
+from pathlib import Path
+
+from farsolve_lab import Cluster, System, wait_until
+
+
+def stored_bytes(cluster: Cluster) -> int:
+    segments = [file for node in cluster.nodes("worker") for file in Path(node.data_dir).rglob("*.segment")]
+    return sum(file.stat().st_size for file in segments if file.exists())
+
+
+def test_a_new_cluster_is_measured_once_and_then_learns_from_its_jobs(
+        new_cluster: Callable[..., Cluster], example: Callable[..., System]) -> None:
+    cluster = new_cluster(workers=8, settings={"disk_mb": 400})
+    together = [cluster.start("estimate", 2000, json=True, via=worker) for worker in ("worker1", "worker8")]
+    first, second = (command.wait().checked().json for command in together)
+    assert len({each["basis"]["rehearsal"]["fp64_flops_per_s"] for each in (first, second)}) == 1
+    assert first["fits"] and first["seconds"]["queued"] == 0 and first["basis"]["jobs"] == 0
+    wait_until(lambda: stored_bytes(cluster) == 0, "the rehearsal's blocks to be collected")
+
+    cluster.solve(example("random", 2000), precision="fp64")
+    assert 0.7 < first["disk"]["bytes"] / stored_bytes(cluster) < 1.5
+    assert cluster.ask("estimate", 2000)["basis"]["jobs"] == 1
+
+
+def test_it_agrees_with_the_service_on_what_fits(cluster: Cluster) -> None:
+    estimate = cluster.ask("estimate", 2_000_000)
+    refusal = cluster.request("PUT", "/v1/jobs/too-large", {"n": 2_000_000})
+    assert not estimate["fits"] and estimate["reason"] == refusal.json["message"]
+    assert "NO: the job is too large" in cluster.run("estimate", 2_000_000).checked().stdout
+    assert cluster.run("estimate", 0).code == 2
+
+
+def test_a_busy_cluster_is_not_measured_and_the_wait_is_told(
+        new_cluster: Callable[..., Cluster], example: Callable[..., System]) -> None:
+    cluster = new_cluster(workers=4, settings={"max_running_jobs": 1})
+    slow = example("random", 1500)
+    for job_id in ("one", "two"):
+        cluster.submit(slow, id=job_id, panel_width=1)
+    estimate = cluster.ask("estimate", 1000)
+    assert estimate["basis"]["rehearsal"] is None
+    assert sum(estimate["queue"].values()) == 2 and estimate["seconds"]["queued"] > 0
