@@ -51,7 +51,7 @@ class Client:
         job.status()
         return job
 
-    def estimate(self, n: int, *, rhs_count: int = 1, dtype: DTypeLike = float,
+    def estimate(self, n: int, *, rhs_count: int = 1, dtype: DTypeLike = "float64",
                  precision: Precision = "auto") -> Json:
         """As farsolve.estimate."""
         query = {"n": n, "rhs_count": rhs_count, "dtype": travels_as(np.dtype(dtype), "A").name,
@@ -153,7 +153,8 @@ def attach(id: str, *, progress: bool | None = None) -> Job:
     return Client(progress=progress).attach(id)
 
 
-def estimate(n: int, *, rhs_count: int = 1, dtype: DTypeLike = float, precision: Precision = "auto") -> Json:
+def estimate(n: int, *, rhs_count: int = 1, dtype: DTypeLike = "float64",
+             precision: Precision = "auto") -> Json:
     """The memory, disk and time that such a system would take on this cluster."""
     with Client() as client:
         return client.estimate(n, rhs_count=rhs_count, dtype=dtype, precision=precision)

@@ -42,6 +42,8 @@ class Session:
 
 
 class Job:
+    """What submit and attach return. `id` is its id."""
+
     def __init__(self, session: Session, id: str) -> None:
         self.id = id
         self._session = session

@@ -45,7 +45,7 @@ def rhs_parts(b: Array, dtype: np.dtype[Any], part_bytes: int) -> Iterator[Part]
         yield Part("rhs", index, entries[first:first + each], dtype)
 
 
-def share_of_rows(n: int, index: int, count: int, dtype: DTypeLike = float) -> range:
+def share_of_rows(n: int, index: int, count: int, dtype: DTypeLike = "float64") -> range:
     """The rows that machine `index` of `count`, from 0, gives to Client.upload. They are whole parts."""
     if n < 1 or not 0 <= index < count:
         raise InvalidInput(f"there is no share {index} of {count} for n = {n}; they count from 0")

@@ -22,6 +22,8 @@ def _filled(kind: type[T], document: Json) -> T:
 
 @dataclass(frozen=True)
 class Attempt:
+    """One rung of the ladder, in Status.attempts."""
+
     precision: str
     panel_width: int
     outcome: str
@@ -32,6 +34,8 @@ class Attempt:
 
 @dataclass(frozen=True)
 class Recovery:
+    """What one fault cost, in Status.recoveries."""
+
     cause: str
     resumed_from_step: int
     lost_work_s: float | None
