@@ -8,7 +8,7 @@ from pathlib import Path
 
 from farsolve_machines.day.schedule import Day
 
-from . import burst, compare, day, model, solve, upkeep
+from . import burst, compare, day, model, solve, upkeep, upload
 from .case import Case
 from .disturbances import KINDS
 
@@ -58,6 +58,7 @@ def parse() -> argparse.Namespace:
     idle.add_argument("--window", type=float, default=15, help="seconds for which an idle cluster is watched")
     idle.add_argument("--rest", type=float, default=45, help="seconds before that, from the start or the job")
     idle.add_argument("--kill", action="store_true", help="a worker, a quarter of the way through the job")
+    commands.add_parser("upload", parents=[common_options()], help="the command line beside Python")
     fit = commands.add_parser("model", parents=[common_options()], help="predictions from measured runs")
     fit.add_argument("runs", type=Path, metavar="RUNS.csv")
     fit.add_argument("--commits", nargs="+", default=[], help="use only their runs")
@@ -81,13 +82,15 @@ def main() -> None:
         tables = model.benchmark(options.runs, options.commits, options.slowdowns, options.plot)
     elif options.command == "upkeep":
         tables = upkeep.benchmark(case, options.sizes, options.window, options.rest, options.kill)
+    elif options.command == "upload":
+        tables = upload.benchmark(case, options.repeats)
     else:
         tables = compare.benchmark(case, options.repeats, options.only, options.xhpl, options.baseline)
     report = "\n".join(map(str, tables))
     print(report)
     if options.write:
         with options.write.open("a") as file:
-            file.write(f"\n    bench/run {shlex.join(portable(sys.argv[1:]))}\n\n{report}")
+            file.write(f"\n```sh needs=time\nbench/run {shlex.join(portable(sys.argv[1:]))}\n```\n\n{report}")
 
 
 def portable(words: list[str]) -> list[str]:
