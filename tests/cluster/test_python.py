@@ -86,6 +86,19 @@ def test_the_answer_is_scipys(form: str) -> None:
     x[0] = 0  # it is the caller's own
 
 
+@pytest.mark.parametrize("a_factor, b_factor", [(1j, 1j), (1j, 0), (0, 1j)])
+def test_a_complex_system_is_scipys_and_the_command_lines(cluster: Cluster, scratch: Path, a_factor: complex,
+                                                          b_factor: complex) -> None:
+    (a, b), (other_a, other_b) = random_system(), random_system(seed=2)
+    a, b = a + a_factor * other_a, b + b_factor * other_b
+    job = farsolve.submit(np.asfortranarray(a), b)
+    assert_solves(job.result(), a, b)
+    cluster.submit(System.of(scratch, a, b), id=job.id)
+    farsolve.submit(reusing_one_buffer(a), b, id=job.id)
+    loads = other_b if a_factor else 1j * other_b  # of the other kind than the matrix
+    assert_solves(job.solve(loads), a, loads)
+
+
 @pytest.mark.parametrize("columns", [1, 3, 7100])
 def test_x_has_the_shape_of_b(columns: int) -> None:
     a, _ = random_system()
@@ -198,8 +211,10 @@ def test_new_load_cases_reuse_the_stored_matrix() -> None:
         first.solve(b[1:])
 
 
-def test_several_machines_upload_their_own_rows(cluster: Cluster) -> None:
+@pytest.mark.parametrize("a_factor, b_factor", [(1, 1), (1j, 1), (1, 1j)])
+def test_machines_upload_their_own_rows(cluster: Cluster, a_factor: complex, b_factor: complex) -> None:
     a, b = random_system(333)
+    a, b = a_factor * a, b_factor * b
     job_id, client = new_id(), farsolve.Client()
     shares = [farsolve.share_of_rows(333, index, 4) for index in range(4)]
     printed = cluster.ask("rows", n=333, share="2/4")
@@ -210,12 +225,17 @@ def test_several_machines_upload_their_own_rows(cluster: Cluster) -> None:
 
     with ThreadPoolExecutor() as machines:
         list(machines.map(upload, shares[:3]))
-    with pytest.raises(farsolve.Error, match="missing"):
-        client.commit(job_id, b)
     with pytest.raises(ValueError, match="not whole parts"):
         upload(range(1, 333))
     upload(shares[3])
     assert_solves(client.commit(job_id, b).result(), a, b)
+
+
+def test_a_commit_names_the_parts_that_are_missing() -> None:
+    job_id, client = new_id(), farsolve.Client()
+    client.upload([[1, 2]], id=job_id, n=2, rows=range(1))
+    with pytest.raises(farsolve.Unavailable, match="missing"):
+        client.commit(job_id, [1, 1])
 
 
 def test_a_missing_configuration_says_what_to_set(monkeypatch: pytest.MonkeyPatch) -> None:

@@ -71,16 +71,20 @@ def test_progress_shows_in_a_notebook() -> None:
 
 # The package's budget is scaled down with the matrix, which has 128 MB.
 GROWTH = """
-import sys, farsolve, numpy
+import sys, farsolve, h5py, numpy
 farsolve.upload.BYTES_IN_FLIGHT = farsolve.rows.SLAB_BYTES = 8 << 20
 def blocks():
     return (numpy.eye(50, 4000, first) for first in range(0, 4000, 50))
 def peak_mb():
     return int(open("/proc/self/status").read().split("VmHWM:")[1].split()[0]) // 1024
-with open(sys.argv[1], "wb") as file:
+with h5py.File(sys.argv[1], "w") as file:
+    dataset = file.create_dataset("A", (4000, 4000), float)
+    for index, block in enumerate(blocks()):
+        dataset[50 * index:50 * index + 50] = block
+with open(sys.argv[2], "wb") as file:
     file.writelines(blocks())
 before = peak_mb()
-for a in blocks, sys.argv[1] + ":order=C":
+for a in blocks, sys.argv[1], sys.argv[2] + ":order=C":
     farsolve.submit(a, numpy.ones(4000), id="bounded").cancel()
 print(peak_mb() - before)
 """
@@ -88,5 +92,6 @@ print(peak_mb() - before)
 
 def test_memory_does_not_grow_with_the_matrix(new_cluster: Callable[..., Cluster], scratch: Path) -> None:
     cluster = new_cluster(sites=3, workers=3)
-    growth = run(sys.executable, "-c", GROWTH, scratch / "A.bin", FARSOLVE_CONFIG=str(cluster.config))
+    growth = run(sys.executable, "-c", GROWTH, scratch / "A.h5", scratch / "A.bin",
+                 FARSOLVE_CONFIG=str(cluster.config))
     assert int(growth.stdout) < 64

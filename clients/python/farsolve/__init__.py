@@ -10,7 +10,7 @@ from scipy.linalg import LinAlgWarning
 
 from .client import Client, attach, estimate, solve, submit
 from .errors import (Error, IdTaken, Inaccurate, InvalidInput, JobCancelled, JobFailed, NoSuchJob, NotAllowed,
-                     SingularMatrix, Timeout, Unavailable)
+                     OverQuota, SingularMatrix, Timeout, Unavailable)
 from .job import Job
 from .parts import share_of_rows
 from .status import Attempt, Recovery, Status
@@ -19,5 +19,5 @@ __all__ = [
     "solve", "submit", "attach", "estimate", "share_of_rows",
     "Client", "Job", "Status", "Attempt", "Recovery",
     "Error", "InvalidInput", "JobFailed", "SingularMatrix", "Inaccurate", "JobCancelled", "Unavailable",
-    "Timeout", "IdTaken", "NoSuchJob", "NotAllowed", "LinAlgError", "LinAlgWarning",
+    "Timeout", "IdTaken", "NoSuchJob", "NotAllowed", "OverQuota", "LinAlgError", "LinAlgWarning",
 ]

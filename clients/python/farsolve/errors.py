@@ -52,6 +52,10 @@ class NotAllowed(Error):
     """The token is missing or revoked, or gives no right to do this."""
 
 
+class OverQuota(NotAllowed):
+    """Your quota has no room for the job. Delete some, or wait for them to end."""
+
+
 class PartsLost(Unavailable):
     """The cluster wants some parts again."""
 
@@ -62,7 +66,7 @@ class NoSpace(Unavailable):
 
 BY_HTTP_STATUS: dict[int, type[Error]] = {
     400: InvalidInput, 401: NotAllowed, 403: NotAllowed, 404: NoSuchJob, 409: IdTaken, 410: JobFailed,
-    422: PartsLost, 507: NoSpace,
+    422: PartsLost, 429: OverQuota, 507: NoSpace,
 }
 
 

@@ -7,7 +7,7 @@ from typing import Any
 import numpy as np
 
 from .errors import InvalidInput
-from .rows import COMPLEX, Array, Rows, SlicedRows, travels_as
+from .rows import COMPLEX, Array, ReadRows, Rows, travels_as
 
 SIGNATURE = b"\x89HDF\r\n\x1a\n"
 
@@ -47,8 +47,8 @@ def rows_of_dataset(dataset: Any, name: str, order: str | None = None) -> Rows:
         raise InvalidInput(f"{name} is empty")
     dtype = COMPLEX if _is_pair(dataset.dtype) else travels_as(dataset.dtype, name)
     if (order or ("F" if "MATLAB_class" in dataset.attrs else "C")) == "C":
-        return SlicedRows(dataset.shape, dtype, lambda first, end: _numbers(dataset[first:end]))
-    return SlicedRows(dataset.shape[::-1], dtype, lambda first, end: _numbers(dataset[..., first:end]).T)
+        return ReadRows(dataset.shape, dtype, lambda first, end: _numbers(dataset[first:end]))
+    return ReadRows(dataset.shape[::-1], dtype, lambda first, end: _numbers(dataset[..., first:end]).T)
 
 
 def find_dataset(file: Path, name: str | None, square: bool) -> Any:

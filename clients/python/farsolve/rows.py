@@ -1,6 +1,7 @@
 """A matrix or a vector that is read a few rows at a time, wherever it lies."""
 
 import itertools
+import math
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any
@@ -44,29 +45,39 @@ class Rows(ABC):
         """All rows in order, `height` at a time. Blocks have any layout and dtype, and stay as they are."""
 
 
-class SlicedRows(Rows):
-    """`read(first, end)` gives those rows. It is asked for a slab at a time, so that reads are long."""
+class ViewedRows(Rows):
+    """`view(first, end)` shows those rows without reading them, so the threads that send them do that too."""
 
-    def __init__(self, shape: Shape, dtype: np.dtype[Any], read: Callable[[int, int], Array],
-                 least_slab_rows: int = 1) -> None:
+    def __init__(self, shape: Shape, dtype: np.dtype[Any], view: Callable[[int, int], Array],
+                 least_rows: int = 1) -> None:
         self.shape = shape
         self.dtype = dtype
-        self._read = read
-        self._least_slab_rows = least_slab_rows
+        self._view = view
+        self._least_rows = least_rows
 
     def blocks(self, height: int) -> Iterator[Array]:
-        row_bytes = self.dtype.itemsize * int(np.prod(self.shape[1:]))
-        slab_rows = max(self._least_slab_rows, SLAB_BYTES // row_bytes)
-        slab_rows = max(1, slab_rows // height) * height
+        slab_rows = max(1, self._least_rows // height) * height
         for first in range(0, self.shape[0], slab_rows):
-            slab = self._read(first, min(first + slab_rows, self.shape[0]))
+            slab = self._view(first, min(first + slab_rows, self.shape[0]))
             yield from (slab[row:row + height] for row in range(0, len(slab), height))
 
 
+class ReadRows(ViewedRows):
+    """`read(first, end)` is asked for a slab at a time, since it may have to unpack whole chunks."""
+
+    def __init__(self, shape: Shape, dtype: np.dtype[Any], read: Callable[[int, int], Array]) -> None:
+        super().__init__(shape, dtype, read, SLAB_BYTES // max(1, dtype.itemsize * math.prod(shape[1:])))
+
+    def blocks(self, height: int) -> Iterator[Array]:
+        # Copies, or each part that waits for a slow worker would keep its whole slab in memory.
+        return (block.copy("K") for block in super().blocks(height))
+
+
 def rows_of_array(array: Any, name: str) -> Rows:
-    """Of anything with a shape, a dtype and slices. numpy's own arrays are not copied."""
+    """Of anything with a shape, a dtype and slices."""
+    kind = ViewedRows if isinstance(array, np.ndarray) else ReadRows
     dtype = travels_as(array.dtype, name)
-    return SlicedRows(tuple(array.shape), dtype, lambda first, end: np.asarray(array[first:end]))
+    return kind(tuple(array.shape), dtype, lambda first, end: np.asarray(array[first:end]))
 
 
 class YieldedRows(Rows):
