@@ -11,6 +11,7 @@ from pathlib import Path
 from typing import Any
 
 import pytest
+from threadpoolctl import threadpool_limits
 
 from farsolve_audit.trial import Trial
 from farsolve_lab import Cluster, System
@@ -76,10 +77,14 @@ def cluster() -> Iterator[Cluster]:
 
 
 @pytest.fixture
-def configured(cluster: Cluster, monkeypatch: pytest.MonkeyPatch) -> None:
+def configured(cluster: Cluster, monkeypatch: pytest.MonkeyPatch) -> Iterator[None]:
     """This process and its children find the shared cluster and the Python package, as a user's would."""
     monkeypatch.setenv("FARSOLVE_CONFIG", str(cluster.config))
     monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[2] / "clients/python"))
+    # On a busy machine, OpenBLAS's threads spend seconds waiting for each other.
+    monkeypatch.setenv("OPENBLAS_NUM_THREADS", "1")
+    with threadpool_limits(1):
+        yield
 
 
 @pytest.fixture

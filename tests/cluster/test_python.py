@@ -234,7 +234,7 @@ def test_machines_upload_their_own_rows(cluster: Cluster, a_factor: complex, b_f
 def test_a_commit_names_the_parts_that_are_missing() -> None:
     job_id, client = new_id(), farsolve.Client()
     client.upload([[1, 2]], id=job_id, n=2, rows=range(1))
-    with pytest.raises(farsolve.Unavailable, match="missing"):
+    with pytest.raises(ValueError, match="parts 1 of A are missing"):
         client.commit(job_id, [1, 1])
 
 

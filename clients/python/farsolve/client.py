@@ -10,7 +10,7 @@ from .config import PathLike, read_config
 from .deadline import Deadline
 from .errors import InvalidInput, concerning
 from .failover import Failover, Json
-from .inputs import Matrix, Numbers, System, open_share, open_system, read_rhs
+from .inputs import Matrix, Numbers, on_stored_matrix, open_share, open_system
 from .job import Job, Precision, Session, acknowledge, solver_options
 from .progress import ProgressBar
 from .rows import Array, travels_as
@@ -32,8 +32,8 @@ class Client:
         deadline, options = Deadline(timeout), solver_options(precision, panel_width)
         with ExitStack() as open_files:
             system = open_system(a, b, open_files)
-            if system.a and system.b.size == 0:
-                return np.empty_like(system.b, np.result_type(system.a.dtype, system.b.dtype))
+            if system.b.size == 0:
+                return np.empty_like(system.b, system.dtype)
             job = acknowledge(self._session, id, system, options, deadline)
         return job.result(deadline.remaining_s())
 
@@ -74,9 +74,8 @@ class Client:
                timeout: float | None = None) -> Job:
         """Adds b to the rows that were uploaded, and returns once the job is acknowledged."""
         deadline, options = Deadline(timeout), solver_options(precision, panel_width)
-        status = Job(self._session, id).status()
-        options["matrix_dtype"] = status.document.get("matrix_dtype", "float64")
-        return acknowledge(self._session, id, System(None, read_rhs(b, status.n)), options, deadline)
+        system = on_stored_matrix(Job(self._session, id).status(), b)
+        return acknowledge(self._session, id, system, options, deadline)
 
     def jobs(self) -> list[Status]:
         """Your jobs and those shared with you, oldest first."""

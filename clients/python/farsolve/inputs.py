@@ -13,7 +13,8 @@ from . import hdf5
 from .config import PathLike
 from .errors import InvalidInput
 from .files import open_file
-from .rows import Array, Rows, YieldedRows, as_array, rows_of_array
+from .rows import COMPLEX, REAL, Array, Rows, YieldedRows, as_array, rows_of_array
+from .status import Status
 
 Blocks = Callable[[], Iterable[ArrayLike]] | Iterator[ArrayLike]
 Numbers = ArrayLike | PathLike  # datasets of h5py and the like count as ArrayLike
@@ -25,7 +26,13 @@ MAX_RHS_ENTRIES = 1 << 26
 @dataclass(frozen=True)
 class System:
     a: Rows | None  # none if the cluster has it
+    matrix_dtype: np.dtype[Any]
     b: Array
+
+    @property
+    def dtype(self) -> np.dtype[Any]:
+        """Of x, and of b on its way. A real matrix stays real whatever its loads."""
+        return COMPLEX if COMPLEX in (self.matrix_dtype, self.b.dtype) else REAL
 
 
 def check_finite(name: str, block: Array, first_row: int = 0) -> None:
@@ -55,7 +62,7 @@ def _open(given: Any, name: str, open_files: ExitStack, *, rows: int | None = No
     return rows_of_array(np.atleast_1d(array) if name == "b" else np.atleast_2d(array), name)
 
 
-def read_rhs(given: Numbers, n: int | None) -> Array:
+def _read_rhs(given: Numbers, n: int | None) -> Array:
     with ExitStack() as open_files:
         rows = _open(given, "b", open_files, rows=n)
         if len(rows.shape) not in (1, 2):
@@ -74,12 +81,17 @@ def read_rhs(given: Numbers, n: int | None) -> Array:
 def open_system(a: Matrix, b: Numbers, open_files: ExitStack) -> System:
     """Finds what is wrong with the input before the job exists, short of reading all of A."""
     if _is_blocks(a):
-        rhs = read_rhs(b, None)
-        return System(YieldedRows(a, (len(rhs), len(rhs))), rhs)
+        rhs = _read_rhs(b, None)
+        blocks = YieldedRows(a, (len(rhs), len(rhs)))
+        return System(blocks, blocks.dtype, rhs)
     matrix = _open(a, "A", open_files, square=True)
     if len(matrix.shape) != 2 or matrix.shape[0] != matrix.shape[1]:
         raise InvalidInput(f"A must be square, and its shape is {matrix.shape}")
-    return System(matrix, read_rhs(b, matrix.shape[0]))
+    return System(matrix, matrix.dtype, _read_rhs(b, matrix.shape[0]))
+
+
+def on_stored_matrix(job: Status, b: Numbers) -> System:
+    return System(None, np.dtype(job.matrix_dtype), _read_rhs(b, job.n))
 
 
 def open_share(given: Matrix, n: int, rows: range, open_files: ExitStack) -> Rows:

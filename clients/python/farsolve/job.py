@@ -18,7 +18,7 @@ from .connection import Request
 from .deadline import Deadline
 from .errors import InvalidInput, Unavailable, concerning
 from .failover import Failover, Json
-from .inputs import Numbers, System, read_rhs
+from .inputs import Numbers, System, on_stored_matrix
 from .progress import ProgressBar
 from .rows import Array
 from .status import Status, job_path
@@ -101,8 +101,8 @@ class Job:
         deadline = Deadline(timeout)
         options = {**solver_options(precision, panel_width), "matrix_of": self.id}
         with self._concerned():
-            n = self._status(deadline).n
-        return acknowledge(self._session, id, System(None, read_rhs(b, n)), options, deadline)
+            status = self._status(deadline)
+        return acknowledge(self._session, id, on_stored_matrix(status, b), options, deadline)
 
     def solve(self, b: Numbers, *, id: str | None = None, precision: Precision = "auto",
               panel_width: int | None = None, timeout: float | None = None) -> Array:
@@ -142,7 +142,7 @@ class Job:
         for _ in range(DOWNLOAD_TRIES):
             body = _through_outages(lambda: self._cluster.call(request, deadline), deadline)
             if hashlib.sha256(body).hexdigest() == status.result_sha256:
-                x = np.frombuffer(body, np.dtype(status.document.get("dtype", "float64")).newbyteorder("<"))
+                x = np.frombuffer(body, np.dtype(status.dtype).newbyteorder("<"))
                 return x if status.document["rhs_is_vector"] else x.reshape(status.n, status.rhs_count)
             self._cluster.look_again()
         raise Unavailable("the result keeps being damaged on its way here")

@@ -51,6 +51,8 @@ class Status:
     reason: str
     n: int
     rhs_count: int
+    dtype: str  # of b and x
+    matrix_dtype: str
     phase: str
     step: int
     steps: int

@@ -9,8 +9,6 @@ from collections.abc import Iterable
 from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
 from urllib.parse import urlencode
 
-import numpy as np
-
 from .config import Endpoint
 from .connection import Request
 from .deadline import Deadline
@@ -19,7 +17,7 @@ from .failover import Failover, Json
 from .inputs import System
 from .parts import Part, matrix_parts, rhs_parts
 from .progress import ProgressBar
-from .rows import COMPLEX, REAL, Rows
+from .rows import Rows
 from .status import job_path
 
 MAX_ROUNDS = 6  # of sending again what the cluster lost between a part's upload and the commit
@@ -48,15 +46,14 @@ class Uploader:
 
     def submit(self, system: System, options: Json) -> Json:
         """Returns the job once it is acknowledged. `options` are the commit's, and may name matrix_of."""
-        a, b = system.a, system.b
-        dtype = COMPLEX if COMPLEX in (b.dtype, a.dtype if a else REAL) else REAL
+        a, b, dtype = system.a, system.b, system.dtype
         shape = {"n": len(b), "rhs_count": b.size // len(b), "dtype": dtype.name,
-                 **({"matrix_dtype": a.dtype.name} if a else {}),
-                 **{key: options[key] for key in ("matrix_of", "matrix_dtype") if key in options}}
+                 "matrix_dtype": system.matrix_dtype.name}
+        if "matrix_of" in options:
+            shape["matrix_of"] = options["matrix_of"]
         for _ in range(MAX_ROUNDS):
             self._open(shape)
             self._learn_what_is_stored()
-            dtype = np.dtype(self._shape["dtype"])
             parts = itertools.chain(rhs_parts(b, dtype, self._plan["rhs_part_bytes"]),
                                     matrix_parts(a, self._plan["rows_per_part"]) if a else ())
             try:
@@ -84,7 +81,7 @@ class Uploader:
 
     def _open(self, shape: Json) -> None:
         self._plan = self._ask_with_room("PUT", self._path, shape)
-        self._shape = {**shape, "dtype": self._plan.get("dtype", shape["dtype"])}
+        self._shape = shape
         self._closed = self._plan["job"]["state"] != "uploading"
 
     def _learn_what_is_stored(self) -> None:
@@ -141,8 +138,7 @@ class Uploader:
         if not self._needed(key):
             return
         home = self._home_of(part)
-        query = {"n": self._shape["n"], "sha256": digest,
-                 **{name: self._shape[name] for name in ("dtype", "matrix_dtype") if name in self._shape},
+        query = {"n": self._shape["n"], "dtype": part.dtype.name, "sha256": digest,
                  **({"home_site": home.site} if home else {"rhs_count": self._shape["rhs_count"]})}
         target = f"{self._path}/{part.kind}/{part.index}?{urlencode(query)}"
         try:
