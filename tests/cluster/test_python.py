@@ -238,6 +238,13 @@ def test_a_commit_names_the_parts_that_are_missing() -> None:
         client.commit(job_id, [1, 1])
 
 
+def test_an_estimate_counts_the_dtype_and_says_what_does_not_fit() -> None:
+    real, huge = farsolve.estimate(2000), farsolve.estimate(10**6)
+    assert real["fits"] and real["seconds"]["solve"] > 0
+    assert farsolve.estimate(2000, dtype=np.complex64)["input_bytes"] == 2 * real["input_bytes"]
+    assert not huge["fits"] and huge["reason"]
+
+
 def test_a_missing_configuration_says_what_to_set(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.delenv("FARSOLVE_CONFIG")
     with pytest.raises(farsolve.InvalidInput, match="FARSOLVE_CONFIG"):
