@@ -5,8 +5,8 @@ target_link_libraries(numeric_bench PRIVATE numeric examples CLI11::CLI11)
 add_executable(store_bench store/store_bench.cpp)
 target_link_libraries(store_bench PRIVATE store net)
 
-add_executable(transport_bench net/transport.cpp net/rivals.cpp net/tls_network.cpp)
-target_link_libraries(transport_bench PRIVATE net lab OpenSSL::SSL)
+add_executable(transport_bench net/transport.cpp)
+target_link_libraries(transport_bench PRIVATE net lab)
 add_executable(forecast lu/forecast.cpp)
 target_link_libraries(forecast PRIVATE lu)
 

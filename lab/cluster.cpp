@@ -49,8 +49,7 @@ WanShape changed(const WanShape& shape, const Json& changes) {
   return members;
 }
 
-Settings parse_settings(const Words& assignments) {
-  Settings settings;
+Settings parse_settings(const Words& assignments, Settings settings) {
   for (const std::string& assignment : assignments) apply_setting(settings, assignment).value();
   return settings;
 }

@@ -1,8 +1,11 @@
 #include "lab/inventory.hpp"
 
+#include <fmt/ranges.h>
 #include <toml++/toml.h>
 
-#include "lab/process.hpp"
+#include <ranges>
+
+#include "lab/cluster.hpp"
 
 namespace farsolve::lab {
 namespace {
@@ -43,25 +46,56 @@ Inventory read_inventory(const std::filesystem::path& file) {
   return inventory;
 }
 
+void plan_voters(Plan& plan, const Inventory& inventory) {
+  for (const auto& [site, hosts] : inventory.hosts_by_site) {
+    for (std::size_t voter = 0; voter < kVotersPerSite; ++voter)
+      plan.add_voter(site, hosts[voter % hosts.size()]);
+  }
+}
+
+// Leaves in the inventory only the hosts that have no worker yet.
+void strike_off(const std::vector<NodeConfig>& nodes, Inventory& inventory, const InitOptions& options) {
+  const std::vector<std::string> sites = nodes.front().sites();
+  if (!std::ranges::equal(sites, std::views::keys(inventory.hosts_by_site))) {
+    reject(options.inventory,
+           fmt::format("the cluster in {} has the sites {}; to change them, see docs/deploy.md",
+                       options.folder.string(), fmt::join(sites, ", ")));
+  }
+  for (const NodeConfig& node : nodes) {
+    if (node.role != Role::worker) continue;
+    Words& hosts = inventory.hosts_by_site[node.site];
+    const auto listed = std::ranges::find(hosts, host_of(node));
+    if (listed == hosts.end()) {
+      reject(options.inventory,
+             fmt::format("site {} lacks {}; if that host is gone for good, delete {}", node.site,
+                         host_of(node), node_config_file(options.folder, node.name).string()));
+    }
+    hosts.erase(listed);
+  }
+}
+
+Settings settings_for(const std::vector<NodeConfig>& earlier, const InitOptions& options) {
+  Settings before = earlier.empty() ? Settings() : earlier.front().settings;
+  before.founding_workers = 0;  // to be counted again
+  const Settings after = parse_settings(options.settings, before);
+  if (!earlier.empty() && after.encrypt != before.encrypt)
+    reject(options.folder, "`encrypt` cannot be changed for a cluster that exists; use a new folder");
+  return after;
+}
+
 }  // namespace
 
-std::vector<Placement> write_cluster_files(const std::filesystem::path& inventory_file,
-                                           const std::filesystem::path& folder, const Settings& settings) {
-  const Inventory inventory = read_inventory(inventory_file);
-  Plan plan(inventory.data_dir, settings);
-  std::vector<Placement> placements;
+std::vector<NodeConfig> write_cluster_files(const InitOptions& options) {
+  Inventory inventory = read_inventory(options.inventory);
+  std::vector<NodeConfig> earlier = read_planned_nodes(options.folder);
+  if (options.renew) std::ranges::for_each(earlier, [](NodeConfig& node) { node.tls = {}; });
+  Plan plan(inventory.data_dir, settings_for(earlier, options), earlier);
+  earlier.empty() ? plan_voters(plan, inventory) : strike_off(earlier, inventory, options);
   for (const auto& [site, hosts] : inventory.hosts_by_site) {
-    for (std::size_t voter = 0; voter < kVotersPerSite; ++voter) {
-      const std::string& host = hosts[voter % hosts.size()];
-      placements.push_back({host, plan.add_voter(site, host).name, site});
-    }
+    for (const std::string& host : hosts) plan.add_worker(site, host, host);
   }
-  for (const auto& [site, hosts] : inventory.hosts_by_site) {
-    for (const std::string& host : hosts)
-      placements.push_back({host, plan.add_worker(site, host, host).name, site});
-  }
-  plan.write(folder);
-  return placements;
+  plan.write(options.folder, std::chrono::days(options.valid_days));
+  return plan.nodes();
 }
 
 }  // namespace farsolve::lab

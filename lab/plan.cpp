@@ -1,17 +1,28 @@
 #include "lab/plan.hpp"
 
+#include <fcntl.h>
+#include <sys/stat.h>
 #include <toml++/toml.h>
 
+#include <algorithm>
+#include <optional>
+#include <span>
 #include <sstream>
 
+#include "core/address.hpp"
 #include "lab/process.hpp"
+#include "tls/authority.hpp"
 
 namespace farsolve::lab {
 namespace {
 
+namespace fs = std::filesystem;
+
 // All below any system's range for outgoing connections, so that a restarted node finds its ports free.
 constexpr int kWorkerPorts = 11000, kApiPorts = 12000, kEtcdClientPorts = 13000, kEtcdPeerPorts = 14000;
 constexpr int kPortsPerKind = 1000;
+constexpr mode_t kSecret = 0600, kPublic = 0644;
+constexpr std::string_view kWorker = "worker";
 
 std::string client_toml(const std::vector<NodeConfig>& nodes) {
   toml::array endpoints;
@@ -19,19 +30,60 @@ std::string client_toml(const std::vector<NodeConfig>& nodes) {
     if (node.role != Role::worker) continue;
     endpoints.push_back(toml::table{{"name", node.name}, {"site", node.site}, {"address", node.api_address}});
   }
+  toml::table document{{"endpoints", endpoints}};
+  if (const std::string& ca = nodes.front().tls.ca; !ca.empty()) document.insert("ca", ca);
   std::ostringstream text;
-  text << toml::table{{"endpoints", endpoints}} << '\n';
+  text << document << '\n';
   return text.str();
 }
 
 // Clients may be reading the old one.
-void replace_file(const std::filesystem::path& file, std::string_view text) {
-  const std::filesystem::path draft = file.string() + ".new";
+void replace_file(const fs::path& file, std::string_view text, mode_t mode = kSecret) {
+  create_directories(file.parent_path());
+  const fs::path draft = file.string() + ".new";
+  fs::remove(draft);
+  const Descriptor made(
+      checked(open(draft.c_str(), O_CREAT | O_EXCL | O_CLOEXEC, mode), "make " + draft.string()));
   write_file(draft, text);
   rename(draft, file);
 }
 
+tls::Authority authority_in(const fs::path& folder, bool may_found) {
+  const fs::path certificate = folder / "ca.pem", key = folder / "ca.key";
+  if (may_found && !exists(certificate)) {
+    const tls::Authority founded;
+    replace_file(key, founded.key());
+    replace_file(certificate, founded.certificate(), kPublic);
+  }
+  if (!exists(key))
+    throw Failure(error(Code::invalid, "put {} back: it signs new certificates", key.string()));
+  return {read_file(certificate), read_file(key)};
+}
+
+std::string host_in(const Address& address) { return split_address(address)->host; }
+
 }  // namespace
+
+Plan::Plan(fs::path data_root, Settings settings, std::vector<NodeConfig> earlier)
+    : data_root_(std::move(data_root)),
+      settings_(settings),
+      is_new_(earlier.empty()),
+      nodes_(std::move(earlier)) {
+  if (!nodes_.empty()) voters_ = nodes_.front().voters;
+  for (const NodeConfig& node : nodes_) {
+    if (node.role != Role::worker) continue;
+    note_as_taken(node.address);
+    note_as_taken(node.api_address);
+    if (node.name.starts_with(kWorker))
+      last_worker_ = std::max<Index>(last_worker_, std::atol(&node.name[kWorker.size()]));
+  }
+}
+
+void Plan::note_as_taken(const Address& address) {
+  const auto [host, port] = split_address(address).value();
+  int& taken = ports_taken_[{host, port - port % kPortsPerKind}];
+  taken = std::max(taken, port % kPortsPerKind + 1);
+}
 
 Address Plan::next_address(const std::string& host, int first_port) {
   const int taken = ports_taken_[{host, first_port}]++;
@@ -53,32 +105,57 @@ const NodeConfig& Plan::add_voter(const std::string& site, const std::string& ho
 
 const NodeConfig& Plan::add_worker(const std::string& site, const std::string& host,
                                    const std::string& api_host) {
-  NodeConfig& worker = add(Role::worker, fmt::format("worker{}", nodes_.size() - voters_.size() + 1), site);
+  NodeConfig& worker = add(Role::worker, fmt::format("{}{}", kWorker, ++last_worker_), site);
   worker.address = next_address(host, kWorkerPorts);
   worker.api_address = next_address(api_host, kApiPorts);
   return worker;
 }
 
-void Plan::write(const std::filesystem::path& folder) {
+void Plan::write(const fs::path& folder, std::chrono::days certificate_life) {
   if (settings_.founding_workers == 0)
-    settings_.founding_workers = Index(nodes_.size() - voters_.size()) / 2 + 1;
-  for (; written_ < nodes_.size(); ++written_) {
-    NodeConfig& node = nodes_[written_];
+    settings_.founding_workers = std::ranges::count(nodes_, Role::worker, &NodeConfig::role) / 2 + 1;
+  for (NodeConfig& node : std::span(nodes_).subspan(written_)) {
     node.voters = voters_;
     node.settings = settings_;
-    const std::filesystem::path file = node_config_file(folder, node.name);
-    create_directories(file.parent_path());
-    replace_file(file, to_toml(node));
   }
+  if (settings_.encrypt) certify(folder, certificate_life);
+  for (; written_ < nodes_.size(); ++written_)
+    replace_file(node_config_file(folder, nodes_[written_].name), to_toml(nodes_[written_]));
   replace_file(client_config_file(folder), client_toml(nodes_));
 }
 
-std::filesystem::path node_config_file(const std::filesystem::path& folder, const std::string& node) {
+void Plan::certify(const fs::path& folder, std::chrono::days life) {
+  std::optional<tls::Authority> authority;  // its key is needed only if there is something to sign
+  for (NodeConfig& node : nodes_) {
+    if (!node.tls.ca.empty()) continue;
+    if (!authority) authority = authority_in(folder, is_new_);
+    std::set<std::string> hosts{host_of(node)};
+    if (node.role == Role::worker) hosts.insert(host_in(node.api_address));
+    node.tls = authority->issue(node.name, hosts, life);
+  }
+}
+
+std::string host_of(const NodeConfig& node) {
+  const auto voter = std::ranges::find(node.voters, node.name, &VoterConfig::name);
+  return host_in(voter != node.voters.end() ? voter->peer_address : node.address);
+}
+
+std::vector<NodeConfig> read_planned_nodes(const fs::path& folder) {
+  std::vector<NodeConfig> nodes;
+  std::error_code none_yet;
+  for (const auto& entry : fs::directory_iterator(node_config_file(folder, "").parent_path(), none_yet)) {
+    if (entry.path().extension() == ".toml") nodes.push_back(read_node_config(entry).value());
+  }
+  std::ranges::sort(nodes, {}, [](const NodeConfig& node) {
+    return std::tuple(node.role == Role::worker, node.name.size(), node.name);
+  });
+  return nodes;
+}
+
+fs::path node_config_file(const fs::path& folder, const std::string& node) {
   return folder / "nodes" / (node + ".toml");
 }
 
-std::filesystem::path client_config_file(const std::filesystem::path& folder) {
-  return folder / "client.toml";
-}
+fs::path client_config_file(const fs::path& folder) { return folder / "client.toml"; }
 
 }  // namespace farsolve::lab

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <map>
 
 #include "core/config.hpp"
@@ -8,12 +9,14 @@ namespace farsolve::lab {
 
 // Five of eight voters then span three of four sites, with one to spare when a site is lost.
 inline constexpr int kVotersPerSite = 2;
+inline constexpr std::chrono::days kCertificateLife{3 * 365};
 
-// Gives nodes their names, ports and folders, and writes their configuration. Nodes may share a host.
+// Gives nodes their names, ports, folders and certificates, and writes their configuration. Nodes may share
+// a host.
 class Plan {
  public:
-  Plan(std::filesystem::path data_root, Settings settings)
-      : data_root_(std::move(data_root)), settings_(settings) {}
+  // `earlier` are nodes that were planned before, voters first. They keep all but their settings.
+  Plan(std::filesystem::path data_root, Settings settings, std::vector<NodeConfig> earlier = {});
 
   // Every node's file lists all the voters, so they come first.
   const NodeConfig& add_voter(const std::string& site, const std::string& host);
@@ -21,19 +24,29 @@ class Plan {
 
   const std::vector<NodeConfig>& nodes() const { return nodes_; }
   // Writes FOLDER/nodes/NAME.toml for each node that has none from this plan yet, and FOLDER/client.toml.
-  void write(const std::filesystem::path& folder);
+  // Nodes without a certificate get one from the folder's authority, which a new cluster founds if need be.
+  void write(const std::filesystem::path& folder, std::chrono::days certificate_life = kCertificateLife);
 
  private:
   NodeConfig& add(Role role, const std::string& name, const std::string& site);
   Address next_address(const std::string& host, int first_port);
+  void note_as_taken(const Address& address);
+  void certify(const std::filesystem::path& folder, std::chrono::days life);
 
   std::filesystem::path data_root_;
   Settings settings_;
+  bool is_new_;
   std::vector<VoterConfig> voters_;
   std::vector<NodeConfig> nodes_;
+  Index last_worker_ = 0;
   std::size_t written_ = 0;
   std::map<std::pair<std::string, int>, int> ports_taken_;  // by host and first port
 };
+
+// Where other nodes reach it.
+std::string host_of(const NodeConfig& node);
+// The nodes of an earlier plan in `folder`, if any, in the order that they were planned in.
+std::vector<NodeConfig> read_planned_nodes(const std::filesystem::path& folder);
 
 std::filesystem::path node_config_file(const std::filesystem::path& folder, const std::string& node);
 std::filesystem::path client_config_file(const std::filesystem::path& folder);

@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "client/connection.hpp"
+#include "client/endpoints.hpp"
 #include "client/parallel.hpp"
 #include "lab/keeper.hpp"
 
@@ -63,9 +64,9 @@ Json start_keeper(const fs::path& folder, const ClusterSpec& spec) {
 }
 
 // Whether the worker sees a quorum, and all of `nodes` alive.
-Status check_view(const Json& worker, const Json& nodes) {
-  const Result<client::Reply> reply =
-      client::Connection(worker.at("api_address")).exchange({"GET", "/v1/cluster"}, {kPatienceWithWorker});
+Status check_view(const Json& worker, const client::Login& login, const Json& nodes) {
+  const Result<client::Reply> reply = client::Connection(worker.at("api_address"), login)
+                                          .exchange({"GET", "/v1/cluster"}, {kPatienceWithWorker});
   if (!reply) return reply.error();
   if (reply->status != 200) return error(Code::unavailable, "it answers {}", reply->body);
   const Json view = Json::parse(reply->body);
@@ -93,12 +94,14 @@ Json running_nodes(const fs::path& folder) {
 
 void await_readiness(const fs::path& folder, Instant deadline) {
   const Json nodes = running_nodes(folder);
+  if (nodes.empty()) return;
+  const client::Login login = client::read_login(client_config_file(folder)).value();
   std::vector<Json> workers;
   std::ranges::copy_if(nodes, std::back_inserter(workers),
                        [](const Json& node) { return node.at("role") == "worker"; });
   const auto await_worker = [&](Index i) {
     const std::string name = workers[i].at("name");
-    for (Status view; !(view = check_view(workers[i], nodes)); running_nodes(folder)) {
+    for (Status view; !(view = check_view(workers[i], login, nodes)); running_nodes(folder)) {
       if (Clock::now() > deadline) {
         throw Failure(error(Code::unavailable, "{} is not ready in time: {}; see {}", name,
                             view.error().message, log_file(folder, name).string()));

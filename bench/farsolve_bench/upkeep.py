@@ -2,13 +2,10 @@
 
 import re
 import statistics
-import subprocess
-import sys
+import socket
 import time
-import tomllib
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, replace
-from pathlib import Path
 
 from farsolve_lab import Cluster, Json
 from farsolve_lab.processes import Usage, connections, process_group, usage
@@ -17,7 +14,7 @@ from .case import Case
 from .measurement import ENDED, JOB, PATIENCE_S
 from .table import Table
 
-PRINT_URL = "import sys, urllib.request; print(urllib.request.urlopen(sys.argv[1]).read().decode())"
+ASK_FOR_METRICS = b"GET /metrics HTTP/1.0\r\n\r\n"
 
 
 @dataclass(frozen=True)
@@ -35,10 +32,10 @@ def _coordinator(cluster: Cluster) -> str:
 
 
 def _etcd_writes(cluster: Cluster) -> float:
-    voter = cluster.nodes("voter")[0]
-    address = tomllib.loads(Path(voter.config).read_text())["voters"][0]["client_address"]
-    command = cluster.inside(voter.site, [sys.executable, "-c", PRINT_URL, f"http://{address}/metrics"])
-    metrics = subprocess.run(command, capture_output=True, text=True, check=True).stdout
+    with socket.socket(socket.AF_UNIX) as etcd:
+        etcd.connect(f"{cluster.nodes('voter')[0].data_dir}.run/client:0")
+        etcd.sendall(ASK_FOR_METRICS)
+        metrics = etcd.makefile().read()
     return float(re.findall(r"^etcd_server_proposals_committed_total (\S+)", metrics, re.MULTILINE)[0])
 
 

@@ -26,9 +26,11 @@ def parse() -> argparse.Namespace:
     parser.add_argument("--folder", type=Path, required=True, help="for configuration, logs and records")
     parser.add_argument("--host", default=socket.gethostname(), help="this machine's name in the inventory")
     commands = parser.add_subparsers(dest="command", required=True)
+    plan = commands.add_parser("plan", help="on one machine only: fill the folder with every node's files")
+    plan.add_argument("inventory", type=Path)
+    plan.add_argument("--set", dest="settings", action="append", default=[], metavar="KEY=VALUE")
     start = commands.add_parser("start", help="start this machine's nodes; one machine waits for all")
-    start.add_argument("inventory", type=Path)
-    start.add_argument("--set", dest="settings", action="append", default=[], metavar="KEY=VALUE")
+    start.add_argument("plan", type=Path, help="a copy of the folder that `plan` filled, less its ca.key")
     run = commands.add_parser("run", help="upload, solve and check a job; one machine reports")
     run.add_argument("id")
     run.add_argument("example")
@@ -58,8 +60,10 @@ def play_day(machine: Machine, day: Day) -> None:
 def main() -> None:
     options = parse()
     machine = Machine(options.program, options.folder, options.host)
+    if options.command == "plan":
+        return machine.plan(options.inventory, options.settings)
     if options.command == "start":
-        machine.start(options.inventory, options.settings)
+        machine.start(options.plan)
         while machine.host == machine.chair and len(machine.live_nodes()) < len(machine.nodes):
             time.sleep(1)
         return

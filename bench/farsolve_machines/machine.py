@@ -2,17 +2,21 @@
 
 import json
 import os
+import shutil
 import signal
+import ssl
 import subprocess
 import sys
 import time
 import tomllib
+import urllib.request
 from functools import cached_property
 from pathlib import Path
 from typing import Any
 
 TRIES = 20
 UNAVAILABLE = 3
+PATIENCE_S = 10
 
 
 class Machine:
@@ -33,15 +37,35 @@ class Machine:
             time.sleep(1)
         raise SystemExit(done.returncode)
 
-    def start(self, inventory: Path, settings: list[str]) -> None:
+    def fetch_job(self, job_id: str) -> Any:
+        """From this machine's worker, by HTTP: a process for each poll would slow that worker."""
+        opener, origin = self._api
+        return json.load(opener.open(f"{origin}/v1/jobs/{job_id}", timeout=PATIENCE_S))
+
+    @cached_property
+    def _api(self) -> tuple[urllib.request.OpenerDirector, str]:
+        client = tomllib.loads((self.folder / "client.toml").read_text())
+        https = urllib.request.HTTPSHandler(context=ssl.create_default_context(cadata=client.get("ca")))
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}), https)
+        opener.addheaders = [("Authorization", f"Bearer {client['token']}")] if "token" in client else []
+        return opener, f"{'https' if 'ca' in client else 'http'}://{self.worker_config['api_address']}"
+
+    def plan(self, inventory: Path, settings: list[str]) -> None:
         nodes = self.ask("init", inventory, self.folder, *(f"--set={each}" for each in settings))
         (self.folder / "nodes.json").write_text(json.dumps(nodes))
-        for node in (node for node in nodes if node["host"] == self.host):
+
+    def start(self, plan: Path) -> None:
+        (self.folder / "nodes").mkdir(parents=True, exist_ok=True)
+        for name in ("nodes.json", "client.toml"):
+            shutil.copy(plan / name, self.folder)
+        for node in (node for node in self.nodes if node["host"] == self.host):
+            shutil.copy(plan / f"nodes/{node['name']}.toml", self.folder / "nodes")
             self._start_node(node)
 
     def _start_node(self, node: dict[str, str]) -> None:
+        config = self.folder / f"nodes/{node['name']}.toml"
         with open(self.folder / f"{node['name']}.log", "a") as log:
-            process = subprocess.Popen([self.program, "node", "--config", node["config"]], stdout=log,
+            process = subprocess.Popen([self.program, "node", "--config", config], stdout=log,
                                        stderr=log, stdin=subprocess.DEVNULL, start_new_session=True)
         (self.folder / f"{node['name']}.pid").write_text(f"{process.pid}\n")
 

@@ -86,7 +86,7 @@ def lead(machine: Machine, job: Job) -> dict[str, Any]:
         upload_s = time.time() - began_s
         guests.announce("acknowledged")
         share.end_of("upload")
-        document, sightings = watch(machine.worker_config["api_address"], job.id, began_s, polls)
+        document, sightings = watch(machine, job.id, began_s, polls)
         share.end_of("solve")
     record = {"run": asdict(job), "workers": len(machine.workers), "began_at_s": began_s,
               "upload_s": upload_s, "total_s": sightings[-1].at_s, "job": document,

@@ -1,15 +1,13 @@
 """A client that polls a job, and what it can tell from outside."""
 
-import json
 import time
-import urllib.request
 from dataclasses import astuple, dataclass
 from typing import Any, TextIO
 
+from .machine import Machine
+
 POLL_PERIOD_S = 0.5
-PATIENCE_S = 10
 ENDINGS = {"solved", "failed", "cancelled"}
-OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
 @dataclass(frozen=True)
@@ -23,17 +21,12 @@ class Sighting:
     recoveries: int
 
 
-def fetch_job(api_address: str, job_id: str) -> Any:
-    """By HTTP, as a process for each poll would slow this machine's worker."""
-    return json.load(OPENER.open(f"http://{api_address}/v1/jobs/{job_id}", timeout=PATIENCE_S))
-
-
-def watch(api_address: str, job_id: str, origin_s: float, log: TextIO) -> tuple[Any, list[Sighting]]:
+def watch(machine: Machine, job_id: str, origin_s: float, log: TextIO) -> tuple[Any, list[Sighting]]:
     """The job's last document, and what came before."""
     sightings = []
     while True:
         try:
-            job = fetch_job(api_address, job_id)
+            job = machine.fetch_job(job_id)
         except OSError as problem:
             print(f"{time.time() - origin_s:.1f}", problem, file=log, flush=True)
         else:

@@ -1,27 +1,33 @@
 // Times calls and messages between two real nodes. `loopback` gives the cost of a byte and of a message.
 // `bursts`, `uneven` and `cuts` run across emulated sites, and need root.
 #include <google/protobuf/wrappers.pb.h>
+#include <malloc.h>
 #include <sys/prctl.h>
 
 #include <csignal>
 #include <ctime>
 #include <random>
 
-#include "bench/net/rivals.hpp"
+#include "core/address.hpp"
 #include "core/rpc.hpp"
 #include "lab/network_namespace.hpp"
 #include "lab/slot.hpp"
 #include "lab/wan.hpp"
 #include "net/tcp_network.hpp"
+#include "tls/authority.hpp"
 
 namespace farsolve {
 namespace {
 
 using Ping = google::protobuf::Int64Value;
 
+const tls::Authority kAuthority;
+
 std::unique_ptr<Network> listen(std::string_view transport, EventLoop& loop, const Address& address) {
-  if (transport == "tls") return rivals::listen_tls(loop, address);
-  return net::listen_tcp(loop, address).value();
+  const Credentials own = transport == "tls"
+                              ? kAuthority.issue("peer", {split_address(address)->host}, std::chrono::days(1))
+                              : Credentials();
+  return net::listen_tcp(loop, address, tls::Context::between_nodes(own)).value();
 }
 
 // Answers each call with the number of one-way messages that it has heard.
@@ -103,6 +109,29 @@ void on_loopback(std::string_view transport) {
   });
 }
 
+// As when an upload meets all its peers at once.
+void time_first_packets(std::string_view transport) {
+  constexpr Index kPeers = 255;
+  EventLoop loop;
+  block_on(loop, [&] {
+    Index heard = 0;
+    Signal changed;
+    std::vector<std::unique_ptr<Network>> peers(kPeers + 1);
+    for (auto& peer : peers) {
+      peer = listen(transport, loop, "127.0.0.1:0");
+      peer->attach({[&](const Address&, Packet) { ++heard, changed.notify(); }});
+    }
+    const double heap_before = mallinfo2().uordblks;
+    report_cost("new connections", kPeers / 1e3, "thousand", [&] {
+      for (const auto& peer : std::span(peers).subspan(1))
+        peers[0]->send(peer->address(), {"x"}, Priority::urgent);
+      changed.wait([&] { return heard == kPeers; });
+    });
+    fmt::print("{:<24} {:7.1f} KiB (both ends)\n", "an idle connection",
+               (mallinfo2().uordblks - heap_before) / kPeers / kKiB);
+  });
+}
+
 void time_bursts(Peer& a, Peer& b) {
   for (const Bytes size : {kMiB, 8 * kMiB, 32 * kMiB}) {
     const Buffer payload = touched(size);
@@ -162,7 +191,6 @@ void between_processes(std::string_view transport, double round_trip_ms) {
   const lab::Slot slot(std::filesystem::current_path() / "transport");
   const lab::Wan wan(slot.number(), 2, {round_trip_ms, round_trip_ms});
   const auto address_at = [](int site) { return lab::Wan::host_for_nodes(site) + ":7000"; };
-  rivals::identity();
   const int site = fork() == 0 ? 1 : 0;
   if (site == 1) prctl(PR_SET_PDEATHSIG, SIGKILL);
   const lab::Visit visit(wan.network_namespace(site));
@@ -180,7 +208,7 @@ void across_sites(double round_trip_ms, bool with_cuts) {
   lab::Wan wan(slot.number(), 2, {round_trip_ms, round_trip_ms});
   const auto peer_at = [&](int site) {
     const lab::Visit visit(wan.network_namespace(site));
-    return std::make_unique<Peer>("tcp", lab::Wan::host_for_nodes(site) + ":0");
+    return std::make_unique<Peer>("tls", lab::Wan::host_for_nodes(site) + ":0");
   };
   const auto a = peer_at(0), b = peer_at(1);
   fmt::print("{} ms, {} Mbit/s\n", round_trip_ms, wan.shape().mbit);
@@ -192,9 +220,10 @@ void across_sites(double round_trip_ms, bool with_cuts) {
 
 int main(int count, char** arguments) {
   const std::string_view mode = count >= 2 ? arguments[1] : "";
-  const std::string_view transport = count >= 3 ? arguments[2] : "tcp";
+  const std::string_view transport = count >= 3 ? arguments[2] : "tls";
   if (mode == "loopback") {
     farsolve::on_loopback(transport);
+    farsolve::time_first_packets(transport);
   } else if (mode == "uneven") {
     farsolve::between_processes(transport, count >= 4 ? std::stod(arguments[3]) : 25);
   } else if (mode == "bursts") {

@@ -55,7 +55,7 @@ class Worker final : public Directory {
   Worker(const std::filesystem::path& folder, std::vector<Member>& members, Index index)
       : members_(members), index_(index), disk_(folder / members[index].name) {
     run([&] {
-      network_ = net::listen_tcp(loop_, "127.0.0.1:0").value();
+      network_ = net::listen_tcp(loop_, "127.0.0.1:0", {}).value();
       members[index].address = network_->address();
       rpc_.emplace(loop_, *network_);
     });

@@ -1,31 +1,60 @@
+#include <fmt/chrono.h>
+
+#include <set>
+
 #include "cli/commands.hpp"
-#include "lab/cluster.hpp"
+#include "lab/channel.hpp"
 #include "lab/inventory.hpp"
+#include "tls/authority.hpp"
 
 namespace farsolve::cli {
+namespace {
+
+lab::Json describe(const NodeConfig& node, const std::filesystem::path& folder) {
+  lab::Json description = {{"host", lab::host_of(node)},
+                           {"name", node.name},
+                           {"site", node.site},
+                           {"config", lab::node_config_file(folder, node.name)}};
+  if (!node.tls.ca.empty()) {
+    const std::time_t expiry = tls::expiry_of(node.tls.certificate).time_since_epoch().count();
+    description["valid_until"] = fmt::format("{:%F}", fmt::gmtime(expiry));
+  }
+  return description;
+}
+
+void print_instructions(const lab::Json& nodes, const std::filesystem::path& folder) {
+  std::set<std::string> expiries;
+  for (const lab::Json& node : nodes) {
+    fmt::print("on {}: farsolve node --config {}\n", node.value("host", ""), node.value("config", ""));
+    if (node.contains("valid_until")) expiries.insert(node.value("valid_until", ""));
+  }
+  if (expiries.empty()) return;
+  fmt::print("Give each host only its own files, which hold its keys. Keep {} off all of them.\n",
+             (folder / "ca.key").string());
+  fmt::print("Run this again with --renew before {}.\n", *expiries.begin());
+}
+
+}  // namespace
 
 void add_init_command(CLI::App& app, Invocation& invocation) {
-  struct Options {
-    std::string inventory, folder;
-    lab::Words settings;
-  };
-  const auto options = std::make_shared<Options>();
-  CLI::App* init = app.add_subcommand("init", "Write the configuration of a cluster of separate machines");
+  const auto options = std::make_shared<lab::InitOptions>();
+  CLI::App* init = app.add_subcommand(
+      "init", "Write the configuration and certificates of a cluster of separate machines, or add to them");
   init->add_option("INVENTORY", options->inventory, "A TOML file of sites and their hosts")->required();
-  init->add_option("DIR", options->folder, "Where to write nodes/*.toml and client.toml")->required();
+  init->add_option("DIR", options->folder, "Where nodes/*.toml, client.toml, ca.pem and ca.key are kept")
+      ->required();
   init->add_option("--set", options->settings, "Change a setting of every node: KEY=VALUE")
       ->allow_extra_args(false);
+  init->add_flag("--renew", options->renew, "Give every node a new key and certificate");
+  init->add_option("--valid-days", options->valid_days, "For how long new certificates hold")
+      ->check(CLI::Range(0, 3650))
+      ->capture_default_str();
 
   init->callback([options, &invocation] {
-    const Settings settings = lab::parse_settings(options->settings);
     lab::Json nodes = lab::Json::array();
-    for (const auto& [host, node, site] :
-         lab::write_cluster_files(options->inventory, options->folder, settings)) {
-      const std::string config = lab::node_config_file(options->folder, node);
-      nodes.push_back({{"host", host}, {"name", node}, {"site", site}, {"config", config}});
-      if (!invocation.json) fmt::print("on {}: farsolve node --config {}\n", host, config);
-    }
-    if (invocation.json) fmt::print("{}\n", nodes.dump(2));
+    for (const NodeConfig& node : lab::write_cluster_files(*options))
+      nodes.push_back(describe(node, options->folder));
+    invocation.json ? fmt::print("{}\n", nodes.dump(2)) : print_instructions(nodes, options->folder);
   });
 }
 

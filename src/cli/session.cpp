@@ -16,10 +16,12 @@ std::unique_ptr<Failover> connect(const Invocation& invocation) {
         error(Code::invalid, "set FARSOLVE_CONFIG to the client.toml that names the cluster's endpoints"));
   }
   auto endpoints = client::read_endpoints(file).value();
-  if (invocation.via.empty()) return std::make_unique<Failover>(endpoints, Failover::Reach::any_worker);
+  const client::Login login = client::read_login(file).value();
+  if (invocation.via.empty())
+    return std::make_unique<Failover>(endpoints, login, Failover::Reach::any_worker);
   std::erase_if(endpoints, [&](const client::Endpoint& endpoint) { return endpoint.name != invocation.via; });
   if (endpoints.empty()) throw Failure(error(Code::invalid, "{} names no worker '{}'", file, invocation.via));
-  return std::make_unique<Failover>(endpoints, Failover::Reach::only_these);
+  return std::make_unique<Failover>(endpoints, login, Failover::Reach::only_these);
 }
 
 client::UploadObserver show_upload_on(ProgressBar& bar) {

@@ -6,6 +6,8 @@
 #include <boost/beast/http.hpp>
 #include <optional>
 
+#include "tls/stream.hpp"
+
 namespace farsolve::client {
 
 namespace asio = boost::asio;
@@ -25,13 +27,15 @@ struct Broken {
 
 class Connection::State {
  public:
-  explicit State(Address address) : address_(std::move(address)) { incoming_.reserve(64 * kKiB); }
+  State(Address address, Login login) : address_(std::move(address)), login_(std::move(login)) {
+    incoming_.reserve(64 * kKiB);
+  }
 
   Result<Reply> exchange(const Request& request, const Patience& patience) {
     patience_ = &patience;
     const std::stop_callback on_stop(patience.stop, [this] { asio::post(io_, [] {}); });
     try {
-      if (!socket_.is_open()) connect();
+      if (!socket_.lowest_layer().is_open()) connect();
       return converse(request);
     } catch (const Broken& broken) {
       return error(Code::unavailable, "{}: {}", address_, broken.why);
@@ -45,8 +49,9 @@ class Connection::State {
     const auto found =
         tcp::resolver(io_).resolve(address_.substr(0, colon), address_.substr(colon + 1), problem);
     if (problem) throw Broken{problem.message()};
-    await([&](auto done) { asio::async_connect(socket_, found, done); });
-    socket_.set_option(tcp::no_delay(true), problem);
+    await([&](auto done) { asio::async_connect(socket_.lowest_layer(), found, done); });
+    socket_.lowest_layer().set_option(tcp::no_delay(true), problem);
+    await([&](auto done) { socket_.async_handshake_with(address_.substr(0, colon), login_.tls, done); });
   }
 
   // A heavy body stays here until the worker has room for it. In its socket, it would take the memory that
@@ -57,6 +62,7 @@ class Connection::State {
     message.set(http::field::host, address_);
     message.set(http::field::content_type, request.content_type);
     if (request.is_heavy()) message.set(http::field::expect, "100-continue");
+    if (!login_.token.empty()) message.set(http::field::authorization, "Bearer " + login_.token);
     message.body() = {request.body.data(), request.body.size()};
     message.prepare_payload();
     http::request_serializer<http::span_body<const char>> serializer(message);
@@ -117,7 +123,7 @@ class Connection::State {
       if (!patience_->stop.stop_requested() && (io_.run_one_for(silence) || patience_->keep_waiting()))
         continue;
       ErrorCode ignored;
-      socket_.close(ignored);
+      socket_.lowest_layer().close(ignored);
       io_.run();
       throw Broken{"no answer"};
     }
@@ -125,13 +131,15 @@ class Connection::State {
   }
 
   Address address_;
+  Login login_;
   asio::io_context io_{1};
-  tcp::socket socket_{io_};
+  tls::Stream socket_{io_};
   boost::beast::flat_buffer incoming_;
   const Patience* patience_ = nullptr;
 };
 
-Connection::Connection(Address address) : state_(std::make_unique<State>(std::move(address))) {}
+Connection::Connection(Address address, Login login)
+    : state_(std::make_unique<State>(std::move(address), std::move(login))) {}
 
 Connection::~Connection() = default;
 

@@ -6,6 +6,7 @@
 #include <string>
 #include <string_view>
 
+#include "client/login.hpp"
 #include "core/error.hpp"
 #include "core/units.hpp"
 
@@ -38,7 +39,7 @@ struct Patience {
 // One HTTP connection, opened when first used. After an error it is of no further use.
 class Connection {
  public:
-  explicit Connection(Address address);
+  Connection(Address address, Login login);
   ~Connection();
 
   // Fails with unavailable. What the sink throws passes through.

@@ -3,14 +3,31 @@
 #include <toml++/toml.h>
 
 namespace farsolve::client {
+namespace {
 
-Result<std::vector<Endpoint>> read_endpoints(const std::filesystem::path& file) {
-  toml::table document;
+Result<toml::table> parse(const std::filesystem::path& file) {
   try {
-    document = toml::parse_file(file.string());
+    return toml::table(toml::parse_file(file.string()));
   } catch (const toml::parse_error& problem) {
     return error(Code::invalid, "cannot read {}: {}", file.string(), problem.description());
   }
+}
+
+}  // namespace
+
+Result<Login> read_login(const std::filesystem::path& file) {
+  const Result<toml::table> parsed = parse(file);
+  if (!parsed) return parsed.error();
+  const toml::table& document = parsed.value();
+  const auto tls = capture([&] { return tls::Context::for_client(document["ca"].value_or("")); });
+  if (!tls) return error(Code::invalid, "the `ca` in {}: {}", file.string(), tls.error().message);
+  return Login{tls.value(), document["token"].value_or("")};
+}
+
+Result<std::vector<Endpoint>> read_endpoints(const std::filesystem::path& file) {
+  const Result<toml::table> parsed = parse(file);
+  if (!parsed) return parsed.error();
+  const toml::table& document = parsed.value();
   const toml::array* tables = document["endpoints"].as_array();
   if (!tables || tables->empty()) return error(Code::invalid, "{} has no [[endpoints]]", file.string());
 

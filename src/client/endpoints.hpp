@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "client/login.hpp"
 #include "core/error.hpp"
 #include "core/units.hpp"
 
@@ -18,5 +19,7 @@ struct Endpoint {
 
 // The [[endpoints]] tables of a client's TOML file: at least one.
 Result<std::vector<Endpoint>> read_endpoints(const std::filesystem::path& file);
+// Its `ca` and `token`.
+Result<Login> read_login(const std::filesystem::path& file);
 
 }  // namespace farsolve::client

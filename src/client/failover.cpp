@@ -42,36 +42,40 @@ Result<Json> decode(const Reply& reply) {
   return Error{code_of_http_status(reply.status), document.value("message", reply.body)};
 }
 
-Result<Json> health_of(const Address& address, Seconds patience, std::stop_token stop = {}) {
-  const auto reply = Connection(address).exchange({"GET", "/v1/health"}, {.silence = patience, .stop = stop});
+Result<Json> health_of(const Address& address, const Login& login, Seconds patience,
+                       std::stop_token stop = {}) {
+  const auto reply =
+      Connection(address, login).exchange({"GET", "/v1/health"}, {.silence = patience, .stop = stop});
   return reply ? decode(reply.value()) : reply.error();
 }
 
 }  // namespace
 
-Failover::Failover(const std::vector<Endpoint>& endpoints, Reach reach) : reach_(reach) {
+Failover::Failover(const std::vector<Endpoint>& endpoints, Login login, Reach reach)
+    : login_(std::move(login)), reach_(reach) {
   for (const Endpoint& endpoint : endpoints) workers_.emplace_back(endpoint);
 }
 
 Result<Json> Failover::call(const Request& request, const Endpoint& preferred) {
   std::optional<Instant> failing_since;
-  std::optional<Instant> outage_since;
+  Instant outage_since = Instant::max();
   for (Index failures = 0;; ++failures) {
     const Instant started = now();
     Choice choice{choose_known(preferred)};
     if (!choice.worker) choice = survey();
-    Result<Json> answer =
-        choice.worker ? ask(*choice.worker, request) : error(Code::unavailable, "no worker can be reached");
+    Result<Json> answer = choice.worker
+                              ? ask(*choice.worker, request)
+                              : error(Code::unavailable, "no worker can be reached; {}", choice.obstacle);
     if (answer) under_way_ = true;
     if (answer || answer.error().code != Code::unavailable) return answer;
 
     probe("client.failed_over");
     if (!failing_since) failing_since = now();
     if (choice.outage) {
-      outage_since = std::min(outage_since.value_or(started), now() - *choice.outage);
-      if (now() - *outage_since > (under_way_ ? kOutagePatienceUnderWay : kOutagePatience)) return answer;
+      outage_since = std::min({outage_since, started, now() - *choice.outage});
+      if (now() - outage_since > (under_way_ ? kOutagePatienceUnderWay : kOutagePatience)) return answer;
     } else {
-      outage_since.reset();
+      outage_since = Instant::max();
     }
     if (now() - *failing_since > kRetryPatience) return answer;
     // Trying the workers that answered before, one by one, is slow when many of them are cut off.
@@ -118,7 +122,7 @@ Failover::Choice Failover::survey() {
   Choice best{nullptr, Seconds(0)};
   std::size_t finished = 0;
   const auto check = [&](std::stop_token stop, Worker* worker) {
-    const auto health = health_of(worker->endpoint.address, kHealthPatience, stop);
+    const auto health = health_of(worker->endpoint.address, login_, kHealthPatience, stop);
     const std::lock_guard lock(mutex);
     if (health && best.outage) {
       // As of the survey's start, so that early and late answers compare.
@@ -126,6 +130,7 @@ Failover::Choice Failover::survey() {
       if (!best.worker || outage < *best.outage) best = {worker, outage};
       if (health->value("quorum", false)) best = {worker};
     }
+    if (!health) best.obstacle = health.error().message;
     ++finished;
     changed.notify_one();
   };
@@ -155,7 +160,7 @@ Result<Json> Failover::ask(Worker& worker, const Request& request) {
 bool Failover::is_alive(Worker& worker, Seconds patience) {
   const std::lock_guard lock(worker.checking);
   if (now() - worker.checked_at > kSilenceBeforeHealthCheck) {
-    worker.alive = health_of(worker.endpoint.address, patience).ok();
+    worker.alive = health_of(worker.endpoint.address, login_, patience).ok();
     worker.checked_at = now();
   }
   return worker.alive;
@@ -175,7 +180,7 @@ Result<Reply> Failover::exchange(Worker& worker, const Request& request) {
   };
   for (auto connection = take_idle(address);; connection = nullptr) {
     const bool reused = connection != nullptr;
-    if (!reused) connection = std::make_unique<Connection>(address);
+    if (!reused) connection = std::make_unique<Connection>(address, login_);
     auto reply = connection->exchange(request, {kSilenceBeforeHealthCheck, keep_waiting});
     if (!reply && reused && !gave_up) continue;  // the worker closes idle connections
     if (reply) {

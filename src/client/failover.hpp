@@ -23,7 +23,7 @@ class Failover {
  public:
   enum class Reach { only_these, any_worker };
 
-  Failover(const std::vector<Endpoint>& endpoints, Reach reach);
+  Failover(const std::vector<Endpoint>& endpoints, Login login, Reach reach);
 
   // Tries `preferred`, then its site, then the rest. Returns the reply's document, or the service's error.
   // Fails with unavailable once the cluster has been out of reach or without a quorum for some seconds.
@@ -48,6 +48,7 @@ class Failover {
     Worker* worker = nullptr;
     // If no worker has a quorum: for how long, as far as any can tell.
     std::optional<Seconds> outage = {};
+    std::string obstacle = {};  // met at some worker that did not answer
   };
 
   Worker* choose_known(const Endpoint& preferred);
@@ -58,6 +59,7 @@ class Failover {
   std::unique_ptr<Connection> take_idle(const Address& address);
   void note(Worker& worker, bool answered);
 
+  const Login login_;
   const Reach reach_;
   std::atomic<bool> under_way_ = false;  // some call has succeeded
   std::atomic<Index> outages_seen_ = 0;

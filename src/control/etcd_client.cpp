@@ -175,7 +175,7 @@ std::unique_ptr<KeyValue> connect_to_etcd(std::unique_ptr<EtcdTransport> transpo
 }
 
 std::unique_ptr<KeyValue> connect_to_etcd(Runtime& runtime, const NodeConfig& config) {
-  return connect_to_etcd(make_grpc_transport(runtime), config);
+  return connect_to_etcd(make_grpc_transport(runtime, config.tls), config);
 }
 
 }  // namespace farsolve::control

@@ -1,8 +1,9 @@
 #include "control/etcd_process.hpp"
 
-#include <arpa/inet.h>
+#include <fcntl.h>
 #include <fmt/ranges.h>
 #include <sys/prctl.h>
+#include <sys/stat.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -10,33 +11,57 @@
 #include <cstring>
 #include <sstream>
 
-#include "core/address.hpp"
 #include "core/fiber.hpp"
+#include "core/posix_file.hpp"
 
 namespace farsolve::control {
 namespace {
 
+namespace fs = std::filesystem;
+
 constexpr Seconds kTimeToHandOver{1.5};
 
-// etcd binds to numbers only, so a host name stands for every interface.
-std::string listen_url(const Address& address) {
-  const auto [host, port] = split_address(address).value();
-  in_addr numeric;
-  const bool is_numeric = inet_pton(AF_INET, host.c_str(), &numeric) == 1 || host.starts_with('[');
-  return fmt::format("http://{}:{}", is_numeric ? host : "0.0.0.0", port);
+// In the run folder. etcd wants a socket's name to look like host:port.
+constexpr char kClientSocket[] = "client:0", kPeerSocket[] = "peer:0";
+constexpr char kCaFile[] = "ca.pem", kIdentityFile[] = "node.pem";
+
+std::string url(const Address& address, const Credentials& own) {
+  return (own.ca.empty() ? "http://" : "https://") + address;
+}
+
+// Whoever can enter it can talk to etcd, so only our user may.
+std::shared_ptr<const fs::path> make_run_folder(const EtcdLaunch& launch) {
+  const auto remove = [](const fs::path& folder) {
+    std::error_code ignored;
+    remove_all(folder, ignored);
+  };
+  remove(launch.run_folder);
+  if (mkdir(launch.run_folder.c_str(), S_IRWXU) != 0) throw_file_error(errno, "make", launch.run_folder);
+  const auto& [ca, certificate, key] = launch.credentials;
+  for (const auto& [name, text] : {std::pair(kCaFile, ca), std::pair(kIdentityFile, certificate + key)}) {
+    PosixFile file(launch.run_folder / name, O_WRONLY | O_CREAT);
+    chmod((launch.run_folder / name).c_str(), S_IRUSR | S_IWUSR);
+    file.write(0, {Buffer::copy_of(text)});
+  }
+  return {new fs::path(launch.run_folder), [remove](const fs::path* folder) {
+            remove(*folder);
+            delete folder;
+          }};
 }
 
 std::vector<std::string> command_line(const EtcdLaunch& launch) {
+  const Credentials& own = launch.credentials;
   std::vector<std::string> members;
-  for (const VoterConfig& member : launch.members) members.push_back(member.name + "=" + peer_url(member));
-  return {
-      EtcdProcess::locate().value(),
+  for (const VoterConfig& member : launch.members)
+    members.push_back(member.name + "=" + peer_url(member, own));
+  std::vector<std::string> words{
+      absolute(EtcdProcess::locate().value()),
       "--name=" + launch.self.name,
       "--data-dir=" + launch.folder.string(),
-      "--listen-client-urls=" + listen_url(launch.self.client_address),
-      "--advertise-client-urls=http://" + launch.self.client_address,
-      "--listen-peer-urls=" + listen_url(launch.self.peer_address),
-      "--initial-advertise-peer-urls=" + peer_url(launch.self),
+      fmt::format("--listen-client-urls=unix://{}", kClientSocket),
+      "--advertise-client-urls=" + url(launch.self.client_address, own),
+      fmt::format("--listen-peer-urls=unix://{}", kPeerSocket),
+      "--initial-advertise-peer-urls=" + peer_url(launch.self, own),
       fmt::format("--initial-cluster={}", fmt::join(members, ",")),
       fmt::format("--initial-cluster-state={}", launch.joining ? "existing" : "new"),
       "--pre-vote",
@@ -53,6 +78,11 @@ std::vector<std::string> command_line(const EtcdLaunch& launch) {
       "--logger=zap",
       "--log-level=error",
   };
+  if (own.ca.empty()) return words;
+  // With which it calls at other voters' doors.
+  words.insert(words.end(), {"--peer-trusted-ca-file", kCaFile, "--peer-cert-file", kIdentityFile,
+                             "--peer-key-file", kIdentityFile});
+  return words;
 }
 
 // Proxies and ETCD_ settings meant for other programs must not reach it.
@@ -73,8 +103,9 @@ std::vector<char*> pointers_to(std::vector<std::string>& strings) {
 }
 
 // Runs between fork and exec, where only system calls are safe.
-[[noreturn]] void become_etcd(pid_t parent, char* const* arguments, char* const* variables) {
-  if (prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || getppid() != parent) _exit(1);
+[[noreturn]] void become_etcd(pid_t parent, const char* folder, char* const* arguments,
+                              char* const* variables) {
+  if (prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || getppid() != parent || chdir(folder) != 0) _exit(1);
   sigset_t none;
   sigemptyset(&none);
   sigprocmask(SIG_SETMASK, &none, nullptr);
@@ -85,7 +116,9 @@ std::vector<char*> pointers_to(std::vector<std::string>& strings) {
 
 }  // namespace
 
-std::string peer_url(const VoterConfig& voter) { return "http://" + voter.peer_address; }
+std::string peer_url(const VoterConfig& voter, const Credentials& own) {
+  return url(voter.peer_address, own);
+}
 
 Result<std::filesystem::path> EtcdProcess::locate() {
   std::error_code ignored;
@@ -100,14 +133,19 @@ Result<std::filesystem::path> EtcdProcess::locate() {
                "A voter needs etcd, beside farsolve or on PATH. Install the package etcd-server.");
 }
 
-EtcdProcess::EtcdProcess(const EtcdLaunch& launch) {
+EtcdProcess::EtcdProcess(EventLoop& loop, const EtcdLaunch& launch)
+    : run_folder_(make_run_folder(launch)),
+      client_door_(loop, launch.self.client_address, tls::Context::for_etcd(launch.credentials),
+                   *run_folder_ / kClientSocket),
+      peer_door_(loop, launch.self.peer_address, tls::Context::for_etcd(launch.credentials),
+                 *run_folder_ / kPeerSocket) {
   auto arguments = command_line(launch);
   auto variables = environment();
   const auto argument_pointers = pointers_to(arguments);
   const auto variable_pointers = pointers_to(variables);
   const pid_t parent = getpid();
   id_ = _Fork();  // without the libraries' fork handlers: the child only calls exec
-  if (id_ == 0) become_etcd(parent, argument_pointers.data(), variable_pointers.data());
+  if (id_ == 0) become_etcd(parent, run_folder_->c_str(), argument_pointers.data(), variable_pointers.data());
   if (id_ < 0)
     throw Failure(error(Code::unavailable, "etcd could not be started: {}.", std::strerror(errno)));
 }

@@ -4,6 +4,7 @@
 #include <memory>
 #include <string>
 
+#include "core/config.hpp"
 #include "core/error.hpp"
 #include "core/runtime.hpp"
 #include "core/units.hpp"
@@ -29,7 +30,7 @@ class EtcdTransport {
 };
 
 // gRPC, with one connection to each voter and one thread for all. Destroy it before the runtime.
-std::unique_ptr<EtcdTransport> make_grpc_transport(Runtime& runtime);
+std::unique_ptr<EtcdTransport> make_grpc_transport(Runtime& runtime, const Credentials& own);
 
 inline constexpr char kTxnMethod[] = "/etcdserverpb.KV/Txn";
 inline constexpr char kStatusMethod[] = "/etcdserverpb.Maintenance/Status";

@@ -17,7 +17,13 @@ unsigned gpr_cpu_current_cpu() { return 0; }
 namespace farsolve::control {
 namespace {
 
-std::shared_ptr<grpc::GenericStub> dial(const Address& address) {
+std::shared_ptr<grpc::ChannelCredentials> for_grpc(const Credentials& own) {
+  if (own.ca.empty()) return grpc::InsecureChannelCredentials();
+  return grpc::SslCredentials(
+      {.pem_root_certs = own.ca, .pem_private_key = own.key, .pem_cert_chain = own.certificate});
+}
+
+std::shared_ptr<grpc::GenericStub> dial(const Address& address, const Credentials& own) {
   grpc::ChannelArguments arguments;
   arguments.SetMaxReceiveMessageSize(256 * kMiB);
   arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
@@ -32,7 +38,7 @@ std::shared_ptr<grpc::GenericStub> dial(const Address& address) {
   arguments.SetInt(GRPC_ARG_MAX_RECONNECT_BACKOFF_MS, 500);
   arguments.SetInt(GRPC_ARG_MIN_RECONNECT_BACKOFF_MS, 4000);  // despite its name, the time to connect
   return std::make_shared<grpc::GenericStub>(
-      grpc::CreateCustomChannel("dns:///" + address, grpc::InsecureChannelCredentials(), arguments));
+      grpc::CreateCustomChannel("dns:///" + address, for_grpc(own), arguments));
 }
 
 Result<std::string> reply_of(const grpc::Status& status, const grpc::ByteBuffer& bytes) {
@@ -49,7 +55,7 @@ Result<std::string> reply_of(const grpc::Status& status, const grpc::ByteBuffer&
 
 class GrpcTransport final : public EtcdTransport {
  public:
-  explicit GrpcTransport(Runtime& runtime) : runtime_(runtime) {}
+  GrpcTransport(Runtime& runtime, Credentials own) : runtime_(runtime), own_(std::move(own)) {}
 
   ~GrpcTransport() override {
     {
@@ -63,7 +69,7 @@ class GrpcTransport final : public EtcdTransport {
   void start(const EtcdCall& call, Done done) override {
     const std::lock_guard lock(mutex_);
     auto& stub = stubs_[call.to];
-    if (!stub) stub = dial(call.to);
+    if (!stub) stub = dial(call.to, own_);
 
     auto* flight = new Flight{.to = call.to, .stub = stub, .done = std::move(done)};
     flights_.insert(flight);
@@ -109,6 +115,7 @@ class GrpcTransport final : public EtcdTransport {
   }
 
   Runtime& runtime_;
+  const Credentials own_;
   std::mutex mutex_;
   std::map<Address, std::shared_ptr<grpc::GenericStub>> stubs_;
   std::set<Flight*> flights_;
@@ -118,8 +125,8 @@ class GrpcTransport final : public EtcdTransport {
 
 }  // namespace
 
-std::unique_ptr<EtcdTransport> make_grpc_transport(Runtime& runtime) {
-  return std::make_unique<GrpcTransport>(runtime);
+std::unique_ptr<EtcdTransport> make_grpc_transport(Runtime& runtime, const Credentials& own) {
+  return std::make_unique<GrpcTransport>(runtime, own);
 }
 
 }  // namespace farsolve::control

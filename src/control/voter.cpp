@@ -19,11 +19,13 @@ void wait_for_one_of(const sigset_t& signals) {
 
 void supervise(EventLoop& loop, const NodeConfig& config, const sigset_t& stop_signals) {
   EtcdProcess::locate().value();
-  const auto network = net::listen_tcp(loop, supervisor_address(own_voter(config).value())).value();
+  const auto network = net::listen_tcp(loop, supervisor_address(own_voter(config).value()),
+                                       tls::Context::between_nodes(config.tls))
+                           .value();
   Rpc rpc(loop, *network);
   FolderDisk disk(config.data_dir, 0);
-  const auto transport = make_grpc_transport(loop);
-  VoterSupervisor supervisor(config, rpc, disk, *transport);
+  const auto transport = make_grpc_transport(loop, config.tls);
+  VoterSupervisor supervisor(loop, config, rpc, disk, *transport);
   race({[&] { supervisor.run(); }, [&] { wait_for_one_of(stop_signals); }}).value();
   supervisor.stop();
 }

@@ -26,10 +26,6 @@ std::vector<VoterWitness::Peer> peers_of(const NodeConfig& config) {
   return peers;
 }
 
-bool is(const pb::etcd::Member& member, const VoterConfig& voter) {
-  return std::ranges::count(member.peer_urls(), peer_url(voter)) > 0;
-}
-
 }  // namespace
 
 Result<VoterConfig> own_voter(const NodeConfig& config) {
@@ -39,8 +35,10 @@ Result<VoterConfig> own_voter(const NodeConfig& config) {
   return *found;
 }
 
-VoterSupervisor::VoterSupervisor(const NodeConfig& config, Rpc& rpc, Disk& disk, EtcdTransport& transport)
-    : config_(config),
+VoterSupervisor::VoterSupervisor(EventLoop& loop, const NodeConfig& config, Rpc& rpc, Disk& disk,
+                                 EtcdTransport& transport)
+    : loop_(loop),
+      config_(config),
       self_(own_voter(config).value()),
       disk_(disk),
       members_(transport, config),
@@ -134,7 +132,7 @@ pb::etcd::AddMemberReply VoterSupervisor::become_learner() {
   for (;; sleep_for(kTick)) {
     const auto members = members_.list();
     const auto learner = std::ranges::find(members, true, &pb::etcd::Member::learner);
-    if (learner == members.end()) return members_.add_learner(peer_url(self_));
+    if (learner == members.end()) return members_.add_learner(peer_url(self_, config_.tls));
     if (std::exchange(in_the_way, learner->id()) != learner->id()) since = now();
     if (is(*learner, self_) ||
         now() - since > (learner->name().empty() ? kLearnerStarts : kLearnerCatchesUp)) {
@@ -158,7 +156,17 @@ void VoterSupervisor::win_vote(std::uint64_t id) {
 }
 
 void VoterSupervisor::launch(std::vector<VoterConfig> members, bool joining) {
-  etcd_.emplace(EtcdLaunch{self_, config_.data_dir / kEtcdFolder, std::move(members), joining});
+  const std::filesystem::path folder = absolute(config_.data_dir / kEtcdFolder).lexically_normal();
+  etcd_.emplace(loop_, EtcdLaunch{.self = self_,
+                                  .folder = folder,
+                                  .run_folder = folder.parent_path() += ".run",
+                                  .members = std::move(members),
+                                  .joining = joining,
+                                  .credentials = config_.tls});
+}
+
+bool VoterSupervisor::is(const pb::etcd::Member& member, const VoterConfig& voter) const {
+  return std::ranges::count(member.peer_urls(), peer_url(voter, config_.tls)) > 0;
 }
 
 // etcd renames this folder into place once it is whole.

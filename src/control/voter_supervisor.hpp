@@ -12,7 +12,7 @@ namespace farsolve::control {
 class VoterSupervisor {
  public:
   // `disk` is the configuration's data folder. Throws Failure.
-  VoterSupervisor(const NodeConfig& config, Rpc& rpc, Disk& disk, EtcdTransport& transport);
+  VoterSupervisor(EventLoop& loop, const NodeConfig& config, Rpc& rpc, Disk& disk, EtcdTransport& transport);
 
   [[noreturn]] void run();
   // After run() has been cancelled.
@@ -27,8 +27,10 @@ class VoterSupervisor {
   pb::etcd::AddMemberReply become_learner();
   void win_vote(std::uint64_t id);
   void launch(std::vector<VoterConfig> members, bool joining);
+  bool is(const pb::etcd::Member& member, const VoterConfig& voter) const;
   bool has_etcd_log();
 
+  EventLoop& loop_;
   const NodeConfig& config_;
   VoterConfig self_;
   Disk& disk_;

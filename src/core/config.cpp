@@ -30,6 +30,7 @@ void each_setting(AnySettings& settings, Visit visit) {
   visit("own_kernels", settings.own_kernels, 0);
   visit("most_vector_bits", settings.most_vector_bits, 256);
   visit("lend_tiles", settings.lend_tiles, 0);
+  visit("encrypt", settings.encrypt, 0);
 }
 
 template <class... Args>
@@ -98,9 +99,14 @@ std::vector<VoterConfig> voters(const toml::table& root) {
   return voters;
 }
 
+Credentials credentials(const toml::table& table) {
+  refuse_other_keys(table, {"ca", "certificate", "key"});
+  return {text(table, "ca"), text(table, "certificate"), text(table, "key")};
+}
+
 NodeConfig node_config(const toml::table& root) {
-  refuse_other_keys(root,
-                    {"name", "site", "role", "data_dir", "address", "api_address", "voters", "settings"});
+  refuse_other_keys(
+      root, {"name", "site", "role", "data_dir", "address", "api_address", "voters", "settings", "tls"});
   NodeConfig config;
   config.name = text(root, "name");
   config.site = text(root, "site");
@@ -114,6 +120,7 @@ NodeConfig node_config(const toml::table& root) {
     if (!root["settings"].is_table()) refuse("'settings' must be a table");
     for (const auto& [key, value] : *root["settings"].as_table()) set(config.settings, key.str(), value);
   }
+  if (root["tls"].is_table() && config.settings.encrypt) config.tls = credentials(*root["tls"].as_table());
   return config;
 }
 
@@ -157,6 +164,10 @@ std::string to_toml(const NodeConfig& config) {
                      {"settings", settings},
                      {"voters", voters}}
       << '\n';
+  if (const auto& [ca, certificate, key] = config.tls; !ca.empty()) {
+    out << '\n'
+        << toml::table{{"tls", toml::table{{"ca", ca}, {"certificate", certificate}, {"key", key}}}} << '\n';
+  }
   return out.str();
 }
 

@@ -19,6 +19,13 @@ struct VoterConfig {
   Address peer_address;    // etcd's, for other voters
 };
 
+// The [tls] table, in PEM. All three are empty in a cluster that does not encrypt.
+struct Credentials {
+  std::string ca;  // the certificate of the cluster's authority
+  std::string certificate;
+  std::string key;
+};
+
 // The [settings] table: the same on every node, and what `local up --set KEY=VALUE` changes.
 struct Settings {
   Index threads = 1;                 // that a worker computes on
@@ -36,6 +43,7 @@ struct Settings {
   Index own_kernels = 1;             // 0 gives FP64 to OpenBLAS, and does without AVX-512 and AMX
   Index most_vector_bits = 512;      // 256 keeps our kernels to AVX2, where wider ones slow the CPU down
   Index lend_tiles = 1;              // 0 leaves a worker that falls behind to itself
+  Index encrypt = 1;                 // 0 sends everything in the clear, and takes anyone for a node
 
   Index planned_workers() const { return 2 * founding_workers; }
 };
@@ -50,6 +58,7 @@ struct NodeConfig {
   Address api_address;  // a worker's, for clients
   std::vector<VoterConfig> voters;
   Settings settings;
+  Credentials tls;
 
   std::vector<std::string> sites() const;  // of the voters, sorted
 };

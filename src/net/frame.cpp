@@ -140,7 +140,7 @@ void FrameReader::begin_frame() {
   const Bytes header_size = prefix.header_size.value(), payload_size = prefix.payload_size.value();
   if (!std::exchange(greeted_, true)) {
     expect(kind == FrameKind::hello && header_size <= kLargestHello && payload_size == 0,
-           "it does not speak this version of farsolve's protocol");
+           "it does not speak farsolve's protocol");
   } else {
     expect(kind == FrameKind::packet || kind == FrameKind::goodbye, "a frame's kind is damaged");
   }

@@ -20,7 +20,7 @@ inline constexpr Bytes kLargestHeader = 64 * kMiB;
 inline constexpr Bytes kLargestPayload = kGiB;
 
 enum class FrameKind : std::uint32_t {
-  hello = 0x31765346,  // "FSv1", the protocol's version. Comes first; its header is the sender's address.
+  hello = 0x504e5346,  // "FSNP". Comes first; see hello.hpp.
   packet = 1,
   goodbye = 2,  // nothing follows, and nothing was lost
 };

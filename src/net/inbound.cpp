@@ -5,12 +5,13 @@
 #include <boost/asio/write.hpp>
 
 #include "core/probe.hpp"
+#include "net/complaint.hpp"
 
 namespace farsolve::net {
 
-void Inbound::start(const TcpOptions& options, bool prompt, double chance) {
-  if (prompt) watch_for_silence(stream_, options.silence_limit);
-  probe_when_idle(stream_, prompt ? options.silence_limit / 2 : options.rare_probe * (1 - chance / 2));
+void Inbound::start(bool prompt, double chance) {
+  if (prompt) watch_for_silence(stream_, options_.silence_limit);
+  probe_when_idle(stream_, prompt ? options_.silence_limit / 2 : options_.rare_probe * (1 - chance / 2));
   read();
 }
 
@@ -18,36 +19,54 @@ void Inbound::read() {
   const std::span<char> space = reader_.space();
   auto on_read = [this, self = shared_from_this()](ErrorCode problem, std::size_t count) {
     if (closed_) return;
+    if (tls::is_objection(problem))
+      return drop(tls::is_damage(problem) ? "a record is damaged" : problem.message());
     if (problem) return end(true);
     const Status status = reader_.consume(Bytes(count), [this](Frame frame) { take(std::move(frame)); });
     if (closed_) return;
-    if (status) return leaving_ ? confirm_goodbye() : read();
-    probe("net.dropped_damaged_connection");
-    spdlog::warn("dropped a connection from {}: {}", peer_.value_or("a stranger"), status.error().message);
-    end(true);
+    if (answer_) return answer_and_end();
+    status ? read() : drop(status.error().message);
   };
   stream_.async_read_some(asio::buffer(space.data(), space.size()), std::move(on_read));
 }
 
 void Inbound::take(Frame frame) {
-  if (closed_) return;
+  if (closed_ || answer_) return;
   switch (frame.kind) {
     case FrameKind::hello:
-      peer_ = std::move(frame.packet.header);
-      return;
+      return greet(frame);
     case FrameKind::packet:
       return listener_.on_packet(*peer_, std::move(frame.packet));
     case FrameKind::goodbye:
-      leaving_ = true;
+      answer_ = Answer::all_arrived;  // a bare close could also mean that this process died
       return;
   }
 }
 
-// One byte tells the peer that everything arrived. A bare close could also mean that this process died.
-void Inbound::confirm_goodbye() {
-  asio::async_write(stream_, asio::buffer(".", 1), [this, self = shared_from_this()](ErrorCode, std::size_t) {
-    if (!closed_) end(false);
-  });
+void Inbound::greet(const Frame& hello) {
+  const Result<Address> sender = sender_of(hello, options_.version);
+  if (sender) {
+    peer_ = sender.value();
+    return;
+  }
+  probe("net.refused_version");
+  complain(loop_.now(), "refused " + sender.error().message);
+  answer_ = Answer::incompatible;
+}
+
+void Inbound::drop(std::string_view why) {
+  probe("net.dropped_damaged_connection");
+  const std::string sentence =
+      fmt::format("dropped a connection from {}: {}", peer_.value_or("a stranger"), why);
+  peer_ ? spdlog::warn("{}", sentence) : complain(loop_.now(), sentence);
+  end(true);
+}
+
+void Inbound::answer_and_end() {
+  asio::async_write(stream_, asio::buffer(&*answer_, 1),
+                    [this, self = shared_from_this()](ErrorCode, std::size_t) {
+                      if (!closed_) end(false);
+                    });
 }
 
 void Inbound::end(bool lossy) {

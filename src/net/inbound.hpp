@@ -17,24 +17,29 @@ class Inbound : public std::enable_shared_from_this<Inbound> {
     std::function<void(std::optional<Address> lost)> on_end;
   };
 
-  Inbound(Socket socket, Listener listener) : stream_(std::move(socket)), listener_(std::move(listener)) {}
+  Inbound(EventLoop& loop, const TcpOptions& options, Stream stream, Listener listener)
+      : loop_(loop), options_(options), stream_(std::move(stream)), listener_(std::move(listener)) {}
 
   // `chance` is uniform from 0 to 1.
-  void start(const TcpOptions& options, bool prompt, double chance);
+  void start(bool prompt, double chance);
   void close();  // no callback follows
   bool greeted() const { return peer_.has_value(); }
 
  private:
   void read();
   void take(Frame frame);
-  void confirm_goodbye();
+  void greet(const Frame& hello);
+  void drop(std::string_view why);
+  void answer_and_end();
   void end(bool lossy);
 
+  EventLoop& loop_;
+  const TcpOptions options_;
   Stream stream_;
   Listener listener_;
   FrameReader reader_;
   std::optional<Address> peer_;
-  bool leaving_ = false;
+  std::optional<Answer> answer_;  // once nothing more is to be read
   bool closed_ = false;
 };
 

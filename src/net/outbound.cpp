@@ -8,6 +8,7 @@
 
 #include "core/address.hpp"
 #include "core/probe.hpp"
+#include "net/complaint.hpp"
 
 namespace farsolve::net {
 namespace {
@@ -20,8 +21,10 @@ std::size_t as_much_as_possible(const ErrorCode& problem, std::size_t) { return 
 
 }  // namespace
 
-Outbound::Outbound(EventLoop& loop, const TcpOptions& options, Address peer, Priority priority, OnEnd on_end)
+Outbound::Outbound(EventLoop& loop, tls::Context tls, const TcpOptions& options, Address peer,
+                   Priority priority, OnEnd on_end)
     : loop_(loop),
+      tls_(std::move(tls)),
       options_(options),
       peer_(std::move(peer)),
       priority_(priority),
@@ -31,13 +34,13 @@ Outbound::Outbound(EventLoop& loop, const TcpOptions& options, Address peer, Pri
 
 void Outbound::start(const Address& own_address, Seconds delay, bool probed) {
   probed_ = probed;
-  push({FrameKind::hello, {own_address}});
+  push(hello_from(own_address, options_.version));
   timer_ = loop_.after(delay, guarded([this] { resolve(); }));
 }
 
 void Outbound::resolve() {
   const Result<HostAndPort> target = split_address(peer_);
-  if (!target) return fail(target.error().message);
+  if (!target) return give_up(target.error().message);
   const std::string port = std::to_string(target->port);
 
   // Asio looks names up one at a time on a thread of its own. A literal need not queue behind them.
@@ -48,11 +51,11 @@ void Outbound::resolve() {
                    kConnectTries);
   }
   timer_ = loop_.after(options_.connect_limit * kConnectTries,
-                       guarded([this] { fail("its name was not resolved in time"); }));
+                       guarded([this] { give_up("its name was not resolved in time"); }));
   resolver_.async_resolve(Tcp::v4(), target->host, port, Tcp::resolver::numeric_service,
                           guarded([this](ErrorCode problem, const auto& endpoints) {
                             loop_.cancel(timer_);
-                            problem ? fail(problem.message()) : connect(endpoints, kConnectTries);
+                            problem ? fail(problem) : connect(endpoints, kConnectTries);
                           }));
 }
 
@@ -62,27 +65,46 @@ void Outbound::connect(const Tcp::resolver::results_type& endpoints, int tries_l
                       guarded([=, this](ErrorCode problem, const Tcp::endpoint&) {
                         loop_.cancel(timer_);
                         const bool timed_out = !stream_.lowest_layer().is_open();
-                        if (!problem && !timed_out) return begin_sending();
-                        if (!timed_out) return fail(problem.message());
-                        if (tries_left == 1) return fail("it did not answer");
+                        if (!problem && !timed_out) return shake_hands();
+                        if (!timed_out) return fail(problem);
+                        if (tries_left == 1) return give_up("it did not answer");
                         probe("net.retried_connect");
                         connect(endpoints, tries_left - 1);
                       }));
 }
 
-void Outbound::begin_sending() {
-  connected_ = true;
+void Outbound::shake_hands() {
   watch_for_silence(stream_, options_.silence_limit);
   if (probed_) probe_when_idle(stream_, options_.silence_limit / 2);
   tune_for_sending(stream_, priority_);
-  // The peer answers only a goodbye, so this read is also how a dead connection shows itself.
-  stream_.async_read_some(asio::buffer(&confirmation_, 1), guarded([this](ErrorCode problem, std::size_t) {
-                            if (problem || !leaving_)
-                              return fail(problem ? problem.message() : "it is not a farsolve node");
-                            close();
-                            on_end_(false);
+  timer_ = loop_.after(options_.entrance.handshake,
+                       guarded([this] { give_up("it did not finish the handshake"); }));
+  stream_.async_handshake_with(split_address(peer_)->host, tls_,
+                               guarded([this](ErrorCode problem, std::size_t) {
+                                 loop_.cancel(timer_);
+                                 problem ? fail(problem) : begin_sending();
+                               }));
+}
+
+void Outbound::begin_sending() {
+  connected_ = true;
+  // A peer answers only at the end, so this read is also how a dead connection shows itself.
+  stream_.async_read_some(asio::buffer(&answer_, 1), guarded([this](ErrorCode problem, std::size_t) {
+                            problem ? fail(problem) : hear_answer();
                           }));
   write();
+}
+
+void Outbound::hear_answer() {
+  if (answer_ == Answer::incompatible) {
+    complain(loop_.now(),
+             fmt::format("{} refuses version {} of the protocol; its log says which node to upgrade", peer_,
+                         options_.version.current));
+    return give_up("its version is incompatible");
+  }
+  if (answer_ != Answer::all_arrived || !leaving_) return give_up("it is not a farsolve node");
+  close();
+  on_end_(false);
 }
 
 bool Outbound::send(Packet packet) {
@@ -110,12 +132,17 @@ void Outbound::write() {
   }
   const auto [staged, slice, trailer] = writer_.next_batch();
   const std::array pieces{asio::buffer(staged), asio::buffer(slice), asio::buffer(trailer)};
-  asio::async_write(stream_, pieces, as_much_as_possible, guarded([this](ErrorCode problem, std::size_t) {
-                      problem ? fail(problem.message()) : write();
-                    }));
+  asio::async_write(stream_, pieces, as_much_as_possible,
+                    guarded([this](ErrorCode problem, std::size_t) { problem ? fail(problem) : write(); }));
 }
 
-void Outbound::fail(std::string_view why) {
+void Outbound::fail(const ErrorCode& problem) {
+  if (tls::is_objection(problem))
+    complain(loop_.now(), fmt::format("cannot talk to {}: {}", peer_, problem.message()));
+  give_up(problem.message());
+}
+
+void Outbound::give_up(std::string_view why) {
   probe(connected_ ? "net.lost_connection" : "net.could_not_connect");
   spdlog::log(connected_ ? spdlog::level::info : spdlog::level::debug, "no connection to {}: {}", peer_, why);
   reset(stream_);

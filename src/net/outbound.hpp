@@ -15,7 +15,8 @@ class Outbound : public std::enable_shared_from_this<Outbound> {
   // Called once, and never from inside a call to this class.
   using OnEnd = std::function<void(bool lossy)>;
 
-  Outbound(EventLoop& loop, const TcpOptions& options, Address peer, Priority priority, OnEnd on_end);
+  Outbound(EventLoop& loop, tls::Context tls, const TcpOptions& options, Address peer, Priority priority,
+           OnEnd on_end);
 
   void start(const Address& own_address, Seconds delay, bool probed);
   // False if the queue is full.
@@ -45,12 +46,16 @@ class Outbound : public std::enable_shared_from_this<Outbound> {
 
   void resolve();
   void connect(const Tcp::resolver::results_type& endpoints, int tries_left);
+  void shake_hands();
   void begin_sending();
+  void hear_answer();
   void push(Frame frame);
   void write();
-  void fail(std::string_view why);
+  void fail(const ErrorCode& problem);
+  void give_up(std::string_view why);
 
   EventLoop& loop_;
+  const tls::Context tls_;
   const TcpOptions options_;
   const Address peer_;
   const Priority priority_;
@@ -60,7 +65,7 @@ class Outbound : public std::enable_shared_from_this<Outbound> {
   FrameWriter writer_;
   Runtime::Timer timer_ = 0;
   Instant last_write_;
-  char confirmation_ = 0;
+  Answer answer_ = {};
   bool probed_ = false;
   bool connected_ = false;
   bool writing_ = false;

@@ -29,8 +29,10 @@ void probe_when_idle(Stream& stream, Seconds idle) {
   try_option(stream.lowest_layer(), SOL_SOCKET, SO_KEEPALIVE, 1);
 }
 
+void send_at_once(Stream& stream) { try_option(stream.lowest_layer(), IPPROTO_TCP, TCP_NODELAY, 1); }
+
 void tune_for_sending(Stream& stream, Priority priority) {
-  try_option(stream.lowest_layer(), IPPROTO_TCP, TCP_NODELAY, 1);
+  send_at_once(stream);
   // Our traffic comes in bursts. CUBIC starts slowly again after each gap; BBR remembers the rate.
   try_option(stream.lowest_layer(), IPPROTO_TCP, TCP_CONGESTION, "bbr");
   if (priority == Priority::urgent) return;

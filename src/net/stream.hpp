@@ -1,28 +1,30 @@
 #pragma once
 
-#include <utility>
-// Asio 1.74 uses <utility> without including it.
-#include <boost/asio/io_context.hpp>
-#include <boost/asio/ip/tcp.hpp>
-
 #include "core/network.hpp"
+#include "tls/stream.hpp"
 
 namespace farsolve::net {
 
 namespace asio = boost::asio;
 using Tcp = asio::ip::tcp;
-using ErrorCode = boost::system::error_code;
-
-using Socket = asio::basic_stream_socket<Tcp, asio::io_context::executor_type>;
 using Acceptor = asio::basic_socket_acceptor<Tcp, asio::io_context::executor_type>;
-// Connections only read and write a Stream, and go through lowest_layer() for the rest, so that a TLS
-// stream can take its place.
-using Stream = Socket;
+using tls::ErrorCode;
+using tls::Socket;
+using tls::Stream;
+
+// Wraps a callback so that it does not run once `life` has ended.
+template <class Handler>
+auto while_alive(std::weak_ptr<void> life, Handler handler) {
+  return [life, handler = std::move(handler)]<class... Results>(Results&&... results) mutable {
+    if (!life.expired()) handler(std::forward<Results>(results)...);
+  };
+}
 
 // Makes the kernel give the connection up after `limit` without an acknowledgement of data or of a probe.
 void watch_for_silence(Stream& stream, Seconds limit);
 // Has the kernel probe the connection once it has been idle for `idle`, and then for some seconds.
 void probe_when_idle(Stream& stream, Seconds idle);
+void send_at_once(Stream& stream);
 void tune_for_sending(Stream& stream, Priority priority);
 // Call it before listening. Every connection then opens its whole window at once.
 void tune_for_receiving(Acceptor& acceptor);

@@ -1,13 +1,12 @@
 #include "net/tcp_network.hpp"
 
 #include <spdlog/spdlog.h>
-#include <sys/resource.h>
 
 #include <map>
 #include <set>
 
-#include "core/address.hpp"
 #include "core/probe.hpp"
+#include "net/entrance.hpp"
 #include "net/inbound.hpp"
 #include "net/outbound.hpp"
 
@@ -20,9 +19,12 @@ constexpr Seconds kHelloLimit{60};
 
 class TcpNetwork final : public Network {
  public:
-  TcpNetwork(EventLoop& loop, Address address, TcpOptions options, Acceptor acceptor)
-      : loop_(loop), address_(std::move(address)), options_(options), acceptor_(std::move(acceptor)) {
-    accept();
+  TcpNetwork(EventLoop& loop, const Address& address, tls::Context tls, TcpOptions options)
+      : loop_(loop),
+        tls_(std::move(tls)),
+        options_(options),
+        entrance_(loop, address, tls_, options.entrance, [this](Stream stream) { adopt(std::move(stream)); }),
+        address_(entrance_.address()) {
     sweep();
   }
 
@@ -41,8 +43,8 @@ class TcpNetwork final : public Network {
       return report_loss(to);
     }
     if (to == address_) {
-      return loop_.post(
-          guarded([this, packet = std::move(packet)]() mutable { deliver(address_, std::move(packet)); }));
+      return loop_.post(while_alive(
+          alive_, [this, packet = std::move(packet)]() mutable { deliver(address_, std::move(packet)); }));
     }
     Route& route = routes_[priority][to];
     if (!route.connection) open(to, priority, route);
@@ -65,22 +67,6 @@ class TcpNetwork final : public Network {
     Instant at;
   };
 
-  // Wraps a callback so that it does not run once this is gone.
-  template <class Handler>
-  struct Guarded {
-    std::weak_ptr<void> alive;
-    Handler handler;
-
-    template <class... Results>
-    void operator()(Results&&... results) {
-      if (!alive.expired()) handler(std::forward<Results>(results)...);
-    }
-  };
-  template <class Handler>
-  Guarded<Handler> guarded(Handler handler) {
-    return {alive_, std::move(handler)};
-  }
-
   bool has_few_connections() const {
     return std::ssize(outbound_) + std::ssize(inbound_) < options_.most_probed_promptly;
   }
@@ -88,7 +74,7 @@ class TcpNetwork final : public Network {
   void open(const Address& peer, Priority priority, Route& route) {
     const Id id = next_id_++;
     const auto connection =
-        std::make_shared<Outbound>(loop_, options_, peer, priority, [=, this](bool lossy) {
+        std::make_shared<Outbound>(loop_, tls_, options_, peer, priority, [=, this](bool lossy) {
           Route& current = routes_[priority][peer];
           if (current.connection == outbound_.at(id).get()) current = {nullptr, loop_.now() + kRetryGap};
           if (lossy) report_loss(peer);
@@ -99,19 +85,7 @@ class TcpNetwork final : public Network {
     outbound_.emplace(id, connection);
   }
 
-  void accept() {
-    acceptor_.async_accept(loop_.context(), guarded([this](ErrorCode problem, Socket socket) {
-                             if (problem) {
-                               probe("net.could_not_accept");
-                               loop_.after(kRetryGap, guarded([this] { accept(); }));
-                               return;
-                             }
-                             adopt(std::move(socket));
-                             accept();
-                           }));
-  }
-
-  void adopt(Socket socket) {
+  void adopt(Stream stream) {
     const Id id = next_id_++;
     Inbound::Listener listener{
         [this](const Address& from, Packet packet) { deliver(from, std::move(packet)); },
@@ -119,9 +93,10 @@ class TcpNetwork final : public Network {
           if (lost) report_loss(*lost);
           inbound_.erase(id);
         }};
-    const auto connection = std::make_shared<Inbound>(std::move(socket), std::move(listener));
+    const auto connection =
+        std::make_shared<Inbound>(loop_, options_, std::move(stream), std::move(listener));
     inbound_.emplace(id, Accepted{connection, loop_.now()});
-    connection->start(options_, has_few_connections(), double(loop_.random() % 1024) / 1024);
+    connection->start(has_few_connections(), double(loop_.random() % 1024) / 1024);
   }
 
   void deliver(const Address& from, Packet packet) {
@@ -131,7 +106,7 @@ class TcpNetwork final : public Network {
   // On a later turn, so that send() never calls back, and once for a whole burst of losses.
   void report_loss(const Address& peer) {
     if (!unreported_.insert(peer).second) return;
-    loop_.post(guarded([this, peer] {
+    loop_.post(while_alive(alive_, [this, peer] {
       unreported_.erase(peer);
       if (receiver_.on_loss) receiver_.on_loss(peer);
     }));
@@ -162,9 +137,10 @@ class TcpNetwork final : public Network {
   }
 
   EventLoop& loop_;
-  const Address address_;
+  const tls::Context tls_;
   const TcpOptions options_;
-  Acceptor acceptor_;
+  Entrance entrance_;
+  const Address address_;
   Receiver receiver_;
   Id next_id_ = 0;
   std::map<Id, std::shared_ptr<Outbound>> outbound_;  // those saying goodbye too
@@ -176,40 +152,13 @@ class TcpNetwork final : public Network {
   const std::shared_ptr<void> alive_ = std::make_shared<char>();
 };
 
-// Four connections to each of a thousand peers is past the usual soft limit.
-void allow_many_descriptors() {
-  rlimit limit{};
-  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
-}
-
-Acceptor bound_acceptor(EventLoop& loop, const HostAndPort& address) {
-  Acceptor acceptor(loop.context(), Tcp::v4());
-  acceptor.set_option(Acceptor::reuse_address(true));
-  ErrorCode problem;
-  const auto literal = asio::ip::make_address_v4(address.host, problem);
-  if (!problem) acceptor.bind({literal, address.port}, problem);
-  // A name, or an address in front of a NAT. Any other problem shows itself again here.
-  if (problem) acceptor.bind({asio::ip::address_v4::any(), address.port});
-  tune_for_receiving(acceptor);
-  acceptor.listen();
-  return acceptor;
-}
-
 }  // namespace
 
-Result<std::unique_ptr<Network>> listen_tcp(EventLoop& loop, const Address& address, TcpOptions options) {
-  const Result<HostAndPort> parts = split_address(address);
-  if (!parts) return parts.error();
-  allow_many_descriptors();
-  try {
-    Acceptor acceptor = bound_acceptor(loop, parts.value());
-    Address own = fmt::format("{}:{}", parts->host, acceptor.local_endpoint().port());
-    return {std::make_unique<TcpNetwork>(loop, std::move(own), options, std::move(acceptor))};
-  } catch (const boost::system::system_error& problem) {
-    return error(Code::unavailable, "cannot listen at {}: {}", address, problem.code().message());
-  }
+Result<std::unique_ptr<Network>> listen_tcp(EventLoop& loop, const Address& address, tls::Context tls,
+                                            TcpOptions options) {
+  return capture([&]() -> std::unique_ptr<Network> {
+    return std::make_unique<TcpNetwork>(loop, address, std::move(tls), options);
+  });
 }
 
 }  // namespace farsolve::net

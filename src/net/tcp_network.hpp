@@ -5,6 +5,9 @@
 #include "core/error.hpp"
 #include "core/event_loop.hpp"
 #include "core/network.hpp"
+#include "net/entrance_limits.hpp"
+#include "net/hello.hpp"
+#include "tls/context.hpp"
 
 namespace farsolve::net {
 
@@ -19,11 +22,13 @@ struct TcpOptions {
   Seconds connect_limit{6};  // for each of two tries
   Seconds idle_limit{30};    // so that a worker soon drops the connections of an upload or a job
   Bytes queue_limit = kGiB;  // for each peer and priority
+  EntranceLimits entrance = {};
+  ProtocolVersion version = {};
 };
 
 // The real Network. Each node opens its own connection to a peer, one for each priority, when it first
-// has something to send. It listens at `address` if that names one of this machine's IP addresses, and
-// otherwise on that port of all of them; port 0 picks a free one. Make, use and destroy it on the loop.
-Result<std::unique_ptr<Network>> listen_tcp(EventLoop& loop, const Address& address, TcpOptions options = {});
+// has something to send. It listens at `address` as an Entrance does. Make, use and destroy it on the loop.
+Result<std::unique_ptr<Network>> listen_tcp(EventLoop& loop, const Address& address, tls::Context tls,
+                                            TcpOptions options = {});
 
 }  // namespace farsolve::net

@@ -13,6 +13,7 @@
 #include "core/digest.hpp"
 #include "core/fiber.hpp"
 #include "core/http_status.hpp"
+#include "tls/stream.hpp"
 
 namespace farsolve::node {
 
@@ -121,11 +122,12 @@ void parse_target(std::string_view target, HttpRequest& request) {
 
 class Connection {
  public:
-  Connection(Runtime& runtime, tcp::socket& socket, const HttpServer::Handler& handler)
-      : socket_(socket), waiter_(runtime, socket), handler_(handler) {}
+  Connection(Runtime& runtime, tls::Stream& socket, const HttpServer::Handler& handler)
+      : socket_(socket), waiter_(runtime, socket.lowest_layer()), handler_(handler) {}
 
-  void serve() {
+  void serve(const tls::Context& tls) {
     try {
+      transfer([&](auto done) { socket_.async_answer_handshake(tls, done); });
       while (serve_one()) continue;
     } catch (const Disconnected&) {
     }
@@ -193,8 +195,8 @@ class Connection {
     if (waiter_.wait(kTransferPatience, start)) throw Disconnected();
   }
 
-  tcp::socket& socket_;
-  Waiter<tcp::socket> waiter_;
+  tls::Stream& socket_;
+  Waiter<tls::Socket> waiter_;
   const HttpServer::Handler& handler_;
   boost::beast::flat_buffer incoming_;
   Bytes unread_ = 0;  // of the current request's body
@@ -221,8 +223,12 @@ HttpReply error_reply(const Error& error) {
 
 class HttpServer::State {
  public:
-  State(Runtime& runtime, const Address& address, Handler handler)
-      : runtime_(runtime), handler_(std::move(handler)), acceptor_(listen_on(io_, address)), scope_(runtime) {
+  State(Runtime& runtime, const Address& address, tls::Context tls, Handler handler)
+      : runtime_(runtime),
+        tls_(std::move(tls)),
+        handler_(std::move(handler)),
+        acceptor_(listen_on(io_, address)),
+        scope_(runtime) {
     scope_.spawn([this] { accept_forever(); });
   }
 
@@ -232,18 +238,19 @@ class HttpServer::State {
     Waiter waiter(runtime_, acceptor_);
     for (;;) {
       const auto permit = connections_.acquire();
-      const auto socket = std::make_shared<tcp::socket>(io_);
-      if (waiter.wait(kForever, [&](auto done) { acceptor_.async_accept(*socket, done); })) {
+      const auto socket = std::make_shared<tls::Stream>(io_);
+      if (waiter.wait(kForever, [&](auto done) { acceptor_.async_accept(socket->lowest_layer(), done); })) {
         sleep_for(Seconds(0.1));  // out of descriptors, most likely
         continue;
       }
       ErrorCode ignored;
-      socket->set_option(tcp::no_delay(true), ignored);
-      scope_.spawn([this, socket, permit] { Connection(runtime_, *socket, handler_).serve(); });
+      socket->lowest_layer().set_option(tcp::no_delay(true), ignored);
+      scope_.spawn([this, socket, permit] { Connection(runtime_, *socket, handler_).serve(tls_); });
     }
   }
 
   Runtime& runtime_;
+  const tls::Context tls_;
   const Handler handler_;
   asio::io_context io_;
   tcp::acceptor acceptor_;
@@ -256,8 +263,8 @@ class HttpServer::State {
   Scope scope_;
 };
 
-HttpServer::HttpServer(Runtime& runtime, const Address& address, Handler handler)
-    : state_(std::make_unique<State>(runtime, address, std::move(handler))) {}
+HttpServer::HttpServer(Runtime& runtime, const Address& address, tls::Context tls, Handler handler)
+    : state_(std::make_unique<State>(runtime, address, std::move(tls), std::move(handler))) {}
 
 HttpServer::~HttpServer() = default;
 

@@ -9,6 +9,7 @@
 #include "core/buffer.hpp"
 #include "core/error.hpp"
 #include "core/runtime.hpp"
+#include "tls/context.hpp"
 
 namespace farsolve::node {
 
@@ -38,7 +39,7 @@ class HttpServer {
   using Handler = std::function<HttpReply(const HttpRequest&)>;
 
   // Throws Failure if it cannot listen.
-  HttpServer(Runtime& runtime, const Address& address, Handler handler);
+  HttpServer(Runtime& runtime, const Address& address, tls::Context tls, Handler handler);
   ~HttpServer();
 
  private:

@@ -1,7 +1,6 @@
 #include "node/process.hpp"
 
 #include <fcntl.h>
-#include <sys/resource.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -17,6 +16,7 @@
 #include "node/data_folder.hpp"
 #include "numeric/kernel_choice.hpp"
 #include "numeric/split_product.hpp"
+#include "tls/authority.hpp"
 
 namespace farsolve::node {
 namespace {
@@ -24,11 +24,17 @@ namespace {
 // After which a stop is as good as a crash, which the cluster survives too.
 constexpr unsigned kStopPatienceS = 5;
 
-void allow_many_connections() {
-  rlimit files = {};
-  if (::getrlimit(RLIMIT_NOFILE, &files) != 0) return;
-  files.rlim_cur = files.rlim_max;
-  ::setrlimit(RLIMIT_NOFILE, &files);
+void check_certificate(const NodeConfig& config) {
+  constexpr std::chrono::days kNotice{60};
+  if (!config.settings.encrypt)
+    return spdlog::warn("encrypt is 0: whoever reaches this node's ports is trusted");
+  if (config.tls.ca.empty()) {
+    throw Failure(error(Code::invalid, "the node's file has no [tls] table; `farsolve init` writes one"));
+  }
+  const auto left =
+      floor<std::chrono::days>(tls::expiry_of(config.tls.certificate) - std::chrono::system_clock::now());
+  if (left < kNotice)
+    spdlog::warn("the certificate has {} days left; see `farsolve init --renew`", left.count());
 }
 
 // Becomes readable on SIGTERM or SIGINT. A handler, unlike a mask, also covers libraries' earlier threads.
@@ -71,12 +77,12 @@ class RealWorker {
  public:
   RealWorker(EventLoop& loop, const NodeConfig& config, solve::Speed speed)
       : disk_(config.data_dir, config.settings.disk_mb * kMiB),
-        network_(net::listen_tcp(loop, config.address).value()),
+        network_(net::listen_tcp(loop, config.address, tls::Context::between_nodes(config.tls)).value()),
         rpc_(loop, *network_),
         etcd_(control::connect_to_etcd(loop, config)),
         worker_({loop, disk_, rpc_, *etcd_}, config, spendable_memory(config.settings), speed),
         api_(loop, worker_) {
-    server_.emplace(loop, config.api_address,
+    server_.emplace(loop, config.api_address, tls::Context::for_api(config.tls),
                     [this](const HttpRequest& request) { return api_.handle(request); });
   }
 
@@ -98,7 +104,6 @@ class RealWorker {
 void run_worker(const NodeConfig& config) {
   const int stop = stop_descriptor();
   const solve::Speed speed = set_up_kernels(config.settings);
-  allow_many_connections();
   EventLoop loop(config.settings.threads, Seconds(config.settings.hang_timeout_s));
   std::unique_ptr<RealWorker> worker;
   block_on(loop, [&] { worker = std::make_unique<RealWorker>(loop, config, speed); });
@@ -118,6 +123,7 @@ void run_worker(const NodeConfig& config) {
 Status run(const NodeConfig& config) {
   start_node_log(config.name, config.site);
   const Status outcome = capture([&] {
+    check_certificate(config);
     claim_data_folder(config.data_dir).value();
     config.role == Role::voter ? control::run_voter(config).value() : run_worker(config);
     spdlog::info("Stopped");

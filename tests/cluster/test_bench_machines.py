@@ -38,8 +38,11 @@ def on_every_machine(scratch: Path) -> Iterator[OnEveryMachine]:
 def test_machines_that_each_upload_their_rows_check_all_rows_of_the_answer(
         on_every_machine: OnEveryMachine, scratch: Path) -> None:
     sites = "\n".join(f'site{number} = ["{host}"]' for number, host in enumerate(HOSTS))
-    (scratch / "inventory.toml").write_text(f'data_dir = "{scratch}/data"\n[sites]\n{sites}\n')
-    on_every_machine("start", scratch / "inventory.toml")
+    inventory, plan = scratch / "inventory.toml", scratch / "plan"
+    inventory.write_text(f'data_dir = "{scratch}/data"\n[sites]\n{sites}\n')
+    Running(BENCH, "--program", program(), "--folder", plan, "plan", inventory).wait().checked()
+    (plan / "ca.key").unlink()
+    on_every_machine("start", plan)
 
     assert "'verified': True" in on_every_machine("run", "job", "dam", 900, "--pause-all")
     record = json.loads((scratch / HOSTS[0] / "job.json").read_text())

@@ -5,7 +5,6 @@ import json
 import shutil
 import subprocess
 import threading
-import tomllib
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
@@ -27,9 +26,7 @@ Example = Callable[..., System]
 def etcd_status(cluster: Cluster, voter: str) -> Json | None:
     """Asks etcd itself, not the service."""
     node = cluster.node(voter)
-    voters = tomllib.loads(Path(node.config).read_text())["voters"]
-    address = next(entry["client_address"] for entry in voters if entry["name"] == voter)
-    command = ["etcdctl", "--endpoints", address, "--command-timeout=1s", "endpoint", "status", "-w", "json"]
+    command = node.etcdctl("--command-timeout=1s", "endpoint", "status", "-w", "json")
     reply = subprocess.run(cluster.inside(node.site, command), capture_output=True, text=True)
     return json.loads(reply.stdout)[0]["Status"] if reply.returncode == 0 else None
 

@@ -14,7 +14,7 @@ from ..machine import Machine
 from ..meeting import join
 from ..pauses import PAUSE_PERIOD_S, pausing
 from ..usage import gigabytes
-from ..watch import ENDINGS, fetch_job
+from ..watch import ENDINGS
 from .loads import write_load
 from .schedule import Arrival, Day
 
@@ -116,7 +116,7 @@ class Guest:
         self._over.wait(job.at_s - self._clock_s())
         while not self._over.wait(POLL_PERIOD_S):
             with suppress(OSError, HTTPException):
-                status = fetch_job(self._machine.worker_config["api_address"], job.id)
+                status = self._machine.fetch_job(job.id)
                 if status["state"] in ENDINGS:
                     break
                 if status["step"] > fraction * status["steps"]:

@@ -2,6 +2,7 @@
 
 import os
 import socket
+import tomllib
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -25,6 +26,20 @@ class Node:
     log: str
     address: str      # a worker's, inside the sites
     api_address: str  # a worker's, for clients
+
+    def read_config(self) -> Json:
+        return tomllib.loads(Path(self.config).read_text())
+
+    def etcd_addresses(self) -> dict[str, str]:
+        """A voter's client_address and peer_address."""
+        return next(voter for voter in self.read_config()["voters"] if voter["name"] == self.name)
+
+    def etcdctl(self, *words: str) -> list[str]:
+        """The command line that talks to a voter's etcd, with the keys that it has while it runs."""
+        run = f"{self.data_dir}.run"
+        keys = [f"--cacert={run}/ca.pem", f"--cert={run}/node.pem", f"--key={run}/node.pem"]
+        return ["etcdctl", "--endpoints", self.etcd_addresses()["client_address"],
+                *(keys if "tls" in self.read_config() else []), *words]
 
 
 class Cluster:

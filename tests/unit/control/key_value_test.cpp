@@ -5,6 +5,7 @@
 #include "control/etcd_process.hpp"
 #include "core/event_loop.hpp"
 #include "tests/world/simulated_etcd.hpp"
+#include "tls/authority.hpp"
 
 // One contract for the real etcd and the simulated one, so that the simulation can be trusted.
 namespace farsolve::control {
@@ -31,8 +32,9 @@ void with_real_etcd(const Body& body) {
   const std::shared_ptr<void> tidy_up(nullptr, [&](void*) { remove_all(folder); });
   EventLoop loop(1);
   block_on(loop, [&] {
-    EtcdProcess process({voter, folder, {voter}});
-    const auto etcd = connect_to_etcd(loop, {.name = "worker", .site = "a", .voters = {voter}});
+    const Credentials both = tls::Authority().issue("node", {host}, std::chrono::days(1));
+    EtcdProcess process(loop, {voter, folder, folder.string() + ".run", {voter}, false, both});
+    const auto etcd = connect_to_etcd(loop, {.name = "worker", .site = "a", .voters = {voter}, .tls = both});
     while (!etcd->commit({})) ASSERT_TRUE(process.running());
     body(*etcd);
   });

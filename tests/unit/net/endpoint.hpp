@@ -4,13 +4,22 @@
 
 #include "core/fiber.hpp"
 #include "net/tcp_network.hpp"
+#include "tls/authority.hpp"
 
 namespace farsolve::net {
 
+inline const tls::Authority kAuthority;
+
+inline tls::Context certified(const tls::Authority& authority = kAuthority,
+                              const std::set<std::string>& hosts = {"127.0.0.1", "localhost"}) {
+  return tls::Context::between_nodes(authority.issue("node", hosts, std::chrono::days(1)));
+}
+
 // A real network that keeps all that it hears. Lives in a fiber of `loop`.
 struct Endpoint {
-  explicit Endpoint(EventLoop& loop, TcpOptions options = {}, const Address& at = "127.0.0.1:0")
-      : network(listen_tcp(loop, at, options).value()), address(network->address()) {
+  explicit Endpoint(EventLoop& loop, TcpOptions options = {}, const Address& at = "127.0.0.1:0",
+                    const tls::Context& tls = certified())
+      : network(listen_tcp(loop, at, tls, options).value()), address(network->address()) {
     network->attach({[this](const Address& from, Packet packet) {
                        senders.push_back(from);
                        packets.push_back(std::move(packet));

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 #include <linux/filter.h>
+#include <poll.h>
 
 #include <deque>
 #include <set>
@@ -50,7 +51,13 @@ void relay(RawListener& listener, const Address& target, Bytes flip_at) {
   to.connect({kLoopback, split_address(target)->port});
   std::array<char, 4096> bytes;
   ErrorCode problem;
-  while (!problem) {
+  std::array<pollfd, 2> ends{{{from.native_handle(), POLLIN}, {to.native_handle(), POLLIN}}};
+  while (!problem && poll(ends.data(), ends.size(), -1) > 0) {
+    if (ends[1].revents) {
+      const Bytes answered = to.read_some(asio::buffer(bytes), problem);
+      if (!problem) asio::write(from, asio::buffer(bytes, answered), problem);
+      continue;
+    }
     const Bytes count = from.read_some(asio::buffer(bytes), problem);
     if (flip_at >= 0 && flip_at < count) bytes[flip_at] ^= 4;
     flip_at -= count;
@@ -114,8 +121,8 @@ TEST_F(TcpNetwork, PeersAreFoundByName) {
 TEST_F(TcpNetwork, ATakenPortOrAMalformedAddressIsAnError) {
   run([&] {
     Endpoint a(loop);
-    EXPECT_EQ(listen_tcp(loop, a.address).error().code, Code::unavailable);
-    EXPECT_EQ(listen_tcp(loop, "host:99999").error().code, Code::invalid);
+    EXPECT_EQ(listen_tcp(loop, a.address, {}).error().code, Code::unavailable);
+    EXPECT_EQ(listen_tcp(loop, "host:99999", {}).error().code, Code::invalid);
     a.send("nonsense", "x");
     EXPECT_THAT(a.losses, IsEmpty()) << "send() does not call back";
     a.await_loss();
@@ -204,7 +211,7 @@ TEST_F(TcpNetwork, ABlackHoledConnectionIsGivenUpWhetherBusyOrIdle) {
   run([&] {
     const Status status = for_each_index(2, 2, [&](Index busy) {
       RawListener peer;
-      Endpoint a(loop, {.silence_limit = Seconds(1)});
+      Endpoint a(loop, {.silence_limit = Seconds(1)}, "127.0.0.1:0", {});  // in the clear, as the peer is
       a.send(peer.address(), "first");
       Tcp::socket connection(peer.context);
       offload(Lane::io, [&] {

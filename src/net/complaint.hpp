@@ -1,0 +1,12 @@
+#pragma once
+
+#include <string>
+
+#include "core/units.hpp"
+
+namespace farsolve::net {
+
+// Logs a warning that outsiders can provoke at will: the same one once a minute, and only some dozens in all.
+void complain(Instant now, const std::string& sentence);
+
+}  // namespace farsolve::net

@@ -1,0 +1,65 @@
+"""`farsolve init` on a folder that holds a cluster already."""
+
+import tomllib
+from pathlib import Path
+
+from farsolve_lab import Json, Reply, farsolve
+
+BAD_INPUT = 2
+
+
+def init(folder: Path, north: list[str], *options: str) -> Reply:
+    (folder / "inventory.toml").write_text(f"[sites]\nnorth = {north}\nsouth = ['10.0.0.1']\n")
+    return farsolve("init", folder / "inventory.toml", folder / "plan", *options)
+
+
+def files(folder: Path) -> dict[str, Json]:
+    return {file.stem: tomllib.loads(file.read_text()) for file in folder.glob("plan/**/*.toml")}
+
+
+def test_only_the_owner_can_read_a_key_and_no_node_gets_the_authority_s(scratch: Path) -> None:
+    init(scratch, ["n1"]).checked()
+    written = [file for file in scratch.glob("plan/**/*") if file.is_file()]
+    assert [file.name for file in written if file.stat().st_mode & 0o077 and file.name != "ca.pem"] == []
+    secret = (scratch / "plan/ca.key").read_text().splitlines()[1]
+    assert [file.name for file in written if secret in file.read_text()] == ["ca.key"]
+    assert "PRIVATE KEY" not in (scratch / "plan/client.toml").read_text()
+
+
+def test_new_hosts_get_workers_and_the_old_nodes_stay_as_they_are(scratch: Path) -> None:
+    init(scratch, ["n1", "n2"], "--set=threads=3").checked()
+    before = files(scratch)
+    init(scratch, ["n0", "n1", "n2", "n2"]).checked()
+    after = files(scratch)
+
+    assert [after[name]["address"] for name in ("worker4", "worker5")] == ["n0:11000", "n2:11001"]
+    assert after["worker4"]["tls"]["ca"] == before["client"]["ca"]
+    assert after["worker4"]["settings"] == before["worker1"]["settings"] | {"founding_workers": 3}
+    assert len(after["client"]["endpoints"]) == 5
+    for name in before:
+        changing = "endpoints" if name == "client" else "settings"
+        assert before[name] | {changing: None} == after[name] | {changing: None}
+
+
+def test_renewal_changes_the_nodes_keys_and_nothing_else(scratch: Path) -> None:
+    init(scratch, ["n1"]).checked()
+    before = files(scratch)
+    init(scratch, ["n1"], "--renew").checked()
+    after = files(scratch)
+    assert before.pop("client") == after.pop("client")
+    for name in before:
+        for secret in ("key", "certificate"):
+            assert before[name]["tls"].pop(secret) != after[name]["tls"].pop(secret)
+    assert before == after
+
+
+def test_what_would_split_a_cluster_is_refused_and_changes_nothing(scratch: Path) -> None:
+    init(scratch, ["n1", "n2"]).checked()
+    before = files(scratch)
+    assert "nodes/worker2.toml" in init(scratch, ["n1"]).stderr
+    assert init(scratch, ["n1", "n2"], "--set=encrypt=0").code == BAD_INPUT
+    (scratch / "plan/ca.key").unlink()
+    assert "ca.key back" in init(scratch, ["n1", "n2", "n3"]).stderr
+    (scratch / "plan/ca.pem").unlink()
+    assert "ca.key back" in init(scratch, ["n1", "n2", "n3"]).stderr
+    assert files(scratch) == before
