@@ -70,7 +70,7 @@ class Connection::State {
       await([&](auto done) { http::async_write_header(socket_, serializer, done); });
       if (Reply refusal = receive(request); refusal.status != int(http::status::continue_)) {
         ErrorCode ignored;
-        socket_.close(ignored);
+        socket_.lowest_layer().close(ignored);
         return refusal;
       }
     }
