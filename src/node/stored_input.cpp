@@ -58,7 +58,10 @@ class InputCheck {
  public:
   InputCheck(store::Store& store, const Directory& directory, const Submission& submission)
       : store_(store), submission_(submission), parts_(submission.shape.parts()) {
-    for (const Member& worker : directory.workers()) site_of_[worker.name] = worker.site;
+    for (const Member& worker : directory.workers()) {
+      site_of_[worker.name] = worker.site;
+      if (!worker.live) down_.push_back(worker.name);
+    }
   }
 
   void secure_own_matrix() {
@@ -77,6 +80,7 @@ class InputCheck {
 
   void secure_shared_matrix(const pb::StoredMatrix& shared) {
     for (const std::string& bucket : {shared.bucket(), shared.manifest().bucket()}) store_.reconsider(bucket);
+    shared_bucket_ = shared.bucket();
     secure(array_of("the manifest", shared.manifest(), true));
     const Buffer manifest = store_.get_blob(shared.manifest()).value();
     Array a{"A", shared.bucket(), sizes_of({parts_.n, shared.dtype()}), {}, true};
@@ -134,7 +138,7 @@ class InputCheck {
       probe("node.input_protected_again");
       const Status mended = store_.protect(array.bucket, array.digests);
       if (!mended && mended.error().code != Code::not_found) throw Failure(mended.error());
-      if (!mended && array.shared) throw Failure(evicted());
+      if (!mended && array.shared) throw Failure(why_unreadable());
       holdings = store_.inventory(array.bucket).value();
     }
     if (const auto wanting = unprotected(array, holdings); !wanting.empty()) {
@@ -167,7 +171,18 @@ class InputCheck {
     }
   }
 
-  Error evicted() const {
+  // When disks are half full, a cache keeps only its home copies, so every worker that is down takes some
+  // parts along. They are out of reach, and not gone.
+  Error why_unreadable() const {
+    const bool all_gone = parts_.count() > std::ssize(down_) && store_.inventory(shared_bucket_)->empty();
+    if (!down_.empty() && !all_gone) {
+      probe("node.shared_matrix_out_of_reach");
+      return error(
+          Code::unavailable,
+          "parts of the matrix of job {} are on none of the live workers, and {} are down, {} among them; "
+          "try again when they are back, or submit it again with A.npy",
+          submission_.matrix_of, down_.size(), down_.front());
+    }
     probe("node.shared_matrix_evicted");
     return error(Code::not_found,
                  "the matrix of job {} has been evicted from the store; submit it again with A.npy",
@@ -178,6 +193,8 @@ class InputCheck {
   const Submission& submission_;
   const MatrixParts parts_;
   std::map<std::string, std::string> site_of_;
+  std::vector<std::string> down_;
+  std::string shared_bucket_;
   StoredInput input_;
 };
 

@@ -96,6 +96,40 @@ TEST_P(ShortDisks, UploadsThatHaveBegunStillFinishWhenDisksShrinkAndAWorkerDies)
   EXPECT_GT(probe_counts()["node.claim_taken_back"], taken_back);
 }
 
+TEST_P(ShortDisks, ALoadCaseWaitsForTheWorkerThatHasTheLastCopyOfACachedPart) {
+  Submission load = systems[0].submission;
+  load.job_id = "load", load.matrix_of = "first", load.matrix_parts.reset();
+  Part rhs = systems[0].rhs;
+  rhs.job_id = load.job_id;
+  const auto submit_load = [&](Worker& worker) {
+    return capture([&] {
+      worker.uploads().create(load.job_id, load.shape, load.matrix_of).value();
+      worker.uploads().put_rhs_part(rhs).value();
+      worker.uploads().commit(load).value();
+    });
+  };
+  cluster.run([&] {
+    const Index stripped = probe_counts()["store.spares_evicted"];
+    submit("a1", systems[0]);
+    cluster.result("a1", "first").value();
+    ASSERT_TRUE(world::eventually([&] { return probe_counts()["store.spares_evicted"] >= stripped + 8; },
+                                  Seconds(120)));
+    cluster.world.node("c2").crash();
+    const auto sees_it_down = [](Worker& worker) -> Result<bool> {
+      return !std::ranges::all_of(worker.members().workers(), &Member::live);
+    };
+    ASSERT_TRUE(world::eventually([&] { return cluster.at("a1", sees_it_down).value(); }));
+    const Status refused = cluster.once_at("a1", submit_load);
+    ASSERT_FALSE(refused);
+    EXPECT_EQ(refused.error().code, Code::unavailable) << refused.error().message;
+    EXPECT_NE(refused.error().message.find("c2"), std::string::npos);
+
+    cluster.world.node("c2").restart();
+    cluster.at("a1", submit_load).value();
+    EXPECT_TRUE(cluster.result("a1", "load"));
+  });
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, ShortDisks, testing::Range(1, 3));
 
 }  // namespace
