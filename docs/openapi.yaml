@@ -138,6 +138,7 @@ paths:
                 dtype: {$ref: "#/components/schemas/Dtype"}
                 matrix_dtype: {$ref: "#/components/schemas/MatrixDtype"}
                 matrix_of: {type: string, description: A job whose stored matrix this one shares.}
+                user: {type: string, description: "Whose turn for disk space it takes, as in the commit."}
       responses:
         "200":
           description: How to upload.

@@ -123,7 +123,7 @@ void choose_generated_rows(const Invocation& invocation, const Options& options,
 void upload(Invocation& invocation, const Options& options) {
   if (options.files.empty() == options.example.empty())
     misuse("give either a .npy file of rows or --example");
-  client::RowUpload upload{.id = *options.id, .only_missing = options.only_missing};
+  client::RowUpload upload{.id = *options.id, .only_missing = options.only_missing, .user = options.user};
   std::unique_ptr<RowSource> file;
   std::optional<client::GeneratedRows> generated;
   if (options.example.empty()) {
@@ -170,6 +170,10 @@ void commit(Invocation& invocation, const Options& options) {
   print_outcome(invocation, job, job_report(job));
 }
 
+void add_user_option(CLI::App& command, Options& options) {
+  command.add_option("--user", options.user, "Whose turn in the queue the job takes")->envname("USER");
+}
+
 void add_solver_options(CLI::App& command, Options& options) {
   command
       .add_option("--precision", options.precision, "auto may factor in low precision first; fp64 never does")
@@ -178,7 +182,7 @@ void add_solver_options(CLI::App& command, Options& options) {
       .add_option("--panel-width", options.panel_width,
                   "Columns per step, up to 1024; by default the service chooses")
       ->check(CLI::Range(Index(1), Index(1) << 40));
-  command.add_option("--user", options.user, "Whose turn in the queue the job takes")->envname("USER");
+  add_user_option(command, options);
 }
 
 void add_input_options(CLI::App& command, Options& options) {
@@ -207,6 +211,7 @@ void add_upload_options(CLI::App& command, Options& options) {
   command.add_option("--first-row", options.first_row, "The row of A at which the file begins")
       ->check(CLI::Range(Index(0), kMaxOrder))
       ->excludes(share, example);
+  add_user_option(command, options);
   CLI::Option* only_missing =
       command.add_flag("--only-missing", options.only_missing, "Trust every part that is already stored");
   command.add_option("--rhs-out", options.output, "Write these rows' entries of b, and zeros elsewhere")

@@ -198,7 +198,8 @@ Json shape_of(const Submission& submission, Dtype matrix_dtype) {
   Json shape = {{"n", submission.rhs->rows()},
                 {"rhs_count", submission.rhs->cols()},
                 {"dtype", name_of(common_dtype(submission.rhs->dtype(), matrix_dtype))},
-                {"matrix_dtype", name_of(matrix_dtype)}};
+                {"matrix_dtype", name_of(matrix_dtype)},
+                {"user", submission.user}};
   if (!submission.matrix_of.empty()) shape["matrix_of"] = submission.matrix_of;
   return shape;
 }
@@ -208,7 +209,6 @@ Json commit_document(const Submission& submission, Dtype matrix_dtype, const std
   document["rhs_is_vector"] = submission.rhs->is_vector();
   document["precision"] = submission.fp64_only ? "fp64" : "auto";
   document["panel_width"] = submission.panel_width;
-  document["user"] = submission.user;
   for (const Part& part : parts) document[part.kind + "_parts"].push_back(part.sha256);
   return document;
 }
@@ -258,7 +258,7 @@ Result<UploadCounts> upload_rows(Failover& cluster, const RowUpload& upload, con
   }
   return capture([&] {
     Uploader uploader(cluster, upload.id, observer);
-    uploader.open({{"n", cut.n}, {"dtype", name_of(cut.dtype)}});
+    uploader.open({{"n", cut.n}, {"dtype", name_of(cut.dtype)}, {"user", upload.user}});
     std::vector<Part> parts = uploader.matrix_parts(*upload.rows, upload.first_row);
     std::erase_if(parts, [&](const Part& part) { return !upload.wanted(part.index, part.home); });
     if (upload.only_missing || kMostSharesThatAsk * std::ssize(parts) >= cut.count())

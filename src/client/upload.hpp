@@ -38,6 +38,7 @@ struct RowUpload {
   std::function<bool(Index part, const Endpoint& home)> wanted = [](Index, const Endpoint&) { return true; };
   // Takes any stored part for the right one, without reading the rows to compare.
   bool only_missing = false;
+  std::string user = {};
 };
 
 struct UploadCounts {

@@ -204,10 +204,19 @@ Result<Demand> JobTable::demand() {
     Outcome seen = etcd_.commit({.reads = {{kUploads.all()}, {kQueue.all()}}}).value();
     std::ranges::sort(seen.reads[0], {}, &Entry::created);
     Demand demand;
-    for (const Entry& entry : seen.reads[0])
-      demand.uploads.push_back({kUploads.name(entry), entry.modified, decode<pb::JobSummary>(entry).claim()});
-    for (const Entry& entry : seen.reads[1])
-      demand.acknowledged.push_back(decode<pb::JobSummary>(entry).claim());
+    std::map<std::string, Index> jobs_of;
+    for (const Entry& entry : seen.reads[1]) {
+      const auto summary = decode<pb::JobSummary>(entry);
+      demand.acknowledged.push_back(summary.claim());
+      ++jobs_of[summary.user()];
+    }
+    std::multimap<Index, Upload> by_turn;
+    for (const Entry& entry : seen.reads[0]) {
+      const auto summary = decode<pb::JobSummary>(entry);
+      by_turn.emplace(jobs_of[summary.user()]++,
+                      Upload{kUploads.name(entry), entry.modified, summary.claim()});
+    }
+    for (auto& [turn, upload] : by_turn) demand.uploads.push_back(std::move(upload));
     return demand;
   });
 }

@@ -193,7 +193,8 @@ HttpReply Api::create(const HttpRequest& request) {
   UploadPlan plan;
   const auto create = [&] {
     plan = worker_.uploads()
-               .create(job_id(request), parse_shape(document), document.value("matrix_of", ""))
+               .create(job_id(request), parse_shape(document), document.value("matrix_of", ""),
+                       document.value("user", ""))
                .value();
   };
   // A call to the voters that began just before this worker gave them up would wait its full time again.

@@ -63,6 +63,8 @@ pb::Job Claims::obtain(const pb::Job& job) {
 }
 
 // Earlier uploads count whether or not they have been granted yet, so two grants need not see each other.
+// Only a newcomer that passes one in the moment of its grant can overdraw the disks, which stall() puts
+// right.
 Claims::Line Claims::line_of(const std::string& id) {
   const control::Demand demand = table_.demand().value();
   Line line{.acknowledged = demand.acknowledged};

@@ -11,8 +11,8 @@
 
 namespace farsolve::node {
 
-// Gives out disk space to uploads, whole and in the order of their arrival, so that they cannot each take
-// a share and then wait for the rest. Calls wait in a fiber, and throw Failure.
+// Gives out disk space to uploads, whole and one after another, so that they cannot each take a share and
+// then wait for the rest. Users take turns. Calls wait in a fiber, and throw Failure.
 //
 // An upload stores parts only while its claim is granted. Otherwise those that it has are a cache: so a
 // claim can be taken back, when it is idle or when the disks have shrunk, and no wait goes in a circle.

@@ -72,14 +72,16 @@ Uploads::Uploads(Runtime& runtime, control::JobTable& table, control::Membership
       touch_interval_(std::min(claims_.lapse_after().count(), settings.upload_expiry_s) / 4),
       scope_(runtime) {}
 
-Result<UploadPlan> Uploads::create(const std::string& id, const Shape& shape, const std::string& matrix_of) {
+Result<UploadPlan> Uploads::create(const std::string& id, const Shape& shape, const std::string& matrix_of,
+                                   const std::string& user) {
   return capture([&] {
     check_job_id(id).value();
+    check_user(user).value();
     check_shape(shape).value();
     members_.quorum().check().value();
     const auto earlier = table_.peek(id);
     if (!earlier && earlier.error().code != Code::not_found) earlier.value();
-    UploadPlan plan{.job = open(id, shape, matrix_of), .resumed = earlier.ok()};
+    UploadPlan plan{.job = open(id, shape, matrix_of, user), .resumed = earlier.ok()};
     // A rival may have given the upload another shape by now, and the plan is for this one.
     if (pb::Job latest = claims_.obtain(plan.job); latest.state() != pb::UPLOADING) plan.job = latest;
     if (plan.job.state() == pb::UPLOADING) plan.job.clear_reason();
@@ -93,7 +95,8 @@ Result<UploadPlan> Uploads::create(const std::string& id, const Shape& shape, co
 }
 
 // Returns the job that holds the id. If that is still an upload, it now has this shape.
-pb::Job Uploads::open(const std::string& id, Shape shape, const std::string& matrix_of) {
+pb::Job Uploads::open(const std::string& id, Shape shape, const std::string& matrix_of,
+                      const std::string& user) {
   pb::Job fresh;
   const Status admitted = capture([&] {
     // Naming the shared matrix in the job table is what keeps it from being evicted.
@@ -112,6 +115,7 @@ pb::Job Uploads::open(const std::string& id, Shape shape, const std::string& mat
     admitted.value();
   }
   fresh.set_id(id);
+  fresh.set_user(user);
   set_shape(fresh, shape);
   if (shape.matrix_dtype != fresh.matrix().dtype()) fresh.mutable_matrix()->set_dtype(shape.matrix_dtype);
   fresh.set_matrix_of(matrix_of);
@@ -230,7 +234,7 @@ Result<pb::Job> Uploads::commit(const Submission& submission) {
     members_.quorum().check().value();
     pb::Job job = table_.get(id).value();
     if (job.state() == pb::UPLOADING && !submission.matrix_of.empty())
-      job = open(id, submission.shape, submission.matrix_of);
+      job = open(id, submission.shape, submission.matrix_of, submission.user);
     if (job.state() == pb::UPLOADING) {
       touch_now_and_then(id);
       job = claims_.obtain(job);

@@ -55,7 +55,9 @@ class Uploads {
   Uploads(Runtime& runtime, control::JobTable& table, control::Membership& members, store::Store& store,
           Records& records, const Settings& settings);
 
-  Result<UploadPlan> create(const std::string& id, const Shape& shape, const std::string& matrix_of = {});
+  // `user` is whose turn for disk space the upload takes.
+  Result<UploadPlan> create(const std::string& id, const Shape& shape, const std::string& matrix_of = {},
+                            const std::string& user = {});
 
   // These fail with conflict once the job has been committed. An empty `home_site` follows the plan.
   Status put_matrix_part(const Part& part, const std::string& home_site = {});
@@ -67,7 +69,7 @@ class Uploads {
   Result<pb::Job> commit(const Submission& submission);
 
  private:
-  pb::Job open(const std::string& id, Shape shape, const std::string& matrix_of);
+  pb::Job open(const std::string& id, Shape shape, const std::string& matrix_of, const std::string& user);
   pb::StoredMatrix matrix_to_share(const std::string& owner, const Shape& shape);
   void put_part(const Part& part, const std::string& kind, const std::string& home_site,
                 const std::string& home_worker);

@@ -73,7 +73,7 @@ class Guest:
         time.sleep(max(0, job.at_s - self._clock_s()))
         with suppress(SystemExit):  # then the commit fails too, and the job is reported as lost
             self._machine.ask("upload", "--id", job.id, "--n", job.n, "--example", job.example, "--seed",
-                              job.seed, "--share", home_share(self._machine))
+                              job.seed, "--share", home_share(self._machine), "--user", job.user)
         with self._sending:
             self._chair.send(job.id)
 

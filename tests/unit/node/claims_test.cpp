@@ -19,8 +19,11 @@ class ShortDisks : public testing::TestWithParam<int> {
 
   Status create(const std::string& name, const System& system) {
     return cluster.at(name, [&](Worker& worker) {
-      return capture(
-          [&] { worker.uploads().create(system.submission.job_id, system.submission.shape).value(); });
+      return capture([&] {
+        worker.uploads()
+            .create(system.submission.job_id, system.submission.shape, {}, system.submission.user)
+            .value();
+      });
     });
   }
 
@@ -61,6 +64,23 @@ TEST_P(ShortDisks, UploadsThatDoNotFitTogetherGoInTheOrderOfTheirArrival) {
     EXPECT_NE(cluster.at("d1", status)->job.reason().find("short of space"), std::string::npos);
     submit_all();
     EXPECT_EQ(acknowledged, (std::vector<std::string>{"first", "second", "third"}));
+  });
+}
+
+TEST_P(ShortDisks, ALightUsersUploadPassesThoseThatABusyUserHasWaiting) {
+  std::vector<System> all{{"busy1", kOrder, 1},
+                          {"busy2", kOrder, 2},
+                          {"busy3", kOrder, 3},
+                          {"busy4", kOrder, 4},
+                          {"light", kOrder, 5}};
+  cluster.run([&] {
+    for (System& system : all) {
+      system.submission.user = system.submission.job_id == "light" ? "lisa" : "bob";
+      EXPECT_EQ(create("a1", system).ok(), &system == &all[0]);
+    }
+    for_each_index(5, 5, [&](Index i) { submit(kWorkers[i], all[i]); }).value();
+    EXPECT_LE(std::ranges::find(acknowledged, "light") - acknowledged.begin(), 2);
+    EXPECT_EQ(acknowledged.size(), all.size());
   });
 }
 
