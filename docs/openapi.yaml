@@ -163,6 +163,13 @@ paths:
     parameters: [{$ref: "#/components/parameters/id"}]
     get:
       summary: The parts that are safely stored, and so need not be sent again.
+      parameters:
+        - name: if_begun
+          in: query
+          description: |
+            A part of A. Lists nothing unless the worker that is asked has seen it, which spares a call to every worker.
+            For many machines that each upload a share, and ask about its first part at that part's home.
+          schema: {type: integer}
       responses:
         "200":
           description: One index may appear with several digests.

@@ -20,7 +20,7 @@ namespace {
 
 // How often to send again what the cluster lost between a part's upload and the commit.
 constexpr int kMaxRounds = 6;
-// Learning what is stored takes a call to every worker. Smaller shares are simply sent again.
+// Learning what is stored takes a call to every worker. Smaller shares ask only if they were begun before.
 constexpr Index kMostSharesThatAsk = 32;
 
 // Consecutive entries of A or b.
@@ -66,10 +66,12 @@ class Uploader {
     closed_ = plan_.at("job").at("state") != "uploading";
   }
 
-  void learn_what_is_stored() {
+  void learn_what_is_stored(const Part* if_begun = nullptr) {
     stored_.clear();
     if (closed_ || !plan_.at("resumed")) return;
-    const Json stored = cluster_.call({"GET", path_ + "/parts"}).value();
+    const std::string query = if_begun ? fmt::format("?if_begun={}", if_begun->index) : "";
+    const Json stored =
+        cluster_.call({"GET", path_ + "/parts" + query}, if_begun ? if_begun->home : Endpoint{}).value();
     for (const std::string kind : {"matrix", "rhs"}) {
       for (const Json& part : stored.at(kind)) stored_[{kind, part.at("part")}].insert(part.at("sha256"));
     }
@@ -261,8 +263,8 @@ Result<UploadCounts> upload_rows(Failover& cluster, const RowUpload& upload, con
     uploader.open({{"n", cut.n}, {"dtype", name_of(cut.dtype)}, {"user", upload.user}});
     std::vector<Part> parts = uploader.matrix_parts(*upload.rows, upload.first_row);
     std::erase_if(parts, [&](const Part& part) { return !upload.wanted(part.index, part.home); });
-    if (upload.only_missing || kMostSharesThatAsk * std::ssize(parts) >= cut.count())
-      uploader.learn_what_is_stored();
+    const bool always_asks = upload.only_missing || kMostSharesThatAsk * std::ssize(parts) >= cut.count();
+    if (!parts.empty()) uploader.learn_what_is_stored(always_asks ? nullptr : &parts.front());
     if (upload.only_missing)
       std::erase_if(parts, [&](const Part& part) { return uploader.holds_some(part); });
     if (!uploader.closed()) uploader.send(parts);

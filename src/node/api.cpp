@@ -206,7 +206,10 @@ HttpReply Api::create(const HttpRequest& request) {
 }
 
 HttpReply Api::stored_parts(const HttpRequest& request) {
-  const StoredParts parts = worker_.uploads().stored_parts(job_id(request)).value();
+  std::optional<Index> if_begun;
+  if (const std::string part = parameter(request, "if_begun"); !part.empty())
+    if_begun = parse_number<Index>("if_begun", part);
+  const StoredParts parts = worker_.uploads().stored_parts(job_id(request), if_begun).value();
   HttpReply reply;
   offload(Lane::io, [&] { reply = reply_with(parts_document(parts)); });
   return reply;

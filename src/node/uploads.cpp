@@ -212,7 +212,8 @@ void Uploads::touch_now_and_then(const std::string& id) {
   });
 }
 
-Result<StoredParts> Uploads::stored_parts(const std::string& id) {
+Result<StoredParts> Uploads::stored_parts(const std::string& id, std::optional<Index> if_begun) {
+  if (if_begun && !store_.has_piece_of(bucket_name("matrix", id), *if_begun)) return StoredParts{};
   return capture([&] {
     members_.quorum().check().value();
     table_.get(id).value();

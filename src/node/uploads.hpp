@@ -63,7 +63,9 @@ class Uploads {
   Status put_matrix_part(const Part& part, const std::string& home_site = {});
   // b is cut every store::kBlobBlockSize bytes.
   Status put_rhs_part(const Part& part);
-  Result<StoredParts> stored_parts(const std::string& id);
+  // Finding out takes a call to every worker. So with `if_begun`, it lists nothing unless this worker has
+  // seen that part of A.
+  Result<StoredParts> stored_parts(const std::string& id, std::optional<Index> if_begun = {});
 
   // Success is the acknowledgement. Fails with corrupt if parts that it names must be sent again.
   Result<pb::Job> commit(const Submission& submission);

@@ -122,6 +122,11 @@ Status Store::scan(const BlockId& id, const std::vector<std::string>& holders, B
   return {};
 }
 
+bool Store::has_piece_of(const std::string& bucket, Index index) const {
+  const auto next = parts_->shelf.key_after(bucket, Shelf::Key{index});
+  return next && next->index == index;
+}
+
 Result<std::vector<Holding>> Store::inventory(const std::string& bucket) {
   const Survey found = survey(parts_->peers, bucket, {.pin = true});
   std::vector<Holding> listed = holdings(found);

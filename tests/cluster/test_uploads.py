@@ -1,5 +1,6 @@
 """Bad input, admission, resuming, and matrices that several machines put together."""
 
+import time
 import uuid
 from collections.abc import Callable
 from pathlib import Path
@@ -15,6 +16,7 @@ Example = Callable[..., System]
 NewCluster = Callable[..., Cluster]
 A = np.random.default_rng(0).standard_normal((80, 80))
 B = np.ones(80)
+STALL_S = 26  # longer than a client waits out an outage
 
 
 def new_id() -> str:
@@ -108,6 +110,24 @@ def test_a_second_upload_sends_only_what_is_missing(cluster: Cluster, example: E
     assert 0 < half["sent"] == whole["parts"] - whole["sent"] < whole["parts"]
     assert cluster.status(job_id)["state"] == "uploading"
     cluster.solve(system, id=job_id)
+
+
+def test_a_small_share_that_was_begun_before_sends_only_what_is_missing(cluster: Cluster) -> None:
+    options = {"example": "random", "id": new_id(), "n": 133}  # 34 parts
+    assert cluster.ask("upload", **options, share="0/34")["sent"] == 1
+    assert cluster.ask("upload", **options, share="1/34")["sent"] == 1
+    assert cluster.ask("upload", **options, share="1/34")["sent"] == 0
+
+
+def test_a_pinned_client_that_is_under_way_outwaits_its_stalled_worker(new_cluster: NewCluster) -> None:
+    cluster = new_cluster(workers=4)
+    client = cluster.start("upload", example="dam", id="rows", n=5000, via="worker2")
+    wait_until(lambda: cluster.request("GET", "/v1/jobs/rows/parts").json.get("matrix"), "the first part")
+    cluster.pause("worker2")
+    assert not client.done
+    time.sleep(STALL_S)
+    cluster.resume("worker2")
+    client.wait().checked()
 
 
 @pytest.mark.parametrize("n", [200, 199, 400])

@@ -178,6 +178,41 @@ TEST(Put, SendsAFragmentItselfWhenTheCopyToCutItFromDoesNotArrive) {
   EXPECT_GT(sent_itself.count(), 0);
 }
 
+// Each of its neighbours would make the holder of a whole copy read the block again.
+TEST(Put, OfAWideCodeAsksNoHolderToCutFragments) {
+  for_seeds(1, {16, 16, 16, 16}, Cluster::Upkeep::off, [](Cluster& cluster) {
+    std::set<Address> senders;
+    cluster.world.links().set_filter([&](const Address& from, const Address&, const Packet& packet) {
+      if (!packet.payload.empty()) senders.insert(from);
+      return true;
+    });
+    cluster.put("w0000", cluster.block("matrix", 0, 2 * kMiB)).value();
+    cluster.world.links().set_filter({});
+    EXPECT_THAT(senders, ElementsAre("w0000"));
+  });
+}
+
+TEST(Put, HasAtMostThreeOfTheLargestBlocksInFlight) {
+  for_seeds(1, {1, 1}, Cluster::Upkeep::off, [](Cluster& cluster) {
+    const Block block = cluster.block("matrix", 0, 16 * kMiB);
+    Index sent = 0;
+    cluster.world.links().set_filter([&](const Address&, const Address& to, const Packet& packet) {
+      const bool is_copy = to == "w0001" && !packet.payload.empty();
+      sent += is_copy;
+      return !is_copy;
+    });
+    Scope puts;
+    for (Index i = 0; i < 6; ++i)
+      puts.spawn([&, i] {
+        std::ignore = cluster.put("w0000", {{"matrix", i, block.id.digest}, block.bytes});
+      });
+    sleep_for(Seconds(2));
+    cluster.world.links().set_filter({});
+    EXPECT_EQ(sent, 3);
+    puts.join();
+  });
+}
+
 TEST(Put, AvoidsAFullDiskAndSaysSoWhenMostAreFull) {
   for_seeds(10, [](Cluster& cluster) {
     for (const std::string& name : cluster.some(3)) cluster.world.node(name).drive().set_capacity(60 * kKiB);
