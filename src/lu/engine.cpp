@@ -17,6 +17,8 @@ constexpr Index kMostWindow = 12;
 // With very narrow tiles, keeping track of the pieces costs more than the pieces do.
 constexpr Index kMostTileSteps = 2048;
 
+Bytes cache_for(Bytes window) { return std::max(window / 4, kLeastCache); }
+
 }  // namespace
 
 Engine::Engine(Shard& shard, Placement placement, WorkerId self, const Arithmetic& arithmetic, Bytes window)
@@ -26,7 +28,7 @@ Engine::Engine(Shard& shard, Placement placement, WorkerId self, const Arithmeti
       window_(window),
       adopted_steps_(shard.log.steps()),
       routes_(layout_, std::move(placement), self, adopted_steps_),
-      exchange_(routes_, std::max(window / 4, kLeastCache)),
+      exchange_(routes_, cache_for(window)),
       winners_asked_(adopted_steps_) {
   for (auto& [id, tile] : shard.tiles) {
     if (!tile.finished()) active_.push_back(&tile);
@@ -34,6 +36,11 @@ Engine::Engine(Shard& shard, Placement placement, WorkerId self, const Arithmeti
     orders_.try_emplace(id.group, layout_, id.group).first->second.follow(layout_, shard.log);
   }
   exchange_.forget_tournaments_before(adopted_steps_ - 1);
+}
+
+void Engine::set_window(Bytes window) {
+  window_ = window;
+  exchange_.set_cache_limit(cache_for(window));
 }
 
 void Engine::on_want(const PieceId& id, WorkerId by) {

@@ -22,6 +22,9 @@ class Engine {
   // look-ahead too.
   Engine(Shard& shard, Placement placement, WorkerId self, const Arithmetic& arithmetic, Bytes window);
 
+  // What has been asked for already still comes.
+  void set_window(Bytes window);
+
   // Only before the first task.
   void set_multiplication(numeric::Multiplication how) { multiplication_ = how; }
   void forbid_loans() { lends_ = false; }
@@ -144,7 +147,7 @@ class Engine {
   Shard& shard_;
   const Layout& layout_;
   const Arithmetic& arithmetic_;
-  const Bytes window_;
+  Bytes window_;
   const Index adopted_steps_;  // decided in earlier epochs
   numeric::Multiplication multiplication_ = numeric::Multiplication::full;
   Routes routes_;

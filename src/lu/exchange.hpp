@@ -30,6 +30,8 @@ class Exchange {
  public:
   Exchange(const Routes& routes, Bytes cache_limit) : routes_(routes), cache_limit_(cache_limit) {}
 
+  void set_cache_limit(Bytes limit) { cache_limit_ = limit; }
+
   // `held` is the piece, if the caller has it.
   void want(const PieceId& id, WorkerId by, const Buffer* held = nullptr);
   void want_from(WorkerId source, const PieceId& id);

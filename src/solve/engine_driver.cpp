@@ -5,8 +5,6 @@
 namespace farsolve::solve {
 namespace {
 
-constexpr Bytes kLeastWindow = 160 * kMiB;
-
 // A task that took this long was paused, which says nothing about the worker's pace.
 constexpr Seconds kPause{1};
 
@@ -16,15 +14,6 @@ constexpr Index kSilentIntervals = 24;
 
 const lu::Arithmetic& arithmetic_of(const Factors& factors) {
   return *with_scalar(factors.attempt, [](auto scalar) { return &lu::Arithmetic::of<decltype(scalar)>(); });
-}
-
-// A wide window lets a worker go on while others pause. It gets most of the working memory, and what
-// single precision has left free.
-Bytes window_for(const Factors& factors, Bytes memory) {
-  const Bytes tiles = factors.bytes();
-  const Bytes saved = tiles * kNumberBytes / number_bytes(factors.attempt.precision()) - tiles;
-  const Bytes spare = memory - factors.resident_bytes - factors.others_bytes - working_memory(tiles);
-  return kLeastWindow + tiles / 4 + std::clamp<Bytes>(spare / 2, 0, saved / 2);
 }
 
 void encode(const lu::PieceId& id, wire::PieceName* name) {
@@ -47,7 +36,7 @@ EngineDriver::EngineDriver(const Services& services, Peers& peers, Factors& fact
       timeline_(timeline),
       epoch_(plan.epoch()),
       engine_(factors.shard, decode_placement(plan), peers.self(), arithmetic_of(factors),
-              window_for(factors, services.directory.self().memory)),
+              engine_window(factors, services.directory.self().memory)),
       claim_(turns, plan.seniority(), [this] { return launch_task(); }),
       scope_(services.runtime) {
   if (services.settings.lend_tiles == 0) engine_.forbid_loans();

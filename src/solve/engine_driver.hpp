@@ -24,6 +24,7 @@ class EngineDriver {
   void on_piece(const wire::Piece& piece, const Buffer& bytes);
   void on_loss(WorkerId peer);
 
+  void set_window(Bytes window) { engine_.set_window(window); }
   // While held, no new update starts.
   void hold(bool held);
   // After a tile was changed from outside.

@@ -1,14 +1,17 @@
 #include "solve/factors.hpp"
 
+#include <cstring>
 #include <numeric>
 #include <random>
 
+#include "core/outside.hpp"
 #include "core/probe.hpp"
 
 namespace farsolve::solve {
 namespace {
 
 constexpr Bytes kFixedWorkingMemory = 350 * kMiB;
+constexpr Bytes kLeastWindow = 160 * kMiB;
 
 // Gives the tiles one stretch of memory, so that neighbours can be updated by one product.
 void lay_out(Factors& factors, std::span<const lu::TileId> tiles, const Buffer& memory) {
@@ -77,7 +80,15 @@ Bytes Factors::slab_bytes() const {
   return total;
 }
 
-// By now the engine needs little of the working memory.
+void fill_tile(lu::Tile& tile, const Buffer& elements, Index step, Index retired, const lu::Growth& growth) {
+  demand(elements.size() == tile.elements.size(), "a tile has one size");
+  offload(Lane::io, [&] { std::memcpy(tile.elements.data(), elements.data(), elements.size()); });
+  tile.step = step;
+  tile.retired = retired;
+  tile.growth = growth;
+}
+
+// By now the engine has given up most of the working memory.
 Buffer allocate_slab(Factors& factors, Bytes size, Bytes earlier, const Services& services) {
   const Bytes in_use = factors.resident_bytes + earlier + factors.others_bytes;
   if (in_use + size + kFixedWorkingMemory / 2 <= services.directory.self().memory)
@@ -134,6 +145,15 @@ std::vector<lu::TileId> adopt_plan(Factors& factors, const wire::Prepare& plan, 
 
 // The slabs take about a quarter of a healthy share.
 Bytes working_memory(Bytes tile_bytes) { return kFixedWorkingMemory + tile_bytes / 4; }
+
+Bytes engine_window(const Factors& factors, Bytes memory, Bytes slabs) {
+  const Bytes tiles = factors.bytes();
+  const Bytes saved = tiles * kNumberBytes / number_bytes(factors.attempt.precision()) - tiles;
+  const Bytes spare = memory - factors.resident_bytes - factors.others_bytes - working_memory(tiles);
+  if (spare >= slabs) return kLeastWindow + tiles / 4 + std::min(spare - slabs, saved) / 2;
+  const Bytes for_slabs = slabs - std::max<Bytes>(spare, 0);
+  return kLeastWindow + std::max<Bytes>(0, tiles / 4 - for_slabs);
+}
 
 Bytes memory_needed(Bytes matrix_size, Bytes rhs_size, Index workers) {
   const Bytes share = ceil_div(matrix_size, workers);

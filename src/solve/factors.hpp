@@ -37,6 +37,9 @@ struct Factors {
 // to another history, go. Returns the tiles that it lacked; they are at step 0 and hold nothing yet.
 std::vector<lu::TileId> adopt_plan(Factors& factors, const wire::Prepare& plan, const Services& services);
 
+// Puts a tile that adopt_plan() returned into a state that was reached elsewhere.
+void fill_tile(lu::Tile& tile, const Buffer& elements, Index step, Index retired, const lu::Growth& growth);
+
 // In memory if there is room beside the worker's `earlier` slabs, and otherwise paged to disk.
 Buffer allocate_slab(Factors& factors, Bytes size, Bytes earlier, const Services& services);
 
@@ -45,6 +48,10 @@ void trim_warm_memory(Factors& factors, Bytes kept = 0);
 
 // What a worker leaves free for messages, the store and its own code.
 Bytes working_memory(Bytes tile_bytes);
+
+// For the pieces that the engine has asked for, beside so many bytes of slabs. A wide window lets a worker go
+// on while others pause. It gets most of the working memory, and what single precision has left free.
+Bytes engine_window(const Factors& factors, Bytes memory, Bytes slabs = 0);
 
 // Column p of the factored matrix is column order[p] of A.
 std::vector<Index> column_order(const pb::Attempt& attempt, Index n);

@@ -1,8 +1,5 @@
 #include "solve/handover.hpp"
 
-#include <cstring>
-
-#include "core/outside.hpp"
 #include "core/probe.hpp"
 
 namespace farsolve::solve {
@@ -27,13 +24,7 @@ void fetch_handovers(Peers& peers, Factors& factors, const wire::Prepare& plan,
     const auto reply = peers.call<wire::Growth>(plan.handovers(i).from(), request);
     if (!reply) return;
 
-    lu::Tile& tile = shard.tiles.at(id);
-    demand(reply->payload.size() == tile.elements.size(), "a tile has one size");
-    offload(Lane::io,
-            [&] { std::memcpy(tile.elements.data(), reply->payload.data(), tile.elements.size()); });
-    tile.step = state.step();
-    tile.retired = state.retired();
-    tile.growth = decode(reply->message);
+    fill_tile(shard.tiles.at(id), reply->payload, state.step(), state.retired(), decode(reply->message));
     std::erase(missing, id);
     probe("solve.moved_tile");
   }).value();

@@ -88,6 +88,11 @@ wire::Pulse Shift::poll(const wire::Poll& request) {
   return pulse;
 }
 
+lu::Growth Shift::gather(Index slab) {
+  driver_->set_window(engine_window(*factors_, services_.directory.self().memory, bands_->memory_needed()));
+  return bands_->gather(slab);
+}
+
 With<wire::Patch> Shift::patch(const wire::GetPatch& request) {
   // The driver signals only the end of its last tile.
   while (!driver_->progress().wait_for(kPatchInterval, [&] { return bands_->has_patch(request); })) continue;

@@ -29,6 +29,7 @@ class Shift {
   void run(const std::function<void()>& handler);
   void start(const wire::Start& request);
   wire::Pulse poll(const wire::Poll& request);
+  lu::Growth gather(Index slab);
   With<wire::Patch> patch(const wire::GetPatch& request);
   void on_loss(const Address& peer);
 

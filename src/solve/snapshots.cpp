@@ -38,10 +38,8 @@ bool restore(const Services& services, Factors& factors, lu::Tile& tile, const s
   if (trailer.factors != factors.attempt.factors()) return false;
   if (!factors.shard.log.starts_with(name.step + name.retired, trailer.fingerprint)) return false;
 
-  offload(Lane::io, [&] { std::memcpy(tile.elements.data(), bytes->data(), tile.elements.size()); });
-  tile.step = name.step;
-  tile.retired = name.retired;
-  tile.growth = {trailer.max_u, trailer.max_multiplier, trailer.zero_pivot != 0};
+  fill_tile(tile, bytes->slice(0, tile.elements.size()), name.step, name.retired,
+            {trailer.max_u, trailer.max_multiplier, trailer.zero_pivot != 0});
   return true;
 }
 

@@ -159,7 +159,7 @@ class Worker::State {
     serve_in_shift<wire::Poll, wire::Pulse>(
         [](Shift& shift, const auto& poll, const Buffer&) { return With{shift.poll(poll)}; });
     serve_in_shift<wire::GatherSlab, wire::Growth>([](Shift& shift, const auto& request, const Buffer&) {
-      return With{encode(shift.bands().gather(request.slab()))};
+      return With{encode(shift.gather(request.slab()))};
     });
     serve_in_shift<wire::GetPatch, wire::Patch>(
         [](Shift& shift, const auto& request, const Buffer&) { return shift.patch(request); });
