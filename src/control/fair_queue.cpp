@@ -56,4 +56,23 @@ std::vector<QueuePlace> fair_order(std::vector<Entry> queued, const std::vector<
   return places;
 }
 
+std::vector<Upload> fair_uploads(std::vector<Entry> uploads, const std::vector<Entry>& queued,
+                                 const std::vector<Entry>& served) {
+  std::map<std::string, Index> jobs;
+  std::map<std::string, Revision> last_served;
+  for (const Entry& entry : queued) ++jobs[decode<pb::JobSummary>(entry).user()];
+  for (const Entry& entry : served) last_served[kServed.name(entry)] = entry.modified;
+
+  std::multimap<std::pair<Index, Revision>, Upload> by_turn;
+  std::ranges::sort(uploads, {}, &Entry::created);
+  for (const Entry& entry : uploads) {
+    const auto summary = decode<pb::JobSummary>(entry);
+    by_turn.emplace(std::pair(jobs[summary.user()]++, last_served[summary.user()]),
+                    Upload{kUploads.name(entry), entry.modified, summary.claim()});
+  }
+  std::vector<Upload> ordered;
+  for (auto& [turn, upload] : by_turn) ordered.push_back(std::move(upload));
+  return ordered;
+}
+
 }  // namespace farsolve::control

@@ -201,22 +201,10 @@ Result<std::vector<Upload>> JobTable::uploads() {
 
 Result<Demand> JobTable::demand() {
   return capture([&] {
-    Outcome seen = etcd_.commit({.reads = {{kUploads.all()}, {kQueue.all()}}}).value();
-    std::ranges::sort(seen.reads[0], {}, &Entry::created);
-    Demand demand;
-    std::map<std::string, Index> jobs_of;
-    for (const Entry& entry : seen.reads[1]) {
-      const auto summary = decode<pb::JobSummary>(entry);
-      demand.acknowledged.push_back(summary.claim());
-      ++jobs_of[summary.user()];
-    }
-    std::multimap<Index, Upload> by_turn;
-    for (const Entry& entry : seen.reads[0]) {
-      const auto summary = decode<pb::JobSummary>(entry);
-      by_turn.emplace(jobs_of[summary.user()]++,
-                      Upload{kUploads.name(entry), entry.modified, summary.claim()});
-    }
-    for (auto& [turn, upload] : by_turn) demand.uploads.push_back(std::move(upload));
+    Outcome seen = etcd_.commit({.reads = {{kUploads.all()}, {kQueue.all()}, {kServed.all()}}}).value();
+    Demand demand{.uploads = fair_uploads(std::move(seen.reads[0]), seen.reads[1], seen.reads[2])};
+    for (const Entry& entry : seen.reads[1])
+      demand.acknowledged.push_back(decode<pb::JobSummary>(entry).claim());
     return demand;
   });
 }

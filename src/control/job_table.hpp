@@ -40,7 +40,7 @@ struct Upload {
 
 // What the unfinished jobs ask of the disks.
 struct Demand {
-  std::vector<Upload> uploads;  // in turn: by how many unfinished jobs their user has ahead, then by arrival
+  std::vector<Upload> uploads;  // in the order of their turns for disk space
   std::vector<pb::Claim> acknowledged;
 };
 

@@ -132,6 +132,10 @@ TEST_P(ShortDisks, ALoadCaseWaitsForTheWorkerThatHasTheLastCopyOfACachedPart) {
     const Index stripped = probe_counts()["store.spares_evicted"];
     submit("a1", systems[0]);
     cluster.result("a1", "first").value();
+    for (const std::string& name : kWorkers) {
+      world::Drive& drive = cluster.world.node(name).drive();
+      drive.set_capacity(drive.used() * 19 / 10);
+    }
     ASSERT_TRUE(world::eventually([&] { return probe_counts()["store.spares_evicted"] >= stripped + 8; },
                                   Seconds(120)));
     cluster.world.node("c2").crash();
@@ -144,6 +148,7 @@ TEST_P(ShortDisks, ALoadCaseWaitsForTheWorkerThatHasTheLastCopyOfACachedPart) {
     EXPECT_EQ(refused.error().code, Code::unavailable) << refused.error().message;
     EXPECT_NE(refused.error().message.find("c2"), std::string::npos);
 
+    resize_disks(10 * kDiskSize);
     cluster.world.node("c2").restart();
     cluster.at("a1", submit_load).value();
     EXPECT_TRUE(cluster.result("a1", "load"));
