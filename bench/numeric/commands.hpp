@@ -19,6 +19,7 @@ struct Cases {
 
 // Each prints a table as CSV.
 void time_kernels();
+void time_complex_kernels();
 void measure_growth(const Cases& cases);
 void measure_answers(const Cases& cases);
 

@@ -2,36 +2,17 @@
 #include <lapacke.h>
 
 #include <numeric>
-#include <random>
 
 #include "commands.hpp"
 #include "numeric/answer.hpp"
 #include "numeric/kernel_choice.hpp"
 #include "numeric/split_product.hpp"
+#include "timing.hpp"
 
 namespace farsolve::bench {
 namespace {
 
 using namespace numeric;
-
-template <class T>
-Matrix<T> random_matrix(Index rows, Index cols) {
-  static std::minstd_rand random(1);
-  Matrix<T> a(rows, cols);
-  for (T& entry : std::span(a.data, rows * cols)) entry = T(random()) / T(1 << 30) - 1;
-  return a;
-}
-
-// The best of a few runs. `amount` is in flops or bytes.
-void time(const std::string& name, double amount, const auto& run, int runs = 7) {
-  Seconds best(kInfinity);
-  for (int k = 0; k < runs; ++k) {
-    const auto start = std::chrono::steady_clock::now();
-    run();
-    best = std::min<Seconds>(best, std::chrono::steady_clock::now() - start);
-  }
-  fmt::print("{},{:.2f},{:.1f}\n", name, best.count() * 1e3, amount / best.count() / 1e9);
-}
 
 template <class T>
 void time_panel(int m, int d, auto getrf, auto trsm) {

@@ -1,34 +1,22 @@
 #include "numeric/kernels.hpp"
 
 #include "numeric/blas.hpp"
+#include "numeric/entry.hpp"
 #include "numeric/kernel_choice.hpp"
-#include "numeric/range.hpp"
 #include "numeric/split_product.hpp"
 #include "numeric/vectorize.hpp"
 
 namespace farsolve::numeric {
 namespace {
 
-template <std::floating_point T>
+template <Scalar T>
 FARSOLVE_VECTORIZED double largest_magnitude(View<const T> a) {
-  auto largest = magnitude_bits(T(0));
+  auto largest = magnitude_bits(RealOf<T>(0));
   for (Index j = 0; j < a.cols; ++j) {
     const T* column = a.column(j);
-    for (Index i = 0; i < a.rows; ++i) largest = std::max(largest, magnitude_bits(column[i]));
+    for (Index i = 0; i < a.rows; ++i) largest = std::max(largest, magnitude_bits(modulus(column[i])));
   }
-  return worst<double>(0, std::bit_cast<T>(largest));
-}
-
-template <class Real>
-double largest_magnitude(View<const std::complex<Real>> a) {
-  Wide largest_square = 0;
-  for (Index j = 0; j < a.cols; ++j) {
-    for (Index i = 0; i < a.rows; ++i) {
-      const Wide re = a(i, j).real(), im = a(i, j).imag();
-      largest_square = worst(largest_square, re * re + im * im);
-    }
-  }
-  return double(std::sqrt(largest_square));
+  return worst<double>(0, std::bit_cast<RealOf<T>>(largest));
 }
 
 // OpenBLAS sums in another order at the ragged edges of C, and cuts the depth by C's size. So it gets only
@@ -65,12 +53,6 @@ void subtract_evenly(View<T> c, In<T> a, In<T> b) {
   }
 }
 
-// The parts of each entry, one above the other.
-template <class Real, class Complex>
-View<Real> as_real(View<Complex> a) {
-  return {reinterpret_cast<Real*>(a.data), 2 * a.rows, a.cols, 2 * a.stride};
-}
-
 // a·b = a·Re b + (i·a)·Im b, which makes it one real product with no wasted arithmetic: Van Zee,
 // "Implementing high-performance complex matrix multiplication via the 1m method", SIAM J. Sci. Comput. 42.
 template <class Real, class T = std::complex<Real>>
@@ -86,8 +68,7 @@ void subtract_as_real(View<T> c, Multiplication how, In<T> a, In<T> b) {
         doubled(i, 2 * k + 1) = {-entry.imag(), entry.real()};
       }
     }
-    subtract_product<Real>(as_real<Real>(c.clipped(top, 0, kRun, kAll)), how, as_real<Real>(doubled),
-                           as_real<const Real>(b));
+    subtract_product<Real>(as_reals(c.clipped(top, 0, kRun, kAll)), how, as_reals(doubled), as_reals(b));
   }
 }
 
