@@ -5,6 +5,7 @@
 
 #include "numeric/blas.hpp"
 #include "numeric/cache.hpp"
+#include "numeric/complex_kernels.hpp"
 #include "numeric/kernel_choice.hpp"
 #include "numeric/kernels.hpp"
 #include "numeric/range.hpp"
@@ -48,30 +49,25 @@ FARSOLVE_VECTORIZED Index find_pivot(const T* x, Index count) {
   return position;
 }
 
-// Not cloned for wider vectors, where the compiler would fuse the parts of a complex product.
 template <Scalar T>
 void divide(T* x, Index count, T pivot) {
   const T inverse = T(1) / pivot;
-  if (std::isnormal(std::abs(inverse))) {
+  if (!std::isnormal(std::abs(inverse))) {
+    for (Index i = 0; i < count; ++i) x[i] /= pivot;
+  } else if constexpr (std::floating_point<T>) {
     for (Index i = 0; i < count; ++i) x[i] *= inverse;
   } else {
-    for (Index i = 0; i < count; ++i) x[i] /= pivot;
+    multiply(x, count, inverse);
   }
 }
 
-// c −= A·b, for one column. Complex numbers get a plain loop, which rounds alike on every CPU.
+// c −= A·b, for one column.
 template <Scalar T>
 void subtract_column(View<T> c, In<T> a, In<T> b) {
   if constexpr (std::floating_point<T>) {
     subtract_product<T>(c, Op::plain, a, b);
   } else {
-    for (Index k = 0; k < a.cols; ++k) {
-      const auto re = b(k, 0).real(), im = b(k, 0).imag();
-      for (Index i = 0; i < c.rows; ++i) {
-        const T x = a(i, k);
-        c(i, 0) -= T(x.real() * re - x.imag() * im, x.real() * im + x.imag() * re);
-      }
-    }
+    subtract_columns(c, a, b);
   }
 }
 

@@ -1,6 +1,7 @@
 #include "numeric/kernels.hpp"
 
 #include "numeric/blas.hpp"
+#include "numeric/complex_kernels.hpp"
 #include "numeric/entry.hpp"
 #include "numeric/kernel_choice.hpp"
 #include "numeric/split_product.hpp"
@@ -50,25 +51,6 @@ void subtract_evenly(View<T> c, In<T> a, In<T> b) {
     const Matrix<T> wider = cols > c.cols ? padded<T>(b, b.rows, cols) : Matrix<T>();
     subtract_evenly<T>(frame, rows > c.rows ? In<T>(taller) : a, cols > c.cols ? In<T>(wider) : b);
     copy<T>(frame.block(0, 0, c.rows, c.cols), c);
-  }
-}
-
-// a·b = a·Re b + (i·a)·Im b, which makes it one real product with no wasted arithmetic: Van Zee,
-// "Implementing high-performance complex matrix multiplication via the 1m method", SIAM J. Sci. Comput. 42.
-template <class Real, class T = std::complex<Real>>
-void subtract_as_real(View<T> c, Multiplication how, In<T> a, In<T> b) {
-  constexpr Index kRun = 384;
-  const Matrix<T> scratch(std::min(kRun, a.rows), 2 * a.cols);
-  for (Index top = 0; top < a.rows; top += kRun) {
-    const View<T> doubled = scratch.clipped(0, 0, a.rows - top, kAll);
-    for (Index k = 0; k < a.cols; ++k) {
-      for (Index i = 0; i < doubled.rows; ++i) {
-        const T entry = a(top + i, k);
-        doubled(i, 2 * k) = entry;
-        doubled(i, 2 * k + 1) = {-entry.imag(), entry.real()};
-      }
-    }
-    subtract_product<Real>(as_reals(c.clipped(top, 0, kRun, kAll)), how, as_reals(doubled), as_reals(b));
   }
 }
 

@@ -2,7 +2,7 @@
 
 #include <numeric>
 
-#include "numeric/blas.hpp"
+#include "numeric/entry.hpp"
 #include "numeric/subnormals.hpp"
 #include "numeric/vectorize.hpp"
 
@@ -86,6 +86,36 @@ void subtract_real(View<T> c, Op op, In<T> a, In<T> b) {
   if (rows < a.rows) subtract_edge(rows, 0, a.rows);
 }
 
+// A is read as it lies, as a real matrix of twice the height. A·B = A·Re B + i·(A·Im B).
+template <class T, class Real = RealOf<T>>
+void subtract_complex(View<T> c, In<T> a, In<T> b) {
+  const Matrix<Real> parts(b.rows, 2 * b.cols);
+  for (Index k = 0; k < b.cols; ++k) {
+    for (Index j = 0; j < b.rows; ++j) parts(j, 2 * k) = b(j, k).real(), parts(j, 2 * k + 1) = b(j, k).imag();
+  }
+  const auto sums = Matrix<T>::zeros(c.rows, parts.cols);
+  subtract_real<Real>(as_reals(sums), Op::plain, as_reals(a), parts);
+  for (Index k = 0; k < c.cols; ++k) {
+    for (Index i = 0; i < c.rows; ++i)
+      c(i, k) += sums(i, 2 * k) + T(-sums(i, 2 * k + 1).imag(), sums(i, 2 * k + 1).real());
+  }
+}
+
+// Likewise. The real product of two such columns is Re aᴴb, and Im aᴴb = Re aᴴ(−i·b).
+template <class T, class Real = RealOf<T>>
+void subtract_complex_adjoint(View<T> c, In<T> a, In<T> b) {
+  const Matrix<T> both(b.rows, 2 * b.cols);
+  for (Index k = 0; k < b.cols; ++k) {
+    for (Index i = 0; i < b.rows; ++i)
+      both(i, 2 * k) = b(i, k), both(i, 2 * k + 1) = {b(i, k).imag(), -b(i, k).real()};
+  }
+  const auto sums = Matrix<Real>::zeros(c.rows, both.cols);
+  subtract_real<Real>(sums, Op::adjoint, as_reals(a), as_reals(both));
+  for (Index k = 0; k < c.cols; ++k) {
+    for (Index j = 0; j < c.rows; ++j) c(j, k) += T(sums(j, 2 * k), sums(j, 2 * k + 1));
+  }
+}
+
 }  // namespace
 
 template <Scalar T>
@@ -93,7 +123,7 @@ void subtract_narrow_product(View<T> c, Op op, In<T> a, In<T> b) {
   if constexpr (std::floating_point<T>) {
     subtract_real<T>(c, op, a, b);
   } else {
-    blas::gemm<T>(-1, op, a, b, 1, c);  // it packs A as it is, where our kernels would double it first
+    op == Op::plain ? subtract_complex<T>(c, a, b) : subtract_complex_adjoint<T>(c, a, b);
   }
 }
 

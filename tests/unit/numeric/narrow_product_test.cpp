@@ -24,6 +24,7 @@ TEST(NarrowProduct, AgreesWithPlainLoopsOnRaggedShapes) {
         for (const Op op : {Op::plain, Op::adjoint}) {
           check_shape<float>(rows, cols, count, op);
           check_shape<double>(rows, cols, count, op);
+          check_shape<std::complex<float>>(rows, cols, count, op);
           check_shape<std::complex<double>>(rows, cols, count, op);
         }
       }
