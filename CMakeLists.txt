@@ -33,6 +33,12 @@ add_layer(src/node USES checkup net nlohmann_json::nlohmann_json)
 add_layer(src/client USES examples tls nlohmann_json::nlohmann_json)
 add_layer(lab USES client)
 
+# A program of its own, which farsolve runs.
+file(GLOB hdf5_sources CONFIGURE_DEPENDS src/hdf5/*.cpp)
+add_executable(farsolve-hdf5 ${hdf5_sources})
+target_link_libraries(farsolve-hdf5 PRIVATE core PkgConfig::hdf5)
+add_dependencies(client farsolve-hdf5)
+
 file(GLOB cli_sources CONFIGURE_DEPENDS src/cli/*.cpp)
 if(cli_sources)
   add_executable(farsolve ${cli_sources})

@@ -4,7 +4,7 @@
 
 #include "cli/console.hpp"
 #include "cli/share.hpp"
-#include "client/npy.hpp"
+#include "client/array_files.hpp"
 
 namespace farsolve::cli {
 namespace {
@@ -52,7 +52,7 @@ void write_system(const Invocation& invocation, const Options& options, const cl
 }
 
 std::unique_ptr<client::RowSource> open_vector(const std::string& file, Index n) {
-  auto vector = client::open_npy(file).value();
+  auto vector = client::open_array(file, client::Wanted::rhs).value();
   if (vector->rows() == n && vector->cols() == 1) return vector;
   throw Failure(error(Code::invalid, "{} must be a vector of {}", file, n));
 }

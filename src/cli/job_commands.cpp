@@ -22,7 +22,7 @@ void wait(Invocation& invocation, const Options& options) {
 }
 
 void result(Invocation& invocation, const Options& options) {
-  client::NpyWriter output(options.output);
+  client::ArrayWriter output(options.output);
   const auto cluster = connect(invocation);
   const Json job = client::status(*cluster, options.id).value();
   remember_job(job);

@@ -12,6 +12,7 @@ namespace farsolve::cli {
 namespace {
 
 using client::RowSource;
+using client::Wanted;
 
 struct Options {
   std::vector<std::string> files;
@@ -51,8 +52,8 @@ struct Input {
     const bool own_matrix = options.matrix_of.empty();
     if (options.files.size() != (own_matrix ? 2 : 1))
       misuse("give A.npy and b.npy, or --matrix-of ID and b.npy");
-    if (own_matrix) a = client::open_npy(options.files.front()).value();
-    b = client::open_npy(options.files.back()).value();
+    if (own_matrix) a = client::open_array(options.files.front(), Wanted::matrix).value();
+    b = client::open_array(options.files.back(), Wanted::rhs).value();
   }
 
   std::unique_ptr<RowSource> a;
@@ -67,7 +68,8 @@ void submit(Invocation& invocation, const Options& options) {
 
 void solve(Invocation& invocation, const Options& options) {
   const Input input(options);
-  client::NpyWriter output(options.output);  // now, to refuse a bad path before the upload
+  client::ArrayWriter output(options.output);  // now, to refuse a bad path before the upload
+  output.check_columns(input.b->cols());
   const auto cluster = connect(invocation);
   const std::string id = acknowledge(*cluster, options, input.a.get(), *input.b).at("id");
   // Once the job is acknowledged, no outage is a reason to give up.
@@ -121,13 +123,12 @@ void choose_generated_rows(const Invocation& invocation, const Options& options,
 }
 
 void upload(Invocation& invocation, const Options& options) {
-  if (options.files.empty() == options.example.empty())
-    misuse("give either a .npy file of rows or --example");
+  if (options.files.empty() == options.example.empty()) misuse("give either a file of rows or --example");
   client::RowUpload upload{.id = *options.id, .only_missing = options.only_missing, .user = options.user};
   std::unique_ptr<RowSource> file;
   std::optional<client::GeneratedRows> generated;
   if (options.example.empty()) {
-    file = client::open_npy(options.files.front()).value();
+    file = client::open_array(options.files.front(), Wanted::matrix).value();
     upload.rows = file.get();
     choose_file_rows(options, upload);
   } else {
@@ -146,11 +147,11 @@ void upload(Invocation& invocation, const Options& options) {
 }
 
 std::unique_ptr<RowSource> sum_of_files(const std::vector<std::string>& files) {
-  auto first = client::open_npy(files.front()).value();
+  auto first = client::open_array(files.front(), Wanted::rhs).value();
   if (files.size() == 1) return first;
   auto sum = std::make_unique<client::RowsInMemory>(first->rows(), first->cols(), first->is_vector(),
                                                     first->dtype());
-  for (const std::string& file : files) sum->add(*client::open_npy(file).value());
+  for (const std::string& file : files) sum->add(*client::open_array(file, Wanted::rhs).value());
   return sum;
 }
 
@@ -186,7 +187,11 @@ void add_solver_options(CLI::App& command, Options& options) {
 }
 
 void add_input_options(CLI::App& command, Options& options) {
-  command.add_option("files", options.files, "A.npy and b.npy; only b.npy with --matrix-of")->required();
+  command
+      .add_option("files", options.files,
+                  "A and b, or only b with --matrix-of: .npy, .mtx, HDF5 or MATLAB v7.3 (FILE:DATASET), or "
+                  "raw (FILE:dtype=float64,order=F)")
+      ->required();
   command.add_option("--id", options.id, "The job's id; repeating a command with it is always safe");
   command.add_option("--matrix-of", options.matrix_of, "Use the stored matrix of this job");
   add_solver_options(command, options);
@@ -199,7 +204,7 @@ CLI::Option* add_example_options(CLI::App& command, Options& options, const std:
 }
 
 void add_upload_options(CLI::App& command, Options& options) {
-  command.add_option("file", options.files, "A .npy file of consecutive rows")->expected(0, 1);
+  command.add_option("file", options.files, "A file of consecutive rows")->expected(0, 1);
   command.add_option("--id", options.id, "The job's id, the same on every machine")->required();
   command.add_option("--n", options.n, "The order of the matrix")
       ->required()
@@ -230,7 +235,10 @@ void add_submit_commands(CLI::App& app, Invocation& invocation) {
 
   CLI::App& solving = add("solve", "Submit a system, wait for it and write x", solve);
   add_input_options(solving, *options);
-  solving.add_option("-o,--output", options->output, "Where to write x")->required();
+  solving
+      .add_option("-o,--output", options->output,
+                  "Where to write x; the ending .h5, .mat, .mtx or .bin chooses another format than .npy")
+      ->required();
 
   add_input_options(add("submit", "Upload a system and return once it is acknowledged", submit), *options);
 

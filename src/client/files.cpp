@@ -10,6 +10,25 @@
 
 namespace farsolve::client {
 
+Bytes read_fully(int descriptor, Bytes offset, Bytes size, void* out) {
+  Bytes done = 0;
+  for (Bytes got = 1; got > 0 && done < size; done += got) {
+    got = ::pread(descriptor, static_cast<char*>(out) + done, size - done, offset + done);
+    if (got < 0) return -1;
+  }
+  return done;
+}
+
+bool write_fully(int descriptor, Bytes offset, std::string_view bytes) {
+  while (!bytes.empty()) {
+    const Bytes written = ::pwrite(descriptor, bytes.data(), bytes.size(), offset);
+    if (written <= 0) return false;
+    offset += written;
+    bytes.remove_prefix(written);
+  }
+  return true;
+}
+
 InputFile::InputFile(std::filesystem::path path)
     : path_(std::move(path)), descriptor_(::open(path_.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK)) {
   if (descriptor_ < 0)
@@ -25,12 +44,9 @@ InputFile::InputFile(std::filesystem::path path)
 InputFile::~InputFile() { ::close(descriptor_); }
 
 void InputFile::read(Bytes offset, Bytes size, void* out) const {
-  for (Bytes done = 0; done < size;) {
-    const Bytes got = ::pread(descriptor_, static_cast<char*>(out) + done, size - done, offset + done);
-    if (got == 0) throw Failure(error(Code::invalid, "{} is truncated at byte {}", name(), offset + done));
-    if (got < 0) throw Failure(error(Code::invalid, "cannot read {}: {}", name(), std::strerror(errno)));
-    done += got;
-  }
+  const Bytes got = read_fully(descriptor_, offset, size, out);
+  if (got < 0) throw Failure(error(Code::invalid, "cannot read {}: {}", name(), std::strerror(errno)));
+  if (got < size) refuse(*this, "is truncated at byte {}", offset + got);
 }
 
 OutputFile::OutputFile(std::filesystem::path path) : path_(std::move(path)) {
@@ -53,22 +69,21 @@ OutputFile::~OutputFile() {
 }
 
 void OutputFile::write(Bytes offset, std::string_view bytes) const {
-  while (!bytes.empty()) {
-    const Bytes written = ::pwrite(descriptor_, bytes.data(), bytes.size(), offset);
-    check(written > 0);
-    offset += written;
-    bytes.remove_prefix(written);
-  }
+  check(write_fully(descriptor_, offset, bytes));
 }
 
-void OutputFile::publish() {
-  check(::fdatasync(descriptor_) == 0);
+std::filesystem::path OutputFile::named_draft() {
   if (!draft_has_name_) {
     const auto handle = fmt::format("/proc/self/fd/{}", descriptor_);
     check(::linkat(AT_FDCWD, handle.c_str(), AT_FDCWD, draft_.c_str(), AT_SYMLINK_FOLLOW) == 0);
     draft_has_name_ = true;
   }
-  check(::rename(draft_.c_str(), path_.c_str()) == 0);
+  return draft_;
+}
+
+void OutputFile::publish() {
+  check(::fdatasync(descriptor_) == 0);
+  check(::rename(named_draft().c_str(), path_.c_str()) == 0);
   draft_has_name_ = false;
 }
 

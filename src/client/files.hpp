@@ -14,15 +14,43 @@ inline std::string_view bytes_of(std::span<const double> numbers) {
   return {reinterpret_cast<const char*>(numbers.data()), numbers.size_bytes()};
 }
 
-class InputFile {
+// Returns how much there was before the end of the file, or -1 with errno set.
+Bytes read_fully(int descriptor, Bytes offset, Bytes size, void* out);
+bool write_fully(int descriptor, Bytes offset, std::string_view bytes);
+
+// A file's bytes, wherever they are.
+class ByteSource {
+ public:
+  ByteSource() = default;
+  ByteSource(const ByteSource&) = delete;
+  virtual ~ByteSource() = default;
+
+  virtual std::string name() const = 0;
+  virtual Bytes size() const = 0;
+  virtual void read(Bytes offset, Bytes size, void* out) const = 0;
+};
+
+// The sentence completes "<the file> ...".
+template <class... Args>
+[[noreturn]] void refuse(const ByteSource& file, fmt::format_string<Args...> sentence, Args&&... args) {
+  throw Failure({Code::invalid, file.name() + " " + fmt::format(sentence, std::forward<Args>(args)...)});
+}
+
+// For a result whose error is such a sentence.
+template <class T>
+T value_for(const ByteSource& file, Result<T> result) {
+  if (!result) refuse(file, "{}", result.error().message);
+  return std::move(result).value();
+}
+
+class InputFile final : public ByteSource {
  public:
   explicit InputFile(std::filesystem::path path);
-  InputFile(const InputFile&) = delete;
-  ~InputFile();
+  ~InputFile() override;
 
-  std::string name() const { return path_.string(); }
-  Bytes size() const { return size_; }
-  void read(Bytes offset, Bytes size, void* out) const;
+  std::string name() const override { return path_.string(); }
+  Bytes size() const override { return size_; }
+  void read(Bytes offset, Bytes size, void* out) const override;
 
  private:
   std::filesystem::path path_;
@@ -37,7 +65,10 @@ class OutputFile {
   OutputFile(const OutputFile&) = delete;
   ~OutputFile();
 
+  std::string name() const { return path_.string(); }
   void write(Bytes offset, std::string_view bytes) const;
+  // Where another program can write it meanwhile.
+  std::filesystem::path named_draft();
   void publish();
 
  private:

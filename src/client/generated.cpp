@@ -5,8 +5,8 @@
 #include <complex>
 #include <mutex>
 
+#include "client/array_files.hpp"
 #include "client/complex_rows.hpp"
-#include "client/npy.hpp"
 #include "client/parallel.hpp"
 #include "core/parts.hpp"
 
@@ -96,7 +96,7 @@ void scan_rows(const RowSource& source, RowRange range,
 }
 
 void write_npy(const RowSource& source, RowRange range, const std::filesystem::path& path) {
-  NpyWriter file(path);
+  ArrayWriter file(path);
   std::vector<Index> shape = {range.end - range.first};
   if (!source.is_vector()) shape.push_back(source.cols());
   file.set_shape(shape, source.dtype());

@@ -70,7 +70,7 @@ Result<Json> wait_until_ended(Failover& cluster, const std::string& id, Seconds 
   }
 }
 
-Status download_result(Failover& cluster, const Json& job, NpyWriter& file) {
+Status download_result(Failover& cluster, const Json& job, ArrayWriter& file) {
   RunningDigest digest;
   Request request{"GET", job_path(job.at("id")) + "/result"};
   request.sink = [&](Bytes offset, std::string_view piece) {

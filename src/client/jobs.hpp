@@ -3,8 +3,8 @@
 #include <functional>
 #include <string>
 
+#include "client/array_files.hpp"
 #include "client/failover.hpp"
-#include "client/npy.hpp"
 
 // What a client does with a job once it exists. Jobs are documents as in docs/openapi.yaml.
 namespace farsolve::client {
@@ -24,6 +24,6 @@ Result<Json> wait_until_ended(Failover& cluster, const std::string& id, Seconds 
                               const std::function<void(const Json& job)>& observe);
 
 // Fetches a solved job's x, and publishes the file if it has the job's digest.
-Status download_result(Failover& cluster, const Json& job, NpyWriter& file);
+Status download_result(Failover& cluster, const Json& job, ArrayWriter& file);
 
 }  // namespace farsolve::client

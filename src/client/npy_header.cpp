@@ -7,8 +7,6 @@
 namespace farsolve::client {
 namespace {
 
-constexpr std::string_view kMagic = "\x93NUMPY";
-
 // Reads the Python dictionary literal that is the header's text.
 class Scanner {
  public:
@@ -79,7 +77,8 @@ NpyHeader parse_dictionary(std::string_view text) {
 }  // namespace
 
 Result<NpyHeader> parse_npy_header(std::string_view start) {
-  if (!start.starts_with(kMagic)) return error(Code::invalid, "is not a .npy file; write it with numpy.save");
+  if (!start.starts_with(kNpyMagic))
+    return error(Code::invalid, "is not a .npy file; write it with numpy.save");
   const Error truncated = error(Code::invalid, "is truncated inside its header");
   if (start.size() < 12) return truncated;
   const int version = start[6];
@@ -103,7 +102,7 @@ std::string npy_header_for(const std::vector<Index>& shape, Dtype dtype) {
   const auto dictionary = fmt::format("{{'descr': '{}', 'fortran_order': False, 'shape': ({}{}), }}",
                                       dtype == pb::COMPLEX128 ? "<c16" : "<f8", fmt::join(shape, ", "),
                                       shape.size() == 1 ? "," : "");
-  return fmt::format("{}{}{:<{}}\n", kMagic, std::string{1, 0, kLength, 0}, dictionary, kLength - 1);
+  return fmt::format("{}{}{:<{}}\n", kNpyMagic, std::string{1, 0, kLength, 0}, dictionary, kLength - 1);
 }
 
 }  // namespace farsolve::client

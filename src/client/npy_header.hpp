@@ -16,6 +16,7 @@ struct NpyHeader {
   Bytes data_offset = 0;
 };
 
+inline constexpr std::string_view kNpyMagic = "\x93NUMPY";
 inline constexpr Bytes kMaxNpyHeaderBytes = 128 * kKiB;
 
 // `start` is the beginning of a file of format version 1, 2 or 3. An error completes "<the file> ...".

@@ -8,6 +8,7 @@ from pathlib import Path
 
 from .command import program
 
+OWN = ["farsolve", "farsolve-hdf5"]
 HELPERS = ["etcd", "etcdctl", "ip", "tc"]
 # These must match the machine's own dynamic loader, so the bundle needs glibc 2.36 or later.
 GLIBC = re.compile(r"lib(c|m|dl|rt|pthread|resolv|mvec)\.so")
@@ -35,7 +36,8 @@ def _helper(name: str) -> Path:
 
 
 def make_bundle(folder: Path) -> None:
-    programs = {"farsolve": program()} | {name: _helper(name) for name in HELPERS}
+    programs = {name: program().with_name(name) for name in OWN}
+    programs |= {name: _helper(name) for name in HELPERS}
     libraries = {name: path for binary in programs.values() for name, path in libraries_of(binary).items()}
     for name, path in programs.items():
         _copy(path, folder / "bin" / name)

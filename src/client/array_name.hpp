@@ -1,0 +1,39 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "core/error.hpp"
+#include "core/units.hpp"
+
+namespace farsolve::client {
+
+// What an array is wanted as. It tells the candidates in a file apart.
+enum class Wanted { matrix, rhs };
+
+enum class Format { npy, raw, hdf5, matlab, matrix_market };
+
+// For files that are yet to be written. Any other ending stands for .npy.
+Format format_by_ending(const std::filesystem::path& path);
+
+// FILE[:ITEM,...] on the command line. An item is the name of a dataset, or KEY=VALUE.
+struct ArrayName {
+  // The path is the longest that names a file, or else that has a format's ending.
+  static Result<ArrayName> parse(const std::string& text);
+  // What follows the colon.
+  static Result<ArrayName> parse_items(std::string_view items);
+
+  bool is_raw() const { return !dtype.empty() || !shape.empty() || offset; }
+
+  std::filesystem::path path = {};
+  std::string dataset = {};
+  std::optional<bool> by_columns = {};  // order=F or C
+  // Only of raw files.
+  std::string dtype = {};
+  std::vector<Index> shape = {};
+  std::optional<Bytes> offset = {};
+};
+
+}  // namespace farsolve::client

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <vector>
+
+#include "hdf5/library.hpp"
+
+// Finding a dataset in a file, without ever following it to another file.
+namespace farsolve::hdf5 {
+
+// The paths of everything but groups. Sparse matrices count as one thing.
+std::vector<std::string> contents_of(hid_t file);
+
+// The only dataset that can be the matrix, or else the right-hand sides.
+std::string only_candidate(hid_t file, bool matrix);
+
+// Refuses with what the file holds instead, if it has nothing of that name.
+std::string existing(hid_t file, const std::string& path);
+
+Handle open_dataset(hid_t file, const std::string& path);
+
+// Whether the program that wrote it means the transpose of what is stored.
+bool lies_by_columns(hid_t file, const std::string& path);
+
+}  // namespace farsolve::hdf5

@@ -1,0 +1,173 @@
+#include "hdf5/dataset.hpp"
+
+#include <algorithm>
+#include <optional>
+
+namespace farsolve::hdf5 {
+namespace {
+
+// The library holds a compressed chunk whole.
+constexpr double kLargestChunk = 256 * kMiB;
+
+using Sizes = std::array<hsize_t, 2>;
+Sizes sizes_of(const Pair& pair) { return {hsize_t(pair[0]), hsize_t(pair[1])}; }
+
+struct Parts {
+  const char *real, *imaginary;
+};
+constexpr Parts kH5py{"r", "i"}, kMatlab{"real", "imag"};
+
+Handle complex_type(Parts parts) {
+  Handle type(H5Tcreate(H5T_COMPOUND, 2 * sizeof(double)));
+  checked(H5Tinsert(type, parts.real, 0, H5T_NATIVE_DOUBLE));
+  checked(H5Tinsert(type, parts.imaginary, sizeof(double), H5T_NATIVE_DOUBLE));
+  return type;
+}
+
+bool float64_holds(hid_t type) {
+  const H5T_class_t kind = H5Tget_class(type);
+  return (kind == H5T_FLOAT && H5Tget_size(type) <= 8) || (kind == H5T_INTEGER && H5Tget_size(type) <= 4);
+}
+
+std::optional<Parts> complex_parts(hid_t type) {
+  if (H5Tget_class(type) != H5T_COMPOUND || H5Tget_nmembers(type) != 2) return std::nullopt;
+  const auto has = [&](const char* name) {
+    const int member = H5Tget_member_index(type, name);
+    return member >= 0 && float64_holds(Handle(H5Tget_member_type(type, member)));
+  };
+  for (const Parts parts : {kH5py, kMatlab, Parts{"re", "im"}, Parts{"Re", "Im"}}) {
+    if (has(parts.real) && has(parts.imaginary)) return parts;
+  }
+  return std::nullopt;
+}
+
+// Long integers stay so, for the client to check that float64 holds them.
+std::optional<Element> element_of(hid_t dataset) {
+  const Handle type(H5Dget_type(dataset));
+  if (float64_holds(type)) return Element::float64;
+  if (complex_parts(type)) return Element::complex128;
+  if (H5Tget_class(type) != H5T_INTEGER || H5Tget_size(type) > 8) return std::nullopt;
+  return H5Tget_sign(type) == H5T_SGN_NONE ? Element::uint64 : Element::int64;
+}
+
+Handle memory_type_of(hid_t dataset, Element element) {
+  if (element == Element::complex128) return complex_type(*complex_parts(Handle(H5Dget_type(dataset))));
+  return Handle(H5Tcopy(element == Element::float64 ? H5T_NATIVE_DOUBLE
+                        : element == Element::int64 ? H5T_NATIVE_INT64
+                                                    : H5T_NATIVE_UINT64));
+}
+
+void check_filters(hid_t creation, const std::string& name) {
+  for (int i = 0; i < H5Pget_nfilters(creation); ++i) {
+    std::array<char, 64> title{};
+    const H5Z_filter_t filter =
+        H5Pget_filter2(creation, i, nullptr, nullptr, nullptr, title.size() - 1, title.data(), nullptr);
+    if (H5Zfilter_avail(filter) > 0) continue;
+    refuse(
+        "has '{}' compressed with the filter {} ({}), which is not installed; save it with gzip or "
+        "uncompressed, or set HDF5_PLUGIN_PATH",
+        name, filter, title.data());
+  }
+}
+
+Pair grain_of(hid_t dataset, const Description& description, const std::string& name) {
+  const Handle creation(H5Dget_create_plist(dataset));
+  if (H5Pget_layout(creation) != H5D_CHUNKED) return {1, 1};
+  check_filters(creation, name);
+  Sizes chunk{1, 1};
+  checked(H5Pget_chunk(creation, int(description.rank), chunk.data()));
+  const double bytes =
+      double(chunk[0]) * double(chunk[1]) * (description.element == Element::complex128 ? 16 : 8);
+  if (bytes <= kLargestChunk)
+    return {std::min<Index>(chunk[0], description.size[0]), std::min<Index>(chunk[1], description.size[1])};
+  if (H5Pget_nfilters(creation) == 0) return {1, 1};
+  refuse(
+      "has '{}' in compressed chunks of {:.0f} MB, and they may have 256 MiB; rewrite it with "
+      "h5repack -l CHUNK=512x512",
+      name, bytes / 1e6);
+}
+
+Description describe(hid_t dataset, const std::string& name, bool by_columns) {
+  const std::vector<Index> size = size_of(dataset);
+  if (H5Aexists(dataset, "MATLAB_empty") > 0 || std::ranges::count(size, 0) > 0)
+    refuse("has '{}' empty", name);
+  if (size.empty() || size.size() > 2) {
+    refuse("has '{}' with the shape ({}), which is neither a vector nor a matrix", name,
+           fmt::join(size, ", "));
+  }
+  if (!holds_numbers(dataset)) {
+    refuse(
+        "has '{}' in an unsupported type; use floats of up to 64 bits, integers, or complex numbers as a "
+        "compound of r and i, or of real and imag",
+        name);
+  }
+  Description description{
+      .rank = std::ssize(size), .element = *element_of(dataset), .by_columns = by_columns};
+  std::ranges::copy(size, description.size.begin());
+  description.grain = grain_of(dataset, description, name);
+  return description;
+}
+
+void mark_for_matlab(hid_t dataset) {
+  constexpr std::string_view kClass = "double";
+  const Handle type(H5Tcopy(H5T_C_S1));
+  checked(H5Tset_size(type, kClass.size()));
+  const Handle attribute(
+      H5Acreate2(dataset, "MATLAB_class", type, Handle(H5Screate(H5S_SCALAR)), H5P_DEFAULT, H5P_DEFAULT));
+  checked(H5Awrite(attribute, type, kClass.data()));
+}
+
+}  // namespace
+
+std::vector<Index> size_of(hid_t dataset) {
+  const Handle space(H5Dget_space(dataset));
+  std::vector<hsize_t> size(checked(H5Sget_simple_extent_ndims(space)));
+  checked(H5Sget_simple_extent_dims(space, size.data(), nullptr));
+  return {size.begin(), size.end()};
+}
+
+bool holds_numbers(hid_t dataset) {
+  return element_of(dataset) && H5Aexists(dataset, "MATLAB_int_decode") <= 0 &&
+         H5Aexists(dataset, "MATLAB_object_decode") <= 0;
+}
+
+Dataset::Dataset(Handle dataset, const std::string& name, bool by_columns)
+    : dataset_(std::move(dataset)),
+      description_(describe(dataset_, name, by_columns)),
+      memory_type_(memory_type_of(dataset_, description_.element)) {}
+
+Dataset Dataset::create(hid_t file, const std::string& name, const Description& description) {
+  const bool for_matlab = description.by_columns != 0;
+  const Handle type = description.element == Element::complex128 ? complex_type(for_matlab ? kMatlab : kH5py)
+                                                                 : Handle(H5Tcopy(H5T_NATIVE_DOUBLE));
+  const Handle space(H5Screate_simple(int(description.rank), sizes_of(description.size).data(), nullptr));
+  const Handle links(H5Pcreate(H5P_LINK_CREATE));
+  checked(H5Pset_create_intermediate_group(links, 1));
+  Handle dataset(H5Dcreate2(file, name.c_str(), type, space, links, H5P_DEFAULT, H5P_DEFAULT));
+  if (for_matlab) mark_for_matlab(dataset);
+  return {std::move(dataset), name, for_matlab};
+}
+
+Bytes Dataset::size_of(const Selection& selection) const {
+  return selection.count[0] * selection.count[1] * Bytes(H5Tget_size(memory_type_));
+}
+
+Dataset::Spaces Dataset::select(const Selection& selection) const {
+  const Sizes first = sizes_of(selection.first), count = sizes_of(selection.count);
+  Spaces spaces{Handle(H5Screate_simple(int(description_.rank), count.data(), nullptr)),
+                Handle(H5Dget_space(dataset_))};
+  checked(H5Sselect_hyperslab(spaces.in_file, H5S_SELECT_SET, first.data(), nullptr, count.data(), nullptr));
+  return spaces;
+}
+
+void Dataset::read(const Selection& selection, void* out) const {
+  const Spaces spaces = select(selection);
+  checked(H5Dread(dataset_, memory_type_, spaces.in_memory, spaces.in_file, H5P_DEFAULT, out));
+}
+
+void Dataset::write(const Selection& selection, const void* elements) const {
+  const Spaces spaces = select(selection);
+  checked(H5Dwrite(dataset_, memory_type_, spaces.in_memory, spaces.in_file, H5P_DEFAULT, elements));
+}
+
+}  // namespace farsolve::hdf5

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <vector>
+
+#include "hdf5/library.hpp"
+#include "hdf5/protocol.hpp"
+
+namespace farsolve::hdf5 {
+
+std::vector<Index> size_of(hid_t dataset);
+// And not text, which MATLAB stores as integers.
+bool holds_numbers(hid_t dataset);
+
+// A vector or matrix of numbers. Problems are thrown as by refuse().
+class Dataset {
+ public:
+  // `name` is for messages.
+  Dataset(Handle dataset, const std::string& name, bool by_columns);
+  // With `by_columns`, as MATLAB wants it.
+  static Dataset create(hid_t file, const std::string& name, const Description& description);
+
+  const Description& description() const { return description_; }
+  Bytes size_of(const Selection& selection) const;
+  void read(const Selection& selection, void* out) const;
+  void write(const Selection& selection, const void* elements) const;
+
+ private:
+  struct Spaces {
+    Handle in_memory, in_file;
+  };
+  Spaces select(const Selection& selection) const;
+
+  Handle dataset_;
+  Description description_;
+  Handle memory_type_;
+};
+
+}  // namespace farsolve::hdf5

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <sys/socket.h>
+
+#include <array>
+
+#include "core/units.hpp"
+
+// What farsolve and farsolve-hdf5 say to each other, as it lies in memory: they are built and shipped
+// together. A reply is its length and its bytes. A negative length precedes a refusal, which completes "<the
+// file> ...".
+//
+//   read FILE DATASET matrix|rhs   replies with a Description, then with the elements of each Selection
+//   write FILE DATASET             is sent a Description, then each Selection and its elements; replies with
+//                                  nothing to each, and again once the file is closed
+//   check FILE DATASET             replies with nothing if the file, if any, holds no other dataset
+namespace farsolve::hdf5 {
+
+inline constexpr int kSocket = 0;  // the helper's end
+inline constexpr Bytes kLongestRefusal = 2000;
+
+// A pair is in the file's own order, where the second index runs fastest. A vector has 1 as its second.
+using Pair = std::array<Index, 2>;
+
+enum class Element : Index { float64, complex128, int64, uint64 };
+
+struct Description {
+  bool operator==(const Description&) const = default;
+
+  Index rank = 0;
+  Pair size = {1, 1};
+  Pair grain = {1, 1};  // a chunk, if reading any of it costs as much as all
+  Element element = Element::float64;
+  Index by_columns = 0;  // 1 if its writer means the transpose, as MATLAB does
+};
+
+struct Selection {
+  Pair first;
+  Pair count;
+};
+
+// These return whether the other end is still there.
+inline bool send_all(int socket, const void* bytes, Bytes size) {
+  for (Bytes done = 0, sent = 0; done < size; done += sent) {
+    sent = ::send(socket, static_cast<const char*>(bytes) + done, size - done, MSG_NOSIGNAL);
+    if (sent <= 0) return false;
+  }
+  return true;
+}
+
+inline bool receive_all(int socket, void* out, Bytes size) {
+  for (Bytes done = 0, got = 0; done < size; done += got) {
+    got = ::recv(socket, static_cast<char*>(out) + done, size - done, MSG_WAITALL);
+    if (got <= 0) return false;
+  }
+  return true;
+}
+
+}  // namespace farsolve::hdf5

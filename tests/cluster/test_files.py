@@ -1,0 +1,193 @@
+"""Files that other software wrote, solved on a real cluster.
+
+The service cannot notice a transposed matrix, so numpy checks each x against the matrix that was meant.
+"""
+
+import hashlib
+import shutil
+import subprocess
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import h5py
+import hdf5storage
+import numpy as np
+import pytest
+import scipy.io
+import scipy.sparse
+from numpy.typing import NDArray
+
+from farsolve_lab import Cluster, Running, program
+
+Array = NDArray[Any]
+WRITERS = Path(__file__).parent / "writers"
+N = 61
+RANDOM = np.random.default_rng(0)
+REAL = RANDOM.integers(-99, 99, (N, N)).astype(float)  # so that every dtype holds it
+COMPLEX = REAL + 1j * RANDOM.integers(-99, 99, (N, N))
+B = RANDOM.standard_normal((N, 3))
+FORMULA = 1 / np.add.outer(np.arange(1, N + 1), 2 * np.arange(1, N + 1)) + np.eye(N)
+
+
+@pytest.fixture(autouse=True)
+def in_scratch(scratch: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.chdir(scratch)
+    np.save("A.npy", REAL)
+    np.save("b.npy", B)
+
+
+def job_for(*arrays: Array) -> str:
+    """One job for each system: a further file must give the same numbers to the last bit."""
+    return "files-" + hashlib.sha256(b"".join((each + 0).tobytes() for each in arrays)).hexdigest()[:16]
+
+
+def assert_solves(cluster: Cluster, a_name: str, a: Array, b_name: str = "b.npy", b: Array = B) -> None:
+    cluster.ask("solve", a_name, b_name, "-o", "x.npy", id=job_for(a, b))
+    np.testing.assert_allclose(a @ np.load("x.npy"), b, atol=1e-9)
+
+
+def refusal(cluster: Cluster, a_name: str, b_name: str = "b.npy", x_name: str = "x.npy") -> str:
+    reply = cluster.run("solve", a_name, b_name, "-o", x_name, json=True)
+    assert reply.code == 2, reply
+    return str(reply.json["error"])
+
+
+def save_hdf5(file: str, data: Array, **options: object) -> None:
+    with h5py.File(file, "a") as open_file:
+        open_file.create_dataset(options.pop("name", "model/K"), data=data, **options)
+
+
+def test_raw_files_from_numpy_are_read_in_the_order_that_is_stated(cluster: Cluster) -> None:
+    REAL.tofile("rows")
+    COMPLEX.T.astype(">c8").tofile("columns")
+    B.T.tofile("b")
+    assert_solves(cluster, "rows:dtype=float64,order=C", REAL, f"b:dtype=float64,shape={N}x3,order=F")
+    assert_solves(cluster, "columns:order=F,dtype=>c8", COMPLEX)
+    assert "needs its order" in refusal(cluster, "rows:dtype=float64")
+    assert "dtype=float64,order=F" in refusal(cluster, "rows")
+    assert "not a square matrix" in refusal(cluster, "rows:dtype=float32,order=C")
+
+
+def test_files_from_a_fortran_program_are_read_by_columns(cluster: Cluster) -> None:
+    subprocess.run(["gfortran", WRITERS / "unformatted.f90", "-o", "write"], check=True)
+    subprocess.run("./write", check=True)
+    for name in ("stream.dat:dtype=float64,order=F", "record.dat:dtype=float64,order=F",
+                 "big-endian.dat:dtype=>f8,order=F,offset=4", "text.mtx"):
+        assert_solves(cluster, name, FORMULA)
+    assert "access='stream'" in refusal(cluster, "records.dat:dtype=float64,order=F")
+
+
+@pytest.mark.parametrize("a, options", [
+    (REAL, {}), (REAL, {"dtype": ">f4", "chunks": (7, 13)}), (REAL, {"dtype": "i8", "chunks": (N, 1)}),
+    (REAL, {"compression": "gzip", "shuffle": True, "fletcher32": True, "chunks": (16, 16)}),
+    (COMPLEX, {}), (COMPLEX, {"dtype": "c8", "compression": "gzip"})])
+def test_datasets_from_h5py_are_read_as_h5py_shows_them(
+        cluster: Cluster, a: Array, options: dict[str, object]) -> None:
+    save_hdf5("m.h5", a, **options)
+    save_hdf5("m.h5", B, name="loads")
+    save_hdf5("m.h5", np.array(3.0), name="frequency")
+    assert_solves(cluster, "m.h5", a, "m.h5")
+    save_hdf5("m.h5", a.T, name="by-columns", **options)
+    assert_solves(cluster, "m.h5:by-columns,order=F", a, "m.h5:/loads")
+    assert "by-columns, model/K" in refusal(cluster, "m.h5")
+
+
+def test_matlab_files_from_libmatio_are_read_by_columns(cluster: Cluster) -> None:
+    subprocess.run(["gcc", WRITERS / "matio.c", "-lmatio", "-o", "write"], check=True)
+    subprocess.run("./write", check=True)
+    assert_solves(cluster, "matio.mat:A", FORMULA)
+    assert_solves(cluster, "matio.mat:Z", FORMULA + 1j * FORMULA**2)
+
+
+@pytest.mark.parametrize("a", [REAL, COMPLEX])
+def test_matlab_files_from_hdf5storage_are_read_by_columns(cluster: Cluster, a: Array) -> None:
+    hdf5storage.savemat("m.mat", {"K": a, "f": B, "title": "a dam", "omega": 3.0})
+    assert_solves(cluster, "m.mat", a, "m.mat")
+
+
+@pytest.mark.parametrize("symmetry, field, a", [
+    ("general", "real", REAL), ("general", "integer", REAL), ("general", "complex", COMPLEX),
+    ("symmetric", "complex", COMPLEX + COMPLEX.T), ("hermitian", "complex", COMPLEX + COMPLEX.T.conj()),
+    ("skew-symmetric", "real", (REAL - REAL.T)[1:, 1:])])  # of an odd order it would be singular
+def test_matrix_market_arrays_from_scipy_are_read_with_their_symmetry(
+        cluster: Cluster, symmetry: str, field: str, a: Array) -> None:
+    scipy.io.mmwrite("A.mtx", a.astype(int) if field == "integer" else a, "a comment", symmetry=symmetry)
+    scipy.io.mmwrite("b.mtx", B[:len(a)], precision=17)
+    assert scipy.io.mminfo("A.mtx")[3:] == ("array", field, symmetry)
+    assert_solves(cluster, "A.mtx", a, "b.mtx", B[:len(a)])
+
+
+@pytest.mark.parametrize("a, b", [(REAL, B), (COMPLEX, B), (REAL, B[:, 0])])
+def test_other_software_reads_x_in_each_format(cluster: Cluster, a: Array, b: Array) -> None:
+    np.save("A.npy", a)
+    np.save("b.npy", b)
+    assert_solves(cluster, "A.npy", a, "b.npy", b)
+    x = np.load("x.npy")
+    readers: dict[str, Callable[[], Array]] = {
+        "x.h5": lambda: h5py.File("x.h5")["x"][()],
+        "y.h5:results/u,order=F": lambda: h5py.File("y.h5")["results/u"][()].T,
+        "x.mat:u": lambda: hdf5storage.loadmat("x.mat")["u"],
+        "x.mtx": lambda: scipy.io.mmread("x.mtx"),
+        "x.bin:order=C": lambda: np.fromfile("x.bin", x.dtype).reshape(x.shape),
+        "x.raw:order=F": lambda: np.fromfile("x.raw", x.dtype).reshape(x.shape, order="F")}
+    for name, read in readers.items():
+        cluster.ask("result", job_for(a, b), "-o", name)
+        np.testing.assert_array_equal(read(), x.reshape(N, -1) if ".m" in name else x)
+    assert scipy.io.matlab.matfile_version("x.mat") == (2, 0)
+    assert not list(Path().glob(".farsolve*"))
+
+
+def test_x_never_replaces_a_file_that_holds_other_datasets(cluster: Cluster) -> None:
+    save_hdf5("m.h5", REAL)
+    assert "holds 'model/K'" in refusal(cluster, "m.h5", x_name="m.h5:x")
+    assert "order=C" in refusal(cluster, "m.h5", x_name="x.bin")
+    for _ in range(2):
+        cluster.ask("solve", "m.h5", "b.npy", "-o", "x.h5", id=job_for(REAL, B))
+
+
+def test_what_is_not_supported_is_told_what_to_do(cluster: Cluster) -> None:
+    scipy.io.savemat("old.mat", {"A": REAL})
+    scipy.io.mmwrite("sparse.mtx", scipy.sparse.eye(N))
+    np.savez("A.npz", REAL)
+    save_hdf5("m.h5", REAL, name="lzf", compression="lzf")
+    save_hdf5("m.h5", np.full((N, N), 2**53 + 1), name="long")
+    save_hdf5("m.h5", np.ones((2, 2, 2)), name="cube")
+    with h5py.File("m.h5", "a") as file:
+        file.create_group("S").attrs["MATLAB_sparse"] = N
+    advice = {"old.mat": "-v7.3", "sparse.mtx": "toarray()", "A.npz": "unzip", "m.h5:lzf": "with gzip",
+              "m.h5:long": "cannot hold exactly", "m.h5:cube": "(2, 2, 2)", "m.h5:S": "full(S)",
+              "m.h5:K": "It holds S, cube, long, lzf", "A.npy:order=F": "its own order"}
+    for name, sentence in advice.items():
+        assert sentence in refusal(cluster, name)
+
+
+def test_an_hdf5_file_cannot_make_the_client_read_another_file(cluster: Cluster) -> None:
+    save_hdf5("secret.h5", REAL, name="K")
+    REAL.tofile("secret.bin")
+    with h5py.File("m.h5", "w") as file:
+        file["link"] = h5py.ExternalLink("secret.h5", "/")
+        file["soft"] = h5py.SoftLink("/link/K")
+        file.create_dataset("stored", REAL.shape, "f8", external=[("secret.bin", 0, REAL.nbytes)])
+        layout = h5py.VirtualLayout(REAL.shape, "f8")
+        layout[:] = h5py.VirtualSource("secret.h5", "K", REAL.shape)
+        file.create_virtual_dataset("virtual", layout)
+    for name in ("link/K", "soft", "stored", "virtual"):
+        assert "other file" in refusal(cluster, f"m.h5:{name}")
+
+
+def test_a_damaged_hdf5_file_is_bad_input(cluster: Cluster) -> None:
+    save_hdf5("m.h5", REAL, compression="gzip")
+    whole = Path("m.h5").read_bytes()
+    Path("cut.h5").write_bytes(whole[:-100])
+    Path("spoilt.h5").write_bytes(whole[:-100] + bytes(100))
+    assert "truncated" in refusal(cluster, "cut.h5")
+    assert "HDF5 library" in refusal(cluster, "spoilt.h5")
+
+
+def test_only_hdf5_files_need_the_hdf5_library(cluster: Cluster) -> None:
+    assert "hdf5" not in subprocess.run(["ldd", program()], capture_output=True, text=True).stdout
+    save_hdf5("m.h5", REAL)
+    shutil.copy(program(), "farsolve")
+    alone = Running("./farsolve", "submit", "m.h5", "b.npy", config=cluster.config).wait()
+    assert alone.code == 2 and "needs the program" in alone.stderr
