@@ -65,10 +65,7 @@ std::string host_in(const Address& address) { return split_address(address)->hos
 }  // namespace
 
 Plan::Plan(fs::path data_root, Settings settings, std::vector<NodeConfig> earlier)
-    : data_root_(std::move(data_root)),
-      settings_(settings),
-      is_new_(earlier.empty()),
-      nodes_(std::move(earlier)) {
+    : data_root_(std::move(data_root)), settings_(settings), nodes_(std::move(earlier)) {
   if (!nodes_.empty()) voters_ = nodes_.front().voters;
   for (const NodeConfig& node : nodes_) {
     if (node.role != Role::worker) continue;
@@ -125,10 +122,11 @@ void Plan::write(const fs::path& folder, std::chrono::days certificate_life) {
 }
 
 void Plan::certify(const fs::path& folder, std::chrono::days life) {
+  const bool may_found = std::ranges::all_of(nodes_, [](const auto& node) { return node.tls.ca.empty(); });
   std::optional<tls::Authority> authority;  // its key is needed only if there is something to sign
   for (NodeConfig& node : nodes_) {
     if (!node.tls.ca.empty()) continue;
-    if (!authority) authority = authority_in(folder, is_new_);
+    if (!authority) authority = authority_in(folder, may_found);
     std::set<std::string> hosts{host_of(node)};
     if (node.role == Role::worker) hosts.insert(host_in(node.api_address));
     node.tls = authority->issue(node.name, hosts, life);

@@ -24,7 +24,8 @@ class Plan {
 
   const std::vector<NodeConfig>& nodes() const { return nodes_; }
   // Writes FOLDER/nodes/NAME.toml for each node that has none from this plan yet, and FOLDER/client.toml.
-  // Nodes without a certificate get one from the folder's authority, which a new cluster founds if need be.
+  // Nodes without a certificate get one from the folder's authority. If it has none and no node has
+  // a certificate, one is founded.
   void write(const std::filesystem::path& folder, std::chrono::days certificate_life = kCertificateLife);
 
  private:
@@ -35,7 +36,6 @@ class Plan {
 
   std::filesystem::path data_root_;
   Settings settings_;
-  bool is_new_;
   std::vector<VoterConfig> voters_;
   std::vector<NodeConfig> nodes_;
   Index last_worker_ = 0;

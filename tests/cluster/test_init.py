@@ -53,6 +53,16 @@ def test_renewal_changes_the_nodes_keys_and_nothing_else(scratch: Path) -> None:
     assert before == after
 
 
+def test_renewal_without_the_authority_s_files_founds_another(scratch: Path) -> None:
+    init(scratch, ["n1"]).checked()
+    leaked = files(scratch)["client"]["ca"]
+    for file in scratch.glob("plan/ca.*"):
+        file.unlink()
+    init(scratch, ["n1"], "--renew").checked()
+    trusted = {file.get("tls", file)["ca"] for file in files(scratch).values()}
+    assert trusted == {(scratch / "plan/ca.pem").read_text()} != {leaked}
+
+
 def test_what_would_split_a_cluster_is_refused_and_changes_nothing(scratch: Path) -> None:
     init(scratch, ["n1", "n2"]).checked()
     before = files(scratch)

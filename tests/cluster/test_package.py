@@ -1,0 +1,117 @@
+"""The Debian package, and a cluster's life as docs/deploy.md describes it."""
+
+import os
+import re
+import shlex
+import shutil
+import subprocess
+import tempfile
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+import pytest
+
+from farsolve_lab import Cluster, Json, Running, System, program, wait_until
+
+UNIT = "lib/systemd/system/farsolve@.service"
+NOBODY = 65534
+HOSTS = [f"127.250.{os.getpid() % 256}.{host}" for host in (1, 2, 3, 4)]
+
+
+def output_of(*command: object) -> str:
+    return subprocess.run(list(map(str, command)), check=True, text=True, stdout=subprocess.PIPE,
+                          stderr=subprocess.STDOUT).stdout
+
+
+@pytest.fixture(scope="module")
+def package() -> Iterator[Path]:
+    """The unpacked files, with the control files under DEBIAN."""
+    with tempfile.TemporaryDirectory(prefix="farsolve-test-") as name:
+        folder = Path(name)
+        folder.chmod(0o755)
+        output_of("cpack", "--config", program().parents[1] / "CPackConfig.cmake", "-B", folder)
+        output_of("dpkg-deb", "--raw-extract", *folder.glob("*.deb"), folder / "root")
+        yield folder / "root"
+
+
+def test_the_package_depends_on_its_libraries_and_sets_up_its_user(package: Path) -> None:
+    depends = re.findall(r"^Depends: (.*)", (package / "DEBIAN/control").read_text(), re.MULTILINE)[0]
+    assert "libssl3" in depends and "libopenblas" in depends
+    if os.geteuid() == 0:
+        output_of("env", f"DPKG_ROOT={package}", package / "DEBIAN/postinst", "configure")
+        assert (package / "etc/passwd").read_text().startswith("farsolve:")
+        assert (package / "etc/farsolve").stat().st_mode & 0o077 == 0
+
+
+def test_systemd_finds_no_fault_with_the_units_and_little_exposure(package: Path, scratch: Path) -> None:
+    unit = scratch / "farsolve@worker1.service"
+    unit.write_text((package / UNIT).read_text().replace("=/usr/bin/", f"={package}/usr/bin/"))
+    target = shutil.copy((package / UNIT).with_name("farsolve.target"), scratch)
+    assert "farsolve" not in output_of("systemd-analyze", "verify", unit, target)
+    output_of("systemd-analyze", "security", "--offline=true", "--threshold=20", unit)
+
+
+class Hosts:
+    """Runs nodes as the unit would: by its command, and without any privilege."""
+
+    def __init__(self, package: Path, folder: Path) -> None:
+        self.package, self.folder = package, folder
+        self.client = Cluster(folder / "plan", package / "usr/bin/farsolve")
+        self.running: dict[str, Running] = {}
+        folder.chmod(0o777)
+
+    def init(self, sites: Json, *options: str) -> list[str]:
+        inventory, lines = self.folder / "inventory.toml", (f"{site} = {sites[site]}" for site in sites)
+        inventory.write_text("\n".join([f'data_dir = "{self.folder}/data"', "[sites]", *lines]))
+        planned = self.client.run("init", inventory, self.client.folder, *options, json=True)
+        return [node["name"] for node in planned.checked().json]
+
+    def start(self, name: str) -> None:
+        lent = self.folder / name
+        lent.mkdir(exist_ok=True)
+        shutil.copyfile(self.client.folder / f"nodes/{name}.toml", lent / "node.toml")
+        line = re.findall(r"^ExecStart=(.*)", (self.package / UNIT).read_text(), re.MULTILINE)[0]
+        humbly = [f"--reuid={NOBODY}", f"--regid={NOBODY}", "--clear-groups"] if os.geteuid() == 0 else []
+        command = shlex.split(f"{self.package}{line}".replace("%d", str(lent)))
+        self.running[name] = Running("setpriv", "--no-new-privs", *humbly, *command)
+
+    def restart(self, name: str) -> None:
+        self.client.run("may-stop", name, wait=True).checked()
+        self.running[name].process.terminate()
+        self.running[name].wait().checked()
+        self.start(name)
+
+    def await_all(self) -> None:
+        def all_live() -> bool:
+            reply = self.client.run("cluster", json=True)
+            return reply.code == 0 and reply.json["quorum"] and set(self.running) == {
+                node["name"] for node in reply.json["nodes"] if node["live"]}
+
+        wait_until(all_live, "every node to be live")
+
+
+@pytest.fixture
+def hosts(package: Path, scratch: Path) -> Iterator[Hosts]:
+    hosts = Hosts(package, scratch)
+    yield hosts
+    for node in hosts.running.values():
+        node.kill()
+
+
+def test_packaged_nodes_solve_take_a_new_host_and_renew_their_keys_one_by_one(
+        hosts: Hosts, example: Callable[..., System]) -> None:
+    sites = {"east": HOSTS[:1], "north": HOSTS[1:2], "west": HOSTS[2:3]}
+    for name in hosts.init(sites):
+        hosts.start(name)
+    hosts.await_all()
+    first = example("random", 200)
+    hosts.client.solve(first, id="first")
+
+    assert hosts.init(sites | {"east": [HOSTS[0], HOSTS[3]]}, "--renew")[-1] == "worker4"
+    hosts.start("worker4")
+    hosts.await_all()
+    for name in ("voter1", "worker1"):
+        hosts.restart(name)
+    hosts.await_all()
+    hosts.client.finish("first", first, via="worker4")
+    hosts.client.solve(example("random", 300), via="worker1", panel_width=32)
