@@ -6,6 +6,7 @@ import uuid
 import warnings
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from multiprocessing.context import ForkProcess
 from pathlib import Path
 from typing import Any
 
@@ -236,6 +237,21 @@ def test_a_commit_names_the_parts_that_are_missing() -> None:
     client.upload([[1, 2]], id=job_id, n=2, rows=range(1))
     with pytest.raises(ValueError, match="parts 1 of A are missing"):
         client.commit(job_id, [1, 1])
+
+
+def test_forked_processes_do_not_share_a_clients_connections() -> None:
+    client = farsolve.Client(via="worker1")
+    jobs = [client.submit([[1]], [load]) for load in range(4)]
+
+    def read_often(job: farsolve.Job, load: int) -> None:
+        assert all(job.result(timeout=60) == [load] for _ in range(20))
+
+    children = [ForkProcess(target=read_often, args=(job, load)) for load, job in enumerate(jobs)]
+    for child in children:
+        child.start()
+    for child in children:
+        child.join()
+    assert [child.exitcode for child in children] == [0] * 4
 
 
 def test_an_estimate_counts_the_dtype_and_says_what_does_not_fit() -> None:

@@ -10,11 +10,12 @@ from dataclasses import dataclass
 from typing import Any, TypeVar
 
 from .config import Config
+from .deadline import Deadline
 
 T = TypeVar("T")
 
 MAX_REPLY_BYTES = 1 << 30  # the largest x
-SEND_BYTES = 1 << 19  # TLS reports no progress within one write, so this much must fit between silences
+SEND_BYTES = 1 << 19  # at a time, since TLS shows no progress within one write
 
 
 class Broken(Exception):
@@ -37,16 +38,21 @@ class Reply:
 
 @dataclass(frozen=True)
 class Patience:
-    silence_s: float
-    keep_waiting: Callable[[], bool] = lambda: False
+    deadline: Deadline
+    longest_silence_s: float
+    keep_waiting: Callable[[], bool]
+
+    @property
+    def silence_s(self) -> float:
+        return min(self.longest_silence_s, self.deadline.remaining_s() + 0.001)
 
     def await_(self, operation: Callable[..., T], *arguments: Any) -> T:
-        while True:
-            try:
+        while self.deadline.remaining_s() > 0:
+            with suppress(TimeoutError):
                 return operation(*arguments)
-            except TimeoutError:
-                if not self.keep_waiting():
-                    raise Broken("no answer") from None
+            if not self.keep_waiting():
+                break
+        raise Broken("no answer")
 
 
 class _PatientSocket(io.RawIOBase):

@@ -4,9 +4,9 @@ A slow worker is told from a silent one by asking for its health on the side, so
 timeout. The times are those of src/client/failover.cpp, which gives their reasons.
 """
 
-import itertools
 import json
 import math
+import os
 import random
 import threading
 import weakref
@@ -91,6 +91,7 @@ class Failover:
         self._lock = threading.Lock()
         self._workers = {endpoint.name: _Worker(endpoint) for endpoint in config.endpoints}
         self._idle: deque[Connection] = deque()
+        self._process = os.getpid()
         weakref.finalize(self, _close_all, self._idle)
 
     def close(self) -> None:
@@ -104,7 +105,8 @@ class Failover:
     def call(self, request: Request, deadline: Deadline, preferred: Endpoint | None = None) -> bytearray:
         """Tries `preferred`, then its site, then the rest. Returns the body or raises the service's error."""
         failing_since = outage_since = math.inf
-        for failures in itertools.count():
+        failures = 0
+        while True:
             deadline.check()
             started = monotonic()
             choice = self._choose_known(preferred) or self._survey(deadline)
@@ -122,7 +124,7 @@ class Failover:
             if failures > 0 or monotonic() - started > SILENCE_BEFORE_HEALTH_CHECK_S:
                 self.look_again()
             deadline.sleep(0.05 * min(failures, 10))
-        raise AssertionError("unreachable")
+            failures += 1
 
     def look_again(self) -> None:
         """Makes the next call look afresh for a worker that has a quorum."""
@@ -146,13 +148,12 @@ class Failover:
         with self._lock:
             waiting = sorted(self._workers.values(), key=lambda worker: (worker.failures, _dice.random()))
         del waiting[SURVEY_SIZE:]
-        patience_s = min(HEALTH_PATIENCE_S, deadline.remaining_s())
         best = _Choice(None, monotonic())
         checks: set[Future[_Choice | None]] = set()
         pool = ThreadPoolExecutor(SURVEY_SIZE)
         while (waiting or checks) and best.quorum_lost_at < math.inf:
             if waiting:
-                checks.add(pool.submit(self._health, waiting.pop(0), patience_s))
+                checks.add(pool.submit(self._health, waiting.pop(0), deadline, HEALTH_PATIENCE_S))
             done, checks = wait(checks, SURVEY_STAGGER_S if waiting else None, FIRST_COMPLETED)
             for choice in filter(None, (check.result() for check in done)):
                 if not best.worker or choice.quorum_lost_at > best.quorum_lost_at:
@@ -160,11 +161,12 @@ class Failover:
         pool.shutdown(wait=False)
         return best
 
-    def _health(self, worker: _Worker, patience_s: float) -> _Choice | None:
+    def _health(self, worker: _Worker, deadline: Deadline, patience_s: float) -> _Choice | None:
+        end = monotonic() + patience_s
+        patience = Patience(deadline, HEALTH_PATIENCE_S, lambda: monotonic() < end)
         connection = Connection(worker.endpoint.address, self._config)
         try:
-            reply = connection.exchange(Request("GET", "/v1/health"), Patience(max(patience_s, 0.01)))
-            health = _document(reply.body)
+            health = _document(connection.exchange(Request("GET", "/v1/health"), patience).body)
         except (Broken, Unavailable) as problem:
             self._last_trouble = str(problem)
             return None
@@ -192,7 +194,7 @@ class Failover:
         return reply.body
 
     def _exchange(self, worker: _Worker, request: Request, deadline: Deadline) -> Reply:
-        started = monotonic()
+        end = monotonic() + REPLY_PATIENCE_S
         health_patience_s = HEALTH_PATIENCE_S
         gave_up = False
 
@@ -200,12 +202,11 @@ class Failover:
             nonlocal health_patience_s, gave_up
             if self._pinned and self._under_way:
                 health_patience_s = PINNED_HEALTH_PATIENCE_S
-            left_s = min(deadline.remaining_s(), started + REPLY_PATIENCE_S - monotonic())
-            gave_up = left_s <= 0 or not self._health(worker, min(health_patience_s, left_s))
+            gave_up = monotonic() > end or not self._health(worker, deadline, health_patience_s)
             health_patience_s = LATER_HEALTH_PATIENCE_S
             return not gave_up
 
-        patience = Patience(min(SILENCE_BEFORE_HEALTH_CHECK_S, deadline.remaining_s() + 0.01), keep_waiting)
+        patience = Patience(deadline, SILENCE_BEFORE_HEALTH_CHECK_S, keep_waiting)
         if idle := self._take_idle(worker.endpoint.address):
             try:
                 return self._exchange_and_keep(idle, request, patience)
@@ -224,6 +225,9 @@ class Failover:
 
     def _take_idle(self, address: str) -> Connection | None:
         with self._lock:
+            if self._process != os.getpid():  # after a fork, they are the parent's
+                self._process = os.getpid()
+                _close_all(self._idle)
             found = next((connection for connection in self._idle if connection.address == address), None)
             if found:
                 self._idle.remove(found)
