@@ -81,6 +81,15 @@ def test_a_wait_outlasts_the_loss_of_every_worker_and_a_submission_does_not(
     assert np.allclose(A @ x.result(), B)
 
 
+def test_a_cluster_with_another_authority_is_told_nothing(cluster: Cluster, scratch: Path) -> None:
+    (scratch / "inventory.toml").write_text('data_dir = "/data"\n[sites]\nonly = ["127.0.0.1"]')
+    cluster.run("init", scratch / "inventory.toml", scratch).checked()
+    config = scratch / "client.toml"
+    config.write_text(config.read_text().replace("127.0.0.1:12000", cluster.node("worker1").api_address))
+    with pytest.raises(farsolve.Unavailable, match="certificate verify failed"):
+        farsolve.Client(config).jobs()
+
+
 INTERRUPTED = """
 import sys, threading, farsolve, numpy
 A = numpy.random.default_rng(6).standard_normal((640, 640))

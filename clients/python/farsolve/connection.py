@@ -3,7 +3,6 @@
 import http.client
 import io
 import socket
-import ssl
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
@@ -15,6 +14,7 @@ from .deadline import Deadline
 T = TypeVar("T")
 
 MAX_REPLY_BYTES = 1 << 30  # the largest x
+HEAVY_BYTES = 1 << 20
 SEND_BYTES = 1 << 19  # at a time, since TLS shows no progress within one write
 
 
@@ -28,6 +28,10 @@ class Request:
     target: str
     body: bytes | memoryview = b""
     content_type: str = "application/json"
+
+    @property
+    def heavy(self) -> bool:
+        return len(self.body) > HEAVY_BYTES
 
 
 @dataclass(frozen=True)
@@ -55,12 +59,25 @@ class Patience:
         raise Broken("no answer")
 
 
-class _PatientSocket(io.RawIOBase):
-    """What http.client needs of a socket. Its own use of one cannot go on after a timeout."""
+class _Incoming(io.RawIOBase):
+    def __init__(self, connected: socket.socket, patience: Patience) -> None:
+        self._socket = connected
+        self._patience = patience
+
+    def readable(self) -> bool:
+        return True
+
+    def readinto(self, buffer: Any) -> int:
+        return self._patience.await_(self._socket.recv_into, buffer)
+
+
+class _PatientSocket:
+    """What http.client needs of a socket, for one exchange. With a plain one it gives up at a timeout."""
 
     def __init__(self, connected: socket.socket, patience: Patience) -> None:
         self._socket = connected
         self._patience = patience
+        self._incoming = io.BufferedReader(_Incoming(connected, patience))
         connected.settimeout(patience.silence_s)
 
     def sendall(self, data: bytes | memoryview) -> None:
@@ -68,14 +85,23 @@ class _PatientSocket(io.RawIOBase):
         while rest:
             rest = rest[self._patience.await_(self._socket.send, rest[:SEND_BYTES]):]
 
+    def is_told_to_continue(self) -> bool:
+        return self._incoming.peek().startswith(b"HTTP/1.1 100")
+
     def makefile(self, mode: str) -> io.BufferedReader:
-        return io.BufferedReader(_PatientSocket(self._socket, self._patience))
+        return self._incoming
 
-    def readable(self) -> bool:
-        return True
+    def close(self) -> None:
+        """The connection outlives the exchange."""
 
-    def readinto(self, buffer: Any) -> int:
-        return self._patience.await_(self._socket.recv_into, buffer)
+
+def _read(response: http.client.HTTPResponse) -> Reply:
+    if response.length is None or response.length > MAX_REPLY_BYTES:
+        raise Broken("the endpoint does not speak farsolve's API")
+    body = bytearray(response.length)
+    if response.readinto(body) != len(body):
+        raise Broken("the reply was cut short")
+    return Reply(response.status, body)
 
 
 class Connection:
@@ -101,20 +127,21 @@ class Connection:
 
     def _exchange(self, request: Request, patience: Patience) -> Reply:
         protocol = http.client.HTTPConnection(self.address)
-        protocol.sock = _PatientSocket(self._socket or self._connect(protocol, patience), patience)
-        headers = {"Content-Type": request.content_type}
+        protocol.sock = wire = _PatientSocket(self._socket or self._connect(protocol, patience), patience)
+        headers = {"Content-Type": request.content_type, "Content-Length": str(len(request.body))}
         if self._config.token:
             headers["Authorization"] = f"Bearer {self._config.token}"
-        # A worker that refuses a large body hangs up, and has said why.
-        with suppress(ConnectionError, ssl.SSLEOFError):
-            protocol.request(request.method, request.target, request.body, headers)
-        with protocol.getresponse() as reply:
-            if reply.length is None or reply.length > MAX_REPLY_BYTES:
-                raise Broken("the endpoint does not speak farsolve's API")
-            body = bytearray(reply.length)
-            if reply.readinto(body) != len(body):
-                raise Broken("the reply was cut short")
-            return Reply(reply.status, body)
+        # A heavy body stays here until the worker has room for it, and does not fill the worker's socket.
+        if request.heavy:
+            headers["Expect"] = "100-continue"
+        protocol.request(request.method, request.target, None, headers)
+        refused = request.heavy and not wire.is_told_to_continue()
+        if not refused:
+            wire.sendall(request.body)
+        reply = _read(protocol.getresponse())
+        if refused:
+            self.close()
+        return reply
 
     def _connect(self, where: http.client.HTTPConnection, patience: Patience) -> socket.socket:
         self._socket = patience.await_(socket.create_connection, (where.host, where.port), patience.silence_s)

@@ -4,6 +4,7 @@ A slow worker is told from a silent one by asking for its health on the side, so
 timeout. The times are those of src/client/failover.cpp, which gives their reasons.
 """
 
+import itertools
 import json
 import math
 import os
@@ -26,6 +27,7 @@ Json = dict[str, Any]
 SILENCE_BEFORE_HEALTH_CHECK_S = 1.0
 HEALTH_PATIENCE_S = 1.5
 LATER_HEALTH_PATIENCE_S = 3.0
+HEAVY_HEALTH_PATIENCE_S = 6.0
 PINNED_HEALTH_PATIENCE_S = 20.0
 OUTAGE_PATIENCE_S = 6.0
 OUTAGE_PATIENCE_UNDER_WAY_S = 20.0
@@ -45,6 +47,7 @@ class _Worker:
     answered: bool = False  # its latest request
     failures: int = 0       # in a row
     avoided_until: float = 0.0
+    seen_alive_at: float = -math.inf
 
 
 @dataclass(frozen=True)
@@ -193,17 +196,26 @@ class Failover:
         self._under_way = True
         return reply.body
 
+    def _is_alive(self, worker: _Worker, deadline: Deadline, patience_s: float) -> bool:
+        """Many requests may wait at one worker, and one good check in a second does for them all."""
+        if monotonic() - worker.seen_alive_at > SILENCE_BEFORE_HEALTH_CHECK_S:
+            if not self._health(worker, deadline, patience_s):
+                return False
+            worker.seen_alive_at = monotonic()
+        return True
+
     def _exchange(self, worker: _Worker, request: Request, deadline: Deadline) -> Reply:
         end = monotonic() + REPLY_PATIENCE_S
-        health_patience_s = HEALTH_PATIENCE_S
+        least_s = HEAVY_HEALTH_PATIENCE_S if request.heavy else 0
+        if self._pinned and self._under_way:
+            least_s = PINNED_HEALTH_PATIENCE_S
+        patiences_s = itertools.chain([HEALTH_PATIENCE_S], itertools.repeat(LATER_HEALTH_PATIENCE_S))
         gave_up = False
 
         def keep_waiting() -> bool:
-            nonlocal health_patience_s, gave_up
-            if self._pinned and self._under_way:
-                health_patience_s = PINNED_HEALTH_PATIENCE_S
-            gave_up = monotonic() > end or not self._health(worker, deadline, health_patience_s)
-            health_patience_s = LATER_HEALTH_PATIENCE_S
+            nonlocal gave_up
+            patience_s = max(next(patiences_s), least_s)
+            gave_up = monotonic() > end or not self._is_alive(worker, deadline, patience_s)
             return not gave_up
 
         patience = Patience(deadline, SILENCE_BEFORE_HEALTH_CHECK_S, keep_waiting)

@@ -25,7 +25,7 @@ MAX_THREADS = 48
 BYTES_IN_FLIGHT = 256 << 20
 WAIT_FOR_SPACE_S = 2.0
 REDRAW_S = 0.5
-# Learning what is stored takes a call to every worker. Smaller shares are simply sent again.
+# Learning what is stored takes a call to every worker. Smaller shares ask only if they were begun before.
 MOST_SHARES_THAT_ASK = 32
 
 
@@ -72,8 +72,7 @@ class Uploader:
         if rows.start % height or (rows.stop % height and rows.stop != n):
             raise InvalidInput(f"rows {rows.start} to {rows.stop} are not whole parts of {height} rows; "
                                "farsolve.share_of_rows gives ranges that are")
-        if MOST_SHARES_THAT_ASK * len(rows) >= n:
-            self._learn_what_is_stored()
+        self._learn_what_is_stored(None if MOST_SHARES_THAT_ASK * len(rows) >= n else rows.start // height)
         if not self._closed:
             self._send(matrix_parts(share, height, rows.start), _size_of(share))
         if self._closed:
@@ -84,10 +83,12 @@ class Uploader:
         self._shape = shape
         self._closed = self._plan["job"]["state"] != "uploading"
 
-    def _learn_what_is_stored(self) -> None:
+    def _learn_what_is_stored(self, if_begun: int | None = None) -> None:
         self._stored.clear()
         if self._plan["resumed"] and not self._closed:
-            stored = self._cluster.ask("GET", f"{self._path}/parts", self._deadline)
+            query = "" if if_begun is None else f"?if_begun={if_begun}"
+            home = None if if_begun is None else self._home_of(if_begun)
+            stored = json.loads(self._call_with_room(Request("GET", f"{self._path}/parts{query}"), home))
             for kind in ("matrix", "rhs"):
                 for part in stored[kind]:
                     self._stored[kind, part["part"]].add(part["sha256"])
@@ -137,7 +138,7 @@ class Uploader:
             raise InvalidInput(f"the rows from {part.first_row} on had other numbers when read again")
         if not self._needed(key):
             return
-        home = self._home_of(part)
+        home = self._home_of(part.index) if part.kind == "matrix" else None
         query = {"n": self._shape["n"], "dtype": part.dtype.name, "sha256": digest,
                  **({"home_site": home.site} if home else {"rhs_count": self._shape["rhs_count"]})}
         target = f"{self._path}/{part.kind}/{part.index}?{urlencode(query)}"
@@ -146,11 +147,9 @@ class Uploader:
         except IdTaken:
             self._closed = True  # by somebody else's commit; ours will tell whether with the same data
 
-    def _home_of(self, part: Part) -> Endpoint | None:
-        if part.kind != "matrix":
-            return None
+    def _home_of(self, part: int) -> Endpoint:
         homes = self._plan["homes"]
-        home = self._plan["endpoints"][homes[part.index % len(homes)]]
+        home = self._plan["endpoints"][homes[part % len(homes)]]
         return Endpoint(home["name"], home["site"], home["address"])
 
     def _ask_with_room(self, method: str, target: str, document: Json) -> Json:
