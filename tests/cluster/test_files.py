@@ -18,6 +18,7 @@ import scipy.io
 import scipy.sparse
 from numpy.typing import NDArray
 
+import farsolve
 from farsolve_lab import Cluster, Running, program
 
 Array = NDArray[Any]
@@ -45,6 +46,8 @@ def job_for(*arrays: Array) -> str:
 def assert_solves(cluster: Cluster, a_name: str, a: Array, b_name: str = "b.npy", b: Array = B) -> None:
     cluster.ask("solve", a_name, b_name, "-o", "x.npy", id=job_for(a, b))
     np.testing.assert_allclose(a @ np.load("x.npy"), b, atol=1e-9)
+    # To the Python package, the same names must mean the same numbers.
+    farsolve.Client(cluster.config).submit(a_name, b_name, id=job_for(a, b))
 
 
 def refusal(cluster: Cluster, a_name: str, b_name: str = "b.npy", x_name: str = "x.npy") -> str:

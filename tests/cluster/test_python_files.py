@@ -1,10 +1,11 @@
-"""The Python package reads files that other software wrote, in their own order of rows and columns."""
+"""What the Python package makes of files. test_files.py compares it with the command line on many more."""
 
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
 import h5py
+import hdf5storage
 import numpy as np
 import pytest
 import scipy.io
@@ -30,62 +31,56 @@ def raw(file: Path, data: bytes, options: str) -> str:
     return f"{file}:{options}"
 
 
-def hdf5(file: Path, array: Array, name: str = "", **options: Any) -> str:
+def hdf5(file: Path, array: Array, name: str = "") -> str:
     with h5py.File(file, "w") as root:
-        root.create_dataset("model/numbers", data=array, **options)
+        root["model/numbers"] = array
         root["model/title"] = "a dam"
     return f"{file}{name}"
 
 
-def matlab(file: Path, array: Array) -> str:
-    """As MATLAB lays out a v7.3 file."""
-    with h5py.File(file, "w", userblock_size=512) as root:
-        root.create_dataset("K", data=array.T, compression="gzip").attrs["MATLAB_class"] = np.bytes_("double")
-    with file.open("r+b") as data:
-        data.write(b"MATLAB 7.3 MAT-file")
-    return f"{file}:K"
+def octave(file: Path, array: Array) -> str:
+    with h5py.File(file, "w") as root:
+        root["K/value"] = array.T
+        root["K"].attrs["OCTAVE_NEW_FORMAT"] = 1
+    return f"{file}:K/value"
 
 
-def matrix_market(file: Path, array: Array, **options: str) -> Path:
+def matlab_variable(file: Path, array: Array) -> Any:
+    hdf5storage.savemat(str(file), {"K": array}, appendmat=False)
+    return h5py.File(file)["K"]
+
+
+def matrix_market(file: Path, array: Array) -> Path:
     with file.open("wb") as data:
-        scipy.io.mmwrite(data, array, comment="a dam", **options)
+        scipy.io.mmwrite(data, array)
     return file
 
 
-PATHS: dict[str, Callable[[Path, Array], str | Path]] = {
+FORMS: dict[str, Callable[[Path, Array], Any]] = {
     "npy": npy,
     "npy by columns": lambda file, array: npy(file, np.asfortranarray(array, ">f4")),
     "npy with a colon in its name": lambda file, array: npy(file.with_suffix(".a:b"), array),
-    "raw by rows": lambda file, array: raw(file, array.tobytes("C"), "order=C"),
-    "raw by columns": lambda file, array: raw(file, b"head" + array.astype("i4").tobytes("F"),
-                                              "order=F,dtype=int32,offset=4"),
-    "raw with a shape": lambda file, array: raw(file, array.tobytes("F") + b"tail",
-                                                "order=F,shape={}x{}".format(*array.shape)),
-    "hdf5": hdf5,
-    "hdf5 in chunks": lambda file, array: hdf5(file, array, ":/model/numbers", compression="gzip"),
-    "hdf5 from fortran": lambda file, array: hdf5(file, array.T, ":model/numbers,order=F"),
-    "matlab": matlab,
-    "matrix market": matrix_market,
-}
-OBJECTS: dict[str, Callable[[Path, Array], Any]] = {
+    "octave": octave,
     "a memory map": lambda file, array: np.load(npy(file, np.asfortranarray(array)), mmap_mode="r"),
     "a dataset": lambda file, array: h5py.File(hdf5(file, array))["model/numbers"],
+    "a MATLAB variable": matlab_variable,
 }
 
 
-@pytest.mark.parametrize("form", [*PATHS, *OBJECTS])
+@pytest.mark.parametrize("form", FORMS)
 def test_a_file_is_the_same_job_as_its_array(scratch: Path, form: str) -> None:
-    write = (PATHS | OBJECTS)[form]
     x = farsolve.solve(A, B, id="python-files")
     assert np.allclose(A @ x, B)
-    a, b = write(scratch / "a", A), write(scratch / "b", B)
+    a, b = FORMS[form](scratch / "a", A), FORMS[form](scratch / "b", B)
     assert np.array_equal(farsolve.solve(a, b, id="python-files"), x)
 
 
-@pytest.mark.parametrize("symmetry, a", [("symmetric", A + A.T), ("skew-symmetric", A / 7 - A.T / 7)])
-def test_half_of_a_matrix_market_file_is_mirrored(scratch: Path, symmetry: str, a: Array) -> None:
-    x = farsolve.solve(matrix_market(scratch / "a", a, symmetry=symmetry), B)
-    assert np.allclose(a @ x, B)
+@pytest.mark.parametrize("form", ["npy by columns", "a dataset", "a MATLAB variable"])
+def test_slabs_join_up(scratch: Path, form: str, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("farsolve.rows.SLAB_BYTES", 8 * N * 11)
+    monkeypatch.setattr("farsolve.mapped.ROWS_MAPPED_BY_COLUMNS", 11)
+    farsolve.submit(A, B, id="python-files")
+    farsolve.submit(FORMS[form](scratch / "a", A), B, id="python-files")
 
 
 def shortened(file: Path) -> Path:
@@ -97,8 +92,9 @@ def shortened(file: Path) -> Path:
     (lambda file: shortened(npy(file, A)), "truncated"),
     (lambda file: npy(file, A.astype(object)), "numbers"),
     (lambda file: f"{npy(file, A)}:order=F", "describes itself"),
-    (lambda file: raw(file, A.tobytes(), ""), "order=C"),
-    (lambda file: raw(file, A.tobytes()[8:], "order=C"), "fit no shape"),
+    (lambda file: raw(file, A.tobytes(), ""), "say how"),
+    (lambda file: raw(file, A.tobytes(), "dtype=float64"), "needs order"),
+    (lambda file: raw(file, A.tobytes()[8:], "dtype=float64,order=C"), "are not"),
     (lambda file: raw(file, A.tobytes(), "order=C,dtype=nonsense"), "nonsense"),
     (lambda file: hdf5(file, A, ":other"), "it has /model/numbers"),
     (lambda file: hdf5(file, B), "name the dataset"),

@@ -84,7 +84,7 @@ with h5py.File(sys.argv[1], "w") as file:
 with open(sys.argv[2], "wb") as file:
     file.writelines(blocks())
 before = peak_mb()
-for a in blocks, sys.argv[1], sys.argv[2] + ":order=C":
+for a in blocks, sys.argv[1], sys.argv[2] + ":dtype=float64,order=C":
     farsolve.submit(a, numpy.ones(4000), id="bounded").cancel()
 print(peak_mb() - before)
 """

@@ -1,4 +1,4 @@
-"""Files, named as on the command line: A.npy, model.h5:/group/A, A.bin:order=F,dtype=float32."""
+"""Files, named as on the command line: A.npy, model.h5:/group/A, A.bin:dtype=float64,order=F."""
 
 import math
 import os
@@ -16,9 +16,9 @@ from .errors import InvalidInput
 from .mapped import Order, mapped_rows
 from .rows import Rows, Shape
 
-KnownShape = tuple[int | None, int | None]  # as much as a raw file may take for granted
-
 RAW_OPTIONS = {"order", "dtype", "shape", "offset"}
+MARKER_BYTES = 4
+JULIA_BANNERS = (b"Julia data file", b"HDF5-based Julia")
 
 
 @dataclass(frozen=True)
@@ -41,36 +41,42 @@ class _FileName:
             raise InvalidInput(f"{text}: the colon takes a dataset, order=C|F, dtype=, shape= and offset=")
         return _FileName(Path(text[:end]), datasets[0] if datasets else None, options)
 
-    def allow(self, *options: str, dataset: bool = False) -> None:
-        if self.options.keys() - options or (self.dataset and not dataset):
-            raise InvalidInput(f"{self.path} describes itself: leave out what follows the colon")
+    @property
+    def is_raw(self) -> bool:
+        return bool(self.options.keys() - {"order"}) and not self.dataset
 
 
-def open_file(given: PathLike, open_files: ExitStack, known: KnownShape, square: bool) -> Rows:
-    """The format is told by the file's first bytes."""
+def open_file(given: PathLike, open_files: ExitStack, square: bool) -> Rows:
+    """`square` says what to look for, if the file holds several arrays or does not tell its shape."""
     name = _FileName.parse(os.fspath(given))
     try:
         data = open_files.enter_context(name.path.open("rb"))
-        start = data.read(16)
-        data.seek(0)
-        if start.startswith(np.lib.format.MAGIC_PREFIX):
-            name.allow()
-            return _npy(data, name)
-        if start.lower().startswith(matrix_market.BANNER):
-            name.allow()
-            spool = open_files.enter_context(tempfile.TemporaryFile())
-            return matrix_market.read_matrix_market(data, str(name.path), spool)
-        if hdf5.has_signature(name.path):
-            name.allow("order", dataset=True)
-            dataset = hdf5.find_dataset(name.path, name.dataset, square)
-            return hdf5.rows_of_dataset(dataset, str(given), name.options.get("order"))
-        if start.startswith(b"MATLAB 5.0"):
-            raise InvalidInput(f"{name.path} is in MATLAB's older format; save it with -v7.3")
-        return _raw(data, name, known, square)
+        return _raw(data, name, square) if name.is_raw else _by_first_bytes(data, name, open_files, square)
     except InvalidInput:
         raise
     except (OSError, ValueError, TypeError) as problem:
         raise InvalidInput(f"cannot read {given}: {problem}") from problem
+
+
+def _by_first_bytes(data: IO[bytes], name: _FileName, open_files: ExitStack, square: bool) -> Rows:
+    start = data.read(16)
+    data.seek(0)
+    if start.lower().startswith((np.lib.format.MAGIC_PREFIX.lower(), matrix_market.BANNER)):
+        if name.dataset or name.options:
+            raise InvalidInput(f"{name.path} describes itself: leave out what follows the colon")
+        if start.startswith(np.lib.format.MAGIC_PREFIX):
+            return _npy(data, name)
+        spool = open_files.enter_context(tempfile.TemporaryFile())
+        return matrix_market.read_matrix_market(data, str(name.path), spool)
+    if hdf5.has_signature(name.path):
+        if start.startswith(JULIA_BANNERS) and "order" not in name.options:
+            raise InvalidInput(f"{name.path} was written by Julia; add order=F to its name")
+        dataset = hdf5.find_dataset(name.path, name.dataset, square)
+        return hdf5.rows_of_dataset(dataset, f"{name.path}:{dataset.name}", name.options.get("order"))
+    if start.startswith(b"MATLAB 5.0"):
+        raise InvalidInput(f"{name.path} is in MATLAB's older format; save it with -v7.3")
+    raise InvalidInput(f"{name.path} is not .npy, HDF5 or Matrix Market; if it holds raw numbers, say how, "
+                       f"as in {name.path}:dtype=float64,order=F")
 
 
 def _npy(data: IO[bytes], name: _FileName) -> Rows:
@@ -80,27 +86,28 @@ def _npy(data: IO[bytes], name: _FileName) -> Rows:
     return mapped_rows(data, str(name.path), shape, dtype, "F" if by_columns else "C", data.tell())
 
 
-def _raw(data: IO[bytes], name: _FileName, known: KnownShape, square: bool) -> Rows:
-    if name.dataset or "order" not in name.options:
-        raise InvalidInput(f"{name.path} is in no known format. For raw numbers, write {name.path}:order=C "
-                           f"(row after row) or {name.path}:order=F (column after column)")
-    order: Order = "F" if name.options["order"] == "F" else "C"
-    dtype = np.dtype(name.options.get("dtype", "float64"))
-    offset = int(name.options.get("offset", 0))
-    size = name.path.stat().st_size - offset
+def _is_one_fortran_record(data: IO[bytes], size: int) -> bool:
+    """Fortran's unformatted sequential files have each record's length before and after it."""
+    before, after = (os.pread(data.fileno(), MARKER_BYTES, at) for at in (0, max(0, size - MARKER_BYTES)))
+    return before == after and 0 < int.from_bytes(before, "little") == size - 2 * MARKER_BYTES
+
+
+def _raw(data: IO[bytes], name: _FileName, square: bool) -> Rows:
+    if "dtype" not in name.options:
+        raise InvalidInput(f"{name.path} needs its dtype, as in {name.path}:dtype=float64,order=F")
+    dtype, size = np.dtype(name.options["dtype"]), name.path.stat().st_size
+    marker = MARKER_BYTES if "offset" not in name.options and _is_one_fortran_record(data, size) else 0
+    offset = int(name.options.get("offset", marker))
+    size = max(0, size - offset - marker)
+
+    count = size // dtype.itemsize
+    shape: Shape = (math.isqrt(count),) * 2 if square else (count,)
     if "shape" in name.options:
         shape = tuple(int(extent) for extent in name.options["shape"].split("x"))
-    else:
-        shape = _likely_shape(size // dtype.itemsize, known, square)
-        if math.prod(shape) * dtype.itemsize != size:
-            raise InvalidInput(f"the {size} bytes of {name.path} fit no shape; check its dtype= and offset=")
+    if math.prod(shape) * dtype.itemsize != size:
+        raise InvalidInput(f"the {size} bytes of {name.path} are not {shape} of {dtype}; "
+                           "check its dtype=, shape=ROWSxCOLUMNS and offset=")
+    if "order" not in name.options and max(shape) < math.prod(shape):
+        raise InvalidInput(f"{name.path} needs order=C (row after row) or order=F (column after column)")
+    order: Order = "F" if name.options.get("order") == "F" else "C"
     return mapped_rows(data, str(name.path), shape, dtype, order, offset)
-
-
-def _likely_shape(count: int, known: KnownShape, square: bool) -> Shape:
-    rows, columns = known
-    if square:
-        return math.isqrt(count), math.isqrt(count)
-    if columns:
-        return count // columns, columns
-    return (rows, count // rows) if rows and count > rows else (count,)

@@ -42,11 +42,12 @@ def _numbers(slab: Array) -> Array:
 
 
 def rows_of_dataset(dataset: Any, name: str, order: str | None = None) -> Rows:
-    """MATLAB's variables lie by columns, so HDF5 shows them transposed."""
+    """MATLAB's and Octave's variables lie by columns, so HDF5 shows them transposed."""
     if "MATLAB_empty" in dataset.attrs or dataset.shape is None:
         raise InvalidInput(f"{name} is empty")
     dtype = COMPLEX if _is_pair(dataset.dtype) else travels_as(dataset.dtype, name)
-    if (order or ("F" if "MATLAB_class" in dataset.attrs else "C")) == "C":
+    by_columns = "MATLAB_class" in dataset.attrs or "OCTAVE_NEW_FORMAT" in dataset.parent.attrs
+    if order == "C" or not (order or by_columns):
         return ReadRows(dataset.shape, dtype, lambda first, end: _numbers(dataset[first:end]))
     return ReadRows(dataset.shape[::-1], dtype, lambda first, end: _numbers(dataset[..., first:end]).T)
 
@@ -67,13 +68,14 @@ def find_dataset(file: Path, name: str | None, square: bool) -> Any:
     listing = ", ".join(f"{dataset.name} {dataset.shape}" for dataset in datasets[:20]) or "nothing"
     if name:
         raise InvalidInput(f"{file} has no dataset {name}; it has {listing}")
-    candidates = [dataset for dataset in datasets if _can_be_meant(dataset, square)]
+    candidates = [dataset for dataset in datasets if len(datasets) == 1 or _can_be_meant(dataset, square)]
     if len(candidates) != 1:
         raise InvalidInput(f"name the dataset, as in {file}:NAME; the file has {listing}")
     return candidates[0]
 
 
 def _can_be_meant(dataset: Any, square: bool) -> bool:
-    if dataset.dtype.kind not in "biufc" and not _is_pair(dataset.dtype):
-        return False
-    return dataset.ndim == 2 and dataset.shape[0] == dataset.shape[1] if square else dataset.ndim in (1, 2)
+    is_text = dataset.attrs.get("MATLAB_class") == b"char"
+    holds_numbers = (dataset.dtype.kind in "biufc" or _is_pair(dataset.dtype)) and not is_text
+    is_square = dataset.ndim == 2 and dataset.shape[0] == dataset.shape[1]
+    return holds_numbers and dataset.ndim in (1, 2) and dataset.size > 1 and is_square == square

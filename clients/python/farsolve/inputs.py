@@ -47,10 +47,9 @@ def _is_blocks(given: Matrix) -> TypeGuard[Blocks]:
     return callable(given) or isinstance(given, Iterator)
 
 
-def _open(given: Any, name: str, open_files: ExitStack, *, rows: int | None = None,
-          columns: int | None = None, square: bool = False) -> Rows:
+def _open(given: Any, name: str, open_files: ExitStack, square: bool = False) -> Rows:
     if isinstance(given, str | os.PathLike):
-        return open_file(given, open_files, (rows, columns), square)
+        return open_file(given, open_files, square)
     if hdf5.is_dataset(given):
         return hdf5.rows_of_dataset(given, name)
     if hasattr(given, "toarray"):
@@ -64,7 +63,7 @@ def _open(given: Any, name: str, open_files: ExitStack, *, rows: int | None = No
 
 def _read_rhs(given: Numbers, n: int | None) -> Array:
     with ExitStack() as open_files:
-        rows = _open(given, "b", open_files, rows=n)
+        rows = _open(given, "b", open_files)
         if len(rows.shape) not in (1, 2):
             raise InvalidInput(f"b must be a vector or a matrix, and its shape is {rows.shape}")
         if n is not None and rows.shape[0] != n:
@@ -96,7 +95,7 @@ def on_stored_matrix(job: Status, b: Numbers) -> System:
 
 def open_share(given: Matrix, n: int, rows: range, open_files: ExitStack) -> Rows:
     shape = (len(rows), n)
-    share = YieldedRows(given, shape) if _is_blocks(given) else _open(given, "A", open_files, columns=n)
+    share = YieldedRows(given, shape) if _is_blocks(given) else _open(given, "A", open_files)
     if share.shape != shape:
         raise InvalidInput(f"A[{rows.start}:{rows.stop}] must have the shape {shape}, and has {share.shape}")
     return share

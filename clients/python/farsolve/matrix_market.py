@@ -12,6 +12,7 @@ from .rows import COMPLEX, REAL, Array, Rows
 
 BANNER = b"%%matrixmarket"
 TEXT_BYTES = 4 << 20  # parsed at a time
+FORTRAN_EXPONENTS = bytes.maketrans(b"dD", b"ee")
 MIRRORS: dict[str, Callable[[Array], Array]] = {
     "symmetric": np.positive, "skew-symmetric": np.negative, "hermitian": np.conjugate}
 
@@ -21,7 +22,7 @@ def _numbers(text: IO[bytes], name: str) -> Iterator[Array]:
         with warnings.catch_warnings():
             warnings.simplefilter("error")  # numpy only warns of what is not a number
             try:
-                numbers = np.fromstring(chunk, sep=" ")
+                numbers = np.fromstring(chunk.translate(FORTRAN_EXPONENTS), sep=" ")
             except (ValueError, DeprecationWarning):
                 raise InvalidInput(f"{name} has something that is not a number") from None
         yield numbers
@@ -58,6 +59,7 @@ def read_matrix_market(text: IO[bytes], name: str, spool: IO[bytes]) -> Rows:
     matrix = np.memmap(spool, dtype, "w+", shape=(rows, columns), order="F")
     for index, column in enumerate(_columns(text, name, heights, dtype)):
         if symmetry != "general":
-            matrix[index, rows - len(column):] = MIRRORS[symmetry](column)
+            # Adding zero turns -0 into 0, so that the job is the same as from a file with all the entries.
+            matrix[index, rows - len(column):] = MIRRORS[symmetry](column) + 0
         matrix[rows - len(column):, index] = column
     return mapped_rows(spool, name, (rows, columns), dtype, "F")
