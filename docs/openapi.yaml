@@ -11,10 +11,15 @@ info:
     Numbers travel as little-endian float64, row after row; a complex128 entry is its real part and then its
     imaginary part. Digests are SHA-256 in lower-case hex.
     Bodies need a Content-Length.
+
+    Each user has job ids of their own. Another user's job is OWNER/ID, with the slash as %2F in a path, and
+    documents name jobs in the same way. Only its owner and admins may change a job or list its parts.
+security: [{token: []}]
 paths:
   /v1/health:
     get:
       summary: Whether this worker is running and in touch with a quorum. Never waits.
+      security: []
       responses:
         "200":
           description: The worker is running.
@@ -70,25 +75,25 @@ paths:
   /v1/workers/{name}/drain:
     parameters: [{$ref: "#/components/parameters/name"}]
     post:
-      summary: Gives the worker no new blocks or tiles, and moves its blocks elsewhere.
+      summary: Gives the worker no new blocks or tiles, and moves its blocks elsewhere. For admins.
       responses:
         "200": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Error"}
     delete:
-      summary: Puts a draining worker back to work.
+      summary: Puts a draining worker back to work. For admins.
       responses:
         "200": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Error"}
   /v1/workers/{name}:
     parameters: [{$ref: "#/components/parameters/name"}]
     delete:
-      summary: Forgets a worker that has been stopped for good.
+      summary: Forgets a worker that has been stopped for good. For admins.
       responses:
         "200": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Error"}
   /v1/recovery:
     post:
-      summary: Rebuilds the job table from the records in the store, after the voters were lost.
+      summary: Rebuilds the job table from the records in the store, after the voters were lost. For admins.
       parameters:
         - {name: without, in: query, description: "Workers not to wait for, separated by commas.", schema: {type: string}}
         - {name: force, in: query, description: Wait for no worker that is down or unknown., schema: {type: boolean}}
@@ -105,7 +110,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/jobs:
     get:
-      summary: All jobs, oldest first. Without a quorum, the unfinished ones as last known.
+      summary: The jobs that the caller may read, oldest first. Without a quorum, the unfinished ones as last known.
       responses:
         "200":
           description: The jobs.
@@ -116,6 +121,11 @@ paths:
                 required: [jobs]
                 properties:
                   jobs: {type: array, items: {$ref: "#/components/schemas/Job"}}
+                  queue:
+                    type: object
+                    nullable: true
+                    description: How many jobs all users have together. Null without a quorum.
+                    properties: {running: {type: integer}, queued: {type: integer}}
         default: {$ref: "#/components/responses/Error"}
   /v1/jobs/{id}:
     parameters: [{$ref: "#/components/parameters/id"}]
@@ -248,9 +258,92 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/jobs/{id}/shares/{user}:
+    parameters: [{$ref: "#/components/parameters/id"}, {$ref: "#/components/parameters/user"}]
+    put:
+      summary: Lets the user, or everyone, read the job and reuse its matrix.
+      responses:
+        "200": {$ref: "#/components/responses/Job"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      summary: Takes that back.
+      responses:
+        "200": {$ref: "#/components/responses/Job"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/me:
+    get:
+      summary: The caller's name, role, quota, usage and tokens.
+      responses:
+        "200": {$ref: "#/components/responses/User"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/users:
+    get:
+      summary: All users, without their usage. For admins.
+      responses:
+        "200":
+          description: Done.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Users"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/users/{user}:
+    parameters: [{$ref: "#/components/parameters/user"}]
+    get:
+      summary: One user. For that user, and for admins.
+      responses:
+        "200": {$ref: "#/components/responses/User"}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      summary: Adds the user, or changes the fields that are given. For admins.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Rights"}}}
+      responses:
+        "200": {$ref: "#/components/responses/User"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      summary: Removes the user and their tokens, and leaves their jobs. For admins.
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/users/{user}/tokens:
+    parameters: [{$ref: "#/components/parameters/user"}]
+    post:
+      summary: Gives the user a token, of which only the digest is sent. For admins.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/NewToken"}}}
+      responses:
+        "200":
+          description: Done.
+          content: {application/json: {schema: {$ref: "#/components/schemas/TokenId"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/users/{user}/tokens/{token}:
+    parameters: [{$ref: "#/components/parameters/user"}, {$ref: "#/components/parameters/token"}]
+    delete:
+      summary: Revokes the token. For that user, and for admins.
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/audit:
+    get:
+      summary: The latest entries of the audit log of the whole cluster, oldest first. For admins.
+      parameters:
+        - {name: user, in: query, schema: {type: string}}
+        - {name: strangers, in: query, description: False leaves out requests without a good token., schema: {type: boolean}}
+        - {name: since_s, in: query, description: Unix time., schema: {type: number}}
+        - {name: until_s, in: query, description: Unix time., schema: {type: number}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 0, maximum: 10000, default: 100}}
+      responses:
+        "200":
+          description: Done.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Audit"}}}
+        default: {$ref: "#/components/responses/Error"}
 components:
+  securitySchemes:
+    token: {type: http, scheme: bearer}
   parameters:
-    id: {name: id, in: path, required: true, schema: {type: string, pattern: "^[A-Za-z0-9._-]{1,100}$"}}
+    id: {name: id, in: path, required: true, schema: {type: string, maxLength: 100, pattern: "^([a-z0-9._-]+/)?[A-Za-z0-9._-]+$"}}
+    user: {name: user, in: path, required: true, schema: {type: string, pattern: "^[a-z0-9][a-z0-9._-]{0,31}$"}}
+    token: {name: token, in: path, required: true, description: The token's id., schema: {type: string}}
     name: {name: name, in: path, required: true, schema: {type: string}}
     part: {name: part, in: path, required: true, schema: {type: integer, minimum: 0}}
     sha256: {name: sha256, in: query, required: true, schema: {$ref: "#/components/schemas/Digest"}}
@@ -265,9 +358,13 @@ components:
     Job:
       description: The job.
       content: {application/json: {schema: {$ref: "#/components/schemas/Job"}}}
+    User:
+      description: The user.
+      content: {application/json: {schema: {$ref: "#/components/schemas/User"}}}
     Error:
       description: |
-        400 invalid; 404 not_found; 409 conflict (the id is taken by different data); 410 failed (the job
+        400 invalid; 401 unauthenticated (the token is missing, unknown or revoked); 403 denied; 429 over_quota;
+        404 not_found; 409 conflict (the id is taken by different data); 410 failed (the job
         failed or was cancelled); 422 corrupt (parts are damaged or missing: send them again);
         503 unavailable (repeat, here or elsewhere); 507 no_space (repeat later).
       content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
@@ -285,7 +382,7 @@ components:
       type: object
       required: [code, message]
       properties:
-        code: {type: string, enum: [invalid, not_found, conflict, failed, corrupt, unavailable, no_space]}
+        code: {type: string, enum: [invalid, unauthenticated, denied, over_quota, not_found, conflict, failed, corrupt, unavailable, no_space]}
         message: {type: string}
     Estimate:
       type: object
@@ -340,6 +437,65 @@ components:
         site: {type: string}
         quorum: {type: boolean}
         without_quorum_s: {type: number}
+    Amounts:
+      type: object
+      nullable: true
+      description: In a quota, null is no limit. Usage is null without a quorum.
+      properties:
+        stored_bytes: {type: integer, nullable: true, description: "A, b and x of unfinished jobs, and x of solved ones."}
+        unfinished_jobs: {type: integer, nullable: true}
+    Rights:
+      type: object
+      properties:
+        admin: {type: boolean}
+        quota: {$ref: "#/components/schemas/Amounts"}
+    User:
+      type: object
+      required: [name, admin, quota, tokens]
+      properties:
+        name: {type: string}
+        admin: {type: boolean}
+        quota: {$ref: "#/components/schemas/Amounts"}
+        usage: {$ref: "#/components/schemas/Amounts"}
+        tokens:
+          type: array
+          items:
+            type: object
+            properties: {id: {type: string}, label: {type: string}, created_at_s: {type: number, nullable: true}}
+    Users:
+      type: object
+      properties:
+        users: {type: array, items: {$ref: "#/components/schemas/User"}}
+    NewToken:
+      type: object
+      description: The client makes the token, as fs_ and 64 random hexadecimal digits, and sends that text's digest.
+      required: [sha256]
+      properties:
+        sha256: {$ref: "#/components/schemas/Digest"}
+        label: {type: string, maxLength: 100}
+    TokenId:
+      type: object
+      properties:
+        id: {type: string, description: The first 12 digits of the digest.}
+    Audit:
+      type: object
+      required: [entries, silent_workers]
+      properties:
+        silent_workers: {type: array, items: {type: string}}
+        entries:
+          type: array
+          items:
+            type: object
+            properties:
+              time_s: {type: number}
+              user: {type: string, description: Empty for a stranger.}
+              token_id: {type: string}
+              address: {type: string}
+              request: {type: string}
+              detail: {type: string}
+              outcome: {type: string, description: "ok, or the error's code."}
+              count: {type: integer, description: Of equal requests within half a second.}
+              worker: {type: string}
     StoredPart:
       type: object
       required: [part, sha256]
@@ -385,7 +541,7 @@ components:
         rhs_parts: {type: array, items: {$ref: "#/components/schemas/Digest"}}
         precision: {type: string, enum: [auto, fp64], default: auto}
         panel_width: {type: integer, minimum: 0, default: 0, description: "0 lets the service choose. More than n or 1,024 is taken as that."}
-        user: {type: string, maxLength: 100, default: "", description: Whose turn in the queue the job takes.}
+        user: {type: string, maxLength: 100, description: "Whose turn in the queue the job takes. Only an admin may name another."}
     Job:
       type: object
       required: [id, n, state, reason, step, steps, checkpoint_step, stored_at_sites, seconds, attempts, recoveries]
@@ -407,7 +563,9 @@ components:
         estimated_remaining_s: {$ref: "#/components/schemas/Measure"}
         estimated_start_s: {type: number, nullable: true, description: "While queued: seconds from now."}
         estimated_finish_s: {type: number, nullable: true, description: "While queued or running: seconds from now."}
-        user: {type: string}
+        owner: {type: string}
+        user: {type: string, description: Whose turn in the queue it takes.}
+        shared_with: {type: array, items: {type: string}, description: "A reader sees only their own name."}
         workers: {type: integer, description: How many hold its tiles.}
         berth: {type: array, items: {type: string}, description: The workers that it was given. None stands for all.}
         row_groups: {type: integer, description: The height of the grid of workers that it was given.}

@@ -9,7 +9,9 @@
 #include <span>
 #include <sstream>
 
+#include "client/endpoints.hpp"
 #include "core/address.hpp"
+#include "core/token.hpp"
 #include "lab/process.hpp"
 #include "tls/authority.hpp"
 
@@ -24,17 +26,23 @@ constexpr int kPortsPerKind = 1000;
 constexpr mode_t kSecret = 0600, kPublic = 0644;
 constexpr std::string_view kWorker = "worker";
 
-std::string client_toml(const std::vector<NodeConfig>& nodes) {
+std::string client_toml(const std::vector<NodeConfig>& nodes, const std::string& token) {
   toml::array endpoints;
   for (const NodeConfig& node : nodes) {
     if (node.role != Role::worker) continue;
     endpoints.push_back(toml::table{{"name", node.name}, {"site", node.site}, {"address", node.api_address}});
   }
-  toml::table document{{"endpoints", endpoints}};
+  toml::table document{{"token", token}, {"endpoints", endpoints}};
   if (const std::string& ca = nodes.front().tls.ca; !ca.empty()) document.insert("ca", ca);
   std::ostringstream text;
   text << document << '\n';
   return text.str();
+}
+
+// A folder that is written again keeps its token.
+std::string admin_token(const fs::path& folder) {
+  const auto earlier = client::read_login(client_config_file(folder));
+  return earlier && is_token(earlier->token) ? earlier->token : new_token();
 }
 
 // Clients may be reading the old one.
@@ -111,14 +119,16 @@ const NodeConfig& Plan::add_worker(const std::string& site, const std::string& h
 void Plan::write(const fs::path& folder, std::chrono::days certificate_life) {
   if (settings_.founding_workers == 0)
     settings_.founding_workers = std::ranges::count(nodes_, Role::worker, &NodeConfig::role) / 2 + 1;
+  const std::string token = admin_token(folder);
   for (NodeConfig& node : std::span(nodes_).subspan(written_)) {
     node.voters = voters_;
     node.settings = settings_;
+    node.admin_token_sha256 = to_hex(sha256(token));
   }
   if (settings_.encrypt) certify(folder, certificate_life);
   for (; written_ < nodes_.size(); ++written_)
     replace_file(node_config_file(folder, nodes_[written_].name), to_toml(nodes_[written_]));
-  replace_file(client_config_file(folder), client_toml(nodes_));
+  replace_file(client_config_file(folder), client_toml(nodes_, token));
 }
 
 void Plan::certify(const fs::path& folder, std::chrono::days life) {

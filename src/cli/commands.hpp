@@ -20,7 +20,10 @@ struct Invocation {
   int exit_code = 0;
 };
 
-inline int exit_code_of(Code code) { return int(code <= Code::not_found ? code : Code::unavailable); }
+inline int exit_code_of(Code code) {
+  if (is_refusal(code)) return int(Code::not_found);
+  return int(code <= Code::not_found ? code : Code::unavailable);
+}
 
 inline constexpr std::uint64_t kDefaultSeed = 1;  // of examples
 
@@ -29,6 +32,7 @@ void add_job_commands(CLI::App& app, Invocation& invocation);
 void add_example_command(CLI::App& app, Invocation& invocation);
 void add_cluster_commands(CLI::App& app, Invocation& invocation);
 void add_estimate_command(CLI::App& app, Invocation& invocation);
+void add_user_commands(CLI::App& app, Invocation& invocation);
 void add_init_command(CLI::App& app, Invocation& invocation);
 void add_local_command(CLI::App& app, Invocation& invocation);
 

@@ -53,8 +53,13 @@ void erase(Invocation& invocation, const Options& options) {
 }
 
 void list(Invocation& invocation) {
-  const Json jobs = connect(invocation)->call({"GET", "/v1/jobs"})->at("jobs");
-  print_outcome(invocation, jobs, job_list_report(jobs));
+  const Json reply = connect(invocation)->call({"GET", "/v1/jobs"}).value();
+  const Json &jobs = reply.at("jobs"), &queue = reply.at("queue");
+  const std::string others = queue.is_null()
+                                 ? ""
+                                 : fmt::format("Of all users' jobs, {} are running and {} are queued.\n",
+                                               number_in(queue, "running"), number_in(queue, "queued"));
+  print_outcome(invocation, jobs, job_list_report(jobs) + others);
 }
 
 }  // namespace
@@ -74,7 +79,9 @@ void add_job_commands(CLI::App& app, Invocation& invocation) {
   }
   add("cancel", "Stop a job", cancel);
   add("delete", "Drop a job's data and result; its id stays taken", erase);
-  app.add_subcommand("list", "Show all jobs")->callback([&] { list(invocation); });
+  app.add_subcommand("list", "Show your jobs and those shared with you; an admin sees all")->callback([&] {
+    list(invocation);
+  });
 }
 
 }  // namespace farsolve::cli

@@ -101,6 +101,8 @@ std::string job_report(const Json& job) {
   std::string report =
       fmt::format("job {}: {}\n", text(job, "id"), state) + line("reason", text(job, "reason")) +
       line("starts", expected_start(job)) + line("user", text(job, "user")) +
+      line("shared with",
+           fmt::format("{}", fmt::join(job.at("shared_with").get<std::vector<std::string>>(), ", "))) +
       line("WARNING", text(job, "warning")) +
       line("system", fmt::format("n = {}, {} right-hand side{}", text(job, "n"), text(job, "rhs_count"),
                                  job.at("rhs_count") == 1 ? "" : "s")) +

@@ -9,12 +9,17 @@ namespace farsolve::cli {
 
 using client::Failover;
 
-std::unique_ptr<Failover> connect(const Invocation& invocation) {
+std::string config_file() {
   const char* file = std::getenv("FARSOLVE_CONFIG");
   if (!file || !*file) {
     throw Failure(
         error(Code::invalid, "set FARSOLVE_CONFIG to the client.toml that names the cluster's endpoints"));
   }
+  return file;
+}
+
+std::unique_ptr<Failover> connect(const Invocation& invocation) {
+  const std::string file = config_file();
   auto endpoints = client::read_endpoints(file).value();
   const client::Login login = client::read_login(file).value();
   if (invocation.via.empty())

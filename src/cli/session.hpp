@@ -8,7 +8,9 @@
 
 namespace farsolve::cli {
 
-// The cluster that FARSOLVE_CONFIG names, or only the worker that --via does.
+// What FARSOLVE_CONFIG names.
+std::string config_file();
+// Its cluster, or only the worker that --via does.
 std::unique_ptr<client::Failover> connect(const Invocation& invocation);
 
 client::UploadObserver show_upload_on(ProgressBar& bar);

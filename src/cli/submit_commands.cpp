@@ -172,7 +172,7 @@ void commit(Invocation& invocation, const Options& options) {
 }
 
 void add_user_option(CLI::App& command, Options& options) {
-  command.add_option("--user", options.user, "Whose turn in the queue the job takes")->envname("USER");
+  command.add_option("--user", options.user, "For admins: whose turn in the queue the job takes");
 }
 
 void add_solver_options(CLI::App& command, Options& options) {

@@ -4,6 +4,7 @@
 
 #include "control/job_table.hpp"
 #include "control/keys.hpp"
+#include "control/quota.hpp"
 #include "core/buckets.hpp"
 #include "core/fiber.hpp"
 #include "core/probe.hpp"
@@ -29,9 +30,10 @@ Status check_change(const pb::Job& before, const pb::Job& after) {
   if (after.id() != before.id()) return error(Code::invalid, "A job's id cannot change.");
   if (after.state() == pb::DELETED) return {};
   if (has_ended(before.state())) {
-    pb::Job recorded = before;
-    recorded.set_recorded_state(before.state());
-    if (same(recorded, after)) return {};
+    pb::Job allowed = before;
+    *allowed.mutable_shared_with() = after.shared_with();
+    if (after.recorded_state() == before.state()) allowed.set_recorded_state(before.state());
+    if (same(allowed, after)) return {};
     return error(Code::conflict, "Job {} has ended and can only be deleted.", before.id());
   }
   if (before.state() == pb::UPLOADING) return {};
@@ -85,6 +87,7 @@ void keep_lists_in_step(const std::optional<pb::Job>& before, const pb::Job& aft
   const auto is = listing_of(after);
   if (was && (!is || is->key != was->key)) transaction.erasures.push_back(KeyRange::only(was->key));
   if (is && (!was || was->value != is->value)) transaction.puts.push_back(*is);
+  keep_charge_in_step(before, after, transaction);
 }
 
 class Rewrite {

@@ -6,6 +6,8 @@
 #include "control/job_record.hpp"
 #include "control/keys.hpp"
 #include "control/lineage.hpp"
+#include "control/quota.hpp"
+#include "core/job_id.hpp"
 #include "core/probe.hpp"
 #include "farsolve/control.pb.h"
 
@@ -67,13 +69,15 @@ int finality(pb::JobState state) {
 
 }  // namespace
 
-JobTable::JobTable(KeyValue& etcd) : etcd_(etcd) {}
+JobTable::JobTable(KeyValue& etcd, Users users) : etcd_(etcd), users_(std::move(users)) {}
+
+pb::User JobTable::owner(const std::string& id) const { return users_ ? users_(owner_of(id)) : pb::User(); }
 
 Result<pb::Job> JobTable::create(const pb::Job& job) {
   if (job.id().empty() || (job.state() != pb::UPLOADING && job.state() != pb::QUEUED)) {
     return error(Code::invalid, "A new job has an id, and is uploading or queued.");
   }
-  return rewrite_job(etcd_, job.id(), {kLineageKey}, [&](Draft& draft) {
+  return rewrite_within_quota(etcd_, owner(job.id()), job.id(), {kLineageKey}, [&](Draft& draft) {
     if (draft.job) return;
     if (may_lack_jobs(draft.guards[0])) throw Failure(recovery_pending());
     draft.job = job;
@@ -108,7 +112,7 @@ Result<std::vector<pb::Job>> JobTable::list() {
 }
 
 Result<pb::Job> JobTable::update(const std::string& id, const Change& change) {
-  return rewrite_job(etcd_, id, {kLineageKey}, [&](Draft& draft) {
+  return rewrite_within_quota(etcd_, owner(id), id, {kLineageKey}, [&](Draft& draft) {
     if (!draft.job && may_lack_jobs(draft.guards[0])) throw Failure(recovery_pending());
     pb::Job& job = existing(draft, id);
     const auto [old_state, old_epoch] = std::pair(job.state(), job.epoch());
@@ -209,6 +213,10 @@ Result<Demand> JobTable::demand() {
   });
 }
 
+Result<pb::Charge> JobTable::usage(const std::string& user) {
+  return capture([&] { return usage_of(etcd_, user); });
+}
+
 Status JobTable::expire(const Upload& upload) {
   require(upload.touched > 0, "only a listed upload expires");
   // The acknowledgement erases the listing, so it and the expiry cannot both happen.
@@ -216,7 +224,8 @@ Status JobTable::expire(const Upload& upload) {
   return capture([&] {
     etcd_
         .commit({.conditions = {{listing, upload.touched}},
-                 .erasures = {KeyRange::only(listing), KeyRange::only(kJobs.key(upload.id))}})
+                 .erasures = {KeyRange::only(listing), KeyRange::only(kJobs.key(upload.id)),
+                              KeyRange::only(charge_key(upload.id))}})
         .value();
   });
 }

@@ -8,6 +8,7 @@
 #include "core/error.hpp"
 #include "core/units.hpp"
 #include "farsolve/job.pb.h"
+#include "farsolve/users.pb.h"
 
 namespace farsolve::control {
 
@@ -64,7 +65,11 @@ class JobTable {
   // May run more than once. An Error, or a thrown Failure, leaves the job as it was.
   using Change = std::function<Status(pb::Job&)>;
 
-  explicit JobTable(KeyValue& etcd);
+  // Gives a user's quota.
+  using Users = std::function<pb::User(const std::string& name)>;
+
+  // With `users`, create() and update() fail with over_quota rather than take a job's owner past the quota.
+  explicit JobTable(KeyValue& etcd, Users users = {});
 
   // Returns the job that holds the id: this one, or an earlier one. Refuses new ids, with unavailable,
   // while a rebuilt etcd waits to be reconciled.
@@ -99,6 +104,8 @@ class JobTable {
   Status touch(const std::string& id);
   Result<std::vector<Upload>> uploads();
   Result<Demand> demand();  // never stale
+  Result<pb::Charge> usage(const std::string& user);
+  pb::User owner(const std::string& id) const;
   // Frees the id, unless the upload has been touched or acknowledged since it was listed.
   Status expire(const Upload& upload);
 
@@ -110,6 +117,7 @@ class JobTable {
 
  private:
   KeyValue& etcd_;
+  const Users users_;
 };
 
 }  // namespace farsolve::control

@@ -9,7 +9,7 @@
 #include "core/digest.hpp"
 #include "core/outside.hpp"
 
-// Everything that is in etcd. The values are in proto/farsolve/control.proto.
+// Everything that is in etcd. The values are in proto/farsolve/control.proto and users.proto.
 namespace farsolve::control {
 
 // Keys with one prefix, each named for a job, a user or a worker.
@@ -21,22 +21,26 @@ struct Folder {
   KeyRange all() const { return KeyRange::under(prefix); }
 };
 
-inline constexpr Folder kJobs{"job/"};        // JobRecord
-inline constexpr Folder kUploads{"upload/"};  // JobSummary; modified when touched
-inline constexpr Folder kQueue{"queue/"};     // JobSummary; created at the acknowledgement
-inline constexpr Folder kServed{"served/"};   // empty; modified when one of the user's jobs starts
-inline constexpr Folder kWorkers{"worker/"};  // WorkerRecord
-inline constexpr Folder kBeats{"beat/"};      // pb::Heartbeat
-inline constexpr char kEpochKey[] = "epoch";  // the highest so far, in decimal
+inline constexpr Folder kJobs{"job/"};              // JobRecord
+inline constexpr Folder kUploads{"upload/"};        // JobSummary; modified when touched
+inline constexpr Folder kQueue{"queue/"};           // JobSummary; created at the acknowledgement
+inline constexpr Folder kServed{"served/"};         // empty; modified when one of the user's jobs starts
+inline constexpr Folder kWorkers{"worker/"};        // WorkerRecord
+inline constexpr Folder kBeats{"beat/"};            // pb::Heartbeat
+inline constexpr Folder kCharges{"charge/"};        // Charge, at OWNER/ID
+inline constexpr Folder kAdmitted{"admitted/"};     // empty; modified when a charge of the user rises
+inline constexpr char kAccountsKey[] = "accounts";  // Accounts
+inline constexpr char kEpochKey[] = "epoch";        // the highest so far, in decimal
 inline constexpr char kCorrectionsKey[] = "corrections";  // Corrections
 inline constexpr char kRehearsalKey[] = "rehearsal";      // checkup.proto's Rehearsal
 
 // Each of a worker's looks reads these.
 inline constexpr Folder kCluster{"cluster/"};
-inline constexpr char kCoordinatorKey[] = "cluster/coordinator";  // a worker's name
-inline constexpr char kDisksKey[] = "cluster/disks";              // empty; modified with only a disk's figure
-inline constexpr char kLineageKey[] = "cluster/lineage";          // Lineage
-inline constexpr char kRosterKey[] = "cluster/roster";            // empty; modified with kWorkers
+inline constexpr char kAccountsVersionKey[] = "cluster/accounts";  // their version, in decimal
+inline constexpr char kCoordinatorKey[] = "cluster/coordinator";   // a worker's name
+inline constexpr char kDisksKey[] = "cluster/disks";      // empty; modified with only a disk's figure
+inline constexpr char kLineageKey[] = "cluster/lineage";  // Lineage
+inline constexpr char kRosterKey[] = "cluster/roster";    // empty; modified with kWorkers
 inline constexpr char kSilentVotersKey[] = "cluster/silent-voters";  // SilentVoters
 
 inline std::string log_prefix(const std::string& job_id) { return "log/" + to_hex(job_id) + "/"; }

@@ -135,6 +135,12 @@ class Membership::State {
     (void)race({say_goodbye, [] { sleep_for(kPatienceToLeave); }});  // otherwise its silence will tell
   }
 
+  bool wait_until_informed() {
+    const auto in_touch = [&] { return joined && failures_ == 0; };
+    changed.wait([&] { return !in_touch() || now() - informed_at_ < kLongestBeat + slow_look_interval(); });
+    return in_touch();
+  }
+
   Member self;
   const std::vector<std::string> sites;
   const Pace pace;
@@ -144,6 +150,7 @@ class Membership::State {
   Instant aside_until{};
   Instant newcomer_until{};
   std::string crashed;
+  Index accounts_version = 0;
   Signal changed;
 
  private:
@@ -171,8 +178,7 @@ class Membership::State {
       spdlog::warn("{}: {}", self.name, outcome.error().message);
     }
     if (!outcome) ++failures_;
-    next_look_ =
-        began + (is_deputy() ? Seconds(0) : pace.beat * std::ssize(roster.workers()) / kLooksPerBeat);
+    next_look_ = began + (is_deputy() ? Seconds(0) : slow_look_interval());
     if (holds_back()) {
       probe("control.held_back_in_crowd");
       next_look_ = now() + chance() * pace.beat * size() / (joined ? kLooksPerBeat : kJoinsPerBeat);
@@ -180,6 +186,7 @@ class Membership::State {
     changed.notify();
   }
 
+  Seconds slow_look_interval() const { return pace.beat * std::ssize(roster.workers()) / kLooksPerBeat; }
   Index size() const { return std::max(planned_workers_, std::ssize(roster.workers())); }
   bool in_crowd() const { return is_crowd(size()) && !role_.mine() && !(joined && is_deputy()); }
   // It only looks, now and then, until the voters get ahead again.
@@ -217,6 +224,8 @@ class Membership::State {
     role_.observe(entry_at(kCoordinatorKey, cluster), seen.single(0));
     voters_.observe(entry_at(kSilentVotersKey, cluster));
     follow_lineage(entry_at(kLineageKey, cluster), founding_workers_ <= 1);
+    accounts_version = std::atoll(entry_at(kAccountsVersionKey, cluster).value.c_str());
+    informed_at_ = asked_at;
     failures_ = 0;
     changed.notify();
 
@@ -333,6 +342,7 @@ class Membership::State {
   Instant beaten_at_;
   Instant joined_at_;
   Instant next_look_;
+  Instant informed_at_;                // the start of the latest look that succeeded
   Index failures_ = 0;                 // of looks, in a row
   std::optional<Instant> look_began_;  // while one is under way
   Instant unanswered_since_;           // the start of the first that failed
@@ -351,6 +361,7 @@ const Member& Membership::self() const { return state_->self; }
 const std::vector<std::string>& Membership::sites() const { return state_->sites; }
 const std::string& Membership::lineage() const { return state_->lineage.id(); }
 Quorum Membership::quorum() const { return state_->quorum(); }
+Index Membership::accounts_version() const { return state_->accounts_version; }
 
 std::vector<Member> Membership::workers() const {
   std::vector<Member> workers = state_->roster.workers();
@@ -366,6 +377,8 @@ std::vector<Member> Membership::workers() const {
 void Membership::wait_until_joined() {
   state_->changed.wait([&] { return state_->joined; });
 }
+
+bool Membership::wait_until_informed() { return state_->wait_until_informed(); }
 
 bool Membership::wait_while_newcomer() {
   constexpr Seconds kGlance{0.2};

@@ -57,8 +57,13 @@ class Membership final : public Directory {
   const std::vector<std::string>& sites() const override;
   Quorum quorum() const;  // never waits
 
+  // Of the users' accounts in etcd, as of the latest look.
+  Index accounts_version() const;
+
   // These wait in a fiber.
   void wait_until_joined();
+  // Returns true once the latest look at etcd is at most a few seconds old, and false if looks fail.
+  bool wait_until_informed();
   // A worker with an empty disk cannot tell a rebuilt etcd from a new one. This gives the others a failure
   // timeout, from when it joined, to say which it is. Waits for a little of that, so that the caller can look
   // again, and returns whether any was left.

@@ -8,6 +8,7 @@
 #include <sstream>
 
 #include "core/address.hpp"
+#include "core/digest.hpp"
 
 namespace farsolve {
 namespace {
@@ -29,6 +30,7 @@ void each_setting(AnySettings& settings, Visit visit) {
   visit("least_move_gain", settings.least_move_gain, 0);
   visit("own_kernels", settings.own_kernels, 0);
   visit("most_vector_bits", settings.most_vector_bits, 256);
+  visit("authenticate", settings.authenticate, 0);
   visit("lend_tiles", settings.lend_tiles, 0);
   visit("encrypt", settings.encrypt, 0);
 }
@@ -105,8 +107,8 @@ Credentials credentials(const toml::table& table) {
 }
 
 NodeConfig node_config(const toml::table& root) {
-  refuse_other_keys(
-      root, {"name", "site", "role", "data_dir", "address", "api_address", "voters", "settings", "tls"});
+  refuse_other_keys(root, {"name", "site", "role", "data_dir", "address", "api_address", "voters", "settings",
+                           "tls", "admin_token_sha256"});
   NodeConfig config;
   config.name = text(root, "name");
   config.site = text(root, "site");
@@ -116,6 +118,9 @@ NodeConfig node_config(const toml::table& root) {
   config.address = own_address(root, "address");
   config.api_address = own_address(root, "api_address");
   config.voters = voters(root);
+  config.admin_token_sha256 = optional_text(root, "admin_token_sha256");
+  if (const auto digest = from_hex(config.admin_token_sha256); !digest || digest->size() % 32 != 0)
+    refuse("'admin_token_sha256' must be 64 hexadecimal digits");
   if (root.contains("settings")) {
     if (!root["settings"].is_table()) refuse("'settings' must be a table");
     for (const auto& [key, value] : *root["settings"].as_table()) set(config.settings, key.str(), value);
@@ -161,6 +166,7 @@ std::string to_toml(const NodeConfig& config) {
                      {"data_dir", config.data_dir.string()},
                      {"address", config.address},
                      {"api_address", config.api_address},
+                     {"admin_token_sha256", config.admin_token_sha256},
                      {"settings", settings},
                      {"voters", voters}}
       << '\n';

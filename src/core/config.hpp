@@ -42,6 +42,7 @@ struct Settings {
   double least_move_gain = 0.1;      // of a job's time left, for its tiles to move; 1 never moves them
   Index own_kernels = 1;             // 0 gives FP64 to OpenBLAS, and does without AVX-512 and AMX
   Index most_vector_bits = 512;      // 256 keeps our kernels to AVX2, where wider ones slow the CPU down
+  Index authenticate = 1;            // 0 asks for no tokens, and takes everybody for the first admin
   Index lend_tiles = 1;              // 0 leaves a worker that falls behind to itself
   Index encrypt = 1;                 // 0 sends everything in the clear, and takes anyone for a node
 
@@ -59,6 +60,7 @@ struct NodeConfig {
   std::vector<VoterConfig> voters;
   Settings settings;
   Credentials tls;
+  std::string admin_token_sha256 = {};  // of the first admin's first token, in hex
 
   std::vector<std::string> sites() const;  // of the voters, sorted
 };

@@ -22,7 +22,15 @@ enum class Code {
   corrupt,
   no_space,
   fenced,  // a later epoch has taken over
+  unauthenticated,
+  denied,
+  over_quota,
 };
+
+// The caller is not allowed to. The command line exits as for not_found.
+constexpr bool is_refusal(Code code) {
+  return code == Code::unauthenticated || code == Code::denied || code == Code::over_quota;
+}
 
 struct Error {
   Code code;

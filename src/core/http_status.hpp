@@ -15,13 +15,16 @@ struct HttpError {
 };
 
 // A code or status that is not here counts as the first.
-inline constexpr std::array<HttpError, 7> kHttpErrors = {{{Code::unavailable, 503, "unavailable"},
-                                                          {Code::invalid, 400, "invalid"},
-                                                          {Code::not_found, 404, "not_found"},
-                                                          {Code::conflict, 409, "conflict"},
-                                                          {Code::failed, 410, "failed"},
-                                                          {Code::corrupt, 422, "corrupt"},
-                                                          {Code::no_space, 507, "no_space"}}};
+inline constexpr std::array<HttpError, 10> kHttpErrors = {{{Code::unavailable, 503, "unavailable"},
+                                                           {Code::invalid, 400, "invalid"},
+                                                           {Code::unauthenticated, 401, "unauthenticated"},
+                                                           {Code::denied, 403, "denied"},
+                                                           {Code::not_found, 404, "not_found"},
+                                                           {Code::conflict, 409, "conflict"},
+                                                           {Code::failed, 410, "failed"},
+                                                           {Code::corrupt, 422, "corrupt"},
+                                                           {Code::over_quota, 429, "over_quota"},
+                                                           {Code::no_space, 507, "no_space"}}};
 
 constexpr HttpError http_error_of(Code code) {
   for (const HttpError& known : kHttpErrors) {

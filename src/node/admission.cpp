@@ -4,12 +4,13 @@
 #include <map>
 #include <numeric>
 
+#include "core/job_id.hpp"
 #include "solve/solver.hpp"
 
 namespace farsolve::node {
 namespace {
 
-// Twice this, in hex, must fit a file's name.
+// Twice this, in hex, must fit a file's name. It includes the owner's prefix.
 constexpr std::size_t kMaxIdLength = 100;
 constexpr std::size_t kMaxUserLength = 100;
 // Refinement keeps several arrays of this size on one worker.
@@ -43,9 +44,10 @@ Shape shape_of(const pb::Job& job) { return {job.n(), job.rhs_count(), job.dtype
 
 Status check_job_id(const std::string& id) {
   const auto allowed = [](unsigned char c) { return std::isalnum(c) || c == '.' || c == '_' || c == '-'; };
-  if (!id.empty() && id.size() <= kMaxIdLength && std::ranges::all_of(id, allowed)) return {};
+  const std::string own = own_id(id);
+  if (!own.empty() && id.size() <= kMaxIdLength && std::ranges::all_of(own, allowed)) return {};
   return error(Code::invalid, "a job's id is 1 to {} letters, digits, dots, dashes and underscores",
-               kMaxIdLength);
+               kMaxIdLength - (id.size() - own.size()));
 }
 
 Status check_user(const std::string& user) {

@@ -1,6 +1,5 @@
 #include "node/api.hpp"
 
-#include <charconv>
 #include <sstream>
 
 #include "core/parts.hpp"
@@ -14,33 +13,10 @@ namespace {
 
 constexpr Bytes kMaxDocumentBytes = 16 * kMiB;
 constexpr int kMaxDocumentDepth = 8;
+constexpr Index kMaxDocumentValues = kMaxDocumentBytes / 64;  // digests
+constexpr Index kMaxDocumentKeysAndBrackets = 256;            // which take quadratic time
+constexpr Bytes kLeastPartCost = 256 * kKiB;                  // of memory, however small the part
 constexpr double kMaxWaitS = 30;
-
-HttpReply reply_with(const Json& document = Json::object()) {
-  return {200, "application/json",
-          Buffer::copy_of(document.dump(-1, ' ', false, Json::error_handler_t::replace))};
-}
-
-bool matches(std::string_view pattern, const std::vector<std::string>& path) {
-  for (const std::string& segment : path) {
-    if (pattern.empty()) return false;
-    pattern.remove_prefix(1);
-    const std::string_view expected = pattern.substr(0, pattern.find('/'));
-    if (!expected.starts_with('{') && expected != segment) return false;
-    pattern.remove_prefix(expected.size());
-  }
-  return pattern.empty();
-}
-
-const std::string& job_id(const HttpRequest& request) {
-  check_job_id(request.path[2]).value();
-  return request.path[2];
-}
-
-std::string parameter(const HttpRequest& request, const std::string& name,
-                      const std::string& otherwise = {}) {
-  return request.query.contains(name) ? request.query.at(name) : otherwise;
-}
 
 std::set<std::string> names_in(const HttpRequest& request, const std::string& list) {
   std::set<std::string> names;
@@ -49,31 +25,40 @@ std::set<std::string> names_in(const HttpRequest& request, const std::string& li
   return names;
 }
 
-template <class Number>
-Number parse_number(std::string_view name, std::string_view text) {
-  Number number{};
-  const auto [end, problem] = std::from_chars(text.begin(), text.end(), number);
-  if (problem == std::errc() && end == text.end() && number >= 0) return number;
-  throw Failure(error(Code::invalid, "{} must be a number that is not negative", name));
-}
-
 void limit_body(const HttpRequest& request, Bytes most) {
   if (request.content_length <= most) return;
   throw Failure(error(Code::invalid, "the body has {} bytes, and may have {}", request.content_length, most));
 }
 
+// For the audit log.
+std::string summary_of(const Json& document) {
+  Json summary = Json::object();
+  for (const char* key : {"n", "rhs_count", "matrix_of", "user", "admin", "quota"}) {
+    if (document.contains(key) && document[key].size() <= 2) summary[key] = document[key];
+  }
+  return summary.dump();
+}
+
+// How much is in the queue, whoever's it is. Null if that is not known.
+Json queue_document(Worker& worker) {
+  const auto queue = worker.members().quorum().check() ? worker.table().queue() : Error{};
+  if (!queue) return nullptr;
+  const Index running = std::ranges::count(queue.value(), true, &control::QueuePlace::running);
+  return {{"running", running}, {"queued", std::ssize(queue.value()) - running}};
+}
+
 }  // namespace
 
 const std::vector<Api::Route> Api::kRoutes = {
-    {"GET", "/v1/health", &Api::health},
+    {"GET", "/v1/health", &Api::health, Access::anyone},
     {"GET", "/v1/cluster", &Api::cluster},
-    {"GET", "/v1/may-stop", &Api::may_stop},
+    {"GET", "/v1/may-stop", &Api::may_stop, Access::admin},
     {"GET", "/v1/estimate", &Api::estimate},
     {"PUT", "/v1/discard", &Api::discard},
-    {"POST", "/v1/workers/{name}/drain", &Api::drain},
-    {"DELETE", "/v1/workers/{name}/drain", &Api::drain},
-    {"DELETE", "/v1/workers/{name}", &Api::remove_worker},
-    {"POST", "/v1/recovery", &Api::recover},
+    {"POST", "/v1/workers/{name}/drain", &Api::drain, Access::admin},
+    {"DELETE", "/v1/workers/{name}/drain", &Api::drain, Access::admin},
+    {"DELETE", "/v1/workers/{name}", &Api::remove_worker, Access::admin},
+    {"POST", "/v1/recovery", &Api::recover, Access::admin},
     {"GET", "/v1/jobs", &Api::list},
     {"PUT", "/v1/jobs/{id}", &Api::create},
     {"GET", "/v1/jobs/{id}", &Api::status},
@@ -85,9 +70,23 @@ const std::vector<Api::Route> Api::kRoutes = {
     {"POST", "/v1/jobs/{id}/cancel", &Api::cancel},
     {"GET", "/v1/jobs/{id}/result", &Api::result},
     {"GET", "/v1/jobs/{id}/timeline", &Api::timeline},
+    {"PUT", "/v1/jobs/{id}/shares/{user}", &Api::share},
+    {"DELETE", "/v1/jobs/{id}/shares/{user}", &Api::share},
+    {"GET", "/v1/me", &Api::me},
+    {"GET", "/v1/users", &Api::users, Access::admin},
+    {"GET", "/v1/users/{user}", &Api::user},
+    {"PUT", "/v1/users/{user}", &Api::put_user, Access::admin},
+    {"DELETE", "/v1/users/{user}", &Api::remove_user, Access::admin},
+    {"POST", "/v1/users/{user}/tokens", &Api::add_token, Access::admin},
+    {"DELETE", "/v1/users/{user}/tokens/{token}", &Api::revoke_token},
+    {"GET", "/v1/audit", &Api::audit, Access::admin},
 };
 
-Api::Api(Runtime& runtime, Worker& worker) : worker_(worker), quorum_seen_(runtime.now()), scope_(runtime) {
+Api::Api(Runtime& runtime, Worker& worker)
+    : worker_(worker),
+      audit_(runtime, worker.services().rpc, worker.services().disk, worker.members()),
+      quorum_seen_(runtime.now()),
+      scope_(runtime) {
   scope_.spawn([this] {
     for (;; sleep_for(Seconds(0.5))) {
       if (worker_.members().quorum().held()) quorum_seen_ = now();
@@ -95,31 +94,23 @@ Api::Api(Runtime& runtime, Worker& worker) : worker_(worker), quorum_seen_(runti
   });
 }
 
-HttpReply Api::handle(const HttpRequest& request) {
-  for (const Route& route : kRoutes) {
-    if (route.method != request.method || !matches(route.pattern, request.path)) continue;
-    try {
-      return (this->*route.handle)(request);
-    } catch (const Json::exception& problem) {
-      throw Failure(error(Code::invalid, "the request is malformed: {}", problem.what()));
-    }
-  }
-  throw Failure(
-      error(Code::not_found, "the API has no {} /{}", request.method, fmt::join(request.path, "/")));
-}
-
 Json Api::read_document(const HttpRequest& request) {
   limit_body(request, kMaxDocumentBytes);
-  const auto permit = document_memory_.acquire(request.content_length);
+  const auto permit = document_memory_.acquire(request.caller.name, request.content_length);
   const Buffer body = request.read_body();
   Json document;
   offload(Lane::io, [&] {
-    document = Json::parse(body.view(), [](int depth, Json::parse_event_t, Json&) {
+    Index values = 0, others = 0;
+    document = Json::parse(body.view(), [&](int depth, Json::parse_event_t event, Json&) {
+      ++(event == Json::parse_event_t::value ? values : others);
+      if (values > kMaxDocumentValues || others > kMaxDocumentKeysAndBrackets)
+        throw Failure(error(Code::invalid, "the body has too many entries"));
       if (depth > kMaxDocumentDepth) throw Failure(error(Code::invalid, "the body is nested too deeply"));
       return true;
     });
   });
   if (!document.is_object()) throw Failure(error(Code::invalid, "the body must be a JSON object"));
+  request.remark(summary_of(document));
   return document;
 }
 
@@ -144,13 +135,14 @@ HttpReply Api::estimate(const HttpRequest& request) {
   const Shape shape{parse_number<Index>("n", parameter(request, "n")),
                     parse_number<Index>("rhs_count", parameter(request, "rhs_count", "1")),
                     parse_dtype(parameter(request, "dtype", name_of(pb::FLOAT64))).value()};
-  const auto permit = estimates_.acquire();
-  return reply_with(estimate_document(worker_, shape, parameter(request, "precision", "auto"), ""));
+  const auto permit = estimates_.acquire(request.caller.name);
+  return reply_with(
+      estimate_document(worker_, shape, parameter(request, "precision", "auto"), request.caller.name));
 }
 
 HttpReply Api::discard(const HttpRequest& request) {
   limit_body(request, kMaxPartBytes);
-  const auto permit = part_memory_.acquire(request.content_length);
+  const auto permit = part_memory_.acquire(request.caller.name, request.content_length);
   request.read_body();
   return reply_with();
 }
@@ -169,6 +161,7 @@ HttpReply Api::recover(const HttpRequest& request) {
   const control::Quorum quorum = worker_.members().quorum();
   if (!quorum.held()) quorum.check().value();
   const bool forced = parameter(request, "force") == "true";
+  request.remark(fmt::format("force={} without={}", forced, parameter(request, "without")));
   Waiver waiver{.workers = names_in(request, "without"), .other_sites = forced};
   const control::Roll roll = worker_.members().roll().value();
   for (const Member& worker : roll.workers) {
@@ -177,24 +170,28 @@ HttpReply Api::recover(const HttpRequest& request) {
   return reply_with({{"jobs", worker_.records().recover(waiver).value()}});
 }
 
-HttpReply Api::list(const HttpRequest&) {
-  const std::vector<JobView> views = worker_.jobs().list().value();
+HttpReply Api::list(const HttpRequest& request) {
+  const auto permit = surveys_.acquire(request.caller.name);
+  const std::vector<JobView> views =
+      worker_.jobs().list([&](const pb::Job& job) { return may_read(request.caller, job); }).value();
+  const Json queue = queue_document(worker_);
   HttpReply reply;
   offload(Lane::io, [&] {
     Json jobs = Json::array();
-    for (const JobView& view : views) jobs.push_back(job_document(view));
-    reply = reply_with({{"jobs", jobs}});
+    for (const JobView& view : views) jobs.push_back(job_document(view, request.caller));
+    reply = reply_with({{"jobs", jobs}, {"queue", queue}});
   });
   return reply;
 }
 
 HttpReply Api::create(const HttpRequest& request) {
+  const std::string id = managed_job(request);
   const Json document = read_document(request);
   UploadPlan plan;
   const auto create = [&] {
     plan = worker_.uploads()
-               .create(job_id(request), parse_shape(document), document.value("matrix_of", ""),
-                       document.value("user", ""))
+               .create(id, parse_shape(document), matrix_to_reuse(request, document.value("matrix_of", "")),
+                       turn_for(request.caller, id, document.value("user", "")))
                .value();
   };
   // A call to the voters that began just before this worker gave them up would wait its full time again.
@@ -202,14 +199,15 @@ HttpReply Api::create(const HttpRequest& request) {
     for (;;) sleep_for(Seconds(0.1)), worker_.members().quorum().check().value();
   };
   race({create, fail_without_quorum}).value();
-  return reply_with(plan_document(plan));
+  return reply_with(plan_document(plan, job_document({plan.job}, request.caller)));
 }
 
 HttpReply Api::stored_parts(const HttpRequest& request) {
+  const auto permit = surveys_.acquire(request.caller.name);
   std::optional<Index> if_begun;
   if (const std::string part = parameter(request, "if_begun"); !part.empty())
     if_begun = parse_number<Index>("if_begun", part);
-  const StoredParts parts = worker_.uploads().stored_parts(job_id(request), if_begun).value();
+  const StoredParts parts = worker_.uploads().stored_parts(managed_job(request), if_begun).value();
   HttpReply reply;
   offload(Lane::io, [&] { reply = reply_with(parts_document(parts)); });
   return reply;
@@ -218,14 +216,15 @@ HttpReply Api::stored_parts(const HttpRequest& request) {
 HttpReply Api::put_part(const HttpRequest& request) {
   std::string dtype = parameter(request, "dtype", name_of(pb::FLOAT64));
   if (request.path[3] != "rhs") dtype = parameter(request, "matrix_dtype", dtype);
-  Part part{.job_id = job_id(request),
+  Part part{.job_id = managed_job(request),
             .shape = {parse_number<Index>("n", parameter(request, "n")),
                       parse_number<Index>("rhs_count", parameter(request, "rhs_count", "1")),
                       parse_dtype(dtype).value()},
             .index = parse_number<Index>("the part", request.path[4]),
             .digest = parse_digest(parameter(request, "sha256"))};
   limit_body(request, std::max(kMaxPartBytes, store::kBlobBlockSize));
-  const auto permit = part_memory_.acquire(request.content_length);
+  const auto permit =
+      part_memory_.acquire(request.caller.name, std::max(request.content_length, kLeastPartCost));
   part.bytes = request.read_body();
   Uploads& uploads = worker_.uploads();
   (request.path[3] == "rhs" ? uploads.put_rhs_part(part)
@@ -236,36 +235,43 @@ HttpReply Api::put_part(const HttpRequest& request) {
 }
 
 HttpReply Api::commit(const HttpRequest& request) {
-  const Submission submission = parse_submission(job_id(request), read_document(request));
-  return reply_with(job_document({worker_.uploads().commit(submission).value()}));
+  const std::string id = managed_job(request);
+  Submission submission = parse_submission(id, read_document(request));
+  submission.matrix_of = matrix_to_reuse(request, submission.matrix_of);
+  submission.user = turn_for(request.caller, id, submission.user);
+  return reply_with(job_document({worker_.uploads().commit(submission).value()}, request.caller));
 }
 
 HttpReply Api::status(const HttpRequest& request) {
   const Seconds wait(std::min(kMaxWaitS, parse_number<double>("wait_s", parameter(request, "wait_s", "0"))));
-  return reply_with(job_document(worker_.jobs().status(job_id(request), wait).value()));
+  const Instant deadline = now() + wait;
+  const auto permit = (wait > Seconds(0) ? long_polls_ : requests_).acquire(request.caller.name);
+  const JobView view = worker_.jobs().status(readable_job(request), deadline - now()).value();
+  return reply_with(job_document(view, request.caller));
 }
 
 HttpReply Api::cancel(const HttpRequest& request) {
-  return reply_with(job_document({worker_.jobs().cancel(job_id(request)).value()}));
+  return reply_with(job_document({worker_.jobs().cancel(managed_job(request)).value()}, request.caller));
 }
 
 HttpReply Api::erase(const HttpRequest& request) {
-  worker_.jobs().erase(job_id(request)).value();
+  worker_.jobs().erase(managed_job(request)).value();
   return reply_with();
 }
 
 HttpReply Api::result(const HttpRequest& request) {
-  const pb::Job job = worker_.jobs().solved_job(job_id(request)).value();
-  const auto permit = result_memory_.acquire(job.result().size());
+  const pb::Job job = worker_.jobs().solved_job(readable_job(request)).value();
+  const auto permit = result_memory_.acquire(request.caller.name, job.result().size());
   return {200, "application/octet-stream", worker_.jobs().result(job).value(), permit};
 }
 
 HttpReply Api::timeline(const HttpRequest& request) {
-  const auto permit = result_memory_.acquire(kGiB);  // one at a time
-  const auto timelines = solve::collect_timelines(worker_.services(), job_id(request));
+  const std::string id = readable_job(request);
+  const auto permit = timelines_.acquire(request.caller.name);
+  const auto timelines = solve::collect_timelines(worker_.services(), id);
   if (timelines.empty()) {
     throw Failure(error(Code::not_found, "no worker has a timeline of job {}; they keep their last few",
-                        job_id(request)));
+                        request.path[2]));
   }
   HttpReply reply{200, "application/json", {}, permit};
   offload(Lane::io, [&] { reply.body = Buffer::copy_of(trace_document(timelines)); });

@@ -3,25 +3,29 @@
 #include <string>
 
 #include "checkup/examiner.hpp"
-#include "node/documents.hpp"
-#include "node/http_server.hpp"
+#include "node/access.hpp"
+#include "node/audit_log.hpp"
+#include "node/fair_pool.hpp"
+#include "node/requests.hpp"
 #include "node/worker.hpp"
 
 namespace farsolve::node {
 
-// The routes of docs/openapi.yaml. It bounds the memory that requests and results in flight may hold.
+// The routes of docs/openapi.yaml. It bounds what requests in flight may hold, and shares that among users.
 class Api {
  public:
   Api(Runtime& runtime, Worker& worker);
 
   // Waits in a fiber, and throws Failure.
-  HttpReply handle(const HttpRequest& request);
+  HttpReply handle(HttpRequest request);
 
  private:
+  enum class Access { anyone, user, admin };
   struct Route {
     std::string_view method;
     std::string_view pattern;
     HttpReply (Api::*handle)(const HttpRequest&);
+    Access access = Access::user;
   };
   static const std::vector<Route> kRoutes;
 
@@ -44,14 +48,38 @@ class Api {
   HttpReply result(const HttpRequest&);
   HttpReply timeline(const HttpRequest&);
 
+  // In api_users.cpp.
+  HttpReply me(const HttpRequest&);
+  HttpReply user(const HttpRequest&);
+  HttpReply users(const HttpRequest&);
+  HttpReply put_user(const HttpRequest&);
+  HttpReply remove_user(const HttpRequest&);
+  HttpReply add_token(const HttpRequest&);
+  HttpReply revoke_token(const HttpRequest&);
+  HttpReply share(const HttpRequest&);
+  HttpReply audit(const HttpRequest&);
+  HttpReply describe_user(const std::string& name);
+
+  // In api_access.cpp. The last three give ids as they are inside the service.
+  void admit(HttpRequest& request, Access access);
+  HttpReply serve(const Route& route, const HttpRequest& request);
+  std::string managed_job(const HttpRequest& request);
+  std::string readable_job(const HttpRequest& request);
+  std::string matrix_to_reuse(const HttpRequest& request, const std::string& name);
+
   Json read_document(const HttpRequest& request);
 
   Worker& worker_;
   checkup::Examiner examiner_{worker_.services()};
-  Semaphore estimates_{2};
-  Semaphore part_memory_{64 * kMiB};
-  Semaphore document_memory_{32 * kMiB};
-  Semaphore result_memory_{64 * kMiB};
+  AuditLog audit_;
+  FairPool requests_{128, 64};
+  FairPool long_polls_{32, 64};
+  FairPool surveys_{4, 4};  // that read every job or ask every worker
+  FairPool part_memory_{64 * kMiB, 64 * kMiB};
+  FairPool document_memory_{32 * kMiB, 16 * kMiB};
+  FairPool result_memory_{64 * kMiB, 64 * kMiB};
+  FairPool timelines_{1, 1};
+  FairPool estimates_{2, 0};
   Instant quorum_seen_;
   Scope scope_;
 };

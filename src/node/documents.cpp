@@ -167,12 +167,12 @@ Json job_document(const JobView& view) {
           {"recoveries", recoveries_of(job)}};
 }
 
-Json plan_document(const UploadPlan& plan) {
+Json plan_document(const UploadPlan& plan, const Json& job) {
   Json endpoints = Json::array();
   for (const Member& worker : plan.endpoints) {
     endpoints.push_back({{"name", worker.name}, {"site", worker.site}, {"address", worker.api_address}});
   }
-  return {{"job", job_document({plan.job})},
+  return {{"job", job},
           {"resumed", plan.resumed},
           {"n", plan.job.n()},
           {"dtype", name_of(plan.job.dtype())},

@@ -9,8 +9,9 @@ namespace farsolve::node {
 
 using Json = nlohmann::ordered_json;
 
+// As the service names things. A client gets the one in access.hpp.
 Json job_document(const JobView& view);
-Json plan_document(const UploadPlan& plan);
+Json plan_document(const UploadPlan& plan, const Json& job);
 Json parts_document(const StoredParts& parts);
 Json cluster_document(Worker& worker);
 

@@ -13,6 +13,8 @@
 #include "core/digest.hpp"
 #include "core/fiber.hpp"
 #include "core/http_status.hpp"
+#include "core/probe.hpp"
+#include "node/seats.hpp"
 #include "tls/stream.hpp"
 
 namespace farsolve::node {
@@ -24,10 +26,16 @@ using ErrorCode = boost::system::error_code;
 
 namespace {
 
-constexpr Index kMaxConnections = 2048;
-constexpr Seconds kIdlePatience{30};
-// Short, since a stalled transfer holds memory that others wait for.
-constexpr Seconds kTransferPatience{10};
+// One more displaces another, as Seats chooses. Those on their way out may take a moment.
+constexpr Index kMaxConnections = 2048, kMaxLeaving = 256;
+// For the whole head of a request.
+constexpr Seconds kIdlePatience{30}, kPatienceWithStranger{10};
+// Between the further requests of all strangers together.
+constexpr Seconds kStrangersInterval{0.002};
+// A transfer holds memory that others wait for. In each such stretch it must keep the least rate, and one
+// that ends it in the longest time.
+constexpr Seconds kTransferPatience{10}, kLongestTransfer{1800};
+constexpr double kLeastBytesPerSecond = 4096;
 // A client that is still sending would miss the reply if we hung up, so this much is read and dropped.
 constexpr Bytes kMaxDiscardedBytes = 64 * kMiB;
 
@@ -39,10 +47,11 @@ class Waiter {
  public:
   Waiter(Runtime& runtime, Socket& socket) : runtime_(runtime), socket_(socket) {}
 
-  // Closes the socket after `patience` without progress, or when cancelled, and then waits for the
-  // operation all the same, so that it may refer to the caller's locals.
+  // Closes the socket once fewer than `least` bytes have moved in `patience`, or when cancelled, and then
+  // waits for the operation all the same, so that it may refer to the caller's locals.
   template <class Start>
-  ErrorCode wait(Seconds patience, Start start) {
+  ErrorCode wait(Seconds patience, Start start, Bytes least = 1) {
+    moved_ = 0;
     std::optional<ErrorCode> outcome;
     asio::post(socket_.get_executor(), [&] {
       start([this, &outcome](ErrorCode problem, auto...) {
@@ -51,8 +60,8 @@ class Waiter {
     });
     const auto ended = [&] { return outcome.has_value(); };
     try {
-      for (Index seen = progress_; !signal_.wait_for(patience, ended); seen = progress_) {
-        if (seen == progress_) return close_and_wait(ended), asio::error::timed_out;
+      for (Bytes seen = 0; !signal_.wait_for(patience, ended); seen = moved_) {
+        if (moved_ - seen < least) return close_and_wait(ended), asio::error::timed_out;
       }
     } catch (const Cancelled&) {
       close_and_wait(ended);
@@ -61,9 +70,11 @@ class Waiter {
     return *outcome;
   }
 
-  // A completion condition that asks for everything, and counts as progress.
+  // A completion condition that asks for everything, and counts what has moved.
   auto transfer_all() {
-    return [this](ErrorCode problem, std::size_t) { return ++progress_, problem ? 0 : std::size_t(kMiB); };
+    return [this](ErrorCode problem, std::size_t moved) {
+      return moved_ = Bytes(moved), problem ? 0 : std::size_t(kMiB);
+    };
   }
 
  private:
@@ -85,7 +96,7 @@ class Waiter {
   Runtime& runtime_;
   Socket& socket_;
   Signal signal_;
-  std::atomic<Index> progress_ = 0;
+  std::atomic<Bytes> moved_ = 0;
 };
 
 std::vector<std::string_view> split(std::string_view text, char separator) {
@@ -120,15 +131,41 @@ void parse_target(std::string_view target, HttpRequest& request) {
   }
 }
 
+std::string bearer_token(boost::beast::string_view authorization) {
+  const boost::beast::string_view scheme = "Bearer ";
+  if (!boost::beast::iequals(authorization.substr(0, scheme.size()), scheme)) return "";
+  return std::string(authorization.substr(scheme.size()));
+}
+
+std::string peer_of(const tls::Socket& socket) {
+  ErrorCode ignored;
+  return socket.remote_endpoint(ignored).address().to_string();
+}
+
+// What all connections share.
+struct Hall {
+  const HttpServer::Handler handler;
+  Seats seats = {};
+  Semaphore strangers_turn{1};
+};
+
 class Connection {
  public:
-  Connection(Runtime& runtime, tls::Stream& socket, const HttpServer::Handler& handler)
-      : socket_(socket), waiter_(runtime, socket.lowest_layer()), handler_(handler) {}
+  Connection(Runtime& runtime, tls::Stream& socket, Hall& hall, Seats::Seat seat)
+      : socket_(socket),
+        waiter_(runtime, socket.lowest_layer()),
+        hall_(hall),
+        seat_(seat),
+        peer_(peer_of(socket.lowest_layer())) {}
 
   void serve(const tls::Context& tls) {
     try {
-      transfer([&](auto done) { socket_.async_answer_handshake(tls, done); });
-      while (serve_one()) continue;
+      transfer(0, [&](auto done) { socket_.async_answer_handshake(tls, done); });
+      while (serve_one()) {
+        if (known_) continue;
+        const auto turn = hall_.strangers_turn.acquire();
+        sleep_for(kStrangersInterval);
+      }
     } catch (const Disconnected&) {
     }
   }
@@ -138,8 +175,9 @@ class Connection {
   bool serve_one() {
     http::request_parser<http::empty_body> parser;
     parser.body_limit(std::numeric_limits<Bytes>::max());
-    const ErrorCode problem = waiter_.wait(
-        kIdlePatience, [&](auto done) { http::async_read_header(socket_, incoming_, parser, done); });
+    const ErrorCode problem = waiter_.wait(known_ ? kIdlePatience : kPatienceWithStranger, [&](auto done) {
+      http::async_read_header(socket_, incoming_, parser, done);
+    });
     const ErrorCode hung_up = http::error::end_of_stream;
     if (problem && (problem == hung_up || problem.category() != hung_up.category())) return false;
     if (problem || parser.chunked()) {
@@ -151,11 +189,18 @@ class Connection {
     const auto& header = parser.get();
     unread_ = Bytes(parser.content_length().value_or(0));
     awaits_permission_ = boost::beast::iequals(header[http::field::expect], "100-continue");
+    known_ = false;
     const auto reply = capture([&] {
-      HttpRequest request{.method = std::string(header.method_string()), .content_length = unread_};
+      HttpRequest request{.method = std::string(header.method_string()),
+                          .token = bearer_token(header[http::field::authorization]),
+                          .peer = peer_,
+                          .content_length = unread_};
       request.read_body = [this] { return read(unread_); };
+      request.identify = [this](const std::string& user) {
+        known_ = true, hall_.seats.identify(seat_, user);
+      };
       parse_target({header.target().data(), header.target().size()}, request);
-      return handler_(request);
+      return hall_.handler(request);
     });
     while (unread_ > 0 && unread_ <= kMaxDiscardedBytes && !awaits_permission_)
       read(std::min(unread_, 64 * kKiB));
@@ -172,35 +217,41 @@ class Connection {
     incoming_.consume(buffered);
     rest += buffered;
     if (rest.size() > 0)
-      transfer([&](auto done) { asio::async_read(socket_, rest, waiter_.transfer_all(), done); });
+      transfer(size, [&](auto done) { asio::async_read(socket_, rest, waiter_.transfer_all(), done); });
     unread_ -= size;
     return body;
   }
 
   void send(const HttpReply& reply, bool keep_alive) {
     const std::string phrase(http::obsolete_reason(http::int_to_status(reply.status)));
-    write(fmt::format("HTTP/1.1 {} {}\r\nContent-Type: {}\r\nContent-Length: {}\r\nConnection: {}\r\n\r\n",
+    write(fmt::format("HTTP/1.1 {} {}\r\nContent-Type: {}\r\nContent-Length: {}\r\nConnection: {}\r\n{}\r\n",
                       reply.status, phrase, reply.content_type, reply.body.size(),
-                      keep_alive ? "keep-alive" : "close"),
+                      keep_alive ? "keep-alive" : "close",
+                      reply.status == 401 ? "WWW-Authenticate: Bearer\r\n" : ""),
           reply.body.view());
   }
 
   void write(std::string_view head, std::string_view body) {
     const std::array pieces = {asio::buffer(head), asio::buffer(body)};
-    transfer([&](auto done) { asio::async_write(socket_, pieces, waiter_.transfer_all(), done); });
+    transfer(std::ssize(body),
+             [&](auto done) { asio::async_write(socket_, pieces, waiter_.transfer_all(), done); });
   }
 
   template <class Start>
-  void transfer(Start start) {
-    if (waiter_.wait(kTransferPatience, start)) throw Disconnected();
+  void transfer(Bytes size, Start start) {
+    const double rate = std::max(kLeastBytesPerSecond, double(size) / kLongestTransfer.count());
+    if (waiter_.wait(kTransferPatience, start, Bytes(rate * kTransferPatience.count()))) throw Disconnected();
   }
 
   tls::Stream& socket_;
   Waiter<tls::Socket> waiter_;
-  const HttpServer::Handler& handler_;
+  Hall& hall_;
+  const Seats::Seat seat_;
+  const std::string peer_;
   boost::beast::flat_buffer incoming_;
   Bytes unread_ = 0;  // of the current request's body
   bool awaits_permission_ = false;
+  bool known_ = false;  // the latest request had a good token
 };
 
 tcp::acceptor listen_on(asio::io_context& io, const Address& address) {
@@ -226,7 +277,7 @@ class HttpServer::State {
   State(Runtime& runtime, const Address& address, tls::Context tls, Handler handler)
       : runtime_(runtime),
         tls_(std::move(tls)),
-        handler_(std::move(handler)),
+        hall_{std::move(handler)},
         acceptor_(listen_on(io_, address)),
         scope_(runtime) {
     scope_.spawn([this] { accept_forever(); });
@@ -245,13 +296,31 @@ class HttpServer::State {
       }
       ErrorCode ignored;
       socket->lowest_layer().set_option(tcp::no_delay(true), ignored);
-      scope_.spawn([this, socket, permit] { Connection(runtime_, *socket, handler_).serve(tls_); });
+      seat(socket, permit);
     }
+  }
+
+  void seat(std::shared_ptr<tls::Stream> socket, Semaphore::Permit permit) {
+    for (const Seats::Seat gone : std::exchange(gone_, {})) fibers_.erase(gone);
+    if (hall_.seats.size() == kMaxConnections) {
+      probe("node.connection_displaced");
+      const Seats::Seat displaced = hall_.seats.most_dispensable();
+      hall_.seats.leave(displaced);
+      fibers_.at(displaced).cancel();
+    }
+    const Seats::Seat seat = hall_.seats.take(peer_of(socket->lowest_layer()));
+    const std::shared_ptr<void> stay(nullptr, [this, seat](void*) {
+      hall_.seats.leave(seat);
+      gone_.push_back(seat);
+    });
+    fibers_.try_emplace(seat, runtime_).first->second.spawn([this, socket, seat, stay, permit] {
+      Connection(runtime_, *socket, hall_, seat).serve(tls_);
+    });
   }
 
   Runtime& runtime_;
   const tls::Context tls_;
-  const Handler handler_;
+  Hall hall_;
   asio::io_context io_;
   tcp::acceptor acceptor_;
   std::jthread thread_{[this](std::stop_token stop) {
@@ -259,7 +328,9 @@ class HttpServer::State {
     const std::stop_callback on_stop(stop, [this] { io_.stop(); });
     io_.run();
   }};
-  Semaphore connections_{kMaxConnections};
+  Semaphore connections_{kMaxConnections + kMaxLeaving};
+  std::vector<Seats::Seat> gone_;
+  std::map<Seats::Seat, Scope> fibers_;
   Scope scope_;
 };
 

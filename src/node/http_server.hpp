@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "control/accounts.hpp"
 #include "core/buffer.hpp"
 #include "core/error.hpp"
 #include "core/runtime.hpp"
@@ -17,9 +18,17 @@ struct HttpRequest {
   std::string method;
   std::vector<std::string> path;  // its segments, unescaped
   std::map<std::string, std::string> query;
+  std::string token;  // of "Authorization: Bearer"
+  std::string peer;   // the client's IP address
   Bytes content_length = 0;
   // The body stays in the network until this is called, so a handler can first find room for it.
   std::function<Buffer()> read_body;
+  // Says whose the connection is, so that a flood of strangers or of another user cannot displace it.
+  std::function<void(const std::string& user)> identify = [](const std::string&) {};
+
+  // The API fills these in.
+  control::Caller caller;
+  std::function<void(std::string)> remark;  // for the audit log
 };
 
 struct HttpReply {
@@ -32,7 +41,7 @@ struct HttpReply {
 HttpReply error_reply(const Error& error);
 
 // HTTP/1.1 with a fiber for each connection, and one thread that moves their bytes. It bounds the number
-// of connections, the size of headers and the silence of clients. Make and destroy it in a fiber.
+// of connections, the size of headers and the slowness of clients. Make and destroy it in a fiber.
 class HttpServer {
  public:
   // A Failure that it throws becomes the reply.

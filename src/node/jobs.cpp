@@ -107,16 +107,20 @@ void Jobs::explain_waits(std::span<JobView> views) {
   }
 }
 
-Result<std::vector<JobView>> Jobs::list() {
+Result<std::vector<JobView>> Jobs::list(const std::function<bool(const pb::Job&)>& wanted) {
   return capture([&] {
     std::vector<JobView> views;
     if (const Status quorum = members_.quorum().check(); !quorum) {
+      for (auto [id, job] : unfinished_.all()) {
+        job.clear_shared_with();  // it may have been unshared since
+        if (wanted(job)) views.push_back(paused(job, quorum.error()));
+      }
       // An empty list would say that there are no jobs.
-      if (unfinished_.all().empty()) quorum.value();
-      for (const auto& [id, job] : unfinished_.all()) views.push_back(paused(job, quorum.error()));
+      if (views.empty()) quorum.value();
       return views;
     }
     std::vector<pb::Job> jobs = table_.list().value();
+    std::erase_if(jobs, std::not_fn(wanted));
     for_each_index(std::ssize(jobs), kRecordsAtOnce, [&](Index i) {
       records_.secure(jobs[i]).value();
     }).value();
@@ -154,6 +158,17 @@ Status Jobs::erase(const std::string& id) {
     const pb::Job tombstone = doubting_absence([&] { return table_.update(id, leave_tombstone); }).value();
     records_.secure(tombstone).value();
   });
+}
+
+Result<pb::Job> Jobs::share(const std::string& id, const std::string& reader, bool shared) {
+  const auto edit = [&](pb::Job& job) -> Status {
+    if (job.state() == pb::DELETED) return {};
+    std::set<std::string> readers(job.shared_with().begin(), job.shared_with().end());
+    shared ? void(readers.insert(reader)) : void(readers.erase(reader));
+    job.mutable_shared_with()->Assign(readers.begin(), readers.end());
+    return {};
+  };
+  return capture([&] { return shown(doubting_absence([&] { return table_.update(id, edit); }).value()); });
 }
 
 Result<pb::Job> Jobs::solved_job(const std::string& id) {

@@ -33,10 +33,16 @@ class Jobs {
 
   // Answers after `wait`, or as soon as the job has ended.
   Result<JobView> status(const std::string& id, Seconds wait = {});
-  Result<std::vector<JobView>> list();
+  // Without a quorum it has only the unfinished jobs, and `wanted` is shown them as shared with nobody.
+  Result<std::vector<JobView>> list(const std::function<bool(const pb::Job&)>& wanted = [](const pb::Job&) {
+    return true;
+  });
   // A job that has ended stays as it is.
   Result<pb::Job> cancel(const std::string& id);
   Status erase(const std::string& id);
+  Result<pb::Job> share(const std::string& id, const std::string& reader, bool shared);
+  // As a quorum has it. A client may not see it yet, since it may not be on record.
+  Result<pb::Job> confirmed(const std::string& id);
 
   // Fails with unavailable if the job has not ended, and with failed if it has no result.
   Result<pb::Job> solved_job(const std::string& id);
@@ -44,7 +50,6 @@ class Jobs {
   Result<Buffer> result(const pb::Job& solved);
 
  private:
-  Result<pb::Job> confirmed(const std::string& id);
   Result<pb::Job> doubting_absence(const std::function<Result<pb::Job>()>& ask);
   Result<pb::Job> await_ending(pb::Job job, Seconds wait);
   pb::Job shown(pb::Job job);

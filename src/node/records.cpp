@@ -20,6 +20,7 @@ Index stage_of(pb::JobState state) { return state == pb::DELETED ? 2 : control::
 
 // The same bytes whoever writes it, and whenever.
 pb::Job record_of(pb::Job job) {
+  job.clear_shared_with();  // or a recovery could undo an unshare
   if (job.state() == pb::RUNNING) {
     job.set_state(pb::QUEUED);
     job.clear_reason();
@@ -50,9 +51,14 @@ Error must_wait(const std::string& reason) {
 
 }  // namespace
 
-Records::Records(Runtime& runtime, control::Membership& members, control::JobTable& table,
-                 store::Store& store, UnfinishedJobs& unfinished)
-    : members_(members), table_(table), store_(store), unfinished_(unfinished), scope_(runtime) {}
+Records::Records(Runtime& runtime, control::Membership& members, control::Accounts& accounts,
+                 control::JobTable& table, store::Store& store, UnfinishedJobs& unfinished)
+    : members_(members),
+      accounts_(accounts),
+      table_(table),
+      store_(store),
+      unfinished_(unfinished),
+      scope_(runtime) {}
 
 Status Records::secure(const pb::Job& job) {
   const pb::JobState state = job.state() == pb::RUNNING ? pb::QUEUED : job.state();
@@ -138,6 +144,8 @@ std::vector<std::string> Records::summon_witnesses(const Waiver& waiver) {
 Result<std::vector<std::string>> Records::recover(const Waiver& waiver) {
   return capture([&] {
     const std::vector<std::string> witnesses = summon_witnesses(waiver);
+    if (const Status users = accounts_.recover(witnesses); !users)
+      throw Failure(must_wait(users.error().message));
     auto found = latest_records(witnesses);
     if (!found) throw Failure(must_wait(found.error().message));
     std::vector<pb::Job> jobs = std::move(found).value();

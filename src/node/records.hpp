@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "control/accounts.hpp"
 #include "control/job_table.hpp"
 #include "control/membership.hpp"
 #include "core/fiber.hpp"
@@ -24,8 +25,8 @@ struct Waiver {
 // written only after the job table has decided, so the loser of a race for an id never leaves one.
 class Records {
  public:
-  Records(Runtime& runtime, control::Membership& members, control::JobTable& table, store::Store& store,
-          UnfinishedJobs& unfinished);
+  Records(Runtime& runtime, control::Membership& members, control::Accounts& accounts,
+          control::JobTable& table, store::Store& store, UnfinishedJobs& unfinished);
 
   // Returns once a client may see `job`.
   Status secure(const pb::Job& job);
@@ -42,6 +43,7 @@ class Records {
   Result<pb::Job> latest_record(const std::string& bucket, const std::vector<std::string>& witnesses);
 
   control::Membership& members_;
+  control::Accounts& accounts_;
   control::JobTable& table_;
   store::Store& store_;
   UnfinishedJobs& unfinished_;

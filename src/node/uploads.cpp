@@ -1,5 +1,6 @@
 #include "node/uploads.hpp"
 
+#include "control/quota.hpp"
 #include "core/buckets.hpp"
 #include "core/parts.hpp"
 #include "core/probe.hpp"
@@ -7,6 +8,9 @@
 
 namespace farsolve::node {
 namespace {
+
+constexpr Index kCountsPerCharge = 2;
+constexpr Index kMostPerCharge = 3;
 
 void refuse_if_spent(const pb::Job& job) {
   if (job.state() != pb::DELETED && (job.state() == pb::UPLOADING || !job.input_digest().empty())) return;
@@ -137,6 +141,8 @@ pb::Job Uploads::open(const std::string& id, Shape shape, const std::string& mat
     job.set_matrix_of(fresh.matrix_of());
     *job.mutable_matrix() = fresh.matrix();
     pb::Claim& claim = *job.mutable_claim();
+    const Bytes charged = control::charge_of(job).stored_bytes();
+    if (charged > control::charge_of(fresh).stored_bytes()) claim.set_earlier_size(charged);
     if (fresh.claim().matrix_size() > claim.matrix_size()) claim.set_state(pb::Claim::WAITING);
     claim.set_matrix_size(fresh.claim().matrix_size());
     claim.set_matrix_dtype(shape.matrix_dtype);
@@ -199,9 +205,33 @@ void Uploads::put_part(const Part& part, const std::string& kind, const std::str
 
   const auto receipt = store_.put({bucket_name(kind, part.job_id), part.index, part.digest}, part.bytes,
                                   home_site, home_worker);
-  if (receipt) return claims_.resume(job.value());
+  if (receipt) return check_hoard(job.value(), part.bytes.size()), claims_.resume(job.value());
   if (receipt.error().code == Code::no_space) throw Failure(claims_.stall(job.value()));
   throw Failure({Code::unavailable, receipt.error().message});
+}
+
+// Parts with other digests or shapes lie side by side, so an upload can store more than it was charged for.
+// Counting asks every worker, so it is done at random, a few times for each charge's worth of parts.
+void Uploads::check_hoard(const pb::Job& job, Bytes part_size) {
+  const Bytes charged = control::charge_of(job).stored_bytes();
+  if (table_.owner(job.id()).max_stored_bytes() == 0 || charged == 0) return;
+  if (Bytes(this_runtime().random() % charged) >= kCountsPerCharge * part_size) return;
+  Bytes stored = 0;
+  for (const auto kind : {"matrix", "rhs"}) {
+    const auto holdings = store_.inventory(bucket_name(kind, job.id()));
+    if (!holdings) return;
+    for (const store::Holding& holding : holdings.value()) stored += holding.size;
+  }
+  if (stored <= kMostPerCharge * charged) return;
+  probe("node.hoard_cancelled");
+  const std::string reason =
+      fmt::format("the upload stored more than {} times what it counts against the quota, and was cancelled",
+                  kMostPerCharge);
+  const auto cancel = [&](pb::Job& latest) -> Status {
+    if (latest.state() == pb::UPLOADING) latest.set_state(pb::CANCELLED), latest.set_reason(reason);
+    return {};
+  };
+  if (table_.update(job.id(), cancel)->state() == pb::CANCELLED) throw Failure({Code::over_quota, reason});
 }
 
 void Uploads::touch_now_and_then(const std::string& id) {
@@ -281,6 +311,9 @@ pb::Job Uploads::acknowledge(const pb::Job& upload, const Submission& submission
     job.set_state(pb::QUEUED);
     job.clear_reason();
     job.clear_progress();
+    job.mutable_claim()->set_matrix_size(submission.matrix_of.empty() ? submission.shape.matrix_size() : 0);
+    job.mutable_claim()->set_rhs_size(submission.shape.rhs_size());
+    job.mutable_claim()->clear_earlier_size();
     job.set_user(submission.user);
     set_shape(job, submission.shape);
     job.set_rhs_is_vector(submission.rhs_is_vector);

@@ -75,6 +75,7 @@ class Uploads {
   pb::StoredMatrix matrix_to_share(const std::string& owner, const Shape& shape);
   void put_part(const Part& part, const std::string& kind, const std::string& home_site,
                 const std::string& home_worker);
+  void check_hoard(const pb::Job& job, Bytes part_size);
   void touch_now_and_then(const std::string& id);
   pb::Job acknowledge(const pb::Job& upload, const Submission& submission);
 

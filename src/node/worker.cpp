@@ -24,12 +24,13 @@ Member member_of(const NodeConfig& config, Bytes memory) {
 Worker::Worker(Seams seams, NodeConfig config, Bytes memory, solve::Speed speed)
     : seams_(seams),
       config_(std::move(config)),
-      table_(seams.etcd),
+      table_(seams.etcd, [this](const std::string& name) { return accounts_.user(name); }),
       members_(seams.runtime, seams.rpc, seams.etcd, seams.disk, config_, member_of(config_, memory)),
+      accounts_(seams.runtime, seams.rpc, seams.etcd, seams.disk, members_, config_),
       store_(seams.runtime, seams.rpc, seams.disk, members_, config_.settings),
       gauge_(seams.runtime, seams.rpc, members_, seams.etcd, speed),
       unfinished_(seams.runtime, seams.rpc, members_, table_),
-      records_(seams.runtime, members_, table_, store_, unfinished_),
+      records_(seams.runtime, members_, accounts_, table_, store_, unfinished_),
       uploads_(seams.runtime, table_, members_, store_, records_, config_.settings),
       jobs_(table_, members_, store_, records_, unfinished_, gauge_, config_.settings),
       scope_(seams.runtime) {

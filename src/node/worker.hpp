@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "control/accounts.hpp"
 #include "control/dispatcher.hpp"
 #include "control/job_table.hpp"
 #include "control/membership.hpp"
@@ -39,6 +40,8 @@ class Worker {
   Records& records() { return records_; }
   control::Membership& members() { return members_; }
   control::KeyValue& etcd() { return seams_.etcd; }
+  control::Accounts& accounts() { return accounts_; }
+  control::JobTable& table() { return table_; }
   store::Store& store() { return store_; }
   solve::Worker& solver() { return *solver_; }
   const solve::Worker& solver() const { return *solver_; }
@@ -52,6 +55,7 @@ class Worker {
   const NodeConfig config_;
   control::JobTable table_;
   control::Membership members_;
+  control::Accounts accounts_;
   store::Store store_;
   solve::Gauge gauge_;
   UnfinishedJobs unfinished_;

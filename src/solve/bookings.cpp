@@ -4,6 +4,7 @@
 #include <numeric>
 #include <set>
 
+#include "core/job_id.hpp"
 #include "solve/ladder.hpp"
 #include "solve/solver.hpp"
 
@@ -29,6 +30,11 @@ constexpr Index kMostCounted = 32;
 // Keeps those that pass, unless none does.
 void prefer(std::vector<Booking>& bookings, const auto& passes) {
   if (std::ranges::any_of(bookings, passes)) std::erase_if(bookings, std::not_fn(passes));
+}
+
+// Users do not learn each other's ids.
+std::string as_known_to(const control::QueuePlace& waiting, const control::QueuePlace& other) {
+  return owner_of(waiting.id) == owner_of(other.id) ? "job " + own_id(other.id) : "another user's job";
 }
 
 }  // namespace
@@ -176,10 +182,13 @@ void Bookings::fit_in(Booking& booking) const {
                            booking.memory / 1e9, booking.workers.size());
       });
     } else if (load.jobs >= kMostJobsOnWorker) {
-      wait_for(first.ends, [&] { return fmt::format("Waiting for job {} to end.", first.place->id); });
+      wait_for(first.ends, [&] {
+        return fmt::format("Waiting for {} to end.", as_known_to(*booking.place, *first.place));
+      });
     } else if (2 * load.busy > last.ends && last.ends < kMuchLonger * length) {
-      wait_for(2 * load.busy - last.ends,
-               [&] { return fmt::format("Waiting for job {} to near its end.", last.place->id); });
+      wait_for(2 * load.busy - last.ends, [&] {
+        return fmt::format("Waiting for {} to near its end.", as_known_to(*booking.place, *last.place));
+      });
     }
   }
   booking.ends += booking.starts + std::clamp(busy - booking.starts, Seconds(0), kMuchLonger * booking.busy);
@@ -205,7 +214,8 @@ Booking Bookings::offer(const QueuePlace& place) const {
   };
   for (const Booking& other : running_) {
     if (other.place->outline.matrix().bucket() == job.matrix().bucket())
-      return after(other, fmt::format("Waiting for job {}, whose factors it may use.", other.place->id));
+      return after(
+          other, fmt::format("Waiting for {}, whose factors it may use.", as_known_to(place, *other.place)));
   }
   if (std::ssize(running_) >= settings_.max_running_jobs) {
     return after(*std::ranges::min_element(running_, {}, &Booking::ends),

@@ -126,6 +126,8 @@ def test_a_submission_that_timed_out_may_have_taken_effect(story: Story) -> None
 INTERLUDES: list[tuple[str, Callable[[Story], object]]] = [
     ("saved.lost", lambda story: story.add("status", exit=5)),
     ("saved.lost", lambda story: story.add("status", "uploading")),
+    ("isolation.access", lambda story: story.submit(matrix_of="admin/j")),
+    ("isolation.list", lambda story: story.listed(j="queued", probe="solved", **{"admin/j": "queued"})),
     ("saved.listed", lambda story: story.listed(probe="solved")),
     ("once.data", lambda story: story.submit(THEIRS)),
     ("once.refused", lambda story: story.submit(OURS, "", exit=4)),

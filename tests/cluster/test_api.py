@@ -113,6 +113,19 @@ def test_an_estimate_is_as_the_specification_says(api: Api) -> None:
     api.ok("PUT", "/v1/discard", bytes(1000))
 
 
+def test_users_are_described_as_the_specification_says(api: Api) -> None:
+    user, path = api.id, "/v1/users/{user}"
+    assert api.call("PUT", path, {"quota": {"stored_bytes": -1}}, user=user)[0] == 400
+    assert api.call("PUT", path, {}, user="everyone")[0] == api.call("DELETE", path, user="admin")[0] == 400
+    api.ok("PUT", path, {"quota": {"unfinished_jobs": 2}}, user=user)
+    token = api.ok("POST", path + "/tokens", {"sha256": digest(user.encode())}, user=user)["id"]
+    assert api.ok("GET", path, user=user)["tokens"][0]["id"] == token
+    assert api.ok("GET", "/v1/me")["name"] in [each["name"] for each in api.ok("GET", "/v1/users")["users"]]
+    api.ok("DELETE", path + "/tokens/{token}", user=user, token=token)
+    api.ok("DELETE", path, user=user)
+    assert len(api.ok("GET", "/v1/audit", limit=2)["entries"]) == 2
+
+
 def test_the_server_checks_every_part_itself(api: Api) -> None:
     row = np.ones(4).tobytes()
     assert api.put("matrix", 0, row, 4)[0] == 404
@@ -152,6 +165,7 @@ def test_a_malformed_document_is_refused(api: Api, body: bytes | Json) -> None:
 ], ids=lambda message: str(message)[2:40])
 def test_a_malformed_request_is_refused(api: Api, message: bytes) -> None:
     with api.cluster.connect() as connection:
-        connection.sendall(message)
+        authorization = f"\r\nAuthorization: Bearer {api.cluster.token}\r\n".encode()
+        connection.sendall(message.replace(b"\r\n", authorization, 1))
         assert connection.recv(1000).startswith(b"HTTP/1.1 400")
     api.ok("GET", "/v1/health")

@@ -1,5 +1,6 @@
 """A cluster on this machine: its jobs, its nodes and their faults."""
 
+import copy
 import os
 import socket
 import tomllib
@@ -66,6 +67,17 @@ class Cluster:
         self.down()
 
     # Clients
+
+    @property
+    def token(self) -> str:
+        return str(tomllib.loads(self.config.read_text())["token"])
+
+    def add_user(self, name: str, **options: object) -> "Cluster":
+        """Returns this cluster as the new user's clients reach it."""
+        user = copy.copy(self)
+        user.config = self.folder / f"client-{name}.toml"
+        self.ask("user", "add", name, output=user.config, **options)
+        return user
 
     def start(self, *words: object, **options: object) -> Running:
         return Running(self.program, *words, *flags(**options), config=self.config)

@@ -3,7 +3,7 @@
 from collections import Counter
 from dataclasses import dataclass
 
-from .promises import interface, once, resumes, right, saved
+from .promises import interface, isolation, once, resumes, right, saved
 from .promises.evidence import Evidence, Violation
 
 SHOWN_PER_RULE = 5
@@ -41,5 +41,5 @@ def _counts(evidence: Evidence) -> dict[str, int]:
 
 
 def check(evidence: Evidence) -> Verdict:
-    checks = [saved.check, right.check, once.check, resumes.check, interface.check]
+    checks = [saved.check, right.check, once.check, resumes.check, interface.check, isolation.check]
     return Verdict([violation for promise in checks for violation in promise(evidence)], _counts(evidence))

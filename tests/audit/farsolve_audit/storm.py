@@ -1,5 +1,6 @@
 """Load, random faults, healing, the final phase and the check, on a local cluster."""
 
+import uuid
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -9,6 +10,7 @@ from .checker import Verdict, check
 from .final import final_phase
 from .history import FAULTS, read_calls, read_faults
 from .injector import Injector
+from .intruder import intruding
 from .load import Load, running_load
 from .promises.evidence import Evidence, Violation
 from .recorder import Recorder
@@ -23,11 +25,16 @@ def check_folder(folder: Path, program: Path, faults: Path | None = None,
 def storm(cluster: Cluster, folder: Path, load: Load, duration_s: float,
           only: list[str] | None = None) -> Verdict:
     recorder = Recorder(cluster.program, cluster.config, folder)
-    with running_load(recorder, load):
+    other_user = cluster.add_user(f"intruder-{uuid.uuid4().hex[:8]}")
+    intruder = Recorder(cluster.program, other_user.config, folder / "intruder")
+    with running_load(recorder, load), intruding(intruder, recorder, load.seed):
         Injector(cluster, recorder, load.seed).run(duration_s, only)
     final_phase(recorder)
     verdict = check_folder(folder, cluster.program)
-    verdict.violations.extend(crashes(cluster))
+    final_phase(intruder)
+    intrusion = check_folder(intruder.folder, cluster.program, folder / FAULTS)
+    verdict.counts["requests of an intruder"] = intrusion.counts["requests"]
+    verdict.violations.extend(intrusion.violations + crashes(cluster))
     return verdict
 
 

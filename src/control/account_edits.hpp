@@ -1,0 +1,23 @@
+#pragma once
+
+#include <string>
+
+#include "core/digest.hpp"
+#include "farsolve/users.pb.h"
+
+// The changes that can be made to the accounts. Each is safe to repeat, and throws Failure.
+namespace farsolve::control {
+
+// A job that is shared with this name is shared with all users.
+inline constexpr char kEveryone[] = "everyone";
+
+Status check_user_name(const std::string& name);
+
+// Adds the user if need be.
+pb::User& enrol(pb::Accounts& accounts, const std::string& name);
+void set_admin(pb::Accounts& accounts, const std::string& name, bool admin);
+void remove_user(pb::Accounts& accounts, const std::string& name);
+void add_token(pb::Accounts& accounts, const std::string& name, const pb::Token& token);
+void revoke_token(pb::Accounts& accounts, const std::string& name, const std::string& id);
+
+}  // namespace farsolve::control

@@ -1,0 +1,16 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "core/digest.hpp"
+
+// A token is "fs_" and 256 random bits in hex: too many to guess, so its plain SHA-256 is safe to store.
+namespace farsolve {
+
+std::string new_token();
+bool is_token(std::string_view text);
+// Names a token in lists and logs, given its digest.
+std::string token_id(const Digest& digest);
+
+}  // namespace farsolve

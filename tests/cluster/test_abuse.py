@@ -1,0 +1,161 @@
+"""Strangers and greedy users attack one worker's API, while another user solves a system through it."""
+
+import hashlib
+import resource
+import secrets
+import socket
+import threading
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, suppress
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from farsolve_lab import Cluster, System, wait_until
+
+Example = Callable[..., System]
+VIA = "worker3"
+SEATS = 2048
+MIB = 1 << 20
+
+
+class Attack(ExitStack):
+    """Its connections stay open until the test ends."""
+
+    def __init__(self, cluster: Cluster, example: Example) -> None:
+        super().__init__()
+        self.cluster, self._example = cluster, example
+        self.greedy = cluster.add_user(f"greedy{secrets.token_hex(4)}")
+        self.honest = cluster.add_user(f"honest{secrets.token_hex(4)}")
+        self._worker = cluster.node(VIA)
+        self._memory_before = self._memory()
+
+    def _memory(self) -> int:
+        status = Path(f"/proc/{self._worker.pid}/status").read_text()
+        return int(status.split("RssAnon:")[1].split()[0]) * 1024
+
+    def silent(self) -> socket.socket:
+        host, port = self._worker.api_address.rsplit(":", 1)
+        return self.enter_context(socket.create_connection((host, int(port)), timeout=120))
+
+    def send(self, line: str, length: int = 0, token: str | None = None) -> socket.socket:
+        """The head of a request, by default the greedy user's."""
+        connection = self.enter_context(self.cluster.connect(VIA))
+        head = f"{line} HTTP/1.1\r\nAuthorization: Bearer {token or self.greedy.token}\r\n"
+        connection.sendall(f"{head}Content-Length: {length}\r\n\r\n".encode())
+        return connection
+
+    def in_background(self, step: Callable[[], object], every_s: float) -> None:
+        def repeat() -> None:
+            while not over.wait(every_s):
+                step()
+
+        over, thread = threading.Event(), threading.Thread(target=repeat)
+        thread.start()
+        self.callback(thread.join)
+        self.callback(over.set)
+
+    def trickle(self, connections: list[socket.socket], piece: bytes) -> None:
+        def feed() -> None:
+            for connection in connections:
+                with suppress(OSError):
+                    connection.send(piece)
+
+        for connection in connections:
+            connection.setblocking(False)
+        self.in_background(feed, 0.5)
+
+    def is_survived(self) -> None:
+        """The attacks can go on for far longer than this timeout."""
+        self.honest.solve(self._example("random", 200), via=VIA, timeout=60)
+        assert self.honest.run("list", via=VIA, timeout=60).code == 0
+        assert self._memory() - self._memory_before < 400 * MIB
+
+
+def is_closed(connection: socket.socket) -> bool:
+    connection.setblocking(False)
+    try:
+        return connection.recv(1) == b""
+    except OSError as problem:
+        return isinstance(problem, ConnectionError) or "EOF" in str(problem)
+
+
+@pytest.fixture
+def attack(cluster: Cluster, example: Example) -> Iterator[Attack]:
+    _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
+    with Attack(cluster, example) as attack:
+        yield attack
+
+
+def test_a_flood_of_silent_connections_displaces_only_itself(attack: Attack) -> None:
+    kept = attack.send("GET /v1/me", token=attack.honest.token)
+    assert kept.recv(4096).startswith(b"HTTP/1.1 200")
+    flood = [attack.silent() for _ in range(SEATS + 500)]
+
+    def renew() -> None:
+        flood.append(attack.silent())
+        flood.pop(0).close()
+
+    kept.sendall(f"GET /v1/me HTTP/1.1\r\nAuthorization: Bearer {attack.honest.token}\r\n\r\n".encode())
+    wait_until(lambda: b"HTTP/1.1 200" in kept.recv(4096), "an answer on the old connection")
+    attack.in_background(renew, 0.005)
+    attack.is_survived()
+
+
+def test_slow_heads_and_slow_bodies_are_cut_off(attack: Attack) -> None:
+    head = attack.enter_context(attack.cluster.connect(VIA))
+    head.sendall(b"GET /v1/health HTTP/1.1\r\nX: ")
+    slow = [head, attack.send("PUT /v1/jobs/a", MIB), attack.send("PUT /v1/jobs/a", MIB, token="none")]
+    attack.trickle(slow, b" ")
+    wait_until(lambda: all(map(is_closed, slow)), "the worker to hang up", timeout_s=60, every_s=0.5)
+
+
+def test_bodies_that_are_just_fast_enough_hold_up_no_other_user(attack: Attack) -> None:
+    digest = hashlib.sha256().hexdigest()
+    lines = [f"PUT /v1/jobs/a/rhs/0?n=1&sha256={digest}", "PUT /v1/jobs/a"]
+    attack.trickle([attack.send(line, 8 * MIB) for _ in range(100) for line in lines], 8192 * b" ")
+    attack.is_survived()
+
+
+def test_slow_readers_hold_up_no_other_user(attack: Attack, scratch: Path) -> None:
+    attack.greedy.solve(System.of(scratch / "wide", np.eye(1000), np.ones((1000, 2000))), id="wide")
+    readers = [attack.send("GET /v1/jobs/wide/result") for _ in range(200)]
+
+    def sip() -> None:
+        for reader in readers:
+            with suppress(OSError):
+                reader.recv(16384)
+
+    for reader in readers:
+        reader.setblocking(False)
+    attack.in_background(sip, 0.1)
+    attack.is_survived()
+    attack.close()
+    attack.greedy.ask("delete", "wide")
+
+
+def test_one_user_s_long_polls_on_every_seat_hold_up_no_other_user(attack: Attack) -> None:
+    attack.greedy.request("PUT", "/v1/jobs/open", {"n": 1})
+    polls = [attack.send("GET /v1/jobs/open?wait_s=30") for _ in range(SEATS + 50)]
+    attack.is_survived()
+    assert is_closed(polls[0])
+    attack.close()
+    attack.greedy.ask("cancel", "open")
+
+
+def test_guessed_tokens_are_refused_and_leave_the_audit_log_readable(attack: Attack) -> None:
+    attack.honest.run("drain", VIA, via=VIA)
+    guesses = [attack.send("GET /v1/jobs", token="fs_" + secrets.token_hex(32)) for _ in range(300)]
+    attack.is_survived()
+    assert {guess.recv(12) for guess in guesses} == {b"HTTP/1.1 401"}
+    entries = attack.cluster.ask("audit", no_strangers=True, limit=1000)["entries"]
+    assert (f"POST /v1/workers/{VIA}/drain", "denied") in [(e["request"], e["outcome"]) for e in entries]
+
+
+def test_a_document_that_would_be_costly_to_parse_is_refused(cluster: Cluster) -> None:
+    keys = b"{" + b",".join(b'"%d":0' % i for i in range(1_000_000)) + b"}"
+    for body in keys, b"[" + b"{}," * 5_000_000 + b"0]", b"[" + b"0," * 8_000_000 + b"0]":
+        reply = cluster.request("PUT", "/v1/jobs/costly", body)
+        assert (reply.status, reply.json["message"]) == (400, "the body has too many entries")

@@ -1,0 +1,237 @@
+"""Users on a real cluster: tokens, ids of their own, sharing, the admin's role, quotas and the audit log."""
+
+import hashlib
+import secrets
+import stat
+import uuid
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+
+from farsolve_lab import Cluster, Json, System, wait_until
+
+Example = Callable[..., System]
+UNAVAILABLE, NOT_ALLOWED = 3, 5
+
+
+def new_user(cluster: Cluster, **options: object) -> tuple[str, Cluster]:
+    name = "u" + uuid.uuid4().hex[:8]
+    return name, cluster.add_user(name, **options)
+
+
+def test_only_health_is_served_without_a_good_token(cluster: Cluster) -> None:
+    for token in ("", "nonsense", "fs_" + secrets.token_hex(32)):
+        assert cluster.request("GET", "/v1/health", token=token).status == 200
+        for method, path in ("GET", "/v1/cluster"), ("GET", "/v1/jobs"), ("PUT", "/v1/jobs/a"), ("GET", "/x"):
+            reply = cluster.request(method, path, token=token)
+            assert (reply.status, reply.headers["WWW-Authenticate"]) == (401, "Bearer")
+
+
+def test_a_token_is_stored_nowhere_but_in_a_private_client_file(cluster: Cluster) -> None:
+    name, user = new_user(cluster)
+    assert user.ask("whoami")["name"] == name
+    assert stat.S_IMODE(user.config.stat().st_mode) == 0o600
+    forms = [form for each in (cluster, user) for token in [each.token.encode()]
+             for form in (token, token.hex().encode(), bytes.fromhex(token[3:].decode()))]
+    patterns = ["nodes/*.toml", "logs/*", "data/*/control/*", "data/*/audit/*", "data/voter1/etcd/**/*.wal"]
+    for pattern in patterns:
+        assert wait_until(lambda: list(cluster.folder.glob(pattern)), pattern)
+        for file in cluster.folder.glob(pattern):
+            contents = b"" if file.suffix == ".new" else file.read_bytes()
+            assert not any(form in contents for form in forms), file
+
+
+def test_a_token_works_at_once_on_every_worker_and_so_does_its_revocation(cluster: Cluster) -> None:
+    def answers(token: str) -> set[int]:
+        return {cluster.request("GET", "/v1/jobs", token=token, via=via).status for via in cluster.workers()}
+
+    name, user = new_user(cluster)
+    second = cluster.ask("token", "add", name, label="laptop")
+    assert answers(second["token"]) == {200}
+    assert [token["label"] for token in user.ask("token", "list")["tokens"]] == ["", "laptop"]
+    user.ask("token", "revoke", name, second["token_id"])
+    assert (answers(second["token"]), answers(user.token)) == ({401}, {200})
+    assert cluster.run("user", "add", name).code == 4
+    cluster.ask("user", "remove", name)
+    assert answers(user.token) == {401}
+    assert user.run("list").code == cluster.run("user", "remove", name).code == NOT_ALLOWED
+
+
+def test_two_users_solve_different_systems_under_one_id(cluster: Cluster, example: Example) -> None:
+    (_, ann), (_, bob) = new_user(cluster), new_user(cluster)
+    systems = {ann: example("random", 60, 1), bob: example("random", 60, 2)}
+    for user, system in systems.items():
+        user.submit(system, id="model")
+    for user, system in systems.items():
+        assert user.finish("model", system)["id"] == "model"
+    bob.ask("delete", "model")
+    ann.finish("model", systems[ann])
+    assert [job["id"] for job in ann.run("list", json=True).json] == ["model"]
+    assert bob.run("list", json=True).json == []
+
+
+def test_another_user_s_job_looks_exactly_like_none(cluster: Cluster, example: Example) -> None:
+    (name, ann), (_, bob) = new_user(cluster), new_user(cluster)
+    system = example("random", 60)
+    ann.solve(system, id="real")
+    ann.request("PUT", "/v1/jobs/open", {"n": 60})
+    ann.submit(system, id="gone")
+    ann.ask("delete", "gone")
+
+    def attempts(job: str) -> list[tuple[int, bytes]]:
+        path, row = f"/v1/jobs/{name}%2F{job}", np.ones(60).tobytes()
+        digest = hashlib.sha256(row).hexdigest()
+        reuse = {"n": 60, "matrix_of": f"{name}/{job}", "rhs_parts": [digest]}
+        replies = [bob.request(method, path + tail, {"n": 60}) for method, tail in [
+            ("GET", ""), ("GET", "/parts"), ("GET", "/result"), ("GET", "/timeline"), ("PUT", ""),
+            ("DELETE", ""), ("POST", "/cancel"), ("POST", "/commit"), ("PUT", "/shares/everyone")]]
+        replies += [bob.request("PUT", f"{path}/rhs/0?n=60&sha256={digest}", row),
+                    bob.request("PUT", "/v1/jobs/mine", reuse),
+                    bob.request("POST", "/v1/jobs/mine/commit", reuse)]
+        return [(reply.status, reply.body.replace(job.encode(), b"ID")) for reply in replies]
+
+    assert {status for status, _ in attempts("none")} == {403}
+    assert attempts("real") == attempts("open") == attempts("gone") == attempts("none")
+    for job in "real", f"{name}/real":
+        for words in ["status"], ["cancel"], ["delete"], ["submit", str(system.b), "--matrix-of"]:
+            assert bob.run(*words, job).code == NOT_ALLOWED
+    ann.finish("real", system)
+
+
+def test_the_digests_of_another_user_s_parts_give_nothing(cluster: Cluster, example: Example) -> None:
+    (_, ann), (_, bob) = new_user(cluster), new_user(cluster)
+    ann.solve(example("random", 60), id="model")
+    parts = ann.request("GET", "/v1/jobs/model/parts").json["matrix"]
+    b = np.ones(60).tobytes()
+    digest = hashlib.sha256(b).hexdigest()
+    assert parts and not bob.request("PUT", "/v1/jobs/model", {"n": 60}).json["resumed"]
+    assert bob.request("GET", "/v1/jobs/model/parts").json == {"matrix": [], "rhs": []}
+    assert bob.request("PUT", f"/v1/jobs/model/rhs/0?n=60&sha256={digest}", b).status == 200
+    submission = {"n": 60, "matrix_parts": [part["sha256"] for part in parts], "rhs_parts": [digest]}
+    assert bob.request("POST", "/v1/jobs/model/commit", submission).status == 422
+
+
+def test_a_shared_job_can_be_read_and_reused_and_nothing_else(cluster: Cluster, example: Example) -> None:
+    (ann_name, ann), (bob_name, bob), (_, cat) = (new_user(cluster) for _ in range(3))
+    system, shared = example("random", 60), f"{ann_name}/model"
+    case = System.of(system.folder / "case", np.load(system.a), np.ones(60))
+    ann.solve(system, id="model")
+    assert ann.run("share", "model", "nobody").code == 2
+    assert ann.ask("share", "model", bob_name)["shared_with"] == [bob_name]
+    assert [job["id"] for job in bob.run("list", json=True).json] == [shared]
+    assert bob.finish(shared, system)["owner"] == ann_name
+    assert bob.ask("submit", case.b, matrix_of=shared, id="case")["matrix_of"] == shared
+    bob.finish("case", case)
+    for words in ("cancel", shared), ("delete", shared), ("share", shared, "everyone"):
+        assert bob.run(*words).code == NOT_ALLOWED
+    assert cat.run("status", shared).code == ann.run("status", f"{bob_name}/case").code == NOT_ALLOWED
+
+    ann.ask("unshare", "model", bob_name)
+    assert bob.run("status", shared).code == bob.run("submit", case.b, matrix_of=shared).code == NOT_ALLOWED
+    bob.ask("submit", case.b, matrix_of=shared, id="case")  # it was acknowledged, so repeating it is safe
+    ann.ask("share", "model", "everyone")
+    cat.finish(shared, system)
+    ann.ask("delete", "model")
+
+
+def test_only_an_admin_manages_workers_users_and_others_jobs(cluster: Cluster, example: Example) -> None:
+    (name, ann), system = new_user(cluster), example("random", 60)
+    for words in [("drain", "worker1"), ("remove", "worker1"), ("recover",), ("audit",), ("user", "list"),
+                  ("user", "set", name, "--admin"), ("user", "show", "admin"), ("token", "add", name),
+                  ("token", "revoke", "admin", "0"), ("submit", system.a, system.b, "--user", "admin")]:
+        assert ann.run(*words).code == NOT_ALLOWED, words
+    assert ann.solve(system, id="model")["user"] == name
+
+    _, boss = new_user(cluster, admin=True)
+    assert f"{name}/model" in [job["id"] for job in boss.run("list", json=True).json]
+    boss.finish(f"{name}/model", system)
+    boss.ask("delete", f"{name}/model")
+    assert ann.run("status", "model").code == NOT_ALLOWED
+
+
+@pytest.mark.parametrize("quota", [{"max_jobs": 3}, {"max_stored_gb": 3.5 * 100 * 102 * 8 / 1e9}], ids=str)
+def test_requests_through_all_workers_at_once_cannot_exceed_a_quota(cluster: Cluster, quota: Json) -> None:
+    _, user = new_user(cluster, **quota)
+    vias = 3 * cluster.workers()
+    with ThreadPoolExecutor(len(vias)) as pool:
+        replies = list(pool.map(lambda i: user.request("PUT", f"/v1/jobs/j{i}", {"n": 100}, via=vias[i]),
+                                range(len(vias))))
+    assert sorted(reply.status for reply in replies) == 3 * [200] + (len(vias) - 3) * [429]
+    assert user.ask("whoami")["usage"] == {"stored_bytes": 3 * 100 * 102 * 8, "unfinished_jobs": 3}
+    for job in user.run("list", json=True).json:
+        user.ask("cancel", job["id"])
+    assert user.request("PUT", "/v1/jobs/later", {"n": 100}).status == 200
+    user.ask("cancel", "later")
+
+
+def test_a_result_counts_against_the_quota_until_it_is_deleted(cluster: Cluster, example: Example) -> None:
+    name, user = new_user(cluster, max_stored_gb=(60 * 62 * 8 + 100) / 1e9)
+    system = example("random", 60)
+    user.solve(system, id="first")
+    assert user.ask("whoami")["usage"] == {"stored_bytes": 60 * 8, "unfinished_jobs": 0}
+    refusal = user.run("submit", system.a, system.b, id="second")
+    assert refusal.code == NOT_ALLOWED and "quota" in refusal.stderr
+    user.ask("delete", "first")
+    user.solve(system, id="second")
+    cluster.ask("user", "set", name, max_stored_gb=0)
+    user.solve(system, id="third")
+
+
+def test_an_upload_cannot_hoard_parts_beyond_its_quota(cluster: Cluster) -> None:
+    _, user = new_user(cluster, max_stored_gb=1e-6)
+    assert user.request("PUT", "/v1/jobs/small", {"n": 1}).status == 200
+    assert user.request("PUT", "/v1/jobs/small", {"n": 1000}).status == 429
+    part = np.ones(1000).tobytes()
+    path = f"/v1/jobs/small/rhs/0?n=1000&sha256={hashlib.sha256(part).hexdigest()}"
+    assert user.request("PUT", path, part).status == 429
+    assert user.status("small")["state"] == "cancelled"
+
+
+def test_the_audit_log_says_who_did_what_at_any_worker(cluster: Cluster, example: Example) -> None:
+    name, user = new_user(cluster)
+    user.solve(example("random", 60), id="model", via="worker2")
+    user.run("delete", "admin/model", via="worker5")
+    entries = cluster.ask("audit", user=name, via="worker8")["entries"]
+    assert [(each["request"], each["outcome"], each["worker"]) for each in entries] == [
+        ("PUT /v1/jobs/model", "ok", "worker2"), ("POST /v1/jobs/model/commit", "ok", "worker2"),
+        ("GET /v1/jobs/model/result", "ok", "worker2"), ("DELETE /v1/jobs/admin/model", "denied", "worker5")]
+    token_id = user.ask("whoami")["tokens"][0]["id"]
+    assert {each["token_id"] for each in entries} == {token_id}
+    cluster.ask("user", "remove", name)
+    user.run("list")
+    entries = cluster.ask("audit", limit=10_000)["entries"]
+    assert ("", token_id, "unauthenticated") in [(e["user"], e["token_id"], e["outcome"]) for e in entries]
+    assert f"DELETE /v1/users/{name}" in cluster.run("audit", user="admin").checked().stdout
+
+
+@pytest.mark.wan
+def test_tokens_outlive_a_lost_quorum_and_the_loss_of_all_voters(new_cluster: Callable[..., Cluster],
+                                                                 example: Example) -> None:
+    cluster, system = new_cluster(workers=4), example("random", 60)
+    ann, bob, boss = cluster.add_user("ann"), cluster.add_user("bob"), cluster.add_user("boss", admin=True)
+    for user in ann, bob:
+        user.solve(system, id="model")
+
+    (lonely,) = cluster.workers("site1")
+    cluster.cut("site1", keep_clients=True)
+    wait_until(lambda: cluster.run("user", "remove", "bob").code != UNAVAILABLE, "the removal")
+    wait_until(lambda: not cluster.request("GET", "/v1/health", via=lonely).json["quorum"], "the cut to tell")
+    for user in ann, bob:
+        assert user.request("GET", "/v1/jobs/model/result", via=lonely).status == 503
+        assert user.request("DELETE", "/v1/jobs/model", via=lonely).status == 503
+    cluster.heal()
+    answers = wait_until(lambda: {bob.request("GET", "/v1/jobs/model", via=lonely).status} - {503}, "healing")
+    assert answers == {401}
+
+    cluster.wipe(*cluster.voters(), lonely)
+    cluster.restart(*cluster.workers())
+    for via in lonely, cluster.workers()[-1]:
+        assert ann.run("status", "model", via=via, timeout=3).code == UNAVAILABLE
+    cluster.restart(*cluster.voters())
+    wait_until(lambda: cluster.run("cluster", json=True, via=lonely).json.get("recovering"), "new voters")
+    assert wait_until(lambda: {boss.run("recover", via=lonely).code} - {UNAVAILABLE}, "the recovery") == {0}
+    ann.finish("model", system)
+    assert bob.run("status", "model").code == NOT_ALLOWED
+    assert [each["request"] for each in boss.ask("audit", user="bob")["entries"]][0] == "PUT /v1/jobs/model"
