@@ -133,8 +133,10 @@ void AuditLog::flush() {
 void AuditLog::append(const std::string& ring, const std::string& lines) {
   const auto turn = files_.acquire();
   if (sizes_[ring] >= kFileSize) {
-    disk_.rename(path_of(ring), path_of(ring + kOlder)).value();
-    sizes_[ring + kOlder] = std::exchange(sizes_[ring], 0);
+    const Status moved = disk_.rename(path_of(ring), path_of(ring + kOlder));
+    if (!moved && moved.error().code != Code::not_found) moved.value();
+    if (moved) sizes_[ring + kOlder] = sizes_[ring];
+    sizes_[ring] = 0;
   }
   disk_.write(path_of(ring), sizes_[ring], {Buffer::copy_of(lines)}, Reuse::soon).value();
   sizes_[ring] += std::ssize(lines);
@@ -161,8 +163,9 @@ std::string AuditLog::read_own(const pb::ReadAudit& query) {
   Selection selection(query);
   for (const auto& [file, size] : sizes_) {
     if (size == 0 || !is_wanted(file, query)) continue;
-    const Buffer lines = disk_.read(path_of(file), 0, size).value();
-    offload(Lane::io, [&] { selection.add(lines.view()); });
+    const auto lines = disk_.read(path_of(file), 0, size);
+    if (!lines && lines.error().code == Code::not_found) continue;  // an operator has taken it away
+    offload(Lane::io, [&] { selection.add(lines->view()); });
   }
   return fmt::format("{}", fmt::join(selection.lines(), "\n"));
 }
