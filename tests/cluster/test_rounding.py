@@ -58,3 +58,22 @@ def test_workers_that_round_otherwise_get_no_tiles_even_after_a_fault(new_cluste
     job = solve_despite_losing(cluster, example("random", 3000), 5, ["worker1", "worker3"])
     assert [attempt["outcome"] for attempt in job["attempts"]] == ["solved"]
     assert job["workers"] == 3
+
+
+def test_products_are_split_by_all_of_an_attempts_workers_or_by_none(new_cluster: Callable[..., Cluster],
+                                                                     example: Callable[..., System]) -> None:
+    cluster = new_cluster(workers=5, settings={"least_move_gain": 1})
+    if not all("which is worth it" in Path(node.log).read_text() for node in cluster.nodes("worker")):
+        pytest.skip("this CPU gains nothing from split products")
+    system = example("dam", 6000)
+    cluster.kill("worker2")
+    job_id = cluster.submit(system, panel_width=32)["id"]
+    cluster.watch(job_id, lambda job: job.get("step", 0) > 0)
+    restart_with(cluster, ["worker2"], "most_vector_bits", 256)
+    cluster.kill("worker3")
+    job = cluster.finish(job_id, system)
+    assert [attempt["precision"] for attempt in job["attempts"]] == ["bf16x3"]
+    assert job["recoveries"] and job["workers"] == 3
+
+    job = cluster.solve(system, panel_width=256)
+    assert [attempt["precision"] for attempt in job["attempts"]] == ["fp32"] and job["workers"] == 4

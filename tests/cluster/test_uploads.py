@@ -16,7 +16,7 @@ Example = Callable[..., System]
 NewCluster = Callable[..., Cluster]
 A = np.random.default_rng(0).standard_normal((80, 80))
 B = np.ones(80)
-STALL_S = 26  # longer than a client waits out an outage
+STALL_S = 34  # longer than a health check and an outage together, which is what another client waits
 
 
 def new_id() -> str:
