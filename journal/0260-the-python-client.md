@@ -42,6 +42,10 @@ work,** so the seconds say only that the clients are alike. Every answer was che
 
 Python's CPU time includes starting it. `import farsolve` alone took 2.5 CPU-seconds here, and 0.5 with `OPENBLAS_NUM_THREADS=1`: numpy's 32 idle threads.
 
+Reading and digesting alone, by submitting 512 MB again under its id (one run each, at a load of 80), took Python and the command line
+1.1 and 0.5 s for .npy by rows, 2.1 and 1.9 s by columns, 2.2 and 1.0 s for HDF5 by rows, and 3.9 and 1.9 s by columns. h5py reads on one thread, so
+**on a fast link HDF5 is slower from Python.** Mapping a contiguous dataset ourselves would cure the commonest case, and was not built.
+
 **A wrong guess.** I took slabs of 64 MiB to bound the memory. But a part is a view that keeps its whole slab alive, so 48 parts at slow workers
 could keep 3 GB. The peak of 544 MB gave it away. Now a file's parts are mapped one by one, and an HDF5 slab's are copied out.
 

@@ -20,5 +20,5 @@ The README's example went from n = 8,000 to 2,000, since it now runs with every 
 **The references are generated** from `--help`, the package's docstrings and openapi.yaml, and a test fails when they are stale. A reference
 written by hand could only be tested for mentioning each option, and not for what it says of it.
 
-**Each limit of a promise is stated once,** in docs/promises.md. They had been on four pages, and within half an hour of a change to
-the kernels the README's copy of one was already wrong.
+**Each limit of a promise is stated once,** in docs/promises.md. They had been on four pages, and a change to
+the kernels had already left the README's copy of one behind.
