@@ -239,6 +239,37 @@ def test_a_commit_names_the_parts_that_are_missing() -> None:
         client.commit(job_id, [1, 1])
 
 
+def test_another_user_reaches_a_job_only_while_it_is_shared(cluster: Cluster) -> None:
+    owner, reader = (farsolve.Client(cluster.add_user(name).config) for name in ("py-owner", "py-reader"))
+    a, b = random_system()
+    job = owner.submit(a, b, id="bridge")
+    with pytest.raises(farsolve.NotAllowed):
+        reader.attach("py-owner/bridge")
+    job.share("py-reader")
+    shared = reader.attach("py-owner/bridge")
+    assert np.array_equal(shared.result(), job.result())
+    assert_solves(shared.solve(2 * b, id="bridge"), a, 2 * b)
+    with pytest.raises(farsolve.NotAllowed):
+        shared.delete()
+    job.unshare("py-reader")
+    with pytest.raises(farsolve.NotAllowed):
+        shared.result()
+
+
+def test_a_full_quota_and_a_token_revoked_in_an_upload_are_not_retried(cluster: Cluster) -> None:
+    client = farsolve.Client(cluster.add_user("py-limited", max_jobs=1).config)
+
+    def blocks() -> Iterator[Array]:
+        yield np.eye(1, 4096)
+        with pytest.raises(farsolve.OverQuota):
+            client.submit([[1]], [1])
+        cluster.ask("user", "remove", "py-limited")
+        yield np.eye(63, 4096)  # a heavy part, which is refused before it is sent
+
+    with pytest.raises(farsolve.NotAllowed, match="token"):
+        client.upload(blocks, id="large", n=4096, rows=range(64))
+
+
 def test_forked_processes_do_not_share_a_clients_connections() -> None:
     client = farsolve.Client(via="worker1")
     jobs = [client.submit([[1]], [load]) for load in range(4)]

@@ -45,11 +45,11 @@ class IdTaken(Error):
 
 
 class NoSuchJob(Error, LookupError):
-    """No job that you may see has this id, or its matrix has been evicted."""
+    """No job has this id, or its matrix has been evicted."""
 
 
 class NotAllowed(Error):
-    """The token is missing or revoked, or gives no right to do this."""
+    """The token is missing or revoked, or has no right to this, such as a job that is not shared."""
 
 
 class OverQuota(NotAllowed):

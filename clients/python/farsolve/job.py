@@ -88,7 +88,7 @@ class Job:
         self._ask("DELETE", "")
 
     def share(self, user: str) -> None:
-        """Lets another user read the job and solve on its matrix. They know it as OWNER/ID."""
+        """Lets a user, or "everyone", read the job and solve on its matrix. They know it as OWNER/ID."""
         self._ask("PUT", "/shares/" + quote(user, safe=""))
 
     def unshare(self, user: str) -> None:

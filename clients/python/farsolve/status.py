@@ -47,6 +47,7 @@ class Status:
     """str() of it is the report. A measure that is not known yet is None."""
 
     id: str
+    owner: str
     state: State
     reason: str
     n: int
