@@ -27,7 +27,7 @@ class Coordinator {
     for (Index failures = 0;;) {
       Ledger ledger(services_, job_id_, berth_);
       if (!std::exchange(begun_, true)) take_over(ledger.job());
-      const Instant began = now();
+      const Instant began = carried_.epoch_began = now();
       const Status status = capture([&] { run_epoch(ledger); });
       if (status && control::has_ended(ledger.job().state())) return;
       if (status) continue;

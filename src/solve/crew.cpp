@@ -12,7 +12,6 @@ namespace {
 constexpr Seconds kTick{0.1};
 // Of the failure timeout. Workers that are this close to it are given up along with the first.
 constexpr double kSilentTogether = 0.25;
-constexpr double kWorkersPerTimeout = 80, kMostTimeouts = 3;
 // A refused connection is a death, but one reset connection is not.
 constexpr Index kFailedCallsForDeath = 3;
 // Long enough for the directory to learn of a death by itself.
@@ -39,14 +38,6 @@ Peers peers_of(const Services& services, const std::vector<Member>& members) {
   return {services.rpc, std::move(crew), self - members.begin()};
 }
 
-// Among more workers, some pause is likelier to meet a saturated core or a lost packet, and a needless
-// recovery stops more of them. A refused connection still ends the wait at once.
-Seconds silence_tolerated(const Settings& settings, Index workers) {
-  const double stretch = std::clamp(workers / kWorkersPerTimeout, 1.0, kMostTimeouts);
-  return stretch * Seconds(settings.failure_timeout_s) + poll_interval(workers) - kLeastPollInterval +
-         Seconds(workers / 500.0);
-}
-
 // A draining worker may be stopped at any time, which need not interrupt a job that has no tiles there.
 // The rest must be a majority, to have all of the input among them.
 void excuse_draining(const Directory& directory, const std::vector<Member>& asked,
@@ -66,11 +57,12 @@ void excuse_draining(const Directory& directory, const std::vector<Member>& aske
 
 // Waits for each worker until it answers, refuses, is listed as down, or has had its time.
 std::vector<std::optional<wire::Remains>> call_roll(const Services& services, const wire::Fence& fence,
-                                                    const std::vector<Member>& asked) {
+                                                    const std::vector<Member>& asked,
+                                                    Seconds extra_patience) {
   std::vector<std::optional<wire::Remains>> answers(asked.size());
   std::set<std::string> awaited;
   for (const Member& worker : asked) awaited.insert(worker.name);
-  const Instant deadline = now() + contact_patience(services, std::ssize(asked));
+  const Instant deadline = now() + contact_patience(services, std::ssize(asked)) + extra_patience;
   const auto ask = [&](Index i) {
     for (Index tries = 0; !answers[i] && tries < kFailedCallsForDeath && now() < deadline; ++tries) {
       const auto reply = services.rpc.call<wire::Remains>(asked[i].address, fence, deadline - now());
@@ -101,7 +93,8 @@ Crew Crew::muster(const Services& services, const wire::Fence& fence, Shunned& s
     return worker.name != services.directory.self().name &&
            (!worker.live || shunned.absent.contains(worker.name));
   });
-  auto answers = call_roll(services, fence, asked);
+  auto answers =
+      call_roll(services, fence, asked, shunned.forbearance.extra(services.settings, std::ssize(asked)));
   excuse_draining(services.directory, asked, answers);
 
   std::vector<Member> members;
@@ -118,10 +111,11 @@ Crew Crew::muster(const Services& services, const wire::Fence& fence, Shunned& s
 Crew Crew::without_broken_links() {
   wire::TestLinks request;
   assign(request.mutable_crew(), peers_.all());
+  request.set_extra_patience_s(extra_patience().count());
   std::vector<wire::Links> links(size());
   each([&](WorkerId worker) {
     request.set_self(worker);
-    const Seconds patience = 2 * contact_patience(services_, size());
+    const Seconds patience = 2 * (contact_patience(services_, size()) + extra_patience());
     if (const auto reply = services_.rpc.call<wire::Links>(members_[worker].address, request, patience))
       links[worker] = reply->message;
     demand(all_below(links[worker].working(), size()) && all_below(links[worker].broken(), size()),
@@ -225,7 +219,7 @@ Fault Crew::watch(const std::function<wire::Poll(WorkerId)>& next_poll,
       const auto pulse = peers_.call<wire::Pulse>(worker, next_poll(worker));
       const bool answered = pulse || pulse.error().code == Code::fenced;
       failures = answered ? 0 : failures + 1;
-      if (answered) silence[worker] = {};
+      if (answered) shunned_.forbearance.survived(std::exchange(silence[worker], {}) - poll_interval(size()));
       if (fault) return;
       if (pulse) demand(all_below(pulse->message.unreachable(), size()), "only crewmates are accused");
       if (pulse) on_pulse(worker, pulse->message);
@@ -249,11 +243,12 @@ Fault Crew::watch(const std::function<wire::Poll(WorkerId)>& next_poll,
   for (WorkerId worker = 0; worker < size(); ++worker)
     pollers.spawn([&, worker] { poll_until_lost(worker); });
 
-  const Seconds patience = silence_tolerated(services_.settings, size());
   while (!fault) {
     // Silence is counted in ticks, so that a pause of the coordinator itself is not blamed on the others.
     sleep_for(kTick);
     for (Seconds& seconds : silence) seconds += kTick;
+    const Seconds patience = Seconds(services_.settings.failure_timeout_s) + extra_patience() +
+                             poll_interval(size()) - kLeastPollInterval + Seconds(size() / 500.0);
     if (fault || std::ranges::max(silence) < patience) continue;
     std::vector<WorkerId> silent;
     for (WorkerId worker = 0; worker < size(); ++worker) {

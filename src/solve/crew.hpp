@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "solve/forbearance.hpp"
 #include "solve/peers.hpp"
 #include "solve/solver.hpp"
 
@@ -23,6 +24,7 @@ struct Fault {
 struct Shunned {
   std::map<std::string, Instant> absent;   // left out without asking
   std::map<std::string, Instant> crowded;  // they keep their tiles, and get no more
+  Forbearance forbearance;                 // before it shuns any more
 };
 
 // The workers of one epoch, as its coordinator sees them.
@@ -66,6 +68,7 @@ class Crew {
  private:
   Crew(const Services& services, Epoch epoch, Shunned& shunned, std::vector<Member> members,
        std::vector<wire::Remains> remains);
+  Seconds extra_patience() const { return shunned_.forbearance.extra(services_.settings, size()); }
   Fault give_up(const std::vector<WorkerId>& workers, std::string_view what, Seconds unnoticed, Seconds shun);
 
   const Services& services_;

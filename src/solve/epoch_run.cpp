@@ -123,6 +123,7 @@ void EpochRun::enter_phase(const char* phase) {
 EpochRun::Ending EpochRun::work() {
   enter_phase("loading");
   const auto restarted = prepare();
+  set_up_ = now() - carried_.epoch_began;
   if (const auto fault = std::exchange(carried_.fault, std::nullopt))
     tracker_.record_recovery(*fault, restarted);
   if (auto setback = load(restarted)) return *setback;
@@ -248,7 +249,8 @@ std::optional<EpochRun::Ending> EpochRun::factor(const std::vector<wire::TileSta
               [this] { return tracker_.finished() || doomed(ledger_.attempt(), tracker_.growth()); });
         },
         [&] {
-          ending = pacer_.wait_for_imbalance([this] { return tracker_.log().steps(); }, carried_.moves);
+          ending =
+              pacer_.wait_for_imbalance([this] { return tracker_.log().steps(); }, carried_.moves, set_up_);
         }})
       .value();
   if (auto setback = doomed(ledger_.attempt(), tracker_.growth())) return *setback;

@@ -13,6 +13,7 @@ namespace farsolve::solve {
 // What a coordinator carries from one epoch of a job to the next. Losing it costs only time.
 struct Carried {
   Instant job_started;
+  Instant epoch_began;
   Shunned shunned;
   std::optional<Fault> fault;  // not yet in the job's record
   OpenRecoveries recoveries;
@@ -65,6 +66,7 @@ class EpochRun {
   std::optional<numeric::Certificate> certificate_;
   bool gathered_ = false;
   Signal got_ready_;  // for each of those three
+  Seconds set_up_{};  // from the epoch's beginning until the workers were prepared
   Instant clock_;     // up to when the phases' times are counted
   bool keep_tiles_ = true;
 };

@@ -70,7 +70,8 @@ wire::Links LinkTester::test(const wire::TestLinks& request) {
         peers.push_back(worker);
     }
   }
-  const Seconds patience = contact_patience(services_, request.crew_size());
+  const Seconds patience = contact_patience(services_, request.crew_size()) +
+                           std::clamp(Seconds(request.extra_patience_s()), Seconds(0), kLossRemembered);
   wire::Links links;
   for_each_index(std::ssize(peers), std::ssize(peers), [&](Index i) {
     answers(request.crew(peers[i]).address(), patience) ? links.add_working(peers[i])

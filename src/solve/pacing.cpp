@@ -14,7 +14,7 @@ constexpr double kLookPartOfEpoch = 0.1;
 constexpr double kPersistence = 3;
 constexpr Seconds kForEver{HUGE_VAL};
 // A move stops everybody for a new epoch, for a step, and for the bytes of the worker that moves most.
-constexpr double kNewEpochS = 1;
+constexpr Seconds kQuickestNewEpoch{1};
 constexpr double kMovedBytesPerS = 200e6;
 // Differences between remembered paces this small are noise.
 constexpr double kPaceNoise = 0.12;
@@ -65,7 +65,8 @@ void Pacer::on_pulse(WorkerId worker, const wire::Pulse& pulse) {
   efforts_[worker] = {pulse.timed_flops(), pulse.timed_s()};
 }
 
-Paces Pacer::wait_for_imbalance(const std::function<Index()>& step, Index earlier_moves) {
+Paces Pacer::wait_for_imbalance(const std::function<Index()>& step, Index earlier_moves, Seconds set_up) {
+  new_epoch_ = std::max(kQuickestNewEpoch, set_up);
   const Instant began = now();
   Instant since = began;
   for (std::vector<Effort> before = efforts_;;) {
@@ -118,7 +119,7 @@ std::optional<Pacer::Prospect> Pacer::prospect(const std::vector<Effort>& before
   const double staying_s = lu::time_to_finish(layout_, placement_, step) / *usual;
   return Prospect{
       staying_s, lu::time_to_finish(layout_, moved, step) / *usual,
-      kNewEpochS + staying_s / (layout_.steps() - step) + std::ranges::max(bytes) / kMovedBytesPerS};
+      new_epoch_.count() + staying_s / (layout_.steps() - step) + std::ranges::max(bytes) / kMovedBytesPerS};
 }
 
 bool Pacer::pays(const std::optional<Prospect>& prospect, Seconds imbalance_lasts) const {

@@ -24,7 +24,8 @@ class Pacer {
 
   void on_pulse(WorkerId worker, const wire::Pulse& pulse);
   // Waits until it would. `step` tells how far the job is. Each earlier move doubles the evidence needed.
-  Paces wait_for_imbalance(const std::function<Index()>& step, Index earlier_moves);
+  // `set_up` is what it took to begin this epoch, and so will take to begin another.
+  Paces wait_for_imbalance(const std::function<Index()>& step, Index earlier_moves, Seconds set_up);
 
  private:
   struct Effort {
@@ -50,6 +51,7 @@ class Pacer {
   const Bytes scalar_bytes_;
   const double least_gain_;
   const JobLog log_;
+  Seconds new_epoch_{};
   std::vector<Effort> efforts_;
 };
 
