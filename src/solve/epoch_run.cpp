@@ -261,6 +261,9 @@ template <numeric::Entry E>
 std::pair<numeric::Findings, Solution> EpochRun::find_answer() {
   const pb::Job& job = ledger_.job();
   numeric::RemoteSystem<E> remote = system_.as_remote<E>(*carried_.scaling, tracker_.log());
+  carried_.recollection.keep_to(ledger_.attempt().factors(),
+                                tracker_.log().fingerprint(tracker_.log().steps()));
+  carried_.recollection.assist(remote);
   remote.certificate = certificate_;
   remote.columns_per_load = columns_per_load(job);
   const Matrix<E> b(*b_, job.n(), job.rhs_count() * remote.columns_per_load);

@@ -5,6 +5,7 @@
 
 #include "solve/ladder.hpp"
 #include "solve/plan.hpp"
+#include "solve/recollection.hpp"
 #include "solve/spread_system.hpp"
 #include "solve/tracker.hpp"
 
@@ -20,6 +21,7 @@ struct Carried {
   Paces paces;  // that the next epoch is to balance
   Index moves = 0;
   std::optional<numeric::Scaling> scaling;
+  Recollection recollection;
 };
 
 // A verified x, column after column.
