@@ -17,6 +17,14 @@ constexpr double kDealingSlack = 2;
 // A worker with this many column blocks gets them in pairs. Every other panel then follows on the same
 // workers, without waiting for multipliers to travel, or for a fresh set of workers to be all awake.
 constexpr Index kBlocksForPairs = 7;
+// Fours even the work out less well, and pay only if so many hold a panel that one is usually paused.
+constexpr Index kGroupsForFours = 12;
+
+Index blocks_together(const Layout& layout, Index team_size) {
+  const Index each = layout.steps() / team_size;
+  if (each >= 2 * kBlocksForPairs && layout.groups() >= kGroupsForFours) return 4;
+  return each >= kBlocksForPairs ? 2 : 1;
+}
 
 // Hands out turns in proportion to weights, as evenly as possible.
 class Turns {
@@ -110,7 +118,7 @@ Placement Grid::place(const Layout& layout) const {
     std::vector<double> weights;
     for (const WorkerId worker : team.workers) weights.push_back(seats_[worker].speed());
     Turns turns(weights);
-    const Index together = layout.steps() >= kBlocksForPairs * std::ssize(team.workers) ? 2 : 1;
+    const Index together = blocks_together(layout, std::ssize(team.workers));
     for (Index column = 0; column < layout.steps(); ++column) {
       placement.holders.push_back(column % together == 0 ? team.workers[turns.take()]
                                                          : placement.holders.back());
