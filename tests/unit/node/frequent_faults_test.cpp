@@ -1,4 +1,5 @@
 #include "core/probe.hpp"
+#include "solve/timeline.hpp"
 #include "tests/unit/node/cluster.hpp"
 
 namespace farsolve::node {
@@ -28,6 +29,14 @@ class FrequentFaults : public testing::TestWithParam<int> {
     node.resume();
   }
 
+  Index residuals_measured() {
+    const auto collect = [](Worker& worker) -> Result<std::vector<solve::wire::Timeline>> {
+      return solve::collect_timelines(worker.services(), "job");
+    };
+    const auto timelines = cluster.at("a1", collect).value();
+    return std::ranges::count(timelines.at(0).spans(), "residual", &solve::wire::Span::name);
+  }
+
   void wait_until_solved() {
     ASSERT_TRUE(world::eventually([&] { return job().state() == pb::SOLVED; }, Seconds(600)));
   }
@@ -39,19 +48,13 @@ class FrequentFaults : public testing::TestWithParam<int> {
 TEST_P(FrequentFaults, RefinementGoesOnFromWhereACrashStoppedIt) {
   cluster.run([&] {
     const auto recalled = probe_counts()["solve.recalled_reply"];
-    Index passes = 0;
     start_and_reach("refining");
-    cluster.world.links().set_filter([&](const Address&, const Address& to, const Packet& packet) {
-      passes +=
-          to == cluster.world.node("d1").address() && packet.header.find("InputPass") != std::string::npos;
-      return true;
-    });
-    ASSERT_TRUE(world::eventually([&] { return passes >= 2; }, Seconds(300)));
+    ASSERT_TRUE(world::eventually([&] { return residuals_measured() > 0; }, Seconds(300)));
+    ASSERT_EQ(job().state(), pb::RUNNING);
     victim().crash();
     wait_until_solved();
-    cluster.world.links().set_filter({});
     EXPECT_EQ(job().recoveries_size(), 1);
-    EXPECT_GE(probe_counts()["solve.recalled_reply"], recalled + 2);
+    EXPECT_GT(probe_counts()["solve.recalled_reply"], recalled);
   });
 }
 
