@@ -30,6 +30,7 @@ add_layer(src/control USES net PkgConfig::grpc)
 add_layer(src/solve USES lu store control)
 add_layer(src/checkup USES solve)
 add_layer(src/node USES checkup net nlohmann_json::nlohmann_json)
+set_source_files_properties(src/node/doctor.cpp PROPERTIES COMPILE_DEFINITIONS FARSOLVE_VERSION="${PROJECT_VERSION}")
 add_layer(src/client USES examples tls nlohmann_json::nlohmann_json)
 add_layer(lab USES client)
 

@@ -64,6 +64,16 @@ paths:
           description: The estimate, even of a job that does not fit.
           content: {application/json: {schema: {$ref: "#/components/schemas/Estimate"}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/doctor:
+    get:
+      summary: Measures links, disks and kernels, and says what is wrong. Takes ten seconds or more.
+      parameters:
+        - {name: force, in: query, description: Measure speeds even while jobs run., schema: {type: boolean}}
+      responses:
+        "200":
+          description: The findings, and the readings behind them.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Checkup"}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/discard:
     put:
       summary: Throws away up to 16 MiB, so that a client can time its connection.
@@ -384,6 +394,54 @@ components:
       properties:
         code: {type: string, enum: [invalid, unauthenticated, denied, over_quota, not_found, conflict, failed, corrupt, unavailable, no_space]}
         message: {type: string}
+    Checkup:
+      type: object
+      required: [healthy, thorough, findings, links, median, workers]
+      properties:
+        healthy: {type: boolean, description: No finding is a problem.}
+        thorough: {type: boolean, description: Speeds were measured.}
+        findings:
+          type: array
+          items:
+            type: object
+            properties:
+              severity: {type: string, enum: [problem, warning]}
+              check: {type: string, description: As in docs/doctor.md.}
+              subjects: {type: array, items: {type: string}, description: All the nodes or links that have this trouble.}
+              what: {type: string}
+              advice: {type: string}
+        links:
+          type: array
+          items:
+            type: object
+            properties:
+              from: {type: string}
+              to: {type: string}
+              round_trip_s: {type: number, nullable: true}
+              bytes_per_s: {type: number, nullable: true, description: Between up to four workers of each site.}
+        median: {$ref: "#/components/schemas/Rates"}
+        workers:
+          type: array
+          items:
+            type: object
+            required: [name, site, answers]
+            properties:
+              name: {type: string}
+              site: {type: string}
+              answers: {type: boolean}
+              version: {type: string}
+              clock_offset_s: {type: number, description: From the workers' median.}
+              certificate_expires_at_s: {type: number, nullable: true}
+              disk_available_bytes: {type: integer, description: "Free, or held by caches."}
+              rates: {$ref: "#/components/schemas/Rates"}
+    Rates:
+      type: object
+      description: Of one worker. Null if not measured.
+      properties:
+        fp64_flops_per_s: {type: number, nullable: true, description: Of one thread.}
+        disk_bytes_per_s: {type: number, nullable: true}
+        disk_sync_s: {type: number, nullable: true}
+        network_bytes_per_s: {type: number, nullable: true, description: Inside its site.}
     Estimate:
       type: object
       required: [n, rhs_count, dtype, precision, input_bytes, workers, fits, reason, queue, memory, disk, seconds, precisions, basis]

@@ -8,7 +8,7 @@ from pathlib import Path
 
 from farsolve_machines.day.schedule import Day
 
-from . import burst, compare, day, model, solve, upkeep, upload
+from . import burst, compare, day, formats, model, solve, upkeep, upload
 from .case import Case
 from .disturbances import KINDS
 
@@ -59,6 +59,7 @@ def parse() -> argparse.Namespace:
     idle.add_argument("--rest", type=float, default=45, help="seconds before that, from the start or the job")
     idle.add_argument("--kill", action="store_true", help="a worker, a quarter of the way through the job")
     commands.add_parser("upload", parents=[common_options()], help="the command line beside Python")
+    commands.add_parser("formats", parents=[common_options()], help="reading each kind of file")
     fit = commands.add_parser("model", parents=[common_options()], help="predictions from measured runs")
     fit.add_argument("runs", type=Path, metavar="RUNS.csv")
     fit.add_argument("--commits", nargs="+", default=[], help="use only their runs")
@@ -82,6 +83,8 @@ def main() -> None:
         tables = model.benchmark(options.runs, options.commits, options.slowdowns, options.plot)
     elif options.command == "upkeep":
         tables = upkeep.benchmark(case, options.sizes, options.window, options.rest, options.kill)
+    elif options.command == "formats":
+        tables = formats.benchmark(case)
     elif options.command == "upload":
         tables = upload.benchmark(case, options.repeats)
     else:

@@ -2,6 +2,8 @@
 
 #include <random>
 
+#include "checkup/sample.hpp"
+#include "checkup/tcp_settings.hpp"
 #include "core/parts.hpp"
 #include "numeric/kernel_choice.hpp"
 #include "numeric/kernels.hpp"
@@ -17,6 +19,9 @@ constexpr Index kPings = 4;
 constexpr Seconds kPrompt{0.3};
 constexpr Bytes kFirstMessage = 64 * kKiB, kLargestMessage = 2 * kMiB;
 constexpr Index kMessagesInFlight = 12, kPutsInFlight = 2;
+constexpr char kTestFile[] = "checkup";
+constexpr Index kSyncs = 3;
+constexpr Bytes kShareOfFreeDisk = 16;
 
 Seconds length_of(double seconds) { return Seconds(seconds > 0 ? std::min(seconds, kLongestS) : 0); }
 
@@ -68,13 +73,17 @@ wire::Moved moved(Bytes bytes, Instant began) {
 
 }  // namespace
 
-Examiner::Examiner(solve::Services services) : services_(services) {
+Examiner::Examiner(solve::Services services, wire::Facts facts)
+    : services_(services), facts_(std::move(facts)) {
   registrations_.push_back(
       services.rpc.serve<wire::Ping, wire::Pong>([](const auto&, Buffer) { return With<wire::Pong>(); }));
+  registrations_.push_back(services.rpc.serve<wire::GetFacts, wire::Facts>(
+      [this](const auto&, Buffer) { return With<wire::Facts>{present_facts()}; }));
   serve(&Examiner::time_kernels);
   serve(&Examiner::time_round_trips);
   serve(&Examiner::time_transfers);
   serve(&Examiner::time_puts);
+  serve(&Examiner::time_disk);
 }
 
 template <class Request, class Reply>
@@ -158,6 +167,42 @@ wire::Moved Examiner::time_puts(const wire::TimePuts& request) {
     stored += block.size();
   }).value();
   return moved(stored, began);
+}
+
+wire::DiskRates Examiner::time_disk(const wire::TimeDisk& request) {
+  Disk& disk = services_.disk;
+  const auto seconds_to_store = [&](Bytes size) {
+    const Buffer bytes = noise(size);
+    const Instant began = now();
+    disk.write(kTestFile, 0, {bytes}, Reuse::rarely).value();
+    disk.sync(kTestFile).value();
+    return (now() - began).count();
+  };
+  wire::DiskRates rates;
+  const Status tested = capture([&] {
+    std::vector<double> syncs;
+    while (std::ssize(syncs) < kSyncs) syncs.push_back(seconds_to_store(kPageSize));
+    rates.set_sync_s(quantile(syncs, 0.5));
+    const Bytes mebibytes =
+        std::min({request.bytes(), kMaxPartBytes, disk.space().free / kShareOfFreeDisk}) / kMiB;
+    if (mebibytes > 0) rates.set_bytes_per_s(double(mebibytes * kMiB) / seconds_to_store(mebibytes * kMiB));
+  });
+  std::ignore = disk.remove(kTestFile);  // or else the next test does
+  if (!tested) rates.set_failure(tested.error().message);
+  return rates;
+}
+
+wire::Facts Examiner::present_facts() const {
+  wire::Facts facts = facts_;
+  offload(Lane::io, [&] {
+    for (const std::string& setting : poor_tcp_settings()) facts.add_poor_tcp_settings(setting);
+  });
+  const Disk::Space space = services_.disk.space();
+  facts.set_disk_total(space.total);
+  facts.set_disk_available(space.free + services_.store.usage().evictable);
+  facts.set_rounding(numeric::kernels_in_use().rounding);
+  facts.set_unix_time_s(services_.runtime.unix_time_s());
+  return facts;
 }
 
 }  // namespace farsolve::checkup

@@ -10,7 +10,8 @@ namespace farsolve::checkup {
 // Measures this worker when another asks, one thing at a time, and for a few seconds at most.
 class Examiner {
  public:
-  explicit Examiner(solve::Services services);
+  // `facts` are those that it cannot find out by itself.
+  Examiner(solve::Services services, wire::Facts facts);
 
  private:
   template <class Request, class Reply>
@@ -20,8 +21,11 @@ class Examiner {
   wire::RoundTrips time_round_trips(const wire::TimeRoundTrips& request);
   wire::Moved time_transfers(const wire::TimeTransfers& request);
   wire::Moved time_puts(const wire::TimePuts& request);
+  wire::DiskRates time_disk(const wire::TimeDisk& request);
+  wire::Facts present_facts() const;
 
   const solve::Services services_;
+  const wire::Facts facts_;
   Semaphore turn_{1};
   std::vector<Rpc::Registration> registrations_;
 };

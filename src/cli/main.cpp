@@ -30,6 +30,7 @@ int run(int argc, char** argv) {
   add_example_command(app, invocation);
   add_cluster_commands(app, invocation);
   add_user_commands(app, invocation);
+  add_doctor_command(app, invocation);
   add_init_command(app, invocation);
   add_local_command(app, invocation);
 

@@ -10,7 +10,7 @@ namespace farsolve::client {
 // /var/tmp. Threads may use different ranges at once. Every problem is a thrown Failure.
 class Scratch final : public ByteSource {
  public:
-  static constexpr Bytes kMostInMemory = 48 * kMiB;
+  static constexpr Bytes kMostInMemory = 32 * kMiB;
 
   // `name` is that of the file which it stands for.
   Scratch(std::string name, Bytes size);

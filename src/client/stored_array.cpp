@@ -15,8 +15,8 @@ namespace {
 
 // A band that does not fit in memory might as well be tall.
 constexpr Index kLeastSpilledRows = 1024;
-constexpr Bytes kWindowInMemory = 2 * kMiB, kSpilledWindow = 16 * kMiB;
-constexpr Bytes kWindowsAtOnce = 48 * kMiB;
+constexpr Bytes kWindowInMemory = 2 * kMiB, kSpilledWindow = 8 * kMiB;
+constexpr Bytes kWindowsAtOnce = 32 * kMiB;
 constexpr Index kMostReaders = 4;
 
 // The most whole grains that fit, and at least one.

@@ -3,6 +3,7 @@
 #include <sstream>
 
 #include "core/parts.hpp"
+#include "node/doctor.hpp"
 #include "node/estimate.hpp"
 #include "node/stopping.hpp"
 #include "node/trace.hpp"
@@ -59,6 +60,7 @@ const std::vector<Api::Route> Api::kRoutes = {
     {"DELETE", "/v1/workers/{name}/drain", &Api::drain, Access::admin},
     {"DELETE", "/v1/workers/{name}", &Api::remove_worker, Access::admin},
     {"POST", "/v1/recovery", &Api::recover, Access::admin},
+    {"GET", "/v1/doctor", &Api::doctor, Access::admin},
     {"GET", "/v1/jobs", &Api::list},
     {"PUT", "/v1/jobs/{id}", &Api::create},
     {"GET", "/v1/jobs/{id}", &Api::status},
@@ -138,6 +140,11 @@ HttpReply Api::estimate(const HttpRequest& request) {
   const auto permit = estimates_.acquire(request.caller.name);
   return reply_with(
       estimate_document(worker_, shape, parameter(request, "precision", "auto"), request.caller.name));
+}
+
+HttpReply Api::doctor(const HttpRequest& request) {
+  const auto permit = examinations_.acquire(request.caller.name);
+  return reply_with(doctor_document(worker_, parameter(request, "force") == "true"));
 }
 
 HttpReply Api::discard(const HttpRequest& request) {

@@ -2,7 +2,6 @@
 
 #include <string>
 
-#include "checkup/examiner.hpp"
 #include "node/access.hpp"
 #include "node/audit_log.hpp"
 #include "node/fair_pool.hpp"
@@ -33,6 +32,7 @@ class Api {
   HttpReply cluster(const HttpRequest&);
   HttpReply may_stop(const HttpRequest&);
   HttpReply estimate(const HttpRequest&);
+  HttpReply doctor(const HttpRequest&);
   HttpReply discard(const HttpRequest&);
   HttpReply drain(const HttpRequest&);
   HttpReply remove_worker(const HttpRequest&);
@@ -70,7 +70,6 @@ class Api {
   Json read_document(const HttpRequest& request);
 
   Worker& worker_;
-  checkup::Examiner examiner_{worker_.services()};
   AuditLog audit_;
   FairPool requests_{128, 64};
   FairPool long_polls_{32, 64};
@@ -80,6 +79,7 @@ class Api {
   FairPool result_memory_{64 * kMiB, 64 * kMiB};
   FairPool timelines_{1, 1};
   FairPool estimates_{2, 0};
+  FairPool examinations_{1, 0};
   Instant quorum_seen_;
   Scope scope_;
 };

@@ -5,6 +5,7 @@
 
 #include <csignal>
 
+#include "checkup/examiner.hpp"
 #include "control/etcd_client.hpp"
 #include "control/voter.hpp"
 #include "core/event_loop.hpp"
@@ -14,6 +15,7 @@
 #include "net/tcp_network.hpp"
 #include "node/api.hpp"
 #include "node/data_folder.hpp"
+#include "node/doctor.hpp"
 #include "numeric/kernel_choice.hpp"
 #include "numeric/split_product.hpp"
 #include "tls/authority.hpp"
@@ -81,6 +83,7 @@ class RealWorker {
         rpc_(loop, *network_),
         etcd_(control::connect_to_etcd(loop, config)),
         worker_({loop, disk_, rpc_, *etcd_}, config, spendable_memory(config.settings), speed),
+        examiner_(worker_.services(), facts_of(config)),
         api_(loop, worker_) {
     server_.emplace(loop, config.api_address, tls::Context::for_api(config.tls),
                     [this](const HttpRequest& request) { return api_.handle(request); });
@@ -97,6 +100,7 @@ class RealWorker {
   Rpc rpc_;
   std::unique_ptr<control::KeyValue> etcd_;
   Worker worker_;
+  checkup::Examiner examiner_;
   Api api_;
   std::optional<HttpServer> server_;
 };

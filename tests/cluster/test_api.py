@@ -102,6 +102,7 @@ def test_a_system_is_solved_as_the_specification_says(api: Api) -> None:
 def test_the_cluster_is_described_as_the_specification_says(api: Api) -> None:
     assert api.ok("GET", "/v1/health")["quorum"]
     assert len(api.ok("GET", "/v1/cluster")["sites"]) == 4
+    assert len(api.ok("GET", "/v1/doctor")["links"]) == 12
     assert api.call("POST", "/v1/workers/{name}/drain", name="nobody")[0] == 404
     assert api.call("DELETE", "/v1/workers/{name}", name="worker1")[0] == 409
 

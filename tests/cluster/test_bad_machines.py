@@ -1,24 +1,17 @@
 """Workers whose clock, arithmetic, disk or network card is wrong."""
 
-import sysconfig
 import time
 from collections.abc import Callable
 from pathlib import Path
 
 import pytest
+from preloading import BUILT, FAKETIME, preload
 
 from farsolve_audit.injector import is_whole
 from farsolve_audit.trial import Trial
 from farsolve_lab import Cluster, Json, System, wait_until
 
-FAKETIME = Path("/usr/lib") / str(sysconfig.get_config_var("MULTIARCH")) / "faketime/libfaketimeMT.so.1"
-BUILT = Path(__file__).parents[2] / "build/bin"
 HOUR_S = 3600
-
-
-def preload(cluster: Cluster, name: str, library: Path, **environment: object) -> None:
-    assert library.exists(), "scripts/build all provides it"
-    cluster.restart(name, environment={"LD_PRELOAD": library, **environment})
 
 
 def times_logged(cluster: Cluster, words: str) -> int:

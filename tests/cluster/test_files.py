@@ -4,7 +4,9 @@ The service cannot notice a transposed matrix, so numpy checks each x against th
 """
 
 import hashlib
+import os
 import shutil
+import signal
 import subprocess
 from collections.abc import Callable
 from pathlib import Path
@@ -19,7 +21,7 @@ import scipy.sparse
 from numpy.typing import NDArray
 
 import farsolve
-from farsolve_lab import Cluster, Running, program
+from farsolve_lab import Cluster, Running, program, wait_until
 
 Array = NDArray[Any]
 WRITERS = Path(__file__).parent / "writers"
@@ -194,3 +196,13 @@ def test_only_hdf5_files_need_the_hdf5_library(cluster: Cluster) -> None:
     shutil.copy(program(), "farsolve")
     alone = Running("./farsolve", "submit", "m.h5", "b.npy", config=cluster.config).wait()
     assert alone.code == 2 and "needs the program" in alone.stderr
+
+
+def test_the_death_of_the_hdf5_library_is_reported_as_bad_input(cluster: Cluster) -> None:
+    with h5py.File("m.h5", "w") as file:  # a small file that takes long to read, since it is all zeros
+        file.create_dataset("b", (2**21, 2**10), "f8", chunks=(16, 2**10))
+    client = cluster.start("submit", "m.h5", matrix_of="any")
+    children = Path(f"/proc/{client.process.pid}/task/{client.process.pid}/children")
+    os.kill(int(wait_until(children.read_text, "the helper", every_s=0.001).split()[0]), signal.SIGSEGV)
+    reply = client.wait()
+    assert reply.code == 2 and "crashed or hung on m.h5" in reply.stderr
