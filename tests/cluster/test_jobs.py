@@ -212,7 +212,7 @@ def test_an_evicted_matrix_is_refused_with_advice(new_cluster: NewCluster, examp
 
     def no_piece_is_left() -> bool:
         # A segment's header names its bucket. Job records name it too, further on, and stay.
-        header = rb"(?s).{20}matrix\." + owner.encode().hex().encode()
+        header = rb"(?s).{20,32}matrix\." + owner.encode().hex().encode()
         for segment in cluster.folder.glob("data/worker*/store/*.segment"):
             with contextlib.suppress(FileNotFoundError):
                 if re.match(header, segment.read_bytes()):
