@@ -98,14 +98,16 @@ double number_in(const Json& document, const char* key) {
 std::string job_report(const Json& job) {
   const std::string state = job.at("state");
   const auto sites = job.at("stored_at_sites").get<std::vector<std::string>>();
+  const auto if_complex = [&](const char* key) { return text(job, key) == "complex128" ? "complex " : ""; };
   std::string report =
       fmt::format("job {}: {}\n", text(job, "id"), state) + line("reason", text(job, "reason")) +
       line("starts", expected_start(job)) + line("user", text(job, "user")) +
       line("shared with",
            fmt::format("{}", fmt::join(job.at("shared_with").get<std::vector<std::string>>(), ", "))) +
       line("WARNING", text(job, "warning")) +
-      line("system", fmt::format("n = {}, {} right-hand side{}", text(job, "n"), text(job, "rhs_count"),
-                                 job.at("rhs_count") == 1 ? "" : "s")) +
+      line("system",
+           fmt::format("{}n = {}, {} {}right-hand side{}", if_complex("matrix_dtype"), text(job, "n"),
+                       text(job, "rhs_count"), if_complex("dtype"), job.at("rhs_count") == 1 ? "" : "s")) +
       line("stored at", fmt::format("{}", fmt::join(sites, ", ")));
   if (state == "running" || state == "paused") report += line("progress", progress_of(job));
   if (state == "solved") report += answer_report(job);

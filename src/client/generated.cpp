@@ -9,6 +9,7 @@
 #include "client/complex_rows.hpp"
 #include "client/parallel.hpp"
 #include "core/parts.hpp"
+#include "numeric/entry.hpp"
 
 namespace farsolve::client {
 namespace {
@@ -24,11 +25,6 @@ std::vector<Entry> read_entries(const RowSource& vector, Index first, Index coun
   vector.read(first,
               {reinterpret_cast<double*>(entries.data()), std::size_t(count * vector.numbers_per_row())});
   return entries;
-}
-
-long double modulus(long double x) { return std::abs(x); }
-long double modulus(std::complex<long double> z) {
-  return std::sqrt(z.real() * z.real() + z.imag() * z.imag());
 }
 
 template <class Entry, class Wide>
@@ -48,14 +44,15 @@ Residual residual_of(const RowSource& a, const RowSource& b, const RowSource& an
       for (Index j = 0; j < n; ++j) {
         const Wide entry = rows[i * n + j], term = entry * Wide(x[j]);
         residual -= term;
-        scale += modulus(term);
-        row_sum += modulus(entry);
+        scale += numeric::modulus(term);
+        row_sum += numeric::modulus(entry);
       }
       const std::lock_guard lock(mutex);
-      raise_to(worst.residual_norm, double(modulus(residual)));
+      raise_to(worst.residual_norm, double(numeric::modulus(residual)));
       raise_to(worst.matrix_norm, double(row_sum));
       raise_to(worst.rhs_norm, std::abs(rhs[i]));
-      if (residual != Wide(0)) raise_to(worst.componentwise_error, double(modulus(residual) / scale));
+      if (residual != Wide(0))
+        raise_to(worst.componentwise_error, double(numeric::modulus(residual) / scale));
     }
   });
   return worst;

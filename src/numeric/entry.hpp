@@ -63,4 +63,9 @@ template <std::floating_point Real>
   return modulus(z.real(), z.imag());
 }
 
+// Here the squares are in range.
+inline Wide modulus(const std::complex<Wide>& z) {
+  return std::sqrt(z.real() * z.real() + z.imag() * z.imag());
+}
+
 }  // namespace farsolve::numeric
