@@ -136,19 +136,15 @@ TEST(ComplexAnswer, TheGateMeasuresModuli) {
 // One column of S⁻¹ is heavy, and its entries point every way. Their signs add it up, and the conjugates of
 // their signs would not.
 TEST(ComplexAnswer, TheConditionEstimateFindsOneHeavyColumnOfTheInverse) {
-  constexpr Index n = 400, kHeavy = 123;
+  constexpr Index n = 400, kHeavy = 123, kHeight = 360;
   const auto inverse = Matrix<Complex>::zeros(n, n);
-  for (Index i = 0; i < n; ++i) inverse(i, kHeavy) = 2.0 * examples::phasor(double(i) / n);
-  for (Index i = 0; i < n; ++i) inverse(i, i) += 1e-3;
-  // Decoys, which are lighter and which the conjugates would add up.
-  for (Index j = 0; j < 8; ++j) {
-    for (Index i = 0; i < n; ++i) inverse(i, j) += (j % 2 == 0 ? 0.1 : -0.1) * std::conj(inverse(i, kHeavy));
-  }
+  for (Index i = 0; i < kHeight; ++i) inverse(i, kHeavy) = examples::phasor(double(i) / kHeight);
+  for (Index i = 0; i < n; ++i) inverse(i, i) += i < kHeight ? 1e-6 : 1;
   RemoteSystem<Complex> system{.scaling = {std::vector<int>(n), std::vector<int>(n)}};
   system.solve = [&](Op op, View<const Complex> b) {
     return product<Complex>(op == Op::plain ? inverse : adjoint<Complex>(inverse), b);
   };
-  EXPECT_NEAR(estimate_inverse_norms(system).scaled, 2 * n, 0.01);
+  EXPECT_NEAR(estimate_inverse_norms(system).scaled, kHeight, 0.01);
 }
 
 TEST(ComplexAnswer, TheConditionEstimateIsWithinAFactorOfThree) {
