@@ -99,6 +99,12 @@ def test_the_service_refuses_dtypes_that_do_not_fit(cluster: Cluster) -> None:
     cluster.ask("delete", "unfit")
 
 
+def test_a_part_of_a_large_complex_matrix_has_fewer_rows(cluster: Cluster) -> None:
+    rows = [cluster.ask("rows", n=150_000, share="0/4", dtype=dtype)["rows_per_part"]
+            for dtype in ("float64", "complex128")]
+    assert rows == [13, 6]
+
+
 def test_several_machines_generate_a_helmholtz_model_and_check_its_answer(
         cluster: Cluster, example: Callable[..., System]) -> None:
     n, system = 700, example("helmholtz", 700)

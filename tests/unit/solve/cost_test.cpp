@@ -34,6 +34,16 @@ TEST(Cost, PanelsFitTheWorkersMemoryAtAnyDistance) {
   EXPECT_EQ(arranged(32'000, hardware).panel_width, 512);
 }
 
+TEST(Cost, AComplexMatrixTakesFourTimesTheArithmeticAndTwiceTheTransfers) {
+  const auto ratio = [](const Hardware& hardware) {
+    const Team team{.workers = 16, .sites = 4, .groups = 4, .panel_width = 1024};
+    return cost_of({100'000, pb::FP32, pb::COMPLEX128}, team, hardware).factoring /
+           cost_of({100'000, pb::FP32}, team, hardware).factoring;
+  };
+  EXPECT_NEAR(ratio({.speed = {1e8, 2e8}, .workers = 16, .sites = 4}), 4, 0.05);
+  EXPECT_NEAR(ratio({.worker_bytes_per_s = 1e4, .workers = 16, .sites = 4}), 2, 0.05);
+}
+
 TEST(Cost, ThePanelWidthThatWasAskedForStays) {
   EXPECT_EQ(arrange({64'000}, {.workers = 64, .sites = 4, .panel_width = 7}, small_machines(64)).panel_width,
             7);

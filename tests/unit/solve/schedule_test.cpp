@@ -146,6 +146,16 @@ TEST_F(Schedule, JobsThatFitTogetherOnlyInFp32DoNotOverlap) {
   EXPECT_EQ(start_next(), "2");
 }
 
+TEST_F(Schedule, JobsThatWouldFitTogetherIfTheyWereRealDoNotOverlap) {
+  for (const auto& [dtype, second] : {std::pair(pb::FLOAT64, "2"), {pb::COMPLEX128, "none"}}) {
+    queue.clear();
+    for (const char* id : {"1", "2"}) add(id, 42'000).outline.mutable_matrix()->set_dtype(dtype);
+    ASSERT_EQ(start_next(), "1");
+    bring_to_step(queue[0], 99);
+    EXPECT_EQ(start_next(), second);
+  }
+}
+
 TEST_F(Schedule, AJobStartsOnAnIdleClusterThatHasShrunkBelowItsNeeds) {
   add("job", 200'000);
   for (Member& worker : workers) worker.live = false;
