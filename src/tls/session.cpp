@@ -12,6 +12,7 @@
 namespace farsolve::tls {
 namespace {
 
+constexpr std::size_t kRecordSize = 16 * kKiB;
 constexpr std::size_t kLargestWrite = 128 * kKiB;  // leaves the spool room for the records' headers and tags
 // Ours takes 1 KiB, and a browser's 2. OpenSSL alone would keep 128 KiB for a stranger.
 constexpr Bytes kLargestHandshake = 16 * kKiB;
@@ -76,9 +77,10 @@ Session::Step Session::shake_hands() {
     if (!starved_) return hindrance();
     if (const Step sent = flush(); sent.need != Need::nothing || sent.problem) return sent;
     if (received_ >= kLargestHandshake) return {.problem = {SSL_R_EXCESSIVE_MESSAGE_SIZE, kObjections}};
-    receive();
+    receive(kLargestHandshake - received_);
     if (incoming_.empty()) return hindrance();
   }
+  incoming_.keep_only_content();
   return flush();
 }
 
@@ -95,9 +97,10 @@ Session::Step Session::read_some(std::span<char> into) {
     } else if (total > 0 || std::exchange(has_received, true)) {
       break;
     } else {
-      receive();
+      receive(std::max(into.size(), kRecordSize));  // so that at most about one record is left over
     }
   }
+  incoming_.keep_only_content();
   return total > 0 || into.empty() ? Step{.bytes = total} : hindrance();
 }
 
@@ -120,10 +123,9 @@ Session::Step Session::write_some(std::span<const std::string_view> pieces) {
   return sent;
 }
 
-void Session::receive() {
+void Session::receive(std::size_t most) {
   const std::span<char> room = incoming_.room();
-  const ssize_t count =
-      recv(socket_, room.data(), established_ ? room.size() : kLargestHandshake - received_, MSG_DONTWAIT);
+  const ssize_t count = recv(socket_, room.data(), std::min(most, room.size()), MSG_DONTWAIT);
   if (count == 0) problem_ = boost::asio::error::eof;
   if (count < 0 && !would_wait()) problem_ = socket_problem();
   incoming_.fill(std::max<ssize_t>(count, 0));

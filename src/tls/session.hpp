@@ -46,7 +46,7 @@ class Session {
   static int give_to_openssl(bio_st* bio, char* into, int size);
   static int take_from_openssl(bio_st* bio, const char* bytes, int size);
 
-  void receive();
+  void receive(std::size_t most);
   Step flush();
   Step hindrance();
 

@@ -1,9 +1,9 @@
 #pragma once
 
-#include <array>
-#include <memory>
 #include <span>
 #include <string_view>
+#include <utility>
+#include <vector>
 
 #include "core/units.hpp"
 
@@ -16,14 +16,13 @@ class Spool {
   static constexpr std::size_t kCapacity = 132 * kKiB;
 
   bool empty() const { return begin_ == end_; }
-  std::string_view content() const {
-    return empty() ? "" : std::string_view(&(*block_)[begin_], end_ - begin_);
-  }
+  std::string_view content() const { return {block_.data() + begin_, end_ - begin_}; }
 
   // Follow it with fill().
   std::span<char> room() {
-    if (!block_) block_ = spare_ ? std::move(spare_) : std::make_unique_for_overwrite<Block>();
-    return std::span(*block_).subspan(end_);
+    if (block_.empty()) block_.swap(spare_);
+    block_.resize(kCapacity);
+    return std::span(block_).subspan(end_);
   }
   void fill(std::size_t count) {
     end_ += count;
@@ -31,16 +30,20 @@ class Spool {
   }
   void drain(std::size_t count) {
     begin_ += count;
-    if (!empty()) return;
-    begin_ = end_ = 0;
-    if (block_) spare_ = std::move(block_);
+    if (empty()) keep_only_content();
+  }
+
+  // For what is left over, and may have to wait long.
+  void keep_only_content() {
+    if (block_.size() < kCapacity && !empty()) return;
+    std::vector<char> block = std::exchange(block_, {block_.data() + begin_, block_.data() + end_});
+    end_ -= std::exchange(begin_, 0);
+    if (block.size() == kCapacity) spare_ = std::move(block);
   }
 
  private:
-  using Block = std::array<char, kCapacity>;
-
-  static inline thread_local std::unique_ptr<Block> spare_;
-  std::unique_ptr<Block> block_;
+  static inline thread_local std::vector<char> spare_;
+  std::vector<char> block_;
   std::size_t begin_ = 0, end_ = 0;
 };
 
