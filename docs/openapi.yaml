@@ -347,6 +347,39 @@ paths:
           description: Done.
           content: {application/json: {schema: {$ref: "#/components/schemas/Audit"}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/overview/cluster:
+    get:
+      summary: The sites and workers with their stragglers, a second or two old. Cheap to poll.
+      responses:
+        "200":
+          description: The cluster as this worker sees it. Without a quorum, the workers are as last known.
+          content: {application/json: {schema: {$ref: "#/components/schemas/ClusterOverview"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/overview/jobs:
+    get:
+      summary: The queue with its estimates, and the latest jobs to end, a second or two old. Cheap to poll.
+      responses:
+        "200":
+          description: Up to 200 unfinished jobs in the queue's order, and up to 50 ended ones, the latest first.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [read_at_s, age_s, unfinished, unlisted, ended]
+                properties:
+                  read_at_s: {type: number, description: The Unix time from which the estimates count.}
+                  age_s: {type: number}
+                  unfinished: {type: array, items: {$ref: "#/components/schemas/JobLine"}}
+                  unlisted: {type: integer}
+                  ended: {type: array, items: {$ref: "#/components/schemas/JobLine"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/jobs/{id}/overview:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    get:
+      summary: The job's status with each attempt's growth_by_step, a second or two old. Cheap to poll.
+      responses:
+        "200": {$ref: "#/components/responses/Job"}
+        default: {$ref: "#/components/responses/Error"}
 components:
   securitySchemes:
     token: {type: http, scheme: bearer}
@@ -672,6 +705,16 @@ components:
               shuffled_columns: {type: boolean}
               reused_factors: {type: boolean}
               growth: {$ref: "#/components/schemas/Measure"}
+              growth_by_step:
+                type: array
+                maxItems: 64
+                description: Only in the job's overview. The largest elements so far, as reported at each of some steps.
+                items:
+                  type: object
+                  properties:
+                    step: {type: integer}
+                    max_u: {$ref: "#/components/schemas/Measure"}
+                    max_multiplier: {$ref: "#/components/schemas/Measure"}
         recoveries:
           type: array
           items:
@@ -684,6 +727,59 @@ components:
               recovery_s: {$ref: "#/components/schemas/Measure"}
               replayed_tiles: {type: integer}
               restored_tiles: {type: integer}
+    JobLine:
+      type: object
+      description: Some of a Job. One that the caller may not read has only the fields before id.
+      required: [n, state]
+      properties:
+        n: {type: integer}
+        state: {type: string}
+        phase: {type: string}
+        fraction: {$ref: "#/components/schemas/Measure"}
+        estimated_start_s: {$ref: "#/components/schemas/Measure"}
+        estimated_finish_s: {$ref: "#/components/schemas/Measure"}
+        started_at_s: {type: number}
+        id: {type: string}
+        reason: {type: string}
+        backward_error: {$ref: "#/components/schemas/Measure"}
+        warning: {type: string}
+        solve_s: {type: number}
+        recoveries: {type: integer}
+        ended_at_s: {type: number}
+    ClusterOverview:
+      type: object
+      required: [seen_by, quorum, sites]
+      properties:
+        seen_by: {type: string}
+        quorum: {type: boolean}
+        reason: {type: string, description: Why no jobs run.}
+        coordinator: {type: string}
+        needed_sites: {type: integer, description: "With a live voter, for a quorum."}
+        protection: {type: object, nullable: true, description: As in Cluster.}
+        disk: {type: object, description: As in Cluster.}
+        sites:
+          type: array
+          items:
+            type: object
+            properties:
+              name: {type: string}
+              voters:
+                type: array
+                items: {type: object, properties: {name: {type: string}, live: {type: boolean}}}
+              workers:
+                type: array
+                items:
+                  type: object
+                  required: [name, state, address]
+                  properties:
+                    name: {type: string}
+                    state: {type: string, enum: [idle, busy, straggling, draining, down]}
+                    address: {type: string}
+                    threads: {type: integer}
+                    disk_used: {type: number, description: 0 to 1.}
+                    busy: {type: number, description: The part of its threads' time that goes into updating tiles.}
+                    pace: {type: number, description: "Its speed at that, against its job's median."}
+                    paused_s: {type: number, description: "For how long it stood still, if it did in the last minute."}
     Cluster:
       type: object
       required: [quorum, sites, nodes, coordinator, protection, disk]

@@ -31,6 +31,7 @@ int run(int argc, char** argv) {
   add_cluster_commands(app, invocation);
   add_user_commands(app, invocation);
   add_doctor_command(app, invocation);
+  add_dashboard_command(app, invocation);
   add_init_command(app, invocation);
   add_local_command(app, invocation);
 

@@ -101,6 +101,22 @@ Result<pb::Job> JobTable::peek_without_quorum(const std::string& id) {
   return job_in(etcd_.peek_without_quorum({{KeyRange::only(kJobs.key(id))}}), id);
 }
 
+Result<JobChanges> JobTable::peek_changes(Revision after) {
+  return capture([&] {
+    JobChanges changes{.revision = std::numeric_limits<Revision>::max()};
+    for (KeyRange range = kJobs.all();;) {
+      const Outcome page = etcd_.peek({{range, kJobsPerPage, after}}).value();
+      changes.revision = std::min(changes.revision, page.revision);
+      for (const Entry& entry : page.reads[0]) {
+        changes.jobs.push_back(decode<pb::JobRecord>(entry).job());
+        changes.created += entry.created > after;
+      }
+      if (std::ssize(page.reads[0]) < kJobsPerPage) return changes;
+      range.begin = KeyRange::only(page.reads[0].back().key).end;
+    }
+  });
+}
+
 Result<std::vector<pb::Job>> JobTable::list() {
   return capture([&] {
     auto entries = read_in_pages(etcd_, kJobs.all(), kJobsPerPage);

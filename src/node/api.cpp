@@ -82,6 +82,13 @@ const std::vector<Api::Route> Api::kRoutes = {
     {"POST", "/v1/users/{user}/tokens", &Api::add_token, Access::admin},
     {"DELETE", "/v1/users/{user}/tokens/{token}", &Api::revoke_token},
     {"GET", "/v1/audit", &Api::audit, Access::admin},
+    {"GET", "/v1/overview/cluster", &Api::cluster_overview},
+    {"GET", "/v1/overview/jobs", &Api::jobs_overview},
+    {"GET", "/v1/jobs/{id}/overview", &Api::job_overview},
+    {"GET", "/metrics", &Api::metrics},
+    {"GET", "/metrics/targets", &Api::scrape_targets},
+    {"GET", "/", &Api::dashboard, Access::anyone},
+    {"GET", "/web/{file}", &Api::dashboard, Access::anyone},
 };
 
 Api::Api(Runtime& runtime, Worker& worker)

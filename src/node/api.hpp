@@ -60,6 +60,14 @@ class Api {
   HttpReply audit(const HttpRequest&);
   HttpReply describe_user(const std::string& name);
 
+  // In api_overview.cpp.
+  HttpReply dashboard(const HttpRequest&);
+  HttpReply cluster_overview(const HttpRequest&);
+  HttpReply jobs_overview(const HttpRequest&);
+  HttpReply job_overview(const HttpRequest&);
+  HttpReply metrics(const HttpRequest&);
+  HttpReply scrape_targets(const HttpRequest&);
+
   // In api_access.cpp. The last three give ids as they are inside the service.
   void admit(HttpRequest& request, Access access);
   HttpReply serve(const Route& route, const HttpRequest& request);
@@ -80,6 +88,11 @@ class Api {
   FairPool timelines_{1, 1};
   FairPool estimates_{2, 0};
   FairPool examinations_{1, 0};
+  struct {
+    Semaphore turn{1};
+    HttpReply reply;
+    Instant stale_at;
+  } cluster_overview_;
   Instant quorum_seen_;
   Scope scope_;
 };

@@ -24,12 +24,6 @@ Json seconds_of(const pb::Timing& timing) {
           {"refine", timing.refine_s()}};
 }
 
-Json estimated_finish_of(const JobView& view) {
-  if (view.estimated_finish) return view.estimated_finish->count();
-  return measure(view.job.state() == pb::RUNNING && !view.paused,
-                 view.job.progress().estimated_remaining_s());
-}
-
 Json attempts_of(const pb::Job& job) {
   Json attempts = Json::array();
   for (const pb::Attempt& attempt : job.attempts()) {
@@ -56,20 +50,6 @@ Json recoveries_of(const pb::Job& job) {
                           {"restored_tiles", recovery.restored_tiles()}});
   }
   return recoveries;
-}
-
-Json protection_document(const store::Protection& protection) {
-  const auto summary =
-      fmt::format("{} blocks, {} in repair, {} unreadable; any {} workers may be lost (the aim is {}){}",
-                  protection.blocks, protection.under_protected, protection.unreadable, protection.tolerance,
-                  protection.wanted_tolerance, protection.complete ? "" : "; still counting");
-  return {{"summary", summary},
-          {"blocks", protection.blocks},
-          {"under_protected", protection.under_protected},
-          {"unreadable", protection.unreadable},
-          {"tolerance", protection.tolerance},
-          {"wanted_tolerance", protection.wanted_tolerance},
-          {"complete", protection.complete}};
 }
 
 Json worker_document(const Member& worker, store::Store& store) {
@@ -115,6 +95,16 @@ std::vector<Digest> parse_digests(const Json& list) {
 
 }  // namespace
 
+std::string state_of(const JobView& view) {
+  return view.paused ? "paused" : lower_case(pb::JobState_Name(view.job.state()));
+}
+
+Json estimated_finish_of(const JobView& view) {
+  if (view.estimated_finish) return view.estimated_finish->count();
+  return measure(view.job.state() == pb::RUNNING && !view.paused,
+                 view.job.progress().estimated_remaining_s());
+}
+
 Json job_document(const JobView& view) {
   const pb::Job& job = view.job;
   const pb::Progress& progress = job.progress();
@@ -132,7 +122,7 @@ Json job_document(const JobView& view) {
           {"dtype", name_of(job.dtype())},
           {"matrix_dtype", name_of(job.matrix().dtype())},
           {"matrix_of", job.matrix_of().empty() ? Json() : Json(job.matrix_of())},
-          {"state", view.paused ? "paused" : lower_case(pb::JobState_Name(job.state()))},
+          {"state", state_of(view)},
           {"reason", job.reason()},
           {"phase", running ? progress.phase() : ""},
           {"step", progress.step()},
@@ -191,6 +181,20 @@ Json parts_document(const StoredParts& parts) {
     return list;
   };
   return {{"matrix", listed(parts.matrix)}, {"rhs", listed(parts.rhs)}};
+}
+
+Json protection_document(const store::Protection& protection) {
+  const auto summary =
+      fmt::format("{} blocks, {} in repair, {} unreadable; any {} workers may be lost (the aim is {}){}",
+                  protection.blocks, protection.under_protected, protection.unreadable, protection.tolerance,
+                  protection.wanted_tolerance, protection.complete ? "" : "; still counting");
+  return {{"summary", summary},
+          {"blocks", protection.blocks},
+          {"under_protected", protection.under_protected},
+          {"unreadable", protection.unreadable},
+          {"tolerance", protection.tolerance},
+          {"wanted_tolerance", protection.wanted_tolerance},
+          {"complete", protection.complete}};
 }
 
 Json cluster_document(Worker& worker) {

@@ -10,9 +10,12 @@ namespace farsolve::node {
 using Json = nlohmann::ordered_json;
 
 // As the service names things. A client gets the one in access.hpp.
+std::string state_of(const JobView& view);
+Json estimated_finish_of(const JobView& view);
 Json job_document(const JobView& view);
 Json plan_document(const UploadPlan& plan, const Json& job);
 Json parts_document(const StoredParts& parts);
+Json protection_document(const store::Protection& protection);
 Json cluster_document(Worker& worker);
 
 // These throw Failure, or Json::exception, if the document is malformed.

@@ -224,11 +224,12 @@ class Connection {
 
   void send(const HttpReply& reply, bool keep_alive) {
     const std::string phrase(http::obsolete_reason(http::int_to_status(reply.status)));
-    write(fmt::format("HTTP/1.1 {} {}\r\nContent-Type: {}\r\nContent-Length: {}\r\nConnection: {}\r\n{}\r\n",
-                      reply.status, phrase, reply.content_type, reply.body.size(),
-                      keep_alive ? "keep-alive" : "close",
-                      reply.status == 401 ? "WWW-Authenticate: Bearer\r\n" : ""),
-          reply.body.view());
+    write(
+        fmt::format("HTTP/1.1 {} {}\r\nContent-Type: {}\r\nContent-Length: {}\r\nConnection: {}\r\n{}{}\r\n",
+                    reply.status, phrase, reply.content_type, reply.body.size(),
+                    keep_alive ? "keep-alive" : "close",
+                    reply.status == 401 ? "WWW-Authenticate: Bearer\r\n" : "", reply.headers),
+        reply.body.view());
   }
 
   void write(std::string_view head, std::string_view body) {

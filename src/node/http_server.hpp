@@ -36,6 +36,7 @@ struct HttpReply {
   std::string content_type;
   Buffer body;
   std::shared_ptr<void> held_until_sent = {};
+  std::string_view headers = {};  // more of them, each with its line's end
 };
 
 HttpReply error_reply(const Error& error);

@@ -18,12 +18,12 @@ Seconds poll_interval(const pb::Job& job) {
   return Seconds(remaining_s > 10 ? 1 : remaining_s > 4 ? 0.25 : 0.05);
 }
 
+}  // namespace
+
 JobView paused(pb::Job job, const Error& outage) {
   job.set_reason(outage.message);
   return {std::move(job), true};
 }
-
-}  // namespace
 
 void explain(JobView& view, const solve::Outlook& outlook) {
   if (view.job.state() == pb::QUEUED) {

@@ -22,6 +22,7 @@ struct JobView {
   std::optional<Seconds> estimated_finish = {};
 };
 
+JobView paused(pb::Job job, const Error& outage);
 // Gives a queued or running job the reason and the times of its forecast.
 void explain(JobView& view, const solve::Outlook& outlook);
 

@@ -10,6 +10,7 @@
 #include "core/rpc.hpp"
 #include "node/coordinator_watch.hpp"
 #include "node/jobs.hpp"
+#include "node/overview.hpp"
 #include "node/records.hpp"
 #include "node/uploads.hpp"
 #include "solve/effort_meter.hpp"
@@ -35,8 +36,10 @@ class Worker {
   // Hands over the coordinator's role and says that it is down, so that nobody waits for a timeout.
   void leave();
 
+  const NodeConfig& config() const { return config_; }
   Uploads& uploads() { return uploads_; }
   Jobs& jobs() { return jobs_; }
+  Overview& overview() { return overview_; }
   Records& records() { return records_; }
   control::Membership& members() { return members_; }
   control::KeyValue& etcd() { return seams_.etcd; }
@@ -64,6 +67,8 @@ class Worker {
   Jobs jobs_;
   CoordinatorWatch coordinator_watch_{seams_.runtime, seams_.rpc, members_};
   solve::EffortMeter efforts_{seams_.rpc};
+  Overview overview_{seams_.runtime, seams_.rpc,  members_,
+                     store_,         unfinished_, JobBoard(table_, members_, gauge_, config_.settings)};
   Index jobs_begun_ = 0, jobs_ended_ = 0;  // as their coordinator
   std::optional<solve::Worker> solver_;
   std::optional<control::Dispatcher> dispatcher_;

@@ -1,7 +1,12 @@
-"""What the kernel says about processes."""
+"""What the kernel says about processes, and a way to slow one down."""
 
+import os
 import re
-from contextlib import suppress
+import signal
+import threading
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -57,3 +62,24 @@ def connections(pid: int) -> int:
         with suppress(OSError):
             count += str(descriptor.readlink()).startswith("socket:")
     return count
+
+
+@contextmanager
+def slowed(pid: int | None) -> Iterator[None]:
+    """Lets the process run for about a tenth of the time, in slices too short to count as pauses."""
+    assert pid is not None, "the process runs"
+    over = threading.Event()
+
+    def throttle(pid: int) -> None:
+        while not over.wait(0.0005):
+            os.kill(pid, signal.SIGSTOP)
+            time.sleep(0.005)
+            os.kill(pid, signal.SIGCONT)
+
+    thread = threading.Thread(target=throttle, args=[pid])
+    thread.start()
+    try:
+        yield
+    finally:
+        over.set()
+        thread.join()

@@ -1,0 +1,40 @@
+# For `promtool test rules`: the alerts whose faults take too long to stage. All is well for two hours, and then not.
+rule_files: [../../deploy/prometheus/alerts.yml]
+evaluation_interval: 1m
+tests:
+  - interval: 1m
+    input_series:
+      - {series: 'farsolve_quorum{job="farsolve"}', values: 1+0x120 stale}
+      - {series: farsolve_awaiting_recovery, values: 0+0x120 1+0x70}
+      - {series: 'farsolve_voters{site="a", state="live"}', values: 2+0x120 1+0x70}
+      - {series: 'farsolve_voters{site="a", state="down"}', values: 0+0x120 1+0x70}
+      - {series: 'farsolve_workers{site="a", state="straggling"}', values: 0+0x100 1+0x3 0+0x16 1+0x70}
+      - {series: 'farsolve_blocks_unreadable{instance="a"}', values: 0+0x120 1+0x70}
+      - {series: 'farsolve_blocks_unreadable{instance="b"}', values: 1+0x190}
+      - {series: farsolve_blocks_in_repair, values: 0+0x90 5+0x100}
+      - {series: 'farsolve_disk_size_bytes{job="farsolve-workers", site="a"}', values: 100+0x190}
+      - {series: 'farsolve_disk_free_bytes{job="farsolve-workers", site="a"}', values: 5+0x190}
+      - {series: 'farsolve_evictable_bytes{job="farsolve-workers", site="a"}', values: 50+0x120 0+0x70}
+      - {series: 'farsolve_events_total{job="farsolve-workers", event="store.index_damaged"}', values: _x130 1+0x60}
+      - {series: 'farsolve_events_total{job="farsolve-workers", event="disk.sync_failed"}', values: 1+0x190}
+      - {series: farsolve_certificate_expiry_timestamp_seconds, values: 2600000+0x190}
+      - {series: farsolve_longest_stall_seconds, values: 0+0x120 0+60x70}
+      - {series: farsolve_longest_turnaround_seconds, values: 3000+0x120 8000+0x70}
+    promql_expr_test:
+      - expr: ALERTS{alertstate="firing"}
+        eval_time: 119m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 180m
+        exp_samples:
+          - {labels: '{alertname="FarsolveUnreachable"}', value: 1}
+          - {labels: '{alertname="FarsolveAwaitsRecovery"}', value: 1}
+          - {labels: '{alertname="FarsolveVoterDown"}', value: 1}
+          - {labels: '{alertname="FarsolveStragglers"}', value: 1}
+          - {labels: '{alertname="FarsolveBlocksUnreadable"}', value: 1}
+          - {labels: '{alertname="FarsolveRepairIsLate"}', value: 1}
+          - {labels: '{alertname="FarsolveDiskFilling"}', value: 1}
+          - {labels: '{alertname="FarsolveHardwareErrors"}', value: 1}
+          - {labels: '{alertname="FarsolveCertificateExpires"}', value: 1}
+          - {labels: '{alertname="FarsolveJobStalled"}', value: 1}
+          - {labels: '{alertname="FarsolveQueueIsLate"}', value: 1}

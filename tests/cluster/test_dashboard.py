@@ -1,0 +1,181 @@
+"""The dashboard, in Chromium, on real clusters."""
+
+import uuid
+from collections.abc import Callable, Iterator
+
+import pytest
+
+from farsolve_lab import Cluster, System, wait_until
+from farsolve_lab.browser import Browser
+from farsolve_lab.processes import slowed
+
+MARKUP = "<img src=x onerror=\"document.title='injected'\">"
+
+
+@pytest.fixture(scope="module")
+def chromium() -> Iterator[Browser]:
+    with Browser() as browser:
+        yield browser
+
+
+@pytest.fixture
+def browser(chromium: Browser) -> Iterator[Browser]:
+    yield chromium
+    errors = chromium.errors()
+    chromium.run("try { sessionStorage.clear(); } finally { location = 'about:blank'; }")
+    assert not errors
+
+
+def sign_in(browser: Browser, cluster: Cluster, via: str | None = None) -> None:
+    browser.open(cluster.ask("dashboard", sign_in=True, via=via)["address"])
+    browser.wait_for(".pulse", "live")
+
+
+def new_user(cluster: Cluster) -> Cluster:
+    return cluster.add_user("u" + uuid.uuid4().hex[:8])
+
+
+def rewrite_replies(browser: Browser, reviver: str) -> None:
+    """From now on the page gets its worker's real replies as changed by a reviver of JSON.parse."""
+    browser.run(f"Response.prototype.json = async function () {{"
+                f"  return JSON.parse(await this.text(), {reviver}); }}")
+
+
+def test_a_token_signs_in_until_it_is_revoked_and_never_stays_in_the_address(cluster: Cluster,
+                                                                             browser: Browser) -> None:
+    user = new_user(cluster)
+    address = user.ask("dashboard")["address"]
+    assert user.token not in address
+    browser.open(address)
+    browser.type("#token", "fs_" + "0" * 64 + "\n")
+    browser.wait_for("#refusal", "token")
+    assert not browser.texts(".tile")
+    browser.type("#token", user.token + "\n")
+    browser.wait_for(".tile.workers", "8 of 8 live")
+    browser.click("[data-action=sign-out]")
+    assert not browser.texts(".tile")
+    assert browser.run("return sessionStorage.length + localStorage.length") == 0
+
+    sign_in(browser, user)
+    assert user.token not in browser.driver.current_url
+    cluster.ask("user", "remove", user.ask("whoami")["name"])
+    browser.wait_for("#refusal", "token")
+    assert not browser.texts(".tile")
+
+
+def test_a_user_sees_and_cancels_their_own_jobs_and_only_the_places_of_others(
+        new_cluster: Callable[..., Cluster], browser: Browser, example: Callable[..., System]) -> None:
+    cluster = new_cluster(workers=4, settings={"max_running_jobs": 1})
+    ada, bob = cluster.add_user("ada"), cluster.add_user("bob")
+    ada.solve(example("random", 100), id="secret-solved")
+    ada.submit(example("random", 1500), id="secret-running", panel_width=1)
+    bob.submit(example("random", 100), id="mine")
+    sign_in(browser, bob)
+    browser.wait_for(".queue tr", "mine queued 100 in ")
+    assert browser.texts(".queue tbody tr")[0].startswith("another user’s")
+    assert b"secret" not in bob.request("GET", "/v1/overview/jobs").body
+    assert bob.request("GET", "/v1/jobs/ada%2Fsecret-running/overview").status == 403
+    waiting = bob.status("mine")
+    assert 0 < waiting["estimated_start_s"] < waiting["estimated_finish_s"]
+
+    browser.click(".queue td.name a")
+    browser.click("[data-action=cancel]")
+    confirm = "document.querySelector('dialog[open] .danger')?.click()"  # again if the request was dropped
+    wait_until(lambda: browser.run(confirm) or "minecancelled" in browser.texts(".job h2"),
+               "the cancellation", every_s=1)
+    assert bob.status("mine")["state"] == "cancelled"
+    ada.ask("share", "secret-solved", "bob")
+    browser.wait_for(".ended tr", "ada/secret-solved solved")
+
+
+def test_markup_in_ids_and_reasons_is_only_ever_text(cluster: Cluster, browser: Browser,
+                                                     example: Callable[..., System]) -> None:
+    user = new_user(cluster)
+    user.solve(example("random", 200), id="plain")
+    sign_in(browser, user)
+    browser.go("/jobs/" + MARKUP)
+    browser.wait_for(".job h2", MARKUP)
+    # The service accepts no such id, so it is put into the replies on their way.
+    rewrite_replies(browser, f"(key, text) => /^(id|reason|detail|name)$/.test(key) ? {MARKUP!r} : text")
+    browser.go("/jobs/plain")
+    for place in (".ended td.name", ".job .reason", ".attempts td", ".site"):
+        browser.wait_for(place, MARKUP)
+    assert not browser.texts("main img") and browser.driver.title == "farsolve" and not browser.errors()
+
+    refusal = browser.run("try { document.body.innerHTML = 'x'; } catch (problem) { return problem.name; }")
+    assert refusal == "TypeError"
+    browser.run("fetch('https://example.org/').catch(() => {})")
+    wait_until(lambda: any("connect-src" in error for error in browser.errors()), "the policy to refuse")
+
+
+def test_trouble_among_a_thousand_workers_is_named_and_found(cluster: Cluster, browser: Browser) -> None:
+    """Only the page is tested at this size: each site's real workers are copied in the replies."""
+    sign_in(browser, cluster)
+    rewrite_replies(browser, """(key, sites) => key !== "sites" ? sites : sites.map((site, s) => ({...site,
+        workers: Array.from({length: 250}, (_, i) => 250 * s + i).map((i) => ({
+            ...site.workers[0], name: `w${i}`, busy: Math.random(), pace: 0.4,
+            state: i === 777 ? "straggling" : i % 50 === 0 ? "down" : "busy"}))}))""")
+    browser.wait_for(".tile.workers", "980 of 1,000 live 20 down, 1 straggling")
+    assert len(browser.texts(".cells .cell")) == 1000
+    assert browser.texts(".trouble.straggling") == ["w777 at 40% of the usual pace"]
+    assert browser.run("return document.querySelector('.sites').getBoundingClientRect().height") < 1200
+    browser.click("nav a[href='#/workers']")
+    browser.wait_for(".list button", "Show all 1,000")
+    assert browser.texts(".list tbody tr")[20].startswith("w777 site4 straggling")
+    browser.type("#filter", "w99")
+    assert len(browser.texts(".list tbody tr")) == 1
+
+
+@pytest.mark.wan
+def test_a_job_is_followed_through_a_slow_worker_a_killed_one_and_a_cut_site(
+        new_cluster: Callable[..., Cluster], browser: Browser, example: Callable[..., System]) -> None:
+    cluster, system = new_cluster(), example("random", 5000)
+    coordinator = cluster.node(cluster.ask("cluster")["coordinator"])
+    slow_site, killed_site, cut_site = (site for site in cluster.sites() if site != coordinator.site)
+    slow, viewed = cluster.workers(slow_site)
+    killed = cluster.workers(killed_site)[0]
+    sign_in(browser, cluster, viewed)
+    cluster.submit(system, id="job", precision="fp64", panel_width=12)
+    browser.click(".queue td.name a")
+    with slowed(cluster.node(slow).pid):
+        browser.wait_for(f".cell.straggling[title^='{slow}: at ']")
+    browser.wait_for(".job .progress", "left")
+
+    cluster.kill(killed)
+    browser.wait_for(".recoveries", killed)
+    browser.wait_for(".trouble.down", killed)
+    cluster.cut(cut_site)
+    browser.wait_for(".site", f"{cut_site} down or cut off")
+    browser.wait_for(".tile.quorum", "Barely held 6 of 8 voters, in 3 of 4 sites")
+    browser.wait_for(".tile.workers", "5 of 8 live")
+
+    job = cluster.finish("job", system)
+    sign_in(browser, cluster, coordinator.name)
+    browser.click(".ended td.name a")
+    browser.wait_for(".accuracy", "✓ under")
+    assert len(browser.texts(".recoveries tbody tr")) == len(job["recoveries"])
+    assert job["result_sha256"] in browser.texts(".digest")[0]
+    curve = cluster.request("GET", "/v1/jobs/job/overview", via=viewed).json["attempts"][0]["growth_by_step"]
+    assert len(browser.texts(".plot .latest circle")) == len(curve) > 20
+    assert curve[-1]["step"] == job["steps"] and curve[-1]["max_u"] == pytest.approx(job["growth"])
+
+
+@pytest.mark.wan
+def test_the_page_says_when_its_worker_is_silent_or_has_no_quorum(
+        new_cluster: Callable[..., Cluster], browser: Browser, example: Callable[..., System]) -> None:
+    cluster = new_cluster(workers=4)
+    viewed = cluster.node("worker1")
+    cluster.submit(example("random", 1500), id="job", panel_width=1)
+    sign_in(browser, cluster, viewed.name)
+    cluster.pause(viewed.name)
+    browser.wait_for("body.stale .warning", f"No news from {viewed.name}")
+    assert len(browser.texts(".elsewhere a")) == 3
+    cluster.resume(viewed.name)
+    browser.wait_for(".pulse", "live")
+
+    cluster.cut(viewed.site, keep_clients=True)
+    browser.wait_for(".warning", f"{viewed.name} has no quorum")
+    browser.wait_for(".queue tr", "job paused")
+    browser.wait_for(".tile.workers", "Unknown")
+    cluster.heal()
+    wait_until(lambda: not browser.texts(".warning"), "the warning to go", every_s=0.25)

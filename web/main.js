@@ -1,0 +1,171 @@
+// Asks the worker for news while the page is in sight, and shows what the address after # selects.
+
+import {html, show} from "./dom.js";
+import {isStale, tiles, warnings} from "./health.js";
+import {jobCard} from "./job.js";
+import {hasEnded, workersLink} from "./parts.js";
+import {endedCard, queueCard} from "./queue.js";
+import {Refusal, jobPath, request, signIn, signOut, token} from "./session.js";
+import {sitesCard, workersCard} from "./workers.js";
+
+const POLL_INTERVAL_MS = 2000;
+
+const element = (id) => document.getElementById(id);
+const nothingKnown = () => ({me: null, cluster: null, jobs: null, job: {}, heardAt: 0, problem: null});
+
+let known = nothingKnown();
+let showsAllWorkers = false;
+let round = 0;  // of asking; the answers of an earlier one are dropped
+let timer;
+
+function route() {
+  const [, page, escaped = ""] = location.hash.split("/");
+  let argument = escaped;
+  try {
+    argument = decodeURIComponent(escaped);
+  } catch {
+    // It is then shown as it was typed.
+  }
+  return {jobId: page === "jobs" && argument ? argument : null, filter: page === "workers" ? argument : null};
+}
+
+// Showing
+
+function showFreshness() {
+  const {me, cluster} = known;
+  const onWorkers = route().filter !== null;
+  const stale = cluster !== null && isStale(known);
+  document.body.classList.toggle("stale", stale);
+  show(element("warnings"), warnings(known));
+  show(element("bar"), cluster && [
+    html("nav", html("a", {href: "#/", "aria-current": !onWorkers && "page"}, "Jobs"),
+      html("a", {href: "#/workers", "aria-current": onWorkers && "page"}, "Workers")),
+    html("span", {class: `pulse ${stale ? "is-bad" : "is-good"}`}, `${stale ? "out of date" : "live"}, from ${cluster.seen_by}`),
+    token() && [html("span.me", me.name), html("button.quiet", {"data-action": "sign-out"}, "Sign out")]]);
+}
+
+function showPage() {
+  showFreshness();
+  const {me, cluster, jobs} = known;
+  if (!cluster) return show(element("page"));
+  const {jobId, filter} = route();
+  const {document: job, problem} = known.job.id === jobId ? known.job : {};
+  const cards = filter !== null ? workersCard(cluster, filter, showsAllWorkers) :
+    [queueCard(jobs, jobId), jobId && jobCard(jobId, job, problem, me), endedCard(jobs, jobId)];
+  show(element("page"), tiles(cluster, jobs), html("div.columns", html("div.stack", cards), sitesCard(cluster)));
+  if (filter !== null && element("filter").value !== filter) element("filter").value = filter;
+}
+
+function askForToken(refusal) {
+  ++round;
+  signOut();
+  known = nothingKnown();
+  showPage();
+  element("cancelling").close();
+  element("refusal").textContent = refusal;
+  element("sign-in").hidden = false;
+  element("token").focus();
+}
+
+// Asking
+
+const refusedAs = (fallback) => (problem) => {
+  if (problem instanceof Refusal && problem.status !== 401) return fallback(problem);
+  throw problem;
+};
+
+// A job that has ended, or is not there, is not asked for again until it is selected again.
+async function newsOfJob(id) {
+  const earlier = known.job.id === id ? known.job : {id};
+  if (id === null || earlier.settled) return earlier;
+  return request(`${jobPath(id)}/overview`).then(
+    (document) => ({id, document, settled: hasEnded(document)}),
+    refusedAs(({status, message}) => (status >= 500 || status === 429 ? {...earlier, problem: message} : {id, problem: message, settled: true})));
+}
+
+async function gatherNews() {
+  const me = known.me ?? await request("/v1/me");
+  const [cluster, jobs, job] = await Promise.all([
+    request("/v1/overview/cluster"), request("/v1/overview/jobs").catch(refusedAs(() => null)), newsOfJob(route().jobId)]);
+  return {me, cluster, jobs, job, heardAt: Date.now(), problem: null};
+}
+
+async function poll() {
+  clearTimeout(timer);
+  if (document.hidden || !element("sign-in").hidden) return;
+  const mine = ++round;
+  const news = await gatherNews().catch((problem) => problem);
+  if (mine !== round) return;
+  if (news.status === 401) return askForToken(token() ? news.message : "");
+  known = news instanceof Error ? {...known, problem: news.message} : news;
+  timer = setTimeout(poll, POLL_INTERVAL_MS);
+  showPage();
+}
+
+// Acting
+
+function startSession(newToken, remember) {
+  signIn(newToken, remember);
+  known = nothingKnown();
+  element("token").value = "";
+  element("sign-in").hidden = true;
+}
+
+const actions = {
+  "sign-out": () => askForToken(""),
+  "show-all"() {
+    showsAllWorkers = true;
+    showPage();
+  },
+  theme() {
+    const root = document.documentElement;
+    const dark = root.dataset.theme ? root.dataset.theme === "dark" : matchMedia("(prefers-color-scheme: dark)").matches;
+    localStorage.setItem("theme", root.dataset.theme = dark ? "light" : "dark");
+  },
+  cancel(button) {
+    element("cancelled-id").textContent = button.dataset.id;
+    element("cancel-problem").textContent = "";
+    element("cancelling").showModal();
+  },
+  keep: () => element("cancelling").close(),
+  async "confirm-cancel"() {
+    try {
+      await request(`${jobPath(element("cancelled-id").textContent)}/cancel`, "POST");
+      element("cancelling").close();
+      poll();
+    } catch (problem) {
+      element("cancel-problem").textContent = `It may not have been cancelled: ${problem.message}`;
+    }
+  },
+};
+
+// A link may bring a token after the #, which the browser sends to nobody. It leaves the address at once.
+function followAddress() {
+  if (location.hash.startsWith("#token=")) {
+    startSession(location.hash.slice("#token=".length), false);
+    history.replaceState(null, "", "#/");
+  }
+  showPage();
+  document.querySelector(".card.job")?.scrollIntoView({block: "nearest"});
+  poll();
+}
+
+document.addEventListener("click", ({target}) => {
+  const button = target.closest("[data-action]");
+  if (button) actions[button.dataset.action](button);
+});
+element("page").addEventListener("input", ({target}) => {
+  history.replaceState(null, "", workersLink(target.value));
+  showPage();
+});
+element("sign-in").addEventListener("submit", (event) => {
+  event.preventDefault();
+  startSession(element("token").value, element("remember").checked);
+  poll();
+});
+document.addEventListener("visibilitychange", poll);
+addEventListener("hashchange", followAddress);
+setInterval(showFreshness, 1000);
+
+document.documentElement.dataset.theme = localStorage.getItem("theme") ?? "";
+followAddress();
