@@ -19,7 +19,7 @@ std::string scratch_folder() {
 
 Scratch::Scratch(std::string name, Bytes size) : name_(std::move(name)), size_(size) {
   if (size <= kMostInMemory) {
-    memory_ = std::make_unique_for_overwrite<char[]>(size);
+    memory_ = Buffer::allocate(size);
     return;
   }
   std::string path = scratch_folder() + "/farsolve-XXXXXX";
@@ -39,8 +39,8 @@ Scratch::~Scratch() {
 
 void Scratch::read(Bytes offset, Bytes size, void* out) const {
   require(offset >= 0 && size <= size_ - offset, "a read lies within its scratch space");
-  if (memory_) {
-    std::copy_n(&memory_[offset], size, static_cast<char*>(out));
+  if (descriptor_ < 0) {
+    std::copy_n(memory_.as<char>().data() + offset, size, static_cast<char*>(out));
   } else if (read_fully(descriptor_, offset, size, out) != size) {
     fail(errno);
   }
@@ -48,8 +48,8 @@ void Scratch::read(Bytes offset, Bytes size, void* out) const {
 
 void Scratch::write(Bytes offset, std::string_view bytes) const {
   if (std::ssize(bytes) > size_ - offset) fail(EFBIG);
-  if (memory_) {
-    std::ranges::copy(bytes, &memory_[offset]);
+  if (descriptor_ < 0) {
+    std::ranges::copy(bytes, memory_.as<char>().data() + offset);
   } else if (!write_fully(descriptor_, offset, bytes)) {
     fail(errno);
   }

@@ -1,8 +1,7 @@
 #pragma once
 
-#include <memory>
-
 #include "client/files.hpp"
+#include "core/buffer.hpp"
 
 namespace farsolve::client {
 
@@ -26,7 +25,7 @@ class Scratch final : public ByteSource {
 
   const std::string name_;
   const Bytes size_;
-  std::unique_ptr<char[]> memory_;
+  Buffer memory_;  // not from malloc, which would keep a freed one for each thread
   int descriptor_ = -1;
 };
 

@@ -8,6 +8,7 @@ import os
 import shutil
 import signal
 import subprocess
+import time
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -22,6 +23,7 @@ from numpy.typing import NDArray
 
 import farsolve
 from farsolve_lab import Cluster, Running, program, wait_until
+from farsolve_lab.processes import peak_resident_bytes
 
 Array = NDArray[Any]
 WRITERS = Path(__file__).parent / "writers"
@@ -188,6 +190,19 @@ def test_a_damaged_hdf5_file_is_bad_input(cluster: Cluster) -> None:
     Path("spoilt.h5").write_bytes(whole[:-100] + bytes(100))
     assert "truncated" in refusal(cluster, "cut.h5")
     assert "HDF5 library" in refusal(cluster, "spoilt.h5")
+
+
+def test_a_large_file_in_fortran_order_is_read_in_little_memory(cluster: Cluster) -> None:
+    with open("zeros.npy", "wb") as file:  # sparse, so it takes no room
+        header = b"{'descr': '<f8', 'fortran_order': True, 'shape': (12000, 12000)}"
+        file.write(b"\x93NUMPY\1\0\x76\0" + header.ljust(118))
+        file.truncate(128 + 8 * 12000**2)
+    client, peak = cluster.start("submit", "zeros.npy", matrix_of="any"), 0
+    while not client.done:
+        peak = max(peak, peak_resident_bytes(client.process.pid))
+        time.sleep(0.01)
+    assert "b is too large" in client.wait().stderr  # which is said only once all of it has been read
+    assert 0 < peak < 512e6
 
 
 def test_only_hdf5_files_need_the_hdf5_library(cluster: Cluster) -> None:
