@@ -58,7 +58,7 @@ paths:
         - {name: n, in: query, required: true, schema: {type: integer}}
         - {name: rhs_count, in: query, schema: {type: integer, default: 1}}
         - {name: dtype, in: query, schema: {type: string, enum: [float64, complex128], default: float64}}
-        - {name: precision, in: query, description: That of seconds.solve., schema: {type: string, enum: [auto, fp64], default: auto}}
+        - {name: precision, in: query, description: That of memory and seconds., schema: {type: string, enum: [auto, fp64], default: auto}}
       responses:
         "200":
           description: The estimate, even of a job that does not fit.
@@ -513,6 +513,7 @@ components:
             type: object
             properties:
               workers: {type: integer, description: That would hold its tiles.}
+              memory_bytes_per_worker: {type: integer}
               solve_s: {type: number}
               load_cases_s: {type: number, description: "For as many right-hand sides again, with matrix_of."}
         basis:

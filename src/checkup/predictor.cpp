@@ -11,12 +11,12 @@ namespace farsolve::checkup {
 namespace {
 
 // Of what a worker sends when it does nothing else. In a job its bytes come in bursts, between products.
-constexpr double kUsableBandwidth = 0.5;
-// The work of an upload, against that of storing its blocks: they also have to be received and checked.
-constexpr double kUploadOverhead = 1.25;
+constexpr double kUsableBandwidth = 0.55;
+// The cost model takes a kernel's peak, and a rehearsal times it on real tiles.
+constexpr double kPeakOverRehearsed = 1.1;
 constexpr double kRoundTripsToUpload = 20, kRoundTripsToStart = 12;
-// In each pass, for each right-hand side: flops for each entry of A, and trips of x to every worker.
-constexpr double kFlopsPerEntry = 6, kTripsOfX = 2;
+// Of A, in each pass, for each right-hand side: the residual, its bound and the triangular solves.
+constexpr double kFlopsPerEntry = 6;
 
 constexpr Index kMostPrecedents = 16;
 constexpr double kSimilarOrder = 0.35;  // as the logarithm of a ratio
@@ -71,7 +71,8 @@ Predictor::Predictor(const wire::Rehearsal& rehearsal, std::vector<Member> worke
   hardware_.workers = std::ssize(workers_);
   hardware_.sites = std::ssize(sites);
   if (rehearsal.measured_at_s() == 0) return;
-  hardware_.speed = {rehearsal.kernels().fp64(), rehearsal.kernels().fp32()};
+  hardware_.speed = {kPeakOverRehearsed * rehearsal.kernels().fp64(),
+                     kPeakOverRehearsed * rehearsal.kernels().fp32()};
   hardware_.worker_bytes_per_s = kUsableBandwidth * rehearsal.worker_bytes_per_s();
   if (rehearsal.link_bytes_per_s() > 0) hardware_.link_bytes_per_s = rehearsal.link_bytes_per_s();
   hardware_.round_trip = Seconds(rehearsal.round_trip_s());
@@ -101,7 +102,7 @@ Predictor::Run Predictor::modelled(const pb::Job& job, const pb::Attempt& attemp
   const double flops = kFlopsPerEntry * double(matrix_bytes(job)) / sizeof(double) * x_bytes /
                        double(job.n() * Bytes(sizeof(double)));
   const Seconds pass(flops / (workers * threads_ * hardware.speed.fp64) +
-                     kTripsOfX * workers * x_bytes / hardware.worker_bytes_per_s);
+                     workers * x_bytes / hardware.worker_bytes_per_s);
   const Seconds columns = solve::refinement_passes(attempt.precision()) * pass;
   return {team.workers, cost.total() + columns,
           kRoundTripsToStart * hardware.round_trip + cost.refining + columns};
@@ -128,7 +129,7 @@ double Predictor::correction(const pb::Job& job, const pb::Attempt& attempt) con
 Seconds Predictor::modelled_upload(const pb::Job& job) const {
   const double bytes = double(matrix_bytes(job) + rhs_bytes(job));
   return kRoundTripsToUpload * hardware_.round_trip +
-         Seconds(kUploadOverhead * bytes / stored_bytes_per_s_ / double(hardware_.workers));
+         Seconds(bytes / stored_bytes_per_s_ / double(hardware_.workers));
 }
 
 // A slow upload may have been its client's fault, so only the fastest says what the cluster can do.
@@ -143,9 +144,9 @@ Seconds Predictor::upload(const pb::Job& job) const {
   return modelled_upload(job) * std::clamp(ratio, 1 / kMostCorrection, kMostCorrection);
 }
 
-// Fitted to measured peaks (journal/0270). The precision hardly matters.
-Bytes peak_memory(Bytes share) {
-  return Bytes(1.3 * double(share) + std::min(450e6, 120e6 + 0.6 * double(share)));
+// Fitted to measured peaks (journal/0270).
+Bytes peak_memory(Bytes share, bool fp64_only) {
+  return Bytes(120e6 + (fp64_only ? 1.8 : 1.3) * double(share));
 }
 
 }  // namespace farsolve::checkup

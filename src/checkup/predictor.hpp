@@ -46,6 +46,6 @@ class Predictor {
 };
 
 // What a worker is expected to hold at most, given its share of the matrix as it was uploaded.
-Bytes peak_memory(Bytes share);
+Bytes peak_memory(Bytes share, bool fp64_only);
 
 }  // namespace farsolve::checkup

@@ -98,7 +98,7 @@ void add_estimate_command(CLI::App& app, Invocation& invocation) {
       ->check(CLI::PositiveNumber);
   command.add_option("--dtype", options->dtype, "Of the matrix")
       ->check(CLI::IsMember({"float64", "complex128"}));
-  command.add_option("--precision", options->precision, "That of the total; both are shown")
+  command.add_option("--precision", options->precision, "That of the memory and the total time")
       ->check(CLI::IsMember({"auto", "fp64"}));
   command.add_option("--uploaders", options->uploaders, "How many machines like this one share the upload")
       ->check(CLI::PositiveNumber);

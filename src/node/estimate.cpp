@@ -31,12 +31,17 @@ void join(std::vector<QueuePlace>& queue, QueuePlace newcomer) {
   queue.insert(place, std::move(newcomer));
 }
 
-Json needs_of(const Shape& shape, const std::vector<Member>& workers, const store::Store& store) {
+Bytes peak_memory(const Shape& shape, const std::string& precision, Index workers) {
+  return checkup::peak_memory((shape.matrix_size() + shape.rhs_size()) / workers, is_fp64_only(precision));
+}
+
+Json needs_of(const Shape& shape, const std::string& precision, const std::vector<Member>& workers,
+              const store::Store& store) {
   const Index count = std::ssize(workers);
   Bytes memory = 0, disk_free = 0, disk_total = 0;
   for (const Member& worker : workers)
     memory += worker.memory, disk_free += worker.disk_free, disk_total += worker.disk_total;
-  const Bytes peak = checkup::peak_memory((shape.matrix_size() + shape.rhs_size()) / count);
+  const Bytes peak = peak_memory(shape, precision, count);
   const Bytes disk = disk_per_worker(shape, count, store);
   return {{"memory",
            {{"bytes", peak * count},
@@ -87,7 +92,7 @@ Json estimate_document(Worker& worker, const Shape& shape, const std::string& pr
                    {"fits", fits.ok()},
                    {"reason", fits ? "" : fits.error().message},
                    {"queue", {{"running", running}, {"queued", std::ssize(queue) - running}}}};
-  document.update(needs_of(shape, workers, worker.store()));
+  document.update(needs_of(shape, precision, workers, worker.store()));
   Index precedents = 0;
   offload(Lane::io, [&] {
     const checkup::Predictor predictor(rehearsal, workers, services.settings, jobs);
@@ -100,7 +105,10 @@ Json estimate_document(Worker& worker, const Shape& shape, const std::string& pr
     for (const std::string each : {"auto", "fp64"}) {
       const auto run = predictor.run(outline_of(shape, is_fp64_only(each)));
       document["precisions"][each] = {
-          {"workers", run.workers}, {"solve_s", run.solve.count()}, {"load_cases_s", run.load_cases.count()}};
+          {"workers", run.workers},
+          {"memory_bytes_per_worker", peak_memory(shape, each, std::ssize(workers))},
+          {"solve_s", run.solve.count()},
+          {"load_cases_s", run.load_cases.count()}};
     }
     precedents = predictor.precedents();
   });

@@ -16,9 +16,14 @@ class PredictorTest : public testing::Test {
     rehearsal_.set_worker_bytes_per_s(550e6);
     rehearsal_.set_link_bytes_per_s(150e6);
     rehearsal_.set_stored_bytes_per_s(35e6);
-    for (Index i = 0; i < 16; ++i)
+    hire(16);
+  }
+
+  void hire(Index count) {
+    workers_.clear();
+    for (Index i = 0; i < count; ++i)
       workers_.push_back(
-          {.name = fmt::format("w{:02}", i), .site = std::to_string(i / 4), .memory = 8 * kGiB});
+          {.name = fmt::format("w{:02}", i), .site = std::to_string(i % 4), .memory = 8 * kGiB});
   }
 
   static pb::Job job_of(Index n) {
@@ -52,6 +57,30 @@ class PredictorTest : public testing::Test {
   Settings settings_;
   std::vector<pb::Job> history_;
 };
+
+// Rehearsals, and the `dam` jobs that followed them on new clusters (docs/sizing.md).
+TEST_F(PredictorTest, RecordedRunsAreWithinAFifth) {
+  struct Run {
+    Index workers, n;
+    double fp32, split, worker_bytes, link_bytes, stored_bytes, upload_s, solve_s;
+  };
+  for (const Run& run : {Run{16, 13'000, 89e9, 164e9, 384e6, 231e6, 51e6, 2.55, 6.06},
+                         Run{16, 32'000, 75e9, 75e9, 500e6, 220e6, 56e6, 10.0, 25.9},
+                         Run{16, 32'000, 85e9, 85e9, 800e6, 210e6, 54e6, 9.15, 26.1},
+                         Run{64, 64'000, 104e9, 104e9, 74.9e6, 384e6, 9.37e6, 56.9, 100.6}}) {
+    rehearsal_.mutable_kernels()->set_fp64(run.fp32 / 2);
+    rehearsal_.mutable_kernels()->set_fp32(run.fp32);
+    rehearsal_.mutable_kernels()->set_split(run.split);
+    rehearsal_.set_worker_bytes_per_s(run.worker_bytes);
+    rehearsal_.set_link_bytes_per_s(run.link_bytes);
+    rehearsal_.set_stored_bytes_per_s(run.stored_bytes);
+    hire(run.workers);
+    pb::Job job = job_of(run.n);
+    job.clear_options();
+    EXPECT_NEAR(predictor().upload(job).count() / run.upload_s, 1, 0.2) << run.n;
+    EXPECT_NEAR(solve_s(job) / run.solve_s, 1, 0.2) << run.n;
+  }
+}
 
 TEST_F(PredictorTest, OneJobCorrectsItForThatSizeAndNotForAFarOne) {
   const double before = solve_s(job_of(32'000)), small = solve_s(job_of(4000));
