@@ -195,7 +195,10 @@ void audit(Invocation& invocation, const Options& options) {
 }
 
 void add_rights_options(CLI::App& command, Options& options) {
-  command.add_flag("--admin,!--no-admin", options.admin, "May see and manage every job, user and worker");
+  command.add_flag_callback(
+      "--admin", [&] { options.admin = true; }, "May see and manage every job, user and worker");
+  command.add_flag_callback(
+      "--no-admin", [&] { options.admin = false; }, "May not");
   command
       .add_option("--max-stored-gb", options.max_stored_gb, "Of unfinished jobs and results; 0 is no limit")
       ->check(CLI::Range(0.0, 1e9));

@@ -35,7 +35,8 @@ void limit_body(const HttpRequest& request, Bytes most) {
 std::string summary_of(const Json& document) {
   Json summary = Json::object();
   for (const char* key : {"n", "rhs_count", "matrix_of", "user", "admin", "quota"}) {
-    if (document.contains(key) && document[key].size() <= 2) summary[key] = document[key];
+    if (document.contains(key) && document[key].size() <= 2 && document[key] != "")
+      summary[key] = document[key];
   }
   return summary.dump();
 }
@@ -260,6 +261,7 @@ HttpReply Api::status(const HttpRequest& request) {
   const Seconds wait(std::min(kMaxWaitS, parse_number<double>("wait_s", parameter(request, "wait_s", "0"))));
   const Instant deadline = now() + wait;
   const auto permit = (wait > Seconds(0) ? long_polls_ : requests_).acquire(request.caller.name);
+  pace(request.caller);
   const JobView view = worker_.jobs().status(readable_job(request), deadline - now()).value();
   return reply_with(job_document(view, request.caller));
 }

@@ -70,7 +70,8 @@ class Api {
 
   // In api_access.cpp. The last three give ids as they are inside the service.
   void admit(HttpRequest& request, Access access);
-  HttpReply serve(const Route& route, const HttpRequest& request);
+  HttpReply serve(const Route& route, HttpRequest& request);
+  void pace(const Caller& caller);
   std::string managed_job(const HttpRequest& request);
   std::string readable_job(const HttpRequest& request);
   std::string matrix_to_reuse(const HttpRequest& request, const std::string& name);
@@ -93,6 +94,7 @@ class Api {
     HttpReply reply;
     Instant stale_at;
   } cluster_overview_;
+  std::map<std::string, Instant> paced_until_;  // by user
   Instant quorum_seen_;
   Scope scope_;
 };

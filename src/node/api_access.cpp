@@ -7,6 +7,9 @@
 namespace farsolve::node {
 namespace {
 
+// Of one user: through all workers together, through each however many there are, and at once after a rest.
+constexpr double kRequestsPerSecond = 1000, kLeastRequestsPerSecond = 10, kBurst = 100;
+
 bool matches(std::string_view pattern, const std::vector<std::string>& path) {
   for (const std::string& segment : path) {
     if (pattern.empty()) return false;
@@ -28,14 +31,12 @@ bool is_audited(const HttpRequest& request, std::string_view pattern, const Resu
   return reply && (pattern.ends_with("/result") || pattern.ends_with("/timeline") || pattern == "/v1/audit");
 }
 
-AuditLog::Event event_of(const HttpRequest& request, std::string remark, const Result<HttpReply>& reply) {
+AuditLog::Event event_of(const HttpRequest& request, const Result<HttpReply>& reply) {
   return {.user = request.caller.name,
           .token_id = is_token(request.token) ? token_id(sha256(request.token)) : "",
           .address = request.peer,
           .request = fmt::format("{} /{}", request.method, fmt::join(request.path, "/")),
-          .detail = std::move(remark),
-          .outcome = std::string(reply ? "ok" : http_error_of(reply.error().code).name),
-          .changes = request.method != "GET" && (reply || reply.error().code == Code::unavailable)};
+          .outcome = std::string(reply ? "ok" : http_error_of(reply.error().code).name)};
 }
 
 }  // namespace
@@ -47,34 +48,51 @@ HttpReply Api::handle(HttpRequest request) {
   const bool found = route != kRoutes.end();
   std::string remark;
   request.remark = [&](std::string text) { remark = std::move(text); };
-  const auto reply = capture([&] {
-    admit(request, found ? route->access : Access::user);
-    if (!found) {
-      throw Failure(
-          error(Code::not_found, "the API has no {} /{}", request.method, fmt::join(request.path, "/")));
-    }
-    return serve(*route, request);
+  bool admitted = false;
+  Result<HttpReply> reply = Error{Code::unavailable};
+  // Also when cancelled, or a user could hide a deed by having its connection displaced.
+  const std::shared_ptr<void> audit_at_exit(nullptr, [&](void*) {
+    if (!is_audited(request, found ? route->pattern : "", reply)) return;
+    AuditLog::Event event = event_of(request, reply);
+    event.detail = remark;
+    event.changes = admitted && request.method != "GET" && (reply || reply.error().code == Code::unavailable);
+    audit_.note(event);
   });
-  if (is_audited(request, found ? route->pattern : "", reply)) audit_.note(event_of(request, remark, reply));
+  reply = capture([&] {
+    admit(request, found ? route->access : Access::user);
+    admitted = true;
+    if (found) return serve(*route, request);
+    throw Failure(
+        error(Code::not_found, "the API has no {} /{}", request.method, fmt::join(request.path, "/")));
+  });
   return reply.value();
 }
 
 void Api::admit(HttpRequest& request, Access access) {
   if (const auto known = worker_.accounts().recognise(request.token)) request.identify(known->name);
   if (access == Access::anyone) return;
+  const bool needs_admin = access == Access::admin || request.caller.admin;
   request.caller = worker_.accounts().authenticate(request.token).value();
   // Out of touch, this worker may have missed a revocation. It shows what it remembers, and begins nothing.
   const control::Quorum quorum = worker_.members().quorum();
   if (!quorum.etcd_answers && request.method != "GET") quorum.check().value();
-  if (access == Access::admin && !request.caller.admin)
+  if (needs_admin && !request.caller.admin)
     throw Failure(error(Code::denied, "only an admin may do that, and {} is none", request.caller.name));
 }
 
-HttpReply Api::serve(const Route& route, const HttpRequest& request) {
+// A client can draw out the wait for its turn and for its body, to act after a revocation. So the request is
+// admitted again after each, with the rights that it began with.
+HttpReply Api::serve(const Route& route, HttpRequest& request) {
   // Polls and parts may wait for long, so they have pools of their own.
   const bool waits_its_turn =
       route.access != Access::anyone && route.handle != &Api::status && route.handle != &Api::put_part;
   const auto turn = waits_its_turn ? requests_.acquire(request.caller.name) : nullptr;
+  if (turn) pace(request.caller), admit(request, route.access);
+  request.read_body = [&, read = request.read_body] {
+    const Buffer body = read();
+    admit(request, route.access);
+    return body;
+  };
   try {
     HttpReply reply = (this->*route.handle)(request);
     reply.held_until_sent =
@@ -83,6 +101,16 @@ HttpReply Api::serve(const Route& route, const HttpRequest& request) {
   } catch (const Json::exception& problem) {
     throw Failure(error(Code::invalid, "the request is malformed: {}", problem.what()));
   }
+}
+
+// Most requests cost the voters a transaction, and the pools bound only how many are under way.
+void Api::pace(const Caller& caller) {
+  if (caller.admin) return;
+  const double workers = double(worker_.members().workers().size());
+  const Seconds interval(1 / std::max(kLeastRequestsPerSecond, kRequestsPerSecond / workers));
+  Instant& until = paced_until_[caller.name];
+  until = std::max(until, now() - kBurst * interval) + interval;
+  if (until > now()) sleep_for(until - now());
 }
 
 std::string Api::managed_job(const HttpRequest& request) {

@@ -39,10 +39,11 @@ class Attack(ExitStack):
         host, port = self._worker.api_address.rsplit(":", 1)
         return self.enter_context(socket.create_connection((host, int(port)), timeout=120))
 
-    def send(self, line: str, length: int = 0, token: str | None = None) -> socket.socket:
+    def send(self, line: str, length: int = 0, token: str = "", expect: bool = False) -> socket.socket:
         """The head of a request, by default the greedy user's."""
         connection = self.enter_context(self.cluster.connect(VIA))
         head = f"{line} HTTP/1.1\r\nAuthorization: Bearer {token or self.greedy.token}\r\n"
+        head += "Expect: 100-continue\r\n" if expect else ""
         connection.sendall(f"{head}Content-Length: {length}\r\n\r\n".encode())
         return connection
 
@@ -152,6 +153,17 @@ def test_guessed_tokens_are_refused_and_leave_the_audit_log_readable(attack: Att
     assert {guess.recv(12) for guess in guesses} == {b"HTTP/1.1 401"}
     entries = attack.cluster.ask("audit", no_strangers=True, limit=1000)["entries"]
     assert (f"POST /v1/workers/{VIA}/drain", "denied") in [(e["request"], e["outcome"]) for e in entries]
+
+
+def test_a_body_that_is_held_back_until_after_a_revocation_does_nothing(attack: Attack) -> None:
+    name, admin = attack.greedy.ask("whoami")["name"], attack.cluster
+    admin.ask("user", "set", name, admin=True)
+    held = attack.send("PUT /v1/users/backdoor", 2, expect=True)
+    assert held.recv(4096).startswith(b"HTTP/1.1 100")
+    admin.ask("user", "remove", name, via=VIA)
+    held.sendall(b"{}")
+    assert held.recv(12) == b"HTTP/1.1 401"
+    assert admin.run("user", "show", "backdoor").code == 5
 
 
 def test_a_document_that_would_be_costly_to_parse_is_refused(cluster: Cluster) -> None:

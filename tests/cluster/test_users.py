@@ -144,11 +144,14 @@ def test_only_an_admin_manages_workers_users_and_others_jobs(cluster: Cluster, e
         assert ann.run(*words).code == NOT_ALLOWED, words
     assert ann.solve(system, id="model")["user"] == name
 
-    _, boss = new_user(cluster, admin=True)
+    boss_name, boss = new_user(cluster, admin=True)
+    assert cluster.ask("user", "set", boss_name, max_jobs=9)["admin"]
     assert f"{name}/model" in [job["id"] for job in boss.run("list", json=True).json]
     boss.finish(f"{name}/model", system)
     boss.ask("delete", f"{name}/model")
     assert ann.run("status", "model").code == NOT_ALLOWED
+    cluster.ask("user", "set", boss_name, no_admin=True)
+    assert boss.run("audit").code == NOT_ALLOWED
 
 
 @pytest.mark.parametrize("quota", [{"max_jobs": 3}, {"max_stored_gb": 3.5 * 100 * 102 * 8 / 1e9}], ids=str)
