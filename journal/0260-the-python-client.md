@@ -49,6 +49,12 @@ Reading and digesting alone, by submitting 512 MB again under its id (one run ea
 **A wrong guess.** I took slabs of 64 MiB to bound the memory. But a part is a view that keeps its whole slab alive, so 48 parts at slow workers
 could keep 3 GB. The peak of 544 MB gave it away. Now a file's parts are mapped one by one, and an HDF5 slab's are copied out.
 
+## Under faults
+
+Besides the tests, one run by hand at 706b0e8: four threads shared a client for 150 s, on 8 workers with 300 MB of disk each, and solved fresh systems
+of n = 50 to 3,800 from arrays and functions. Meanwhile there were 3 kills, 2 pauses of 9 s, 2 sites cut off for 10 s, and 5 splits of two sites against
+two for 12 s. All 38 calls returned an answer that numpy accepted, and none raised. Nine requests had to wait for disk space.
+
 ## Choices a user will notice
 
 - **Ctrl-C does not cancel.** An upload can take an hour, and a notebook's stop button is easily hit. The traceback names the id instead.
