@@ -111,8 +111,7 @@ Result<std::vector<JobView>> Jobs::list(const std::function<bool(const pb::Job&)
   return capture([&] {
     std::vector<JobView> views;
     if (const Status quorum = members_.quorum().check(); !quorum) {
-      for (auto [id, job] : unfinished_.all()) {
-        job.clear_shared_with();  // it may have been unshared since
+      for (const auto& [id, job] : unfinished_.all()) {
         if (wanted(job)) views.push_back(paused(job, quorum.error()));
       }
       // An empty list would say that there are no jobs.

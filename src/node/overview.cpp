@@ -89,6 +89,7 @@ Result<std::shared_ptr<const BoardOfJobs>> Overview::paused_jobs(const Error& ou
     std::ranges::copy_if(jobs_->jobs, std::back_inserter(board.jobs), [&](const JobView& view) {
       return control::has_ended(view.job.state()) && !unfinished_.all().contains(view.job.id());
     });
+    for (JobView& view : board.jobs) view.job.clear_shared_with();  // they may have been unshared since
   }
   return std::make_shared<const BoardOfJobs>(std::move(board));
 }

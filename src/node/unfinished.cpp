@@ -28,7 +28,7 @@ void UnfinishedJobs::note(const pb::Job& job) {
   if (control::has_ended(job.state())) {
     jobs_.erase(job.id());
   } else if (job.state() != pb::UPLOADING) {
-    jobs_[job.id()] = job;
+    (jobs_[job.id()] = job).clear_shared_with();  // an unshare would not reach this memory
   }
 }
 

@@ -86,6 +86,7 @@ def test_another_user_s_job_looks_exactly_like_none(cluster: Cluster, example: E
         reuse = {"n": 60, "matrix_of": f"{name}/{job}", "rhs_parts": [digest]}
         replies = [bob.request(method, path + tail, {"n": 60}) for method, tail in [
             ("GET", ""), ("GET", "/parts"), ("GET", "/result"), ("GET", "/timeline"), ("PUT", ""),
+            ("GET", "/overview"),
             ("DELETE", ""), ("POST", "/cancel"), ("POST", "/commit"), ("PUT", "/shares/everyone")]]
         replies += [bob.request("PUT", f"{path}/rhs/0?n=60&sha256={digest}", row),
                     bob.request("PUT", "/v1/jobs/mine", reuse),
@@ -97,7 +98,11 @@ def test_another_user_s_job_looks_exactly_like_none(cluster: Cluster, example: E
     for job in "real", f"{name}/real":
         for words in ["status"], ["cancel"], ["delete"], ["submit", str(system.b), "--matrix-of"]:
             assert bob.run(*words, job).code == NOT_ALLOWED
+    for path in "/v1/jobs", "/v1/overview/jobs", "/v1/overview/cluster", "/v1/cluster", "/metrics":
+        reply = bob.request("GET", path)
+        assert reply.status == 200 and name.encode() not in reply.body and b'real"' not in reply.body
     ann.finish("real", system)
+    ann.ask("cancel", "open")
 
 
 def test_the_digests_of_another_user_s_parts_give_nothing(cluster: Cluster, example: Example) -> None:
