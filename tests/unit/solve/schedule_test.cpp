@@ -86,6 +86,14 @@ TEST_F(Schedule, SmallJobsTakeOneSiteEach) {
   EXPECT_THAT(outlook("5").reason, HasSubstr("job 1"));
 }
 
+TEST_F(Schedule, AWaitIsNotExplainedByTheIdOfAnotherUsersJob) {
+  for (const char* id : {"ann/secret", "bob/mine"})
+    add(id, 48'000).outline.mutable_options()->set_panel_width(256);
+  ASSERT_EQ(start_next(), "ann/secret");
+  bring_to_step(queue[0], 10);
+  EXPECT_THAT(outlook("bob/mine").reason, HasSubstr("Waiting for another user's job to"));
+}
+
 TEST_F(Schedule, TheNextJobOnTheSameWorkersStartsInTheTail) {
   for (const char* id : {"1", "2", "3"}) add(id, 48'000).outline.mutable_options()->set_panel_width(256);
   ASSERT_EQ(start_next(), "1");
