@@ -8,7 +8,7 @@ lost an operator can still run `recover`, which now needs an admin.
 
 | design | why not |
 |---|---|
-| read the token from etcd for each request | a full-size upload is some 4,000 parts or more; nothing works without a quorum |
+| read the token from etcd for each request | a full-size upload is over 10,000 parts; nothing works without a quorum |
 | a lease on the copy, renewed by a read when a request comes | during an upload all workers get requests, so a 2 s lease is 500 transactions a second at 1,000 workers |
 | signed tokens | revocation needs the same list anyway, and the signing key would be on every node |
 | refuse everything once the copy is some seconds old | `paused` and `farsolve cluster` would stop just when they are needed |
