@@ -13,7 +13,8 @@ constexpr double kKernelS = 0.1, kNeighbourS = 0.3, kLinkS = 1.5;
 constexpr Bytes kDiskBytes = 16 * kMiB, kNeighbourBytes = 64 * kMiB, kLinkBytes = 256 * kMiB;
 constexpr Index kNeighbours = 2, kSendersPerLink = 4;
 // One slow reading may be bad luck, or the others' tests on a shared disk.
-constexpr Index kSecondOpinions = 2, kMostSuspects = 16, kSuspectsAtOnce = 2;
+constexpr Index kSecondOpinions = 2, kSuspectsAtOnce = 3;
+constexpr Seconds kTimeForSuspects{15};
 
 class Doctor {
  public:
@@ -66,11 +67,19 @@ class Doctor {
     Site workers;
     for (const Site& site : sites_) workers.insert(workers.end(), site.begin(), site.end());
     each(workers, kAtOnce, [&](WorkerReadings* worker) { (this->*time)(*worker); });
-    const Norms norms(found_);
-    for (Index opinion = 0; opinion < kSecondOpinions; ++opinion) {
-      std::erase_if(workers, [&](const WorkerReadings* worker) { return !is_slow(*worker, norms); });
-      if (std::ssize(workers) > kMostSuspects) return;
-      each(workers, kSuspectsAtOnce, [&](WorkerReadings* worker) { (this->*time)(*worker); });
+    std::map<std::string, Index> opinions;
+    const Instant deadline = now() + kTimeForSuspects;
+    while (now() < deadline) {
+      const Norms norms(found_);  // which better readings raise, so that others may come under suspicion
+      Site suspects;
+      for (WorkerReadings* worker : workers) {
+        if (is_slow(*worker, norms) && opinions[worker->member.name]++ < kSecondOpinions)
+          suspects.push_back(worker);
+      }
+      if (suspects.empty()) return;
+      each(suspects, kSuspectsAtOnce, [&](WorkerReadings* worker) {
+        if (now() < deadline) (this->*time)(*worker);
+      });
     }
   }
 
