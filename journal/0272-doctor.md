@@ -8,7 +8,8 @@ Fixed limits alone would miss a machine at a fifth of its peers' speed, and medi
 of two, so the limit for kernels is 0.4 of the median.
 
 **False alarms.** With 96 workers on 32 busy cores it took 12 s, and called 11 sound workers slow, all just under the limit. Suspects were measured again, but their better
-readings raise the median, and that put others under it who had had no second chance. It now goes on until nobody new is suspected. In another run, a worker that shared its core with ten
+readings raise the median, and that put others under it who had had no second chance. It now goes on until nobody new is suspected: two runs, on a still busier machine, took 25 and 18 s and blamed nobody.
+Before that change, a worker that shared its core with ten
 rivals was the only one named.
 
 **Beside jobs** it measures no speeds: they would be wrong, and would slow the job. A forced run beside a small job caused no recovery.
