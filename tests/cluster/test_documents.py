@@ -13,7 +13,7 @@ import pytest
 from markdown_it import MarkdownIt
 from markdown_it.token import Token
 
-from farsolve_lab import program
+from farsolve_lab import program, reference
 from farsolve_lab.manual import manual_of
 
 ROOT = Path(__file__).parents[2]
@@ -99,6 +99,16 @@ def test_every_link_leads_somewhere(page: str) -> None:
         target = (ROOT / page).parent / file if file else ROOT / page
         assert target.exists(), file
         assert not anchor or anchor in anchors(target), f"{file}#{anchor}"
+
+
+def test_the_index_names_every_page() -> None:
+    index = (ROOT / "docs/README.md").read_text()
+    pages = [page.removeprefix("docs/") for page in PAGES if "README" not in page]
+    assert [page for page in pages if f"({page})" not in index] == []
+
+
+def test_the_references_are_what_scripts_reference_would_write() -> None:
+    assert [file.name for file, text in reference.pages().items() if file.read_text() != text] == []
 
 
 def run_in_shell(block: Block, monkeypatch: pytest.MonkeyPatch, state: Path) -> None:
