@@ -104,6 +104,7 @@ groups:
 
       - alert: FarsolveJobStalled
         expr: min(farsolve_longest_stall_seconds) > 15 * 60
+        for: 5m  # a job that an outage has paused needs some to resume
         labels: {severity: page}
         annotations:
           summary: A running job has been at one step for {{ $value | humanizeDuration }}.

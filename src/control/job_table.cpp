@@ -101,17 +101,19 @@ Result<pb::Job> JobTable::peek_without_quorum(const std::string& id) {
   return job_in(etcd_.peek_without_quorum({{KeyRange::only(kJobs.key(id))}}), id);
 }
 
-Result<JobChanges> JobTable::peek_changes(Revision after) {
+Result<Revision> JobTable::peek_changes(Revision after, const std::function<void(JobChanges)>& take) {
   return capture([&] {
-    JobChanges changes{.revision = std::numeric_limits<Revision>::max()};
+    Revision complete_to = std::numeric_limits<Revision>::max();
     for (KeyRange range = kJobs.all();;) {
       const Outcome page = etcd_.peek({{range, kJobsPerPage, after}}).value();
-      changes.revision = std::min(changes.revision, page.revision);
+      complete_to = std::min(complete_to, page.revision);
+      JobChanges changes;
       for (const Entry& entry : page.reads[0]) {
         changes.jobs.push_back(decode<pb::JobRecord>(entry).job());
         changes.created += entry.created > after;
       }
-      if (std::ssize(page.reads[0]) < kJobsPerPage) return changes;
+      take(std::move(changes));
+      if (std::ssize(page.reads[0]) < kJobsPerPage) return complete_to;
       range.begin = KeyRange::only(page.reads[0].back().key).end;
     }
   });

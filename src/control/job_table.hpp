@@ -47,8 +47,7 @@ struct Demand {
 
 struct JobChanges {
   std::vector<pb::Job> jobs;
-  Index created = 0;      // of those
-  Revision revision = 0;  // up to which no change is missing
+  Index created = 0;  // of those
 };
 
 inline bool holds_room(const pb::Claim& claim) {
@@ -82,10 +81,12 @@ class JobTable {
   Result<pb::Job> create(const pb::Job& job);
   // Never stale, and not_found is confirmed by a write.
   Result<pb::Job> get(const std::string& id);
-  // Only hints, from one voter. The second may be very old. The third has the jobs written since a revision.
+  // Only hints, from one voter. The second may be very old.
   Result<pb::Job> peek(const std::string& id);
   Result<pb::Job> peek_without_quorum(const std::string& id);
-  Result<JobChanges> peek_changes(Revision after);
+  // Gives `take` the jobs written since `after`, a page at a time. Returns the revision up to which none is
+  // missing.
+  Result<Revision> peek_changes(Revision after, const std::function<void(JobChanges)>& take);
   Result<std::vector<pb::Job>> list();
   // A job that has ended can only be deleted: that is promise 3. Ending it drops its log. Fails with
   // conflict for any other change to it, or to an acknowledged job's input. Only an epoch can solve a job.

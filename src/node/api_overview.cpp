@@ -36,7 +36,7 @@ HttpReply Api::job_overview(const HttpRequest& request) {
     return reply_with(with_growth_curves(job_document(view, request.caller), view.job));
   };
   if (const auto board = worker_.overview().jobs()) {
-    for (const JobView& view : board.value()->jobs) {
+    for (const JobView& view : board.value()->views()) {
       if (name_for(request.caller, view.job.id()) == request.path[2] && may_read(request.caller, view.job))
         return reply_about(view);
     }

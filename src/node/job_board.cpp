@@ -26,8 +26,8 @@ std::shared_ptr<const BoardOfJobs> JobBoard::read() {
 
   BoardOfJobs board{.jobs = {}, .read_at = now(), .read_at_s = this_runtime().cluster_time_s()};
   const std::vector<QueuePlace> queue = table_.queue().value();
-  std::vector<std::pair<std::string, bool>> outline;
-  for (const QueuePlace& place : queue) outline.emplace_back(place.id, place.running);
+  std::map<std::string, bool> outline;
+  for (const QueuePlace& place : queue) outline[place.id] = place.running;
   if (outline != last_queue_ || now() >= changes_due_) read_changes();
   last_queue_ = std::move(outline);
 
@@ -38,14 +38,18 @@ std::shared_ptr<const BoardOfJobs> JobBoard::read() {
 }
 
 void JobBoard::read_changes() {
-  control::JobChanges changes = table_.peek_changes(complete_to_).value();
-  for (pb::Job& job : changes.jobs) note(std::move(job));
-  complete_to_ = std::max(complete_to_, changes.revision);
-  table_size_ += changes.created;
+  Index created = 0;
+  const auto take = [&](control::JobChanges page) {
+    for (pb::Job& job : page.jobs) note(std::move(job));
+    created += page.created;
+    forget_the_oldest();
+  };
+  complete_to_ = std::max(complete_to_, table_.peek_changes(complete_to_, take).value());
+  table_size_ += created;
   changes_due_ = now() + Seconds(table_size_ / kRecordsScannedPerS);
 
   // An upload that expires leaves no record.
-  const auto is_upload = [](const auto& entry) { return entry.second.state() == pb::UPLOADING; };
+  const auto is_upload = [](const auto& entry) { return entry.second->job.state() == pb::UPLOADING; };
   if (std::ranges::none_of(jobs_, is_upload)) return;
   const std::vector<control::Upload> uploads = table_.uploads().value();
   std::erase_if(jobs_, [&](const auto& entry) {
@@ -60,46 +64,43 @@ void JobBoard::note(pb::Job job) {
   if (job.state() == pb::DELETED) {
     jobs_.erase(id);
   } else if (!has_ended(job.state()) || job.recorded_state() == job.state()) {
-    jobs_[id] = std::move(job);
+    jobs_[id] = std::make_shared<JobView>(JobView{std::move(job)});
   }
 }
 
-std::vector<JobView> JobBoard::in_queue(const std::vector<QueuePlace>& queue) {
+std::vector<SharedView> JobBoard::in_queue(const std::vector<QueuePlace>& queue) {
   if (queue.empty()) return {};
   std::map<std::string, solve::Outlook> outlooks;
   offload(Lane::io, [&, workers = members_.workers(), hardware = gauge_.hardware()] {
     outlooks = solve::forecast(queue, workers, settings_, hardware);
   });
-  std::vector<JobView> views;
+  std::vector<SharedView> views;
   for (const QueuePlace& place : queue) {
     const auto known = jobs_.find(place.id);
-    if (known == jobs_.end() || has_ended(known->second.state())) continue;
-    if (place.running) *known->second.mutable_progress() = place.outline.progress();
-    explain(views.emplace_back(known->second), outlooks[place.id]);
+    if (known == jobs_.end() || has_ended(known->second->job.state())) continue;
+    JobView view{known->second->job};
+    if (place.running) *view.job.mutable_progress() = place.outline.progress();
+    explain(view, outlooks[place.id]);
+    views.push_back(known->second = std::make_shared<JobView>(std::move(view)));
   }
   return views;
 }
 
-// Also forgets the jobs that ended longest ago.
-std::vector<JobView> JobBoard::outside_queue() {
-  std::vector<const pb::Job*> others;
-  for (const auto& [id, job] : jobs_) {
-    if (has_ended(job.state()) ||
-        std::ranges::count(last_queue_, id, [](auto& one) { return one.first; }) == 0)
-      others.push_back(&job);
+std::vector<SharedView> JobBoard::outside_queue() const {
+  std::vector<SharedView> views;
+  for (const auto& [id, view] : jobs_) {
+    if (has_ended(view->job.state()) || !last_queue_.contains(id)) views.push_back(view);
   }
-  std::ranges::stable_sort(others, {}, [](const pb::Job* job) {
-    return std::pair(has_ended(job->state()), -job->timing().ended_at_s());
+  std::ranges::stable_sort(views, {}, [](const SharedView& view) {
+    return std::pair(has_ended(view->job.state()), -view->job.timing().ended_at_s());
   });
-  std::vector<JobView> views;
-  for (Index ended = 0; const pb::Job* job : others) {
-    if (has_ended(job->state()) && ++ended > kEndedKept) {
-      jobs_.erase(std::string(job->id()));
-    } else {
-      views.push_back({*job});
-    }
-  }
   return views;
+}
+
+void JobBoard::forget_the_oldest() {
+  for (Index ended = 0; const SharedView& view : outside_queue()) {
+    if (has_ended(view->job.state()) && ++ended > kEndedKept) jobs_.erase(view->job.id());
+  }
 }
 
 Seconds JobBoard::longest_stall(const std::vector<QueuePlace>& queue) {

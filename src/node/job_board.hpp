@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <ranges>
 #include <string>
 #include <vector>
 
@@ -9,10 +10,17 @@
 
 namespace farsolve::node {
 
+// Boards share the jobs that have not changed between them.
+using SharedView = std::shared_ptr<const JobView>;
+
 // The jobs as they were a moment ago: hints, good for showing and for nothing else.
 struct BoardOfJobs {
+  auto views() const {
+    return jobs | std::views::transform([](const SharedView& view) -> const JobView& { return *view; });
+  }
+
   // Running and queued in the queue's order, then uploading, then the latest to end.
-  std::vector<JobView> jobs;
+  std::vector<SharedView> jobs;
   Instant read_at;
   double read_at_s = 0;     // by the cluster's clock
   Seconds longest_stall{};  // for which a running job has been seen to stand still
@@ -37,8 +45,9 @@ class JobBoard {
 
   void read_changes();
   void note(pb::Job job);
-  std::vector<JobView> in_queue(const std::vector<control::QueuePlace>& queue);
-  std::vector<JobView> outside_queue();
+  void forget_the_oldest();
+  std::vector<SharedView> in_queue(const std::vector<control::QueuePlace>& queue);
+  std::vector<SharedView> outside_queue() const;
   Seconds longest_stall(const std::vector<control::QueuePlace>& queue);
 
   control::JobTable& table_;
@@ -46,11 +55,11 @@ class JobBoard {
   solve::Gauge& gauge_;
   const Settings& settings_;
   std::string lineage_;
-  std::map<std::string, pb::Job> jobs_;
+  std::map<std::string, SharedView> jobs_;
   control::Revision complete_to_ = 0;
   Index table_size_ = 0;
   Instant changes_due_;
-  std::vector<std::pair<std::string, bool>> last_queue_;  // and whether each ran
+  std::map<std::string, bool> last_queue_;  // whether each job ran
   std::map<std::string, Advance> advances_;
 };
 

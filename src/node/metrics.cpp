@@ -15,7 +15,6 @@ namespace farsolve::node {
 namespace {
 
 constexpr double kRecentS = 3600;
-constexpr Seconds kOldestBoard{60};
 
 // The values are read when they are scraped, so the library's registry has nothing to keep.
 class Page {
@@ -78,14 +77,15 @@ void add_protection(Page& page, const store::Protection& protection) {
 void add_unfinished_jobs(Page& page, const BoardOfJobs& board) {
   std::map<pb::JobState, Index> counts;
   double turnaround_s = 0, flops_per_s = 0;
-  for (const JobView& view : board.jobs) {
+  for (const JobView& view : board.views()) {
     const pb::Job& job = view.job;
     ++counts[job.state()];
     if (job.state() != pb::QUEUED && job.state() != pb::RUNNING) continue;
     const double left_s =
         view.estimated_finish.value_or(Seconds(job.progress().estimated_remaining_s())).count();
     turnaround_s = std::max(turnaround_s, board.read_at_s - job.timing().created_at_s() + left_s);
-    flops_per_s += job.progress().flops_per_s();
+    // The record counts a complex multiply-add as a real one.
+    flops_per_s += job.progress().flops_per_s() * (job.matrix().dtype() == pb::COMPLEX128 ? 4 : 1);
   }
   for (const auto& [state, name] :
        {std::pair(pb::UPLOADING, "uploading"), {pb::QUEUED, "queued"}, {pb::RUNNING, "running"}})
@@ -102,7 +102,7 @@ void add_recent_jobs(Page& page, const BoardOfJobs& board) {
   std::map<pb::JobState, Index> counts;
   double turnaround_s = 0, lost_work_s = 0;
   Index recoveries = 0;
-  for (const JobView& view : board.jobs) {
+  for (const JobView& view : board.views()) {
     const pb::Timing& timing = view.job.timing();
     if (control::has_ended(view.job.state()) && timing.ended_at_s() < board.read_at_s - kRecentS) continue;
     ++counts[view.job.state()];
@@ -162,7 +162,7 @@ std::string cluster_metrics(Overview& overview) {
   Page page;
   add_nodes(page, cluster);
   if (cluster.protection) add_protection(page, *cluster.protection);
-  if (board && now() - board->read_at < kOldestBoard) {
+  if (board) {
     add_unfinished_jobs(page, *board);
     add_recent_jobs(page, *board);
   }

@@ -76,7 +76,8 @@ ClusterView Overview::cluster() {
 Result<std::shared_ptr<const BoardOfJobs>> Overview::jobs() {
   freshen({&jobs_source_});
   if (const Status quorum = members_.quorum().check(); !quorum) return paused_jobs(quorum.error());
-  if (!jobs_) return error(Code::unavailable, "The voters have not answered yet.");
+  if (!jobs_ || now() - jobs_->read_at > kRecent)
+    return error(Code::unavailable, "The voters have not answered yet.");
   return jobs_;
 }
 
@@ -84,12 +85,14 @@ Result<std::shared_ptr<const BoardOfJobs>> Overview::paused_jobs(const Error& ou
   // An empty list would say that there are no jobs.
   if (!jobs_ && unfinished_.all().empty()) return outage;
   BoardOfJobs board{.jobs = {}, .read_at = now(), .read_at_s = this_runtime().cluster_time_s()};
-  for (const auto& [id, job] : unfinished_.all()) board.jobs.push_back(paused(job, outage));
+  for (const auto& [id, job] : unfinished_.all())
+    board.jobs.push_back(std::make_shared<JobView>(paused(job, outage)));
   if (jobs_) {
-    std::ranges::copy_if(jobs_->jobs, std::back_inserter(board.jobs), [&](const JobView& view) {
-      return control::has_ended(view.job.state()) && !unfinished_.all().contains(view.job.id());
-    });
-    for (JobView& view : board.jobs) view.job.clear_shared_with();  // they may have been unshared since
+    for (JobView view : jobs_->views()) {
+      if (!control::has_ended(view.job.state()) || unfinished_.all().contains(view.job.id())) continue;
+      view.job.clear_shared_with();  // it may have been unshared since
+      board.jobs.push_back(std::make_shared<JobView>(std::move(view)));
+    }
   }
   return std::make_shared<const BoardOfJobs>(std::move(board));
 }

@@ -38,7 +38,7 @@ class Overview {
            UnfinishedJobs& unfinished, JobBoard board);
 
   ClusterView cluster();
-  // Without a quorum, the unfinished jobs are paused. Fails with unavailable if nothing is known.
+  // Without a quorum, the unfinished jobs are paused. Fails with unavailable if nothing recent is known.
   Result<std::shared_ptr<const BoardOfJobs>> jobs();
 
  private:

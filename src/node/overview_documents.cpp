@@ -85,7 +85,7 @@ Json cluster_overview_document(const ClusterView& cluster) {
 Json jobs_overview_document(const BoardOfJobs& board, Seconds age, const Caller& caller) {
   Json unfinished = Json::array(), ended = Json::array();
   Index unlisted = 0;
-  for (const JobView& view : board.jobs) {
+  for (const JobView& view : board.views()) {
     if (control::has_ended(view.job.state())) {
       if (std::ssize(ended) == kMostEndedListed) break;
       if (may_read(caller, view.job)) ended.push_back(job_line(view, caller));

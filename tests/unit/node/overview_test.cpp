@@ -11,7 +11,7 @@ class Overviews : public testing::Test {
   std::map<std::string, pb::JobState> states_at(const std::string& name) {
     std::map<std::string, pb::JobState> states;
     const auto board = cluster.at(name, [](Worker& worker) { return worker.overview().jobs(); }).value();
-    for (const JobView& view : board->jobs) states[view.job.id()] = view.job.state();
+    for (const JobView& view : board->views()) states[view.job.id()] = view.job.state();
     return states;
   }
 
