@@ -30,6 +30,9 @@ workers to be the cost, and wrote it once for all tabs; but the first version to
 making each job's whole document only to copy a few fields from it. Tabs on 40 different workers would each renew a copy, so
 `farsolve dashboard` sends everybody to the first endpoint that answers.
 
+Reading the code again found two costs that 60 small jobs hide: each renewal copied all 300 ended jobs on the loop, and the first read held the whole table in memory.
+Boards now share unchanged jobs, and the table is pruned page by page.
+
 **An ending is shown only once the store has its record**, as on every other route. A hint from etcd could otherwise show a result that the
 loss of the voters would undo. That delays it by one renewal.
 
@@ -41,7 +44,9 @@ which is finer than a stretch for any job that is worth watching. The curve is i
 epoch. The meter keeps sums that fade in 10 s, from the same pulses. The engine leaves paused tasks out of those, so a pause is seen instead as a late pulse,
 unless all were late, which is the coordinator's own pause. They are asked of the coordinator and not kept in etcd, where 1,000 names would be rewritten
 several times a second. The threshold of 60% is a judgement, not a measurement. A worker that was stopped nine tenths of the time, in slices of 5 ms,
-showed as 32% in one run: many of its tasks fitted into a slice.
+showed as 32% in one run: many of its tasks fitted into a slice. With the machine's load above 100 it was **not flagged at all** during one job of 99 s,
+presumably because the others waited for a core as well; so the tests now stop it for 25 ms at a time. At that load, two healthy jobs (n = 12,000, 8 workers) had paces from 0.45 to 1.34,
+and 2 of 176 looks at a worker called it a straggler. The alert wants a straggler for half of a quarter of an hour.
 
 **No framework.** Preact or Lit would bring npm and a bundler into a build that is only CMake, or a copy of their code into the tree. All that the page
 needs of them is to change elements in place, which is 30 lines. Since it never parses markup, the policy can forbid that outright.
@@ -49,5 +54,7 @@ With 1,000 workers in the replies, redrawing took 16 to 26 ms in headless Chromi
 
 **What looking at screenshots found**, and no test had: with five workers down in a site, the one straggler was hidden behind "and 3 more", so
 each kind of trouble now has its own line; and the reasons of failed attempts were squeezed into a quarter of the width.
+
+Chromium drops its requests whenever a network interface comes or goes, which other tests' clusters make happen. The page's polls recover by themselves; the tests open it again.
 
 **Not tested:** 1,000 *live* workers behind the page, and any browser but Chromium.

@@ -66,14 +66,14 @@ def connections(pid: int) -> int:
 
 @contextmanager
 def slowed(pid: int | None) -> Iterator[None]:
-    """Lets the process run for about a tenth of the time, in slices too short to count as pauses."""
+    """Lets the process run for about a fiftieth of the time, with stops too short to count as pauses."""
     assert pid is not None, "the process runs"
     over = threading.Event()
 
     def throttle(pid: int) -> None:
         while not over.wait(0.0005):
             os.kill(pid, signal.SIGSTOP)
-            time.sleep(0.005)
+            time.sleep(0.025)
             os.kill(pid, signal.SIGCONT)
 
     thread = threading.Thread(target=throttle, args=[pid])
