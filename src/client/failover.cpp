@@ -4,7 +4,6 @@
 #include <condition_variable>
 #include <thread>
 
-#include "core/http_status.hpp"
 #include "core/probe.hpp"
 
 namespace farsolve::client {
@@ -35,18 +34,11 @@ constexpr std::size_t kMaxIdleConnections = 64;
 
 Instant now() { return std::chrono::steady_clock::now(); }
 
-Result<Json> decode(const Reply& reply) {
-  Json document = Json::parse(reply.body.empty() ? "{}" : reply.body, nullptr, false);
-  if (!document.is_object()) return error(Code::unavailable, "the endpoint does not speak farsolve's API");
-  if (reply.status == 200) return document;
-  return Error{code_of_http_status(reply.status), document.value("message", reply.body)};
-}
-
 Result<Json> health_of(const Address& address, const Login& login, Seconds patience,
                        std::stop_token stop = {}) {
   const auto reply =
       Connection(address, login).exchange({"GET", "/v1/health"}, {.silence = patience, .stop = stop});
-  return reply ? decode(reply.value()) : reply.error();
+  return reply ? decode_health(reply.value()) : reply.error();
 }
 
 }  // namespace

@@ -4,7 +4,6 @@
 #include <deque>
 #include <memory>
 #include <mutex>
-#include <nlohmann/json.hpp>
 #include <optional>
 #include <random>
 #include <string>
@@ -12,10 +11,9 @@
 
 #include "client/connection.hpp"
 #include "client/endpoints.hpp"
+#include "client/reply.hpp"
 
 namespace farsolve::client {
-
-using Json = nlohmann::ordered_json;
 
 // Gets each request answered by some worker. A slow worker is told from a silent one by asking for its
 // health on the side, so no request needs a long timeout. Any number of threads may use it.

@@ -7,9 +7,12 @@
 #include <thread>
 
 #include "core/digest.hpp"
+#include "core/outside.hpp"
 
 namespace farsolve::client {
 namespace {
+
+constexpr Index kLongestSide = Index(1) << 28;  // of x, so that its size cannot overflow
 
 // The SHA-256 of bytes that arrive in pieces.
 class RunningDigest {
@@ -81,6 +84,7 @@ Status download_result(Failover& cluster, const Json& job, ArrayWriter& file) {
   return capture([&] {
     std::vector<Index> shape = {job.at("n").get<Index>()};
     if (!job.at("rhs_is_vector")) shape.push_back(job.at("rhs_count"));
+    if (!all_between(shape, 1, kLongestSide + 1)) throw Failure(unexpected_reply());
     file.set_shape(shape, parse_dtype(job.value("dtype", name_of(pb::FLOAT64))).value());
     for (int tries = 0; tries < 3; ++tries) {
       cluster.call(request).value();

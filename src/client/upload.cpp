@@ -52,6 +52,12 @@ Dtype matrix_dtype_in(const Json& document) {
   return parse_dtype(document.value("matrix_dtype", name_of(pb::FLOAT64))).value();
 }
 
+bool is_plan_for(const Json& plan, const Json& shape) {
+  const Json& part_bytes = plan.at("rhs_part_bytes");
+  return plan.at("n") == shape.at("n") && !plan.at("homes").empty() && part_bytes.is_number_integer() &&
+         part_bytes >= kPageSize && part_bytes <= kMaxPartBytes;
+}
+
 // One job's upload. Its calls throw Failure.
 class Uploader {
  public:
@@ -61,6 +67,7 @@ class Uploader {
   // Creates the job if need be.
   void open(const Json& shape) {
     plan_ = call_with_room({"PUT", path_, dump(shape)}).value();
+    if (!is_plan_for(plan_, shape)) throw Failure(unexpected_reply());
     observer_.on_created(plan_.at("job"));
     rhs_count_ = shape.value("rhs_count", Index(1));
     closed_ = plan_.at("job").at("state") != "uploading";
