@@ -12,4 +12,9 @@ function(add_layer folder)
   endif()
   target_include_directories(${name} ${reach} ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR})
   target_link_libraries(${name} ${reach} ${layer_USES})
+  # Without optimisation, these are most of the compiler's work.
+  if(SANITIZE)
+    target_precompile_headers(${name} PRIVATE <algorithm> <filesystem> <functional> <map> <random> <set>
+                              <spdlog/spdlog.h> <farsolve/job.pb.h>)
+  endif()
 endfunction()

@@ -10,8 +10,9 @@ set(CMAKE_CXX_FLAGS_RELEASE "-O${SANITIZE_LEVEL} -gline-tables-only -fno-omit-fr
 # Warnings are the ordinary build's business.
 add_compile_options(-w)
 if(SANITIZE STREQUAL fuzz)
-  # Fibers do not keep the side stacks that use-after-return needs.
-  add_compile_options(-fsanitize=address,undefined,fuzzer-no-link -fno-sanitize-recover=all
+  # Fibers do not keep the side stacks that use-after-return needs. Tracing comparisons would slow the simulation.
+  add_compile_options(-fsanitize=address,undefined -fno-sanitize=vptr -fno-sanitize-recover=all
+                      -fsanitize-coverage=inline-8bit-counters,pc-table
                       -fsanitize-address-use-after-return=never -D_GLIBCXX_ASSERTIONS)
   add_link_options(-fsanitize=address,undefined)
 else()

@@ -1,6 +1,10 @@
 # The simulated clock, disks, network and etcd that tests run the real code on.
 add_layer(tests/world USES control)
 
+if(SANITIZE STREQUAL fuzz)
+  add_subdirectory(fuzz)
+endif()
+
 # tests/unit/<layer>/*.cpp becomes bin/<layer>_test.
 file(GLOB suites CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR}/unit unit/*)
 foreach(suite ${suites})

@@ -1,13 +1,11 @@
 #include "examples/noise.hpp"
 
+#include "numeric/vectorize.hpp"
+
 namespace farsolve::examples {
 
 // The arithmetic is exact, so every clone gives the same bits.
-#ifdef __x86_64__
-[[gnu::target_clones("arch=x86-64-v4", "avx2", "default")]]
-#endif
-static void
-fill_uniform(Noise noise, double* out, Index count) {
+FARSOLVE_VECTORIZED static void fill_uniform(Noise noise, double* out, Index count) {
   for (Index k = 0; k < count; ++k) out[k] = noise.uniform(k);
 }
 

@@ -1,6 +1,7 @@
 // farsolve-hdf5 reads and writes HDF5 files for farsolve; protocol.hpp says how. It is a program of its own
 // so that a damaged file can only crash or hang this process, and so that workers do not load the library.
 
+#include <sanitizer/asan_interface.h>
 #include <sys/resource.h>
 #include <sys/time.h>
 
@@ -23,7 +24,8 @@ void rewind_clock() {
 void limit_this_process() {
   const rlimit no_core{0, 0}, memory{kMostMemory, kMostMemory};
   ::setrlimit(RLIMIT_CORE, &no_core);
-  ::setrlimit(RLIMIT_DATA, &memory);
+  // AddressSanitizer has mapped terabytes by now, and has a limit of its own.
+  if (!__has_feature(address_sanitizer)) ::setrlimit(RLIMIT_DATA, &memory);
   rewind_clock();
 }
 

@@ -1,0 +1,104 @@
+// What a node finds on its disk: segments, their indices, the pieces in them, and sealed files. The real
+// writers make the files, so that checksums are right for whatever values the input chooses.
+#include "control/roster_memory.hpp"
+#include "control/sealed_file.hpp"
+#include "control/voter_witness.hpp"
+#include "store/segment.hpp"
+#include "tests/fuzz/support/tamper.hpp"
+#include "tests/world/world.hpp"
+
+namespace farsolve::fuzz {
+namespace {
+
+using namespace store;
+
+struct Alone final : Directory {
+  const Member& self() const override { return member; }
+  std::vector<Member> workers() const override { return {member}; }
+  const std::vector<std::string>& sites() const override { return names; }
+
+  Member member{.name = "node", .site = "a", .address = "node"};
+  std::vector<std::string> names{"a"};
+};
+
+Piece tampered(const Piece& piece, Choices& choices) {
+  pb::StorePiece message = to_message(piece);
+  if (choices.ConsumeBool()) message.ParseFromString(tampered_message(message.SerializeAsString(), choices));
+  return from_message(message);
+}
+
+void write_segment(Disk& disk, Choices& choices) {
+  const SegmentName name{choices.below(3), 7};
+  Extent extent;
+  for (Index count = choices.below(4); count > 0; --count) {
+    const Buffer bytes = Buffer::copy_of(std::string(choices.PickValueInArray({0, 64, 5000}), 'x'));
+    const Piece piece{{choices.PickValueInArray({"one", "other"}), choices.below(2), sha256(bytes.view())},
+                      {int(choices.below(3)), int(choices.below(3))},
+                      {bytes.size(), checksum(bytes.view()), bytes.size()}};
+    extent.append(name, {tampered(piece, choices), bytes});
+  }
+  disk.write(name.data_path(), 0, extent.buffers, Reuse::soon).value();
+  if (choices.ConsumeBool()) return;
+  for (Record& record : extent.records) {
+    record.piece = tampered(record.piece, choices);
+    if (choices.ConsumeBool()) record.offset = choices.number(record.offset);
+  }
+  const Bytes covered = choices.ConsumeBool() ? choices.number(extent.end) : extent.end;
+  write_index(disk, name, covered, extent.records).value();
+}
+
+void damage(world::Drive& drive, Choices& choices) {
+  world::Drive::Snapshot contents = drive.snapshot();
+  for (auto& [path, file] : contents.files) {
+    if (choices.below(4) == 3) file.bytes = tampered_bytes(file.bytes, choices);
+  }
+  drive.roll_back(contents);
+}
+
+void use_store(world::Node& node) {
+  const Alone directory;
+  Store store(node.runtime(), node.rpc(), node.disk(), directory, Settings());
+  store.open().value();
+  for (const std::string& bucket : store.buckets("").value()) {
+    for (const Holding& holding : store.inventory(bucket).value()) {
+      std::ignore = store.get(holding.id);
+      std::ignore = store.scan(holding.id, {}, 1000, [](Bytes, const Buffer&) {});
+      store.erase(holding.id);
+    }
+  }
+  store.usage();
+  sleep_for(Seconds(2));  // in which the indices are written anew
+}
+
+void use_sealed_files(world::Node& node, Choices& choices) {
+  const std::vector<control::VoterWitness::Peer> voters{{"node", "node"}, {"other", "other"}};
+  control::VoterWitness(node.rpc(), node.disk(), "node", voters, false);
+  const std::string state = control::load_sealed(node.disk(), "voter-state").value();
+  control::save_sealed(node.disk(), "voter-state", tampered_message(state, choices)).value();
+  control::save_sealed(node.disk(), "control/roster", choices.ConsumeRandomLengthString()).value();
+  damage(node.drive(), choices);
+
+  control::VoterWitness witness(node.rpc(), node.disk(), "node", voters, true);
+  witness.before_starting(true);
+  witness.while_running(true);
+  std::ignore = witness.readmit();
+  control::RosterMemory(node.disk()).recall();
+}
+
+}  // namespace
+
+void try_input(std::string_view input) {
+  Choices choices(input);
+  world::World world;
+  world::Node& node = world.add_node("node", "a");
+  world.run([&] {
+    std::ignore = node.try_run([&] {
+      if (choices.below(4) == 3) return use_sealed_files(node, choices);
+      for (Index count = 1 + choices.below(3); count > 0; --count) write_segment(node.disk(), choices);
+      damage(node.drive(), choices);
+      use_store(node);
+    });
+  });
+}
+
+}  // namespace farsolve::fuzz

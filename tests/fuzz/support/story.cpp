@@ -1,0 +1,156 @@
+#include "tests/fuzz/support/story.hpp"
+
+#include <random>
+
+#include "tests/fuzz/support/apart.hpp"
+
+namespace farsolve::fuzz {
+namespace {
+
+using node::Cluster;
+using node::System;
+
+constexpr Index kVictims = 32;
+constexpr Index kChoicesPerVictim = 10;
+constexpr Seconds kAftermath{2};
+constexpr Seconds kLongestLull{6};
+constexpr Seconds kLongestStory{60};
+
+struct Story {
+  Index workers_per_site;
+  void (*tell)(Cluster&);
+};
+
+System submit(Cluster& cluster, Index n, Index panel_width) {
+  System system("job", n, 1);
+  system.submission.options.set_panel_width(panel_width);
+  cluster.upload("a1", system).value();
+  cluster.commit("a1", system).value();
+  return system;
+}
+
+void wait_for_step(Cluster& cluster, Index step) {
+  const auto reached = [&](node::Worker& worker) {
+    return capture([&] { return worker.services().jobs.get("job")->progress().step() >= step; });
+  };
+  while (!cluster.at("a1", reached).value()) sleep_for(Seconds(0.1));
+}
+
+void solve_twice(Cluster& cluster) {
+  System again = submit(cluster, 12, 4);
+  cluster.result("b1", "job").value();
+  again.submission.job_id = again.rhs.job_id = "again";
+  again.submission.matrix_of = "job";
+  again.submission.matrix_parts.reset();
+  const auto upload = [&](node::Worker& worker) {
+    return capture([&] {
+      worker.uploads().create("again", again.submission.shape, "job").value();
+      worker.uploads().put_rhs_part(again.rhs).value();
+    });
+  };
+  cluster.at("a1", upload).value();
+  cluster.commit("a1", again).value();
+  cluster.result("c1", "again").value();
+}
+
+// A budget this small makes the workers save snapshots.
+void recover(Cluster& cluster) {
+  cluster.settings.max_lost_work_s = 0.001;
+  for (const char* name : {"a1", "b1", "c1", "d1"}) cluster.world.node(name).restart();
+  submit(cluster, 16, 2);
+  wait_for_step(cluster, 3);
+  cluster.world.node("d1").restart();
+  cluster.result("b1", "job").value();
+}
+
+// Both copies of some blocks go, so that they are rebuilt from parity.
+void repair(Cluster& cluster) {
+  submit(cluster, 12, 12);
+  cluster.result("b1", "job").value();
+  for (const char* name : {"a2", "b1", "c1"})
+    cluster.world.node(name).wipe(), cluster.world.node(name).restart();
+  cluster.result("b1", "job").value();
+  const auto is_whole = [](node::Worker& worker) -> Result<bool> {
+    const store::Protection protection = worker.store().protection();
+    return protection.complete && protection.under_protected == 0;
+  };
+  while (!cluster.at("a1", is_whole).value()) sleep_for(Seconds(1));
+}
+
+// A slow worker lends tiles to its teammate.
+void lend(Cluster& cluster) {
+  cluster.world.node("a2").set_slowdown(40);
+  submit(cluster, 20, 1);
+  cluster.result("b1", "job").value();
+}
+
+constexpr std::array kStories = {Story{1, solve_twice}, Story{1, recover}, Story{2, repair}, Story{2, lend}};
+
+void live_through(const Story& story, const Meddler& meddler, Ambush& ambush) {
+  Cluster cluster(1, story.workers_per_site);
+  ambush.begin(cluster.world);
+  spdlog::set_level(spdlog::level::off);
+  const auto until_the_aftermath = [&] {
+    world::eventually([&] { return ambush.is_over(); }, kLongestStory);
+    sleep_for(kAftermath);
+  };
+  cluster.world.run([&] {
+    // A lie may well make a job or a request fail.
+    std::ignore = race({[&] { meddler(cluster, ambush), world::sleep_forever(); }, until_the_aftermath,
+                        [&] {
+                          world::eventually([&] { return cluster.formed(); });
+                          story.tell(cluster);
+                        }});
+    cluster.world.shut_down();
+  });
+}
+
+// A story is too dear to be told for the few victims of a short input. Numbers are read from an input's end.
+std::string padded_in_front(std::string_view input) {
+  std::mt19937_64 random(checksum(input));
+  std::string padding(2 * kVictims * kChoicesPerVictim, '\0');
+  std::ranges::generate(padding, [&] { return char(random()); });
+  return padding.append(input);
+}
+
+}  // namespace
+
+Choices* Ambush::sees(const std::string& kind) {
+  const auto victim = victims_.extract({kind, seen_[kind]++});
+  if (!victim) return nullptr;
+  chosen_ = victim.mapped();
+  struck_at_ = clock_->now();
+  fmt::print(stderr, "tampered\n");  // for counting
+  choices_ = std::make_unique<Choices>(chosen_);
+  return choices_.get();
+}
+
+bool Ambush::is_over() const {
+  return aimed_ && (victims_.empty() || (struck_at_ && clock_->now() - *struck_at_ > kLongestLull));
+}
+
+Ambush Ambush::aimed(Choices& choices) const {
+  Ambush next;
+  next.aimed_ = true;
+  for (Index victim = 0; victim < kVictims; ++victim) {
+    const auto& [kind, count] = *std::next(seen_.begin(), choices.below(std::ssize(seen_)));
+    const Index occurrence = choices.below(count);
+    std::string& tampering = next.victims_[{kind, occurrence}];
+    std::generate_n(back_inserter(tampering), kChoicesPerVictim,
+                    [&] { return choices.ConsumeIntegral<char>(); });
+  }
+  return next;
+}
+
+void meddle_in_a_story(std::string_view input, const Meddler& meddler) {
+  static std::map<Index, Ambush> rehearsals;
+  const std::string padded = padded_in_front(input);
+  Choices choices(padded);
+  const Index number = choices.below(std::ssize(kStories));
+  const auto [rehearsal, is_first] = rehearsals.try_emplace(number);
+  if (is_first) live_through(kStories[number], meddler, rehearsal->second);
+  Ambush ambush = rehearsal->second.aimed(choices);
+  run_apart(OnBrokenInvariant::pass, [&] { live_through(kStories[number], meddler, ambush); });
+}
+
+}  // namespace farsolve::fuzz
