@@ -91,7 +91,8 @@ def test_a_cluster_with_another_authority_is_told_nothing(cluster: Cluster, scra
 
 
 INTERRUPTED = """
-import sys, threading, farsolve, numpy
+import signal, sys, threading, farsolve, numpy
+signal.signal(signal.SIGINT, signal.default_int_handler)  # a shell's background jobs inherit it ignored
 A = numpy.random.default_rng(6).standard_normal((640, 640))
 B = numpy.random.default_rng(7).standard_normal(640)
 def stalling():

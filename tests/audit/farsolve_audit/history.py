@@ -35,6 +35,7 @@ class Call:
     options: list[str] = field(default_factory=list)
 
     end: float = math.inf
+    thawed: float = 0  # when the audit let the command go on, if it had frozen it
     exit: int | None = None
     job: Json = field(default_factory=dict)
     listing: dict[str, str] = field(default_factory=dict)  # id → state

@@ -2,15 +2,17 @@
 
 import itertools
 import json
+import math
 import os
 import shutil
+import signal
 import subprocess
 import tempfile
 import threading
 import time
 import tomllib
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import asdict
 from pathlib import Path
 
@@ -26,7 +28,7 @@ KEPT_FIELDS = [
     "stored_at_sites", "result_sha256", "recoveries", "wan_rounds"]
 REQUEST = ["number", "verb", "id", "start", "via", "timeout_s", "final", "recipe", "digest", "matrix_of",
            "options"]
-REPLY = ["number", "end", "exit", "job", "listing", "answer", "error", "malformed"]
+REPLY = ["number", "end", "thawed", "exit", "job", "listing", "answer", "error", "malformed"]
 HUNG_AFTER_S = 60  # beyond the command's own timeout
 
 
@@ -57,6 +59,7 @@ class Recorder:
         self._lines = Lines(folder / HISTORY)
         self._numbers = itertools.count(len(read_calls(folder)) + 1)
         self._lock = threading.Lock()
+        self._thaws: dict[int, float] = {}  # by process; infinite while it is frozen
 
     def sites(self) -> dict[str, str]:
         """Each worker's site."""
@@ -93,6 +96,19 @@ class Recorder:
             listener(call)
         return call
 
+    @contextmanager
+    def frozen(self, pid: int) -> Iterator[None]:
+        """Stops a command for the block. If its time runs out meanwhile, it must end once it is let go."""
+        self._thaws[pid] = math.inf
+        with suppress(ProcessLookupError):
+            os.kill(pid, signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            self._thaws[pid] = time.time()
+            with suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGCONT)
+
     def _run(self, call: Call, words: list[str], started: Callable[[int], None] | None) -> None:
         with self._lock:
             call.number, call.start = next(self._numbers), round(time.time(), 4)
@@ -100,11 +116,15 @@ class Recorder:
         process = self._spawn(words)
         if started:
             started(process.pid)
-        try:
-            stdout, stderr = process.communicate(timeout=call.timeout_s + HUNG_AFTER_S)
-        except subprocess.TimeoutExpired:
-            process.kill()
-            stdout, stderr = process.communicate()
+        while True:
+            try:
+                stdout, stderr = process.communicate(timeout=1)
+                break
+            except subprocess.TimeoutExpired:
+                due = max(call.start + call.timeout_s, self._thaws.get(process.pid, 0))
+                if time.time() > due + HUNG_AFTER_S:
+                    process.kill()
+        call.thawed = min(self._thaws.pop(process.pid, 0), time.time())
         call.end, call.exit = round(time.time(), 4), process.returncode
         call.error = stderr.strip()[-200:] if call.exit else ""
         _digest_output(call, stdout)

@@ -1,13 +1,11 @@
 """A directed fault test: jobs in every state, a fault, and then the same check as a storm gets."""
 
 import itertools
-import os
 import queue
-import signal
 import time
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from pathlib import Path
 
 from farsolve_lab import Cluster, Json, wait_until
@@ -79,13 +77,8 @@ class Trial:
         self.submit(job_id, 2000, started=pids.put)
         pid = pids.get(timeout=PATIENCE_S)
         self.watch(job_id, lambda _: True)
-        with suppress(ProcessLookupError):
-            os.kill(pid, signal.SIGSTOP)
-        try:
+        with self.recorder.frozen(pid):
             yield
-        finally:
-            with suppress(ProcessLookupError):
-                os.kill(pid, signal.SIGCONT)
 
     @contextmanager
     def busy(self, steps: int = 125, fraction: float = 0.3) -> Iterator[Json]:

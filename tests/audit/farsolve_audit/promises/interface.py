@@ -23,7 +23,7 @@ def check(evidence: Evidence) -> Iterator[Violation]:
             yield Violation("interface.json", f"{call} describes {call.job.get('id')}")
         if call.state == "failed" and not call.job.get("reason"):
             yield Violation("interface.json", f"{call} gives no reason")
-        if call.end - call.start > call.timeout_s + TIMEOUT_SLACK_S:
+        if call.end > max(call.start + call.timeout_s, call.thawed) + TIMEOUT_SLACK_S:
             yield Violation("interface.timeout", f"{call} took {call.end - call.start:.0f} s")
         if bool(call.answer) != (call.verb in ("solve", "result") and call.exit == 0):
             yield Violation("interface.output", f"{call} left {'an' if call.answer else 'no'} output file")
