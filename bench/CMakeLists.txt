@@ -10,5 +10,5 @@ target_link_libraries(transport_bench PRIVATE net lab)
 add_executable(forecast lu/forecast.cpp)
 target_link_libraries(forecast PRIVATE lu)
 
-add_executable(model_bench model/main.cpp model/real_day.cpp)
+add_executable(model_bench model/main.cpp model/day.cpp)
 target_link_libraries(model_bench PRIVATE solve)

@@ -1,6 +1,7 @@
 """Fits the service's cost model to runs on separate machines, and predicts a real day and the scaling."""
 
 import csv
+import functools
 import json
 import statistics
 import subprocess
@@ -11,10 +12,11 @@ from typing import Any
 from farsolve_lab import program
 from matplotlib.figure import Figure
 
+from . import played_days
 from .table import Table
 
 # Of one of the machines, before the fit's corrections. Their links between sites were not capped.
-MACHINES = {"fp64_flops_per_s": 100e9, "fp32_flops_per_s": 200e9, "worker_bytes_per_s": 120e6,
+MACHINES = {"fp64_flops_per_s": 69e9, "fp32_flops_per_s": 138e9, "worker_bytes_per_s": 120e6,
             "link_gbit": 100}
 COUNTS = ("n", "machines", "workers", "sites", "row_groups", "panel_width")
 TIMES = ("upload_s", "load_s", "factor_s", "solve_s")
@@ -25,8 +27,6 @@ SCALINGS: dict[str, Callable[[int], int]] = {
     "Weak scaling: 0.5 GB a machine": lambda machines: round(8000 * machines**0.5),
     "Weak scaling: 1.95 GB a machine": lambda machines: round(15_625 * machines**0.5)}
 PRECISIONS = ("fp32", "fp64")
-LONGEST_JOB_S = 7200
-OPENING_BURST = 6
 
 Row = dict[str, Any]
 
@@ -53,22 +53,15 @@ def _fit(runs: list[Row]) -> Table:
         for run, fitted_s in zip(runs, reply["fitted_s"])])
 
 
-def _real_day(runs: list[Row], slowdowns: Sequence[float]) -> Table:
-    rate = statistics.median(8 * run["n"] ** 2 / run["machines"] / run["upload_s"] for run in runs)
-    days = [{"link_gbit": gbit, "uploaded_bytes_per_s": rate, "fault_slowdown": slowdown}
-            for gbit in (10, 1) for slowdown in slowdowns]
-    table = Table("Predicted, not measured: the slowest job of a real day in minutes, over nine drawn days. "
-                  f"Uploads take the measured {rate / 1e6:.1f} MB/s a machine, at best.")
-    for day, by_burst in zip(days, _ask(runs, days=days)["days"]):
-        slowest = by_burst[OPENING_BURST - 1]
-        fitting = next((size for size, each in enumerate(by_burst) if max(each) > LONGEST_JOB_S), None)
-        table.rows.append({
-            "Gbit/s a pair": str(day["link_gbit"]), "faults slow a solve by": f"{day['fault_slowdown']:g}",
-            "burst of six, median day": f"{statistics.median(slowest) / 60:.0f}",
-            "worst day": f"{max(slowest) / 60:.0f}",
-            "largest burst within two hours on every day":
-                f"{len(by_burst)} or more" if fitting is None else str(fitting or "none")})
-    return table
+def _upload_rate(runs: list[Row], machines: int) -> float:
+    """For each machine, on the measured cluster that is nearest in size."""
+    nearest = min((run["machines"] for run in runs), key=lambda size: abs(size - machines))
+    return float(statistics.median(8 * run["n"] ** 2 / nearest / run["upload_s"] for run in runs
+                                   if run["machines"] == nearest))
+
+
+def _play(runs: list[Row], days: list[Row]) -> list[list[Row]]:
+    return list(_ask(runs, days=days)["days"])
 
 
 def _draw(axes: Any, runs: list[Row], title: str, precision: str, colour: str) -> None:
@@ -104,4 +97,6 @@ def benchmark(file: Path, commits: Sequence[str], slowdowns: Sequence[float],
     runs = _read(file, commits)
     if plot:
         _plot(runs, plot)
-    return [_fit(runs), _real_day(runs, slowdowns)]
+    play = functools.partial(_play, runs)
+    return [_fit(runs), played_days.compressed(play, _upload_rate(runs, 64)),
+            played_days.real(play, _upload_rate(runs, 256), slowdowns)]

@@ -3,7 +3,7 @@
 #include <iostream>
 #include <nlohmann/json.hpp>
 
-#include "bench/model/real_day.hpp"
+#include "bench/model/day.hpp"
 #include "solve/bookings.hpp"
 
 namespace farsolve::bench {
@@ -11,7 +11,7 @@ namespace {
 
 using Json = nlohmann::json;
 
-constexpr Index kSites = 4, kFittingRounds = 200, kDaysPlayed = 9, kLargestBurst = 10;
+constexpr Index kSites = 4, kFittingRounds = 200;
 constexpr double kBytesPerGigabit = 125e6;
 
 struct Run {
@@ -62,15 +62,30 @@ Json predict(const Json& point, const solve::Hardware& hardware) {
           {"chosen_workers", chosen.team.workers}};
 }
 
-// For bursts of 1, 2, ...: the slowest job of each of several days.
-Json play_days(RealDay day) {
-  Json bursts;
-  for (day.burst = 1; day.burst <= kLargestBurst; ++day.burst) {
-    std::vector<double> slowest;
-    for (day.seed = 1; day.seed <= kDaysPlayed; ++day.seed) slowest.push_back(slowest_job(day).count());
-    bursts.push_back(slowest);
+// A cluster that is never idle learns no corrections, and goes by the nominal figures.
+Json play_day(const Json& asked, const solve::Hardware& nominal, const solve::Hardware& fitted) {
+  Day day{.machines = asked.at("machines"),
+          .hardware = fitted,
+          .believed = asked.at("has_learnt") ? fitted : nominal,
+          .uploaded_bytes_per_s = asked.at("uploaded_bytes_per_s"),
+          .slowdown = asked.at("slowdown"),
+          .tick = Seconds(asked.at("tick_s").get<double>()),
+          .arrivals = {}};
+  for (solve::Hardware* hardware : {&day.hardware, &day.believed}) {
+    hardware->link_bytes_per_s = asked.at("link_gbit").get<double>() * kBytesPerGigabit;
+    hardware->corrections[solve::Hardware::links] = 1;
   }
-  return bursts;
+  for (const Json& job : asked.at("jobs"))
+    day.arrivals.push_back(
+        {job.at("user"), Seconds(job.at("at_s").get<double>()), job.at("n"), job.at("matrix")});
+  Json fates;
+  for (const Fate& fate : play(day)) {
+    fates.push_back({{"acknowledged_s", fate.acknowledged.count()},
+                     {"started_s", fate.started.count()},
+                     {"ended_s", fate.ended.count()},
+                     {"reused_factors", fate.reused_factors}});
+  }
+  return fates;
 }
 
 Json answer(const Json& request) {
@@ -78,17 +93,14 @@ Json answer(const Json& request) {
                            .worker_bytes_per_s = request.at("worker_bytes_per_s"),
                            .link_bytes_per_s = request.at("link_gbit").get<double>() * kBytesPerGigabit,
                            .sites = kSites};
+  const solve::Hardware nominal = hardware;
   std::vector<Run> runs;
   for (const Json& row : request.at("runs")) runs.emplace_back(row, hardware);
   Json reply;
   reply["fitted_s"] = fit(hardware, runs);
   reply["corrections"] = hardware.corrections;
   for (const Json& point : request.at("points")) reply["points"].push_back(predict(point, hardware));
-  for (const Json& day : request.at("days")) {
-    hardware.link_bytes_per_s = day.at("link_gbit").get<double>() * kBytesPerGigabit;
-    hardware.corrections[solve::Hardware::links] = 1;
-    reply["days"].push_back(play_days({hardware, day.at("uploaded_bytes_per_s"), day.at("fault_slowdown")}));
-  }
+  for (const Json& day : request.at("days")) reply["days"].push_back(play_day(day, nominal, hardware));
   return reply;
 }
 

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <map>
-#include <tuple>
 
 #include "control/keys.hpp"
 #include "farsolve/control.pb.h"
@@ -10,50 +9,96 @@
 namespace farsolve::control {
 namespace {
 
-std::string reason_for(Index jobs_ahead) {
-  if (jobs_ahead == 0) return "Next to start.";
-  if (jobs_ahead == 1) return "Waiting for 1 job ahead of it.";
-  return fmt::format("Waiting for {} jobs ahead of it; users take turns.", jobs_ahead);
+constexpr Index kMostErased = 32;  // etcd limits the size of a transaction
+
+struct User {
+  std::vector<Revision> ends;  // the latest first
+  Index unfinished = 0;        // uploads too
+  Index ahead = 0;             // of the job that is being placed
+};
+
+// A user's first job takes over from the last but one that ended, and the second from the last.
+Revision free_since(const User& user) {
+  const Index predecessor = kPlacesPerUser - 1 - user.ahead;
+  if (predecessor < 0) return QueuePlace::kNotYet;
+  return predecessor < std::ssize(user.ends) ? user.ends[predecessor] : 0;
+}
+
+std::string reason_for(const QueuePlace& place) {
+  if (!place.has_turn())
+    return "Waiting for its user's earlier jobs: while others have work, a user runs two at a time.";
+  if (place.position == 0) return "Next to start.";
+  return fmt::format("Waiting for {} job{} ahead of it.", place.position, place.position == 1 ? "" : "s");
+}
+
+QueuePlace place_of(const Entry& entry) {
+  const auto summary = decode<pb::JobSummary>(entry);
+  return {.id = kQueue.name(entry),
+          .user = summary.user(),
+          .running = summary.state() == pb::RUNNING,
+          .queued = entry.created,
+          .outline = summary.outline()};
 }
 
 }  // namespace
 
-std::vector<QueuePlace> fair_order(std::vector<Entry> queued, const std::vector<Entry>& served) {
-  struct User {
-    Revision last_served = 0;
-    Revision first_waiting = 0;
-    Index turns = 0;
-  };
-  std::map<std::string, User> users;
-  for (const Entry& entry : served) users[kServed.name(entry)].last_served = entry.modified;
-
-  // Running jobs make up turn 0, and every user's k-th waiting job turn k.
-  std::multimap<std::tuple<Index, Revision, Revision>, QueuePlace> by_turn;
+std::vector<QueuePlace> fair_order(std::vector<Entry> queued, const std::vector<Entry>& uploads,
+                                   std::vector<Entry> ended) {
+  std::vector<QueuePlace> places;
   std::ranges::stable_sort(queued, {}, &Entry::created);
-  for (const Entry& entry : queued) {
+  std::ranges::transform(queued, std::back_inserter(places), place_of);
+  std::ranges::stable_partition(places, &QueuePlace::running);
+
+  std::map<std::string, User> users;
+  for (const QueuePlace& place : places) ++users[place.user].unfinished;
+  for (const Entry& entry : uploads) ++users[decode<pb::JobSummary>(entry).user()].unfinished;
+  const bool in_company = users.size() > 1;
+
+  std::map<std::string, std::pair<Revision, pb::Job>> last_solved;  // by matrix
+  std::ranges::sort(ended, std::greater{}, &Entry::modified);
+  for (const Entry& entry : ended) {
     const auto summary = decode<pb::JobSummary>(entry);
-    User& user = users[summary.user()];
-    const QueuePlace place{.id = kQueue.name(entry),
-                           .user = summary.user(),
-                           .running = summary.state() == pb::RUNNING,
-                           .queued = entry.created,
-                           .user_served = user.last_served,
-                           .outline = summary.outline()};
-    if (place.running) {
-      by_turn.emplace(std::tuple(0, 0, entry.created), place);
-      continue;
-    }
-    if (++user.turns == 1) user.first_waiting = entry.created;
-    by_turn.emplace(std::tuple(user.turns, user.last_served, user.first_waiting), place);
+    users[summary.user()].ends.push_back(entry.modified);
+    if (summary.state() == pb::SOLVED)
+      last_solved.try_emplace(summary.outline().matrix().bucket(), entry.modified, summary.outline());
   }
 
-  std::vector<QueuePlace> places;
+  // The running jobs, then those that hold a place, then every user's third, and so on.
+  std::multimap<std::pair<Index, Revision>, QueuePlace> by_turn;
+  for (QueuePlace& place : places) {
+    User& user = users[place.user];
+    if (!place.running) {
+      place.free_since = in_company ? free_since(user) : 0;
+      place.lone = user.unfinished == 1 && (user.ends.empty() || user.ends.front() < place.queued);
+      const auto solved = last_solved.find(place.outline.matrix().bucket());
+      place.follows = solved != last_solved.end() && solved->second.first > place.queued;
+      if (place.follows) *place.outline.mutable_berth() = solved->second.second.berth();
+    }
+    const auto turn = place.running      ? std::pair<Index, Revision>(-1, place.queued)
+                      : place.has_turn() ? std::pair<Index, Revision>(0, place.turn())
+                                         : std::pair(user.ahead, place.queued);
+    ++user.ahead;
+    by_turn.emplace(turn, std::move(place));
+  }
+
+  places.clear();
   for (auto& [turn, place] : by_turn) {
     place.position = std::ssize(places);
-    if (!place.running) place.reason = reason_for(place.position);
+    if (!place.running) place.reason = reason_for(place);
     places.push_back(std::move(place));
   }
   return places;
+}
+
+std::vector<KeyRange> outdated(std::vector<Entry> ended) {
+  std::vector<KeyRange> keys;
+  std::map<std::string, Index> later;
+  std::ranges::sort(ended, std::greater{}, &Entry::modified);
+  for (const Entry& entry : ended) {
+    if (++later[decode<pb::JobSummary>(entry).user()] > kPlacesPerUser && std::ssize(keys) < kMostErased)
+      keys.push_back(KeyRange::only(entry.key));
+  }
+  return keys;
 }
 
 std::vector<Upload> fair_uploads(std::vector<Entry> uploads, const std::vector<Entry>& queued,

@@ -76,12 +76,22 @@ std::optional<Transaction::Put> listing_of(const std::optional<pb::Job>& job) {
   return Transaction::Put{folder.key(job->id()), summary.SerializeAsString()};
 }
 
+Transaction::Put end_of_run(const pb::Job& job) {
+  pb::JobSummary summary;
+  summary.set_user(job.user());
+  summary.set_state(job.state());
+  summary.mutable_outline()->mutable_matrix()->set_bucket(job.matrix().bucket());
+  *summary.mutable_outline()->mutable_berth() = job.berth();
+  return {kEnded.key(std::to_string(job.epoch())), summary.SerializeAsString()};
+}
+
 void keep_lists_in_step(const std::optional<pb::Job>& before, const pb::Job& after,
                         Transaction& transaction) {
   if (has_ended(after.state())) {
     std::erase_if(transaction.puts,
                   [&](const auto& put) { return put.key.starts_with(log_prefix(after.id())); });
     transaction.erasures = {KeyRange::under(log_prefix(after.id()))};
+    if (before && before->state() == pb::RUNNING) transaction.puts.push_back(end_of_run(after));
   }
   const auto was = listing_of(before);
   const auto is = listing_of(after);

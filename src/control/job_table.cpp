@@ -156,6 +156,7 @@ Result<pb::Job> JobTable::begin_epoch(const std::string& id, const std::string& 
     job.set_epoch(std::max(epoch_in(draft.guards[1]), job.epoch()) + 1);
     if (job.state() == pb::QUEUED) {
       draft.also.puts.push_back({kServed.key(job.user()), ""});
+      draft.also.erasures = outdated(etcd_.peek({{kEnded.all()}}).value().reads[0]);
       job.set_first_epoch(job.epoch());
       job.mutable_berth()->Assign(berth.workers.begin(), berth.workers.end());
       job.set_row_groups(berth.row_groups);
@@ -196,9 +197,9 @@ Result<std::vector<std::string>> JobTable::read_log(const std::string& id, Epoch
 
 Result<std::vector<QueuePlace>> JobTable::queue(Freshness freshness) {
   return capture([&] {
-    const std::vector<Read> reads{{kQueue.all()}, {kServed.all()}};
+    const std::vector<Read> reads{{kQueue.all()}, {kUploads.all()}, {kEnded.all()}};
     auto seen = (freshness == Freshness::hint ? etcd_.peek(reads) : etcd_.commit({.reads = reads})).value();
-    return fair_order(std::move(seen.reads[0]), seen.reads[1]);
+    return fair_order(std::move(seen.reads[0]), seen.reads[1], std::move(seen.reads[2]));
   });
 }
 

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <algorithm>
 #include <functional>
+#include <limits>
 #include <string>
 #include <vector>
 
@@ -12,16 +14,27 @@
 
 namespace farsolve::control {
 
+// Among other users, so many of one user's jobs run or hold a place in the queue.
+inline constexpr Index kPlacesPerUser = 2;
+
 // A queued or running job.
 struct QueuePlace {
+  static constexpr Revision kNotYet = std::numeric_limits<Revision>::max();
+
+  bool has_turn() const { return free_since != kNotYet; }
+  Revision turn() const { return follows ? free_since : std::max(queued, free_since); }
+
   std::string id;
   std::string user;
   bool running = false;
   Index position = 0;  // how many jobs are ahead of it
   std::string reason;  // why it waits; empty if it runs
   Revision queued = 0;
-  Revision user_served = 0;  // when a job of its user last started
-  pb::Job outline = {};      // see JobSummary
+  // Since then, it and at most one other job of its user have run or stood first in line.
+  Revision free_since = 0;
+  bool lone = false;     // its user has had no other job since it was queued
+  bool follows = false;  // a job on its matrix was solved while it waited, on the outline's berth
+  pb::Job outline = {};  // see JobSummary
 };
 
 // Where and how a job is meant to run.
@@ -104,8 +117,8 @@ class JobTable {
                             const Change& change);
   Result<std::vector<std::string>> read_log(const std::string& id, Epoch epoch);
 
-  // The queued and running jobs in the order in which they will run: the running ones, then one job of each
-  // user in turn, the least recently served user first. Its cost does not grow with the finished jobs.
+  // The running jobs, then the queued ones in the order of their turns. Its cost does not grow with the
+  // finished jobs.
   Result<std::vector<QueuePlace>> queue(Freshness freshness = Freshness::hint);
 
   // Puts off an upload's expiry by upload_expiry_s. Does nothing to a job past uploading.

@@ -25,6 +25,7 @@ inline constexpr Folder kJobs{"job/"};              // JobRecord
 inline constexpr Folder kUploads{"upload/"};        // JobSummary; modified when touched
 inline constexpr Folder kQueue{"queue/"};           // JobSummary; created at the acknowledgement
 inline constexpr Folder kServed{"served/"};         // empty; modified when one of the user's jobs starts
+inline constexpr Folder kEnded{"ended/"};           // JobSummary, at its last epoch; each user's latest runs
 inline constexpr Folder kWorkers{"worker/"};        // WorkerRecord
 inline constexpr Folder kBeats{"beat/"};            // pb::Heartbeat
 inline constexpr Folder kCharges{"charge/"};        // Charge, at OWNER/ID

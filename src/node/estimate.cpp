@@ -19,14 +19,14 @@ pb::Job outline_of(const Shape& shape, bool fp64_only) {
   return job;
 }
 
-// Users take turns, so a new job stands behind as many rounds as its user has jobs waiting, and one more.
+// A new job goes before those whose users have more ahead of them than its own has, and all their places
+// taken.
 void join(std::vector<QueuePlace>& queue, QueuePlace newcomer) {
-  const auto waits_with = [](const std::string& user) {
-    return [&user](const QueuePlace& place) { return !place.running && place.user == user; };
-  };
-  const Index round = std::ranges::count_if(queue, waits_with(newcomer.user));
+  const Index own = std::max<Index>(std::ranges::count(queue, newcomer.user, &QueuePlace::user),
+                                    control::kPlacesPerUser - 1);
   auto place = queue.begin();
-  while (place != queue.end() && std::count_if(queue.begin(), place, waits_with(place->user)) <= round)
+  while (place != queue.end() &&
+         (place->running || std::ranges::count(queue.begin(), place, place->user, &QueuePlace::user) <= own))
     ++place;
   queue.insert(place, std::move(newcomer));
 }

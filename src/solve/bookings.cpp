@@ -57,6 +57,7 @@ Bookings::Bookings(std::span<const QueuePlace> queue, std::vector<Member> worker
   hardware_.workers = std::ssize(workers_);
   hardware_.sites = std::ssize(sites_);
   for (Index i = 0; i < std::ssize(queue) && (queue[i].running || i < kMostCounted); ++i) {
+    if (!queue[i].has_turn()) break;
     const Booking booking = queue[i].running ? book_running(queue[i]) : on_all_workers(queue[i]);
     backlog_ += booking.busy * booking.workers.size() / workers_.size();
     if (queue[i].running) running_.push_back(booking);
@@ -102,14 +103,18 @@ Booking Bookings::on_all_workers(const QueuePlace& place) const {
   return book(place, std::move(all));
 }
 
-Booking Bookings::book_running(const QueuePlace& place) const {
+Booking Bookings::on_its_berth(const QueuePlace& place) const {
   const std::set<std::string_view> berth(place.outline.berth().begin(), place.outline.berth().end());
   std::vector<Index> left;
   for (Index i = 0; i < std::ssize(workers_); ++i) {
     if (berth.contains(workers_[i].name)) left.push_back(i);
   }
   // As in Crew::confine_to().
-  Booking booking = 2 * left.size() > berth.size() ? book(place, std::move(left)) : on_all_workers(place);
+  return 2 * left.size() > berth.size() ? book(place, std::move(left)) : on_all_workers(place);
+}
+
+Booking Bookings::book_running(const QueuePlace& place) const {
+  Booking booking = on_its_berth(place);
   const pb::Progress& progress = place.outline.progress();
   if (progress.step() == 0 || progress.steps() == 0) return booking;
   booking.busy *= std::max(0.0, 1 - progress.fraction());
@@ -140,12 +145,18 @@ void Bookings::count_loads() {
 std::vector<Booking> Bookings::candidates(const QueuePlace& place) const {
   std::vector<Booking> bookings{on_all_workers(place)};
   if (place.outline.options().panel_width() > 0) return bookings;
+  const auto holds = [&](const Booking& booking) {
+    return std::ranges::all_of(booking.workers,
+                               [&](Index i) { return booking.memory <= workers_[i].memory; });
+  };
   const auto consider = [&](const std::vector<Index>& workers) {
     Booking booking = book(place, workers);
-    const auto holds_it = [&](Index worker) { return booking.memory <= workers_[worker].memory; };
-    if (workers.size() < workers_.size() && std::ranges::all_of(workers, holds_it))
-      bookings.push_back(std::move(booking));
+    if (workers.size() < workers_.size() && holds(booking)) bookings.push_back(std::move(booking));
   };
+  if (place.follows) {  // where the factors are, so that no tile has to move
+    Booking booking = on_its_berth(place);
+    if (holds(booking)) return {std::move(booking)};
+  }
   const std::size_t largest = std::ranges::max(sites_, {}, &std::vector<Index>::size).size();
   for (std::size_t count = 1; count < 2 * largest; count *= 2) {
     std::vector<std::vector<Index>> picks;
@@ -185,7 +196,7 @@ void Bookings::fit_in(Booking& booking) const {
       wait_for(first.ends, [&] {
         return fmt::format("Waiting for {} to end.", as_known_to(*booking.place, *first.place));
       });
-    } else if (2 * load.busy > last.ends && last.ends < kMuchLonger * length) {
+    } else if (!booking.place->follows && 2 * load.busy > last.ends && last.ends < kMuchLonger * length) {
       wait_for(2 * load.busy - last.ends, [&] {
         return fmt::format("Waiting for {} to near its end.", as_known_to(*booking.place, *last.place));
       });

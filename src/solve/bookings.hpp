@@ -53,6 +53,7 @@ class Bookings {
   };
 
   Booking book(const control::QueuePlace& place, std::vector<Index> workers) const;
+  Booking on_its_berth(const control::QueuePlace& place) const;
   Booking book_running(const control::QueuePlace& place) const;
   void count_loads();
   std::vector<Booking> candidates(const control::QueuePlace& place) const;

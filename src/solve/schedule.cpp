@@ -15,13 +15,24 @@ constexpr Index kMostForecast = 32;
 // Of the time that the running jobs have left, the least by which a forecast moves on.
 constexpr double kShortestSkip = 0.02;
 
-// A user with more jobs in the queue passes another's only with the first that it starts since that one came.
-bool may_pass(std::span<const QueuePlace> queue, const QueuePlace& place, const QueuePlace& blocked) {
-  const auto jobs_of = [&](const QueuePlace& one) {
-    return std::ranges::count(queue, one.user, &QueuePlace::user);
-  };
-  return place.user == blocked.user || place.user_served < blocked.queued ||
-         jobs_of(place) <= jobs_of(blocked);
+// A job passes one that waits for room only if it should end in this part of the time that that one's elders
+// have left. On a crowded cluster, jobs take five to ten times their estimates.
+constexpr double kBrief = 0.1;
+
+// Only the jobs that came before a blocked one count, so the passing stops when they end.
+bool is_brief(const Booking& booking, const QueuePlace& blocked, const Bookings& bookings) {
+  return std::ranges::any_of(bookings.running(), [&](const Booking& other) {
+    return other.place->queued < blocked.queued && booking.ends <= kBrief * other.ends;
+  });
+}
+
+bool may_pass(const Booking& booking, const Booking& blocked, const Bookings& bookings) {
+  const QueuePlace &place = *booking.place, &other = *blocked.place;
+  if (place.outline.matrix().bucket() == other.outline.matrix().bucket()) return false;
+  const bool in_turn =
+      place.user == other.user || place.free_since < std::max(other.queued, other.free_since);
+  if (is_brief(booking, other, bookings)) return in_turn || place.lone;
+  return in_turn && blocked.workers.empty();  // a job that waits for its matrix has no use for idle workers
 }
 
 }  // namespace
@@ -30,19 +41,15 @@ std::optional<control::Admission> admit(std::span<const QueuePlace> queue, std::
                                         const Settings& settings, const Hardware& hardware) {
   if (queue.empty() || queue.back().running) return std::nullopt;
   const Bookings bookings(queue, std::move(workers), settings, hardware);
-  std::vector<const QueuePlace*> blocked;
-  bool room_is_awaited = false;  // a job that waits for its matrix has no use for idle workers
+  std::vector<Booking> blocked;
   for (const QueuePlace& place : queue) {
     if (place.running) continue;
-    if (std::ssize(blocked) == kMostPassed) break;
-    const Booking booking = bookings.offer(place);
-    // Whatever passes ends well before the running jobs do, so a blocked job's start is not put off.
-    const bool in_turn =
-        (!room_is_awaited || 2 * booking.ends <= bookings.last_end()) &&
-        std::ranges::all_of(blocked, [&](const QueuePlace* other) { return may_pass(queue, place, *other); });
-    if (booking.reason.empty() && in_turn) return control::Admission{place.id, bookings.berth_of(booking)};
-    blocked.push_back(&place);
-    room_is_awaited |= !booking.workers.empty();
+    if (!place.has_turn() || std::ssize(blocked) == kMostPassed) break;
+    Booking booking = bookings.offer(place);
+    const auto passes = [&](const Booking& other) { return may_pass(booking, other, bookings); };
+    if (booking.reason.empty() && std::ranges::all_of(blocked, passes))
+      return control::Admission{place.id, bookings.berth_of(booking)};
+    blocked.push_back(std::move(booking));
   }
   return std::nullopt;
 }
@@ -56,7 +63,7 @@ std::map<std::string, Outlook> forecast(std::span<const QueuePlace> queue, std::
   Index ahead = 0;
   for (const QueuePlace& place : queue) {
     if (place.running) continue;
-    const bool first = ahead++ == 0;
+    const bool first = ahead++ == 0 && place.has_turn();
     if (ahead > kMostForecast) {
       const Seconds length = bookings.on_all_workers(place).ends;
       clock += length;

@@ -13,11 +13,12 @@ TEST(Dispatcher, RunsOneJobAtATimeInTurnsWithoutDelay) {
     cluster.submit("a1", "ann-1", 20, "ann");
     EXPECT_TRUE(eventually([&] { return !cluster.runs.empty(); }, Seconds(0.1)));
     cluster.submit("a1", "ann-2", 2, "ann");
+    cluster.submit("a1", "ann-3", 2, "ann");
     cluster.submit("b1", "bob-1", 2, "bob");
-    ASSERT_TRUE(cluster.reaches("c1", "ann-2", pb::SOLVED));
-    ASSERT_EQ(cluster.runs.size(), 3);
-    EXPECT_EQ(cluster.runs[1].job, "bob-1");
-    for (const int i : {1, 2}) {
+    ASSERT_TRUE(cluster.reaches("c1", "ann-3", pb::SOLVED));
+    ASSERT_EQ(cluster.runs.size(), 4);
+    EXPECT_EQ(cluster.runs[2].job, "bob-1");
+    for (const int i : {1, 2, 3}) {
       const Seconds gap = cluster.runs[i].began - *cluster.runs[i - 1].ended;
       EXPECT_THAT(gap.count(), testing::AllOf(testing::Ge(0), testing::Lt(0.15)));
     }

@@ -119,18 +119,55 @@ TEST(JobTable, AnEtcdThatNoWorkerHasJoinedNeitherDeniesAJobNorTakesAnId) {
   });
 }
 
-TEST(JobTable, UsersTakeTurnsAfterTheRunningJob) {
+TEST(JobTable, AUsersThirdJobJoinsTheBackWhenItsFirstEnds) {
   with_table([](JobTable& jobs, KeyValue&) {
-    jobs.create(job_named("ann-late", pb::UPLOADING, "ann")).value();
-    jobs.update_in_epoch("bob-0", start(jobs, "bob-0", "bob"), become(pb::SOLVED)).value();
-    start(jobs, "ann-0", "ann");
-    for (const std::string id : {"ann-2", "ann-1", "bob-1", "bob-2", "dee-1", "cat-1"}) {
+    const auto submit = [&](const std::string& id) {
       jobs.create(job_named(id, pb::QUEUED, id.substr(0, 3))).value();
-    }
+    };
+    jobs.create(job_named("ann-late", pb::UPLOADING, "ann")).value();
+    const Epoch first = start(jobs, "ann-0", "ann");
+    for (const char* id : {"ann-2", "ann-1", "bob-1", "bob-2", "bob-3", "cat-1"}) submit(id);
     jobs.update("ann-late", become(pb::QUEUED)).value();
     EXPECT_THAT(queued_ids(jobs),
-                ElementsAre("ann-0", "dee-1", "cat-1", "bob-1", "ann-2", "bob-2", "ann-1", "ann-late"));
+                ElementsAre("ann-0", "ann-2", "bob-1", "bob-2", "cat-1", "ann-1", "bob-3", "ann-late"));
     EXPECT_THAT(jobs.queue(Freshness::confirmed)->at(3).reason, testing::HasSubstr("3 jobs ahead"));
+
+    jobs.update_in_epoch("ann-0", first, become(pb::SOLVED)).value();
+    submit("dee-1");
+    EXPECT_THAT(queued_ids(jobs),
+                ElementsAre("ann-2", "bob-1", "bob-2", "cat-1", "ann-1", "dee-1", "bob-3", "ann-late"));
+  });
+}
+
+TEST(JobTable, AUserHasEveryPlaceUntilAnotherBeginsAnUpload) {
+  with_table([](JobTable& jobs, KeyValue&) {
+    for (const char* id : {"1", "2"}) start(jobs, id, "ann");
+    jobs.create(job_named("3", pb::QUEUED, "ann")).value();
+    EXPECT_TRUE(jobs.queue(Freshness::confirmed)->back().has_turn());
+    jobs.create(job_named("other", pb::UPLOADING, "bob")).value();
+    EXPECT_FALSE(jobs.queue(Freshness::confirmed)->back().has_turn());
+  });
+}
+
+TEST(JobTable, ALoadCaseGoesFirstOnceItsMatrixIsSolved) {
+  with_table([](JobTable& jobs, KeyValue&) {
+    for (const auto& [id, matrix] : {std::pair("owner", "A"), {"other", "B"}, {"loads", "A"}}) {
+      pb::Job job = job_named(id, pb::QUEUED, id);
+      job.mutable_matrix()->set_bucket(matrix);
+      jobs.create(job).value();
+    }
+    const Epoch epoch = jobs.begin_epoch("owner", "me", {.workers = {"w7"}})->epoch();
+    jobs.update_in_epoch("owner", epoch, become(pb::SOLVED)).value();
+    EXPECT_THAT(queued_ids(jobs), ElementsAre("loads", "other"));
+    EXPECT_THAT(jobs.queue(Freshness::confirmed)->front().outline.berth(), ElementsAre("w7"));
+  });
+}
+
+TEST(JobTable, OnlyAUsersLatestRunsAreRemembered) {
+  with_table([](JobTable& jobs, KeyValue& etcd) {
+    for (const char* id : {"1", "2", "3", "4", "5", "6", "7", "8"})
+      jobs.update_in_epoch(id, start(jobs, id), become(pb::SOLVED)).value();
+    EXPECT_LE(etcd.commit({.reads = {{kEnded.all()}}})->reads[0].size(), 4);
   });
 }
 

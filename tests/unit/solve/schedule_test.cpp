@@ -35,9 +35,6 @@ class Schedule : public testing::Test {
     QueuePlace& place = *std::ranges::find(queue, admitted->job_id, &QueuePlace::id);
     place.running = true;
     place.outline.mutable_berth()->Assign(berth.begin(), berth.end());
-    ++revision;
-    for (QueuePlace& other : queue)
-      other.user_served = other.user == place.user ? revision : other.user_served;
     std::ranges::stable_partition(queue, &QueuePlace::running);
     return admitted->job_id;
   }
@@ -170,13 +167,14 @@ TEST_F(Schedule, AJobStartsOnAnIdleClusterThatHasShrunkBelowItsNeeds) {
   EXPECT_EQ(start_next(), "job");
 }
 
-TEST_F(Schedule, ASweepPassesAnotherUsersJobOnceAndItsOwnFreely) {
+TEST_F(Schedule, AUserWhoHasHadTwoTurnsPassesOnlyItsOwnJobs) {
   for (const auto& [user, second] : std::map<std::string, std::string>{{"ann", "small2"}, {"bob", "none"}}) {
     queue.clear();
     add("running", 60'000);
     ASSERT_EQ(start_next(), "running");
     add("blocked", 60'000, user);
-    for (const char* id : {"small1", "small2"}) add(id, 2000);
+    add("small1", 2000);
+    add("small2", 2000).free_since = ++revision;
     EXPECT_EQ(start_next(), "small1");
     EXPECT_EQ(start_next(), second);
   }
@@ -186,8 +184,26 @@ TEST_F(Schedule, OneSmallJobAfterAnotherPassesABlockedOne) {
   add("running", 60'000);
   ASSERT_EQ(start_next(), "running");
   add("blocked", 60'000);
-  add("small", 2000, "bob").user_served = ++revision;
+  QueuePlace& small = add("small", 2000, "bob");
+  small.free_since = ++revision, small.lone = true;
   EXPECT_EQ(start_next(), "small");
+}
+
+TEST_F(Schedule, ThePassingStopsWhenTheOlderJobsHaveEnded) {
+  add("running", 60'000);
+  ASSERT_EQ(start_next(), "running");
+  add("blocked", 60'000);
+  queue[0].queued = ++revision;
+  add("small", 2000, "bob");
+  EXPECT_EQ(start_next(), "none");
+}
+
+TEST_F(Schedule, ALoadCaseGoesWhereItsFactorsAre) {
+  QueuePlace& place = add("loads", 2000);
+  place.follows = true;
+  for (const char* name : {"b1", "c2", "d3"}) place.outline.add_berth(name);
+  ASSERT_EQ(start_next(), "loads");
+  EXPECT_THAT(berth, testing::ElementsAre("b1", "c2", "d3"));
 }
 
 TEST_F(Schedule, NoJobPassesOneThatItWouldHoldUp) {
