@@ -23,8 +23,8 @@ Play = Callable[[list[Row]], list[list[Row]]]
 def _compressed_jobs(seed: int) -> list[Row]:
     arrivals = Day(64_000, 30, 1200, seed, calm=True).arrivals(64)
     ids = [each.id for each in arrivals]
-    return [{"user": each.user, "at_s": each.at_s, "n": each.n, "matrix": ids.index(each.matrix_of or each.id)}
-            for each in arrivals]
+    return [{"user": each.user, "at_s": each.at_s, "n": each.n,
+             "matrix": ids.index(each.matrix_of or each.id)} for each in arrivals]
 
 
 def _real_jobs(seed: int, burst: int, sweeps: bool) -> list[Row]:
@@ -55,14 +55,15 @@ def compressed(play: Play, uploaded_bytes_per_s: float, slowdown: float = COMPRE
             for seed in COMPRESSED_SEEDS]
     played = list(zip(days, play(days)))
     slowest = [max(_times_s(*each)) for each in played]
+    ends = [max(fate["ended_s"] for fate in fates) for _, fates in played]
     cases = [fate for day, fates in played for number, (job, fate) in enumerate(zip(day["jobs"], fates))
              if job["matrix"] != number]
     return Table(f"Played, not measured: {len(days)} compressed days on 64 machines, in seconds.", [{
         "seed 1's slowest job": f"{slowest[0]:.0f}",
-        "its end": f"{max(fate['ended_s'] for fate in played[0][1]):.0f}",
+        "its end": f"{ends[0]:.0f}",
         "slowest job, median day": f"{statistics.median(slowest):.0f}", "worst day": f"{max(slowest):.0f}",
         "median job": f"{statistics.median(time for each in played for time in _times_s(*each)):.0f}",
-        "median end": f"{statistics.median(max(fate['ended_s'] for fate in fates) for _, fates in played):.0f}",
+        "median end": f"{statistics.median(ends):.0f}",
         "unfair days": str(sum(_most_ahead(*each) > MOST_JOBS_AHEAD for each in played)),
         "load cases that reuse": f"{statistics.mean(fate['reused_factors'] for fate in cases):.0%}"}])
 
@@ -78,8 +79,8 @@ def _median_and_worst(slowest_s: list[float]) -> str:
 
 
 def real(play: Play, uploaded_bytes_per_s: float, slowdowns: Sequence[float]) -> Table:
-    table = Table(f"Predicted, not measured. Of {len(REAL_SEEDS)} real days: the slowest job's minutes on the "
-                  "median day / on the worst / days within two hours. Uploads take the measured "
+    table = Table(f"Predicted, not measured. Of {len(REAL_SEEDS)} real days: the slowest job's minutes on "
+                  "the median day / on the worst / days within two hours. Uploads take the measured "
                   f"{uploaded_bytes_per_s / 1e6:.1f} MB/s a machine, at best.")
     for gbit in (10, 1):
         for slowdown in slowdowns:

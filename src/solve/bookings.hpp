@@ -68,7 +68,7 @@ class Bookings {
   std::vector<std::vector<Index>> sites_;  // each one's workers, the least loaded first
   std::vector<Booking> running_;
   std::vector<Load> loads_;
-  Seconds backlog_{};  // the whole queue's work, if all workers shared it
+  Seconds backlog_{};  // the work of the jobs that have their turn, if all workers shared it
 };
 
 }  // namespace farsolve::solve
