@@ -6,6 +6,7 @@ import json
 import statistics
 import subprocess
 from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -27,6 +28,7 @@ SCALINGS: dict[str, Callable[[int], int]] = {
     "Weak scaling: 0.5 GB a machine": lambda machines: round(8000 * machines**0.5),
     "Weak scaling: 1.95 GB a machine": lambda machines: round(15_625 * machines**0.5)}
 PRECISIONS = ("fp32", "fp64")
+PLAYERS = 5
 
 Row = dict[str, Any]
 
@@ -61,7 +63,8 @@ def _upload_rate(runs: list[Row], machines: int) -> float:
 
 
 def _play(runs: list[Row], days: list[Row]) -> list[list[Row]]:
-    return list(_ask(runs, days=days)["days"])
+    with ThreadPoolExecutor(PLAYERS) as pool:
+        return list(pool.map(lambda day: _ask(runs, days=[day])["days"][0], days))
 
 
 def _draw(axes: Any, runs: list[Row], title: str, precision: str, colour: str) -> None:

@@ -50,9 +50,9 @@ def _most_ahead(day: Row, fates: list[Row]) -> int:
 
 
 def compressed(play: Play, uploaded_bytes_per_s: float, slowdown: float = COMPRESSED_SLOWDOWN) -> Table:
-    days = [{"machines": 64, "link_gbit": 100, "has_learnt": False, "slowdown": slowdown, "tick_s": 1,
-             "uploaded_bytes_per_s": uploaded_bytes_per_s, "jobs": _compressed_jobs(seed)}
-            for seed in COMPRESSED_SEEDS]
+    conditions: Row = {"machines": 64, "link_gbit": 100, "has_learnt": False, "slowdown": slowdown,
+                       "tick_s": 1, "uploaded_bytes_per_s": uploaded_bytes_per_s}
+    days = [conditions | {"jobs": _compressed_jobs(seed)} for seed in COMPRESSED_SEEDS]
     played = list(zip(days, play(days)))
     slowest = [max(_times_s(*each)) for each in played]
     ends = [max(fate["ended_s"] for fate in fates) for _, fates in played]
@@ -78,6 +78,12 @@ def _median_and_worst(slowest_s: list[float]) -> str:
     return f"{statistics.median(slowest_s) / 60:.0f} / {max(slowest_s) / 60:.0f} / {within}"
 
 
+def _largest_burst(slowest_s: list[float]) -> str:
+    """Given the slowest job for each of BURSTS."""
+    size = next((size for size, each in enumerate(slowest_s) if each > LONGEST_JOB_S), None)
+    return f"{len(slowest_s)} or more" if size is None else str(size or "none")
+
+
 def real(play: Play, uploaded_bytes_per_s: float, slowdowns: Sequence[float]) -> Table:
     table = Table(f"Predicted, not measured. Of {len(REAL_SEEDS)} real days: the slowest job's minutes on "
                   "the median day / on the worst / days within two hours. Uploads take the measured "
@@ -87,11 +93,11 @@ def real(play: Play, uploaded_bytes_per_s: float, slowdowns: Sequence[float]) ->
             conditions = {"machines": 256, "link_gbit": gbit, "has_learnt": True, "slowdown": slowdown,
                           "tick_s": 10, "uploaded_bytes_per_s": uploaded_bytes_per_s}
             by_burst = [_slowest_s(play, conditions, burst) for burst in BURSTS]
-            fitting = [next((size for size, each in enumerate(by_burst) if day(each) > LONGEST_JOB_S),
-                            len(BURSTS)) for day in (statistics.median, max)]
+            fitting = (_largest_burst([statistics.median(each) for each in by_burst]),
+                       _largest_burst([max(each) for each in by_burst]))
             table.rows.append({
                 "Gbit/s a pair": str(gbit), "faults slow a solve by": f"{slowdown:g}",
                 "burst of six": _median_and_worst(by_burst[OPENING_BURST - 1]),
                 "and sweeps all day": _median_and_worst(_slowest_s(play, conditions, OPENING_BURST, True)),
-                "largest burst, median / worst day": " / ".join(str(size or "none") for size in fitting)})
+                "largest burst, median / worst day": " / ".join(fitting)})
     return table
