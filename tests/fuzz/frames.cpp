@@ -1,7 +1,7 @@
 // The bytes of a connection between nodes, cut anywhere, and the RPC envelope of the packets in them.
 #include "core/rpc.hpp"
 #include "farsolve/store.pb.h"
-#include "net/frame.hpp"
+#include "net/hello.hpp"
 #include "tests/fuzz/support/input.hpp"
 #include "tests/world/world.hpp"
 
@@ -34,7 +34,10 @@ std::vector<Packet> packets_in(std::string_view stream, Choices& choices) {
     const std::span<char> space = reader.space();
     const Bytes count = stream.copy(space.data(), space.size() - choices.below(std::ssize(space)));
     stream.remove_prefix(count);
-    sound = reader.consume(count, [&](net::Frame frame) { packets.push_back(std::move(frame.packet)); });
+    sound = reader.consume(count, [&](net::Frame frame) {
+      if (frame.kind == net::FrameKind::hello) std::ignore = net::sender_of(frame, {});
+      packets.push_back(std::move(frame.packet));
+    });
   }
   return packets;
 }
