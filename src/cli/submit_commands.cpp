@@ -40,7 +40,8 @@ Json acknowledge(client::Failover& cluster, const Options& options, const RowSou
   if (!options.id) bar.say("job " + id);
   remember_job({{"id", id}});
   const client::Submission submission{
-      id, a, options.matrix_of, &b, options.precision == "fp64", options.panel_width, options.user};
+      id,           a,          options.matrix_of, &b, options.precision == "fp64", options.panel_width,
+      options.user, !options.id};
   Json job = client::submit(cluster, submission, show_upload_on(bar)).value();
   remember_job(job);
   return job;
@@ -66,10 +67,17 @@ void submit(Invocation& invocation, const Options& options) {
   print_outcome(invocation, job, job_report(job));
 }
 
+bool same_file(const std::string& one, const std::string& other) {
+  std::error_code missing;
+  return equivalent(client::ArrayName::parse(one)->path, client::ArrayName::parse(other)->path, missing);
+}
+
 void solve(Invocation& invocation, const Options& options) {
   const Input input(options);
   client::ArrayWriter output(options.output);  // now, to refuse a bad path before the upload
   output.check_columns(input.b->cols());
+  if (input.a && same_file(options.files.front(), options.output))
+    misuse(fmt::format("{} holds A; write x to a file of its own", options.output));
   const auto cluster = connect(invocation);
   const std::string id = acknowledge(*cluster, options, input.a.get(), *input.b).at("id");
   // Once the job is acknowledged, no outage is a reason to give up.

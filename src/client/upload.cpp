@@ -247,6 +247,10 @@ Result<Json> submit(Failover& cluster, const Submission& submission, const Uploa
       uploader.send(parts);
       return uploader.commit(commit_document(submission, matrix_dtype, parts)).value();
     });
+    // The corrected input will come under another id. Until it expired, this upload would hold disk and
+    // quota.
+    if (!job && job.error().code == Code::invalid && submission.id_is_generated)
+      std::ignore = cluster.call({"DELETE", job_path(submission.id)});
     const bool expired = !job && job.error().code == Code::not_found && submission.matrix;
     if (job || (job.error().code != Code::corrupt && !expired)) return job;
     if (round == kMaxRounds) return Error{Code::unavailable, job.error().message};

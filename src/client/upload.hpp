@@ -24,6 +24,7 @@ struct Submission {
   bool fp64_only = false;
   Index panel_width = 0;
   std::string user = {};
+  bool id_is_generated = false;
 };
 
 // Sends whatever the cluster does not hold yet, and returns the job once it is acknowledged.

@@ -1,12 +1,14 @@
 """A handle on a job. It holds only the id: all else is in the cluster."""
 
+from __future__ import annotations  # or help() would spell out every alias
+
 import hashlib
 import inspect
 import secrets
 import time
 import warnings
-from collections.abc import Callable
-from contextlib import AbstractContextManager, suppress
+from collections.abc import Callable, Iterator
+from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
 from dataclasses import dataclass
 from typing import Literal, TypeVar
 from urllib.parse import quote
@@ -16,7 +18,7 @@ from scipy.linalg import LinAlgWarning
 
 from .connection import Request
 from .deadline import Deadline
-from .errors import InvalidInput, Unavailable, concerning
+from .errors import Error, InvalidInput, Unavailable, concerning
 from .failover import Failover, Json
 from .inputs import Numbers, System, on_stored_matrix
 from .progress import ProgressBar
@@ -96,7 +98,7 @@ class Job:
         self._ask("DELETE", "/shares/" + quote(user, safe=""))
 
     def submit(self, b: Numbers, *, id: str | None = None, precision: Precision = "auto",
-               panel_width: int | None = None, timeout: float | None = None) -> "Job":
+               panel_width: int | None = None, timeout: float | None = None) -> Job:
         """New load cases on this job's matrix, which is neither uploaded nor, as a rule, factored again."""
         deadline = Deadline(timeout)
         options = {**solver_options(precision, panel_width), "matrix_of": self.id}
@@ -160,11 +162,25 @@ def solver_options(precision: Precision, panel_width: int | None) -> Json:
 def acknowledge(session: Session, id: str | None, system: System, options: Json, deadline: Deadline) -> Job:
     if system.b.size == 0:
         raise InvalidInput(f"b is empty: its shape is {system.b.shape}")
+    tidily: AbstractContextManager[None] = nullcontext()
     if id is None:
         id = f"{time.strftime('%Y%m%d-%H%M%S', time.gmtime())}-{secrets.token_hex(4)}"
+        tidily = _dropped_if_bad(Job(session, id))
     with concerning(id, f"Repeat the call with id={id!r}, and it sends only what is missing."):
-        with ProgressBar(session.progress) as bar:
+        with tidily, ProgressBar(session.progress) as bar:
             return Job(session, Uploader(session.cluster, id, deadline, bar).submit(system, options)["id"])
+
+
+@contextmanager
+def _dropped_if_bad(upload: Job) -> Iterator[None]:
+    """The corrected call will get another id. Until it expired, this upload would hold disk and quota."""
+    try:
+        yield
+    except Exception as problem:
+        if isinstance(problem, InvalidInput) or not isinstance(problem, Error):  # or the caller's function's
+            with suppress(Error):
+                upload.delete()
+        raise
 
 
 def _through_outages(call: Callable[[], T], deadline: Deadline) -> T:
