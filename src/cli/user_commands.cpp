@@ -45,9 +45,10 @@ std::string amounts(const Json& both, const char* otherwise) {
 }
 
 std::string user_report(const Json& user) {
-  std::string report = fmt::format("{} {}\n  quota   {}\n  in use  {}\n", user.at("admin") ? "admin" : "user",
-                                   user.at("name").get<std::string>(), amounts(user.at("quota"), "none"),
-                                   amounts(user.at("usage"), "unknown without a quorum"));
+  std::string report =
+      fmt::format("user {}{}\n  quota   {}\n  in use  {}\n", user.at("name").get<std::string>(),
+                  user.at("admin") ? ", an admin" : "", amounts(user.at("quota"), "none"),
+                  amounts(user.at("usage"), "unknown without a quorum"));
   for (const Json& token : user.at("tokens")) {
     const Json& created = token.at("created_at_s");
     report += fmt::format("  token   {}  {}{}\n", token.at("id").get<std::string>(),
@@ -77,6 +78,11 @@ void issue_token(Invocation& invocation, const Options& options,
                  const std::function<void(Failover&)>& first) {
   ::umask(077);
   std::optional<client::OutputFile> file;
+  if (std::filesystem::exists(options.output)) {
+    throw Failure(error(Code::invalid,
+                        "{} exists, and may hold the only copy of a token; remove it, or choose another name",
+                        options.output));
+  }
   if (!options.output.empty()) file.emplace(options.output);
   const auto cluster = connect(invocation);
   first(*cluster);
