@@ -154,7 +154,7 @@ class Diagnosis {
           {warning,
            "protection",
            {},
-           fmt::format("{} blocks are being repaired, and only {} workers may be lost instead of {}",
+           fmt::format("{} blocks are being repaired; any {} workers may be lost, and the aim is {}",
                        store.under_protected, store.tolerance, store.wanted_tolerance),
            "Stop no worker until `farsolve cluster` shows none in repair."});
     }

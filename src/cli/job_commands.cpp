@@ -10,6 +10,7 @@ namespace {
 struct Options {
   std::string id;
   std::string output;
+  std::vector<std::string> states;
 };
 
 void status(Invocation& invocation, const Options& options) {
@@ -52,9 +53,14 @@ void erase(Invocation& invocation, const Options& options) {
                 fmt::format("job {}: deleted\n", options.id));
 }
 
-void list(Invocation& invocation) {
+void list(Invocation& invocation, const Options& options) {
   const Json reply = connect(invocation)->call({"GET", "/v1/jobs"}).value();
-  const Json &jobs = reply.at("jobs"), &queue = reply.at("queue");
+  Json jobs = Json::array();
+  for (const Json& job : reply.at("jobs")) {
+    if (options.states.empty() || std::ranges::count(options.states, job.at("state").get<std::string>()) > 0)
+      jobs.push_back(job);
+  }
+  const Json& queue = reply.at("queue");
   const std::string others = queue.is_null()
                                  ? ""
                                  : fmt::format("Of all users' jobs, {} are running and {} are queued.\n",
@@ -75,13 +81,15 @@ void add_job_commands(CLI::App& app, Invocation& invocation) {
   add("wait", "Wait until a job has ended", wait);
   for (CLI::App* command : {add("result", "Write a solved job's x", result),
                             add("timeline", "Write what each worker did for a recent job", timeline)}) {
-    command->add_option("-o,--output", options->output, "Where")->required();
+    command->add_option("-o,--output", options->output, "The file to write")->required();
   }
   add("cancel", "Stop a job", cancel);
   add("delete", "Drop a job's data and result; its id stays taken", erase);
-  app.add_subcommand("list", "Show your jobs and those shared with you; an admin sees all")->callback([&] {
-    list(invocation);
-  });
+  app.add_subcommand("list", "Show your jobs and those shared with you; an admin sees all")
+      ->callback([=, &invocation] { list(invocation, *options); })
+      ->add_option("--state", options->states, "Only those in these states, such as queued,running")
+      ->delimiter(',')
+      ->check(CLI::IsMember({"uploading", "queued", "running", "paused", "solved", "failed", "cancelled"}));
 }
 
 }  // namespace farsolve::cli

@@ -30,8 +30,9 @@ std::string expected_start(const Json& job) {
 
 std::string detail_of(const Json& job) {
   if (job.at("state") == "running") return progress_of(job);
-  const std::string start = expected_start(job);
-  return text(job, "reason") + (start.empty() ? "" : " Starts " + start + ".");
+  const std::string start = expected_start(job), reason = text(job, "reason");
+  if (job.at("state") == "failed") return reason.substr(0, std::min(reason.find(" ("), reason.find(". ")));
+  return reason + (start.empty() ? "" : " Starts " + start + ".");
 }
 
 std::string answer_report(const Json& job) {
@@ -51,12 +52,12 @@ std::string answer_report(const Json& job) {
          line("result sha256", text(job, "result_sha256"));
 }
 
-std::string attempt_summary(const Json& attempt) {
+std::string attempt_summary(const Json& attempt, const std::string& reason_given) {
   const std::string detail = text(attempt, "detail");
   return fmt::format("{}, panel width {}{}{}: {}{}", text(attempt, "precision"), text(attempt, "panel_width"),
                      attempt.at("shuffled_columns") ? ", shuffled columns" : "",
                      attempt.at("reused_factors") ? ", reused factors" : "", text(attempt, "outcome"),
-                     detail.empty() ? "" : " (" + detail + ")");
+                     detail.empty() || detail == reason_given ? "" : " (" + detail + ")");
 }
 
 std::string recovery_summary(const Json& recovery) {
@@ -111,7 +112,8 @@ std::string job_report(const Json& job) {
       line("stored at", fmt::format("{}", fmt::join(sites, ", ")));
   if (state == "running" || state == "paused") report += line("progress", progress_of(job));
   if (state == "solved") report += answer_report(job);
-  for (const Json& attempt : job.at("attempts")) report += line("attempt", attempt_summary(attempt));
+  for (const Json& attempt : job.at("attempts"))
+    report += line("attempt", attempt_summary(attempt, text(job, "reason")));
   for (const Json& recovery : job.at("recoveries")) report += line("recovery", recovery_summary(recovery));
   return report;
 }
