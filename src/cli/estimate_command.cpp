@@ -93,15 +93,15 @@ void add_estimate_command(CLI::App& app, Invocation& invocation) {
   CLI::App& command =
       *app.add_subcommand("estimate", "Say what a job would need here, and how long it would take");
   command.callback([options, &invocation] { estimate(invocation, *options); });
-  command.add_option("n", options->n, "The order of the matrix")->required()->check(CLI::PositiveNumber);
-  command.add_option("--rhs-count", options->rhs_count, "The number of right-hand sides")
-      ->check(CLI::PositiveNumber);
+  const auto from_one = CLI::Range(Index(1), Index(1) << 40).description("POSITIVE");
+  command.add_option("n", options->n, "The order of the matrix")->required()->check(from_one);
+  command.add_option("--rhs-count", options->rhs_count, "The number of right-hand sides")->check(from_one);
   command.add_option("--dtype", options->dtype, "Of the matrix")
       ->check(CLI::IsMember({"float64", "complex128"}));
   command.add_option("--precision", options->precision, "That of the memory and the total time")
       ->check(CLI::IsMember({"auto", "fp64"}));
   command.add_option("--uploaders", options->uploaders, "How many machines like this one share the upload")
-      ->check(CLI::PositiveNumber);
+      ->check(from_one);
 }
 
 }  // namespace farsolve::cli

@@ -120,8 +120,10 @@ class LocalCommand {
   void add_lifecycle() {
     CLI::App* up = add_verb("up", "Start a cluster, and wait until it is ready", [this] { this->up(); });
     lab::ClusterSpec& spec = options_.spec;
-    auto* sites = up->add_option("--sites", options_.sites)->check(CLI::Range(1, lab::kMaxSites));
-    auto* workers = up->add_option("--workers", options_.workers)->check(CLI::Range(1, 1000));
+    auto* sites =
+        up->add_option("--sites", options_.sites, "How many sites")->check(CLI::Range(1, lab::kMaxSites));
+    auto* workers =
+        up->add_option("--workers", options_.workers, "How many in all")->check(CLI::Range(1, 1000));
     sites->capture_default_str();
     workers->capture_default_str();
     up->add_option("--workers-per-site", spec.workers_per_site, "For uneven sites, such as 1,3,2,5")
@@ -134,7 +136,7 @@ class LocalCommand {
         ->allow_extra_args(false);
     up->add_flag("--pin", spec.pin, "Give each worker cores of its own");
     up->add_option("--memory-cap-mb", spec.memory_cap_mb, "Limit each worker's memory")
-        ->check(CLI::PositiveNumber);
+        ->check(CLI::Range(1, 1 << 30));
     up->add_flag("--wan-only", spec.wan_only, "Lay out the sites, and start no nodes");
     up->add_option("--owner", spec.owner, "Stop the cluster when the process with this id ends");
 

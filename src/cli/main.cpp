@@ -1,18 +1,54 @@
 #include <csignal>
 #include <filesystem>
+#include <span>
 #include <string_view>
 
 #include "cli/commands.hpp"
 #include "cli/console.hpp"
+#include "node/doctor.hpp"
 
 namespace farsolve::cli {
 namespace {
+
+constexpr const char* kFooter = R"(Exit codes:
+  0  done
+  1  the job failed or was cancelled
+  2  bad usage or bad input
+  3  unavailable, not finished or timed out: safe to repeat with the same id
+  4  the id is taken by different data
+  5  no such job, or not allowed
+
+FARSOLVE_CONFIG names the client.toml of your cluster. `farsolve local up DIR` starts one to try.)";
+
+// Lists the commands that are added under a heading of the help.
+void add_under(const char* heading, CLI::App& app, Invocation& invocation,
+               std::initializer_list<void (*)(CLI::App&, Invocation&)> adders) {
+  const std::size_t before = app.get_subcommands({}).size();
+  for (const auto add : adders) add(app, invocation);
+  const std::vector<CLI::App*> commands = app.get_subcommands({});
+  for (CLI::App* command : std::span(commands).subspan(before)) command->group(heading);
+}
+
+// CLI11 calls a mistyped command a missing one, and does not say whose help would tell more.
+Error explained(const CLI::ParseError& misuse, const CLI::App& app) {
+  const CLI::App* command = &app;
+  std::string name = app.get_name();
+  while (!command->get_subcommands().empty()) {
+    command = command->get_subcommands().front();
+    name += " " + command->get_name();
+  }
+  const std::vector<std::string> unknown = app.remaining(true);
+  if (command->get_require_subcommand_min() > 0 && !unknown.empty() && !unknown.front().starts_with('-'))
+    return error(Code::invalid, "there is no command '{}'; see `{} --help`", unknown.front(), name);
+  return error(Code::invalid, "{}; see `{} --help`", misuse.what(), name);
+}
 
 int run(int argc, char** argv) {
   Invocation invocation;
   CLI::App app("Solves very large dense systems Ax = b on workers in several sites.", "farsolve");
   app.require_subcommand(1);
   app.fallthrough();
+  app.set_version_flag("--version", "farsolve " + node::release(), "Print the version");
   app.add_flag("--json", invocation.json, "Print one JSON document on standard output");
   app.add_option("--via", invocation.via, "Talk only to this worker");
   app.add_option("--timeout", invocation.timeout_s, "Give up with exit 3 after this many seconds")
@@ -24,16 +60,13 @@ int run(int argc, char** argv) {
     if (!app.got_subcommand("local")) enforce_timeout(invocation);
   });
 
-  add_submit_commands(app, invocation);
-  add_job_commands(app, invocation);
-  add_estimate_command(app, invocation);
-  add_example_command(app, invocation);
-  add_cluster_commands(app, invocation);
-  add_user_commands(app, invocation);
-  add_doctor_command(app, invocation);
-  add_dashboard_command(app, invocation);
-  add_init_command(app, invocation);
-  add_local_command(app, invocation);
+  add_under("Commands for jobs", app, invocation,
+            {add_submit_commands, add_job_commands, add_estimate_command, add_example_command,
+             add_dashboard_command});
+  add_under("Commands for users", app, invocation, {add_user_commands});
+  add_under("Commands for clusters", app, invocation,
+            {add_cluster_commands, add_doctor_command, add_init_command, add_local_command});
+  app.footer(kFooter);  // last, or every command would inherit it
 
   try {
     app.parse(argc, argv);
@@ -43,7 +76,7 @@ int run(int argc, char** argv) {
   } catch (const CLI::ParseError& misuse) {
     // Parsing may have stopped before it reached the flag.
     invocation.json = std::find(argv, argv + argc, std::string_view("--json")) != argv + argc;
-    return print_error(invocation, error(Code::invalid, "{}; see --help", misuse.what()));
+    return print_error(invocation, explained(misuse, app));
   } catch (const Failure& failure) {
     return print_error(invocation, failure.error);
   } catch (const std::filesystem::filesystem_error& problem) {

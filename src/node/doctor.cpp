@@ -63,10 +63,14 @@ Json document_of(const checkup::Examination& found) {
 
 }  // namespace
 
+std::string release() {
+  return fmt::format("{} (protocol {}, data format {})", FARSOLVE_VERSION, net::ProtocolVersion().current,
+                     kDataFormat);
+}
+
 checkup::wire::Facts facts_of(const NodeConfig& config) {
   checkup::wire::Facts facts;
-  facts.set_version(fmt::format("{} (protocol {}, data format {})", FARSOLVE_VERSION,
-                                net::ProtocolVersion().current, kDataFormat));
+  facts.set_version(release());
   if (!config.tls.certificate.empty())
     facts.set_certificate_expires_at_s(
         double(tls::expiry_of(config.tls.certificate).time_since_epoch().count()));

@@ -5,6 +5,9 @@
 
 namespace farsolve::node {
 
+// This program's version, with those of its protocol and its data format.
+std::string release();
+
 // What this worker says of itself when it is examined, short of what changes.
 checkup::wire::Facts facts_of(const NodeConfig& config);
 

@@ -1,6 +1,7 @@
 """The Python package on a healthy cluster, as a user of scipy.linalg.solve would expect it."""
 
 import hashlib
+import inspect
 import pickle
 import uuid
 import warnings
@@ -296,3 +297,26 @@ def test_a_missing_configuration_says_what_to_set(monkeypatch: pytest.MonkeyPatc
     monkeypatch.delenv("FARSOLVE_CONFIG")
     with pytest.raises(farsolve.InvalidInput, match="FARSOLVE_CONFIG"):
         farsolve.solve([[1]], [1])
+
+
+def test_bad_input_without_an_id_leaves_nothing_to_fill_a_quota(cluster: Cluster) -> None:
+    def breaking_off() -> Iterator[Array]:
+        yield a[:100]
+        raise ZeroDivisionError
+
+    a, b = random_system()
+    client = farsolve.Client(cluster.add_user("hasty", max_jobs=1).config)
+    with pytest.raises(ValueError):
+        client.solve(a * np.nan, b)
+    with pytest.raises(ZeroDivisionError):
+        client.solve(breaking_off, b)
+    assert client.jobs() == []
+
+    with pytest.raises(ValueError):
+        client.solve(a * np.nan, b, id="named")
+    assert_solves(client.solve(a, b, id="named"), a, b)
+
+
+def test_help_shows_a_signature_that_fits_a_few_lines() -> None:
+    assert len(str(inspect.signature(farsolve.solve))) < 300
+    assert len(str(inspect.signature(farsolve.Job.solve))) < 300

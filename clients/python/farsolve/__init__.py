@@ -15,6 +15,8 @@ from .job import Job
 from .parts import share_of_rows
 from .status import Attempt, Recovery, Status
 
+__version__ = "0.1.0"
+
 __all__ = [
     "solve", "submit", "attach", "estimate", "share_of_rows",
     "Client", "Job", "Status", "Attempt", "Recovery",

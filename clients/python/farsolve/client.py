@@ -1,5 +1,7 @@
 """The entry points: a Client for one cluster, and functions for the one that $FARSOLVE_CONFIG names."""
 
+from __future__ import annotations  # or help() would spell out every alias
+
 from contextlib import ExitStack
 from urllib.parse import urlencode
 

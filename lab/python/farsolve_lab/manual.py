@@ -23,7 +23,8 @@ class Manual:
     def subcommands(self) -> list[str]:
         if choices := re.search(r"\s\{([\w,-]+)\}\s+\.\.\.", self.text.partition("\n\n")[0]):
             return choices[1].split(",")
-        return re.findall(r"^  ([\w-]+)", self.text.partition("\nSubcommands:\n")[2], re.MULTILINE)
+        lists = re.findall(r"^(?:Subcommands|Commands for \w+):\n((?:  .*\n)+)", self.text, re.MULTILINE)
+        return re.findall(r"^  ([\w-]+)", "".join(lists), re.MULTILINE)
 
     def of(self, subcommand: str) -> "Manual":
         return manual_of(*self.command, subcommand)

@@ -1,0 +1,72 @@
+"""What the command line says to a newcomer, and how it guards them against their own slips."""
+
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import farsolve as package
+from farsolve_lab import Cluster, program
+from farsolve_lab.command import farsolve
+from farsolve_lab.manual import manual_of
+
+BAD_INPUT = 2
+
+
+def test_the_program_and_the_python_package_have_one_version() -> None:
+    assert farsolve("--version").checked().stdout.startswith(f"farsolve {package.__version__} (protocol ")
+
+
+def test_the_help_names_every_kind_of_command_and_the_exit_codes() -> None:
+    manual = manual_of(str(program()))
+    assert {"solve", "whoami", "local"} <= set(manual.subcommands)
+    assert "FARSOLVE_CONFIG" in manual.text and "Exit codes" in manual.text
+
+
+@pytest.mark.parametrize("words, said", [
+    ("slove A.npy", "there is no command 'slove'; see `farsolve --help`"),
+    ("local start DIR", "there is no command 'start'; see `farsolve local --help`"),
+    ("user add", "is required; see `farsolve user add --help`"),
+    ("estimate 0", "not in range 1 to"),
+])
+def test_a_slip_is_named_with_the_help_that_explains_it(words: str, said: str) -> None:
+    reply = farsolve(*words.split())
+    assert (reply.code, said in reply.stderr) == (BAD_INPUT, True), reply.stderr
+
+
+def test_x_never_replaces_the_matrix(cluster: Cluster, scratch: Path) -> None:
+    np.save(scratch / "A.npy", np.eye(3))
+    np.save(scratch / "b.npy", np.ones(3))
+    reply = cluster.run("solve", scratch / "A.npy", scratch / "b.npy", output=f"{scratch}/./A.npy")
+    assert (reply.code, np.load(scratch / "A.npy").shape) == (BAD_INPUT, (3, 3))
+
+
+def test_a_new_token_never_replaces_the_file_of_another(cluster: Cluster) -> None:
+    user = cluster.add_user("first-comer")
+    assert cluster.run("user", "add", "second-comer", output=user.config).code == BAD_INPUT
+    assert user.ask("whoami")["name"] == "first-comer"
+
+
+def test_bad_numbers_without_an_id_leave_nothing_to_fill_a_quota(cluster: Cluster, scratch: Path) -> None:
+    user = cluster.add_user("careless", max_jobs=1)
+    files = scratch / "A.npy", scratch / "b.npy"
+    np.save(files[0], np.diag([1] * 299 + [np.nan]))
+    np.save(files[1], np.ones(300))
+    assert user.run("submit", *files).code == BAD_INPUT
+    assert user.run("list", json=True).json == []
+
+    assert user.run("submit", *files, id="named").code == BAD_INPUT
+    np.save(files[0], np.eye(300))
+    assert user.ask("solve", *files, id="named", output=scratch / "x.npy")["state"] == "solved"
+
+
+def test_the_list_can_be_kept_to_some_states(cluster: Cluster, scratch: Path) -> None:
+    def listed(states: str) -> list[str]:
+        return [job["id"] for job in user.run("list", state=states, json=True).checked().json]
+
+    user = cluster.add_user("lister")
+    np.save(scratch / "A.npy", np.eye(3))
+    np.save(scratch / "b.npy", np.ones(3))
+    user.ask("solve", scratch / "A.npy", scratch / "b.npy", id="done", output=scratch / "x.npy")
+    user.ask("upload", scratch / "A.npy", id="begun", n=3)
+    assert (listed("solved"), listed("queued,uploading"), listed("failed")) == (["done"], ["begun"], [])
