@@ -5,6 +5,7 @@ import re
 import shutil
 import subprocess
 import sys
+import tomllib
 from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
@@ -109,6 +110,14 @@ def test_the_index_names_every_page() -> None:
 
 def test_the_references_are_what_scripts_reference_would_write() -> None:
     assert [file.name for file, text in reference.pages().items() if file.read_text() != text] == []
+
+
+def test_the_page_of_settings_has_each_one_with_its_default(scratch: Path) -> None:
+    (scratch / "inventory.toml").write_text('data_dir = "/data"\n[sites]\na = ["a"]\nb = ["b"]\nc = ["c"]\n')
+    subprocess.run([program(), "init", "inventory.toml", "plan"], cwd=scratch, check=True)
+    defaults = tomllib.loads((scratch / "plan/nodes/worker1.toml").read_text())["settings"]
+    rows = re.findall(r"^\| `(\w+)` \| ([\d.]+) \|", (ROOT / "docs/settings.md").read_text(), re.MULTILINE)
+    assert {name: float(default) for name, default in rows} == defaults | {"founding_workers": 0}
 
 
 def run_in_shell(block: Block, monkeypatch: pytest.MonkeyPatch, state: Path) -> None:
