@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 #include <toml++/toml.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <optional>
@@ -45,14 +46,24 @@ std::string admin_token(const fs::path& folder) {
   return earlier && is_token(earlier->token) ? earlier->token : new_token();
 }
 
+// Whoever starts a cluster through sudo goes on to use it as themselves.
+std::optional<uid_t> caller_of_sudo() {
+  const char* caller = std::getenv("SUDO_UID");
+  if (!caller || geteuid() != 0) return {};
+  return uid_t(std::strtoul(caller, nullptr, 10));
+}
+
 // Clients may be reading the old one.
-void replace_file(const fs::path& file, std::string_view text, mode_t mode = kSecret) {
+void replace_file(const fs::path& file, std::string_view text, mode_t mode = kSecret,
+                  std::optional<uid_t> owner = {}) {
   create_directories(file.parent_path());
   const fs::path draft = file.string() + ".new";
   fs::remove(draft);
   const Descriptor made(
       checked(open(draft.c_str(), O_CREAT | O_EXCL | O_CLOEXEC, mode), "make " + draft.string()));
   write_file(draft, text);
+  // Root in a container may not be allowed to, and the file is still of use to root.
+  if (owner) std::ignore = fchown(made.get(), *owner, gid_t(-1));
   rename(draft, file);
 }
 
@@ -128,7 +139,7 @@ void Plan::write(const fs::path& folder, std::chrono::days certificate_life) {
   if (settings_.encrypt) certify(folder, certificate_life);
   for (; written_ < nodes_.size(); ++written_)
     replace_file(node_config_file(folder, nodes_[written_].name), to_toml(nodes_[written_]));
-  replace_file(client_config_file(folder), client_toml(nodes_, token));
+  replace_file(client_config_file(folder), client_toml(nodes_, token), kSecret, caller_of_sudo());
 }
 
 void Plan::certify(const fs::path& folder, std::chrono::days life) {

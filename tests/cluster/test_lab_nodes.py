@@ -119,6 +119,16 @@ def test_without_privileges_it_starts_on_loopback_and_says_so(scratch: Path,
         cluster.solve(example("random", 200))
 
 
+@pytest.mark.wan
+def test_whoever_starts_it_through_sudo_owns_the_client_file_and_no_key(
+        new_cluster: NewCluster, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("SUDO_UID", "4321")
+    cluster = new_cluster(sites=3, workers=3)
+    assert (cluster.config.stat().st_uid, cluster.config.stat().st_mode & 0o777) == (4321, 0o600)
+    keys = [cluster.folder / "ca.key", *cluster.folder.glob("nodes/*")]
+    assert {file.stat().st_uid for file in keys} == {0}
+
+
 @pytest.mark.skipif(len(os.sched_getaffinity(0)) < 5, reason="needs a core for each worker, and one more")
 def test_pinned_workers_have_their_cores_to_themselves(new_cluster: NewCluster) -> None:
     cluster = new_cluster(workers=4, pin=True)
