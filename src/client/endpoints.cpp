@@ -1,11 +1,17 @@
 #include "client/endpoints.hpp"
 
 #include <toml++/toml.h>
+#include <unistd.h>
+
+#include <cstring>
 
 namespace farsolve::client {
 namespace {
 
 Result<toml::table> parse(const std::filesystem::path& file) {
+  // The parser does not say why it cannot open a file.
+  if (::access(file.c_str(), R_OK) != 0)
+    return error(Code::invalid, "cannot read {}: {}", file.string(), std::strerror(errno));
   try {
     return toml::table(toml::parse_file(file.string()));
   } catch (const toml::parse_error& problem) {

@@ -34,6 +34,11 @@ def test_a_slip_is_named_with_the_help_that_explains_it(words: str, said: str) -
     assert (reply.code, said in reply.stderr) == (BAD_INPUT, True), reply.stderr
 
 
+def test_a_client_file_that_cannot_be_opened_is_reported_with_the_cause(scratch: Path) -> None:
+    reply = Cluster(scratch / "never-started").run("list")
+    assert (reply.code, "No such file" in reply.stderr) == (BAD_INPUT, True)
+
+
 def test_x_never_replaces_the_matrix(cluster: Cluster, scratch: Path) -> None:
     np.save(scratch / "A.npy", np.eye(3))
     np.save(scratch / "b.npy", np.ones(3))
