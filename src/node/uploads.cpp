@@ -11,6 +11,9 @@ namespace {
 
 constexpr Index kCountsPerCharge = 2;
 constexpr Index kMostPerCharge = 3;
+// However small, a part takes pages of disk and a place in memory. Only a small job's are under this size.
+constexpr Bytes kLeastPartSize = 64 * kKiB;
+constexpr Index kMostSmallParts = 100;
 
 void refuse_if_spent(const pb::Job& job) {
   if (job.state() != pb::DELETED && (job.state() == pb::UPLOADING || !job.input_digest().empty())) return;
@@ -215,12 +218,14 @@ void Uploads::put_part(const Part& part, const std::string& kind, const std::str
 void Uploads::check_hoard(const pb::Job& job, Bytes part_size) {
   const Bytes charged = control::charge_of(job).stored_bytes();
   if (table_.owner(job.id()).max_stored_bytes() == 0 || charged == 0) return;
-  if (Bytes(this_runtime().random() % charged) >= kCountsPerCharge * part_size) return;
+  const Bytes least_weight = charged / (kMostSmallParts + charged / kLeastPartSize);
+  const Bytes weight = std::max(part_size, least_weight);
+  if (Bytes(this_runtime().random() % charged) >= kCountsPerCharge * weight) return;
   Bytes stored = 0;
   for (const auto kind : {"matrix", "rhs"}) {
     const auto holdings = store_.inventory(bucket_name(kind, job.id()));
     if (!holdings) return;
-    for (const store::Holding& holding : holdings.value()) stored += holding.size;
+    for (const store::Holding& holding : holdings.value()) stored += std::max(holding.size, least_weight);
   }
   if (stored <= kMostPerCharge * charged) return;
   probe("node.hoard_cancelled");
