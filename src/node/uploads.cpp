@@ -27,6 +27,11 @@ Error taken(const std::string& id) {
   return error(Code::conflict, "the id {} is taken by a job with different data; choose another", id);
 }
 
+Error begun_again(const std::string& id) {
+  probe("node.upload_begun_again");
+  return error(Code::unavailable, "the upload of job {} was begun again during the commit", id);
+}
+
 // `first` is the number of the part's first entry, in an array of `cols` columns.
 void check_part(const Part& part, Bytes expected_size, std::string_view array, Index cols, Index first,
                 Dtype dtype) {
@@ -52,10 +57,8 @@ void set_shape(pb::Job& job, const Shape& shape) {
 // Where no digests say which parts are meant, parts of the other dtype could pass for them by their size.
 Status check_dtypes(const pb::Job& upload, const Submission& submission) {
   const Dtype stored = upload.matrix().dtype();
-  if (!submission.matrix_of.empty()) {
-    if (upload.matrix_of() != submission.matrix_of) return {};  // the commit will find it begun again
+  if (!submission.matrix_of.empty())
     return check_shape({submission.shape.n, submission.shape.rhs_count, submission.shape.dtype, stored});
-  }
   if (submission.matrix_parts || submission.shape.matrix_dtype == stored) return {};
   return error(Code::invalid, "the matrix of job {} was uploaded as {}; commit it with that matrix_dtype",
                upload.id(), name_of(stored));
@@ -291,8 +294,10 @@ Result<pb::Job> Uploads::commit(const Submission& submission) {
 
 // Returns the job that holds the id now, which may be a rival's.
 pb::Job Uploads::acknowledge(const pb::Job& upload, const Submission& submission) {
-  check_dtypes(upload, submission).value();
   const bool shares = !submission.matrix_of.empty();
+  // Here as well as at the write: a rival may name another matrix now, and this one again by then.
+  if (shares && upload.matrix_of() != submission.matrix_of) throw Failure(begun_again(upload.id()));
+  check_dtypes(upload, submission).value();
   check_capacity(shares ? submission.shape.with_matrix(upload.matrix().dtype()) : submission.shape,
                  members_.workers(), store_)
       .value();
@@ -311,7 +316,7 @@ pb::Job Uploads::acknowledge(const pb::Job& upload, const Submission& submission
     if (job.timing().created_at_s() != upload.timing().created_at_s() || !control::holds_room(job.claim()) ||
         job.claim().grants() != upload.claim().grants() ||
         (shares && job.matrix_of() != submission.matrix_of)) {
-      return error(Code::unavailable, "the upload of job {} was begun again during the commit", job.id());
+      return begun_again(job.id());
     }
     job.set_state(pb::QUEUED);
     job.clear_reason();

@@ -146,5 +146,38 @@ TEST(Homes, OfLiveWorkersStayWhenAnotherIsDownAndItsPartsAreShared) {
     EXPECT_NEAR(std::ranges::count(after, taker), after.size() / 7.0, 1);
 }
 
+TEST(LoadCases, GetTheMatrixThatTheyNameWhateverRivalsNameMeanwhile) {
+  Cluster cluster(1, 1);
+  cluster.run([&] {
+    for (const System& owner : {System("named", 4, 1), System("other", 4, 2)}) {
+      cluster.upload("a1", owner).value();
+      cluster.commit("a1", owner).value();
+    }
+    for (Index round = 0; round < 100; ++round) {
+      System load(fmt::format("load{}", round), 4, 3);
+      load.submission.matrix_parts.reset();
+      load.submission.matrix_of = "named";
+      const std::string& id = load.rhs.job_id;
+      const auto begin = [&](const char* matrix_of) {
+        cluster.at("b1", [&](Worker& worker) { return worker.uploads().create(id, {4}, matrix_of); }).value();
+      };
+      begin("named");
+      cluster.at("a1", [&](Worker& worker) { return worker.uploads().put_rhs_part(load.rhs); }).value();
+      // Without its claim, the commit reads the upload once more.
+      const auto lapse = [](pb::Job& job) {
+        return job.mutable_claim()->set_state(pb::Claim::LAPSED), Status();
+      };
+      cluster.at("a1", [&](Worker& worker) { return worker.table().update(id, lapse); }).value();
+      side_by_side(
+          [&] { EXPECT_EQ(cluster.commit("a1", load)->matrix().bucket(), bucket_name("matrix", "named")); },
+          [&] {
+            sleep_for(round / 5 * Seconds(0.01));
+            side_by_side([&] { begin("other"); },
+                         [&] { sleep_for((1 + round % 5) * Seconds(0.03)), begin("named"); });
+          });
+    }
+  });
+}
+
 }  // namespace
 }  // namespace farsolve::node
