@@ -177,9 +177,9 @@ void Accounts::rewrite(const std::function<void(pb::Accounts&)>& edit) {
     } else {
       probe("control.accounts_restored");
     }
-    const Transaction write{.conditions = {{kAccountsKey, entry.modified}},
-                            .puts = {{kAccountsKey, stamped(draft.SerializeAsString())},
-                                     {kAccountsVersionKey, std::to_string(draft.version())}}};
+    const Transaction write{
+        .conditions = {{kAccountsKey, entry.modified}},
+        .puts = {{kAccountsKey, encode(draft)}, {kAccountsVersionKey, std::to_string(draft.version())}}};
     if (etcd_.commit(write)->held) return adopt(draft);
   }
 }

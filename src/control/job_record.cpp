@@ -153,7 +153,7 @@ class Rewrite {
     record.set_version(record.version() + 1);
     record.add_marks(mark);
     if (record.marks_size() > kMarksKept) record.mutable_marks()->erase(record.marks().begin());
-    transaction.puts.push_back({keys_.front(), stamped(record.SerializeAsString())});
+    transaction.puts.push_back({keys_.front(), encode(record)});
     for (std::size_t i = 0; i < keys_.size(); ++i)
       transaction.conditions.push_back({keys_[i], seen_.single(i).modified});
     transaction.reads = reads_;

@@ -49,6 +49,14 @@ inline std::string log_key(const std::string& job_id, Index sequence) {
   return fmt::format("{}{:016x}", log_prefix(job_id), sequence);
 }
 
+// Throws Failure for what decode() would refuse: nobody could then read the entry, or even replace it.
+template <class Message>
+std::string encode(const Message& message) {
+  const std::string bytes = message.SerializeAsString();
+  if (Message copy; parse_bounded(bytes, copy)) return stamped(bytes);
+  throw Failure(error(Code::invalid, "numbers must be at most {}, and text must be UTF-8", kLargestNumber));
+}
+
 // An absent entry gives an empty message. Throws Failure.
 template <class Message>
 Message decode(const Entry& entry) {

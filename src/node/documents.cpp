@@ -251,7 +251,7 @@ Submission parse_submission(const std::string& job_id, const Json& document) {
   if (document.contains("matrix_parts")) submission.matrix_parts = parse_digests(document["matrix_parts"]);
   submission.user = document.value("user", "");
   submission.options.set_fp64_only(is_fp64_only(document.value("precision", "auto")));
-  submission.options.set_panel_width(integer_in(document, "panel_width", 0));
+  submission.options.set_panel_width(std::min(kMaxOrder, integer_in(document, "panel_width", 0)));
   return submission;
 }
 
