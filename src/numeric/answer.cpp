@@ -12,6 +12,7 @@ namespace {
 
 constexpr Bytes kBatchBytes = 32 * kMiB;
 constexpr Index kMinBatch = 8;
+constexpr Index kMaxBatch = 16'384;  // a column's refinement takes 2 KB, however short the column
 
 // LAPACK's threshold: the inverse of FP64's unit round-off.
 constexpr double kSingularCondition = 2 / kEpsilon;
@@ -45,7 +46,7 @@ class Search {
 
   Answer<E> run() {
     system_.compute([&] { list_loads(); });
-    const Index batch_size = std::max(kMinBatch, kBatchBytes / (b_.rows * Index(sizeof(E))));
+    const Index batch_size = std::clamp(kBatchBytes / (b_.rows * Index(sizeof(E))), kMinBatch, kMaxBatch);
     std::span<const Index> rest = loads_;
     const bool certified = system_.certificate && system_.low_precision();
     if (certified) {
