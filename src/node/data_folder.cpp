@@ -49,6 +49,10 @@ Status claim_data_folder(const fs::path& folder) {
   if (!lock(descriptor))
     return error(Code::invalid, "another node is using the data folder {}", folder.string());
 
+  // Users' matrices are not for the host's other accounts. The folder's group is the operator's choice.
+  std::error_code not_ours;
+  permissions(folder, fs::perms::others_all, fs::perm_options::remove, not_ours);
+
   const Index format = format_of(folder);
   // Invalid, since starting it again will not help.
   if (format > kDataFormat) return Error{Code::invalid, too_new(folder.string(), format).message};
