@@ -16,7 +16,8 @@ constexpr Bytes kMaxDocumentBytes = 16 * kMiB;
 constexpr int kMaxDocumentDepth = 8;
 constexpr Index kMaxDocumentValues = kMaxDocumentBytes / 64;  // digests
 constexpr Index kMaxDocumentKeysAndBrackets = 256;            // which take quadratic time
-constexpr Bytes kLeastPartCost = 256 * kKiB;                  // of memory, however small the part
+constexpr Index kMaxTokenLength = 4 * kKiB;
+constexpr Bytes kLeastPartCost = 256 * kKiB;  // of memory, however small the part
 constexpr double kMaxWaitS = 30;
 
 std::set<std::string> names_in(const HttpRequest& request, const std::string& list) {
@@ -29,6 +30,18 @@ std::set<std::string> names_in(const HttpRequest& request, const std::string& li
 void limit_body(const HttpRequest& request, Bytes most) {
   if (request.content_length <= most) return;
   throw Failure(error(Code::invalid, "the body has {} bytes, and may have {}", request.content_length, most));
+}
+
+// The parser keeps all since the latest string or number began, and an error copies that many times over.
+void limit_tokens(std::string_view json) {
+  bool quoted = false, escaped = false, after_digit = false;
+  for (Index length = 0; const unsigned char c : json) {
+    const bool digit = std::isdigit(c);
+    if (!quoted && (c == '"' || c == '{' || c == '[' || (digit && !after_digit))) length = 0;
+    if (++length > kMaxTokenLength) throw Failure(error(Code::invalid, "the body has too long an entry"));
+    if (c == '"' && !escaped) quoted = !quoted;
+    escaped = c == '\\' && !escaped, after_digit = digit;
+  }
 }
 
 // For the audit log.
@@ -110,6 +123,7 @@ Json Api::read_document(const HttpRequest& request) {
   const Buffer body = request.read_body();
   Json document;
   offload(Lane::io, [&] {
+    limit_tokens(body.view());
     Index values = 0, others = 0;
     document = Json::parse(body.view(), [&](int depth, Json::parse_event_t event, Json&) {
       ++(event == Json::parse_event_t::value ? values : others);
@@ -196,6 +210,7 @@ HttpReply Api::list(const HttpRequest& request) {
     for (const JobView& view : views) jobs.push_back(job_document(view, request.caller));
     reply = reply_with({{"jobs", jobs}, {"queue", queue}});
   });
+  reply.held_until_sent = permit;
   return reply;
 }
 
@@ -225,6 +240,7 @@ HttpReply Api::stored_parts(const HttpRequest& request) {
   const StoredParts parts = worker_.uploads().stored_parts(managed_job(request), if_begun).value();
   HttpReply reply;
   offload(Lane::io, [&] { reply = reply_with(parts_document(parts)); });
+  reply.held_until_sent = permit;
   return reply;
 }
 

@@ -9,6 +9,8 @@ namespace {
 
 // Of one user: through all workers together, through each however many there are, and at once after a rest.
 constexpr double kRequestsPerSecond = 1000, kLeastRequestsPerSecond = 10, kBurst = 100;
+// A message may quote the request's body, and no pool counts it while a slow reader gets it.
+constexpr std::size_t kMaxMessageLength = 8 * kKiB;
 
 bool matches(std::string_view pattern, const std::vector<std::string>& path) {
   for (const std::string& segment : path) {
@@ -65,7 +67,8 @@ HttpReply Api::handle(HttpRequest request) {
     throw Failure(
         error(Code::not_found, "the API has no {} /{}", request.method, fmt::join(request.path, "/")));
   });
-  return reply.value();
+  if (reply) return reply.value();
+  throw Failure({reply.error().code, reply.error().message.substr(0, kMaxMessageLength)});
 }
 
 void Api::admit(HttpRequest& request, Access access) {
