@@ -12,12 +12,16 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from farsolve_lab import Cluster, System, wait_until
+from farsolve_lab import Cluster, Node, System, wait_until
 
 Example = Callable[..., System]
 VIA = "worker3"
 SEATS = 2048
 MIB = 1 << 20
+
+
+def memory_of(node: Node, figure: str = "RssAnon") -> int:
+    return int(Path(f"/proc/{node.pid}/status").read_text().split(f"{figure}:")[1].split()[0]) * 1024
 
 
 class Attack(ExitStack):
@@ -29,11 +33,7 @@ class Attack(ExitStack):
         self.greedy = cluster.add_user(f"greedy{secrets.token_hex(4)}")
         self.honest = cluster.add_user(f"honest{secrets.token_hex(4)}")
         self._worker = cluster.node(VIA)
-        self._memory_before = self._memory()
-
-    def _memory(self) -> int:
-        status = Path(f"/proc/{self._worker.pid}/status").read_text()
-        return int(status.split("RssAnon:")[1].split()[0]) * 1024
+        self._memory_before = memory_of(self._worker)
 
     def silent(self) -> socket.socket:
         host, port = self._worker.api_address.rsplit(":", 1)
@@ -71,7 +71,7 @@ class Attack(ExitStack):
         """The attacks can go on for far longer than this timeout."""
         self.honest.solve(self._example("random", 200), via=VIA, timeout=60)
         assert self.honest.run("list", via=VIA, timeout=60).code == 0
-        assert self._memory() - self._memory_before < 400 * MIB
+        assert memory_of(self._worker) - self._memory_before < 400 * MIB
 
 
 def is_closed(connection: socket.socket) -> bool:
@@ -164,6 +164,33 @@ def test_a_body_that_is_held_back_until_after_a_revocation_does_nothing(attack: 
     held.sendall(b"{}")
     assert held.recv(12) == b"HTTP/1.1 401"
     assert admin.run("user", "show", "backdoor").code == 5
+
+
+def test_a_refusal_does_not_quote_a_long_body(cluster: Cluster) -> None:
+    for start, filling in (b'"', b"a"), (b'"', b'\\"'), (b"", b"\n"), (b"", b"1"), (b"[", b"true,\t"):
+        reply = cluster.request("PUT", "/v1/jobs/quoted", start + MIB * filling + b"x")
+        assert (reply.status, reply.json["message"]) == (400, "the body has too long an entry")
+    reply = cluster.request("PUT", "/v1/jobs/quoted", b"[" + 100 * (b"[]," + 4000 * b"\n") + b"x")
+    assert reply.status == 400 and len(reply.body) < 10_000
+
+
+def test_a_huge_panel_width_leaves_the_queue_readable(attack: Attack) -> None:
+    user, one = attack.greedy, np.ones(1).tobytes()
+    digest = hashlib.sha256(one).hexdigest()
+    user.request("PUT", "/v1/jobs/wide", {"n": 1})
+    for array in "matrix", "rhs":
+        user.request("PUT", f"/v1/jobs/wide/{array}/0?n=1&sha256={digest}", one)
+    user.request("POST", "/v1/jobs/wide/commit", {"n": 1, "rhs_parts": [digest], "panel_width": 2**62})
+    assert user.ask("wait", "wide")["attempts"][0]["panel_width"] == 1
+    attack.is_survived()
+
+
+def test_many_short_right_hand_sides_take_little_memory(new_cluster: Callable[..., Cluster],
+                                                        scratch: Path) -> None:
+    cluster = new_cluster(workers=4)
+    cluster.solve(System.of(scratch / "wide", np.eye(1), np.ones((1, 300_000))))
+    for worker in cluster.nodes("worker"):
+        assert memory_of(worker, "VmHWM") < 300 * MIB
 
 
 def test_a_document_that_would_be_costly_to_parse_is_refused(cluster: Cluster) -> None:

@@ -6,6 +6,7 @@ import stat
 import uuid
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -195,6 +196,32 @@ def test_an_upload_cannot_hoard_parts_beyond_its_quota(cluster: Cluster) -> None
     path = f"/v1/jobs/small/rhs/0?n=1000&sha256={hashlib.sha256(part).hexdigest()}"
     assert user.request("PUT", path, part).status == 429
     assert user.status("small")["state"] == "cancelled"
+
+
+def test_an_upload_cannot_hoard_tiny_parts_either(cluster: Cluster) -> None:
+    _, user = new_user(cluster, max_stored_gb=1e-3)
+    assert user.request("PUT", "/v1/jobs/crumbs", {"n": 100}).status == 200
+
+    def put(number: int) -> int:
+        part = np.float64(number).tobytes()
+        path = f"/v1/jobs/crumbs/matrix/0?n=1&sha256={hashlib.sha256(part).hexdigest()}"
+        return user.request("PUT", path, part).status
+
+    with ThreadPoolExecutor(32) as pool:
+        assert any(429 in pool.map(put, range(first, first + 64)) for first in range(0, 1500, 64))
+    assert user.status("crumbs")["state"] == "cancelled"
+
+
+def test_a_quota_too_large_to_store_is_refused_and_users_can_still_be_removed(cluster: Cluster) -> None:
+    name, user = new_user(cluster)
+    assert cluster.run("user", "set", name, max_stored_gb=1e9).code == 2
+    cluster.ask("user", "remove", name)
+    assert user.run("list").code == NOT_ALLOWED
+
+
+def test_the_host_s_other_accounts_cannot_enter_a_node_s_data(cluster: Cluster) -> None:
+    for node in cluster.nodes():
+        assert Path(node.read_config()["data_dir"]).stat().st_mode & stat.S_IRWXO == 0
 
 
 def test_the_audit_log_says_who_did_what_at_any_worker(cluster: Cluster, example: Example) -> None:
