@@ -63,7 +63,8 @@ def parse() -> argparse.Namespace:
     fit = commands.add_parser("model", parents=[common_options()], help="predictions from measured runs")
     fit.add_argument("runs", type=Path, metavar="RUNS.csv")
     fit.add_argument("--commits", nargs="+", default=[], help="use only their runs")
-    fit.add_argument("--slowdowns", nargs="+", type=float, default=[1.1, 1.8], help="of a solve, by faults")
+    fit.add_argument("--slowdowns", nargs="+", type=float, default=[1.05, 1.2, 1.5],
+                     help="of a solve, by faults")
     fit.add_argument("--plot", type=Path, metavar="FILE.png", help="draw strong and weak scaling")
     return parser.parse_args()
 

@@ -28,6 +28,7 @@ SCALINGS: dict[str, Callable[[int], int]] = {
     "Weak scaling: 0.5 GB a machine": lambda machines: round(8000 * machines**0.5),
     "Weak scaling: 1.95 GB a machine": lambda machines: round(15_625 * machines**0.5)}
 PRECISIONS = ("fp32", "fp64")
+FAULTS = ("paused", "crash", "kill", "cut")
 PLAYERS = 5
 
 Row = dict[str, Any]
@@ -67,31 +68,55 @@ def _play(runs: list[Row], days: list[Row]) -> list[list[Row]]:
         return list(pool.map(lambda day: _ask(runs, days=[day])["days"][0], days))
 
 
+def _mark(axes: Any, runs: list[Row], value: Callable[[Row], float], name: str, colour: str) -> None:
+    healthy = [run for run in runs if run["conditions"] == "healthy"]
+    faulty = [run for run in runs if any(fault in run["conditions"] for fault in FAULTS)]
+    for some, marker, label in (healthy, "o", "measured"), (faulty, "x", "measured with faults"):
+        axes.loglog([run["machines"] for run in some], [value(run) for run in some], marker, color=colour,
+                    label=f"{name}, {label}")
+
+
 def _draw(axes: Any, runs: list[Row], title: str, precision: str, colour: str) -> None:
     order = SCALINGS[title]
     asked = [{"machines": size, "n": order(size), "precision": precision} for size in SIZES]
     points = _ask(runs, asked)["points"]
     limits = [2 / 3 * order(size) ** 3 / size / MACHINES[f"{precision}_flops_per_s"] for size in SIZES]
-    measured = [(run["machines"], run["solve_s"]) for run in runs if run["conditions"] == "healthy"
-                and (run["precision"], run["n"]) == (precision, order(run["machines"]))]
     name = precision.upper()
     axes.loglog(SIZES, [point["chosen_s"] for point in points], "-", color=colour, label=f"{name}, predicted")
     axes.loglog(SIZES, [point["on_all_s"] for point in points], "--", color=colour,
                 label=f"{name}, predicted if forced onto all")
     axes.loglog(SIZES, limits, ":", color=colour, label=f"{name}, arithmetic limit")
-    axes.loglog([size for size, _ in measured], [seconds for _, seconds in measured], "o", color=colour,
-                label=f"{name}, measured")
+    alike = [run for run in runs if (run["precision"], run["n"]) == (precision, order(run["machines"]))]
+    _mark(axes, alike, lambda run: float(run["solve_s"]), name, colour)
+
+
+def _draw_rates(axes: Any, runs: list[Row], precision: str, colour: str) -> None:
+    def rate(run: Row) -> float:
+        return float(2 / 3 * run["n"] ** 3 / run["solve_s"] / 1e12)
+
+    runs = [run for run in runs if run["precision"] == precision]
+    axes.loglog(SIZES, [size * MACHINES[f"{precision}_flops_per_s"] / 1e12 for size in SIZES], ":",
+                color=colour)
+    _mark(axes, runs, rate, precision.upper(), colour)
+    for (machines, n), run in {(run["machines"], run["n"]): run for run in sorted(runs, key=rate)}.items():
+        axes.annotate(f"{n:,}", (machines, rate(run)), xytext=(6 if precision == "fp32" else -42, -3),
+                      textcoords="offset points", fontsize="small", color=colour)
 
 
 def _plot(runs: list[Row], file: Path) -> None:
-    figure = Figure(figsize=(14, 5), layout="constrained")
-    for axes, title in zip(figure.subplots(1, len(SCALINGS)), SCALINGS):
-        for precision, colour in zip(PRECISIONS, ("tab:blue", "tab:red")):
+    figure = Figure(figsize=(12, 10), layout="constrained")
+    *scalings, rates = figure.subplots(2, 2).flat
+    for precision, colour in zip(PRECISIONS, ("tab:blue", "tab:red")):
+        for axes, title in zip(scalings, SCALINGS):
             _draw(axes, runs, title, precision, colour)
-        axes.set(title=title, xlabel="one-core machines", ylabel="seconds to solve")
+            axes.set(title=title, ylabel="seconds to solve")
+        _draw_rates(rates, runs, precision, colour)
+    rates.set(title="The measured runs of every n", ylabel="Tflop/s over the whole solve")
+    for axes in figure.axes:
+        axes.set(xlabel="one-core machines")
         axes.set_xticks(SIZES, map(str, SIZES))
         axes.set_xticks([], minor=True)
-    figure.axes[0].legend(fontsize="small")
+    scalings[0].legend(fontsize="small")
     figure.savefig(file, dpi=80)
 
 

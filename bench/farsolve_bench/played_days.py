@@ -11,7 +11,7 @@ from farsolve_machines.day.schedule import BUSY_USERS, OPENING_BURST, Day
 from .table import Table
 
 COMPRESSED_SEEDS, REAL_SEEDS = range(1, 101), range(1, 21)
-# With this, the former schedule's play of seed 1 ends when the measured day did; see journal 0215.
+# With this, the former schedule's play of seed 1 ends within 4% of the measured day; see journal 0215.
 COMPRESSED_SLOWDOWN = 3.0
 BURSTS = range(1, 11)
 REAL_LENGTH_S, LONGEST_JOB_S = 36_000, 7200
@@ -68,8 +68,9 @@ def compressed(play: Play, uploaded_bytes_per_s: float, slowdown: float = COMPRE
         "load cases that reuse": f"{statistics.mean(fate['reused_factors'] for fate in cases):.0%}"}])
 
 
-def _slowest_s(play: Play, conditions: Row, burst: int, sweeps: bool = False) -> list[float]:
-    days = [conditions | {"jobs": _real_jobs(seed, burst, sweeps)} for seed in REAL_SEEDS]
+def _slowest_s(play: Play, conditions: Row, burst: int, sweeps: bool = False,
+               jobs: int | None = None) -> list[float]:
+    days = [conditions | {"jobs": _real_jobs(seed, burst, sweeps)[:jobs]} for seed in REAL_SEEDS]
     return [max(_times_s(*each)) for each in zip(days, play(days))]
 
 
@@ -78,10 +79,15 @@ def _median_and_worst(slowest_s: list[float]) -> str:
     return f"{statistics.median(slowest_s) / 60:.0f} / {max(slowest_s) / 60:.0f} / {within}"
 
 
-def _largest_burst(slowest_s: list[float]) -> str:
-    """Given the slowest job for each of BURSTS."""
+def _largest_within(slowest_s: list[float]) -> str:
     size = next((size for size, each in enumerate(slowest_s) if each > LONGEST_JOB_S), None)
     return f"{len(slowest_s)} or more" if size is None else str(size or "none")
+
+
+def _largest_burst(by_burst: list[list[float]]) -> str:
+    """On the median day and on the worst, given each day's slowest job for each of BURSTS."""
+    return (f"{_largest_within([statistics.median(each) for each in by_burst])} / "
+            f"{_largest_within([max(each) for each in by_burst])}")
 
 
 def real(play: Play, uploaded_bytes_per_s: float, slowdowns: Sequence[float]) -> Table:
@@ -93,11 +99,11 @@ def real(play: Play, uploaded_bytes_per_s: float, slowdowns: Sequence[float]) ->
             conditions = {"machines": 256, "link_gbit": gbit, "has_learnt": True, "slowdown": slowdown,
                           "tick_s": 10, "uploaded_bytes_per_s": uploaded_bytes_per_s}
             by_burst = [_slowest_s(play, conditions, burst) for burst in BURSTS]
-            fitting = (_largest_burst([statistics.median(each) for each in by_burst]),
-                       _largest_burst([max(each) for each in by_burst]))
+            alone = [_slowest_s(play, conditions, burst, jobs=burst) for burst in BURSTS]
             table.rows.append({
                 "Gbit/s a pair": str(gbit), "faults slow a solve by": f"{slowdown:g}",
                 "burst of six": _median_and_worst(by_burst[OPENING_BURST - 1]),
                 "and sweeps all day": _median_and_worst(_slowest_s(play, conditions, OPENING_BURST, True)),
-                "largest burst, median / worst day": " / ".join(fitting)})
+                "largest burst, median / worst day": _largest_burst(by_burst),
+                "the same, with no other jobs": _largest_burst(alone)})
     return table

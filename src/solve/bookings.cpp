@@ -24,12 +24,20 @@ constexpr Index kMostJobsOnWorker = 3;
 // A job does not wait for one that has this many times its own length still to go. While it computes beside
 // older jobs, they do this many times as much (see ComputeTurns).
 constexpr double kMuchLonger = 4;
+// From this part of all memory up, the workers that a job spares are often too few for the next one.
+constexpr double kLargeShare = 1.0 / 8;
 // Of the queue, for the backlog.
 constexpr Index kMostCounted = 32;
 
 // Keeps those that pass, unless none does.
 void prefer(std::vector<Booking>& bookings, const auto& passes) {
   if (std::ranges::any_of(bookings, passes)) std::erase_if(bookings, std::not_fn(passes));
+}
+
+bool is_large(const pb::Job& job, const std::vector<Member>& workers) {
+  Bytes memory = 0;
+  for (const Member& worker : workers) memory += worker.memory;
+  return job.n() * job.n() * entry_bytes(job.matrix().dtype()) > kLargeShare * memory;
 }
 
 // Users do not learn each other's ids.
@@ -209,8 +217,9 @@ void Bookings::fit_in(Booking& booking) const {
 // would make the slowest job faster than that.
 Booking Bookings::choose(std::vector<Booking> candidates) const {
   const Seconds soonest = std::ranges::min_element(candidates, {}, &Booking::ends)->ends;
+  const bool hurries = alone_ || is_large(candidates.front().place->outline, workers_);
   const Seconds deadline =
-      std::clamp(alone_ ? Seconds(0) : backlog_, kLeastPatience * soonest, kMostPatience * soonest);
+      std::clamp(hurries ? Seconds(0) : backlog_, kLeastPatience * soonest, kMostPatience * soonest);
   prefer(candidates, [&](const Booking& booking) { return booking.ends <= deadline; });
   prefer(candidates, [](const Booking& booking) { return booking.reason.empty(); });
   return *std::ranges::min_element(candidates, {}, [](const Booking& booking) {

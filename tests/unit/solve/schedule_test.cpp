@@ -118,6 +118,12 @@ TEST_F(Schedule, ALongQueueGivesEachJobFewerWorkers) {
   }
 }
 
+TEST_F(Schedule, ALargeJobSparesNoWorkersForALongQueue) {
+  for (const char* id : {"1", "2", "3", "4", "5", "6"}) add(id, 48'000);
+  ASSERT_EQ(start_next(), "1");
+  EXPECT_TRUE(berth.empty()) << berth.size();
+}
+
 TEST_F(Schedule, AThousandWorkersAreAllUsedOnlyByAJobThatGainsOrInsists) {
   workers.clear();
   for (int i = 0; i < 1000; ++i)
