@@ -114,6 +114,13 @@ class EtcdClient final : public KeyValue {
     return order;
   }
 
+  // A wary call has time for two silent voters, so they must not be two that fail together.
+  void part_the_first_two(std::vector<std::size_t>& order) const {
+    const auto elsewhere = std::ranges::find_if(
+        order, [&](std::size_t voter) { return voters_[voter].site != voters_[order[0]].site; });
+    if (elsewhere != order.end()) std::rotate(order.begin() + 1, elsewhere, elsewhere + 1);
+  }
+
   Seconds gap_after(std::size_t turn) const {
     if (crowded_) return turn + 1 < kCrowdsQuickTries ? Seconds(0) : kCrowdsRetryAfter;
     return turn + 1 < voters_.size() ? Seconds(0) : kRetryAfter;
@@ -123,9 +130,10 @@ class EtcdClient final : public KeyValue {
   Result<Outcome> ask_until_answered(const pb::etcd::Txn& request, std::optional<Instant>& prompt_at) {
     const Instant deadline = now() + kPatience;
     const auto inbox = std::make_shared<Inbox>();
-    const auto order = most_promising_first();
+    auto order = most_promising_first();
     EtcdCall call{.method = kTxnMethod, .request = request.SerializeAsString(), .needs_leader = true};
     const bool wary = crowded_ && !(prompt_at && now() - *prompt_at < kPromptnessRemembered);
+    if (wary) part_the_first_two(order);
     const Seconds hedge_after = wary ? kCrowdsHedgeAfter : kHedgeAfter;
     std::string complaint = "no voter answers";
 

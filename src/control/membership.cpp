@@ -163,7 +163,7 @@ class Membership::State {
       const double jitter = 0.1 * chance();
       const Seconds interval = pace.beat * (role_.mine() ? 0.5 - jitter : 0.5 + jitter);
       changed.wait_for(std::max<Seconds>(began + interval - now(), pace.beat / 20),
-                       [&] { return !crashed.empty(); });
+                       [&] { return !crashed.empty() && !holds_back(); });
     }
   }
 

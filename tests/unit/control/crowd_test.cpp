@@ -1,0 +1,66 @@
+#include "core/probe.hpp"
+#include "tests/unit/control/cluster.hpp"
+
+// So many workers that they hold back from the voters.
+namespace farsolve::control {
+namespace {
+
+constexpr Index kPerSite = 44;
+
+class Crowd : public testing::Test {
+ protected:
+  Crowd() { cluster.settings.founding_workers = 2 * kPerSite + 1; }
+
+  bool settles_within(Seconds limit) {
+    return eventually([&] { return cluster.settled(); }, limit);
+  }
+
+  void on_workers_of(const std::string& site, const std::function<void(Node&)>& act) {
+    for (Index i = 1; i <= kPerSite; ++i) act(cluster.world.node(site + std::to_string(i)));
+  }
+
+  Cluster cluster{1, kPerSite};
+};
+
+TEST_F(Crowd, HearsOfTheCoordinatorsCrashWhileItHoldsBackAndKeepsRunning) {
+  cluster.run([&] {
+    for (Node* voter : cluster.etcd.voters()) voter->pause();
+    sleep_for(Seconds(10));
+    const std::string coordinator = cluster.coordinator();
+    for (const std::string& name : cluster.names) cluster.members(name).report_crash(coordinator);
+    sleep_for(Seconds(5));
+    for (Node* voter : cluster.etcd.voters()) voter->resume();
+    EXPECT_TRUE(settles_within(Seconds(15)));
+  });
+}
+
+TEST_F(Crowd, JoinsPromptlyInASiteWhoseVotersAreSilent) {
+  cluster.run([&] {
+    const std::string site = cluster.etcd.leader().site() == "d" ? "c" : "d";
+    for (Node* voter : cluster.etcd.voters()) {
+      if (voter->site() == site) voter->pause();
+    }
+    on_workers_of(site, &Node::crash);
+    sleep_for(Seconds(10));
+    const auto failed = probe_counts()["control.quorum_lost"];
+    on_workers_of(site, &Node::restart);
+    EXPECT_TRUE(settles_within(Seconds(10)));
+    EXPECT_EQ(probe_counts()["control.quorum_lost"], failed);
+  });
+}
+
+TEST_F(Crowd, LosesOnlyTheSiteThatIsCutOffAndTakesItBack) {
+  cluster.run([&] {
+    const std::string site = cluster.etcd.leader().site(), outsider = cluster.far_from(site);
+    cluster.world.partition({site});
+    EXPECT_TRUE(eventually([&] { return cluster.live_workers(outsider) <= 3 * kPerSite; }, Seconds(20)));
+    sleep_for(Seconds(10));
+    EXPECT_EQ(cluster.live_workers(outsider), 3 * kPerSite);
+    on_workers_of(site, [&](Node& node) { EXPECT_FALSE(cluster.members(node.name()).quorum().held()); });
+    cluster.world.heal();
+    EXPECT_TRUE(settles_within(Seconds(10)));
+  });
+}
+
+}  // namespace
+}  // namespace farsolve::control
