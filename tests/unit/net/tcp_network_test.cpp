@@ -31,6 +31,7 @@ struct RawListener {
 
   asio::io_context context;
   Tcp::acceptor acceptor{context, {kLoopback, 0}};
+  Tcp::socket accepted{context};
 };
 
 // Makes the kernel drop all that comes to a socket, without a word to the sender, as a partition does.
@@ -47,7 +48,8 @@ void heal(int socket) {
 
 // Forwards one connection to `target`, flipping a bit of the byte at `flip_at`, until either side ends.
 void relay(RawListener& listener, const Address& target, Bytes flip_at) {
-  Tcp::socket from = listener.acceptor.accept(), to(listener.context);
+  Tcp::socket &from = listener.accepted, to(listener.context);
+  listener.acceptor.accept(from);
   to.connect({kLoopback, split_address(target)->port});
   std::array<char, 4096> bytes;
   ErrorCode problem;
@@ -63,6 +65,7 @@ void relay(RawListener& listener, const Address& target, Bytes flip_at) {
     flip_at -= count;
     if (!problem) asio::write(to, asio::buffer(bytes, count), problem);
   }
+  from.close();
 }
 
 void await_probe(const std::string& name) {
@@ -150,19 +153,22 @@ TEST_F(TcpNetwork, ADeadPeerIsReportedAndReachedAgainOnItsReturn) {
   });
 }
 
+// TLS notices it if it is there, and otherwise the frame's checksum must.
 TEST_F(TcpNetwork, ABitFlippedOnTheWireIsALossAtBothEnds) {
-  RawListener link;
-  std::jthread relaying;
-  run([&] {
-    Endpoint a(loop), b(loop);
-    relaying = std::jthread(relay, std::ref(link), b.address, 700 * kKiB);
-    a.send(link.address(), "damaged", filled(kMiB, 'x'));
-    b.await_loss();
-    EXPECT_THAT(b.losses, ElementsAre(a.address));
-    a.send(link.address(), "more, for the relay to notice", filled(kMiB, 'y'));
-    a.await_loss();
-    EXPECT_THAT(b.packets, IsEmpty());
-  });
+  for (const tls::Context& tls : {certified(), tls::Context()}) {
+    RawListener link;
+    std::jthread relaying;
+    run([&] {
+      Endpoint a(loop, {}, "127.0.0.1:0", tls), b(loop, {}, "127.0.0.1:0", tls);
+      relaying = std::jthread(relay, std::ref(link), b.address, 700 * kKiB);
+      a.send(link.address(), "damaged", filled(kMiB, 'x'));
+      b.await_loss();
+      EXPECT_THAT(b.losses, ElementsAre(a.address));
+      a.send(link.address(), "more, for the relay to notice", filled(kMiB, 'y'));
+      a.await_loss();
+      EXPECT_THAT(b.packets, IsEmpty());
+    });
+  }
 }
 
 TEST_F(TcpNetwork, IdleConnectionsCloseWithoutLosingOrReportingAnything) {
@@ -220,6 +226,24 @@ TEST_F(TcpNetwork, ABlackHoledConnectionIsGivenUpWhetherBusyOrIdle) {
       });
       black_hole(connection.native_handle());
       if (busy) a.send(peer.address(), "into the void");
+      a.await_loss();
+    });
+    status.value();
+  });
+}
+
+TEST_F(TcpNetwork, ABlackHoledConnectionIsGivenUpWhenEncryptedToo) {
+  std::array<RawListener, 2> links;
+  std::array<std::jthread, 2> relaying;
+  run([&] {
+    const Status status = for_each_index(2, 2, [&](Index busy) {
+      Endpoint a(loop, {.silence_limit = Seconds(1)}), b(loop);
+      relaying[busy] = std::jthread(relay, std::ref(links[busy]), b.address, -1);
+      a.send(links[busy].address(), "first");
+      b.await_packets(1);
+      EXPECT_THAT(a.losses, IsEmpty());
+      black_hole(links[busy].accepted.native_handle());
+      if (busy) a.send(links[busy].address(), "into the void");
       a.await_loss();
     });
     status.value();

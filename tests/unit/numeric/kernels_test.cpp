@@ -3,6 +3,7 @@
 
 #include <filesystem>
 #include <future>
+#include <numbers>
 #include <numeric>
 #include <set>
 
@@ -35,9 +36,9 @@ using Scalars =
                    With<std::complex<float>, 256>, With<std::complex<double>, 256>>;
 TYPED_TEST_SUITE(Kernels, Scalars);
 
-// Each part of a complex term is two real ones.
+// A complex product rounds √2 times as far as a real one: Higham, "Accuracy and Stability", lemma 3.5.
 template <class T>
-constexpr double kTermError = (std::floating_point<T> ? 1 : 2) * kEpsilonOf<T>;
+constexpr double kTermError = (std::floating_point<T> ? 1 : std::numbers::sqrt2) * kEpsilonOf<T>;
 
 TYPED_TEST(Kernels, ProductsMatchPlainLoopsOnEmptyAndRaggedShapes) {
   using T = typename TypeParam::Entry;
