@@ -142,6 +142,7 @@ INTERLUDES: list[tuple[str, Callable[[Story], object]]] = [
     ("interface.exit", lambda story: story.add("status", exit=-11)),
     ("interface.json", lambda story: story.add("status", "running", malformed="growth")),
     ("interface.timeout", lambda story: story.add("wait", exit=3, timeout_s=-5)),
+    ("interface.timeout", lambda story: story.add("wait", exit=3, timeout_s=-9, thawed=story.now - 5)),
 ]
 
 
@@ -152,6 +153,13 @@ def test_one_bad_reply_spoils_a_job_that_ends_well(
     interlude(story)
     story.read()
     assert story.broken_rules() == {rule}
+
+
+def test_a_command_is_not_late_for_having_been_frozen(story: Story) -> None:
+    story.submit()
+    story.add("wait", exit=3, timeout_s=-9, thawed=story.now)
+    story.read()
+    assert not story.broken_rules()
 
 
 def lose_the_result(story: Story) -> None:
