@@ -11,6 +11,7 @@ command of the interface, in a folder whose path had over 190 characters and a s
 | One NaN, from a user with `--max-jobs 1`, refused their next job as over the quota. The dead upload would have stayed for an hour | bad input and quotas were tested apart | see below |
 | `user add bob -o ann.toml` replaced Ann's only token. With `client.toml` it would have been the admin's | | refused |
 | `solve A.npy b.npy -o A.npy` replaced the matrix | only HDF5 files were guarded | refused |
+| Adding a host with `init` undid edits to a worker's file, such as its `threads` | | each node keeps its own settings |
 | No page listed the settings | | [settings.md](../docs/settings.md), tested against what `init` writes |
 | `estimate 0` printed a number of 309 digits; a mistyped command was "A subcommand is required"; there was no `--version` | | mended |
 | `help(farsolve.solve)` began with a screen of numpy's type aliases | the reference leaves types out | annotations are lazy |
@@ -31,4 +32,4 @@ Outages, timeouts and Ctrl-C still keep the upload, and say how to go on.
 
 - `farsolve.solve` takes none of SciPy's keywords. With `assume_a="sym"` SciPy reads one triangle, so ignoring it could solve another system.
 - A b of n × 1 and a b of n are different jobs, since x has b's shape. MATLAB and Matrix Market have only the first.
-- `init` writes one set of settings, and undoes edits to a single worker's file. Unlike machines want settings by host in the inventory.
+- The inventory has no settings by host. For unlike machines, one edits their files.

@@ -89,7 +89,10 @@ std::vector<NodeConfig> write_cluster_files(const InitOptions& options) {
   Inventory inventory = read_inventory(options.inventory);
   std::vector<NodeConfig> earlier = read_planned_nodes(options.folder);
   if (options.renew) std::ranges::for_each(earlier, [](NodeConfig& node) { node.tls = {}; });
-  Plan plan(inventory.data_dir, settings_for(earlier, options), earlier);
+  const Settings settings = settings_for(earlier, options);
+  // A file may have been edited to suit its machine.
+  for (NodeConfig& node : earlier) node.settings = parse_settings(options.settings, node.settings);
+  Plan plan(inventory.data_dir, settings, earlier);
   earlier.empty() ? plan_voters(plan, inventory) : strike_off(earlier, inventory, options);
   for (const auto& [site, hosts] : inventory.hosts_by_site) {
     for (const std::string& host : hosts) plan.add_worker(site, host, host);

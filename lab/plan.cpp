@@ -108,8 +108,8 @@ Address Plan::next_address(const std::string& host, int first_port) {
 }
 
 NodeConfig& Plan::add(Role role, const std::string& name, const std::string& site) {
-  return nodes_.emplace_back(
-      NodeConfig{.name = name, .site = site, .role = role, .data_dir = data_root_ / name});
+  return nodes_.emplace_back(NodeConfig{
+      .name = name, .site = site, .role = role, .data_dir = data_root_ / name, .settings = settings_});
 }
 
 const NodeConfig& Plan::add_voter(const std::string& site, const std::string& host) {
@@ -133,7 +133,7 @@ void Plan::write(const fs::path& folder, std::chrono::days certificate_life) {
   const std::string token = admin_token(folder);
   for (NodeConfig& node : std::span(nodes_).subspan(written_)) {
     node.voters = voters_;
-    node.settings = settings_;
+    node.settings.founding_workers = settings_.founding_workers;
     node.admin_token_sha256 = to_hex(sha256(token));
   }
   if (settings_.encrypt) certify(folder, certificate_life);

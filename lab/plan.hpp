@@ -15,7 +15,7 @@ inline constexpr std::chrono::days kCertificateLife{3 * 365};
 // a host.
 class Plan {
  public:
-  // `earlier` are nodes that were planned before, voters first. They keep all but their settings.
+  // `earlier` are nodes that were planned before, voters first. `settings` are for the others.
   Plan(std::filesystem::path data_root, Settings settings, std::vector<NodeConfig> earlier = {});
 
   // Every node's file lists all the voters, so they come first.

@@ -41,6 +41,20 @@ def test_new_hosts_get_workers_and_the_old_nodes_stay_as_they_are(scratch: Path)
         assert before[name] | {changing: None} == after[name] | {changing: None}
 
 
+def test_a_setting_that_was_edited_for_one_machine_stays_until_it_is_set_for_all(scratch: Path) -> None:
+    def shares() -> list[tuple[int, int]]:
+        settings = [files(scratch)[f"worker{number}"]["settings"] for number in (1, 2, 3)]
+        return [(each["threads"], each["disk_mb"]) for each in settings]
+
+    init(scratch, ["n1"]).checked()
+    large = scratch / "plan/nodes/worker1.toml"
+    large.write_text(large.read_text().replace("threads = 1", "threads = 64"))
+    init(scratch, ["n1", "n2"], "--set=disk_mb=900").checked()
+    assert shares() == [(64, 900), (1, 900), (1, 900)]
+    init(scratch, ["n1", "n2"], "--set=threads=8").checked()
+    assert shares() == [(8, 900)] * 3
+
+
 def test_renewal_changes_the_nodes_keys_and_nothing_else(scratch: Path) -> None:
     init(scratch, ["n1"]).checked()
     before = files(scratch)
