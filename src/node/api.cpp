@@ -2,6 +2,7 @@
 
 #include <sstream>
 
+#include "core/job_id.hpp"
 #include "core/parts.hpp"
 #include "node/doctor.hpp"
 #include "node/estimate.hpp"
@@ -216,6 +217,7 @@ HttpReply Api::list(const HttpRequest& request) {
 
 HttpReply Api::create(const HttpRequest& request) {
   const std::string id = managed_job(request);
+  check_user_exists(owner_of(id));
   const Json document = read_document(request);
   UploadPlan plan;
   const auto create = [&] {

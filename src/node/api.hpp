@@ -59,6 +59,7 @@ class Api {
   HttpReply share(const HttpRequest&);
   HttpReply audit(const HttpRequest&);
   HttpReply describe_user(const std::string& name);
+  void check_user_exists(const std::string& name);
 
   // In api_overview.cpp.
   HttpReply dashboard(const HttpRequest&);

@@ -51,6 +51,12 @@ const std::string& self_or_managed(const HttpRequest& request) {
 
 }  // namespace
 
+void Api::check_user_exists(const std::string& name) {
+  const auto is_known = [&] { return !worker_.accounts().user(name).name().empty(); };
+  if (!is_known()) worker_.accounts().catch_up().value();
+  if (!is_known()) throw Failure(error(Code::invalid, "there is no user {}", name));
+}
+
 HttpReply Api::describe_user(const std::string& name) {
   const pb::User user = worker_.accounts().user(name);
   if (user.name().empty()) throw Failure(error(Code::not_found, "there is no user {}", name));
@@ -113,11 +119,7 @@ HttpReply Api::revoke_token(const HttpRequest& request) {
 HttpReply Api::share(const HttpRequest& request) {
   const std::string id = managed_job(request), reader = request.path[4];
   const bool shared = request.method == "PUT";
-  const auto is_known = [&] {
-    return reader == control::kEveryone || !worker_.accounts().user(reader).name().empty();
-  };
-  if (shared && !is_known()) worker_.accounts().catch_up().value();
-  if (shared && !is_known()) throw Failure(error(Code::invalid, "there is no user {}", reader));
+  if (shared && reader != control::kEveryone) check_user_exists(reader);
   return reply_with(job_document({worker_.jobs().share(id, reader, shared).value()}, request.caller));
 }
 
