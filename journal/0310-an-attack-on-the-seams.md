@@ -14,6 +14,7 @@ and then attacking a cluster of 4 workers found, as a stranger and as an ordinar
 | a 16 MiB JSON string without its end, and no reading of the reply | the error quoted all of it, outside every pool: 1,861 MB after 30 connections, of 2,048 allowed. With 16 MiB of line ends: a reply of 134 MB, after 8.7 s on a thread that also serves the disk | refused unparsed |
 | 1,500 different parts of 8 bytes, under a quota of 1 MB | 12 MB of disk, counted as 12 KB | cancelled |
 | none | data folders were open to every account on the host, except under the Debian package's unit | closed |
+| an admin's upload as `a/b`, where there is no user `a` | accepted, for whoever is given that name later | refused |
 
 **The wrong answer.** The commit compared `matrix_of` only when it wrote, and took the matrix from an earlier reading. That reading can be a rival's when the
 upload has no claim, since obtaining one reads the record again. The code knew, and relied on the later comparison. It now compares both.
@@ -27,6 +28,9 @@ are now parsed back before they are written (`control::encode`). That also cover
 presumably in the arenas of the 8 threads. A scan before the parser now refuses any token over 4 KiB, which leaves 43 MB after 120.
 From reading only: the replies of `list` and of the
 stored parts gave back their permits before they were sent. They keep them now.
+
+**A wrong test.** The test of long polls on every seat failed once, at a load of 200. Its log shows 46 s for opening the connections, so the first poll had had its
+answer, after 30 s, and the test took that unread reply for an open connection. It now reads to the end, and also demands that the worker counted a displacement.
 
 ## What remains
 

@@ -67,6 +67,10 @@ class Attack(ExitStack):
             connection.setblocking(False)
         self.in_background(feed, 0.5)
 
+    def displaced(self) -> float:
+        page = self.cluster.request("GET", "/metrics?scope=worker", via=VIA).body.decode()
+        return sum(float(line.split()[-1]) for line in page.splitlines() if "connection_displaced" in line)
+
     def is_survived(self) -> None:
         """The attacks can go on for far longer than this timeout."""
         self.honest.solve(self._example("random", 200), via=VIA, timeout=60)
@@ -77,7 +81,9 @@ class Attack(ExitStack):
 def is_closed(connection: socket.socket) -> bool:
     connection.setblocking(False)
     try:
-        return connection.recv(1) == b""
+        while connection.recv(4096):  # a reply may have come first
+            pass
+        return True
     except OSError as problem:
         return isinstance(problem, ConnectionError) or "EOF" in str(problem)
 
@@ -139,9 +145,10 @@ def test_slow_readers_hold_up_no_other_user(attack: Attack, scratch: Path) -> No
 
 def test_one_user_s_long_polls_on_every_seat_hold_up_no_other_user(attack: Attack) -> None:
     attack.greedy.request("PUT", "/v1/jobs/open", {"n": 1})
+    displaced_before = attack.displaced()
     polls = [attack.send("GET /v1/jobs/open?wait_s=30") for _ in range(SEATS + 50)]
     attack.is_survived()
-    assert is_closed(polls[0])
+    assert is_closed(polls[0]) and attack.displaced() > displaced_before
     attack.close()
     attack.greedy.ask("cancel", "open")
 
