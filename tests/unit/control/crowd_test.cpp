@@ -62,5 +62,21 @@ TEST_F(Crowd, LosesOnlyTheSiteThatIsCutOffAndTakesItBack) {
   });
 }
 
+TEST_F(Crowd, AwaitsRecoveryWhenTheVotersComeBackEmpty) {
+  cluster.run([&] {
+    const auto accepts_jobs = [&](const std::string& name) {
+      return cluster.members(name).quorum().check().ok();
+    };
+    ASSERT_TRUE(eventually([&] { return std::ranges::all_of(cluster.names, accepts_jobs); }));
+    for (Node* voter : cluster.etcd.voters()) voter->pause();
+    sleep_for(Seconds(10));
+    cluster.etcd.rebuild();
+    for (Node* voter : cluster.etcd.voters()) voter->resume();
+    EXPECT_FALSE(eventually([&] { return std::ranges::any_of(cluster.names, accepts_jobs); }, Seconds(15)));
+    EXPECT_TRUE(cluster.settled());
+    for (const std::string& name : cluster.names) EXPECT_TRUE(cluster.members(name).quorum().recovering);
+  });
+}
+
 }  // namespace
 }  // namespace farsolve::control
