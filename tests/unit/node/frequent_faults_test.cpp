@@ -54,7 +54,7 @@ TEST_P(FrequentFaults, RefinementGoesOnFromWhereACrashStoppedIt) {
     victim().crash();
     wait_until_solved();
     EXPECT_EQ(job().recoveries_size(), 1);
-    EXPECT_GT(probe_counts()["solve.recalled_reply"], recalled);
+    EXPECT_GE(probe_counts()["solve.recalled_reply"], recalled + 2);
   });
 }
 

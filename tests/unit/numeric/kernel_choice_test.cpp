@@ -56,6 +56,12 @@ TEST_F(Choice, TheKernelsThatAreTimedAndLoggedAreThoseInUse) {
   EXPECT_THAT(describe(measured), testing::HasSubstr("our AVX2 kernels"));
 }
 
+TEST_F(Choice, ByDefaultTheWidestKernelsRunAndNothingIsSplit) {
+  EXPECT_EQ(kernels_in_use().own, widest_kernels());
+  EXPECT_FALSE(kernels_in_use().split);
+  EXPECT_FALSE(KernelChoice{}.gains_from_splitting());
+}
+
 TEST_F(Choice, SplittingMustClearlyBeatFullProducts) {
   EXPECT_FALSE((KernelChoice{.split = true, .full_rate = 150, .split_rate = 170}.gains_from_splitting()));
   EXPECT_TRUE((KernelChoice{.split = true, .full_rate = 150, .split_rate = 300}.gains_from_splitting()));
