@@ -45,7 +45,7 @@ epoch. The meter keeps sums that fade in 10 s, from the same pulses. The engine 
 unless all were late, which is the coordinator's own pause. They are asked of the coordinator and not kept in etcd, where 1,000 names would be rewritten
 several times a second. The threshold of 60% is a judgement, not a measurement. A worker that was stopped nine tenths of the time, in slices of 5 ms,
 showed as 32% in one run: many of its tasks fitted into a slice. With the machine's load above 100 it was **not flagged at all** during one job of 99 s,
-presumably because the others waited for a core as well; so the tests now stop it for 25 ms at a time. At that load, two healthy jobs (n = 12,000, 8 workers) had paces from 0.45 to 1.34,
+presumably because the others waited for a core as well; so the screenshots now stop it for 25 ms at a time (the test [does not](0320-are-the-tests-as-strict.md)). At that load, two healthy jobs (n = 12,000, 8 workers) had paces from 0.45 to 1.34,
 and 2 of 176 looks at a worker called it a straggler. The alert wants a straggler for half of a quarter of an hour.
 
 **No framework.** Preact or Lit would bring npm and a bundler into a build that is only CMake, or a copy of their code into the tree. All that the page

@@ -65,15 +65,15 @@ def connections(pid: int) -> int:
 
 
 @contextmanager
-def slowed(pid: int | None) -> Iterator[None]:
-    """Lets the process run for about a fiftieth of the time, with stops too short to count as pauses."""
+def slowed(pid: int | None, stop_s: float = 0.005) -> Iterator[None]:
+    """Lets the process run for half a millisecond between stops, which are too short to count as pauses."""
     assert pid is not None, "the process runs"
     over = threading.Event()
 
     def throttle(pid: int) -> None:
         while not over.wait(0.0005):
             os.kill(pid, signal.SIGSTOP)
-            time.sleep(0.025)
+            time.sleep(stop_s)
             os.kill(pid, signal.SIGCONT)
 
     thread = threading.Thread(target=throttle, args=[pid])

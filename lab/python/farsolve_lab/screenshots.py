@@ -33,7 +33,7 @@ def photograph(cluster: Cluster, browser: Browser, output: Path) -> None:
     browser.click(f".queue a[title='{job_id}']")
     cluster.kill(killed)
     browser.wait_for(".recoveries", killed)
-    with slowed(cluster.node(slow).pid):
+    with slowed(cluster.node(slow).pid, stop_s=0.025):
         cluster.watch(job_id, lambda job: job["step"] > job["steps"] // 3, timeout_s=300, every_s=1)
         browser.wait_for(".trouble.straggling", f"{slow} at ")
         browser.photograph(output / "dashboard.png")
