@@ -24,11 +24,12 @@ stopped, and others are judged as before. It had no test, and now has one each w
 **As strict as before:** the simulation's auditor (real entries draw the same noise and get the same tolerances), the storm (a fifth of its
 matrices are complex, from a random stream of their own), the eviction test (a wider search finds more of what must be gone), and the tests of
 voters, precision and the API. The queue's unit tests state a new order, so they cannot be compared; its cluster tests are unchanged.
+The test of long polls now reads past a reply to find the connection closed. Idleness could close it too, but the test also demands that the count of displacements rose.
 
 ## Two bugs in a crowd
 
 The simulation gave its settings to the workers, but not to their etcd clients. So the client's half of [holding back](0203-a-crowd-at-the-voters.md)
-had never run there, whatever the number of workers. It does now. Twelve seeds with 200 workers and four with 260 pass, seven of them with the loss of every voter.
+had never run there, whatever the number of workers. It does now. Twelve seeds with 200 workers and four with 260 pass, eight of them with the loss of every voter.
 
 **A spin.** A report of the coordinator's crash wakes the loop of looks, and only a look clears the report. A worker that holds back does not look, so it woke itself
 for ever, without yielding. On a real clock that stops its event loop until the next look is due, up to 4 s among 1,000 workers,
