@@ -1,6 +1,7 @@
 #include "tls/context.hpp"
 
 #include "tls/openssl.hpp"
+#include "tls/vector_gcm.hpp"
 
 namespace farsolve::tls {
 namespace {
@@ -25,10 +26,10 @@ int agree_to_http2(SSL*, const unsigned char** chosen, unsigned char* size, cons
 
 }  // namespace
 
-Context Context::for_client(const std::string& ca) {
+Context Context::trusting(const std::string& ca, OSSL_LIB_CTX* library) {
   Context context;
   if (ca.empty()) return context;
-  context.handle_.reset(SSL_CTX_new(TLS_method()), SSL_CTX_free);
+  context.handle_.reset(SSL_CTX_new_ex(library, kPreferVectorGcm, TLS_method()), SSL_CTX_free);
   SSL_CTX* const handle = context.handle();
   check(handle && SSL_CTX_set_min_proto_version(handle, TLS1_3_VERSION) &&
             SSL_CTX_set_ciphersuites(handle, "TLS_AES_128_GCM_SHA256") &&
@@ -45,8 +46,8 @@ Context Context::for_client(const std::string& ca) {
   return context;
 }
 
-Context Context::between_nodes(const Credentials& own) {
-  const Context context = for_client(own.ca);
+Context Context::mutual(const Credentials& own, OSSL_LIB_CTX* library) {
+  const Context context = trusting(own.ca, library);
   if (!context) return context;
   const Owned<X509> certificate = parse_certificate(own.certificate);
   refuse_unless_valid(certificate.get(), SSL_CTX_get_cert_store(context.handle()));
@@ -56,10 +57,14 @@ Context Context::between_nodes(const Credentials& own) {
   return context;
 }
 
+Context Context::for_client(const std::string& ca) { return trusting(ca, library_with_vector_gcm()); }
+
+Context Context::between_nodes(const Credentials& own) { return mutual(own, library_with_vector_gcm()); }
+
 Context Context::for_etcd(const Credentials& own) {
-  const Context context = between_nodes(own);
+  const Context context = mutual(own, nullptr);
   if (!context) return context;
-  // etcd 3.4 dials with nothing later than TLS 1.2.
+  // etcd 3.4 dials with nothing later than TLS 1.2, which only OpenSSL's own cipher serves.
   check(SSL_CTX_set_min_proto_version(context.handle(), TLS1_2_VERSION) &&
             SSL_CTX_set_cipher_list(context.handle(), "ECDHE-ECDSA-AES128-GCM-SHA256"),
         "set up TLS");

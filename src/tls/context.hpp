@@ -5,6 +5,7 @@
 
 #include "core/config.hpp"
 
+struct ossl_lib_ctx_st;
 struct ssl_ctx_st;
 
 namespace farsolve::tls {
@@ -27,6 +28,9 @@ class Context {
   ssl_ctx_st* handle() const { return handle_.get(); }
 
  private:
+  static Context trusting(const std::string& ca, ossl_lib_ctx_st* library);
+  static Context mutual(const Credentials& own, ossl_lib_ctx_st* library);
+
   std::shared_ptr<ssl_ctx_st> handle_;
 };
 
