@@ -18,9 +18,10 @@ constexpr Seconds kFirstInterval{0.5}, kLongestInterval{300};
 constexpr Index kReadingsKept = 6;
 constexpr Index kAskedPerSite = 2;
 constexpr Seconds kPatience{3};
-// Messages to a neighbour grow until one takes long enough to be timed.
+// Messages to a neighbour grow until one takes this long. The first has to connect, and any may meet a pause.
 constexpr Bytes kSmallestMessage = 256 * kKiB, kLargestMessage = 4 * kMiB;
-constexpr Seconds kLongEnough{0.02};
+constexpr Seconds kLongEnough{0.25};
+constexpr double kGainWorthStoring = 1.2;
 
 constexpr Seconds kShortestLesson{3};
 constexpr double kWeightOfOneJob = 0.4;
@@ -55,7 +56,7 @@ Hardware Gauge::hardware() {
     interval_ = std::min(2 * interval_, kLongestInterval);
     scope_.spawn([this] {
       measure();
-      std::ignore = capture([this] { read_corrections(); });  // the heartbeat reports an outage
+      std::ignore = capture([this] { share_bandwidth(); });  // the heartbeat reports an outage
     });
   }
   return hardware_;
@@ -80,18 +81,19 @@ void Gauge::measure() {
   if (speeds.empty()) return;
 
   readings_.push_back({median(speeds, &Speed::fp32),
-                       round_trips.empty() ? std::nullopt : std::optional(median(round_trips)),
-                       neighbour ? bandwidth_to(*neighbour) : std::nullopt});
+                       round_trips.empty() ? std::nullopt : std::optional(median(round_trips))});
   if (std::ssize(readings_) > kReadingsKept) readings_.pop_front();
   Seconds shortest = Seconds::max();
-  double fastest = 0;
-  for (const Reading& reading : readings_) {
+  for (const Reading& reading : readings_)
     shortest = std::min(shortest, reading.round_trip.value_or(shortest));
-    fastest = std::max(fastest, reading.worker_bytes_per_s.value_or(0));
-  }
   hardware_.speed = readings_.back().speed;
   if (shortest < Seconds::max()) hardware_.round_trip = shortest;
-  if (fastest > 0) hardware_.worker_bytes_per_s = fastest;
+  if (neighbour) note_bandwidth(bandwidth_to(*neighbour));
+}
+
+void Gauge::note_bandwidth(double bytes_per_s) {
+  best_bytes_per_s_ = std::max(best_bytes_per_s_, bytes_per_s);
+  if (best_bytes_per_s_ > 0) hardware_.worker_bytes_per_s = best_bytes_per_s_;
 }
 
 std::optional<Seconds> Gauge::time_call(const Member& worker, Bytes size, std::vector<Speed>& speeds) {
@@ -104,21 +106,39 @@ std::optional<Seconds> Gauge::time_call(const Member& worker, Bytes size, std::v
   return std::max<Seconds>(now() - began, Seconds(1e-6));
 }
 
-std::optional<double> Gauge::bandwidth_to(const Member& neighbour) {
+double Gauge::bandwidth_to(const Member& neighbour) {
   std::vector<Speed> unused;
-  for (Bytes size = kSmallestMessage;; size *= 2) {
+  double best = 0;
+  for (Bytes size = kSmallestMessage; size <= kLargestMessage; size *= 2) {
     const auto time = time_call(neighbour, size, unused);
-    if (!time) return std::nullopt;
-    if (*time >= kLongEnough || size >= kLargestMessage) return size / time->count();
+    if (time) best = std::max(best, size / time->count());
+    if (!time || (*time >= kLongEnough && size > kSmallestMessage)) break;
   }
+  return best;
 }
 
-control::Revision Gauge::read_corrections() {
+Gauge::Stored Gauge::read_corrections() {
   const control::Entry entry = etcd_.peek({{control::KeyRange::only(control::kCorrectionsKey)}})->single(0);
   const auto stored = control::decode<pb::Corrections>(entry);
   if (stored.factors_size() == Hardware::kTerms)
     std::ranges::copy(stored.factors(), hardware_.corrections.begin());
-  return entry.modified;
+  note_bandwidth(stored.worker_bytes_per_s());
+  return {entry.modified, stored.worker_bytes_per_s()};
+}
+
+void Gauge::write_corrections(control::Revision seen) {
+  pb::Corrections stored;
+  assign(stored.mutable_factors(), hardware_.corrections);
+  stored.set_worker_bytes_per_s(best_bytes_per_s_);
+  etcd_
+      .commit({.conditions = {{control::kCorrectionsKey, seen}},
+               .puts = {{control::kCorrectionsKey, stored.SerializeAsString()}}})
+      .value();
+}
+
+void Gauge::share_bandwidth() {
+  const Stored stored = read_corrections();
+  if (best_bytes_per_s_ > kGainWorthStoring * stored.worker_bytes_per_s) write_corrections(stored.revision);
 }
 
 void Gauge::learn_from(const pb::Job& job) {
@@ -126,7 +146,7 @@ void Gauge::learn_from(const pb::Job& job) {
   if (job.state() != pb::SOLVED || job.attempts_size() != 1 || job.attempts(0).reused_factors() ||
       !job.recoveries().empty() || job.rhs_count() > 1 || Seconds(timing.factor_s()) < kShortestLesson)
     return;
-  const control::Revision seen = read_corrections();
+  const control::Revision seen = read_corrections().revision;
   Hardware hardware = hardware_;
   std::set<std::string> sites, own_sites;
   Index workers = 0, threads = 0;
@@ -150,12 +170,7 @@ void Gauge::learn_from(const pb::Job& job) {
         kWeightOfOneJob);
 
   hardware_.corrections = hardware.corrections;
-  pb::Corrections stored;
-  assign(stored.mutable_factors(), hardware.corrections);
-  etcd_
-      .commit({.conditions = {{control::kCorrectionsKey, seen}},
-               .puts = {{control::kCorrectionsKey, stored.SerializeAsString()}}})
-      .value();
+  write_corrections(seen);
 }
 
 }  // namespace farsolve::solve

@@ -27,13 +27,19 @@ class Gauge {
   struct Reading {
     Speed speed;
     std::optional<Seconds> round_trip;
-    std::optional<double> worker_bytes_per_s;
+  };
+  struct Stored {
+    control::Revision revision;
+    double worker_bytes_per_s;
   };
 
   void measure();
   std::optional<Seconds> time_call(const Member& worker, Bytes size, std::vector<Speed>& speeds);
-  std::optional<double> bandwidth_to(const Member& neighbour);
-  control::Revision read_corrections();
+  double bandwidth_to(const Member& neighbour);  // 0 if it does not answer
+  void note_bandwidth(double bytes_per_s);
+  void share_bandwidth();
+  Stored read_corrections();
+  void write_corrections(control::Revision seen);
 
   Runtime& runtime_;
   Rpc& rpc_;
@@ -41,6 +47,7 @@ class Gauge {
   control::KeyValue& etcd_;
   Hardware hardware_;
   std::deque<Reading> readings_;  // the latest few
+  double best_bytes_per_s_ = 0;
   Instant due_{};
   Seconds interval_;
   Rpc::Registration registration_;
