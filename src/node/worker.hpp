@@ -46,6 +46,7 @@ class Worker {
   control::Accounts& accounts() { return accounts_; }
   control::JobTable& table() { return table_; }
   store::Store& store() { return store_; }
+  solve::Gauge& gauge() { return gauge_; }
   solve::Worker& solver() { return *solver_; }
   const solve::Worker& solver() const { return *solver_; }
   solve::Services services();
