@@ -53,6 +53,10 @@ class Selection {
   void add(std::string_view lines) {
     std::istringstream text{std::string(lines)};
     for (std::string line; std::getline(text, line);) {
+      // The parser would overlook zeros after an entry, which a crash leaves, and a byte order mark before
+      // it.
+      line.erase(std::min(line.find('\0'), line.size()));
+      if (!line.starts_with('{')) continue;
       const Json entry = Json::parse(line, nullptr, false);
       if (!entry.contains("time_s") || !entry["time_s"].is_number()) continue;
       const double time_s = entry["time_s"];

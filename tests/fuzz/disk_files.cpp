@@ -1,8 +1,13 @@
-// What a node finds on its disk: segments, their indices, the pieces in them, and sealed files. The real
-// writers make the files, so that checksums are right for whatever values the input chooses.
+// What a node finds on its disk: segments, their indices, the pieces in them, sealed files and the audit log.
+// The real writers make the files, so that checksums are right for whatever values the input chooses.
+#include <fmt/ranges.h>
+
+#include <nlohmann/json.hpp>
+
 #include "control/roster_memory.hpp"
 #include "control/sealed_file.hpp"
 #include "control/voter_witness.hpp"
+#include "node/audit_log.hpp"
 #include "store/segment.hpp"
 #include "tests/fuzz/support/tamper.hpp"
 #include "tests/world/world.hpp"
@@ -85,6 +90,23 @@ void use_sealed_files(world::Node& node, Choices& choices) {
   control::RosterMemory(node.disk()).recall();
 }
 
+// Its files are plain text. The API sends the entries on as they are, between the brackets of an array.
+void use_audit_log(world::Node& node, Choices& choices) {
+  const std::string ring = choices.PickValueInArray({"alice+changes", "alice+changes.older", "strangers"});
+  pb::ReadAudit query;
+  query.set_until_s(std::numeric_limits<double>::infinity());
+  query.set_limit(choices.PickValueInArray({100, 2}));
+  const Buffer lines = Buffer::copy_of(choices.ConsumeRemainingBytesAsString());
+  node.disk().write("audit/" + ring, 0, {lines}, Reuse::soon).value();
+
+  const Alone directory;
+  node::AuditLog log(node.runtime(), node.rpc(), node.disk(), directory);
+  log.note({.user = "alice", .request = "POST /v1/jobs", .changes = true});
+  const std::vector<std::string> entries = log.read(query).entries;
+  require(!entries.empty(), "what is in a file does not hide a new entry");
+  require(nlohmann::json::accept(fmt::format("[{}]", fmt::join(entries, ","))), "the entries are JSON");
+}
+
 }  // namespace
 
 void try_input(std::string_view input) {
@@ -93,7 +115,8 @@ void try_input(std::string_view input) {
   world::Node& node = world.add_node("node", "a");
   world.run([&] {
     std::ignore = node.try_run([&] {
-      if (choices.below(4) == 3) return use_sealed_files(node, choices);
+      if (choices.below(4) == 3)
+        return choices.ConsumeBool() ? use_audit_log(node, choices) : use_sealed_files(node, choices);
       for (Index count = 1 + choices.below(3); count > 0; --count) write_segment(node.disk(), choices);
       damage(node.drive(), choices);
       use_store(node);
