@@ -45,7 +45,9 @@ void set(Settings& settings, std::string_view key, const toml::node& node) {
   each_setting(settings, [&]<class T>(std::string_view name, T& member, double least) {
     known.push_back(name);
     if (name != key) return;
-    const std::optional<T> value = node.is_number() ? node.value<T>() : std::nullopt;
+    // toml++ casts to an integer first, and looks afterwards.
+    const bool overflows = std::is_integral_v<T> && std::abs(node.value_or(0.0)) >= 0x1p63;
+    const std::optional<T> value = node.is_number() && !overflows ? node.value<T>() : std::nullopt;
     if (!value || !std::isfinite(double(*value)) || double(*value) < least) {
       refuse("{} must be a {}number, at least {}", key, std::is_integral_v<T> ? "whole " : "", least);
     }
