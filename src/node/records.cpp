@@ -8,6 +8,7 @@
 #include "core/data_format.hpp"
 #include "core/outside.hpp"
 #include "core/probe.hpp"
+#include "node/admission.hpp"
 
 namespace farsolve::node {
 namespace {
@@ -39,6 +40,16 @@ pb::Job record_of(pb::Job job) {
   }
   job.set_recorded_state(job.state());
   return job;
+}
+
+// A job of an impossible shape must neither reach the queue nor keep the others from being recovered.
+pb::Job job_of(pb::Job record) {
+  const Status possible = check_shape(shape_of(record));
+  if (possible || control::has_ended(record.state())) return record;
+  probe("node.impossible_record");
+  record.set_state(pb::FAILED);
+  record.set_reason("its record is damaged: " + possible.error().message);
+  return record;
 }
 
 Error must_wait(const std::string& reason) {
@@ -97,7 +108,7 @@ Result<pb::Job> Records::latest_record(const std::string& bucket, const std::vec
     const store::Holding& latest = holdings.back();
     const auto bytes = store_.get(latest.id, latest.holders);
     pb::Job job;
-    if (bytes && parse_bounded(unstamped(bytes->view(), bucket).value(), job)) return job;
+    if (bytes && parse_bounded(unstamped(bytes->view(), bucket).value(), job)) return job_of(job);
     throw Failure(error(Code::unavailable, "the record in {} cannot be read now", bucket));
   });
 }

@@ -87,6 +87,9 @@ Input::Input(const Services& services, const pb::Job& job, const Crew& crew) : c
         describe({.id = {.index = part,
                          .digest = Digest(manifest.view().substr(part * kDigestBytes, kDigestBytes))}}));
   }
+  const Index rows_per_part = job.matrix().rows_per_part();
+  demand(rows_per_part > 0 && std::ssize(parts_) == ceil_div(job.n(), rows_per_part),
+         "the manifest lists the matrix's parts");
   for (const store::Holding& holding : holdings) {
     const Index part = holding.id.index;
     if (is_below(part, std::ssize(parts_)) && parts_[part].digest() == holding.id.digest)

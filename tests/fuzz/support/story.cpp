@@ -2,6 +2,7 @@
 
 #include <random>
 
+#include "solve/snapshots.hpp"
 #include "tests/fuzz/support/apart.hpp"
 
 namespace farsolve::fuzz {
@@ -12,6 +13,7 @@ using node::System;
 
 constexpr Index kVictims = 32;
 constexpr Index kChoicesPerVictim = 10;
+constexpr Index kSnapshots = 4;
 constexpr Seconds kAftermath{2};
 constexpr Seconds kLongestLull{6};
 constexpr Seconds kLongestStory{60};
@@ -27,13 +29,6 @@ System submit(Cluster& cluster, Index n, Index panel_width) {
   cluster.upload("a1", system).value();
   cluster.commit("a1", system).value();
   return system;
-}
-
-void wait_for_step(Cluster& cluster, Index step) {
-  const auto reached = [&](node::Worker& worker) {
-    return capture([&] { return worker.services().jobs.get("job")->progress().step() >= step; });
-  };
-  while (!cluster.at("a1", reached).value()) sleep_for(Seconds(0.1));
 }
 
 void solve_twice(Cluster& cluster) {
@@ -53,12 +48,8 @@ void solve_twice(Cluster& cluster) {
   cluster.result("c1", "again").value();
 }
 
-// A budget this small makes the workers save snapshots.
 void recover(Cluster& cluster) {
-  cluster.settings.max_lost_work_s = 0.001;
-  for (const char* name : {"a1", "b1", "c1", "d1"}) cluster.world.node(name).restart();
-  submit(cluster, 16, 2);
-  wait_for_step(cluster, 3);
+  run_until_there_are_snapshots(cluster);
   cluster.world.node("d1").restart();
   cluster.result("b1", "job").value();
 }
@@ -105,15 +96,25 @@ void live_through(const Story& story, const Meddler& meddler, Ambush& ambush) {
   });
 }
 
-// A story is too dear to be told for the few victims of a short input. Numbers are read from an input's end.
+}  // namespace
+
+// A budget this small makes the workers save them.
+void run_until_there_are_snapshots(Cluster& cluster) {
+  cluster.settings.max_lost_work_s = 0.001;
+  for (const char* name : {"a1", "b1", "c1", "d1"}) cluster.world.node(name).restart();
+  submit(cluster, 16, 2);
+  const auto saved = [](node::Worker& worker) {
+    return worker.store().inventory(solve::snapshot_bucket("job"));
+  };
+  while (std::ssize(cluster.at("a1", saved).value()) < kSnapshots) sleep_for(Seconds(0.1));
+}
+
 std::string padded_in_front(std::string_view input) {
   std::mt19937_64 random(checksum(input));
   std::string padding(2 * kVictims * kChoicesPerVictim, '\0');
   std::ranges::generate(padding, [&] { return char(random()); });
   return padding.append(input);
 }
-
-}  // namespace
 
 Choices* Ambush::sees(const std::string& kind) {
   const auto victim = victims_.extract({kind, seen_[kind]++});

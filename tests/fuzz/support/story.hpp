@@ -32,6 +32,12 @@ class Ambush {
   bool aimed_ = false;
 };
 
+// Submits "job" to a cluster with one worker a site.
+void run_until_there_are_snapshots(node::Cluster& cluster);
+
+// A story is too dear to be told for the few victims of a short input. Numbers are read from an input's end.
+std::string padded_in_front(std::string_view input);
+
 // Is called in a fiber as the story begins, and may wait for ever.
 using Meddler = std::function<void(node::Cluster&, Ambush&)>;
 
