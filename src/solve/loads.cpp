@@ -1,5 +1,6 @@
 #include "solve/loads.hpp"
 
+#include "core/outside.hpp"
 #include "solve/wire.hpp"
 
 namespace farsolve::solve {
@@ -19,7 +20,11 @@ Index columns_per_load(const pb::Job& job) {
 }
 
 Buffer rows_to_columns(const pb::Job& job, const Buffer& rows) {
-  return transposed(rows, job.matrix().dtype(), job.rhs_count() * columns_per_load(job));
+  const Index columns = job.rhs_count() * columns_per_load(job);
+  const Bytes column_size = job.n() * entry_bytes(job.matrix().dtype());
+  demand(columns > 0 && rows.size() % columns == 0 && rows.size() / columns == column_size,
+         "b has the job's shape");
+  return transposed(rows, job.matrix().dtype(), columns);
 }
 
 Buffer columns_to_rows(const pb::Job& job, const Buffer& columns) {
