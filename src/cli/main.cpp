@@ -81,6 +81,9 @@ int run(int argc, char** argv) {
     return print_error(invocation, failure.error);
   } catch (const std::filesystem::filesystem_error& problem) {
     return print_error(invocation, {Code::invalid, problem.what()});
+  } catch (const std::system_error& problem) {
+    if (problem.code() != std::errc::broken_pipe) throw;
+    return 128 + SIGPIPE;  // as any command whose reader has had enough
   } catch (const Json::exception& problem) {
     return print_error(invocation, error(Code::unavailable, "an unexpected reply: {}", problem.what()));
   }
