@@ -11,6 +11,9 @@ namespace {
 
 constexpr double kFaint = 0x1p-1000;
 
+// Beyond that of any quotient of two doubles, and well within Wide's.
+bool is_exponent(int exponent) { return -4096 < exponent && exponent < 4096; }
+
 struct Extremes {
   double largest;   // NaN if there is one
   double smallest;  // of those that are not zero
@@ -164,6 +167,9 @@ Survey Survey::decode(Index n, const Buffer& bytes) {
   const bool whole = message.ParseFromArray(bytes.data(), int(bytes.size())) &&
                      message.rows_size() == message.row_exponents_size() &&
                      message.col_exponents_size() == n && message.col_sums_size() == n &&
+                     std::ranges::all_of(message.row_exponents(), is_exponent) &&
+                     std::ranges::all_of(message.col_exponents(), is_exponent) &&
+                     is_exponent(message.norm_inf_exponent()) && std::isfinite(message.norm_inf()) &&
                      std::ranges::all_of(message.rows(), [n](Index row) { return 0 <= row && row < n; });
   if (!whole) throw Failure(error(Code::corrupt, "A survey of the matrix's rows arrived damaged."));
 
