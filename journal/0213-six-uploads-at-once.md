@@ -17,4 +17,4 @@ answered its survey, for 15 s or more. That worker had its own three clients alr
   a round trip a part, which the other threads hide.
 
 Also, a worker that has a part now gets 6 s for a health check, and a client makes one check a second for all its threads, not one each.
-We did not measure the three apart. With them the same six uploads all ended, and no client failed over for a pause.
+We did not measure the three apart. With them the same six uploads all ended, and none with exit 3.

@@ -1,6 +1,6 @@
 # A gauge under load
 
-**Problem.** The first day with TLS had answered 6 jobs after 22 minutes, where the day before it had answered 11. The one core that we looked at was two thirds idle. The queue told
+**Problem.** The first day with TLS had answered 6 jobs after 22 minutes, where the day before it had answered 12. The one core that we looked at was two thirds idle. The queue told
 a job of n = 44,373 that it would start in an hour, and had given the large ones d = 256 in place of 512. With every worker pausing, twice the steps is nearly twice the time.
 
 **Cause**, by reading; we stopped the day and did not extract the figure. The cost model took a worker's bandwidth from the first message that lasted 20 ms. The first, of
