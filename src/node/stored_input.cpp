@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/buckets.hpp"
+#include "core/outside.hpp"
 #include "core/parts.hpp"
 #include "core/probe.hpp"
 
@@ -29,7 +30,7 @@ std::string as_ranges(const std::vector<Index>& sorted) {
 
 // A block that has lost its whole copies is of unknown size until it has been protected again.
 bool may_be_part(const store::Holding& holding, const std::vector<Bytes>& sizes) {
-  return holding.id.index < std::ssize(sizes) &&
+  return is_below(holding.id.index, std::ssize(sizes)) &&
          (holding.holders.empty() || holding.size == sizes[holding.id.index]);
 }
 
