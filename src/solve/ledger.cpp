@@ -55,8 +55,7 @@ void Ledger::start_attempt(const pb::Attempt& attempt, lu::Layout layout) {
   progress.Clear();
   progress.set_phase("loading");
   progress.set_steps(layout.steps());
-  const auto change = [this](pb::Job& stored) { return copy_into(stored); };
-  services_.jobs.write_log(job_.id(), epoch(), 0, encode(layout).SerializeAsString(), change).value();
+  write_entry(0, encode(layout).SerializeAsString(), 0).value();
   layout_ = std::move(layout);
   checkpoint_.emplace(*layout_);
   entries_ = 1;
@@ -69,28 +68,31 @@ Status Ledger::commit(const lu::PanelLog& log) {
   if (end == first) return capture([this] { save(); });
 
   const wire::Winners entry = winners_between(log, first, end);
-  const auto written =
-      services_.jobs.write_log(job_.id(), epoch(), entries_, entry.SerializeAsString(), [&](pb::Job& stored) {
-        const Status copied = copy_into(stored);
-        stored.mutable_progress()->set_checkpoint_step(end);
-        return copied;
-      });
-  if (!written) return written.error();
+  if (const Status written = write_entry(entries_, entry.SerializeAsString(), end); !written) return written;
   ++entries_;
   extend(*checkpoint_, entry, *layout_);
-  job_.mutable_progress()->set_checkpoint_step(end);
   return {};
 }
 
+// A commit that failed or was cut short may have been written, so the stored checkpoint can be ahead of ours.
 void Ledger::save() {
-  services_.jobs.update_in_epoch(job_.id(), epoch(), [this](pb::Job& stored) { return copy_into(stored); })
-      .value();
+  const auto change = [this](pb::Job& stored) {
+    return copy_into(stored, stored.progress().checkpoint_step());
+  };
+  services_.jobs.update_in_epoch(job_.id(), epoch(), change).value();
 }
 
-Status Ledger::copy_into(pb::Job& stored) const {
+Status Ledger::write_entry(Index sequence, const std::string& entry, Index checkpoint_step) {
+  const auto change = [&](pb::Job& stored) { return copy_into(stored, checkpoint_step); };
+  const auto written = services_.jobs.write_log(job_.id(), epoch(), sequence, entry, change);
+  return written ? Status() : written.error();
+}
+
+Status Ledger::copy_into(pb::Job& stored, Index checkpoint_step) const {
   stored.set_state(job_.state());
   stored.set_reason(job_.reason());
   *stored.mutable_progress() = job_.progress();
+  stored.mutable_progress()->set_checkpoint_step(checkpoint_step);
   *stored.mutable_attempts() = job_.attempts();
   *stored.mutable_recoveries() = job_.recoveries();
   *stored.mutable_timing() = job_.timing();

@@ -31,7 +31,8 @@ class Ledger {
   void save();
 
  private:
-  Status copy_into(pb::Job& stored) const;
+  Status write_entry(Index sequence, const std::string& entry, Index checkpoint_step);
+  Status copy_into(pb::Job& stored, Index checkpoint_step) const;
 
   const Services& services_;
   pb::Job job_;

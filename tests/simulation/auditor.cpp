@@ -91,7 +91,8 @@ void Auditor::check_checkpoint(const pb::Job& job) {
   }
   const Index step = job.progress().checkpoint_step();
   const Index reported = std::min(layout.n(), step * layout.panel_width());
-  expect(reported <= std::ssize(winners), "{} reports checkpoint {}, past its log", job.id(), step);
+  expect(reported == std::ssize(winners), "{} reports checkpoint {}, and its log has {} winners", job.id(),
+         step, winners.size());
 
   const FactorsId factors = job.attempts().rbegin()->factors();
   History& earlier = checkpoints_[{job.id(), factors}];
