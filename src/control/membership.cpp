@@ -34,8 +34,6 @@ Entry entry_at(const std::string& key, const std::vector<Entry>& entries) {
   return found == entries.end() ? Entry{} : *found;
 }
 
-double chance() { return double(this_runtime().random() % 1024) / 1024; }
-
 }  // namespace
 
 Status Quorum::check() const {
@@ -160,7 +158,7 @@ class Membership::State {
       const Instant began = now();
       if (must_beat() || began >= next_look_) look_and_count_failures();
       // Uneven, so that the looks spread out. The coordinator's is the shorter, so each of them finds news.
-      const double jitter = 0.1 * chance();
+      const double jitter = 0.1 * this_runtime().random_fraction();
       const Seconds interval = pace.beat * (role_.mine() ? 0.5 - jitter : 0.5 + jitter);
       changed.wait_for(std::max<Seconds>(began + interval - now(), pace.beat / 20),
                        [&] { return !crashed.empty() && !holds_back(); });
@@ -181,7 +179,8 @@ class Membership::State {
     next_look_ = began + (is_deputy() ? Seconds(0) : slow_look_interval());
     if (holds_back()) {
       probe("control.held_back_in_crowd");
-      next_look_ = now() + chance() * pace.beat * size() / (joined ? kLooksPerBeat : kJoinsPerBeat);
+      next_look_ = now() + this_runtime().random_fraction() * pace.beat * size() /
+                               (joined ? kLooksPerBeat : kJoinsPerBeat);
     }
     changed.notify();
   }

@@ -28,7 +28,9 @@ class Runtime {
   double cluster_time_s() const { return unix_time_s() + clock_correction_.count(); }
   Seconds clock_correction() const { return clock_correction_; }
   void correct_clock(Seconds correction) { clock_correction_ = correction; }
+
   virtual std::uint64_t random() = 0;
+  double random_fraction() { return double(random() >> 11) * 0x1p-53; }  // uniform in [0, 1)
 
   virtual void post(Callback callback) = 0;
   virtual Timer after(Seconds delay, Callback callback) = 0;

@@ -45,23 +45,4 @@ class FactorIndex {
   std::map<TileId, Positions> positions_;
 };
 
-// Row i of the result is row positions[i] − origin of `from`.
-template <class T>
-numeric::Matrix<T> gather_rows(numeric::View<const T> from, std::span<const std::int32_t> positions,
-                               Index origin = 0) {
-  numeric::Matrix<T> result(std::ssize(positions), from.cols);
-  for (Index j = 0; j < from.cols; ++j) {
-    for (Index i = 0; i < result.rows; ++i) result(i, j) = from(positions[i] - origin, j);
-  }
-  return result;
-}
-
-template <class T>
-void add_to_rows(numeric::View<T> to, std::span<const std::int32_t> positions, numeric::In<T> rows,
-                 Index origin = 0) {
-  for (Index j = 0; j < to.cols; ++j) {
-    for (Index i = 0; i < rows.rows; ++i) to(positions[i] - origin, j) += rows(i, j);
-  }
-}
-
 }  // namespace farsolve::lu

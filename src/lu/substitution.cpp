@@ -5,6 +5,8 @@
 
 namespace farsolve::lu {
 
+using numeric::add_to_rows;
+using numeric::gather_rows;
 using numeric::Matrix;
 using numeric::Op;
 using numeric::Scalar;

@@ -9,9 +9,13 @@
 
 namespace farsolve::net {
 
-void Inbound::start(bool prompt, double chance) {
-  if (prompt) watch_for_silence(stream_, options_.silence_limit);
-  probe_when_idle(stream_, prompt ? options_.silence_limit / 2 : options_.rare_probe * (1 - chance / 2));
+void Inbound::start(bool probed_promptly) {
+  if (probed_promptly) {
+    watch_for_silence(stream_, options_.silence_limit);
+    probe_when_idle(stream_, options_.silence_limit / 2);
+  } else {
+    probe_when_idle(stream_, options_.rare_probe * (1 - loop_.random_fraction() / 2));
+  }
   read();
 }
 

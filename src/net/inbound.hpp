@@ -20,8 +20,8 @@ class Inbound : public std::enable_shared_from_this<Inbound> {
   Inbound(EventLoop& loop, const TcpOptions& options, Stream stream, Listener listener)
       : loop_(loop), options_(options), stream_(std::move(stream)), listener_(std::move(listener)) {}
 
-  // `chance` is uniform from 0 to 1.
-  void start(bool prompt, double chance);
+  // Unless `probed_promptly`, a silent peer is noticed only after about TcpOptions::rare_probe.
+  void start(bool probed_promptly);
   void close();  // no callback follows
   bool greeted() const { return peer_.has_value(); }
 

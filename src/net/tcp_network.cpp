@@ -96,7 +96,7 @@ class TcpNetwork final : public Network {
     const auto connection =
         std::make_shared<Inbound>(loop_, options_, std::move(stream), std::move(listener));
     inbound_.emplace(id, Accepted{connection, loop_.now()});
-    connection->start(has_few_connections(), double(loop_.random() % 1024) / 1024);
+    connection->start(has_few_connections());
   }
 
   void deliver(const Address& from, Packet packet) {

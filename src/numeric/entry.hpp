@@ -21,8 +21,6 @@ using EntryOf = std::conditional_t<std::floating_point<T>, double, Complex>;
 template <Entry E>
 using LowPrecision = std::conditional_t<std::floating_point<E>, float, std::complex<float>>;
 template <class T>
-using RealOf = decltype(std::abs(T{}));
-template <class T>
 inline constexpr Index kRealsIn = sizeof(T) / sizeof(RealOf<T>);
 
 // Each complex row becomes a row of real parts and one of imaginary parts.

@@ -33,7 +33,7 @@ void keep_best(double& rate, const auto& product) {
 // Its entries use every digit, so that each operation on them rounds.
 template <Scalar T>
 Matrix<T> noise(Index rows, Index cols) {
-  using Real = decltype(std::abs(T{}));
+  using Real = RealOf<T>;
   std::mt19937_64 random(rows + cols);
   const Matrix<T> a(rows, cols);
   for (Real& part : a.buffer().template as<Real>()) part = Real(std::int64_t(random())) * Real(0x1p-63);

@@ -16,6 +16,9 @@ concept Scalar = std::same_as<T, float> || std::same_as<T, double> || std::same_
 
 #define FARSOLVE_FOR_EACH_SCALAR(F) F(float) F(double) F(std::complex<float>) F(std::complex<double>)
 
+template <class T>
+using RealOf = decltype(std::abs(T{}));
+
 // More rows or columns than any matrix has.
 inline constexpr Index kAll = Index(1) << 60;
 
@@ -75,6 +78,24 @@ class Matrix : public View<T> {
  private:
   Buffer buffer_;
 };
+
+// Row i of the result is row rows[i] − origin of `from`.
+template <class T>
+Matrix<T> gather_rows(View<const T> from, const auto& rows, Index origin = 0) {
+  Matrix<T> result(std::ssize(rows), from.cols);
+  for (Index j = 0; j < from.cols; ++j) {
+    for (Index i = 0; i < result.rows; ++i) result(i, j) = from(rows[i] - origin, j);
+  }
+  return result;
+}
+
+// The reverse, except that it adds.
+template <class T>
+void add_to_rows(View<T> to, const auto& rows, In<T> gathered, Index origin = 0) {
+  for (Index j = 0; j < to.cols; ++j) {
+    for (Index i = 0; i < gathered.rows; ++i) to(rows[i] - origin, j) += gathered(i, j);
+  }
+}
 
 // A few columns at a time, so that each cache line is used whole.
 template <class T>

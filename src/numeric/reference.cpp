@@ -3,18 +3,6 @@
 #include <numeric>
 
 namespace farsolve::numeric {
-namespace {
-
-template <Scalar T>
-Matrix<T> gather(View<const T> a, const std::vector<Index>& rows) {
-  Matrix<T> result(std::ssize(rows), a.cols);
-  for (Index j = 0; j < a.cols; ++j) {
-    for (Index i = 0; i < result.rows; ++i) result(i, j) = a(rows[i], j);
-  }
-  return result;
-}
-
-}  // namespace
 
 Dealing Dealing::cyclic(Index n, Index run, Index groups, Index sites) {
   Dealing dealing{std::vector<Index>(n), groups, std::min(sites, groups)};
@@ -31,11 +19,11 @@ ReferenceLu<T>::ReferenceLu(View<const T> a, Index d, const Dealing& dealing, Mu
     const Index end = std::min(first + d, n);
     move_to_top(first, tournament(first, end, dealing).ids);
     const View<T> a11 = factors_.block(first, first, end - first, end - first);
+    const View<T> a22 = factors_.block(end, end, n - end, n - end);
     const Step& step = steps_.emplace_back(Step{first, end, SquareLu<T>(a11)});
 
-    step.a11.solve_from_right(below(step));  // M = A21·A11⁻¹
-    subtract_product(factors_.block(end, end, n - end, n - end), how, below(step),
-                     beside(step));  // A22 −= M·A12
+    step.a11.solve_from_right(below(step));                 // M = A21·A11⁻¹
+    subtract_product(a22, how, below(step), beside(step));  // A22 −= M·A12
 
     growth_.multipliers = std::max(growth_.multipliers, max_abs<T>(below(step)));
     growth_.winners = std::max({growth_.winners, max_abs<T>(a11), max_abs<T>(beside(step))});
@@ -53,7 +41,7 @@ Proposal<T> ReferenceLu<T>::tournament(Index first, Index end, const Dealing& de
   for (Index site = 0; site < dealing.sites; ++site) {
     std::vector<Proposal<T>> of_groups;
     for (Index group = site; group < dealing.groups; group += dealing.sites) {
-      const Matrix<T> slice = gather<T>(factors_.col_range(first, end), live_rows[group]);
+      const Matrix<T> slice = gather_rows<T>(factors_.col_range(first, end), live_rows[group]);
       of_groups.push_back(propose<T>(slice, live_rows[group]));
     }
     of_sites.push_back(merge<T>(of_groups));
@@ -86,7 +74,7 @@ View<T> ReferenceLu<T>::beside(const Step& step) const {
 
 template <Scalar T>
 void ReferenceLu<T>::solve(Op op, View<T> b) const {
-  const Matrix<T> x = op == Op::plain ? gather<T>(b, order_) : Matrix<T>::copy_of(b);
+  const Matrix<T> x = op == Op::plain ? gather_rows<T>(b, order_) : Matrix<T>::copy_of(b);
   const auto own = [&](const Step& step) { return x.row_range(step.first, step.end); };
   const auto rest = [&](const Step& step) { return x.row_range(step.end, x.rows); };
   if (op == Op::plain) {  // U⁻¹·L⁻¹·P

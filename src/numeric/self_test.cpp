@@ -79,7 +79,7 @@ class SelfTest {
       difference = worst(difference, std::abs(x[i] - y[i]));
       size = std::max(size, std::abs(y[i]));
     }
-    return difference <= 200 * std::numeric_limits<decltype(std::abs(T{}))>::epsilon() * size;
+    return difference <= 200 * std::numeric_limits<RealOf<T>>::epsilon() * size;
   }
 
   // Each column has one possible pivot, in a row of its own unless 3 divides `rows`.

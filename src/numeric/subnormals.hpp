@@ -1,7 +1,8 @@
 #pragma once
 
-#include <complex>
 #include <type_traits>
+
+#include "numeric/matrix.hpp"
 
 #ifdef __x86_64__
 #include <pmmintrin.h>
@@ -26,7 +27,7 @@ class FlushSubnormals {
 struct KeepSubnormals {};
 
 template <class T>
-inline constexpr bool kSinglePrecision = sizeof(std::abs(T{})) == sizeof(float);
+inline constexpr bool kSinglePrecision = std::same_as<RealOf<T>, float>;
 
 // How products of T's treat them, for as long as it lives.
 template <class T>

@@ -30,11 +30,8 @@ template <Scalar T>
 Proposal<T> propose(View<const T> slice, std::span<const Index> ids) {
   require(slice.rows == std::ssize(ids), "every row of a slice has an id");
   const std::vector<Index> order = pivot_order(slice);  // P·slice = L·U, on a copy
-  Proposal<T> best{{}, Matrix<T>(std::ssize(order), slice.cols)};
+  Proposal<T> best{{}, gather_rows(slice, order)};
   for (const Index i : order) best.ids.push_back(ids[i]);
-  for (Index j = 0; j < slice.cols; ++j) {
-    for (Index k = 0; k < best.rows.rows; ++k) best.rows(k, j) = slice(order[k], j);
-  }
   return best;
 }
 

@@ -155,13 +155,13 @@ class BandSolverOf final : public BandSolver {
     const auto meeting = attend(course, request.slab());
     const Index origin = columns.first;
     if (request.awaited()) {
-      lu::add_to_rows<T>(meeting->sums, as_span(request.gives()),
-                         Matrix<T>(partial_sums, request.gives_size(), meeting->sums.cols), origin);
+      numeric::add_to_rows<T>(meeting->sums, as_span(request.gives()),
+                              Matrix<T>(partial_sums, request.gives_size(), meeting->sums.cols), origin);
       if (--meeting->awaited == 0) meeting->changed.notify();
     }
     if (request.needs().empty()) return {};
     meeting->changed.wait([&] { return meeting->solved; });
-    return lu::gather_rows<T>(meeting->sums, as_span(request.needs()), origin).buffer();
+    return numeric::gather_rows<T>(meeting->sums, as_span(request.needs()), origin).buffer();
   }
 
  private:
@@ -267,7 +267,9 @@ class BandSolverOf final : public BandSolver {
     const Course::Place place = course.place_of(slab);
     const auto meeting = attend(course, slab);
     const Positions own = lu::positions_in(plan_.slabs[slab].columns);
-    const auto add = [&](const Matrix<T>& sums) { lu::add_to_rows<T>(meeting->sums, own, sums, own[0]); };
+    const auto add = [&](const Matrix<T>& sums) {
+      numeric::add_to_rows<T>(meeting->sums, own, sums, own[0]);
+    };
     const auto product = [&](Index other, const Matrix<T>& x) {
       Matrix<T> sums;
       offload(Lane::compute, [&] { sums = gathered.partial_sums(plan_.slabs[other].columns, course.op, x); });

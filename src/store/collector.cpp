@@ -146,8 +146,7 @@ std::optional<Retention> Collector::ask(const std::string& bucket, const Shelf::
 
 // Uniform on (0, 2·mean), so that workers who asked together do not do so again.
 Seconds Collector::interval(const Shelf::BucketState& state) {
-  const double fraction = double(runtime_.random() >> 11) * 0x1p-53;
-  return 2 * fraction * std::min(delay(state) * double(workers_), kLongestInterval);
+  return 2 * runtime_.random_fraction() * std::min(delay(state) * double(workers_), kLongestInterval);
 }
 
 }  // namespace farsolve::store
