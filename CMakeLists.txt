@@ -46,10 +46,8 @@ target_link_libraries(farsolve-hdf5 PRIVATE core PkgConfig::hdf5)
 add_dependencies(client farsolve-hdf5)
 
 file(GLOB cli_sources CONFIGURE_DEPENDS src/cli/*.cpp)
-if(cli_sources)
-  add_executable(farsolve ${cli_sources})
-  target_link_libraries(farsolve PRIVATE node client lab CLI11::CLI11)
-endif()
+add_executable(farsolve ${cli_sources})
+target_link_libraries(farsolve PRIVATE node client lab CLI11::CLI11)
 
 enable_testing()
 add_subdirectory(tests)

@@ -4,7 +4,7 @@ install(FILES deploy/systemd/farsolve@.service deploy/systemd/farsolve.target DE
 install(FILES deploy/systemd/sysusers.conf DESTINATION lib/sysusers.d RENAME farsolve.conf)
 install(FILES deploy/systemd/sysctl.conf DESTINATION lib/sysctl.d RENAME 60-farsolve.conf)
 install(DIRECTORY docs/ DESTINATION share/doc/farsolve)
-install(DIRECTORY deploy/prometheus DESTINATION share/doc/farsolve/examples OPTIONAL)
+install(DIRECTORY deploy/prometheus DESTINATION share/doc/farsolve/examples)
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_STRIP_FILES ON)

@@ -1,4 +1,4 @@
-# tests/fuzz/<name>.cpp becomes bin/fuzz_<name>. See docs/fuzzing.md.
+# tests/fuzz/<name>.cpp becomes bin/fuzz_<name>. See docs/sanitizers.md.
 add_layer(tests/fuzz/support USES node examples world GTest::gtest)
 
 file(GLOB targets CONFIGURE_DEPENDS *.cpp)
