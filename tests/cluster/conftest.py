@@ -2,15 +2,18 @@
 
 import functools
 import itertools
+import os
+import resource
 import shutil
 import subprocess
 import tempfile
-from collections.abc import Callable, Generator, Iterator
+from collections.abc import Generator, Iterator
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from typing import Any
 
 import pytest
+from common import ROOT, Example, NewCluster, NewTrial
 from threadpoolctl import threadpool_limits
 
 from farsolve_audit.trial import Trial
@@ -19,6 +22,20 @@ from farsolve_lab import Cluster, System
 
 def pytest_configure(config: pytest.Config) -> None:
     config.addinivalue_line("markers", "wan: needs the privileges to delay, cap or cut links")
+    # On a busy machine, OpenBLAS's threads spend seconds waiting for each other, here and in our children.
+    threadpool_limits(1)
+    os.environ["OPENBLAS_NUM_THREADS"] = "1"
+
+
+@pytest.hookimpl(tryfirst=True)  # before xdist reads the groups
+def pytest_collection_modifyitems(items: list[pytest.Function]) -> None:
+    """Tests are dealt to the processes one by one, but those that share a module's fixture go together."""
+    for item in items:
+        definitions = item._fixtureinfo.name2fixturedefs.values()
+        if any(versions[-1].scope == "module" for versions in definitions):
+            item.add_marker(pytest.mark.xdist_group(item.module.__name__))
+    # The shared cluster takes processor time from its start to the very end, and its tests are short.
+    items.sort(key=lambda item: "cluster" in item.fixturenames)
 
 
 @functools.cache
@@ -77,18 +94,14 @@ def cluster() -> Iterator[Cluster]:
 
 
 @pytest.fixture
-def configured(cluster: Cluster, monkeypatch: pytest.MonkeyPatch) -> Iterator[None]:
+def configured(cluster: Cluster, monkeypatch: pytest.MonkeyPatch) -> None:
     """This process and its children find the shared cluster and the Python package, as a user's would."""
     monkeypatch.setenv("FARSOLVE_CONFIG", str(cluster.config))
-    monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[2] / "clients/python"))
-    # On a busy machine, OpenBLAS's threads spend seconds waiting for each other.
-    monkeypatch.setenv("OPENBLAS_NUM_THREADS", "1")
-    with threadpool_limits(1):
-        yield
+    monkeypatch.setenv("PYTHONPATH", str(ROOT / "clients/python"))
 
 
 @pytest.fixture
-def new_cluster() -> Iterator[Callable[..., Cluster]]:
+def new_cluster() -> Iterator[NewCluster]:
     with Clusters() as clusters:
         yield clusters
 
@@ -100,14 +113,22 @@ def scratch() -> Iterator[Path]:
 
 
 @pytest.fixture
-def example(scratch: Path) -> Callable[..., System]:
+def many_descriptors() -> Iterator[None]:
+    limits = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (limits[1], limits[1]))
+    yield
+    resource.setrlimit(resource.RLIMIT_NOFILE, limits)
+
+
+@pytest.fixture
+def example(scratch: Path) -> Example:
     """example("random", 500, seed=2) generates a system."""
     numbers = itertools.count(1)
     return lambda name, n, seed=None: System.example(scratch / f"{name}{next(numbers)}", name, n, seed)
 
 
 @pytest.fixture
-def new_trial(new_cluster: Callable[..., Cluster], scratch: Path) -> Callable[..., Trial]:
+def new_trial(new_cluster: NewCluster, scratch: Path) -> NewTrial:
     """A new cluster whose clients are recorded, to be checked against the promises."""
     def start(family: str = "dam", **options: Any) -> Trial:
         return Trial(new_cluster(**options), scratch / "audit", family)
@@ -116,5 +137,5 @@ def new_trial(new_cluster: Callable[..., Cluster], scratch: Path) -> Callable[..
 
 
 @pytest.fixture
-def trial(new_trial: Callable[..., Trial]) -> Trial:
+def trial(new_trial: NewTrial) -> Trial:
     return new_trial()

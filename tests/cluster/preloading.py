@@ -3,10 +3,12 @@
 import sysconfig
 from pathlib import Path
 
+from common import ROOT
+
 from farsolve_lab import Cluster
 
 FAKETIME = Path("/usr/lib") / str(sysconfig.get_config_var("MULTIARCH")) / "faketime/libfaketimeMT.so.1"
-BUILT = Path(__file__).parents[2] / "build/bin"
+BUILT = ROOT / "build/bin"
 
 
 def preload(cluster: Cluster, name: str, library: Path, **environment: object) -> None:

@@ -1,7 +1,6 @@
 """Strangers and greedy users attack one worker's API, while another user solves a system through it."""
 
 import hashlib
-import resource
 import secrets
 import socket
 import threading
@@ -11,10 +10,10 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+from common import Example, NewCluster
 
 from farsolve_lab import Cluster, Node, System, wait_until
 
-Example = Callable[..., System]
 VIA = "worker3"
 SEATS = 2048
 MIB = 1 << 20
@@ -89,9 +88,7 @@ def is_closed(connection: socket.socket) -> bool:
 
 
 @pytest.fixture
-def attack(cluster: Cluster, example: Example) -> Iterator[Attack]:
-    _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
+def attack(cluster: Cluster, example: Example, many_descriptors: None) -> Iterator[Attack]:
     with Attack(cluster, example) as attack:
         yield attack
 
@@ -192,8 +189,7 @@ def test_a_huge_panel_width_leaves_the_queue_readable(attack: Attack) -> None:
     attack.is_survived()
 
 
-def test_many_short_right_hand_sides_take_little_memory(new_cluster: Callable[..., Cluster],
-                                                        scratch: Path) -> None:
+def test_many_short_right_hand_sides_take_little_memory(new_cluster: NewCluster, scratch: Path) -> None:
     cluster = new_cluster(workers=4)
     cluster.solve(System.of(scratch / "wide", np.eye(1), np.ones((1, 300_000))))
     for worker in cluster.nodes("worker"):

@@ -3,17 +3,16 @@
 import hashlib
 import re
 import uuid
-from pathlib import Path
 from typing import Any
 
 import jsonschema  # type: ignore[import]
 import numpy as np
 import pytest
 import yaml  # type: ignore[import]
+from common import ROOT
 
 from farsolve_lab import Cluster, Json, wait_until
 
-ROOT = Path(__file__).parents[2]
 SPECIFICATION = yaml.safe_load((ROOT / "docs/openapi.yaml").read_text())
 
 

@@ -1,15 +1,15 @@
 """Workers whose clock, arithmetic, disk or network card is wrong."""
 
 import time
-from collections.abc import Callable
 from pathlib import Path
 
 import pytest
+from common import Example, NewCluster, wait_until_it_serves
 from preloading import BUILT, FAKETIME, preload
 
 from farsolve_audit.injector import is_whole
 from farsolve_audit.trial import Trial
-from farsolve_lab import Cluster, Json, System, wait_until
+from farsolve_lab import Cluster, Json, wait_until
 
 HOUR_S = 3600
 
@@ -18,8 +18,7 @@ def times_logged(cluster: Cluster, words: str) -> int:
     return sum(Path(node.log).read_text().count(words) for node in cluster.nodes("worker"))
 
 
-def test_a_worker_whose_blas_is_wrong_refuses_to_join(new_cluster: Callable[..., Cluster],
-                                                      example: Callable[..., System]) -> None:
+def test_a_worker_whose_blas_is_wrong_refuses_to_join(new_cluster: NewCluster, example: Example) -> None:
     cluster = new_cluster()
     preload(cluster, "worker3", BUILT / "wrong_blas.so")
     wait_until(lambda: cluster.node("worker3").state == "down", "the worker to give up")
@@ -29,7 +28,7 @@ def test_a_worker_whose_blas_is_wrong_refuses_to_join(new_cluster: Callable[...,
 
 @pytest.mark.parametrize("what", ["disk", "kernel"])
 def test_a_worker_that_answers_while_it_hangs_is_left_out_and_later_rejoins(
-        new_cluster: Callable[..., Cluster], example: Callable[..., System], scratch: Path,
+        new_cluster: NewCluster, example: Example, scratch: Path,
         what: str) -> None:
     cluster = new_cluster(settings={"hang_timeout_s": 1})
     victim = next(name for name in cluster.workers() if name != cluster.ask("cluster")["coordinator"])
@@ -39,7 +38,7 @@ def test_a_worker_that_answers_while_it_hangs_is_left_out_and_later_rejoins(
         return any(node["name"] == victim and node["live"] for node in cluster.ask("cluster")["nodes"])
 
     preload(cluster, victim, BUILT / "hanging_calls.so", HANG_IN=what, HANG_WHILE=switch)
-    wait_until(lambda: cluster.run("list", via=victim, timeout=2).code == 0, "the worker to return")
+    wait_until_it_serves(cluster, victim)
     switch.touch()
     job = cluster.solve(system, precision="fp64", panel_width=32)
     assert job["workers"] == 7 and victim in job["recoveries"][0]["cause"]
@@ -73,7 +72,7 @@ def skew_clocks(trial: Trial, first: str, hours_from_first: dict[str, int]) -> N
 
     trial.cluster.kill(*trial.cluster.workers())
     start(first, 0)
-    wait_until(lambda: trial.cluster.run("list", via=first, timeout=2).code == 0, "the coordinator to return")
+    wait_until_it_serves(trial.cluster, first)
     for name, hours in hours_from_first.items():
         start(name, hours)
     wait_until(lambda: times_logged(trial.cluster, "off the cluster's time") >= len(hours_from_first),

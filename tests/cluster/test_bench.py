@@ -3,10 +3,11 @@
 from pathlib import Path
 
 import pytest
+from common import ROOT
 
 from farsolve_lab import Running
 
-BENCH = Path(__file__).parents[2] / "bench/run"
+BENCH = ROOT / "bench/run"
 
 
 @pytest.mark.wan

@@ -8,11 +8,12 @@ from contextlib import suppress
 from pathlib import Path
 
 import pytest
+from common import ROOT
 
 from farsolve_lab import Running
 from farsolve_lab.command import program
 
-BENCH = Path(__file__).parents[2] / "bench/machines"
+BENCH = ROOT / "bench/machines"
 HOSTS = [f"127.251.{os.getpid() % 256}.{site}" for site in (1, 2, 3, 4)]
 
 OnEveryMachine = Callable[..., str]

@@ -2,12 +2,12 @@
 
 import shutil
 import subprocess
-from collections.abc import Callable
 from pathlib import Path
 
 import pytest
+from common import Example
 
-from farsolve_lab import Cluster, System
+from farsolve_lab import Cluster
 from farsolve_lab.bundle import GLIBC, make_bundle
 from farsolve_lab.processes import process_group
 
@@ -18,7 +18,7 @@ def mapped_libraries(pid: int) -> set[Path]:
 
 
 def test_a_moved_bundle_solves_with_only_its_own_programs_and_libraries(
-        scratch: Path, example: Callable[..., System], monkeypatch: pytest.MonkeyPatch) -> None:
+        scratch: Path, example: Example, monkeypatch: pytest.MonkeyPatch) -> None:
     make_bundle(scratch / "made")
     bundle = (scratch / "made").rename(scratch / "moved")
     monkeypatch.setenv("PATH", "/nowhere")

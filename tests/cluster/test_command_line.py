@@ -4,13 +4,12 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+from common import BAD_INPUT
 
 import farsolve as package
 from farsolve_lab import Cluster, program
 from farsolve_lab.command import farsolve
 from farsolve_lab.manual import manual_of
-
-BAD_INPUT = 2
 
 
 def test_the_program_and_the_python_package_have_one_version() -> None:

@@ -1,13 +1,11 @@
 """Complex systems, from file to answer and through faults. numpy checks every x."""
 
-from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import numpy as np
 import pytest
-from threadpoolctl import threadpool_limits
+from common import Example, NewTrial
 
-from farsolve_audit.trial import Trial
 from farsolve_lab import Cluster, Json, System
 from farsolve_lab.system import Array
 
@@ -19,13 +17,6 @@ def gaussian(*shape: int, seed: int = 1) -> Array:
     """Its entries are exact in single precision too."""
     real, imaginary = np.random.default_rng(seed).standard_normal((2, *shape), np.float32)
     return (real + 1j * imaginary).astype(np.complex128)
-
-
-@pytest.fixture(autouse=True)
-def one_thread() -> Iterator[None]:
-    """Beside a busy cluster, OpenBLAS's threads spin for seconds on each other."""
-    with threadpool_limits(1):
-        yield
 
 
 A, B = gaussian(N, N), gaussian(N, 3, seed=2)
@@ -106,7 +97,7 @@ def test_a_part_of_a_large_complex_matrix_has_fewer_rows(cluster: Cluster) -> No
 
 
 def test_several_machines_generate_a_helmholtz_model_and_check_its_answer(
-        cluster: Cluster, example: Callable[..., System]) -> None:
+        cluster: Cluster, example: Example) -> None:
     n, system = 700, example("helmholtz", 700)
     for share in ("0/2", "1/2"):
         cluster.ask("upload", id="helmholtz-in-shares", n=n, example="helmholtz", share=share)
@@ -120,7 +111,7 @@ def test_several_machines_generate_a_helmholtz_model_and_check_its_answer(
 
 @pytest.mark.wan
 def test_a_complex_job_survives_a_kill_and_then_a_site_cut_in_one_attempt(
-        new_trial: Callable[..., Trial]) -> None:
+        new_trial: NewTrial) -> None:
     """A random matrix, since a replay that rounds differently ruins its factors."""
     trial = new_trial("complex-random")
     with trial.busy() as job:
@@ -137,7 +128,7 @@ def test_a_complex_job_survives_a_kill_and_then_a_site_cut_in_one_attempt(
     trial.verify(left_down=[victim])
 
 
-def test_a_complex_job_restores_lost_tiles_from_a_snapshot(new_trial: Callable[..., Trial]) -> None:
+def test_a_complex_job_restores_lost_tiles_from_a_snapshot(new_trial: NewTrial) -> None:
     trial = new_trial("helmholtz", settings={"max_lost_work_s": 10})
     victims = ["worker1", "worker4", "worker6"]
     with trial.busy(steps=500, fraction=0.7):

@@ -1,11 +1,12 @@
 """The dashboard, in Chromium, on real clusters."""
 
 import uuid
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 
 import pytest
+from common import Example, NewCluster
 
-from farsolve_lab import Cluster, System, wait_until
+from farsolve_lab import Cluster, wait_until
 from farsolve_lab.browser import Browser
 from farsolve_lab.processes import slowed
 
@@ -64,7 +65,7 @@ def test_a_token_signs_in_until_it_is_revoked_and_never_stays_in_the_address(clu
 
 
 def test_a_user_sees_and_cancels_their_own_jobs_and_only_the_places_of_others(
-        new_cluster: Callable[..., Cluster], browser: Browser, example: Callable[..., System]) -> None:
+        new_cluster: NewCluster, browser: Browser, example: Example) -> None:
     cluster = new_cluster(workers=4, settings={"max_running_jobs": 1})
     ada, bob = cluster.add_user("ada"), cluster.add_user("bob")
     ada.solve(example("random", 100), id="secret-solved")
@@ -89,7 +90,7 @@ def test_a_user_sees_and_cancels_their_own_jobs_and_only_the_places_of_others(
 
 
 def test_markup_in_ids_and_reasons_is_only_ever_text(cluster: Cluster, browser: Browser,
-                                                     example: Callable[..., System]) -> None:
+                                                     example: Example) -> None:
     user = new_user(cluster)
     user.solve(example("random", 200), id="plain")
     sign_in(browser, user)
@@ -128,7 +129,7 @@ def test_trouble_among_a_thousand_workers_is_named_and_found(cluster: Cluster, b
 
 @pytest.mark.wan
 def test_a_job_is_followed_through_a_slow_worker_a_killed_one_and_a_cut_site(
-        new_cluster: Callable[..., Cluster], browser: Browser, example: Callable[..., System]) -> None:
+        new_cluster: NewCluster, browser: Browser, example: Example) -> None:
     cluster, system = new_cluster(), example("random", 5000)
     coordinator = cluster.node(cluster.ask("cluster")["coordinator"])
     slow_site, killed_site, cut_site = (site for site in cluster.sites() if site != coordinator.site)
@@ -162,7 +163,7 @@ def test_a_job_is_followed_through_a_slow_worker_a_killed_one_and_a_cut_site(
 
 @pytest.mark.wan
 def test_the_page_says_when_its_worker_is_silent_or_has_no_quorum(
-        new_cluster: Callable[..., Cluster], browser: Browser, example: Callable[..., System]) -> None:
+        new_cluster: NewCluster, browser: Browser, example: Example) -> None:
     cluster = new_cluster(workers=4)
     viewed = cluster.node("worker1")
     cluster.submit(example("random", 1500), id="job", panel_width=1)

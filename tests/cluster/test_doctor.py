@@ -2,13 +2,13 @@
 
 import subprocess
 import time
-from collections.abc import Callable
 from pathlib import Path
 
 import pytest
+from common import Example, NewCluster, wait_until_it_serves
 from preloading import BUILT, FAKETIME, preload
 
-from farsolve_lab import Cluster, Json, System, wait_until
+from farsolve_lab import Cluster, Json, wait_until
 
 DAY_S = 86400
 SPEEDS = {"kernels", "disks", "network", "latency", "bandwidth"}
@@ -31,7 +31,7 @@ def wait_until_live(cluster: Cluster, count: int) -> None:
 
 
 @pytest.mark.wan
-def test_each_bad_machine_is_named_for_its_own_trouble(new_cluster: Callable[..., Cluster]) -> None:
+def test_each_bad_machine_is_named_for_its_own_trouble(new_cluster: NewCluster) -> None:
     cluster = new_cluster(settings={"disk_mb": 200})
     sound = examine(cluster)
     assert sound["thorough"] and {finding["check"] for finding in sound["findings"]} <= SPEEDS
@@ -48,7 +48,7 @@ def test_each_bad_machine_is_named_for_its_own_trouble(new_cluster: Callable[...
     setting = "echo 1 > /proc/sys/net/ipv4/tcp_slow_start_after_idle"
     subprocess.run(cluster.inside("site4", ["sh", "-c", setting]), check=True)
     for worker in ("worker2", "worker3", "worker5"):
-        wait_until(lambda: cluster.run("list", via=worker, timeout=2).code == 0, "the worker to return")
+        wait_until_it_serves(cluster, worker)
     wait_until_live(cluster, 14)
 
     outcome = examine(cluster)
@@ -61,7 +61,7 @@ def test_each_bad_machine_is_named_for_its_own_trouble(new_cluster: Callable[...
 
 
 @pytest.mark.wan
-def test_long_narrow_and_cut_links_are_found_without_a_quorum(new_cluster: Callable[..., Cluster]) -> None:
+def test_long_narrow_and_cut_links_are_found_without_a_quorum(new_cluster: NewCluster) -> None:
     cluster = new_cluster(workers=3, sites=3, rtt_ms=170, mbit=40)
     outcome = examine(cluster)
     assert len(findings(outcome, "latency")) == len(findings(outcome, "bandwidth")) == 6
@@ -75,7 +75,7 @@ def test_long_narrow_and_cut_links_are_found_without_a_quorum(new_cluster: Calla
 
 
 def test_a_running_job_is_spared_unless_forced_and_survives_even_that(
-        new_cluster: Callable[..., Cluster], example: Callable[..., System]) -> None:
+        new_cluster: NewCluster, example: Example) -> None:
     cluster, system = new_cluster(workers=4), example("random", 1200)
     cluster.submit(system, id="job", panel_width=8)
     gentle = examine(cluster)

@@ -11,13 +11,13 @@ from dataclasses import dataclass
 from pathlib import Path
 
 import pytest
+from common import ROOT
 from markdown_it import MarkdownIt
 from markdown_it.token import Token
 
 from farsolve_lab import program, reference
 from farsolve_lab.manual import manual_of
 
-ROOT = Path(__file__).parents[2]
 PAGES = ["README.md", *sorted(str(page.relative_to(ROOT)) for page in ROOT.glob("docs/**/*.md"))]
 MARKS = re.compile(r"(sh|python)( needs=(machines|root|time))?|usage|(text|toml|json|yaml)( file=\S+)?")
 PROGRAMS = re.compile(r"(?:^|[\s(])(?:build/bin/)?(farsolve|(?:bench|scripts)/[\w-]+)(?=\s|$)([^;&)]*)")

@@ -1,21 +1,19 @@
 """Only the cluster's own nodes get in at any node's ports, and clients believe only its own workers."""
 
-import resource
 import socket
 import ssl
 import struct
 import subprocess
 import tomllib
-from collections.abc import Callable, Iterator
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import pytest
+from common import UNAVAILABLE, Example, NewCluster
 
-from farsolve_lab import Cluster, Json, System, farsolve, wait_until
+from farsolve_lab import Cluster, Json, farsolve, wait_until
 from farsolve_lab.network import inside_network_of
 
-UNAVAILABLE = 3
 HELLO, GOODBYE = int.from_bytes(b"FSNP", "little"), 2
 MOST_WAITING = 2048
 PORTS = ["worker", "supervisor", "etcd-client", "etcd-peer"]
@@ -172,17 +170,9 @@ def is_open(connection: socket.socket) -> bool:
         return isinstance(problem, BlockingIOError)
 
 
-@pytest.fixture
-def many_descriptors() -> Iterator[None]:
-    limits = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (limits[1], limits[1]))
-    yield
-    resource.setrlimit(resource.RLIMIT_NOFILE, limits)
-
-
 @pytest.mark.usefixtures("many_descriptors")
 def test_crowds_of_slow_strangers_are_bounded_and_keep_nobody_out(cluster: Cluster, as_node: ssl.SSLContext,
-                                                                  example: Callable[..., System]) -> None:
+                                                                  example: Example) -> None:
     with ExitStack() as stack:
         crowds = []
         for port in (Port(cluster, kind) for kind in PORTS):
@@ -195,8 +185,7 @@ def test_crowds_of_slow_strangers_are_bounded_and_keep_nobody_out(cluster: Clust
         wait_until(lambda: not any(is_open(each) for crowd in crowds for each in crowd), "all to be closed")
 
 
-def test_a_cluster_that_does_not_encrypt_still_solves(new_cluster: Callable[..., Cluster],
-                                                      example: Callable[..., System]) -> None:
+def test_a_cluster_that_does_not_encrypt_still_solves(new_cluster: NewCluster, example: Example) -> None:
     cluster = new_cluster(workers=4, settings={"encrypt": 0})
     cluster.solve(example("random", 300))
     assert "ca" not in tomllib.loads(cluster.config.read_text())

@@ -1,9 +1,10 @@
 """`farsolve estimate`. How near its times are is for the benchmarks to say."""
 
-from collections.abc import Callable
 from pathlib import Path
 
-from farsolve_lab import Cluster, System, wait_until
+from common import Example, NewCluster
+
+from farsolve_lab import Cluster, wait_until
 
 
 def stored_bytes(cluster: Cluster) -> int:
@@ -12,7 +13,7 @@ def stored_bytes(cluster: Cluster) -> int:
 
 
 def test_a_new_cluster_is_measured_once_and_then_learns_from_its_jobs(
-        new_cluster: Callable[..., Cluster], example: Callable[..., System]) -> None:
+        new_cluster: NewCluster, example: Example) -> None:
     cluster = new_cluster(workers=8, settings={"disk_mb": 400})
     together = [cluster.start("estimate", 2000, json=True, via=worker) for worker in ("worker1", "worker8")]
     first, second = (command.wait().checked().json for command in together)
@@ -34,7 +35,7 @@ def test_it_agrees_with_the_service_on_what_fits(cluster: Cluster) -> None:
 
 
 def test_a_busy_cluster_is_not_measured_and_the_wait_is_told(
-        new_cluster: Callable[..., Cluster], example: Callable[..., System]) -> None:
+        new_cluster: NewCluster, example: Example) -> None:
     cluster = new_cluster(workers=4, settings={"max_running_jobs": 1})
     slow = example("random", 1500)
     for job_id in ("one", "two"):

@@ -14,6 +14,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+from common import NewCluster, NewTrial
 
 from farsolve_audit.damage import Backup, corrupt_files, corrupt_memory, disk_limit
 from farsolve_audit.data import Recipe
@@ -22,9 +23,8 @@ from farsolve_audit.injector import is_whole
 from farsolve_audit.load import Load, race
 from farsolve_audit.storm import storm
 from farsolve_audit.trial import ON_ALL_SITES, Trial, is_factoring
-from farsolve_lab import Cluster, Json, wait_until
+from farsolve_lab import Json, wait_until
 
-NewTrial = Callable[..., Trial]
 Victim = Callable[[Json], str]
 SITES = ["site1", "site2", "site3", "site4"]
 MINORITY = ["worker1", "worker4", "worker6"]  # of eight, in three sites
@@ -42,8 +42,7 @@ def is_paused(job: Json) -> bool:
     return bool(job["state"] == "paused")
 
 
-def strike_in_phase(trial: Trial, phase: str, number: signal.Signals,
-                    victim_of: Victim = coordinator) -> str:
+def strike_in_phase(trial: Trial, phase: str, number: signal.Signals, victim_of: Victim = coordinator) -> str:
     """Signals a worker while a new job is in a brief phase, which long round trips stretch.
 
     Publishing is over before a status shows it, but begins when x reaches a disk. The job's id is the
@@ -389,7 +388,7 @@ def test_workers_may_be_added_and_drained_during_a_job(trial: Trial) -> None:
 
 @pytest.mark.wan
 def test_every_promise_holds_under_load_and_random_faults(
-        new_cluster: Callable[..., Cluster], scratch: Path) -> None:
+        new_cluster: NewCluster, scratch: Path) -> None:
     verdict = storm(new_cluster(), scratch, Load(seed=1, clients=4, max_n=1500), duration_s=75)
     assert not verdict.violations, str(verdict)
     assert verdict.counts["faults"] and verdict.counts["answers checked"], str(verdict)

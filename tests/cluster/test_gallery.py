@@ -1,12 +1,13 @@
 """Every example family on a real cluster, beside LAPACK. bench/gallery.py does the same at more sizes."""
 
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from dataclasses import replace
 
 import numpy as np
 import pytest
+from common import Example
 
-from farsolve_lab import Cluster, System
+from farsolve_lab import Cluster
 from farsolve_lab.gallery import PRECISIONS, Family, Reference, Trial, catalogue, measure
 
 FAMILIES = catalogue()
@@ -24,7 +25,7 @@ def nearby(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
 
 @pytest.mark.parametrize("family", FAMILIES, ids=[family.name for family in FAMILIES])
 def test_a_family_is_solved_as_well_as_by_lapack_or_refused_with_a_reason(
-        nearby: Cluster, example: Callable[..., System], family: Family) -> None:
+        nearby: Cluster, example: Example, family: Family) -> None:
     place = FAMILIES.index(family)
     system = example(family.name, SIZES[place % len(SIZES)])
     reference = Reference.of(system)
@@ -34,7 +35,7 @@ def test_a_family_is_solved_as_well_as_by_lapack_or_refused_with_a_reason(
         assert not trial.complaints(), trial
 
 
-def test_the_judge_objects_to_bad_outcomes(nearby: Cluster, example: Callable[..., System]) -> None:
+def test_the_judge_objects_to_bad_outcomes(nearby: Cluster, example: Example) -> None:
     dam = next(family for family in FAMILIES if family.name == "dam")
     system = example("dam", 100)
     good = Trial.run(nearby, dam, system, Reference.of(system), "fp64", 16)
@@ -51,7 +52,7 @@ def test_the_judge_objects_to_bad_outcomes(nearby: Cluster, example: Callable[..
 
 @pytest.mark.parametrize("name, n, shuffled", [("tournament-trap", 4099, False), ("wilkinson", 331, True)])
 def test_growth_is_cured_by_a_smaller_d_or_else_by_shuffled_columns(
-        nearby: Cluster, example: Callable[..., System], name: str, n: int, shuffled: bool) -> None:
+        nearby: Cluster, example: Example, name: str, n: int, shuffled: bool) -> None:
     first, *_, last = nearby.solve(example(name, n), precision="fp64", panel_width=128)["attempts"]
     assert (first["panel_width"], first["outcome"]) == (128, "growth")
     assert last["panel_width"] < 128

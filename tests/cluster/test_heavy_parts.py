@@ -5,10 +5,10 @@ import select
 import socket
 import socketserver
 import threading
-from collections.abc import Callable
 from contextlib import suppress
 
-from farsolve_lab import Cluster
+from common import NewCluster
+
 from farsolve_lab.api import TIMEOUT_S
 
 HEAVY_BYTES = 1 << 20
@@ -51,7 +51,7 @@ class Gatekeeper(socketserver.ThreadingTCPServer):
 
 
 def test_a_worker_that_has_not_asked_for_a_part_is_sent_none_of_it(
-        new_cluster: Callable[..., Cluster]) -> None:
+        new_cluster: NewCluster) -> None:
     cluster = new_cluster(workers=4, settings={"encrypt": 0})  # so that the relay can read
     worker = cluster.node("worker1").api_address
     with Gatekeeper(worker) as gatekeeper:

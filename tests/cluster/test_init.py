@@ -3,9 +3,9 @@
 import tomllib
 from pathlib import Path
 
-from farsolve_lab import Json, Reply, farsolve
+from common import BAD_INPUT
 
-BAD_INPUT = 2
+from farsolve_lab import Json, Reply, farsolve
 
 
 def init(folder: Path, north: list[str], *options: str) -> Reply:

@@ -6,26 +6,14 @@ import os
 import pty
 import re
 import subprocess
-import uuid
-from collections.abc import Callable
 from pathlib import Path
 
 import numpy as np
 import pytest
+from common import Example, NewCluster, new_id
 
+from farsolve_audit.recorder import PROMISED_FIELDS
 from farsolve_lab import Cluster, Json, System, farsolve, wait_until
-
-Example = Callable[..., System]
-NewCluster = Callable[..., Cluster]
-PROMISED_FIELDS = {
-    "id", "n", "reason", "state", "step", "steps", "checkpoint_step", "stored_at_sites", "backward_error",
-    "componentwise_error", "condition_estimate", "growth", "result_sha256", "seconds", "wan_rounds",
-    "wan_bytes", "attempts", "recoveries",
-}
-
-
-def new_id() -> str:
-    return uuid.uuid4().hex
 
 
 def random_system(folder: Path, n: int, *rhs_shape: int) -> System:
@@ -62,7 +50,7 @@ def test_any_cluster_solves(new_cluster: NewCluster, example: Example, options: 
 def test_a_solved_job_reports_all_that_is_promised(cluster: Cluster, example: Example) -> None:
     system = example("dam", 400)
     job = cluster.solve(system, precision="fp64", panel_width=32)
-    assert PROMISED_FIELDS <= job.keys()
+    assert set(PROMISED_FIELDS) <= job.keys()
     assert job["result_sha256"] == hashlib.sha256(np.load(system.x).tobytes()).hexdigest()
     assert len(job["stored_at_sites"]) >= 2
     assert job["step"] == job["steps"] > 0

@@ -1,8 +1,7 @@
 """Acknowledged data stays safe over time: through repair, collection and the sharing of a matrix."""
 
-from collections.abc import Callable
-
 import pytest
+from common import NewTrial
 
 from farsolve_audit.data import Recipe
 from farsolve_audit.history import Call
@@ -10,7 +9,6 @@ from farsolve_audit.injector import is_whole
 from farsolve_audit.trial import ON_ALL_SITES, Trial, is_factoring
 from farsolve_lab import wait_until
 
-NewTrial = Callable[..., Trial]
 FIRST_LOSS = ["worker1", "worker4", "worker6"]
 SECOND_LOSS = ["worker2", "worker3", "worker7"]
 ONE_AT_A_TIME = {"max_running_jobs": 1}

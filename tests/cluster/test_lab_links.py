@@ -2,13 +2,14 @@
 
 import subprocess
 import sys
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
 
 import link_probe
 import pytest
+from common import NewCluster
 
 from farsolve_lab import Cluster, Running, wait_until
 
@@ -60,7 +61,7 @@ class Sites:
 
 
 @pytest.fixture
-def sites(new_cluster: Callable[..., Cluster], scratch: Path) -> Iterator[Sites]:
+def sites(new_cluster: NewCluster, scratch: Path) -> Iterator[Sites]:
     sites = Sites(new_cluster(wan_only=True), scratch)
     yield sites
     for server in sites.servers:
@@ -105,7 +106,7 @@ def test_a_site_cut_one_way_still_hears_the_others(sites: Sites) -> None:
     sites.assert_loses_exactly(between(["site4"], SITES[:3]))
 
 
-def test_two_clusters_do_not_share_links(sites: Sites, new_cluster: Callable[..., Cluster]) -> None:
+def test_two_clusters_do_not_share_links(sites: Sites, new_cluster: NewCluster) -> None:
     other = new_cluster(wan_only=True)
     other.cut("site1")
     sites.assert_loses_exactly(set())

@@ -4,15 +4,14 @@ import os
 import signal
 import subprocess
 import tomllib
-from collections.abc import Callable
 from pathlib import Path
 
 import pytest
+from common import Example, NewCluster
 
-from farsolve_lab import Cluster, Json, Running, System, farsolve, program, wait_until
+from farsolve_lab import Cluster, Json, Running, farsolve, program, wait_until
 from farsolve_lab.processes import process_group
 
-NewCluster = Callable[..., Cluster]
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
 
 
@@ -80,7 +79,7 @@ def test_a_fault_with_an_unknown_name_touches_nothing(cluster: Cluster) -> None:
     assert not any(link["cut"] for link in cluster.info()["links"])
 
 
-def test_a_cluster_comes_back_with_its_jobs(new_cluster: NewCluster, example: Callable[..., System]) -> None:
+def test_a_cluster_comes_back_with_its_jobs(new_cluster: NewCluster, example: Example) -> None:
     cluster, system = new_cluster(workers=4), example("random", 200)
     cluster.submit(system, id="kept")
     groups = [node.pid for node in cluster.nodes()]
@@ -108,8 +107,7 @@ def test_a_cluster_ends_with_its_owner_and_holds_no_pipe_open(scratch: Path) -> 
         wait_until(lambda: all_gone([keeper]), "the keeper to end")
 
 
-def test_without_privileges_it_starts_on_loopback_and_says_so(scratch: Path,
-                                                              example: Callable[..., System]) -> None:
+def test_without_privileges_it_starts_on_loopback_and_says_so(scratch: Path, example: Example) -> None:
     unprivileged = ["setpriv", "--bounding-set=-all", "--inh-caps=-all"] if os.geteuid() == 0 else []
     with Cluster(scratch / "cluster") as cluster:
         up = Running(*unprivileged, program(), "local", "up", cluster.folder, "--workers=4").wait().checked()

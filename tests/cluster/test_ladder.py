@@ -1,10 +1,10 @@
 """The ends of the retry ladder, and of the panel width. test_gallery.py has the jobs that a rung rescues."""
 
-from collections.abc import Callable
 from pathlib import Path
 
 import numpy as np
 import pytest
+from common import Example, NewCluster
 
 from farsolve_lab import Cluster, Json, System
 
@@ -35,7 +35,7 @@ def test_a_job_that_exhausts_the_ladder_fails_with_the_reason(cluster: Cluster, 
 
 
 @pytest.mark.wan
-def test_the_ladder_is_climbed_once_though_everything_restarts(new_cluster: Callable[..., Cluster],
+def test_the_ladder_is_climbed_once_though_everything_restarts(new_cluster: NewCluster,
                                                                hopeless: System) -> None:
     cluster = new_cluster(rtt_ms=100)
     everyone = [node.name for node in cluster.nodes()]
@@ -48,8 +48,8 @@ def test_the_ladder_is_climbed_once_though_everything_restarts(new_cluster: Call
 
 
 @pytest.mark.parametrize("n, asked, used", [(600, 1, 1), (2000, 3, 3), (1500, 5000, 1024)])
-def test_any_panel_width_is_used_up_to_1024(new_cluster: Callable[..., Cluster],
-                                            example: Callable[..., System], n: int, asked: int,
+def test_any_panel_width_is_used_up_to_1024(new_cluster: NewCluster,
+                                            example: Example, n: int, asked: int,
                                             used: int) -> None:
     job = new_cluster(rtt_ms=2).solve(example("random", n), panel_width=asked)
     assert [attempt["panel_width"] for attempt in job["attempts"]] == [used]

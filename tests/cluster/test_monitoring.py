@@ -13,10 +13,10 @@ from pathlib import Path
 
 import pytest
 import yaml  # type: ignore[import]
+from common import ROOT, Example, NewCluster
 
-from farsolve_lab import Cluster, Json, System, wait_until
+from farsolve_lab import Cluster, Json, wait_until
 
-ROOT = Path(__file__).parents[2]
 EXAMPLES = ROOT / "deploy/prometheus"
 RULES = yaml.safe_load((EXAMPLES / "alerts.yml").read_text())["groups"][0]["rules"]
 
@@ -59,7 +59,7 @@ def prometheus(config: Path) -> Iterator[Query]:
 
 @pytest.mark.wan
 def test_prometheus_scrapes_every_worker_and_a_cut_site_fires_its_alert(
-        new_cluster: Callable[..., Cluster], scratch: Path, example: Callable[..., System]) -> None:
+        new_cluster: NewCluster, scratch: Path, example: Example) -> None:
     cluster = new_cluster()
     cluster.solve(example("random", 300))
     config = configure(cluster, scratch / "prometheus")
@@ -91,7 +91,7 @@ def test_the_other_alerts_fire_on_the_series_that_they_are_meant_for() -> None:
 
 
 def test_metrics_need_a_token_are_well_formed_and_documented_and_name_no_job(
-        cluster: Cluster, example: Callable[..., System]) -> None:
+        cluster: Cluster, example: Example) -> None:
     assert cluster.request("GET", "/metrics", token="").status == 401
     assert cluster.request("GET", "/metrics/targets", token="").status == 401
     cluster.solve(example("random", 100))
@@ -114,7 +114,7 @@ def test_the_runbook_has_an_entry_for_each_alert() -> None:
 
 
 def test_a_worker_logs_json_lines_with_the_job_and_epoch_as_fields(cluster: Cluster,
-                                                                   example: Callable[..., System]) -> None:
+                                                                   example: Example) -> None:
     job = cluster.solve(example("random", 100))
     lines = [json.loads(line) for line in Path(cluster.node(job["coordinator"]).log).read_text().splitlines()]
     assert {line["node"] for line in lines} == {job["coordinator"]}

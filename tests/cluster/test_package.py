@@ -6,12 +6,13 @@ import shlex
 import shutil
 import subprocess
 import tempfile
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
+from common import Example
 
-from farsolve_lab import Cluster, Json, Running, System, program, wait_until
+from farsolve_lab import Cluster, Json, Running, program, wait_until
 
 UNIT = "lib/systemd/system/farsolve@.service"
 NOBODY = 65534
@@ -99,7 +100,7 @@ def hosts(package: Path, scratch: Path) -> Iterator[Hosts]:
 
 
 def test_packaged_nodes_solve_take_a_new_host_and_renew_their_keys_one_by_one(
-        hosts: Hosts, example: Callable[..., System]) -> None:
+        hosts: Hosts, example: Example) -> None:
     sites = {"east": HOSTS[:1], "north": HOSTS[1:2], "west": HOSTS[2:3]}
     for name in hosts.init(sites):
         hosts.start(name)

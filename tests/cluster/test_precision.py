@@ -1,10 +1,9 @@
 """Which arithmetic an attempt uses, and that it says so."""
 
-from collections.abc import Callable
-
 import pytest
+from common import Example
 
-from farsolve_lab import Cluster, Json, System
+from farsolve_lab import Cluster, Json
 
 N = 6000  # the least at which products are split
 
@@ -15,7 +14,7 @@ def attempts(job: Json) -> list[tuple[str, str]]:
 
 @pytest.mark.parametrize("family", ["dam", "random"])
 def test_products_are_split_only_for_boundary_elements_and_only_if_most_workers_gain(
-        cluster: Cluster, example: Callable[..., System], family: str) -> None:
+        cluster: Cluster, example: Example, family: str) -> None:
     logs = [path.read_text() for path in cluster.folder.glob("logs/worker*.log")]
     assert logs and all("Products use" in log for log in logs)
     split = family == "dam" and 2 * sum("which is worth it" in log for log in logs) > len(logs)
@@ -23,7 +22,7 @@ def test_products_are_split_only_for_boundary_elements_and_only_if_most_workers_
 
 
 def test_single_precision_is_given_up_without_refining_once_its_pivots_are_rounding_noise(
-        cluster: Cluster, example: Callable[..., System]) -> None:
+        cluster: Cluster, example: Example) -> None:
     job = cluster.solve(example("large-condition-1e10", 2000), panel_width=64)
     assert attempts(job) == [("fp32", "ill_conditioned"), ("fp64", "solved")]
     assert "pivots vanish" in job["attempts"][0]["detail"]

@@ -3,7 +3,6 @@
 import hashlib
 import inspect
 import pickle
-import uuid
 import warnings
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -15,6 +14,7 @@ import numpy as np
 import pytest
 import scipy.linalg
 import scipy.sparse
+from common import Example, new_id
 
 import farsolve
 from farsolve_lab import Cluster, System
@@ -23,10 +23,6 @@ from farsolve_lab.system import Array
 N = 150
 
 pytestmark = pytest.mark.usefixtures("configured")
-
-
-def new_id() -> str:
-    return uuid.uuid4().hex
 
 
 def random_system(n: int = N, seed: int = 1) -> tuple[Array, Array]:
@@ -158,7 +154,7 @@ def test_an_error_in_the_users_function_reaches_the_caller_and_makes_no_job() ->
 
 
 @pytest.mark.parametrize("family", ["singular-consistent", "zero-row"])
-def test_a_singular_matrix_is_a_linalg_error(example: Callable[..., System], family: str) -> None:
+def test_a_singular_matrix_is_a_linalg_error(example: Example, family: str) -> None:
     system = example(family, N)
     with pytest.raises(np.linalg.LinAlgError, match="singular") as raised:
         farsolve.solve(system.a, system.b)

@@ -11,6 +11,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+from common import NewCluster
 
 import farsolve
 from farsolve_lab import Cluster, wait_until
@@ -33,7 +34,7 @@ def halves(cluster: Cluster, job_id: str, between: Callable[[], None]) -> Iterat
     yield A[N // 2:]
 
 
-def test_an_upload_outlives_a_killed_and_a_frozen_worker(new_cluster: Callable[..., Cluster]) -> None:
+def test_an_upload_outlives_a_killed_and_a_frozen_worker(new_cluster: NewCluster) -> None:
     cluster = new_cluster()
 
     def strike() -> None:
@@ -45,7 +46,7 @@ def test_an_upload_outlives_a_killed_and_a_frozen_worker(new_cluster: Callable[.
 
 
 def test_lost_parts_are_read_and_sent_again_but_never_mixed_with_others(
-        new_cluster: Callable[..., Cluster]) -> None:
+        new_cluster: NewCluster) -> None:
     cluster = new_cluster(workers=4, settings={"upload_expiry_s": 2})
     client = farsolve.Client(cluster.config)
 
@@ -68,7 +69,7 @@ def test_lost_parts_are_read_and_sent_again_but_never_mixed_with_others(
 
 
 def test_a_wait_outlasts_the_loss_of_every_worker_and_a_submission_does_not(
-        new_cluster: Callable[..., Cluster]) -> None:
+        new_cluster: NewCluster) -> None:
     cluster = new_cluster(workers=4)
     job = farsolve.Client(cluster.config).submit(A, B)
     cluster.kill(*cluster.workers())

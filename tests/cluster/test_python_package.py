@@ -6,14 +6,12 @@ import shutil
 import subprocess
 import sys
 import termios
-from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
 import pytest
+from common import NewCluster
 from jupyter_client.manager import run_kernel
-
-from farsolve_lab import Cluster
 
 pytestmark = pytest.mark.usefixtures("configured")
 
@@ -90,7 +88,7 @@ print(peak_mb() - before)
 """
 
 
-def test_memory_does_not_grow_with_the_matrix(new_cluster: Callable[..., Cluster], scratch: Path) -> None:
+def test_memory_does_not_grow_with_the_matrix(new_cluster: NewCluster, scratch: Path) -> None:
     cluster = new_cluster(sites=3, workers=3)
     growth = run(sys.executable, "-c", GROWTH, scratch / "A.h5", scratch / "A.bin",
                  FARSOLVE_CONFIG=str(cluster.config))

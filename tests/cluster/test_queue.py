@@ -1,14 +1,10 @@
 """Several jobs at once: where they run, whose turn it is, and faults among them."""
 
-from collections.abc import Callable
-
 import numpy as np
 import pytest
+from common import Example, NewCluster
 
 from farsolve_lab import Cluster, Json, System
-
-Example = Callable[..., System]
-NewCluster = Callable[..., Cluster]
 
 
 def started(cluster: Cluster, job_id: str) -> Json:

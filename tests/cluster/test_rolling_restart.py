@@ -1,16 +1,13 @@
 """The procedure and the compatibility rule of docs/upgrading.md."""
 
 import random
-from collections.abc import Callable
 from pathlib import Path
 
 import pytest
+from common import Example, NewCluster, NewTrial
 
 from farsolve_audit.load import Load, running_load
-from farsolve_audit.trial import Trial
-from farsolve_lab import Cluster, System, farsolve
-
-NewCluster = Callable[..., Cluster]
+from farsolve_lab import Cluster, farsolve
 
 
 def restart_in_turn(cluster: Cluster, names: list[str]) -> None:
@@ -21,7 +18,7 @@ def restart_in_turn(cluster: Cluster, names: list[str]) -> None:
         cluster.restart(name)
 
 
-def test_a_rolling_restart_under_load_loses_no_job(new_trial: Callable[..., Trial]) -> None:
+def test_a_rolling_restart_under_load_loses_no_job(new_trial: NewTrial) -> None:
     trial = new_trial(workers=4)
     names = [node.name for node in trial.cluster.nodes()]
     random.Random(1).shuffle(names)
@@ -34,8 +31,7 @@ def test_a_rolling_restart_under_load_loses_no_job(new_trial: Callable[..., Tria
     trial.verify()
 
 
-def test_no_node_may_stop_until_the_one_before_it_is_back(new_cluster: NewCluster,
-                                                          example: Callable[..., System]) -> None:
+def test_no_node_may_stop_until_the_one_before_it_is_back(new_cluster: NewCluster, example: Example) -> None:
     cluster = new_cluster(workers=4)
     cluster.solve(example("random", 100))
     for gone in ("worker2", "voter3"):

@@ -1,10 +1,10 @@
 """Workers with different kernels share a job, or are kept apart, and a recovery repeats its bits."""
 
 import re
-from collections.abc import Callable
 from pathlib import Path
 
 import pytest
+from common import Example, NewCluster
 
 from farsolve_lab import Cluster, Json, System, wait_until
 
@@ -38,8 +38,7 @@ def solve_despite_losing(cluster: Cluster, system: System, holders: int, victims
     return job
 
 
-def test_avx2_and_avx512_workers_replay_each_others_tiles(new_cluster: Callable[..., Cluster],
-                                                          example: Callable[..., System]) -> None:
+def test_avx2_and_avx512_workers_replay_each_others_tiles(new_cluster: NewCluster, example: Example) -> None:
     cluster = new_cluster(settings={"least_move_gain": 1})
     if kernels_of(cluster, "worker1") != ["our AVX-512 kernels"]:
         pytest.skip("this CPU has no AVX-512")
@@ -49,8 +48,8 @@ def test_avx2_and_avx512_workers_replay_each_others_tiles(new_cluster: Callable[
     assert [attempt["outcome"] for attempt in job["attempts"]] == ["solved"]
 
 
-def test_workers_that_round_otherwise_get_no_tiles_even_after_a_fault(new_cluster: Callable[..., Cluster],
-                                                                      example: Callable[..., System]) -> None:
+def test_workers_that_round_otherwise_get_no_tiles_even_after_a_fault(new_cluster: NewCluster,
+                                                                      example: Example) -> None:
     cluster = new_cluster(settings={"least_move_gain": 1})
     if "OpenBLAS" in kernels_of(cluster, "worker1")[0]:
         pytest.skip("this CPU runs none of our kernels")
@@ -60,8 +59,8 @@ def test_workers_that_round_otherwise_get_no_tiles_even_after_a_fault(new_cluste
     assert job["workers"] == 3
 
 
-def test_products_are_split_by_all_of_an_attempts_workers_or_by_none(new_cluster: Callable[..., Cluster],
-                                                                     example: Callable[..., System]) -> None:
+def test_products_are_split_by_all_of_an_attempts_workers_or_by_none(new_cluster: NewCluster,
+                                                                     example: Example) -> None:
     cluster = new_cluster(workers=5, settings={"least_move_gain": 1})
     if not all("which is worth it" in Path(node.log).read_text() for node in cluster.nodes("worker")):
         pytest.skip("this CPU gains nothing from split products")

@@ -2,15 +2,11 @@
 
 import os
 import signal
-from collections.abc import Callable
 
 import pytest
+from common import WIDTH, Example, NewCluster
 
-from farsolve_lab import Cluster, System, farsolve, wait_until
-
-Example = Callable[..., System]
-NewCluster = Callable[..., Cluster]
-WIDTH = 256  # a small job that names none stays inside one site
+from farsolve_lab import farsolve, wait_until
 
 
 def test_a_client_gets_past_dead_and_paused_workers(new_cluster: NewCluster, example: Example) -> None:

@@ -1,16 +1,15 @@
 """What an idle cluster holds on to."""
 
-from collections.abc import Callable
+from common import Example, NewCluster
 
-from farsolve_lab import Cluster, System, wait_until
+from farsolve_lab import wait_until
 from farsolve_lab.processes import connections, usage
 
 MOST_CONNECTIONS = 64
 MOST_THREADS = 32
 
 
-def test_workers_drop_a_jobs_connections_soon_after_it(new_cluster: Callable[..., Cluster],
-                                                       example: Callable[..., System]) -> None:
+def test_workers_drop_a_jobs_connections_soon_after_it(new_cluster: NewCluster, example: Example) -> None:
     cluster = new_cluster(workers=28)
     pids = [node.pid for node in cluster.nodes("worker") if node.pid]
     cluster.solve(example("random", 2000), panel_width=128)

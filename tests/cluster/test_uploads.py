@@ -1,26 +1,19 @@
 """Bad input, admission, resuming, and matrices that several machines put together."""
 
 import time
-import uuid
-from collections.abc import Callable
 from pathlib import Path
 
 import numpy as np
 import pytest
+from common import Example, NewCluster, new_id
 
 from farsolve_lab import Cluster, System, farsolve, wait_until
 from farsolve_lab.processes import peak_resident_bytes
 from farsolve_lab.system import Array
 
-Example = Callable[..., System]
-NewCluster = Callable[..., Cluster]
 A = np.random.default_rng(0).standard_normal((80, 80))
 B = np.ones(80)
 STALL_S = 34  # longer than a health check and an outage together, which is what another client waits
-
-
-def new_id() -> str:
-    return uuid.uuid4().hex
 
 
 def spoiled(array: Array, where: tuple[int, ...], value: float) -> Array:

@@ -4,17 +4,14 @@ import hashlib
 import secrets
 import stat
 import uuid
-from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
 import pytest
+from common import NOT_ALLOWED, UNAVAILABLE, Example, NewCluster
 
 from farsolve_lab import Cluster, Json, System, wait_until
-
-Example = Callable[..., System]
-UNAVAILABLE, NOT_ALLOWED = 3, 5
 
 
 def new_user(cluster: Cluster, **options: object) -> tuple[str, Cluster]:
@@ -242,7 +239,7 @@ def test_the_audit_log_says_who_did_what_at_any_worker(cluster: Cluster, example
 
 
 @pytest.mark.wan
-def test_tokens_outlive_a_lost_quorum_and_the_loss_of_all_voters(new_cluster: Callable[..., Cluster],
+def test_tokens_outlive_a_lost_quorum_and_the_loss_of_all_voters(new_cluster: NewCluster,
                                                                  example: Example) -> None:
     cluster, system = new_cluster(workers=4), example("random", 60)
     ann, bob, boss = cluster.add_user("ann"), cluster.add_user("bob"), cluster.add_user("boss", admin=True)

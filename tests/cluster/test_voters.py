@@ -5,22 +5,15 @@ import json
 import shutil
 import subprocess
 import threading
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
+from common import NO_SUCH_JOB, TAKEN, UNAVAILABLE, WIDTH, Example, NewCluster
 
 from farsolve_lab import Cluster, Json, System, wait_until
-
-UNAVAILABLE = 3
-TAKEN = 4
-NO_SUCH_JOB = 5
-WIDTH = 256  # a small job that names none stays inside one site
-
-NewCluster = Callable[..., Cluster]
-Example = Callable[..., System]
 
 
 def etcd_status(cluster: Cluster, voter: str) -> Json | None:

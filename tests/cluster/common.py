@@ -1,0 +1,31 @@
+"""What the tests have in common, besides the fixtures of conftest.py."""
+
+import uuid
+from collections.abc import Callable
+from pathlib import Path
+
+from farsolve_audit.trial import Trial
+from farsolve_lab import Cluster, System, wait_until
+
+ROOT = Path(__file__).parents[2]
+
+# The fixtures that make things.
+Example = Callable[..., System]
+NewCluster = Callable[..., Cluster]
+NewTrial = Callable[..., Trial]
+
+# Exit codes.
+BAD_INPUT = 2
+UNAVAILABLE = 3
+TAKEN = 4
+NO_SUCH_JOB = NOT_ALLOWED = 5
+
+WIDTH = 256  # a small job that names none stays inside one site
+
+
+def new_id() -> str:
+    return uuid.uuid4().hex
+
+
+def wait_until_it_serves(cluster: Cluster, worker: str) -> None:
+    wait_until(lambda: cluster.run("list", via=worker, timeout=2).code == 0, f"{worker} to serve")
