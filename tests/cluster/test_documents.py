@@ -19,6 +19,7 @@ from farsolve_lab import program, reference
 from farsolve_lab.manual import manual_of
 
 PAGES = ["README.md", *sorted(str(page.relative_to(ROOT)) for page in ROOT.glob("docs/**/*.md"))]
+JOURNAL = sorted(str(entry.relative_to(ROOT)) for entry in ROOT.glob("journal/*.md"))
 MARKS = re.compile(r"(sh|python)( needs=(machines|root|time))?|usage|(text|toml|json|yaml)( file=\S+)?")
 PROGRAMS = re.compile(r"(?:^|[\s(])(?:build/bin/)?(farsolve|(?:bench|scripts)/[\w-]+)(?=\s|$)([^;&)]*)")
 
@@ -92,20 +93,24 @@ def anchors(page: Path) -> set[str]:
     return {re.sub(r"[^\w -]", "", heading.lower()).replace(" ", "-") for heading in headings}
 
 
-@pytest.mark.parametrize("page", PAGES)
-def test_every_link_leads_somewhere(page: str) -> None:
+def broken_links(page: str) -> Iterator[str]:
     links = [str(token.attrs.get("href") or token.attrs["src"])
              for token in tokens(page) if token.type in ("link_open", "image")]
     for file, _, anchor in (link.partition("#") for link in links if "://" not in link):
         target = (ROOT / page).parent / file if file else ROOT / page
-        assert target.exists(), file
-        assert not anchor or anchor in anchors(target), f"{file}#{anchor}"
+        if not target.exists() or (anchor and anchor not in anchors(target)):
+            yield f"{page}: {file}#{anchor}"
 
 
-def test_the_index_names_every_page() -> None:
-    index = (ROOT / "docs/README.md").read_text()
-    pages = [page.removeprefix("docs/") for page in PAGES if "README" not in page]
-    assert [page for page in pages if f"({page})" not in index] == []
+def test_every_link_leads_somewhere() -> None:
+    assert [link for page in [*PAGES, *JOURNAL] for link in broken_links(page)] == []
+
+
+@pytest.mark.parametrize("folder", ["docs", "journal"])
+def test_the_index_names_every_page(folder: str) -> None:
+    index = (ROOT / folder / "README.md").read_text()
+    pages = [page.removeprefix(f"{folder}/") for page in [*PAGES, *JOURNAL] if page.startswith(folder)]
+    assert [page for page in pages if page != "README.md" and f"({page})" not in index] == []
 
 
 def test_the_references_are_what_scripts_reference_would_write() -> None:

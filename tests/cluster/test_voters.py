@@ -49,7 +49,6 @@ def leader(cluster: Cluster) -> str:
 
 
 def wait_for_revisions(cluster: Cluster, voter: str, count: int) -> None:
-    """The workers' heartbeats make about ten a second."""
     goal = voting(cluster, voter)["header"]["revision"] + count
     wait_until(lambda: voting(cluster, voter)["header"]["revision"] >= goal, f"{count} more writes")
 

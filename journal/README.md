@@ -1,0 +1,166 @@
+# The journal
+
+One file for each decision: the problem, the options with what they measured, the choice, and what failed. An entry describes the code of its
+day, and its figures are of that day too. [The documents](../docs/README.md) describe the present. The numbers are names, and only roughly an order.
+
+## Read these first
+
+| to learn | read |
+|---|---|
+| what was planned, and what measurement overturned | [The starting design, and what became of it](0356-the-starting-design.md) |
+| why the pivoting takes no shortcuts | [The tournament, and the rules that it must keep](0355-the-tournament.md) |
+| why x can be trusted | [Refinement, the probe and the verdict](0022-answer.md) |
+| why a checkpoint is so small | [The panel log holds only the winners' ids, and lives in etcd](0003-the-log-is-only-ids.md) |
+| why rounding decides whether a recovery works | [A replay must agree to the last bit](0163-replays-to-the-last-bit.md) |
+| how data outlives a minority of the workers | [Two copies, and one code across all workers](0040-store-code.md) |
+| why all of a node runs on one loop | [One loop of fibers a node, behind seams](0001-architecture.md) |
+| what that loop's simulation found | [The whole-cluster simulation](0080-simulation.md) |
+| the one wrong answer, and how it was found | [An attack on the seams](0310-an-attack-on-the-seams.md) |
+| what bounds the largest job | [The second run of 250,000](0192-the-second-250000.md) |
+
+## The whole
+
+- 0356 [The starting design, and what became of it](0356-the-starting-design.md)
+- 0001 [One loop of fibers a node, behind seams](0001-architecture.md)
+- 0002 [The baseline](0002-baseline.md)
+
+## The factorisation
+
+- 0355 [The tournament, and the rules that it must keep](0355-the-tournament.md)
+- 0021 [The block form M = A21·A11⁻¹ is stable enough, and when to give up](0021-block-lu-stability.md)
+- 0004 [Pieces are pulled, and multipliers flow down a chain](0004-pulled-pieces.md)
+- 0211 [Rows across sites, against panels inside a site](0211-panels-inside-a-site.md)
+- 0160 [Winners are retired ahead of the updates](0160-winners-ahead.md)
+- 0161 [Pauses, and the path of a step](0161-pauses-and-the-path.md)
+- 0162 [Lending tiles to teammates](0162-loans.md)
+- 0006 [Moving tiles off slow workers](0006-moving-tiles.md)
+- 0032 [A matrix that a smaller d rescues](0032-tournament-trap.md)
+- 0142 [A matrix that exhausts the ladder](0142-end-of-the-ladder.md)
+
+## The answer
+
+- 0022 [Refinement, the probe and the verdict](0022-answer.md)
+- 0005 [Triangular solves in a few bands](0005-banded-solves.md)
+- 0170 [Fewer bands, cut into slabs](0170-slabs.md)
+- 0171 [Loading, and the passes over the input](0171-loading-and-passes.md)
+- 0172 [Leaving single precision early](0172-leaving-fp32-early.md)
+- 0303 [A thousand right-hand sides: looked at, not changed](0303-many-right-hand-sides.md)
+- 0250 [Complex systems through the same engine](0250-complex-systems.md)
+
+## Kernels
+
+- 0020 [Recursive elimination on GEMM, and one thread](0020-kernels.md)
+- 0100 [Which library multiplies FP32 matrices](0100-fp32-library.md) (superseded by 0180)
+- 0101 [Trailing updates in split bf16](0101-split-bf16.md)
+- 0102 [The shape of FP64 updates, and the speed of loading](0102-chunks-and-loading.md)
+- 0180 [Our own AVX-512 products, without Strassen](0180-own-products.md)
+- 0181 [Pivoting and multipliers on packed strips](0181-panel-on-strips.md)
+- 0183 [One or two bf16 products instead of three](0183-fewer-bf16-products.md)
+- 0251 [What a complex flop costs](0251-complex-speed.md)
+
+## Recovery
+
+- 0003 [The panel log holds only the winners' ids, and lives in etcd](0003-the-log-is-only-ids.md)
+- 0163 [A replay must agree to the last bit](0163-replays-to-the-last-bit.md)
+- 0300 [One rounding for an attempt](0300-one-rounding.md)
+- 0082 [A budget for lost work that the store cannot meet](0082-snapshot-spiral.md)
+- 0143 [The healthy rate of a job that waits for round trips](0143-the-healthy-rate.md)
+- 0081 [When the coordinator reaches everyone, and they do not reach each other](0081-partial-cuts.md)
+- 0151 [Six of 100,032 seeds that did not finish in time](0151-six-stalls.md)
+- 0201 [A hang, a bystander, and an empty cluster that is not new](0201-three-gaps.md)
+- 0214 [Faults that come faster than recoveries](0214-faults-faster-than-recoveries.md)
+- 0301 [Why a replay took six minutes](0301-the-slow-replay.md)
+- 0325 [A checkpoint that went back](0325-a-checkpoint-that-went-back.md)
+
+## Uploads and the store
+
+- 0040 [Two copies, and one code across all workers](0040-store-code.md)
+- 0041 [Telling a dead holder from a busy one](0041-store-silence.md)
+- 0042 [An inventory without every fragment's digest](0042-store-inventory.md)
+- 0060 [What binds an id to its data](0060-submission.md)
+- 0130 [Uploads claim their disk space whole, and in order](0130-claims.md)
+- 0131 [What an upload costs](0131-upload-cost.md)
+- 0302 [A matrix that was not evicted, and turns for disk space](0302-caches-and-turns.md)
+- 0213 [Six uploads at once](0213-six-uploads-at-once.md)
+- 0190 [Uploading while every worker pauses](0190-when-everyone-pauses.md)
+
+## Voters and membership
+
+- 0050 [Heartbeats are writes, and silence is counted by whoever watches](0050-heartbeats-without-leases.md)
+- 0200 [Heartbeats leave etcd](0200-a-ring-of-hails.md)
+- 0051 [A write that may be applied twice](0051-a-write-applied-twice.md)
+- 0052 [Voters vouch for each other's disks](0052-old-and-empty-voters.md)
+- 0061 [When a job's record goes into the store](0061-records.md)
+- 0152 [Recovery hears every worker](0152-recovery-hears-everyone.md)
+- 0062 [Telling a slow worker from a silent one, and showing `paused`](0062-failover-and-paused.md)
+- 0132 [Refusing sooner without a quorum](0132-prompt-refusal.md)
+- 0141 [One clock for the jobs' records](0141-clock-skew.md)
+
+## The network
+
+- 0010 [Plain TCP between nodes, not gRPC](0010-tcp-against-grpc.md)
+- 0011 [Bursts and cuts on long links](0011-tcp-on-long-links.md)
+- 0182 [Where a byte's time goes: fresh pages and new connections](0182-pages-and-windows.md)
+
+## The queue and its estimates
+
+- 0110 [Several jobs at once](0110-several-jobs.md)
+- 0111 [Two faults that the simulation found once jobs overlapped](0111-found-by-bursts.md)
+- 0210 [One model for the workers, the grid, d and the estimates](0210-cost-model.md)
+- 0215 [First come, first served, with two places a user](0215-two-places.md)
+- 0216 [A gauge under load](0216-a-gauge-under-load.md)
+- 0212 [What the first days showed](0212-the-day.md)
+- 0270 [An estimate from a rehearsal](0270-estimates.md)
+
+## Large clusters
+
+- 0120 [What the first timings at n = 32,000 showed](0120-first-timings.md)
+- 0191 [The first upload to 256 machines collapsed](0191-the-first-upload-to-256.md)
+- 0192 [The second run of 250,000](0192-the-second-250000.md)
+- 0202 [A thousand workers](0202-a-thousand-workers.md)
+- 0203 [A crowd at the voters](0203-a-crowd-at-the-voters.md)
+- 0204 [Why a thousand processes collapsed](0204-why-a-thousand-processes-collapsed.md)
+
+## Security
+
+- 0230 [TLS between nodes](0230-tls-between-nodes.md)
+- 0231 [A door before etcd, and a bound on strangers](0231-a-door-before-etcd.md)
+- 0232 [What security costs](0232-what-security-costs.md)
+- 0233 [A faster cipher, and where the rest of security's cost goes](0233-a-faster-cipher.md)
+- 0240 [Tokens that cost no read, and outlive the voters](0240-tokens-without-a-read.md)
+- 0241 [Ids with an owner, and quotas without a counter](0241-ids-and-quotas.md)
+- 0242 [Floods that displace only themselves](0242-floods-displace-themselves.md)
+- 0310 [An attack on the seams](0310-an-attack-on-the-seams.md)
+
+## Clients and operations
+
+- 0260 [The Python client](0260-the-python-client.md)
+- 0271 [Reading other people's files](0271-file-formats.md)
+- 0272 [What the doctor measures, and whom it blames](0272-doctor.md)
+- 0280 [The dashboard](0280-the-dashboard.md)
+- 0281 [Metrics and logs](0281-metrics-and-logs.md)
+- 0292 [Versions of what nodes keep](0292-data-formats.md)
+- 0293 [When the next node may go](0293-when-the-next-node-may-go.md)
+- 0072 [The bundle](0072-bundle.md)
+- 0315 [A first hour with the product](0315-a-first-hour.md)
+
+## Examples
+
+- 0030 [The BEM examples: constant elements laid like brickwork](0030-bem-examples.md)
+- 0031 [Examples with the same bits on every machine](0031-same-bits-everywhere.md)
+- 0252 [A Helmholtz example whose answer is known](0252-helmholtz-example.md)
+
+## Testing
+
+- 0080 [The whole-cluster simulation](0080-simulation.md)
+- 0090 [An audit that knows only the promises](0090-audit.md)
+- 0140 [Planted bugs on a real cluster](0140-planted-bugs.md)
+- 0070 [The links between local sites](0070-local-links.md)
+- 0071 [One keeper process for a local cluster](0071-local-keeper.md)
+- 0290 [Fuzzing what nodes say to each other](0290-fuzzing-messages.md)
+- 0291 [The sanitizers, fibers and gRPC](0291-sanitizers-and-fibers.md)
+- 0294 [Fuzzing inside blocks, and ten true minutes](0294-fuzzing-inside-blocks.md)
+- 0261 [Documents that run](0261-documents-that-run.md)
+- 0150 [What a second reading of the late changes found](0150-review.md)
+- 0220 [A review of the speed work](0220-review-of-the-speed-work.md)
+- 0320 [Are the changed tests as strict as before?](0320-are-the-tests-as-strict.md)
