@@ -4,7 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "core/error.hpp"
-#include "lab/process.hpp"
+#include "lab/descriptor.hpp"
 
 // How commands reach a cluster's keeper: one JSON request and one reply per connection, on a socket in the
 // cluster's folder.

@@ -49,11 +49,6 @@ WanShape changed(const WanShape& shape, const Json& changes) {
   return members;
 }
 
-Settings parse_settings(const Words& assignments, Settings settings) {
-  for (const std::string& assignment : assignments) apply_setting(settings, assignment).value();
-  return settings;
-}
-
 fs::path log_file(const fs::path& folder, const std::string& process) {
   return folder / "logs" / (process + ".log");
 }

@@ -5,6 +5,7 @@
 #include "lab/channel.hpp"
 #include "lab/memory_cap.hpp"
 #include "lab/plan.hpp"
+#include "lab/process.hpp"
 #include "lab/slot.hpp"
 #include "lab/wan.hpp"
 
@@ -26,7 +27,6 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterSpec, workers_per_site, wan, settings,
 
 // `changes` holds some of the members.
 WanShape changed(const WanShape& shape, const Json& changes);
-Settings parse_settings(const Words& assignments, Settings settings = {});
 std::filesystem::path log_file(const std::filesystem::path& folder, const std::string& process);
 
 // The sites and node processes of a cluster on this machine. They end with it.

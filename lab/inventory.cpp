@@ -3,9 +3,8 @@
 #include <fmt/ranges.h>
 #include <toml++/toml.h>
 
+#include <algorithm>
 #include <ranges>
-
-#include "lab/cluster.hpp"
 
 namespace farsolve::lab {
 namespace {

@@ -3,7 +3,7 @@
 #include <memory>
 
 #include "core/units.hpp"
-#include "lab/process.hpp"
+#include "lab/descriptor.hpp"
 
 namespace farsolve::lab {
 

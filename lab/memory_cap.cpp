@@ -7,7 +7,7 @@
 #include <sstream>
 
 #include "core/error.hpp"
-#include "lab/process.hpp"
+#include "lab/descriptor.hpp"
 
 namespace farsolve::lab {
 namespace {

@@ -3,6 +3,7 @@
 #include "core/error.hpp"
 #include "lab/link.hpp"
 #include "lab/network_namespace.hpp"
+#include "lab/process.hpp"
 
 namespace farsolve::lab {
 namespace {

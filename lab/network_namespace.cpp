@@ -6,6 +6,7 @@
 #include <sys/mount.h>
 
 #include "core/error.hpp"
+#include "lab/process.hpp"
 
 namespace farsolve::lab {
 namespace {

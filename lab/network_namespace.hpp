@@ -1,6 +1,6 @@
 #pragma once
 
-#include "lab/process.hpp"
+#include "lab/descriptor.hpp"
 
 namespace farsolve::lab {
 

@@ -13,7 +13,7 @@
 #include "client/endpoints.hpp"
 #include "core/address.hpp"
 #include "core/token.hpp"
-#include "lab/process.hpp"
+#include "lab/descriptor.hpp"
 #include "tls/authority.hpp"
 
 namespace farsolve::lab {
@@ -112,19 +112,17 @@ NodeConfig& Plan::add(Role role, const std::string& name, const std::string& sit
       .name = name, .site = site, .role = role, .data_dir = data_root_ / name, .settings = settings_});
 }
 
-const NodeConfig& Plan::add_voter(const std::string& site, const std::string& host) {
+void Plan::add_voter(const std::string& site, const std::string& host) {
   require(nodes_.size() == voters_.size() && written_ == 0, "voters are planned first");
   const std::string name = fmt::format("voter{}", voters_.size() + 1);
   voters_.push_back({name, site, next_address(host, kEtcdClientPorts), next_address(host, kEtcdPeerPorts)});
-  return add(Role::voter, name, site);
+  add(Role::voter, name, site);
 }
 
-const NodeConfig& Plan::add_worker(const std::string& site, const std::string& host,
-                                   const std::string& api_host) {
+void Plan::add_worker(const std::string& site, const std::string& host, const std::string& api_host) {
   NodeConfig& worker = add(Role::worker, fmt::format("{}{}", kWorker, ++last_worker_), site);
   worker.address = next_address(host, kWorkerPorts);
   worker.api_address = next_address(api_host, kApiPorts);
-  return worker;
 }
 
 void Plan::write(const fs::path& folder, std::chrono::days certificate_life) {
@@ -152,6 +150,11 @@ void Plan::certify(const fs::path& folder, std::chrono::days life) {
     if (node.role == Role::worker) hosts.insert(host_in(node.api_address));
     node.tls = authority->issue(node.name, hosts, life);
   }
+}
+
+Settings parse_settings(const std::vector<std::string>& assignments, Settings settings) {
+  for (const std::string& assignment : assignments) apply_setting(settings, assignment).value();
+  return settings;
 }
 
 std::string host_of(const NodeConfig& node) {

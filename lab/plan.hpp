@@ -19,8 +19,8 @@ class Plan {
   Plan(std::filesystem::path data_root, Settings settings, std::vector<NodeConfig> earlier = {});
 
   // Every node's file lists all the voters, so they come first.
-  const NodeConfig& add_voter(const std::string& site, const std::string& host);
-  const NodeConfig& add_worker(const std::string& site, const std::string& host, const std::string& api_host);
+  void add_voter(const std::string& site, const std::string& host);
+  void add_worker(const std::string& site, const std::string& host, const std::string& api_host);
 
   const std::vector<NodeConfig>& nodes() const { return nodes_; }
   // Writes FOLDER/nodes/NAME.toml for each node that has none from this plan yet, and FOLDER/client.toml.
@@ -43,6 +43,8 @@ class Plan {
   std::map<std::pair<std::string, int>, int> ports_taken_;  // by host and first port
 };
 
+// Each assignment is KEY=VALUE.
+Settings parse_settings(const std::vector<std::string>& assignments, Settings settings = {});
 // Where other nodes reach it.
 std::string host_of(const NodeConfig& node);
 // The nodes of an earlier plan in `folder`, if any, in the order that they were planned in.
