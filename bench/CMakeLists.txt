@@ -7,6 +7,7 @@ target_link_libraries(store_bench PRIVATE store net)
 
 add_executable(transport_bench net/transport.cpp)
 target_link_libraries(transport_bench PRIVATE net lab)
+
 add_executable(forecast lu/forecast.cpp)
 target_link_libraries(forecast PRIVATE lu)
 

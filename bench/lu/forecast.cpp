@@ -102,8 +102,10 @@ class Forecast {
     for (Index tenth = 1; !events_.empty();) {
       happen();
       const Shard& shard = machines_.back().shard;
-      if (10 * shard.log.steps() >= tenth * shard.layout.steps())
-        ++tenth, tenths += fmt::format(" {:.0f}", now_);
+      if (10 * shard.log.steps() >= tenth * shard.layout.steps()) {
+        ++tenth;
+        tenths += fmt::format(" {:.0f}", now_);
+      }
     }
     double arithmetic_s = 0, received = 0;
     for (const Machine& machine : machines_) {

@@ -2,12 +2,11 @@
 // `bursts`, `uneven` and `cuts` run across emulated sites, and need root.
 #include <google/protobuf/wrappers.pb.h>
 #include <malloc.h>
-#include <sys/prctl.h>
 
-#include <csignal>
 #include <ctime>
 #include <random>
 
+#include "bench/stopwatch.hpp"
 #include "core/address.hpp"
 #include "core/rpc.hpp"
 #include "lab/network_namespace.hpp"
@@ -16,7 +15,7 @@
 #include "net/tcp_network.hpp"
 #include "tls/authority.hpp"
 
-namespace farsolve {
+namespace farsolve::bench {
 namespace {
 
 using Ping = google::protobuf::Int64Value;
@@ -53,10 +52,7 @@ class Peer {
 
   void run(const std::function<void()>& body) { block_on(loop_, body); }
   Result<With<Ping>> call(const Peer& to, Buffer payload = {}, Seconds patience = Seconds(60)) {
-    return call(to.network_->address(), std::move(payload), patience);
-  }
-  Result<With<Ping>> call(const Address& to, Buffer payload = {}, Seconds patience = Seconds(60)) {
-    return rpc_->call<Ping>(to, Ping(), patience, std::move(payload));
+    return rpc_->call<Ping>(to.network_->address(), Ping(), patience, std::move(payload));
   }
   void tell(const Peer& to) { rpc_->tell(to.network_->address(), Ping(), {}, Priority::urgent); }
 
@@ -69,12 +65,6 @@ class Peer {
 };
 
 Buffer touched(Bytes size) { return Buffer::copy_of(std::string(size, 'x')); }
-
-double seconds_of(const std::function<void()>& body) {
-  const Instant start = now();
-  body();
-  return (now() - start).count();
-}
 
 void report_cost(std::string_view what, double units, std::string_view unit,
                  const std::function<void()>& body) {
@@ -132,7 +122,7 @@ void time_first_packets(std::string_view transport) {
   });
 }
 
-void time_bursts(Peer& a, Peer& b) {
+void time_bursts(Peer& a, Peer& b, lab::Wan&) {
   for (const Bytes size : {kMiB, 8 * kMiB, 32 * kMiB}) {
     const Buffer payload = touched(size);
     fmt::print("  {:2} MiB after 1 s of quiet, ms:", size / kMiB);
@@ -163,7 +153,7 @@ void time_healing(Peer& a, Peer& b, lab::Wan& wan) {
 }
 
 // Like a factorisation's steps: 40 messages at once, of 1 KiB to 8 MiB, with an urgent call among them.
-void time_uneven_bursts(Peer& a, const Address& b) {
+void time_uneven_bursts(Peer& a, Peer& b, lab::Wan&) {
   constexpr Index kBursts = 15, kMessages = 40;
   const Buffer bytes = touched(8 * kMiB);
   for_each_index(32, 4, [&](Index) { a.call(b, bytes).value(); }).value();
@@ -186,52 +176,37 @@ void time_uneven_bursts(Peer& a, const Address& b) {
              1e-6 * total / kBursts, 1e3 * whole[kBursts / 2], 1e3 * whole.back(), 1e3 * urgent[kBursts / 2]);
 }
 
-// Each end is a process, since a transport's own threads must be at its site too.
-void between_processes(std::string_view transport, double round_trip_ms) {
-  const lab::Slot slot(std::filesystem::current_path() / "transport");
-  const lab::Wan wan(slot.number(), 2, {round_trip_ms, round_trip_ms});
-  const auto address_at = [](int site) { return lab::Wan::host_for_nodes(site) + ":7000"; };
-  const int site = fork() == 0 ? 1 : 0;
-  if (site == 1) prctl(PR_SET_PDEATHSIG, SIGKILL);
-  const lab::Visit visit(wan.network_namespace(site));
-  Peer peer(transport, address_at(site));
-  while (site == 1) pause();
-  fmt::print("{} ms, {} Mbit/s\n", round_trip_ms, wan.shape().mbit);
-  peer.run([&] {
-    sleep_for(Seconds(1));
-    time_uneven_bursts(peer, address_at(1));
-  });
-}
-
-void across_sites(double round_trip_ms, bool with_cuts) {
+void across_sites(std::string_view transport, double round_trip_ms, void (*time)(Peer&, Peer&, lab::Wan&)) {
   const lab::Slot slot(std::filesystem::current_path() / "transport");
   lab::Wan wan(slot.number(), 2, {round_trip_ms, round_trip_ms});
   const auto peer_at = [&](int site) {
     const lab::Visit visit(wan.network_namespace(site));
-    return std::make_unique<Peer>("tls", lab::Wan::host_for_nodes(site) + ":0");
+    return std::make_unique<Peer>(transport, lab::Wan::host_for_nodes(site) + ":0");
   };
   const auto a = peer_at(0), b = peer_at(1);
   fmt::print("{} ms, {} Mbit/s\n", round_trip_ms, wan.shape().mbit);
-  a->run([&] { with_cuts ? time_healing(*a, *b, wan) : time_bursts(*a, *b); });
+  a->run([&] { time(*a, *b, wan); });
 }
 
 }  // namespace
-}  // namespace farsolve
+}  // namespace farsolve::bench
 
 int main(int count, char** arguments) {
+  using namespace farsolve::bench;
   const std::string_view mode = count >= 2 ? arguments[1] : "";
   const std::string_view transport = count >= 3 ? arguments[2] : "tls";
   if (mode == "loopback") {
-    farsolve::on_loopback(transport);
-    farsolve::time_first_packets(transport);
+    on_loopback(transport);
+    time_first_packets(transport);
   } else if (mode == "uneven") {
-    farsolve::between_processes(transport, count >= 4 ? std::stod(arguments[3]) : 25);
+    across_sites(transport, count >= 4 ? std::stod(arguments[3]) : 25, time_uneven_bursts);
   } else if (mode == "bursts") {
-    for (const double round_trip_ms : {25, 125}) farsolve::across_sites(round_trip_ms, false);
+    for (const double round_trip_ms : {25, 125}) across_sites(transport, round_trip_ms, time_bursts);
   } else if (mode == "cuts") {
-    farsolve::across_sites(40, true);
+    across_sites(transport, 40, time_healing);
   } else {
-    fmt::print(stderr, "usage: {} bursts | cuts | (loopback|uneven) [tcp|tls [RTT_MS]]\n", arguments[0]);
+    fmt::print(stderr, "usage: {} loopback|bursts|cuts|uneven [tcp|tls [RTT_MS, for uneven]]\n",
+               arguments[0]);
     return 2;
   }
 }

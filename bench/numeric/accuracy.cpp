@@ -1,4 +1,4 @@
-#include "commands.hpp"
+#include "bench/numeric/commands.hpp"
 #include "examples/example.hpp"
 #include "numeric/local_system.hpp"
 

@@ -1,13 +1,13 @@
 // Everything that a complex job computes, beside the same for a real one. Flops are real ones.
 #include <numeric>
 
-#include "commands.hpp"
+#include "bench/numeric/commands.hpp"
+#include "bench/numeric/timing.hpp"
 #include "numeric/answer.hpp"
 #include "numeric/blas.hpp"
 #include "numeric/kernel_choice.hpp"
 #include "numeric/narrow_product.hpp"
 #include "numeric/split_product.hpp"
-#include "timing.hpp"
 
 namespace farsolve::bench {
 namespace {

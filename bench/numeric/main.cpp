@@ -1,6 +1,6 @@
 #include <CLI/CLI.hpp>
 
-#include "commands.hpp"
+#include "bench/numeric/commands.hpp"
 
 int main(int argc, char** argv) {
   using namespace farsolve::bench;

@@ -3,11 +3,11 @@
 
 #include <numeric>
 
-#include "commands.hpp"
+#include "bench/numeric/commands.hpp"
+#include "bench/numeric/timing.hpp"
 #include "numeric/answer.hpp"
 #include "numeric/kernel_choice.hpp"
 #include "numeric/split_product.hpp"
-#include "timing.hpp"
 
 namespace farsolve::bench {
 namespace {

@@ -3,6 +3,7 @@
 #include <random>
 #include <string>
 
+#include "bench/stopwatch.hpp"
 #include "core/error.hpp"
 #include "numeric/entry.hpp"
 
@@ -19,13 +20,8 @@ numeric::Matrix<T> random_matrix(Index rows, Index cols) {
 
 // The best of a few runs. `amount` is in flops or bytes.
 void time(const std::string& name, double amount, const auto& run, int runs = 7) {
-  Seconds best(numeric::kInfinity);
-  for (int k = 0; k < runs; ++k) {
-    const auto start = std::chrono::steady_clock::now();
-    run();
-    best = std::min<Seconds>(best, std::chrono::steady_clock::now() - start);
-  }
-  fmt::print("{},{:.2f},{:.1f}\n", name, best.count() * 1e3, amount / best.count() / 1e9);
+  const double seconds = seconds_of(run, runs);
+  fmt::print("{},{:.2f},{:.1f}\n", name, seconds * 1e3, amount / seconds / 1e9);
 }
 
 }  // namespace farsolve::bench

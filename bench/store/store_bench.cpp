@@ -9,6 +9,7 @@
 #include <random>
 #include <thread>
 
+#include "bench/stopwatch.hpp"
 #include "core/folder_disk.hpp"
 #include "core/probe.hpp"
 #include "net/tcp_network.hpp"
@@ -18,13 +19,9 @@
 namespace farsolve::store {
 namespace {
 
-constexpr Index kSites = 4;
+using bench::seconds_of;
 
-double seconds_for(const std::function<void()>& work) {
-  const auto start = std::chrono::steady_clock::now();
-  work();
-  return Seconds(std::chrono::steady_clock::now() - start).count();
-}
+constexpr Index kSites = 4;
 
 Buffer random_bytes(Bytes size) {
   const Buffer bytes = Buffer::allocate(size);
@@ -40,11 +37,8 @@ void time_the_code() {
     std::vector<Buffer> fragments = encode(block, needed, numbers);
     std::map<int, Buffer> last;
     for (int i = count - needed; i < count; ++i) last[i] = fragments[i];
-    double encode_s = 1e9, decode_s = 1e9;
-    for (int repeat = 0; repeat < 5; ++repeat) {
-      encode_s = std::min(encode_s, seconds_for([&, k = needed] { encode(block, k, numbers); }));
-      decode_s = std::min(decode_s, seconds_for([&] { decode(last, block.size()); }));
-    }
+    const double encode_s = seconds_of([&, k = needed] { encode(block, k, numbers); }, 5);
+    const double decode_s = seconds_of([&] { decode(last, block.size()); }, 5);
     fmt::print("{} of {}: encode {:.2f} GB/s, worst decode {:.2f} GB/s\n", needed, count,
                double(block.size()) / encode_s / 1e9, double(block.size()) / decode_s / 1e9);
   }
@@ -90,7 +84,7 @@ class Worker final : public Directory {
 struct Bench {
   // Times `body` on all live workers at once.
   double on_each(const std::function<void(Worker&, Index)>& body) {
-    return seconds_for([&] {
+    return seconds_of([&] {
       std::vector<std::jthread> threads;
       for (Index i = 0; i < std::ssize(workers); ++i) {
         if (members[i].live) threads.emplace_back([&, i] { workers[i].run([&] { body(workers[i], i); }); });
@@ -111,7 +105,7 @@ struct Bench {
   void inventory() {
     std::vector<Holding> held;
     const double seconds =
-        seconds_for([&] { workers[0].run([&] { held = workers[0].store->inventory("matrix").value(); }); });
+        seconds_of([&] { workers[0].run([&] { held = workers[0].store->inventory("matrix").value(); }); });
     double wan_bytes = 0;
     for (const Holding& holding : held) wan_bytes += double(holding.wan_bytes);
     fmt::print("inventory: {:.3f} s, {} blocks, {} protected, WAN {:.2f} x\n", seconds, held.size(),
@@ -148,7 +142,7 @@ struct Bench {
     for_blocks("get with a minority gone", majority, get);
     const std::vector<Digest> digests(blocks, digest);
     const auto protect = [&] { workers[0].store->protect("matrix", digests).value(); };
-    fmt::print("protect again: {:.2f} s\n", seconds_for([&] { workers[0].run(protect); }));
+    fmt::print("protect again: {:.2f} s\n", seconds_of([&] { workers[0].run(protect); }));
   }
 
   Index blocks;
