@@ -11,7 +11,7 @@ existed were not made for that: `/v1/jobs` reads every record through the voters
 - *One copy in each worker, renewed only while somebody asks* (`overview`). It reads hints from one voter, and only the records that
   changed. Chosen.
 
-`bench/dashboard_load.py`: eight real workers, 60 solved jobs, 40 tabs at one worker over HTTPS, 15 s a figure, each case twice in turn, on a
+`bench/run dashboard`: eight real workers, 60 solved jobs, 40 tabs at one worker over HTTPS, 15 s a figure, each case twice in turn, on a
 machine that was busy with other work. For "1,000", 992 workers that are down were written into the real etcd, so their lines
 are shorter than those of busy ones (`overview_test.cpp` bounds these at 160 bytes). CPU is in percent of one core.
 

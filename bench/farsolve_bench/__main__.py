@@ -1,24 +1,25 @@
 """Benchmarks on a local cluster. They need root, and a build from scripts/build."""
 
 import argparse
-import dataclasses
 import shlex
+import subprocess
 import sys
+from collections.abc import Callable
 from pathlib import Path
+from typing import Any
 
 from farsolve_machines.day.schedule import Day
 
-from . import burst, compare, day, formats, model, solve, upkeep, upload
-from .case import Case
+from . import burst, compare, dashboard, day, formats, gallery, model, solve, upkeep, upload
+from .case import ROOT, Case
 from .disturbances import KINDS
+from .table import Table
+
+Parser = argparse.ArgumentParser
+Commands = Any  # argparse keeps the type private
 
 
-def common_options() -> argparse.ArgumentParser:
-    parser = argparse.ArgumentParser(add_help=False)
-    parser.add_argument("-n", type=int, default=8000)
-    parser.add_argument("--example", default="random")
-    parser.add_argument("--precision", default="auto", choices=["auto", "fp64"])
-    parser.add_argument("-d", "--panel-width", type=int)
+def cluster_options(parser: Parser) -> None:
     parser.add_argument("--sites", type=int, default=4)
     parser.add_argument("--workers", type=int, default=16)
     parser.add_argument("--rtt-ms", default="25-40")
@@ -27,79 +28,125 @@ def common_options() -> argparse.ArgumentParser:
     parser.add_argument("--pin", action="store_true", help="give each worker, or rank, a core of its own")
     parser.add_argument("--memory-cap-mb", type=int, help="for each worker; --scratch must then be on a disk")
     parser.add_argument("--scratch", type=Path, help="where matrices and the nodes' data go; default $TMPDIR")
+
+
+def job_options(parser: Parser) -> None:
+    cluster_options(parser)
+    parser.add_argument("-n", type=int, default=Case.n)
+    parser.add_argument("--example", default=Case.example)
+    parser.add_argument("--precision", default=Case.precision, choices=["auto", "fp64"])
+    parser.add_argument("-d", "--panel-width", type=int)
+
+
+def repeated_job_options(parser: Parser) -> None:
+    job_options(parser)
     parser.add_argument("--repeats", type=int, default=1, help="each has a fresh matrix and a fresh cluster")
-    parser.add_argument("--write", type=Path, metavar="FILE.md", help="append the command and its tables")
+
+
+def command(commands: Commands, name: str, purpose: str, add_options: Callable[[Parser], object],
+            run: Callable[[argparse.Namespace], list[Table]]) -> Parser:
+    parser: Parser = commands.add_parser(name, help=purpose)
+    add_options(parser)
+    parser.add_argument("--write", type=Path, metavar="FILE.md", help="append the command, commit and tables")
+    parser.set_defaults(run=run)
     return parser
 
 
-def parse() -> argparse.Namespace:
-    parser = argparse.ArgumentParser("bench/run", description=__doc__)
-    commands = parser.add_subparsers(dest="command", required=True)
-    alone = commands.add_parser("solve", parents=[common_options()], help="time, traffic, memory and faults")
+def add_single_jobs(commands: Commands) -> None:
+    alone = command(commands, "solve", "time, traffic, memory and faults", repeated_job_options,
+                    lambda asked: solve.benchmark(Case.of(asked), asked.repeats, asked.disturb, asked.at,
+                                                  asked.load_cases, asked.timelines))
     alone.add_argument("--disturb", nargs="+", default=[], choices=KINDS)
-    alone.add_argument("--at", nargs="+", type=float, default=[], metavar="FRACTION",
-                       help="of the healthy run time; for faults, 0.25 0.5 0.9 by default")
+    alone.add_argument("--at", nargs="+", type=float, default=[0.25, 0.5, 0.9], metavar="FRACTION",
+                       help="of the healthy run time, at which faults fall; 0.25 0.5 0.9 by default")
     alone.add_argument("--load-cases", nargs="+", type=int, default=[], metavar="COUNT",
                        help="after the healthy run, a job of so many new right-hand sides on its matrix")
     alone.add_argument("--timelines", type=Path, metavar="FOLDER", help="keep each run's, for Perfetto")
-    beside = commands.add_parser("peers", parents=[common_options()], help="beside HPL and ScaLAPACK")
+
+    beside = command(commands, "peers", "beside HPL and ScaLAPACK", repeated_job_options,
+                     lambda asked: compare.benchmark(Case.of(asked), asked.repeats, asked.only, asked.xhpl,
+                                                     asked.baseline))
     beside.add_argument("--xhpl", type=Path, help="HPL's program, built with MPICH and OpenBLAS")
     beside.add_argument("--baseline", type=Path, help="an older farsolve program")
     beside.add_argument("--only", nargs="+", default=[], choices=compare.NAMES)
-    many = commands.add_parser("burst", parents=[common_options()], help="12 mixed jobs, of orders n/4 to n")
+
+    command(commands, "upload", "the command line beside Python", repeated_job_options,
+            lambda asked: upload.benchmark(Case.of(asked), asked.repeats))
+    command(commands, "formats", "reading each kind of file", job_options,
+            lambda asked: formats.benchmark(Case.of(asked)))
+
+
+def add_many_jobs(commands: Commands) -> None:
+    many = command(commands, "burst", "12 mixed jobs, of orders n/4 to n", repeated_job_options,
+                   lambda asked: burst.benchmark(Case.of(asked), asked.repeats, asked.clients, asked.ways,
+                                                 asked.xhpl, asked.matrices))
     many.set_defaults(n=32000)
     many.add_argument("--clients", type=int, default=4, help="each is a user, and uploads one job at a time")
     many.add_argument("--ways", nargs="*", default=["farsolve"], choices=burst.WAYS)
     many.add_argument("--matrices", type=Path, help="where they go, if --scratch has no room for them")
     many.add_argument("--xhpl", type=Path, help="compare with one HPL run in each site, side by side")
-    Day.add_options(commands.add_parser("day", parents=[common_options()], help="30 jobs, among faults"))
-    idle = commands.add_parser("upkeep", parents=[common_options()], help="connections, CPU, etcd's load")
-    idle.add_argument("--sizes", nargs="+", type=int, default=[], metavar="WORKERS")
-    idle.add_argument("--window", type=float, default=15, help="seconds for which an idle cluster is watched")
-    idle.add_argument("--rest", type=float, default=45, help="seconds before that, from the start or the job")
-    idle.add_argument("--kill", action="store_true", help="a worker, a quarter of the way through the job")
-    commands.add_parser("upload", parents=[common_options()], help="the command line beside Python")
-    commands.add_parser("formats", parents=[common_options()], help="reading each kind of file")
-    fit = commands.add_parser("model", parents=[common_options()], help="predictions from measured runs")
-    fit.add_argument("runs", type=Path, metavar="RUNS.csv")
+
+    Day.add_options(command(commands, "day", "30 jobs, among faults", job_options,
+                            lambda asked: day.benchmark(Case.of(asked), Day.of(asked))))
+
+    hard = command(commands, "gallery", "every example family, beside LAPACK", cluster_options,
+                   lambda asked: gallery.benchmark(Case.of(asked), asked.sizes, asked.families,
+                                                   asked.clients))
+    hard.set_defaults(rtt_ms="0")
+    hard.add_argument("--sizes", nargs="+", type=gallery.Size.parse, default=gallery.SIZES, metavar="N:D,D")
+    hard.add_argument("--families", nargs="+", default=[], metavar="NAME", help="default: all")
+    hard.add_argument("--clients", type=int, default=4, help="how many families are under way at once")
+
+    fit = command(commands, "model", "predictions from measured runs",
+                  lambda parser: parser.add_argument("runs", type=Path, metavar="RUNS.csv"),
+                  lambda asked: model.benchmark(asked.runs, asked.commits, asked.slowdowns, asked.plot))
     fit.add_argument("--commits", nargs="+", default=[], help="use only their runs")
     fit.add_argument("--slowdowns", nargs="+", type=float, default=[1.05, 1.2, 1.5],
                      help="of a solve, by faults")
     fit.add_argument("--plot", type=Path, metavar="FILE.png", help="draw strong and weak scaling")
-    return parser.parse_args()
 
 
-def main() -> None:
-    options = parse()
-    case = Case(**{field.name: getattr(options, field.name) for field in dataclasses.fields(Case)})
-    if options.command == "solve":
-        tables = solve.benchmark(case, options.repeats, options.disturb, options.at, options.load_cases,
-                                 options.timelines)
-    elif options.command == "burst":
-        tables = burst.benchmark(case, options.repeats, options.clients, options.ways, options.xhpl,
-                                 options.matrices)
-    elif options.command == "day":
-        tables = day.benchmark(case, Day.of(options))
-    elif options.command == "model":
-        tables = model.benchmark(options.runs, options.commits, options.slowdowns, options.plot)
-    elif options.command == "upkeep":
-        tables = upkeep.benchmark(case, options.sizes, options.window, options.rest, options.kill)
-    elif options.command == "formats":
-        tables = formats.benchmark(case)
-    elif options.command == "upload":
-        tables = upload.benchmark(case, options.repeats)
-    else:
-        tables = compare.benchmark(case, options.repeats, options.only, options.xhpl, options.baseline)
+def add_overheads(commands: Commands) -> None:
+    idle = command(commands, "upkeep", "connections, CPU, etcd's load", job_options,
+                   lambda asked: upkeep.benchmark(Case.of(asked), asked.sizes, asked.window, asked.rest,
+                                                  asked.kill))
+    idle.add_argument("--sizes", nargs="+", type=int, default=[], metavar="WORKERS")
+    idle.add_argument("--window", type=float, default=15, help="seconds for which an idle cluster is watched")
+    idle.add_argument("--rest", type=float, default=45, help="seconds before that, from the start or the job")
+    idle.add_argument("--kill", action="store_true", help="a worker, a quarter of the way through the job")
+
+    tabs = command(commands, "dashboard", "what open tabs cost", cluster_options,
+                   lambda asked: dashboard.benchmark(Case.of(asked), asked.jobs, asked.absent_workers,
+                                                     asked.window))
+    tabs.set_defaults(workers=8)
+    tabs.add_argument("--jobs", type=int, default=60, help="that are solved first")
+    tabs.add_argument("--absent-workers", type=int, default=0, help="listed beside the real ones")
+    tabs.add_argument("--window", type=float, default=15, help="seconds for each figure")
+
+
+def provenance() -> str:
+    """The command, without this machine's paths, and the commit."""
+    words = [f".../{Path(word).name}" if word.startswith("/") else word for word in sys.argv[1:]]
+    commit = subprocess.run(["git", "describe", "--always", "--dirty", "--exclude=*"], cwd=ROOT,
+                            capture_output=True, text=True).stdout.strip()
+    return f"```sh needs=time\nbench/run {shlex.join(words)}     # commit {commit or 'unknown'}\n```\n"
+
+
+def main() -> int:
+    parser = Parser("bench/run", description=__doc__)
+    commands = parser.add_subparsers(dest="command", required=True)
+    for add in (add_single_jobs, add_many_jobs, add_overheads):
+        add(commands)
+    asked = parser.parse_args()
+
+    heading = provenance()
+    tables = [table for table in asked.run(asked) if table.rows]
     report = "\n".join(map(str, tables))
     print(report)
-    if options.write:
-        with options.write.open("a") as file:
-            file.write(f"\n```sh needs=time\nbench/run {shlex.join(portable(sys.argv[1:]))}\n```\n\n{report}")
+    if asked.write:
+        with asked.write.open("a") as file:
+            file.write(f"\n{heading}\n{report}")
+    return 0 if all(table.passed for table in tables) else 1
 
 
-def portable(words: list[str]) -> list[str]:
-    """This machine's paths mean nothing to a reader."""
-    return [f".../{Path(word).name}" if word.startswith("/") else word for word in words]
-
-
-main()
+sys.exit(main())

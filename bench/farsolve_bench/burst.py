@@ -13,14 +13,13 @@ from pathlib import Path
 from farsolve_lab import Cluster, Json, System
 
 from . import peers
-from .case import Case
-from .measurement import PATIENCE_S
+from .case import PATIENCE_S, Case
+from .measurement import PHASES
 from .table import Table
 
 # Orders in eighths of the largest. The clients take the jobs in turn.
 MIX = [("dam", 8), ("random", 2), ("dam", 4), ("random", 6), ("dam", 2), ("random", 4),
        ("dam", 6), ("random", 3), ("dam", 3), ("random", 8), ("dam", 2), ("random", 2)]
-PHASES = ("upload", "queued", "solve", "load", "factor", "refine")
 WAYS: dict[str, list[str]] = {
     "farsolve": [], "one-at-a-time": ["max_running_jobs=1"], "one-a-site": ["one_site_up_to_n=1000000"]}
 
@@ -40,7 +39,7 @@ def _orders(case: Case) -> list[int]:
 
 def _details(job: Json) -> dict[str, str]:
     return {"user": job["user"], "workers": str(job["workers"]),
-            **{phase: f"{job['seconds'][phase]:.1f}" for phase in PHASES},
+            **{phase: f"{job['seconds'][phase]:.1f}" for phase in ("queued", *PHASES)},
             "attempts": " ".join(attempt["precision"] for attempt in job["attempts"]),
             "recoveries": str(len(job["recoveries"]))}
 

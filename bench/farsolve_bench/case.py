@@ -1,21 +1,22 @@
 """What a benchmark solves, and on what."""
 
+import argparse
 import os
 import tempfile
 from collections.abc import Iterator
 from contextlib import contextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, fields
 from pathlib import Path
 
 from farsolve_lab import Cluster, System
 
+ROOT = Path(__file__).parents[2]
+JOB = "bench"
+PATIENCE_S = 3600
+
 
 @dataclass(frozen=True)
 class Case:
-    n: int
-    example: str
-    precision: str
-    panel_width: int | None
     sites: int
     workers: int
     rtt_ms: str
@@ -24,6 +25,15 @@ class Case:
     pin: bool
     memory_cap_mb: int | None
     scratch: Path | None
+    n: int = 8000
+    example: str = "random"
+    precision: str = "auto"
+    panel_width: int | None = None
+
+    @staticmethod
+    def of(options: argparse.Namespace) -> "Case":
+        names = {field.name for field in fields(Case)}
+        return Case(**{name: value for name, value in vars(options).items() if name in names})
 
     @property
     def matrix_bytes(self) -> int:

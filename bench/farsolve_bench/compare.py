@@ -16,18 +16,20 @@ Contender = Callable[[int], float]  # from a run's number to its seconds
 NAMES = ("farsolve", "same-blas", "dam", "baseline", "hpl", "hpl-one-site", "scalapack", "limit")
 
 
-def _farsolve(case: Case, program: Path | None, run: int) -> float:
+def _farsolve(details: Table, name: str, case: Case, program: Path | None, run: int) -> float:
     with case.system(seed=run) as system:
-        return measure(case, system, program=program).solve_s
+        measured = measure(case, system, program=program)
+    details.add({"run": str(run), "what": name} | measured.summary(case))
+    return measured.solve_s
 
 
-def _contenders(case: Case, xhpl: Path | None, baseline: Path | None) -> dict[str, Contender]:
+def _contenders(details: Table, case: Case, xhpl: Path | None, baseline: Path | None) -> dict[str, Contender]:
     same_blas = dataclasses.replace(case, settings=[*case.settings, "own_kernels=0"])
     dam = dataclasses.replace(case, example="dam", precision="auto")
-    contenders: dict[str, Contender] = {name: partial(_farsolve, each, None) for name, each in
+    contenders: dict[str, Contender] = {name: partial(_farsolve, details, name, each, None) for name, each in
                                         {"farsolve": case, "same-blas": same_blas, "dam": dam}.items()}
     if baseline:
-        contenders["baseline"] = partial(_farsolve, case, baseline)
+        contenders["baseline"] = partial(_farsolve, details, "baseline", case, baseline)
     if xhpl:
         hpl = partial(peers.hpl, case, xhpl)
         contenders |= {"hpl": lambda _: hpl(), "hpl-one-site": lambda _: hpl(one_site=True)}
@@ -38,7 +40,8 @@ def _contenders(case: Case, xhpl: Path | None, baseline: Path | None) -> dict[st
 
 def benchmark(case: Case, repeats: int, only: Sequence[str], xhpl: Path | None,
               baseline: Path | None) -> list[Table]:
-    contenders = _contenders(case, xhpl, baseline)
+    details = Table("Our runs, in seconds.")
+    contenders = _contenders(details, case, xhpl, baseline)
     if missing := set(only) - set(contenders):
         raise SystemExit(f"{', '.join(missing)}: give the program's path with --xhpl or --baseline")
     if case.workers % case.sites:
@@ -59,4 +62,4 @@ def benchmark(case: Case, repeats: int, only: Sequence[str], xhpl: Path | None,
     runs.add({"run": "worst"} | {name: f"{max(times):.2f}" for name, times in seconds.items()})
     if ours := medians.get("farsolve"):
         runs.add({"run": "÷ ours"} | {name: f"{median / ours:.2f}" for name, median in medians.items()})
-    return [runs]
+    return [runs, details]

@@ -58,7 +58,8 @@ def _play(case: Case, day: Day) -> report.Record:
 
 def benchmark(case: Case, day: Day) -> list[Table]:
     record = _play(case, day)
-    figures = report.summary(record) | {"passed": "yes" if report.passed(record) else "NO"}
+    passed = report.passed(record)
+    figures = report.summary(record) | {"passed": "yes" if passed else "NO"}
     return [Table("Each job, in seconds.", report.job_rows(record)),
             Table(f"{day}, on {case.workers} workers, {case.rtt_ms} ms and {case.mbit:g} Mbit/s apart.",
-                  [{"figure": name, "value": value} for name, value in figures.items()])]
+                  [{"figure": name, "value": value} for name, value in figures.items()], passed)]

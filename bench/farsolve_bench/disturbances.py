@@ -12,9 +12,7 @@ from dataclasses import dataclass
 from functools import partial
 
 from farsolve_lab import Cluster
-
-PAUSE_S = 2
-PAUSE_PERIOD_S = 30
+from farsolve_machines.pauses import PAUSE_PERIOD_S, PAUSE_S
 
 Events = Iterator[tuple[float, Callable[[], object]]]  # in order of their seconds into the job
 
@@ -82,8 +80,7 @@ def slow_site(scene: Scene) -> Events:
 @dataclass(frozen=True)
 class Kind:
     events: Callable[[Scene], Events]
-    default_fractions: tuple[float, ...] = (0.25, 0.5, 0.9)
-    is_fault: bool = True
+    straggles_from: float | None = None  # a fraction of the healthy time; a fault falls where it is asked to
 
 
 KINDS = {
@@ -91,9 +88,9 @@ KINDS = {
     "crash-coordinator": Kind(crash_coordinator),
     "cut-site": Kind(cut_site),
     "wipe-minority": Kind(wipe_minority),
-    "pause-one": Kind(pause_one, (0.1,), is_fault=False),
-    "pause-all": Kind(pause_all, (0,), is_fault=False),
-    "slow-site": Kind(slow_site, (0.1,), is_fault=False),
+    "pause-one": Kind(pause_one, 0.1),
+    "pause-all": Kind(pause_all, 0),
+    "slow-site": Kind(slow_site, 0.1),
 }
 
 

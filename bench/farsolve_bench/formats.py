@@ -13,10 +13,9 @@ from farsolve_lab import Cluster
 from farsolve_lab.processes import peak_resident_bytes
 from numpy.typing import NDArray
 
-from .case import Case
+from .case import JOB, Case
 from .table import Table
 
-JOB = "bench"
 Matrix = NDArray[np.float64]
 
 

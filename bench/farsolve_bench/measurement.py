@@ -11,12 +11,12 @@ from pathlib import Path
 from farsolve_lab import Cluster, Json, System
 from farsolve_lab.processes import peak_resident_bytes
 
-from .case import Case
+from .case import JOB, PATIENCE_S, Case
 from .disturbances import Disturbance
 
-JOB = "bench"
+MB = 1e6
 POLL_S = 0.25
-PATIENCE_S = 3600
+PHASES = ("upload", "load", "factor", "refine", "solve")
 ENDED = ("solved", "failed", "cancelled")
 
 
@@ -36,6 +36,15 @@ class Measurement:
     @property
     def solve_s(self) -> float:
         return float(self.job["seconds"]["solve"])
+
+    def summary(self, case: Case) -> dict[str, str]:
+        seconds = self.job["seconds"]
+        attempts = [f"{each['precision']} d={each['panel_width']}" for each in self.job["attempts"]]
+        return {"attempts": ", ".join(attempts), **{phase: f"{seconds[phase]:.2f}" for phase in PHASES},
+                "WAN rounds": str(self.job["wan_rounds"]), "growth": f"{self.job['growth']:.3g}",
+                "WAN ÷ matrix": f"{self.solve_link_bytes / case.matrix_bytes:.2f}",
+                "largest worker, MB": f"{max(self.worker_peak_bytes) / MB:.0f}",
+                "backward error (numpy)": f"{self.backward_error:.1e}"}
 
     def seconds_to_pass_old_step(self) -> float | None:
         """From the fault until a polling client saw the job past the furthest step of its old epoch."""

@@ -10,11 +10,9 @@ from pathlib import Path
 
 from farsolve_lab import Cluster, Running
 
-from .case import Case
+from .case import PATIENCE_S, ROOT, Case
 
-ROOT = Path(__file__).parents[2]
 BLOCK = 256
-PATIENCE_S = 3600
 
 ENVIRONMENT = {
     "OPENBLAS_NUM_THREADS": "1",

@@ -8,24 +8,11 @@ from pathlib import Path
 from farsolve_lab import Cluster, System
 from farsolve_machines.estimate import compare
 
-from .case import Case
-from .disturbances import KINDS, Disturbance
+from .case import JOB, Case
+from .disturbances import KINDS, Disturbance, Kind
 from .load_cases import solve_load_cases
-from .measurement import JOB, Measurement, measure
+from .measurement import MB, Measurement, measure
 from .table import Table
-
-MB = 1e6
-
-
-def _attempts(run: Measurement) -> str:
-    return ", ".join(f"{attempt['precision']} d={attempt['panel_width']}" for attempt in run.job["attempts"])
-
-
-def _times(run: Measurement) -> dict[str, str]:
-    phases = ("upload", "load", "factor", "refine", "solve")
-    return {"attempts": _attempts(run), **{phase: f"{run.job['seconds'][phase]:.2f}" for phase in phases},
-            "WAN rounds": str(run.job["wan_rounds"]), "growth": f"{run.job['growth']:.3g}",
-            "backward error (numpy)": f"{run.backward_error:.1e}"}
 
 
 def _traffic(case: Case, run: Measurement) -> dict[str, str]:
@@ -47,16 +34,15 @@ def _estimated(run: Measurement) -> dict[str, str]:
                    memory_mb=max(run.worker_peak_bytes) / MB, disk_mb=run.disk_bytes / MB)
 
 
-def _harm(run: Measurement, healthy: Measurement, is_fault: bool) -> dict[str, str]:
+def _harm(case: Case, run: Measurement, healthy: Measurement, kind: Kind) -> dict[str, str]:
     passed_s = run.seconds_to_pass_old_step()
-    passed = f"{passed_s:.1f} s" if is_fault and passed_s is not None else ""
+    passed = f"{passed_s:.1f} s" if kind.straggles_from is None and passed_s is not None else ""
     recoveries = [f"{each['cause']}: from step {each['resumed_from_step']}, "
                   f"lost {each['lost_work_s'] or 0:.1f} s, took {each['recovery_s'] or 0:.1f} s"
                   for each in run.job["recoveries"]]
-    return {"solve": f"{run.solve_s:.2f}", "× healthy": f"{run.solve_s / healthy.solve_s:.2f}",
+    return {**run.summary(case), "× healthy": f"{run.solve_s / healthy.solve_s:.2f}",
             "old step passed after": passed if run.disturbed_at else "(ended undisturbed)",
-            "largest worker, MB": f"{max(run.worker_peak_bytes) / MB:.0f}",
-            "backward error (numpy)": f"{run.backward_error:.1e}", "recoveries": "; ".join(recoveries)}
+            "recoveries": "; ".join(recoveries)}
 
 
 def _add_load_cases(table: Table, system: System, counts: Sequence[int], cluster: Cluster) -> None:
@@ -87,15 +73,15 @@ def benchmark(case: Case, repeats: int, disturbances: Sequence[str], fractions: 
             healthy = measure(case, system, afterwards=partial(_add_load_cases, reuse, system, load_cases),
                               timeline=timelines / f"healthy-{repeat}.json" if timelines else None,
                               estimate=True)
-            times.add(label | _times(healthy))
+            times.add(label | healthy.summary(case))
             traffic.add(label | _traffic(case, healthy))
             memory.add(label | _memory(case, healthy))
             estimates.add(label | _estimated(healthy))
             for name in disturbances:
                 kind = KINDS[name]
-                for fraction in fractions or kind.default_fractions:
+                for fraction in fractions if kind.straggles_from is None else [kind.straggles_from]:
                     run = measure(case, system, Disturbance(kind, fraction * healthy.solve_s, seed=repeat),
                                   timeline=timelines / f"{name}-{repeat}.json" if timelines else None)
                     what = {"what": name, "at": f"{fraction:.0%}"}
-                    harm.add(label | what | _harm(run, healthy, kind.is_fault))
-    return [table for table in (times, traffic, memory, estimates, reuse, harm) if table.rows]
+                    harm.add(label | what | _harm(case, run, healthy, kind))
+    return [times, traffic, memory, estimates, reuse, harm]

@@ -8,6 +8,7 @@ from dataclasses import dataclass, field
 class Table:
     title: str
     rows: list[dict[str, str]] = field(default_factory=list)
+    passed: bool = True  # for the benchmarks that also judge
 
     def add(self, row: dict[str, str]) -> None:
         """Shows the row at once too: a long benchmark that fails late should not lose its early runs."""

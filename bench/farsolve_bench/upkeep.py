@@ -1,8 +1,8 @@
 """What a cluster spends on itself: idle, during a job, and some time after one."""
 
 import re
-import statistics
 import socket
+import statistics
 import time
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, replace
@@ -10,8 +10,8 @@ from dataclasses import dataclass, replace
 from farsolve_lab import Cluster, Json
 from farsolve_lab.processes import Usage, connections, process_group, usage
 
-from .case import Case
-from .measurement import ENDED, JOB, PATIENCE_S
+from .case import JOB, PATIENCE_S, Case
+from .measurement import ENDED, MB, POLL_S
 from .table import Table
 
 ASK_FOR_METRICS = b"GET /metrics HTTP/1.0\r\n\r\n"
@@ -25,10 +25,6 @@ class Sample:
     supervisors: dict[int, Usage]
     coordinators_loop_s: float
     writes: float  # that have passed through etcd's log
-
-
-def _coordinator(cluster: Cluster) -> str:
-    return str(cluster.ask("cluster")["coordinator"])
 
 
 def _etcd_writes(cluster: Cluster) -> float:
@@ -56,7 +52,7 @@ def _spread(values: Iterable[float], form: str) -> str:
 
 
 def _costs(cluster: Cluster, meanwhile: Callable[[], object]) -> dict[str, str]:
-    coordinator = _coordinator(cluster)
+    coordinator = cluster.ask("cluster")["coordinator"]
     before = _sample(cluster, coordinator)
     meanwhile()
     after = _sample(cluster, coordinator)
@@ -69,7 +65,7 @@ def _costs(cluster: Cluster, meanwhile: Callable[[], object]) -> dict[str, str]:
     return {"connections": _spread(map(connections, after.workers), ".0f"),
             "worker, %": percent(before.workers, after.workers),
             "threads": _spread((each.threads for each in after.workers.values()), ".0f"),
-            "MB": _spread((each.resident_bytes / 1e6 for each in after.workers.values()), ".0f"),
+            "MB": _spread((each.resident_bytes / MB for each in after.workers.values()), ".0f"),
             "coordinator's loop, %": f"{100 * loop_s / seconds:.1f}",
             "etcd, %": percent(before.etcds, after.etcds),
             "supervisor, %": percent(before.supervisors, after.supervisors),
@@ -79,7 +75,7 @@ def _costs(cluster: Cluster, meanwhile: Callable[[], object]) -> dict[str, str]:
 def _finish(cluster: Cluster, kill: bool) -> Json:
     if kill:
         job = cluster.watch(JOB, lambda job: job["step"] > job["steps"] / 4 or job["state"] in ENDED,
-                            PATIENCE_S, 0.25)
+                            PATIENCE_S, POLL_S)
         cluster.kill(next(name for name in cluster.workers() if name != job["coordinator"]))
     return cluster.ask("wait", JOB, timeout=PATIENCE_S)
 

@@ -3,14 +3,13 @@
 import os
 import subprocess
 import sys
-from pathlib import Path
 
 from farsolve_lab import Cluster, System
 
-from .case import Case
+from .case import ROOT, Case
 from .table import Table
 
-PACKAGE = Path(__file__).parents[2] / "clients/python"
+PACKAGE = ROOT / "clients/python"
 SCRIPT = """
 import sys, farsolve, numpy
 a, b = sys.argv[1:3]
@@ -25,7 +24,7 @@ farsolve.submit({}, b, id=sys.argv[3])
 CLIENTS = {"command line": None, "Python, a path": "a", "Python, a function": "blocks"}
 
 
-def measure(cluster: Cluster, system: System, client: str) -> dict[str, str]:
+def _measure(cluster: Cluster, system: System, client: str) -> dict[str, str]:
     job_id, matrix = f"upload-{list(CLIENTS).index(client)}", CLIENTS[client]
     command: list[object] = [cluster.program, "submit", system.a, system.b, "--id", job_id]
     if matrix:
@@ -45,6 +44,6 @@ def benchmark(case: Case, repeats: int) -> list[Table]:
         with case.system(seed=repeat + 1) as system:
             for client in clients:
                 with case.cluster() as cluster:
-                    table.add(measure(cluster, system, client))
+                    table.add(_measure(cluster, system, client))
         clients.append(clients.pop(0))
     return [table]

@@ -8,7 +8,7 @@ from common import Example, NewCluster
 
 from farsolve_lab import Cluster, wait_until
 from farsolve_lab.browser import Browser
-from farsolve_lab.processes import slowed
+from farsolve_machines.pauses import slowed
 
 MARKUP = "<img src=x onerror=\"document.title='injected'\">"
 

@@ -1,4 +1,4 @@
-"""Every example family on a real cluster, beside LAPACK. bench/gallery.py does the same at more sizes."""
+"""Every example family on a real cluster, beside LAPACK. `bench/run gallery` tries more sizes."""
 
 from collections.abc import Iterator
 from dataclasses import replace

@@ -1,12 +1,7 @@
-"""What the kernel says about processes, and a way to slow one down."""
+"""What the kernel says about processes."""
 
-import os
 import re
-import signal
-import threading
-import time
-from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -62,24 +57,3 @@ def connections(pid: int) -> int:
         with suppress(OSError):
             count += str(descriptor.readlink()).startswith("socket:")
     return count
-
-
-@contextmanager
-def slowed(pid: int | None, stop_s: float = 0.005) -> Iterator[None]:
-    """Lets the process run for half a millisecond between stops, which are too short to count as pauses."""
-    assert pid is not None, "the process runs"
-    over = threading.Event()
-
-    def throttle(pid: int) -> None:
-        while not over.wait(0.0005):
-            os.kill(pid, signal.SIGSTOP)
-            time.sleep(stop_s)
-            os.kill(pid, signal.SIGCONT)
-
-    thread = threading.Thread(target=throttle, args=[pid])
-    thread.start()
-    try:
-        yield
-    finally:
-        over.set()
-        thread.join()

@@ -4,10 +4,11 @@ import argparse
 import tempfile
 from pathlib import Path
 
-from .browser import Browser
-from .cluster import Cluster
-from .processes import slowed
-from .system import System
+from farsolve_lab import Cluster, System
+from farsolve_lab.browser import Browser
+from farsolve_machines.pauses import slowed
+
+from .case import ROOT
 
 WORKERS = 16
 # Narrow panels make a job of this size last long enough to be looked at.
@@ -44,7 +45,7 @@ def photograph(cluster: Cluster, browser: Browser, output: Path) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--output", type=Path, default=Path(__file__).parents[3] / "docs")
+    parser.add_argument("--output", type=Path, default=ROOT / "docs")
     output = parser.parse_args().output
     with tempfile.TemporaryDirectory() as scratch, Cluster(Path(scratch) / "cluster") as cluster:
         cluster.up(workers=WORKERS, settings={"max_running_jobs": 1})
