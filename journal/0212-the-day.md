@@ -1,6 +1,6 @@
 # What the first days showed
 
-The figures are in [docs/results-queue.md](../docs/results-queue.md).
+The figures are [at the end](#a-small-day).
 
 **One job held up fifteen.** In the first run of 30 jobs, one needed three attempts, because recoveries had damaged its factors (the gate refused
 them). A load case on its matrix waited at the head of the queue, and nothing could pass it: a job passes only if it ends in half the time that the
@@ -21,3 +21,24 @@ did. Running jobs fit the memory together, so the claim is now what half of the 
 **Clients without a bound.** With an uploading client for every user on every machine, a day that fell behind started more and more of them. A machine now runs three.
 
 **A larger day did not finish.** n = 24,000 on 16 pinned workers with 92 GB of disk, arriving over 150 s, was stopped after 320 s. The cause was not found.
+
+## A small day
+
+```sh
+bench/run day -n 10000 --workers 8 --length-s 180 --set disk_mb=3000
+```
+
+Unpinned, on a machine with a load of 90 to 550, so the times say little. **These two runs did not pass.**
+
+| | first run | second run |
+|---|---|---|
+| verified independently | stopped before the check; the service solved all 30 | 29 of 30 |
+| slowest job, s | 239 | 103 |
+| median job, s | | 23 |
+| factorisations an hour | | 349 |
+| workers killed | | 22 |
+| most of a busy user's jobs ahead of a light user's | | 2 |
+| a worker's most memory by thirds of the day, GB | | 0.89, 0.74, 0.52 |
+
+The 30th was a load case, refused because its matrix was reported as evicted.
+That is [fixed](0302-caches-and-turns.md), and a smaller day (`-n 6000 --length-s 120 --set disk_mb=700`, with disks nearly full) then verified 30 of 30, once.
