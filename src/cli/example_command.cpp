@@ -4,7 +4,7 @@
 
 #include "cli/console.hpp"
 #include "cli/share.hpp"
-#include "client/array_files.hpp"
+#include "client/formats/array_files.hpp"
 
 namespace farsolve::cli {
 namespace {

@@ -5,8 +5,8 @@
 #include <complex>
 #include <mutex>
 
-#include "client/array_files.hpp"
 #include "client/complex_rows.hpp"
+#include "client/formats/array_files.hpp"
 #include "client/parallel.hpp"
 #include "core/parts.hpp"
 #include "numeric/entry.hpp"

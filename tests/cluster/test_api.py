@@ -69,7 +69,7 @@ def api(cluster: Cluster) -> Api:
 
 
 def test_the_specification_lists_exactly_the_server_s_routes() -> None:
-    served = re.findall(r'\{"([A-Z]+)", "(/v1/[^"]*)"', (ROOT / "src/node/api.cpp").read_text())
+    served = re.findall(r'\{"([A-Z]+)", "(/v1/[^"]*)"', (ROOT / "src/node/api/api.cpp").read_text())
     described = [(method.upper(), path) for path, item in SPECIFICATION["paths"].items()
                  for method in item if method != "parameters"]
     assert sorted(served) == sorted(described)

@@ -6,8 +6,8 @@
 #include <boost/algorithm/string/replace.hpp>
 
 #include "control/account_edits.hpp"
-#include "node/api.hpp"
-#include "node/http_target.hpp"
+#include "node/api/api.hpp"
+#include "node/http/target.hpp"
 #include "tests/fuzz/support/apart.hpp"
 #include "tests/fuzz/support/input.hpp"
 #include "tests/unit/node/cluster.hpp"

@@ -7,7 +7,7 @@
 #include "control/roster_memory.hpp"
 #include "control/sealed_file.hpp"
 #include "control/voter_witness.hpp"
-#include "node/audit_log.hpp"
+#include "node/api/audit_log.hpp"
 #include "store/segment.hpp"
 #include "tests/fuzz/support/tamper.hpp"
 #include "tests/world/world.hpp"

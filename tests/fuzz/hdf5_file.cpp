@@ -1,6 +1,6 @@
 // HDF5 and MATLAB files. The library reads them in a process of its own, which may crash; the client must
 // not. The input's first line is what follows the colon in the file's name.
-#include "client/array_files.hpp"
+#include "client/formats/array_files.hpp"
 #include "tests/fuzz/support/arrays.hpp"
 #include "tests/fuzz/support/input.hpp"
 

@@ -1,9 +1,8 @@
 // The bytes of a connection to the real HTTP server: request lines, targets, headers, credentials and bodies.
-#include "node/http_server.hpp"
-
 #include "core/event_loop.hpp"
 #include "core/fiber.hpp"
 #include "core/token.hpp"
+#include "node/http/server.hpp"
 #include "tests/fuzz/support/input.hpp"
 #include "tests/fuzz/support/loopback.hpp"
 

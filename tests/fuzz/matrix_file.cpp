@@ -1,6 +1,6 @@
 // A user's matrix in each format that the client reads itself: .npy, raw and Matrix Market. The input's first
 // line is what follows the colon in the file's name.
-#include "client/array_files.hpp"
+#include "client/formats/array_files.hpp"
 #include "tests/fuzz/support/arrays.hpp"
 #include "tests/fuzz/support/input.hpp"
 

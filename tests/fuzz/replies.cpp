@@ -4,7 +4,7 @@
 #include <thread>
 
 #include "cli/report.hpp"
-#include "client/array_files.hpp"
+#include "client/formats/array_files.hpp"
 #include "client/jobs.hpp"
 #include "client/upload.hpp"
 #include "tests/fuzz/support/input.hpp"

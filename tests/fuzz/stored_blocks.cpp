@@ -1,6 +1,6 @@
 // What is inside the store's blocks of jobs' records and of snapshots. They are put anew under the right
 // digest, and then the cluster suffers the fault that makes it read them.
-#include "node/access.hpp"
+#include "node/api/access.hpp"
 #include "solve/snapshots.hpp"
 #include "tests/fuzz/support/apart.hpp"
 #include "tests/fuzz/support/story.hpp"

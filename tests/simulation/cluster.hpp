@@ -7,7 +7,7 @@
 #include <set>
 #include <vector>
 
-#include "node/worker.hpp"
+#include "node/worker/worker.hpp"
 #include "tests/simulation/scenario.hpp"
 #include "tests/world/simulated_etcd.hpp"
 

@@ -3,9 +3,9 @@
 #include <numeric>
 #include <random>
 
-#include "client/array_files.hpp"
+#include "client/formats/array_files.hpp"
+#include "client/formats/npy_header.hpp"
 #include "client/generated.hpp"
-#include "client/npy_header.hpp"
 #include "tests/unit/core/scratch_folder.hpp"
 
 namespace farsolve::client {

@@ -1,10 +1,10 @@
-#include "client/stored_array.hpp"
+#include "client/formats/stored_array.hpp"
 
 #include <gmock/gmock.h>
 
 #include <atomic>
 
-#include "client/array_files.hpp"
+#include "client/formats/array_files.hpp"
 #include "client/generated.hpp"
 
 namespace farsolve::client {

@@ -7,7 +7,7 @@
 
 #include "core/parts.hpp"
 #include "examples/example.hpp"
-#include "node/worker.hpp"
+#include "node/worker/worker.hpp"
 #include "tests/world/simulated_etcd.hpp"
 
 namespace farsolve::node {

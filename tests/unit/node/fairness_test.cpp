@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
-#include "node/fair_pool.hpp"
-#include "node/seats.hpp"
+#include "node/api/fair_pool.hpp"
+#include "node/http/seats.hpp"
 #include "tests/world/world.hpp"
 
 namespace farsolve::node {

@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "node/overview_documents.hpp"
+#include "node/api/overview_documents.hpp"
 #include "tests/unit/node/cluster.hpp"
 
 namespace farsolve::node {

@@ -2,7 +2,7 @@
 
 #include "control/account_edits.hpp"
 #include "core/token.hpp"
-#include "node/audit_log.hpp"
+#include "node/api/audit_log.hpp"
 #include "tests/unit/node/cluster.hpp"
 
 namespace farsolve::node {

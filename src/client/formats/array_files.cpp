@@ -1,0 +1,133 @@
+#include "client/formats/array_files.hpp"
+
+#include "client/formats/flat_array.hpp"
+#include "client/formats/hdf5.hpp"
+#include "client/formats/matrix_market.hpp"
+#include "client/formats/npy_header.hpp"
+#include "client/formats/raw.hpp"
+#include "client/generated.hpp"
+
+namespace farsolve::client {
+namespace {
+
+// Formats that are known by their first bytes, and what to do about them.
+constexpr std::pair<std::string_view, std::string_view> kUnsupported[] = {
+    {"MATLAB 5.0",
+     "is a MAT-file of a version before 7.3; in MATLAB, save it with save(file, 'A', '-v7.3'), or "
+     "convert it with scipy.io.loadmat and numpy.save"},
+    {"PK\3\4", "is a zip archive, such as .npz; unzip it, and name the .npy file that it holds"},
+    {"\x1f\x8b", "is compressed with gzip; gunzip it first"}};
+
+std::string start_of(const ByteSource& file) {
+  std::string start(std::min(file.size(), kMaxNpyHeaderBytes), '\0');
+  file.read(0, std::ssize(start), start.data());
+  return start;
+}
+
+// Julia stores column after column, and says so only in the text before the HDF5 data.
+bool is_from_julia(const ByteSource& file) {
+  const std::string start = start_of(file);
+  return start.starts_with("Julia data file") || start.starts_with("HDF5-based Julia");
+}
+
+std::unique_ptr<RowSource> open_npy(std::shared_ptr<const ByteSource> file, std::string_view start) {
+  const NpyHeader header = value_for(*file, parse_npy_header(start));
+  const Encoding encoding = value_for(*file, Encoding::named(header.dtype));
+  return open_flat(std::move(file), {encoding, header.shape, header.fortran_order, header.data_offset});
+}
+
+void write_rows(const RowSource& rows, const OutputFile& file) {
+  scan_rows(rows, {0, rows.rows()}, [&](Index first_row, std::span<const double> numbers) {
+    file.write(first_row * rows.numbers_per_row() * kNumberBytes, bytes_of(numbers));
+  });
+}
+
+}  // namespace
+
+Result<std::unique_ptr<RowSource>> open_array(const std::string& text, Wanted wanted) {
+  return capture([&] {
+    const ArrayName name = ArrayName::parse(text).value();
+    const auto file = std::make_shared<InputFile>(name.path);
+    if (name.is_raw() || start_of(*file).starts_with(kNpyMagic) || !is_hdf5(*file))
+      return open_array(file, name, wanted).value();
+    if (!name.by_columns && is_from_julia(*file))
+      refuse(*file, "was written by Julia; add order=F to its name");
+    return open_hdf5(name, wanted);
+  });
+}
+
+Result<std::unique_ptr<RowSource>> open_array(std::shared_ptr<const ByteSource> file, const ArrayName& name,
+                                              Wanted wanted) {
+  return capture([&] {
+    if (name.is_raw() && name.dataset.empty()) return open_raw(file, name, wanted);
+    const std::string start = start_of(*file);
+    for (const auto& [mark, advice] : kUnsupported) {
+      if (start.starts_with(mark)) refuse(*file, "{}", advice);
+    }
+    if (!name.dataset.empty()) refuse(*file, "is not read as HDF5, so it has no dataset '{}'", name.dataset);
+    if (!start.starts_with(kNpyMagic) && !start.starts_with(kMatrixMarketBanner)) {
+      refuse(*file,
+             "is not a .npy file, nor HDF5, MATLAB v7.3 or Matrix Market; if it holds raw numbers, say how, "
+             "as in {}:dtype=float64,order=F",
+             file->name());
+    }
+    if (name.by_columns) refuse(*file, "states its own order; leave out order=");
+    return start.starts_with(kNpyMagic) ? open_npy(file, start) : open_matrix_market(*file);
+  });
+}
+
+ArrayWriter::ArrayWriter(const std::string& name)
+    : name_(ArrayName::parse(name).value()), format_(format_by_ending(name_.path)), file_(name_.path) {
+  const bool in_hdf5 = format_ == Format::hdf5 || format_ == Format::matlab;
+  if (name_.is_raw() || (!in_hdf5 && !name_.dataset.empty()) ||
+      (name_.by_columns && format_ != Format::raw && format_ != Format::hdf5)) {
+    throw Failure(error(Code::invalid,
+                        "cannot write {}: only .h5 and .mat files take a dataset's name, and only .h5 "
+                        "and raw files an order",
+                        name));
+  }
+  if (name_.dataset.empty()) name_.dataset = "x";
+  if (in_hdf5) check_replaceable(name_);
+}
+
+void ArrayWriter::check_columns(Index cols) const {
+  if (format_ != Format::raw || name_.by_columns || cols == 1) return;
+  throw Failure(error(Code::invalid,
+                      "x has {1} columns, so write it to {0}:order=C for row after row, or to "
+                      "{0}:order=F",
+                      file_.name(), cols));
+}
+
+void ArrayWriter::set_shape(const std::vector<Index>& shape, Dtype dtype) {
+  shape_ = shape, dtype_ = dtype;
+  const Index cols = shape.size() == 2 ? shape[1] : 1;
+  check_columns(cols);
+  if (format_ != Format::npy) {
+    held_ = std::make_shared<Scratch>(file_.name(), shape[0] * cols * entry_bytes(dtype));
+    return;
+  }
+  const std::string header = npy_header_for(shape, dtype);
+  file_.write(0, header);
+  data_offset_ = std::ssize(header);
+}
+
+void ArrayWriter::write(Bytes offset, std::string_view numbers) const {
+  held_ ? held_->write(offset, numbers) : file_.write(data_offset_ + offset, numbers);
+}
+
+void ArrayWriter::publish() {
+  const bool by_columns = name_.by_columns.value_or(false) && shape_.size() == 2;
+  if (format_ == Format::raw) write_rows(*held(by_columns), file_);
+  if (format_ == Format::hdf5) write_hdf5(*held(by_columns), name_.dataset, false, file_);
+  if (format_ == Format::matlab) write_hdf5(*held(true), name_.dataset, true, file_);
+  if (format_ == Format::matrix_market) write_matrix_market(*held(true), file_);
+  file_.publish();
+}
+
+std::unique_ptr<RowSource> ArrayWriter::held(bool transposed) const {
+  const std::vector<Index> turned{shape_.size() == 2 ? shape_[1] : 1, shape_[0]};
+  return open_flat(held_, {Encoding::named(name_of(dtype_)).value(), transposed ? turned : shape_,
+                           transposed && turned[0] > 1});
+}
+
+}  // namespace farsolve::client

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "client/files.hpp"
+#include "client/formats/array_name.hpp"
+#include "client/formats/scratch.hpp"
+#include "client/row_source.hpp"
+
+// Vectors and matrices in files of any format that docs/files.md lists, named as on the command line.
+namespace farsolve::client {
+
+// The file's first bytes tell its format.
+Result<std::unique_ptr<RowSource>> open_array(const std::string& name, Wanted wanted);
+// The same for bytes that may be in memory, if they are not HDF5.
+Result<std::unique_ptr<RowSource>> open_array(std::shared_ptr<const ByteSource> file, const ArrayName& name,
+                                              Wanted wanted);
+
+// Takes numbers row after row, from any number of threads. The file appears on publish(). Every problem is a
+// thrown Failure.
+class ArrayWriter {
+ public:
+  // The name's ending tells the format.
+  explicit ArrayWriter(const std::string& name);
+
+  // Fails if the name does not say enough for an array of so many.
+  void check_columns(Index cols) const;
+  void set_shape(const std::vector<Index>& shape, Dtype dtype = pb::FLOAT64);
+  // `offset` counts from the first number.
+  void write(Bytes offset, std::string_view numbers) const;
+  void publish();
+
+ private:
+  std::unique_ptr<RowSource> held(bool transposed) const;
+
+  ArrayName name_;
+  const Format format_;
+  OutputFile file_;
+  std::vector<Index> shape_;
+  Dtype dtype_ = pb::FLOAT64;
+  Bytes data_offset_ = 0;
+  std::shared_ptr<const Scratch> held_;  // unless the numbers go straight to the file
+};
+
+}  // namespace farsolve::client

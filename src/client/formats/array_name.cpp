@@ -1,0 +1,81 @@
+#include "client/formats/array_name.hpp"
+
+#include <algorithm>
+#include <charconv>
+
+namespace farsolve::client {
+namespace {
+
+// Returns what precedes the separator, and leaves what follows it.
+std::string_view take_until(std::string_view& text, char separator) {
+  const std::string_view first = text.substr(0, text.find(separator));
+  text.remove_prefix(std::min(text.size(), first.size() + 1));
+  return first;
+}
+
+Index count_in(std::string_view text, std::string_view item) {
+  Index count = 0;
+  const auto [end, problem] = std::from_chars(text.begin(), text.end(), count);
+  if (problem == std::errc() && end == text.end() && count >= 0) return count;
+  throw Failure(error(Code::invalid, "'{}' needs whole numbers, as in shape=500x3 or offset=16", item));
+}
+
+void apply(std::string_view item, ArrayName& name) {
+  std::string_view value = item;
+  const std::string_view key = take_until(value, '=');
+  if (key == item && name.dataset.empty()) {
+    name.dataset = item;
+  } else if (key == "order" && (value == "C" || value == "F")) {
+    name.by_columns = value == "F";
+  } else if (key == "dtype") {
+    name.dtype = value;
+  } else if (key == "offset") {
+    name.offset = count_in(value, item);
+  } else if (key == "shape") {
+    name.shape = {count_in(take_until(value, 'x'), item)};
+    if (!value.empty()) name.shape.push_back(count_in(value, item));
+  } else {
+    throw Failure(error(Code::invalid,
+                        "'{}' is not understood; after a file's name and a colon come one dataset's name, "
+                        "order=C or order=F, dtype=, shape= or offset=, with commas between them",
+                        item));
+  }
+}
+
+}  // namespace
+
+Format format_by_ending(const std::filesystem::path& path) {
+  const std::string ending = path.extension();
+  if (ending == ".h5" || ending == ".hdf5") return Format::hdf5;
+  if (ending == ".bin" || ending == ".raw") return Format::raw;
+  return ending == ".mat" ? Format::matlab : ending == ".mtx" ? Format::matrix_market : Format::npy;
+}
+
+Result<ArrayName> ArrayName::parse(const std::string& text) {
+  const auto is_file = [](const std::filesystem::path& path) {
+    std::error_code as_absent;
+    return is_regular_file(path, as_absent);
+  };
+  const auto has_ending = [](const std::filesystem::path& path) {
+    return format_by_ending(path) != Format::npy;
+  };
+  for (const auto is_path : {+is_file, +has_ending}) {
+    for (std::size_t end = text.size(); end != text.npos && end > 0; end = text.rfind(':', end - 1)) {
+      if (!is_path(text.substr(0, end))) continue;
+      auto name = parse_items(std::string_view(text).substr(std::min(end + 1, text.size())));
+      if (name) name->path = text.substr(0, end);
+      return name;
+    }
+  }
+  return ArrayName{text};
+}
+
+Result<ArrayName> ArrayName::parse_items(std::string_view items) {
+  return capture([&] {
+    ArrayName name;
+    while (!items.empty()) apply(take_until(items, ','), name);
+    return name;
+  });
+}
+
+}  // namespace farsolve::client

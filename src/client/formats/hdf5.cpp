@@ -1,0 +1,153 @@
+#include "client/formats/hdf5.hpp"
+
+#include <array>
+#include <mutex>
+
+#include "client/formats/encoding.hpp"
+#include "client/formats/hdf5_helper.hpp"
+#include "client/formats/stored_array.hpp"
+#include "core/parts.hpp"
+
+namespace farsolve::client {
+namespace {
+
+constexpr std::string_view kSignature = "\x89HDF\r\n\x1a\n";
+constexpr Index kHelpers = 4;
+
+// The library decompresses on one thread, so a few helpers share the work. Each starts when it is first
+// needed.
+class Helpers {
+ public:
+  Helpers(const ArrayName& name, Wanted wanted)
+      : arguments_{"read", name.path, name.dataset, wanted == Wanted::matrix ? "matrix" : "rhs"} {
+    start(slots_[0]);
+  }
+
+  const hdf5::Description& description() const { return *description_; }
+
+  void read(const hdf5::Selection& selection, Bytes size, void* out) {
+    auto slot = std::ranges::find_if(slots_, [](Slot& each) { return each.mutex.try_lock(); });
+    if (slot == slots_.end()) (slot = slots_.begin() + turn_++ % kHelpers)->mutex.lock();
+    const std::lock_guard lock(slot->mutex, std::adopt_lock);
+    if (!slot->helper) start(*slot);
+    auto helper = std::move(slot->helper);  // which is of no use after a failure
+    helper->send(&selection, sizeof selection);
+    helper->receive(out, size);
+    slot->helper = std::move(helper);
+  }
+
+ private:
+  struct Slot {
+    std::mutex mutex;
+    std::unique_ptr<Hdf5Helper> helper;
+  };
+
+  void start(Slot& slot) {
+    auto helper = std::make_unique<Hdf5Helper>(arguments_[1], arguments_);
+    hdf5::Description seen;
+    helper->receive(&seen, sizeof seen);
+    if (!description_) description_ = seen;
+    if (seen != description_)
+      throw Failure(error(Code::invalid, "{} changed while it was read", arguments_[1]));
+    slot.helper = std::move(helper);
+  }
+
+  const std::vector<std::string> arguments_;
+  std::array<Slot, kHelpers> slots_;
+  std::optional<hdf5::Description> description_;
+  std::atomic<Index> turn_ = 0;
+};
+
+Encoding encoding_of(const hdf5::Description& description) {
+  constexpr std::array kNames{"float64", "complex128", "int64", "uint64"};
+  return Encoding::named(kNames[std::size_t(description.element) % kNames.size()]).value();
+}
+
+ArrayLayout layout_of(const hdf5::Description& dataset, const ArrayName& name) {
+  for (const Index length : {dataset.size[0], dataset.size[1], dataset.grain[0], dataset.grain[1]}) {
+    if (length < 1 || length > kMaxOrder) {
+      throw Failure(error(Code::invalid, "{} is {} x {}, and each must be from 1 to {}", name.path.string(),
+                          dataset.size[0], dataset.size[1], kMaxOrder));
+    }
+  }
+  const bool is_vector = dataset.rank == 1;
+  const bool by_columns = !is_vector && name.by_columns.value_or(dataset.by_columns != 0);
+  return {name.path,
+          dataset.size[by_columns],
+          dataset.size[!by_columns],
+          is_vector,
+          encoding_of(dataset).dtype,
+          by_columns,
+          by_columns ? round_up(kColumnGrain, dataset.grain[1]) : dataset.grain[0],
+          dataset.grain[!by_columns]};
+}
+
+class Hdf5Array final : public StoredArray {
+ public:
+  Hdf5Array(std::unique_ptr<Helpers> helpers, const ArrayName& name)
+      : StoredArray(layout_of(helpers->description(), name)), helpers_(std::move(helpers)) {}
+
+  void read(const Window& window, std::span<double> out) const override {
+    hdf5::Selection selection{{window.first_row, window.first_col}, {window.rows, window.cols}};
+    if (layout.by_columns) std::ranges::reverse(selection.first), std::ranges::reverse(selection.count);
+    helpers_->read(selection, out.size_bytes(), out.data());
+    encoding_of(helpers_->description()).decode(out, layout.name);
+  }
+
+ private:
+  const std::unique_ptr<Helpers> helpers_;
+};
+
+// 116 bytes of text, 8 unused, then the version 0x0200 and a mark of the byte order.
+std::string matlab_header() {
+  return fmt::format("{:<116}",
+                     "MATLAB 7.3 MAT-file, Platform: GLNXA64, Created by: farsolve HDF5 schema 1.00 .") +
+         std::string(8, '\0') + std::string{0, 2, 'I', 'M'};
+}
+
+}  // namespace
+
+// The signature may follow a user block of 512 bytes, or twice that, and so on.
+bool is_hdf5(const ByteSource& file) {
+  std::string seen(kSignature);
+  for (Bytes at = 0; at + std::ssize(seen) <= file.size(); at = std::max<Bytes>(512, 2 * at)) {
+    file.read(at, std::ssize(seen), seen.data());
+    if (seen == kSignature) return true;
+  }
+  return false;
+}
+
+std::unique_ptr<RowSource> open_hdf5(const ArrayName& name, Wanted wanted) {
+  return rows_of(std::make_unique<Hdf5Array>(std::make_unique<Helpers>(name, wanted), name));
+}
+
+void check_replaceable(const ArrayName& name) {
+  const bool has_content = exists(name.path) && is_hdf5(InputFile(name.path));
+  // Even without, this shows that the helper is there before a job is run.
+  Hdf5Helper(name.path, {"check", has_content ? name.path.string() : "", name.dataset}).receive(nullptr, 0);
+}
+
+void write_hdf5(const RowSource& rows, const std::string& dataset, bool for_matlab, OutputFile& file) {
+  const hdf5::Description description{
+      .rank = rows.is_vector() ? 1 : 2,
+      .size = {rows.rows(), rows.cols()},
+      .element = rows.dtype() == pb::FLOAT64 ? hdf5::Element::float64 : hdf5::Element::complex128,
+      .by_columns = for_matlab};
+  Hdf5Helper helper(file.name(), {"write", file.named_draft(), dataset});
+  helper.send(&description, sizeof description);
+  helper.receive(nullptr, 0);
+  const Index height = std::max<Index>(1, 4 * kMiB / kNumberBytes / rows.numbers_per_row());
+  std::vector<double> numbers;
+  for (Index row = 0; row < rows.rows(); row += height) {
+    const hdf5::Selection selection{{row, 0}, {std::min(height, rows.rows() - row), rows.cols()}};
+    numbers.resize(selection.count[0] * rows.numbers_per_row());
+    rows.read(row, numbers);
+    helper.send(&selection, sizeof selection);
+    helper.send(numbers.data(), std::ssize(numbers) * kNumberBytes);
+    helper.receive(nullptr, 0);
+  }
+  helper.receive(nullptr, 0);  // once the file is closed
+  if (for_matlab) file.write(0, matlab_header());
+}
+
+}  // namespace farsolve::client

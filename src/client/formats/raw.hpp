@@ -1,0 +1,16 @@
+#pragma once
+
+#include <memory>
+
+#include "client/files.hpp"
+#include "client/formats/array_name.hpp"
+#include "client/row_source.hpp"
+
+namespace farsolve::client {
+
+// Numbers without a header. Only the shape is ever inferred, since a wrong dtype or order would still give a
+// system that can be solved. Throws Failure.
+std::unique_ptr<RowSource> open_raw(std::shared_ptr<const ByteSource> file, const ArrayName& name,
+                                    Wanted wanted);
+
+}  // namespace farsolve::client

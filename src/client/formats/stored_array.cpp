@@ -1,0 +1,156 @@
+#include "client/formats/stored_array.hpp"
+
+#include <algorithm>
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+#include <set>
+
+#include "client/formats/scratch.hpp"
+#include "client/parallel.hpp"
+#include "numeric/matrix.hpp"
+
+namespace farsolve::client {
+namespace {
+
+// A band that does not fit in memory might as well be tall.
+constexpr Index kLeastSpilledRows = 1024;
+constexpr Bytes kWindowInMemory = 2 * kMiB, kSpilledWindow = 8 * kMiB;
+constexpr Bytes kWindowsAtOnce = 32 * kMiB;
+constexpr Index kMostReaders = 4;
+
+// The most whole grains that fit, and at least one.
+Index whole_grains(Index most, Index grain) { return std::max<Index>(1, most / grain) * grain; }
+
+template <class Entry>
+void transpose(const Window& window, const double* by_columns, double* by_rows) {
+  numeric::transpose<Entry>(
+      {reinterpret_cast<const Entry*>(by_columns), window.rows, window.cols, window.rows},
+      {reinterpret_cast<Entry*>(by_rows), window.cols, window.rows, window.cols});
+}
+
+// A few rows may be a little of every column, or of many compressed chunks. So rows are fetched a band at a
+// time, window by window, and the two latest bands are kept.
+class Bands {
+ public:
+  explicit Bands(const StoredArray& array)
+      : array_(array), layout_(array.layout), entry_(entry_bytes(layout_.dtype)) {
+    const Index fitting = Scratch::kMostInMemory / entry_ / layout_.cols;
+    const bool spilled = fitting < std::min(layout_.grain_rows, layout_.rows);
+    height_ = std::min(layout_.rows, whole_grains(spilled ? kLeastSpilledRows : fitting, layout_.grain_rows));
+    width_ =
+        whole_grains((spilled ? kSpilledWindow : kWindowInMemory) / entry_ / height_, layout_.grain_cols);
+  }
+
+  void read(Index first_row, std::span<double> out) {
+    const Bytes row_size = layout_.cols * entry_;
+    const Index end_row = first_row + Bytes(out.size_bytes()) / row_size;
+    for (Index row = first_row; row < end_row;) {
+      const auto band = band_with(row);
+      const Index count = std::min(end_row, band->first_row + band->rows) - row;
+      gather(*band, row - band->first_row, count,
+             reinterpret_cast<char*>(out.data()) + (row - first_row) * row_size);
+      row += count;
+    }
+  }
+
+ private:
+  struct Band {
+    Index first_row;
+    Index rows;
+    Scratch windows;  // end to end, each row after row
+  };
+
+  // The lowest band that anyone waits for is loaded first. In any other order, a band would be dropped
+  // and loaded again for a thread that was late.
+  std::shared_ptr<const Band> band_with(Index row) {
+    const Index first_row = row - row % height_;
+    std::unique_lock lock(mutex_);
+    const auto ticket = awaited_.insert(first_row);
+    const auto kept = [&] { return std::ranges::find(latest_, first_row, &Band::first_row); };
+    changed_.wait(lock,
+                  [&] { return kept() != latest_.end() || (!loading_ && *awaited_.begin() == first_row); });
+    awaited_.erase(ticket);
+    changed_.notify_all();
+    if (kept() != latest_.end()) return *kept();
+    failure_.value();
+
+    if (latest_.size() == 2) latest_.pop_front();
+    loading_ = true;
+    lock.unlock();
+    const auto band = capture([&] { return load(first_row); });
+    lock.lock();
+    loading_ = false;
+    if (!band) failure_ = band.error();
+    changed_.notify_all();
+    return latest_.emplace_back(band.value());
+  }
+
+  std::shared_ptr<const Band> load(Index first_row) const {
+    const Index rows = std::min(height_, layout_.rows - first_row);
+    const std::shared_ptr<Band> band(new Band{first_row, rows, {layout_.name, rows * layout_.cols * entry_}});
+    const Index readers = std::clamp<Index>(kWindowsAtOnce / (rows * width_ * entry_), 1, kMostReaders);
+    in_parallel(ceil_div(layout_.cols, width_), readers, [&](Index i) {
+      const Window window{first_row, rows, i * width_, std::min(width_, layout_.cols - i * width_)};
+      thread_local std::vector<double> stored, turned;
+      stored.resize(rows * window.cols * numbers_per_entry(layout_.dtype));
+      array_.read(window, stored);
+      if (layout_.by_columns) {
+        turned.resize(stored.size());
+        (layout_.dtype == pb::FLOAT64 ? transpose<double> : transpose<std::complex<double>>)(window,
+                                                                                             stored.data(),
+                                                                                             turned.data());
+      }
+      band->windows.write(rows * window.first_col * entry_, bytes_of(layout_.by_columns ? turned : stored));
+    });
+    return band;
+  }
+
+  void gather(const Band& band, Index first, Index count, char* out) const {
+    std::vector<char> piece;
+    for (Index col = 0; col < layout_.cols; col += width_) {
+      const Bytes run = std::min(width_, layout_.cols - col) * entry_;
+      piece.resize(count * run);
+      band.windows.read(band.rows * col * entry_ + first * run, count * run, piece.data());
+      for (Index i = 0; i < count; ++i)
+        std::copy_n(&piece[i * run], run, out + (i * layout_.cols + col) * entry_);
+    }
+  }
+
+  const StoredArray& array_;
+  const ArrayLayout& layout_;
+  const Bytes entry_;
+  Index height_, width_;  // of a window
+  std::mutex mutex_;
+  std::condition_variable changed_;
+  std::multiset<Index> awaited_;  // first rows
+  bool loading_ = false;
+  Status failure_;  // so that each waiting thread does not load a damaged band again
+  std::deque<std::shared_ptr<const Band>> latest_;
+};
+
+class StoredRows final : public RowSource {
+ public:
+  explicit StoredRows(std::unique_ptr<StoredArray> array) : array_(std::move(array)), bands_(*array_) {}
+
+  Index rows() const override { return array_->layout.rows; }
+  Index cols() const override { return array_->layout.cols; }
+  bool is_vector() const override { return array_->layout.is_vector; }
+  Dtype dtype() const override { return array_->layout.dtype; }
+  void read(Index first_row, std::span<double> out) const override {
+    if (array_->layout.by_columns || array_->layout.grain_rows > 1) return bands_.read(first_row, out);
+    array_->read({first_row, std::ssize(out) / numbers_per_row(), 0, cols()}, out);
+  }
+
+ private:
+  const std::unique_ptr<StoredArray> array_;
+  mutable Bands bands_;
+};
+
+}  // namespace
+
+std::unique_ptr<RowSource> rows_of(std::unique_ptr<StoredArray> array) {
+  return std::make_unique<StoredRows>(std::move(array));
+}
+
+}  // namespace farsolve::client

@@ -1,0 +1,103 @@
+#pragma once
+
+#include <string>
+
+#include "node/api/access.hpp"
+#include "node/api/audit_log.hpp"
+#include "node/api/fair_pool.hpp"
+#include "node/api/requests.hpp"
+#include "node/worker/worker.hpp"
+
+namespace farsolve::node {
+
+// The routes of docs/openapi.yaml. It bounds what requests in flight may hold, and shares that among users.
+class Api {
+ public:
+  Api(Runtime& runtime, Worker& worker);
+
+  // Waits in a fiber, and throws Failure.
+  HttpReply handle(HttpRequest request);
+
+ private:
+  enum class Access { anyone, user, admin };
+  struct Route {
+    std::string_view method;
+    std::string_view pattern;
+    HttpReply (Api::*handle)(const HttpRequest&);
+    Access access = Access::user;
+  };
+  static const std::vector<Route> kRoutes;
+
+  HttpReply health(const HttpRequest&);
+  HttpReply cluster(const HttpRequest&);
+  HttpReply may_stop(const HttpRequest&);
+  HttpReply estimate(const HttpRequest&);
+  HttpReply doctor(const HttpRequest&);
+  HttpReply discard(const HttpRequest&);
+  HttpReply drain(const HttpRequest&);
+  HttpReply remove_worker(const HttpRequest&);
+  HttpReply recover(const HttpRequest&);
+  HttpReply list(const HttpRequest&);
+  HttpReply create(const HttpRequest&);
+  HttpReply stored_parts(const HttpRequest&);
+  HttpReply put_part(const HttpRequest&);
+  HttpReply commit(const HttpRequest&);
+  HttpReply status(const HttpRequest&);
+  HttpReply cancel(const HttpRequest&);
+  HttpReply erase(const HttpRequest&);
+  HttpReply result(const HttpRequest&);
+  HttpReply timeline(const HttpRequest&);
+
+  // In api_users.cpp.
+  HttpReply me(const HttpRequest&);
+  HttpReply user(const HttpRequest&);
+  HttpReply users(const HttpRequest&);
+  HttpReply put_user(const HttpRequest&);
+  HttpReply remove_user(const HttpRequest&);
+  HttpReply add_token(const HttpRequest&);
+  HttpReply revoke_token(const HttpRequest&);
+  HttpReply share(const HttpRequest&);
+  HttpReply audit(const HttpRequest&);
+  HttpReply describe_user(const std::string& name);
+  void check_user_exists(const std::string& name);
+
+  // In api_overview.cpp.
+  HttpReply dashboard(const HttpRequest&);
+  HttpReply cluster_overview(const HttpRequest&);
+  HttpReply jobs_overview(const HttpRequest&);
+  HttpReply job_overview(const HttpRequest&);
+  HttpReply metrics(const HttpRequest&);
+  HttpReply scrape_targets(const HttpRequest&);
+
+  // In api_access.cpp. The last three give ids as they are inside the service.
+  void admit(HttpRequest& request, Access access);
+  HttpReply serve(const Route& route, HttpRequest& request);
+  void pace(const Caller& caller);
+  std::string managed_job(const HttpRequest& request);
+  std::string readable_job(const HttpRequest& request);
+  std::string matrix_to_reuse(const HttpRequest& request, const std::string& name);
+
+  Json read_document(const HttpRequest& request);
+
+  Worker& worker_;
+  AuditLog audit_;
+  FairPool requests_{128, 64};
+  FairPool long_polls_{32, 64};
+  FairPool surveys_{4, 4};  // that read every job or ask every worker
+  FairPool part_memory_{64 * kMiB, 64 * kMiB};
+  FairPool document_memory_{32 * kMiB, 16 * kMiB};
+  FairPool result_memory_{64 * kMiB, 64 * kMiB};
+  FairPool timelines_{1, 1};
+  FairPool estimates_{2, 0};
+  FairPool examinations_{1, 0};
+  struct {
+    Semaphore turn{1};
+    HttpReply reply;
+    Instant stale_at;
+  } cluster_overview_;
+  std::map<std::string, Instant> paced_until_;  // by user
+  Instant quorum_seen_;
+  Scope scope_;
+};
+
+}  // namespace farsolve::node

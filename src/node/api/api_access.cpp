@@ -1,0 +1,138 @@
+// What every request passes through: its route, its token, its rights and the audit log.
+
+#include "core/http_status.hpp"
+#include "core/token.hpp"
+#include "node/api/api.hpp"
+
+namespace farsolve::node {
+namespace {
+
+// Of one user: through all workers together, through each however many there are, and at once after a rest.
+constexpr double kRequestsPerSecond = 1000, kLeastRequestsPerSecond = 10, kBurst = 100;
+// A message may quote the request's body, and no pool counts it while a slow reader gets it.
+constexpr std::size_t kMaxMessageLength = 8 * kKiB;
+
+bool matches(std::string_view pattern, const std::vector<std::string>& path) {
+  for (const std::string& segment : path) {
+    if (pattern.empty()) return false;
+    pattern.remove_prefix(1);
+    const std::string_view expected = pattern.substr(0, pattern.find('/'));
+    if (!expected.starts_with('{') && expected != segment) return false;
+    pattern.remove_prefix(expected.size());
+  }
+  return pattern.empty();
+}
+
+// Every refusal and every change is, and the reading of data. Polls and the parts of an upload are too many.
+bool is_audited(const HttpRequest& request, std::string_view pattern, const Result<HttpReply>& reply) {
+  if (!reply && is_refusal(reply.error().code)) return true;
+  if (request.caller.name.empty() || pattern.empty() || pattern.ends_with("{part}") ||
+      pattern == "/v1/discard")
+    return false;
+  if (request.method != "GET") return true;
+  return reply && (pattern.ends_with("/result") || pattern.ends_with("/timeline") || pattern == "/v1/audit");
+}
+
+AuditLog::Event event_of(const HttpRequest& request, const Result<HttpReply>& reply) {
+  return {.user = request.caller.name,
+          .token_id = is_token(request.token) ? token_id(sha256(request.token)) : "",
+          .address = request.peer,
+          .request = fmt::format("{} /{}", request.method, fmt::join(request.path, "/")),
+          .outcome = std::string(reply ? "ok" : http_error_of(reply.error().code).name)};
+}
+
+}  // namespace
+
+HttpReply Api::handle(HttpRequest request) {
+  const auto route = std::ranges::find_if(kRoutes, [&](const Route& one) {
+    return one.method == request.method && matches(one.pattern, request.path);
+  });
+  const bool found = route != kRoutes.end();
+  std::string remark;
+  request.remark = [&](std::string text) { remark = std::move(text); };
+  bool admitted = false;
+  Result<HttpReply> reply = Error{Code::unavailable};
+  // Also when cancelled, or a user could hide a deed by having its connection displaced.
+  const std::shared_ptr<void> audit_at_exit(nullptr, [&](void*) {
+    if (!is_audited(request, found ? route->pattern : "", reply)) return;
+    AuditLog::Event event = event_of(request, reply);
+    event.detail = remark;
+    event.changes = admitted && request.method != "GET" && (reply || reply.error().code == Code::unavailable);
+    audit_.note(event);
+  });
+  reply = capture([&] {
+    admit(request, found ? route->access : Access::user);
+    admitted = true;
+    if (found) return serve(*route, request);
+    throw Failure(
+        error(Code::not_found, "the API has no {} /{}", request.method, fmt::join(request.path, "/")));
+  });
+  if (reply) return reply.value();
+  throw Failure({reply.error().code, reply.error().message.substr(0, kMaxMessageLength)});
+}
+
+void Api::admit(HttpRequest& request, Access access) {
+  if (const auto known = worker_.accounts().recognise(request.token)) request.identify(known->name);
+  if (access == Access::anyone) return;
+  const bool needs_admin = access == Access::admin || request.caller.admin;
+  request.caller = worker_.accounts().authenticate(request.token).value();
+  // Out of touch, this worker may have missed a revocation. It shows what it remembers, and begins nothing.
+  const control::Quorum quorum = worker_.members().quorum();
+  if (!quorum.etcd_answers && request.method != "GET") quorum.check().value();
+  if (needs_admin && !request.caller.admin)
+    throw Failure(error(Code::denied, "only an admin may do that, and {} is none", request.caller.name));
+}
+
+// A client can draw out the wait for its turn and for its body, to act after a revocation. So the request is
+// admitted again after each, with the rights that it began with.
+HttpReply Api::serve(const Route& route, HttpRequest& request) {
+  // Polls and parts may wait for long, so they have pools of their own.
+  const bool waits_its_turn =
+      route.access != Access::anyone && route.handle != &Api::status && route.handle != &Api::put_part;
+  const auto turn = waits_its_turn ? requests_.acquire(request.caller.name) : nullptr;
+  if (turn) pace(request.caller), admit(request, route.access);
+  request.read_body = [&, read = request.read_body] {
+    const Buffer body = read();
+    admit(request, route.access);
+    return body;
+  };
+  try {
+    HttpReply reply = (this->*route.handle)(request);
+    reply.held_until_sent =
+        std::make_shared<std::array<Semaphore::Permit, 2>>(std::array{turn, reply.held_until_sent});
+    return reply;
+  } catch (const Json::exception& problem) {
+    throw Failure(error(Code::invalid, "the request is malformed: {}", problem.what()));
+  }
+}
+
+// Most requests cost the voters a transaction, and the pools bound only how many are under way.
+void Api::pace(const Caller& caller) {
+  if (caller.admin) return;
+  const double workers = double(worker_.members().workers().size());
+  const Seconds interval(1 / std::max(kLeastRequestsPerSecond, kRequestsPerSecond / workers));
+  Instant& until = paced_until_[caller.name];
+  until = std::max(until, now() - kBurst * interval) + interval;
+  if (until > now()) sleep_for(until - now());
+}
+
+std::string Api::managed_job(const HttpRequest& request) {
+  return job_to_manage(request.caller, request.path[2]);
+}
+
+std::string Api::readable_job(const HttpRequest& request) {
+  return job_to_read(request.caller, request.path[2], worker_.jobs());
+}
+
+// What was acknowledged stays so, even if the matrix is no longer shared.
+std::string Api::matrix_to_reuse(const HttpRequest& request, const std::string& name) {
+  if (name.empty()) return name;
+  const auto id = capture([&] { return job_to_read(request.caller, name, worker_.jobs()); });
+  if (id || id.error().code != Code::denied) return id.value();
+  const auto own = worker_.jobs().confirmed(managed_job(request));
+  if (own && own->state() != pb::UPLOADING && name_for(request.caller, own->matrix_of()) == name)
+    return own->matrix_of();
+  return id.value();
+}
+
+}  // namespace farsolve::node

@@ -1,0 +1,92 @@
+#include "node/api/doctor.hpp"
+
+#include "checkup/diagnosis.hpp"
+#include "checkup/sample.hpp"
+#include "core/data_format.hpp"
+#include "net/hello.hpp"
+#include "tls/authority.hpp"
+
+namespace farsolve::node {
+namespace {
+
+Json measured(double figure) { return figure > 0 ? Json(figure) : Json(); }
+
+Json rates_of(double flops_per_s, double disk_bytes_per_s, double sync_s, double network_bytes_per_s) {
+  return {{"fp64_flops_per_s", measured(flops_per_s)},
+          {"disk_bytes_per_s", measured(disk_bytes_per_s)},
+          {"disk_sync_s", measured(sync_s)},
+          {"network_bytes_per_s", measured(network_bytes_per_s)}};
+}
+
+Json worker_document(const checkup::WorkerReadings& worker, const checkup::Norms& norms) {
+  Json document = {
+      {"name", worker.member.name}, {"site", worker.member.site}, {"answers", bool(worker.facts)}};
+  if (!worker.facts) return document;
+  document.update({{"version", worker.facts->version()},
+                   {"clock_offset_s", worker.clock_offset_s - norms.clock_offset_s},
+                   {"certificate_expires_at_s", measured(worker.facts->certificate_expires_at_s())},
+                   {"disk_available_bytes", worker.facts->disk_available()},
+                   {"rates", rates_of(worker.kernels.fp64(), worker.disk.bytes_per_s(), worker.disk.sync_s(),
+                                      worker.network_bytes_per_s)}});
+  return document;
+}
+
+Json document_of(const checkup::Examination& found) {
+  const checkup::Norms norms(found);
+  Json findings = Json::array(), links = Json::array(), workers = Json::array();
+  bool healthy = true;
+  for (const checkup::Finding& finding : checkup::diagnose(found)) {
+    const bool is_problem = finding.severity == checkup::Severity::problem;
+    healthy &= !is_problem;
+    findings.push_back({{"severity", is_problem ? "problem" : "warning"},
+                        {"check", finding.check},
+                        {"subjects", finding.subjects},
+                        {"what", finding.what},
+                        {"advice", finding.advice}});
+  }
+  for (const checkup::LinkReadings& link : found.links) {
+    links.push_back({{"from", link.from},
+                     {"to", link.to},
+                     {"round_trip_s", measured(link.round_trip_s)},
+                     {"bytes_per_s", measured(link.bytes_per_s)}});
+  }
+  for (const checkup::WorkerReadings& worker : found.workers)
+    workers.push_back(worker_document(worker, norms));
+  return {{"healthy", healthy},
+          {"thorough", found.thorough},
+          {"findings", findings},
+          {"links", links},
+          {"median",
+           rates_of(norms.fp64_flops_per_s, norms.disk_bytes_per_s, norms.sync_s, norms.network_bytes_per_s)},
+          {"workers", workers}};
+}
+
+}  // namespace
+
+std::string release() {
+  return fmt::format("{} (protocol {}, data format {})", FARSOLVE_VERSION, net::ProtocolVersion().current,
+                     kDataFormat);
+}
+
+checkup::wire::Facts facts_of(const NodeConfig& config) {
+  checkup::wire::Facts facts;
+  facts.set_version(release());
+  if (!config.tls.certificate.empty())
+    facts.set_certificate_expires_at_s(
+        double(tls::expiry_of(config.tls.certificate).time_since_epoch().count()));
+  return facts;
+}
+
+Json doctor_document(Worker& worker, bool forced) {
+  const control::Quorum quorum = worker.members().quorum();
+  const solve::Services services = worker.services();
+  // Without a quorum, jobs may be running on the other side of a cut, and the caller's token may be revoked.
+  const auto idle =
+      quorum.check() ? capture([&] { return forced || checkup::is_idle(services.jobs); }) : false;
+  const checkup::Examination found = checkup::examine(services, quorum, idle && idle.value());
+  Json document;
+  offload(Lane::io, [&] { document = document_of(found); });
+  return document;
+}
+
+}  // namespace farsolve::node

@@ -1,0 +1,258 @@
+#include "node/api/documents.hpp"
+
+#include "core/parts.hpp"
+
+namespace farsolve::node {
+namespace {
+
+std::string lower_case(std::string name) {
+  for (char& c : name) c = char(std::tolower(c));
+  return name;
+}
+
+// Null if it is not known. The library writes null for a number that is not finite, too.
+Json measure(bool known, double value) { return known ? Json(value) : Json(); }
+
+Json seconds_of(const pb::Timing& timing) {
+  // The two times may come from different clocks.
+  const auto between = [](double from, double to) { return from > 0 && to > from ? to - from : 0.0; };
+  return {{"upload", between(timing.created_at_s(), timing.acknowledged_at_s())},
+          {"queued", between(timing.acknowledged_at_s(), timing.started_at_s())},
+          {"solve", timing.solve_s()},
+          {"load", timing.load_s()},
+          {"factor", timing.factor_s()},
+          {"refine", timing.refine_s()}};
+}
+
+Json attempts_of(const pb::Job& job) {
+  Json attempts = Json::array();
+  for (const pb::Attempt& attempt : job.attempts()) {
+    const std::string stored = lower_case(pb::Precision_Name(attempt.precision()));
+    attempts.push_back({{"precision", attempt.split_products() ? "bf16x3" : stored},
+                        {"panel_width", attempt.panel_width()},
+                        {"outcome", attempt.outcome()},
+                        {"detail", attempt.detail()},
+                        {"shuffled_columns", attempt.shuffled_columns()},
+                        {"reused_factors", attempt.reused_factors()},
+                        {"growth", attempt.growth()}});
+  }
+  return attempts;
+}
+
+Json recoveries_of(const pb::Job& job) {
+  Json recoveries = Json::array();
+  for (const pb::Recovery& recovery : job.recoveries()) {
+    recoveries.push_back({{"cause", recovery.cause()},
+                          {"resumed_from_step", recovery.resumed_from_step()},
+                          {"lost_work_s", recovery.lost_work_s()},
+                          {"recovery_s", recovery.recovery_s()},
+                          {"replayed_tiles", recovery.replayed_tiles()},
+                          {"restored_tiles", recovery.restored_tiles()}});
+  }
+  return recoveries;
+}
+
+Json worker_document(const Member& worker, store::Store& store) {
+  const auto drained = worker.draining ? store.safe_to_remove(worker.name) : false;
+  const char* const working = !worker.draining ? "live" : drained && drained.value() ? "drained" : "draining";
+  return {{"name", worker.name},
+          {"site", worker.site},
+          {"role", "worker"},
+          {"live", worker.live},
+          {"draining", worker.draining},
+          {"state", worker.live ? working : "down"},
+          {"address", worker.api_address},
+          {"threads", worker.threads},
+          {"memory_bytes", worker.memory},
+          {"disk_total_bytes", worker.disk_total},
+          {"disk_free_bytes", worker.disk_free}};
+}
+
+Json site_document(const std::string& site, const Json& nodes) {
+  Json document = {{"name", site}};
+  for (const std::string role : {"worker", "voter"}) {
+    Index all = 0, live = 0;
+    for (const Json& node : nodes) {
+      if (node["site"] == site && node["role"] == role) ++all, live += node["live"].get<bool>();
+    }
+    document[role + "s"] = all;
+    document["live_" + role + "s"] = live;
+  }
+  return document;
+}
+
+Index integer_in(const Json& document, const char* key, std::optional<Index> otherwise = {}) {
+  if (!document.contains(key) && otherwise) return *otherwise;
+  if (document.contains(key) && document[key].is_number_integer()) return document[key];
+  throw Failure(error(Code::invalid, "{} must be an integer", key));
+}
+
+std::vector<Digest> parse_digests(const Json& list) {
+  std::vector<Digest> digests;
+  for (const std::string& hex : list.get<std::vector<std::string>>()) digests.push_back(parse_digest(hex));
+  return digests;
+}
+
+}  // namespace
+
+std::string state_of(const JobView& view) {
+  return view.paused ? "paused" : lower_case(pb::JobState_Name(view.job.state()));
+}
+
+Json estimated_finish_of(const JobView& view) {
+  if (view.estimated_finish) return view.estimated_finish->count();
+  return measure(view.job.state() == pb::RUNNING && !view.paused,
+                 view.job.progress().estimated_remaining_s());
+}
+
+Json job_document(const JobView& view) {
+  const pb::Job& job = view.job;
+  const pb::Progress& progress = job.progress();
+  const pb::Accuracy& accuracy = job.accuracy();
+  const bool solved = job.state() == pb::SOLVED;
+  const bool running = job.state() == pb::RUNNING;
+  const auto measured = [&](double value) {
+    return measure(solved || (job.state() == pb::FAILED && value != 0), value);
+  };
+  return {{"id", job.id()},
+          {"user", job.user()},
+          {"n", job.n()},
+          {"rhs_count", job.rhs_count()},
+          {"rhs_is_vector", job.rhs_is_vector()},
+          {"dtype", name_of(job.dtype())},
+          {"matrix_dtype", name_of(job.matrix().dtype())},
+          {"matrix_of", job.matrix_of().empty() ? Json() : Json(job.matrix_of())},
+          {"state", state_of(view)},
+          {"reason", job.reason()},
+          {"phase", running ? progress.phase() : ""},
+          {"step", progress.step()},
+          {"steps", progress.steps()},
+          {"checkpoint_step", progress.checkpoint_step()},
+          {"fraction", solved ? 1 : progress.fraction()},
+          {"estimated_remaining_s", measure(running && !view.paused, progress.estimated_remaining_s())},
+          {"moved_tiles", progress.moved_tiles()},
+          {"estimated_start_s", view.estimated_start ? Json(view.estimated_start->count()) : Json()},
+          {"estimated_finish_s", estimated_finish_of(view)},
+          {"workers", progress.workers()},
+          {"berth", job.berth()},
+          {"row_groups", job.row_groups()},
+          {"coordinator", job.coordinator()},
+          {"epoch", job.epoch()},
+          {"stored_at_sites", job.stored_at_sites()},
+          {"backward_error", measured(accuracy.backward_error())},
+          {"componentwise_error", measured(accuracy.componentwise_error())},
+          {"forward_error_estimate", measured(accuracy.forward_error_estimate())},
+          {"condition_estimate", measured(accuracy.condition_estimate())},
+          {"growth", measured(accuracy.growth())},
+          {"max_multiplier", measured(accuracy.max_multiplier())},
+          {"refinement_steps", accuracy.refinement_steps()},
+          {"warning", accuracy.warning()},
+          {"result_sha256", solved ? Json(to_hex(job.result_sha256())) : Json()},
+          {"created_at_s", job.timing().created_at_s()},
+          {"seconds", seconds_of(job.timing())},
+          {"wan_rounds", job.traffic().wan_rounds()},
+          {"wan_bytes",
+           {{"upload", job.traffic().upload_wan_bytes()}, {"solve", job.traffic().solve_wan_bytes()}}},
+          {"attempts", attempts_of(job)},
+          {"recoveries", recoveries_of(job)}};
+}
+
+Json plan_document(const UploadPlan& plan, const Json& job) {
+  Json endpoints = Json::array();
+  for (const Member& worker : plan.endpoints) {
+    endpoints.push_back({{"name", worker.name}, {"site", worker.site}, {"address", worker.api_address}});
+  }
+  return {{"job", job},
+          {"resumed", plan.resumed},
+          {"n", plan.job.n()},
+          {"dtype", name_of(plan.job.dtype())},
+          {"matrix_dtype", name_of(plan.job.matrix().dtype())},
+          {"rows_per_part", shape_of(plan.job).parts().rows_per_part()},
+          {"rhs_part_bytes", store::kBlobBlockSize},
+          {"endpoints", endpoints},
+          {"homes", plan.homes}};
+}
+
+Json parts_document(const StoredParts& parts) {
+  const auto listed = [](const std::vector<store::BlockId>& blocks) {
+    Json list = Json::array();
+    for (const store::BlockId& block : blocks)
+      list.push_back({{"part", block.index}, {"sha256", to_hex(block.digest)}});
+    return list;
+  };
+  return {{"matrix", listed(parts.matrix)}, {"rhs", listed(parts.rhs)}};
+}
+
+Json protection_document(const store::Protection& protection) {
+  const auto summary =
+      fmt::format("{} blocks, {} in repair, {} unreadable; any {} workers may be lost (the aim is {}){}",
+                  protection.blocks, protection.under_protected, protection.unreadable, protection.tolerance,
+                  protection.wanted_tolerance, protection.complete ? "" : "; still counting");
+  return {{"summary", summary},
+          {"blocks", protection.blocks},
+          {"under_protected", protection.under_protected},
+          {"unreadable", protection.unreadable},
+          {"tolerance", protection.tolerance},
+          {"wanted_tolerance", protection.wanted_tolerance},
+          {"complete", protection.complete}};
+}
+
+Json cluster_document(Worker& worker) {
+  const control::Quorum quorum = worker.members().quorum();
+  const Status working = quorum.check();
+  Json nodes = Json::array(), sites = Json::array();
+  Bytes disk_total = 0, disk_free = 0;
+  for (const Member& member : worker.members().workers()) {
+    nodes.push_back(worker_document(member, worker.store()));
+    if (member.live) disk_total += member.disk_total, disk_free += member.disk_free;
+  }
+  for (const control::VoterStatus& voter : quorum.voters) {
+    nodes.push_back({{"name", voter.name},
+                     {"site", voter.site},
+                     {"role", "voter"},
+                     {"live", voter.live},
+                     {"state", voter.live ? "live" : "down"}});
+  }
+  for (const std::string& site : worker.members().sites()) sites.push_back(site_document(site, nodes));
+  return {{"seen_by", worker.members().self().name},
+          {"quorum", quorum.held()},
+          {"recovering", quorum.recovering},
+          {"reason", working ? "" : working.error().message},
+          {"coordinator", quorum.coordinator},
+          {"sites", sites},
+          {"nodes", nodes},
+          {"protection", protection_document(worker.store().protection())},
+          {"disk", {{"total_bytes", disk_total}, {"free_bytes", disk_free}}}};
+}
+
+Digest parse_digest(const std::string& hex) {
+  const auto digest = from_hex(hex);
+  if (digest && digest->size() == 32) return digest.value();
+  throw Failure(error(Code::invalid, "a SHA-256 is 64 hexadecimal digits"));
+}
+
+bool is_fp64_only(const std::string& precision) {
+  if (precision == "auto" || precision == "fp64") return precision == "fp64";
+  throw Failure(error(Code::invalid, "precision is auto or fp64"));
+}
+
+Shape parse_shape(const Json& document) {
+  const std::string dtype = document.value("dtype", name_of(pb::FLOAT64));
+  return {integer_in(document, "n"), integer_in(document, "rhs_count", 1), parse_dtype(dtype).value(),
+          parse_dtype(document.value("matrix_dtype", dtype)).value()};
+}
+
+Submission parse_submission(const std::string& job_id, const Json& document) {
+  Submission submission{.job_id = job_id,
+                        .shape = parse_shape(document),
+                        .rhs_is_vector = document.value("rhs_is_vector", false),
+                        .matrix_of = document.value("matrix_of", ""),
+                        .rhs_parts = parse_digests(document.at("rhs_parts"))};
+  if (document.contains("matrix_parts")) submission.matrix_parts = parse_digests(document["matrix_parts"]);
+  submission.user = document.value("user", "");
+  submission.options.set_fp64_only(is_fp64_only(document.value("precision", "auto")));
+  submission.options.set_panel_width(std::min(kMaxOrder, integer_in(document, "panel_width", 0)));
+  return submission;
+}
+
+}  // namespace farsolve::node

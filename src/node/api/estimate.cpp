@@ -1,0 +1,119 @@
+#include "node/api/estimate.hpp"
+
+#include "checkup/predictor.hpp"
+#include "checkup/rehearsal.hpp"
+#include "solve/schedule.hpp"
+
+namespace farsolve::node {
+namespace {
+
+using control::QueuePlace;
+
+pb::Job outline_of(const Shape& shape, bool fp64_only) {
+  pb::Job job;
+  job.set_n(shape.n);
+  job.set_rhs_count(shape.rhs_count);
+  job.set_dtype(shape.dtype);
+  job.mutable_matrix()->set_dtype(shape.matrix_dtype);
+  job.mutable_options()->set_fp64_only(fp64_only);
+  return job;
+}
+
+// A new job goes before those whose users have more ahead of them than its own has, and all their places
+// taken.
+void join(std::vector<QueuePlace>& queue, QueuePlace newcomer) {
+  const Index own = std::max<Index>(std::ranges::count(queue, newcomer.user, &QueuePlace::user),
+                                    control::kPlacesPerUser - 1);
+  auto place = queue.begin();
+  while (place != queue.end() &&
+         (place->running || std::ranges::count(queue.begin(), place, place->user, &QueuePlace::user) <= own))
+    ++place;
+  queue.insert(place, std::move(newcomer));
+}
+
+Bytes peak_memory(const Shape& shape, const std::string& precision, Index workers) {
+  return checkup::peak_memory((shape.matrix_size() + shape.rhs_size()) / workers, is_fp64_only(precision));
+}
+
+Json needs_of(const Shape& shape, const std::string& precision, const std::vector<Member>& workers,
+              const store::Store& store) {
+  const Index count = std::ssize(workers);
+  Bytes memory = 0, disk_free = 0, disk_total = 0;
+  for (const Member& worker : workers)
+    memory += worker.memory, disk_free += worker.disk_free, disk_total += worker.disk_total;
+  const Bytes peak = peak_memory(shape, precision, count);
+  const Bytes disk = disk_per_worker(shape, count, store);
+  return {{"memory",
+           {{"bytes", peak * count},
+            {"bytes_per_worker", peak},
+            {"reserved_bytes", solve::memory_needed(shape.matrix_size(), shape.rhs_size(), count)},
+            {"total_bytes", memory}}},
+          {"disk",
+           {{"bytes", disk * count},
+            {"bytes_per_worker", disk},
+            {"free_bytes", disk_free},
+            {"total_bytes", disk_total}}}};
+}
+
+Json basis_of(const checkup::wire::Rehearsal& rehearsal, Index precedents) {
+  const bool measured = rehearsal.measured_at_s() > 0;
+  const Json rates = {{"age_s", std::max(0.0, this_runtime().cluster_time_s() - rehearsal.measured_at_s())},
+                      {"fp64_flops_per_s", rehearsal.kernels().fp64()},
+                      {"fp32_flops_per_s", rehearsal.kernels().fp32()},
+                      {"split_flops_per_s", rehearsal.kernels().split()},
+                      {"round_trip_s", rehearsal.round_trip_s()},
+                      {"worker_bytes_per_s", rehearsal.worker_bytes_per_s()},
+                      {"link_bytes_per_s", rehearsal.link_bytes_per_s()},
+                      {"stored_bytes_per_s", rehearsal.stored_bytes_per_s()}};
+  return {{"rehearsal", measured ? rates : Json()}, {"jobs", precedents}};
+}
+
+}  // namespace
+
+Json estimate_document(Worker& worker, const Shape& shape, const std::string& precision,
+                       const std::string& user) {
+  check_shape(shape).value();
+  const pb::Job job = outline_of(shape, is_fp64_only(precision));
+  worker.members().quorum().check().value();
+  const solve::Services services = worker.services();
+  const auto rehearsal = checkup::latest_rehearsal(services, worker.etcd());
+  const std::vector<Member> workers = takers(worker.members());
+  const std::vector<pb::Job> jobs = services.jobs.list().value();
+  std::vector<QueuePlace> queue = services.jobs.queue().value();
+  const Index running = std::ranges::count(queue, true, &QueuePlace::running);
+  const Status fits = check_capacity(shape, worker.members().workers(), worker.store());
+
+  Json document = {{"n", shape.n},
+                   {"rhs_count", shape.rhs_count},
+                   {"dtype", name_of(shape.dtype)},
+                   {"precision", precision},
+                   {"input_bytes", shape.matrix_size() + shape.rhs_size()},
+                   {"workers", workers.size()},
+                   {"fits", fits.ok()},
+                   {"reason", fits ? "" : fits.error().message},
+                   {"queue", {{"running", running}, {"queued", std::ssize(queue) - running}}}};
+  document.update(needs_of(shape, precision, workers, worker.store()));
+  Index precedents = 0;
+  offload(Lane::io, [&] {
+    const checkup::Predictor predictor(rehearsal, workers, services.settings, jobs);
+    join(queue, {.id = {}, .user = user, .reason = {}, .outline = job});
+    const Seconds wait =
+        solve::forecast(queue, workers, services.settings, predictor.hardware()).at({}).start;
+    document["seconds"] = {{"upload", predictor.upload(job).count()},
+                           {"queued", wait.count()},
+                           {"solve", predictor.run(job).solve.count()}};
+    for (const std::string each : {"auto", "fp64"}) {
+      const auto run = predictor.run(outline_of(shape, is_fp64_only(each)));
+      document["precisions"][each] = {
+          {"workers", run.workers},
+          {"memory_bytes_per_worker", peak_memory(shape, each, std::ssize(workers))},
+          {"solve_s", run.solve.count()},
+          {"load_cases_s", run.load_cases.count()}};
+    }
+    precedents = predictor.precedents();
+  });
+  document["basis"] = basis_of(rehearsal, precedents);
+  return document;
+}
+
+}  // namespace farsolve::node

@@ -1,0 +1,59 @@
+#include "node/api/fair_pool.hpp"
+
+#include <algorithm>
+#include <vector>
+
+#include "core/probe.hpp"
+
+namespace farsolve::node {
+
+Semaphore::Permit FairPool::acquire(const std::string& user, Index amount) {
+  const std::shared_ptr<Ticket> ticket(
+      new Ticket{amount}, [this, user](Ticket* done) { release(user, *std::unique_ptr<Ticket>(done)); });
+  users_.try_emplace(user, User{.since = ++clock_}).first->second.waiting.push_back(ticket.get());
+  while (grant_one()) continue;
+  ticket->granted.wait([&] { return ticket->granted_from != nullptr; });
+  return ticket;
+}
+
+void FairPool::release(const std::string& name, Ticket& ticket) {
+  User& user = users_[name];
+  if (ticket.granted_from) {
+    ticket.granted_from->taken -= ticket.amount;
+    user.held -= ticket.amount;
+  } else {
+    user.waiting.remove(&ticket);
+  }
+  if (user.held == 0 && user.waiting.empty()) users_.erase(name);
+  while (grant_one()) continue;
+}
+
+// Nobody passes the first in line for the main stock, or a large request would never find room.
+bool FairPool::grant_one() {
+  std::vector<User*> line;
+  for (auto& [name, user] : users_) {
+    if (!user.waiting.empty()) line.push_back(&user);
+  }
+  std::ranges::sort(line, {}, [](User* user) { return std::pair(user->held, user->since); });
+  for (User* user : line) {
+    Ticket& ticket = *user->waiting.front();
+    const auto fits = [&](const Stock& stock) { return stock.taken + ticket.amount <= stock.capacity; };
+    if (user == line.front() && (main_.taken == 0 || fits(main_))) {
+      ticket.granted_from = &main_;
+    } else if (user->held == 0 && fits(reserve_)) {
+      probe("node.served_from_reserve");
+      ticket.granted_from = &reserve_;
+    } else {
+      continue;
+    }
+    ticket.granted_from->taken += ticket.amount;
+    user->held += ticket.amount;
+    user->since = ++clock_;
+    user->waiting.pop_front();
+    ticket.granted.notify();
+    return true;
+  }
+  return false;
+}
+
+}  // namespace farsolve::node

@@ -1,0 +1,15 @@
+#pragma once
+
+#include <set>
+#include <string>
+
+#include "node/worker/worker.hpp"
+
+namespace farsolve::node {
+
+// Why these workers and voters should not be stopped together now; empty if they may be. The other nodes are
+// asked afresh, since a quick restart passes before anyone lists a node as down. Waits in a fiber, and throws
+// Failure if a name is unknown or there is no quorum.
+std::string objection_to_stopping(const std::set<std::string>& names, Worker& worker);
+
+}  // namespace farsolve::node

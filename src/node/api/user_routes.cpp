@@ -1,0 +1,140 @@
+// The routes for users, tokens, sharing and the audit log.
+
+#include "control/account_edits.hpp"
+#include "control/quota.hpp"
+#include "core/token.hpp"
+#include "node/api/api.hpp"
+
+namespace farsolve::node {
+namespace {
+
+constexpr Index kMaxAuditEntries = 10'000;
+
+Json amounts(Json stored_bytes, Json unfinished_jobs) {
+  return {{"stored_bytes", stored_bytes}, {"unfinished_jobs", unfinished_jobs}};
+}
+
+Json user_document(const pb::User& user) {
+  const auto limit = [](Index most) { return most > 0 ? Json(most) : Json(); };
+  Json tokens = Json::array();
+  for (const pb::Token& token : user.tokens()) {
+    tokens.push_back({{"id", token_id(token.sha256())},
+                      {"label", token.label()},
+                      {"created_at_s", token.founding() ? Json() : Json(token.created_at_s())}});
+  }
+  return {{"name", user.name()},
+          {"admin", user.admin()},
+          {"quota", amounts(limit(user.max_stored_bytes()), limit(user.max_unfinished_jobs()))},
+          {"tokens", tokens}};
+}
+
+// Null is no limit, which the accounts have as zero.
+Index parse_limit(const Json& limit) {
+  if (limit.is_null()) return 0;
+  if (limit.is_number_integer() && limit.get<Index>() > 0) return limit;
+  throw Failure(error(Code::invalid, "a quota is a whole number above 0, or null for none"));
+}
+
+void apply_user_document(const Json& document, const std::string& name, pb::Accounts& accounts) {
+  pb::User& user = control::enrol(accounts, name);
+  const Json quota = document.value("quota", Json::object());
+  if (quota.contains("stored_bytes")) user.set_max_stored_bytes(parse_limit(quota["stored_bytes"]));
+  if (quota.contains("unfinished_jobs")) user.set_max_unfinished_jobs(parse_limit(quota["unfinished_jobs"]));
+  if (document.contains("admin")) control::set_admin(accounts, name, document["admin"]);
+}
+
+const std::string& self_or_managed(const HttpRequest& request) {
+  const std::string& name = request.path[2];
+  if (request.caller.admin || request.caller.name == name) return name;
+  throw Failure(error(Code::denied, "only an admin may do that for another user"));
+}
+
+}  // namespace
+
+void Api::check_user_exists(const std::string& name) {
+  const auto is_known = [&] { return !worker_.accounts().user(name).name().empty(); };
+  if (!is_known()) worker_.accounts().catch_up().value();
+  if (!is_known()) throw Failure(error(Code::invalid, "there is no user {}", name));
+}
+
+HttpReply Api::describe_user(const std::string& name) {
+  const pb::User user = worker_.accounts().user(name);
+  if (user.name().empty()) throw Failure(error(Code::not_found, "there is no user {}", name));
+  Json document = user_document(user);
+  document["usage"] = nullptr;
+  if (worker_.members().quorum().check()) {
+    const pb::Charge usage = worker_.table().usage(name).value();
+    document["usage"] = amounts(usage.stored_bytes(), usage.unfinished_jobs());
+  }
+  return reply_with(document);
+}
+
+HttpReply Api::me(const HttpRequest& request) { return describe_user(request.caller.name); }
+
+HttpReply Api::user(const HttpRequest& request) { return describe_user(self_or_managed(request)); }
+
+HttpReply Api::users(const HttpRequest&) {
+  Json users = Json::array();
+  for (const pb::User& user : worker_.accounts().all().users()) users.push_back(user_document(user));
+  return reply_with({{"users", users}});
+}
+
+HttpReply Api::put_user(const HttpRequest& request) {
+  const Json document = read_document(request);
+  const std::string& name = request.path[2];
+  worker_.accounts().change([&](pb::Accounts& all) { apply_user_document(document, name, all); }).value();
+  return describe_user(name);
+}
+
+HttpReply Api::remove_user(const HttpRequest& request) {
+  worker_.accounts().change([&](pb::Accounts& all) { control::remove_user(all, request.path[2]); }).value();
+  return reply_with();
+}
+
+HttpReply Api::add_token(const HttpRequest& request) {
+  const Json document = read_document(request);
+  pb::Token token;
+  token.set_sha256(parse_digest(document.at("sha256")));
+  token.set_label(document.value("label", ""));
+  token.set_created_at_s(this_runtime().cluster_time_s());
+  request.remark("token " + token_id(token.sha256()));
+  worker_.accounts()
+      .change([&](pb::Accounts& all) { control::add_token(all, request.path[2], token); })
+      .value();
+  return reply_with({{"id", token_id(token.sha256())}});
+}
+
+HttpReply Api::revoke_token(const HttpRequest& request) {
+  const std::string &name = self_or_managed(request), &id = request.path[4];
+  // A change calls on every worker, which a user must not be able to cause at will.
+  const auto is_it = [&](const pb::Token& token) { return token_id(token.sha256()) == id; };
+  if (!request.caller.admin && std::ranges::none_of(worker_.accounts().user(name).tokens(), is_it)) {
+    worker_.accounts().catch_up().value();
+    if (std::ranges::none_of(worker_.accounts().user(name).tokens(), is_it)) return reply_with();
+  }
+  worker_.accounts().change([&](pb::Accounts& all) { control::revoke_token(all, name, id); }).value();
+  return reply_with();
+}
+
+HttpReply Api::share(const HttpRequest& request) {
+  const std::string id = managed_job(request), reader = request.path[4];
+  const bool shared = request.method == "PUT";
+  if (shared && reader != control::kEveryone) check_user_exists(reader);
+  return reply_with(job_document({worker_.jobs().share(id, reader, shared).value()}, request.caller));
+}
+
+HttpReply Api::audit(const HttpRequest& request) {
+  pb::ReadAudit query;
+  query.set_since_s(parse_number<double>("since_s", parameter(request, "since_s", "0")));
+  query.set_until_s(parse_number<double>("until_s", parameter(request, "until_s", "inf")));
+  query.set_user(parameter(request, "user"));
+  query.set_without_strangers(parameter(request, "strangers") == "false");
+  query.set_limit(
+      std::min(kMaxAuditEntries, parse_number<Index>("limit", parameter(request, "limit", "100"))));
+  const AuditLog::Extract extract = audit_.read(query);
+  return {200, "application/json",
+          Buffer::copy_of(fmt::format(R"({{"entries":[{}],"silent_workers":{}}})",
+                                      fmt::join(extract.entries, ","), Json(extract.silent_workers).dump()))};
+}
+
+}  // namespace farsolve::node

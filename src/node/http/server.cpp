@@ -1,0 +1,311 @@
+#include "node/http/server.hpp"
+
+#include <atomic>
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/read.hpp>
+#include <boost/asio/write.hpp>
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/http.hpp>
+#include <nlohmann/json.hpp>
+#include <thread>
+
+#include "core/address.hpp"
+#include "core/fiber.hpp"
+#include "core/http_status.hpp"
+#include "core/probe.hpp"
+#include "node/http/seats.hpp"
+#include "node/http/target.hpp"
+#include "tls/stream.hpp"
+
+namespace farsolve::node {
+
+namespace asio = boost::asio;
+namespace http = boost::beast::http;
+using asio::ip::tcp;
+using ErrorCode = boost::system::error_code;
+
+namespace {
+
+// One more displaces another, as Seats chooses. Those on their way out may take a moment.
+constexpr Index kMaxConnections = 2048, kMaxLeaving = 256;
+// For the whole head of a request.
+constexpr Seconds kIdlePatience{30}, kPatienceWithStranger{10};
+// Between the further requests of all strangers together.
+constexpr Seconds kStrangersInterval{0.002};
+// A transfer holds memory that others wait for. In each such stretch it must keep the least rate, and one
+// that ends it in the longest time.
+constexpr Seconds kTransferPatience{10}, kLongestTransfer{1800};
+constexpr double kLeastBytesPerSecond = 4096;
+// A client that is still sending would miss the reply if we hung up, so this much is read and dropped.
+constexpr Bytes kMaxDiscardedBytes = 64 * kMiB;
+
+struct Disconnected {};
+
+// Lets a fiber wait for operations on one socket, which run on the server's thread.
+template <class Socket>
+class Waiter {
+ public:
+  Waiter(Runtime& runtime, Socket& socket) : runtime_(runtime), socket_(socket) {}
+
+  // Closes the socket once fewer than `least` bytes have moved in `patience`, or when cancelled, and then
+  // waits for the operation all the same, so that it may refer to the caller's locals.
+  template <class Start>
+  ErrorCode wait(Seconds patience, Start start, Bytes least = 1) {
+    moved_ = 0;
+    std::optional<ErrorCode> outcome;
+    asio::post(socket_.get_executor(), [&] {
+      start([this, &outcome](ErrorCode problem, auto...) {
+        report([&outcome, problem] { outcome = problem; });
+      });
+    });
+    const auto ended = [&] { return outcome.has_value(); };
+    try {
+      for (Bytes seen = 0; !signal_.wait_for(patience, ended); seen = moved_) {
+        if (moved_ - seen < least) return close_and_wait(ended), asio::error::timed_out;
+      }
+    } catch (const Cancelled&) {
+      close_and_wait(ended);
+      throw;
+    }
+    return *outcome;
+  }
+
+  // A completion condition that asks for everything, and counts what has moved.
+  auto transfer_all() {
+    return [this](ErrorCode problem, std::size_t moved) {
+      return moved_ = Bytes(moved), problem ? 0 : std::size_t(kMiB);
+    };
+  }
+
+ private:
+  void report(std::function<void()> note) {
+    runtime_.post([this, note = std::move(note)] { note(), signal_.notify(); });
+  }
+
+  void close_and_wait(const std::function<bool()>& ended) {
+    const Shield shield;
+    bool closed = false;
+    asio::post(socket_.get_executor(), [&] {
+      ErrorCode ignored;
+      socket_.close(ignored);
+      report([&closed] { closed = true; });
+    });
+    signal_.wait([&] { return closed && ended(); });
+  }
+
+  Runtime& runtime_;
+  Socket& socket_;
+  Signal signal_;
+  std::atomic<Bytes> moved_ = 0;
+};
+
+std::string bearer_token(boost::beast::string_view authorization) {
+  const boost::beast::string_view scheme = "Bearer ";
+  if (!boost::beast::iequals(authorization.substr(0, scheme.size()), scheme)) return "";
+  return std::string(authorization.substr(scheme.size()));
+}
+
+std::string peer_of(const tls::Socket& socket) {
+  ErrorCode ignored;
+  return socket.remote_endpoint(ignored).address().to_string();
+}
+
+// What all connections share.
+struct Hall {
+  const HttpServer::Handler handler;
+  Seats seats = {};
+  Semaphore strangers_turn{1};
+};
+
+class Connection {
+ public:
+  Connection(Runtime& runtime, tls::Stream& socket, Hall& hall, Seats::Seat seat)
+      : socket_(socket),
+        waiter_(runtime, socket.lowest_layer()),
+        hall_(hall),
+        seat_(seat),
+        peer_(peer_of(socket.lowest_layer())) {}
+
+  void serve(const tls::Context& tls) {
+    try {
+      transfer(0, [&](auto done) { socket_.async_answer_handshake(tls, done); });
+      while (serve_one()) {
+        if (known_) continue;
+        const auto turn = hall_.strangers_turn.acquire();
+        sleep_for(kStrangersInterval);
+      }
+    } catch (const Disconnected&) {
+    }
+  }
+
+ private:
+  // Returns whether another request may follow.
+  bool serve_one() {
+    http::request_parser<http::empty_body> parser;
+    parser.body_limit(std::numeric_limits<Bytes>::max());
+    const ErrorCode problem = waiter_.wait(known_ ? kIdlePatience : kPatienceWithStranger, [&](auto done) {
+      http::async_read_header(socket_, incoming_, parser, done);
+    });
+    const ErrorCode hung_up = http::error::end_of_stream;
+    if (problem && (problem == hung_up || problem.category() != hung_up.category())) return false;
+    if (problem || parser.chunked()) {
+      const std::string fault = problem ? problem.message() : "a body needs a Content-Length";
+      send(error_reply(error(Code::invalid, "the request is malformed: {}", fault)), false);
+      return false;
+    }
+
+    const auto& header = parser.get();
+    unread_ = Bytes(parser.content_length().value_or(0));
+    awaits_permission_ = boost::beast::iequals(header[http::field::expect], "100-continue");
+    known_ = false;
+    const auto reply = capture([&] {
+      HttpRequest request{.method = std::string(header.method_string()),
+                          .token = bearer_token(header[http::field::authorization]),
+                          .peer = peer_,
+                          .content_length = unread_};
+      request.read_body = [this] { return read(unread_); };
+      request.identify = [this](const std::string& user) {
+        known_ = true, hall_.seats.identify(seat_, user);
+      };
+      parse_target({header.target().data(), header.target().size()}, request);
+      return hall_.handler(request);
+    });
+    while (unread_ > 0 && unread_ <= kMaxDiscardedBytes && !awaits_permission_)
+      read(std::min(unread_, 64 * kKiB));
+    const bool keep_alive = header.keep_alive() && unread_ == 0;
+    send(reply ? reply.value() : error_reply(reply.error()), keep_alive);
+    return keep_alive;
+  }
+
+  Buffer read(Bytes size) {
+    if (std::exchange(awaits_permission_, false)) write("HTTP/1.1 100 Continue\r\n\r\n", {});
+    const Buffer body = Buffer::allocate(size);
+    asio::mutable_buffer rest(body.data(), size);
+    const std::size_t buffered = asio::buffer_copy(rest, incoming_.data());
+    incoming_.consume(buffered);
+    rest += buffered;
+    if (rest.size() > 0)
+      transfer(size, [&](auto done) { asio::async_read(socket_, rest, waiter_.transfer_all(), done); });
+    unread_ -= size;
+    return body;
+  }
+
+  void send(const HttpReply& reply, bool keep_alive) {
+    const std::string phrase(http::obsolete_reason(http::int_to_status(reply.status)));
+    write(
+        fmt::format("HTTP/1.1 {} {}\r\nContent-Type: {}\r\nContent-Length: {}\r\nConnection: {}\r\n{}{}\r\n",
+                    reply.status, phrase, reply.content_type, reply.body.size(),
+                    keep_alive ? "keep-alive" : "close",
+                    reply.status == 401 ? "WWW-Authenticate: Bearer\r\n" : "", reply.headers),
+        reply.body.view());
+  }
+
+  void write(std::string_view head, std::string_view body) {
+    const std::array pieces = {asio::buffer(head), asio::buffer(body)};
+    transfer(std::ssize(body),
+             [&](auto done) { asio::async_write(socket_, pieces, waiter_.transfer_all(), done); });
+  }
+
+  template <class Start>
+  void transfer(Bytes size, Start start) {
+    const double rate = std::max(kLeastBytesPerSecond, double(size) / kLongestTransfer.count());
+    if (waiter_.wait(kTransferPatience, start, Bytes(rate * kTransferPatience.count()))) throw Disconnected();
+  }
+
+  tls::Stream& socket_;
+  Waiter<tls::Socket> waiter_;
+  Hall& hall_;
+  const Seats::Seat seat_;
+  const std::string peer_;
+  boost::beast::flat_buffer incoming_;
+  Bytes unread_ = 0;  // of the current request's body
+  bool awaits_permission_ = false;
+  bool known_ = false;  // the latest request had a good token
+};
+
+tcp::acceptor listen_on(asio::io_context& io, const Address& address) {
+  const HostAndPort where = split_address(address).value();
+  try {
+    return {io, *tcp::resolver(io).resolve(where.host, std::to_string(where.port)).begin()};
+  } catch (const boost::system::system_error& problem) {
+    throw Failure(error(Code::failed, "cannot serve the API on {}: {}", address, problem.what()));
+  }
+}
+
+}  // namespace
+
+HttpReply error_reply(const Error& error) {
+  const HttpError kind = http_error_of(error.code);
+  const nlohmann::json document = {{"code", kind.name}, {"message", error.message}};
+  return {kind.status, "application/json",
+          Buffer::copy_of(document.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace))};
+}
+
+class HttpServer::State {
+ public:
+  State(Runtime& runtime, const Address& address, tls::Context tls, Handler handler)
+      : runtime_(runtime),
+        tls_(std::move(tls)),
+        hall_{std::move(handler)},
+        acceptor_(listen_on(io_, address)),
+        scope_(runtime) {
+    scope_.spawn([this] { accept_forever(); });
+  }
+
+ private:
+  void accept_forever() {
+    constexpr Seconds kForever{1e9};
+    Waiter waiter(runtime_, acceptor_);
+    for (;;) {
+      const auto permit = connections_.acquire();
+      const auto socket = std::make_shared<tls::Stream>(io_);
+      if (waiter.wait(kForever, [&](auto done) { acceptor_.async_accept(socket->lowest_layer(), done); })) {
+        sleep_for(Seconds(0.1));  // out of descriptors, most likely
+        continue;
+      }
+      ErrorCode ignored;
+      socket->lowest_layer().set_option(tcp::no_delay(true), ignored);
+      seat(socket, permit);
+    }
+  }
+
+  void seat(std::shared_ptr<tls::Stream> socket, Semaphore::Permit permit) {
+    for (const Seats::Seat gone : std::exchange(gone_, {})) fibers_.erase(gone);
+    if (hall_.seats.size() == kMaxConnections) {
+      probe("node.connection_displaced");
+      const Seats::Seat displaced = hall_.seats.most_dispensable();
+      hall_.seats.leave(displaced);
+      fibers_.at(displaced).cancel();
+    }
+    const Seats::Seat seat = hall_.seats.take(peer_of(socket->lowest_layer()));
+    const std::shared_ptr<void> stay(nullptr, [this, seat](void*) {
+      hall_.seats.leave(seat);
+      gone_.push_back(seat);
+    });
+    fibers_.try_emplace(seat, runtime_).first->second.spawn([this, socket, seat, stay, permit] {
+      Connection(runtime_, *socket, hall_, seat).serve(tls_);
+    });
+  }
+
+  Runtime& runtime_;
+  const tls::Context tls_;
+  Hall hall_;
+  asio::io_context io_;
+  tcp::acceptor acceptor_;
+  std::jthread thread_{[this](std::stop_token stop) {
+    const auto busy = asio::make_work_guard(io_);
+    const std::stop_callback on_stop(stop, [this] { io_.stop(); });
+    io_.run();
+  }};
+  Semaphore connections_{kMaxConnections + kMaxLeaving};
+  std::vector<Seats::Seat> gone_;
+  std::map<Seats::Seat, Scope> fibers_;
+  Scope scope_;
+};
+
+HttpServer::HttpServer(Runtime& runtime, const Address& address, tls::Context tls, Handler handler)
+    : state_(std::make_unique<State>(runtime, address, std::move(tls), std::move(handler))) {}
+
+HttpServer::~HttpServer() = default;
+
+}  // namespace farsolve::node

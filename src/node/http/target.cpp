@@ -1,0 +1,42 @@
+#include "node/http/target.hpp"
+
+#include "core/digest.hpp"
+
+namespace farsolve::node {
+namespace {
+
+std::vector<std::string_view> split(std::string_view text, char separator) {
+  std::vector<std::string_view> pieces;
+  for (std::size_t begin = 0, end = 0; end != text.npos; begin = end + 1) {
+    end = text.find(separator, begin);
+    pieces.push_back(text.substr(begin, end - begin));
+  }
+  return pieces;
+}
+
+std::string unescape(std::string_view text) {
+  const auto pieces = split(text, '%');
+  std::string plain(pieces.front());
+  for (const std::string_view piece : std::span(pieces).subspan(1)) {
+    const auto byte = from_hex(piece.substr(0, 2));
+    if (!byte || byte->size() != 1) throw Failure(error(Code::invalid, "the URL has a malformed escape"));
+    plain.append(byte.value()).append(piece.substr(2));
+  }
+  return plain;
+}
+
+}  // namespace
+
+void parse_target(std::string_view target, HttpRequest& request) {
+  const auto halves = split(target, '?');
+  const auto segments = split(halves.front(), '/');
+  for (const std::string_view segment : std::span(segments).subspan(1))
+    request.path.push_back(unescape(segment));
+  if (halves.size() < 2) return;
+  for (const std::string_view pair : split(halves[1], '&')) {
+    const auto sides = split(pair, '=');
+    request.query[unescape(sides.front())] = sides.size() > 1 ? unescape(sides[1]) : "";
+  }
+}
+
+}  // namespace farsolve::node

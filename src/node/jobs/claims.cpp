@@ -1,0 +1,202 @@
+#include "node/jobs/claims.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+
+#include "core/buckets.hpp"
+#include "core/parts.hpp"
+#include "core/probe.hpp"
+#include "node/jobs/admission.hpp"
+
+namespace farsolve::node {
+namespace {
+
+using control::holds_room;
+using control::Upload;
+
+constexpr char kShortOfSpace[] = "the workers' disks are short of space";
+constexpr Bytes kRoomForParts = 32 * kMaxPartBytes;
+// Measuring asks every worker, so only the front of a long line does it.
+constexpr Index kWaitersThatMeasure = 8;
+// Enough to repair the loss of one worker in eight.
+constexpr Index kInputPerRepairRoom = 8;
+// On the slow side, so that a job that takes snapshots has been expected to.
+constexpr double kFlopsPerThread = 5e9;
+
+// Jobs run side by side only while they fit the workers' memory together.
+Bytes most_running(const std::vector<Bytes>& sizes, Bytes memory) {
+  if (sizes.empty()) return 0;
+  return std::min(std::reduce(sizes.begin(), sizes.end()), std::max(std::ranges::max(sizes), memory));
+}
+
+}  // namespace
+
+Claims::Claims(control::JobTable& table, const Directory& directory, store::Store& store,
+               const Settings& settings)
+    : table_(table),
+      directory_(directory),
+      store_(store),
+      max_lost_work_(settings.max_lost_work_s),
+      lapse_after_(std::max(10.0, settings.upload_expiry_s / 30)) {}
+
+pb::Job Claims::obtain(const pb::Job& job) {
+  if (job.state() != pb::UPLOADING || holds_room(job.claim())) return job;
+  const Line line = line_of(job.id());
+  // A borrower keeps a cached matrix from being evicted, so it must not wait behind those who need that.
+  const Status room = job.matrix_of().empty() ? find_room(job, line) : Status();
+  if (!room) {
+    probe("node.upload_waits_its_turn");
+    lapse_idle(line);
+    if (job.reason() != room.error().message)
+      move(job.id(), job.claim().state(), pb::Claim::WAITING, room.error().message);
+    throw Failure(room.error());
+  }
+  const auto grant = [&](pb::Job& latest) -> Status {
+    if (latest.state() != pb::UPLOADING || holds_room(latest.claim())) return {};
+    latest.mutable_claim()->set_state(pb::Claim::GRANTED);
+    latest.mutable_claim()->set_grants(latest.claim().grants() + 1);
+    latest.clear_reason();
+    return {};
+  };
+  return table_.update(job.id(), grant).value();
+}
+
+// Earlier uploads count whether or not they have been granted yet, so two grants need not see each other.
+// Only a newcomer that passes one in the moment of its grant can overdraw the disks, which stall() puts
+// right.
+Claims::Line Claims::line_of(const std::string& id) {
+  const control::Demand demand = table_.demand().value();
+  Line line{.acknowledged = demand.acknowledged};
+  bool ahead = true;
+  for (const Upload& upload : demand.uploads) {
+    ahead = ahead && upload.id != id;
+    if (upload.id != id && holds_room(upload.claim)) line.granted.push_back(upload);
+    if (ahead && upload.claim.state() == pb::Claim::WAITING) line.waiting_ahead.push_back(upload);
+    if (ahead && upload.claim.state() == pb::Claim::STALLED) line.stalled_ahead = true;
+  }
+  return line;
+}
+
+Status Claims::find_room(const pb::Job& job, const Line& line) {
+  const auto wait = [&](const Line& counted) {
+    return error(Code::no_space,
+                 "{}: the job needs {:.2f} GB, and {} uploads are ahead of it; it starts when other jobs end "
+                 "or are deleted",
+                 kShortOfSpace, double(disk_needed(job.claim(), {})) / 1e9,
+                 counted.granted.size() + counted.waiting_ahead.size());
+  };
+  if (line.stalled_ahead) return wait(line);
+
+  // The directory's figures may be from before the acknowledged jobs were stored.
+  Bytes acknowledged = 0, listed_free = 0;
+  for (const pb::Claim& claim : line.acknowledged) acknowledged += stored_size(claim.matrix_size());
+  for (const Member& worker : takers(directory_)) listed_free += worker.disk_free;
+  if (listed_free / 2 >= disk_needed(job.claim(), line) + acknowledged) return {};
+  if (std::ssize(line.waiting_ahead) >= kWaitersThatMeasure) return wait(line);
+
+  std::vector<std::string> begun{bucket_name("matrix", job.id())};
+  for (const Upload& upload : line.granted) begun.push_back(bucket_name("matrix", upload.id));
+  const store::Room room = store_.room(begun);
+  // One that would not fit even after all the others have ended waits for an operator, and holds nobody up.
+  Line counted = line;
+  std::erase_if(counted.waiting_ahead, [&](const Upload& upload) {
+    return disk_needed(upload.claim, {}) > room.free + room.stored + acknowledged;
+  });
+  const Bytes lacking = disk_needed(job.claim(), counted) - room.stored;
+  if (lacking <= room.free) return {};
+  if (counted.waiting_ahead.empty())
+    store_.make_room((lacking + lacking / 8) / std::ssize(takers(directory_)));
+  return wait(counted);
+}
+
+// On all disks together. A job that is alone needs no room to spare, or the largest would never start.
+Bytes Claims::disk_needed(const pb::Claim& own, const Line& line) const {
+  std::vector<pb::Claim> others = line.acknowledged;
+  Bytes to_store = own.matrix_size() + 2 * own.rhs_size();  // A, b and x
+  for (const pb::Claim& claim : line.acknowledged) to_store += claim.rhs_size();
+  for (const auto* uploads : {&line.granted, &line.waiting_ahead}) {
+    for (const Upload& upload : *uploads) {
+      to_store += upload.claim.matrix_size() + 2 * upload.claim.rhs_size();
+      others.push_back(upload.claim);
+    }
+  }
+  Bytes memory = 0;
+  for (const Member& worker : takers(directory_)) memory += worker.memory;
+  std::vector<Bytes> all{own.matrix_size()}, saving;
+  for (const pb::Claim& claim : others) {
+    to_store += claim.matrix_size() / kInputPerRepairRoom;
+    all.push_back(claim.matrix_size());
+    if (needs_snapshots(claim)) saving.push_back(claim.matrix_size());
+  }
+  // Half of the largest job, or else whatever of the running jobs' tiles half of the workers cannot hold.
+  const Bytes spill = std::max(std::ranges::max(all) / 2, most_running(all, memory) - memory / 2);
+  return stored_size(to_store + most_running(saving, memory)) + spill;
+}
+
+bool Claims::needs_snapshots(const pb::Claim& claim) const {
+  double flops_per_s = 0;
+  for (const Member& worker : takers(directory_)) flops_per_s += kFlopsPerThread * double(worker.threads);
+  const Index entries = claim.matrix_size() / entry_bytes(claim.matrix_dtype());
+  const double flops = 2.0 / 3 * std::pow(double(entries), 1.5) * products_per_entry(claim.matrix_dtype());
+  return flops > flops_per_s * max_lost_work_.count();
+}
+
+// Ages are counted on this worker's own clock.
+void Claims::lapse_idle(const Line& line) {
+  std::erase_if(first_seen_, [&](const auto& seen) { return now() - seen.second > 10 * lapse_after_; });
+  for (const auto* uploads : {&line.granted, &line.waiting_ahead}) {
+    for (const Upload& upload : *uploads) {
+      if (now() - first_seen_.try_emplace(upload.touched, now()).first->second < lapse_after_) continue;
+      probe("node.claim_lapsed");
+      move(upload.id, upload.claim.state(), pb::Claim::LAPSED,
+           "the upload was idle while others waited for disk space; its parts may have to be sent again");
+    }
+  }
+}
+
+Error Claims::stall(const pb::Job& job) {
+  probe("node.upload_waits_for_disk");
+  store_.make_room(kRoomForParts);
+  const auto reason = fmt::format("{}; the upload goes on when jobs end or are deleted", kShortOfSpace);
+  if (job.claim().state() == pb::Claim::GRANTED)
+    move(job.id(), pb::Claim::GRANTED, pb::Claim::STALLED, reason);
+  const Line line = line_of(job.id());
+  lapse_idle(line);
+  // If no job is going to end, only the later uploads have anything to give.
+  if (line.acknowledged.empty()) take_back_after(job.id(), reason);
+  return {Code::no_space, reason};
+}
+
+void Claims::take_back_after(const std::string& id, const std::string& reason) {
+  const control::Demand demand = table_.demand().value();
+  bool later = false;
+  for (const Upload& upload : demand.uploads) {
+    if (later && holds_room(upload.claim) && upload.claim.matrix_size() > 0) {
+      probe("node.claim_taken_back");
+      move(upload.id, upload.claim.state(), pb::Claim::WAITING, reason);
+    }
+    later = later || upload.id == id;
+  }
+}
+
+void Claims::resume(const pb::Job& job) {
+  if (job.claim().state() == pb::Claim::STALLED) move(job.id(), pb::Claim::STALLED, pb::Claim::GRANTED, "");
+}
+
+// Best effort: whoever needs the change comes back for it.
+void Claims::move(const std::string& id, pb::Claim::State from, pb::Claim::State to,
+                  const std::string& reason) {
+  std::ignore = table_.update(id, [&](pb::Job& job) -> Status {
+    if (job.state() != pb::UPLOADING || job.claim().state() != from) return {};
+    job.mutable_claim()->set_state(to);
+    job.set_reason(reason);
+    return {};
+  });
+}
+
+Bytes Claims::stored_size(Bytes size) const {
+  return store_.bytes_per_worker(size) * std::ssize(takers(directory_));
+}
+
+}  // namespace farsolve::node

@@ -1,0 +1,194 @@
+#include "node/jobs/jobs.hpp"
+
+#include <algorithm>
+
+#include "core/probe.hpp"
+
+namespace farsolve::node {
+namespace {
+
+using control::has_ended;
+
+constexpr Index kRecordsAtOnce = 16;
+
+// Short when the end may be near.
+Seconds poll_interval(const pb::Job& job) {
+  if (job.state() != pb::RUNNING) return Seconds(0.05);
+  const double remaining_s = job.progress().estimated_remaining_s();
+  return Seconds(remaining_s > 10 ? 1 : remaining_s > 4 ? 0.25 : 0.05);
+}
+
+}  // namespace
+
+JobView paused(pb::Job job, const Error& outage) {
+  job.set_reason(outage.message);
+  return {std::move(job), true};
+}
+
+void explain(JobView& view, const solve::Outlook& outlook) {
+  if (view.job.state() == pb::QUEUED) {
+    view.job.set_reason(outlook.reason.empty() ? "Next to start." : outlook.reason);
+    view.estimated_start = outlook.start;
+  }
+  // Once a job has measured its own rate, it knows better than the model.
+  if (view.job.progress().flops_per_s() == 0 && outlook.finish > Seconds(0))
+    view.estimated_finish = outlook.finish;
+}
+
+Jobs::Jobs(control::JobTable& table, control::Membership& members, store::Store& store, Records& records,
+           UnfinishedJobs& unfinished, solve::Gauge& gauge, const Settings& settings)
+    : table_(table),
+      members_(members),
+      store_(store),
+      records_(records),
+      unfinished_(unfinished),
+      gauge_(gauge),
+      settings_(settings) {}
+
+Result<JobView> Jobs::status(const std::string& id, Seconds wait) {
+  auto job = confirmed(id);
+  if (job && !has_ended(job->state()) && wait > Seconds(0)) job = await_ending(job.value(), wait);
+  if (!job && job.error().code == Code::unavailable) {
+    // Only an unfinished job can be shown: an ended one may have been deleted since.
+    probe("node.status_without_quorum");
+    const auto known = unfinished_.last_known(id);
+    if (known) return paused(*known, job.error());
+  }
+  return capture([&] {
+    JobView view{shown(job.value())};
+    if (view.job.state() == pb::QUEUED) explain_waits({&view, 1});
+    return view;
+  });
+}
+
+Result<pb::Job> Jobs::confirmed(const std::string& id) {
+  return doubting_absence([&] { return table_.get(id); });
+}
+
+// Asks with a quorum, and asks again before a newcomer says that there is no such job.
+Result<pb::Job> Jobs::doubting_absence(const std::function<Result<pb::Job>()>& ask) {
+  for (;;) {
+    if (const Status quorum = members_.quorum().check(); !quorum) return quorum.error();
+    auto job = ask();
+    if (job || job.error().code != Code::not_found || !members_.wait_while_newcomer()) return job;
+    probe("node.absence_doubted");
+  }
+}
+
+Result<pb::Job> Jobs::await_ending(pb::Job job, Seconds wait) {
+  for (const Instant deadline = now() + wait; now() < deadline && members_.quorum().check();) {
+    sleep_for(poll_interval(job));
+    const auto hint = table_.peek(job.id());
+    if (!hint) continue;
+    // An ending is final, and this one came after the call began, so it needs no confirmation.
+    if (has_ended(hint->state())) return hint;
+    job = hint.value();
+  }
+  return confirmed(job.id());
+}
+
+pb::Job Jobs::shown(pb::Job job) {
+  unfinished_.note(job);
+  records_.secure(job).value();
+  if (job.state() == pb::DELETED) throw Failure(error(Code::not_found, "job {} was deleted", job.id()));
+  return job;
+}
+
+void Jobs::explain_waits(std::span<JobView> views) {
+  if (std::ranges::none_of(views, [](const JobView& view) { return view.job.state() == pb::QUEUED; })) return;
+  const auto queue = table_.queue();
+  if (!queue) return;
+  const auto outlooks = solve::forecast(queue.value(), members_.workers(), settings_, gauge_.hardware());
+  for (JobView& view : views) {
+    if (view.job.state() != pb::QUEUED) continue;
+    // If the queue no longer has it waiting, it has only just started.
+    const auto found = outlooks.find(view.job.id());
+    explain(view, found == outlooks.end() ? solve::Outlook() : found->second);
+  }
+}
+
+Result<std::vector<JobView>> Jobs::list(const std::function<bool(const pb::Job&)>& wanted) {
+  return capture([&] {
+    std::vector<JobView> views;
+    if (const Status quorum = members_.quorum().check(); !quorum) {
+      for (const auto& [id, job] : unfinished_.all()) {
+        if (wanted(job)) views.push_back(paused(job, quorum.error()));
+      }
+      // An empty list would say that there are no jobs.
+      if (views.empty()) quorum.value();
+      return views;
+    }
+    std::vector<pb::Job> jobs = table_.list().value();
+    std::erase_if(jobs, std::not_fn(wanted));
+    for_each_index(std::ssize(jobs), kRecordsAtOnce, [&](Index i) {
+      records_.secure(jobs[i]).value();
+    }).value();
+    for (pb::Job& job : jobs) {
+      if (job.state() != pb::DELETED) views.push_back({std::move(job)});
+    }
+    explain_waits(views);
+    return views;
+  });
+}
+
+Result<pb::Job> Jobs::cancel(const std::string& id) {
+  const auto stop = [](pb::Job& job) -> Status {
+    if (has_ended(job.state())) return {};
+    job.set_state(pb::CANCELLED);
+    job.set_reason("a client cancelled it");
+    return {};
+  };
+  return capture([&] { return shown(doubting_absence([&] { return table_.update(id, stop); }).value()); });
+}
+
+Status Jobs::erase(const std::string& id) {
+  const auto leave_tombstone = [](pb::Job& job) -> Status {
+    if (job.state() == pb::DELETED) return {};
+    pb::Job tombstone;
+    tombstone.set_id(job.id());
+    tombstone.set_user(job.user());
+    tombstone.set_state(pb::DELETED);
+    tombstone.set_epoch(job.epoch());
+    tombstone.set_input_digest(job.input_digest());
+    job = tombstone;
+    return {};
+  };
+  return capture([&] {
+    const pb::Job tombstone = doubting_absence([&] { return table_.update(id, leave_tombstone); }).value();
+    records_.secure(tombstone).value();
+  });
+}
+
+Result<pb::Job> Jobs::share(const std::string& id, const std::string& reader, bool shared) {
+  const auto edit = [&](pb::Job& job) -> Status {
+    if (job.state() == pb::DELETED) return {};
+    std::set<std::string> readers(job.shared_with().begin(), job.shared_with().end());
+    shared ? void(readers.insert(reader)) : void(readers.erase(reader));
+    job.mutable_shared_with()->Assign(readers.begin(), readers.end());
+    return {};
+  };
+  return capture([&] { return shown(doubting_absence([&] { return table_.update(id, edit); }).value()); });
+}
+
+Result<pb::Job> Jobs::solved_job(const std::string& id) {
+  return capture([&] {
+    const pb::Job job = shown(confirmed(id).value());
+    if (job.state() == pb::SOLVED) return job;
+    if (!has_ended(job.state())) throw Failure(error(Code::unavailable, "job {} has not finished yet", id));
+    throw Failure(error(Code::failed, "job {} has no result: {}", id, job.reason()));
+  });
+}
+
+Result<Buffer> Jobs::result(const pb::Job& solved) {
+  const auto x = store_.get_blob(solved.result());
+  if (!x)
+    return error(Code::unavailable, "the result of job {} cannot be read now: {}", solved.id(),
+                 x.error().message);
+  Digest digest;
+  offload(Lane::io, [&] { digest = sha256(x->view()); });
+  if (digest == solved.result_sha256()) return x;
+  probe("node.result_damaged");
+  return error(Code::unavailable, "the result of job {} was damaged as it was read; try again", solved.id());
+}
+
+}  // namespace farsolve::node

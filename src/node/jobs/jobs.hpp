@@ -1,0 +1,68 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "control/job_table.hpp"
+#include "control/membership.hpp"
+#include "node/jobs/records.hpp"
+#include "solve/gauge.hpp"
+#include "solve/schedule.hpp"
+#include "store/store.hpp"
+
+namespace farsolve::node {
+
+// A job as a client may see it.
+struct JobView {
+  pb::Job job;
+  bool paused = false;  // there is no quorum, and `job` is the last that is known of it
+  std::optional<Seconds> estimated_start = {};  // from now, if it is queued
+  std::optional<Seconds> estimated_finish = {};
+};
+
+JobView paused(pb::Job job, const Error& outage);
+// Gives a queued or running job the reason and the times of its forecast.
+void explain(JobView& view, const solve::Outlook& outlook);
+
+// What clients do with jobs that exist. Calls wait in a fiber, and are safe to repeat at any worker.
+class Jobs {
+ public:
+  Jobs(control::JobTable& table, control::Membership& members, store::Store& store, Records& records,
+       UnfinishedJobs& unfinished, solve::Gauge& gauge, const Settings& settings);
+
+  // Answers after `wait`, or as soon as the job has ended.
+  Result<JobView> status(const std::string& id, Seconds wait = {});
+  // Without a quorum it has only the unfinished jobs, and `wanted` is shown them as shared with nobody.
+  Result<std::vector<JobView>> list(const std::function<bool(const pb::Job&)>& wanted = [](const pb::Job&) {
+    return true;
+  });
+  // A job that has ended stays as it is.
+  Result<pb::Job> cancel(const std::string& id);
+  Status erase(const std::string& id);
+  Result<pb::Job> share(const std::string& id, const std::string& reader, bool shared);
+  // As a quorum has it. A client may not see it yet, since it may not be on record.
+  Result<pb::Job> confirmed(const std::string& id);
+
+  // Fails with unavailable if the job has not ended, and with failed if it has no result.
+  Result<pb::Job> solved_job(const std::string& id);
+  // x, checked against the job's result_sha256.
+  Result<Buffer> result(const pb::Job& solved);
+
+ private:
+  Result<pb::Job> doubting_absence(const std::function<Result<pb::Job>()>& ask);
+  Result<pb::Job> await_ending(pb::Job job, Seconds wait);
+  pb::Job shown(pb::Job job);
+  void explain_waits(std::span<JobView> views);
+
+  control::JobTable& table_;
+  control::Membership& members_;
+  store::Store& store_;
+  Records& records_;
+  UnfinishedJobs& unfinished_;
+  solve::Gauge& gauge_;
+  const Settings& settings_;
+};
+
+}  // namespace farsolve::node

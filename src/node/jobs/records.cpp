@@ -1,0 +1,176 @@
+#include "node/jobs/records.hpp"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "core/buckets.hpp"
+#include "core/data_format.hpp"
+#include "core/outside.hpp"
+#include "core/probe.hpp"
+#include "node/jobs/admission.hpp"
+
+namespace farsolve::node {
+namespace {
+
+constexpr std::string_view kKind = "record";
+constexpr Index kWidth = 16;
+
+// A record's index in its bucket: a later one overrules an earlier one.
+Index stage_of(pb::JobState state) { return state == pb::DELETED ? 2 : control::has_ended(state) ? 1 : 0; }
+
+// The same bytes whoever writes it, and whenever.
+pb::Job record_of(pb::Job job) {
+  job.clear_shared_with();  // or a recovery could undo an unshare
+  if (job.state() == pb::RUNNING) {
+    job.set_state(pb::QUEUED);
+    job.clear_reason();
+    job.clear_epoch();
+    job.clear_coordinator();
+    job.clear_progress();
+    job.clear_attempts();
+    job.clear_recoveries();
+    job.clear_accuracy();
+    pb::Timing timing;
+    timing.set_created_at_s(job.timing().created_at_s());
+    timing.set_acknowledged_at_s(job.timing().acknowledged_at_s());
+    *job.mutable_timing() = timing;
+    job.mutable_traffic()->clear_wan_rounds();
+    job.mutable_traffic()->clear_solve_wan_bytes();
+  }
+  job.set_recorded_state(job.state());
+  return job;
+}
+
+// A job of an impossible shape must neither reach the queue nor keep the others from being recovered.
+pb::Job job_of(pb::Job record) {
+  const Status possible = check_shape(shape_of(record));
+  if (possible || control::has_ended(record.state())) return record;
+  probe("node.impossible_record");
+  record.set_state(pb::FAILED);
+  record.set_reason("its record is damaged: " + possible.error().message);
+  return record;
+}
+
+Error must_wait(const std::string& reason) {
+  probe("node.recovery_waits");
+  return error(Code::unavailable,
+               "recovery could miss jobs: {}. Wait, or give up workers that are gone for good with --without "
+               "NAME, or all that are down with --force",
+               reason);
+}
+
+}  // namespace
+
+Records::Records(Runtime& runtime, control::Membership& members, control::Accounts& accounts,
+                 control::JobTable& table, store::Store& store, UnfinishedJobs& unfinished)
+    : members_(members),
+      accounts_(accounts),
+      table_(table),
+      store_(store),
+      unfinished_(unfinished),
+      scope_(runtime) {}
+
+Status Records::secure(const pb::Job& job) {
+  const pb::JobState state = job.state() == pb::RUNNING ? pb::QUEUED : job.state();
+  if (job.recorded_state() == state) return {};
+  unfinished_.announce(job);
+  const std::string bytes = stamped(record_of(job).SerializeAsString());
+  const auto receipt =
+      store_.put({bucket_name(kKind, job.id()), stage_of(state), sha256(bytes)}, Buffer::copy_of(bytes));
+  if (!receipt) {
+    return error(Code::unavailable, "job {} cannot be put on record yet: {}", job.id(),
+                 receipt.error().message);
+  }
+  // Nobody need wait for the note: without it, the record is only written once more.
+  scope_.spawn([this, id = job.id(), state] {
+    std::ignore = table_.update(id, [&](pb::Job& latest) -> Status {
+      if (stage_of(latest.state()) == stage_of(state)) latest.set_recorded_state(state);
+      return {};
+    });
+    if (state == pb::QUEUED) return;
+    for (const auto kind : {"matrix", "rhs", "result"}) store_.reconsider(bucket_name(kind, id));
+  });
+  return {};
+}
+
+Status Records::secure_all() {
+  const auto jobs = table_.list();
+  if (!jobs) return jobs.error();
+  return for_each_index(std::ssize(jobs.value()), kWidth, [&](Index i) { secure(jobs.value()[i]).value(); });
+}
+
+Result<pb::Job> Records::latest_record(const std::string& bucket, const std::vector<std::string>& witnesses) {
+  return capture([&] {
+    const std::vector<store::Holding> holdings = store_.census(bucket, witnesses).value();
+    // One that cannot be read was never finished, so no client has seen it.
+    if (holdings.empty()) throw Failure(error(Code::not_found, "{} holds no whole record", bucket));
+    const store::Holding& latest = holdings.back();
+    const auto bytes = store_.get(latest.id, latest.holders);
+    pb::Job job;
+    if (bytes && parse_bounded(unstamped(bytes->view(), bucket).value(), job)) return job_of(job);
+    throw Failure(error(Code::unavailable, "the record in {} cannot be read now", bucket));
+  });
+}
+
+Result<std::vector<pb::Job>> Records::latest_records(const std::vector<std::string>& witnesses) {
+  return capture([&] {
+    const std::vector<std::string> buckets = store_.buckets(bucket_name(kKind, ""), witnesses).value();
+    std::vector<pb::Job> jobs;
+    for_each_index(std::ssize(buckets), kWidth, [&](Index i) {
+      auto job = latest_record(buckets[i], witnesses);
+      if (job || job.error().code != Code::not_found) jobs.push_back(std::move(job).value());
+    }).value();
+    return jobs;
+  });
+}
+
+// The workers that must answer. Throws Failure unless all of them are live.
+std::vector<std::string> Records::summon_witnesses(const Waiver& waiver) {
+  const control::Roll roll = members_.roll().value();
+  std::vector<std::string> witnesses, absent;
+  std::set<std::string> sites;
+  for (const Member& worker : roll.workers) {
+    sites.insert(worker.site);
+    if (!waiver.workers.contains(worker.name)) (worker.live ? witnesses : absent).push_back(worker.name);
+  }
+  if (!absent.empty()) throw Failure(must_wait(fmt::format("no word from {}", fmt::join(absent, ", "))));
+  if (waiver.other_sites) return witnesses;
+  if (!roll.rebuilt) {
+    throw Failure(
+        error(Code::invalid,
+              "no worker has reported that the voters were rebuilt; start one whose disk is intact, "
+              "or use --force"));
+  }
+  // The workers that have joined may all have lost their memory of the roster.
+  if (2 * sites.size() <= members_.sites().size()) {
+    throw Failure(error(Code::invalid,
+                        "workers of only {} of {} sites are known, so jobs could be missed; wait for "
+                        "the others, or use --force if there are none",
+                        sites.size(), members_.sites().size()));
+  }
+  return witnesses;
+}
+
+Result<std::vector<std::string>> Records::recover(const Waiver& waiver) {
+  return capture([&] {
+    const std::vector<std::string> witnesses = summon_witnesses(waiver);
+    if (const Status users = accounts_.recover(witnesses); !users)
+      throw Failure(must_wait(users.error().message));
+    auto found = latest_records(witnesses);
+    if (!found) throw Failure(must_wait(found.error().message));
+    std::vector<pb::Job> jobs = std::move(found).value();
+
+    std::ranges::sort(
+        jobs, {}, [](const pb::Job& job) { return std::pair(job.timing().acknowledged_at_s(), job.id()); });
+    std::vector<std::string> ids;
+    for (const pb::Job& job : jobs) ids.push_back(table_.restore(job)->id());
+    // Whatever is not restored now will be collected.
+    if (summon_witnesses(waiver) != witnesses) throw Failure(must_wait("workers are still joining"));
+    table_.finish_recovery().value();
+    probe("node.recovered_from_records");
+    return ids;
+  });
+}
+
+}  // namespace farsolve::node

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <set>
+#include <string>
+#include <vector>
+
+#include "control/accounts.hpp"
+#include "control/job_table.hpp"
+#include "control/membership.hpp"
+#include "core/fiber.hpp"
+#include "node/jobs/unfinished.hpp"
+#include "store/store.hpp"
+
+namespace farsolve::node {
+
+// What the operator lets a recovery do without, at the risk of missing a job.
+struct Waiver {
+  std::set<std::string> workers;  // that are gone for good
+  bool other_sites = false;       // no worker is still to come that the roster does not list
+};
+
+// Copies of the jobs in the store, from which the job table can be rebuilt when the voters are lost.
+//
+// No client is told of an acknowledgement, an ending or a deletion before it is on record. A record is
+// written only after the job table has decided, so the loser of a race for an id never leaves one.
+class Records {
+ public:
+  Records(Runtime& runtime, control::Membership& members, control::Accounts& accounts,
+          control::JobTable& table, store::Store& store, UnfinishedJobs& unfinished);
+
+  // Returns once a client may see `job`.
+  Status secure(const pb::Job& job);
+  // Secures the jobs that no client has asked about.
+  Status secure_all();
+
+  // Enters every record into the job table, declares it whole again, and returns the ids. Fails with
+  // unavailable until every worker has been heard: any one may have the last copy of a record.
+  Result<std::vector<std::string>> recover(const Waiver& waiver = {});
+
+ private:
+  std::vector<std::string> summon_witnesses(const Waiver& waiver);
+  Result<std::vector<pb::Job>> latest_records(const std::vector<std::string>& witnesses);
+  Result<pb::Job> latest_record(const std::string& bucket, const std::vector<std::string>& witnesses);
+
+  control::Membership& members_;
+  control::Accounts& accounts_;
+  control::JobTable& table_;
+  store::Store& store_;
+  UnfinishedJobs& unfinished_;
+  Scope scope_;
+};
+
+}  // namespace farsolve::node

@@ -1,0 +1,260 @@
+#include "node/jobs/stored_input.hpp"
+
+#include <algorithm>
+
+#include "core/buckets.hpp"
+#include "core/outside.hpp"
+#include "core/parts.hpp"
+#include "core/probe.hpp"
+
+namespace farsolve::node {
+namespace {
+
+constexpr Bytes kDigestSize = 32;
+
+std::string joined(const std::vector<Digest>& digests) { return fmt::format("{}", fmt::join(digests, "")); }
+
+// Such as "0-3, 7, 9-10".
+std::string as_ranges(const std::vector<Index>& sorted) {
+  constexpr std::size_t kShown = 20;
+  std::vector<std::string> ranges;
+  for (std::size_t first = 0, last = 0; first < sorted.size(); first = ++last) {
+    while (last + 1 < sorted.size() && sorted[last + 1] == sorted[last] + 1) ++last;
+    ranges.push_back(first == last ? std::to_string(sorted[first])
+                                   : fmt::format("{}-{}", sorted[first], sorted[last]));
+  }
+  if (ranges.size() > kShown)
+    ranges.resize(kShown), ranges.push_back(fmt::format("... ({} in all)", sorted.size()));
+  return fmt::format("{}", fmt::join(ranges, ", "));
+}
+
+// A block that has lost its whole copies is of unknown size until it has been protected again.
+bool may_be_part(const store::Holding& holding, const std::vector<Bytes>& sizes) {
+  return is_below(holding.id.index, std::ssize(sizes)) &&
+         (holding.holders.empty() || holding.size == sizes[holding.id.index]);
+}
+
+// Blocks 0, 1, ... of a bucket.
+struct Array {
+  std::string name;
+  std::string bucket;
+  std::vector<Bytes> sizes;
+  std::vector<Digest> digests;
+  bool shared = false;  // it belongs to another job
+
+  bool names(const store::Holding& holding) const {
+    return may_be_part(holding, sizes) && holding.id.digest == digests[holding.id.index];
+  }
+};
+
+Array array_of(const std::string& name, const pb::Blob& blob, bool shared) {
+  return {name,
+          blob.bucket(),
+          blob_block_sizes(blob.size()),
+          {blob.digests().begin(), blob.digests().end()},
+          shared};
+}
+
+class InputCheck {
+ public:
+  InputCheck(store::Store& store, const Directory& directory, const Submission& submission)
+      : store_(store), submission_(submission), parts_(submission.shape.parts()) {
+    for (const Member& worker : directory.workers()) {
+      site_of_[worker.name] = worker.site;
+      if (!worker.live) down_.push_back(worker.name);
+    }
+  }
+
+  void secure_own_matrix() {
+    Array a{"A", bucket_name("matrix", submission_.job_id), sizes_of(parts_)};
+    a.digests = submission_.matrix_parts ? *submission_.matrix_parts : only_digests(a);
+    input_.matrix.set_bucket(a.bucket);
+    input_.matrix.set_dtype(parts_.dtype);
+    input_.matrix.set_rows_per_part(parts_.rows_per_part());
+    const auto store_manifest = [&] {
+      const Buffer manifest = Buffer::copy_of(joined(a.digests));
+      *input_.matrix.mutable_manifest() =
+          store_.put_blob(bucket_name("manifest", submission_.job_id), manifest).value();
+    };
+    for_each_index(2, 2, [&](Index task) { task == 0 ? secure(a) : store_manifest(); }).value();
+  }
+
+  void secure_shared_matrix(const pb::StoredMatrix& shared) {
+    for (const std::string& bucket : {shared.bucket(), shared.manifest().bucket()}) store_.reconsider(bucket);
+    shared_bucket_ = shared.bucket();
+    secure(array_of("the manifest", shared.manifest(), true));
+    const Buffer manifest = store_.get_blob(shared.manifest()).value();
+    Array a{"A", shared.bucket(), sizes_of({parts_.n, shared.dtype()}), {}, true};
+    for (Bytes at = 0; at < manifest.size(); at += kDigestSize)
+      a.digests.emplace_back(manifest.view().substr(at, kDigestSize));
+    secure(a);
+    input_.matrix = shared;
+  }
+
+  void secure_rhs() {
+    input_.rhs.set_bucket(bucket_name("rhs", submission_.job_id));
+    input_.rhs.set_size(submission_.shape.rhs_size());
+    for (const Digest& digest : submission_.rhs_parts) input_.rhs.add_digests(digest);
+    secure(array_of("b", input_.rhs, false));
+  }
+
+  const StoredInput& input() const { return input_; }
+
+ private:
+  static std::vector<Bytes> sizes_of(const MatrixParts& parts) {
+    std::vector<Bytes> sizes;
+    for (Index p = 0; p < parts.count(); ++p) sizes.push_back(parts.size(p));
+    return sizes;
+  }
+
+  std::vector<Digest> only_digests(const Array& a) {
+    std::vector<Digest> digests(a.sizes.size());
+    std::vector<Index> missing, ambiguous;
+    for (const store::Holding& holding : store_.inventory(a.bucket).value()) {
+      if (!may_be_part(holding, a.sizes)) continue;
+      if (!std::exchange(digests[holding.id.index], holding.id.digest).empty())
+        ambiguous.push_back(holding.id.index);
+    }
+    for (Index p = 0; p < parts_.count(); ++p) {
+      if (digests[p].empty()) missing.push_back(p);
+    }
+    const auto where = fmt::format("part p is the {0} rows from row {0}p on", parts_.rows_per_part());
+    if (!missing.empty()) {
+      throw Failure(error(Code::invalid, "parts {} of A are missing ({}); upload them and commit again",
+                          as_ranges(missing), where));
+    }
+    if (!ambiguous.empty()) {
+      throw Failure(error(Code::conflict,
+                          "parts {} of A were uploaded with different contents ({}); use another id, or "
+                          "submit the whole matrix from one machine",
+                          as_ranges(ambiguous), where));
+    }
+    return digests;
+  }
+
+  void secure(const Array& array) {
+    std::vector<store::Holding> holdings = store_.inventory(array.bucket).value();
+    if (!unprotected(array, holdings).empty()) {
+      // A worker has failed since the parts arrived, or they have been only a cache for a while.
+      probe("node.input_protected_again");
+      const Status mended = store_.protect(array.bucket, array.digests);
+      if (!mended && mended.error().code != Code::not_found) throw Failure(mended.error());
+      if (!mended && array.shared) throw Failure(why_unreadable());
+      holdings = store_.inventory(array.bucket).value();
+    }
+    if (const auto wanting = unprotected(array, holdings); !wanting.empty()) {
+      throw Failure(error(array.shared ? Code::unavailable : Code::corrupt,
+                          "parts {} of {} are not safely stored", as_ranges(wanting), array.name));
+    }
+    for (const store::Holding& holding : holdings) account_for(array, holding);
+  }
+
+  static std::vector<Index> unprotected(const Array& array, const std::vector<store::Holding>& holdings) {
+    std::vector<bool> safe(array.sizes.size());
+    for (const store::Holding& holding : holdings) {
+      if (holding.protected_fully && array.names(holding)) safe[holding.id.index] = true;
+    }
+    std::vector<Index> parts;
+    for (Index p = 0; p < std::ssize(safe); ++p) {
+      if (!safe[p]) parts.push_back(p);
+    }
+    return parts;
+  }
+
+  void account_for(const Array& array, const store::Holding& holding) {
+    if (!array.names(holding)) {
+      if (!array.shared) input_.strays.push_back(holding.id);
+      return;
+    }
+    if (!array.shared) input_.wan_bytes += holding.wan_bytes;
+    for (const std::string& holder : holding.holders) {
+      if (site_of_.contains(holder)) input_.sites.insert(site_of_.at(holder));
+    }
+  }
+
+  // When disks are half full, a cache keeps only its home copies, so every worker that is down takes some
+  // parts along. They are out of reach, and not gone.
+  Error why_unreadable() const {
+    const bool all_gone = parts_.count() > std::ssize(down_) && store_.inventory(shared_bucket_)->empty();
+    if (!down_.empty() && !all_gone) {
+      probe("node.shared_matrix_out_of_reach");
+      return error(
+          Code::unavailable,
+          "parts of the matrix of job {} are on none of the live workers, and {} are down, {} among them; "
+          "try again when they are back, or submit it again with A.npy",
+          submission_.matrix_of, down_.size(), down_.front());
+    }
+    probe("node.shared_matrix_evicted");
+    return error(Code::not_found,
+                 "the matrix of job {} has been evicted from the store; submit it again with A.npy",
+                 submission_.matrix_of);
+  }
+
+  store::Store& store_;
+  const Submission& submission_;
+  const MatrixParts parts_;
+  std::map<std::string, std::string> site_of_;
+  std::vector<std::string> down_;
+  std::string shared_bucket_;
+  StoredInput input_;
+};
+
+}  // namespace
+
+Result<StoredInput> secure_input(store::Store& store, const Directory& directory,
+                                 const Submission& submission, const pb::StoredMatrix& shared) {
+  InputCheck check(store, directory, submission);
+  const Status secured = for_each_index(2, 2, [&](Index task) {
+    if (task == 0) return check.secure_rhs();
+    submission.matrix_of.empty() ? check.secure_own_matrix() : check.secure_shared_matrix(shared);
+  });
+  if (!secured) return secured.error();
+  return check.input();
+}
+
+Status check_submission(const Submission& submission) {
+  if (const Status shape = check_shape(submission.shape); !shape) return shape;
+  if (submission.rhs_is_vector && submission.shape.rhs_count != 1)
+    return error(Code::invalid, "a vector is one right-hand side");
+  if (submission.options.panel_width() < 0) return error(Code::invalid, "panel_width cannot be negative");
+  if (const Status user = check_user(submission.user); !user) return user;
+  if (submission.matrix_parts && !submission.matrix_of.empty())
+    return error(Code::invalid, "give matrix_parts or matrix_of, not both");
+  const Index matrix_parts = submission.shape.parts().count();
+  if (submission.matrix_parts && std::ssize(*submission.matrix_parts) != matrix_parts) {
+    return error(Code::invalid, "matrix_parts must have {} digests, and it has {}", matrix_parts,
+                 submission.matrix_parts->size());
+  }
+  const std::size_t rhs_parts = blob_block_sizes(submission.shape.rhs_size()).size();
+  if (submission.rhs_parts.size() != rhs_parts) {
+    return error(Code::invalid, "rhs_parts must have {} digests, and it has {}", rhs_parts,
+                 submission.rhs_parts.size());
+  }
+  return {};
+}
+
+std::vector<Bytes> blob_block_sizes(Bytes size) {
+  std::vector<Bytes> sizes;
+  for (; size > 0; size -= store::kBlobBlockSize) sizes.push_back(std::min(size, store::kBlobBlockSize));
+  return sizes;
+}
+
+pb::Blob manifest_of(const std::string& job_id, const std::vector<Digest>& parts) {
+  const std::string bytes = joined(parts);
+  pb::Blob blob;
+  blob.set_bucket(bucket_name("manifest", job_id));
+  blob.set_size(std::ssize(bytes));
+  for (Bytes at = 0; at < blob.size(); at += store::kBlobBlockSize) {
+    blob.add_digests(sha256(std::string_view(bytes).substr(at, store::kBlobBlockSize)));
+  }
+  return blob;
+}
+
+// The manifest implies the matrix's dtype: complex parts are longer, or there are more of them.
+Digest input_digest(const Submission& submission, const pb::Blob& manifest) {
+  return sha256(fmt::format("{} {} {} {} {}{}", name_of(submission.shape.dtype), submission.shape.n,
+                            submission.shape.rhs_count, submission.rhs_is_vector,
+                            fmt::join(manifest.digests(), ""), joined(submission.rhs_parts)));
+}
+
+}  // namespace farsolve::node

@@ -1,0 +1,63 @@
+#include "node/jobs/unfinished.hpp"
+
+#include <set>
+
+#include "farsolve/node.pb.h"
+
+namespace farsolve::node {
+namespace {
+
+constexpr Seconds kLeastRefreshInterval{2};
+constexpr double kRefreshesPerSecond = 8;  // by all workers together
+
+}  // namespace
+
+UnfinishedJobs::UnfinishedJobs(Runtime& runtime, Rpc& rpc, const Directory& directory,
+                               control::JobTable& table)
+    : rpc_(rpc), directory_(directory), table_(table), scope_(runtime) {
+  announcements_ =
+      rpc.listen<pb::JobNews>([this](const Address&, const pb::JobNews& news, Buffer) { note(news.job()); });
+  scope_.spawn([this] {
+    for (;; refresh())
+      sleep_for(
+          std::max(kLeastRefreshInterval, Seconds(std::ssize(directory_.workers()) / kRefreshesPerSecond)));
+  });
+}
+
+void UnfinishedJobs::note(const pb::Job& job) {
+  if (control::has_ended(job.state())) {
+    jobs_.erase(job.id());
+  } else if (job.state() != pb::UPLOADING) {
+    (jobs_[job.id()] = job).clear_shared_with();  // an unshare would not reach this memory
+  }
+}
+
+void UnfinishedJobs::announce(const pb::Job& job) {
+  note(job);
+  pb::JobNews news;
+  *news.mutable_job() = job;
+  for (const Member& worker : directory_.workers()) {
+    if (worker.live) rpc_.tell(worker.address, news, {}, Priority::urgent);
+  }
+}
+
+std::optional<pb::Job> UnfinishedJobs::last_known(const std::string& id) {
+  if (const auto hint = table_.peek_without_quorum(id)) note(hint.value());
+  return jobs_.contains(id) ? std::optional(jobs_.at(id)) : std::nullopt;
+}
+
+void UnfinishedJobs::refresh() {
+  const auto queue = table_.queue();
+  if (!queue) return;
+  std::set<std::string> changed;
+  for (const auto& [id, job] : jobs_) changed.insert(id);
+  for (const control::QueuePlace& place : queue.value()) {
+    const bool still_queued = !place.running && changed.erase(place.id) > 0;
+    if (!still_queued) changed.insert(place.id);
+  }
+  for (const std::string& id : changed) {
+    if (const auto hint = table_.peek(id)) note(hint.value());
+  }
+}
+
+}  // namespace farsolve::node

@@ -1,0 +1,349 @@
+#include "node/jobs/uploads.hpp"
+
+#include "control/quota.hpp"
+#include "core/buckets.hpp"
+#include "core/parts.hpp"
+#include "core/probe.hpp"
+#include "node/jobs/stored_input.hpp"
+
+namespace farsolve::node {
+namespace {
+
+constexpr Index kCountsPerCharge = 2;
+constexpr Index kMostPerCharge = 3;
+// However small, a part takes pages of disk and a place in memory. Only a small job's are under this size.
+constexpr Bytes kLeastPartSize = 64 * kKiB;
+constexpr Index kMostSmallParts = 100;
+
+void refuse_if_spent(const pb::Job& job) {
+  if (job.state() != pb::DELETED && (job.state() == pb::UPLOADING || !job.input_digest().empty())) return;
+  throw Failure(error(Code::conflict,
+                      "the id {} belongs to a job that was {}, and is never used again; choose another",
+                      job.id(), job.state() == pb::DELETED ? "deleted" : "cancelled"));
+}
+
+Error taken(const std::string& id) {
+  probe("node.id_taken");
+  return error(Code::conflict, "the id {} is taken by a job with different data; choose another", id);
+}
+
+Error begun_again(const std::string& id) {
+  probe("node.upload_begun_again");
+  return error(Code::unavailable, "the upload of job {} was begun again during the commit", id);
+}
+
+// `first` is the number of the part's first entry, in an array of `cols` columns.
+void check_part(const Part& part, Bytes expected_size, std::string_view array, Index cols, Index first,
+                Dtype dtype) {
+  if (part.bytes.size() != expected_size) {
+    throw Failure(error(Code::invalid, "part {} of {} must have {} bytes, and it has {}", part.index, array,
+                        expected_size, part.bytes.size()));
+  }
+  offload(Lane::io, [&] {
+    if (sha256(part.bytes.view()) != part.digest) {
+      throw Failure(error(Code::corrupt, "part {} of {} does not have the digest given; send it again",
+                          part.index, array));
+    }
+    check_finite(array, cols, first, part.bytes.as<const double>(), dtype).value();
+  });
+}
+
+void set_shape(pb::Job& job, const Shape& shape) {
+  job.set_n(shape.n);
+  job.set_rhs_count(shape.rhs_count);
+  job.set_dtype(shape.dtype);
+}
+
+// Where no digests say which parts are meant, parts of the other dtype could pass for them by their size.
+Status check_dtypes(const pb::Job& upload, const Submission& submission) {
+  const Dtype stored = upload.matrix().dtype();
+  if (!submission.matrix_of.empty())
+    return check_shape({submission.shape.n, submission.shape.rhs_count, submission.shape.dtype, stored});
+  if (submission.matrix_parts || submission.shape.matrix_dtype == stored) return {};
+  return error(Code::invalid, "the matrix of job {} was uploaded as {}; commit it with that matrix_dtype",
+               upload.id(), name_of(stored));
+}
+
+void check_index(const Part& part, Index count) {
+  if (part.index >= 0 && part.index < count) return;
+  throw Failure(
+      error(Code::invalid, "there is no part {}: they are numbered 0 to {}", part.index, count - 1));
+}
+
+}  // namespace
+
+Uploads::Uploads(Runtime& runtime, control::JobTable& table, control::Membership& members,
+                 store::Store& store, Records& records, const Settings& settings)
+    : table_(table),
+      members_(members),
+      store_(store),
+      records_(records),
+      claims_(table, members, store, settings),
+      touch_interval_(std::min(claims_.lapse_after().count(), settings.upload_expiry_s) / 4),
+      scope_(runtime) {}
+
+Result<UploadPlan> Uploads::create(const std::string& id, const Shape& shape, const std::string& matrix_of,
+                                   const std::string& user) {
+  return capture([&] {
+    check_job_id(id).value();
+    check_user(user).value();
+    check_shape(shape).value();
+    members_.quorum().check().value();
+    const auto earlier = table_.peek(id);
+    if (!earlier && earlier.error().code != Code::not_found) earlier.value();
+    UploadPlan plan{.job = open(id, shape, matrix_of, user), .resumed = earlier.ok()};
+    // A rival may have given the upload another shape by now, and the plan is for this one.
+    if (pb::Job latest = claims_.obtain(plan.job); latest.state() != pb::UPLOADING) plan.job = latest;
+    if (plan.job.state() == pb::UPLOADING) plan.job.clear_reason();
+    records_.secure(plan.job).value();
+    refuse_if_spent(plan.job);
+    if (plan.job.n() != shape.n) throw Failure(taken(id));
+    plan.endpoints = takers(members_);
+    plan.homes = deal_homes(members_.workers());
+    return plan;
+  });
+}
+
+// Returns the job that holds the id. If that is still an upload, it now has this shape.
+pb::Job Uploads::open(const std::string& id, Shape shape, const std::string& matrix_of,
+                      const std::string& user) {
+  pb::Job fresh;
+  const Status admitted = capture([&] {
+    // Naming the shared matrix in the job table is what keeps it from being evicted.
+    if (!matrix_of.empty()) {
+      *fresh.mutable_matrix() = matrix_to_share(matrix_of, shape);
+      shape = shape.with_matrix(fresh.matrix().dtype());
+      check_shape(shape).value();
+    }
+    check_capacity(shape, members_.workers(), store_).value();
+  });
+  if (!admitted) {
+    // What was acknowledged stays so, even if it would be refused today.
+    const auto earlier = table_.get(id);
+    if (earlier ? earlier->state() != pb::UPLOADING : earlier.error().code != Code::not_found)
+      return earlier.value();
+    admitted.value();
+  }
+  fresh.set_id(id);
+  fresh.set_user(user);
+  set_shape(fresh, shape);
+  if (shape.matrix_dtype != fresh.matrix().dtype()) fresh.mutable_matrix()->set_dtype(shape.matrix_dtype);
+  fresh.set_matrix_of(matrix_of);
+  fresh.mutable_claim()->set_state(pb::Claim::WAITING);
+  fresh.mutable_claim()->set_matrix_size(matrix_of.empty() ? shape.matrix_size() : 0);
+  fresh.mutable_claim()->set_matrix_dtype(shape.matrix_dtype);
+  fresh.mutable_claim()->set_rhs_size(shape.rhs_size());
+  fresh.mutable_timing()->set_created_at_s(this_runtime().cluster_time_s());
+
+  const pb::Job holder = table_.create(fresh).value();
+  // The workers share one clock, so a rival's upload may bear the same time.
+  const bool is_ours = holder.timing().created_at_s() == fresh.timing().created_at_s() &&
+                       shape_of(holder) == shape && holder.matrix_of() == matrix_of;
+  if (holder.state() != pb::UPLOADING || is_ours) return holder;
+  touch_now_and_then(id);
+  const auto reshape = [&](pb::Job& job) -> Status {
+    if (job.state() != pb::UPLOADING) return {};
+    set_shape(job, shape);
+    job.set_matrix_of(fresh.matrix_of());
+    *job.mutable_matrix() = fresh.matrix();
+    pb::Claim& claim = *job.mutable_claim();
+    const Bytes charged = control::charge_of(job).stored_bytes();
+    if (charged > control::charge_of(fresh).stored_bytes()) claim.set_earlier_size(charged);
+    if (fresh.claim().matrix_size() > claim.matrix_size()) claim.set_state(pb::Claim::WAITING);
+    claim.set_matrix_size(fresh.claim().matrix_size());
+    claim.set_matrix_dtype(shape.matrix_dtype);
+    claim.set_rhs_size(fresh.claim().rhs_size());
+    return {};
+  };
+  return table_.update(id, reshape).value();
+}
+
+pb::StoredMatrix Uploads::matrix_to_share(const std::string& owner, const Shape& shape) {
+  const pb::Job job = table_.get(owner).value();
+  if (job.state() == pb::DELETED)
+    throw Failure(error(Code::not_found, "job {} was deleted, with its matrix", owner));
+  if (job.input_digest().empty()) {
+    throw Failure(error(Code::invalid, "job {} has no matrix to share: its upload was not finished", owner));
+  }
+  if (job.n() != shape.n) {
+    throw Failure(error(Code::invalid, "b has the wrong length: it has {} rows, and the matrix of {} has {}",
+                        shape.n, owner, job.n()));
+  }
+  return job.matrix();
+}
+
+Status Uploads::put_matrix_part(const Part& part, const std::string& home_site) {
+  return capture([&] {
+    check_shape(part.shape).value();
+    const MatrixParts parts = part.shape.parts();
+    check_index(part, parts.count());
+    check_part(part, parts.size(part.index), "A", parts.n, parts.first_row(part.index) * parts.n,
+               parts.dtype);
+    const std::vector<Member> workers = takers(members_);
+    const std::vector<Index> homes = deal_homes(members_.workers());
+    const Member& home = workers[homes[part.index % homes.size()]];
+    put_part(part, "matrix", home_site.empty() ? home.site : home_site, home.name);
+  });
+}
+
+Status Uploads::put_rhs_part(const Part& part) {
+  return capture([&] {
+    check_shape(part.shape).value();
+    const std::vector<Bytes> sizes = blob_block_sizes(part.shape.rhs_size());
+    check_index(part, std::ssize(sizes));
+    check_part(part, sizes[part.index], "b", part.shape.rhs_count,
+               part.index * store::kBlobBlockSize / entry_bytes(part.shape.dtype), part.shape.dtype);
+    put_part(part, "rhs", {}, {});
+  });
+}
+
+void Uploads::put_part(const Part& part, const std::string& kind, const std::string& home_site,
+                       const std::string& home_worker) {
+  members_.quorum().check().value();
+  // A hint will do to accept a part, since one too many harms nothing.
+  auto job = table_.peek(part.job_id);
+  if (!job || job->state() != pb::UPLOADING || !control::holds_room(job->claim()))
+    job = table_.get(part.job_id);
+  if (job->state() != pb::UPLOADING)
+    throw Failure(error(Code::conflict, "job {} takes no more parts", part.job_id));
+  touch_now_and_then(part.job_id);
+  job = claims_.obtain(job.value());
+
+  const auto receipt = store_.put({bucket_name(kind, part.job_id), part.index, part.digest}, part.bytes,
+                                  home_site, home_worker);
+  if (receipt) return check_hoard(job.value(), part.bytes.size()), claims_.resume(job.value());
+  if (receipt.error().code == Code::no_space) throw Failure(claims_.stall(job.value()));
+  throw Failure({Code::unavailable, receipt.error().message});
+}
+
+// Parts with other digests or shapes lie side by side, so an upload can store more than it was charged for.
+// Counting asks every worker, so it is done at random, a few times for each charge's worth of parts.
+void Uploads::check_hoard(const pb::Job& job, Bytes part_size) {
+  const Bytes charged = control::charge_of(job).stored_bytes();
+  if (table_.owner(job.id()).max_stored_bytes() == 0 || charged == 0) return;
+  const Bytes least_weight = charged / (kMostSmallParts + charged / kLeastPartSize);
+  const Bytes weight = std::max(part_size, least_weight);
+  if (Bytes(this_runtime().random() % charged) >= kCountsPerCharge * weight) return;
+  Bytes stored = 0;
+  for (const auto kind : {"matrix", "rhs"}) {
+    const auto holdings = store_.inventory(bucket_name(kind, job.id()));
+    if (!holdings) return;
+    for (const store::Holding& holding : holdings.value()) stored += std::max(holding.size, least_weight);
+  }
+  if (stored <= kMostPerCharge * charged) return;
+  probe("node.hoard_cancelled");
+  const std::string reason =
+      fmt::format("the upload stored more than {} times what it counts against the quota, and was cancelled",
+                  kMostPerCharge);
+  const auto cancel = [&](pb::Job& latest) -> Status {
+    if (latest.state() == pb::UPLOADING) latest.set_state(pb::CANCELLED), latest.set_reason(reason);
+    return {};
+  };
+  if (table_.update(job.id(), cancel)->state() == pb::CANCELLED) throw Failure({Code::over_quota, reason});
+}
+
+void Uploads::touch_now_and_then(const std::string& id) {
+  std::erase_if(touched_, [&](const auto& touch) { return now() - touch.second > touch_interval_; });
+  if (!touched_.emplace(id, now()).second) return;
+  scope_.spawn([this, id] {
+    if (!table_.touch(id)) touched_.erase(id);
+  });
+}
+
+Result<StoredParts> Uploads::stored_parts(const std::string& id, std::optional<Index> if_begun) {
+  if (if_begun && !store_.has_piece_of(bucket_name("matrix", id), *if_begun)) return StoredParts{};
+  return capture([&] {
+    members_.quorum().check().value();
+    table_.get(id).value();
+    const auto safe_parts = [&](std::string_view kind) {
+      std::vector<store::BlockId> parts;
+      for (const store::Holding& holding : store_.inventory(bucket_name(kind, id)).value()) {
+        if (holding.protected_fully) parts.push_back(holding.id);
+      }
+      return parts;
+    };
+    return StoredParts{safe_parts("matrix"), safe_parts("rhs")};
+  });
+}
+
+Result<pb::Job> Uploads::commit(const Submission& submission) {
+  return capture([&] {
+    const std::string& id = submission.job_id;
+    check_submission(submission).value();
+    members_.quorum().check().value();
+    pb::Job job = table_.get(id).value();
+    if (job.state() == pb::UPLOADING && !submission.matrix_of.empty())
+      job = open(id, submission.shape, submission.matrix_of, submission.user);
+    if (job.state() == pb::UPLOADING) {
+      touch_now_and_then(id);
+      job = claims_.obtain(job);
+    }
+    if (job.state() == pb::UPLOADING) job = acknowledge(job, submission);
+    records_.secure(job).value();
+    refuse_if_spent(job);
+
+    const bool shares_another = !submission.matrix_of.empty() && submission.matrix_of != job.matrix_of();
+    const pb::Blob manifest = submission.matrix_parts ? manifest_of(id, *submission.matrix_parts)
+                              : shares_another
+                                  ? matrix_to_share(submission.matrix_of, submission.shape).manifest()
+                                  : job.matrix().manifest();
+    if (job.input_digest() != input_digest(submission, manifest)) throw Failure(taken(id));
+    return job;
+  });
+}
+
+// Returns the job that holds the id now, which may be a rival's.
+pb::Job Uploads::acknowledge(const pb::Job& upload, const Submission& submission) {
+  const bool shares = !submission.matrix_of.empty();
+  // Here as well as at the write: a rival may name another matrix now, and this one again by then.
+  if (shares && upload.matrix_of() != submission.matrix_of) throw Failure(begun_again(upload.id()));
+  check_dtypes(upload, submission).value();
+  check_capacity(shares ? submission.shape.with_matrix(upload.matrix().dtype()) : submission.shape,
+                 members_.workers(), store_)
+      .value();
+  const auto secured = secure_input(store_, members_, submission, upload.matrix());
+  if (!secured) {
+    // A rival's commit drops the parts that it does not name.
+    const pb::Job latest = table_.get(upload.id()).value();
+    if (latest.state() != pb::UPLOADING) return latest;
+    if (secured.error().code == Code::no_space) throw Failure(claims_.stall(latest));
+  }
+  const StoredInput& input = secured.value();
+
+  const auto queue = [&](pb::Job& job) -> Status {
+    if (job.state() != pb::UPLOADING) return {};
+    // If it expired, lost its claim or let go of the shared matrix in between, what was checked may be gone.
+    if (job.timing().created_at_s() != upload.timing().created_at_s() || !control::holds_room(job.claim()) ||
+        job.claim().grants() != upload.claim().grants() ||
+        (shares && job.matrix_of() != submission.matrix_of)) {
+      return begun_again(job.id());
+    }
+    job.set_state(pb::QUEUED);
+    job.clear_reason();
+    job.clear_progress();
+    job.mutable_claim()->set_matrix_size(submission.matrix_of.empty() ? submission.shape.matrix_size() : 0);
+    job.mutable_claim()->set_rhs_size(submission.shape.rhs_size());
+    job.mutable_claim()->clear_earlier_size();
+    job.set_user(submission.user);
+    set_shape(job, submission.shape);
+    job.set_rhs_is_vector(submission.rhs_is_vector);
+    job.set_matrix_of(submission.matrix_of);
+    job.set_input_digest(input_digest(submission, input.matrix.manifest()));
+    *job.mutable_options() = submission.options;
+    *job.mutable_matrix() = input.matrix;
+    *job.mutable_rhs() = input.rhs;
+    job.mutable_stored_at_sites()->Assign(input.sites.begin(), input.sites.end());
+    job.mutable_traffic()->set_upload_wan_bytes(input.wan_bytes);
+    job.mutable_timing()->set_acknowledged_at_s(this_runtime().cluster_time_s());
+    return {};
+  };
+  const pb::Job job = table_.update(upload.id(), queue).value();
+  if (job.input_digest() == input_digest(submission, input.matrix.manifest()) && !input.strays.empty()) {
+    scope_.spawn([this, strays = input.strays] {
+      for (const store::BlockId& stray : strays) store_.erase(stray);
+    });
+  }
+  return job;
+}
+
+}  // namespace farsolve::node

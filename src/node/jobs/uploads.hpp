@@ -1,0 +1,92 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "control/job_table.hpp"
+#include "control/membership.hpp"
+#include "node/jobs/admission.hpp"
+#include "node/jobs/claims.hpp"
+#include "node/jobs/records.hpp"
+#include "store/store.hpp"
+
+namespace farsolve::node {
+
+struct UploadPlan {
+  pb::Job job;           // past uploading if the id has been acknowledged
+  bool resumed = false;  // some parts may be stored already
+  std::vector<Member> endpoints;
+  std::vector<Index> homes;  // see deal_homes()
+};
+
+struct Part {
+  std::string job_id;
+  Shape shape;
+  Index index = 0;
+  Digest digest;
+  Buffer bytes;
+};
+
+struct StoredParts {
+  std::vector<store::BlockId> matrix;
+  std::vector<store::BlockId> rhs;
+};
+
+struct Submission {
+  std::string job_id;
+  Shape shape;
+  bool rhs_is_vector = false;
+  pb::JobOptions options;
+  // With neither of these two, every part must be stored with exactly one digest.
+  std::optional<std::vector<Digest>> matrix_parts;
+  std::string matrix_of;
+  std::vector<Digest> rhs_parts;
+  std::string user = {};
+};
+
+// A job's way to its acknowledgement. Calls wait in a fiber, and are safe to repeat at any worker.
+//
+// Until the commit an id is only a place for parts. Parts with different digests lie side by side and the
+// commit alone says which make the job, so neither a racing nor an abandoned upload can spoil another.
+class Uploads {
+ public:
+  Uploads(Runtime& runtime, control::JobTable& table, control::Membership& members, store::Store& store,
+          Records& records, const Settings& settings);
+
+  // `user` is whose turn for disk space the upload takes.
+  Result<UploadPlan> create(const std::string& id, const Shape& shape, const std::string& matrix_of = {},
+                            const std::string& user = {});
+
+  // These fail with conflict once the job has been committed. An empty `home_site` follows the plan.
+  Status put_matrix_part(const Part& part, const std::string& home_site = {});
+  // b is cut every store::kBlobBlockSize bytes.
+  Status put_rhs_part(const Part& part);
+  // Finding out takes a call to every worker. So with `if_begun`, it lists nothing unless this worker has
+  // seen that part of A.
+  Result<StoredParts> stored_parts(const std::string& id, std::optional<Index> if_begun = {});
+
+  // Success is the acknowledgement. Fails with corrupt if parts that it names must be sent again.
+  Result<pb::Job> commit(const Submission& submission);
+
+ private:
+  pb::Job open(const std::string& id, Shape shape, const std::string& matrix_of, const std::string& user);
+  pb::StoredMatrix matrix_to_share(const std::string& owner, const Shape& shape);
+  void put_part(const Part& part, const std::string& kind, const std::string& home_site,
+                const std::string& home_worker);
+  void check_hoard(const pb::Job& job, Bytes part_size);
+  void touch_now_and_then(const std::string& id);
+  pb::Job acknowledge(const pb::Job& upload, const Submission& submission);
+
+  control::JobTable& table_;
+  control::Membership& members_;
+  store::Store& store_;
+  Records& records_;
+  Claims claims_;
+  const Seconds touch_interval_;
+  std::map<std::string, Instant> touched_;
+  Scope scope_;
+};
+
+}  // namespace farsolve::node

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "node/jobs/job_board.hpp"
+#include "solve/effort_meter.hpp"
+
+namespace farsolve::node {
+
+// A worker that computes at under this much of its job's median pace is a straggler, as is one that pauses.
+inline constexpr double kStragglerPace = 0.6;
+
+struct WorkerView {
+  // down, draining, straggling, busy or idle
+  std::string_view state() const;
+
+  Member member;
+  std::optional<pb::Effort> effort;
+};
+
+struct ClusterView {
+  std::string seen_by;
+  control::Quorum quorum;
+  std::vector<std::string> sites;
+  std::vector<WorkerView> workers;
+  std::optional<store::Protection> protection;  // unless nothing recent is known
+};
+
+// What the dashboard and the metrics show. It asks the cluster only while somebody looks, and no more often
+// for many than for one. Calls wait in a fiber for a second at most, and then make do with what was known
+// before.
+class Overview {
+ public:
+  static constexpr Seconds kInterval{1.5};
+
+  Overview(Runtime& runtime, Rpc& rpc, control::Membership& members, store::Store& store,
+           UnfinishedJobs& unfinished, JobBoard board);
+
+  ClusterView cluster();
+  // Without a quorum, the unfinished jobs are paused. Fails with unavailable if nothing recent is known.
+  Result<std::shared_ptr<const BoardOfJobs>> jobs();
+
+ private:
+  struct Source {
+    std::function<void()> read;
+    std::optional<Instant> began = {};
+    bool reading = false;
+  };
+
+  void freshen(std::initializer_list<Source*> sources);
+  void read_efforts();
+  Result<std::shared_ptr<const BoardOfJobs>> paused_jobs(const Error& outage) const;
+
+  Rpc& rpc_;
+  control::Membership& members_;
+  store::Store& store_;
+  UnfinishedJobs& unfinished_;
+  JobBoard board_;
+
+  std::shared_ptr<const BoardOfJobs> jobs_;
+  std::optional<std::pair<Instant, store::Protection>> protection_;
+  std::optional<std::pair<Instant, pb::Efforts>> efforts_;
+  Source jobs_source_{[this] { jobs_ = board_.read(); }};
+  Source protection_source_;
+  Source efforts_source_{[this] { read_efforts(); }};
+  Signal read_;
+  Scope scope_;
+};
+
+}  // namespace farsolve::node

@@ -1,0 +1,88 @@
+#include "node/worker/worker.hpp"
+
+#include "control/retention.hpp"
+#include "core/log.hpp"
+#include "farsolve/node.pb.h"
+#include "solve/schedule.hpp"
+
+namespace farsolve::node {
+namespace {
+
+constexpr Seconds kRecordSweepInterval{30};
+
+Member member_of(const NodeConfig& config, Bytes memory) {
+  return {.name = config.name,
+          .site = config.site,
+          .address = config.address,
+          .api_address = config.api_address,
+          .threads = config.settings.threads,
+          .memory = memory};
+}
+
+}  // namespace
+
+Worker::Worker(Seams seams, NodeConfig config, Bytes memory, solve::Speed speed)
+    : seams_(seams),
+      config_(std::move(config)),
+      table_(seams.etcd, [this](const std::string& name) { return accounts_.user(name); }),
+      members_(seams.runtime, seams.rpc, seams.etcd, seams.disk, config_, member_of(config_, memory)),
+      accounts_(seams.runtime, seams.rpc, seams.etcd, seams.disk, members_, config_),
+      store_(seams.runtime, seams.rpc, seams.disk, members_, config_.settings),
+      gauge_(seams.runtime, seams.rpc, members_, seams.etcd, speed),
+      unfinished_(seams.runtime, seams.rpc, members_, table_),
+      records_(seams.runtime, members_, accounts_, table_, store_, unfinished_),
+      uploads_(seams.runtime, table_, members_, store_, records_, config_.settings),
+      jobs_(table_, members_, store_, records_, unfinished_, gauge_, config_.settings),
+      scope_(seams.runtime) {
+  store_.open().value();
+  store_.maintain([this](const std::string& bucket) {
+    return control::retention_of(bucket, seams_.etcd, members_.lineage(), config_.settings);
+  });
+  solver_.emplace(services());
+  dispatcher_.emplace(
+      seams.runtime, table_, members_, config_.settings,
+      [this](const auto& queue) {
+        return solve::admit(queue, members_.workers(), config_.settings, gauge_.hardware());
+      },
+      [this](const control::Admission& admission) { return run_job(admission); });
+  news_ = seams.rpc.listen<pb::JobNews>([this](const Address&, const pb::JobNews&, Buffer) {
+    if (dispatcher_) dispatcher_->expect_change();
+  });
+  scope_.spawn([this] { keep_records_while_coordinator(); });
+}
+
+void Worker::leave() {
+  dispatcher_.reset();
+  members_.leave();
+}
+
+solve::Services Worker::services() {
+  return {seams_.runtime, seams_.rpc, seams_.disk, members_, store_, table_, config_.settings, efforts_};
+}
+
+Status Worker::run_job(const control::Admission& admission) {
+  const std::string& id = admission.job_id;
+  JobLog{id}.info("Coordinating it");
+  const bool began_alone = jobs_begun_ == jobs_ended_;
+  const Index number = ++jobs_begun_;
+  const std::shared_ptr<void> count_ending(nullptr, [this](void*) { ++jobs_ended_; });
+  const Status outcome =
+      solve::coordinate(services(), id, admission.berth, [this] { members_.stand_aside(); });
+  scope_.spawn([this, id, alone = began_alone && number == jobs_begun_] {
+    const pb::Job job = table_.get(id).value();
+    records_.secure(job).value();
+    if (alone) gauge_.learn_from(job);
+  });
+  return outcome;
+}
+
+// An ended job's input is kept until its ending is on record, and whoever ended it may have crashed.
+void Worker::keep_records_while_coordinator() {
+  for (;;) {
+    sleep_for(kRecordSweepInterval);
+    const control::Quorum quorum = members_.quorum();
+    if (quorum.coordinator == config_.name && quorum.check()) std::ignore = records_.secure_all();
+  }
+}
+
+}  // namespace farsolve::node
