@@ -4,7 +4,7 @@
 
 #include <map>
 
-#include "checkup/sample.hpp"
+#include "checkup/quantile.hpp"
 
 namespace farsolve::checkup {
 namespace {

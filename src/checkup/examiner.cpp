@@ -2,7 +2,7 @@
 
 #include <random>
 
-#include "checkup/sample.hpp"
+#include "checkup/quantile.hpp"
 #include "checkup/tcp_settings.hpp"
 #include "core/parts.hpp"
 #include "numeric/kernel_choice.hpp"

@@ -1,6 +1,8 @@
 #include "checkup/rehearsal.hpp"
 
-#include "checkup/sample.hpp"
+#include <map>
+
+#include "checkup/quantile.hpp"
 #include "control/keys.hpp"
 #include "core/probe.hpp"
 
@@ -20,14 +22,30 @@ constexpr Bytes kShareOfDisk = 128;
 // A job waits for its slow workers, though it can spare the very slowest some work.
 constexpr double kSlow = 0.25;
 
+// The live workers that are not draining, site by site, at most so many of each, evenly spaced.
+std::vector<std::vector<Member>> sample_sites(const std::vector<Member>& workers, Index most_per_site) {
+  std::map<std::string, std::vector<Member>> by_site;
+  for (const Member& worker : workers) {
+    if (worker.live && !worker.draining) by_site[worker.site].push_back(worker);
+  }
+  std::vector<std::vector<Member>> sites;
+  for (const auto& [name, all] : by_site) {
+    const Index count = std::min(most_per_site, std::ssize(all));
+    sites.emplace_back();
+    // From the end, since the first machines of a site also run its voters.
+    for (Index i = 0; i < count; ++i) sites.back().push_back(all[all.size() - 1 - i * all.size() / count]);
+  }
+  return sites;
+}
+
 class Director {
  public:
   explicit Director(solve::Services services)
       : services_(services), sites_(sample_sites(services.directory.workers(), kMostPerSite)) {
     for (Index site = 0; site < std::ssize(sites_); ++site) {
       for (Index i = 0; i < std::ssize(sites_[site]); ++i) {
-        cast_.push_back(sites_[site][i]);
-        seats_.push_back({site, i});
+        sample_.push_back(sites_[site][i]);
+        places_.push_back({site, i});
       }
     }
   }
@@ -39,7 +57,7 @@ class Director {
     result.set_worker_bytes_per_s(quantile(transfer_rates(&Director::near_peers), kSlow));
     if (const double sites = double(sites_.size()); sites > 1) {
       const double each = quantile(transfer_rates(&Director::far_peers), 0.5);
-      result.set_link_bytes_per_s(each * double(cast_.size()) / (sites * (sites - 1)));
+      result.set_link_bytes_per_s(each * double(sample_.size()) / (sites * (sites - 1)));
     }
     result.set_stored_bytes_per_s(storing_rate());
     return result;
@@ -47,17 +65,18 @@ class Director {
 
  private:
   using Addresses = google::protobuf::RepeatedPtrField<std::string>;
-  struct Seat {
+  struct Place {
     Index site, number;
   };
 
   template <class Reply>
   std::vector<Reply> ask_all(const auto& request) {
     std::vector<Reply> replies;
-    for (const auto& reply : ask_each<Reply>(services_.rpc, cast_, std::ssize(cast_), kPatience, request)) {
-      if (reply) replies.push_back(*reply);
-    }
-    if (2 * replies.size() > cast_.size()) return replies;
+    for_each_index(std::ssize(sample_), std::ssize(sample_), [&](Index i) {
+      const auto reply = services_.rpc.call<Reply>(sample_[i].address, request(i), kPatience);
+      if (reply) replies.push_back(reply->message);
+    }).value();
+    if (2 * replies.size() > sample_.size()) return replies;
     throw Failure(error(Code::unavailable, "most workers could not be measured"));
   }
 
@@ -66,16 +85,16 @@ class Director {
     return workers[number % workers.size()].address;
   }
 
-  Addresses near_peers(Seat seat) const {
+  Addresses near_peers(Place place) const {
     Addresses peers;
-    for (Index i = 1; i <= std::clamp<Index>(std::ssize(sites_[seat.site]) - 1, 1, kPeersInSite); ++i)
-      peers.Add(at(seat.site, seat.number + i));
+    for (Index i = 1; i <= std::clamp<Index>(std::ssize(sites_[place.site]) - 1, 1, kPeersInSite); ++i)
+      peers.Add(at(place.site, place.number + i));
     return peers;
   }
 
-  Addresses far_peers(Seat seat) const {
+  Addresses far_peers(Place place) const {
     Addresses peers;
-    for (Index i = 1; i < std::ssize(sites_); ++i) peers.Add(at(seat.site + i, seat.number));
+    for (Index i = 1; i < std::ssize(sites_); ++i) peers.Add(at(place.site + i, place.number));
     return peers;
   }
 
@@ -84,7 +103,7 @@ class Director {
     std::vector<double> all;
     for (const wire::RoundTrips& reply : ask_all<wire::RoundTrips>([&](Index i) {
            wire::TimeRoundTrips request;
-           *request.mutable_addresses() = far_peers(seats_[i]);
+           *request.mutable_addresses() = far_peers(places_[i]);
            return request;
          })) {
       std::ranges::copy_if(reply.seconds(), std::back_inserter(all), [](double each) { return each > 0; });
@@ -115,10 +134,10 @@ class Director {
     return rates;
   }
 
-  std::vector<double> transfer_rates(Addresses (Director::*peers)(Seat) const) {
+  std::vector<double> transfer_rates(Addresses (Director::*peers)(Place) const) {
     return rates([&](Index i) {
       wire::TimeTransfers request;
-      *request.mutable_addresses() = (this->*peers)(seats_[i]);
+      *request.mutable_addresses() = (this->*peers)(places_[i]);
       request.set_seconds(kTransferS);
       request.set_most_bytes(kMostTransferred);
       return request;
@@ -136,7 +155,7 @@ class Director {
         return request;
       });
     };
-    const Bytes free = std::ranges::min(cast_, {}, &Member::disk_free).disk_free;
+    const Bytes free = std::ranges::min(sample_, {}, &Member::disk_free).disk_free;
     const Bytes size = std::clamp(free / kShareOfDisk / kBlocks, kPageSize, kBlockBytes);
     store(0, 1, std::min(size, kWarmingBytes));  // opens the connections
     return quantile(store(1, kBlocks, size), kSlow);
@@ -144,11 +163,17 @@ class Director {
 
   const solve::Services services_;
   const std::vector<std::vector<Member>> sites_;
-  std::vector<Member> cast_;
-  std::vector<Seat> seats_;
+  std::vector<Member> sample_;
+  std::vector<Place> places_;
 };
 
 }  // namespace
+
+bool is_idle(control::JobTable& jobs) {
+  const control::Demand demand = jobs.demand().value();
+  return demand.acknowledged.empty() &&
+         std::ranges::none_of(demand.uploads, control::holds_room, &control::Upload::claim);
+}
 
 wire::Rehearsal latest_rehearsal(solve::Services services, control::KeyValue& etcd) {
   using control::kRehearsalKey;

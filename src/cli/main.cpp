@@ -5,7 +5,7 @@
 
 #include "cli/commands.hpp"
 #include "cli/console.hpp"
-#include "node/api/doctor.hpp"
+#include "node/process.hpp"
 
 namespace farsolve::cli {
 namespace {

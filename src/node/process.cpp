@@ -8,13 +8,14 @@
 #include "checkup/examiner.hpp"
 #include "control/etcd_client.hpp"
 #include "control/voter.hpp"
+#include "core/data_format.hpp"
 #include "core/event_loop.hpp"
 #include "core/folder_disk.hpp"
 #include "core/log.hpp"
 #include "core/memory_limit.hpp"
+#include "net/hello.hpp"
 #include "net/tcp_network.hpp"
 #include "node/api/api.hpp"
-#include "node/api/doctor.hpp"
 #include "node/data_folder.hpp"
 #include "numeric/kernel_choice.hpp"
 #include "numeric/split_product.hpp"
@@ -60,7 +61,7 @@ Bytes spendable_memory(const Settings& settings) {
   return std::min(memory_limit(), machine - std::min(machine / 6, 2 * kGiB));
 }
 
-// Returns their speed.
+// Returns the kernels' speed.
 solve::Speed set_up_kernels(const Settings& settings) {
   const Index bits = settings.own_kernels == 0 ? 0 : settings.most_vector_bits;
   numeric::use_kernels(
@@ -72,6 +73,16 @@ solve::Speed set_up_kernels(const Settings& settings) {
   spdlog::info("{}", numeric::describe(numeric::kernels_in_use()));
   const double fp32 = 1e9 * numeric::kernels_in_use().full_rate;
   return {.fp64 = fp32 / 2, .fp32 = fp32};  // a vector holds half as many FP64 numbers
+}
+
+// What this worker says of itself when it is examined, short of what changes.
+checkup::wire::Facts facts_of(const NodeConfig& config) {
+  checkup::wire::Facts facts;
+  facts.set_version(release());
+  if (!config.tls.certificate.empty())
+    facts.set_certificate_expires_at_s(
+        double(tls::expiry_of(config.tls.certificate).time_since_epoch().count()));
+  return facts;
 }
 
 // A worker in the real world. Make and destroy it in a fiber.
@@ -123,6 +134,11 @@ void run_worker(const NodeConfig& config) {
 }
 
 }  // namespace
+
+std::string release() {
+  return fmt::format("{} (protocol {}, data format {})", FARSOLVE_VERSION, net::ProtocolVersion().current,
+                     kDataFormat);
+}
 
 Status run(const NodeConfig& config) {
   start_node_log(config.name, config.site);

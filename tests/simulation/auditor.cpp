@@ -4,7 +4,7 @@
 
 #include "control/keys.hpp"
 #include "farsolve/control.pb.h"
-#include "node/jobs/stored_input.hpp"
+#include "node/jobs/submission.hpp"
 #include "tests/simulation/expect.hpp"
 
 namespace farsolve::simulation {

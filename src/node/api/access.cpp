@@ -4,6 +4,7 @@
 
 #include "control/account_edits.hpp"
 #include "core/job_id.hpp"
+#include "node/jobs/admission.hpp"
 
 namespace farsolve::node {
 namespace {

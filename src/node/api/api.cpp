@@ -1,48 +1,43 @@
 #include "node/api/api.hpp"
 
-#include <sstream>
-
-#include "core/job_id.hpp"
-#include "core/parts.hpp"
-#include "node/api/doctor.hpp"
-#include "node/api/estimate.hpp"
-#include "node/api/stopping.hpp"
-#include "node/api/trace.hpp"
-#include "solve/timeline.hpp"
+#include "core/http_status.hpp"
+#include "core/token.hpp"
 
 namespace farsolve::node {
 namespace {
 
-constexpr Bytes kMaxDocumentBytes = 16 * kMiB;
-constexpr int kMaxDocumentDepth = 8;
-constexpr Index kMaxDocumentValues = kMaxDocumentBytes / 64;  // digests
-constexpr Index kMaxDocumentKeysAndBrackets = 256;            // which take quadratic time
-constexpr Index kMaxTokenLength = 4 * kKiB;
-constexpr Bytes kLeastPartCost = 256 * kKiB;  // of memory, however small the part
-constexpr double kMaxWaitS = 30;
+// Of one user: through all workers together, through each however many there are, and at once after a rest.
+constexpr double kRequestsPerSecond = 1000, kLeastRequestsPerSecond = 10, kBurst = 100;
+// A message may quote the request's body, and no pool counts it while a slow reader gets it.
+constexpr std::size_t kMaxMessageLength = 8 * kKiB;
 
-std::set<std::string> names_in(const HttpRequest& request, const std::string& list) {
-  std::set<std::string> names;
-  std::istringstream text(parameter(request, list));
-  for (std::string name; std::getline(text, name, ',');) names.insert(name);
-  return names;
-}
-
-void limit_body(const HttpRequest& request, Bytes most) {
-  if (request.content_length <= most) return;
-  throw Failure(error(Code::invalid, "the body has {} bytes, and may have {}", request.content_length, most));
-}
-
-// The parser keeps all since the latest string or number began, and an error copies that many times over.
-void limit_tokens(std::string_view json) {
-  bool quoted = false, escaped = false, after_digit = false;
-  for (Index length = 0; const unsigned char c : json) {
-    const bool digit = std::isdigit(c);
-    if (!quoted && (c == '"' || c == '{' || c == '[' || (digit && !after_digit))) length = 0;
-    if (++length > kMaxTokenLength) throw Failure(error(Code::invalid, "the body has too long an entry"));
-    if (c == '"' && !escaped) quoted = !quoted;
-    escaped = c == '\\' && !escaped, after_digit = digit;
+bool matches(std::string_view pattern, const std::vector<std::string>& path) {
+  for (const std::string& segment : path) {
+    if (pattern.empty()) return false;
+    pattern.remove_prefix(1);
+    const std::string_view expected = pattern.substr(0, pattern.find('/'));
+    if (!expected.starts_with('{') && expected != segment) return false;
+    pattern.remove_prefix(expected.size());
   }
+  return pattern.empty();
+}
+
+// Refusals, changes and the reading of data are audited. Polls and the parts of an upload are too many.
+bool is_audited(const HttpRequest& request, std::string_view pattern, const Result<HttpReply>& reply) {
+  if (!reply && is_refusal(reply.error().code)) return true;
+  if (request.caller.name.empty() || pattern.empty() || pattern.ends_with("{part}") ||
+      pattern == "/v1/discard")
+    return false;
+  if (request.method != "GET") return true;
+  return reply && (pattern.ends_with("/result") || pattern.ends_with("/timeline") || pattern == "/v1/audit");
+}
+
+AuditLog::Event event_of(const HttpRequest& request, const Result<HttpReply>& reply) {
+  return {.user = request.caller.name,
+          .token_id = is_token(request.token) ? token_id(sha256(request.token)) : "",
+          .address = request.peer,
+          .request = fmt::format("{} /{}", request.method, fmt::join(request.path, "/")),
+          .outcome = std::string(reply ? "ok" : http_error_of(reply.error().code).name)};
 }
 
 // For the audit log.
@@ -53,14 +48,6 @@ std::string summary_of(const Json& document) {
       summary[key] = document[key];
   }
   return summary.dump();
-}
-
-// How much is in the queue, whoever's it is. Null if that is not known.
-Json queue_document(Worker& worker) {
-  const auto queue = worker.members().quorum().check() ? worker.table().queue() : Error{};
-  if (!queue) return nullptr;
-  const Index running = std::ranges::count(queue.value(), true, &control::QueuePlace::running);
-  return {{"running", running}, {"queued", std::ssize(queue.value()) - running}};
 }
 
 }  // namespace
@@ -118,198 +105,87 @@ Api::Api(Runtime& runtime, Worker& worker)
   });
 }
 
+HttpReply Api::handle(HttpRequest request) {
+  const auto route = std::ranges::find_if(kRoutes, [&](const Route& one) {
+    return one.method == request.method && matches(one.pattern, request.path);
+  });
+  const bool found = route != kRoutes.end();
+  std::string remark;
+  request.remark = [&](std::string text) { remark = std::move(text); };
+  bool admitted = false;
+  Result<HttpReply> reply = Error{Code::unavailable};
+  // Also when cancelled, or a user could hide a deed by having its connection displaced.
+  const std::shared_ptr<void> audit_at_exit(nullptr, [&](void*) {
+    if (!is_audited(request, found ? route->pattern : "", reply)) return;
+    AuditLog::Event event = event_of(request, reply);
+    event.detail = remark;
+    event.changes = admitted && request.method != "GET" && (reply || reply.error().code == Code::unavailable);
+    audit_.note(event);
+  });
+  reply = capture([&] {
+    admit(request, found ? route->access : Access::user);
+    admitted = true;
+    if (found) return serve(*route, request);
+    throw Failure(
+        error(Code::not_found, "the API has no {} /{}", request.method, fmt::join(request.path, "/")));
+  });
+  if (reply) return reply.value();
+  throw Failure({reply.error().code, reply.error().message.substr(0, kMaxMessageLength)});
+}
+
+void Api::admit(HttpRequest& request, Access access) {
+  if (const auto known = worker_.accounts().recognise(request.token)) request.identify(known->name);
+  if (access == Access::anyone) return;
+  const bool needs_admin = access == Access::admin || request.caller.admin;
+  request.caller = worker_.accounts().authenticate(request.token).value();
+  // Out of touch, this worker may have missed a revocation. It shows what it remembers, and begins nothing.
+  const control::Quorum quorum = worker_.members().quorum();
+  if (!quorum.etcd_answers && request.method != "GET") quorum.check().value();
+  if (needs_admin && !request.caller.admin)
+    throw Failure(error(Code::denied, "only an admin may do that, and {} is none", request.caller.name));
+}
+
+// A client can draw out the wait for its turn and for its body, to act after a revocation. So the request is
+// admitted again after each, with the rights that it began with.
+HttpReply Api::serve(const Route& route, HttpRequest& request) {
+  // Polls and parts may wait for long, so they have pools of their own.
+  const bool waits_its_turn =
+      route.access != Access::anyone && route.handle != &Api::status && route.handle != &Api::put_part;
+  const auto turn = waits_its_turn ? requests_.acquire(request.caller.name) : nullptr;
+  if (turn) pace(request.caller), admit(request, route.access);
+  request.read_body = [&, read = request.read_body] {
+    const Buffer body = read();
+    admit(request, route.access);
+    return body;
+  };
+  try {
+    HttpReply reply = (this->*route.handle)(request);
+    reply.held_until_sent =
+        std::make_shared<std::array<Semaphore::Permit, 2>>(std::array{turn, reply.held_until_sent});
+    return reply;
+  } catch (const Json::exception& problem) {
+    throw Failure(error(Code::invalid, "the request is malformed: {}", problem.what()));
+  }
+}
+
+// Most requests cost the voters a transaction, and the pools bound only how many are under way.
+void Api::pace(const Caller& caller) {
+  if (caller.admin) return;
+  const double workers = double(worker_.members().workers().size());
+  const Seconds interval(1 / std::max(kLeastRequestsPerSecond, kRequestsPerSecond / workers));
+  Instant& until = paced_until_[caller.name];
+  until = std::max(until, now() - kBurst * interval) + interval;
+  if (until > now()) sleep_for(until - now());
+}
+
 Json Api::read_document(const HttpRequest& request) {
   limit_body(request, kMaxDocumentBytes);
   const auto permit = document_memory_.acquire(request.caller.name, request.content_length);
   const Buffer body = request.read_body();
   Json document;
-  offload(Lane::io, [&] {
-    limit_tokens(body.view());
-    Index values = 0, others = 0;
-    document = Json::parse(body.view(), [&](int depth, Json::parse_event_t event, Json&) {
-      ++(event == Json::parse_event_t::value ? values : others);
-      if (values > kMaxDocumentValues || others > kMaxDocumentKeysAndBrackets)
-        throw Failure(error(Code::invalid, "the body has too many entries"));
-      if (depth > kMaxDocumentDepth) throw Failure(error(Code::invalid, "the body is nested too deeply"));
-      return true;
-    });
-  });
-  if (!document.is_object()) throw Failure(error(Code::invalid, "the body must be a JSON object"));
+  offload(Lane::io, [&] { document = parse_document(body.view()); });
   request.remark(summary_of(document));
   return document;
-}
-
-HttpReply Api::health(const HttpRequest&) {
-  const control::Quorum quorum = worker_.members().quorum();
-  const Member& self = worker_.members().self();
-  const Instant lost_at = std::min(quorum_seen_, quorum.cut_off_since.value_or(quorum_seen_));
-  return reply_with({{"name", self.name},
-                     {"site", self.site},
-                     {"quorum", quorum.check().ok()},
-                     {"without_quorum_s", quorum.held() ? 0 : (now() - lost_at).count()}});
-}
-
-HttpReply Api::cluster(const HttpRequest&) { return reply_with(cluster_document(worker_)); }
-
-HttpReply Api::may_stop(const HttpRequest& request) {
-  const std::string objection = objection_to_stopping(names_in(request, "nodes"), worker_);
-  return reply_with({{"may_stop", objection.empty()}, {"reason", objection}});
-}
-
-HttpReply Api::estimate(const HttpRequest& request) {
-  const Shape shape{parse_number<Index>("n", parameter(request, "n")),
-                    parse_number<Index>("rhs_count", parameter(request, "rhs_count", "1")),
-                    parse_dtype(parameter(request, "dtype", name_of(pb::FLOAT64))).value()};
-  const auto permit = estimates_.acquire(request.caller.name);
-  return reply_with(
-      estimate_document(worker_, shape, parameter(request, "precision", "auto"), request.caller.name));
-}
-
-HttpReply Api::doctor(const HttpRequest& request) {
-  const auto permit = examinations_.acquire(request.caller.name);
-  return reply_with(doctor_document(worker_, parameter(request, "force") == "true"));
-}
-
-HttpReply Api::discard(const HttpRequest& request) {
-  limit_body(request, kMaxPartBytes);
-  const auto permit = part_memory_.acquire(request.caller.name, request.content_length);
-  request.read_body();
-  return reply_with();
-}
-
-HttpReply Api::drain(const HttpRequest& request) {
-  worker_.members().set_draining(request.path[2], request.method == "POST").value();
-  return reply_with();
-}
-
-HttpReply Api::remove_worker(const HttpRequest& request) {
-  worker_.members().remove(request.path[2]).value();
-  return reply_with();
-}
-
-HttpReply Api::recover(const HttpRequest& request) {
-  const control::Quorum quorum = worker_.members().quorum();
-  if (!quorum.held()) quorum.check().value();
-  const bool forced = parameter(request, "force") == "true";
-  request.remark(fmt::format("force={} without={}", forced, parameter(request, "without")));
-  Waiver waiver{.workers = names_in(request, "without"), .other_sites = forced};
-  const control::Roll roll = worker_.members().roll().value();
-  for (const Member& worker : roll.workers) {
-    if (forced && !worker.live) waiver.workers.insert(worker.name);
-  }
-  return reply_with({{"jobs", worker_.records().recover(waiver).value()}});
-}
-
-HttpReply Api::list(const HttpRequest& request) {
-  const auto permit = surveys_.acquire(request.caller.name);
-  const std::vector<JobView> views =
-      worker_.jobs().list([&](const pb::Job& job) { return may_read(request.caller, job); }).value();
-  const Json queue = queue_document(worker_);
-  HttpReply reply;
-  offload(Lane::io, [&] {
-    Json jobs = Json::array();
-    for (const JobView& view : views) jobs.push_back(job_document(view, request.caller));
-    reply = reply_with({{"jobs", jobs}, {"queue", queue}});
-  });
-  reply.held_until_sent = permit;
-  return reply;
-}
-
-HttpReply Api::create(const HttpRequest& request) {
-  const std::string id = managed_job(request);
-  check_user_exists(owner_of(id));
-  const Json document = read_document(request);
-  UploadPlan plan;
-  const auto create = [&] {
-    plan = worker_.uploads()
-               .create(id, parse_shape(document), matrix_to_reuse(request, document.value("matrix_of", "")),
-                       turn_for(request.caller, id, document.value("user", "")))
-               .value();
-  };
-  // A call to the voters that began just before this worker gave them up would wait its full time again.
-  const auto fail_without_quorum = [&] {
-    for (;;) sleep_for(Seconds(0.1)), worker_.members().quorum().check().value();
-  };
-  race({create, fail_without_quorum}).value();
-  return reply_with(plan_document(plan, job_document({plan.job}, request.caller)));
-}
-
-HttpReply Api::stored_parts(const HttpRequest& request) {
-  const auto permit = surveys_.acquire(request.caller.name);
-  std::optional<Index> if_begun;
-  if (const std::string part = parameter(request, "if_begun"); !part.empty())
-    if_begun = parse_number<Index>("if_begun", part);
-  const StoredParts parts = worker_.uploads().stored_parts(managed_job(request), if_begun).value();
-  HttpReply reply;
-  offload(Lane::io, [&] { reply = reply_with(parts_document(parts)); });
-  reply.held_until_sent = permit;
-  return reply;
-}
-
-HttpReply Api::put_part(const HttpRequest& request) {
-  std::string dtype = parameter(request, "dtype", name_of(pb::FLOAT64));
-  if (request.path[3] != "rhs") dtype = parameter(request, "matrix_dtype", dtype);
-  Part part{.job_id = managed_job(request),
-            .shape = {parse_number<Index>("n", parameter(request, "n")),
-                      parse_number<Index>("rhs_count", parameter(request, "rhs_count", "1")),
-                      parse_dtype(dtype).value()},
-            .index = parse_number<Index>("the part", request.path[4]),
-            .digest = parse_digest(parameter(request, "sha256"))};
-  limit_body(request, std::max(kMaxPartBytes, store::kBlobBlockSize));
-  const auto permit =
-      part_memory_.acquire(request.caller.name, std::max(request.content_length, kLeastPartCost));
-  part.bytes = request.read_body();
-  Uploads& uploads = worker_.uploads();
-  (request.path[3] == "rhs" ? uploads.put_rhs_part(part)
-                            : uploads.put_matrix_part(part, parameter(request, "home_site")))
-      .value();
-  if (request.path[3] != "rhs") worker_.solver().expect(part.shape.matrix_size());
-  return reply_with();
-}
-
-HttpReply Api::commit(const HttpRequest& request) {
-  const std::string id = managed_job(request);
-  Submission submission = parse_submission(id, read_document(request));
-  submission.matrix_of = matrix_to_reuse(request, submission.matrix_of);
-  submission.user = turn_for(request.caller, id, submission.user);
-  return reply_with(job_document({worker_.uploads().commit(submission).value()}, request.caller));
-}
-
-HttpReply Api::status(const HttpRequest& request) {
-  const Seconds wait(std::min(kMaxWaitS, parse_number<double>("wait_s", parameter(request, "wait_s", "0"))));
-  const Instant deadline = now() + wait;
-  const auto permit = (wait > Seconds(0) ? long_polls_ : requests_).acquire(request.caller.name);
-  pace(request.caller);
-  const JobView view = worker_.jobs().status(readable_job(request), deadline - now()).value();
-  return reply_with(job_document(view, request.caller));
-}
-
-HttpReply Api::cancel(const HttpRequest& request) {
-  return reply_with(job_document({worker_.jobs().cancel(managed_job(request)).value()}, request.caller));
-}
-
-HttpReply Api::erase(const HttpRequest& request) {
-  worker_.jobs().erase(managed_job(request)).value();
-  return reply_with();
-}
-
-HttpReply Api::result(const HttpRequest& request) {
-  const pb::Job job = worker_.jobs().solved_job(readable_job(request)).value();
-  const auto permit = result_memory_.acquire(request.caller.name, job.result().size());
-  return {200, "application/octet-stream", worker_.jobs().result(job).value(), permit};
-}
-
-HttpReply Api::timeline(const HttpRequest& request) {
-  const std::string id = readable_job(request);
-  const auto permit = timelines_.acquire(request.caller.name);
-  const auto timelines = solve::collect_timelines(worker_.services(), id);
-  if (timelines.empty()) {
-    throw Failure(error(Code::not_found, "no worker has a timeline of job {}; they keep their last few",
-                        request.path[2]));
-  }
-  HttpReply reply{200, "application/json", {}, permit};
-  offload(Lane::io, [&] { reply.body = Buffer::copy_of(trace_document(timelines)); });
-  return reply;
 }
 
 }  // namespace farsolve::node

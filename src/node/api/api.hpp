@@ -28,6 +28,13 @@ class Api {
   };
   static const std::vector<Route> kRoutes;
 
+  // What every request passes through.
+  void admit(HttpRequest& request, Access access);
+  HttpReply serve(const Route& route, HttpRequest& request);
+  void pace(const Caller& caller);
+  Json read_document(const HttpRequest& request);
+
+  // In cluster_routes.cpp.
   HttpReply health(const HttpRequest&);
   HttpReply cluster(const HttpRequest&);
   HttpReply may_stop(const HttpRequest&);
@@ -37,6 +44,8 @@ class Api {
   HttpReply drain(const HttpRequest&);
   HttpReply remove_worker(const HttpRequest&);
   HttpReply recover(const HttpRequest&);
+
+  // In job_routes.cpp.
   HttpReply list(const HttpRequest&);
   HttpReply create(const HttpRequest&);
   HttpReply stored_parts(const HttpRequest&);
@@ -47,8 +56,12 @@ class Api {
   HttpReply erase(const HttpRequest&);
   HttpReply result(const HttpRequest&);
   HttpReply timeline(const HttpRequest&);
+  // These give ids as they are inside the service.
+  std::string managed_job(const HttpRequest& request);
+  std::string readable_job(const HttpRequest& request);
+  std::string matrix_to_reuse(const HttpRequest& request, const std::string& name);
 
-  // In api_users.cpp.
+  // In user_routes.cpp.
   HttpReply me(const HttpRequest&);
   HttpReply user(const HttpRequest&);
   HttpReply users(const HttpRequest&);
@@ -61,23 +74,13 @@ class Api {
   HttpReply describe_user(const std::string& name);
   void check_user_exists(const std::string& name);
 
-  // In api_overview.cpp.
+  // In overview_routes.cpp.
   HttpReply dashboard(const HttpRequest&);
   HttpReply cluster_overview(const HttpRequest&);
   HttpReply jobs_overview(const HttpRequest&);
   HttpReply job_overview(const HttpRequest&);
   HttpReply metrics(const HttpRequest&);
   HttpReply scrape_targets(const HttpRequest&);
-
-  // In api_access.cpp. The last three give ids as they are inside the service.
-  void admit(HttpRequest& request, Access access);
-  HttpReply serve(const Route& route, HttpRequest& request);
-  void pace(const Caller& caller);
-  std::string managed_job(const HttpRequest& request);
-  std::string readable_job(const HttpRequest& request);
-  std::string matrix_to_reuse(const HttpRequest& request, const std::string& name);
-
-  Json read_document(const HttpRequest& request);
 
   Worker& worker_;
   AuditLog audit_;

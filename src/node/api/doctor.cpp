@@ -1,10 +1,7 @@
 #include "node/api/doctor.hpp"
 
 #include "checkup/diagnosis.hpp"
-#include "checkup/sample.hpp"
-#include "core/data_format.hpp"
-#include "net/hello.hpp"
-#include "tls/authority.hpp"
+#include "checkup/rehearsal.hpp"
 
 namespace farsolve::node {
 namespace {
@@ -62,20 +59,6 @@ Json document_of(const checkup::Examination& found) {
 }
 
 }  // namespace
-
-std::string release() {
-  return fmt::format("{} (protocol {}, data format {})", FARSOLVE_VERSION, net::ProtocolVersion().current,
-                     kDataFormat);
-}
-
-checkup::wire::Facts facts_of(const NodeConfig& config) {
-  checkup::wire::Facts facts;
-  facts.set_version(release());
-  if (!config.tls.certificate.empty())
-    facts.set_certificate_expires_at_s(
-        double(tls::expiry_of(config.tls.certificate).time_since_epoch().count()));
-  return facts;
-}
 
 Json doctor_document(Worker& worker, bool forced) {
   const control::Quorum quorum = worker.members().quorum();

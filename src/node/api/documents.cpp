@@ -81,18 +81,6 @@ Json site_document(const std::string& site, const Json& nodes) {
   return document;
 }
 
-Index integer_in(const Json& document, const char* key, std::optional<Index> otherwise = {}) {
-  if (!document.contains(key) && otherwise) return *otherwise;
-  if (document.contains(key) && document[key].is_number_integer()) return document[key];
-  throw Failure(error(Code::invalid, "{} must be an integer", key));
-}
-
-std::vector<Digest> parse_digests(const Json& list) {
-  std::vector<Digest> digests;
-  for (const std::string& hex : list.get<std::vector<std::string>>()) digests.push_back(parse_digest(hex));
-  return digests;
-}
-
 }  // namespace
 
 std::string state_of(const JobView& view) {
@@ -183,6 +171,11 @@ Json parts_document(const StoredParts& parts) {
   return {{"matrix", listed(parts.matrix)}, {"rhs", listed(parts.rhs)}};
 }
 
+Json queue_counts(const std::vector<control::QueuePlace>& queue) {
+  const Index running = std::ranges::count(queue, true, &control::QueuePlace::running);
+  return {{"running", running}, {"queued", std::ssize(queue) - running}};
+}
+
 Json protection_document(const store::Protection& protection) {
   const auto summary =
       fmt::format("{} blocks, {} in repair, {} unreadable; any {} workers may be lost (the aim is {}){}",
@@ -223,36 +216,6 @@ Json cluster_document(Worker& worker) {
           {"nodes", nodes},
           {"protection", protection_document(worker.store().protection())},
           {"disk", {{"total_bytes", disk_total}, {"free_bytes", disk_free}}}};
-}
-
-Digest parse_digest(const std::string& hex) {
-  const auto digest = from_hex(hex);
-  if (digest && digest->size() == 32) return digest.value();
-  throw Failure(error(Code::invalid, "a SHA-256 is 64 hexadecimal digits"));
-}
-
-bool is_fp64_only(const std::string& precision) {
-  if (precision == "auto" || precision == "fp64") return precision == "fp64";
-  throw Failure(error(Code::invalid, "precision is auto or fp64"));
-}
-
-Shape parse_shape(const Json& document) {
-  const std::string dtype = document.value("dtype", name_of(pb::FLOAT64));
-  return {integer_in(document, "n"), integer_in(document, "rhs_count", 1), parse_dtype(dtype).value(),
-          parse_dtype(document.value("matrix_dtype", dtype)).value()};
-}
-
-Submission parse_submission(const std::string& job_id, const Json& document) {
-  Submission submission{.job_id = job_id,
-                        .shape = parse_shape(document),
-                        .rhs_is_vector = document.value("rhs_is_vector", false),
-                        .matrix_of = document.value("matrix_of", ""),
-                        .rhs_parts = parse_digests(document.at("rhs_parts"))};
-  if (document.contains("matrix_parts")) submission.matrix_parts = parse_digests(document["matrix_parts"]);
-  submission.user = document.value("user", "");
-  submission.options.set_fp64_only(is_fp64_only(document.value("precision", "auto")));
-  submission.options.set_panel_width(std::min(kMaxOrder, integer_in(document, "panel_width", 0)));
-  return submission;
 }
 
 }  // namespace farsolve::node

@@ -2,6 +2,9 @@
 
 #include "checkup/predictor.hpp"
 #include "checkup/rehearsal.hpp"
+#include "node/api/requests.hpp"
+#include "node/jobs/admission.hpp"
+#include "node/jobs/homes.hpp"
 #include "solve/schedule.hpp"
 
 namespace farsolve::node {
@@ -19,8 +22,7 @@ pb::Job outline_of(const Shape& shape, bool fp64_only) {
   return job;
 }
 
-// A new job goes before those whose users have more ahead of them than its own has, and all their places
-// taken.
+// A new job passes those whose users have all their places taken, and more jobs ahead than its own user has.
 void join(std::vector<QueuePlace>& queue, QueuePlace newcomer) {
   const Index own = std::max<Index>(std::ranges::count(queue, newcomer.user, &QueuePlace::user),
                                     control::kPlacesPerUser - 1);
@@ -80,7 +82,6 @@ Json estimate_document(Worker& worker, const Shape& shape, const std::string& pr
   const std::vector<Member> workers = takers(worker.members());
   const std::vector<pb::Job> jobs = services.jobs.list().value();
   std::vector<QueuePlace> queue = services.jobs.queue().value();
-  const Index running = std::ranges::count(queue, true, &QueuePlace::running);
   const Status fits = check_capacity(shape, worker.members().workers(), worker.store());
 
   Json document = {{"n", shape.n},
@@ -91,7 +92,7 @@ Json estimate_document(Worker& worker, const Shape& shape, const std::string& pr
                    {"workers", workers.size()},
                    {"fits", fits.ok()},
                    {"reason", fits ? "" : fits.error().message},
-                   {"queue", {{"running", running}, {"queued", std::ssize(queue) - running}}}};
+                   {"queue", queue_counts(queue)}};
   document.update(needs_of(shape, precision, workers, worker.store()));
   Index precedents = 0;
   offload(Lane::io, [&] {

@@ -85,7 +85,7 @@ void add_unfinished_jobs(Page& page, const BoardOfJobs& board) {
         view.estimated_finish.value_or(Seconds(job.progress().estimated_remaining_s())).count();
     turnaround_s = std::max(turnaround_s, board.read_at_s - job.timing().created_at_s() + left_s);
     // The record counts a complex multiply-add as a real one.
-    flops_per_s += job.progress().flops_per_s() * (job.matrix().dtype() == pb::COMPLEX128 ? 4 : 1);
+    flops_per_s += job.progress().flops_per_s() * products_per_entry(job.matrix().dtype());
   }
   for (const auto& [state, name] :
        {std::pair(pb::UPLOADING, "uploading"), {pb::QUEUED, "queued"}, {pb::RUNNING, "running"}})

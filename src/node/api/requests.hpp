@@ -6,18 +6,23 @@
 #include "node/api/documents.hpp"
 #include "node/http/server.hpp"
 
-// What the API's routes share. Problems are thrown as Failure.
+// Reading what a client has sent. What is malformed is thrown as Failure or as Json::exception.
 namespace farsolve::node {
 
-inline HttpReply reply_with(const Json& document = Json::object()) {
-  return {200, "application/json",
-          Buffer::copy_of(document.dump(-1, ' ', false, Json::error_handler_t::replace))};
-}
+inline constexpr Bytes kMaxDocumentBytes = 16 * kMiB;
 
-inline std::string parameter(const HttpRequest& request, const std::string& name,
-                             const std::string& otherwise = {}) {
-  return request.query.contains(name) ? request.query.at(name) : otherwise;
-}
+HttpReply reply_with(const Json& document = Json::object());
+
+std::string parameter(const HttpRequest& request, const std::string& name, const std::string& otherwise = {});
+Shape shape_in_query(const HttpRequest& request, const std::string& dtype);
+void limit_body(const HttpRequest& request, Bytes most);
+
+// A JSON object, at a cost in proportion to its length whatever it holds. It may run on any thread.
+Json parse_document(std::string_view text);
+Digest parse_digest(const std::string& hex);
+bool is_fp64_only(const std::string& precision);
+Shape parse_shape(const Json& document);
+Submission parse_submission(const std::string& job_id, const Json& document);
 
 template <class Number>
 Number parse_number(std::string_view name, std::string_view text) {

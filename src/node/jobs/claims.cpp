@@ -7,7 +7,7 @@
 #include "core/buckets.hpp"
 #include "core/parts.hpp"
 #include "core/probe.hpp"
-#include "node/jobs/admission.hpp"
+#include "node/jobs/homes.hpp"
 
 namespace farsolve::node {
 namespace {

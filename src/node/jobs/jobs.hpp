@@ -35,9 +35,7 @@ class Jobs {
   // Answers after `wait`, or as soon as the job has ended.
   Result<JobView> status(const std::string& id, Seconds wait = {});
   // Without a quorum it has only the unfinished jobs, and `wanted` is shown them as shared with nobody.
-  Result<std::vector<JobView>> list(const std::function<bool(const pb::Job&)>& wanted = [](const pb::Job&) {
-    return true;
-  });
+  Result<std::vector<JobView>> list(const std::function<bool(const pb::Job&)>& wanted);
   // A job that has ended stays as it is.
   Result<pb::Job> cancel(const std::string& id);
   Status erase(const std::string& id);

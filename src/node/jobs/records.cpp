@@ -8,7 +8,7 @@
 #include "core/data_format.hpp"
 #include "core/outside.hpp"
 #include "core/probe.hpp"
-#include "node/jobs/admission.hpp"
+#include "node/jobs/shape.hpp"
 
 namespace farsolve::node {
 namespace {

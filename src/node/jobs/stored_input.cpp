@@ -12,8 +12,6 @@ namespace {
 
 constexpr Bytes kDigestSize = 32;
 
-std::string joined(const std::vector<Digest>& digests) { return fmt::format("{}", fmt::join(digests, "")); }
-
 // Such as "0-3, 7, 9-10".
 std::string as_ranges(const std::vector<Index>& sorted) {
   constexpr std::size_t kShown = 20;
@@ -72,11 +70,11 @@ class InputCheck {
     input_.matrix.set_dtype(parts_.dtype);
     input_.matrix.set_rows_per_part(parts_.rows_per_part());
     const auto store_manifest = [&] {
-      const Buffer manifest = Buffer::copy_of(joined(a.digests));
+      const Buffer manifest = Buffer::copy_of(manifest_bytes(a.digests));
       *input_.matrix.mutable_manifest() =
           store_.put_blob(bucket_name("manifest", submission_.job_id), manifest).value();
     };
-    for_each_index(2, 2, [&](Index task) { task == 0 ? secure(a) : store_manifest(); }).value();
+    side_by_side([&] { secure(a); }, store_manifest);
   }
 
   void secure_shared_matrix(const pb::StoredMatrix& shared) {
@@ -204,57 +202,13 @@ class InputCheck {
 Result<StoredInput> secure_input(store::Store& store, const Directory& directory,
                                  const Submission& submission, const pb::StoredMatrix& shared) {
   InputCheck check(store, directory, submission);
-  const Status secured = for_each_index(2, 2, [&](Index task) {
-    if (task == 0) return check.secure_rhs();
+  const auto secure_matrix = [&] {
     submission.matrix_of.empty() ? check.secure_own_matrix() : check.secure_shared_matrix(shared);
+  };
+  return capture([&] {
+    side_by_side([&] { check.secure_rhs(); }, secure_matrix);
+    return check.input();
   });
-  if (!secured) return secured.error();
-  return check.input();
-}
-
-Status check_submission(const Submission& submission) {
-  if (const Status shape = check_shape(submission.shape); !shape) return shape;
-  if (submission.rhs_is_vector && submission.shape.rhs_count != 1)
-    return error(Code::invalid, "a vector is one right-hand side");
-  if (submission.options.panel_width() < 0) return error(Code::invalid, "panel_width cannot be negative");
-  if (const Status user = check_user(submission.user); !user) return user;
-  if (submission.matrix_parts && !submission.matrix_of.empty())
-    return error(Code::invalid, "give matrix_parts or matrix_of, not both");
-  const Index matrix_parts = submission.shape.parts().count();
-  if (submission.matrix_parts && std::ssize(*submission.matrix_parts) != matrix_parts) {
-    return error(Code::invalid, "matrix_parts must have {} digests, and it has {}", matrix_parts,
-                 submission.matrix_parts->size());
-  }
-  const std::size_t rhs_parts = blob_block_sizes(submission.shape.rhs_size()).size();
-  if (submission.rhs_parts.size() != rhs_parts) {
-    return error(Code::invalid, "rhs_parts must have {} digests, and it has {}", rhs_parts,
-                 submission.rhs_parts.size());
-  }
-  return {};
-}
-
-std::vector<Bytes> blob_block_sizes(Bytes size) {
-  std::vector<Bytes> sizes;
-  for (; size > 0; size -= store::kBlobBlockSize) sizes.push_back(std::min(size, store::kBlobBlockSize));
-  return sizes;
-}
-
-pb::Blob manifest_of(const std::string& job_id, const std::vector<Digest>& parts) {
-  const std::string bytes = joined(parts);
-  pb::Blob blob;
-  blob.set_bucket(bucket_name("manifest", job_id));
-  blob.set_size(std::ssize(bytes));
-  for (Bytes at = 0; at < blob.size(); at += store::kBlobBlockSize) {
-    blob.add_digests(sha256(std::string_view(bytes).substr(at, store::kBlobBlockSize)));
-  }
-  return blob;
-}
-
-// The manifest implies the matrix's dtype: complex parts are longer, or there are more of them.
-Digest input_digest(const Submission& submission, const pb::Blob& manifest) {
-  return sha256(fmt::format("{} {} {} {} {}{}", name_of(submission.shape.dtype), submission.shape.n,
-                            submission.shape.rhs_count, submission.rhs_is_vector,
-                            fmt::join(manifest.digests(), ""), joined(submission.rhs_parts)));
 }
 
 }  // namespace farsolve::node

@@ -4,7 +4,9 @@
 #include <string>
 #include <vector>
 
-#include "node/jobs/uploads.hpp"
+#include "core/directory.hpp"
+#include "node/jobs/submission.hpp"
+#include "store/store.hpp"
 
 // Promise 1: the check that stands between a commit and its acknowledgement.
 namespace farsolve::node {
@@ -21,14 +23,5 @@ struct StoredInput {
 // matrix that its matrix_of refers to.
 Result<StoredInput> secure_input(store::Store& store, const Directory& directory,
                                  const Submission& submission, const pb::StoredMatrix& shared);
-
-// Whether it agrees with itself.
-Status check_submission(const Submission& submission);
-
-std::vector<Bytes> blob_block_sizes(Bytes size);
-// The blob that storing these digests yields.
-pb::Blob manifest_of(const std::string& job_id, const std::vector<Digest>& parts);
-// Equal for the same data, whatever the options and whichever job stores the matrix.
-Digest input_digest(const Submission& submission, const pb::Blob& manifest);
 
 }  // namespace farsolve::node

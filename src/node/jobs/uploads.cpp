@@ -4,11 +4,14 @@
 #include "core/buckets.hpp"
 #include "core/parts.hpp"
 #include "core/probe.hpp"
+#include "node/jobs/admission.hpp"
+#include "node/jobs/homes.hpp"
 #include "node/jobs/stored_input.hpp"
 
 namespace farsolve::node {
 namespace {
 
+// See check_hoard().
 constexpr Index kCountsPerCharge = 2;
 constexpr Index kMostPerCharge = 3;
 // However small, a part takes pages of disk and a place in memory. Only a small job's are under this size.
@@ -52,6 +55,40 @@ void set_shape(pb::Job& job, const Shape& shape) {
   job.set_n(shape.n);
   job.set_rhs_count(shape.rhs_count);
   job.set_dtype(shape.dtype);
+}
+
+// Makes an upload the one that `fresh` describes. The parts that it has stay.
+void reshape(pb::Job& job, const pb::Job& fresh) {
+  set_shape(job, shape_of(fresh));
+  job.set_matrix_of(fresh.matrix_of());
+  *job.mutable_matrix() = fresh.matrix();
+  pb::Claim& claim = *job.mutable_claim();
+  const Bytes charged = control::charge_of(job).stored_bytes();
+  if (charged > control::charge_of(fresh).stored_bytes()) claim.set_earlier_size(charged);
+  if (fresh.claim().matrix_size() > claim.matrix_size()) claim.set_state(pb::Claim::WAITING);
+  claim.set_matrix_size(fresh.claim().matrix_size());
+  claim.set_matrix_dtype(fresh.claim().matrix_dtype());
+  claim.set_rhs_size(fresh.claim().rhs_size());
+}
+
+void enqueue(pb::Job& job, const Submission& submission, const StoredInput& input) {
+  job.set_state(pb::QUEUED);
+  job.clear_reason();
+  job.clear_progress();
+  job.mutable_claim()->set_matrix_size(submission.matrix_of.empty() ? submission.shape.matrix_size() : 0);
+  job.mutable_claim()->set_rhs_size(submission.shape.rhs_size());
+  job.mutable_claim()->clear_earlier_size();
+  job.set_user(submission.user);
+  set_shape(job, submission.shape);
+  job.set_rhs_is_vector(submission.rhs_is_vector);
+  job.set_matrix_of(submission.matrix_of);
+  job.set_input_digest(input_digest(submission, input.matrix.manifest()));
+  *job.mutable_options() = submission.options;
+  *job.mutable_matrix() = input.matrix;
+  *job.mutable_rhs() = input.rhs;
+  job.mutable_stored_at_sites()->Assign(input.sites.begin(), input.sites.end());
+  job.mutable_traffic()->set_upload_wan_bytes(input.wan_bytes);
+  job.mutable_timing()->set_acknowledged_at_s(this_runtime().cluster_time_s());
 }
 
 // Where no digests say which parts are meant, parts of the other dtype could pass for them by their size.
@@ -141,21 +178,11 @@ pb::Job Uploads::open(const std::string& id, Shape shape, const std::string& mat
                        shape_of(holder) == shape && holder.matrix_of() == matrix_of;
   if (holder.state() != pb::UPLOADING || is_ours) return holder;
   touch_now_and_then(id);
-  const auto reshape = [&](pb::Job& job) -> Status {
-    if (job.state() != pb::UPLOADING) return {};
-    set_shape(job, shape);
-    job.set_matrix_of(fresh.matrix_of());
-    *job.mutable_matrix() = fresh.matrix();
-    pb::Claim& claim = *job.mutable_claim();
-    const Bytes charged = control::charge_of(job).stored_bytes();
-    if (charged > control::charge_of(fresh).stored_bytes()) claim.set_earlier_size(charged);
-    if (fresh.claim().matrix_size() > claim.matrix_size()) claim.set_state(pb::Claim::WAITING);
-    claim.set_matrix_size(fresh.claim().matrix_size());
-    claim.set_matrix_dtype(shape.matrix_dtype);
-    claim.set_rhs_size(fresh.claim().rhs_size());
+  const auto take_over = [&](pb::Job& job) -> Status {
+    if (job.state() == pb::UPLOADING) reshape(job, fresh);
     return {};
   };
-  return table_.update(id, reshape).value();
+  return table_.update(id, take_over).value();
 }
 
 pb::StoredMatrix Uploads::matrix_to_share(const std::string& owner, const Shape& shape) {
@@ -211,9 +238,10 @@ void Uploads::put_part(const Part& part, const std::string& kind, const std::str
 
   const auto receipt = store_.put({bucket_name(kind, part.job_id), part.index, part.digest}, part.bytes,
                                   home_site, home_worker);
-  if (receipt) return check_hoard(job.value(), part.bytes.size()), claims_.resume(job.value());
-  if (receipt.error().code == Code::no_space) throw Failure(claims_.stall(job.value()));
-  throw Failure({Code::unavailable, receipt.error().message});
+  if (!receipt && receipt.error().code == Code::no_space) throw Failure(claims_.stall(job.value()));
+  if (!receipt) throw Failure({Code::unavailable, receipt.error().message});
+  check_hoard(job.value(), part.bytes.size());
+  claims_.resume(job.value());
 }
 
 // Parts with other digests or shapes lie side by side, so an upload can store more than it was charged for.
@@ -318,23 +346,7 @@ pb::Job Uploads::acknowledge(const pb::Job& upload, const Submission& submission
         (shares && job.matrix_of() != submission.matrix_of)) {
       return begun_again(job.id());
     }
-    job.set_state(pb::QUEUED);
-    job.clear_reason();
-    job.clear_progress();
-    job.mutable_claim()->set_matrix_size(submission.matrix_of.empty() ? submission.shape.matrix_size() : 0);
-    job.mutable_claim()->set_rhs_size(submission.shape.rhs_size());
-    job.mutable_claim()->clear_earlier_size();
-    job.set_user(submission.user);
-    set_shape(job, submission.shape);
-    job.set_rhs_is_vector(submission.rhs_is_vector);
-    job.set_matrix_of(submission.matrix_of);
-    job.set_input_digest(input_digest(submission, input.matrix.manifest()));
-    *job.mutable_options() = submission.options;
-    *job.mutable_matrix() = input.matrix;
-    *job.mutable_rhs() = input.rhs;
-    job.mutable_stored_at_sites()->Assign(input.sites.begin(), input.sites.end());
-    job.mutable_traffic()->set_upload_wan_bytes(input.wan_bytes);
-    job.mutable_timing()->set_acknowledged_at_s(this_runtime().cluster_time_s());
+    enqueue(job, submission, input);
     return {};
   };
   const pb::Job job = table_.update(upload.id(), queue).value();

@@ -7,9 +7,9 @@
 
 #include "control/job_table.hpp"
 #include "control/membership.hpp"
-#include "node/jobs/admission.hpp"
 #include "node/jobs/claims.hpp"
 #include "node/jobs/records.hpp"
+#include "node/jobs/submission.hpp"
 #include "store/store.hpp"
 
 namespace farsolve::node {
@@ -32,18 +32,6 @@ struct Part {
 struct StoredParts {
   std::vector<store::BlockId> matrix;
   std::vector<store::BlockId> rhs;
-};
-
-struct Submission {
-  std::string job_id;
-  Shape shape;
-  bool rhs_is_vector = false;
-  pb::JobOptions options;
-  // With neither of these two, every part must be stored with exactly one digest.
-  std::optional<std::vector<Digest>> matrix_parts;
-  std::string matrix_of;
-  std::vector<Digest> rhs_parts;
-  std::string user = {};
 };
 
 // A job's way to its acknowledgement. Calls wait in a fiber, and are safe to repeat at any worker.

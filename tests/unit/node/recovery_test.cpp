@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "node/jobs/admission.hpp"
 #include "tests/unit/node/cluster.hpp"
 
 namespace farsolve::node {

@@ -1,3 +1,4 @@
+#include "node/jobs/homes.hpp"
 #include "tests/unit/node/cluster.hpp"
 
 namespace farsolve::node {

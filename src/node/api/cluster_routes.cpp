@@ -1,0 +1,81 @@
+// The routes for the cluster as a whole, and for its nodes.
+
+#include <sstream>
+
+#include "node/api/api.hpp"
+#include "node/api/doctor.hpp"
+#include "node/api/estimate.hpp"
+#include "node/api/stopping.hpp"
+
+namespace farsolve::node {
+namespace {
+
+std::set<std::string> names_in(const HttpRequest& request, const std::string& list) {
+  std::set<std::string> names;
+  std::istringstream text(parameter(request, list));
+  for (std::string name; std::getline(text, name, ',');) names.insert(name);
+  return names;
+}
+
+}  // namespace
+
+HttpReply Api::health(const HttpRequest&) {
+  const control::Quorum quorum = worker_.members().quorum();
+  const Member& self = worker_.members().self();
+  const Instant lost_at = std::min(quorum_seen_, quorum.cut_off_since.value_or(quorum_seen_));
+  return reply_with({{"name", self.name},
+                     {"site", self.site},
+                     {"quorum", quorum.check().ok()},
+                     {"without_quorum_s", quorum.held() ? 0 : (now() - lost_at).count()}});
+}
+
+HttpReply Api::cluster(const HttpRequest&) { return reply_with(cluster_document(worker_)); }
+
+HttpReply Api::may_stop(const HttpRequest& request) {
+  const std::string objection = objection_to_stopping(names_in(request, "nodes"), worker_);
+  return reply_with({{"may_stop", objection.empty()}, {"reason", objection}});
+}
+
+HttpReply Api::estimate(const HttpRequest& request) {
+  const Shape shape = shape_in_query(request, parameter(request, "dtype", name_of(pb::FLOAT64)));
+  const auto permit = estimates_.acquire(request.caller.name);
+  return reply_with(
+      estimate_document(worker_, shape, parameter(request, "precision", "auto"), request.caller.name));
+}
+
+HttpReply Api::doctor(const HttpRequest& request) {
+  const auto permit = examinations_.acquire(request.caller.name);
+  return reply_with(doctor_document(worker_, parameter(request, "force") == "true"));
+}
+
+HttpReply Api::discard(const HttpRequest& request) {
+  limit_body(request, kMaxPartBytes);
+  const auto permit = part_memory_.acquire(request.caller.name, request.content_length);
+  request.read_body();
+  return reply_with();
+}
+
+HttpReply Api::drain(const HttpRequest& request) {
+  worker_.members().set_draining(request.path[2], request.method == "POST").value();
+  return reply_with();
+}
+
+HttpReply Api::remove_worker(const HttpRequest& request) {
+  worker_.members().remove(request.path[2]).value();
+  return reply_with();
+}
+
+HttpReply Api::recover(const HttpRequest& request) {
+  const control::Quorum quorum = worker_.members().quorum();
+  if (!quorum.held()) quorum.check().value();
+  const bool forced = parameter(request, "force") == "true";
+  request.remark(fmt::format("force={} without={}", forced, parameter(request, "without")));
+  Waiver waiver{.workers = names_in(request, "without"), .other_sites = forced};
+  const control::Roll roll = worker_.members().roll().value();
+  for (const Member& worker : roll.workers) {
+    if (forced && !worker.live) waiver.workers.insert(worker.name);
+  }
+  return reply_with({{"jobs", worker_.records().recover(waiver).value()}});
+}
+
+}  // namespace farsolve::node

@@ -1,0 +1,153 @@
+// The routes for jobs, from the upload to the result.
+
+#include "core/job_id.hpp"
+#include "node/api/api.hpp"
+#include "node/api/trace.hpp"
+#include "solve/timeline.hpp"
+
+namespace farsolve::node {
+namespace {
+
+constexpr Bytes kLeastPartCost = 256 * kKiB;  // of memory, however small the part
+constexpr double kMaxWaitS = 30;
+
+// Null if the queue cannot be read.
+Json queue_counts_at(Worker& worker) {
+  const auto queue = worker.members().quorum().check() ? worker.table().queue() : Error{};
+  return queue ? queue_counts(queue.value()) : Json();
+}
+
+}  // namespace
+
+std::string Api::managed_job(const HttpRequest& request) {
+  return job_to_manage(request.caller, request.path[2]);
+}
+
+std::string Api::readable_job(const HttpRequest& request) {
+  return job_to_read(request.caller, request.path[2], worker_.jobs());
+}
+
+// What was acknowledged stays so, even if the matrix is no longer shared.
+std::string Api::matrix_to_reuse(const HttpRequest& request, const std::string& name) {
+  if (name.empty()) return name;
+  const auto id = capture([&] { return job_to_read(request.caller, name, worker_.jobs()); });
+  if (id || id.error().code != Code::denied) return id.value();
+  const auto own = worker_.jobs().confirmed(managed_job(request));
+  if (own && own->state() != pb::UPLOADING && name_for(request.caller, own->matrix_of()) == name)
+    return own->matrix_of();
+  return id.value();
+}
+
+HttpReply Api::list(const HttpRequest& request) {
+  const auto permit = surveys_.acquire(request.caller.name);
+  const std::vector<JobView> views =
+      worker_.jobs().list([&](const pb::Job& job) { return may_read(request.caller, job); }).value();
+  const Json queue = queue_counts_at(worker_);
+  HttpReply reply;
+  offload(Lane::io, [&] {
+    Json jobs = Json::array();
+    for (const JobView& view : views) jobs.push_back(job_document(view, request.caller));
+    reply = reply_with({{"jobs", jobs}, {"queue", queue}});
+  });
+  reply.held_until_sent = permit;
+  return reply;
+}
+
+HttpReply Api::create(const HttpRequest& request) {
+  const std::string id = managed_job(request);
+  check_user_exists(owner_of(id));
+  const Json document = read_document(request);
+  UploadPlan plan;
+  const auto create = [&] {
+    plan = worker_.uploads()
+               .create(id, parse_shape(document), matrix_to_reuse(request, document.value("matrix_of", "")),
+                       turn_for(request.caller, id, document.value("user", "")))
+               .value();
+  };
+  // A call to the voters that began just before this worker gave them up would wait its full time again.
+  const auto fail_without_quorum = [&] {
+    for (;;) sleep_for(Seconds(0.1)), worker_.members().quorum().check().value();
+  };
+  race({create, fail_without_quorum}).value();
+  return reply_with(plan_document(plan, job_document({plan.job}, request.caller)));
+}
+
+HttpReply Api::stored_parts(const HttpRequest& request) {
+  const auto permit = surveys_.acquire(request.caller.name);
+  std::optional<Index> if_begun;
+  if (const std::string part = parameter(request, "if_begun"); !part.empty())
+    if_begun = parse_number<Index>("if_begun", part);
+  const StoredParts parts = worker_.uploads().stored_parts(managed_job(request), if_begun).value();
+  HttpReply reply;
+  offload(Lane::io, [&] { reply = reply_with(parts_document(parts)); });
+  reply.held_until_sent = permit;
+  return reply;
+}
+
+HttpReply Api::put_part(const HttpRequest& request) {
+  const bool of_matrix = request.path[3] == "matrix";
+  std::string dtype = parameter(request, "dtype", name_of(pb::FLOAT64));
+  if (of_matrix) dtype = parameter(request, "matrix_dtype", dtype);
+  Part part{.job_id = managed_job(request),
+            .shape = shape_in_query(request, dtype),
+            .index = parse_number<Index>("the part", request.path[4]),
+            .digest = parse_digest(parameter(request, "sha256"))};
+  limit_body(request, std::max(kMaxPartBytes, store::kBlobBlockSize));
+  const auto permit =
+      part_memory_.acquire(request.caller.name, std::max(request.content_length, kLeastPartCost));
+  part.bytes = request.read_body();
+  if (of_matrix) {
+    worker_.uploads().put_matrix_part(part, parameter(request, "home_site")).value();
+    worker_.solver().expect(part.shape.matrix_size());
+  } else {
+    worker_.uploads().put_rhs_part(part).value();
+  }
+  return reply_with();
+}
+
+HttpReply Api::commit(const HttpRequest& request) {
+  const std::string id = managed_job(request);
+  Submission submission = parse_submission(id, read_document(request));
+  submission.matrix_of = matrix_to_reuse(request, submission.matrix_of);
+  submission.user = turn_for(request.caller, id, submission.user);
+  return reply_with(job_document({worker_.uploads().commit(submission).value()}, request.caller));
+}
+
+HttpReply Api::status(const HttpRequest& request) {
+  const Seconds wait(std::min(kMaxWaitS, parse_number<double>("wait_s", parameter(request, "wait_s", "0"))));
+  const Instant deadline = now() + wait;
+  const auto permit = (wait > Seconds(0) ? long_polls_ : requests_).acquire(request.caller.name);
+  pace(request.caller);
+  const JobView view = worker_.jobs().status(readable_job(request), deadline - now()).value();
+  return reply_with(job_document(view, request.caller));
+}
+
+HttpReply Api::cancel(const HttpRequest& request) {
+  return reply_with(job_document({worker_.jobs().cancel(managed_job(request)).value()}, request.caller));
+}
+
+HttpReply Api::erase(const HttpRequest& request) {
+  worker_.jobs().erase(managed_job(request)).value();
+  return reply_with();
+}
+
+HttpReply Api::result(const HttpRequest& request) {
+  const pb::Job job = worker_.jobs().solved_job(readable_job(request)).value();
+  const auto permit = result_memory_.acquire(request.caller.name, job.result().size());
+  return {200, "application/octet-stream", worker_.jobs().result(job).value(), permit};
+}
+
+HttpReply Api::timeline(const HttpRequest& request) {
+  const std::string id = readable_job(request);
+  const auto permit = timelines_.acquire(request.caller.name);
+  const auto timelines = solve::collect_timelines(worker_.services(), id);
+  if (timelines.empty()) {
+    throw Failure(error(Code::not_found, "no worker has a timeline of job {}; they keep their last few",
+                        request.path[2]));
+  }
+  HttpReply reply{200, "application/json", {}, permit};
+  offload(Lane::io, [&] { reply.body = Buffer::copy_of(trace_document(timelines)); });
+  return reply;
+}
+
+}  // namespace farsolve::node

@@ -1,0 +1,34 @@
+#include "node/jobs/shape.hpp"
+
+namespace farsolve::node {
+namespace {
+
+// Refinement keeps several arrays of this size on one worker.
+constexpr Bytes kMaxRhsBytes = 512 * kMiB;
+
+}  // namespace
+
+Bytes Shape::matrix_size() const { return n * n * entry_bytes(matrix_dtype); }
+
+Bytes Shape::rhs_size() const { return n * rhs_count * entry_bytes(dtype); }
+
+Shape shape_of(const pb::Job& job) { return {job.n(), job.rhs_count(), job.dtype(), job.matrix().dtype()}; }
+
+Status check_shape(const Shape& shape) {
+  if (shape.n < 1 || shape.rhs_count < 1) return error(Code::invalid, "n and rhs_count must be at least 1");
+  if (shape.dtype != common_dtype(shape.dtype, shape.matrix_dtype))
+    return error(Code::invalid, "b must be complex128, since the matrix is");
+  if (const Index largest = kMaxOrder / numbers_per_entry(shape.matrix_dtype); shape.n > largest) {
+    return error(Code::invalid,
+                 "the job is too large: n = {} needs {:.3g} GB, and no cluster takes n above {}", shape.n,
+                 double(shape.n) * double(shape.n) * entry_bytes(shape.matrix_dtype) / 1e9, largest);
+  }
+  const Index most = kMaxRhsBytes / entry_bytes(shape.dtype) / shape.n;
+  if (shape.rhs_count <= most) return {};
+  return error(Code::invalid,
+               "b is too large: at n = {} a job takes at most {} right-hand sides, not {}; submit the rest "
+               "with --matrix-of",
+               shape.n, most, shape.rhs_count);
+}
+
+}  // namespace farsolve::node

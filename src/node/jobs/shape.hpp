@@ -1,0 +1,28 @@
+#pragma once
+
+#include "core/error.hpp"
+#include "core/parts.hpp"
+#include "farsolve/job.pb.h"
+
+namespace farsolve::node {
+
+struct Shape {
+  Index n = 0;
+  Index rhs_count = 1;
+  Dtype dtype = pb::FLOAT64;  // of b and x
+  Dtype matrix_dtype = dtype;
+
+  bool operator==(const Shape&) const = default;
+  MatrixParts parts() const { return {n, matrix_dtype}; }
+  // For load cases on a stored matrix.
+  Shape with_matrix(Dtype stored) const { return {n, rhs_count, common_dtype(dtype, stored), stored}; }
+  Bytes matrix_size() const;
+  Bytes rhs_size() const;
+};
+
+Shape shape_of(const pb::Job& job);
+
+// Fails with invalid if no cluster could take it.
+Status check_shape(const Shape& shape);
+
+}  // namespace farsolve::node

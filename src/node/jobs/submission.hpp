@@ -1,0 +1,36 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "core/digest.hpp"
+#include "node/jobs/shape.hpp"
+
+namespace farsolve::node {
+
+// What a commit says that the job is.
+struct Submission {
+  std::string job_id;
+  Shape shape;
+  bool rhs_is_vector = false;
+  pb::JobOptions options;
+  // With neither of these two, every part must be stored with exactly one digest.
+  std::optional<std::vector<Digest>> matrix_parts;
+  std::string matrix_of;
+  std::vector<Digest> rhs_parts;
+  std::string user = {};
+};
+
+// Whether it agrees with itself.
+Status check_submission(const Submission& submission);
+
+std::vector<Bytes> blob_block_sizes(Bytes size);
+// A manifest is the digests of a matrix's parts, end to end.
+std::string manifest_bytes(const std::vector<Digest>& parts);
+// The blob that storing it yields.
+pb::Blob manifest_of(const std::string& job_id, const std::vector<Digest>& parts);
+// Equal for the same data, whatever the options and whichever job stores the matrix.
+Digest input_digest(const Submission& submission, const pb::Blob& manifest);
+
+}  // namespace farsolve::node
