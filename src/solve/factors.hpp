@@ -22,6 +22,7 @@ struct Factors {
 
   pb::Attempt attempt;
   std::string matrix;
+  std::string matrix_bucket;
   lu::Shard shard;
   std::optional<numeric::Scaling> scaling;
   std::map<lu::Slab, Buffer> slabs;           // that are gathered whole
@@ -30,6 +31,7 @@ struct Factors {
   Bytes resident_bytes = 0;                   // the rest may be paged out to disk
   Bytes others_bytes = 0;                     // of the worker's memory, in use by other running jobs
   bool in_use = false;                        // by a shift
+  bool wanted = true;                         // until the store drops the matrix
   Instant last_used;
 };
 

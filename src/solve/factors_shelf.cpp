@@ -44,6 +44,8 @@ std::shared_ptr<Factors> FactorsShelf::take(const wire::Prepare& plan, const std
              factors->attempt.precision() == plan.attempt().precision(),
          "an attempt keeps its layout and its precision");
   make_room(*factors, own_tile_bytes(factors->shard.layout, plan), running, memory);
+  factors->matrix_bucket = plan.matrix_bucket();
+  factors->wanted = true;
   factors->in_use = true;
   return {factors.get(), [factors](Factors*) { factors->in_use = false; }};
 }
@@ -82,9 +84,17 @@ void FactorsShelf::drop_if_idle(FactorsId id) {
   if (!in_use(id)) factors_.erase(id);
 }
 
-void FactorsShelf::drop_unused_since(Instant oldest) {
-  std::erase_if(factors_,
-                [&](const auto& entry) { return !in_use(entry.first) && entry.second->last_used < oldest; });
+void FactorsShelf::give_up_matrix(const std::string& bucket) {
+  for (const auto& [id, factors] : factors_) {
+    if (factors->matrix_bucket == bucket) factors->wanted = false;
+  }
+}
+
+void FactorsShelf::drop_unwanted(Instant oldest) {
+  std::erase_if(factors_, [&](const auto& entry) {
+    const Factors& factors = *entry.second;
+    return !factors.in_use && (!factors.wanted || factors.last_used < oldest);
+  });
 }
 
 }  // namespace farsolve::solve

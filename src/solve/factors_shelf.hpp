@@ -20,7 +20,9 @@ class FactorsShelf {
   // They are in use for as long as the result lives, and until then this throws fenced for them.
   std::shared_ptr<Factors> take(const wire::Prepare& plan, const std::set<FactorsId>& running, Bytes memory);
   void drop_if_idle(FactorsId id);
-  void drop_unused_since(Instant oldest);
+  void give_up_matrix(const std::string& bucket);
+  // Of those that are not in use: the ones whose matrix was given up, and those last used before `oldest`.
+  void drop_unwanted(Instant oldest);
 
  private:
   bool in_use(FactorsId id) const { return factors_.contains(id) && factors_.at(id)->in_use; }

@@ -17,6 +17,9 @@ namespace {
 // A worker that hears nothing from a job's coordinator for this long stops, and keeps the tiles.
 constexpr Seconds kOrphaned{60};
 constexpr Seconds kTidyInterval{5};
+// Factors go with their matrix. A worker that has no piece of it cannot tell a cache from the tiles of a job
+// that waits for a quorum, so it keeps both for this long, or for as long as caches last.
+constexpr Seconds kLongestOutage{24 * 3600};
 constexpr Seconds kTimeToJudgePace{3};
 constexpr Bytes kLeastWarmShare = 64 * kMiB;
 constexpr Index kEndedJobsKept = 12;  // for their timelines
@@ -57,6 +60,8 @@ class Worker::State {
     serve_control();
     serve_shift();
     listen();
+    registrations_.push_back(
+        services_.store.on_drop([this](const std::string& bucket) { shelf_.give_up_matrix(bucket); }));
     scope_.spawn([this] { tidy(); });
   }
 
@@ -298,7 +303,7 @@ class Worker::State {
       for (const auto& [heard, job_id] : ended | std::views::drop(kEndedJobsKept)) {
         if (posts_.at(job_id)->ended) posts_.erase(job_id);
       }
-      shelf_.drop_unused_since(now() - Seconds(services_.settings.cache_retention_s) - kOrphaned);
+      shelf_.drop_unwanted(now() - std::max(Seconds(services_.settings.cache_retention_s), kLongestOutage));
     }
   }
 

@@ -71,6 +71,7 @@ struct Store::Parts {
   Spreader spreader{runtime, peers, fetcher};
   Eraser eraser{runtime, peers};
   UpkeepPace pace;
+  std::weak_ptr<DropListener> drop_listener;
   // From open() on.
   std::optional<ShelfService> service;
   std::optional<Mender> mender;
@@ -206,12 +207,24 @@ Result<Buffer> Store::get_blob(const pb::Blob& blob) {
 void Store::maintain(std::function<Result<Retention>(const std::string& bucket)> retention) {
   Parts& parts = *parts_;
   require(parts.mender && !parts.warden, "maintenance starts once, after open()");
-  parts.retention = [retention](const std::string& bucket) {
-    return capture([&] { return retention(bucket).value(); });
+  parts.retention = [&parts, retention](const std::string& bucket) {
+    return capture([&] {
+      const Retention answer = retention(bucket).value();
+      const auto listener = parts.drop_listener.lock();
+      if (listener && answer == Retention::drop) (*listener)(bucket);
+      return answer;
+    });
   };
   parts.collector.emplace(parts.runtime, parts.rpc, parts.peers, parts.disk, parts.shelf, parts.retention);
   parts.warden.emplace(parts.runtime, parts.rpc, parts.peers, parts.shelf, *parts.mender, parts.retention);
   parts.scrubbing.spawn([&parts] { scrub(parts.shelf, parts.pace); });
+}
+
+std::shared_ptr<void> Store::on_drop(DropListener listener) {
+  require(parts_->drop_listener.expired(), "the store has one listener");
+  const auto kept = std::make_shared<DropListener>(std::move(listener));
+  parts_->drop_listener = kept;
+  return kept;
 }
 
 std::shared_ptr<void> Store::make_way() { return parts_->pace.make_way(); }

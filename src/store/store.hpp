@@ -113,6 +113,10 @@ class Store {
 
   // Starts collection, repair and scrubbing. `retention` may wait; when it fails, the bucket is kept.
   void maintain(std::function<Result<Retention>(const std::string& bucket)> retention);
+  // For as long as the result lives, `listener` hears of the buckets of which this worker has pieces, and
+  // that nobody needs any more. Evictions do not count. It must not wait. There is room for one.
+  using DropListener = std::function<void(const std::string& bucket)>;
+  [[nodiscard]] std::shared_ptr<void> on_drop(DropListener listener);
   // For as long as the result lives, this worker scrubs more slowly, and so it repairs the blocks that still
   // have over half of their protection.
   std::shared_ptr<void> make_way();
