@@ -5,7 +5,6 @@
 #include <set>
 
 #include "control/etcd_wire.hpp"
-#include "control/silence.hpp"
 #include "core/digest.hpp"
 #include "core/fiber.hpp"
 #include "core/probe.hpp"
@@ -13,25 +12,30 @@
 namespace farsolve::control {
 namespace {
 
-constexpr Seconds kPatience{4.5};    // for a whole call: it outlasts most elections
-constexpr Seconds kHedgeAfter{0.5};  // of one voter's silence, the next is asked as well
-constexpr Seconds kShunFor{5};       // a voter that failed is asked last
-constexpr Seconds kRetryAfter{0.2};  // once all have failed: an election must not be met by a storm
+constexpr Seconds kPatience{4.5};  // for a whole call: it outlasts most elections
+constexpr Seconds kShunFor{5};     // a voter that failed is asked last
 constexpr Seconds kProbePatience{1};
+constexpr Seconds kPrompt{0.5};
+constexpr Seconds kPromptnessRemembered{10};
+
+// How a call goes from one voter to the next.
+struct RetryPolicy {
+  Seconds hedge_after;                     // of one voter's silence, the next is asked as well
+  std::optional<std::size_t> quick_tries;  // that follow a refusal at once; if not set, one for each voter
+  Seconds retry_after;                     // between the later ones: an election must not be met by a storm
+  bool parts_first_two;                    // by site: with time for only two, they must not fail together
+};
+
 // In a crowd, a hedge is one more write for voters that may be behind already. So only a worker that has
 // just been answered promptly takes silence for a fault, and none goes round all the voters quickly.
-constexpr Seconds kPromptnessRemembered{10};
-constexpr Seconds kCrowdsHedgeAfter = kPatience / 2;
-constexpr Seconds kCrowdsRetryAfter{1};
-constexpr std::size_t kCrowdsQuickTries = 3;
+constexpr RetryPolicy kAmongFew{kPrompt, std::nullopt, Seconds(0.2), false};
+constexpr RetryPolicy kInCrowdAfterPromptAnswer{kPrompt, 3, Seconds(1), false};
+constexpr RetryPolicy kInCrowd{kPatience / 2, 3, Seconds(1), true};
 
 class EtcdClient final : public KeyValue {
  public:
   EtcdClient(std::unique_ptr<EtcdTransport> transport, const NodeConfig& config)
-      : transport_(std::move(transport)),
-        voters_(config.voters),
-        shunned_until_(voters_.size()),
-        crowded_(is_crowd(config.settings.planned_workers())) {
+      : transport_(std::move(transport)), voters_(config.voters), shunned_until_(voters_.size()) {
     require(!voters_.empty(), "a cluster has voters");
     // The own site first. Each worker has its own order, which spreads the load.
     const auto rank = [&](std::size_t voter) {
@@ -88,6 +92,8 @@ class EtcdClient final : public KeyValue {
     return {names.begin(), names.end()};
   }
 
+  void set_crowded(bool crowded) override { crowded_ = crowded; }
+
  private:
   struct Reply {
     std::size_t voter;
@@ -107,34 +113,29 @@ class EtcdClient final : public KeyValue {
     });
   }
 
-  std::vector<std::size_t> most_promising_first() const {
+  const RetryPolicy& policy_after(const std::optional<Instant>& prompt_at) const {
+    if (!crowded_) return kAmongFew;
+    return prompt_at && now() - *prompt_at < kPromptnessRemembered ? kInCrowdAfterPromptAnswer : kInCrowd;
+  }
+
+  std::vector<std::size_t> most_promising_first(const RetryPolicy& policy) const {
     auto order = nearest_first_;
     std::ranges::stable_sort(order, {},
                              [&](std::size_t voter) { return std::max(shunned_until_[voter], now()); });
-    return order;
-  }
-
-  // A wary call has time for two silent voters, so they must not be two that fail together.
-  void part_the_first_two(std::vector<std::size_t>& order) const {
+    if (!policy.parts_first_two) return order;
     const auto elsewhere = std::ranges::find_if(
         order, [&](std::size_t voter) { return voters_[voter].site != voters_[order[0]].site; });
     if (elsewhere != order.end()) std::rotate(order.begin() + 1, elsewhere, elsewhere + 1);
-  }
-
-  Seconds gap_after(std::size_t turn) const {
-    if (crowded_) return turn + 1 < kCrowdsQuickTries ? Seconds(0) : kCrowdsRetryAfter;
-    return turn + 1 < voters_.size() ? Seconds(0) : kRetryAfter;
+    return order;
   }
 
   // Asks one voter after another without giving up on the earlier ones, and takes the first answer.
   Result<Outcome> ask_until_answered(const pb::etcd::Txn& request, std::optional<Instant>& prompt_at) {
     const Instant deadline = now() + kPatience;
     const auto inbox = std::make_shared<Inbox>();
-    auto order = most_promising_first();
+    const RetryPolicy& policy = policy_after(prompt_at);
+    const auto order = most_promising_first(policy);
     EtcdCall call{.method = kTxnMethod, .request = request.SerializeAsString(), .needs_leader = true};
-    const bool wary = crowded_ && !(prompt_at && now() - *prompt_at < kPromptnessRemembered);
-    if (wary) part_the_first_two(order);
-    const Seconds hedge_after = wary ? kCrowdsHedgeAfter : kHedgeAfter;
     std::string complaint = "no voter answers";
 
     for (std::size_t turn = 0; now() < deadline; ++turn) {
@@ -142,14 +143,14 @@ class EtcdClient final : public KeyValue {
       call.patience = std::max<Seconds>(deadline - now(), kProbePatience);
       const Instant asked_at = now();
       send(asked, call, inbox);
-      inbox->arrived.wait_for(std::min<Seconds>(hedge_after, deadline - now()),
+      inbox->arrived.wait_for(std::min<Seconds>(policy.hedge_after, deadline - now()),
                               [&] { return !inbox->replies.empty(); });
 
       for (const auto& [voter, bytes] : std::exchange(inbox->replies, {})) {
         pb::etcd::TxnReply reply;
         if (bytes && reply.ParseFromString(bytes.value())) {
           shunned_until_[voter] = {};
-          prompt_at = voter == asked && now() - asked_at < kHedgeAfter ? std::optional(now()) : std::nullopt;
+          prompt_at = voter == asked && now() - asked_at < kPrompt ? std::optional(now()) : std::nullopt;
           return outcome_of(reply);
         }
         if (bytes) continue;
@@ -158,7 +159,8 @@ class EtcdClient final : public KeyValue {
       }
       probe("control.voter_failed_over");
       shunned_until_[asked] = now() + kShunFor;
-      const Seconds rest = asked_at + gap_after(turn) - now();
+      if (turn + 1 < policy.quick_tries.value_or(voters_.size())) continue;
+      const Seconds rest = asked_at + policy.retry_after - now();
       if (rest > Seconds(0)) sleep_for(rest);
     }
     prompt_at.reset();
@@ -169,7 +171,7 @@ class EtcdClient final : public KeyValue {
   std::unique_ptr<EtcdTransport> transport_;
   std::vector<VoterConfig> voters_;
   std::vector<Instant> shunned_until_;
-  const bool crowded_;
+  bool crowded_ = false;
   std::optional<Instant> prompt_commit_at_, prompt_peek_at_;
   std::vector<std::size_t> nearest_first_;
   std::vector<std::pair<Instant, std::shared_ptr<Inbox>>> probes_;

@@ -79,8 +79,10 @@ class KeyValue {
   virtual Result<Outcome> peek(const std::vector<Read>& reads) = 0;
   // The same, but a voter answers even without a leader, however far behind it is. Fails within a second.
   virtual Result<Outcome> peek_without_quorum(const std::vector<Read>& reads) { return peek(reads); }
-  // The names of the voters that answer within a second and have a vote, in the configuration's order.
+  // The names of the voters that answer within a second and have a vote, sorted.
   virtual std::vector<std::string> reachable_voters() = 0;
+  // In a crowd, calls repeat themselves more sparingly. Never waits.
+  virtual void set_crowded(bool crowded) = 0;
 };
 
 }  // namespace farsolve::control

@@ -34,6 +34,9 @@ Entry entry_at(const std::string& key, const std::vector<Entry>& entries) {
   return found == entries.end() ? Entry{} : *found;
 }
 
+// So many workers that their retries alone would keep the voters from ever catching up.
+bool is_crowd(Index workers) { return workers > 160; }
+
 }  // namespace
 
 Status Quorum::check() const {
@@ -156,6 +159,7 @@ class Membership::State {
   void look_for_ever() {
     while (!refusal_) {
       const Instant began = now();
+      etcd_.set_crowded(is_crowd(size()));
       if (must_beat() || began >= next_look_) look_and_count_failures();
       // Uneven, so that the looks spread out. The coordinator's is the shorter, so each of them finds news.
       const double jitter = 0.1 * this_runtime().random_fraction();

@@ -7,9 +7,6 @@
 
 namespace farsolve::control {
 
-// So many workers that their retries alone would keep the voters from ever catching up.
-inline bool is_crowd(Index workers) { return workers > 160; }
-
 // The rhythm of heartbeats, from the failure timeout.
 struct Pace {
   explicit Pace(Seconds failure_timeout)

@@ -42,7 +42,7 @@ void Cluster::run_worker(world::Node& machine, const Machine& spec, Settings set
   NodeConfig config = etcd_.config_for(machine);
   config.settings = settings;
   config.settings.threads = spec.threads;
-  const auto key_value = etcd_.connect(machine, settings);
+  const auto key_value = etcd_.connect(machine);
   const Status ended = capture([&] {
     node::Worker worker({machine.runtime(), machine.disk(), machine.rpc(), *key_value}, config, spec.memory);
     Scope requests;

@@ -71,10 +71,8 @@ NodeConfig SimulatedEtcd::config_for(const Node& worker) const {
   return config;
 }
 
-std::unique_ptr<control::KeyValue> SimulatedEtcd::connect(Node& worker, const Settings& settings) {
-  NodeConfig config = config_for(worker);
-  config.settings = settings;
-  return control::connect_to_etcd(std::make_unique<Transport>(*this, worker), config);
+std::unique_ptr<control::KeyValue> SimulatedEtcd::connect(Node& worker) {
+  return control::connect_to_etcd(std::make_unique<Transport>(*this, worker), config_for(worker));
 }
 
 void SimulatedEtcd::travel(const Address& from, const Address& to, std::function<void()> arrive) {

@@ -25,7 +25,7 @@ class SimulatedEtcd {
   // A worker's configuration, with these voters.
   NodeConfig config_for(const Node& worker) const;
   // For the worker's current process.
-  std::unique_ptr<control::KeyValue> connect(Node& worker, const Settings& settings = {});
+  std::unique_ptr<control::KeyValue> connect(Node& worker);
 
   const std::vector<Node*>& voters() const { return voters_; }
   Node& leader() const { return *leader_; }  // or the last one

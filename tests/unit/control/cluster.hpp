@@ -79,7 +79,7 @@ class Cluster {
     node.boot([this, &node] {
       NodeConfig config = etcd.config_for(node);
       config.settings = settings;
-      const auto connection = etcd.connect(node, settings);
+      const auto connection = etcd.connect(node);
       JobTable jobs(*connection);
       Membership members(node.runtime(), node.rpc(), *connection, node.disk(), config,
                          {.name = node.name(), .site = node.site(), .address = node.address()});

@@ -193,9 +193,9 @@ TEST(MembersAtScale, AnIdleWorkerCallsEtcdAboutOnceASecondAndALostSiteIsNoticedA
 }
 
 // One-core voters apply some 300 writes a second, and never catch up if retries bring more.
-TEST(MembersAtScale, ACrowdSparesVotersThatDoNotAnswerAndComesBackWhole) {
+void expect_crowd_to_spare_the_voters(Index founding_workers) {
   Cluster cluster(1, 64);
-  cluster.settings.founding_workers = 129;
+  cluster.settings.founding_workers = founding_workers;
   cluster.run([&] {
     const auto marked_down = probe_counts()["control.worker_marked_down"];
     for (Node* voter : cluster.etcd.voters()) voter->pause();
@@ -209,6 +209,12 @@ TEST(MembersAtScale, ACrowdSparesVotersThatDoNotAnswerAndComesBackWhole) {
     EXPECT_EQ(probe_counts()["control.worker_marked_down"], marked_down);
   });
 }
+
+TEST(MembersAtScale, ACrowdSparesVotersThatDoNotAnswerAndComesBackWhole) {
+  expect_crowd_to_spare_the_voters(129);
+}
+
+TEST(MembersAtScale, AClusterThatHasGrownIntoACrowdSparesThemToo) { expect_crowd_to_spare_the_voters(9); }
 
 TEST(MembersAtScale, WorkersThatAllPauseNowAndThenAreNotMarkedDownAndWriteNothing) {
   Cluster cluster(1, 64);

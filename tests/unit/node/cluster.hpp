@@ -112,7 +112,7 @@ class Cluster {
 
  private:
   void serve(world::Node& node) {
-    const auto connection = etcd.connect(node, settings);
+    const auto connection = etcd.connect(node);
     NodeConfig config = etcd.config_for(node);
     config.settings = settings;
     Worker worker({node.runtime(), node.disk(), node.rpc(), *connection}, config, kGiB);
