@@ -10,7 +10,7 @@ everybody for a new epoch: one healthy run moved twice and factored in 48.8 s, a
   applied out of order. Not built.
 - *Lend the tile for a fixed term.* The holder keeps its address and its old copy. "This tile at step k" is one more immutable
   piece, which a worker of the same row group can make from the multipliers that it receives anyway. A lost message is asked for
-  again, and a fault finds the old copy. Recovery, snapshots and routes did not change. Built: `lu/engine_loans.cpp`.
+  again, and a fault finds the old copy. Recovery, snapshots and routes did not change. Built: `lu/engine_loans.cpp` (now `lu/lender.cpp` and `lu/borrower.cpp`).
 
 **When.** A worker that could do three steps of updates at once asks its teammates, and one with less than half a step says yes.
 A term is up to 12 steps. Lag in steps is the wrong signal: a slow worker's column-mates lag too, and are idle.

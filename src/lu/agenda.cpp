@@ -14,16 +14,18 @@ std::optional<Rank> Agenda::first_rank() const {
 
 std::optional<Task> Agenda::take() {
   if (started_.empty()) return std::nullopt;
-  const auto first = started_.begin()->second;
+  const std::shared_ptr<Started> first = started_.begin()->second;
+  const Operation& operation = first->operation;
   const Index chunk = first->taken++;
-  if (first->taken == first->operation.chunks) started_.erase(started_.begin());
+  if (first->taken == operation.chunks) started_.erase(started_.begin());
   const auto work = [first, chunk] { first->operation.run(chunk); };
-  const auto done = [first, chunk] {
-    if (first->operation.after_chunk) first->operation.after_chunk(chunk);
-    if (++first->done == first->operation.chunks) first->operation.finish();
-  };
-  return Task{first->operation.name, first->operation.step, work, done,
-              first->operation.flops / first->operation.chunks};
+  const auto done = [first, chunk] { first->end_chunk(chunk); };
+  return Task{operation.name, operation.step, work, done, operation.flops / operation.chunks};
+}
+
+void Agenda::Started::end_chunk(Index chunk) {
+  if (operation.after_chunk) operation.after_chunk(chunk);
+  if (++done == operation.chunks && operation.finish) operation.finish();
 }
 
 }  // namespace farsolve::lu

@@ -28,8 +28,8 @@ struct Operation {
   Rank rank;
   Index chunks = 1;
   std::function<void(Index chunk)> run;               // on any thread, perhaps several at once
-  std::function<void()> finish;                       // on the engine's thread, after the last chunk
   std::function<void(Index chunk)> after_chunk = {};  // on the engine's thread
+  std::function<void()> finish = {};                  // likewise, after the last chunk
   double flops = 0;  // only of products, which are alike enough to compare workers by
 };
 
@@ -54,6 +54,8 @@ class Agenda {
     Operation operation;
     Index taken = 0;
     Index done = 0;
+
+    void end_chunk(Index chunk);
   };
 
   std::multimap<Rank, std::shared_ptr<Started>> started_;

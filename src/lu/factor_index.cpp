@@ -13,12 +13,9 @@ Positions positions_in(const Stretch& stretch) {
   return positions;
 }
 
-FactorIndex::FactorIndex(const Shard& shard) : shard_(shard) {
+FactorIndex::FactorIndex(const Shard& shard) : shard_(shard), orders_(row_orders_of(shard)) {
   const Layout& layout = shard.layout;
-  for (const auto& [id, tile] : shard.tiles) {
-    require(tile.finished(), "only finished tiles are solved with");
-    orders_.try_emplace(id.group, layout, id.group).first->second.follow(layout, shard.log);
-  }
+  for (const auto& [id, tile] : shard.tiles) require(tile.finished(), "only finished tiles are solved with");
   const auto winners = shard.log.winners_since(0);
   for (Index position = 0; position < std::ssize(winners); ++position) {
     const Index group = layout.group_of(winners[position]);

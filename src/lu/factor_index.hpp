@@ -40,7 +40,7 @@ class FactorIndex {
 
  private:
   const Shard& shard_;
-  std::map<Index, RowOrder> orders_;
+  const RowOrders orders_;
   std::map<Index, Positions> final_positions_;  // by group
   std::map<TileId, Positions> positions_;
 };

@@ -1,6 +1,7 @@
 #include "lu/multipliers.hpp"
 
-#include <numeric>
+#include <algorithm>
+#include <map>
 
 #include "core/error.hpp"
 #include "numeric/kernels.hpp"
@@ -14,7 +15,18 @@ Multipliers::Multipliers(std::vector<Buffer> stripes, const Layout& layout, cons
       width_(layout.width(step)),
       height_(order.height()),
       first_row_(order.first_live(step + 1)),
-      later_swaps_(order.swaps(step + 1, history)) {}
+      moves_(moves_of(order.swaps(step + 1, history), first_row_)) {}
+
+std::vector<Multipliers::Move> Multipliers::moves_of(std::span<const Index> swaps, Index first_row) {
+  std::map<Index, Index> origins;
+  const auto origin_of = [&](Index row) -> Index& { return origins.try_emplace(row, row).first->second; };
+  for (Index i = 0; i < std::ssize(swaps); ++i) std::swap(origin_of(first_row + i), origin_of(swaps[i]));
+  std::vector<Move> moves;
+  for (const auto& [row, origin] : origins) {
+    if (origin != row) moves.push_back({row, origin});
+  }
+  return moves;
+}
 
 const Buffer& Multipliers::piece(Index stripe) const {
   return stripes_.at(std::ssize(stripes_) - ceil_div(height_, stripe_height_) + stripe);
@@ -29,22 +41,17 @@ Buffer Multipliers::select(Index first, Index end) const {
     require(piece(stripe).size() == rows * width_ * Bytes(sizeof(T)), "multipliers are of the live rows");
     return numeric::Matrix<T>(piece(stripe), rows, width_);
   };
-  std::vector<Index> origins(height_);
-  std::iota(origins.begin(), origins.end(), 0);
-  for (Index i = 0; i < std::ssize(later_swaps_); ++i)
-    std::swap(origins[first_row_ + i], origins[later_swaps_[i]]);
-
   struct Moved {
     Index row;
     const T* origin;
     Index stride;
   };
   std::vector<Moved> moved;
-  for (Index row = first; row < end; ++row) {
-    if (origins[row] == row) continue;
-    const Index stripe = origins[row] / stripe_height_;
+  for (auto move = std::ranges::lower_bound(moves_, first, {}, &Move::row);
+       move != moves_.end() && move->row < end; ++move) {
+    const Index stripe = move->origin / stripe_height_;
     const numeric::Matrix<T> from = matrix(stripe);
-    moved.push_back({row - first, &from(origins[row] - stripe_start(stripe), 0), from.stride});
+    moved.push_back({move->row - first, &from(move->origin - stripe_start(stripe), 0), from.stride});
   }
   const Index first_stripe = first / stripe_height_;
   if (moved.empty() && first == stripe_start(first_stripe) && end == stripe_end(first_stripe))

@@ -21,6 +21,13 @@ class Multipliers {
   Buffer select(Index first, Index end) const;
 
  private:
+  // The tile's `row` has the multipliers of row `origin`.
+  struct Move {
+    Index row;
+    Index origin;
+  };
+
+  static std::vector<Move> moves_of(std::span<const Index> swaps, Index first_row);
   Index stripe_start(Index stripe) const { return std::max(first_row_, stripe * stripe_height_); }
   Index stripe_end(Index stripe) const { return std::min(height_, (stripe + 1) * stripe_height_); }
   const Buffer& piece(Index stripe) const;
@@ -30,7 +37,7 @@ class Multipliers {
   Index width_;
   Index height_;
   Index first_row_;
-  std::span<const Index> later_swaps_;
+  std::vector<Move> moves_;  // in the order of the rows
 };
 
 }  // namespace farsolve::lu

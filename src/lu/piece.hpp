@@ -16,7 +16,7 @@ enum class Kind {
   pivot_rows,     // all groups' shares of one column block: A12
   multipliers,    // one stripe of a group's live rows of A21·A11⁻¹
 
-  // Between the two workers of a loan: see engine_loans.cpp.
+  // Between the two workers of a loan: see loan.hpp.
   offer,          // whether a worker would take a tile of this group
   lent_tile,      // its live rows as they stand, to be brought to step k
   guest_share,    // a share that the borrower has cut

@@ -14,6 +14,7 @@ class Routes {
   Routes(const Layout& layout, Placement placement, WorkerId self, Index adopted_steps);
 
   WorkerId self() const { return self_; }
+  Index adopted_steps() const { return adopted_steps_; }
   Index workers() const { return std::ssize(placement_.seats); }
   SiteId site(WorkerId worker) const { return placement_.seats[worker].site; }
   // Through which a column's pieces enter the site, if it has a tile of the column.

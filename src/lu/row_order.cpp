@@ -26,4 +26,11 @@ void RowOrder::follow(const Layout& layout, const PanelLog& log) {
   }
 }
 
+RowOrders row_orders_of(const Shard& shard) {
+  RowOrders orders;
+  for (const auto& [id, tile] : shard.tiles) orders.try_emplace(id.group, shard.layout, id.group);
+  for (auto& [group, order] : orders) order.follow(shard.layout, shard.log);
+  return orders;
+}
+
 }  // namespace farsolve::lu

@@ -1,9 +1,10 @@
 #pragma once
 
+#include <map>
 #include <span>
 #include <vector>
 
-#include "lu/panel_log.hpp"
+#include "lu/tile.hpp"
 
 namespace farsolve::lu {
 
@@ -34,5 +35,10 @@ class RowOrder {
   std::vector<Index> swaps_;
   std::vector<Index> first_live_{0};
 };
+
+using RowOrders = std::map<Index, RowOrder>;  // by group
+
+// Of the groups that the shard has tiles of, after all the steps in its log.
+RowOrders row_orders_of(const Shard& shard);
 
 }  // namespace farsolve::lu

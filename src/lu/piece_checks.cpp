@@ -1,44 +1,57 @@
-// What the engine checks before it lets a name or a piece from another worker select anything.
+#include "lu/piece_checks.hpp"
+
 #include "core/outside.hpp"
-#include "lu/engine.hpp"
+#include "lu/loan.hpp"
 
 namespace farsolve::lu {
+namespace {
 
-bool Engine::exists(const PieceId& id) const {
-  const Index steps = layout_.steps();
-  const bool of_group = is_below(id.source, layout_.groups());
+bool is_lent_tile(const PieceId& id, const Buffer& bytes) {
+  if (bytes.size() < Bytes(sizeof(LoanHeader))) return false;
+  const LoanHeader header = LoanHeader::of(bytes);
+  return is_below(header.step, id.step) && is_below(header.retired, Tile::kMostRetired + 1) &&
+         header.history() <= id.step;
+}
+
+}  // namespace
+
+bool is_name_of_piece(const Workbench& bench, const PieceId& id) {
+  const Index steps = bench.layout.steps();
+  const bool of_group = is_below(id.source, bench.layout.groups());
   const bool right_of_panel = id.step <= id.column && id.column < steps;
   if (!is_below(id.step, id.kind == Kind::offer ? steps + 1 : steps)) return false;
   switch (id.kind) {
     case Kind::proposal:
       return of_group && id.column == 0;
     case Kind::site_proposal:
-      return routes_.relay(id.source, id.step) && id.column == 0;
+      return bench.routes.relay(id.source, id.step) && id.column == 0;
     case Kind::decision:
     case Kind::winners:
       return id.source == 0 && id.column == 0;
     case Kind::share:
       return of_group && right_of_panel;
     case Kind::pivot_rows:
-      return id.source == 0 && right_of_panel && routes_.relay(routes_.site(routes_.self()), id.column);
+      return id.source == 0 && right_of_panel &&
+             bench.routes.relay(bench.routes.site(bench.routes.self()), id.column);
     case Kind::multipliers:
-      return of_group && is_below(id.column, layout_.stripes(id.source));
+      return of_group && is_below(id.column, bench.layout.stripes(id.source));
     case Kind::offer:
       return of_group;
     case Kind::lent_tile:
     case Kind::guest_share:
     case Kind::returned_tile:
-      return orders_.contains(id.source) && right_of_panel;
+      return bench.orders.contains(id.source) && right_of_panel;
   }
   return false;
 }
 
-// How many rows a share, a stripe or a loan has depends on winners that may not be known yet.
-bool Engine::is_well_formed(const PieceId& id, const Buffer& bytes) const {
-  const Index winners = layout_.width(id.step);
-  const auto row_bytes = [this](Index column) { return layout_.width(column) * arithmetic_.scalar_bytes(); };
+bool is_well_formed(const Workbench& bench, const PieceId& id, const Buffer& bytes) {
+  const Index winners = bench.layout.width(id.step);
+  const auto row_bytes = [&](Index column) {
+    return bench.layout.width(column) * bench.arithmetic.scalar_bytes();
+  };
   const auto begins_with_ids = [&](Index count) {
-    return all_below(bytes.as<const Index>().first(count), layout_.n());
+    return all_below(bytes.as<const Index>().first(count), bench.layout.n());
   };
   switch (id.kind) {
     case Kind::proposal:
