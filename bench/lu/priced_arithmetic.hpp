@@ -80,14 +80,13 @@ class PricedArithmetic final : public lu::Arithmetic {
     const PricedArithmetic& owner;
   };
 
-  Bytes row_bytes(Index width) const { return Bytes(sizeof(Index)) + width * scalar_; }
   std::span<const Index> ids_of(const Buffer& proposal, Index width) const {
-    return proposal.as<const Index>().first(proposal.size() / row_bytes(width));
+    return proposal.as<const Index>().first(proposal.size() / proposed_row_bytes(width));
   }
   Buffer best_of(std::vector<Index> ids, Index width) const {
     const Index count = std::min(width, std::ssize(ids));
     seconds_ += (std::ssize(ids) - count / 3.0) * count * width / (kPanelEfficiency * rate_);
-    const Buffer proposal = hollow(count * row_bytes(width), count * Bytes(sizeof(Index)));
+    const Buffer proposal = hollow(count * proposed_row_bytes(width), count * Bytes(sizeof(Index)));
     std::ranges::sample(ids, proposal.as<Index>().begin(), count, random_);
     return proposal;
   }

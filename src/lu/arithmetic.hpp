@@ -35,6 +35,7 @@ class Arithmetic {
 
   virtual ~Arithmetic() = default;
   virtual Bytes scalar_bytes() const = 0;
+  Bytes proposed_row_bytes(Index width) const { return Bytes(sizeof(Index)) + width * scalar_bytes(); }
 
   virtual Buffer propose(Rows live, std::span<const Index> ids) const = 0;
   virtual Buffer merge(std::span<const Buffer> proposals, Index width) const = 0;

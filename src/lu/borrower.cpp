@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "core/outside.hpp"
+
 namespace farsolve::lu {
 namespace {
 
@@ -72,6 +74,7 @@ void Borrower::host(TileId id, const Buffer& lent, Index end_step) {
   const Tile arrival{id, bench_.arithmetic.allocate(bench_.layout.elements(id)), header.step, header.retired};
   const Rows live = bench_.live_rows(arrival);
   const Buffer rows = lent.slice(sizeof header, lent.size() - sizeof header);
+  demand(rows.size() == bench_.size_of(live), "a loan moves all of the live rows");
   Tile& tile = (guests_[id] = {arrival, header.history(), end_step}).tile;
   bench_.activate(tile, end_step);
   const auto paste = [=, this] { bench_.arithmetic.paste(rows, live); };

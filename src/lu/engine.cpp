@@ -4,6 +4,7 @@
 #include <set>
 
 #include "core/outside.hpp"
+#include "core/probe.hpp"
 #include "lu/piece_checks.hpp"
 
 namespace farsolve::lu {
@@ -25,7 +26,7 @@ Engine::Engine(Shard& shard, Placement placement, WorkerId self, const Arithmeti
 }
 
 void Engine::on_want(const PieceId& id, WorkerId by) {
-  demand(is_name_of_piece(bench_, id) && is_below(by, bench_.routes.workers()),
+  demand(is_name_of_piece(bench_, id) && is_below(by, bench_.routes.workers()) && by != bench_.routes.self(),
          "a crewmate wants a piece of this matrix");
   bench_.exchange.want(id, by, id.of_tournament() ? nullptr : bench_.inputs.find(id));
 }
@@ -37,6 +38,23 @@ void Engine::on_piece(const PieceId& id, const Buffer& bytes) {
 }
 
 Outbox Engine::advance() {
+  halt_if_it_fails([this] { react(); });
+  Outbox outbox = bench_.exchange.take_outbox();
+  return status_ ? std::move(outbox) : Outbox{};
+}
+
+std::optional<Task> Engine::next_task() {
+  halt_if_it_fails([this] { scheduler_.start_update_if_due(); });
+  return bench_.agenda.take();
+}
+
+void Engine::halt_if_it_fails(const std::function<void()>& action) {
+  if (!status_) return;
+  status_ = capture(action);
+  if (!status_) probe("lu.halted_on_contradiction");
+}
+
+void Engine::react() {
   do {
     while (bench_.exchange.has_events()) {
       const auto [id, bytes, by] = bench_.exchange.next_event();
@@ -47,12 +65,6 @@ Outbox Engine::advance() {
     scheduler_.start_short_operations();
     ask_ahead();
   } while (bench_.exchange.has_events());
-  return bench_.exchange.take_outbox();
-}
-
-std::optional<Task> Engine::next_task() {
-  scheduler_.start_update_if_due();
-  return bench_.agenda.take();
 }
 
 bool Engine::urgent(const PieceId& id) const {
@@ -112,30 +124,35 @@ void Engine::take(const PieceId& id, const Buffer& bytes) {
 
 void Engine::take_ingredient(const PieceId& id, const Buffer& bytes) {
   const PieceId product = bench_.routes.product(id);
-  require(assemblies_.contains(product), "an ingredient arrives only for an assembly");
+  demand(assemblies_.contains(product), "an ingredient arrives only for an assembly");
   Assembly& assembly = assemblies_.at(product);
   assembly.ingredients[id] = bytes;
   if (std::ssize(assembly.ingredients) < assembly.expected) return;
   std::vector<Buffer> ingredients;
   for (const auto& [name, ingredient] : assembly.ingredients) ingredients.push_back(ingredient);
   assemblies_.erase(product);
-  assemble(product, ingredients);
+  id.kind == Kind::share ? stack_shares(product, ingredients) : merge_proposals(product, ingredients);
 }
 
-void Engine::assemble(const PieceId& id, const std::vector<Buffer>& ingredients) {
-  if (id.kind == Kind::pivot_rows) {
-    const Buffer stacked = bench_.arithmetic.stack(ingredients, bench_.layout.width(id.column));
-    require(is_well_formed(bench_, id, stacked), "the shares add up to the step's winners");
-    return bench_.exchange.supply(id, stacked);
-  }
-  if (id.kind == Kind::site_proposal && ingredients.size() == 1)
-    return bench_.exchange.supply(id, ingredients[0]);
+void Engine::stack_shares(const PieceId& id, const std::vector<Buffer>& shares) {
+  const Buffer stacked = bench_.arithmetic.stack(shares, bench_.layout.width(id.column));
+  demand(is_well_formed(bench_, id, stacked), "the shares add up to the step's winners");
+  bench_.exchange.supply(id, stacked);
+}
+
+void Engine::merge_proposals(const PieceId& id, const std::vector<Buffer>& proposals) {
+  const bool decides = id.kind == Kind::decision;
+  if (!decides && proposals.size() == 1) return bench_.exchange.supply(id, proposals[0]);
+  const Index width = bench_.layout.width(id.step);
+  Index rows = 0;
+  for (const Buffer& proposal : proposals)
+    rows += proposal.size() / bench_.arithmetic.proposed_row_bytes(width);
+  demand(!decides || rows >= width, "the sites propose a row for each column");
 
   const auto merged = std::make_shared<Buffer>();
-  const auto merge = [this, id, ingredients, merged](Index) {
-    const Index width = bench_.layout.width(id.step);
-    *merged = id.kind == Kind::decision ? bench_.arithmetic.decide(ingredients, width, bench_.layout)
-                                        : bench_.arithmetic.merge(ingredients, width);
+  const auto merge = [=, this](Index) {
+    *merged = decides ? bench_.arithmetic.decide(proposals, width, bench_.layout)
+                      : bench_.arithmetic.merge(proposals, width);
   };
   bench_.agenda.add({.name = "merge",
                      .step = id.step,

@@ -36,6 +36,10 @@ class Engine {
   // Only what has been started. Once there is none, and none is running, every tile is consistent.
   std::optional<Task> next_started_task() { return bench_.agenda.take(); }
 
+  // An error once a piece has contradicted the log or other pieces. From then on the engine sends nothing and
+  // starts nothing, and its tiles stay fit for another epoch.
+  const Status& status() const { return status_; }
+
   // Whether the piece lies on the way to one of the next panels.
   bool urgent(const PieceId& id) const;
   bool finished() const;
@@ -47,11 +51,14 @@ class Engine {
     Index expected;
   };
 
+  void halt_if_it_fails(const std::function<void()>& action);
+  void react();
   void make(const PieceId& id, WorkerId by);
   void make_share(const PieceId& id);
   void take(const PieceId& id, const Buffer& bytes);
   void take_ingredient(const PieceId& id, const Buffer& bytes);
-  void assemble(const PieceId& id, const std::vector<Buffer>& ingredients);
+  void stack_shares(const PieceId& id, const std::vector<Buffer>& shares);
+  void merge_proposals(const PieceId& id, const std::vector<Buffer>& proposals);
   void learn_winners(Index step, const Buffer& winners);
   Index steps_in_window(Index oldest) const;
   void ask_ahead();
@@ -65,6 +72,7 @@ class Engine {
   std::map<Index, Buffer> early_winners_;  // by step
   Index oldest_step_ = -1;                 // where the window starts
   Index winners_asked_;
+  Status status_;
 };
 
 }  // namespace farsolve::lu

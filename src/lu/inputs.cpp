@@ -39,13 +39,6 @@ std::optional<Buffer> Inputs::pivot_rows(TileId tile, Index step) const {
   return id.kind == Kind::decision ? rows_of_decision(*piece, layout_.width(step)) : *piece;
 }
 
-Multipliers Inputs::multipliers(Index group, Index step, Index history) const {
-  std::vector<Buffer> stripes;
-  for (Index stripe = first_live_stripe(group, step + 1); stripe < layout_.stripes(group); ++stripe)
-    stripes.push_back(*find({Kind::multipliers, step, group, stripe}));
-  return {std::move(stripes), layout_, orders_.at(group), step, history};
-}
-
 // A step that leaves no row live changes nothing more, and so needs nothing.
 bool Inputs::can_update(TileId tile, Index step) const {
   const Index first_live = orders_.at(tile.group).first_live(step + 1);
@@ -69,8 +62,8 @@ Index Inputs::ready_steps(const Tile& tile) const {
 std::vector<PieceId> Inputs::needed_by(TileId tile, Index step) const {
   std::vector<PieceId> pieces{pivots_for(tile, step)};
   if (step == tile.column) return pieces;
-  const Index first_stripe = first_live_stripe(tile.group, std::min(step + 1, shard_.log.steps()));
-  for (Index stripe = first_stripe; stripe < layout_.stripes(tile.group); ++stripe)
+  const Index retired = orders_.at(tile.group).first_live(std::min(step + 1, shard_.log.steps()));
+  for (Index stripe = retired / layout_.stripe_height(); stripe < layout_.stripes(tile.group); ++stripe)
     pieces.push_back({Kind::multipliers, step, tile.group, stripe});
   return pieces;
 }
@@ -79,10 +72,6 @@ std::vector<PieceId> Inputs::needed_by(TileId tile, Index step) const {
 PieceId Inputs::pivots_for(TileId tile, Index step) const {
   if (step == tile.column && step >= routes_.adopted_steps()) return {Kind::decision, step};
   return {Kind::pivot_rows, step, 0, tile.column};
-}
-
-Index Inputs::first_live_stripe(Index group, Index step) const {
-  return orders_.at(group).first_live(step) / layout_.stripe_height();
 }
 
 }  // namespace farsolve::lu

@@ -6,8 +6,7 @@
 #include <vector>
 
 #include "lu/exchange.hpp"
-#include "lu/multipliers.hpp"
-#include "lu/tile.hpp"
+#include "lu/row_order.hpp"
 
 namespace farsolve::lu {
 
@@ -30,8 +29,6 @@ class Inputs {
   const Buffer* find(const PieceId& id) const;
   // A12, or for a tile of the panel A11. Nothing if they have not come.
   std::optional<Buffer> pivot_rows(TileId tile, Index step) const;
-  // They must have come.
-  Multipliers multipliers(Index group, Index step, Index history) const;
 
   bool can_update(TileId tile, Index step) const;
   // How many updates the tile could have now, one after another.
@@ -45,7 +42,6 @@ class Inputs {
 
   std::vector<PieceId> needed_by(TileId tile, Index step) const;
   PieceId pivots_for(TileId tile, Index step) const;
-  Index first_live_stripe(Index group, Index step) const;
 
   const Shard& shard_;
   const Layout& layout_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/outside.hpp"
 #include "core/probe.hpp"
 
 namespace farsolve::lu {
@@ -110,6 +111,7 @@ void Lender::take_offer(const PieceId& offer, bool yes) {
 void Lender::take_back(Tile& tile, const Loan& loan) {
   const Index first = tile.history(), end = loan.end_step;
   const Rows changed = bench_.rows(tile, first), won = bench_.rows(tile, first, end);
+  demand(loan.returned->size() == bench_.size_of(changed), "a loan returns the rows that were lent");
   const auto largest = std::make_shared<double>();
   const auto paste = [=, this, piece = *loan.returned] {
     bench_.arithmetic.paste(piece, changed);

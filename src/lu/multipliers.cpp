@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <map>
 
-#include "core/error.hpp"
 #include "numeric/kernels.hpp"
 
 namespace farsolve::lu {
@@ -37,9 +36,7 @@ template <class T>
 Buffer Multipliers::select(Index first, Index end) const {
   if (first == end) return {};
   const auto matrix = [this](Index stripe) {
-    const Index rows = stripe_end(stripe) - stripe_start(stripe);
-    require(piece(stripe).size() == rows * width_ * Bytes(sizeof(T)), "multipliers are of the live rows");
-    return numeric::Matrix<T>(piece(stripe), rows, width_);
+    return numeric::Matrix<T>(piece(stripe), stripe_end(stripe) - stripe_start(stripe), width_);
   };
   struct Moved {
     Index row;

@@ -12,7 +12,7 @@ namespace farsolve::lu {
 // steps too. Those steps have swapped its rows, and not the multipliers'. Safe to use on any thread.
 class Multipliers {
  public:
-  // The stripes are the group's last ones, and hold at least the rows that `step` left live.
+  // The stripes are the group's last ones, and hold the rows that `step` left live.
   Multipliers(std::vector<Buffer> stripes, const Layout& layout, const RowOrder& order, Index step,
               Index history);
 

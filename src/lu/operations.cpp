@@ -26,7 +26,7 @@ std::vector<Multipliers> put_off_by(const Workbench& bench, const Tile& tile) {
   std::vector<Multipliers> put_off;
   if (bench.rows(tile, tile.history(), tile.history() + 1).count() == 0) return put_off;
   for (Index step = tile.step; step < tile.history(); ++step)
-    put_off.push_back(bench.inputs.multipliers(tile.id.group, step, tile.history() + 1));
+    put_off.push_back(bench.multipliers(tile, step, tile.history() + 1));
   return put_off;
 }
 
@@ -154,8 +154,7 @@ Operation divide(Workbench& bench, Tile& tile, const Buffer& a11) {
 
 Operation update(Workbench& bench, const Run& run, Rank rank) {
   const Tile& first = *run[0];
-  const auto m =
-      std::make_shared<Multipliers>(bench.inputs.multipliers(first.id.group, first.step, first.history()));
+  const auto m = std::make_shared<Multipliers>(bench.multipliers(first, first.step, first.history()));
   Rows live = bench.live_rows(first);
   live.width = 0;
   std::vector<Buffer> pivot_rows;

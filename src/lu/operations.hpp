@@ -5,7 +5,7 @@
 #include "lu/workbench.hpp"
 
 // The four things that a factorisation does to tiles. Each needs its inputs to be there. All but the first
-// keep their tiles busy until they are done with them.
+// keep their tiles busy until they are done with them. One that throws Failure has changed nothing.
 namespace farsolve::lu {
 
 // Neighbouring tiles are updated by one product, which then packs the multipliers only once.

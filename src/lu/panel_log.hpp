@@ -12,10 +12,12 @@ namespace farsolve::lu {
 // so the log is the whole checkpoint, and its fingerprint says which history a tile belongs to.
 class PanelLog {
  public:
-  explicit PanelLog(const Layout& layout) : n_(layout.n()), panel_width_(layout.panel_width()) {}
+  explicit PanelLog(const Layout& layout)
+      : n_(layout.n()), panel_width_(layout.panel_width()), has_won_(n_) {}
 
   Index steps() const { return std::ssize(fingerprints_) - 1; }
-  // Appends the winners of any whole number of steps.
+  // Appends the winners of any whole number of steps. Throws Failure at a step in which a row would win a
+  // second time, and keeps those before it.
   void extend(std::span<const Index> winners);
 
   std::span<const Index> winners(Index step) const { return winners(step, step + 1); }
@@ -28,8 +30,11 @@ class PanelLog {
   }
 
  private:
+  void mark_winners(std::span<const Index> rows);
+
   Index n_;
   Index panel_width_;
+  std::vector<bool> has_won_;  // by row
   std::vector<Index> winners_;
   std::vector<std::uint64_t> fingerprints_{0};
 };

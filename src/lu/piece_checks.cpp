@@ -19,6 +19,7 @@ bool is_name_of_piece(const Workbench& bench, const PieceId& id) {
   const Index steps = bench.layout.steps();
   const bool of_group = is_below(id.source, bench.layout.groups());
   const bool right_of_panel = id.step <= id.column && id.column < steps;
+  const bool is_own = id.of_loan() && bench.shard.tiles.contains({id.source, id.column});
   if (!is_below(id.step, id.kind == Kind::offer ? steps + 1 : steps)) return false;
   switch (id.kind) {
     case Kind::proposal:
@@ -38,9 +39,10 @@ bool is_name_of_piece(const Workbench& bench, const PieceId& id) {
     case Kind::offer:
       return of_group;
     case Kind::lent_tile:
+      return right_of_panel && is_own;
     case Kind::guest_share:
     case Kind::returned_tile:
-      return bench.orders.contains(id.source) && right_of_panel;
+      return bench.orders.contains(id.source) && right_of_panel && !is_own;
   }
   return false;
 }
@@ -57,7 +59,7 @@ bool is_well_formed(const Workbench& bench, const PieceId& id, const Buffer& byt
     case Kind::proposal:
     case Kind::site_proposal:
     case Kind::decision: {
-      const Bytes each = Bytes(sizeof(Index)) + row_bytes(id.step);
+      const Bytes each = bench.arithmetic.proposed_row_bytes(winners);
       const Index count = bytes.size() / each;
       return bytes.size() % each == 0 && (id.kind == Kind::decision ? count == winners : count <= winners) &&
              begins_with_ids(count);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/outside.hpp"
+
 namespace farsolve::lu {
 namespace {
 
@@ -43,6 +45,18 @@ Rows Workbench::stripe_of(Rows rows, Index stripe) const {
   rows.end = std::clamp((stripe + 1) * layout.stripe_height(), rows.first, end);
   rows.first = std::clamp(stripe * layout.stripe_height(), rows.first, end);
   return rows;
+}
+
+Multipliers Workbench::multipliers(const Tile& tile, Index step, Index history) const {
+  const Index group = tile.id.group;
+  Rows live = rows(tile, step + 1);
+  live.width = layout.width(step);
+  std::vector<Buffer> stripes;
+  for (Index stripe = first_stripe(live); stripe < layout.stripes(group); ++stripe) {
+    stripes.push_back(*inputs.find({Kind::multipliers, step, group, stripe}));
+    demand(stripes.back().size() == size_of(stripe_of(live, stripe)), "multipliers are of the live rows");
+  }
+  return {std::move(stripes), layout, orders.at(group), step, history};
 }
 
 void Workbench::activate(Tile& tile, Index end_step) {

@@ -23,6 +23,9 @@ struct Workbench {
   Rows stripe_of(Rows rows, Index stripe) const;
   Bytes size_of(Rows rows) const { return rows.count() * rows.width * arithmetic.scalar_bytes(); }
 
+  // They must have come. Throws Failure unless they are of the rows that the step left live.
+  Multipliers multipliers(const Tile& tile, Index step, Index history) const;
+
   // Whether it is a teammate's, and here on loan.
   bool is_guest(const Tile& tile) const { return !shard.tiles.contains(tile.id); }
   // This worker is to bring the tile to `end_step`.

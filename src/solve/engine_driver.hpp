@@ -31,6 +31,7 @@ class EngineDriver {
   void wake();
 
   bool finished() const { return started_ && engine_.finished(); }
+  const Status& status() const { return engine_.status(); }
   // The products so far, and the threads' time in them.
   double timed_flops() const { return timed_flops_; }
   Seconds timed() const { return timed_; }

@@ -1,5 +1,7 @@
 #include "solve/shift.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include "solve/handover.hpp"
 
 namespace farsolve::solve {
@@ -68,6 +70,11 @@ wire::Pulse Shift::poll(const wire::Poll& request) {
   // The coordinator's own worker keeps the job's record fresh.
   const Seconds interval = request.is_local() ? kLeastPollInterval : poll_interval(peers_.size());
   driver_->progress().wait_for(interval, [&] { return driver_->finished() && !request.seen_finished(); });
+  // The coordinator then goes on without this worker, as after a crash.
+  if (const Status& status = driver_->status(); !status) {
+    spdlog::error("epoch {} cannot go on here: {}", epoch(), status.error().message);
+    status.value();
+  }
 
   const lu::Shard& shard = factors_->shard;
   wire::Pulse pulse;

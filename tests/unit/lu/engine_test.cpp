@@ -172,6 +172,45 @@ TEST(Engine, ReplaysToTheLastBitWhateverTheSchedule) { expect_exact_replays({});
 
 TEST(Engine, ReplaysToTheLastBitWithOpenBlasToo) { expect_exact_replays({.own = nullptr}); }
 
+// Changes pieces of this kind until some engine halts. The next epoch must then finish with all the tiles.
+void expect_halt_and_recovery(Kind kind, const std::function<void(const Table&, Delivery&)>& change) {
+  SCOPED_TRACE(testing::Message() << "a piece of kind " << int(kind));
+  const Dense a("random", 200);
+  Table table(a, 4, kFourByFour, 1);
+  table.slow = {4, 10};
+  table.tamper = [&](Delivery& sent) {
+    if (sent.id.kind == kind) change(table, sent);
+  };
+  ASSERT_TRUE(table.run_until([&] { return table.halted(); }));
+  table.tamper = {};
+  table.lose({});
+  expect_factored(a, table);
+}
+
+TEST(Engine, HaltsOnAPieceThatLacksARowAndLeavesItsTilesFitForTheNextEpoch) {
+  const auto drop_row = [](const Table& table, Delivery& sent) {
+    const Bytes row = table.layout().panel_width() * Bytes(sizeof(double));
+    if (sent.bytes.size() >= 2 * row) sent.bytes = sent.bytes.slice(0, sent.bytes.size() - row);
+  };
+  for (const Kind kind : {Kind::share, Kind::multipliers, Kind::lent_tile, Kind::returned_tile})
+    expect_halt_and_recovery(kind, drop_row);
+}
+
+TEST(Engine, HaltsIfARowWinsTwice) {
+  expect_halt_and_recovery(Kind::winners, [](const Table& table, Delivery& sent) {
+    if (sent.id.step != 3) return;
+    sent.bytes = Buffer::copy_of(sent.bytes.view());
+    sent.bytes.as<Index>()[0] = table.log().winners(0)[0];
+  });
+}
+
+TEST(Engine, HaltsIfTooFewRowsAreProposed) {
+  const Dense a("random", 8);
+  Table table(a, 8, {1, 1}, 1);
+  table.tamper = [](Delivery& sent) { sent.bytes = {}; };
+  EXPECT_TRUE(table.run_until([&] { return table.halted(); }));
+}
+
 TEST(Engine, NoWorkerSendsReplayedMultipliersToMoreThanTwoOthers) {
   const Dense a("random", 320);
   Table table(a, 8, kFourByFour, 1);

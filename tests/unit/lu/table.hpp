@@ -51,6 +51,10 @@ class Table {
     return run_until([this] { return std::ranges::all_of(engines_, &Engine::finished); });
   }
 
+  bool halted() const {
+    return std::ranges::any_of(engines_, [](const Engine& engine) { return !engine.status(); });
+  }
+
   // Stops the epoch as a fence would, empties these workers, and starts the next without them.
   void lose(const std::vector<WorkerId>& lost) {
     messages_.clear();
@@ -84,8 +88,9 @@ class Table {
 
   std::vector<Seat> seats;
   std::deque<Shard> shards;
-  std::set<WorkerId> slow;  // most of whose turns to finish a task pass unused
-  double loss = 0;          // the chance that a message is dropped
+  std::set<WorkerId> slow;                // most of whose turns to finish a task pass unused
+  double loss = 0;                        // the chance that a message is dropped
+  std::function<void(Delivery&)> tamper;  // sees each piece that is sent
   std::map<WorkerId, double> flops;
   std::map<Kind, Bytes> wan_bytes;
   std::map<std::pair<WorkerId, PieceId>, std::set<WorkerId>> receivers;  // by sender
@@ -107,13 +112,13 @@ class Table {
 
   void load(WorkerId worker, const Placement& placement) {
     Shard& shard = shards[worker];
-    Buffer slab = Buffer::allocate(a_.n * a_.n * Bytes(sizeof(double)));
+    Buffer memory = Buffer::allocate(a_.n * a_.n * Bytes(sizeof(double)));
     for (Index number = 0; number < layout().tiles(); ++number) {
       const TileId id = layout().tile(number);
       if (placement.holders[number] != worker || shard.tiles.contains(id)) continue;
       const Bytes size = layout().elements(id) * Bytes(sizeof(double));
-      const auto tile = shard.matrix<double>(shard.tiles[id] = {.id = id, .elements = slab.slice(0, size)});
-      slab = slab.slice(size, slab.size() - size);
+      const auto tile = shard.matrix<double>(shard.tiles[id] = {.id = id, .elements = memory.slice(0, size)});
+      memory = memory.slice(size, memory.size() - size);
       const auto rows = layout().rows_of(id.group);
       for (Index j = 0; j < tile.cols; ++j) {
         for (Index i = 0; i < tile.rows; ++i) tile(i, j) = a_(rows[i], layout().first_col(id.column) + j);
@@ -127,7 +132,8 @@ class Table {
       for (const PieceId& id : ids)
         messages_.push_back({to, [=](Engine& engine) { engine.on_want(id, worker); }});
     }
-    for (const Delivery& sent : outbox.deliveries) {
+    for (Delivery sent : outbox.deliveries) {
+      if (tamper) tamper(sent);
       if (seats[sent.to].site != seats[worker].site) wan_bytes[sent.id.kind] += sent.bytes.size();
       receivers[{worker, sent.id}].insert(sent.to);
       messages_.push_back({sent.to, [sent](Engine& engine) { engine.on_piece(sent.id, sent.bytes); }});
