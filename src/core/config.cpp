@@ -82,6 +82,12 @@ Address address(const toml::table& table, std::string_view key) {
   return value;
 }
 
+std::string optional_digest(const toml::table& table, std::string_view key) {
+  std::string hex = optional_text(table, key);
+  if (!hex.empty() && (hex.size() != 64 || !from_hex(hex))) refuse("'{}' must be 64 hexadecimal digits", key);
+  return hex;
+}
+
 Role role(const toml::table& table) {
   const std::string name = optional_text(table, "role");
   if (name == "voter") return Role::voter;
@@ -120,9 +126,7 @@ NodeConfig node_config(const toml::table& root) {
   config.address = own_address(root, "address");
   config.api_address = own_address(root, "api_address");
   config.voters = voters(root);
-  config.admin_token_sha256 = optional_text(root, "admin_token_sha256");
-  if (const auto digest = from_hex(config.admin_token_sha256); !digest || digest->size() % 32 != 0)
-    refuse("'admin_token_sha256' must be 64 hexadecimal digits");
+  config.admin_token_sha256 = optional_digest(root, "admin_token_sha256");
   if (root.contains("settings")) {
     if (!root["settings"].is_table()) refuse("'settings' must be a table");
     for (const auto& [key, value] : *root["settings"].as_table()) set(config.settings, key.str(), value);

@@ -90,6 +90,7 @@ Runtime::Timer EventLoop::after(Seconds delay, Callback callback) {
   return timer;
 }
 
+// Extracted first, since the callback's captures may cancel other timers as they go.
 void EventLoop::cancel(Timer timer) { const auto removed = state_->alarms.extract(timer); }
 
 void EventLoop::offload(Lane lane, Callback work, Callback done) {

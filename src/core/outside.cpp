@@ -12,23 +12,28 @@ using google::protobuf::Message;
 
 bool is_bounded(Index number) { return -kLargestNumber <= number && number <= kLargestNumber; }
 
-bool is_bounded(const Message& message) {
+bool is_bounded(const Message& message);
+
+bool is_bounded(const Message& message, const FieldDescriptor* field) {
   const auto& values = *message.GetReflection();
+  const bool nests = field->cpp_type() == FieldDescriptor::CPPTYPE_MESSAGE;
+  if (!nests && field->cpp_type() != FieldDescriptor::CPPTYPE_INT64) return true;
+  if (!field->is_repeated()) {
+    if (!nests) return is_bounded(values.GetInt64(message, field));
+    return !values.HasField(message, field) || is_bounded(values.GetMessage(message, field));
+  }
+  for (int i = 0, count = values.FieldSize(message, field); i < count; ++i) {
+    const bool bounded = nests ? is_bounded(values.GetRepeatedMessage(message, field, i))
+                               : is_bounded(values.GetRepeatedInt64(message, field, i));
+    if (!bounded) return false;
+  }
+  return true;
+}
+
+bool is_bounded(const Message& message) {
   const auto& type = *message.GetDescriptor();
   for (int number = 0; number < type.field_count(); ++number) {
-    const FieldDescriptor* field = type.field(number);
-    const bool nests = field->cpp_type() == FieldDescriptor::CPPTYPE_MESSAGE;
-    if (!nests && field->cpp_type() != FieldDescriptor::CPPTYPE_INT64) continue;
-    if (field->is_repeated()) {
-      for (int i = 0, count = values.FieldSize(message, field); i < count; ++i) {
-        if (nests ? !is_bounded(values.GetRepeatedMessage(message, field, i))
-                  : !is_bounded(values.GetRepeatedInt64(message, field, i)))
-          return false;
-      }
-    } else if (nests ? values.HasField(message, field) && !is_bounded(values.GetMessage(message, field))
-                     : !is_bounded(values.GetInt64(message, field))) {
-      return false;
-    }
+    if (!is_bounded(message, type.field(number))) return false;
   }
   return true;
 }

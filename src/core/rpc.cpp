@@ -68,11 +68,13 @@ Rpc::Registration when_dropped(std::shared_ptr<void> owned, Action action) {
 template <class Callback>
 class Subscribers {
  public:
-  std::uint64_t add(Callback callback) {
+  // `owner` keeps these subscribers alive.
+  Rpc::Registration add(std::shared_ptr<void> owner, Callback callback) {
     callbacks_.emplace(next_, std::make_shared<Callback>(std::move(callback)));
-    return next_++;
+    // Extracted first, since the callback's captures may hold other registrations.
+    return when_dropped(std::move(owner),
+                        [this, key = next_++] { const auto removed = callbacks_.extract(key); });
   }
-  void remove(std::uint64_t key) { const auto removed = callbacks_.extract(key); }
 
   template <class... Args>
   void call(const Args&... args) {
@@ -237,15 +239,11 @@ Rpc::Registration Rpc::add_server(TypeId type, Server server) {
 }
 
 Rpc::Registration Rpc::add_listener(TypeId type, Listener listener) {
-  auto* subscribers = &state_->listeners[type];
-  return when_dropped(
-      state_, [subscribers, key = subscribers->add(std::move(listener))] { subscribers->remove(key); });
+  return state_->listeners[type].add(state_, std::move(listener));
 }
 
 Rpc::Registration Rpc::on_loss(std::function<void(const Address& peer)> handler) {
-  auto* subscribers = &state_->loss_listeners;
-  return when_dropped(
-      state_, [subscribers, key = subscribers->add(std::move(handler))] { subscribers->remove(key); });
+  return state_->loss_listeners.add(state_, std::move(handler));
 }
 
 Result<Buffer> Rpc::exchange(const Address& to, TypeId type, const AnyMessage& request, Buffer payload,

@@ -2,7 +2,6 @@
 
 #include <numeric>
 
-#include "numeric/kernels.hpp"
 #include "numeric/tournament.hpp"
 
 namespace farsolve::lu {
@@ -161,9 +160,7 @@ const Arithmetic& Arithmetic::of() {
   return arithmetic;
 }
 
-template const Arithmetic& Arithmetic::of<float>();
-template const Arithmetic& Arithmetic::of<double>();
-template const Arithmetic& Arithmetic::of<std::complex<float>>();
-template const Arithmetic& Arithmetic::of<std::complex<double>>();
+#define INSTANTIATE(T) template const Arithmetic& Arithmetic::of<T>();
+FARSOLVE_FOR_EACH_SCALAR(INSTANTIATE)
 
 }  // namespace farsolve::lu

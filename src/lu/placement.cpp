@@ -4,7 +4,6 @@
 #include <cmath>
 #include <map>
 #include <numeric>
-#include <set>
 
 #include "core/error.hpp"
 
@@ -54,14 +53,6 @@ class Turns {
  private:
   std::vector<double> shares_;
   std::vector<double> owed_;
-};
-
-// The work that a recovery has given one worker, in flops.
-struct Burden {
-  double replay = 0;
-  double future = 0;
-  std::set<Index> groups;
-  std::set<Index> columns;
 };
 
 }  // namespace
@@ -123,64 +114,6 @@ Placement Grid::place(const Layout& layout) const {
       placement.holders.push_back(column % together == 0 ? team.workers[turns.take()]
                                                          : placement.holders.back());
     }
-  }
-  return placement;
-}
-
-Placement replace_lost(const Layout& layout, std::vector<Seat> seats, std::span<const Remnant> remnants,
-                       Index logged_steps) {
-  Placement placement{std::move(seats), std::vector<WorkerId>(layout.tiles())};
-  const auto future_of = [&](TileId tile) { return layout.flops(tile) - layout.flops(tile, logged_steps); };
-
-  std::vector<Burden> burdens(placement.seats.size());
-  const auto assign = [&](TileId tile, WorkerId worker, double replay) {
-    placement.holders[layout.number(tile)] = worker;
-    Burden& burden = burdens[worker];
-    burden.replay += replay;
-    burden.future += future_of(tile);
-    burden.groups.insert(tile.group);
-    burden.columns.insert(tile.column);
-  };
-
-  std::vector<TileId> lost;
-  double future = 0;
-  for (Index number = 0; number < layout.tiles(); ++number) {
-    const TileId tile = layout.tile(number);
-    future += future_of(tile);
-    placement.first_steps.push_back(remnants[number].step);
-    remnants[number].holder ? assign(tile, *remnants[number].holder, 0) : lost.push_back(tile);
-  }
-  double speed = 0;
-  for (const Seat& seat : placement.seats) speed += seat.speed();
-  require(speed > 0, "some worker takes tiles");
-
-  // Nothing moves on until the replay is over, so its time adds to that of the busiest worker after it.
-  std::ranges::stable_sort(lost, std::greater{}, &TileId::column);
-  for (const TileId tile : lost) {
-    const Index step = remnants[layout.number(tile)].step;
-    const double replay = layout.flops(tile, logged_steps) - layout.flops(tile, step);
-    const double multipliers =
-        (layout.flops(tile) - layout.flops(tile, step)) / (2 * layout.width(tile.column));
-    const double pivot_rows =
-        double(layout.first_col(tile.column) - layout.first_col(step)) * layout.width(tile.column);
-    const auto added = [&](WorkerId worker) {
-      const Burden& burden = burdens[worker];
-      return replay + placement.seats[worker].flops_per_element *
-                          ((burden.groups.contains(tile.group) ? 0 : multipliers) +
-                           (burden.columns.contains(tile.column) ? 0 : pivot_rows));
-    };
-    const auto finish = [&](WorkerId worker) {
-      const Burden& burden = burdens[worker];
-      const double own = placement.seats[worker].speed();
-      if (own == 0) return HUGE_VAL;
-      return (burden.replay + added(worker)) / own +
-             std::max((burden.future + future_of(tile)) / own, future / speed);
-    };
-    WorkerId best = 0;
-    for (WorkerId worker = 1; worker < std::ssize(burdens); ++worker) {
-      if (finish(worker) < finish(best)) best = worker;
-    }
-    assign(tile, best, added(best));
   }
   return placement;
 }

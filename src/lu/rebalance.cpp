@@ -10,15 +10,14 @@ namespace {
 
 // Closer to even than this is not worth a tile's bytes.
 constexpr double kTolerance = 1.03;
-// A worker that joins another group receives its multipliers too. Where bytes are dear, that pays only for
-// this.
+// A worker that joins another group receives its multipliers too, which pays only if that group would
+// otherwise take this many times the even time.
 constexpr double kSlowGroup = 1.5;
 // Of an even share of the elements, so that a fast worker's memory stays bounded.
 constexpr double kLargestShare = 1.25;
 // The first columns have too little work left to pay for their move.
 constexpr double kColumnsLeftAlone = 0.1;
-
-// Of a slow worker's arithmetic. Its teammates take the rest without a move.
+// The part of a slow worker's arithmetic that loans cannot take from it.
 constexpr double kNeverLent = 0.4;
 
 // Loads are in flops per eliminated column.
@@ -80,7 +79,7 @@ class Balancer {
     Holder& taker = holders_[worker];
     taker.load += 2 * elements(group) + cost_of_joining(taker, group);
     taker.room -= elements(group);
-    taker.movable[group];
+    taker.movable.try_emplace(group);
     slowest.load -= 2 * elements(group);
     slowest.gifts[group].push_back(worker);
     return true;

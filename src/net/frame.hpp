@@ -37,10 +37,10 @@ class FrameWriter {
   void push(Frame frame);
   bool empty() const { return queue_.empty(); }
   Bytes queued() const { return queued_; }  // memory held
-  // The next bytes to write, valid until the next call or rest(): many small frames, or a slice of a large
-  // one.
+  // The next bytes to write: many small frames, or a slice of a large one. They are valid until the next
+  // call, or release_batch().
   Batch next_batch();
-  void rest() { slice_ = {}; }
+  void release_batch() { slice_ = {}; }
 
  private:
   void stage(std::string_view bytes);

@@ -128,7 +128,7 @@ void Outbound::write() {
   writing_ = !writer_.empty();
   if (!writing_) {
     last_write_ = loop_.now();
-    return writer_.rest();
+    return writer_.release_batch();
   }
   const auto [staged, slice, trailer] = writer_.next_batch();
   const std::array pieces{asio::buffer(staged), asio::buffer(slice), asio::buffer(trailer)};

@@ -18,6 +18,7 @@ class Outbound : public std::enable_shared_from_this<Outbound> {
   Outbound(EventLoop& loop, tls::Context tls, const TcpOptions& options, Address peer, Priority priority,
            OnEnd on_end);
 
+  // If `probed`, a silent peer is noticed even while there is nothing to send.
   void start(const Address& own_address, Seconds delay, bool probed);
   // False if the queue is full.
   bool send(Packet packet);

@@ -110,9 +110,9 @@ class Search {
 
   void judge_matrix(const Refinement<E>& probe_case) {
     const RefinementStep &first = probe_case.steps().front(), &best = probe_case.best();
-    const bool certified = probe_case.tolerable();
+    const bool converged = probe_case.tolerable();
     // The estimates are of the factors' inverse. Refinement shows how much larger the matrix's is.
-    if (certified && best.size > first.size) {
+    if (converged && best.size > first.size) {
       inverse_.scaled *= best.size / first.size;
       inverse_.unscaled *= best.size / first.size;
     }
@@ -124,7 +124,7 @@ class Search {
     const double roundoff = std::max(system_.factor_roundoff, kEpsilon / 2);
     sound_ = error <= 4 * double(b_.rows + 4) * roundoff && inverse_.scaled <= 1e6 * first.size;
     if (condition < kSingularCondition) {
-      if (certified || (sound_ && !system_.low_precision() && settles(probe_case))) return;
+      if (converged || (sound_ && !system_.low_precision() && settles(probe_case))) return;
       // Rounding cannot stall refinement unless condition × error is near 1.
       sound_ &= condition * error >= 0.01;
     }
@@ -246,11 +246,9 @@ FARSOLVE_FOR_EACH_ENTRY(INSTANTIATE)
 
 std::string singular_reason(std::string_view evidence) {
   return fmt::format(
-      "The matrix is singular to working precision ({}), so the system has no unique solution. Check the "
-      "model "
-      "for missing supports that let a part move freely, for duplicated or coincident elements, and for "
-      "boundary "
-      "conditions that fix no reference value.",
+      "The matrix is singular to working precision ({}), so the system has no unique solution. "
+      "Check the model for missing supports that let a part move freely, for duplicated or coincident "
+      "elements, and for boundary conditions that fix no reference value.",
       evidence);
 }
 

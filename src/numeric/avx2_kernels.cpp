@@ -31,7 +31,7 @@ FARSOLVE_TARGET [[gnu::always_inline]] inline void store_first(double* to, Index
   count == 4 ? _mm256_storeu_pd(to, x) : _mm256_maskstore_pd(to, first_words(2 * count), x);
 }
 
-// With no register to spare, it is the assembly of the AVX-512 kernels that GCC would spill.
+// Not in assembly, as for AVX-512: with no register to spare, that would make GCC spill the patch.
 FARSOLVE_TARGET [[gnu::always_inline]] inline void fuse(__m256& sum, __m256 x, __m256 y) {
   sum = _mm256_fmadd_ps(x, y, sum);
 }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "numeric/answer.hpp"
+#include "numeric/remote_system.hpp"
 
 namespace farsolve::numeric {
 

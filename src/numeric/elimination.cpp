@@ -18,6 +18,7 @@ using blas::Triangle;
 
 constexpr Index kLeafWidth = 8;
 constexpr Bytes kCacheBytes = 512 * kKiB;
+constexpr Index kRowGrain = 192;  // a multiple of every kernel's height in registers
 
 // Near the middle, on a boundary between leaves.
 Index split(Index width) { return ceil_div(width / 2, kLeafWidth) * kLeafWidth; }
@@ -255,7 +256,7 @@ void SquareLu<T>::solve_from_right(View<T> b) const {
     if (const OwnKernels* own = kernels_in_use().own) return own->of<T>().solve_from_right(padded_, order, b);
   }
 
-  const Index height = std::max<Index>(kCacheBytes / (d * Index(sizeof(T))) / 192, 1) * 192;
+  const Index height = std::max<Index>(kCacheBytes / (d * Index(sizeof(T))) / kRowGrain, 1) * kRowGrain;
   const Matrix<T> scratch = padded<T>(std::min(height, b.rows), d);
   for (Index first = 0; first < b.rows; first += height) {
     const View<T> rows = b.row_range(first, std::min(first + height, b.rows));

@@ -134,7 +134,7 @@ Measurement<E> Gate<E>::compare(const Trial<E>& trial, const E* product, const d
   return result;
 }
 
-template class Gate<double>;
-template class Gate<Complex>;
+#define INSTANTIATE(E) template class Gate<E>;
+FARSOLVE_FOR_EACH_ENTRY(INSTANTIATE)
 
 }  // namespace farsolve::numeric

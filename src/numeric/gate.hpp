@@ -3,7 +3,7 @@
 #include <span>
 #include <vector>
 
-#include "numeric/answer.hpp"
+#include "numeric/remote_system.hpp"
 
 namespace farsolve::numeric {
 

@@ -25,7 +25,7 @@ template <class T>
   }
 }
 
-// A has kStreams columns, and whole runs of lanes. So it has in the next function.
+// In this function and the next, A has kStreams columns, and whole runs of lanes.
 template <class T>
 FARSOLVE_VECTORIZED void subtract_streams(View<T> c, View<const T> a, View<const T> b) {
   for (Index i = 0; i < a.rows; i += kLanes<T>) {

@@ -1,7 +1,7 @@
-// R·A·X and R·|A|·|X| from the stored rows: what every answer is verified by.
+#include "numeric/products.hpp"
+
 #include <numeric>
 
-#include "numeric/answer.hpp"
 #include "numeric/blas.hpp"
 #include "numeric/vectorize.hpp"
 

@@ -165,7 +165,7 @@ bool Refinement<E>::finished(Index patience) const {
   return !gaining(goal_.measure, patience) && !gaining(&Errors::residual, patience);
 }
 
-template class Refinement<double>;
-template class Refinement<Complex>;
+#define INSTANTIATE(E) template class Refinement<E>;
+FARSOLVE_FOR_EACH_ENTRY(INSTANTIATE)
 
 }  // namespace farsolve::numeric

@@ -85,7 +85,7 @@ class PivotSearch {
   FARSOLVE_TARGET_INLINE void consider(Vector<T> x, Index row) {
     Vector<Bits> rank = Vector<Bits>(x) & std::numeric_limits<Bits>::max();
     const Vector<Bits> rows = lanes_ + Bits(row);
-    if (row < first_ || row + kLanes < T >> end_) [[unlikely]] {
+    if (row < first_ || end_ < row + kLanes<T>) [[unlikely]] {
       rank = rows < first_ ? -1 : rank;
       rank = rows < end_ ? rank : -1;
     }

@@ -30,7 +30,7 @@ template <class T>
 inline constexpr Index kLanes = kVectorBytes / sizeof(T);
 inline constexpr int kVectors = 3;
 template <class T>
-inline constexpr Index kHeight = kLanes<T>* kVectors;
+inline constexpr Index kHeight = kVectors* kLanes<T>;
 
 template <class T>
 FARSOLVE_TARGET_INLINE Vector<T> load(const T* from) {

@@ -1,7 +1,8 @@
+// The Survey of scaling.hpp.
 #include <climits>
 #include <numeric>
 
-#include "core/error.hpp"
+#include "core/outside.hpp"
 #include "farsolve/numeric.pb.h"
 #include "numeric/scaling.hpp"
 #include "numeric/vectorize.hpp"
@@ -164,13 +165,12 @@ Buffer Survey::encode() const {
 
 Survey Survey::decode(Index n, const Buffer& bytes) {
   pb::Survey message;
-  const bool whole = message.ParseFromArray(bytes.data(), int(bytes.size())) &&
-                     message.rows_size() == message.row_exponents_size() &&
-                     message.col_exponents_size() == n && message.col_sums_size() == n &&
-                     std::ranges::all_of(message.row_exponents(), is_exponent) &&
-                     std::ranges::all_of(message.col_exponents(), is_exponent) &&
-                     is_exponent(message.norm_inf_exponent()) && std::isfinite(message.norm_inf()) &&
-                     std::ranges::all_of(message.rows(), [n](Index row) { return 0 <= row && row < n; });
+  const bool whole =
+      message.ParseFromArray(bytes.data(), int(bytes.size())) &&
+      message.rows_size() == message.row_exponents_size() && message.col_exponents_size() == n &&
+      message.col_sums_size() == n && std::ranges::all_of(message.row_exponents(), is_exponent) &&
+      std::ranges::all_of(message.col_exponents(), is_exponent) && is_exponent(message.norm_inf_exponent()) &&
+      std::isfinite(message.norm_inf()) && all_below(message.rows(), n);
   if (!whole) throw Failure(error(Code::corrupt, "A survey of the matrix's rows arrived damaged."));
 
   Survey survey(n);

@@ -48,6 +48,14 @@ TEST(Config, MistakesAreNamed) {
   EXPECT_EQ(read_node_config("/no/such/file").error().code, Code::invalid);
 }
 
+TEST(Config, TheAdminsDigestIsOneSha256) {
+  NodeConfig config = a_worker();
+  for (const std::size_t digits : {0, 62, 64, 128}) {
+    config.admin_token_sha256.assign(digits, 'a');
+    EXPECT_EQ(read_text(to_toml(config)).ok(), digits == 0 || digits == 64) << digits;
+  }
+}
+
 TEST(Config, SettingsAreCheckedForNameTypeAndRange) {
   Settings settings;
   EXPECT_TRUE(apply_setting(settings, "max_lost_work_s=20"));

@@ -7,6 +7,7 @@
 namespace farsolve::examples {
 namespace {
 
+using numeric::gather_rows;
 using numeric::Matrix;
 
 constexpr Index kN = 4001;
@@ -23,13 +24,6 @@ Matrix<double> leading_columns() {
   return columns;
 }
 
-Matrix<double> select(numeric::View<const double> a, std::span<const Index> ids) {
-  Matrix<double> rows(std::ssize(ids), a.cols);
-  for (Index i = 0; i < rows.rows; ++i)
-    numeric::copy<double>(a.row_range(ids[i], ids[i] + 1), rows.row_range(i, i + 1));
-  return rows;
-}
-
 // Deals runs of rows to the slices in turn, eliminates the leading columns by tournaments,
 // and returns the largest entry of any A₂₁·A₁₁⁻¹.
 double largest_multiplier(Index panel_width, Index slice_count, Index run = 64) {
@@ -42,11 +36,13 @@ double largest_multiplier(Index panel_width, Index slice_count, Index run = 64) 
     const auto panel = a.col_range(first, first + panel_width);
     const auto trailing = a.col_range(first + panel_width, kColumns);
     std::vector<numeric::Proposal<double>> proposals;
-    for (const auto& ids : slices) proposals.push_back(numeric::propose<double>(select(panel, ids), ids));
+    for (const auto& ids : slices)
+      proposals.push_back(numeric::propose<double>(gather_rows<double>(panel, ids), ids));
     const numeric::Proposal<double> winners = numeric::merge<double>(proposals);
     numeric::SquareLu<double>(winners.rows).solve_from_right(panel);
     largest = std::max(largest, numeric::max_abs<double>(panel));
-    numeric::subtract_product(trailing, numeric::Op::plain, panel, select(trailing, winners.ids));
+    numeric::subtract_product(trailing, numeric::Op::plain, panel,
+                              gather_rows<double>(trailing, winners.ids));
     for (const Index winner : winners.ids) {
       for (auto& ids : slices) std::erase(ids, winner);
     }

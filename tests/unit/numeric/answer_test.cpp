@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "numeric/gate.hpp"
-#include "problem.hpp"
+#include "tests/unit/numeric/problem.hpp"
 
 namespace farsolve::numeric {
 namespace {

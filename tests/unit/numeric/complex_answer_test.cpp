@@ -3,7 +3,7 @@
 #include "examples/complex_formula.hpp"
 #include "numeric/condition.hpp"
 #include "numeric/gate.hpp"
-#include "problem.hpp"
+#include "tests/unit/numeric/problem.hpp"
 
 namespace farsolve::numeric {
 namespace {
@@ -11,65 +11,26 @@ namespace {
 using examples::Nature;
 using Complex64 = std::complex<float>;
 
-// A system in memory, and judgements of answers to it that owe nothing to the code under test.
-struct ComplexProblem {
-  ComplexProblem(std::string_view family, Index size) : n(size), stored(n, n), b(n, 1) {
-    examples::make_example(family, n, 1)
-        .value()
-        ->fill(0, stored.buffer().as<double>(), b.buffer().as<double>());
+// A phase for each equation and each unknown leaves it as hard as it was.
+ComplexProblem with_phases(const Problem& real) {
+  const Index n = real.n;
+  const ComplexProblem problem(n);
+  const examples::Noise phases(1);
+  for (Index i = 0; i < n; ++i) {
+    for (Index j = 0; j < n; ++j)
+      problem.a(i, j) = real.a(i, j) * examples::phasor(phases.uniform(i) + phases.uniform(n + j));
+    problem.b(i, 0) = real.b(i, 0) * examples::phasor(phases.uniform(i));
   }
+  return problem;
+}
 
-  // With a phase for each equation and each unknown, which leaves it as hard as it was.
-  explicit ComplexProblem(const Problem& real) : n(real.n), stored(n, n), b(n, 1) {
-    const examples::Noise phases(1);
-    for (Index i = 0; i < n; ++i) {
-      for (Index j = 0; j < n; ++j)
-        a(i, j) = real.a(i, j) * examples::phasor(phases.uniform(i) + phases.uniform(n + j));
-      b(i, 0) = real.b(i, 0) * examples::phasor(phases.uniform(i));
-    }
-  }
-
-  Complex& a(Index i, Index j) const { return stored(j, i); }
-  RowBlock<Complex> rows() const { return {stored.data, n, n}; }
-
-  template <Scalar T = Complex>
-  RemoteSystem<Complex> factored(Index d = 16) const {
-    return local_system<T>(rows(), d, Dealing::cyclic(n, 4, 8, 4));
-  }
-
-  // By their definitions, in extended precision. The worst over the columns.
-  BackwardErrors errors_of(View<const Complex> x) const {
-    BackwardErrors errors;
-    for (Index k = 0; k < x.cols; ++k) {
-      Wide norm_r = 0, norm_a = 0, norm_x = 0, norm_b = 0;
-      for (Index i = 0; i < n; ++i) {
-        std::complex<Wide> residual = b(i, k);
-        Wide size = std::abs(residual), row_sum = 0;
-        norm_b = worst(norm_b, size), norm_x = worst(norm_x, std::abs(widened(x(i, k))));
-        for (Index j = 0; j < n; ++j) {
-          const std::complex<Wide> entry = a(i, j), term = entry * widened(x(j, k));
-          residual -= term, size += std::sqrt(std::norm(term)), row_sum += std::sqrt(std::norm(entry));
-        }
-        if (size != 0) errors.componentwise = worst(errors.componentwise, double(std::abs(residual) / size));
-        norm_r = worst(norm_r, std::abs(residual)), norm_a = worst(norm_a, row_sum);
-      }
-      if (norm_r != 0) errors.normwise = worst(errors.normwise, double(norm_r / (norm_a * norm_x + norm_b)));
-    }
-    return errors;
-  }
-
-  void expect_solved_by(const Answer<Complex>& answer) const {
-    ASSERT_EQ(answer.verdict, Verdict::solved) << answer.reason;
-    const BackwardErrors errors = errors_of(answer.x);
-    EXPECT_LE(errors.normwise, 10 * kEpsilon);
-    EXPECT_NEAR(answer.backward_error, errors.normwise, 3 * kEpsilon);
-    EXPECT_NEAR(answer.componentwise_error, errors.componentwise, 3 * kEpsilon);
-  }
-
-  Index n;
-  Matrix<Complex> stored;  // column i is row i of A
-  Matrix<Complex> b;
-};
+void expect_solved(const ComplexProblem& problem, const Answer<Complex>& answer) {
+  ASSERT_EQ(answer.verdict, Verdict::solved) << answer.reason;
+  const BackwardErrors errors = problem.errors_of(answer.x);
+  EXPECT_LE(errors.normwise, 10 * kEpsilon);
+  EXPECT_NEAR(answer.backward_error, errors.normwise, 3 * kEpsilon);
+  EXPECT_NEAR(answer.componentwise_error, errors.componentwise, 3 * kEpsilon);
+}
 
 Answer<Complex> climb_ladder(const ComplexProblem& problem) {
   const Answer<Complex> low = find_answer(problem.factored<Complex64>(), problem.b);
@@ -82,7 +43,7 @@ TEST(ComplexAnswer, EveryFamilyIsSolvedOrRefusedIfSingular) {
       SCOPED_TRACE(fmt::format("{}, n = {}", family.name, n));
       const ComplexProblem problem(family.name, n);
       const Answer<Complex> answer = climb_ladder(problem);
-      if (family.nature == Nature::regular) problem.expect_solved_by(answer);
+      if (family.nature == Nature::regular) expect_solved(problem, answer);
       if (family.nature == Nature::singular) {
         EXPECT_THAT(answer.reason, testing::HasSubstr("singular"));
         EXPECT_EQ(answer.x.data, nullptr);
@@ -95,14 +56,14 @@ TEST(ComplexAnswer, EntriesAtTheEdgesOfTheRangeAreSolvedForWithFewLoadsOrMany) {
   for (const char* family : {"huge", "near-overflow", "tiny", "subnormal", "scaled-both", "extreme-rows",
                              "wide-entries", "graded", "lower-triangular", "dam"}) {
     SCOPED_TRACE(family);
-    ComplexProblem problem(Problem(family, 90));
-    problem.expect_solved_by(climb_ladder(problem));
+    ComplexProblem problem = with_phases(Problem(family, 90));
+    expect_solved(problem, climb_ladder(problem));
     const Matrix<Complex> one = std::exchange(problem.b, Matrix<Complex>(problem.n, 2 * kFewColumns));
     for (Index k = 0; k < problem.b.cols; ++k) {
       for (Index i = 0; i < problem.n; ++i)
         problem.b(i, k) = one(i, 0) * examples::phasor(k / 7.0) / (k + 1.0);
     }
-    problem.expect_solved_by(climb_ladder(problem));
+    expect_solved(problem, climb_ladder(problem));
   }
 }
 
@@ -111,7 +72,7 @@ TEST(ComplexAnswer, AnEntryMayBeFiniteWhileItsModulusIsNot) {
   for (double& part : problem.stored.buffer().as<double>()) part *= 0x1p1023;
   problem.a(3, 4) = {1.7e308, -1.7e308};
   problem.b(3, 0) = {1.7e308, 1.7e308};
-  problem.expect_solved_by(climb_ladder(problem));
+  expect_solved(problem, climb_ladder(problem));
 }
 
 TEST(ComplexAnswer, TheGateMeasuresModuli) {
@@ -174,7 +135,7 @@ TEST(ComplexAnswer, RefinementTakesOneStepForEachDirectionInWhichTheFactorsAreOf
   };
   system.certificate = Certificate{10, 3};
   const Answer<Complex> answer = find_answer(system, problem.b);
-  problem.expect_solved_by(answer);
+  expect_solved(problem, answer);
   EXPECT_LE(answer.refinement_steps, 6);
 }
 

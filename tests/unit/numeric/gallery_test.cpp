@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "problem.hpp"
+#include "tests/unit/numeric/problem.hpp"
 
 namespace farsolve::numeric {
 namespace {

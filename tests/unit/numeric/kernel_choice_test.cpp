@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "matrices.hpp"
+#include "tests/unit/numeric/matrices.hpp"
 
 namespace farsolve::numeric {
 namespace {

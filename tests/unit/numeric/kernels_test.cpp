@@ -7,9 +7,9 @@
 #include <numeric>
 #include <set>
 
-#include "matrices.hpp"
 #include "numeric/blas.hpp"
 #include "numeric/kernel_choice.hpp"
+#include "tests/unit/numeric/matrices.hpp"
 
 namespace farsolve::numeric {
 namespace {
@@ -73,11 +73,12 @@ TYPED_TEST(Kernels, AnEntryOfAProductIsRoundedAlikeWhateverTheShapeAroundIt) {
   }
 }
 
-TYPED_TEST(Kernels, ASumOfProductsIsExactOnIntegersAndTouchesNothingAroundC) {
+TYPED_TEST(Kernels, AProductIsExactOnIntegersAndTouchesNothingAroundC) {
   using T = typename TypeParam::Entry;
   for (const auto& [m, n] : {std::pair(1, 2), {9, 2100}, {17, 9}, {49, 15}, {700, 2060}}) {
-    const SumOfProducts<T> sum(m, n, {0, 3, 250, 17, 700, 1});
-    EXPECT_TRUE(sum.is_subtracted_exactly(Multiplication::full)) << m << "×" << n;
+    for (const Index depth : {0, 1, 3, 17, 250, 700})
+      EXPECT_TRUE(is_subtracted_exactly<T>(Multiplication::full, m, n, depth))
+          << m << "×" << n << "×" << depth;
   }
 }
 
@@ -135,7 +136,7 @@ TYPED_TEST(Kernels, AZeroPivotIsReported) {
 
 TYPED_TEST(Kernels, PivotOrderGivesDistinctRowsWhateverTheEntries) {
   using T = typename TypeParam::Entry;
-  using Limits = std::numeric_limits<decltype(std::abs(T{}))>;
+  using Limits = std::numeric_limits<RealOf<T>>;
   const T poisons[] = {0, Limits::quiet_NaN(), Limits::infinity(), Limits::denorm_min(), Limits::max()};
   std::mt19937 random(6);
   for (int trial = 0; trial < 300; ++trial) {

@@ -9,7 +9,7 @@
 namespace farsolve::numeric {
 
 template <Scalar T>
-inline constexpr double kEpsilonOf = std::numeric_limits<decltype(std::abs(T{}))>::epsilon();
+inline constexpr double kEpsilonOf = std::numeric_limits<RealOf<T>>::epsilon();
 
 template <Scalar T = double>
 Matrix<T> gaussian(Index rows, Index cols, std::uint64_t seed) {
@@ -56,38 +56,23 @@ double distance(View<const T> a, View<const T> b) {
   return result;
 }
 
-// Terms of the given depths and a C, all windows on larger matrices of small integers.
 template <Scalar T>
-class SumOfProducts {
- public:
-  SumOfProducts(Index m, Index n, const std::vector<Index>& depths) : m_(m), n_(n) {
-    for (const Index k : depths) {
-      const auto a = integers(m + 3, k), b = integers(k + 2, n);
-      kept_.insert(kept_.end(), {a, b});
-      terms_.push_back({a.row_range(1, m + 1), b.row_range(1, k + 1)});
-    }
-  }
+Matrix<T> small_integers(Index rows, Index cols, unsigned seed) {
+  std::minstd_rand random(seed);
+  const Matrix<T> a(rows, cols);
+  for (T& entry : std::span(a.data, rows * cols)) entry = float(random() % 9) - 4;
+  return a;
+}
 
-  bool is_subtracted_exactly(Multiplication how) const {
-    const auto frame = integers(m_ + 50, n_ + 40), expected = Matrix<T>::copy_of(frame);
-    for (const auto& [a, b] : terms_) {
-      subtract_product<T>(expected.block(1, 1, m_, n_), Op::adjoint, adjoint<T>(a), b);  // by OpenBLAS
-    }
-    for (const auto& [a, b] : terms_) subtract_product<T>(frame.block(1, 1, m_, n_), how, a, b);
-    return distance<T>(frame, expected) == 0;
-  }
-
- private:
-  Matrix<T> integers(Index rows, Index cols) const {
-    std::minstd_rand random(kept_.size() + 1);
-    const Matrix<T> a(rows, cols);
-    for (T& entry : std::span(a.data, rows * cols)) entry = float(random() % 9) - 4;
-    return a;
-  }
-
-  Index m_, n_;
-  std::vector<Matrix<T>> kept_;
-  std::vector<std::pair<View<const T>, View<const T>>> terms_;
-};
+// For an m × n product of this depth, whose A, B and C are windows on larger matrices of small integers.
+template <Scalar T>
+bool is_subtracted_exactly(Multiplication how, Index m, Index n, Index depth) {
+  const auto around_a = small_integers<T>(m + 3, depth, 1), around_b = small_integers<T>(depth + 2, n, 2);
+  const View<const T> a = around_a.row_range(1, m + 1), b = around_b.row_range(1, depth + 1);
+  const auto around_c = small_integers<T>(m + 50, n + 40, 3), expected = Matrix<T>::copy_of(around_c);
+  subtract_product<T>(expected.block(1, 1, m, n), Op::adjoint, adjoint<T>(a), b);  // by OpenBLAS
+  subtract_product<T>(around_c.block(1, 1, m, n), how, a, b);
+  return distance<T>(around_c, expected) == 0;
+}
 
 }  // namespace farsolve::numeric

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "matrices.hpp"
+#include "tests/unit/numeric/matrices.hpp"
 
 namespace farsolve::numeric {
 namespace {

@@ -3,8 +3,8 @@
 #include <lapacke.h>
 
 #include "examples/example.hpp"
-#include "matrices.hpp"
 #include "numeric/local_system.hpp"
+#include "tests/unit/numeric/matrices.hpp"
 
 namespace farsolve::numeric {
 
@@ -19,49 +19,52 @@ struct LapackAnswer {
   double rcond = 0, ferr = 0, berr = 0;
 };
 
+inline Wide magnitude(Wide x) { return std::abs(x); }
+inline Wide magnitude(const std::complex<Wide>& z) { return std::sqrt(std::norm(z)); }
+
 // A system in memory, and judgements of answers to it that owe nothing to the code under test.
-struct Problem {
-  Problem(std::string_view family, Index size, examples::Seed seed = 1) : n(size), stored(n, n), b(n, 1) {
+template <Entry E>
+struct ProblemOf {
+  ProblemOf(std::string_view family, Index size, examples::Seed seed = 1) : ProblemOf(size) {
     examples::make_example(family, n, seed)
         .value()
-        ->fill(0, std::span(stored.data, n * n), std::span(b.data, n));
+        ->fill(0, as_reals(std::span(stored.data, n * n)), as_reals(std::span(b.data, n)));
   }
+  explicit ProblemOf(Index size) : n(size), stored(n, n), b(n, 1) {}
 
-  double& a(Index i, Index j) const { return stored(j, i); }
-  RowBlock<double> rows() const { return {stored.data, n, n}; }
+  E& a(Index i, Index j) const { return stored(j, i); }
+  RowBlock<E> rows() const { return {stored.data, n, n}; }
 
-  template <Scalar T = double>
-  RemoteSystem<double> factored(Index d = 16) const {
+  template <Scalar T = E>
+  RemoteSystem<E> factored(Index d = 16) const {
     return local_system<T>(rows(), d, Dealing::cyclic(n, 4, 8, 4));
   }
 
   // b ← A·x
-  void aim_at(View<const double> x) { b = product<double>(adjoint<double>(stored), x); }
+  void aim_at(View<const E> x) { b = product<E>(transposed<E>(stored), x); }
 
   // By their definitions, in extended precision. The worst over the columns.
-  BackwardErrors errors_of(View<const double> x) const {
+  BackwardErrors errors_of(View<const E> x) const {
     BackwardErrors errors;
     for (Index k = 0; k < x.cols; ++k) {
-      Wide norm_r = 0, norm_a = 0;
+      Wide norm_r = 0, norm_a = 0, norm_x = 0, norm_b = 0;
       for (Index i = 0; i < n; ++i) {
-        Wide residual = b(i, k), size = std::abs(residual), row_sum = 0;
+        auto residual = widened(b(i, k));
+        Wide size = magnitude(residual), row_sum = 0;
+        norm_b = worst(norm_b, size), norm_x = worst(norm_x, magnitude(widened(x(i, k))));
         for (Index j = 0; j < n; ++j) {
-          residual -= Wide(a(i, j)) * x(j, k);
-          size += std::abs(Wide(a(i, j)) * x(j, k));
-          row_sum += std::abs(a(i, j));
+          const auto entry = widened(a(i, j)), term = entry * widened(x(j, k));
+          residual -= term, size += magnitude(term), row_sum += magnitude(entry);
         }
-        if (residual != 0)
-          errors.componentwise = worst(errors.componentwise, double(std::abs(residual) / size));
-        norm_r = worst(norm_r, std::abs(residual));
-        norm_a = std::max(norm_a, row_sum);
+        if (size != 0) errors.componentwise = worst(errors.componentwise, double(magnitude(residual) / size));
+        norm_r = worst(norm_r, magnitude(residual)), norm_a = worst(norm_a, row_sum);
       }
-      const Wide scale = norm_a * max_abs(x.col_range(k, k + 1)) + max_abs<double>(b.col_range(k, k + 1));
-      if (norm_r != 0) errors.normwise = worst(errors.normwise, double(norm_r / scale));
+      if (norm_r != 0) errors.normwise = worst(errors.normwise, double(norm_r / (norm_a * norm_x + norm_b)));
     }
     return errors;
   }
 
-  LapackAnswer by_dgesvx() const {
+  LapackAnswer by_dgesvx() const requires std::same_as<E, double> {
     const Matrix<double> matrix = adjoint<double>(stored), rhs = Matrix<double>::copy_of(b), factors(n, n);
     std::vector<double> r(n), c(n), work(4 * n);
     std::vector<lapack_int> pivots(n), iwork(n);
@@ -80,8 +83,11 @@ struct Problem {
   }
 
   Index n;
-  Matrix<double> stored;  // column i is row i of A
-  Matrix<double> b;
+  Matrix<E> stored;  // column i is row i of A
+  Matrix<E> b;
 };
+
+using Problem = ProblemOf<double>;
+using ComplexProblem = ProblemOf<Complex>;
 
 }  // namespace farsolve::numeric

@@ -3,7 +3,7 @@
 
 #include <numeric>
 
-#include "problem.hpp"
+#include "tests/unit/numeric/problem.hpp"
 
 namespace farsolve::numeric {
 namespace {

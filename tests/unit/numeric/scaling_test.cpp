@@ -4,8 +4,8 @@
 
 #include <numeric>
 
-#include "matrices.hpp"
-#include "numeric/answer.hpp"
+#include "numeric/products.hpp"
+#include "tests/unit/numeric/matrices.hpp"
 
 namespace farsolve::numeric {
 namespace {

@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "numeric/kernel_choice.hpp"
-#include "problem.hpp"
+#include "tests/unit/numeric/problem.hpp"
 
 namespace farsolve::numeric {
 namespace {
@@ -46,10 +46,10 @@ TEST_F(SplitProduct, KeepsFifteenBitsAndTouchesNothingAroundC) {
   }
 }
 
-TEST_F(SplitProduct, SumsTermsOfAnyDepths) {
+TEST_F(SplitProduct, IsExactOnSmallIntegersAtAnyDepth) {
   for (const auto& [m, n] : {std::pair(1, 2), {9, 2100}, {700, 2060}}) {
-    EXPECT_TRUE(
-        SumOfProducts<float>(m, n, {0, 3, 250, 17, 700, 1}).is_subtracted_exactly(Multiplication::split));
+    for (const Index depth : {0, 1, 3, 17, 250, 700})
+      EXPECT_TRUE(is_subtracted_exactly<float>(Multiplication::split, m, n, depth)) << m << "×" << depth;
   }
 }
 

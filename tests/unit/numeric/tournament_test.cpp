@@ -4,7 +4,7 @@
 
 #include <numeric>
 
-#include "matrices.hpp"
+#include "tests/unit/numeric/matrices.hpp"
 
 namespace farsolve::numeric {
 namespace {

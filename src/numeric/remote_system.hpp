@@ -1,0 +1,40 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "numeric/kernels.hpp"
+#include "numeric/products.hpp"
+
+namespace farsolve::numeric {
+
+// What an accepted answer has shown of the matrix itself: it is not singular, and its inverse is so large.
+struct Certificate {
+  double condition = 0;
+  double log2_inverse_norm = 0;  // of C·S⁻¹, which may be out of FP64's range
+};
+
+// A system whose matrix and factors lie elsewhere. Its calls are slow, cost little more for many
+// columns than for one, and may throw.
+template <Entry E>
+struct RemoteSystem {
+  Scaling scaling;
+  double factor_roundoff;  // of the precision that S was factored in
+  // op(S)⁻¹·B through the factors. The caller keeps each column of B within FP32's range.
+  std::function<Matrix<E>(Op, View<const E> b)> solve;
+  // All n rows, from the stored input.
+  std::function<Products<E>(View<const E> x)> multiply;
+  // Runs both, perhaps overlapping their waits. Each may call solve.
+  std::function<void(std::function<void()>, std::function<void()>)> both;
+  // Runs arithmetic that may take a large part of a second and makes none of the calls above.
+  std::function<void(std::function<void()>)> compute = [](const std::function<void()>& work) { work(); };
+  // From an earlier answer with these low-precision factors. It spares the probe and the condition estimate.
+  std::optional<Certificate> certificate = {};
+  // Two, if each right-hand side is complex and given to a real matrix as its real and its imaginary part.
+  Index columns_per_load = 1;
+
+  Index n() const { return std::ssize(scaling.row_exponents); }
+  bool low_precision() const { return factor_roundoff > kEpsilon; }
+};
+
+}  // namespace farsolve::numeric
