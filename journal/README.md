@@ -33,6 +33,7 @@ day, and its figures are of that day too. [The documents](../docs/README.md) des
 - 0160 [Winners are retired ahead of the updates](0160-winners-ahead.md)
 - 0161 [Pauses, and the path of a step](0161-pauses-and-the-path.md)
 - 0162 [Lending tiles to teammates](0162-loans.md)
+- 0336 [The engine's parts](0336-the-engines-parts.md)
 - 0006 [Moving tiles off slow workers](0006-moving-tiles.md)
 - 0032 [A matrix that a smaller d rescues](0032-tournament-trap.md)
 - 0142 [A matrix that exhausts the ladder](0142-end-of-the-ladder.md)
@@ -77,6 +78,7 @@ day, and its figures are of that day too. [The documents](../docs/README.md) des
 - 0040 [Two copies, and one code across all workers](0040-store-code.md)
 - 0041 [Telling a dead holder from a busy one](0041-store-silence.md)
 - 0042 [An inventory without every fragment's digest](0042-store-inventory.md)
+- 0337 [A failed sync stays failed](0337-a-failed-sync-stays-failed.md)
 - 0060 [What binds an id to its data](0060-submission.md)
 - 0130 [Uploads claim their disk space whole, and in order](0130-claims.md)
 - 0131 [What an upload costs](0131-upload-cost.md)
@@ -160,6 +162,7 @@ day, and its figures are of that day too. [The documents](../docs/README.md) des
 - 0290 [Fuzzing what nodes say to each other](0290-fuzzing-messages.md)
 - 0291 [The sanitizers, fibers and gRPC](0291-sanitizers-and-fibers.md)
 - 0294 [Fuzzing inside blocks, and ten true minutes](0294-fuzzing-inside-blocks.md)
+- 0335 [A piece that contradicts the log halts the engine, not the worker](0335-a-contradiction-halts-the-engine.md)
 - 0261 [Documents that run](0261-documents-that-run.md)
 - 0150 [What a second reading of the late changes found](0150-review.md)
 - 0220 [A review of the speed work](0220-review-of-the-speed-work.md)
