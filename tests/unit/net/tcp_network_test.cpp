@@ -35,11 +35,13 @@ struct RawListener {
 };
 
 // Makes the kernel drop all that comes to a socket, without a word to the sender, as a partition does.
-void black_hole(int socket) {
+bool try_black_hole(int socket) {
   sock_filter drop = BPF_STMT(BPF_RET | BPF_K, 0);
   const sock_fprog program{1, &drop};
-  ASSERT_EQ(setsockopt(socket, SOL_SOCKET, SO_ATTACH_FILTER, &program, sizeof program), 0);
+  return setsockopt(socket, SOL_SOCKET, SO_ATTACH_FILTER, &program, sizeof program) == 0;
 }
+
+void black_hole(int socket) { require(try_black_hole(socket), "the kernel takes the filter"); }
 
 void heal(int socket) {
   const int unused = 0;
@@ -75,6 +77,13 @@ void await_probe(const std::string& name) {
 struct TcpNetwork : testing::Test {
   void run(const std::function<void()>& body) { block_on(loop, body); }
   EventLoop loop;
+};
+
+struct SilentLink : TcpNetwork {
+  void SetUp() override {
+    if (!try_black_hole(RawListener().acceptor.native_handle()) && errno == EPERM)
+      GTEST_SKIP() << "this kernel lets only root filter a TCP socket";
+  }
 };
 
 TEST_F(TcpNetwork, EveryPacketArrivesOnceAndIntactWhenAllSendToAll) {
@@ -213,7 +222,7 @@ TEST_F(TcpNetwork, AFullQueueDropsAndReportsButKeepsWhatItHolds) {
   });
 }
 
-TEST_F(TcpNetwork, ABlackHoledConnectionIsGivenUpWhetherBusyOrIdle) {
+TEST_F(SilentLink, ABlackHoledConnectionIsGivenUpWhetherBusyOrIdle) {
   run([&] {
     const Status status = for_each_index(2, 2, [&](Index busy) {
       RawListener peer;
@@ -232,7 +241,7 @@ TEST_F(TcpNetwork, ABlackHoledConnectionIsGivenUpWhetherBusyOrIdle) {
   });
 }
 
-TEST_F(TcpNetwork, ABlackHoledConnectionIsGivenUpWhenEncryptedToo) {
+TEST_F(SilentLink, ABlackHoledConnectionIsGivenUpWhenEncryptedToo) {
   std::array<RawListener, 2> links;
   std::array<std::jthread, 2> relaying;
   run([&] {
@@ -250,7 +259,7 @@ TEST_F(TcpNetwork, ABlackHoledConnectionIsGivenUpWhenEncryptedToo) {
   });
 }
 
-TEST_F(TcpNetwork, AnUnansweredConnectIsTriedAgainAndThenReported) {
+TEST_F(SilentLink, AnUnansweredConnectIsTriedAgainAndThenReported) {
   run([&] {
     RawListener peer;
     black_hole(peer.acceptor.native_handle());
@@ -262,7 +271,7 @@ TEST_F(TcpNetwork, AnUnansweredConnectIsTriedAgainAndThenReported) {
   });
 }
 
-TEST_F(TcpNetwork, PacketsWaitOutALinkThatIsSlowToComeUp) {
+TEST_F(SilentLink, PacketsWaitOutALinkThatIsSlowToComeUp) {
   RawListener link;
   std::jthread relaying;
   run([&] {
