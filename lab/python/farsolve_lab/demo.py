@@ -22,7 +22,8 @@ def show(heading: str, *words: object) -> None:
 def demonstrate(n: int, workers: int) -> None:
     system = System(Path("dam"))
     with Cluster(Path("cluster")) as cluster:
-        show("Start four sites, 25 to 40 ms apart.",
+        distance = ", 25 to 40 ms apart." if os.geteuid() == 0 else ". As root, they are 25 to 40 ms apart."
+        show(f"Start four sites{distance}",
              "local", "up", cluster.folder, "--workers", workers, "--owner", os.getpid())
         os.environ.update(FARSOLVE_CONFIG=str(cluster.config), FARSOLVE_PROGRESS="1")
         show("Look at the cluster.", "cluster")
@@ -36,7 +37,7 @@ def demonstrate(n: int, workers: int) -> None:
 def main() -> None:
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
     roomy = len(os.sched_getaffinity(0)) >= 8
-    n = int(sys.argv[1]) if sys.argv[1:] else 6000 if roomy else 3000
+    n = int(sys.argv[1]) if sys.argv[1:] else 6000 if roomy else 4000  # a smaller job stays in one site
     with tempfile.TemporaryDirectory(prefix="farsolve-demo-") as folder:
         os.chdir(folder)
         demonstrate(n, workers=16 if roomy else 8)
