@@ -34,9 +34,10 @@ client::UploadObserver show_upload_on(ProgressBar& bar) {
   return {.on_created = remember_job,
           .on_progress =
               [&bar, started](Bytes done, Bytes total) {
-                const double rate =
-                    double(done) / Seconds(std::chrono::steady_clock::now() - started).count();
-                bar.show("uploading", double(done) / double(total), double(total - done) / rate,
+                const double elapsed_s = Seconds(std::chrono::steady_clock::now() - started).count();
+                const double rate = double(done) / elapsed_s;
+                const double left_s = elapsed_s < 1 ? 0 : double(total - done) / rate;  // too early to tell
+                bar.show("uploading", double(done) / double(total), left_s,
                          fmt::format("{} at {}/s", format_bytes(double(total)), format_bytes(rate)));
               },
           .on_waiting = [&bar](const std::string& reason) { bar.say("waiting: " + reason); }};
