@@ -85,8 +85,13 @@ class Machine:
 
     @cached_property
     def workers(self) -> dict[str, str]:
-        """Their names, by host."""
-        return {node["host"]: node["name"] for node in self.nodes if node["name"].startswith("worker")}
+        """One name for each host."""
+        return {host: name for name, host in self.worker_hosts.items()}
+
+    @cached_property
+    def worker_hosts(self) -> dict[str, str]:
+        """By name. A host that the inventory lists twice has two workers."""
+        return {node["name"]: node["host"] for node in self.nodes if node["name"].startswith("worker")}
 
     @property
     def chair(self) -> str:

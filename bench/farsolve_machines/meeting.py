@@ -53,7 +53,7 @@ def join(chair: str, host: str) -> Line:
         except OSError:
             if time.monotonic() > deadline:
                 raise
-            time.sleep(0.2)
+            time.sleep(1)
         else:
             line.send(host)
             return line

@@ -4,6 +4,7 @@ import array
 import json
 import random
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager, nullcontext
 from dataclasses import asdict, dataclass
 from pathlib import Path
@@ -32,7 +33,7 @@ class Share:
 
     def __init__(self, machine: Machine, job: Job) -> None:
         self.machine, self.job = machine, job
-        self.b_file = machine.folder / "b.npy"
+        self.b_file = machine.folder / f"{machine.worker}.b.npy"
         self.meter = Meter(machine.worker_pid, Path(machine.worker_config["data_dir"]))
         self.usage: dict[str, Any] = {}
 
@@ -41,12 +42,17 @@ class Share:
         return pausing(self.machine.worker_pid, phase_s) if self.job.pause_all else nullcontext()
 
     def upload(self) -> list[tuple[int, float]]:
-        """Generates and uploads the rows that this machine's worker will hold. Returns their entries of b."""
-        job = self.job
+        """Generates and uploads the rows that this machine's workers will hold. Returns their part of b."""
         self.meter.lap()
-        self.machine.ask("--via", self.machine.worker, "upload", "--id", job.id, "--n", job.n, "--example",
-                         job.example, "--seed", job.seed, "--share", "home", "--rhs-out", self.b_file)
-        entries = array.array("d", self.b_file.read_bytes()[-8 * job.n:])
+        own = [name for name, host in self.machine.worker_hosts.items() if host == self.machine.host]
+        with ThreadPoolExecutor() as pool:
+            return [entry for entries in pool.map(self._upload_for, own) for entry in entries]
+
+    def _upload_for(self, worker: str) -> list[tuple[int, float]]:
+        job, b_file = self.job, self.machine.folder / f"{worker}.b.npy"
+        self.machine.ask("--via", worker, "upload", "--id", job.id, "--n", job.n, "--example", job.example,
+                         "--seed", job.seed, "--share", "home", "--rhs-out", b_file)
+        entries = array.array("d", b_file.read_bytes()[-8 * job.n:])
         return [(row, value) for row, value in enumerate(entries) if value]
 
     def end_of(self, phase: str) -> None:
@@ -88,7 +94,7 @@ def lead(machine: Machine, job: Job) -> dict[str, Any]:
         share.end_of("upload")
         document, sightings = watch(machine, job.id, began_s, polls)
         share.end_of("solve")
-    record = {"run": asdict(job), "workers": len(machine.workers), "began_at_s": began_s,
+    record = {"run": asdict(job), "workers": len(machine.worker_hosts), "began_at_s": began_s,
               "upload_s": upload_s, "total_s": sightings[-1].at_s, "job": document,
               "stalls": stalls(sightings), "estimate": estimate, "machines": []}
     record_file = machine.folder / f"{job.id}.json"
