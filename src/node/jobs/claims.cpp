@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "core/buckets.hpp"
+#include "core/job_id.hpp"
 #include "core/parts.hpp"
 #include "core/probe.hpp"
 #include "node/jobs/homes.hpp"
@@ -21,6 +22,10 @@ constexpr Bytes kRoomForParts = 32 * kMaxPartBytes;
 constexpr Index kWaitersThatMeasure = 8;
 // Enough to repair the loss of one worker in eight.
 constexpr Index kInputPerRepairRoom = 8;
+// Uploads that store less than this in the time of a lapse stand still: at 500 GB, under 4 MB/s.
+constexpr Index kClaimedPerLeastProgress = 1000;
+// A client may come back to this worker after it has asked others.
+constexpr Index kLapsesRemembered = 10;
 // On the slow side, so that a job that takes snapshots has been expected to.
 constexpr double kFlopsPerThread = 5e9;
 
@@ -95,11 +100,15 @@ Status Claims::find_room(const pb::Job& job, const Line& line) {
   if (listed_free / 2 >= disk_needed(job.claim(), line) + acknowledged) return {};
   if (std::ssize(line.waiting_ahead) >= kWaitersThatMeasure) return wait(line);
 
-  std::vector<std::string> begun{bucket_name("matrix", job.id())};
-  for (const Upload& upload : line.granted) begun.push_back(bucket_name("matrix", upload.id));
-  const store::Room room = store_.room(begun);
-  // One that would not fit even after all the others have ended waits for an operator, and holds nobody up.
   Line counted = line;
+  store::Room room = measure(job.id(), line);
+  if (const std::set<std::string> passed = squatters(job.id(), line, room.stored); !passed.empty()) {
+    probe("node.squatters_passed");
+    for (auto* uploads : {&counted.granted, &counted.waiting_ahead})
+      std::erase_if(*uploads, [&](const Upload& upload) { return passed.contains(owner_of(upload.id)); });
+    room = measure(job.id(), counted);
+  }
+  // One that would not fit even after all the others have ended waits for an operator, and holds nobody up.
   std::erase_if(counted.waiting_ahead, [&](const Upload& upload) {
     return disk_needed(upload.claim, {}) > room.free + room.stored + acknowledged;
   });
@@ -108,6 +117,33 @@ Status Claims::find_room(const pb::Job& job, const Line& line) {
   if (counted.waiting_ahead.empty())
     store_.make_room((lacking + lacking / 8) / std::ssize(takers(directory_)));
   return wait(counted);
+}
+
+store::Room Claims::measure(const std::string& id, const Line& line) {
+  std::vector<std::string> begun{bucket_name("matrix", id)};
+  for (const Upload& upload : line.granted) begun.push_back(bucket_name("matrix", upload.id));
+  return store_.room(begun);
+}
+
+// The other owners who have held room for long while next to nothing was stored. Their claims never lapse if
+// they keep asking for them, or keep making new ones, which costs them nothing.
+std::set<std::string> Claims::squatters(const std::string& id, const Line& line, Bytes stored) {
+  std::erase_if(standstills_, [&](const auto& entry) {
+    return now() - entry.second.seen_at > kLapsesRemembered * lapse_after_;
+  });
+  Bytes claimed = 0;
+  for (const Upload& upload : line.granted) claimed += upload.claim.matrix_size();
+  Standstill& standstill = standstills_[id];
+  if (std::abs(stored - standstill.stored) > stored_size(claimed) / kClaimedPerLeastProgress)
+    standstill = {stored};
+  standstill.seen_at = now();
+  for (const Upload& upload : line.granted) standstill.holding_since.try_emplace(owner_of(upload.id), now());
+
+  std::set<std::string> owners;
+  for (const auto& [owner, since] : standstill.holding_since) {
+    if (owner != owner_of(id) && now() - since >= lapse_after_) owners.insert(owner);
+  }
+  return owners;
 }
 
 // On all disks together. A job that is alone needs no room to spare, or the largest would never start.
@@ -144,7 +180,8 @@ bool Claims::needs_snapshots(const pb::Claim& claim) const {
 
 // Ages are counted on this worker's own clock.
 void Claims::lapse_idle(const Line& line) {
-  std::erase_if(first_seen_, [&](const auto& seen) { return now() - seen.second > 10 * lapse_after_; });
+  std::erase_if(first_seen_,
+                [&](const auto& seen) { return now() - seen.second > kLapsesRemembered * lapse_after_; });
   for (const auto* uploads : {&line.granted, &line.waiting_ahead}) {
     for (const Upload& upload : *uploads) {
       if (now() - first_seen_.try_emplace(upload.touched, now()).first->second < lapse_after_) continue;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -39,8 +40,17 @@ class Claims {
     bool stalled_ahead = false;
   };
 
+  // What a waiting upload has seen since those that hold room last got on.
+  struct Standstill {
+    Bytes stored = 0;
+    std::map<std::string, Instant> holding_since;  // by owner
+    Instant seen_at;
+  };
+
   Line line_of(const std::string& id);
   Status find_room(const pb::Job& job, const Line& line);
+  store::Room measure(const std::string& id, const Line& line);
+  std::set<std::string> squatters(const std::string& id, const Line& line, Bytes stored);
   Bytes disk_needed(const pb::Claim& own, const Line& line) const;
   bool needs_snapshots(const pb::Claim& claim) const;
   void lapse_idle(const Line& line);
@@ -54,6 +64,7 @@ class Claims {
   const Seconds max_lost_work_;
   const Seconds lapse_after_;
   std::map<control::Revision, Instant> first_seen_;  // of the uploads' latest touches
+  std::map<std::string, Standstill> standstills_;    // by the waiting upload
 };
 
 }  // namespace farsolve::node

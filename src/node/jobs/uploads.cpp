@@ -2,6 +2,7 @@
 
 #include "control/quota.hpp"
 #include "core/buckets.hpp"
+#include "core/job_id.hpp"
 #include "core/parts.hpp"
 #include "core/probe.hpp"
 #include "node/jobs/admission.hpp"
@@ -128,6 +129,7 @@ Result<UploadPlan> Uploads::create(const std::string& id, const Shape& shape, co
     members_.quorum().check().value();
     const auto earlier = table_.peek(id);
     if (!earlier && earlier.error().code != Code::not_found) earlier.value();
+    if (!earlier) limit_open_uploads(id);
     UploadPlan plan{.job = open(id, shape, matrix_of, user), .resumed = earlier.ok()};
     // A rival may have given the upload another shape by now, and the plan is for this one.
     if (pb::Job latest = claims_.obtain(plan.job); latest.state() != pb::UPLOADING) plan.job = latest;
@@ -139,6 +141,19 @@ Result<UploadPlan> Uploads::create(const std::string& id, const Shape& shape, co
     plan.homes = deal_homes(members_.workers());
     return plan;
   });
+}
+
+// Every upload that asks for room reads the list of all. A hint will do, since a few too many harm nothing.
+void Uploads::limit_open_uploads(const std::string& id) {
+  const pb::User owner = table_.owner(id);
+  if (owner.admin() || owner.max_unfinished_jobs() > 0) return;
+  const auto owner_of_upload = [](const control::Upload& upload) { return owner_of(upload.id); };
+  if (std::ranges::count(table_.uploads().value(), owner_of(id), owner_of_upload) < kMostOpenUploads) return;
+  probe("node.too_many_uploads");
+  throw Failure(
+      error(Code::over_quota,
+            "{} has {} uploads open; finish or cancel some, or ask an admin for a higher --max-jobs",
+            owner_of(id), kMostOpenUploads));
 }
 
 // Returns the job that holds the id. If that is still an upload, it now has this shape.

@@ -40,6 +40,9 @@ struct StoredParts {
 // commit alone says which make the job, so neither a racing nor an abandoned upload can spoil another.
 class Uploads {
  public:
+  // Of a user who is no admin and has no quota of jobs.
+  static constexpr Index kMostOpenUploads = 256;
+
   Uploads(Runtime& runtime, control::JobTable& table, control::Membership& members, store::Store& store,
           Records& records, const Settings& settings);
 
@@ -59,6 +62,7 @@ class Uploads {
   Result<pb::Job> commit(const Submission& submission);
 
  private:
+  void limit_open_uploads(const std::string& id);
   pb::Job open(const std::string& id, Shape shape, const std::string& matrix_of, const std::string& user);
   pb::StoredMatrix matrix_to_share(const std::string& owner, const Shape& shape);
   void put_part(const Part& part, const std::string& kind, const std::string& home_site,

@@ -95,6 +95,51 @@ TEST_P(ShortDisks, AnAbandonedUploadGivesUpItsRoomAndCanStillBeFinished) {
   });
 }
 
+TEST_P(ShortDisks, EmptyUploadsThatAreAskedForAgainAndAgainHoldUpNoOtherUserForLong) {
+  const System one{"eve/one", kOrder, 4}, two{"eve/two", kOrder, 5};
+  cluster.run([&] {
+    create("a1", one).value();
+    const auto squat = [&] {
+      for (;; sleep_for(Seconds(1))) std::ignore = create("a1", one), std::ignore = create("b1", two);
+    };
+    race({squat, [&] { submit("c1", systems[0]); }}).value();
+  });
+}
+
+TEST_P(ShortDisks, EmptyUploadsUnderEverNewIdsHoldUpNoOtherUserForLong) {
+  const auto open = [&](Index i) {
+    return cluster.at("a1", [&](Worker& worker) {
+      return worker.uploads().create(fmt::format("eve/{}", i), {kOrder}, {}, "eve");
+    });
+  };
+  cluster.run([&] {
+    submit("c1", System("served", 10, 4));  // so that eve, who never is, comes first
+    cluster.result("c1", "served").value();
+    open(0).value();
+    const auto squat = [&] {
+      for (Index i = 1;; ++i, sleep_for(Seconds(20))) {
+        std::ignore = open(i);
+        cluster.at("a1", [&](Worker& worker) { return worker.jobs().cancel(fmt::format("eve/{}", i - 1)); })
+            .value();
+        std::ignore = open(i);
+      }
+    };
+    race({squat, [&] { submit("c1", systems[0]); }}).value();
+  });
+}
+
+TEST_P(ShortDisks, ASlowUploadIsNotPassedByAnotherUsers) {
+  const System slow{"ann/slow", kOrder, 4};
+  cluster.run([&] {
+    create("a1", slow).value();
+    for (const Part& part : std::span(slow.parts).first(16)) {
+      cluster.at("a1", [&](Worker& worker) { return worker.uploads().put_matrix_part(part); }).value();
+      EXPECT_FALSE(create("c1", systems[0]));
+      sleep_for(Seconds(25));
+    }
+  });
+}
+
 TEST_P(ShortDisks, AnIdleUploadKeepsItsPartsWhileNobodyWaits) {
   cluster.run([&] {
     cluster.upload("a1", systems[0]).value();

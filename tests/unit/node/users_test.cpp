@@ -123,6 +123,23 @@ TEST_P(Users, RacingWorkersAdmitExactlyTheQuotaThroughAnElection) {
   });
 }
 
+TEST(Uploads, ThatAreOpenAtOnceAreBoundedEvenWithoutAQuota) {
+  Cluster cluster(1, 1);
+  const auto open = [&](const std::string& id) {
+    return cluster.at("a1", [&](Worker& worker) { return worker.uploads().create(id, {10}); });
+  };
+  cluster.run([&] {
+    for (Index i = 0; i < Uploads::kMostOpenUploads; ++i) open(fmt::format("ann/{}", i)).value();
+    const auto listed = [](Worker& worker) { return worker.table().uploads(); };
+    ASSERT_TRUE(world::eventually(
+        [&] { return std::ssize(cluster.at("a1", listed).value()) == Uploads::kMostOpenUploads; }));
+    const auto refused = open("ann/more");
+    EXPECT_TRUE(!refused && refused.error().code == Code::over_quota);
+    EXPECT_TRUE(open("ann/0"));
+    EXPECT_TRUE(open("bob/0"));
+  });
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, Users, testing::Range(1, 6));
 
 TEST(AuditLog, StaysBoundedAndNobodyPushesOutTheEntriesOfAnother) {
