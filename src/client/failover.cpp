@@ -28,6 +28,8 @@ constexpr Seconds kRetryPatience{45};
 // For a worker that is healthy and still does not answer.
 constexpr Seconds kReplyPatience{300};
 
+// For each failure in a row, a worker is passed over for so long even where it is preferred.
+constexpr Seconds kAvoidance{15};
 constexpr Seconds kSurveyStagger{0.02};
 constexpr std::size_t kSurveySize = 32;
 constexpr std::size_t kMaxIdleConnections = 64;
@@ -42,6 +44,8 @@ Result<Json> health_of(const Address& address, const Login& login, Seconds patie
 }
 
 }  // namespace
+
+Failover::Worker::Worker(Endpoint where) : endpoint(std::move(where)), liveness(kSilenceBeforeHealthCheck) {}
 
 Failover::Failover(const std::vector<Endpoint>& endpoints, Login login, Reach reach)
     : login_(std::move(login)), reach_(reach) {
@@ -148,14 +152,9 @@ Result<Json> Failover::ask(Worker& worker, const Request& request) {
   return answer;
 }
 
-// Many requests may wait at one worker, and one check in a second does for them all.
 bool Failover::is_alive(Worker& worker, Seconds patience) {
-  const std::lock_guard lock(worker.checking);
-  if (now() - worker.checked_at > kSilenceBeforeHealthCheck) {
-    worker.alive = health_of(worker.endpoint.address, login_, patience).ok();
-    worker.checked_at = now();
-  }
-  return worker.alive;
+  return worker.liveness.is_alive(patience,
+                                  [&] { return health_of(worker.endpoint.address, login_, patience).ok(); });
 }
 
 Result<Reply> Failover::exchange(Worker& worker, const Request& request) {
@@ -197,7 +196,7 @@ void Failover::note(Worker& worker, bool answered) {
   const std::lock_guard lock(mutex_);
   worker.answered = answered;
   worker.failures = answered ? 0 : worker.failures + 1;
-  worker.avoided_until = now() + Seconds(15) * std::min<Index>(worker.failures, 8);
+  worker.avoided_until = now() + kAvoidance * std::min<Index>(worker.failures, 8);
 }
 
 }  // namespace farsolve::client

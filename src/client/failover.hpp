@@ -11,6 +11,7 @@
 
 #include "client/connection.hpp"
 #include "client/endpoints.hpp"
+#include "client/liveness.hpp"
 #include "client/reply.hpp"
 
 namespace farsolve::client {
@@ -33,14 +34,13 @@ class Failover {
 
  private:
   struct Worker {
+    explicit Worker(Endpoint where);
+
     Endpoint endpoint;
     bool answered = false;  // its latest request
     Index failures = 0;     // in a row
-    Instant avoided_until = {};
-
-    std::mutex checking = {};  // guards the two below
-    Instant checked_at = {};
-    bool alive = true;
+    Instant avoided_until;
+    Liveness liveness;
   };
   struct Choice {
     Worker* worker = nullptr;

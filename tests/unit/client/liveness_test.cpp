@@ -1,0 +1,30 @@
+#include "client/liveness.hpp"
+
+#include <gtest/gtest.h>
+
+namespace farsolve::client {
+namespace {
+
+class PausedWorker : public testing::Test {
+ protected:
+  bool is_alive(Seconds patience) {
+    return liveness.is_alive(patience, [&] { return ++checks, patience > Seconds(4); });
+  }
+
+  Liveness liveness{Seconds(3600)};
+  Index checks = 0;
+};
+
+TEST_F(PausedWorker, IsNotGivenUpByAPatientRequestBecauseAnImpatientOneDid) {
+  EXPECT_FALSE(is_alive(Seconds(1.5)));
+  EXPECT_TRUE(is_alive(Seconds(6)));
+}
+
+TEST_F(PausedWorker, IsCheckedOnceForAllWhoWouldWaitNoLonger) {
+  for (const double patience_s : {3.0, 3.0, 1.5}) EXPECT_FALSE(is_alive(Seconds(patience_s)));
+  EXPECT_EQ(checks, 1);
+}
+
+}  // namespace
+
+}  // namespace farsolve::client
