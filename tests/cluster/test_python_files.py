@@ -96,6 +96,7 @@ def shortened(file: Path) -> Path:
     (lambda file: raw(file, A.tobytes(), "dtype=float64"), "needs order"),
     (lambda file: raw(file, A.tobytes()[8:], "dtype=float64,order=C"), "are not"),
     (lambda file: raw(file, A.tobytes(), "order=C,dtype=nonsense"), "nonsense"),
+    (lambda file: raw(file, A.tobytes(), "order=C,dtype=str"), "array of numbers"),
     (lambda file: hdf5(file, A, ":other"), "it has /model/numbers"),
     (lambda file: hdf5(file, B), "name the dataset"),
     (lambda file: shortened(matrix_market(file, A)), "fewer numbers"),

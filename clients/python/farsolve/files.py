@@ -14,7 +14,7 @@ from . import hdf5, matrix_market
 from .config import PathLike
 from .errors import InvalidInput
 from .mapped import Order, mapped_rows
-from .rows import Rows, Shape
+from .rows import Rows, Shape, travels_as
 
 RAW_OPTIONS = {"order", "dtype", "shape", "offset"}
 MARKER_BYTES = 4
@@ -96,6 +96,7 @@ def _raw(data: IO[bytes], name: _FileName, square: bool) -> Rows:
     if "dtype" not in name.options:
         raise InvalidInput(f"{name.path} needs its dtype, as in {name.path}:dtype=float64,order=F")
     dtype, size = np.dtype(name.options["dtype"]), name.path.stat().st_size
+    travels_as(dtype, str(name.path))  # refuses what is no number, and so may have no size
     marker = MARKER_BYTES if "offset" not in name.options and _is_one_fortran_record(data, size) else 0
     offset = int(name.options.get("offset", marker))
     size = max(0, size - offset - marker)

@@ -119,8 +119,8 @@ Header read_header(Words& words, const ByteSource& file) {
   if (header.rows < 1 || header.cols < 1) refuse(file, "is empty: it is {} x {}", header.rows, header.cols);
   if (header.symmetry != Symmetry::general && header.rows != header.cols)
     refuse(file, "says that it is {}, and is not square", *symmetry);
-  // Each entry takes two characters at least, and about half of them may be left out.
-  if (header.rows > file.size() / header.cols)
+  // Each entry takes two characters at least, and a skew-symmetric file lists only those below the diagonal.
+  if (header.rows - 1 > file.size() / header.cols)
     refuse(file, "is truncated: {} bytes cannot hold {} x {} entries", file.size(), header.rows, header.cols);
   return header;
 }
