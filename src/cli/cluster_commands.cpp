@@ -63,8 +63,8 @@ void remove(Invocation& invocation, const Options& options) {
 }
 
 void recover(Invocation& invocation, const Options& options) {
-  const std::string path =
-      fmt::format("/v1/recovery?force={}&without={}", options.force, fmt::join(options.without, ","));
+  const std::string path = fmt::format("/v1/recovery?force={}&without={}", options.force,
+                                       client::escape(fmt::to_string(fmt::join(options.without, ","))));
   const Json outcome = connect(invocation)->call({"POST", path}).value();
   print_outcome(
       invocation, outcome,

@@ -21,9 +21,7 @@ struct Outcome {
 // Never destroyed, since the timeout may strike while the process exits.
 Outcome& outcome = *new Outcome;
 
-void print_document(const Json& document) {
-  fmt::print("{}\n", document.dump(2, ' ', false, Json::error_handler_t::replace));
-}
+void print_document(const Json& document) { fmt::print("{}\n", client::encode(document, 2)); }
 
 void print_error_once(const Invocation& invocation, const Error& error) {
   if (std::exchange(outcome.printed, true)) return;

@@ -1,5 +1,3 @@
-// dashboard.
-
 #include "cli/session.hpp"
 
 namespace farsolve::cli {

@@ -1,10 +1,12 @@
-// example: writes a generated system, or checks an answer to one without the service.
+// Writes a generated system, or checks an answer to one without the service.
 
 #include <cfloat>
 
 #include "cli/console.hpp"
 #include "cli/share.hpp"
 #include "client/formats/array_files.hpp"
+#include "client/generated_rows.hpp"
+#include "client/residual.hpp"
 
 namespace farsolve::cli {
 namespace {
@@ -44,8 +46,8 @@ void write_system(const Invocation& invocation, const Options& options, const cl
   std::error_code reported_when_writing;
   create_directories(options.folder, reported_when_writing);
   const std::string matrix = options.folder / "A.npy", rhs = options.folder / "b.npy";
-  client::write_npy(a, rows, matrix);
-  client::write_npy(a.rhs(), {0, options.n}, rhs);
+  client::write_array(a, rows, matrix);
+  client::write_array(a.rhs(), {0, options.n}, rhs);
   print_outcome(invocation,
                 {{"name", options.name}, {"n", options.n}, {"seed", options.seed}, {"A", matrix}, {"b", rhs}},
                 fmt::format("wrote {} and {}\n", matrix, rhs));

@@ -2,19 +2,18 @@
 
 #include <set>
 
-#include "cli/commands.hpp"
-#include "lab/channel.hpp"
+#include "cli/console.hpp"
 #include "lab/inventory.hpp"
 #include "tls/authority.hpp"
 
 namespace farsolve::cli {
 namespace {
 
-lab::Json describe(const NodeConfig& node, const std::filesystem::path& folder) {
-  lab::Json description = {{"host", lab::host_of(node)},
-                           {"name", node.name},
-                           {"site", node.site},
-                           {"config", lab::node_config_file(folder, node.name)}};
+Json describe(const NodeConfig& node, const std::filesystem::path& folder) {
+  Json description = {{"host", lab::host_of(node)},
+                      {"name", node.name},
+                      {"site", node.site},
+                      {"config", lab::node_config_file(folder, node.name)}};
   if (!node.tls.ca.empty()) {
     const std::time_t expiry = tls::expiry_of(node.tls.certificate).time_since_epoch().count();
     description["valid_until"] = fmt::format("{:%F}", fmt::gmtime(expiry));
@@ -22,16 +21,19 @@ lab::Json describe(const NodeConfig& node, const std::filesystem::path& folder) 
   return description;
 }
 
-void print_instructions(const lab::Json& nodes, const std::filesystem::path& folder) {
+std::string instructions(const Json& nodes, const std::filesystem::path& folder) {
+  std::string text;
   std::set<std::string> expiries;
-  for (const lab::Json& node : nodes) {
-    fmt::print("on {}: farsolve node --config {}\n", node.value("host", ""), node.value("config", ""));
+  for (const Json& node : nodes) {
+    text +=
+        fmt::format("on {}: farsolve node --config {}\n", node.value("host", ""), node.value("config", ""));
     if (node.contains("valid_until")) expiries.insert(node.value("valid_until", ""));
   }
-  if (expiries.empty()) return;
-  fmt::print("Give each host only its own files, which hold its keys. Keep {} off all of them.\n",
-             (folder / "ca.key").string());
-  fmt::print("Run this again with --renew before {}.\n", *expiries.begin());
+  if (expiries.empty()) return text;
+  return text + fmt::format(
+                    "Give each host only its own files, which hold its keys. Keep {} off all of them.\n"
+                    "Run this again with --renew before {}.\n",
+                    (folder / "ca.key").string(), *expiries.begin());
 }
 
 }  // namespace
@@ -51,10 +53,10 @@ void add_init_command(CLI::App& app, Invocation& invocation) {
       ->capture_default_str();
 
   init->callback([options, &invocation] {
-    lab::Json nodes = lab::Json::array();
+    Json nodes = Json::array();
     for (const NodeConfig& node : lab::write_cluster_files(*options))
       nodes.push_back(describe(node, options->folder));
-    invocation.json ? fmt::print("{}\n", nodes.dump(2)) : print_instructions(nodes, options->folder);
+    print_outcome(invocation, nodes, instructions(nodes, options->folder));
   });
 }
 

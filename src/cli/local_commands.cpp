@@ -1,15 +1,13 @@
 #include <csignal>
 #include <regex>
 
-#include "cli/commands.hpp"
+#include "cli/console.hpp"
 #include "lab/keeper.hpp"
 #include "lab/network_namespace.hpp"
 #include "lab/startup.hpp"
 
 namespace farsolve::cli {
 namespace {
-
-using lab::Json;
 
 constexpr Seconds kPatienceForUp{180};
 
@@ -28,8 +26,8 @@ struct Options {
 };
 
 // The members of a WanShape that the options change.
-Json shape_changes(const Options& options) {
-  Json changes = Json::object();
+lab::Json shape_changes(const Options& options) {
+  lab::Json changes = lab::Json::object();
   if (options.mbit) changes["mbit"] = *options.mbit;
   if (!options.rtt_ms) return changes;
   std::smatch bounds;
@@ -53,23 +51,26 @@ lab::ClusterSpec spec_of(const Options& options) {
   return spec;
 }
 
-void print_nodes(const Json& nodes) {
-  constexpr const char* kRow = "{:<10} {:<7} {:<7} {:<8} {:>8}  {}\n";
-  fmt::print(kRow, "name", "site", "role", "state", "pid", "api");
+std::string nodes_report(const Json& nodes) {
+  constexpr std::string_view kRow = "{:<10} {:<7} {:<7} {:<8} {:>8}  {}\n";
+  std::string report = fmt::format(kRow, "name", "site", "role", "state", "pid", "api");
   for (const Json& node : nodes) {
     const auto text = [&](const char* key) { return node.at(key).get<std::string>(); };
-    fmt::print(kRow, text("name"), text("site"), text("role"), text("state"),
-               node.at("pid").is_null() ? "-" : node.at("pid").dump(), text("api_address"));
+    report += fmt::format(kRow, text("name"), text("site"), text("role"), text("state"),
+                          node.at("pid").is_null() ? "-" : node.at("pid").dump(), text("api_address"));
   }
+  return report;
 }
 
-void print_links(const Json& description) {
-  fmt::print("emulation: {}\n", description.at("emulation").get<std::string>());
+std::string links_report(const Json& description) {
+  std::string report = fmt::format("emulation: {}\n", description.at("emulation").get<std::string>());
   for (const Json& link : description.at("links")) {
-    fmt::print("{} -> {}  {:6.1f} ms  {:g} Mbit/s  {:>14} bytes{}\n", link.at("from").get<std::string>(),
-               link.at("to").get<std::string>(), link.at("rtt_ms").get<double>(),
-               link.at("mbit").get<double>(), link.at("bytes").get<Bytes>(), link.at("cut") ? "  cut" : "");
+    report += fmt::format("{} -> {}  {:6.1f} ms  {:g} Mbit/s  {:>14} bytes{}\n",
+                          link.at("from").get<std::string>(), link.at("to").get<std::string>(),
+                          link.at("rtt_ms").get<double>(), link.at("mbit").get<double>(),
+                          link.at("bytes").get<Bytes>(), link.at("cut") ? "  cut" : "");
   }
+  return report;
 }
 
 class LocalCommand {
@@ -82,7 +83,7 @@ class LocalCommand {
   }
 
  private:
-  using Printer = std::function<void(const Json&)>;
+  using Report = std::string (*)(const Json&);
 
   CLI::App* add_verb(const std::string& verb, const std::string& help, std::function<void()> action) {
     CLI::App* command = local_.add_subcommand(verb, help)->callback(std::move(action));
@@ -91,8 +92,11 @@ class LocalCommand {
   }
 
   // A verb that the keeper carries out.
-  CLI::App* add_request(const std::string& verb, const std::string& help, Printer print = nullptr) {
-    return add_verb(verb, help, [this, verb, print] { show(ask(verb), print); });
+  CLI::App* add_request(const std::string& verb, const std::string& help, Report report = nullptr) {
+    return add_verb(verb, help, [this, verb, report] {
+      const Json reply = ask(verb);
+      print_outcome(invocation_, reply.is_null() ? Json::object() : reply, report ? report(reply) : "");
+    });
   }
 
   Json ask(const std::string& verb) const {
@@ -104,11 +108,6 @@ class LocalCommand {
                                              {"keep_clients", options_.keep_clients},
                                              {"changes", shape_changes(options_)}})
         .value();
-  }
-
-  void show(const Json& reply, const Printer& print) const {
-    if (invocation_.json) return fmt::print("{}\n", (reply.is_null() ? Json::object() : reply).dump(2));
-    if (print) print(reply);
   }
 
   void add_shape_options(CLI::App* command) {
@@ -142,11 +141,11 @@ class LocalCommand {
 
     add_verb("down", "Stop the cluster; its data stays", [this] {
       lab::bring_down(options_.folder);
-      show({}, nullptr);
+      print_outcome(invocation_, Json::object(), "");
     });
     add_verb("keep", "", [this] { lab::keep_cluster(options_.folder); })->group("");
     add_request("add", "Start one more worker, and print its name",
-                [](const Json& name) { fmt::print("{}\n", name.get<std::string>()); })
+                [](const Json& name) { return name.get<std::string>() + "\n"; })
         ->add_option("SITE", options_.site)
         ->required();
 
@@ -160,8 +159,8 @@ class LocalCommand {
   }
 
   void add_reports() {
-    add_request("nodes", "List the nodes", print_nodes);
-    add_request("info", "List the links between sites, and the bytes that they have carried", print_links);
+    add_request("nodes", "List the nodes", nodes_report);
+    add_request("info", "List the links between sites, and the bytes that they have carried", links_report);
   }
 
   void add_node_faults() {
@@ -193,10 +192,9 @@ class LocalCommand {
     for (const auto& [what, why] : description.at("not_emulated").items()) {
       fmt::print(stderr, "farsolve: could not emulate {}: {}\n", what, why.get<std::string>());
     }
-    show(description, [this](const Json&) {
-      fmt::print("The cluster is ready. To use it:\n  export FARSOLVE_CONFIG={}\n",
-                 absolute(lab::client_config_file(options_.folder)).string());
-    });
+    print_outcome(invocation_, description,
+                  fmt::format("The cluster is ready. To use it:\n  export FARSOLVE_CONFIG={}\n",
+                              absolute(lab::client_config_file(options_.folder)).string()));
   }
 
   CLI::App& local_;

@@ -3,7 +3,6 @@
 #include <span>
 #include <string_view>
 
-#include "cli/commands.hpp"
 #include "cli/console.hpp"
 #include "node/process.hpp"
 

@@ -2,7 +2,7 @@
 
 #include <string>
 
-#include "client/failover.hpp"
+#include "client/reply.hpp"
 
 // The API's documents, for people.
 namespace farsolve::cli {

@@ -2,7 +2,7 @@
 
 #include <string>
 
-#include "client/generated.hpp"
+#include "client/row_source.hpp"
 #include "core/parts.hpp"
 
 namespace farsolve::cli {

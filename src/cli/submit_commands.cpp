@@ -5,6 +5,7 @@
 #include "cli/report.hpp"
 #include "cli/session.hpp"
 #include "cli/share.hpp"
+#include "client/generated_rows.hpp"
 #include "client/jobs.hpp"
 #include "core/parts.hpp"
 
@@ -39,9 +40,14 @@ Json acknowledge(client::Failover& cluster, const Options& options, const RowSou
   const std::string id = options.id.value_or(client::generate_job_id());
   if (!options.id) bar.say("job " + id);
   remember_job({{"id", id}});
-  const client::Submission submission{
-      id,           a,          options.matrix_of, &b, options.precision == "fp64", options.panel_width,
-      options.user, !options.id};
+  const client::Submission submission{.id = id,
+                                      .matrix = a,
+                                      .matrix_of = options.matrix_of,
+                                      .rhs = &b,
+                                      .fp64_only = options.precision == "fp64",
+                                      .panel_width = options.panel_width,
+                                      .user = options.user,
+                                      .id_is_generated = !options.id};
   Json job = client::submit(cluster, submission, show_upload_on(bar)).value();
   remember_job(job);
   return job;
@@ -148,7 +154,7 @@ void upload(Invocation& invocation, const Options& options) {
     ProgressBar bar;
     return client::upload_rows(*connect(invocation), upload, show_upload_on(bar)).value();
   }();
-  if (!options.output.empty()) client::write_npy(generated->rhs(), {0, options.n}, options.output);
+  if (!options.output.empty()) client::write_array(generated->rhs(), {0, options.n}, options.output);
   print_outcome(invocation, {{"id", upload.id}, {"parts", counts.parts}, {"sent", counts.sent}},
                 fmt::format("job {}: sent {} parts, and {} were there already\n", upload.id, counts.sent,
                             counts.parts - counts.sent));

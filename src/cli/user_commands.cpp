@@ -63,7 +63,7 @@ Json put_user(Failover& cluster, const Options& options) {
   if (options.admin) changes["admin"] = *options.admin;
   if (options.max_stored_gb) changes["quota"]["stored_bytes"] = limit(*options.max_stored_gb * 1e9);
   if (options.max_jobs) changes["quota"]["unfinished_jobs"] = limit(double(*options.max_jobs));
-  return cluster.call({"PUT", user_path(options.name), changes.dump()}).value();
+  return cluster.call({"PUT", user_path(options.name), client::encode(changes)}).value();
 }
 
 // A client.toml for the same cluster.
@@ -88,8 +88,8 @@ void issue_token(Invocation& invocation, const Options& options,
   first(*cluster);
   const std::string token = new_token();
   const Json request = {{"sha256", to_hex(sha256(token))}, {"label", options.label}};
-  const std::string body = request.dump(-1, ' ', false, Json::error_handler_t::replace);
-  const std::string id = cluster->call({"POST", user_path(options.name) + "/tokens", body})->at("id");
+  const std::string id =
+      cluster->call({"POST", user_path(options.name) + "/tokens", client::encode(request)})->at("id");
   if (file) file->write(0, with_token(config_file(), token)), file->publish();
   print_outcome(invocation, {{"name", options.name}, {"token_id", id}, {"token", token}},
                 file ? fmt::format("{} has token {}; give them {}, and keep no copy\n", options.name, id,

@@ -22,6 +22,10 @@ bool is_shallow(std::string_view text) {
 
 }  // namespace
 
+std::string encode(const Json& document, int indent) {
+  return document.dump(indent, ' ', false, Json::error_handler_t::replace);
+}
+
 Error unexpected_reply() { return error(Code::unavailable, "the endpoint does not speak farsolve's API"); }
 
 Result<Json> decode(const Reply& reply) {

@@ -8,6 +8,9 @@ namespace farsolve::client {
 
 using Json = nlohmann::ordered_json;
 
+// Bytes that are not UTF-8, as a command line may hold, are replaced.
+std::string encode(const Json& document, int indent = -1);
+
 Error unexpected_reply();
 
 // The reply's document, which is an object, or the service's error.

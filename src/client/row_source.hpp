@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <span>
 
 #include "core/dtype.hpp"
@@ -22,5 +23,14 @@ class RowSource {
   // threads may call it at once; it is fastest when they move through the rows together.
   virtual void read(Index first_row, std::span<double> out) const = 0;
 };
+
+struct RowRange {
+  Index first;
+  Index end;
+};
+
+// Shows every row of the range to `visit`, a few at a time, from as many threads as there are cores.
+void scan_rows(const RowSource& source, RowRange range,
+               const std::function<void(Index first_row, std::span<const double> rows)>& visit);
 
 }  // namespace farsolve::client

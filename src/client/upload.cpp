@@ -2,13 +2,11 @@
 
 #include <atomic>
 #include <map>
-#include <numeric>
 #include <set>
 #include <thread>
 
 #include "client/complex_rows.hpp"
 #include "client/files.hpp"
-#include "client/generated.hpp"
 #include "client/jobs.hpp"
 #include "client/parallel.hpp"
 #include "core/digest.hpp"
@@ -66,7 +64,7 @@ class Uploader {
 
   // Creates the job if need be.
   void open(const Json& shape) {
-    plan_ = call_with_room({"PUT", path_, dump(shape)}).value();
+    plan_ = call_with_room({"PUT", path_, encode(shape)}).value();
     if (!is_plan_for(plan_, shape)) throw Failure(unexpected_reply());
     observer_.on_created(plan_.at("job"));
     rhs_count_ = shape.value("rhs_count", Index(1));
@@ -123,14 +121,10 @@ class Uploader {
   }
 
   Result<Json> commit(const Json& submission) {
-    return call_with_room({"POST", path_ + "/commit", dump(submission)});
+    return call_with_room({"POST", path_ + "/commit", encode(submission)});
   }
 
  private:
-  static std::string dump(const Json& document) {
-    return document.dump(-1, ' ', false, Json::error_handler_t::replace);
-  }
-
   bool needed(const Part& part) const {
     const auto digests = stored_.find({part.kind, part.index});
     return !closed_ && (digests == stored_.end() || !digests->second.contains(part.sha256));

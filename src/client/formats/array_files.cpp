@@ -5,7 +5,6 @@
 #include "client/formats/matrix_market.hpp"
 #include "client/formats/npy_header.hpp"
 #include "client/formats/raw.hpp"
-#include "client/generated.hpp"
 
 namespace farsolve::client {
 namespace {
@@ -128,6 +127,17 @@ std::unique_ptr<RowSource> ArrayWriter::held(bool transposed) const {
   const std::vector<Index> turned{shape_.size() == 2 ? shape_[1] : 1, shape_[0]};
   return open_flat(held_, {Encoding::named(name_of(dtype_)).value(), transposed ? turned : shape_,
                            transposed && turned[0] > 1});
+}
+
+void write_array(const RowSource& source, RowRange range, const std::string& name) {
+  ArrayWriter file(name);
+  std::vector<Index> shape = {range.end - range.first};
+  if (!source.is_vector()) shape.push_back(source.cols());
+  file.set_shape(shape, source.dtype());
+  scan_rows(source, range, [&](Index first_row, std::span<const double> rows) {
+    file.write((first_row - range.first) * source.numbers_per_row() * kNumberBytes, bytes_of(rows));
+  });
+  file.publish();
 }
 
 }  // namespace farsolve::client

@@ -43,4 +43,6 @@ class ArrayWriter {
   std::shared_ptr<const Scratch> held_;  // unless the numbers go straight to the file
 };
 
+void write_array(const RowSource& source, RowRange range, const std::string& name);
+
 }  // namespace farsolve::client

@@ -5,7 +5,6 @@
 #include <atomic>
 
 #include "client/formats/array_files.hpp"
-#include "client/generated.hpp"
 
 namespace farsolve::client {
 namespace {
@@ -77,6 +76,12 @@ TEST(MatrixMarket, ATriangleIsMirroredAcrossBandsAndWindows) {
     right += count;
   });
   EXPECT_EQ(right, kOrder * kOrder);
+}
+
+TEST(MatrixMarket, TheShortestFileOfItsSizeIsNotTakenForTruncated) {
+  std::string text = "%%MatrixMarket matrix array integer skew-symmetric\n100 100\n";
+  for (Index entry = 0; entry < 100 * 99 / 2; ++entry) text += "1\n";
+  EXPECT_TRUE(open_text(text));
 }
 
 TEST(MatrixMarket, MistakesAreNamedWithTheirLine) {

@@ -1,0 +1,23 @@
+#pragma once
+
+#include "client/row_source.hpp"
+
+namespace farsolve::client {
+
+// Of some rows of one system. Each is a maximum over the rows, so ranges combine by taking the largest.
+struct Residual {
+  double residual_norm = 0;  // ‖b − Ax‖∞
+  double matrix_norm = 0;    // ‖A‖∞
+  double x_norm = 0;
+  double rhs_norm = 0;
+  double componentwise_error = 0;  // max |b − Ax|ᵢ / (|A||x| + |b|)ᵢ
+
+  double backward_error() const {
+    return residual_norm == 0 ? 0 : residual_norm / (matrix_norm * x_norm + rhs_norm);
+  }
+};
+
+// By plain loops in extended precision. Each entry of `b` is read after its row of `a`.
+Residual measure_residual(const RowSource& a, const RowSource& b, const RowSource& x, RowRange range);
+
+}  // namespace farsolve::client
