@@ -83,6 +83,7 @@ day, and its figures are of that day too. [The documents](../docs/README.md) des
 - 0130 [Uploads claim their disk space whole, and in order](0130-claims.md)
 - 0131 [What an upload costs](0131-upload-cost.md)
 - 0302 [A matrix that was not evicted, and turns for disk space](0302-caches-and-turns.md)
+- 0345 [Uploads that hold room and send nothing](0345-empty-uploads.md)
 - 0213 [Six uploads at once](0213-six-uploads-at-once.md)
 - 0190 [Uploading while every worker pauses](0190-when-everyone-pauses.md)
 
@@ -144,6 +145,7 @@ day, and its figures are of that day too. [The documents](../docs/README.md) des
 - 0292 [Versions of what nodes keep](0292-data-formats.md)
 - 0293 [When the next node may go](0293-when-the-next-node-may-go.md)
 - 0072 [The bundle](0072-bundle.md)
+- 0346 [A Debian package, and one unit for both kinds of node](0346-the-package.md)
 - 0315 [A first hour with the product](0315-a-first-hour.md)
 
 ## Examples
