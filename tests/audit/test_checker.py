@@ -17,6 +17,7 @@ from farsolve_audit.checker import check
 from farsolve_audit.data import Recipe, file_digest, make
 from farsolve_audit.history import ANSWERS, EVERY_WORKER, HISTORY, Call, Fault, Lines, read_calls
 from farsolve_audit.promises.evidence import Evidence
+from farsolve_audit.promises.resumes import check_progress
 from farsolve_lab import program
 
 OURS = Recipe("dam", 90, 1, load_cases=2, load_seed=5)
@@ -72,7 +73,8 @@ class Story:
         answer = file_digest(self.folder / "x.npy")
         (self.folder / "x.npy").rename(self.folder / ANSWERS / f"{answer}.npy")
         digest = hashlib.sha256(x.tobytes()).hexdigest()
-        return self.add(verb, "solved", job_id=job_id, job={"result_sha256": digest}, answer=answer, **fields)
+        job = {"result_sha256": digest, "backward_error": 1e-17, "componentwise_error": 1e-16}
+        return self.add(verb, "solved", job_id=job_id, job=job, answer=answer, **fields)
 
     def read(self, x: NDArray[Any] | None = None) -> Call:
         return self.solved("result", "j", solution(OURS) if x is None else x, final=True)
@@ -86,7 +88,7 @@ class Story:
         return self.add("list", job_id="", listing=states)
 
     def broken_rules(self) -> set[str]:
-        verdict = check(Evidence(self.calls, self.folder, program(), self.faults))
+        verdict = check(Evidence(self.calls, self.folder, program(), self.faults, sound_machines=True))
         return {violation.rule for violation in verdict.violations}
 
 
@@ -108,6 +110,7 @@ def test_a_sound_history_with_timeouts_a_race_and_a_split_passes(story: Story) -
     story.split()
     story.add("status", "paused")
     story.submit(state="", exit=3, job_id="refused")
+    story.add("result", "paused", exit=3)
     story.read()
     story.add("delete")
     story.submit(state="", exit=4)
@@ -199,6 +202,9 @@ ENDINGS: list[tuple[str, Callable[[Story], object]]] = [
     ("right.error", lambda story: story.read(solution(OURS)[:, 0].copy())),
     ("right.error", spoil_the_small_unknowns),
     ("right.digest", lambda story: story.read().job.update(result_sha256="0" * 64)),
+    ("right.reported", lambda story: story.read().job.update(componentwise_error=1e-9)),
+    ("right.reported", lambda story: story.read().job.pop("backward_error")),
+    ("right.warning", lambda story: story.read().job.update(forward_error_estimate=1e-3)),
     ("right.whole", tear_the_file),
     ("once.outcome", publish_after_cancelling),
     ("once.stale", lambda story: (story.read(), story.add("status", "running"))),
@@ -208,6 +214,8 @@ ENDINGS: list[tuple[str, Callable[[Story], object]]] = [
     ("resumes.accepted", lambda story: (story.split(), story.add("delete"))),
     ("resumes.paused", lambda story: (story.split(), [story.add("status", "running") for _ in range(3)],
                                       story.read())),
+    ("resumes.served", lambda story: (story.split(), [story.read() for _ in range(3)])),
+    ("resumes.attempt", lambda story: story.read().job.update(attempts=["inaccurate", "solved"])),
     ("interface.output", leave_a_file_on_failure),
 ]
 
@@ -224,6 +232,25 @@ def test_two_right_answers_that_differ_in_the_last_bit_are_rejected(story: Story
     story.read()
     story.read(np.nextafter(solution(OURS), 0))
     assert story.broken_rules() == {"once.answer", "once.outcome"}
+
+
+def test_an_error_within_the_bound_must_not_be_understated(story: Story) -> None:
+    recipe = Recipe("dominant", 90, 1)
+    story.submit(recipe)
+    story.read(solution(recipe) * (1 + 1e-12))
+    assert story.broken_rules() == {"right.reported"}
+
+
+@pytest.mark.parametrize("end,without_quorum,broken", [(90, [], False), (55, [], True),
+                                                       (55, [EVERY_WORKER], False)])
+def test_something_must_be_solved_during_a_long_fault_that_leaves_a_quorum(
+        story: Story, end: float, without_quorum: list[str], broken: bool) -> None:
+    story.submit()
+    for _ in range(4):
+        story.add("status", "running")
+    story.read()  # at 60 s
+    fault = Fault("cut", 5, end, without_quorum=without_quorum)
+    assert any(check_progress([fault], [Evidence(story.calls, story.folder, program())])) == broken
 
 
 def test_an_acknowledgement_from_one_site_is_rejected(story: Story) -> None:

@@ -6,13 +6,12 @@ import sys
 import time
 from pathlib import Path
 
-from .final import final_phase
-from .load import Load, running_load
-from .recorder import Recorder
+from .load import Load
+from .office import Office
 
 
-def _recorder(arguments: argparse.Namespace) -> Recorder:
-    return Recorder(arguments.program, Path(os.environ["FARSOLVE_CONFIG"]), arguments.folder)
+def _office(arguments: argparse.Namespace) -> Office:
+    return Office(arguments.program, Path(os.environ["FARSOLVE_CONFIG"]), arguments.folder)
 
 
 def _load(arguments: argparse.Namespace) -> Load:
@@ -20,23 +19,23 @@ def _load(arguments: argparse.Namespace) -> Load:
 
 
 def load(arguments: argparse.Namespace) -> int:
-    """Records clients at work on the cluster in FARSOLVE_CONFIG."""
-    with running_load(_recorder(arguments), _load(arguments)):
+    """Adds users to the cluster in FARSOLVE_CONFIG, an admin's file, and records them at work."""
+    with _office(arguments).working(_load(arguments), arguments.heavy_n):
         time.sleep(arguments.seconds)
     return 0
 
 
 def final(arguments: argparse.Namespace) -> int:
     """Once all faults have healed, waits for every job in the history and reads it again."""
-    final_phase(_recorder(arguments), arguments.patience, arguments.readers, arguments.left_down)
+    _office(arguments).finish(arguments.patience, arguments.readers, arguments.left_down)
     return 0
 
 
 def check(arguments: argparse.Namespace) -> int:
-    """Checks a history against the promises. Needs numpy and the program, but no cluster."""
-    from .storm import check_folder
+    """Checks the histories of `load` against the promises. Needs numpy and the program, but no cluster."""
+    from .checker import check_office
 
-    verdict = check_folder(arguments.folder, arguments.program, arguments.faults, arguments.max_lost_work_s)
+    verdict = check_office(arguments.folder, arguments.program, arguments.faults, arguments.max_lost_work_s)
     print(verdict)
     return 1 if verdict.violations else 0
 
@@ -68,6 +67,8 @@ def _parser() -> argparse.ArgumentParser:
             command.add_argument("--seed", type=int, default=Load.seed)
             command.add_argument("--clients", type=int, default=Load.clients)
             command.add_argument("--max-n", type=int, default=Load.max_n)
+        if run is load:
+            command.add_argument("--heavy-n", type=int, default=14000, help="the heavy user's largest order")
         if run is final:
             command.add_argument("--patience", type=float, default=600, help="seconds for all jobs to end")
             command.add_argument("--readers", type=int, default=3, help="workers to read each result through")

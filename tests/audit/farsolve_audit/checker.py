@@ -1,10 +1,15 @@
 """Checks a history against every promise, and counts what it had to go on."""
 
 from collections import Counter
+from collections.abc import Callable
 from dataclasses import dataclass
+from pathlib import Path
 
-from .promises import interface, isolation, once, resumes, right, saved
-from .promises.evidence import Evidence, Violation
+from .data import COMPLEX, Recipe
+from .history import FAULTS, read_calls, read_faults
+from .office import ACCOUNTS, HEAVY, USERS
+from .promises import accounts, interface, isolation, once, resumes, right, saved
+from .promises.evidence import Evidence, Job, Violation
 
 SHOWN_PER_RULE = 5
 
@@ -22,6 +27,23 @@ class Verdict:
         return "\n".join(lines if self.violations else [*lines, "Every promise was kept."])
 
 
+def _recipe(job: Job) -> Recipe:
+    assert job.candidates[0].recipe
+    return job.candidates[0].recipe
+
+
+def _resumed_midway(job: Job) -> bool:
+    return any(0 < recovery["resumed_from_step"] < call.job["steps"]
+               for call in job.calls for recovery in call.job.get("recoveries", []))
+
+
+TRAITS: dict[str, Callable[[Job], bool]] = {
+    "complex": lambda job: _recipe(job).family in COMPLEX or _recipe(job).complex_loads,
+    "several load cases": lambda job: _recipe(job).load_cases > 1,
+    "on a stored matrix": lambda job: bool(job.candidates[0].matrix_of),
+    "resumed in mid-factorisation": _resumed_midway}
+
+
 def _counts(evidence: Evidence) -> dict[str, int]:
     jobs = evidence.jobs.values()
     counts = {
@@ -35,6 +57,8 @@ def _counts(evidence: Evidence) -> dict[str, int]:
         "ended across sites": sum(bool(job.ending and job.ending.job.get("wan_rounds")) for job in jobs),
         "recoveries": sum(max(len(call.job.get("recoveries", [])) for call in job.calls) for job in jobs),
     }
+    solved = [job for job in jobs if any(call.answer for call in job.calls) and job.candidates]
+    counts |= {f"checked: {name}": sum(map(has, solved)) for name, has in TRAITS.items()}
     endings = Counter(job.ending.state for job in jobs if job.ending)
     exits = Counter(f"exit {call.exit}" for call in evidence.calls)
     return counts | dict(sorted(endings.items())) | dict(sorted(exits.items()))
@@ -43,3 +67,24 @@ def _counts(evidence: Evidence) -> dict[str, int]:
 def check(evidence: Evidence) -> Verdict:
     checks = [saved.check, right.check, once.check, resumes.check, interface.check, isolation.check]
     return Verdict([violation for promise in checks for violation in promise(evidence)], _counts(evidence))
+
+
+def check_office(folder: Path, program: Path, faults_file: Path | None, max_lost_work_s: float) -> Verdict:
+    """Each user's history by itself, since each has ids of their own, and then what needs them all."""
+    faults = read_faults(faults_file or folder / FAULTS)
+    users = {name: Evidence(read_calls(folder / name), folder / name, program, faults, max_lost_work_s, True)
+             for name in USERS}
+    verdicts = {name: check(evidence) for name, evidence in users.items()}
+    violations = [Violation(found.rule, f"{name}: {found.detail}")
+                  for name, verdict in verdicts.items() for found in verdict.violations]
+    violations += resumes.check_progress(faults, list(users.values()))
+    clerical = read_calls(folder / ACCOUNTS)
+    violations += accounts.check(clerical)
+    counts: Counter[str] = Counter()
+    for verdict in verdicts.values():
+        counts.update(verdict.counts)
+    heavy = {f"heavy {name}": count for name, count in verdicts[HEAVY].counts.items() if "checked" in name}
+    kinds = Counter(fault.kind for fault in faults)
+    return Verdict(violations, {**counts, **heavy, "requests about accounts": len(clerical), **kinds,
+                                "faults": len(faults),
+                                "long faults": sum(map(resumes.allows_progress, faults))})

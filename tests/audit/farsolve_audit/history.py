@@ -33,6 +33,7 @@ class Call:
     digest: str = ""
     matrix_of: str = ""
     options: list[str] = field(default_factory=list)
+    account: str = ""  # if it is not the history's own
 
     end: float = math.inf
     thawed: float = 0  # when the audit let the command go on, if it had frozen it
@@ -40,6 +41,7 @@ class Call:
     job: Json = field(default_factory=dict)
     listing: dict[str, str] = field(default_factory=dict)  # id → state
     answer: str = ""  # the name of the output file's copy, if the command left one
+    token_id: str = ""  # of the token that it made
     error: str = ""
     malformed: str = ""  # what standard output lacked
 
@@ -53,6 +55,7 @@ class Call:
 
     def __str__(self) -> str:
         via = f" via {self.via}" if self.via else ""
+        via += f" as {self.account}" if self.account else ""
         return f"#{self.number} {self.verb} {self.id}{via} (exit {self.exit}, {self.state or self.error})"
 
 

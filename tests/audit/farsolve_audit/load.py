@@ -49,13 +49,16 @@ class User:
         self._ids = (f"{name}{run}-{number}" for number in itertools.count(1))
 
     def work(self) -> None:
-        stories: dict[Callable[[], None], int] = {
-            self.solve: 4, self.submit_and_follow: 6, self.burst: 1, self.cancel: 2, self.delete: 2,
-            self.new_load_cases: 2, self.resubmit: 2, self.race: 3, self.singular: 1, self.look_back: 6,
-            self.look_around: 1}
+        stories = self._stories()
         mean_rest_s = self._draw.choice([0.05, 0.3, 1.5])
         while not self._stop.wait(self._draw.expovariate(1 / mean_rest_s)):
             self._draw.choices(list(stories), list(stories.values()))[0]()
+
+    def _stories(self) -> dict[Callable[[], None], int]:
+        """With their weights."""
+        return {self.solve: 4, self.submit_and_follow: 6, self.burst: 1, self.cancel: 2, self.delete: 2,
+                self.new_load_cases: 2, self.resubmit: 2, self.race: 3, self.singular: 1, self.look_back: 6,
+                self.look_around: 1}
 
     # Stories
 
@@ -208,12 +211,13 @@ class User:
 
 
 @contextmanager
-def running_load(recorder: Recorder, load: Load) -> Iterator[None]:
-    """The users work until the block ends, and then finish their stories."""
-    stop = threading.Event()
+def running_load(recorder: Recorder, load: Load, kind: type[User] = User,
+                 stop: threading.Event | None = None) -> Iterator[None]:
+    """The users work until the block ends, and then finish their stories. Loads may share `stop`."""
+    stop = stop or threading.Event()
     known_ids: list[str] = []
     with ThreadPoolExecutor(load.clients) as pool:
-        users = [pool.submit(User(recorder, load, f"u{number}.", known_ids, stop).work)
+        users = [pool.submit(kind(recorder, load, f"u{number}.", known_ids, stop).work)
                  for number in range(load.clients)]
         try:
             yield

@@ -25,10 +25,11 @@ PROMISED_FIELDS = [
     "wan_bytes", "attempts", "recoveries"]
 KEPT_FIELDS = [
     "id", "n", "state", "reason", "phase", "step", "steps", "checkpoint_step", "epoch", "coordinator",
-    "stored_at_sites", "result_sha256", "recoveries", "wan_rounds"]
+    "stored_at_sites", "result_sha256", "recoveries", "wan_rounds", "backward_error", "componentwise_error",
+    "forward_error_estimate", "warning"]
 REQUEST = ["number", "verb", "id", "start", "via", "timeout_s", "final", "recipe", "digest", "matrix_of",
-           "options"]
-REPLY = ["number", "end", "thawed", "exit", "job", "listing", "answer", "error", "malformed"]
+           "options", "account"]
+REPLY = ["number", "end", "thawed", "exit", "job", "listing", "answer", "token_id", "error", "malformed"]
 HUNG_AFTER_S = 60  # beyond the command's own timeout
 
 
@@ -39,7 +40,9 @@ def _digest_output(call: Call, stdout: str) -> None:
         call.malformed = "one JSON document"
         return
     if isinstance(document, list):
-        call.listing = {job["id"]: job["state"] for job in document}
+        call.listing = {job["id"]: job["state"] for job in document if "state" in job}
+    elif "token_id" in document:
+        call.token_id = document["token_id"]
     elif "state" in document:
         call.malformed = " ".join(name for name in PROMISED_FIELDS if name not in document)
         call.job = {name: document[name] for name in KEPT_FIELDS if document.get(name) not in (None, "", [])}
@@ -72,17 +75,25 @@ class Recorder:
         stdout, _ = process.communicate()
         return dict(json.loads(stdout)) if process.returncode == 0 else {}
 
+    def add_user(self, name: str, file: Path, *options: str) -> None:
+        """Writes the user's file, unless an earlier run has. It is no part of the history."""
+        if not file.exists():
+            file.parent.mkdir(parents=True, exist_ok=True)
+            process = self._spawn(["user", "add", name, "-o", str(file), *options])
+            _, stderr = process.communicate()
+            assert process.returncode == 0, stderr
+
     @contextmanager
     def data(self, recipe: Recipe) -> Iterator[Data]:
         with tempfile.TemporaryDirectory(prefix="farsolve-audit-") as folder:
             yield make(self.program, recipe, Path(folder))
 
     def call(self, verb: str, job_id: str = "", data: Data | None = None, *, via: str = "",
-             timeout_s: float = 60, matrix_of: str = "", options: Sequence[str] = (),
+             timeout_s: float = 60, matrix_of: str = "", options: Sequence[str] = (), account: str = "",
              started: Callable[[int], None] | None = None) -> Call:
-        """`started` is told the command's process id."""
+        """`started` is told the command's process id. An `account` has its file in the folder."""
         call = Call(verb, job_id, via=via, timeout_s=timeout_s, final=self.final, matrix_of=matrix_of,
-                    options=list(options))
+                    options=list(options), account=account)
         if data:
             call.recipe, call.digest = data.recipe, data.digest
         with tempfile.TemporaryDirectory(prefix="farsolve-audit-") as folder:
@@ -113,7 +124,7 @@ class Recorder:
         with self._lock:
             call.number, call.start = next(self._numbers), round(time.time(), 4)
             self._write(call, REQUEST)
-        process = self._spawn(words)
+        process = self._spawn(words, call.account)
         if started:
             started(process.pid)
         while True:
@@ -129,9 +140,10 @@ class Recorder:
         call.error = stderr.strip()[-200:] if call.exit else ""
         _digest_output(call, stdout)
 
-    def _spawn(self, words: list[str]) -> "subprocess.Popen[str]":
+    def _spawn(self, words: list[str], account: str = "") -> "subprocess.Popen[str]":
+        config = self.folder / f"{account}.toml" if account else self._config
         return subprocess.Popen(
-            [str(self.program), *words, "--json"], env={**os.environ, "FARSOLVE_CONFIG": str(self._config)},
+            [str(self.program), *words, "--json"], env={**os.environ, "FARSOLVE_CONFIG": str(config)},
             stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True,
             errors="replace", start_new_session=True)  # a frozen client is then safe from a shell's SIGHUP
 
@@ -141,7 +153,7 @@ class Recorder:
 
 
 def _words(call: Call, data: Data | None, output: Path) -> list[str]:
-    words = [call.verb]
+    words = call.verb.split()
     if data:
         words += ["--matrix-of", call.matrix_of] if call.matrix_of else [str(data.folder / "A.npy")]
         words += [str(data.folder / "b.npy"), "--id"]

@@ -72,6 +72,7 @@ class Evidence:
     program: Path
     faults: list[Fault] = field(default_factory=list)
     max_lost_work_s: float = 600
+    sound_machines: bool = False  # none computes wrongly, so only its matrix can cost a job an attempt
 
     @cached_property
     def jobs(self) -> dict[str, Job]:

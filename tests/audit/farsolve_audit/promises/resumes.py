@@ -6,16 +6,45 @@ from ..history import EVERY_WORKER, Call, Fault
 from .evidence import Evidence, Job, Violation
 
 NOTICE_S = 15  # for a worker to find that it has no quorum
+ADVANCE_S = 45  # for a cluster with a quorum to solve something
+NEEDS_FP64 = ("twin-rows", "complex-condition-1e6")
 
 
 def check(evidence: Evidence) -> Iterator[Violation]:
     for job in evidence.jobs.values():
         yield from _within_budget(job, evidence.max_lost_work_s)
         yield from _checkpoint_is_a_floor(job)
+        if evidence.sound_machines:
+            yield from _keeps_its_attempt(job)
     for fault in evidence.faults:
         for call in evidence.calls:
             if call.id and _lacks_quorum(call, fault):
                 yield from _nothing_without_quorum(evidence.jobs[call.id], call, fault)
+
+
+def check_progress(faults: list[Fault], users: list[Evidence]) -> Iterator[Violation]:
+    """For a run in which somebody always has work. Only a job that was seen unfinished in a fault counts."""
+    def solved_during(job: Job, fault: Fault) -> bool:
+        unfinished = [call.start for call in job.calls if call.state in ("queued", "running")]
+        since = max(unfinished + [call.start for call in job.submissions[:1]], default=0)
+        ending = job.ending
+        return bool(ending and ending.state == "solved" and fault.start < since and ending.end < fault.end)
+
+    for fault in filter(allows_progress, faults):
+        if not any(solved_during(job, fault) for user in users for job in user.jobs.values()):
+            yield Violation("resumes.advances", f"nothing was solved during {fault}")
+
+
+def allows_progress(fault: Fault) -> bool:
+    return fault.end - fault.start >= ADVANCE_S and EVERY_WORKER not in fault.without_quorum
+
+
+def _keeps_its_attempt(job: Job) -> Iterator[Violation]:
+    """Starting again loses all the work, and no recovery shows it."""
+    recipes = [call.recipe for call in job.candidates if call.recipe]
+    if job.ending and len(attempts := job.ending.job.get("attempts", [])) > 1:
+        if not any(recipe.singular or recipe.family in NEEDS_FP64 for recipe in recipes):
+            yield Violation("resumes.attempt", f"{job.ending} took the attempts {attempts} for {recipes[:1]}")
 
 
 def _within_budget(job: Job, budget_s: float) -> Iterator[Violation]:
@@ -66,5 +95,7 @@ def _nothing_without_quorum(job: Job, call: Call, fault: Fault) -> Iterator[Viol
         yield Violation("resumes.accepted", f"{call} during {fault.kind}")
     if call.verb == "cancel" and call.state == "cancelled" and alone(("cancel", "delete")):
         yield Violation("resumes.accepted", f"{call} during {fault.kind}")
+    if call.answer and call.start > fault.start + NOTICE_S:
+        yield Violation("resumes.served", f"{call}, {call.start - fault.start:.0f} s into {fault.kind}")
     if call.state in ("queued", "running") and call.start > fault.start + NOTICE_S:
         yield Violation("resumes.paused", f"{call}, {call.start - fault.start:.0f} s into {fault.kind}")

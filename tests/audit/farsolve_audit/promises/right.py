@@ -1,6 +1,7 @@
 """Promise 2. No wrong answer is ever returned."""
 
 import hashlib
+import os
 import tempfile
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -8,13 +9,15 @@ from pathlib import Path
 
 import numpy as np
 
-from farsolve_lab import System
+from farsolve_lab import Errors, System
+from farsolve_lab.system import EPSILON
 
 from ..data import make
 from ..history import ANSWERS, Call
 from .evidence import Evidence, Job, Violation
 
-THREADS = 4
+THREADS = max(4, len(os.sched_getaffinity(0)) // 3)
+WARN_ABOVE = 1e-6
 
 
 def check(evidence: Evidence) -> Iterator[Violation]:
@@ -37,13 +40,25 @@ def _check_job(evidence: Evidence, job: Job) -> Iterator[Violation]:
             continue
         if hashlib.sha256(x.tobytes()).hexdigest() != call.job.get("result_sha256"):
             yield Violation("right.digest", f"{call} wrote an x that does not match result_sha256")
-        flaws = [_flaw(evidence.program, submission, file) for submission in candidates]
-        if all(flaws):
-            yield Violation("right.error", f"{call}: {'; '.join(flaws) or 'nothing was submitted'}")
+        found = [_measure(evidence.program, submission, file) for submission in candidates]
+        if right := [errors for errors in found if isinstance(errors, Errors)]:
+            yield from _truthful(call, right[0], len(x))
+        else:
+            yield Violation("right.error", f"{call}: {'; '.join(map(str, found)) or 'nothing was submitted'}")
 
 
-def _flaw(program: Path, submission: Call, answer: Path) -> str:
-    """Why x does not solve the submitted system. The normwise bound alone passes nonsense in SI units."""
+def _truthful(call: Call, measured: Errors, n: int) -> Iterator[Violation]:
+    """Two residuals differ by their rounding, and a complex load case may be reported by its parts."""
+    reported = [call.job.get(name, np.nan) for name in ("backward_error", "componentwise_error")]
+    understated = measured.normwise > 4 * reported[0] + (n + 8) * EPSILON
+    if understated or not all(error <= measured.bound for error in reported):
+        yield Violation("right.reported", f"{call} reports {reported}, against {measured}")
+    if call.job.get("forward_error_estimate", 0) > WARN_ABOVE and not call.job.get("warning"):
+        yield Violation("right.warning", f"{call} has a large forward error and no warning")
+
+
+def _measure(program: Path, submission: Call, answer: Path) -> Errors | str:
+    """The errors of a right x, or why it is wrong. The normwise bound alone passes nonsense in SI units."""
     assert submission.recipe
     with tempfile.TemporaryDirectory(prefix="farsolve-audit-") as folder:
         if make(program, submission.recipe, Path(folder)).digest != submission.digest:
@@ -53,4 +68,4 @@ def _flaw(program: Path, submission: Call, answer: Path) -> str:
         except AssertionError as wrong_shape:
             return str(wrong_shape)
     good = errors.normwise <= errors.bound and errors.componentwise <= errors.bound
-    return "" if good else f"{errors} for {submission.recipe}"
+    return errors if good else f"{errors} for {submission.recipe}"
