@@ -21,5 +21,12 @@ with slow workers, lost messages and lost workers, and 1,186 tasks of loans. The
 since any change of the schedule would have to change it.
 
 **Moved rows.** A tile that has retired winners ahead of its updates needs the multipliers in another order. That order was worked
-out again for every stripe, over the whole height of the group. It is now worked out once for an operation, from the swaps alone.
-We did not time the difference.
+out again for every stripe, over the whole height of the group. Our first attempt worked it out from the swaps alone, in a map, when the
+operation starts. That moved the work onto the loop, and nearly doubled the processor time of `forecast`, which runs only the engines'
+bookkeeping: 8.5 s against 4.5 and 4.7 s before, side by side, for
+
+    forecast -n 100000 --workers 64 --unevenness 0.25 --lost-workers 16 --lost-at-step 30
+
+Now the first stripe to need the order works it out for all, on its compute thread. The same command then took 5.0 and 5.7 s against 4.2
+and 5.0, on a busy machine: about 10 ms more for each worker in a job of 153 s. The forecast itself is the same in every figure.
+What this saves the compute threads was not timed.

@@ -1,11 +1,21 @@
 #include "lu/multipliers.hpp"
 
 #include <algorithm>
-#include <map>
+#include <numeric>
 
 #include "numeric/kernels.hpp"
 
 namespace farsolve::lu {
+namespace {
+
+std::vector<Index> origins_after(std::span<const Index> swaps, Index first_row, Index height) {
+  std::vector<Index> origins(height);
+  std::iota(origins.begin(), origins.end(), 0);
+  for (Index i = 0; i < std::ssize(swaps); ++i) std::swap(origins[first_row + i], origins[swaps[i]]);
+  return origins;
+}
+
+}  // namespace
 
 Multipliers::Multipliers(std::vector<Buffer> stripes, const Layout& layout, const RowOrder& order, Index step,
                          Index history)
@@ -14,18 +24,8 @@ Multipliers::Multipliers(std::vector<Buffer> stripes, const Layout& layout, cons
       width_(layout.width(step)),
       height_(order.height()),
       first_row_(order.first_live(step + 1)),
-      moves_(moves_of(order.swaps(step + 1, history), first_row_)) {}
-
-std::vector<Multipliers::Move> Multipliers::moves_of(std::span<const Index> swaps, Index first_row) {
-  std::map<Index, Index> origins;
-  const auto origin_of = [&](Index row) -> Index& { return origins.try_emplace(row, row).first->second; };
-  for (Index i = 0; i < std::ssize(swaps); ++i) std::swap(origin_of(first_row + i), origin_of(swaps[i]));
-  std::vector<Move> moves;
-  for (const auto& [row, origin] : origins) {
-    if (origin != row) moves.push_back({row, origin});
-  }
-  return moves;
-}
+      origins_(std::make_shared<Lazy<std::vector<Index>>>(
+          std::bind_front(origins_after, order.swaps(step + 1, history), first_row_, height_))) {}
 
 const Buffer& Multipliers::piece(Index stripe) const {
   return stripes_.at(std::ssize(stripes_) - ceil_div(height_, stripe_height_) + stripe);
@@ -44,11 +44,12 @@ Buffer Multipliers::select(Index first, Index end) const {
     Index stride;
   };
   std::vector<Moved> moved;
-  for (auto move = std::ranges::lower_bound(moves_, first, {}, &Move::row);
-       move != moves_.end() && move->row < end; ++move) {
-    const Index stripe = move->origin / stripe_height_;
+  const std::vector<Index>& origins = origins_->get();
+  for (Index row = first; row < end; ++row) {
+    if (origins[row] == row) continue;
+    const Index stripe = origins[row] / stripe_height_;
     const numeric::Matrix<T> from = matrix(stripe);
-    moved.push_back({move->row - first, &from(move->origin - stripe_start(stripe), 0), from.stride});
+    moved.push_back({row - first, &from(origins[row] - stripe_start(stripe), 0), from.stride});
   }
   const Index first_stripe = first / stripe_height_;
   if (moved.empty() && first == stripe_start(first_stripe) && end == stripe_end(first_stripe))

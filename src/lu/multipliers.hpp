@@ -1,9 +1,10 @@
 #pragma once
 
-#include <span>
+#include <memory>
 #include <vector>
 
 #include "core/buffer.hpp"
+#include "lu/lazy.hpp"
 #include "lu/row_order.hpp"
 
 namespace farsolve::lu {
@@ -21,13 +22,6 @@ class Multipliers {
   Buffer select(Index first, Index end) const;
 
  private:
-  // The tile's `row` has the multipliers of row `origin`.
-  struct Move {
-    Index row;
-    Index origin;
-  };
-
-  static std::vector<Move> moves_of(std::span<const Index> swaps, Index first_row);
   Index stripe_start(Index stripe) const { return std::max(first_row_, stripe * stripe_height_); }
   Index stripe_end(Index stripe) const { return std::min(height_, (stripe + 1) * stripe_height_); }
   const Buffer& piece(Index stripe) const;
@@ -37,7 +31,7 @@ class Multipliers {
   Index width_;
   Index height_;
   Index first_row_;
-  std::vector<Move> moves_;  // in the order of the rows
+  std::shared_ptr<Lazy<std::vector<Index>>> origins_;  // for each row of the tile, its row in the stripes
 };
 
 }  // namespace farsolve::lu

@@ -1,25 +1,9 @@
 #include "lu/operations.hpp"
 
-#include <mutex>
+#include "lu/lazy.hpp"
 
 namespace farsolve::lu {
 namespace {
-
-// A value that the first chunk to need it computes for all.
-template <class T>
-class Lazy {
- public:
-  explicit Lazy(std::function<T()> compute) : compute_(std::move(compute)) {}
-  const T& get() {
-    std::call_once(once_, [this] { value_ = compute_(); });
-    return value_;
-  }
-
- private:
-  std::function<T()> compute_;
-  std::once_flag once_;
-  T value_;
-};
 
 // The multipliers of the updates that a tile has put off, if its group has winners to apply them to.
 std::vector<Multipliers> put_off_by(const Workbench& bench, const Tile& tile) {
