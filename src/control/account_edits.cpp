@@ -66,7 +66,9 @@ pb::User& enrol(pb::Accounts& accounts, const std::string& name) {
 
 void set_admin(pb::Accounts& accounts, const std::string& name, bool admin) {
   existing(accounts, name).set_admin(admin);
-  if (!admin) spare_first_admin(name), keep_a_way_in(accounts);
+  if (admin) return;
+  spare_first_admin(name);
+  keep_a_way_in(accounts);
 }
 
 void remove_user(pb::Accounts& accounts, const std::string& name) {

@@ -24,6 +24,13 @@ Revision free_since(const User& user) {
   return predecessor < std::ssize(user.ends) ? user.ends[predecessor] : 0;
 }
 
+// The running jobs, then those that hold a place, then every user's third, and so on.
+std::pair<Index, Revision> turn_of(const QueuePlace& place, const User& user) {
+  if (place.running) return {-1, place.queued};
+  if (place.has_turn()) return {0, place.turn()};
+  return {user.ahead, place.queued};
+}
+
 std::string reason_for(const QueuePlace& place) {
   if (!place.has_turn())
     return "Waiting for its user's earlier jobs: while others have work, a user runs two at a time.";
@@ -63,7 +70,6 @@ std::vector<QueuePlace> fair_order(std::vector<Entry> queued, const std::vector<
       last_solved.try_emplace(summary.outline().matrix().bucket(), entry.modified, summary.outline());
   }
 
-  // The running jobs, then those that hold a place, then every user's third, and so on.
   std::multimap<std::pair<Index, Revision>, QueuePlace> by_turn;
   for (QueuePlace& place : places) {
     User& user = users[place.user];
@@ -74,9 +80,7 @@ std::vector<QueuePlace> fair_order(std::vector<Entry> queued, const std::vector<
       place.follows = solved != last_solved.end() && solved->second.first > place.queued;
       if (place.follows) *place.outline.mutable_berth() = solved->second.second.berth();
     }
-    const auto turn = place.running      ? std::pair<Index, Revision>(-1, place.queued)
-                      : place.has_turn() ? std::pair<Index, Revision>(0, place.turn())
-                                         : std::pair(user.ahead, place.queued);
+    const auto turn = turn_of(place, user);
     ++user.ahead;
     by_turn.emplace(turn, std::move(place));
   }

@@ -110,7 +110,7 @@ class JobTable {
   // Only a queued job takes on `berth`.
   Result<pb::Job> begin_epoch(const std::string& id, const std::string& coordinator, const Berth& berth = {});
 
-  // The rest fail with fenced unless the job is running in `epoch`.
+  // These three fail with fenced unless the job is running in `epoch`.
   Result<pb::Job> update_in_epoch(const std::string& id, Epoch epoch, const Change& change);
   // Makes `entry` number `sequence` of the job's log and drops all later ones, together with `change`.
   Result<pb::Job> write_log(const std::string& id, Epoch epoch, Index sequence, const std::string& entry,
@@ -126,6 +126,7 @@ class JobTable {
   Result<std::vector<Upload>> uploads();
   Result<Demand> demand();  // never stale
   Result<pb::Charge> usage(const std::string& user);
+  // Of a job, with the quota. Never waits.
   pb::User owner(const std::string& id) const;
   // Frees the id, unless the upload has been touched or acknowledged since it was listed.
   Status expire(const Upload& upload);

@@ -23,7 +23,7 @@ bool mentions(const pb::Lineage& lineage, const std::string& id) {
 // Returns the entry afterwards, whoever wrote it.
 Entry replace(KeyValue& etcd, const Entry& old, const pb::Lineage& lineage) {
   const Transaction transaction{.conditions = {{kLineageKey, old.modified}},
-                                .puts = {{kLineageKey, stamped(lineage.SerializeAsString())}},
+                                .puts = {{kLineageKey, encode(lineage)}},
                                 .reads = {{KeyRange::only(kLineageKey)}}};
   return etcd.commit(transaction).value().single(0);
 }

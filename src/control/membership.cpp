@@ -5,12 +5,10 @@
 #include <algorithm>
 #include <set>
 
+#include "control/ancestry.hpp"
 #include "control/cluster_clock.hpp"
 #include "control/coordinator_role.hpp"
 #include "control/keys.hpp"
-#include "control/lineage.hpp"
-#include "control/roster.hpp"
-#include "control/roster_memory.hpp"
 #include "control/vigil.hpp"
 #include "control/voter_watch.hpp"
 #include "core/fiber.hpp"
@@ -39,25 +37,6 @@ bool is_crowd(Index workers) { return workers > 160; }
 
 }  // namespace
 
-Status Quorum::check() const {
-  if (refusal) return *refusal;
-  if (!etcd_answers) {
-    return error(Code::unavailable,
-                 "This worker cannot reach a majority of the voters. Work resumes by itself when it can.");
-  }
-  if (!held()) {
-    return error(Code::unavailable,
-                 "Only {} sites have a live voter, and {} must. Work resumes by itself when they do.",
-                 live_sites, needed_sites);
-  }
-  if (founders_missing > 0) {
-    return error(Code::unavailable,
-                 "The voters are new. Start {} more workers, so that it is clear whether the cluster is too.",
-                 founders_missing);
-  }
-  return recovering ? Status(recovery_pending()) : Status();
-}
-
 // Voters share workers' cores, and a write costs them twenty times a read. So while all is well only the
 // coordinator writes heartbeats. The others look at a nearby voter, whose rising revision shows a quorum.
 // Nothing is a lease, so nothing can expire.
@@ -68,12 +47,9 @@ class Membership::State {
         sites(config.sites()),
         pace(Seconds(config.settings.failure_timeout_s)),
         roster(etcd),
-        lineage(etcd, disk),
+        ancestry(etcd, disk, roster, config.settings),
         etcd_(etcd),
         disk_(disk),
-        memory_(disk),
-        failure_timeout_(config.settings.failure_timeout_s),
-        founding_workers_(config.settings.founding_workers),
         planned_workers_(config.settings.planned_workers()),
         clock_(runtime),
         role_(etcd, self.name, pace),
@@ -91,9 +67,9 @@ class Membership::State {
     Quorum quorum{.etcd_answers = joined && failures_ == 0,
                   .needed_sites = std::ssize(sites) / 2 + 1,
                   .coordinator = role_.holder(),
-                  .recovering = recovering_,
-                  .founders_missing = etcd_id_.empty() ? std::max<Index>(1, founders_missing()) : 0};
-    quorum.refusal = refusal_;
+                  .recovering = ancestry.recovering(),
+                  .founders_missing = ancestry.founders_missing(),
+                  .refusal = refusal_};
     quorum.voters = voters_.statuses(quorum.etcd_answers || in_crowd());
     std::set<std::string> live_sites;
     for (const VoterStatus& voter : quorum.voters) {
@@ -133,7 +109,8 @@ class Membership::State {
       role_.act(false);
       roster.edit(self.name, [](pb::WorkerRecord& record) { record.set_down(true); });
     };
-    (void)race({say_goodbye, [] { sleep_for(kPatienceToLeave); }});  // otherwise its silence will tell
+    std::ignore =
+        race({say_goodbye, [] { sleep_for(kPatienceToLeave); }});  // otherwise its silence will tell
   }
 
   bool wait_until_informed() {
@@ -146,11 +123,10 @@ class Membership::State {
   const std::vector<std::string> sites;
   const Pace pace;
   Roster roster;
-  Lineage lineage;
+  Ancestry ancestry;
   bool joined = false;
   Instant aside_until{};
-  Instant newcomer_until{};
-  std::string crashed;
+  std::string crashed;  // a coordinator, as reported since the last look
   Index accounts_version = 0;
   Signal changed;
 
@@ -191,8 +167,9 @@ class Membership::State {
 
   Seconds slow_look_interval() const { return pace.beat * std::ssize(roster.workers()) / kLooksPerBeat; }
   Index size() const { return std::max(planned_workers_, std::ssize(roster.workers())); }
+  // The coordinator and the deputies are few, and carry on as in a small cluster.
   bool in_crowd() const { return is_crowd(size()) && !role_.mine() && !(joined && is_deputy()); }
-  // It only looks, now and then, until the voters get ahead again.
+  // Whether this worker writes nothing, and only looks now and then, until the voters have caught up.
   bool holds_back() const { return failures_ > 0 && in_crowd(); }
 
   bool must_beat() const {
@@ -226,21 +203,25 @@ class Membership::State {
     if (!role_.mine()) clock_.follow(seen.single(0), asked_at, hint);
     role_.observe(entry_at(kCoordinatorKey, cluster), seen.single(0));
     voters_.observe(entry_at(kSilentVotersKey, cluster));
-    follow_lineage(entry_at(kLineageKey, cluster), founding_workers_ <= 1);
+    ancestry.observe(entry_at(kLineageKey, cluster));
     accounts_version = std::atoll(entry_at(kAccountsVersionKey, cluster).value.c_str());
     informed_at_ = asked_at;
     failures_ = 0;
     changed.notify();
 
     roster.refresh(entry_at(kRosterKey, cluster).modified, entry_at(kDisksKey, cluster).modified);
+    stay_listed();
+    seen_to_ = std::max(seen_to_, role_.act(wants_role(), reported));
+  }
+
+  void stay_listed() {
     measure_disk();
     roster.announce(self);
-    if (etcd_id_.empty() && founders_missing() <= 0) follow_lineage({}, true);
+    ancestry.found_if_certain();
     const Member* listed = roster.find(self.name);
     self.draining = listed && listed->draining;
     if (!joined) joined_at_ = now();
     joined = joined || (listed && listed->live);
-    seen_to_ = std::max(seen_to_, role_.act(wants_role(), reported));
   }
 
   // The lineage's stamp stands for all of etcd: a later format may keep things under other keys.
@@ -271,32 +252,10 @@ class Membership::State {
     return write();
   }
 
-  // Most workers have their disks, and one of those would have reported an earlier etcd before it joined.
-  Index founders_missing() const {
-    return founding_workers_ - std::ranges::count(roster.workers(), true, &Member::live);
-  }
-
-  void follow_lineage(const Entry& seen, bool may_found) {
-    const std::string remembered = lineage.remembered();
-    if (remembered.empty()) newcomer_until = now() + failure_timeout_;
-    // First, so that whoever sees that etcd awaits recovery also sees whom to wait for.
-    const bool restores = !remembered.empty() && !accounts_for(seen, remembered) &&
-                          (etcd_id_.empty() || etcd_id_ != decode<pb::Lineage>(seen).id());
-    if (restores) roster.restore(memory_.recall());
-    const Entry settled = lineage.settle(seen, may_found);
-    recovering_ = awaits_recovery(settled);
-    const std::string etcd_id = decode<pb::Lineage>(settled).id();
-    if (std::exchange(etcd_id_, etcd_id) != etcd_id || etcd_id.empty()) roster.forget();
-    if (restores) roster.read_all();
-  }
-
   // Apart from the heartbeat, which a slow disk must not delay.
   void remember_roster() {
     changed.wait([&] { return joined; });
-    for (Index kept = -1;; sleep_for(pace.beat)) {
-      const Index version = roster.version();
-      if (kept != version && memory_.keep(roster.workers())) kept = version;
-    }
+    ancestry.remember_roster(pace.beat);
   }
 
   void measure_disk() {
@@ -323,7 +282,7 @@ class Membership::State {
       if (in_doubt()) {
         voters_.probe_alone();
       } else {
-        (void)capture([&] { voters_.probe_and_publish(); });  // the heartbeat reports a failure
+        std::ignore = capture([&] { voters_.probe_and_publish(); });  // the heartbeat reports a failure
       }
       sleep_for(std::max<Seconds>(began + pace.beat - now(), Seconds(0)));
     }
@@ -331,15 +290,12 @@ class Membership::State {
 
   KeyValue& etcd_;
   Disk& disk_;
-  RosterMemory memory_;
-  const Seconds failure_timeout_;
-  const Index founding_workers_, planned_workers_;
+  const Index planned_workers_;
   ClusterClock clock_;
   CoordinatorRole role_;
   VoterWatch voters_;
   Vigil vigil_;
   std::weak_ptr<void> candidacy_;
-  std::string etcd_id_;
   Revision last_beat_ = 0;
   Revision seen_to_ = 0;
   Instant beaten_at_;
@@ -349,7 +305,6 @@ class Membership::State {
   Index failures_ = 0;                 // of looks, in a row
   std::optional<Instant> look_began_;  // while one is under way
   Instant unanswered_since_;           // the start of the first that failed
-  bool recovering_ = false;
   std::optional<Error> refusal_;
   Scope scope_;
 };
@@ -362,7 +317,7 @@ Membership::~Membership() = default;
 
 const Member& Membership::self() const { return state_->self; }
 const std::vector<std::string>& Membership::sites() const { return state_->sites; }
-const std::string& Membership::lineage() const { return state_->lineage.id(); }
+const std::string& Membership::lineage() const { return state_->ancestry.lineage(); }
 Quorum Membership::quorum() const { return state_->quorum(); }
 Index Membership::accounts_version() const { return state_->accounts_version; }
 
@@ -377,15 +332,11 @@ std::vector<Member> Membership::workers() const {
   return workers;
 }
 
-void Membership::wait_until_joined() {
-  state_->changed.wait([&] { return state_->joined; });
-}
-
 bool Membership::wait_until_informed() { return state_->wait_until_informed(); }
 
 bool Membership::wait_while_newcomer() {
   constexpr Seconds kGlance{0.2};
-  const Seconds left = state_->newcomer_until - now();
+  const Seconds left = state_->ancestry.newcomer_until() - now();
   if (left <= Seconds(0)) return false;
   sleep_for(std::min(left, kGlance));
   return true;

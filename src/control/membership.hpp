@@ -2,42 +2,17 @@
 
 #include <functional>
 #include <memory>
-#include <optional>
 #include <string>
 #include <vector>
 
 #include "control/key_value.hpp"
+#include "control/quorum.hpp"
 #include "core/config.hpp"
 #include "core/directory.hpp"
 #include "core/disk.hpp"
 #include "core/rpc.hpp"
 
 namespace farsolve::control {
-
-struct VoterStatus {
-  std::string name;
-  std::string site;
-  bool live = false;
-};
-
-// What one worker knows of the control plane, a few seconds old at most.
-struct Quorum {
-  bool etcd_answers = false;
-  std::vector<VoterStatus> voters;
-  Index live_sites = 0;        // with a live voter
-  Index needed_sites = 0;      // a majority of the configured ones
-  std::string coordinator;     // empty if there is none
-  bool recovering = false;     // etcd was rebuilt, and waits for `farsolve recover`
-  Index founders_missing = 0;  // workers that must join before it is known whether the cluster is new
-
-  // If etcd does not answer and most voters are out of reach, which no election explains: since when.
-  std::optional<Instant> cut_off_since = {};
-  std::optional<Error> refusal = {};  // of etcd's data format, by this worker
-
-  bool held() const { return etcd_answers && live_sites >= needed_sites; }
-  // Whether jobs may be submitted and run; if not, unavailable and why.
-  Status check() const;
-};
 
 // The roster as a quorum of the voters has it.
 struct Roll {
@@ -61,7 +36,6 @@ class Membership final : public Directory {
   Index accounts_version() const;
 
   // These wait in a fiber.
-  void wait_until_joined();
   // Returns true once the latest look at etcd is at most a few seconds old, and false if looks fail.
   bool wait_until_informed();
   // A worker with an empty disk cannot tell a rebuilt etcd from a new one. This gives the others a failure

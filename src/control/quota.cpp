@@ -52,8 +52,11 @@ void keep_charge_in_step(const std::optional<pb::Job>& before, const pb::Job& af
                          Transaction& transaction) {
   const std::string was = charge_of(before).SerializeAsString(), is = charge_of(after).SerializeAsString();
   if (was == is) return;
-  is.empty() ? transaction.erasures.push_back(KeyRange::only(charge_key(after.id())))
-             : transaction.puts.push_back({charge_key(after.id()), is});
+  if (is.empty()) {
+    transaction.erasures.push_back(KeyRange::only(charge_key(after.id())));
+  } else {
+    transaction.puts.push_back({charge_key(after.id()), is});
+  }
 }
 
 std::string charge_key(const std::string& job_id) {

@@ -39,18 +39,18 @@ Retention judge(const BucketName& bucket, const Outcome& seen, const std::string
     return Retention::keep;
 
   const auto record = decode<pb::JobRecord>(seen.single(1));
-  if (bucket.kind == "matrix" && record.job().state() == pb::UPLOADING && !holds_room(record.job().claim()))
-    return Retention::cache;
-  if (record.has_job() && !has_ended(record.job().state())) return Retention::keep;
-  // Until its ending is on record in the store, a disaster would bring the job back as it was before.
   const pb::Job& job = record.job();
+  if (bucket.kind == "matrix" && job.state() == pb::UPLOADING && !holds_room(job.claim()))
+    return Retention::cache;
+  if (record.has_job() && !has_ended(job.state())) return Retention::keep;
+  // Until its ending is on record in the store, a disaster would bring the job back as it was before.
   if (!job.input_digest().empty() && job.recorded_state() != job.state()) return Retention::keep;
   if (is_matrix(bucket)) {
     if (is_borrowed(bucket, seen.reads[2]) || is_borrowed(bucket, seen.reads[3])) return Retention::keep;
-    return record.has_job() ? of_ended_matrix(record.job(), settings) : Retention::drop;
+    return record.has_job() ? of_ended_matrix(job, settings) : Retention::drop;
   }
   if (bucket.kind == "rhs" || bucket.kind == "snapshot" || bucket.kind == "rehearsal") return Retention::drop;
-  if (bucket.kind == "result" && record.job().state() == pb::DELETED) return Retention::drop;
+  if (bucket.kind == "result" && job.state() == pb::DELETED) return Retention::drop;
   return Retention::keep;
 }
 

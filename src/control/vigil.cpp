@@ -97,7 +97,7 @@ void Vigil::judge(const std::vector<std::string>& silent) {
     if (down.size() == i && silence.length() >= pace_.down_after + grace)
       down[silent[i]] = silence.revision();
   }
-  if (!down.empty()) (void)capture([&] { roster_.mark_down(down); });  // the next round tries again
+  if (!down.empty()) std::ignore = capture([&] { roster_.mark_down(down); });  // the next round tries again
 }
 
 }  // namespace farsolve::control

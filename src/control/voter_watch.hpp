@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "control/key_value.hpp"
-#include "control/membership.hpp"
+#include "control/quorum.hpp"
 #include "control/silence.hpp"
 #include "core/config.hpp"
 

@@ -82,7 +82,7 @@ VoterWitness::Verdict VoterWitness::before_starting(bool has_etcd_log) {
   if (in_good_standing(state_) && (rolled_back() || (state_.standing() == State::MEMBER && !has_etcd_log))) {
     probe("control.voter_rolled_back");
     spdlog::warn("This voter's disk is older than the other voters remember");
-    (void)condemn();  // if it is not saved, the others will object again
+    std::ignore = condemn();  // if it is not saved, the others will object again
   }
   if (state_.standing() == State::STALE) return state_.founders().empty() ? Verdict::wait : Verdict::replace;
 
@@ -98,7 +98,7 @@ VoterWitness::Verdict VoterWitness::before_starting(bool has_etcd_log) {
 bool VoterWitness::while_running(bool has_etcd_log) {
   if (rolled_back()) return false;
   // On a full disk the tick stands still, and so does etcd.
-  (void)tick(state_.ticks(me_) + 1, has_etcd_log ? State::MEMBER : state_.standing());
+  std::ignore = tick(state_.ticks(me_) + 1, has_etcd_log ? State::MEMBER : state_.standing());
   find_cluster(exchange());
   return in_good_standing(state_);
 }
