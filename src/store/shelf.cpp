@@ -299,7 +299,7 @@ void Shelf::tidy() {
 void Shelf::tidy(Segment& segment) {
   if (segment.records == 0) {
     if (!segment.appending && disk_.remove(segment.name.data_path())) {
-      (void)disk_.remove(segment.name.index_path());
+      std::ignore = disk_.remove(segment.name.index_path());
     }
     return;
   }
@@ -308,7 +308,7 @@ void Shelf::tidy(Segment& segment) {
     if (slot.segment.get() != &segment) continue;
     records.push_back({{{segment.bucket, key.index, key.digest}, key.shape, slot.label}, slot.offset});
   }
-  (void)write_index(disk_, segment.name, segment.size, records);
+  std::ignore = write_index(disk_, segment.name, segment.size, records);
 }
 
 }  // namespace farsolve::store

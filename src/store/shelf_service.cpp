@@ -5,6 +5,7 @@
 #include "store/checks.hpp"
 #include "store/erasure.hpp"
 #include "store/survey.hpp"
+#include "store/wardship.hpp"
 
 namespace farsolve::store {
 namespace {
@@ -13,10 +14,6 @@ constexpr Bytes kMostWaitingForDisk = 128 * kMiB;
 constexpr Seconds kReadIsShared{1};
 
 }  // namespace
-
-Index shard_of(const std::string& bucket, Index shards) {
-  return Index(checksum(bucket) % std::uint64_t(shards));
-}
 
 ShelfService::ShelfService(Rpc& rpc, Shelf& shelf) : rpc_(rpc), shelf_(shelf) {
   services_ = {

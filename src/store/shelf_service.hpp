@@ -4,9 +4,6 @@
 
 namespace farsolve::store {
 
-// Which of `shards` wardens looks after a bucket.
-Index shard_of(const std::string& bucket, Index shards);
-
 // Serves this worker's shelf to the others.
 class ShelfService {
  public:

@@ -47,13 +47,14 @@ class Delivery {
       if (watch_transfers() || feasible) hopeful_at = now();
       // A pause is not a death, and the directory needs a moment to list a real one.
       if (now() - hopeful_at > peers_.failure_timeout() || now() - start > kLongestSpread) return failure();
-      roster_ = feasible ? roster_ : peers_.confirmed_roster();
+      if (!feasible) roster_ = peers_.confirmed_roster();
     }
   }
 
   void wait_for_stragglers() {
     const auto is_done = [&] { return transfers_.empty(); };
-    while (!changed_.wait_for(kGlance, is_done) && watch_transfers() && !all_transfers_are_late()) {
+    while (!changed_.wait_for(kGlance, is_done)) {
+      if (!watch_transfers() || std::ranges::all_of(transfers_, &Transfer::late)) break;
     }
     if (!is_done()) probe("store.holder_outvoted");
   }
@@ -161,28 +162,33 @@ class Delivery {
   }
 
   void send(const std::vector<Assignment>& assignments) {
+    count_bytes(assignments);  // first, since the copies' labels carry the total
     const Bytes size = block_.bytes.size();
     std::vector<Assignment> fragments;
+    for (const Assignment& assignment : assignments) {
+      if (assignment.shape.whole()) {
+        const Label label{size, *block_.checksum, size, assignment.home, wan_bytes_};
+        start(*assignment.worker, {{block_.id, assignment.shape, label}, block_.bytes});
+      } else {
+        fragments.push_back(assignment);
+      }
+    }
+    if (fragments.empty()) return;
+    needed_ = fragments.front().shape.needed;
+    std::vector<LoadedPiece> pieces;
+    offload(Lane::io, [&] { pieces = make_fragments(fragments); });
+    for (std::size_t i = 0; i < pieces.size(); ++i)
+      start(*fragments[i].worker, std::move(pieces[i]), neighbour_of(fragments[i], assignments));
+  }
+
+  void count_bytes(const std::vector<Assignment>& assignments) {
+    const Bytes size = block_.bytes.size();
     for (const Assignment& assignment : assignments) {
       const Bytes bytes = assignment.shape.whole() ? size : fragment_size(size, assignment.shape.needed);
       sent_ += bytes;
       if (assignment.worker->site != peers_.self().site && neighbour_of(assignment, assignments).empty())
         wan_bytes_ += bytes;
     }
-    for (const Assignment& assignment : assignments) {
-      if (!assignment.shape.whole()) {
-        fragments.push_back(assignment);
-        continue;
-      }
-      const Label label{size, *block_.checksum, size, assignment.home, wan_bytes_};
-      start(*assignment.worker, {{block_.id, assignment.shape, label}, block_.bytes});
-    }
-    std::vector<LoadedPiece> pieces;
-    if (fragments.empty()) return;
-    needed_ = fragments.front().shape.needed;
-    offload(Lane::io, [&] { pieces = make_fragments(fragments); });
-    for (std::size_t i = 0; i < pieces.size(); ++i)
-      start(*fragments[i].worker, std::move(pieces[i]), neighbour_of(fragments[i], assignments));
   }
 
   // The first `needed` fragments are plain stretches of the block. Those for a site that gets a whole copy
@@ -220,6 +226,7 @@ class Delivery {
         peers_.note_transfer(now() - transfer->start);
       } else {
         refusals_.insert_or_assign(transfer->worker.name, Refusal{written.error(), now()});
+        // For the ping that it sends, so that the next plan knows.
         if (written.error().code == Code::unavailable) peers_.has_fallen_silent(transfer->worker);
       }
       transfers_.erase(transfer);
@@ -263,8 +270,6 @@ class Delivery {
     }
     return hopeful;
   }
-
-  bool all_transfers_are_late() const { return std::ranges::all_of(transfers_, &Transfer::late); }
 
   Peers& peers_;
   Fetcher& fetcher_;

@@ -140,7 +140,8 @@ Result<std::vector<Holding>> Store::inventory(const std::string& bucket) {
 
 Result<std::vector<Holding>> Store::inventory(const std::string& bucket,
                                               const std::vector<std::string>& workers) {
-  return holdings(survey(parts_->peers, bucket, {workers, Peers::Wait::for_failure_timeout, true}));
+  return holdings(survey(parts_->peers, bucket,
+                         {.workers = workers, .wait = Peers::Wait::for_failure_timeout, .pin = true}));
 }
 
 Result<std::vector<Holding>> Store::census(const std::string& bucket,

@@ -44,8 +44,6 @@ struct Holding {
   Bytes size = 0;                // known only if there are holders
 };
 
-using farsolve::Retention;
-
 // What one worker's disk holds.
 struct Usage {
   Bytes stored = 0;
@@ -117,8 +115,8 @@ class Store {
   // that nobody needs any more. Evictions do not count. It must not wait. There is room for one.
   using DropListener = std::function<void(const std::string& bucket)>;
   [[nodiscard]] std::shared_ptr<void> on_drop(DropListener listener);
-  // For as long as the result lives, this worker scrubs more slowly, and so it repairs the blocks that still
-  // have over half of their protection.
+  // For as long as the result lives, this worker slows down its scrubbing, and its repair of the blocks that
+  // still have over half of their protection.
   std::shared_ptr<void> make_way();
   // Hints to every worker that a bucket's retention has changed. They would find out by themselves.
   void reconsider(const std::string& bucket);

@@ -225,4 +225,14 @@ bool is_conclusive(Index answers, const Roster& roster) {
   return answers >= std::ranges::count(workers, true, &Member::live) && 2 * answers > std::ssize(workers);
 }
 
+Listing list_buckets(Peers& peers, const std::vector<Member>& workers, const pb::StoreList& request) {
+  Listing listing;
+  for (const auto& [worker, reply] :
+       peers.ask<pb::StoreBuckets>(workers, request, Peers::Wait::for_failure_timeout)) {
+    listing.buckets.insert(reply.buckets().begin(), reply.buckets().end());
+    listing.answered.insert(worker);
+  }
+  return listing;
+}
+
 }  // namespace farsolve::store

@@ -33,4 +33,11 @@ pb::StoreReport report(const Shelf& shelf, const std::string& bucket, Index dige
 // Whether so many workers answered that what they lack is gone, and not just out of reach.
 bool is_conclusive(Index answers, const Roster& roster);
 
+// The buckets on any of `workers` that match the request.
+struct Listing {
+  std::set<std::string> buckets;
+  std::set<std::string> answered;
+};
+Listing list_buckets(Peers& peers, const std::vector<Member>& workers, const pb::StoreList& request);
+
 }  // namespace farsolve::store

@@ -4,11 +4,11 @@
 
 #include "core/probe.hpp"
 #include "store/shelf_service.hpp"
+#include "store/wardship.hpp"
 
 namespace farsolve::store {
 namespace {
 
-constexpr Index kWardens = 8;
 constexpr Seconds kTick{1};
 constexpr Seconds kLeastBetweenPatrols{5};
 constexpr Seconds kMostBetweenPatrols{600};
@@ -16,28 +16,13 @@ constexpr Seconds kMostBetweenPatrols{600};
 // joining.
 constexpr double kWorkersPerRoutinePatrol = 32;
 constexpr Seconds kSettlingPerWorker{0.01};
-constexpr Seconds kLongestSettling{60};
 // A block that lacks pieces may be in the middle of its put.
 constexpr Seconds kPutGrace{5};
 // An absent worker may be restarting, and come back with all that it had.
 constexpr Seconds kAbsenceGrace{30};
-// A bucket that is being written is looked at when that has stopped for this long.
-constexpr Seconds kQuiet{3};
 constexpr Seconds kRetryAfter{15};
 constexpr Index kBucketsAtOnce = 4;
 constexpr std::size_t kRepairsPerWorker = 8;
-
-std::vector<Member> wardens(const Roster& roster) {
-  std::vector<Member> first;
-  for (const Member* worker : roster.ring()) {
-    if (std::ssize(first) < kWardens) first.push_back(*worker);
-  }
-  return first;
-}
-
-bool guards(const std::string& worker, const std::string& bucket, const std::vector<Member>& wardens) {
-  return !wardens.empty() && wardens[shard_of(bucket, std::ssize(wardens))].name == worker;
-}
 
 std::uint64_t membership_hash(const Roster& roster) {
   std::uint64_t hash = 0;
@@ -79,11 +64,11 @@ pb::StoreProtection summarise(const Survey& found) {
 
 Warden::Warden(Runtime& runtime, Rpc& rpc, Peers& peers, Shelf& shelf, Mender& mender, AskRetention retention)
     : peers_(peers),
-      shelf_(shelf),
       mender_(mender),
       retention_(std::move(retention)),
       changed_at_(runtime.now()),
       unsettled_since_(changed_at_),
+      lookout_(runtime, peers, shelf, [this](const Roster& roster) { return has_settled(roster); }),
       scope_(runtime) {
   services_.push_back(serve<pb::StoreAlert>(rpc, [this](const pb::StoreAlert& alert) {
     on_alert(alert);
@@ -93,58 +78,7 @@ Warden::Warden(Runtime& runtime, Rpc& rpc, Peers& peers, Shelf& shelf, Mender& m
   services_.push_back(rpc.listen<pb::StoreReconsider>([this](const Address&, const auto& hint, Buffer) {
     if (wards_.contains(hint.bucket())) alerted_.insert(hint.bucket());
   }));
-  for (const std::string& bucket : shelf.buckets()) pieces_told_[bucket] = shelf.state(bucket)->pieces;
-  scope_.spawn([this] { raise_alerts(); });
   scope_.spawn([this] { patrol(); });
-}
-
-void Warden::raise_alerts() {
-  // We may have come back with an old or empty disk, too quickly for anyone to notice. Until the directory
-  // has been read there is nobody to tell.
-  for (const Instant began = now();
-       peers_.roster()->workers().size() == 1 && now() - began < kLongestSettling;)
-    sleep_for(kTick / 10);
-  std::optional<pb::StoreAlert> alert{std::in_place};
-  std::set<std::string> told;
-  for (;; sleep_for(kTick)) {
-    if (!alert) {
-      const std::set<std::string> changed = take_changes();
-      if (changed.empty()) continue;
-      alert.emplace().mutable_buckets()->Assign(changed.begin(), changed.end());
-      told.clear();
-    }
-    const auto roster = peers_.roster();
-    if (alert->buckets().empty() && !has_settled(*roster)) continue;
-    const std::vector<Member> all = wardens(*roster);
-    std::vector<Member> untold;
-    std::ranges::copy_if(all, std::back_inserter(untold), [&](const Member& warden) {
-      const auto is_its_ward = [&](const std::string& bucket) { return guards(warden.name, bucket, all); };
-      return !told.contains(warden.name) &&
-             (alert->buckets().empty() || std::ranges::any_of(alert->buckets(), is_its_ward));
-    });
-    const auto replies = peers_.ask<pb::StoreDone>(untold, *alert, Peers::Wait::unless_silent);
-    for (const auto& [warden, reply] : replies) told.insert(warden);
-    if (replies.size() < untold.size()) continue;
-    alert.reset();
-    has_reported_start_ = true;
-  }
-}
-
-std::set<std::string> Warden::take_changes() {
-  std::set<std::string> changed = shelf_.take_damaged();
-  for (const std::string& bucket : shelf_.buckets()) {
-    const Shelf::BucketState state = *shelf_.state(bucket);
-    Index& told = pieces_told_[bucket];
-    if (told == state.pieces || now() - state.touched_at < kQuiet) continue;
-    told = state.pieces;
-    changed.insert(bucket);
-  }
-  std::erase_if(pieces_told_, [&](const auto& entry) {
-    if (shelf_.state(entry.first)) return false;
-    changed.insert(entry.first);
-    return true;
-  });
-  return changed;
 }
 
 void Warden::on_alert(const pb::StoreAlert& alert) {
@@ -161,7 +95,7 @@ bool Warden::has_settled(const Roster& roster) const {
 }
 
 void Warden::patrol() {
-  for (Seconds tick;; sleep_for(tick)) {
+  for (Seconds tick{};; sleep_for(tick)) {
     const auto roster = peers_.roster();
     tick = std::max(kTick, kSettlingPerWorker * roster->workers().size() / 2);
     const std::uint64_t latest = membership_hash(*roster);
@@ -182,8 +116,8 @@ void Warden::patrol() {
       if (ward.due && *ward.due <= now()) due.push_back(bucket);
     }
     if (due.empty()) continue;
-    (void)for_each_index(std::ssize(due), kBucketsAtOnce,
-                         [&](Index i) { inspect(due[i], wards_.at(due[i])); });
+    std::ignore =
+        for_each_index(std::ssize(due), kBucketsAtOnce, [&](Index i) { inspect(due[i], wards_.at(due[i])); });
   }
 }
 
@@ -251,7 +185,7 @@ std::vector<BlockId> Warden::review(const Survey& found, Ward& ward) {
 pb::StoreProtection Warden::summary() const {
   pb::StoreProtection sum;
   const auto roster = peers_.roster();
-  const bool accounted_for = has_reported_start_ || roster->workers().size() == 1;
+  const bool accounted_for = lookout_.has_reported_start() || roster->workers().size() == 1;
   sum.set_complete(accounted_for && !list_is_stale_ && !listing_ && membership_ == membership_hash(*roster));
   for (const auto& [bucket, ward] : wards_) add_to(sum, ward.protection);
   return sum;
@@ -271,16 +205,6 @@ Protection ask_wardens(Peers& peers) {
           .tolerance = sum.has_tolerance() ? sum.tolerance() : roster->wanted_tolerance(),
           .wanted_tolerance = sum.has_tolerance() ? sum.wanted_tolerance() : roster->wanted_tolerance(),
           .complete = sum.complete()};
-}
-
-Listing list_buckets(Peers& peers, const std::vector<Member>& workers, const pb::StoreList& request) {
-  Listing listing;
-  for (const auto& [worker, reply] :
-       peers.ask<pb::StoreBuckets>(workers, request, Peers::Wait::for_failure_timeout)) {
-    listing.buckets.insert(reply.buckets().begin(), reply.buckets().end());
-    listing.answered.insert(worker);
-  }
-  return listing;
 }
 
 }  // namespace farsolve::store
