@@ -137,7 +137,9 @@ void Bookings::count_loads() {
   for (const Booking& booking : running_) {
     for (const Index worker : booking.workers) {
       Load& load = loads_[worker];
-      ++load.jobs, load.busy += booking.busy, load.memory += booking.memory;
+      ++load.jobs;
+      load.busy += booking.busy;
+      load.memory += booking.memory;
       if (!load.first_to_end || booking.ends < load.first_to_end->ends) load.first_to_end = &booking;
       if (!load.last_to_end || booking.ends > load.last_to_end->ends) load.last_to_end = &booking;
     }

@@ -89,7 +89,7 @@ class Coordinator {
 
   Crew muster(Ledger& ledger) {
     const Instant began = now();
-    Crew crew = Crew::muster(services_, fence_for(ledger), carried_.shunned);
+    Crew crew = Crew::muster(services_, fence_for(ledger), carried_.shunned, carried_.patience);
     // An epoch that ended to move tiles may have hidden a fault that was about to be noticed.
     for (const std::string& name : last_crew_) {
       if (ledger.has_attempt() && !carried_.fault && !crew.find(name))
@@ -204,7 +204,7 @@ class Coordinator {
   const std::string job_id_;
   const control::Berth berth_;
   const std::function<void()> stand_aside_;
-  Carried carried_;
+  Carried carried_{.patience = Patience(services_.settings)};
   std::optional<Instant> isolated_since_;  // from most live workers
   std::vector<std::string> last_crew_;
   bool begun_ = false;

@@ -177,7 +177,10 @@ Team arrange(const Problem& problem, Team team, const Hardware& hardware) {
       const Seconds time =
           cost_of(problem, team, hardware).factoring * (groups == counts[0] ? 1 : kWorthAnotherGrid) +
           kPauseAllowancePerGroup * (counts[0] - 1) * problem.n / team.panel_width;
-      if (time < shortest) shortest = time, best = team;
+      if (time < shortest) {
+        shortest = time;
+        best = team;
+      }
     }
   }
   return best;

@@ -5,6 +5,7 @@
 #include "core/outside.hpp"
 #include "core/probe.hpp"
 #include "solve/link_check.hpp"
+#include "solve/roll_call.hpp"
 
 namespace farsolve::solve {
 namespace {
@@ -12,8 +13,6 @@ namespace {
 constexpr Seconds kTick{0.1};
 // Of the failure timeout. Workers that are this close to it are given up along with the first.
 constexpr double kSilentTogether = 0.25;
-// A refused connection is a death, but one reset connection is not.
-constexpr Index kFailedCallsForDeath = 3;
 // Long enough for the directory to learn of a death by itself.
 constexpr Seconds kShunSilent{8};
 constexpr Seconds kShunUnreachable{120};
@@ -38,54 +37,9 @@ Peers peers_of(const Services& services, const std::vector<Member>& members) {
   return {services.rpc, std::move(crew), self - members.begin()};
 }
 
-// A draining worker may be stopped at any time, which need not interrupt a job that has no tiles there.
-// The rest must be a majority, to have all of the input among them.
-void excuse_draining(const Directory& directory, const std::vector<Member>& asked,
-                     std::vector<std::optional<wire::Remains>>& answers) {
-  std::vector<Index> excused;
-  Index staying = 0;
-  for (Index i = 0; i < std::ssize(asked); ++i) {
-    if (!answers[i]) continue;
-    staying += !asked[i].draining;
-    if (asked[i].draining && answers[i]->tiles().empty() && asked[i].name != directory.self().name)
-      excused.push_back(i);
-  }
-  if (excused.empty() || 2 * staying <= std::ssize(directory.workers())) return;
-  probe("solve.excused_draining_worker");
-  for (const Index i : excused) answers[i].reset();
-}
-
-// Waits for each worker until it answers, refuses, is listed as down, or has had its time.
-std::vector<std::optional<wire::Remains>> call_roll(const Services& services, const wire::Fence& fence,
-                                                    const std::vector<Member>& asked,
-                                                    Seconds extra_patience) {
-  std::vector<std::optional<wire::Remains>> answers(asked.size());
-  std::set<std::string> awaited;
-  for (const Member& worker : asked) awaited.insert(worker.name);
-  const Instant deadline = now() + contact_patience(services, std::ssize(asked)) + extra_patience;
-  const auto ask = [&](Index i) {
-    for (Index tries = 0; !answers[i] && tries < kFailedCallsForDeath && now() < deadline; ++tries) {
-      const auto reply = services.rpc.call<wire::Remains>(asked[i].address, fence, deadline - now());
-      if (reply) answers[i] = reply->message;
-      if (!reply && reply.error().code == Code::fenced) reply.value();
-    }
-    awaited.erase(asked[i].name);
-  };
-  const auto until_the_rest_are_down = [&] {
-    const auto may_answer = [&](const Member& worker) {
-      return worker.live && awaited.contains(worker.name);
-    };
-    sleep_for(Seconds(services.settings.failure_timeout_s));
-    while (std::ranges::any_of(services.directory.workers(), may_answer)) sleep_for(2 * kTick);
-  };
-  race({[&] { for_each_index(std::ssize(asked), std::ssize(asked), ask).value(); }, until_the_rest_are_down})
-      .value();
-  return answers;
-}
-
 }  // namespace
 
-Crew Crew::muster(const Services& services, const wire::Fence& fence, Shunned& shunned) {
+Crew Crew::muster(const Services& services, const wire::Fence& fence, Shunned& shunned, Patience& patience) {
   for (auto* workers : {&shunned.absent, &shunned.crowded})
     std::erase_if(*workers, [](const auto& entry) { return entry.second <= now(); });
   std::vector<Member> asked = services.directory.workers();
@@ -93,8 +47,7 @@ Crew Crew::muster(const Services& services, const wire::Fence& fence, Shunned& s
     return worker.name != services.directory.self().name &&
            (!worker.live || shunned.absent.contains(worker.name));
   });
-  auto answers =
-      call_roll(services, fence, asked, shunned.forbearance.extra(services.settings, std::ssize(asked)));
+  Answers answers = call_roll(services, fence, asked, patience.for_contact(std::ssize(asked)));
   excuse_draining(services.directory, asked, answers);
 
   std::vector<Member> members;
@@ -105,17 +58,17 @@ Crew Crew::muster(const Services& services, const wire::Fence& fence, Shunned& s
     members.push_back(std::move(asked[i]));
     remains.push_back(std::move(*answers[i]));
   }
-  return {services, fence.epoch(), shunned, std::move(members), std::move(remains)};
+  return {services, fence.epoch(), shunned, patience, std::move(members), std::move(remains)};
 }
 
 Crew Crew::without_broken_links() {
   wire::TestLinks request;
   assign(request.mutable_crew(), peers_.all());
-  request.set_extra_patience_s(extra_patience().count());
+  request.set_longest_silence_s(patience_.longest_silence().count());
   std::vector<wire::Links> links(size());
   each([&](WorkerId worker) {
     request.set_self(worker);
-    const Seconds patience = 2 * (contact_patience(services_, size()) + extra_patience());
+    const Seconds patience = 2 * patience_.for_contact(size());
     if (const auto reply = services_.rpc.call<wire::Links>(members_[worker].address, request, patience))
       links[worker] = reply->message;
     demand(all_below(links[worker].working(), size()) && all_below(links[worker].broken(), size()),
@@ -134,7 +87,7 @@ Crew Crew::without_broken_links() {
       remains.push_back(remains_[worker]);
     }
   }
-  return {services_, epoch_, shunned_, std::move(members), std::move(remains)};
+  return {services_, epoch_, shunned_, patience_, std::move(members), std::move(remains)};
 }
 
 void Crew::confine_to(const std::vector<std::string>& berth) {
@@ -165,11 +118,12 @@ void Crew::release_bystanders(const std::set<WorkerId>& readers) {
   peers_ = peers_of(services_, members_);
 }
 
-Crew::Crew(const Services& services, Epoch epoch, Shunned& shunned, std::vector<Member> members,
-           std::vector<wire::Remains> remains)
+Crew::Crew(const Services& services, Epoch epoch, Shunned& shunned, Patience& patience,
+           std::vector<Member> members, std::vector<wire::Remains> remains)
     : services_(services),
       epoch_(epoch),
       shunned_(shunned),
+      patience_(patience),
       members_(std::move(members)),
       remains_(std::move(remains)),
       prepared_(members_.size()),
@@ -219,19 +173,15 @@ Fault Crew::watch(const std::function<wire::Poll(WorkerId)>& next_poll,
       const auto pulse = peers_.call<wire::Pulse>(worker, next_poll(worker));
       const bool answered = pulse || pulse.error().code == Code::fenced;
       failures = answered ? 0 : failures + 1;
-      if (answered) shunned_.forbearance.survived(std::exchange(silence[worker], {}) - poll_interval(size()));
+      if (answered) patience_.survived(std::exchange(silence[worker], {}) - poll_interval(size()));
       if (fault) return;
       if (pulse) demand(all_below(pulse->message.unreachable(), size()), "only crewmates are accused");
       if (pulse) on_pulse(worker, pulse->message);
 
       if (pulse && !pulse->message.unreachable().empty()) {
-        const auto& accused = pulse->message.unreachable();
-        const bool own_fault = std::ranges::count(accused, peers_.self()) > 0 || 2 * accused.size() > size();
-        fault =
-            give_up(own_fault ? std::vector{worker} : std::vector<WorkerId>(accused.begin(), accused.end()),
-                    "could not be reached by other workers", {}, kShunUnreachable);
+        fault = give_up_unreachable(worker, pulse->message);
       } else if (failures == kFailedCallsForDeath) {
-        fault = give_up({worker}, "went down", silence[worker], kShunSilent + first_contact(size()));
+        fault = give_up({worker}, "went down", silence[worker], until_listed_as_down());
       } else if (!pulse && answered && prepared) {
         fault = give_up({worker}, "restarted", {}, {});
       } else if (!pulse) {
@@ -247,18 +197,30 @@ Fault Crew::watch(const std::function<wire::Poll(WorkerId)>& next_poll,
     // Silence is counted in ticks, so that a pause of the coordinator itself is not blamed on the others.
     sleep_for(kTick);
     for (Seconds& seconds : silence) seconds += kTick;
-    const Seconds patience = Seconds(services_.settings.failure_timeout_s) + extra_patience() +
-                             poll_interval(size()) - kLeastPollInterval + Seconds(size() / 500.0);
-    if (fault || std::ranges::max(silence) < patience) continue;
-    std::vector<WorkerId> silent;
-    for (WorkerId worker = 0; worker < size(); ++worker) {
-      if (silence[worker] > patience - Seconds(kSilentTogether * services_.settings.failure_timeout_s))
-        silent.push_back(worker);
-    }
-    fault = give_up(silent, "stopped answering", patience, kShunSilent + first_contact(size()));
+    if (!fault) fault = give_up_silent(silence);
   }
   return *fault;
 }
+
+// One that cannot reach the coordinator, or most others, has only itself to blame.
+Fault Crew::give_up_unreachable(WorkerId accuser, const wire::Pulse& pulse) {
+  std::vector<WorkerId> accused(pulse.unreachable().begin(), pulse.unreachable().end());
+  if (std::ranges::count(accused, peers_.self()) > 0 || 2 * std::ssize(accused) > size()) accused = {accuser};
+  return give_up(accused, "could not be reached by other workers", {}, kShunUnreachable);
+}
+
+std::optional<Fault> Crew::give_up_silent(const std::vector<Seconds>& silence) {
+  const Seconds patience = patience_.for_pulse(size());
+  if (std::ranges::max(silence) < patience) return std::nullopt;
+  std::vector<WorkerId> silent;
+  for (WorkerId worker = 0; worker < size(); ++worker) {
+    if (silence[worker] > patience - Seconds(kSilentTogether * services_.settings.failure_timeout_s))
+      silent.push_back(worker);
+  }
+  return give_up(silent, "stopped answering", patience, until_listed_as_down());
+}
+
+Seconds Crew::until_listed_as_down() const { return kShunSilent + first_contact(size()); }
 
 Fault Crew::give_up(const std::vector<WorkerId>& workers, std::string_view what, Seconds unnoticed,
                     Seconds shun) {

@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "solve/forbearance.hpp"
+#include "solve/patience.hpp"
 #include "solve/peers.hpp"
 #include "solve/solver.hpp"
 
@@ -24,14 +24,14 @@ struct Fault {
 struct Shunned {
   std::map<std::string, Instant> absent;   // left out without asking
   std::map<std::string, Instant> crowded;  // they keep their tiles, and get no more
-  Forbearance forbearance;                 // before it shuns any more
 };
 
 // The workers of one epoch, as its coordinator sees them.
 class Crew {
  public:
   // Fences the workers that seem live. Those that answer in time are the crew.
-  static Crew muster(const Services& services, const wire::Fence& fence, Shunned& shunned);
+  static Crew muster(const Services& services, const wire::Fence& fence, Shunned& shunned,
+                     Patience& patience);
   // After a fault. Shuns those that other workers cannot reach, and returns the crew of the rest.
   Crew without_broken_links();
   // The others only read the input and keep the tiles that they have, unless too few of the berth are left.
@@ -66,14 +66,17 @@ class Crew {
   void dismiss(bool keep_tiles);
 
  private:
-  Crew(const Services& services, Epoch epoch, Shunned& shunned, std::vector<Member> members,
-       std::vector<wire::Remains> remains);
-  Seconds extra_patience() const { return shunned_.forbearance.extra(services_.settings, size()); }
+  Crew(const Services& services, Epoch epoch, Shunned& shunned, Patience& patience,
+       std::vector<Member> members, std::vector<wire::Remains> remains);
+  Fault give_up_unreachable(WorkerId accuser, const wire::Pulse& pulse);
+  std::optional<Fault> give_up_silent(const std::vector<Seconds>& silence);
+  Seconds until_listed_as_down() const;
   Fault give_up(const std::vector<WorkerId>& workers, std::string_view what, Seconds unnoticed, Seconds shun);
 
   const Services& services_;
   Epoch epoch_;
   Shunned& shunned_;
+  Patience& patience_;
   std::vector<Member> members_;
   std::vector<wire::Remains> remains_;
   std::vector<bool> prepared_;

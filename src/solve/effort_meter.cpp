@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "solve/median.hpp"
 #include "solve/peers.hpp"
 
 namespace farsolve::solve {
@@ -42,8 +43,10 @@ void EffortMeter::on_pulse(std::uint64_t id, Epoch epoch, Index crew_size, const
   if (std::exchange(trace.epoch, epoch) != epoch) return;
 
   const Seconds gap = now() - before;
-  if (gap > expected + kShortestPause && before >= attempt.deaf_until)
-    trace.pause = gap - expected, trace.paused_at = now();
+  if (gap > expected + kShortestPause && before >= attempt.deaf_until) {
+    trace.pause = gap - expected;
+    trace.paused_at = now();
+  }
   const double kept = std::exp(-gap / kMemory);
   trace.flops = kept * trace.flops + flops;
   trace.computing_s = kept * trace.computing_s + computing_s;
@@ -63,8 +66,7 @@ std::optional<double> EffortMeter::usual_rate(const Attempt& attempt) {
     if (trace.computing_s >= kLeastComputingS) rates.push_back(trace.flops / trace.computing_s);
   }
   if (rates.size() < 2) return std::nullopt;
-  std::ranges::sort(rates);
-  return rates[rates.size() / 2];
+  return median(std::move(rates));
 }
 
 pb::Efforts EffortMeter::efforts() {

@@ -49,11 +49,6 @@ std::optional<numeric::Certificate> certificate_from(const Services& services, c
 
 }  // namespace
 
-std::string matrix_key(const pb::Job& job) {
-  return sha256(
-      fmt::format("{} {}", job.matrix().bucket(), fmt::join(job.matrix().manifest().digests(), "")));
-}
-
 EpochRun::EpochRun(const Services& services, Ledger& ledger, Crew& crew, const Input& input, Plan plan,
                    Carried& carried)
     : services_(services),
@@ -171,8 +166,8 @@ Setback EpochRun::get_ready_to_refine() {
   return *doomed(ledger_.attempt(), tracker_.growth());
 }
 
-// Returns the tiles that no worker had, with the steps that they start from.
-std::vector<wire::TileState> EpochRun::prepare() {
+// What all workers are told alike.
+wire::Prepare EpochRun::common_plan() const {
   const pb::Job& job = ledger_.job();
   wire::Prepare common;
   common.set_epoch(ledger_.epoch());
@@ -187,6 +182,12 @@ std::vector<wire::TileState> EpochRun::prepare() {
   common.set_matrix_bucket(job.matrix().bucket());
   common.set_job_id(job.id());
   common.set_seniority(job.first_epoch());
+  return common;
+}
+
+// Returns the tiles that no worker had, with the steps that they start from.
+std::vector<wire::TileState> EpochRun::prepare() {
+  const wire::Prepare common = common_plan();
   const auto parts = input_.readers(ledger_.layout(), plan_.placement);
 
   std::vector<wire::TileState> restarted;

@@ -3,6 +3,7 @@
 #include <optional>
 #include <variant>
 
+#include "solve/input.hpp"
 #include "solve/ladder.hpp"
 #include "solve/plan.hpp"
 #include "solve/recollection.hpp"
@@ -13,6 +14,7 @@ namespace farsolve::solve {
 
 // What a coordinator carries from one epoch of a job to the next. Losing it costs only time.
 struct Carried {
+  Patience patience;
   Instant job_started;
   Instant epoch_began;
   Shunned shunned;
@@ -45,6 +47,7 @@ class EpochRun {
   Ending work();
   void keep_record();
   void update_record();
+  wire::Prepare common_plan() const;
   std::vector<wire::TileState> prepare();
   std::optional<Setback> load(const std::vector<wire::TileState>& restarted);
   std::optional<Ending> factor(const std::vector<wire::TileState>& restarted);
@@ -72,8 +75,5 @@ class EpochRun {
   Instant clock_;     // up to when the phases' times are counted
   bool keep_tiles_ = true;
 };
-
-// The digest that names a job's matrix, whichever job stored it.
-std::string matrix_key(const pb::Job& job);
 
 }  // namespace farsolve::solve

@@ -80,12 +80,18 @@ Bytes Factors::slab_bytes() const {
   return total;
 }
 
-void fill_tile(lu::Tile& tile, const Buffer& elements, Index step, Index retired, const lu::Growth& growth) {
-  demand(elements.size() == tile.elements.size(), "a tile has one size");
+bool fill_tile(lu::Shard& shard, const wire::TileState& state, const Buffer& elements,
+               const lu::Growth& growth) {
+  lu::Tile& tile = shard.tiles.at(shard.layout.tile(state.number()));
+  const Index history = history_of(state);
+  if (elements.size() != tile.elements.size() || history > tile.id.column + 1 ||
+      !shard.log.starts_with(history, state.fingerprint()))
+    return false;
   offload(Lane::io, [&] { std::memcpy(tile.elements.data(), elements.data(), elements.size()); });
-  tile.step = step;
-  tile.retired = retired;
+  tile.step = state.step();
+  tile.retired = state.retired();
   tile.growth = growth;
+  return true;
 }
 
 // By now the engine has given up most of the working memory.

@@ -39,8 +39,10 @@ struct Factors {
 // to another history, go. Returns the tiles that it lacked; they are at step 0 and hold nothing yet.
 std::vector<lu::TileId> adopt_plan(Factors& factors, const wire::Prepare& plan, const Services& services);
 
-// Puts a tile that adopt_plan() returned into a state that was reached elsewhere.
-void fill_tile(lu::Tile& tile, const Buffer& elements, Index step, Index retired, const lu::Growth& growth);
+// Puts a tile that adopt_plan() returned into a state that was reached elsewhere. Returns false, and leaves
+// it empty, if that state is not of the shard's history.
+bool fill_tile(lu::Shard& shard, const wire::TileState& state, const Buffer& elements,
+               const lu::Growth& growth);
 
 // In memory if there is room beside the worker's `earlier` slabs, and otherwise paged to disk.
 Buffer allocate_slab(Factors& factors, Bytes size, Bytes earlier, const Services& services);

@@ -73,7 +73,8 @@ void FactorsShelf::make_room(Factors& current, Bytes needed, const std::set<Fact
     const Bytes with_it = total + size, larger = std::max(largest, size);
     const bool fits = with_it <= larger + kCacheAllowance && with_it + working_memory(needed) <= memory;
     if (fits && other->complete() && other->matrix != current.matrix) {
-      total = with_it, largest = larger;
+      total = with_it;
+      largest = larger;
     } else {
       factors_.erase(other->attempt.factors());
     }

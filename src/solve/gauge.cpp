@@ -7,6 +7,7 @@
 #include "control/keys.hpp"
 #include "core/log.hpp"
 #include "farsolve/control.pb.h"
+#include "solve/median.hpp"
 #include "solve/wire.hpp"
 
 namespace farsolve::solve {
@@ -25,12 +26,6 @@ constexpr double kGainWorthStoring = 1.2;
 
 constexpr Seconds kShortestLesson{3};
 constexpr double kWeightOfOneJob = 0.4;
-
-template <class Values, class Projection = std::identity>
-auto median(Values values, Projection projection = {}) {
-  std::ranges::stable_sort(values, {}, projection);
-  return values[values.size() / 2];
-}
 
 }  // namespace
 
@@ -152,13 +147,15 @@ void Gauge::learn_from(const pb::Job& job) {
   Index workers = 0, threads = 0;
   for (const Member& worker : directory_.workers()) {
     if (!worker.live) continue;
-    ++workers, threads += worker.threads;
+    ++workers;
+    threads += worker.threads;
     sites.insert(worker.site);
     if (job.berth().empty() || std::ranges::count(job.berth(), worker.name) > 0)
       own_sites.insert(worker.site);
   }
   if (own_sites.empty() || job.progress().workers() < job.row_groups() || job.row_groups() == 0) return;
-  hardware.workers = workers, hardware.sites = std::ssize(sites);
+  hardware.workers = workers;
+  hardware.sites = std::ssize(sites);
   const Problem problem{job.n(), job.attempts(0).precision(), job.matrix().dtype()};
   const Team team{job.progress().workers(), double(threads) / workers, std::ssize(own_sites),
                   job.row_groups(), job.attempts(0).panel_width()};

@@ -15,16 +15,12 @@ void fetch_handovers(Peers& peers, Factors& factors, const wire::Prepare& plan,
   for_each_index(plan.handovers_size(), kTilesInFlight, [&](Index i) {
     const wire::TileState& state = plan.handovers(i).tile();
     const lu::TileId id = shard.layout.tile(state.number());
-    if (!std::ranges::binary_search(missing, id) ||
-        !shard.log.starts_with(history_of(state), state.fingerprint()))
-      return;
+    if (!std::ranges::binary_search(missing, id)) return;
     wire::GetTile request;
     request.set_factors(factors.attempt.factors());
     *request.mutable_tile() = state;
     const auto reply = peers.call<wire::Growth>(plan.handovers(i).from(), request);
-    if (!reply) return;
-
-    fill_tile(shard.tiles.at(id), reply->payload, state.step(), state.retired(), decode(reply->message));
+    if (!reply || !fill_tile(shard, state, reply->payload, decode(reply->message))) return;
     std::erase(missing, id);
     probe("solve.moved_tile");
   }).value();

@@ -94,7 +94,11 @@ With<wire::InputRead> InputReader::own_pass(const wire::InputPass& request, cons
     return found;
   }
   factors_.scaling = decode_scaling(payload.view(), layout_.n());
-  request.task() == wire::InputPass::DEAL ? deal(request, nullptr) : scale_columns(request);
+  if (request.task() == wire::InputPass::DEAL) {
+    deal(request, nullptr);
+  } else {
+    scale_columns(request);
+  }
   return {};
 }
 

@@ -31,10 +31,8 @@ constexpr double kMostSplitDensity = 0.05;
 
 Index first_panel_width(const pb::Job& job) {
   const Index asked = job.options().panel_width();
-  return std::min({asked > 0               ? asked
-                   : job.panel_width() > 0 ? job.panel_width()
-                                           : kUsualPanel,
-                   kWidestPanel, job.n()});
+  const Index chosen = job.panel_width() > 0 ? job.panel_width() : kUsualPanel;
+  return std::min({asked > 0 ? asked : chosen, kWidestPanel, job.n()});
 }
 
 pb::Attempt rung(pb::Precision precision, Index panel_width, bool shuffled) {
@@ -47,8 +45,8 @@ pb::Attempt rung(pb::Precision precision, Index panel_width, bool shuffled) {
 
 std::vector<pb::Attempt> rungs_of(const pb::Job& job) {
   const Index first = first_panel_width(job);
-  const Index smallest = std::min(first, ceil_div(job.n(), kMostSteps)),
-              smaller = std::max(smallest, first / 4);
+  const Index smallest = std::min(first, ceil_div(job.n(), kMostSteps));
+  const Index smaller = std::max(smallest, first / 4);
   std::vector<pb::Attempt> rungs;
   if (!job.options().fp64_only()) rungs.push_back(rung(pb::FP32, first, false));
   rungs.push_back(rung(pb::FP64, first, false));

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/outside.hpp"
+#include "solve/patience.hpp"
 
 namespace farsolve::solve {
 namespace {
@@ -44,10 +45,6 @@ std::set<WorkerId> in_severed_sites(const Peers& crew, const std::vector<wire::L
 
 }  // namespace
 
-Seconds contact_patience(const Services& services, Index workers) {
-  return Seconds(services.settings.failure_timeout_s) * (1 + workers / 256) + first_contact(workers);
-}
-
 LinkTester::LinkTester(const Services& services) : services_(services) {
   Rpc& rpc = services.rpc;
   registrations_ = {rpc.on_loss([this](const Address& peer) { lost_at_[peer] = services_.runtime.now(); }),
@@ -70,8 +67,8 @@ wire::Links LinkTester::test(const wire::TestLinks& request) {
         peers.push_back(worker);
     }
   }
-  const Seconds patience = contact_patience(services_, request.crew_size()) +
-                           std::clamp(Seconds(request.extra_patience_s()), Seconds(0), kLossRemembered);
+  const Seconds patience =
+      Patience(services_.settings, Seconds(request.longest_silence_s())).for_contact(request.crew_size());
   wire::Links links;
   for_each_index(std::ssize(peers), std::ssize(peers), [&](Index i) {
     answers(request.crew(peers[i]).address(), patience) ? links.add_working(peers[i])
@@ -94,7 +91,9 @@ std::set<WorkerId> workers_to_leave_out(const Peers& crew, const std::vector<wir
     std::vector<Index> broken(crew.size());
     for (WorkerId worker = 0; worker < crew.size(); ++worker) {
       for (const WorkerId other : links[worker].broken()) {
-        if (!out.contains(worker) && !out.contains(other)) ++broken[worker], ++broken[other];
+        if (out.contains(worker) || out.contains(other)) continue;
+        ++broken[worker];
+        ++broken[other];
       }
     }
     broken[crew.self()] = 0;

@@ -11,9 +11,6 @@
 // sites is down. Their epochs would fail one after another with nobody to blame.
 namespace farsolve::solve {
 
-// For a peer's first answer, when all of `workers` open connections at once.
-Seconds contact_patience(const Services& services, Index workers);
-
 // Tries a worker's links on request: to the peers that it has lost of late, and to one in each other site.
 class LinkTester {
  public:

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "lu/rebalance.hpp"
+#include "solve/median.hpp"
 
 namespace farsolve::solve {
 namespace {
@@ -22,14 +23,13 @@ constexpr double kPaceNoise = 0.12;
 // Parts of a look that a worker spends in products.
 constexpr double kLeastBusy = 0.05;
 constexpr double kSaturated = 0.55;
+// The most that a worker is trusted to beat the median by, unless it is saturated.
 constexpr double kFastest = 1.15;
 
-// Of the values that are known.
-double median(std::vector<double> values) {
+// Zero stands for unknown.
+double median_of_known(std::vector<double> values) {
   std::erase(values, 0);
-  if (values.empty()) return 0;
-  std::ranges::sort(values);
-  return values[values.size() / 2];
+  return values.empty() ? 0 : median(std::move(values));
 }
 
 }  // namespace
@@ -37,7 +37,7 @@ double median(std::vector<double> values) {
 std::vector<lu::Seat> paced_seats(const pb::Job& job, const Crew& crew, const Paces& paces) {
   std::vector<double> remembered;
   for (const wire::Remains& remains : crew.remains()) remembered.push_back(remains.bytes_flops_per_s());
-  const double usual = median(remembered);
+  const double usual = median_of_known(remembered);
 
   std::vector<lu::Seat> seats = crew.seats();
   for (WorkerId worker = 0; worker < crew.size(); ++worker) {
@@ -73,7 +73,10 @@ Paces Pacer::wait_for_imbalance(const std::function<Index()>& step, Index earlie
     sleep_for(std::max(kShortestLook, kLookPartOfEpoch * (now() - began)));
     const Seconds lasted = now() - since;
     const auto steady = prospect(before, lasted, step());
-    if (!pays(steady, kForEver)) before = efforts_, since = now();
+    if (!pays(steady, kForEver)) {
+      before = efforts_;
+      since = now();
+    }
     if (!pays(steady, kPersistence * lasted / std::exp2(earlier_moves))) continue;
     log_.info("Moving tiles at step {} should cut the time left from {:.1f} to {:.1f} s", step(),
               steady->staying_s, steady->moved_s + steady->cost_s);
@@ -96,7 +99,7 @@ std::optional<double> Pacer::measure_paces(const std::vector<Effort>& before, Se
     saturated[worker] = busy > kSaturated;
   }
   if (2 * std::ranges::count(rates, 0) >= crew_.size()) return std::nullopt;
-  const double usual = median(rates);
+  const double usual = median_of_known(rates);
   for (WorkerId worker = 0; worker < crew_.size(); ++worker) {
     const double pace = rates[worker] / usual;
     placement_.seats[worker].pace = saturated[worker] ? pace : std::clamp(pace, 1.0, kFastest);

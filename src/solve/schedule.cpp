@@ -71,9 +71,8 @@ std::map<std::string, Outlook> forecast(std::span<const QueuePlace> queue, std::
       continue;
     }
     Booking booking = bookings.offer(place);
-    const std::string reason = !first                   ? place.reason
-                               : booking.reason.empty() ? "Next to start."
-                                                        : booking.reason;
+    std::string reason = place.reason;
+    if (first) reason = booking.reason.empty() ? "Next to start." : booking.reason;
     for (; !booking.reason.empty(); booking = bookings.offer(place)) {
       const Seconds wait = std::max(booking.starts, kShortestSkip * bookings.last_end());
       bookings.let_pass(wait);

@@ -27,20 +27,23 @@ struct Trailer {
   std::int64_t zero_pivot;
 };
 
-bool restore(const Services& services, Factors& factors, lu::Tile& tile, const store::BlockId& id,
+bool restore(const Services& services, Factors& factors, const store::BlockId& id,
              const wire::StoredBlock& block) {
   const auto bytes = services.store.get(id, {block.holders().begin(), block.holders().end()});
-  if (!bytes || bytes->size() != tile.elements.size() + Bytes(sizeof(Trailer))) return false;
   Trailer trailer;
-  std::memcpy(&trailer, bytes->data() + tile.elements.size(), sizeof trailer);
-  const auto name = SnapshotName::of(id.index, factors.shard.layout);
-  if (name.step + name.retired > tile.id.column + 1) return false;
+  if (!bytes || bytes->size() < Bytes(sizeof trailer)) return false;
+  const Buffer elements = bytes->slice(0, bytes->size() - Bytes(sizeof trailer));
+  std::memcpy(&trailer, bytes->data() + elements.size(), sizeof trailer);
   if (trailer.factors != factors.attempt.factors()) return false;
-  if (!factors.shard.log.starts_with(name.step + name.retired, trailer.fingerprint)) return false;
 
-  fill_tile(tile, bytes->slice(0, tile.elements.size()), name.step, name.retired,
-            {trailer.max_u, trailer.max_multiplier, trailer.zero_pivot != 0});
-  return true;
+  const auto name = SnapshotName::of(id.index, factors.shard.layout);
+  wire::TileState state;
+  state.set_number(name.tile);
+  state.set_step(name.step);
+  state.set_retired(name.retired);
+  state.set_fingerprint(trailer.fingerprint);
+  return fill_tile(factors.shard, state, elements,
+                   {trailer.max_u, trailer.max_multiplier, trailer.zero_pivot != 0});
 }
 
 }  // namespace
@@ -62,7 +65,7 @@ wire::Prepared restore_tiles(const Services& services, Factors& factors, const w
     const store::BlockId id{snapshot_bucket(plan.job_id()), block.index(), block.digest()};
     const lu::TileId tile = layout.tile(SnapshotName::of(block.index(), layout).tile);
     const bool needed = std::ranges::binary_search(missing, tile);
-    if (!needed || restore(services, factors, factors.shard.tiles.at(tile), id, block)) saved[tile] = id;
+    if (!needed || restore(services, factors, id, block)) saved[tile] = id;
   }).value();
 
   wire::Prepared prepared;
@@ -138,7 +141,9 @@ lu::Tile* Snapshotter::most_worth_saving() {
   double most = 0;
   for (auto& [id, tile] : factors_.shard.tiles) {
     const double gain = factors_.shard.layout.flops(id, tile.step) - saved_flops(id);
-    if (gain > most && !tile.busy && !saving_.contains(id)) best = &tile, most = gain;
+    if (gain <= most || tile.busy || saving_.contains(id)) continue;
+    best = &tile;
+    most = gain;
   }
   return best;
 }

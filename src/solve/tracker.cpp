@@ -122,7 +122,10 @@ void Tracker::update_record() {
   pb::Job& job = ledger_.job();
   double flops = 0;
   Bytes wan_bytes = crew_.peers().wan_bytes();
-  for (const wire::Pulse& pulse : pulses_) flops += pulse.flops(), wan_bytes += pulse.wan_bytes();
+  for (const wire::Pulse& pulse : pulses_) {
+    flops += pulse.flops();
+    wan_bytes += pulse.wan_bytes();
+  }
   job.mutable_traffic()->set_solve_wan_bytes(traffic_before_.solve_wan_bytes() + wan_bytes);
   if (across_sites_)
     job.mutable_traffic()->set_wan_rounds(traffic_before_.wan_rounds() + log_.steps() - steps_before_);

@@ -70,6 +70,14 @@ lu::Placement decode_placement(const wire::Prepare& plan) {
   return placement;
 }
 
+wire::StoredBlock encode(const store::Holding& holding) {
+  wire::StoredBlock block;
+  block.set_index(holding.id.index);
+  block.set_digest(holding.id.digest);
+  for (const std::string& holder : holding.holders) block.add_holders(holder);
+  return block;
+}
+
 wire::TileState state_of(const lu::Tile& tile, const lu::Shard& shard) {
   wire::TileState state;
   state.set_number(shard.layout.number(tile.id));

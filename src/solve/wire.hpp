@@ -8,6 +8,7 @@
 #include "lu/placement.hpp"
 #include "lu/tile.hpp"
 #include "numeric/scaling.hpp"
+#include "store/store.hpp"
 
 // Conversions between the engine's types and the messages. Decoding throws Failure.
 namespace farsolve::solve {
@@ -26,6 +27,8 @@ numeric::Scaling decode_scaling(std::string_view bytes, Index n);
 
 // Only the holders and their sites.
 lu::Placement decode_placement(const wire::Prepare& plan);
+
+wire::StoredBlock encode(const store::Holding& holding);
 
 wire::TileState state_of(const lu::Tile& tile, const lu::Shard& shard);
 inline Index history_of(const wire::TileState& tile) { return tile.step() + tile.retired(); }

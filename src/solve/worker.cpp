@@ -137,7 +137,8 @@ class Worker::State {
       const auto entry = shelf_.all().find(request.factors());
       if (entry == shelf_.all().end())
         throw Failure(error(Code::not_found, "{} has no tiles of that attempt", name()));
-      return hand_over(*std::shared_ptr(entry->second), request.tile());
+      const std::shared_ptr<Factors> factors = entry->second;  // the shelf may drop them meanwhile
+      return hand_over(*factors, request.tile());
     });
     serve<wire::GetTimeline, wire::Timeline>([this](const auto& request, Buffer) {
       const auto post = posts_.find(request.job_id());
@@ -157,10 +158,13 @@ class Worker::State {
           return shift.input().pass(request, payload);
         });
     serve_in_shift<wire::PartRows, wire::Done>([](Shift& shift, const auto& rows, const Buffer& payload) {
-      return shift.input().receive(rows, payload), Done{};
+      shift.input().receive(rows, payload);
+      return Done{};
     });
-    serve_in_shift<wire::Start, wire::Done>(
-        [](Shift& shift, const auto& start, const Buffer&) { return shift.start(start), Done{}; });
+    serve_in_shift<wire::Start, wire::Done>([](Shift& shift, const auto& start, const Buffer&) {
+      shift.start(start);
+      return Done{};
+    });
     serve_in_shift<wire::Poll, wire::Pulse>(
         [](Shift& shift, const auto& poll, const Buffer&) { return With{shift.poll(poll)}; });
     serve_in_shift<wire::GatherSlab, wire::Growth>([](Shift& shift, const auto& request, const Buffer&) {
@@ -185,7 +189,8 @@ class Worker::State {
     registrations_.push_back(
         rpc.listen<wire::Piece>([this](const Address&, const wire::Piece& piece, Buffer bytes) {
           const auto post = working_in(piece.epoch());
-          post ? post->shift->driver().on_piece(piece, bytes) : probe("solve.ignored_piece_of_other_epoch");
+          if (!post) return probe("solve.ignored_piece_of_other_epoch");
+          post->shift->driver().on_piece(piece, bytes);
         }));
     registrations_.push_back(rpc.on_loss([this](const Address& peer) {
       for (const auto& [job_id, post] : posts_) {

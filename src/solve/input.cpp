@@ -1,0 +1,111 @@
+#include "solve/input.hpp"
+
+#include <algorithm>
+#include <map>
+
+#include "core/outside.hpp"
+
+namespace farsolve::solve {
+namespace {
+
+constexpr Bytes kDigestBytes = 32;
+// Every pass over the input waits for the busiest reader. Past this much of a share, the other copy is read.
+constexpr double kReadingSlack = 1.1;
+
+// For each row group, the site with most of its tiles.
+std::vector<lu::SiteId> sites_of_groups(const lu::Layout& layout, const lu::Placement& placement) {
+  std::vector<lu::SiteId> sites;
+  for (Index group = 0; group < layout.groups(); ++group) {
+    std::map<lu::SiteId, Index> tiles;
+    for (Index column = 0; column < layout.steps(); ++column)
+      ++tiles[placement.seats[placement.holders[layout.number({group, column})]].site];
+    sites.push_back(
+        std::ranges::max_element(tiles, {}, [](const auto& entry) { return entry.second; })->first);
+  }
+  return sites;
+}
+
+}  // namespace
+
+Input::Input(const Services& services, const pb::Job& job, const Crew& crew) : crew_(crew) {
+  Buffer manifest;
+  std::vector<store::Holding> holdings;
+  side_by_side([&] { manifest = services.store.get_blob(job.matrix().manifest()).value(); },
+               [&] { holdings = services.store.inventory(job.matrix().bucket(), crew.mustered()).value(); });
+  for (Index part = 0; part < manifest.size() / kDigestBytes; ++part) {
+    wire::StoredBlock& block = parts_.emplace_back();
+    block.set_index(part);
+    block.set_digest(Digest(manifest.view().substr(part * kDigestBytes, kDigestBytes)));
+  }
+  const Index rows_per_part = job.matrix().rows_per_part();
+  demand(rows_per_part > 0 && std::ssize(parts_) == ceil_div(job.n(), rows_per_part),
+         "the manifest lists the matrix's parts");
+  for (const store::Holding& holding : holdings) {
+    const Index part = holding.id.index;
+    if (is_below(part, std::ssize(parts_)) && parts_[part].digest() == holding.id.digest)
+      parts_[part] = encode(holding);
+  }
+}
+
+std::vector<WorkerId> Input::holders_of(const wire::StoredBlock& part) const {
+  std::vector<WorkerId> holders;
+  for (const std::string& holder : part.holders()) {
+    if (const auto worker = crew_.find(holder)) holders.push_back(*worker);
+  }
+  return holders;
+}
+
+std::set<WorkerId> Input::keepers() const {
+  const auto seats = crew_.seats();
+  std::set<lu::SiteId> working_sites;
+  for (const lu::Seat& seat : seats) {
+    if (seat.threads > 0) working_sites.insert(seat.site);
+  }
+  std::set<WorkerId> keepers;
+  for (const wire::StoredBlock& part : parts_) {
+    const std::vector<WorkerId> holders = holders_of(part);
+    if (holders.empty()) continue;
+    keepers.insert(std::ranges::max(holders, {}, [&](WorkerId worker) {
+      return std::pair(seats[worker].threads > 0, working_sites.contains(seats[worker].site));
+    }));
+  }
+  return keepers;
+}
+
+std::vector<std::vector<lu::SiteId>> Input::sites() const {
+  const auto seats = crew_.seats();
+  std::vector<std::vector<lu::SiteId>> sites;
+  for (const wire::StoredBlock& part : parts_) {
+    auto& of_part = sites.emplace_back();
+    for (const WorkerId worker : holders_of(part)) of_part.push_back(seats[worker].site);
+  }
+  return sites;
+}
+
+std::vector<std::vector<wire::StoredBlock>> Input::readers(const lu::Layout& layout,
+                                                           const lu::Placement& placement) const {
+  const std::set<WorkerId> holders(placement.holders.begin(), placement.holders.end());
+  const std::vector<lu::SiteId> sites = sites_of_groups(layout, placement);
+  std::vector<std::vector<wire::StoredBlock>> readers(crew_.size());
+  for (const wire::StoredBlock& part : parts_) {
+    std::vector<WorkerId> candidates = holders_of(part);
+    const bool only_parity = candidates.empty();
+    for (WorkerId worker = 0; only_parity && worker < crew_.size(); ++worker) candidates.push_back(worker);
+
+    const lu::SiteId site = sites[layout.group_of_part()[part.index()]];
+    const double due = 1 + kReadingSlack * (part.index() + 1) / std::ssize(holders);
+    const WorkerId reader = std::ranges::min(candidates, {}, [&](WorkerId worker) {
+      const Index load = std::ssize(readers[worker]);
+      return std::pair(load > due || placement.seats[worker].site != site, load);
+    });
+    readers[reader].push_back(part);
+  }
+  return readers;
+}
+
+std::string matrix_key(const pb::Job& job) {
+  return sha256(
+      fmt::format("{} {}", job.matrix().bucket(), fmt::join(job.matrix().manifest().digests(), "")));
+}
+
+}  // namespace farsolve::solve

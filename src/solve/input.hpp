@@ -1,0 +1,36 @@
+#pragma once
+
+#include <set>
+#include <string>
+#include <vector>
+
+#include "lu/placement.hpp"
+#include "solve/crew.hpp"
+
+namespace farsolve::solve {
+
+// Where the parts of a job's matrix are, among a crew.
+class Input {
+ public:
+  Input(const Services& services, const pb::Job& job, const Crew& crew);
+
+  // Workers that have a copy of every part between them, as near to the tiles as can be.
+  std::set<WorkerId> keepers() const;
+  // For each part, the sites that store it, the home copy's first.
+  std::vector<std::vector<lu::SiteId>> sites() const;
+  // For each worker, the parts that it is to read: those on its own disk, for tiles in its own site, if it
+  // can be.
+  std::vector<std::vector<wire::StoredBlock>> readers(const lu::Layout& layout,
+                                                      const lu::Placement& placement) const;
+
+ private:
+  std::vector<WorkerId> holders_of(const wire::StoredBlock& part) const;
+
+  const Crew& crew_;
+  std::vector<wire::StoredBlock> parts_;
+};
+
+// The digest that names a job's matrix, whichever job stored it.
+std::string matrix_key(const pb::Job& job);
+
+}  // namespace farsolve::solve
