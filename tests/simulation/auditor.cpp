@@ -51,8 +51,10 @@ void Auditor::on_write(const Address& writer, const control::Entry& entry) {
   if (!entry.key.starts_with(control::kJobs.prefix)) return;
   const pb::Job job = decode<pb::JobRecord>(entry).job();
   // What no client has seen may go with the old job table, and the clients watch over the rest.
-  if (std::exchange(etcd_rebuilds_, cluster_.etcd_rebuilds()) != cluster_.etcd_rebuilds())
-    jobs_.clear(), checkpoints_.clear();
+  if (std::exchange(etcd_rebuilds_, cluster_.etcd_rebuilds()) != cluster_.etcd_rebuilds()) {
+    jobs_.clear();
+    checkpoints_.clear();
+  }
   check_change(writer, std::exchange(jobs_[job.id()], job), job);
   if (job.state() != pb::RUNNING || job.attempts().empty()) return;
   check_checkpoint(job);

@@ -41,6 +41,7 @@ class Faults {
   Node& lie_in_wait();
   Node* coordinator();
   void note(std::string_view fault, std::string_view victims, bool lasting = false);
+  static std::string names_of(const Nodes& nodes);
   Seconds a_while();
   Nodes with_others(Node& victim, Index most);
   std::string another_site(const std::string& than);
@@ -83,6 +84,7 @@ class Faults {
   void cut_off(std::string_view what, const std::string& name, bool lasting);
   // Without a time, for good. An empty side stands for everyone else.
   void cut(const Names& from, const Names& to, bool both_ways, std::optional<Seconds> time);
+  void apply(const Cut& cut);
   Cuts::iterator sever(const Cut& cut);
   void mend(Cuts::iterator severed);
 

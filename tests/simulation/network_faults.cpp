@@ -62,8 +62,12 @@ void Faults::cut(const Names& from, const Names& to, bool both_ways, std::option
   mend(severed);
 }
 
-Faults::Cuts::iterator Faults::sever(const Cut& cut) {
+void Faults::apply(const Cut& cut) {
   cut.both_ways ? world_.partition(cut.from, cut.to) : world_.partition_one_way(cut.from, cut.to);
+}
+
+Faults::Cuts::iterator Faults::sever(const Cut& cut) {
+  apply(cut);
   return cuts_.insert(cuts_.end(), cut);
 }
 
@@ -71,8 +75,7 @@ void Faults::mend(Cuts::iterator severed) {
   spdlog::warn("the cut from [{}] to [{}] heals", fmt::join(severed->from, " "), fmt::join(severed->to, " "));
   cuts_.erase(severed);
   world_.heal();
-  for (const Cut& cut : cuts_)
-    cut.both_ways ? world_.partition(cut.from, cut.to) : world_.partition_one_way(cut.from, cut.to);
+  for (const Cut& cut : cuts_) apply(cut);
 }
 
 void Faults::reset_connections(Node&) {
