@@ -78,6 +78,8 @@ day, and its figures are of that day too. [The documents](../docs/README.md) des
 - 0040 [Two copies, and one code across all workers](0040-store-code.md)
 - 0041 [Telling a dead holder from a busy one](0041-store-silence.md)
 - 0042 [An inventory without every fragment's digest](0042-store-inventory.md)
+- 0342 [Who repairs, who collects, and the wardens' connections](0342-wardens-and-collectors.md)
+- 0340 [Factors go with their matrix](0340-factors-go-with-their-matrix.md)
 - 0337 [A failed sync stays failed](0337-a-failed-sync-stays-failed.md)
 - 0060 [What binds an id to its data](0060-submission.md)
 - 0130 [Uploads claim their disk space whole, and in order](0130-claims.md)
@@ -122,6 +124,7 @@ day, and its figures are of that day too. [The documents](../docs/README.md) des
 - 0192 [The second run of 250,000](0192-the-second-250000.md)
 - 0202 [A thousand workers](0202-a-thousand-workers.md)
 - 0203 [A crowd at the voters](0203-a-crowd-at-the-voters.md)
+- 0341 [A cluster that grows into a crowd](0341-growing-into-a-crowd.md)
 - 0204 [Why a thousand processes collapsed](0204-why-a-thousand-processes-collapsed.md)
 
 ## Security
