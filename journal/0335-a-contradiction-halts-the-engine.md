@@ -20,6 +20,8 @@ as if it had gone down, and no new message or state was needed. The log's own ch
 won. One must halt, and the next epoch must give right factors with every tile kept, the halted engine's too. A simulated cluster whose
 first share arrives empty solves its job with one recovery.
 
+**Fuzzed again.** Four seeds of `node_messages` made 242 runs, with 6,644 changed messages. None stopped in the engine. Two stopped the
+coordinator, at a survey that lacked a row; that is now an error of the epoch too, with a unit test but no further fuzzing.
+
 **Not done.** The worker that is left out is the one that noticed, which need not be the one at fault. Wrong numbers of the right shape
-are still found only by the gate. The fuzzers were not run again, so we do not know how many of their 53 runs this covers, and they still
-let assertions pass.
+are still found only by the gate. So few runs are a sample, and the fuzzers still let assertions pass.

@@ -40,7 +40,7 @@ class Survey {
   template <Entry E>
   std::vector<int> add(Index first_row, RowBlock<E> block);
   void add(const Survey& other);
-  // Needs every row to have been added.
+  // Throws Failure unless every row has been added.
   Scaling scaling() const;
 
   // About five bytes for each column, and for each row that was added.

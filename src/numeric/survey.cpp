@@ -134,7 +134,7 @@ Scaling Survey::scaling() const {
                  .nonfinite_row = nonfinite_row_};
   result.norm_inf = double(norm_inf_ * wide_power_of_two(-result.norm_inf_exponent));
   for (const Row& row : rows_) result.row_exponents[row.index] = row.exponent;
-  require(std::ranges::count(result.row_exponents, INT_MIN) == 0, "every row has been surveyed");
+  demand(std::ranges::count(result.row_exponents, INT_MIN) == 0, "every row has been surveyed");
   for (Index j = 0; j < n_; ++j) {
     const auto [max, sum] = column(j);
     if (max == 0) result.zero_col = first_of(result.zero_col, j);

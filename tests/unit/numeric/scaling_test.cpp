@@ -155,6 +155,12 @@ TEST(Survey, NamesTheFirstZeroRowZeroColumnAndNonfiniteRow) {
   EXPECT_EQ(scaling.nonfinite_row, 11);
 }
 
+TEST(Survey, ThatLacksARowGivesNoScaling) {
+  Survey survey(3);
+  survey.add(0, rows_of(gaussian(3, 2, 1), 0, 2));
+  EXPECT_THROW(survey.scaling(), Failure);
+}
+
 TEST(Survey, TravelsInFiveBytesAColumnAndRefusesDamagedBytes) {
   constexpr Index n = 250'000;
   Survey survey(n);
