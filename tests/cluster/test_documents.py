@@ -15,7 +15,7 @@ from common import ROOT
 from markdown_it import MarkdownIt
 from markdown_it.token import Token
 
-from farsolve_lab import program, reference
+from farsolve_lab import Cluster, program, reference
 from farsolve_lab.manual import manual_of
 
 PAGES = ["README.md", *sorted(str(page.relative_to(ROOT)) for page in ROOT.glob("docs/**/*.md"))]
@@ -136,7 +136,7 @@ def run_in_shell(block: Block, monkeypatch: pytest.MonkeyPatch, state: Path) -> 
 
 
 @pytest.fixture
-def checkout(scratch: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+def checkout(scratch: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[None]:
     """A working folder that looks like a built checkout, in which pip stays offline."""
     folder = scratch / "checkout"
     shutil.copytree(ROOT / "clients", folder / "clients")  # pip builds inside it
@@ -149,6 +149,9 @@ def checkout(scratch: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setenv("PIP_NO_INDEX", "1")
     monkeypatch.setenv("PIP_NO_BUILD_ISOLATION", "0")  # pip reads this one backwards
     monkeypatch.setenv("no_proxy", "*")
+    yield
+    for lock in folder.glob("*/keeper.lock"):  # a page that fails does not reach its own `local down`
+        Cluster(lock.parent).down()
 
 
 @pytest.mark.usefixtures("configured", "checkout")
