@@ -40,6 +40,7 @@ class Cluster {
   int site_number(const std::string& name) const;
   // Fails, with the reason, if the sites are only loopback addresses.
   Wan& wan();
+  bool on_loopback() const { return !wan_; }
   void heal() {
     if (wan_) wan_->heal();
   }

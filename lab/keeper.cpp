@@ -59,7 +59,10 @@ class Keeper {
     if (!cluster_) throw Failure(error(Code::unavailable, "the cluster is not up yet"));
     if (verb == "info") return cluster_->describe();
     if (verb == "nodes") return cluster_->describe_nodes();
-    if (verb == "namespace") return cluster_->wan().network_namespace(site(request)).path();
+    if (verb == "namespace") {
+      const auto number = site(request);
+      return cluster_->on_loopback() ? Json() : Json(cluster_->wan().network_namespace(number).path());
+    }
 
     spdlog::info("{}", request.dump());
     if (verb == "add") return cluster_->add_worker(site(request));

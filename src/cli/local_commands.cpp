@@ -150,7 +150,8 @@ class LocalCommand {
         ->required();
 
     CLI::App* exec = add_verb("exec", "Run a command inside a site: exec DIR SITE -- COMMAND...", [this] {
-      lab::move_into(ask("namespace").get<std::string>());
+      // On loopback addresses, every site is in the machine's own network.
+      if (const Json path = ask("namespace"); !path.is_null()) lab::move_into(path.get<std::string>());
       std::signal(SIGPIPE, SIG_DFL);
       lab::become(options_.names);
     });

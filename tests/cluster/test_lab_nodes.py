@@ -114,6 +114,7 @@ def test_without_privileges_it_starts_on_loopback_and_says_so(scratch: Path, exa
         assert "could not emulate delays" in up.stderr
         assert all(node.api_address.startswith("127.") for node in cluster.nodes("worker"))
         assert farsolve("local", "cut", cluster.folder, "site1").code == 2
+        assert Running(*cluster.inside("site1", ["echo", "here"])).wait().checked().stdout == "here\n"
         cluster.solve(example("random", 200))
 
 
