@@ -154,10 +154,7 @@ def checkout(scratch: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[None]:
         Cluster(lock.parent).down()
 
 
-@pytest.mark.usefixtures("configured", "checkout")
-@pytest.mark.parametrize("page", [page for page in PAGES
-                                  if any(block.mark in ("sh", "python") for block in blocks(page))])
-def test_the_blocks_of_a_page_run_in_order(page: str, scratch: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+def run_page(page: str, scratch: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     names: dict[str, object] = {}
     for block in blocks(page):
         if block.mark == "sh":
@@ -166,3 +163,23 @@ def test_the_blocks_of_a_page_run_in_order(page: str, scratch: Path, monkeypatch
             exec(compile(block.text, block.where, "exec"), names)
         elif file := block.mark.partition(" file=")[2]:
             Path(file).write_text(block.text)
+
+
+def code_of(page: str) -> str:
+    return "".join(block.text for block in blocks(page) if block.mark in ("sh", "python"))
+
+
+WITH_OWN_CLUSTER = [page for page in PAGES if "farsolve local up" in code_of(page)]
+
+
+@pytest.mark.usefixtures("checkout")
+@pytest.mark.parametrize("page", WITH_OWN_CLUSTER)
+def test_a_page_that_starts_a_cluster_needs_no_other(page: str, scratch: Path,
+                                                     monkeypatch: pytest.MonkeyPatch) -> None:
+    run_page(page, scratch, monkeypatch)
+
+
+@pytest.mark.usefixtures("configured", "checkout")
+@pytest.mark.parametrize("page", [page for page in PAGES if code_of(page) and page not in WITH_OWN_CLUSTER])
+def test_the_blocks_of_a_page_run_in_order(page: str, scratch: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    run_page(page, scratch, monkeypatch)
