@@ -45,8 +45,9 @@ def _missing_privileges() -> bool:
     return subprocess.run(probe, capture_output=True).returncode != 0
 
 
-def pytest_runtest_setup(item: pytest.Item) -> None:
-    if item.get_closest_marker("wan") and _missing_privileges():
+def pytest_runtest_setup(item: pytest.Function) -> None:
+    # A trial's jobs last until its fault only because each of their steps waits for a round trip.
+    if (item.get_closest_marker("wan") or "new_trial" in item.fixturenames) and _missing_privileges():
         pytest.skip("emulating the links between sites needs root, network namespaces and TUN devices")
 
 
