@@ -8,6 +8,7 @@ from common import Example, NewCluster
 
 from farsolve_lab import Cluster, Json, System, wait_until
 
+pytestmark = pytest.mark.wan  # without the round trips, a job may end before its fault
 ODD = ["worker2", "worker4", "worker6"]
 EVERYWHERE = {"panel_width": 48, "precision": "fp64"}
 
