@@ -76,6 +76,15 @@ def disk_limit(cluster: Cluster, names: list[str], disk_mb: int) -> Iterator[Non
     cluster.restart(*names)
 
 
+def _copy_once_still(disk: Path, copy: Path) -> None:
+    """A node that was just paused may still finish a call that deletes or renames a file."""
+    try:
+        shutil.copytree(disk, copy)
+    except shutil.Error:
+        shutil.rmtree(copy)
+        shutil.copytree(disk, copy)
+
+
 class Backup:
     """A copy of some nodes' disks as they were at one instant."""
 
@@ -84,7 +93,7 @@ class Backup:
         self._disks = [Path(cluster.node(name).data_dir) for name in names]
         cluster.pause(*names)
         for disk in self._disks:
-            shutil.copytree(disk, disk.with_suffix(".backup"))
+            _copy_once_still(disk, disk.with_suffix(".backup"))
         cluster.resume(*names)
 
     def roll_back(self) -> None:
