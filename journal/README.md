@@ -162,6 +162,7 @@ day, and its figures are of that day too. [The documents](../docs/README.md) des
 - 0080 [The whole-cluster simulation](0080-simulation.md)
 - 0090 [An audit that knows only the promises](0090-audit.md)
 - 0140 [Planted bugs on a real cluster](0140-planted-bugs.md)
+- 0330 [An audit with several users and large jobs](0330-an-audit-with-an-office.md)
 - 0070 [The links between local sites](0070-local-links.md)
 - 0071 [One keeper process for a local cluster](0071-local-keeper.md)
 - 0290 [Fuzzing what nodes say to each other](0290-fuzzing-messages.md)
