@@ -393,4 +393,7 @@ def test_every_promise_holds_under_load_and_random_faults(
     assert not verdict.violations, str(verdict)
     assert verdict.counts["faults"] and verdict.counts["answers checked"], str(verdict)
     assert verdict.counts["requests of an intruder"] >= 10, str(verdict)
-    assert 2 * verdict.counts["ended across sites"] >= verdict.counts["solved"], str(verdict)
+    asked = verdict.counts["checked: asked for all sites"]
+    assert 4 * asked >= verdict.counts["solved"], str(verdict)
+    # A coordinator that dies may take a job's count of rounds with it.
+    assert verdict.counts["checked: asked for all sites, and got one"] <= max(1, asked / 10), str(verdict)

@@ -37,10 +37,22 @@ def _resumed_midway(job: Job) -> bool:
                for call in job.calls for recovery in call.job.get("recoveries", []))
 
 
+def _asked_for_all_sites(job: Job) -> bool:
+    """Reused factors cross no link, and a matrix of a few rows cannot be dealt to several sites."""
+    return all("--panel-width" in call.options and not call.matrix_of and call.recipe and call.recipe.n >= 4
+               for call in job.candidates)
+
+
+def _crossed_sites(job: Job) -> bool:
+    return bool(job.ending and job.ending.job.get("wan_rounds"))
+
+
 TRAITS: dict[str, Callable[[Job], bool]] = {
     "complex": lambda job: _recipe(job).family in COMPLEX or _recipe(job).complex_loads,
     "several load cases": lambda job: _recipe(job).load_cases > 1,
     "on a stored matrix": lambda job: bool(job.candidates[0].matrix_of),
+    "asked for all sites": _asked_for_all_sites,
+    "asked for all sites, and got one": lambda job: _asked_for_all_sites(job) and not _crossed_sites(job),
     "resumed in mid-factorisation": _resumed_midway}
 
 
@@ -54,7 +66,7 @@ def _counts(evidence: Evidence) -> dict[str, int]:
         "contested ids": sum(len({call.digest for call in job.submissions}) > 1 for job in jobs),
         "answers read": sum(bool(call.answer) for call in evidence.calls),
         "answers checked": len({(call.id, call.answer) for call in evidence.calls if call.answer}),
-        "ended across sites": sum(bool(job.ending and job.ending.job.get("wan_rounds")) for job in jobs),
+        "ended across sites": sum(map(_crossed_sites, jobs)),
         "recoveries": sum(max(len(call.job.get("recoveries", [])) for call in job.calls) for job in jobs),
     }
     solved = [job for job in jobs if any(call.answer for call in job.calls) and job.candidates]

@@ -37,6 +37,17 @@ def race(recorder: Recorder, verb: str, job_id: str, recipes: list[Recipe], vias
     return calls
 
 
+def draw_options(draw: random.Random, n: int) -> list[str]:
+    """Four jobs in five name a panel width, without which these sizes stay inside one site."""
+    options = ["--precision", "fp64"] if draw.random() < 0.4 else []
+    chance = draw.random()
+    if chance < 0.5:
+        options += ["--panel-width", str(math.ceil(n / draw.randint(1, MOST_STEPS)))]
+    elif chance < 0.8:
+        options += ["--panel-width", "256"]
+    return options
+
+
 class User:
     def __init__(self, recorder: Recorder, load: Load, name: str, known_ids: list[str],
                  stop: threading.Event) -> None:
@@ -170,16 +181,6 @@ class User:
         resized = replace(recipe, n=recipe.n + 1)
         return self._draw.choice([reseeded, reseeded, self._other_loads(recipe), resized])
 
-    def _options(self, n: int) -> list[str]:
-        """Four jobs in five name a panel width, without which these sizes stay inside one site."""
-        options = ["--precision", "fp64"] if self._draw.random() < 0.4 else []
-        chance = self._draw.random()
-        if chance < 0.5:
-            options += ["--panel-width", str(math.ceil(n / self._draw.randint(1, MOST_STEPS)))]
-        elif chance < 0.8:
-            options += ["--panel-width", "256"]
-        return options
-
     def _ask(self, verb: str, job_id: str = "", data: Data | None = None, matrix_of: str = "") -> Call:
         """A client pinned to one worker, which may be down, is less patient."""
         via = self._draw.choice(list(self._sites)) if self._draw.random() < 0.6 else ""
@@ -187,7 +188,7 @@ class User:
         if data:
             timeout_s += data.recipe.n**2 // 2_000_000
         return self._recorder.call(verb, job_id, data, via=via, timeout_s=timeout_s, matrix_of=matrix_of,
-                                   options=self._options(data.recipe.n) if data else [])
+                                   options=draw_options(self._draw, data.recipe.n) if data else [])
 
     def _insist(self, verb: str, job_id: str, data: Data | None = None, matrix_of: str = "") -> Call:
         for _ in range(REPEATS):
