@@ -6,6 +6,7 @@
 
 #include <deque>
 #include <set>
+#include <mutex>
 #include <thread>
 
 #include "core/address.hpp"
@@ -32,6 +33,7 @@ struct RawListener {
   asio::io_context context;
   Tcp::acceptor acceptor{context, {kLoopback, 0}};
   Tcp::socket accepted{context};
+  std::mutex closing;  // of `accepted`, by the relay's thread
 };
 
 // Makes the kernel drop all that comes to a socket, without a word to the sender, as a partition does.
@@ -67,6 +69,7 @@ void relay(RawListener& listener, const Address& target, Bytes flip_at) {
     flip_at -= count;
     if (!problem) asio::write(to, asio::buffer(bytes, count), problem);
   }
+  const std::lock_guard lock(listener.closing);
   from.close();
 }
 
@@ -251,7 +254,10 @@ TEST_F(SilentLink, ABlackHoledConnectionIsGivenUpWhenEncryptedToo) {
       a.send(links[busy].address(), "first");
       b.await_packets(1);
       EXPECT_THAT(a.losses, IsEmpty());
-      black_hole(links[busy].accepted.native_handle());
+      {
+        const std::lock_guard lock(links[busy].closing);
+        black_hole(links[busy].accepted.native_handle());
+      }
       if (busy) a.send(links[busy].address(), "into the void");
       a.await_loss();
     });
