@@ -124,6 +124,7 @@ day, and its figures are of that day too. [The documents](../docs/README.md) des
 - 0192 [The second run of 250,000](0192-the-second-250000.md)
 - 0202 [A thousand workers](0202-a-thousand-workers.md)
 - 0203 [A crowd at the voters](0203-a-crowd-at-the-voters.md)
+- 0205 [A thousand workers on 256 machines](0205-a-thousand-workers-on-machines.md)
 - 0341 [A cluster that grows into a crowd](0341-growing-into-a-crowd.md)
 - 0204 [Why a thousand processes collapsed](0204-why-a-thousand-processes-collapsed.md)
 
@@ -162,6 +163,7 @@ day, and its figures are of that day too. [The documents](../docs/README.md) des
 - 0080 [The whole-cluster simulation](0080-simulation.md)
 - 0090 [An audit that knows only the promises](0090-audit.md)
 - 0140 [Planted bugs on a real cluster](0140-planted-bugs.md)
+- 0326 [A storm that failed by chance](0326-a-storm-that-failed-by-chance.md)
 - 0330 [An audit with several users and large jobs](0330-an-audit-with-an-office.md)
 - 0070 [The links between local sites](0070-local-links.md)
 - 0071 [One keeper process for a local cluster](0071-local-keeper.md)

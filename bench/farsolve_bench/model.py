@@ -29,6 +29,8 @@ SCALINGS: dict[str, Callable[[int], int]] = {
     "Weak scaling: 1.95 GB a machine": lambda machines: round(15_625 * machines**0.5)}
 PRECISIONS = ("fp32", "fp64")
 FAULTS = ("paused", "crash", "kill", "cut")
+QUICKER = "quicker"  # machines: plotted, and left out of the fit and the predictions
+SHARED = "shared_cores"  # by 1,000 workers
 PLAYERS = 5
 
 Row = dict[str, Any]
@@ -60,7 +62,7 @@ def _upload_rate(runs: list[Row], machines: int) -> float:
     """For each machine, on the measured cluster that is nearest in size."""
     nearest = min((run["machines"] for run in runs), key=lambda size: abs(size - machines))
     return float(statistics.median(8 * run["n"] ** 2 / nearest / run["upload_s"] for run in runs
-                                   if run["machines"] == nearest))
+                                   if run["machines"] == nearest and QUICKER not in run["conditions"]))
 
 
 def _play(runs: list[Row], days: list[Row]) -> list[list[Row]]:
@@ -69,9 +71,14 @@ def _play(runs: list[Row], days: list[Row]) -> list[list[Row]]:
 
 
 def _mark(axes: Any, runs: list[Row], value: Callable[[Row], float], name: str, colour: str) -> None:
-    healthy = [run for run in runs if run["conditions"] == "healthy"]
-    faulty = [run for run in runs if any(fault in run["conditions"] for fault in FAULTS)]
-    for some, marker, label in (healthy, "o", "measured"), (faulty, "x", "measured with faults"):
+    healthy = [run for run in runs if run["conditions"] in ("healthy", QUICKER)]
+    shared = [run for run in runs if SHARED in run["conditions"]]
+    faulty = [run for run in runs
+              if any(fault in run["conditions"] for fault in FAULTS) and run not in shared]
+    kinds = (healthy, "o", "measured"), (faulty, "x", "measured with faults"), (shared, "^", "1,000 workers")
+    for some, marker, label in kinds:
+        if not some:
+            continue
         axes.loglog([run["machines"] for run in some], [value(run) for run in some], marker, color=colour,
                     label=f"{name}, {label}")
 

@@ -94,7 +94,7 @@ def lead(machine: Machine, job: Job) -> dict[str, Any]:
         share.end_of("upload")
         document, sightings = watch(machine, job.id, began_s, polls)
         share.end_of("solve")
-    record = {"run": asdict(job), "workers": len(machine.worker_hosts), "began_at_s": began_s,
+    record = {"run": asdict(job), "workers": len(machine.workers), "began_at_s": began_s,
               "upload_s": upload_s, "total_s": sightings[-1].at_s, "job": document,
               "stalls": stalls(sightings), "estimate": estimate, "machines": []}
     record_file = machine.folder / f"{job.id}.json"
