@@ -31,8 +31,6 @@ The machine was too busy to time the whole suite before and after.
 
 ## What still fails on two cores
 
-Both tests are left as they are.
-
 - The job that is restored from a snapshot has d = 3, and did not reach 70% in the test's 180 s. On many cores that test takes 210 s of processor time,
-  more in the engine's maps and `malloc` than anywhere else, and about 1% in the product kernel. Cheaper bookkeeping for tiny tiles would mend it.
-- The storm kept every promise, but only 7 of its 17 jobs ran across sites, and it demands half. Four jobs in five are drawn to do so; why so few did is not known.
+  more in the engine's maps and `malloc` than anywhere else, and about 1% in the product kernel. Cheaper bookkeeping for tiny tiles would mend it. The test is left as it is.
+- The storm kept every promise, but only 7 of its 17 jobs ran across sites, and it demands half. That was [the test's own fault](0326-a-storm-that-failed-by-chance.md); its replacement has not been run on two cores.
