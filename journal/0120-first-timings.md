@@ -1,6 +1,6 @@
 # What the first timings at n = 32,000 showed
 
-The figures are in [docs/results.md](../docs/results.md) and [docs/recovery-results.md](../docs/recovery-results.md).
+The figures are in [0350](0350-earlier-timings.md).
 
 **The first large run on a fresh machine is slow.** On three machines it took 61.2, 59.9 and 64.9 s, with uploads of
 14 to 18 s. The fastest later runs took 45.7 and 46.4 s, with uploads under 10 s. Memory that the guest touches for
@@ -23,7 +23,7 @@ Commit bb3eb67 answers the last two points. It has not been timed yet.
 
 With moves made harder (bb3eb67), all five healthy FP64 runs with default settings sent 1.64 times the matrix and
 moved no tiles. Crashes cost 1.09 to 1.28 times the fastest healthy run on their machine, site cuts 1.37 to 1.63, and
-every fault that fell was in `recoveries`. [The results](../docs/recovery-results.md) list each run.
+every fault that fell was in `recoveries`. [The results](0350-earlier-timings.md#faults) list each run.
 
 - The pacer is still too eager. In 8 of the 20 pinned runs it logged, before any fault, that it meant to move tiles.
   In only two did tiles move. Why the others came to nothing was not looked into.

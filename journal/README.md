@@ -120,6 +120,8 @@ day, and its figures are of that day too. [The documents](../docs/README.md) des
 ## Large clusters
 
 - 0120 [What the first timings at n = 32,000 showed](0120-first-timings.md)
+- 0350 [Earlier timings on one machine](0350-earlier-timings.md)
+- 0351 [The timings of the finished system](0351-the-last-timings.md)
 - 0191 [The first upload to 256 machines collapsed](0191-the-first-upload-to-256.md)
 - 0192 [The second run of 250,000](0192-the-second-250000.md)
 - 0202 [A thousand workers](0202-a-thousand-workers.md)
