@@ -17,7 +17,7 @@ from farsolve_audit.checker import check
 from farsolve_audit.data import Recipe, file_digest, make
 from farsolve_audit.history import ANSWERS, EVERY_WORKER, HISTORY, Call, Fault, Lines, read_calls
 from farsolve_audit.promises.evidence import Evidence
-from farsolve_audit.promises.resumes import check_progress
+from farsolve_audit.promises.resumes import check_progress, check_rejoining
 from farsolve_lab import program
 
 OURS = Recipe("dam", 90, 1, load_cases=2, load_seed=5)
@@ -251,6 +251,15 @@ def test_something_must_be_solved_during_a_long_fault_that_leaves_a_quorum(
     story.read()  # at 60 s
     fault = Fault("cut", 5, end, without_quorum=without_quorum)
     assert any(check_progress([fault], [Evidence(story.calls, story.folder, program())])) == broken
+
+
+@pytest.mark.parametrize("healed,broken", [(15, True), (55, False)])
+def test_a_worker_must_serve_again_within_a_minute_of_its_fault(
+        story: Story, healed: float, broken: bool) -> None:
+    for _ in range(10):
+        story.add("status", exit=3, via="worker1")  # from 10 s to 100 s
+    faults = [Fault("kill", 5, healed, ["worker1"]), Fault("kill", 5, 200, ["worker2"])]
+    assert any(check_rejoining(faults, story.calls)) == broken
 
 
 def test_an_acknowledgement_from_one_site_is_rejected(story: Story) -> None:

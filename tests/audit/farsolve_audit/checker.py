@@ -92,6 +92,7 @@ def check_office(folder: Path, program: Path, faults_file: Path | None, max_lost
     violations += resumes.check_progress(faults, list(users.values()))
     clerical = read_calls(folder / ACCOUNTS)
     violations += accounts.check(clerical)
+    violations += resumes.check_rejoining(faults, sum((user.calls for user in users.values()), clerical))
     counts: Counter[str] = Counter()
     for verdict in verdicts.values():
         counts.update(verdict.counts)

@@ -1,12 +1,14 @@
 """Promise 4. A job resumes from its checkpoint, and nothing happens without a quorum of sites."""
 
 from collections.abc import Iterator
+from itertools import groupby
 
 from ..history import EVERY_WORKER, Call, Fault
 from .evidence import Evidence, Job, Violation
 
 NOTICE_S = 15  # for a worker to find that it has no quorum
 ADVANCE_S = 45  # for a cluster with a quorum to solve something
+REJOIN_S = 60  # for a worker to serve again once its fault has healed
 NEEDS_FP64 = ("twin-rows", "complex-condition-1e6")
 
 
@@ -33,6 +35,23 @@ def check_progress(faults: list[Fault], users: list[Evidence]) -> Iterator[Viola
     for fault in filter(allows_progress, faults):
         if not any(solved_during(job, fault) for user in users for job in user.jobs.values()):
             yield Violation("resumes.advances", f"nothing was solved during {fault}")
+
+
+def check_rejoining(faults: list[Fault], calls: list[Call]) -> Iterator[Violation]:
+    """Jobs go on without a worker that hangs, and its next restart hides it, so no other rule sees one."""
+    pinned = sorted((call for call in calls if call.via and call.exit is not None),
+                    key=lambda call: (call.via, call.start))
+    for (worker, refused), run in groupby(pinned, lambda call: (call.via, call.exit == 3 and not call.job)):
+        own = [fault for fault in faults if {worker, EVERY_WORKER} & {*fault.targets, *fault.without_quorum}]
+        unexcused: dict[int, list[Call]] = {}  # by the number of its faults that had begun
+        for call in run if refused else []:
+            begun = [fault for fault in own if fault.start < call.end]
+            if all(fault.end < call.start for fault in begun):
+                unexcused.setdefault(len(begun), []).append(call)
+        for spell in unexcused.values():
+            if len(spell) >= 5 and (seconds := spell[-1].start - spell[0].start) > REJOIN_S:
+                yield Violation("resumes.rejoins", f"{worker} served none of {len(spell)} requests in "
+                                                   f"{seconds:.0f} s without a fault, from {spell[0]}")
 
 
 def allows_progress(fault: Fault) -> bool:
