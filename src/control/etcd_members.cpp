@@ -7,7 +7,8 @@
 namespace farsolve::control {
 namespace {
 
-constexpr Seconds kProbePatience{1.5};
+// Longer than a connection may take: a call that times out drops its own, and the next starts afresh.
+constexpr Seconds kProbePatience{4.5};
 constexpr Seconds kPatience{2};  // of two changes at once, etcd drops one without a word
 
 template <class Message>

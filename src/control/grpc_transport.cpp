@@ -2,6 +2,7 @@
 #include <grpcpp/generic/generic_stub.h>
 #include <grpcpp/grpcpp.h>
 
+#include <cstdlib>
 #include <map>
 #include <mutex>
 #include <set>
@@ -16,6 +17,10 @@ unsigned gpr_cpu_current_cpu() { return 0; }
 
 namespace farsolve::control {
 namespace {
+
+// Names are looked up as by the rest of the node. gRPC's own resolver asks DNS even for a name in /etc/hosts,
+// and when DNS refuses, it can spin for ever on a socket that it has closed. Set before any thread starts.
+[[maybe_unused]] const int kUsesSystemResolver = setenv("GRPC_DNS_RESOLVER", "native", 1);
 
 std::shared_ptr<grpc::ChannelCredentials> for_grpc(const Credentials& own) {
   if (own.ca.empty()) return grpc::InsecureChannelCredentials();
