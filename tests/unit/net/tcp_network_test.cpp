@@ -5,8 +5,8 @@
 #include <poll.h>
 
 #include <deque>
-#include <set>
 #include <mutex>
+#include <set>
 #include <thread>
 
 #include "core/address.hpp"
