@@ -103,6 +103,7 @@ day, and its figures are of that day too. [The documents](../docs/README.md) des
 
 ## The network
 
+- 0327 [gRPC's resolver: a worker that spins, and a voter that stays out](0327-the-resolver.md)
 - 0010 [Plain TCP between nodes, not gRPC](0010-tcp-against-grpc.md)
 - 0011 [Bursts and cuts on long links](0011-tcp-on-long-links.md)
 - 0182 [Where a byte's time goes: fresh pages and new connections](0182-pages-and-windows.md)
