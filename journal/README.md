@@ -78,6 +78,7 @@ day, and its figures are of that day too. [The documents](../docs/README.md) des
 - 0040 [Two copies, and one code across all workers](0040-store-code.md)
 - 0041 [Telling a dead holder from a busy one](0041-store-silence.md)
 - 0042 [An inventory without every fragment's digest](0042-store-inventory.md)
+- 0328 [A false all-clear from the wardens](0328-a-false-all-clear.md)
 - 0342 [Who repairs, who collects, and the wardens' connections](0342-wardens-and-collectors.md)
 - 0340 [Factors go with their matrix](0340-factors-go-with-their-matrix.md)
 - 0337 [A failed sync stays failed](0337-a-failed-sync-stays-failed.md)

@@ -74,7 +74,8 @@ Warden::Warden(Runtime& runtime, Rpc& rpc, Peers& peers, Shelf& shelf, Mender& m
     on_alert(alert);
     return pb::StoreDone();
   }));
-  services_.push_back(serve<pb::StoreAskProtection>(rpc, [this](const auto&) { return summary(); }));
+  services_.push_back(
+      serve<pb::StoreAskProtection>(rpc, [this](const auto& ask) { return summary(ask.alone()); }));
   services_.push_back(rpc.listen<pb::StoreReconsider>([this](const Address&, const auto& hint, Buffer) {
     if (wards_.contains(hint.bucket())) alerted_.insert(hint.bucket());
   }));
@@ -182,10 +183,12 @@ std::vector<BlockId> Warden::review(const Survey& found, Ward& ward) {
   return overdue;
 }
 
-pb::StoreProtection Warden::summary() const {
+// A worker that has just started also knows of no other, and with an empty disk it finds nothing amiss. So
+// only the asker can say that there is nobody to tell.
+pb::StoreProtection Warden::summary(bool alone) const {
   pb::StoreProtection sum;
   const auto roster = peers_.roster();
-  const bool accounted_for = lookout_.has_reported_start() || roster->workers().size() == 1;
+  const bool accounted_for = lookout_.has_reported_start() || alone;
   sum.set_complete(accounted_for && !list_is_stale_ && !listing_ && membership_ == membership_hash(*roster));
   for (const auto& [bucket, ward] : wards_) add_to(sum, ward.protection);
   return sum;
@@ -194,8 +197,9 @@ pb::StoreProtection Warden::summary() const {
 Protection ask_wardens(Peers& peers) {
   const auto roster = peers.roster();
   const std::vector<Member> all = wardens(*roster);
-  const auto replies =
-      peers.ask<pb::StoreProtection>(all, pb::StoreAskProtection(), Peers::Wait::unless_silent);
+  pb::StoreAskProtection ask;
+  ask.set_alone(roster->workers().size() == 1);
+  const auto replies = peers.ask<pb::StoreProtection>(all, ask, Peers::Wait::unless_silent);
   pb::StoreProtection sum;
   sum.set_complete(replies.size() == all.size());
   for (const auto& [warden, reply] : replies) add_to(sum, reply);

@@ -30,7 +30,7 @@ class Warden {
   void inspect(const std::string& bucket, Ward& ward);
   // Returns the blocks to repair now, and sets when the others will be due.
   static std::vector<BlockId> review(const Survey& found, Ward& ward);
-  pb::StoreProtection summary() const;
+  pb::StoreProtection summary(bool alone) const;
 
   Peers& peers_;
   Mender& mender_;

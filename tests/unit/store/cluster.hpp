@@ -155,11 +155,14 @@ class Cluster {
     return Retention::keep;
   };
 
+  Names uninformed;  // have yet to read the directory
+
   struct View final : Directory {
     View(Cluster& cluster, std::string name) : cluster(cluster), name(std::move(name)) {}
     const Member& self() const override { return cluster.members_.at(name); }
     const Names& sites() const override { return cluster.sites_; }
     std::vector<Member> workers() const override {
+      if (std::ranges::count(cluster.uninformed, name) > 0) return {self()};
       std::vector<Member> all;
       for (const auto& entry : cluster.members_) all.push_back(entry.second);
       return all;

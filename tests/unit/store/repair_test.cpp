@@ -144,6 +144,24 @@ TEST(Repair, ShowsInTheClustersProtection) {
   });
 }
 
+TEST(Repair, IsNotReportedDoneByWipedWorkersThatHaveYetToReadTheDirectory) {
+  for_seeds(3, {2, 2, 2, 2}, Cluster::Upkeep::on, [](Cluster& cluster) {
+    const Names workers = cluster.some(4);
+    const auto protection = [&] { return cluster.on(workers[3], [](Store& s) { return s.protection(); }); };
+    cluster.fill("matrix", 12);
+    ASSERT_TRUE(world::eventually([&] { return protection().complete && protection().blocks == 12; }));
+
+    cluster.uninformed = {workers[0], workers[1], workers[2]};
+    for (const std::string& name : cluster.uninformed) {
+      cluster.world.node(name).wipe();
+      cluster.world.node(name).restart();
+    }
+    EXPECT_FALSE(world::eventually([&] { return protection().complete; }, Seconds(3)));
+    cluster.uninformed.clear();
+    EXPECT_TRUE(world::eventually([&] { return protection().complete; }));
+  });
+}
+
 TEST(Protect, RestoresACacheThatLostItsSparesOrSaysThatItIsGone) {
   for_seeds_with_upkeep(5, [](Cluster& cluster) {
     const auto blocks = cluster.fill("matrix", 32);
