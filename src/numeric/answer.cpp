@@ -5,6 +5,7 @@
 
 #include "core/probe.hpp"
 #include "numeric/condition.hpp"
+#include "numeric/motion.hpp"
 #include "numeric/refinement.hpp"
 
 namespace farsolve::numeric {
@@ -16,6 +17,9 @@ constexpr Index kMaxBatch = 16'384;  // a column's refinement takes 2 KB, howeve
 
 // LAPACK's threshold: the inverse of FP64's unit round-off.
 constexpr double kSingularCondition = 2 / kEpsilon;
+// From here on, a small backward error is not taken to mean that x has a digit: its error is measured.
+constexpr double kDoubtfulCondition = 1e11;
+constexpr double kNoDigitError = 0.1;
 constexpr double kWarningError = 1e-6;
 
 // As small as sound FP64 factors get it. Lesser ones must reach the tolerable error, or make way.
@@ -26,6 +30,10 @@ constexpr Goal kProbeGoal{&Errors::residual, 1e-7, 1e-7};
 // Low-precision factors that are far off in k directions leave a residual of about √k·‖c‖ or more, and GCR
 // takes a step for each.
 constexpr double kHopelessResidual = 100;
+
+std::string followed_by(std::string text, std::string_view sentence) {
+  return sentence.empty() ? text : fmt::format("{} {}", text, sentence);
+}
 
 // A right-hand side that has nothing to do with the matrix, so that a singular system cannot satisfy it.
 template <Entry E>
@@ -48,7 +56,8 @@ class Search {
     system_.compute([&] { list_loads(); });
     const Index batch_size = std::clamp(kBatchBytes / (b_.rows * Index(sizeof(E))), kMinBatch, kMaxBatch);
     std::span<const Index> rest = loads_;
-    const bool certified = system_.certificate && system_.low_precision();
+    const bool certified =
+        system_.certificate && system_.low_precision() && system_.certificate->condition < kDoubtfulCondition;
     if (certified) {
       answer_.condition_estimate = system_.certificate->condition;
       inverse_.unscaled = std::exp2(Wide(system_.certificate->log2_inverse_norm));
@@ -97,6 +106,7 @@ class Search {
     const auto refine = [&] { Refinement<E>::refine(system_, gate_, batch); };
     if (first) {
       system_.both(refine, [&] { inverse_ = estimate_inverse_norms(system_); });
+      system_.compute([&] { motion_ = describe_motion<E>(batch.back().trial().y); });
       judge_matrix(batch.back());
     } else {
       refine();
@@ -105,6 +115,7 @@ class Search {
       answer_.refinement_steps = std::max(answer_.refinement_steps, std::ssize(refinement.steps()) - 1);
     }
     for (std::size_t k = 0; solved() && k < columns.size(); ++k) judge_load(columns[k], batch[k]);
+    if (solved() && answer_.condition_estimate >= kDoubtfulCondition) judge_digits(columns, batch);
     if (solved()) deliver(columns, batch);
   }
 
@@ -134,13 +145,8 @@ class Search {
   void refuse_matrix(double condition, double factor_error) {
     const std::string evidence =
         fmt::format("its condition number after scaling is at least {:.0e}", condition);
-    if (system_.low_precision() && (sound_ || factor_error == kInfinity)) {
-      refuse(Verdict::ill_conditioned,
-             fmt::format(
-                 "Low-precision factors cannot tell this matrix from a singular one ({}). It needs FP64.",
-                 evidence));
-    } else if (sound_) {
-      refuse(Verdict::singular, singular_reason(evidence));
+    if (sound_ || (system_.low_precision() && factor_error == kInfinity)) {
+      refuse_as_singular(evidence);
     } else if (factor_error == kInfinity) {
       refuse(Verdict::inaccurate,
              "Solving with the factors overflowed. If every attempt ends so, the matrix is "
@@ -151,6 +157,14 @@ class Search {
                          "their elements grew too much, or they were damaged.",
                          factor_error));
     }
+  }
+
+  void refuse_as_singular(std::string_view evidence) {
+    if (!system_.low_precision()) return refuse(Verdict::singular, singular_reason(evidence, motion_));
+    refuse(
+        Verdict::ill_conditioned,
+        fmt::format("Low-precision factors cannot tell this matrix from a singular one ({}). It needs FP64.",
+                    evidence));
   }
 
   // A singular matrix's factors are nonsingular by their rounding errors alone, which can put the
@@ -164,11 +178,34 @@ class Search {
   void judge_load(Index column, const Refinement<E>& load) {
     const Errors& errors = load.best().errors;
     const bool best_possible = sound_ && !system_.low_precision();
-    if (gate_.passes(errors) && (best_possible || load.tolerable())) return;
+    if (gate_.backward_stable(errors) && (best_possible || load.tolerable())) {
+      if (gate_.passes(errors)) return;
+      return refuse_as_singular(
+          fmt::format("even the best x leaves a residual of {:.1f}% of right-hand side {}",
+                      100 * errors.relative_residual, column / system_.columns_per_load));
+    }
     refuse(Verdict::inaccurate,
            fmt::format("Refinement of right-hand side {} stopped at a backward error of {:.1e} ({:.1e} "
                        "componentwise), which is not accurate enough.",
                        column / system_.columns_per_load, errors.normwise, errors.unguarded));
+  }
+
+  // The correction that one more step would make is the error of y, since the probe has settled.
+  void judge_digits(std::span<const Index> columns, std::span<Refinement<E>> batch) {
+    if (columns.empty()) return;
+    std::vector<Trial<E>*> trials;
+    for (Refinement<E>& load : batch.first(columns.size())) trials.push_back(&load.trial());
+    const Matrix<E> residuals(b_.rows, std::ssize(trials));
+    for (Index k = 0; const Measurement<E>& measurement : gate_.measure(trials))
+      std::ranges::copy(measurement.residual, residuals.column(k++));
+    const Matrix<E> corrections = system_.solve(Op::plain, residuals);
+    for (Index k = 0; k < residuals.cols; ++k) {
+      const double error = max_abs<E>(corrections.col_range(k, k + 1)) /
+                           max_abs<E>({trials[k]->y.data(), b_.rows, 1, b_.rows});
+      if (error < kNoDigitError) continue;
+      return refuse_as_singular(fmt::format("no digit of x for right-hand side {} survives rounding",
+                                            columns[k] / system_.columns_per_load));
+    }
   }
 
   // Unscaling is exact unless x leaves FP64's range. Then the rounded x must pass the gate itself.
@@ -212,8 +249,9 @@ class Search {
     const int digits = int(-std::log10(error));
     const std::string trust =
         digits < 1 ? "Possibly no digit" : fmt::format("Only about {} of the 16 digits", digits);
+    const bool ill_conditioned = condition * kEpsilon * 1000 >= error;
     const std::string cause =
-        condition * kEpsilon * 1000 >= error
+        ill_conditioned
             ? fmt::format(
                   "the matrix is ill-conditioned (about {:.0e} after scaling). Look for weak supports, very "
                   "thin parts and nearly coincident elements",
@@ -222,6 +260,7 @@ class Search {
               "are held";
     answer_.warning = fmt::format(
         "{} of x's largest entries can be trusted, although x fits the equations: {}.", trust, cause);
+    if (ill_conditioned) answer_.warning = followed_by(answer_.warning, motion_);
   }
 
   const RemoteSystem<E>& system_;
@@ -229,6 +268,7 @@ class Search {
   View<const E> b_;
   std::vector<Index> loads_;
   InverseNorms inverse_;
+  std::string motion_;  // of the probe's solution, in which the weakest directions stand out
   bool sound_ = false;  // the factors are as good as their precision allows
   Answer<E> answer_{{.verdict = Verdict::solved}};
 };
@@ -244,12 +284,12 @@ Answer<E> find_answer(const RemoteSystem<E>& system, In<E> b) {
 #define INSTANTIATE(E) template Answer<E> find_answer<E>(const RemoteSystem<E>&, In<E>);
 FARSOLVE_FOR_EACH_ENTRY(INSTANTIATE)
 
-std::string singular_reason(std::string_view evidence) {
-  return fmt::format(
-      "The matrix is singular to working precision ({}), so the system has no unique solution. "
-      "Check the model for missing supports that let a part move freely, for duplicated or coincident "
-      "elements, and for boundary conditions that fix no reference value.",
-      evidence);
+std::string singular_reason(std::string_view evidence, std::string_view motion) {
+  const std::string finding = fmt::format(
+      "The model seems free to move: its matrix is singular to working precision ({}).", evidence);
+  return followed_by(followed_by(finding, motion),
+                     "Check it for missing supports, for duplicated or coincident elements, and for boundary "
+                     "conditions that fix no reference value.");
 }
 
 }  // namespace farsolve::numeric

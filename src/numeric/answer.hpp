@@ -37,7 +37,8 @@ struct Answer : Findings {
 template <Entry E>
 Answer<E> find_answer(const RemoteSystem<E>& system, In<E> b);
 
-// What to tell the engineer about a singular matrix, given a clause that says how it showed.
-std::string singular_reason(std::string_view evidence);
+// What to tell the engineer about a singular matrix, given a clause that says how it showed, and perhaps
+// a sentence from describe_motion().
+std::string singular_reason(std::string_view evidence, std::string_view motion = "");
 
 }  // namespace farsolve::numeric

@@ -11,10 +11,13 @@ std::vector<Wide> powers_of_two(const std::vector<int>& exponents, int sign) {
 
 struct Norms {
   Wide one = 0;
+  Wide squares = 0;
   Wide inf = 0;
 
+  Wide two() const { return std::sqrt(squares); }
   void add(Wide magnitude) {
     one += magnitude;
+    squares += magnitude * magnitude;
     inf = std::max(inf, magnitude);
   }
 };
@@ -106,7 +109,7 @@ Measurement<E> Gate<E>::compare(const Trial<E>& trial, const E* product, const d
   // We do so only if its residual is below the rounding of y too.
   const Wide vanishing_size = 1000 * n_ * kEpsilon * y.inf, vanishing_residual = kEpsilon * y.inf;
   const Wide per_unit = 1 / unit;
-  Wide unguarded = 0, guarded = 0, squares = 0;
+  Wide unguarded = 0, guarded = 0;
   Measurement<E> result{.residual = Vector<E>(n_)};
   for (Index i = 0; i < n_; ++i) {
     const auto residual = widened(trial.c[i]) - widened(product[i]) * per_unit;
@@ -114,7 +117,6 @@ Measurement<E> Gate<E>::compare(const Trial<E>& trial, const E* product, const d
     const Wide size = magnitude[i] * per_unit + modulus(widened(trial.c[i]));
     result.residual[i] = E(residual);
     r.add(error), unscaled_r.add(error * row_unscale_[i]), sizes.add(size);
-    squares += error * error;
     if (error == 0) continue;
     const bool vanishes = size <= vanishing_size && error <= vanishing_residual;
     const Wide ratio = std::abs(error / size);
@@ -125,11 +127,14 @@ Measurement<E> Gate<E>::compare(const Trial<E>& trial, const E* product, const d
 
   const Scaling& scaling = system_.scaling;
   const Wide norm_a = scaling.norm_inf * wide_power_of_two(scaling.norm_inf_exponent);
+  // The roundings of a row's terms add up as squares, and no term is much larger than ‖y‖∞.
+  const Wide rounding = kEpsilon / 2 * std::sqrt(y.inf * sizes.inf);
   result.errors = {.normwise = double(unscaled_r.inf / (norm_a * x.inf + b.inf)),
                    .unguarded = double(unguarded),
                    .componentwise = double(unguarded <= bound() ? unguarded : guarded),
                    .scaled_normwise = double(r.one / (scaling.norm1 * y.one + c.one)),
-                   .residual = double(std::sqrt(squares)),
+                   .residual = double(r.two()),
+                   .relative_residual = double(std::max((r.inf + rounding) / c.inf, r.two() / c.two())),
                    .perturbation = (r.inf + kEpsilon * sizes.inf) / x.inf};
   return result;
 }

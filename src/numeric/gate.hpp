@@ -32,6 +32,8 @@ struct Errors {
   double scaled_normwise = kInfinity;
   // ‖c − Sy‖₂
   double residual = kInfinity;
+  // ‖c − Sy‖ / ‖c‖ in the ∞-norm or the 2-norm, whichever is worse, with what rounding may hide of it.
+  double relative_residual = kInfinity;
   // Times ‖C·S⁻¹‖∞, it estimates ‖δx‖∞ / ‖x‖∞.
   Wide perturbation = kInfinity;
 };
@@ -50,8 +52,13 @@ class Gate {
 
   // A complex load's normwise error can be √2 times the larger of its two parts'.
   double bound() const { return 100 * double(n_) * kEpsilon / std::sqrt(system_.columns_per_load); }
-  bool passes(const Errors& errors) const {
+  bool backward_stable(const Errors& errors) const {
     return errors.normwise <= bound() && errors.componentwise <= bound();
+  }
+  // A huge x has a tiny backward error however large its residual is. The promise is 1%, and scaling by
+  // powers of two may hide a factor of two.
+  bool passes(const Errors& errors) const {
+    return backward_stable(errors) && errors.relative_residual <= 0.005 / std::sqrt(system_.columns_per_load);
   }
 
   // With y = 0. `b` must be finite and not all zero.

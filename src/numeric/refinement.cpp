@@ -7,6 +7,8 @@ namespace farsolve::numeric {
 namespace {
 
 constexpr Index kMaxSteps = 40;
+// Above this, a further step may decide whether the gate is passed, however small the backward error is.
+constexpr double kAmpleResidual = 1e-3;
 constexpr Bytes kDirectionBytes = 256 * kMiB;
 
 // The steps over which progress is judged. GCR stands still while it finds the few directions in which
@@ -158,8 +160,9 @@ bool Refinement<E>::gaining(double Errors::*measure, Index span) const {
 
 template <Entry E>
 bool Refinement<E>::finished(Index patience) const {
-  if (best().errors.*goal_.measure <= goal_.target || (tolerable() && !gaining(goal_.measure, 1)))
-    return true;
+  const Errors& errors = best().errors;
+  if (errors.*goal_.measure <= goal_.target && errors.relative_residual <= kAmpleResidual) return true;
+  if (tolerable() && !gaining(goal_.measure, 1)) return true;
   if (std::ssize(steps_) == kMaxSteps || steps_.back().errors.residual == kInfinity) return true;
   if (steps_.back().errors.*goal_.measure > goal_.hopeless) return true;
   return !gaining(goal_.measure, patience) && !gaining(&Errors::residual, patience);

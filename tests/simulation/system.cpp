@@ -118,7 +118,10 @@ double System::backward_error(const Buffer& x) const {
 
 bool System::may_be_refused() const {
   constexpr double kNearlySingular = 1e14;
-  return family.nature == examples::Nature::singular || condition > kNearlySingular;
+  // From here on, a load that pushes along the weakest direction can leave a residual of 1%.
+  constexpr double kBarelySupported = 1e13;
+  return family.nature == examples::Nature::singular ||
+         condition > (family.nature == examples::Nature::borderline ? kBarelySupported : kNearlySingular);
 }
 
 bool System::is_well_behaved(bool in_fp64) const {

@@ -26,10 +26,14 @@ def catalogue() -> list[Family]:
     return [Family(**fields) for fields in farsolve("example", list=True, json=True).checked().json]
 
 
-def measure(system: System, x: Array) -> Errors:
-    """In extended precision, whose range holds every product and whose rounding is far below ε."""
+def _widened(system: System, x: Array) -> list[Array]:
+    """A, b and x in extended precision, whose range holds every product and whose rounding is far below ε."""
     wide = np.result_type(x, np.longdouble)
-    a, b, x = (np.asarray(values, wide) for values in (np.load(system.a), np.load(system.b), x))
+    return [np.asarray(values, wide) for values in (np.load(system.a), np.load(system.b), x)]
+
+
+def measure(system: System, x: Array) -> Errors:
+    a, b, x = _widened(system, x)
     with np.errstate(invalid="ignore", divide="ignore"):
         residual = np.abs(b - a @ x)
         a, b, x = np.abs(a), np.abs(b), np.abs(x)
@@ -40,6 +44,15 @@ def measure(system: System, x: Array) -> Errors:
                   float(componentwise.max(where=inexact, initial=0)), 100 * len(b) * EPSILON)
 
 
+def relative_residual(system: System, x: Array) -> float:
+    """‖b − Ax‖∞ / ‖b‖∞, with each row divided by its largest entry."""
+    a, b, x = _widened(system, x)
+    with np.errstate(invalid="ignore", divide="ignore"):
+        largest = np.abs(a).max(axis=1)
+        residual = (np.abs(b - a @ x) / largest).max()
+        return float(residual and residual / (np.abs(b) / largest).max())
+
+
 @dataclass(frozen=True)
 class Reference:
     """What dgesvx or zgesvx, with equilibration and refinement, makes of a system."""
@@ -48,17 +61,19 @@ class Reference:
     berr: float
     rcond: float
     errors: Errors
+    residual: float
 
     @staticmethod
     def of(system: System) -> "Reference":
         threadpool_limits(1)  # beside a busy cluster, OpenBLAS's threads spin for seconds on each other
         a, b = np.load(system.a), np.load(system.b)
         *_, x, rcond, _, berr, info = lapack.get_lapack_funcs("gesvx", (a, b))(a, b[:, None], fact="E")
-        return Reference(info, float(berr[0]), rcond, measure(system, x[:, 0]))
+        return Reference(info, float(berr[0]), rcond, measure(system, x[:, 0]),
+                         relative_residual(system, x[:, 0]))
 
     @property
     def solved(self) -> bool:
-        return self.info == 0 and self.berr <= self.errors.bound
+        return self.info == 0 and self.berr <= self.errors.bound and self.residual <= 1e-4
 
 
 @dataclass(frozen=True)
@@ -72,6 +87,7 @@ class Trial:
     job: Json
     exit_code: int
     errors: Errors | None  # of the x that was written, if one was
+    residual: float = 0
 
     @staticmethod
     def run(cluster: Cluster, family: Family, system: System, reference: Reference, precision: str,
@@ -81,8 +97,11 @@ class Trial:
                             panel_width=panel_width)
         job = (reply if reply.code == 1 else reply.checked()).json
         cluster.run("delete", job["id"]).checked()
-        errors = measure(system, np.load(system.x)) if system.x.exists() else None
-        return Trial(family, reference, precision, panel_width, job, reply.code, errors)
+        if not system.x.exists():
+            return Trial(family, reference, precision, panel_width, job, reply.code, None)
+        x = np.load(system.x)
+        return Trial(family, reference, precision, panel_width, job, reply.code, measure(system, x),
+                     relative_residual(system, x))
 
     def complaints(self) -> list[str]:
         """Every way in which the outcome falls short. There should be none."""
@@ -104,6 +123,7 @@ class Trial:
     def _rules_for_an_answer(self, errors: Errors) -> dict[str, bool]:
         rules = {
             "a singular system got an x": self.family.nature != "singular",
+            f"the residual is {self.residual:.1%} of the right-hand side": self.residual <= 0.01,
             "there is an x, but the job is not solved": (self.job["state"], self.exit_code) == ("solved", 0),
         }
         theirs = self.reference.errors

@@ -55,6 +55,20 @@ std::unique_ptr<Example> condition(Index n, Noise noise) {
   });
 }
 
+// A floating body on soft springs, with a phase for each equation and each unknown.
+template <int Orders>
+std::unique_ptr<Example> on_springs(Index n, Noise noise) {
+  const std::shared_ptr<Example> real =
+      make_example(fmt::format("springs-1e-{}", Orders), n, noise.bits(0)).value();
+  return from_complex_equations(n, [=, phases = noise.branch(kPhaseBranch)](Index i, ComplexRow row) {
+    std::vector<double> entries(n), load(1);
+    real->fill(i, entries, load);
+    for (Index j = 0; j < n; ++j)
+      row[j] = entries[j] * phasor(phases.uniform(n + i)) * phasor(phases.uniform(j));
+    return load[0] * phasor(phases.uniform(n + i));
+  });
+}
+
 // Exactly singular as stored. The rows are differences of random rows around a ring, each times a power of i.
 std::unique_ptr<Example> singular(Index n, Noise noise) {
   constexpr std::array<Complex, 4> kUnits{{{1, 0}, {0, 1}, {-1, 0}, {0, -1}}};
@@ -71,6 +85,8 @@ constexpr Family kFamilies[] = {
     {"fourier", "the discrete Fourier transform, with a phase for each row", Nature::regular, fourier},
     {"complex-condition-1e6", "geometric singular values, at any size", Nature::regular, condition<6>},
     {"complex-condition-1e10", "too ill-conditioned for complex64", Nature::regular, condition<10>},
+    {"complex-springs-1e-10", "a barely supported body", Nature::regular, on_springs<10>},
+    {"complex-springs-1e-14", "a body on springs too soft to hold it", Nature::borderline, on_springs<14>},
     {"complex-singular", "rank n - 1, with b in the range", Nature::singular, singular},
 };
 

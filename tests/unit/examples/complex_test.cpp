@@ -90,6 +90,7 @@ TEST(Phasor, AgreesWithTheLibrary) {
 
 TEST(ComplexFamilies, AreAsSingularAsTheyClaimAtEverySize) {
   for (const Family& family : catalogue(pb::COMPLEX128)) {
+    if (family.nature == Nature::borderline) continue;
     for (const Index n : {1, 2, 3, 5, 6, 7, 24, 41, 130}) {
       const double reciprocal = ComplexDense(family.name, n, n).reciprocal_condition();
       EXPECT_TRUE(family.nature == Nature::singular ? reciprocal < 1e-15 : reciprocal > 1e-11)
@@ -115,7 +116,7 @@ TEST(ComplexFamilies, GiveTheSameBitsRowByRowOnEveryMachine) {
     }
     EXPECT_NE(whole.a, ComplexDense(family.name, n, 2).a) << family.name;
   }
-  EXPECT_EQ(fingerprint, 18058262866118588772u);
+  EXPECT_EQ(fingerprint, 4929605432864404382u);
 }
 
 }  // namespace

@@ -346,7 +346,7 @@ TEST(Certificate, FromFp64DoesNotMakeFp32FactorsGoodEnough) {
   const Problem problem("condition-1e12", 300);
   const Answer<double> earlier = find_answer(problem.factored(), problem.b);
   ASSERT_EQ(earlier.verdict, Verdict::solved) << earlier.reason;
-  EXPECT_EQ(find_answer(with_certificate(problem, earlier), problem.b).verdict, Verdict::inaccurate);
+  EXPECT_EQ(find_answer(with_certificate(problem, earlier), problem.b).verdict, Verdict::ill_conditioned);
 }
 
 TEST(Certificate, IsIgnoredInFp64) {

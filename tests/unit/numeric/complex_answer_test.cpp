@@ -11,30 +11,13 @@ namespace {
 using examples::Nature;
 using Complex64 = std::complex<float>;
 
-// A phase for each equation and each unknown leaves it as hard as it was.
-ComplexProblem with_phases(const Problem& real) {
-  const Index n = real.n;
-  const ComplexProblem problem(n);
-  const examples::Noise phases(1);
-  for (Index i = 0; i < n; ++i) {
-    for (Index j = 0; j < n; ++j)
-      problem.a(i, j) = real.a(i, j) * examples::phasor(phases.uniform(i) + phases.uniform(n + j));
-    problem.b(i, 0) = real.b(i, 0) * examples::phasor(phases.uniform(i));
-  }
-  return problem;
-}
-
 void expect_solved(const ComplexProblem& problem, const Answer<Complex>& answer) {
   ASSERT_EQ(answer.verdict, Verdict::solved) << answer.reason;
   const BackwardErrors errors = problem.errors_of(answer.x);
   EXPECT_LE(errors.normwise, 10 * kEpsilon);
+  EXPECT_LE(errors.relative_residual, 0.01);
   EXPECT_NEAR(answer.backward_error, errors.normwise, 3 * kEpsilon);
   EXPECT_NEAR(answer.componentwise_error, errors.componentwise, 3 * kEpsilon);
-}
-
-Answer<Complex> climb_ladder(const ComplexProblem& problem) {
-  const Answer<Complex> low = find_answer(problem.factored<Complex64>(), problem.b);
-  return low.verdict == Verdict::solved ? low : find_answer(problem.factored(), problem.b);
 }
 
 TEST(ComplexAnswer, EveryFamilyIsSolvedOrRefusedIfSingular) {
@@ -42,8 +25,9 @@ TEST(ComplexAnswer, EveryFamilyIsSolvedOrRefusedIfSingular) {
     for (const Index n : {1, 2, 7, 100, 333}) {
       SCOPED_TRACE(fmt::format("{}, n = {}", family.name, n));
       const ComplexProblem problem(family.name, n);
-      const Answer<Complex> answer = climb_ladder(problem);
-      if (family.nature == Nature::regular) expect_solved(problem, answer);
+      const Answer<Complex> answer = solve_dense(problem);
+      if (family.nature == Nature::regular || answer.verdict == Verdict::solved)
+        expect_solved(problem, answer);
       if (family.nature == Nature::singular) {
         EXPECT_THAT(answer.reason, testing::HasSubstr("singular"));
         EXPECT_EQ(answer.x.data, nullptr);
@@ -57,13 +41,13 @@ TEST(ComplexAnswer, EntriesAtTheEdgesOfTheRangeAreSolvedForWithFewLoadsOrMany) {
                              "wide-entries", "graded", "lower-triangular", "dam"}) {
     SCOPED_TRACE(family);
     ComplexProblem problem = with_phases(Problem(family, 90));
-    expect_solved(problem, climb_ladder(problem));
+    expect_solved(problem, solve_dense(problem));
     const Matrix<Complex> one = std::exchange(problem.b, Matrix<Complex>(problem.n, 2 * kFewColumns));
     for (Index k = 0; k < problem.b.cols; ++k) {
       for (Index i = 0; i < problem.n; ++i)
         problem.b(i, k) = one(i, 0) * examples::phasor(k / 7.0) / (k + 1.0);
     }
-    expect_solved(problem, climb_ladder(problem));
+    expect_solved(problem, solve_dense(problem));
   }
 }
 
@@ -72,7 +56,7 @@ TEST(ComplexAnswer, AnEntryMayBeFiniteWhileItsModulusIsNot) {
   for (double& part : problem.stored.buffer().as<double>()) part *= 0x1p1023;
   problem.a(3, 4) = {1.7e308, -1.7e308};
   problem.b(3, 0) = {1.7e308, 1.7e308};
-  expect_solved(problem, climb_ladder(problem));
+  expect_solved(problem, solve_dense(problem));
 }
 
 TEST(ComplexAnswer, TheGateMeasuresModuli) {

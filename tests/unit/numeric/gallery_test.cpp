@@ -33,7 +33,8 @@ TEST_P(Gallery, IsSolvedAsWellAsByDgesvxOrRefusedIfSingular) {
     SCOPED_TRACE(testing::Message() << "n = " << n);
     const Problem problem(family.name, n);
     const LapackAnswer lapack = problem.by_dgesvx();
-    const bool lapack_solves = lapack.info == 0 && lapack.berr <= 100 * n * kEpsilon;
+    const bool lapack_solves = lapack.info == 0 && lapack.berr <= 100 * n * kEpsilon &&
+                               problem.errors_of(lapack.x).relative_residual <= 1e-4;
     const BackwardErrors theirs = lapack_solves ? problem.errors_of(lapack.x) : BackwardErrors{};
     const Answer<double> answer = climb_ladder(problem);
 
@@ -50,6 +51,7 @@ TEST_P(Gallery, IsSolvedAsWellAsByDgesvxOrRefusedIfSingular) {
     const BackwardErrors ours = problem.errors_of(answer.x);
     EXPECT_LE(ours.normwise, std::max(10 * theirs.normwise, 10 * kEpsilon));
     EXPECT_LE(ours.componentwise, std::max(10 * theirs.componentwise, 10 * kEpsilon));
+    EXPECT_LE(ours.relative_residual, 0.01);
     EXPECT_NEAR(answer.backward_error, ours.normwise, 3 * kEpsilon);
     EXPECT_NEAR(answer.componentwise_error, ours.componentwise, 3 * kEpsilon);
   }

@@ -2,6 +2,7 @@
 
 #include <lapacke.h>
 
+#include "examples/complex_formula.hpp"
 #include "examples/example.hpp"
 #include "numeric/local_system.hpp"
 #include "tests/unit/numeric/matrices.hpp"
@@ -11,6 +12,7 @@ namespace farsolve::numeric {
 struct BackwardErrors {
   double normwise = 0;
   double componentwise = 0;
+  double relative_residual = 0;  // with each row divided by its largest entry
 };
 
 struct LapackAnswer {
@@ -47,19 +49,24 @@ struct ProblemOf {
   BackwardErrors errors_of(View<const E> x) const {
     BackwardErrors errors;
     for (Index k = 0; k < x.cols; ++k) {
-      Wide norm_r = 0, norm_a = 0, norm_x = 0, norm_b = 0;
+      Wide norm_r = 0, norm_a = 0, norm_x = 0, norm_b = 0, scaled_r = 0, scaled_b = 0;
       for (Index i = 0; i < n; ++i) {
         auto residual = widened(b(i, k));
-        Wide size = magnitude(residual), row_sum = 0;
+        Wide size = magnitude(residual), row_sum = 0, row_max = 0;
         norm_b = worst(norm_b, size), norm_x = worst(norm_x, magnitude(widened(x(i, k))));
         for (Index j = 0; j < n; ++j) {
           const auto entry = widened(a(i, j)), term = entry * widened(x(j, k));
           residual -= term, size += magnitude(term), row_sum += magnitude(entry);
+          row_max = std::max(row_max, magnitude(entry));
         }
+        scaled_r = worst(scaled_r, magnitude(residual) / row_max);
+        scaled_b = worst(scaled_b, magnitude(widened(b(i, k))) / row_max);
         if (size != 0) errors.componentwise = worst(errors.componentwise, double(magnitude(residual) / size));
         norm_r = worst(norm_r, magnitude(residual)), norm_a = worst(norm_a, row_sum);
       }
-      if (norm_r != 0) errors.normwise = worst(errors.normwise, double(norm_r / (norm_a * norm_x + norm_b)));
+      if (norm_r == 0) continue;
+      errors.normwise = worst(errors.normwise, double(norm_r / (norm_a * norm_x + norm_b)));
+      errors.relative_residual = worst(errors.relative_residual, double(scaled_r / scaled_b));
     }
     return errors;
   }
@@ -89,5 +96,25 @@ struct ProblemOf {
 
 using Problem = ProblemOf<double>;
 using ComplexProblem = ProblemOf<Complex>;
+
+// A phase for each equation and each unknown leaves it as hard as it was.
+inline ComplexProblem with_phases(const Problem& real) {
+  const Index n = real.n;
+  const ComplexProblem problem(n);
+  const examples::Noise phases(1);
+  for (Index i = 0; i < n; ++i) {
+    for (Index j = 0; j < n; ++j)
+      problem.a(i, j) = real.a(i, j) * examples::phasor(phases.uniform(i) + phases.uniform(n + j));
+    problem.b(i, 0) = real.b(i, 0) * examples::phasor(phases.uniform(i));
+  }
+  return problem;
+}
+
+// Low precision, and then FP64.
+template <Entry E>
+Answer<E> solve_dense(const ProblemOf<E>& problem) {
+  const Answer<E> low = find_answer(problem.template factored<LowPrecision<E>>(), problem.b);
+  return low.verdict == Verdict::solved ? low : find_answer(problem.factored(), problem.b);
+}
 
 }  // namespace farsolve::numeric

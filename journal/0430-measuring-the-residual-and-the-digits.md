@@ -1,0 +1,38 @@
+# A floating body is refused by its measured residual and error, not by a lower threshold
+
+**Problem.** An elastic body without supports, from another code, had a condition estimate of 8.6e15, just under 2⁵³. It was
+"solved" with a residual of 11% of b. Errors of 2e-13 in the entries act as a very weak spring: x is huge, and beside a huge x
+any residual is a tiny backward error. Regular systems of 2-norm condition 1e12 reach estimates of 2e14, and the estimate grows
+with n, so no threshold parts the two kinds.
+
+**Measured,** in FP64 at n = 1,500. Errors are against refinement with extended residuals, in the scaled unknowns.
+
+| system | estimate | residual / b | error of x | verdict |
+|---|---|---|---|---|
+| `unsupported-unbalanced`, noise 6e-14 | 2.1e16 | | | refused, as before |
+| noise 2e-13 | 6.3e15 | 3.6% | | refused; was solved |
+| noise 6e-13 | 2.1e15 | 1.1% | | refused; was solved |
+| noise 2e-12 | 6.4e14 | 0.22% | 6e-5 | warning |
+| noise 1e-10 | 1.3e13 | 6e-5 | 3e-6 | warning |
+| `unsupported-balanced`, noise 2e-13 | 6.3e15 | 1e-5 | 1e-3 | warning |
+| the same matrix, b = A·x₀ | 6.3e15 | 5e-16 | 3e-4 | warning |
+| `condition-1e12`, b = A·x₀; random b | 4.4e13 | 4e-15; 1e-4 | 5e-5; 2e-5 | warning |
+| `condition-1e14`, b = A·x₀; random b | 4.6e15 | 4e-15; 0.6% | 5e-3; | warning; refused |
+| `dam` with penalties of 1e20, any b | 1.3e3 | 6e-16 | 8e-16 | solved |
+
+Complex copies at n = 300, with a phase on each row and column, cross the line at the same estimates: refused with 1.1% at
+1.3e15, solved with 0.35% at 4.2e14.
+
+**Decision.**
+- The gate also bounds ‖c − Sy‖ / ‖c‖, in the ∞-norm and the 2-norm. The limit is 0.5%, because our scale factors are powers of two
+  and a user's need not be. The residual's own rounding is added, since at small n it can be measured as zero by luck.
+- From an estimate of 1e11, one more pass and solve measure each x's error as the correction that it would get. A tenth refuses it.
+  Below that estimate the error cannot be so large, so ordinary jobs pay nothing. Such a matrix's certificate is not reused.
+- The probe's solution is nearly the weakest direction, so its largest entries name the unknowns that move, at no cost.
+
+**A wrong guess.** We expected a second right-hand side with a known solution to tell the two kinds apart. The table's
+b = A·x₀ rows are that experiment: the floating body gets x₀ back to 3e-4, and the regular 1e12 to 5e-5. A rigid motion is one
+direction in n, and rounding errors have only a share of 1/√n in it. The load's own residual and correction say far more.
+
+**What remains.** A floating body with noise and a balanced load is solved, rightly for the matrix as it is stored. Only
+the warning tells.
