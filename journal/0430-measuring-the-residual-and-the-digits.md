@@ -36,3 +36,7 @@ direction in n, and rounding errors have only a share of 1/√n in it. The load'
 
 **What remains.** A floating body with noise and a balanced load is solved, rightly for the matrix as it is stored. Only
 the warning tells.
+
+**What the new families found.** In the simulation, `penalty-supports` needed FP64 at a condition of 100. Its held unknowns are about
+1e-20, and each correction of the other rows' rounding noise spilled 1e-23 into them. Now, once the largest residual is
+rounding noise, rows that are satisfied are left out of the correction. Leaving them out from the start cost `random` a pass.

@@ -110,12 +110,13 @@ Measurement<E> Gate<E>::compare(const Trial<E>& trial, const E* product, const d
   const Wide vanishing_size = 1000 * n_ * kEpsilon * y.inf, vanishing_residual = kEpsilon * y.inf;
   const Wide per_unit = 1 / unit;
   Wide unguarded = 0, guarded = 0;
-  Measurement<E> result{.residual = Vector<E>(n_)};
+  Measurement<E> result{.residual = Vector<E>(n_), .satisfied = std::vector<bool>(n_)};
   for (Index i = 0; i < n_; ++i) {
     const auto residual = widened(trial.c[i]) - widened(product[i]) * per_unit;
     const Wide error = modulus(residual);
     const Wide size = magnitude[i] * per_unit + modulus(widened(trial.c[i]));
     result.residual[i] = E(residual);
+    result.satisfied[i] = error <= 3 * kEpsilon * size;
     r.add(error), unscaled_r.add(error * row_unscale_[i]), sizes.add(size);
     if (error == 0) continue;
     const bool vanishes = size <= vanishing_size && error <= vanishing_residual;

@@ -40,7 +40,8 @@ struct Errors {
 
 template <Entry E>
 struct Measurement {
-  Vector<E> residual;  // c − S·y
+  Vector<E> residual;           // c − S·y
+  std::vector<bool> satisfied;  // the rows whose residual is only the rounding of their terms
   Errors errors;
 };
 

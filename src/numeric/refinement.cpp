@@ -32,7 +32,7 @@ double norm1(const Vector<E>& a) {
 
 template <Entry E>
 void add_multiple(Vector<E>& y, std::type_identity_t<E> factor, const Vector<E>& x) {
-  for (std::size_t i = 0; i < y.size(); ++i) y[i] += factor * x[i];
+  for (std::size_t i = 0; i < x.size(); ++i) y[i] += factor * x[i];
 }
 
 }  // namespace
@@ -73,7 +73,7 @@ void Refinement<E>::refine(const RemoteSystem<E>& system, const Gate<E>& gate, s
         if (doomed || active[k]->finished(patience)) {
           std::exchange(active[k], nullptr)->settle_on_best();
         } else {
-          active[k]->accelerate(std::move(measurements[k].residual), depth);
+          active[k]->accelerate(std::move(measurements[k]), depth);
         }
       }
       std::erase(active, nullptr);
@@ -112,12 +112,14 @@ void Refinement<E>::record(const Measurement<E>& measurement, const Gate<E>& gat
 }
 
 template <Entry E>
-void Refinement<E>::accelerate(Vector<E> residual, Index depth) {
+void Refinement<E>::accelerate(Measurement<E> measurement, Index depth) {
   Direction latest{std::move(correction_), std::move(residual_)};
-  residual_ = std::move(residual);
+  residual_ = std::move(measurement.residual);
+  add_multiple(latest.image, 1, std::exchange(noise_, {}));
+  add_multiple(latest.image, -1, residual_);  // S·δy = r before − r after
+  if (goal_.measure == &Errors::unguarded && !tolerable()) set_noise_aside(measurement.satisfied);
   if (depth == 0 || steps_.size() == 1) return;
 
-  add_multiple(latest.image, -1, residual_);  // S·δy = r before − r after
   const double whole = std::real(dot(latest.image, latest.image));
   while (std::ssize(directions_) >= depth) directions_.pop_front();
   for (const Direction& earlier : directions_) {
@@ -136,6 +138,18 @@ void Refinement<E>::accelerate(Vector<E> residual, Index depth) {
     const E share = dot(direction.image, residual_);
     add_multiple(residual_, -share, direction.image);
     add_multiple(trial_.y, share, direction.dy);
+  }
+}
+
+// Correcting the rounding noise of large rows would spill the factors' errors into small ones for ever,
+// such as a row that a penalty of 1e20 holds near zero.
+template <Entry E>
+void Refinement<E>::set_noise_aside(const std::vector<bool>& satisfied) {
+  const auto largest = std::ranges::max_element(residual_, {}, [](E entry) { return modulus(entry); });
+  if (!satisfied[largest - residual_.begin()]) return;
+  noise_.resize(residual_.size());
+  for (std::size_t i = 0; i < noise_.size(); ++i) {
+    if (satisfied[i]) std::swap(noise_[i], residual_[i]);
   }
 }
 

@@ -46,7 +46,8 @@ class Refinement {
   void write_residual(E* out);
   void correct(const E* correction);
   void record(const Measurement<E>& measurement, const Gate<E>& gate);
-  void accelerate(Vector<E> residual, Index depth);
+  void accelerate(Measurement<E> measurement, Index depth);
+  void set_noise_aside(const std::vector<bool>& satisfied);
   void settle_on_best();
   bool finished(Index patience) const;
   bool gaining(double Errors::*measure, Index span) const;
@@ -54,6 +55,7 @@ class Refinement {
   Trial<E> trial_;
   Goal goal_;
   Vector<E> residual_;  // of trial_.y, before the next correction
+  Vector<E> noise_;     // a further part of that residual, which is not worth correcting; or empty
   double residual_unit_ = 1;
   Vector<E> correction_;
   std::deque<Direction> directions_;

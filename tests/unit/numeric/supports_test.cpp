@@ -81,6 +81,15 @@ void expect_solved_for_any_load(ProblemOf<E> problem) {
   }
 }
 
+TEST(RegularSystem, WithPenaltyRowsNeedsOnlyLowPrecision) {
+  for (Index n = 1; n <= 200; ++n) {
+    const Problem problem("penalty-supports", n, n);
+    const Answer<double> answer = find_answer(problem.factored<float>(), problem.b);
+    ASSERT_EQ(answer.verdict, Verdict::solved) << n << answer.reason;
+    EXPECT_LE(problem.errors_of(answer.x).componentwise, 10 * kEpsilon) << n;
+  }
+}
+
 TEST(RegularSystem, WithPenaltyRowsOrACondition1e12IsSolvedAlsoForARandomLoad) {
   for (const Problem& problem :
        {with_penalties(Problem("dam", 300)), with_penalties(Problem("unsupported-unbalanced", 300)),
