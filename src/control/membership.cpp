@@ -100,6 +100,11 @@ class Membership::State {
     return {roster.workers(), has_predecessor(seen)};
   }
 
+  void refresh_roster() {
+    if (!joined) throw Failure(error(Code::unavailable, "This worker has not joined the cluster yet."));
+    roster.refresh(etcd_.commit({.reads = {{KeyRange::only(kRosterKey)}}}).value().single(0).modified, 0);
+  }
+
   void leave() {
     scope_.cancel();
     scope_.join();
@@ -330,6 +335,10 @@ std::vector<Member> Membership::workers() const {
     workers.insert(place, self());
   }
   return workers;
+}
+
+Status Membership::refresh() const {
+  return capture([&] { state_->refresh_roster(); });
 }
 
 bool Membership::wait_until_informed() { return state_->wait_until_informed(); }

@@ -30,6 +30,7 @@ class Membership final : public Directory {
   const Member& self() const override;
   std::vector<Member> workers() const override;
   const std::vector<std::string>& sites() const override;
+  Status refresh() const override;
   Quorum quorum() const;  // never waits
 
   // Of the users' accounts in etcd, as of the latest look.

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "core/error.hpp"
 #include "core/units.hpp"
 
 namespace farsolve {
@@ -27,7 +28,7 @@ inline Seconds first_contact(Index workers) {
   return Seconds(std::clamp(double(workers - 256) / 100, 0.0, 8.0));
 }
 
-// What a worker knows of the others. Never waits.
+// What a worker knows of the others.
 class Directory {
  public:
   virtual ~Directory() = default;
@@ -37,6 +38,8 @@ class Directory {
   virtual std::vector<Member> workers() const = 0;
   // The cluster's configured sites, sorted, whether or not they have workers.
   virtual const std::vector<std::string>& sites() const = 0;
+  // Returns once workers() lists everyone who had joined when it was called. Only this call waits.
+  virtual Status refresh() const { return {}; }
 };
 
 }  // namespace farsolve

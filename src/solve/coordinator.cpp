@@ -11,6 +11,7 @@ namespace {
 
 constexpr Seconds kFindFactorsPatience{2.5};
 constexpr Seconds kLongestBackoff{5};
+constexpr Seconds kPauseForWorkers{1};
 // By then the directory would have listed the others as down, if they were.
 constexpr Seconds kLongestIsolation{15};
 
@@ -179,10 +180,26 @@ class Coordinator {
       rows = columns_to_rows(job, solution.columns);
       job.set_result_sha256(sha256(rows.view()));
     });
-    *job.mutable_result() = services_.store.put_blob(bucket_name("result", job_id_), rows).value();
+    *job.mutable_result() = store_result(ledger, rows);
     ledger.attempt().set_outcome("solved");
     job.mutable_progress()->set_fraction(1);
     end(ledger, pb::SOLVED, "");
+  }
+
+  // While too few workers are live to protect x, solving again would not help: the job keeps it, and waits.
+  pb::Blob store_result(Ledger& ledger, const Buffer& rows) {
+    store::Store& store = services_.store;
+    for (;; sleep_for(kPauseForWorkers)) {
+      const Status enough = store.check_enough_live(std::min(rows.size(), store::kBlobBlockSize));
+      if (enough) break;
+      probe("solve.result_waits_for_workers");
+      ledger.job().set_reason("the answer waits until it can be stored safely: " + enough.error().message);
+      ledger.save();
+    }
+    pb::Blob blob;
+    store.for_whole_cluster([&] { blob = store.put_blob(bucket_name("result", job_id_), rows).value(); })
+        .value();
+    return blob;
   }
 
   void end(Ledger& ledger, pb::JobState state, const std::string& reason) {

@@ -168,6 +168,11 @@ Status Snapshotter::save(lu::Tile& tile) {
 
   // Only committed steps are sure to be part of every later history.
   polled_.wait([&] { return checkpoint_step_ >= name.step + name.retired; });
+  // Parity is sized by the list of workers, which one that has just started may not have read.
+  if (!knows_all_workers_) {
+    if (const Status read = services_.directory.refresh(); !read) return read;
+    knows_all_workers_ = true;
+  }
   const auto receipt = services_.store.put(id, bytes);
   if (!receipt) return receipt.error();
   probe("solve.saved_snapshot");

@@ -51,6 +51,7 @@ class Snapshotter {
   EngineDriver& driver_;
   SavedTiles saved_;
   std::set<lu::TileId> saving_;
+  bool knows_all_workers_ = false;
   double limit_ = 0;
   Index checkpoint_step_ = 0;
   Instant store_failing_until_{};

@@ -62,17 +62,18 @@ bool Cover::has_its_copies(const Roster& roster) const {
   return sites.size() >= 2;
 }
 
-bool Cover::is_protected(const Roster& roster) const {
-  return tolerance() >= roster.wanted_tolerance() && has_its_copies(roster);
+bool Cover::is_protected(const Roster& roster, Purpose purpose) const {
+  return tolerance() >= roster.tolerance_for(purpose) && has_its_copies(roster);
 }
 
-bool Cover::needs_repair(const Roster& roster) const {
-  if (!is_protected(roster)) return true;
-  if (tolerance() >= roster.wanted_tolerance() + ceil_div(roster.slack(), 2)) return false;
+bool Cover::needs_repair(const Roster& roster, Purpose purpose) const {
+  if (!is_protected(roster, purpose)) return true;
+  const Index wanted = roster.tolerance_for(purpose);
+  if (tolerance() >= wanted + ceil_div(roster.slack(), 2)) return false;
   // Slack is worth filling a code's holes for, but not a whole new code.
   return std::ranges::none_of(codes_, [&](const Code& code) {
     const Index holders = staying_copies() + Index(code.counted.count());
-    return holders >= roster.width() && holders - code.needed >= roster.wanted_tolerance();
+    return holders >= roster.width() && holders - code.needed >= wanted;
   });
 }
 

@@ -38,9 +38,9 @@ class Cover {
   // Any this many workers may be lost: copies + fragments − needed, for the best code. At least −1.
   Index tolerance() const;
   bool has_its_copies(const Roster& roster) const;
-  bool is_protected(const Roster& roster) const;
+  bool is_protected(const Roster& roster, Purpose purpose = Purpose::put) const;
   // Also true while the block is protected but most of its slack has gone and is cheap to restore.
-  bool needs_repair(const Roster& roster) const;
+  bool needs_repair(const Roster& roster, Purpose purpose) const;
 
   std::vector<std::string> holders() const;  // the home copy's first
   std::vector<std::string> sites() const;    // sorted

@@ -19,7 +19,8 @@ Mender::Mender(Rpc& rpc, Peers& peers, Fetcher& fetcher, Spreader& spreader, con
     : peers_(peers), fetcher_(fetcher), spreader_(spreader), upkeep_(upkeep) {
   service_ = serve<pb::StoreMend>(rpc, [this](const pb::StoreMend& request) {
     const auto turn = (request.throttled() ? throttled_turns_ : turns_).acquire();
-    const Seconds rest = mend(from_message(request.block()));
+    const Seconds rest =
+        mend(from_message(request.block()), request.throttled() ? Purpose::repair : Purpose::put);
     if (request.throttled()) sleep_for(rest);
     return pb::StoreDone();
   });
@@ -62,16 +63,17 @@ Status Mender::order(const BlockId& id, const Survey& survey, Pace pace) {
   return outcome;
 }
 
-Seconds Mender::mend(const BlockId& id) {
+Seconds Mender::mend(const BlockId& id, Purpose purpose) {
   Placement held = fetcher_.locate(id, Fetcher::Until::all_answer).placement;
   const auto roster = peers_.roster();
   const Cover cover(held, *roster);
-  if (!cover.needs_repair(*roster)) return {};
+  if (!cover.needs_repair(*roster, purpose)) return {};
   const bool can_wait = 2 * cover.tolerance() > roster->wanted_tolerance();
   const LoadedPiece copy = fetcher_.fetch(id, held).value();
   // Reading may have shown pieces to be damaged.
   held = fetcher_.locate(id, Fetcher::Until::all_answer).placement;
-  const auto spread = spreader_.spread({id, copy.bytes, copy.piece.label.checksum, {}, std::move(held)});
+  const auto spread =
+      spreader_.spread({id, copy.bytes, copy.piece.label.checksum, {}, std::move(held), {}, purpose});
   const Bytes moved = spread->sent + copy.bytes.size();
   probe("store.block_repaired");
   return (can_wait ? upkeep_.slowdown() : 1) * Seconds(double(moved) / kThrottledBytesPerSecond);

@@ -11,6 +11,7 @@ namespace farsolve::store {
 // spreads over the cluster and the block itself need not travel first.
 class Mender {
  public:
+  // At full speed somebody waits for the promise, as for a put. Throttled, it is repair.
   enum class Pace { full_speed, throttled };
 
   Mender(Rpc& rpc, Peers& peers, Fetcher& fetcher, Spreader& spreader, const UpkeepPace& upkeep);
@@ -21,7 +22,7 @@ class Mender {
  private:
   Status order(const BlockId& id, const Survey& survey, Pace pace);
   // Returns how long throttled repair should rest after it.
-  Seconds mend(const BlockId& id);
+  Seconds mend(const BlockId& id, Purpose purpose);
 
   Peers& peers_;
   Fetcher& fetcher_;

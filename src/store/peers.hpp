@@ -21,9 +21,9 @@ class Peers {
   const Member& self() const { return directory_.self(); }
   Seconds failure_timeout() const { return failure_timeout_; }
   std::shared_ptr<const Roster> roster() const;
-  // Protection follows the number of live workers, so when the directory gives up half of them at
-  // once, as when all leases expire, they are asked before that is believed.
+  // When the directory gives up half of the workers at once, they are asked before that is believed.
   std::shared_ptr<const Roster> confirmed_roster();
+  Status refresh_roster() const { return directory_.refresh(); }
 
   // Whether its last ping went unanswered. A silent worker is pinged again, so that its return is seen.
   bool is_silent(const Member& worker);

@@ -9,8 +9,10 @@ using Workers = std::vector<const Member*>;
 
 // A record takes a page anyway, so smaller fragments would save nothing.
 constexpr Bytes kSmallFragment = 4 * kKiB;
-// A put waits for more workers rather than store more than this many times the block in fragments.
-constexpr Index kMostExpansion = 5;
+// Fragments that come to no more than this are cheap, whatever multiple of their block they are.
+constexpr Bytes kCheapParity = 4 * kMiB;
+// A block's fragments are all in memory at once.
+constexpr Bytes kMostParity = 512 * kMiB;
 
 // Fractions of 2^64. Multiples of an irrational fall evenly whatever the indices' stride, and
 // `index % workers` does not: a site sees only every fourth index.
@@ -38,10 +40,14 @@ const Member* choose(const PlanRequest& request, const Workers& candidates, std:
 }
 
 // With any majority surviving, `needed` can be at most width − tolerance.
-int ideal_needed(Bytes size, Index width, const Roster& roster) {
-  const Index most = width - roster.wanted_tolerance();
+int ideal_needed(Bytes size, Index width, const Roster& roster, Purpose purpose) {
+  const Index most = std::max<Index>(1, width - roster.tolerance_for(purpose));
   const Index with_slack = std::max(most - roster.slack(), std::min(most, ceil_div(width, kMostExpansion)));
   return int(std::clamp<Index>(ceil_div(size, kSmallFragment), 1, with_slack));
+}
+
+Bytes parity_bytes(Bytes size, Index width, Index needed) {
+  return std::max<Index>(0, width - 2) * fragment_size(size, int(needed));
 }
 
 // The ring, in the order in which a block's pieces are dealt. If it is wider than a code, the stretch around
@@ -63,6 +69,7 @@ class Planner {
       : request_(request),
         held_(held),
         roster_(roster),
+        tolerance_(roster.tolerance_for(request.purpose)),
         order_(dealing_order(request, roster)),
         usable_(select(roster.ring(), request.usable)) {
     holders_ = select(usable_, [&](const Member& worker) { return held.copies.contains(worker.name); });
@@ -111,17 +118,24 @@ class Planner {
     return true;
   }
 
+  // A put waits for live workers that are silent or full, rather than store a very fat code on the others.
+  bool is_affordable(int needed, Index width) const {
+    const Bytes parity = parity_bytes(request_.size, width, needed);
+    if (needed * kMostExpansion >= width) return true;
+    if (parity <= kCheapParity && 2 * width > roster_.width()) return true;
+    const bool few_are_live = roster_.tolerance_for(Purpose::repair) < tolerance_;
+    return few_are_live && parity <= kMostParity;
+  }
+
   // Completes whichever code costs least: one that workers already hold, or a new one.
   bool add_fragments() {
-    if (std::ssize(holders_) > roster_.wanted_tolerance() + roster_.slack()) return true;
+    if (std::ssize(holders_) > tolerance_ + roster_.slack()) return true;
     const Index width = std::min<Index>(std::ssize(usable_), kCodeWidth);
-    const Index most_needed = width - roster_.wanted_tolerance();
+    const Index most_needed = width - tolerance_;
     if (most_needed < 1) return false;
-    const int ideal = ideal_needed(request_.size, width, roster_);
+    const int ideal = ideal_needed(request_.size, width, roster_, request_.purpose);
     std::set<int> codes;
-    if (ideal * kMostExpansion >= width || fragment_size(request_.size, ideal) <= kSmallFragment) {
-      codes.insert(ideal);
-    }
+    if (is_affordable(ideal, width)) codes.insert(ideal);
     for (const auto& [name, shapes] : held_.fragments) {
       for (const Shape shape : shapes) {
         if (shape.needed <= most_needed) codes.insert(shape.needed);
@@ -156,8 +170,7 @@ class Planner {
     }
     // Small fragments go to everyone: it costs little, and outvotes many more.
     const bool small = fragment_size(request_.size, needed) <= kSmallFragment;
-    const Index wanted =
-        small ? width : std::min(width, needed + roster_.wanted_tolerance() + roster_.slack());
+    const Index wanted = small ? width : std::min(width, needed + tolerance_ + roster_.slack());
     const Index lacking = wanted - std::ssize(holders_) - std::ssize(counted);
 
     std::vector<Assignment> missing;
@@ -175,6 +188,7 @@ class Planner {
   const PlanRequest& request_;
   const Placement& held_;
   const Roster& roster_;
+  const Index tolerance_;
   const Workers order_;
   const Workers usable_;
   Workers holders_;  // of whole copies
@@ -188,16 +202,35 @@ std::optional<std::vector<Assignment>> plan(const PlanRequest& request, const Pl
   return Planner(request, held, roster).run();
 }
 
+Status check_enough_live(Bytes size, const Roster& roster) {
+  const Index tolerance = roster.wanted_tolerance(), live = std::ssize(roster.ring());
+  Index least = tolerance + 1;
+  while (least < kCodeWidth && parity_bytes(size, least, least - tolerance) > kMostParity) ++least;
+  if (live < least) {
+    return error(
+        Code::unavailable,
+        "only {} of the {} workers are live and take data, and it takes {} to store it so that any {} "
+        "may be lost; start the others, or remove those that are gone for good",
+        live, roster.workers().size(), least, tolerance);
+  }
+  const auto is_elsewhere = [&](const Member* worker) { return worker->site != roster.ring().front()->site; };
+  if (!roster.spans_sites() || std::ranges::any_of(roster.ring(), is_elsewhere)) return {};
+  return error(Code::unavailable, "only site {} has live workers that take data, and it must be at two sites",
+               roster.ring().front()->site);
+}
+
+double parity_ratio(Bytes size, const Roster& roster, Purpose purpose) {
+  if (roster.tolerance_for(purpose) < 2 || roster.width() <= 2) return 0;
+  return double(roster.width() - 2) / ideal_needed(size, roster.width(), roster, purpose);
+}
+
 Bytes planned_bytes_per_worker(Bytes size, const Roster& roster) {
   const Index workers = std::ssize(roster.ring());
   if (workers <= 2) return size;
   std::map<std::string, Index> workers_in;
   for (const Member* worker : roster.ring()) ++workers_in[worker->site];
 
-  double parity = 0;
-  if (roster.wanted_tolerance() > 1) {
-    parity = double(roster.width() - 2) / ideal_needed(kGiB, roster.width(), roster) / double(workers);
-  }
+  const double parity = parity_ratio(kGiB, roster) / double(workers);
   double copies = 0;
   for (const auto& [site, count] : workers_in) {
     double share = (workers_in.size() == 1 ? 2.0 : 1.0) / double(count);

@@ -21,11 +21,18 @@ struct PlanRequest {
   // Whether a worker can be counted on, for what it holds and for more.
   std::function<bool(const Member&)> usable;
   std::string home_worker = {};  // preferred within home_site
+  Purpose purpose = Purpose::put;
 };
 
 // The fewest bytes to add to `held` for full protection with slack. Nothing if too few workers are usable.
 std::optional<std::vector<Assignment>> plan(const PlanRequest& request, const Placement& held,
                                             const Roster& roster);
+
+// Fails with unavailable, and says why, if too few workers or sites are live to put a block of this size.
+Status check_enough_live(Bytes size, const Roster& roster);
+
+// The fragments of a block of this size, as a multiple of it. The fewer workers are live, the more.
+double parity_ratio(Bytes size, const Roster& roster, Purpose purpose = Purpose::put);
 
 // The most that one worker holds of `size` bytes in many blocks, whose homes go round the sites.
 Bytes planned_bytes_per_worker(Bytes size, const Roster& roster);

@@ -8,6 +8,14 @@
 #include "store/erasure.hpp"
 
 namespace farsolve::store {
+namespace {
+
+Index minority_of(Index workers) { return std::max<Index>(0, std::min<Index>(workers, kCodeWidth) - 1) / 2; }
+
+// The tolerance of the fattest ordinary code on so many holders. Never less than a minority of them.
+Index affordable_on(Index holders) { return holders - ceil_div(holders, kMostExpansion); }
+
+}  // namespace
 
 Roster::Roster(std::vector<Member> workers) : workers_(std::move(workers)), numbers_(workers_.size()) {
   std::map<std::string, Index> seen_in_site;
@@ -44,7 +52,14 @@ int Roster::usual_number(const Member& worker) const { return numbers_[&worker -
 
 Index Roster::width() const { return std::min<Index>(std::ssize(ring_), kCodeWidth); }
 
-Index Roster::wanted_tolerance() const { return std::max<Index>(0, width() - 1) / 2; }
+// Draining workers count until they are removed, unless so many drain that they could then never leave.
+Index Roster::wanted_tolerance() const {
+  return std::min(minority_of(std::ssize(workers_)), affordable_on(staying_));
+}
+
+Index Roster::tolerance_for(Purpose purpose) const {
+  return purpose == Purpose::put ? wanted_tolerance() : std::min(wanted_tolerance(), affordable_on(width()));
+}
 
 // Up to a tolerance of one, the two whole copies do it all.
 Index Roster::slack() const { return wanted_tolerance() < 2 ? 0 : ceil_div(width(), 32); }

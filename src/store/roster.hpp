@@ -7,6 +7,12 @@
 
 namespace farsolve::store {
 
+// Fragments that come to more than this many times their block are a last resort.
+inline constexpr Index kMostExpansion = 5;
+
+// A put keeps the promise or fails. Repair comes as close to it as the live workers can afford.
+enum class Purpose { put, repair };
+
 // The workers at one moment, and the protection that they call for.
 class Roster {
  public:
@@ -25,8 +31,9 @@ class Roster {
 
   // How many workers one block is spread over.
   Index width() const;
-  // A minority of width().
+  // The promise: a minority of all the workers, live or not, up to the width of the code.
   Index wanted_tolerance() const;
+  Index tolerance_for(Purpose purpose) const;
   // How many holders beyond that get a fragment, so that a put can outvote that many.
   Index slack() const;
   Index wanted_copies() const { return staying_ > 1 ? 2 : 1; }

@@ -12,8 +12,8 @@ namespace {
 // Three of the largest blocks. A put waits for the slowest of many workers, so fewer leave the link idle.
 // More only queue up in the network, where they delay the pings.
 constexpr Bytes kMemoryInFlight = 176 * kMiB;
-// A block in flight takes about this many times its size here and on its receivers...
-constexpr Bytes kExpansion = 3;
+// A block in flight takes about this many times its size here and on its receivers, or more in a fat code...
+constexpr double kExpansion = 3;
 // ...and this much for each call.
 constexpr Bytes kMemoryPerCall = 32 * kKiB;
 constexpr Seconds kWritePatience{60};
@@ -76,8 +76,8 @@ class Delivery {
   bool is_protected() {
     if (pieces_to_await_ > 0) return false;
     const Cover cover(block_.held, *roster_);
-    pieces_to_await_ = roster_->wanted_tolerance() - cover.tolerance();
-    return cover.is_protected(*roster_);
+    pieces_to_await_ = roster_->tolerance_for(block_.purpose) - cover.tolerance();
+    return cover.is_protected(*roster_, block_.purpose);
   }
 
   Spreader::Outcome outcome() const {
@@ -112,6 +112,8 @@ class Delivery {
   }
 
   Error failure() const {
+    if (const Status enough = check_enough_live(block_.bytes.size(), *roster_); !enough)
+      return enough.error();
     if (const std::string* worker = full_worker()) {
       return error(Code::no_space, "too few workers have room for {}; {} is full", describe(block_.id),
                    *worker);
@@ -137,8 +139,9 @@ class Delivery {
       const auto usable = [&](const Member& worker) {
         return !peers_.is_silent(worker) && !has_refused(worker) && !(shun_slow && peers_.is_slow(worker));
       };
-      auto assignments = plan({block_.id, block_.bytes.size(), block_.home_site, usable, block_.home_worker},
-                              expected, *roster_);
+      auto assignments =
+          plan({block_.id, block_.bytes.size(), block_.home_site, usable, block_.home_worker, block_.purpose},
+               expected, *roster_);
       if (!assignments) continue;
       if (hesitates_to_recode(*assignments)) {
         std::erase_if(*assignments, [](const Assignment& assignment) { return !assignment.shape.whole(); });
@@ -293,7 +296,10 @@ Spreader::Spreader(Runtime& runtime, Peers& peers, Fetcher& fetcher)
     : peers_(peers), fetcher_(fetcher), memory_(kMemoryInFlight), scope_(runtime) {}
 
 Result<Spreader::Outcome> Spreader::spread(Consignment consignment) {
-  const Bytes memory = kExpansion * consignment.bytes.size() + kMemoryPerCall * peers_.roster()->width();
+  const auto roster = peers_.roster();
+  const Bytes size = consignment.bytes.size();
+  const double expansion = std::max(kExpansion, parity_ratio(size, *roster, consignment.purpose));
+  const Bytes memory = Bytes(expansion * double(size)) + kMemoryPerCall * roster->width();
   struct Underway {
     Semaphore::Permit permit;
     std::optional<Delivery> delivery;

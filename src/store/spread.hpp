@@ -14,6 +14,7 @@ struct Consignment {
   std::string home_site;
   Placement held;
   std::string home_worker = {};
+  Purpose purpose = Purpose::put;
 };
 
 // Sends out pieces until a block is fully protected: both put and repair. It only ever adds.

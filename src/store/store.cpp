@@ -95,6 +95,20 @@ Status Store::open() {
   return {};
 }
 
+Status Store::check_enough_live(Bytes block_size) {
+  return store::check_enough_live(block_size, *parts_->peers.confirmed_roster());
+}
+
+Status Store::for_whole_cluster(const std::function<void()>& body) {
+  return capture([&] {
+    for (;; probe("store.cluster_was_larger")) {
+      const Index assumed = parts_->peers.roster()->wanted_tolerance();
+      side_by_side([&] { parts_->peers.refresh_roster().value(); }, body);
+      if (parts_->peers.roster()->wanted_tolerance() <= assumed) return;
+    }
+  });
+}
+
 Result<Receipt> Store::put(const BlockId& id, Buffer bytes, const std::string& home_site,
                            const std::string& home_worker) {
   if (id.bucket.empty() || id.bucket.size() > kLongestBucketName || id.digest.size() != kDigestSize) {
@@ -268,6 +282,12 @@ Result<std::vector<std::string>> Store::buckets(const std::string& prefix,
 
 Bytes Store::bytes_per_worker(Bytes size) const {
   return planned_bytes_per_worker(size, *parts_->peers.roster());
+}
+
+Bytes Store::bytes_per_worker_with_all_live(Bytes size) const {
+  std::vector<Member> workers = parts_->peers.roster()->workers();
+  for (Member& worker : workers) worker.live = true;
+  return planned_bytes_per_worker(size, Roster(std::move(workers)));
 }
 
 Usage Store::usage() const {

@@ -64,7 +64,7 @@ struct Protection {
   Index under_protected = 0;
   Index unreadable = 0;        // too few pieces answer: lost, out of reach, or left by a failed put
   Index tolerance = 0;         // of the weakest readable block; the wanted one if there is none
-  Index wanted_tolerance = 0;  // a minority of the live workers, up to the code's width
+  Index wanted_tolerance = 0;  // a minority of all the workers, up to the code's width
   bool complete = false;       // false until every bucket has been looked at
 };
 
@@ -77,8 +77,14 @@ class Store {
   // Reads what the disk holds, then serves it.
   Status open();
 
-  // Returns once whole copies at two sites, and parity that outlives any minority of the workers,
-  // are fsynced. `id.digest` is trusted. One copy goes to `home_site` if it can; empty means this one.
+  // Fails with unavailable, and says why, if too few workers or sites are live to put a block of this size.
+  Status check_enough_live(Bytes block_size);
+  // This worker may not have heard of all the others yet. So whatever a client will be told is safe is put or
+  // protected in `body`, which runs again if the cluster turns out to be larger. It may throw Failure.
+  Status for_whole_cluster(const std::function<void()>& body);
+
+  // Returns once whole copies at two sites, and parity that outlives any minority of the workers, live or
+  // not, are fsynced. `id.digest` is trusted. One copy goes to `home_site` if it can; empty means this one.
   // Within that site it goes to `home_worker`, if there is such a one.
   Result<Receipt> put(const BlockId& id, Buffer bytes, const std::string& home_site = {},
                       const std::string& home_worker = {});
@@ -131,6 +137,8 @@ class Store {
                                            const std::vector<std::string>& witnesses = {});
   // The most that any one worker must store when `size` bytes are put in many blocks.
   Bytes bytes_per_worker(Bytes size) const;
+  // The same, once the workers that are down are back.
+  Bytes bytes_per_worker_with_all_live(Bytes size) const;
   Usage usage() const;
   Protection protection();
   // Whether every `keep` block on a draining worker is fully protected without it. Needs maintain().

@@ -171,11 +171,12 @@ std::vector<BlockId> Warden::review(const Survey& found, Ward& ward) {
   std::map<BlockId, Want> earlier = std::exchange(ward.wants, {});
   std::vector<BlockId> overdue;
   for (const auto& [id, cover] : found.covers) {
-    if (!cover.is_readable() || !cover.needs_repair(*found.roster)) continue;
+    if (!cover.is_readable() || !cover.needs_repair(*found.roster, Purpose::repair)) continue;
     const Want want = ward.wants[id] = earlier.try_emplace(id, Want{now()}).first->second;
     Instant due = want.since + grace;
     // Slack may be out of reach for long, as when a disk is full.
-    const Seconds pause = cover.is_protected(*found.roster) ? kMostBetweenPatrols : kRetryAfter;
+    const Seconds pause =
+        cover.is_protected(*found.roster, Purpose::repair) ? kMostBetweenPatrols : kRetryAfter;
     if (want.tried_at) due = std::max(due, *want.tried_at + pause);
     if (due <= now()) overdue.push_back(id);
     ward.due = std::min(ward.due.value_or(due), due);

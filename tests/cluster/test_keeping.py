@@ -25,6 +25,12 @@ def hold_the_queue(trial: Trial, steps: int = 250) -> None:
     trial.watch("ahead", lambda job: is_factoring(job, 0))
 
 
+def live_workers(trial: Trial) -> int:
+    view = trial.recorder.cluster()
+    nodes = view["nodes"] if view and view["quorum"] else []
+    return sum(node["role"] == "worker" and node["live"] for node in nodes)
+
+
 def submit_load_cases(trial: Trial, job_id: str, first: Call) -> Call:
     assert first.recipe
     with trial.recorder.data(Recipe(first.recipe.family, first.recipe.n, first.recipe.seed, 2, 1)) as data:
@@ -44,13 +50,29 @@ def test_repair_makes_a_second_minority_safe_to_lose(trial: Trial) -> None:
     trial.verify(left_down=SECOND_LOSS)
 
 
-def test_a_majority_of_the_workers_live_at_the_upload_is_enough(trial: Trial) -> None:
+def test_a_minority_may_be_wiped_although_another_was_down_at_the_upload(trial: Trial) -> None:
     trial.cluster.kill(*FIRST_LOSS)
     hold_the_queue(trial, steps=60)
     trial.submit("fresh").result()
-    trial.cluster.wipe("worker2", "worker7")
+    trial.cluster.wipe(*SECOND_LOSS)
     trial.cluster.restart(*FIRST_LOSS)
-    trial.verify(left_down=["worker2", "worker7"])
+    trial.verify(left_down=SECOND_LOSS)
+
+
+@pytest.mark.wan
+def test_what_is_acknowledged_or_published_during_a_cut_outlives_seven_of_the_other_sites(
+        new_trial: NewTrial) -> None:
+    trial = new_trial(workers=16, family="random")
+    isolated = trial.cluster.workers("site4")
+    via, *others = [name for name in trial.cluster.workers() if name not in isolated]
+    trial.cluster.cut("site4")
+    wait_until(lambda: live_workers(trial) == 12, "the site to be given up")
+    trial.submit("published", 1500, via=via).result()
+    assert trial.outcome("published", via=via)["state"] == "solved"
+    trial.submit("fresh", 3000, via=via, options=["--panel-width", "8", "--precision", "fp64"]).result()
+    trial.cluster.heal()
+    trial.cluster.wipe(*others[:7])
+    trial.verify(left_down=others[:7])
 
 
 def test_new_load_cases_are_acknowledged_only_on_a_fully_protected_matrix(trial: Trial) -> None:

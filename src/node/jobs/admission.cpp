@@ -32,7 +32,7 @@ Status check_user(const std::string& user) {
 }
 
 Bytes disk_per_worker(const Shape& shape, Index workers, const store::Store& store) {
-  return store.bytes_per_worker(shape.matrix_size() + 2 * shape.rhs_size()) +
+  return store.bytes_per_worker_with_all_live(shape.matrix_size() + 2 * shape.rhs_size()) +
          shape.matrix_size() / 2 / workers;
 }
 

@@ -76,11 +76,11 @@ Status Records::secure(const pb::Job& job) {
   if (job.recorded_state() == state) return {};
   unfinished_.announce(job);
   const std::string bytes = stamped(record_of(job).SerializeAsString());
-  const auto receipt =
-      store_.put({bucket_name(kKind, job.id()), stage_of(state), sha256(bytes)}, Buffer::copy_of(bytes));
-  if (!receipt) {
+  const store::BlockId block{bucket_name(kKind, job.id()), stage_of(state), sha256(bytes)};
+  const Status stored = store_.for_whole_cluster([&] { store_.put(block, Buffer::copy_of(bytes)).value(); });
+  if (!stored) {
     return error(Code::unavailable, "job {} cannot be put on record yet: {}", job.id(),
-                 receipt.error().message);
+                 stored.error().message);
   }
   // Nobody need wait for the note: without it, the record is only written once more.
   scope_.spawn([this, id = job.id(), state] {

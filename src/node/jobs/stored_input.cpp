@@ -201,14 +201,18 @@ class InputCheck {
 
 Result<StoredInput> secure_input(store::Store& store, const Directory& directory,
                                  const Submission& submission, const pb::StoredMatrix& shared) {
-  InputCheck check(store, directory, submission);
-  const auto secure_matrix = [&] {
-    submission.matrix_of.empty() ? check.secure_own_matrix() : check.secure_shared_matrix(shared);
-  };
-  return capture([&] {
+  StoredInput input;
+  const Status secured = store.for_whole_cluster([&] {
+    store.check_enough_live(submission.shape.parts().size(0)).value();
+    InputCheck check(store, directory, submission);
+    const auto secure_matrix = [&] {
+      submission.matrix_of.empty() ? check.secure_own_matrix() : check.secure_shared_matrix(shared);
+    };
     side_by_side([&] { check.secure_rhs(); }, secure_matrix);
-    return check.input();
+    input = check.input();
   });
+  if (!secured) return secured.error();
+  return input;
 }
 
 }  // namespace farsolve::node

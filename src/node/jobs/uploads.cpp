@@ -168,6 +168,7 @@ pb::Job Uploads::open(const std::string& id, Shape shape, const std::string& mat
       check_shape(shape).value();
     }
     check_capacity(shape, members_.workers(), store_).value();
+    store_.check_enough_live(shape.parts().size(0)).value();
   });
   if (!admitted) {
     // What was acknowledged stays so, even if it would be refused today.

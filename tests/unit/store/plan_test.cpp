@@ -67,7 +67,7 @@ TEST(Plan, ReachesFullProtectionFromWhateverEarlierClustersLeft) {
       const auto assignments = plan(request(trial, 4), held, roster);
       if (!assignments) continue;
       for (const Assignment& a : *assignments) held.add(a.worker->name, a.shape, {.home = a.home});
-      EXPECT_FALSE(Cover(held, roster).needs_repair(roster)) << "trial " << trial;
+      EXPECT_FALSE(Cover(held, roster).needs_repair(roster, Purpose::put)) << "trial " << trial;
       EXPECT_TRUE(plan(request(trial, 4), held, roster).value().empty()) << "trial " << trial;
     }
   }

@@ -94,6 +94,38 @@ TEST(Put, OutlivesSevenMoreHoweverManyWorkersMissedIt) {
   }
 }
 
+TEST(Put, OutlivesAMinorityOfAllWorkersHoweverFewAreListedAsLive) {
+  for (const auto& [per_site, down] : {std::pair(4, 4), {4, 7}, {4, 8}, {16, 16}, {16, 31}}) {
+    const std::vector<Index> sites(4, per_site);
+    for_seeds(3, sites, Cluster::Upkeep::off, [&, down = down](Cluster& cluster) {
+      const Names absent = cluster.some(down);
+      cluster.destroy(absent);
+      const auto blocks = cluster.fill("matrix", 1, 1'000'000);
+      const Index minority = (std::ssize(cluster.names()) - 1) / 2;
+      cluster.destroy(cluster.some(minority, cluster.inventory("matrix").at(0).holders));
+      for (const std::string& name : absent)
+        cluster.world.node(name).restart(), cluster.member(name).live = true;
+      EXPECT_TRUE(cluster.can_read(blocks)) << down << " down";
+    });
+  }
+}
+
+TEST(Put, CountsDrainingWorkersAmongAll) {
+  for_seeds(3, [](Cluster& cluster) {
+    for (const std::string& name : cluster.names("site3")) cluster.member(name).draining = true;
+    EXPECT_GE(cluster.put("w0000", cluster.block("matrix", 0))->tolerance, 7);
+  });
+}
+
+TEST(Put, SaysHowManyWorkersItTakesWhenTooFewAreLive) {
+  for_seeds(3, [](Cluster& cluster) {
+    cluster.destroy(cluster.some(9));
+    const Error refusal = cluster.put(cluster.any(), cluster.block("matrix", 0)).error();
+    EXPECT_EQ(refusal.code, Code::unavailable);
+    EXPECT_THAT(refusal.message, testing::ContainsRegex("only 7 of the 16 workers .* it takes 8 "));
+  });
+}
+
 TEST(Put, DoesNotWaitForAPausedWorker) {
   const Probe outvoted("store.holder_outvoted"), substituted("store.holder_substituted");
   for_seeds(10, [](Cluster& cluster) {
@@ -160,6 +192,20 @@ TEST(Put, CostsWhatAdmissionExpects) {
     EXPECT_LT(double(cluster.world.links().wan_bytes()), 2.25 * kBlocks * kSize);
     const Bytes expected = cluster.store("w0000")->bytes_per_worker(kBlocks * kSize);
     EXPECT_NEAR(double(cluster.bytes_on_disks()) / 16, double(expected), 0.05 * double(expected));
+  });
+}
+
+TEST(Put, CostsWhatAClaimExpectsWhileASiteIsDown) {
+  for_seeds(1, [](Cluster& cluster) {
+    constexpr Bytes kSize = 512 * kKiB;
+    constexpr Index kBlocks = 96;
+    const Bytes usual = cluster.store("w0000")->bytes_per_worker(kBlocks * kSize);
+    cluster.destroy(cluster.names("site3"));
+    for (Index i = 0; i < kBlocks; ++i)
+      cluster.put(cluster.names()[i % 3 * 4], cluster.block("matrix", i, kSize)).value();
+    const Bytes expected = cluster.store("w0000")->bytes_per_worker(kBlocks * kSize);
+    EXPECT_NEAR(double(cluster.bytes_on_disks()) / 12, double(expected), 0.05 * double(expected));
+    EXPECT_EQ(cluster.store("w0000")->bytes_per_worker_with_all_live(kBlocks * kSize), usual);
   });
 }
 

@@ -1,0 +1,144 @@
+// What a client has been told is safe outlives any minority of all the workers, whichever were live then.
+#include <gmock/gmock.h>
+
+#include "tests/unit/node/cluster.hpp"
+
+namespace farsolve::node {
+namespace {
+
+using Names = std::vector<std::string>;
+using testing::HasSubstr;
+
+const Names kSeven{"a2", "a3", "b1", "b2", "b3", "c1", "c2"};
+const Names kSevenOthers{"a4", "b4", "c3", "d1", "d2", "d3", "d4"};
+
+class Minority : public testing::TestWithParam<int> {
+ protected:
+  void each(const Names& names, const std::function<void(world::Node&)>& action) {
+    for (const std::string& name : names) action(cluster.world.node(name));
+  }
+
+  void await_live(Index count, const std::string& witness = "a1") {
+    const auto live = [](Worker& worker) -> Result<Index> {
+      return std::ranges::count(worker.members().workers(), true, &Member::live);
+    };
+    ASSERT_TRUE(world::eventually([&] { return cluster.at(witness, live).value() == count; }));
+  }
+
+  // Of the job's weakest block of these kinds.
+  Index tolerance(const std::string& id, const Names& kinds) {
+    Index least = 16;
+    for (const std::string& kind : kinds) {
+      const auto held =
+          cluster.at("a1", [&](Worker& w) { return w.store().inventory(bucket_name(kind, id)); });
+      if (held->empty()) return -1;
+      for (const store::Holding& holding : held.value()) least = std::min(least, holding.tolerance);
+    }
+    return least;
+  }
+
+  pb::Job job() {
+    return cluster.at("a1", [](Worker& worker) { return worker.services().jobs.get("job"); }).value();
+  }
+
+  Cluster cluster{std::uint64_t(GetParam()), 4};
+  const System system{"job", 200, 1};
+};
+
+TEST_P(Minority, AJobAcknowledgedDuringACutOutlivesSevenOfTheOtherSites) {
+  cluster.run([&] {
+    cluster.world.partition({"d"});
+    await_live(12);
+    cluster.upload("a1", system).value();
+    cluster.commit("a1", system).value();
+    cluster.world.heal();
+    each(kSeven, &world::Node::wipe);
+    EXPECT_TRUE(cluster.result("a1", "job"));
+  });
+}
+
+TEST_P(Minority, AResultPublishedByABareMajorityOutlivesSevenOfIt) {
+  cluster.run([&] {
+    const System large{"job", 600, 1};  // so that x is more than one small fragment
+    each(kSevenOthers, &world::Node::crash);
+    await_live(9);
+    cluster.upload("a1", large).value();
+    cluster.commit("a1", large).value();
+    const std::string x = cluster.result("a1", "job").value();
+    EXPECT_GE(tolerance("job", {"matrix", "result", "record"}), 7);
+    each(kSeven, &world::Node::wipe);
+    each(kSevenOthers, &world::Node::restart);
+    EXPECT_EQ(cluster.result("a1", "job").value(), x);
+  });
+}
+
+TEST_P(Minority, TooFewLiveWorkersRefuseAJobAndSayWhy) {
+  cluster.run([&] {
+    cluster.upload("a1", system).value();
+    each(kSevenOthers, &world::Node::crash);
+    each({"b3", "c2"}, &world::Node::crash);
+    await_live(7);
+    const auto create = [&](Worker& w) { return w.uploads().create("other", system.submission.shape); };
+    for (const Error& refusal : {cluster.commit("a1", system).error(), cluster.at("a1", create).error()}) {
+      EXPECT_EQ(refusal.code, Code::unavailable);
+      EXPECT_THAT(refusal.message, HasSubstr("only 7 of the 16 workers are live"));
+    }
+    EXPECT_EQ(job().state(), pb::UPLOADING);
+  });
+}
+
+TEST_P(Minority, AnAnswerWaitsVisiblyUntilEnoughWorkersAreLiveToKeepIt) {
+  cluster.run([&] {
+    const System small{"job", 16, 1};  // any one worker can read all of it
+    cluster.upload("a1", small).value();
+    cluster.commit("a1", small).value();
+    each(kSevenOthers, &world::Node::crash);
+    each({"b3", "c2"}, &world::Node::crash);
+    ASSERT_TRUE(world::eventually([&] { return job().reason().starts_with("the answer waits"); }));
+    EXPECT_THAT(job().reason(), HasSubstr("only 7 of the 16 workers are live"));
+    EXPECT_FALSE(job().has_result());
+    each({"b3"}, &world::Node::restart);
+    EXPECT_TRUE(cluster.result("a1", "job"));
+    EXPECT_GE(tolerance("job", {"result"}), 7);
+  });
+}
+
+TEST_P(Minority, ACommitCountsWorkersThatJoinedAfterTheUploadAndThatItsWorkerHasNotHeardOf) {
+  cluster.run([&] {
+    each(kSevenOthers, &world::Node::crash);
+    await_live(9);
+    for (const std::string& name : kSevenOthers)
+      cluster.at("a1", [&](Worker& worker) { return worker.members().remove(name); }).value();
+    cluster.upload("a1", system).value();
+    ASSERT_LT(tolerance("job", {"matrix"}), 7);
+
+    each(kSevenOthers, &world::Node::restart);
+    await_live(16, "d1");
+    cluster.commit("a1", system).value();
+    EXPECT_GE(tolerance("job", {"matrix", "manifest", "rhs", "record"}), 7);
+  });
+}
+
+TEST_P(Minority, ALoadCaseAcknowledgedDuringACutProtectsItsMatrixAgainstSevenMore) {
+  cluster.run([&] {
+    cluster.upload("a1", system).value();
+    cluster.commit("a1", system).value();
+    cluster.result("a1", "job").value();
+    cluster.world.partition({"d"});
+    await_live(12);
+
+    System load{"load", 200, 2};
+    load.submission.matrix_of = "job";
+    load.submission.matrix_parts.reset();
+    cluster.at("a1", [&](Worker& w) { return w.uploads().create("load", {200}, "job"); }).value();
+    cluster.at("a1", [&](Worker& w) { return w.uploads().put_rhs_part(load.rhs); }).value();
+    cluster.commit("a1", load).value();
+    EXPECT_GE(tolerance("job", {"matrix", "manifest"}), 7);
+    EXPECT_GE(tolerance("load", {"rhs", "record"}), 7);
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, Minority, testing::Range(1, 3));
+
+}  // namespace
+}  // namespace farsolve::node
