@@ -159,6 +159,7 @@ paths:
                 matrix_dtype: {$ref: "#/components/schemas/MatrixDtype"}
                 matrix_of: {type: string, description: A job whose stored matrix this one shares.}
                 user: {type: string, description: "Whose turn for disk space it takes, as in the commit."}
+                label: {$ref: "#/components/schemas/Label"}
       responses:
         "200":
           description: How to upload.
@@ -237,8 +238,8 @@ paths:
     post:
       summary: Says which parts make the job, and queues it. Success is the acknowledgement.
       description: |
-        The first commit fixes the id's data. A later one returns the same job if it names the same data,
-        whatever its options, and fails with conflict otherwise.
+        The first commit fixes the id's data. A later one returns the same job if it names the same data and
+        the same transpose and conjugate, whatever its other options, and fails with conflict otherwise.
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Submission"}}}
@@ -420,6 +421,7 @@ components:
       description: >-
         Of A; by default the same as dtype. A real matrix may have complex load cases, but a complex one takes
         no real ones. With matrix_of it is the stored matrix's, and the plan says which dtype b must have.
+    Label: {type: string, maxLength: 200, description: The user's own words for a job. One line of up to 200 bytes.}
     Measure: {type: number, nullable: true, description: "Null if unknown or not finite."}
     Error:
       type: object
@@ -634,6 +636,9 @@ components:
         precision: {type: string, enum: [auto, fp64], default: auto}
         panel_width: {type: integer, minimum: 0, default: 0, description: "0 lets the service choose. More than n or 1,024 is taken as that."}
         user: {type: string, maxLength: 100, description: "Whose turn in the queue the job takes. Only an admin may name another."}
+        transpose: {type: boolean, default: false, description: Solve A^T x = b.}
+        conjugate: {type: boolean, default: false, description: "With transpose: solve A^H x = b."}
+        label: {$ref: "#/components/schemas/Label"}
     Job:
       type: object
       required: [id, n, state, reason, step, steps, checkpoint_step, stored_at_sites, seconds, attempts, recoveries]
@@ -645,6 +650,9 @@ components:
         matrix_dtype: {$ref: "#/components/schemas/MatrixDtype"}
         rhs_is_vector: {type: boolean}
         matrix_of: {type: string, nullable: true}
+        transpose: {type: boolean}
+        conjugate: {type: boolean}
+        label: {$ref: "#/components/schemas/Label"}
         state: {type: string, enum: [uploading, queued, running, paused, solved, failed, cancelled]}
         reason: {type: string}
         phase: {type: string, description: "While running: loading, factoring or refining (which includes storing x)."}

@@ -47,6 +47,7 @@ day, and its figures are of that day too. [The documents](../docs/README.md) des
 - 0171 [Loading, and the passes over the input](0171-loading-and-passes.md)
 - 0172 [Leaving single precision early](0172-leaving-fp32-early.md)
 - 0303 [A thousand right-hand sides: looked at, not changed](0303-many-right-hand-sides.md)
+- 0450 [A transposed system is an adapter, and its sums are fetched](0450-transposed-systems.md)
 - 0250 [Complex systems through the same engine](0250-complex-systems.md)
 
 ## Kernels

@@ -35,6 +35,10 @@ std::string detail_of(const Json& job) {
   return reason + (start.empty() ? "" : " Starts " + start + ".");
 }
 
+const char* transposition_of(const Json& job) {
+  return job.value("conjugate", false) ? "A^H x = b, " : job.value("transpose", false) ? "A^T x = b, " : "";
+}
+
 std::string answer_report(const Json& job) {
   const Json& seconds = job.at("seconds");
   const auto took = [&](const char* key) { return format_duration(number_in(seconds, key)); };
@@ -101,14 +105,15 @@ std::string job_report(const Json& job) {
   const auto sites = job.at("stored_at_sites").get<std::vector<std::string>>();
   const auto if_complex = [&](const char* key) { return text(job, key) == "complex128" ? "complex " : ""; };
   std::string report =
-      fmt::format("job {}: {}\n", text(job, "id"), state) + line("reason", text(job, "reason")) +
-      line("starts", expected_start(job)) + line("user", text(job, "user")) +
+      fmt::format("job {}: {}\n", text(job, "id"), state) + line("label", text(job, "label")) +
+      line("reason", text(job, "reason")) + line("starts", expected_start(job)) +
+      line("user", text(job, "user")) +
       line("shared with",
            fmt::format("{}", fmt::join(job.at("shared_with").get<std::vector<std::string>>(), ", "))) +
       line("WARNING", text(job, "warning")) +
-      line("system",
-           fmt::format("{}n = {}, {} {}right-hand side{}", if_complex("matrix_dtype"), text(job, "n"),
-                       text(job, "rhs_count"), if_complex("dtype"), job.at("rhs_count") == 1 ? "" : "s")) +
+      line("system", fmt::format("{}{}n = {}, {} {}right-hand side{}", transposition_of(job),
+                                 if_complex("matrix_dtype"), text(job, "n"), text(job, "rhs_count"),
+                                 if_complex("dtype"), job.at("rhs_count") == 1 ? "" : "s")) +
       line("stored at", fmt::format("{}", fmt::join(sites, ", ")));
   if (state == "running" || state == "paused") report += line("progress", progress_of(job));
   if (state == "solved") report += answer_report(job);
@@ -119,11 +124,14 @@ std::string job_report(const Json& job) {
 }
 
 std::string job_list_report(const Json& jobs) {
-  constexpr std::string_view kRow = "{:<28} {:<12} {:<10} {:>8} {:>6}  {}\n";
-  std::string report = fmt::format(kRow, "ID", "USER", "STATE", "N", "RHS", "DETAIL");
+  constexpr std::string_view kRow = "{:<28} {:<12} {:<10} {:>8} {:>6}  {:<{}}  {}\n";
+  constexpr std::size_t kWidestLabels = 40;  // a longer one pushes only its own line's detail aside
+  std::size_t width = std::string_view("LABEL").size();
+  for (const Json& job : jobs) width = std::clamp(text(job, "label").size(), width, kWidestLabels);
+  std::string report = fmt::format(kRow, "ID", "USER", "STATE", "N", "RHS", "LABEL", width, "DETAIL");
   for (const Json& job : jobs) {
     report += fmt::format(kRow, text(job, "id"), text(job, "user"), text(job, "state"), text(job, "n"),
-                          text(job, "rhs_count"), detail_of(job));
+                          text(job, "rhs_count"), text(job, "label"), width, detail_of(job));
   }
   return report;
 }

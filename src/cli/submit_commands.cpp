@@ -23,6 +23,9 @@ struct Options {
   std::string precision = "auto";
   Index panel_width = 0;
   std::string user;
+  std::string label;
+  bool transpose = false;
+  bool conjugate = false;
 
   Index n = 0;
   std::string dtype = name_of(pb::FLOAT64);
@@ -47,7 +50,10 @@ Json acknowledge(client::Failover& cluster, const Options& options, const RowSou
                                       .fp64_only = options.precision == "fp64",
                                       .panel_width = options.panel_width,
                                       .user = options.user,
-                                      .id_is_generated = !options.id};
+                                      .id_is_generated = !options.id,
+                                      .transpose = options.transpose,
+                                      .conjugate = options.conjugate,
+                                      .label = options.label};
   Json job = client::submit(cluster, submission, show_upload_on(bar)).value();
   remember_job(job);
   return job;
@@ -197,6 +203,10 @@ void add_solver_options(CLI::App& command, Options& options) {
       .add_option("--panel-width", options.panel_width,
                   "Columns per step, up to 1024; by default the service chooses")
       ->check(CLI::Range(Index(1), Index(1) << 40));
+  CLI::Option* transpose = command.add_flag("--transpose", options.transpose, "Solve A^T x = b");
+  command.add_flag("--conjugate", options.conjugate, "Solve A^H x = b, with the conjugate transpose")
+      ->needs(transpose);
+  command.add_option("--label", options.label, "Your own words for the job, shown wherever it is listed");
   add_user_option(command, options);
 }
 

@@ -10,6 +10,7 @@
 #include "client/jobs.hpp"
 #include "client/parallel.hpp"
 #include "core/digest.hpp"
+#include "core/label.hpp"
 #include "core/parts.hpp"
 #include "core/probe.hpp"
 
@@ -186,6 +187,7 @@ MatrixParts describe_matrix(Failover& cluster, const Submission& submission) {
 
 // Finds what is wrong with the input before the job exists, short of reading all of A. Returns A's dtype.
 Dtype check_input(Failover& cluster, const Submission& submission) {
+  check_label(submission.label).value();
   const RowSource& b = *submission.rhs;
   const auto [n, matrix_dtype] = describe_matrix(cluster, submission);
   if (b.rows() != n) {
@@ -202,7 +204,8 @@ Json shape_of(const Submission& submission, Dtype matrix_dtype) {
                 {"rhs_count", submission.rhs->cols()},
                 {"dtype", name_of(common_dtype(submission.rhs->dtype(), matrix_dtype))},
                 {"matrix_dtype", name_of(matrix_dtype)},
-                {"user", submission.user}};
+                {"user", submission.user},
+                {"label", submission.label}};
   if (!submission.matrix_of.empty()) shape["matrix_of"] = submission.matrix_of;
   return shape;
 }
@@ -212,6 +215,8 @@ Json commit_document(const Submission& submission, Dtype matrix_dtype, const std
   document["rhs_is_vector"] = submission.rhs->is_vector();
   document["precision"] = submission.fp64_only ? "fp64" : "auto";
   document["panel_width"] = submission.panel_width;
+  document["transpose"] = submission.transpose;
+  document["conjugate"] = submission.conjugate;
   for (const Part& part : parts) document[part.kind + "_parts"].push_back(part.sha256);
   return document;
 }
@@ -239,7 +244,10 @@ Result<Json> submit(Failover& cluster, const Submission& submission, const Uploa
     }
     const auto job = capture([&] {
       uploader.send(parts);
-      return uploader.commit(commit_document(submission, matrix_dtype, parts)).value();
+      const Json queued = uploader.commit(commit_document(submission, matrix_dtype, parts)).value();
+      if (submission.transpose && !queued.contains("transpose"))
+        throw Failure(error(Code::invalid, "this cluster cannot solve transposed systems; upgrade it"));
+      return queued;
     });
     // The corrected input will come under another id. Until it expired, this upload would hold disk and
     // quota.

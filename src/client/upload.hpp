@@ -25,6 +25,9 @@ struct Submission {
   Index panel_width = 0;
   std::string user = {};
   bool id_is_generated = false;
+  bool transpose = false;
+  bool conjugate = false;  // as well
+  std::string label = {};
 };
 
 // Sends whatever the cluster does not hold yet, and returns the job once it is acknowledged.

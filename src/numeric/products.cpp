@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "numeric/blas.hpp"
+#include "numeric/summation.hpp"
 #include "numeric/vectorize.hpp"
 
 namespace farsolve::numeric {
@@ -85,24 +86,6 @@ void multiply_by_few(std::span<const int> exponents, RowBlock<E> block, In<E> x,
 template <Entry E>
 FARSOLVE_VECTORIZED void scale_and_conjugate(const E* from, Index count, double factor, E* __restrict to) {
   for (Index j = 0; j < count; ++j) to[j] = conjugate(from[j]) * factor;
-}
-
-template <Entry E>
-FARSOLVE_VECTORIZED void magnitudes(View<const E> from, View<double> to) {
-  for (Index k = 0; k < from.cols; ++k) {
-    for (Index j = 0; j < from.rows; ++j) to(j, k) = modulus(from(j, k));
-  }
-}
-
-// Knuth's two-sum: `carry` is left with what `sum` could not hold.
-FARSOLVE_VECTORIZED void move_into(View<double> sum, View<double> carry) {
-  for (Index k = 0; k < sum.cols; ++k) {
-    for (Index i = 0; i < sum.rows; ++i) {
-      const double a = sum(i, k), b = carry(i, k), total = a + b, b_taken = total - a;
-      sum(i, k) = total;
-      carry(i, k) = (a - (total - b_taken)) + (b - b_taken);
-    }
-  }
 }
 
 template <Entry E>

@@ -24,7 +24,7 @@ struct RemoteSystem {
   std::function<Matrix<E>(Op, View<const E> b)> solve;
   // All n rows, from the stored input.
   std::function<Products<E>(View<const E> x)> multiply;
-  // Runs both, perhaps overlapping their waits. Each may call solve.
+  // Runs both, perhaps overlapping their waits. Each may call solve and multiply.
   std::function<void(std::function<void()>, std::function<void()>)> both;
   // Runs arithmetic that may take a large part of a second and makes none of the calls above.
   std::function<void(std::function<void()>)> compute = [](const std::function<void()>& work) { work(); };

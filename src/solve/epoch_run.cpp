@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "numeric/transposed_system.hpp"
 #include "solve/checks.hpp"
 #include "solve/loads.hpp"
 #include "solve/rounding.hpp"
@@ -38,11 +39,12 @@ std::optional<Setback> flaw_in(const numeric::Scaling& scaling) {
       true};
 }
 
-// Of the job whose matrix this one shares, if that one was solved.
+// Of the job whose matrix this one shares, if that one was solved. The transpose has other norms.
 std::optional<numeric::Certificate> certificate_from(const Services& services, const pb::Job& job) {
   const auto owner = services.jobs.get(job.matrix_of());
   if (!owner || owner->state() != pb::SOLVED || matrix_key(owner.value()) != matrix_key(job))
     return std::nullopt;
+  if (owner->options().transpose() != job.options().transpose()) return std::nullopt;
   if (!owner->accuracy().has_log2_inverse_norm()) return std::nullopt;
   return numeric::Certificate{owner->accuracy().condition_estimate(), owner->accuracy().log2_inverse_norm()};
 }
@@ -265,6 +267,13 @@ std::pair<numeric::Findings, Solution> EpochRun::find_answer() {
   carried_.recollection.keep_to(ledger_.attempt().factors(),
                                 tracker_.log().fingerprint(tracker_.log().steps()));
   carried_.recollection.assist(remote);
+  if (job.options().transpose()) {
+    using numeric::Transposition;
+    const auto multiply = [this](numeric::View<const E> y) { return system_.multiply_adjoint(y); };
+    remote = numeric::transposed_system<E>(
+        remote, job.options().conjugate() ? Transposition::conjugate : Transposition::plain,
+        carried_.recollection.assisted<E>("multiply adjoint", multiply));
+  }
   remote.certificate = certificate_;
   remote.columns_per_load = columns_per_load(job);
   const Matrix<E> b(*b_, job.n(), job.rhs_count() * remote.columns_per_load);

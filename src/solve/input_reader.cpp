@@ -1,9 +1,11 @@
 #include "solve/input_reader.hpp"
 
 #include <cmath>
+#include <deque>
 #include <map>
 
 #include "core/outside.hpp"
+#include "numeric/adjoint_products.hpp"
 #include "numeric/kernels.hpp"
 #include "solve/checks.hpp"
 
@@ -16,6 +18,7 @@ using numeric::Survey;
 
 // A worker goes on reading while this much waits for holders that are slow or paused.
 constexpr Bytes kRowBytesInFlight = 48 * kMiB;
+constexpr Bytes kSumBytesInFlight = 64 * kMiB;
 constexpr Index kLongestDirectList = 8;
 constexpr Bytes kCachedBytes = 512 * kKiB;
 
@@ -71,16 +74,24 @@ InputReader::InputReader(const Services& services, Peers& peers, Factors& factor
 
 With<wire::InputRead> InputReader::pass(const wire::InputPass& request, const Buffer& payload) {
   check(request, plan_);
+  if (request.task() == wire::InputPass::MULTIPLY_ADJOINT) {
+    return {with_entry(plan_.attempt().dtype(),
+                       [&]<class E>(E) { return multiply_adjoint<E>(request, payload); })};
+  }
   const auto branches = branches_of(request, peers_);
   const Index count = std::ssize(branches) + 1;
   std::vector<With<wire::InputRead>> results(count);
   for_each_index(count, count, [&](Index i) {
-    if (i == std::ssize(branches)) return void(results[i] = own_pass(request, payload));
-    wire::InputPass onward = request;
-    assign(onward.mutable_workers(), branches[i]);
-    results[i] = peers_.call<wire::InputRead>(branches[i][0], onward, payload).value();
+    results[i] =
+        i == std::ssize(branches) ? own_pass(request, payload) : pass_on(request, branches[i], payload);
   }).value();
   return combine(request.task(), results);
+}
+
+With<wire::InputRead> InputReader::pass_on(wire::InputPass request, const std::vector<WorkerId>& branch,
+                                           const Buffer& payload) {
+  assign(request.mutable_workers(), branch);
+  return peers_.call<wire::InputRead>(branch[0], request, payload).value();
 }
 
 With<wire::InputRead> InputReader::own_pass(const wire::InputPass& request, const Buffer& payload) {
@@ -267,6 +278,59 @@ void InputReader::multiply_part(const wire::StoredBlock& part, numeric::In<E> x,
     offload(Lane::compute, [&] { multiply_stretch(0, bytes); });
   }
   demand(end == sums.signed_sum.rows, "every row is multiplied");
+}
+
+// Every branch has sums of the full length. They are fetched a few at a time and added at once, so that a
+// worker's memory does not grow with the number of its branches.
+template <numeric::Entry E>
+wire::InputRead InputReader::multiply_adjoint(const wire::InputPass& request, const Buffer& y_bytes) {
+  demand(factors_.scaling.has_value(), "the input is loaded before it is multiplied");
+  const numeric::Scaling scaling = *factors_.scaling;
+  const Matrix<E> y(y_bytes, layout_.n(), y_bytes.size() / row_size());
+  using Sums = numeric::AdjointProducts<E>;
+  std::optional<Sums> sums;
+  offload(Lane::compute, [&] { sums.emplace(scaling, y); });
+  std::deque<Semaphore> strips;  // one for each thread
+  while (std::ssize(strips) < services_.directory.self().threads) strips.emplace_back(1);
+  const auto in_each_strip =
+      [&, count = std::ssize(strips)](const std::function<void(typename Sums::Strip)>& add) {
+        for_each_index(count, count, [&](Index i) {
+          const auto permit = strips[i].acquire();
+          offload(Lane::compute, [&] { add({y.rows * i / count, y.rows * (i + 1) / count}); });
+        }).value();
+      };
+
+  wire::InputRead result;
+  const auto add_part = [&](const wire::StoredBlock& part) {
+    const Buffer bytes = read(part);
+    const Index first_row = layout_.first_row(part.index());
+    in_each_strip([&](auto strip) { sums->add_rows(strip, first_row, rows_in<E>(bytes)); });
+    result.add_parts(part.index());
+  };
+  const auto branches = branches_of(request, peers_);
+  Semaphore in_flight(kSumBytesInFlight);
+  for_each_index(std::ssize(branches) + 1, std::ssize(branches) + 1, [&](Index i) {
+    if (i == std::ssize(branches)) return for_each_part(add_part);
+    const wire::InputRead done = pass_on(request, branches[i], y_bytes).message;
+    const auto permit = in_flight.acquire(y.rows * y.cols * Bytes(sizeof(E) + sizeof(double)));
+    const auto others = fetch_sums<E>(peers_, branches[i][0], plan_.epoch(), done, y);
+    in_each_strip([&](auto strip) { sums->add_sums(strip, others); });
+    result.mutable_parts()->MergeFrom(done.parts());
+  }).value();
+
+  Buffer packed;
+  offload(Lane::compute, [&] {
+    packed = concatenate(std::vector{sums->sums().signed_sum.buffer(), sums->sums().absolute_sum.buffer()});
+  });
+  result.set_sums_number(++sums_made_);
+  unfetched_sums_[result.sums_number()] = packed;
+  return result;
+}
+
+Buffer InputReader::release_sums(const wire::FetchSums& request) {
+  const auto entry = unfetched_sums_.extract(request.number());
+  demand(!entry.empty(), "sums are fetched once");
+  return entry.mapped();
 }
 
 }  // namespace farsolve::solve

@@ -6,6 +6,7 @@
 namespace farsolve::solve {
 namespace {
 
+using numeric::Complex;
 using numeric::Matrix;
 using numeric::View;
 
@@ -45,8 +46,13 @@ void Recollection::assist(numeric::RemoteSystem<E>& system) {
                               [&] { return Reply{solve(op, b).buffer()}; });
     return Matrix<E>(x[0], b.rows, b.cols);
   };
-  system.multiply = [this, multiply = system.multiply](View<const E> x) {
-    const Reply sums = recall<E>("multiply", x, [&] {
+  system.multiply = assisted<E>("multiply", system.multiply);
+}
+
+template <numeric::Entry E>
+Recollection::Multiply<E> Recollection::assisted(std::string_view call, Multiply<E> multiply) {
+  return [this, call = std::string(call), multiply](View<const E> x) {
+    const Reply sums = recall<E>(call, x, [&] {
       const numeric::Products<E> products = multiply(x);
       return Reply{products.signed_sum.buffer(), products.absolute_sum.buffer()};
     });
@@ -54,7 +60,9 @@ void Recollection::assist(numeric::RemoteSystem<E>& system) {
   };
 }
 
-template void Recollection::assist(numeric::RemoteSystem<double>&);
-template void Recollection::assist(numeric::RemoteSystem<numeric::Complex>&);
+#define INSTANTIATE(E)                                           \
+  template void Recollection::assist(numeric::RemoteSystem<E>&); \
+  template Recollection::Multiply<E> Recollection::assisted<E>(std::string_view, Multiply<E>);
+FARSOLVE_FOR_EACH_ENTRY(INSTANTIATE)
 
 }  // namespace farsolve::solve

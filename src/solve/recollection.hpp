@@ -19,6 +19,11 @@ class Recollection {
   // Makes the system answer from memory where it can. This must outlive the system.
   template <numeric::Entry E>
   void assist(numeric::RemoteSystem<E>& system);
+  // Likewise for one kind of product.
+  template <numeric::Entry E>
+  using Multiply = std::function<numeric::Products<E>(numeric::View<const E>)>;
+  template <numeric::Entry E>
+  Multiply<E> assisted(std::string_view call, Multiply<E> multiply);
 
  private:
   using Reply = std::vector<Buffer>;

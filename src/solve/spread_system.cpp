@@ -6,6 +6,7 @@
 #include "core/outside.hpp"
 #include "core/probe.hpp"
 #include "solve/factors.hpp"
+#include "solve/input_reader.hpp"
 
 namespace farsolve::solve {
 
@@ -73,18 +74,33 @@ template numeric::RemoteSystem<double> SpreadSystem::as_remote(const numeric::Sc
 template numeric::RemoteSystem<numeric::Complex> SpreadSystem::as_remote(const numeric::Scaling&,
                                                                          const lu::PanelLog&);
 
+void SpreadSystem::check_all_read(const wire::InputRead& read) const {
+  const auto& parts = read.parts();
+  const Index count = std::ssize(layout_.group_of_part());
+  demand(parts.size() == count && all_below(parts, count) &&
+             std::ssize(std::set(parts.begin(), parts.end())) == count,
+         "every part is read once");
+}
+
+template <numeric::Entry E>
+numeric::Products<E> SpreadSystem::multiply_adjoint(View<const E> y) {
+  const auto done = pass(wire::InputPass::MULTIPLY_ADJOINT, Matrix<E>::copy_of(y).buffer()).message;
+  check_all_read(done);
+  return fetch_sums<E>(crew_.peers(), crew_.peers().self(), epoch_, done, y);
+}
+
+template numeric::Products<double> SpreadSystem::multiply_adjoint(View<const double>);
+template numeric::Products<numeric::Complex> SpreadSystem::multiply_adjoint(View<const numeric::Complex>);
+
 template <numeric::Entry E>
 numeric::Products<E> SpreadSystem::multiply(View<const E> x) {
   const auto reply = pass(wire::InputPass::MULTIPLY, Matrix<E>::copy_of(x).buffer());
-  const auto& parts = reply.message.parts();
-  const Index count = std::ssize(layout_.group_of_part());
-  demand(parts.size() == count && all_below(parts, count) &&
-             std::ssize(std::set(parts.begin(), parts.end())) == count &&
-             reply.payload.size() == x.rows * x.cols * Bytes(sizeof(E) + sizeof(double)),
-         "every part is read once");
+  check_all_read(reply.message);
+  demand(reply.payload.size() == x.rows * x.cols * Bytes(sizeof(E) + sizeof(double)),
+         "every part has its sums");
   const numeric::Products<E> products{{x.rows, x.cols}, {x.rows, x.cols}};
   const double* next = reply.payload.template as<const double>().data();
-  for (const Index part : parts) {
+  for (const Index part : reply.message.parts()) {
     const Index first = layout_.first_row(part), end = layout_.first_row(part + 1);
     for (const View<double> sums :
          {as_reals(products.signed_sum.row_range(first, end)), products.absolute_sum.row_range(first, end)}) {

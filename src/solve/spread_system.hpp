@@ -21,10 +21,14 @@ class SpreadSystem {
   // For finished factors, whose slabs are gathered or will be. `log` and this must outlive the result.
   template <numeric::Entry E>
   numeric::RemoteSystem<E> as_remote(const numeric::Scaling& scaling, const lu::PanelLog& log);
+  // See numeric::MultiplyAdjoint.
+  template <numeric::Entry E>
+  numeric::Products<E> multiply_adjoint(numeric::View<const E> y);
 
  private:
   With<wire::InputRead> pass(wire::InputPass::Task task, Buffer payload,
                              const std::vector<Index>& empty_tiles = {});
+  void check_all_read(const wire::InputRead& read) const;
   template <numeric::Entry E>
   numeric::Products<E> multiply(numeric::View<const E> x);
   template <numeric::Scalar T, numeric::Entry E>

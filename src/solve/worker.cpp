@@ -112,7 +112,8 @@ class Worker::State {
   static Epoch epoch_of(const wire::Contribute& request) { return request.solve().epoch(); }
   static Epoch epoch_of(const auto& request) { return request.epoch(); }
   static std::string span_name(const wire::InputPass& pass) {
-    return std::array{"survey and load", "load", "residual", "scale columns"}[pass.task()];
+    return std::array{"survey and load", "load", "residual", "scale columns",
+                      "transposed residual"}[pass.task()];
   }
   static std::string span_name(const wire::GatherSlab&) { return "gather a slab"; }
   static std::string span_name(const wire::Substitute&) { return "triangular solves"; }
@@ -157,6 +158,9 @@ class Worker::State {
         [](Shift& shift, const auto& request, const Buffer& payload) {
           return shift.input().pass(request, payload);
         });
+    serve_in_shift<wire::FetchSums, wire::Done>([](Shift& shift, const auto& request, const Buffer&) {
+      return Done{{}, shift.input().release_sums(request)};
+    });
     serve_in_shift<wire::PartRows, wire::Done>([](Shift& shift, const auto& rows, const Buffer& payload) {
       shift.input().receive(rows, payload);
       return Done{};

@@ -30,7 +30,8 @@ node::Submission submission_of(const Errand& errand) {
 }
 
 bool same_data(const System& one, const System& other) {
-  return one.a.view() == other.a.view() && one.b.view() == other.b.view() && one.dtype == other.dtype;
+  return one.a.view() == other.a.view() && one.b.view() == other.b.view() && one.dtype == other.dtype &&
+         one.transpose == other.transpose && one.conjugate == other.conjugate;
 }
 
 }  // namespace
@@ -257,6 +258,7 @@ void Clients::fetch_result(const std::string& id) {
   probe("client.checked_result");
   const System& system = *known.acknowledged->system;
   if (system.dtype != system.matrix_dtype) probe("client.checked_complex_load_on_real_matrix");
+  if (system.transpose) probe("client.checked_transposed_result");
   expect(system.family.nature != examples::Nature::singular, "the singular {} has a result", id);
   const double error = system.backward_error(x.value());
   expect(error <= 100 * system.n * std::numeric_limits<double>::epsilon(), "{} has a backward error of {}",

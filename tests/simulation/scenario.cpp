@@ -197,6 +197,18 @@ Scenario Scenario::draw_complex(Seed seed, Index workers) {
   return scenario;
 }
 
+Scenario Scenario::draw_transposed(Seed seed, Index workers) {
+  Scenario scenario = seed % 3 == 0 ? draw_complex(seed, workers) : draw(seed, workers);
+  Dice dice(3 * seed);
+  for (Errand& errand : scenario.errands) {
+    if (dice.happens(0.25)) continue;
+    errand.options.set_transpose(true);
+    errand.options.set_conjugate(dice.happens(0.5));
+    errand.system = std::make_shared<System>(errand.system->transposed(errand.options.conjugate(), dice));
+  }
+  return scenario;
+}
+
 Scenario Scenario::draw_burst(Seed seed, Index workers) {
   Scenario scenario = draw(seed, workers);
   Dice dice(~seed);

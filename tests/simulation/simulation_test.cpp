@@ -12,6 +12,7 @@ namespace {
 constexpr Seed kUsualSeeds = 1000;
 constexpr Seed kBurstSeeds = 200;
 constexpr Seed kComplexSeeds = 150;
+constexpr Seed kTransposedSeeds = 60;
 constexpr Seed kHiddenFaultSeeds = 24;
 constexpr Seed kLoneCoordinatorSeeds = 12;
 
@@ -108,6 +109,17 @@ TEST(Simulation, KeepsEveryPromiseForComplexJobs) {
         "solve.spilled_tiles", "solve.took_over_job"}) {
     EXPECT_TRUE(findings.paths.contains(path)) << path << " never ran";
   }
+}
+
+TEST(Simulation, KeepsEveryPromiseForTransposedJobs) {
+  Campaign campaign = chosen_campaign(kTransposedSeeds);
+  campaign.draw = Scenario::draw_transposed;
+  const Campaign::Findings findings = campaign.run();
+  EXPECT_TRUE(findings.failures.empty()) << "replay with FARSOLVE_SEEDS=" << *findings.failures.begin();
+  if (findings.traces.size() < kTransposedSeeds || campaign.workers != 0) return;
+  for (const char* path :
+       {"client.checked_transposed_result", "node.id_taken", "solve.reused_factors", "solve.took_over_job"})
+    EXPECT_TRUE(findings.paths.contains(path)) << path << " never ran";
 }
 
 TEST(Simulation, ReportsAFaultThatAMoveOfTilesHides) {

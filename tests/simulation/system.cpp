@@ -85,6 +85,25 @@ System System::with_complex_loads(Dice& dice) const {
   return other;
 }
 
+// b = Aᵀ·R·u for a random u, so that x stays within range.
+System System::transposed(bool and_conjugated, Dice& dice) const {
+  System other = with_other_loads(rhs_count, dice);
+  other.transpose = true, other.conjugate = and_conjugated;
+  const Index width = rhs_count * numbers_per_entry(dtype);
+  std::vector<long double> sums(n * width);
+  for (Index i = 0; i < n; ++i) {
+    long double largest = std::numeric_limits<double>::min();
+    for (Index j = 0; j < n; ++j) largest = std::max(largest, std::abs(entry_of(a, matrix_dtype, i * n + j)));
+    for (Index k = 0; k < width; ++k) {
+      const long double weight = dice.between(-1, 1) / largest;
+      for (Index j = 0; j < n; ++j)
+        sums[j * width + k] += entry_of(a, matrix_dtype, i * n + j).real() * weight;
+    }
+  }
+  std::ranges::copy(sums, other.b.as<double>().begin());
+  return other;
+}
+
 Buffer System::part(Index index) const {
   const MatrixParts parts{n, matrix_dtype};
   return a.slice(parts.first_row(index) * parts.row_size(), parts.size(index));
@@ -103,8 +122,9 @@ double System::backward_error(const Buffer& x) const {
       std::complex<long double> rest = entry(b, i);
       long double row = 0;
       for (Index j = 0; j < n; ++j) {
-        rest -= entry_of(a, matrix_dtype, i * n + j) * entry(x, j);
-        row += std::sqrt(std::norm(entry_of(a, matrix_dtype, i * n + j)));
+        const auto stored = entry_of(a, matrix_dtype, transpose ? j * n + i : i * n + j);
+        rest -= (conjugate ? std::conj(stored) : stored) * entry(x, j);
+        row += std::sqrt(std::norm(stored));
       }
       residual = std::max(residual, std::abs(rest));
       norm_a = std::max(norm_a, row);

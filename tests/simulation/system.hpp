@@ -16,6 +16,9 @@ struct System {
   // Leaves the matrix as it is.
   System with_complex_loads(Dice& dice) const;
 
+  // The same stored matrix, with loads that suit its transpose.
+  System transposed(bool and_conjugated, Dice& dice) const;
+
   Buffer part(Index index) const;
   // Promise 2's measure for the worst right-hand side, in extended precision.
   double backward_error(const Buffer& x) const;
@@ -28,6 +31,8 @@ struct System {
   Index rhs_count = 1;
   Dtype dtype;  // of b
   Dtype matrix_dtype;
+  bool transpose = false;
+  bool conjugate = false;
   Buffer a;  // row after row
   Buffer b;  // likewise
   std::vector<Digest> part_digests;

@@ -13,7 +13,7 @@ from .deadline import Deadline
 from .errors import InvalidInput, concerning
 from .failover import Failover, Json
 from .inputs import Matrix, Numbers, on_stored_matrix, open_share, open_system
-from .job import Job, Precision, Session, acknowledge, solver_options
+from .job import Job, Precision, Session, acknowledge, job_options
 from .progress import ProgressBar
 from .rows import Array, travels_as
 from .status import Status
@@ -29,9 +29,11 @@ class Client:
         self._session = Session(self._cluster, progress)
 
     def solve(self, a: Matrix, b: Numbers, *, id: str | None = None, precision: Precision = "auto",
-              panel_width: int | None = None, timeout: float | None = None) -> Array:
+              panel_width: int | None = None, transpose: bool = False, conjugate: bool = False,
+              label: str = "", timeout: float | None = None) -> Array:
         """As farsolve.solve."""
-        deadline, options = Deadline(timeout), solver_options(precision, panel_width)
+        deadline = Deadline(timeout)
+        options = job_options(precision, panel_width, transpose, conjugate, label)
         with ExitStack() as open_files:
             system = open_system(a, b, open_files)
             if system.b.size == 0:
@@ -40,9 +42,11 @@ class Client:
         return job.result(deadline.remaining_s())
 
     def submit(self, a: Matrix, b: Numbers, *, id: str | None = None, precision: Precision = "auto",
-               panel_width: int | None = None, timeout: float | None = None) -> Job:
+               panel_width: int | None = None, transpose: bool = False, conjugate: bool = False,
+               label: str = "", timeout: float | None = None) -> Job:
         """As farsolve.submit."""
-        deadline, options = Deadline(timeout), solver_options(precision, panel_width)
+        deadline = Deadline(timeout)
+        options = job_options(precision, panel_width, transpose, conjugate, label)
         with ExitStack() as open_files:
             job = acknowledge(self._session, id, open_system(a, b, open_files), options, deadline)
         return job
@@ -73,9 +77,11 @@ class Client:
                 Uploader(self._cluster, id, deadline, bar).upload_share(share, rows)
 
     def commit(self, id: str, b: Numbers, *, precision: Precision = "auto", panel_width: int | None = None,
+               transpose: bool = False, conjugate: bool = False, label: str = "",
                timeout: float | None = None) -> Job:
         """Adds b to the rows that were uploaded, and returns once the job is acknowledged."""
-        deadline, options = Deadline(timeout), solver_options(precision, panel_width)
+        deadline = Deadline(timeout)
+        options = job_options(precision, panel_width, transpose, conjugate, label)
         system = on_stored_matrix(Job(self._session, id).status(), b)
         return acknowledge(self._session, id, system, options, deadline)
 
@@ -99,8 +105,8 @@ class Client:
 
 
 def solve(a: Matrix, b: Numbers, *, id: str | None = None, precision: Precision = "auto",
-          panel_width: int | None = None, timeout: float | None = None,
-          progress: bool | None = None) -> Array:
+          panel_width: int | None = None, transpose: bool = False, conjugate: bool = False, label: str = "",
+          timeout: float | None = None, progress: bool | None = None) -> Array:
     """Solves Ax = b on the cluster, and returns the verified x.
 
     Parameters
@@ -115,6 +121,10 @@ def solve(a: Matrix, b: Numbers, *, id: str | None = None, precision: Precision 
         "auto" may factor in low precision. The answer passes the same gate either way.
     panel_width : int, optional
         Columns per step. By default the service chooses.
+    transpose, conjugate : bool, optional
+        Solves A^T x = b, or with both A^H x = b.
+    label : str, optional
+        Your own words for the job, shown wherever it is listed.
     timeout : float, optional
         Seconds, for the whole call. Neither it nor Ctrl-C cancels the job.
     progress : bool, optional
@@ -139,14 +149,17 @@ def solve(a: Matrix, b: Numbers, *, id: str | None = None, precision: Precision 
         If few of x's digits can be trusted.
     """
     with Client(progress=progress) as client:
-        return client.solve(a, b, id=id, precision=precision, panel_width=panel_width, timeout=timeout)
+        return client.solve(a, b, id=id, precision=precision, panel_width=panel_width, transpose=transpose,
+                            conjugate=conjugate, label=label, timeout=timeout)
 
 
 def submit(a: Matrix, b: Numbers, *, id: str | None = None, precision: Precision = "auto",
-           panel_width: int | None = None, timeout: float | None = None, progress: bool | None = None) -> Job:
+           panel_width: int | None = None, transpose: bool = False, conjugate: bool = False, label: str = "",
+           timeout: float | None = None, progress: bool | None = None) -> Job:
     """Uploads as solve does, and returns once the job is acknowledged. From then on it cannot be lost."""
     with Client(progress=progress) as client:
-        return client.submit(a, b, id=id, precision=precision, panel_width=panel_width, timeout=timeout)
+        return client.submit(a, b, id=id, precision=precision, panel_width=panel_width, transpose=transpose,
+                             conjugate=conjugate, label=label, timeout=timeout)
 
 
 def attach(id: str, *, progress: bool | None = None) -> Job:

@@ -98,19 +98,22 @@ class Job:
         self._ask("DELETE", "/shares/" + quote(user, safe=""))
 
     def submit(self, b: Numbers, *, id: str | None = None, precision: Precision = "auto",
-               panel_width: int | None = None, timeout: float | None = None) -> Job:
+               panel_width: int | None = None, transpose: bool = False, conjugate: bool = False,
+               label: str = "", timeout: float | None = None) -> Job:
         """New load cases on this job's matrix, which is neither uploaded nor, as a rule, factored again."""
         deadline = Deadline(timeout)
-        options = {**solver_options(precision, panel_width), "matrix_of": self.id}
+        options = {**job_options(precision, panel_width, transpose, conjugate, label), "matrix_of": self.id}
         with self._concerned():
             status = self._status(deadline)
         return acknowledge(self._session, id, on_stored_matrix(status, b), options, deadline)
 
     def solve(self, b: Numbers, *, id: str | None = None, precision: Precision = "auto",
-              panel_width: int | None = None, timeout: float | None = None) -> Array:
+              panel_width: int | None = None, transpose: bool = False, conjugate: bool = False,
+              label: str = "", timeout: float | None = None) -> Array:
         """submit, and then its result."""
         deadline = Deadline(timeout)
-        job = self.submit(b, id=id, precision=precision, panel_width=panel_width, timeout=timeout)
+        job = self.submit(b, id=id, precision=precision, panel_width=panel_width, transpose=transpose,
+                          conjugate=conjugate, label=label, timeout=timeout)
         return job.result(deadline.remaining_s())
 
     def _concerned(self) -> AbstractContextManager[None]:
@@ -150,13 +153,17 @@ class Job:
         raise Unavailable("the result keeps being damaged on its way here")
 
 
-def solver_options(precision: Precision, panel_width: int | None) -> Json:
+def job_options(precision: Precision, panel_width: int | None, transpose: bool, conjugate: bool,
+                label: str) -> Json:
     """Checked here, since the service sees them only after the upload."""
     if precision not in ("auto", "fp64"):
         raise InvalidInput(f"precision is 'auto' or 'fp64', and not {precision!r}")
     if panel_width is not None and panel_width < 1:
         raise InvalidInput("panel_width must be 1 or more")
-    return {"precision": precision, "panel_width": int(panel_width or 0)}
+    if conjugate and not transpose:
+        raise InvalidInput("conjugate needs transpose")
+    return {"precision": precision, "panel_width": int(panel_width or 0), "transpose": bool(transpose),
+            "conjugate": bool(conjugate), "label": label}
 
 
 def acknowledge(session: Session, id: str | None, system: System, options: Json, deadline: Deadline) -> Job:
@@ -168,7 +175,10 @@ def acknowledge(session: Session, id: str | None, system: System, options: Json,
         tidily = _dropped_if_bad(Job(session, id))
     with concerning(id, f"Repeat the call with id={id!r}, and it sends only what is missing."):
         with tidily, ProgressBar(session.progress) as bar:
-            return Job(session, Uploader(session.cluster, id, deadline, bar).submit(system, options)["id"])
+            queued = Uploader(session.cluster, id, deadline, bar).submit(system, options)
+            if options["transpose"] and "transpose" not in queued:
+                raise InvalidInput("this cluster cannot solve transposed systems; upgrade it")
+            return Job(session, queued["id"])
 
 
 @contextmanager

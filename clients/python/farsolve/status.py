@@ -72,6 +72,9 @@ class Status:
     attempts: list[Attempt]
     recoveries: list[Recovery]
     document: dict[str, Any] = field(repr=False)  # all that the service said
+    label: str = ""
+    transpose: bool = False
+    conjugate: bool = False
 
     @staticmethod
     def of(document: Json) -> "Status":
@@ -94,8 +97,10 @@ class Status:
         return kind(f"job {self.id} failed: {self.reason}")
 
     def __str__(self) -> str:
-        lines = [("reason", self.reason), ("WARNING", self.warning),
-                 ("system", f"n = {self.n}, {self.rhs_count} right-hand side{'s' * (self.rhs_count != 1)}"),
+        equation = "A^H x = b, " if self.conjugate else "A^T x = b, " if self.transpose else ""
+        lines = [("label", self.label), ("reason", self.reason), ("WARNING", self.warning),
+                 ("system", f"{equation}n = {self.n}, "
+                            f"{self.rhs_count} right-hand side{'s' * (self.rhs_count != 1)}"),
                  ("stored at", ", ".join(self.stored_at_sites))]
         if self.state in ("running", "paused"):
             lines.append(("progress", f"{self.phase} step {self.step} of {self.steps}"))

@@ -49,8 +49,7 @@ class Uploader:
         a, b, dtype = system.a, system.b, system.dtype
         shape = {"n": len(b), "rhs_count": b.size // len(b), "dtype": dtype.name,
                  "matrix_dtype": system.matrix_dtype.name}
-        if "matrix_of" in options:
-            shape["matrix_of"] = options["matrix_of"]
+        shape |= {key: options[key] for key in ("matrix_of", "label") if key in options}
         for _ in range(MAX_ROUNDS):
             self._open(shape)
             self._learn_what_is_stored()

@@ -61,7 +61,7 @@ HttpReply Api::create(const HttpRequest& request) {
   const auto create = [&] {
     plan = worker_.uploads()
                .create(id, parse_shape(document), matrix_to_reuse(request, document.value("matrix_of", "")),
-                       turn_for(request.caller, id, document.value("user", "")))
+                       turn_for(request.caller, id, document.value("user", "")), document.value("label", ""))
                .value();
   };
   // A call to the voters that began just before this worker gave them up would wait its full time again.

@@ -92,6 +92,9 @@ Submission parse_submission(const std::string& job_id, const Json& document) {
                         .rhs_parts = parse_digests(document.at("rhs_parts"))};
   if (document.contains("matrix_parts")) submission.matrix_parts = parse_digests(document["matrix_parts"]);
   submission.user = document.value("user", "");
+  submission.label = document.value("label", "");
+  submission.options.set_transpose(document.value("transpose", false));
+  submission.options.set_conjugate(document.value("conjugate", false));
   submission.options.set_fp64_only(is_fp64_only(document.value("precision", "auto")));
   submission.options.set_panel_width(std::min(kMaxOrder, integer_in(document, "panel_width", 0)));
   return submission;

@@ -1,6 +1,7 @@
 #include "node/jobs/submission.hpp"
 
 #include "core/buckets.hpp"
+#include "core/label.hpp"
 #include "node/jobs/admission.hpp"
 
 namespace farsolve::node {
@@ -10,6 +11,9 @@ Status check_submission(const Submission& submission) {
   if (submission.rhs_is_vector && submission.shape.rhs_count != 1)
     return error(Code::invalid, "a vector is one right-hand side");
   if (submission.options.panel_width() < 0) return error(Code::invalid, "panel_width cannot be negative");
+  if (submission.options.conjugate() && !submission.options.transpose())
+    return error(Code::invalid, "conjugate needs transpose");
+  if (const Status label = check_label(submission.label); !label) return label;
   if (const Status user = check_user(submission.user); !user) return user;
   if (submission.matrix_parts && !submission.matrix_of.empty())
     return error(Code::invalid, "give matrix_parts or matrix_of, not both");
@@ -47,8 +51,10 @@ pb::Blob manifest_of(const std::string& job_id, const std::vector<Digest>& parts
 
 // The manifest implies the matrix's dtype: complex parts are longer, or there are more of them.
 Digest input_digest(const Submission& submission, const pb::Blob& manifest) {
-  return sha256(fmt::format("{} {} {} {} {}{}", name_of(submission.shape.dtype), submission.shape.n,
-                            submission.shape.rhs_count, submission.rhs_is_vector,
+  const pb::JobOptions& options = submission.options;
+  const char* const transposition = options.conjugate() ? "H " : options.transpose() ? "T " : "";
+  return sha256(fmt::format("{}{} {} {} {} {}{}", transposition, name_of(submission.shape.dtype),
+                            submission.shape.n, submission.shape.rhs_count, submission.rhs_is_vector,
                             fmt::join(manifest.digests(), ""), fmt::join(submission.rhs_parts, "")));
 }
 

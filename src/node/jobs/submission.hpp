@@ -20,6 +20,7 @@ struct Submission {
   std::string matrix_of;
   std::vector<Digest> rhs_parts;
   std::string user = {};
+  std::string label = {};  // if empty, the upload keeps its own
 };
 
 // Whether it agrees with itself.
@@ -30,7 +31,7 @@ std::vector<Bytes> blob_block_sizes(Bytes size);
 std::string manifest_bytes(const std::vector<Digest>& parts);
 // The blob that storing it yields.
 pb::Blob manifest_of(const std::string& job_id, const std::vector<Digest>& parts);
-// Equal for the same data, whatever the options and whichever job stores the matrix.
+// Equal for the same system, however it is to be solved and whichever job stores the matrix.
 Digest input_digest(const Submission& submission, const pb::Blob& manifest);
 
 }  // namespace farsolve::node

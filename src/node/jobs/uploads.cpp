@@ -3,6 +3,7 @@
 #include "control/quota.hpp"
 #include "core/buckets.hpp"
 #include "core/job_id.hpp"
+#include "core/label.hpp"
 #include "core/parts.hpp"
 #include "core/probe.hpp"
 #include "node/jobs/admission.hpp"
@@ -62,6 +63,7 @@ void set_shape(pb::Job& job, const Shape& shape) {
 void reshape(pb::Job& job, const pb::Job& fresh) {
   set_shape(job, shape_of(fresh));
   job.set_matrix_of(fresh.matrix_of());
+  if (!fresh.label().empty()) job.set_label(fresh.label());
   *job.mutable_matrix() = fresh.matrix();
   pb::Claim& claim = *job.mutable_claim();
   const Bytes charged = control::charge_of(job).stored_bytes();
@@ -80,6 +82,7 @@ void enqueue(pb::Job& job, const Submission& submission, const StoredInput& inpu
   job.mutable_claim()->set_rhs_size(submission.shape.rhs_size());
   job.mutable_claim()->clear_earlier_size();
   job.set_user(submission.user);
+  if (!submission.label.empty()) job.set_label(submission.label);
   set_shape(job, submission.shape);
   job.set_rhs_is_vector(submission.rhs_is_vector);
   job.set_matrix_of(submission.matrix_of);
@@ -121,16 +124,17 @@ Uploads::Uploads(Runtime& runtime, control::JobTable& table, control::Membership
       scope_(runtime) {}
 
 Result<UploadPlan> Uploads::create(const std::string& id, const Shape& shape, const std::string& matrix_of,
-                                   const std::string& user) {
+                                   const std::string& user, const std::string& label) {
   return capture([&] {
     check_job_id(id).value();
+    check_label(label).value();
     check_user(user).value();
     check_shape(shape).value();
     members_.quorum().check().value();
     const auto earlier = table_.peek(id);
     if (!earlier && earlier.error().code != Code::not_found) earlier.value();
     if (!earlier) limit_open_uploads(id);
-    UploadPlan plan{.job = open(id, shape, matrix_of, user), .resumed = earlier.ok()};
+    UploadPlan plan{.job = open(id, shape, matrix_of, user, label), .resumed = earlier.ok()};
     // A rival may have given the upload another shape by now, and the plan is for this one.
     if (pb::Job latest = claims_.obtain(plan.job); latest.state() != pb::UPLOADING) plan.job = latest;
     if (plan.job.state() == pb::UPLOADING) plan.job.clear_reason();
@@ -158,7 +162,7 @@ void Uploads::limit_open_uploads(const std::string& id) {
 
 // Returns the job that holds the id. If that is still an upload, it now has this shape.
 pb::Job Uploads::open(const std::string& id, Shape shape, const std::string& matrix_of,
-                      const std::string& user) {
+                      const std::string& user, const std::string& label) {
   pb::Job fresh;
   const Status admitted = capture([&] {
     // Naming the shared matrix in the job table is what keeps it from being evicted.
@@ -179,6 +183,7 @@ pb::Job Uploads::open(const std::string& id, Shape shape, const std::string& mat
   }
   fresh.set_id(id);
   fresh.set_user(user);
+  fresh.set_label(label);
   set_shape(fresh, shape);
   if (shape.matrix_dtype != fresh.matrix().dtype()) fresh.mutable_matrix()->set_dtype(shape.matrix_dtype);
   fresh.set_matrix_of(matrix_of);
@@ -317,7 +322,7 @@ Result<pb::Job> Uploads::commit(const Submission& submission) {
     members_.quorum().check().value();
     pb::Job job = table_.get(id).value();
     if (job.state() == pb::UPLOADING && !submission.matrix_of.empty())
-      job = open(id, submission.shape, submission.matrix_of, submission.user);
+      job = open(id, submission.shape, submission.matrix_of, submission.user, submission.label);
     if (job.state() == pb::UPLOADING) {
       touch_now_and_then(id);
       job = claims_.obtain(job);

@@ -48,7 +48,7 @@ class Uploads {
 
   // `user` is whose turn for disk space the upload takes.
   Result<UploadPlan> create(const std::string& id, const Shape& shape, const std::string& matrix_of = {},
-                            const std::string& user = {});
+                            const std::string& user = {}, const std::string& label = {});
 
   // These fail with conflict once the job has been committed. An empty `home_site` follows the plan.
   Status put_matrix_part(const Part& part, const std::string& home_site = {});
@@ -63,7 +63,8 @@ class Uploads {
 
  private:
   void limit_open_uploads(const std::string& id);
-  pb::Job open(const std::string& id, Shape shape, const std::string& matrix_of, const std::string& user);
+  pb::Job open(const std::string& id, Shape shape, const std::string& matrix_of, const std::string& user,
+               const std::string& label);
   pb::StoredMatrix matrix_to_share(const std::string& owner, const Shape& shape);
   void put_part(const Part& part, const std::string& kind, const std::string& home_site,
                 const std::string& home_worker);

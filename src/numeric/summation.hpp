@@ -1,0 +1,27 @@
+#pragma once
+
+#include "numeric/entry.hpp"
+#include "numeric/vectorize.hpp"
+
+// What the products with the stored input share.
+namespace farsolve::numeric {
+
+template <Entry E>
+FARSOLVE_VECTORIZED void magnitudes(View<const E> from, View<double> to) {
+  for (Index k = 0; k < from.cols; ++k) {
+    for (Index j = 0; j < from.rows; ++j) to(j, k) = modulus(from(j, k));
+  }
+}
+
+// Knuth's two-sum: `carry` is left with what `sum` could not hold.
+FARSOLVE_VECTORIZED inline void move_into(View<double> sum, View<double> carry) {
+  for (Index k = 0; k < sum.cols; ++k) {
+    for (Index i = 0; i < sum.rows; ++i) {
+      const double a = sum(i, k), b = carry(i, k), total = a + b, b_taken = total - a;
+      sum(i, k) = total;
+      carry(i, k) = (a - (total - b_taken)) + (b - b_taken);
+    }
+  }
+}
+
+}  // namespace farsolve::numeric
