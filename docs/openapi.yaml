@@ -713,6 +713,7 @@ components:
               detail: {type: string}
               shuffled_columns: {type: boolean}
               reused_factors: {type: boolean}
+              passes: {type: integer, description: Products with the stored A.}
               growth: {$ref: "#/components/schemas/Measure"}
               growth_by_step:
                 type: array

@@ -57,7 +57,7 @@ void print_answers(const Cases& cases, const std::string& family, const System& 
     const Answer<double> answer = find_answer(
         local_system<T>(system.rows(), d, Dealing::cyclic(n, cases.run, cases.groups, 4)), system.b);
     fmt::print("{},fp{},{},{},{},{},{:.2g},{:.2g},{:.2g},{:.2g}\n", family, 8 * sizeof(T), n, d,
-               kVerdicts[int(answer.verdict)], answer.refinement_steps + 1, answer.backward_error,
+               kVerdicts[int(answer.verdict)], answer.passes, answer.backward_error,
                answer.componentwise_error, answer.condition_estimate, answer.forward_error_estimate);
   }
 }

@@ -1,12 +1,11 @@
 // The verdict on a set of factors: first on the matrix, then on each right-hand side.
 #include "numeric/answer.hpp"
 
-#include <random>
-
 #include "core/probe.hpp"
 #include "numeric/condition.hpp"
 #include "numeric/motion.hpp"
 #include "numeric/refinement.hpp"
+#include "numeric/rough_factors.hpp"
 
 namespace farsolve::numeric {
 namespace {
@@ -35,16 +34,17 @@ std::string followed_by(std::string text, std::string_view sentence) {
   return sentence.empty() ? text : fmt::format("{} {}", text, sentence);
 }
 
+std::string condition_as_evidence(double condition) {
+  return fmt::format("its condition number after scaling is at least {:.0e}", condition);
+}
+
 // A right-hand side that has nothing to do with the matrix, so that a singular system cannot satisfy it.
 template <Entry E>
 Refinement<E> make_probe(const RemoteSystem<E>& system) {
   const Index n = system.n();
-  std::mt19937_64 random(2);
-  Trial<E> trial{.c = Vector<E>(n), .y = Vector<E>(n)};
-  for (double& entry : as_reals(std::span(trial.c))) entry = double(std::int64_t(random())) * 0x1p-63;
   Goal goal = kProbeGoal;
   if (system.low_precision()) goal.hopeless = kHopelessResidual * std::sqrt(n * kRealsIn<E> / 3.0);
-  return {std::move(trial), goal};
+  return {{.c = random_vector<E>(n), .y = Vector<E>(n)}, goal};
 }
 
 template <Entry E>
@@ -101,15 +101,13 @@ class Search {
     system_.compute([&] {
       for (const Index k : columns)
         batch.emplace_back(gate_.scale(std::span(b_.column(k), b_.rows)), kLoadGoal);
-      if (first) batch.push_back(make_probe(system_));
     });
-    const auto refine = [&] { Refinement<E>::refine(system_, gate_, batch); };
-    if (first) {
-      system_.both(refine, [&] { inverse_ = estimate_inverse_norms(system_); });
-      system_.compute([&] { motion_ = describe_motion<E>(batch.back().trial().y); });
-      judge_matrix(batch.back());
+    if (!first) {
+      Refinement<E>::refine(system_, gate_, batch);
+    } else if (system_.rough) {
+      refine_and_judge_by_rough_factors(batch);
     } else {
-      refine();
+      refine_and_judge_by_dense_factors(batch);
     }
     for (const Refinement<E>& refinement : batch) {
       answer_.refinement_steps = std::max(answer_.refinement_steps, std::ssize(refinement.steps()) - 1);
@@ -117,6 +115,23 @@ class Search {
     for (std::size_t k = 0; solved() && k < columns.size(); ++k) judge_load(columns[k], batch[k]);
     if (solved() && answer_.condition_estimate >= kDoubtfulCondition) judge_digits(columns, batch);
     if (solved()) deliver(columns, batch);
+  }
+
+  void refine_and_judge_by_rough_factors(std::vector<Refinement<E>>& batch) {
+    const RoughFindings findings = refine_with_rough_factors(system_, gate_, batch);
+    inverse_ = findings.inverse, motion_ = findings.motion;
+    const double condition = answer_.condition_estimate = system_.scaling.norm1 * inverse_.scaled;
+    if (findings.verdict != Verdict::solved) return refuse(findings.verdict, findings.reason);
+    // A correction by rough factors would not measure the error.
+    if (condition >= kDoubtfulCondition) refuse_as_singular(condition_as_evidence(condition));
+  }
+
+  void refine_and_judge_by_dense_factors(std::vector<Refinement<E>>& batch) {
+    system_.compute([&] { batch.push_back(make_probe(system_)); });
+    system_.both([&] { Refinement<E>::refine(system_, gate_, batch); },
+                 [&] { inverse_ = estimate_inverse_norms(system_); });
+    system_.compute([&] { motion_ = describe_motion<E>(batch.back().trial().y); });
+    judge_matrix(batch.back());
   }
 
   void judge_matrix(const Refinement<E>& probe_case) {
@@ -143,10 +158,8 @@ class Search {
   }
 
   void refuse_matrix(double condition, double factor_error) {
-    const std::string evidence =
-        fmt::format("its condition number after scaling is at least {:.0e}", condition);
     if (sound_ || (system_.low_precision() && factor_error == kInfinity)) {
-      refuse_as_singular(evidence);
+      refuse_as_singular(condition_as_evidence(condition));
     } else if (factor_error == kInfinity) {
       refuse(Verdict::inaccurate,
              "Solving with the factors overflowed. If every attempt ends so, the matrix is "
@@ -161,6 +174,7 @@ class Search {
 
   void refuse_as_singular(std::string_view evidence) {
     if (!system_.low_precision()) return refuse(Verdict::singular, singular_reason(evidence, motion_));
+    if (system_.rough) return refuse(Verdict::ill_conditioned, suspicion(evidence, motion_));
     refuse(
         Verdict::ill_conditioned,
         fmt::format("Low-precision factors cannot tell this matrix from a singular one ({}). It needs FP64.",
@@ -184,7 +198,7 @@ class Search {
           fmt::format("even the best x leaves a residual of {:.1f}% of right-hand side {}",
                       100 * errors.relative_residual, column / system_.columns_per_load));
     }
-    refuse(Verdict::inaccurate,
+    refuse(system_.rough ? Verdict::too_rough : Verdict::inaccurate,
            fmt::format("Refinement of right-hand side {} stopped at a backward error of {:.1e} ({:.1e} "
                        "componentwise), which is not accurate enough.",
                        column / system_.columns_per_load, errors.normwise, errors.unguarded));
@@ -278,7 +292,12 @@ class Search {
 template <Entry E>
 Answer<E> find_answer(const RemoteSystem<E>& system, In<E> b) {
   require(b.rows == system.n() && b.rows > 0, "b has a row for each equation");
-  return Search<E>(system, b).run();
+  Index passes = 0;
+  RemoteSystem<E> counted = system;
+  counted.multiply = [&](View<const E> x) { return ++passes, system.multiply(x); };
+  Answer<E> answer = Search<E>(counted, b).run();
+  answer.passes = passes;
+  return answer;
 }
 
 #define INSTANTIATE(E) template Answer<E> find_answer<E>(const RemoteSystem<E>&, In<E>);
@@ -290,6 +309,12 @@ std::string singular_reason(std::string_view evidence, std::string_view motion) 
   return followed_by(followed_by(finding, motion),
                      "Check it for missing supports, for duplicated or coincident elements, and for boundary "
                      "conditions that fix no reference value.");
+}
+
+std::string suspicion(std::string_view evidence, std::string_view motion) {
+  return followed_by(
+      fmt::format("The model may be free to move ({}). A dense solve in FP64 must decide.", evidence),
+      motion);
 }
 
 }  // namespace farsolve::numeric

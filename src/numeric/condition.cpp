@@ -46,13 +46,19 @@ std::vector<Index> heaviest_rows(In<E> a, std::span<const int> exponents) {
   return rows;
 }
 
-}  // namespace
+template <Entry E>
+struct HeavyLines {
+  InverseNorms norms;
+  std::vector<Index> columns;  // of S⁻¹, the likeliest first
+  Matrix<E> row;               // of C·S⁻¹, as a conjugated row of S⁻¹
+};
 
 template <Entry E>
-InverseNorms estimate_inverse_norms(const RemoteSystem<E>& system) {
+HeavyLines<E> find_heavy_lines(const RemoteSystem<E>& system) {
   const Index n = system.n(), width = std::min(kWidth, n);
   const std::vector<int>& col_exponents = system.scaling.col_exponents;
-  InverseNorms norms;
+  HeavyLines<E> found;
+  InverseNorms& norms = found.norms;
   Matrix<E> b, x;
   std::vector<Index> rows;
 
@@ -72,23 +78,55 @@ InverseNorms estimate_inverse_norms(const RemoteSystem<E>& system) {
   // This fetches those rows, conjugated, and points at the heavy columns.
   x = system.solve(Op::adjoint, b);
   system.compute([&] {
-    const std::vector<Index> columns = heaviest_rows<E>(x.col_range(0, width), {});
+    found.columns = heaviest_rows<E>(x.col_range(0, width), {});
     norms.scaled = std::max(norms.scaled, max_abs<E>(x));
-    b = Matrix<E>::zeros(n, width);
     for (Index k = 0; k < width; ++k) {
       const Wide row_sum = column_sum<E>(x, width + k) * wide_power_of_two(col_exponents[rows[k]]);
-      norms.unscaled = std::max(norms.unscaled, row_sum);
-      b(columns[k], k) = 1;
+      if (row_sum < norms.unscaled) continue;
+      norms.unscaled = row_sum;
+      found.row = Matrix<E>::copy_of(x.col_range(width + k, width + k + 1));
     }
   });
+  return found;
+}
 
-  // This fetches those columns.
-  x = system.solve(Op::plain, b);
-  for (Index k = 0; k < width; ++k) norms.scaled = std::max(norms.scaled, column_sum<E>(x, k));
+}  // namespace
+
+template <Entry E>
+InverseNorms estimate_inverse_norms(const RemoteSystem<E>& system) {
+  auto [norms, columns, row] = find_heavy_lines(system);
+  const auto units = Matrix<E>::zeros(system.n(), std::ssize(columns));
+  for (Index k = 0; k < units.cols; ++k) units(columns[k], k) = 1;
+  const Matrix<E> x = system.solve(Op::plain, units);
+  for (Index k = 0; k < x.cols; ++k) norms.scaled = std::max(norms.scaled, column_sum<E>(x, k));
   return norms;
 }
 
-#define INSTANTIATE(E) template InverseNorms estimate_inverse_norms(const RemoteSystem<E>&);
+template <Entry E>
+Matrix<E> most_magnified_loads(const RemoteSystem<E>& system) {
+  const HeavyLines<E> found = find_heavy_lines(system);
+  const auto loads = Matrix<E>::zeros(system.n(), 2);
+  loads(found.columns.front(), 0) = 1;
+  for (Index i = 0; i < loads.rows; ++i) loads(i, 1) = sign(found.row(i, 0));
+  return loads;
+}
+
+template <Entry E>
+InverseNorms inverse_norms_from(const Scaling& scaling, std::span<const E> column,
+                                std::span<const E> row_sums) {
+  InverseNorms norms;
+  for (std::size_t j = 0; j < column.size(); ++j) {
+    norms.scaled += modulus(column[j]);
+    norms.unscaled =
+        std::max(norms.unscaled, modulus(row_sums[j]) * wide_power_of_two(scaling.col_exponents[j]));
+  }
+  return norms;
+}
+
+#define INSTANTIATE(E)                                                  \
+  template InverseNorms estimate_inverse_norms(const RemoteSystem<E>&); \
+  template Matrix<E> most_magnified_loads(const RemoteSystem<E>&);      \
+  template InverseNorms inverse_norms_from(const Scaling&, std::span<const E>, std::span<const E>);
 FARSOLVE_FOR_EACH_ENTRY(INSTANTIATE)
 
 }  // namespace farsolve::numeric

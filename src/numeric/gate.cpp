@@ -136,6 +136,8 @@ Measurement<E> Gate<E>::compare(const Trial<E>& trial, const E* product, const d
                    .scaled_normwise = double(r.one / (scaling.norm1 * y.one + c.one)),
                    .residual = double(r.two()),
                    .relative_residual = double(std::max((r.inf + rounding) / c.inf, r.two() / c.two())),
+                   .size = double(y.inf),
+                   .stiffness = double(r.two() / y.two()),
                    .perturbation = (r.inf + kEpsilon * sizes.inf) / x.inf};
   return result;
 }

@@ -34,6 +34,10 @@ struct Errors {
   double residual = kInfinity;
   // ‖c − Sy‖ / ‖c‖ in the ∞-norm or the 2-norm, whichever is worse, with what rounding may hide of it.
   double relative_residual = kInfinity;
+  // ‖y‖∞, which is the error of y if c = 0
+  double size = kInfinity;
+  // ‖c − Sy‖₂ / ‖y‖₂. If c = 0, the least singular value of S is at most this.
+  double stiffness = kInfinity;
   // Times ‖C·S⁻¹‖∞, it estimates ‖δx‖∞ / ‖x‖∞.
   Wide perturbation = kInfinity;
 };

@@ -4,16 +4,6 @@
 #include <numeric>
 
 namespace farsolve::numeric {
-namespace {
-
-template <class To, class From>
-Matrix<To> converted(View<const From> a) {
-  Matrix<To> result(a.rows, a.cols);
-  for (Index j = 0; j < a.cols; ++j) std::copy_n(a.column(j), a.rows, result.column(j));
-  return result;
-}
-
-}  // namespace
 
 template <Scalar T>
 Matrix<T> scaled_matrix(const Scaling& scaling, RowBlock<EntryOf<T>> a) {

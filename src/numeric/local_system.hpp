@@ -5,6 +5,13 @@
 
 namespace farsolve::numeric {
 
+template <class To, class From>
+Matrix<To> converted(View<const From> a) {
+  Matrix<To> result(a.rows, a.cols);
+  for (Index j = 0; j < a.cols; ++j) std::copy_n(a.column(j), a.rows, result.column(j));
+  return result;
+}
+
 // The whole of S = R·A·C in one matrix.
 template <Scalar T>
 Matrix<T> scaled_matrix(const Scaling& scaling, RowBlock<EntryOf<T>> a);

@@ -32,9 +32,11 @@ struct RemoteSystem {
   std::optional<Certificate> certificate = {};
   // Two, if each right-hand side is complex and given to a real matrix as its real and its imaginary part.
   Index columns_per_load = 1;
+  // The factors are low-rank ones, good to a few digits. See find_answer().
+  bool rough = false;
 
   Index n() const { return std::ssize(scaling.row_exponents); }
-  bool low_precision() const { return factor_roundoff > kEpsilon; }
+  bool low_precision() const { return rough || factor_roundoff > kEpsilon; }
 };
 
 }  // namespace farsolve::numeric

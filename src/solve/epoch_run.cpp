@@ -288,6 +288,7 @@ EpochRun::Ending EpochRun::refine() {
   got_ready_.wait([this] { return gathered_; });
   if (auto setback = doomed(ledger_.attempt(), tracker_.growth())) return *setback;
 
+  ledger_.attempt().set_passes(answer.passes);
   pb::Accuracy& accuracy = *ledger_.job().mutable_accuracy();
   accuracy.set_backward_error(answer.backward_error);
   accuracy.set_componentwise_error(answer.componentwise_error);

@@ -56,6 +56,7 @@ def test_a_solved_job_reports_all_that_is_promised(cluster: Cluster, example: Ex
     assert job["step"] == job["steps"] > 0
     assert job["seconds"]["upload"] > 0 and job["seconds"]["solve"] > 0
     assert job["wan_bytes"]["upload"] >= 8 * 400 * 400
+    assert job["attempts"][-1]["passes"] == job["refinement_steps"] + 1
     assert [(a["precision"], a["panel_width"], a["outcome"]) for a in job["attempts"]] == [
         ("fp64", 32, "solved")]
 

@@ -30,6 +30,7 @@ class Attempt:
     detail: str = ""
     shuffled_columns: bool = False
     reused_factors: bool = False
+    passes: int = 0
 
 
 @dataclass(frozen=True)

@@ -34,6 +34,7 @@ Json attempts_of(const pb::Job& job) {
                         {"detail", attempt.detail()},
                         {"shuffled_columns", attempt.shuffled_columns()},
                         {"reused_factors", attempt.reused_factors()},
+                        {"passes", attempt.passes()},
                         {"growth", attempt.growth()}});
   }
   return attempts;

@@ -1,0 +1,51 @@
+#pragma once
+
+#include "tests/unit/numeric/problem.hpp"
+
+namespace farsolve::numeric {
+
+// A ← U·Σ·Vᴴ with the least rank that is within `tolerance` of it, relatively, in the Frobenius norm.
+template <Entry E>
+void truncate(View<E> a, double tolerance) {
+  const Index m = a.rows, n = a.cols, most = std::min(m, n);
+  const Matrix<E> u(m, most), v(most, n);
+  std::vector<double> values(most);
+  if constexpr (std::floating_point<E>) {
+    LAPACKE_dgesdd(LAPACK_COL_MAJOR, 'S', m, n, a.data, a.stride, values.data(), u.data, m, v.data, most);
+  } else {
+    const auto raw = [](View<E> view) { return reinterpret_cast<lapack_complex_double*>(view.data); };
+    LAPACKE_zgesdd(LAPACK_COL_MAJOR, 'S', m, n, raw(a), a.stride, values.data(), raw(u), m, raw(v), most);
+  }
+  double spare = 0;
+  for (const double value : values) spare += tolerance * tolerance * value * value;
+  Index rank = most;
+  while (rank > 0 && (spare -= values[rank - 1] * values[rank - 1]) >= 0) --rank;
+  for (Index k = 0; k < rank; ++k) {
+    for (Index i = 0; i < m; ++i) u(i, k) *= -values[k];
+  }
+  copy<E>(Matrix<E>::zeros(m, n), a);
+  subtract_product<E>(a, Op::plain, u.col_range(0, rank), v.row_range(0, rank));
+}
+
+// The factors are a low-precision LU of S, cut into 8 × 8 tiles of which the off-diagonal ones are truncated.
+template <Entry E>
+RemoteSystem<E> roughly_factored(const ProblemOf<E>& problem, double tolerance = 1e-3) {
+  using Low = LowPrecision<E>;
+  RemoteSystem<E> system = problem.template factored<Low>(64);
+  const Matrix<E> s = scaled_matrix<E>(system.scaling, problem.rows());
+  const Index n = problem.n, width = ceil_div(n, Index(8));
+  for (Index i = 0; i < n; i += width) {
+    for (Index j = 0; j < n; j += width) {
+      if (i != j) truncate<E>(s.clipped(i, j, width, width), tolerance);
+    }
+  }
+  system.solve = [lu = SquareLu<Low>(converted<Low, E>(s))](Op op, View<const E> b) {
+    const Matrix<Low> x = converted<Low, E>(b);
+    lu.solve(op, x);
+    return converted<E, Low>(x);
+  };
+  system.rough = true;
+  return system;
+}
+
+}  // namespace farsolve::numeric
