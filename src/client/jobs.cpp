@@ -1,7 +1,6 @@
 #include "client/jobs.hpp"
 
 #include <fmt/chrono.h>
-#include <openssl/evp.h>
 
 #include <cctype>
 #include <thread>
@@ -13,23 +12,6 @@ namespace farsolve::client {
 namespace {
 
 constexpr Index kLongestSide = Index(1) << 28;  // of x, so that its size cannot overflow
-
-// The SHA-256 of bytes that arrive in pieces.
-class RunningDigest {
- public:
-  RunningDigest() { restart(); }
-
-  void restart() { EVP_DigestInit_ex(context_.get(), EVP_sha256(), nullptr); }
-  void add(std::string_view bytes) { EVP_DigestUpdate(context_.get(), bytes.data(), bytes.size()); }
-  Digest finish() {
-    Digest digest(32, '\0');
-    EVP_DigestFinal_ex(context_.get(), reinterpret_cast<unsigned char*>(digest.data()), nullptr);
-    return digest;
-  }
-
- private:
-  std::unique_ptr<EVP_MD_CTX, void (*)(EVP_MD_CTX*)> context_{EVP_MD_CTX_new(), EVP_MD_CTX_free};
-};
 
 }  // namespace
 
@@ -77,7 +59,7 @@ Status download_result(Failover& cluster, const Json& job, ArrayWriter& file) {
   RunningDigest digest;
   Request request{"GET", job_path(job.at("id")) + "/result"};
   request.sink = [&](Bytes offset, std::string_view piece) {
-    if (offset == 0) digest.restart();
+    if (offset == 0) digest = {};
     digest.add(piece);
     file.write(offset, piece);
   };

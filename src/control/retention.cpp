@@ -22,7 +22,8 @@ std::vector<Read> reads_for(const BucketName& bucket) {
 bool is_borrowed(const BucketName& bucket, const std::vector<Entry>& listings) {
   return std::ranges::any_of(listings, [&](const Entry& listing) {
     const auto summary = decode<pb::JobSummary>(listing);
-    return std::ranges::count(summary.borrows_from(), bucket.job_id) > 0;
+    const bool idle = summary.state() == pb::UPLOADING && summary.claim().state() == pb::Claim::LAPSED;
+    return !idle && std::ranges::count(summary.borrows_from(), bucket.job_id) > 0;
   });
 }
 

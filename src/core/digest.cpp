@@ -15,6 +15,20 @@ Digest sha256(std::string_view bytes) {
   return digest;
 }
 
+RunningDigest::RunningDigest() : context_(EVP_MD_CTX_new(), EVP_MD_CTX_free) {
+  require(EVP_DigestInit_ex(context_.get(), EVP_sha256(), nullptr) == 1, "OpenSSL provides SHA-256");
+}
+
+void RunningDigest::add(std::string_view bytes) {
+  EVP_DigestUpdate(context_.get(), bytes.data(), bytes.size());
+}
+
+Digest RunningDigest::finish() {
+  Digest digest(32, '\0');
+  EVP_DigestFinal_ex(context_.get(), reinterpret_cast<unsigned char*>(digest.data()), nullptr);
+  return digest;
+}
+
 std::uint64_t checksum(std::string_view bytes, std::uint64_t seed) {
   if (bytes.empty()) return seed;
   return crc64_ecma_refl(seed, reinterpret_cast<const unsigned char*>(bytes.data()), bytes.size());

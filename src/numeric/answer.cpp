@@ -90,7 +90,7 @@ class Search {
       if (largest == kInfinity) {
         return refuse(Verdict::unrepresentable,
                       fmt::format("Right-hand side {} holds a NaN or an infinity. Check the loads.",
-                                  k / system_.columns_per_load));
+                                  system_.load_of(k)));
       }
       if (largest > 0) loads_.push_back(k);
     }
@@ -196,12 +196,12 @@ class Search {
       if (gate_.passes(errors)) return;
       return refuse_as_singular(
           fmt::format("even the best x leaves a residual of {:.1f}% of right-hand side {}",
-                      100 * errors.relative_residual, column / system_.columns_per_load));
+                      100 * errors.relative_residual, system_.load_of(column)));
     }
     refuse(system_.rough ? Verdict::too_rough : Verdict::inaccurate,
            fmt::format("Refinement of right-hand side {} stopped at a backward error of {:.1e} ({:.1e} "
                        "componentwise), which is not accurate enough.",
-                       column / system_.columns_per_load, errors.normwise, errors.unguarded));
+                       system_.load_of(column), errors.normwise, errors.unguarded));
   }
 
   // The correction that one more step would make is the error of y, since the probe has settled.
@@ -217,8 +217,8 @@ class Search {
       const double error = max_abs<E>(corrections.col_range(k, k + 1)) /
                            max_abs<E>({trials[k]->y.data(), b_.rows, 1, b_.rows});
       if (error < kNoDigitError) continue;
-      return refuse_as_singular(fmt::format("no digit of x for right-hand side {} survives rounding",
-                                            columns[k] / system_.columns_per_load));
+      return refuse_as_singular(
+          fmt::format("no digit of x for right-hand side {} survives rounding", system_.load_of(columns[k])));
     }
   }
 

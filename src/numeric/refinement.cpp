@@ -10,7 +10,6 @@ namespace {
 constexpr Index kMaxSteps = 40;
 // Above this, a further step may decide whether the gate is passed, however small the backward error is.
 constexpr double kAmpleResidual = 1e-3;
-constexpr Bytes kDirectionBytes = 256 * kMiB;
 
 // The steps over which progress is judged. GCR stands still while it finds the few directions in which
 // the factors are far off, and the larger n is, the more steps a new factorisation is worth.
@@ -110,7 +109,7 @@ void Refinement<E>::step(const RemoteSystem<E>& system, const Gate<E>& gate,
   });
   std::vector<Measurement<E>> measurements = gate.measure(trials);  // r = c − S·y
   system.compute([&] {
-    const Index depth = system.low_precision() ? kDirectionBytes / (2 * residuals.buffer().size()) : 0;
+    const Index depth = system.low_precision() ? system.direction_bytes / (2 * residuals.buffer().size()) : 0;
     const bool paced = std::ranges::any_of(active, &Refinement::is_homogeneous);
     for (Index k = 0; k < residuals.cols; ++k) {
       active[k]->record(measurements[k], gate);

@@ -8,6 +8,8 @@
 
 namespace farsolve::numeric {
 
+inline constexpr Bytes kMostDirectionBytes = 256 * kMiB;
+
 // What an accepted answer has shown of the matrix itself: it is not singular, and its inverse is so large.
 struct Certificate {
   double condition = 0;
@@ -34,8 +36,13 @@ struct RemoteSystem {
   Index columns_per_load = 1;
   // The factors are low-rank ones, good to a few digits. See find_answer().
   bool rough = false;
+  // The number by which the user knows the first right-hand side, if they are one batch of many.
+  Index first_load = 0;
+  // For the past directions of all right-hand sides together.
+  Bytes direction_bytes = kMostDirectionBytes;
 
   Index n() const { return std::ssize(scaling.row_exponents); }
+  Index load_of(Index column) const { return first_load + column / columns_per_load; }
   bool low_precision() const { return rough || factor_roundoff > kEpsilon; }
 };
 

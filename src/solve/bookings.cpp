@@ -97,9 +97,7 @@ Booking Bookings::book(const QueuePlace& place, std::vector<Index> workers) cons
   return {.place = &place,
           .workers = std::move(workers),
           .team = team,
-          .memory = memory_needed(job.n() * job.n() * entry_bytes(problem.dtype),
-                                  job.n() * job.rhs_count() * entry_bytes(job.dtype()), shares) /
-                    shares,
+          .memory = memory_needed(job.n() * job.n() * entry_bytes(problem.dtype), shares) / shares,
           .busy = cost.busy,
           .idle = cost.total() - cost.busy,
           .ends = cost.total()};
@@ -126,8 +124,16 @@ Booking Bookings::book_running(const QueuePlace& place) const {
   const pb::Progress& progress = place.outline.progress();
   if (progress.step() == 0 || progress.steps() == 0) return booking;
   booking.busy *= std::max(0.0, 1 - progress.fraction());
-  const Seconds idle = booking.idle * (1 - double(progress.step()) / progress.steps());
-  booking.ends = std::max(booking.busy + idle, Seconds(progress.estimated_remaining_s()));
+  const Seconds modelled = booking.busy + booking.idle * (1 - double(progress.step()) / progress.steps());
+  const Seconds estimated(progress.estimated_remaining_s());
+  booking.ends = std::max(modelled, estimated);
+  if (progress.step() >= progress.steps()) {
+    booking.busy = std::max(Seconds(0), estimated - kUsualRefinement);  // for batches of right-hand sides
+  } else if (estimated - kUsualRefinement > modelled) {
+    // Its work takes longer than it was booked for, as much as its waiting does.
+    booking.overrun = (estimated - kUsualRefinement) / modelled;
+    booking.busy *= booking.overrun;
+  }
   booking.idle = booking.ends - booking.busy;
   return booking;
 }
@@ -206,7 +212,8 @@ void Bookings::fit_in(Booking& booking) const {
       wait_for(first.ends, [&] {
         return fmt::format("Waiting for {} to end.", as_known_to(*booking.place, *first.place));
       });
-    } else if (!booking.place->follows && 2 * load.busy > last.ends && last.ends < kMuchLonger * length) {
+    } else if (!booking.place->follows && 2 * load.busy > last.ends &&
+               last.ends < kMuchLonger * length * last.overrun) {
       wait_for(2 * load.busy - last.ends, [&] {
         return fmt::format("Waiting for {} to near its end.", as_known_to(*booking.place, *last.place));
       });

@@ -17,9 +17,10 @@ struct Booking {
   const control::QueuePlace* place;
   std::vector<Index> workers;  // none if no room would let it start
   Team team = {};
-  Bytes memory = 0;  // on each
-  Seconds busy{};    // what is left of its work, on each
-  Seconds idle{};    // and of its waiting
+  Bytes memory = 0;    // on each
+  Seconds busy{};      // what is left of its work, on each
+  Seconds idle{};      // and of its waiting
+  double overrun = 1;  // how many times slower than the cost model it runs, and a job beside it would
   Seconds starts{};
   Seconds ends{};
   std::string reason = {};  // why it does not start now; empty if it can

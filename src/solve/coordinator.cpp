@@ -2,7 +2,7 @@
 #include "core/log.hpp"
 #include "core/probe.hpp"
 #include "solve/epoch_run.hpp"
-#include "solve/loads.hpp"
+#include "solve/result.hpp"
 #include "solve/rounding.hpp"
 #include "solve/solver.hpp"
 
@@ -11,7 +11,6 @@ namespace {
 
 constexpr Seconds kFindFactorsPatience{2.5};
 constexpr Seconds kLongestBackoff{5};
-constexpr Seconds kPauseForWorkers{1};
 // By then the directory would have listed the others as down, if they were.
 constexpr Seconds kLongestIsolation{15};
 
@@ -174,32 +173,10 @@ class Coordinator {
 
   // x is in the store, at two sites, before the one write that makes it the job's result.
   void conclude(Ledger& ledger, const Solution& solution) {
-    pb::Job& job = ledger.job();
-    Buffer rows;
-    offload(Lane::io, [&] {
-      rows = columns_to_rows(job, solution.columns);
-      job.set_result_sha256(sha256(rows.view()));
-    });
-    *job.mutable_result() = store_result(ledger, rows);
+    store_result(services_, ledger, solution.x);
     ledger.attempt().set_outcome("solved");
-    job.mutable_progress()->set_fraction(1);
+    ledger.job().mutable_progress()->set_fraction(1);
     end(ledger, pb::SOLVED, "");
-  }
-
-  // While too few workers are live to protect x, solving again would not help: the job keeps it, and waits.
-  pb::Blob store_result(Ledger& ledger, const Buffer& rows) {
-    store::Store& store = services_.store;
-    for (;; sleep_for(kPauseForWorkers)) {
-      const Status enough = store.check_enough_live(std::min(rows.size(), store::kBlobBlockSize));
-      if (enough) break;
-      probe("solve.result_waits_for_workers");
-      ledger.job().set_reason("the answer waits until it can be stored safely: " + enough.error().message);
-      ledger.save();
-    }
-    pb::Blob blob;
-    store.for_whole_cluster([&] { blob = store.put_blob(bucket_name("result", job_id_), rows).value(); })
-        .value();
-    return blob;
   }
 
   void end(Ledger& ledger, pb::JobState state, const std::string& reason) {

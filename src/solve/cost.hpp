@@ -53,6 +53,9 @@ struct Cost {
   Seconds busy{};  // of the total, on each holder's threads. Another job can use the rest.
 };
 
+// What a running job allows for one batch of refinement, in its estimate of the time that it has left.
+inline constexpr Seconds kUsualRefinement{3};
+
 // Over the stored input, usually.
 constexpr double refinement_passes(pb::Precision precision) { return precision == pb::FP64 ? 3 : 5; }
 

@@ -4,13 +4,11 @@
 
 #include "numeric/transposed_system.hpp"
 #include "solve/checks.hpp"
-#include "solve/loads.hpp"
 #include "solve/rounding.hpp"
 
 namespace farsolve::solve {
 namespace {
 
-using numeric::Matrix;
 using numeric::Verdict;
 
 constexpr Seconds kCheckpointInterval{0.4};
@@ -103,6 +101,7 @@ void EpochRun::keep_record() {
 
 void EpochRun::update_record() {
   tracker_.update_record();
+  if (carried_.rhs) carried_.rhs->add_to(*ledger_.job().mutable_progress());
   pb::Timing& timing = *ledger_.job().mutable_timing();
   const double elapsed = (now() - std::exchange(clock_, now())).count();
   const std::string& phase = ledger_.job().progress().phase();
@@ -118,6 +117,7 @@ void EpochRun::enter_phase(const char* phase) {
 }
 
 EpochRun::Ending EpochRun::work() {
+  if (carried_.rhs && !carried_.rhs->belongs_to(ledger_.attempt())) carried_.rhs.reset();
   enter_phase("loading");
   const auto restarted = prepare();
   set_up_ = now() - carried_.epoch_began;
@@ -143,10 +143,8 @@ Setback EpochRun::get_ready_to_refine() {
   const pb::Job& job = ledger_.job();
   const auto fetch_loads = [&] {
     if (ledger_.attempt().reused_factors()) certificate_ = certificate_from(services_, job);
-    const Buffer rows = services_.store.get_blob(job.rhs()).value();
-    Buffer b;
-    offload(Lane::io, [&] { b = rows_to_columns(job, rows); });
-    b_ = b;
+    if (!carried_.rhs) carried_.rhs.emplace(services_, job);
+    fetched_ = true;
     got_ready_.notify();
   };
   const auto gather = [&] {
@@ -261,7 +259,7 @@ std::optional<EpochRun::Ending> EpochRun::factor(const std::vector<wire::TileSta
 }
 
 template <numeric::Entry E>
-std::pair<numeric::Findings, Solution> EpochRun::find_answer() {
+numeric::Findings EpochRun::find_answer() {
   const pb::Job& job = ledger_.job();
   numeric::RemoteSystem<E> remote = system_.as_remote<E>(*carried_.scaling, tracker_.log());
   carried_.recollection.keep_to(ledger_.attempt().factors(),
@@ -275,15 +273,12 @@ std::pair<numeric::Findings, Solution> EpochRun::find_answer() {
         carried_.recollection.assisted<E>("multiply adjoint", multiply));
   }
   remote.certificate = certificate_;
-  remote.columns_per_load = columns_per_load(job);
-  const Matrix<E> b(*b_, job.n(), job.rhs_count() * remote.columns_per_load);
-  const numeric::Answer<E> answer = numeric::find_answer(remote, b);
-  return {answer, {answer.x.buffer()}};
+  return carried_.rhs->solve(remote, job, carried_.recollection);
 }
 
 EpochRun::Ending EpochRun::refine() {
-  got_ready_.wait([this] { return b_.has_value(); });
-  const auto [answer, solution] =
+  got_ready_.wait([this] { return fetched_; });
+  const numeric::Findings answer =
       with_entry(ledger_.attempt().dtype(), [this]<class E>(E) { return find_answer<E>(); });
   got_ready_.wait([this] { return gathered_; });
   if (auto setback = doomed(ledger_.attempt(), tracker_.growth())) return *setback;
@@ -300,7 +295,7 @@ EpochRun::Ending EpochRun::refine() {
   accuracy.set_log2_inverse_norm(answer.log2_inverse_norm);
   accuracy.set_warning(answer.warning);
   if (answer.verdict != Verdict::solved) return setback_of(answer);
-  return solution;
+  return Solution{carried_.rhs->x()};
 }
 
 }  // namespace farsolve::solve

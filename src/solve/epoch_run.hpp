@@ -7,6 +7,7 @@
 #include "solve/ladder.hpp"
 #include "solve/plan.hpp"
 #include "solve/recollection.hpp"
+#include "solve/right_hand_sides.hpp"
 #include "solve/spread_system.hpp"
 #include "solve/tracker.hpp"
 
@@ -24,11 +25,12 @@ struct Carried {
   Index moves = 0;
   std::optional<numeric::Scaling> scaling;
   Recollection recollection;
+  std::optional<RightHandSides> rhs;
 };
 
-// A verified x, column after column.
+// A verified x, row after row.
 struct Solution {
-  Buffer columns;
+  Buffer x;
 };
 
 // Takes an attempt from where its plan starts to an answer or a setback, unless a fault comes first.
@@ -55,7 +57,7 @@ class EpochRun {
   Setback get_ready_to_refine();
   Ending refine();
   template <numeric::Entry E>
-  std::pair<numeric::Findings, Solution> find_answer();
+  numeric::Findings find_answer();
   void enter_phase(const char* phase);
 
   const Services& services_;
@@ -67,10 +69,10 @@ class EpochRun {
   Tracker tracker_;
   Pacer pacer_;
   SpreadSystem system_;
-  std::optional<Buffer> b_;  // column after column
   std::optional<numeric::Certificate> certificate_;
+  bool fetched_ = false;  // that, and the right-hand sides
   bool gathered_ = false;
-  Signal got_ready_;  // for each of those three
+  Signal got_ready_;  // for each of those two
   Seconds set_up_{};  // from the epoch's beginning until the workers were prepared
   Instant clock_;     // up to when the phases' times are counted
   bool keep_tiles_ = true;

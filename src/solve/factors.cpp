@@ -33,12 +33,6 @@ Buffer take_memory(Factors& factors, Bytes size) {
   return {{cut.data(), [cut](std::byte*) { discard(cut); }}, size};
 }
 
-Buffer spill(Bytes size, const Services& services) {
-  const auto area = services.disk.spill_area(size);
-  if (!area) services.store.make_room(size);
-  return area.value();
-}
-
 // The tiles of the first columns spill if any must: they finish soonest, and then are seldom read.
 void allocate(Factors& factors, std::vector<lu::TileId> tiles, const Services& services) {
   const auto size_of = [&](lu::TileId id) {
@@ -80,6 +74,11 @@ Bytes Factors::slab_bytes() const {
   return total;
 }
 
+// See choose_shape() in lu/bands.cpp.
+Bytes Factors::memory_with_slabs() const {
+  return resident_bytes + std::max(slab_bytes(), attempt.precision() == pb::FP64 ? bytes() / 4 : bytes());
+}
+
 bool fill_tile(lu::Shard& shard, const wire::TileState& state, const Buffer& elements,
                const lu::Growth& growth) {
   lu::Tile& tile = shard.tiles.at(shard.layout.tile(state.number()));
@@ -92,6 +91,12 @@ bool fill_tile(lu::Shard& shard, const wire::TileState& state, const Buffer& ele
   tile.retired = state.retired();
   tile.growth = growth;
   return true;
+}
+
+Buffer spill(Bytes size, const Services& services) {
+  const auto area = services.disk.spill_area(size);
+  if (!area) services.store.make_room(size);
+  return area.value();
 }
 
 // By now the engine has given up most of the working memory.
@@ -161,10 +166,9 @@ Bytes engine_window(const Factors& factors, Bytes memory, Bytes slabs) {
   return kLeastWindow + std::max<Bytes>(0, tiles / 4 - for_slabs);
 }
 
-Bytes memory_needed(Bytes matrix_size, Bytes rhs_size, Index workers) {
+Bytes memory_needed(Bytes matrix_size, Index workers) {
   const Bytes share = ceil_div(matrix_size, workers);
-  constexpr Index kCopiesOfX = 4;
-  return workers * (share + working_memory(share)) + kCopiesOfX * rhs_size;
+  return workers * (share + working_memory(share));
 }
 
 std::vector<Index> column_order(const pb::Attempt& attempt, Index n) {

@@ -19,6 +19,7 @@ struct Factors {
   bool complete() const { return shard.log.steps() == shard.layout.steps(); }
   Bytes bytes() const;  // of the tiles
   Bytes slab_bytes() const;
+  Bytes memory_with_slabs() const;  // even before they are gathered
 
   pb::Attempt attempt;
   std::string matrix;
@@ -43,6 +44,9 @@ std::vector<lu::TileId> adopt_plan(Factors& factors, const wire::Prepare& plan, 
 // it empty, if that state is not of the shard's history.
 bool fill_tile(lu::Shard& shard, const wire::TileState& state, const Buffer& elements,
                const lu::Growth& growth);
+
+// Memory that is paged to disk. If there is no room, it has caches evicted and throws Failure.
+Buffer spill(Bytes size, const Services& services);
 
 // In memory if there is room beside the worker's `earlier` slabs, and otherwise paged to disk.
 Buffer allocate_slab(Factors& factors, Bytes size, Bytes earlier, const Services& services);

@@ -11,8 +11,10 @@ namespace {
 constexpr Index kUsualPanel = 256;
 // A wider panel would make tiles too large to send and to save.
 constexpr Index kWidestPanel = 1024;
-// Each step costs a wide-area synchronization, so the last rung takes at most this many.
+// Each step costs a wide-area synchronization, so an attempt takes at most this many.
 constexpr Index kMostSteps = 1500;
+// Up to this order a job holds little memory, and may ask for any width: even 1 takes only minutes.
+constexpr Index kLargestOrderOfAnyWidth = 4096;
 
 // The entries of the scaled matrix are at most 2. Refinement repairs growth up to about these figures.
 constexpr double kMostGrowthFp64 = 1e10;
@@ -32,7 +34,8 @@ constexpr double kMostSplitDensity = 0.05;
 Index first_panel_width(const pb::Job& job) {
   const Index asked = job.options().panel_width();
   const Index chosen = job.panel_width() > 0 ? job.panel_width() : kUsualPanel;
-  return std::min({asked > 0 ? asked : chosen, kWidestPanel, job.n()});
+  const Index narrowest = job.n() > kLargestOrderOfAnyWidth ? ceil_div(job.n(), kMostSteps) : 1;
+  return std::min({asked > 0 ? std::max(asked, narrowest) : chosen, kWidestPanel, job.n()});
 }
 
 pb::Attempt rung(pb::Precision precision, Index panel_width, bool shuffled) {

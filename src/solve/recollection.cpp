@@ -17,8 +17,13 @@ constexpr Bytes kMostBytes = 96 * kMiB;
 
 void Recollection::keep_to(std::uint64_t factors, std::uint64_t history) {
   if (subject_ == std::pair(factors, history)) return;
-  *this = {};
+  forget_replies();
   subject_ = {factors, history};
+}
+
+void Recollection::forget_replies() {
+  replies_.clear();
+  bytes_ = 0;
 }
 
 template <numeric::Entry E>

@@ -15,6 +15,8 @@ class Recollection {
  public:
   // Forgets all that was not of these factors.
   void keep_to(std::uint64_t factors, std::uint64_t history);
+  // For when their questions will not come again.
+  void forget_replies();
 
   // Makes the system answer from memory where it can. This must outlive the system.
   template <numeric::Entry E>

@@ -14,6 +14,7 @@
 namespace farsolve::solve {
 
 class EffortMeter;
+class RefinementMemory;
 
 // The parts of a worker that solving uses.
 struct Services {
@@ -25,6 +26,7 @@ struct Services {
   control::JobTable& jobs;
   const Settings& settings;
   EffortMeter& efforts;
+  RefinementMemory& refinement_memory;
 };
 
 struct Factors;
@@ -37,6 +39,9 @@ class Worker {
 
   // A hint that a matrix of this size is being uploaded. Never waits.
   void expect(Bytes matrix_size);
+
+  // The memory that its tiles take, with their slabs, even those that are not gathered yet. Never waits.
+  Bytes factor_bytes() const;
 
   // Shows the tiles of each attempt, with the epoch that is working on them, or zero. Never waits.
   void inspect(const std::function<void(const Factors&, Epoch)>& visit) const;
@@ -53,7 +58,8 @@ class Worker {
 Status coordinate(Services services, const std::string& job_id, const control::Berth& berth,
                   std::function<void()> stand_aside);
 
-// The memory that all workers together need to solve a system of this size in FP64.
-Bytes memory_needed(Bytes matrix_size, Bytes rhs_size, Index workers);
+// The memory that all workers together need to solve a system of this size in FP64. Right-hand sides add
+// nothing, since their batches fit into what is left.
+Bytes memory_needed(Bytes matrix_size, Index workers);
 
 }  // namespace farsolve::solve

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <set>
 
+#include "solve/cost.hpp"
 #include "solve/effort_meter.hpp"
 #include "solve/growth_curve.hpp"
 
@@ -12,7 +13,6 @@ namespace {
 
 constexpr Index kMostRecoveries = 200;  // in a job's record; later ones replace the last
 constexpr Index kStepsToJudgeRate = 3;
-constexpr Seconds kRefinement{3};
 // Of the budget for lost work, what is planned for. The rest covers the lag of polls and snapshots.
 constexpr double kPlannedLoss = 0.85;
 
@@ -138,7 +138,8 @@ void Tracker::update_record() {
   progress.set_fraction(flops / total_flops_);
   const double arithmetic = progress.flops_per_s() > 0 ? (total_flops_ - flops) / progress.flops_per_s() : 0;
   const Seconds synchronizations = step_time(holders_, across_sites_) * (progress.steps() - log_.steps());
-  progress.set_estimated_remaining_s((std::max(Seconds(arithmetic), synchronizations) + kRefinement).count());
+  progress.set_estimated_remaining_s(
+      (std::max(Seconds(arithmetic), synchronizations) + kUsualRefinement).count());
   ledger_.attempt().set_growth(growth_.max_u);
   note_growth(*ledger_.attempt().mutable_growth_curve(), log_.steps(), progress.steps(), growth_);
 

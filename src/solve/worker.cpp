@@ -76,6 +76,12 @@ class Worker::State {
     warm_.prepare(share + share / 2, std::min(share, memory / 4));
   }
 
+  Bytes factor_bytes() const {
+    Bytes total = 0;
+    for (const auto& [id, factors] : shelf_.all()) total += factors->memory_with_slabs();
+    return total;
+  }
+
   void inspect(const std::function<void(const Factors&, Epoch)>& visit) const {
     for (const auto& [id, factors] : shelf_.all()) {
       Epoch epoch = 0;
@@ -331,6 +337,8 @@ Worker::Worker(Services services) : state_(std::make_unique<State>(services)) {}
 Worker::~Worker() = default;
 
 void Worker::expect(Bytes matrix_size) { state_->expect(matrix_size); }
+
+Bytes Worker::factor_bytes() const { return state_->factor_bytes(); }
 
 void Worker::inspect(const std::function<void(const Factors&, Epoch)>& visit) const {
   state_->inspect(visit);

@@ -17,6 +17,8 @@ constexpr Index kBlobBlocksAtOnce = 4;
 constexpr std::size_t kLongestBucketName = 1024;
 constexpr std::size_t kDigestSize = 32;
 constexpr int kProtectRounds = 4;
+// A put does well enough without one worker in so many.
+constexpr std::size_t kWorkersPerFullOne = 8;
 
 std::vector<Holding> holdings(const Survey& found) {
   std::vector<Holding> result;
@@ -57,6 +59,11 @@ Result<std::vector<BlockId>> unprotected(const Survey& found, const std::string&
     if (!cover->second.is_protected(*found.roster)) blocks.push_back(id);
   }
   return blocks;
+}
+
+Status check_digests(const pb::Blob& blob) {
+  if (blob.size() >= 0 && blob.digests_size() == ceil_div(blob.size(), kBlobBlockSize)) return {};
+  return error(Code::invalid, "the size and the digests of {} do not agree", blob.bucket());
 }
 
 }  // namespace
@@ -187,11 +194,13 @@ void Store::erase(const BlockId& id) { parts_->eraser.erase(id); }
 
 Result<pb::Blob> Store::put_blob(const std::string& bucket, Buffer bytes) {
   std::vector<Digest> digests(ceil_div(bytes.size(), kBlobBlockSize));
+  const std::vector<Member> homes = parts_->peers.roster()->live();
   const Status stored = for_each_index(std::ssize(digests), kBlobBlocksAtOnce, [&](Index i) {
     const Bytes offset = i * kBlobBlockSize;
     const Buffer block = bytes.slice(offset, std::min(kBlobBlockSize, bytes.size() - offset));
     digests[i] = digest_of(block);
-    put({bucket, i, digests[i]}, block).value();
+    const std::string home = homes.empty() ? "" : homes[(checksum(bucket) + i) % homes.size()].site;
+    put({bucket, i, digests[i]}, block, home).value();
   });
   if (!stored) return stored.error();
   pb::Blob blob;
@@ -202,21 +211,23 @@ Result<pb::Blob> Store::put_blob(const std::string& bucket, Buffer bytes) {
 }
 
 Result<Buffer> Store::get_blob(const pb::Blob& blob) {
-  if (blob.size() < 0 || blob.digests_size() != ceil_div(blob.size(), kBlobBlockSize)) {
-    return error(Code::invalid, "the size and the digests of {} do not agree", blob.bucket());
-  }
+  if (const Status agrees = check_digests(blob); !agrees) return agrees.error();
   const Buffer bytes = Buffer::allocate(blob.size());
-  const Status loaded = for_each_index(blob.digests_size(), kBlobBlocksAtOnce, [&](Index i) {
-    const BlockId id{blob.bucket(), i, blob.digests(int(i))};
+  if (const Status loaded = read_blob(blob, 0, bytes); !loaded) return loaded.error();
+  return bytes;
+}
+
+Status Store::read_blob(const pb::Blob& blob, Index first, const Buffer& bytes) {
+  if (const Status agrees = check_digests(blob); !agrees) return agrees;
+  return for_each_index(ceil_div(bytes.size(), kBlobBlockSize), kBlobBlocksAtOnce, [&](Index i) {
+    const BlockId id{blob.bucket(), first + i, blob.digests().at(int(first + i))};
     const Buffer block = get(id).value();
-    const Bytes offset = i * kBlobBlockSize;
-    if (block.size() != std::min(kBlobBlockSize, blob.size() - offset)) {
+    if (block.size() != std::min(kBlobBlockSize, blob.size() - id.index * kBlobBlockSize)) {
       throw Failure(error(Code::corrupt, "{} has the wrong size", describe(id)));
     }
-    offload(Lane::io, [&] { std::memcpy(bytes.data() + offset, block.data(), block.size()); });
+    const Buffer place = bytes.slice(i * kBlobBlockSize, block.size());
+    offload(Lane::io, [&] { std::memcpy(place.data(), block.data(), block.size()); });
   });
-  if (!loaded) return loaded.error();
-  return bytes;
 }
 
 void Store::maintain(std::function<Result<Retention>(const std::string& bucket)> retention) {
@@ -262,11 +273,15 @@ Room Store::room(const std::vector<std::string>& buckets) {
   std::vector<Member> workers = parts_->peers.roster()->live();
   std::erase_if(workers, [](const Member& worker) { return worker.draining; });
   Room sum;
+  std::vector<Bytes> free;
   for (const auto& [name, room] :
        parts_->peers.ask<pb::StoreRoom>(workers, request, Peers::Wait::unless_silent)) {
     sum.free += room.free();
     sum.stored += room.stored();
+    free.push_back(room.free());
   }
+  std::ranges::sort(free);
+  if (!free.empty()) sum.free_on_each = free[free.size() / kWorkersPerFullOne];
   return sum;
 }
 

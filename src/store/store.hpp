@@ -56,6 +56,8 @@ struct Usage {
 struct Room {
   Bytes free = 0;
   Bytes stored = 0;  // of the buckets that were asked about
+  // No sum: what each has free, but for the fullest few. A block needs a fragment on nearly all.
+  Bytes free_on_each = 0;
 };
 
 // The state of the cluster's `keep` buckets, as repair last saw it.
@@ -111,9 +113,11 @@ class Store {
   // Best effort, for blocks that have been superseded.
   void erase(const BlockId& id);
 
-  // Bytes of any size, as blocks 0, 1, ... of a bucket.
+  // Bytes of any size, as blocks 0, 1, ... of a bucket. Their home copies are dealt to all sites.
   Result<pb::Blob> put_blob(const std::string& bucket, Buffer bytes);
   Result<Buffer> get_blob(const pb::Blob& blob);
+  // Fills `bytes` with whole blocks of it, from number `first` on.
+  Status read_blob(const pb::Blob& blob, Index first, const Buffer& bytes);
 
   // Starts collection, repair and scrubbing. `retention` may wait; when it fails, the bucket is kept.
   void maintain(std::function<Result<Retention>(const std::string& bucket)> retention);

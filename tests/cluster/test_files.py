@@ -201,7 +201,7 @@ def test_a_large_file_in_fortran_order_is_read_in_little_memory(cluster: Cluster
     while not client.done:
         peak = max(peak, peak_resident_bytes(client.process.pid))
         time.sleep(0.01)
-    assert "b is too large" in client.wait().stderr  # which is said only once all of it has been read
+    assert "no job" in client.wait().stderr  # which is said only once all of it has been read
     assert 0 < peak < 512e6
 
 

@@ -14,6 +14,7 @@ from common import Example, NewCluster, new_id
 
 from farsolve_audit.recorder import PROMISED_FIELDS
 from farsolve_lab import Cluster, Json, System, farsolve, wait_until
+from farsolve_lab.processes import peak_resident_bytes
 
 
 def random_system(folder: Path, n: int, *rhs_shape: int) -> System:
@@ -39,6 +40,13 @@ def test_x_has_the_shape_of_b(cluster: Cluster, scratch: Path, n: int, rhs_count
     system = random_system(scratch, n, rhs_count)
     cluster.solve(system)
     assert np.load(system.x).shape == (n, rhs_count)
+
+
+def test_right_hand_sides_by_the_ten_thousand_stay_within_a_workers_memory(new_cluster: NewCluster,
+                                                                           scratch: Path) -> None:
+    cluster = new_cluster(workers=4, rtt_ms=2, settings={"memory_mb": 450})
+    assert cluster.solve(random_system(scratch, 200, 50_000))["recoveries"] == []
+    assert max(peak_resident_bytes(node.pid) for node in cluster.nodes("worker")) < 450 << 20
 
 
 @pytest.mark.parametrize("options", [{"workers": 1}, {"workers_per_site": "1,3,1,2"},

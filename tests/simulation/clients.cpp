@@ -173,7 +173,7 @@ bool Clients::fits_what_is_left(const System& system) const {
   for (const Machine& machine : scenario_.machines) {
     if (!cluster_.drained().contains(machine.name)) ++workers, memory += machine.memory;
   }
-  return solve::memory_needed(system.a.size(), system.b.size(), workers) <= memory;
+  return solve::memory_needed(system.a.size(), workers) <= memory;
 }
 
 void Clients::withdraw(const Errand& errand) {

@@ -118,7 +118,7 @@ void make_complex(Dice& dice, std::vector<Errand>& errands, bool only_random) {
 Bytes scarce_memory(const std::vector<Errand>& errands, Index workers) {
   Bytes most = 0;
   for (const Errand& errand : errands)
-    most = std::max(most, solve::memory_needed(errand.system->a.size(), errand.system->b.size(), workers));
+    most = std::max(most, solve::memory_needed(errand.system->a.size(), workers));
   return ceil_div(most, workers);
 }
 

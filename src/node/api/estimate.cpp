@@ -44,11 +44,11 @@ Json needs_of(const Shape& shape, const std::string& precision, const std::vecto
   for (const Member& worker : workers)
     memory += worker.memory, disk_free += worker.disk_free, disk_total += worker.disk_total;
   const Bytes peak = peak_memory(shape, precision, count);
-  const Bytes disk = disk_per_worker(shape, count, store);
+  const Bytes disk = disk_per_worker(shape, workers, store);
   return {{"memory",
            {{"bytes", peak * count},
             {"bytes_per_worker", peak},
-            {"reserved_bytes", solve::memory_needed(shape.matrix_size(), shape.rhs_size(), count)},
+            {"reserved_bytes", solve::memory_needed(shape.matrix_size(), count)},
             {"total_bytes", memory}}},
           {"disk",
            {{"bytes", disk * count},

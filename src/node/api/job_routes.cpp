@@ -133,8 +133,12 @@ HttpReply Api::erase(const HttpRequest& request) {
 
 HttpReply Api::result(const HttpRequest& request) {
   const pb::Job job = worker_.jobs().solved_job(readable_job(request)).value();
-  const auto permit = result_memory_.acquire(request.caller.name, job.result().size());
-  return {200, "application/octet-stream", worker_.jobs().result(job).value(), permit};
+  const Bytes size = job.result().size();
+  const auto permit = result_memory_.acquire(request.caller.name, std::min(size, Jobs::kResultPieceSize));
+  HttpReply reply{200, "application/octet-stream", worker_.jobs().result(job).value(), permit};
+  reply.rest_size = size - reply.body.size();
+  reply.next_piece = [this, job, piece = 0]() mutable { return worker_.jobs().result(job, ++piece); };
+  return reply;
 }
 
 HttpReply Api::timeline(const HttpRequest& request) {

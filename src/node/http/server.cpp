@@ -158,7 +158,7 @@ class Connection {
     unread_ = Bytes(parser.content_length().value_or(0));
     awaits_permission_ = boost::beast::iequals(header[http::field::expect], "100-continue");
     known_ = false;
-    const auto reply = capture([&] {
+    auto reply = capture([&] {
       HttpRequest request{.method = std::string(header.method_string()),
                           .token = bearer_token(header[http::field::authorization]),
                           .peer = peer_,
@@ -173,12 +173,12 @@ class Connection {
     while (unread_ > 0 && unread_ <= kMaxDiscardedBytes && !awaits_permission_)
       read(std::min(unread_, 64 * kKiB));
     const bool keep_alive = header.keep_alive() && unread_ == 0;
-    send(reply ? reply.value() : error_reply(reply.error()), keep_alive);
+    send(reply ? std::move(reply).value() : error_reply(reply.error()), keep_alive);
     return keep_alive;
   }
 
   Buffer read(Bytes size) {
-    if (std::exchange(awaits_permission_, false)) write("HTTP/1.1 100 Continue\r\n\r\n", {});
+    if (std::exchange(awaits_permission_, false)) write("HTTP/1.1 100 Continue\r\n\r\n", {}, 0);
     const Buffer body = Buffer::allocate(size);
     asio::mutable_buffer rest(body.data(), size);
     const std::size_t buffered = asio::buffer_copy(rest, incoming_.data());
@@ -190,20 +190,26 @@ class Connection {
     return body;
   }
 
-  void send(const HttpReply& reply, bool keep_alive) {
+  void send(HttpReply reply, bool keep_alive) {
+    const Bytes size = reply.body.size() + reply.rest_size;
     const std::string phrase(http::obsolete_reason(http::int_to_status(reply.status)));
     write(
         fmt::format("HTTP/1.1 {} {}\r\nContent-Type: {}\r\nContent-Length: {}\r\nConnection: {}\r\n{}{}\r\n",
-                    reply.status, phrase, reply.content_type, reply.body.size(),
-                    keep_alive ? "keep-alive" : "close",
+                    reply.status, phrase, reply.content_type, size, keep_alive ? "keep-alive" : "close",
                     reply.status == 401 ? "WWW-Authenticate: Bearer\r\n" : "", reply.headers),
-        reply.body.view());
+        std::exchange(reply.body, {}).view(), size);
+    while (reply.rest_size > 0) {
+      const auto piece = reply.next_piece();
+      if (!piece) throw Disconnected();
+      write({}, piece->view(), size);
+      reply.rest_size -= piece->size();
+    }
   }
 
-  void write(std::string_view head, std::string_view body) {
+  // `size` is that of the whole body, which sets the least rate.
+  void write(std::string_view head, std::string_view body, Bytes size) {
     const std::array pieces = {asio::buffer(head), asio::buffer(body)};
-    transfer(std::ssize(body),
-             [&](auto done) { asio::async_write(socket_, pieces, waiter_.transfer_all(), done); });
+    transfer(size, [&](auto done) { asio::async_write(socket_, pieces, waiter_.transfer_all(), done); });
   }
 
   template <class Start>

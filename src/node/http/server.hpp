@@ -37,6 +37,9 @@ struct HttpReply {
   Buffer body;
   std::shared_ptr<void> held_until_sent = {};
   std::string_view headers = {};  // more of them, each with its line's end
+  // A long body goes on in pieces. If one cannot be had, the client sees the connection break.
+  Bytes rest_size = 0;
+  std::function<Result<Buffer>()> next_piece = {};
 };
 
 HttpReply error_reply(const Error& error);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/job_id.hpp"
+#include "solve/refinement_memory.hpp"
 #include "solve/solver.hpp"
 
 namespace farsolve::node {
@@ -31,29 +32,36 @@ Status check_user(const std::string& user) {
                kMaxUserLength);
 }
 
-Bytes disk_per_worker(const Shape& shape, Index workers, const store::Store& store) {
-  return store.bytes_per_worker_with_all_live(shape.matrix_size() + 2 * shape.rhs_size()) +
-         shape.matrix_size() / 2 / workers;
+Bytes rhs_spill(Bytes rhs_size, const std::vector<Member>& workers) {
+  Bytes most = 0;
+  for (const Member& worker : workers) most = std::max(most, solve::rhs_spill(rhs_size, worker.memory));
+  return most;
 }
 
-Status check_capacity(const Shape& shape, const std::vector<Member>& workers, const store::Store& store) {
-  Index count = 0;
-  Bytes memory = 0, disk = 0;
-  for (const Member& worker : workers) {
-    if (worker.draining) continue;
-    ++count;
-    memory += worker.memory;
-    disk += worker.disk_total;
-  }
+Bytes disk_per_worker(const Shape& shape, const std::vector<Member>& workers, const store::Store& store) {
+  return store.bytes_per_worker_with_all_live(shape.matrix_size() + 2 * shape.rhs_size()) +
+         rhs_spill(shape.rhs_size(), workers) + shape.matrix_size() / 2 / std::ssize(workers);
+}
+
+Status check_capacity(const Shape& shape, std::vector<Member> workers, const store::Store& store) {
+  std::erase_if(workers, [](const Member& worker) { return worker.draining; });
+  const Index count = std::ssize(workers);
   if (count == 0) return error(Code::unavailable, "no worker is taking jobs");
-  const Bytes memory_needed = solve::memory_needed(shape.matrix_size(), shape.rhs_size(), count);
-  const Bytes disk_needed = count * disk_per_worker(shape, count, store);
+  Bytes memory = 0, disk = 0;
+  for (const Member& worker : workers) memory += worker.memory, disk += worker.disk_total;
+  const Bytes memory_needed = solve::memory_needed(shape.matrix_size(), count);
+  const Bytes disk_needed = count * disk_per_worker(shape, workers, store);
   if (memory_needed <= memory && disk_needed <= disk) return {};
+  const bool b_is_to_blame =
+      memory_needed <= memory && shape.rhs_count > 1 &&
+      count * disk_per_worker({shape.n, 1, shape.dtype, shape.matrix_dtype}, workers, store) <= disk;
   return error(
       Code::invalid,
       "the job is too large for this cluster: n = {} needs {:.2f} GB of memory and {:.2f} GB of disk, "
-      "and the {} workers have {:.2f} GB of memory and {:.2f} GB of disk; add workers",
-      shape.n, gigabytes(memory_needed), gigabytes(disk_needed), count, gigabytes(memory), gigabytes(disk));
+      "and the {} workers have {:.2f} GB of memory and {:.2f} GB of disk; {}",
+      shape.n, gigabytes(memory_needed), gigabytes(disk_needed), count, gigabytes(memory), gigabytes(disk),
+      b_is_to_blame ? fmt::format("submit fewer than {} right-hand sides at a time", shape.rhs_count)
+                    : "add workers");
 }
 
 }  // namespace farsolve::node

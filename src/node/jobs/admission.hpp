@@ -14,10 +14,13 @@ namespace farsolve::node {
 Status check_job_id(const std::string& id);
 Status check_user(const std::string& user);
 
-// For A, b and x in the store, and for the multipliers, which are half of the factors.
-Bytes disk_per_worker(const Shape& shape, Index workers, const store::Store& store);
+// What each of the workers needs free for b and x while they are solved for, since any may coordinate.
+Bytes rhs_spill(Bytes rhs_size, const std::vector<Member>& workers);
+
+// For A, b and x in the store, for that spill, and for the multipliers, which are half of the factors.
+Bytes disk_per_worker(const Shape& shape, const std::vector<Member>& workers, const store::Store& store);
 
 // Fails with invalid if the workers could never hold the job, counting those that are down for now.
-Status check_capacity(const Shape& shape, const std::vector<Member>& workers, const store::Store& store);
+Status check_capacity(const Shape& shape, std::vector<Member> workers, const store::Store& store);
 
 }  // namespace farsolve::node

@@ -8,6 +8,7 @@
 #include "core/job_id.hpp"
 #include "core/parts.hpp"
 #include "core/probe.hpp"
+#include "node/jobs/admission.hpp"
 #include "node/jobs/homes.hpp"
 
 namespace farsolve::node {
@@ -48,8 +49,13 @@ Claims::Claims(control::JobTable& table, const Directory& directory, store::Stor
 pb::Job Claims::obtain(const pb::Job& job) {
   if (job.state() != pb::UPLOADING || holds_room(job.claim())) return job;
   const Line line = line_of(job.id());
-  // A borrower keeps a cached matrix from being evicted, so it must not wait behind those who need that.
-  const Status room = job.matrix_of().empty() ? find_room(job, line) : Status();
+  Line counted = line;
+  if (!job.matrix_of().empty()) {
+    // A borrower keeps a cached matrix from being evicted, so it must not wait behind those who need that.
+    std::erase_if(counted.waiting_ahead, [](const Upload& upload) { return upload.claim.matrix_size() > 0; });
+    counted.stalled_ahead = false;
+  }
+  const Status room = find_room(job.id(), job.claim(), counted);
   if (!room) {
     probe("node.upload_waits_its_turn");
     lapse_idle(line);
@@ -65,6 +71,19 @@ pb::Job Claims::obtain(const pb::Job& job) {
     return {};
   };
   return table_.update(job.id(), grant).value();
+}
+
+void Claims::check_growth(const pb::Job& job, const pb::Claim& wanted) {
+  const pb::Claim& held = job.claim();
+  const bool grows = wanted.rhs_size() > held.rhs_size() || wanted.shared_bucket() != held.shared_bucket();
+  // With a larger matrix it goes back into the line.
+  if (!grows || !holds_room(held) || wanted.matrix_size() > held.matrix_size()) return;
+  Line line = line_of(job.id());
+  line.waiting_ahead.clear();
+  line.stalled_ahead = false;
+  const Status room = find_room(job.id(), wanted, line);
+  if (!room) lapse_idle(line);
+  room.value();
 }
 
 // Earlier uploads count whether or not they have been granted yet, so two grants need not see each other.
@@ -83,46 +102,68 @@ Claims::Line Claims::line_of(const std::string& id) {
   return line;
 }
 
-Status Claims::find_room(const pb::Job& job, const Line& line) {
+Status Claims::find_room(const std::string& id, const pb::Claim& claim, const Line& line) {
   const auto wait = [&](const Line& counted) {
     return error(Code::no_space,
                  "{}: the job needs {:.2f} GB, and {} uploads are ahead of it; it starts when other jobs end "
                  "or are deleted",
-                 kShortOfSpace, double(disk_needed(job.claim(), {})) / 1e9,
+                 kShortOfSpace, double(disk_needed(claim, {})) / 1e9,
                  counted.granted.size() + counted.waiting_ahead.size());
   };
   if (line.stalled_ahead) return wait(line);
 
   // The directory's figures may be from before the acknowledged jobs were stored.
   Bytes acknowledged = 0, listed_free = 0;
-  for (const pb::Claim& claim : line.acknowledged) acknowledged += stored_size(claim.matrix_size());
-  for (const Member& worker : takers(directory_)) listed_free += worker.disk_free;
-  if (listed_free / 2 >= disk_needed(job.claim(), line) + acknowledged) return {};
+  for (const pb::Claim& other : line.acknowledged)
+    acknowledged += stored_size(other.matrix_size() + other.rhs_size());
+  bool some_are_short = false;
+  for (const Bytes on_each = needed_on_each(claim, line); const Member& worker : takers(directory_)) {
+    listed_free += worker.disk_free;
+    some_are_short |= worker.disk_free / 2 < on_each;
+  }
+  if (listed_free / 2 >= disk_needed(claim, line) + acknowledged && !some_are_short) return {};
   if (std::ssize(line.waiting_ahead) >= kWaitersThatMeasure) return wait(line);
 
   Line counted = line;
-  store::Room room = measure(job.id(), line);
-  if (const std::set<std::string> passed = squatters(job.id(), line, room.stored); !passed.empty()) {
+  store::Room room = measure(id, claim, line);
+  if (const std::set<std::string> passed = squatters(id, line, room.stored); !passed.empty()) {
     probe("node.squatters_passed");
     for (auto* uploads : {&counted.granted, &counted.waiting_ahead})
       std::erase_if(*uploads, [&](const Upload& upload) { return passed.contains(owner_of(upload.id)); });
-    room = measure(job.id(), counted);
   }
   // One that would not fit even after all the others have ended waits for an operator, and holds nobody up.
   std::erase_if(counted.waiting_ahead, [&](const Upload& upload) {
     return disk_needed(upload.claim, {}) > room.free + room.stored + acknowledged;
   });
-  const Bytes lacking = disk_needed(job.claim(), counted) - room.stored;
-  if (lacking <= room.free) return {};
+  if (counted.granted.size() < line.granted.size() ||
+      counted.waiting_ahead.size() < line.waiting_ahead.size())
+    room = measure(id, claim, counted);
+  const Bytes lacking = disk_needed(claim, counted) - room.stored;
+  const Bytes on_each = needed_on_each(claim, counted);
+  if (lacking <= room.free && on_each <= room.free_on_each) return {};
   if (counted.waiting_ahead.empty())
-    store_.make_room((lacking + lacking / 8) / std::ssize(takers(directory_)));
+    store_.make_room(std::max(on_each, (lacking + lacking / 8) / std::ssize(takers(directory_))));
   return wait(counted);
 }
 
-store::Room Claims::measure(const std::string& id, const Line& line) {
-  std::vector<std::string> begun{bucket_name("matrix", id)};
-  for (const Upload& upload : line.granted) begun.push_back(bucket_name("matrix", upload.id));
+store::Room Claims::measure(const std::string& id, const pb::Claim& claim, const Line& line) {
+  std::vector<std::string> begun;
+  for (const auto kind : {"matrix", "rhs"}) {
+    begun.push_back(bucket_name(kind, id));
+    for (const Upload& upload : line.granted) begun.push_back(bucket_name(kind, upload.id));
+  }
+  for (const auto& [bucket, size] : shared_matrices(claim, line)) begun.push_back(bucket);
   return store_.room(begun);
+}
+
+// Their sizes by bucket, so that each counts once however many uploads share it.
+std::map<std::string, Bytes> Claims::shared_matrices(const pb::Claim& own, const Line& line) {
+  std::map<std::string, Bytes> sizes{{own.shared_bucket(), own.shared_size()}};
+  for (const auto* uploads : {&line.granted, &line.waiting_ahead}) {
+    for (const Upload& upload : *uploads) sizes[upload.claim.shared_bucket()] = upload.claim.shared_size();
+  }
+  sizes.erase("");
+  return sizes;
 }
 
 // The other owners who have held room for long while next to nothing was stored. Their claims never lapse if
@@ -132,7 +173,7 @@ std::set<std::string> Claims::squatters(const std::string& id, const Line& line,
     return now() - entry.second.seen_at > kLapsesRemembered * lapse_after_;
   });
   Bytes claimed = 0;
-  for (const Upload& upload : line.granted) claimed += upload.claim.matrix_size();
+  for (const Upload& upload : line.granted) claimed += upload.claim.matrix_size() + upload.claim.rhs_size();
   Standstill& standstill = standstills_[id];
   if (std::abs(stored - standstill.stored) > stored_size(claimed) / kClaimedPerLeastProgress)
     standstill = {stored};
@@ -157,17 +198,31 @@ Bytes Claims::disk_needed(const pb::Claim& own, const Line& line) const {
       others.push_back(upload.claim);
     }
   }
-  Bytes memory = 0;
-  for (const Member& worker : takers(directory_)) memory += worker.memory;
+  for (const auto& [bucket, size] : shared_matrices(own, line)) to_store += size;
+  const std::vector<Member> workers = takers(directory_);
+  Bytes memory = 0, largest_rhs = own.rhs_size();
+  for (const Member& worker : workers) memory += worker.memory;
   std::vector<Bytes> all{own.matrix_size()}, saving;
   for (const pb::Claim& claim : others) {
     to_store += claim.matrix_size() / kInputPerRepairRoom;
     all.push_back(claim.matrix_size());
+    largest_rhs = std::max(largest_rhs, claim.rhs_size());
     if (needs_snapshots(claim)) saving.push_back(claim.matrix_size());
   }
   // Half of the largest job, or else whatever of the running jobs' tiles half of the workers cannot hold.
   const Bytes spill = std::max(std::ranges::max(all) / 2, most_running(all, memory) - memory / 2);
-  return stored_size(to_store + most_running(saving, memory)) + spill;
+  return stored_size(to_store + most_running(saving, memory)) + spill +
+         std::ssize(workers) * rhs_spill(largest_rhs, workers);
+}
+
+// For the b and x that are still to come. Their few blocks fill the disks unevenly, so a sum says too little.
+Bytes Claims::needed_on_each(const pb::Claim& own, const Line& line) const {
+  Bytes size = 2 * own.rhs_size();
+  for (const pb::Claim& claim : line.acknowledged) size += claim.rhs_size();
+  for (const auto* uploads : {&line.granted, &line.waiting_ahead}) {
+    for (const Upload& upload : *uploads) size += 2 * upload.claim.rhs_size();
+  }
+  return store_.bytes_per_worker(size);
 }
 
 bool Claims::needs_snapshots(const pb::Claim& claim) const {

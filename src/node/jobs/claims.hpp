@@ -27,6 +27,9 @@ class Claims {
   // Returns the job once its claim is granted, or it is past uploading. Until then fails with no_space,
   // and shows the reason in the job.
   pb::Job obtain(const pb::Job& job);
+  // Fails with no_space if a granted upload cannot have another b or shared matrix now. It keeps its grant,
+  // and so the parts of A that it has stored.
+  void check_growth(const pb::Job& job, const pb::Claim& wanted);
   // The disks are full in spite of the grant. Stops the later uploads, and returns what to tell the client.
   Error stall(const pb::Job& job);
   void resume(const pb::Job& job);
@@ -48,10 +51,12 @@ class Claims {
   };
 
   Line line_of(const std::string& id);
-  Status find_room(const pb::Job& job, const Line& line);
-  store::Room measure(const std::string& id, const Line& line);
+  Status find_room(const std::string& id, const pb::Claim& claim, const Line& line);
+  store::Room measure(const std::string& id, const pb::Claim& claim, const Line& line);
+  static std::map<std::string, Bytes> shared_matrices(const pb::Claim& own, const Line& line);
   std::set<std::string> squatters(const std::string& id, const Line& line, Bytes stored);
   Bytes disk_needed(const pb::Claim& own, const Line& line) const;
+  Bytes needed_on_each(const pb::Claim& own, const Line& line) const;
   bool needs_snapshots(const pb::Claim& claim) const;
   void lapse_idle(const Line& line);
   void take_back_after(const std::string& id, const std::string& reason);

@@ -179,14 +179,23 @@ Result<pb::Job> Jobs::solved_job(const std::string& id) {
   });
 }
 
-Result<Buffer> Jobs::result(const pb::Job& solved) {
-  const auto x = store_.get_blob(solved.result());
-  if (!x)
+Result<Buffer> Jobs::result(const pb::Job& solved, Index piece) {
+  const pb::Blob& blob = solved.result();
+  const Bytes offset = piece * kResultPieceSize;
+  const Index first = offset / store::kBlobBlockSize;
+  const Buffer x = Buffer::allocate(std::clamp<Bytes>(blob.size() - offset, 0, kResultPieceSize));
+  if (const Status read = store_.read_blob(blob, first, x); !read) {
     return error(Code::unavailable, "the result of job {} cannot be read now: {}", solved.id(),
-                 x.error().message);
-  Digest digest;
-  offload(Lane::io, [&] { digest = sha256(x->view()); });
-  if (digest == solved.result_sha256()) return x;
+                 read.error().message);
+  }
+  bool intact = !x.empty();
+  offload(Lane::io, [&] {
+    for (Index i = 0; i * store::kBlobBlockSize < x.size(); ++i) {
+      const std::string_view block = x.view().substr(i * store::kBlobBlockSize, store::kBlobBlockSize);
+      intact &= sha256(block) == blob.digests(int(first + i));
+    }
+  });
+  if (intact) return x;
   probe("node.result_damaged");
   return error(Code::unavailable, "the result of job {} was damaged as it was read; try again", solved.id());
 }

@@ -29,6 +29,8 @@ void explain(JobView& view, const solve::Outlook& outlook);
 // What clients do with jobs that exist. Calls wait in a fiber, and are safe to repeat at any worker.
 class Jobs {
  public:
+  static constexpr Bytes kResultPieceSize = 4 * store::kBlobBlockSize;
+
   Jobs(control::JobTable& table, control::Membership& members, store::Store& store, Records& records,
        UnfinishedJobs& unfinished, solve::Gauge& gauge, const Settings& settings);
 
@@ -45,8 +47,8 @@ class Jobs {
 
   // Fails with unavailable if the job has not ended, and with failed if it has no result.
   Result<pb::Job> solved_job(const std::string& id);
-  // x, checked against the job's result_sha256.
-  Result<Buffer> result(const pb::Job& solved);
+  // One piece of x, checked against the digests in the job. All but the last have kResultPieceSize.
+  Result<Buffer> result(const pb::Job& solved, Index piece = 0);
 
  private:
   Result<pb::Job> doubting_absence(const std::function<Result<pb::Job>()>& ask);

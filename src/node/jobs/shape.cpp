@@ -3,8 +3,10 @@
 namespace farsolve::node {
 namespace {
 
-// Refinement keeps several arrays of this size on one worker.
-constexpr Bytes kMaxRhsBytes = 512 * kMiB;
+// A job's record lists the blocks of b, and goes to the voters with every checkpoint.
+constexpr Bytes kMaxRhsBytes = 4 * kGiB;
+// Clients hold whole rows of b.
+constexpr Bytes kMaxRhsRowBytes = 512 * kMiB;
 
 }  // namespace
 
@@ -23,7 +25,7 @@ Status check_shape(const Shape& shape) {
                  "the job is too large: n = {} needs {:.3g} GB, and no cluster takes n above {}", shape.n,
                  double(shape.n) * double(shape.n) * entry_bytes(shape.matrix_dtype) / 1e9, largest);
   }
-  const Index most = kMaxRhsBytes / entry_bytes(shape.dtype) / shape.n;
+  const Index most = std::min(kMaxRhsBytes / shape.n, kMaxRhsRowBytes) / entry_bytes(shape.dtype);
   if (shape.rhs_count <= most) return {};
   return error(Code::invalid,
                "b is too large: at n = {} a job takes at most {} right-hand sides, not {}; submit the rest "

@@ -59,6 +59,18 @@ void set_shape(pb::Job& job, const Shape& shape) {
   job.set_dtype(shape.dtype);
 }
 
+pb::Claim claim_for(const pb::Job& fresh) {
+  const Shape shape = shape_of(fresh);
+  pb::Claim claim;
+  claim.set_state(pb::Claim::WAITING);
+  claim.set_matrix_dtype(shape.matrix_dtype);
+  claim.set_rhs_size(shape.rhs_size());
+  claim.set_shared_bucket(fresh.matrix().bucket());
+  fresh.matrix_of().empty() ? claim.set_matrix_size(shape.matrix_size())
+                            : claim.set_shared_size(shape.matrix_size());
+  return claim;
+}
+
 // Makes an upload the one that `fresh` describes. The parts that it has stay.
 void reshape(pb::Job& job, const pb::Job& fresh) {
   set_shape(job, shape_of(fresh));
@@ -72,6 +84,8 @@ void reshape(pb::Job& job, const pb::Job& fresh) {
   claim.set_matrix_size(fresh.claim().matrix_size());
   claim.set_matrix_dtype(fresh.claim().matrix_dtype());
   claim.set_rhs_size(fresh.claim().rhs_size());
+  claim.set_shared_bucket(fresh.claim().shared_bucket());
+  claim.set_shared_size(fresh.claim().shared_size());
 }
 
 void enqueue(pb::Job& job, const Submission& submission, const StoredInput& input) {
@@ -81,6 +95,8 @@ void enqueue(pb::Job& job, const Submission& submission, const StoredInput& inpu
   job.mutable_claim()->set_matrix_size(submission.matrix_of.empty() ? submission.shape.matrix_size() : 0);
   job.mutable_claim()->set_rhs_size(submission.shape.rhs_size());
   job.mutable_claim()->clear_earlier_size();
+  job.mutable_claim()->clear_shared_bucket();
+  job.mutable_claim()->clear_shared_size();
   job.set_user(submission.user);
   if (!submission.label.empty()) job.set_label(submission.label);
   set_shape(job, submission.shape);
@@ -187,10 +203,7 @@ pb::Job Uploads::open(const std::string& id, Shape shape, const std::string& mat
   set_shape(fresh, shape);
   if (shape.matrix_dtype != fresh.matrix().dtype()) fresh.mutable_matrix()->set_dtype(shape.matrix_dtype);
   fresh.set_matrix_of(matrix_of);
-  fresh.mutable_claim()->set_state(pb::Claim::WAITING);
-  fresh.mutable_claim()->set_matrix_size(matrix_of.empty() ? shape.matrix_size() : 0);
-  fresh.mutable_claim()->set_matrix_dtype(shape.matrix_dtype);
-  fresh.mutable_claim()->set_rhs_size(shape.rhs_size());
+  *fresh.mutable_claim() = claim_for(fresh);
   fresh.mutable_timing()->set_created_at_s(this_runtime().cluster_time_s());
 
   const pb::Job holder = table_.create(fresh).value();
@@ -199,6 +212,7 @@ pb::Job Uploads::open(const std::string& id, Shape shape, const std::string& mat
                        shape_of(holder) == shape && holder.matrix_of() == matrix_of;
   if (holder.state() != pb::UPLOADING || is_ours) return holder;
   touch_now_and_then(id);
+  claims_.check_growth(holder, fresh.claim());
   const auto take_over = [&](pb::Job& job) -> Status {
     if (job.state() == pb::UPLOADING) reshape(job, fresh);
     return {};
@@ -350,6 +364,9 @@ pb::Job Uploads::acknowledge(const pb::Job& upload, const Submission& submission
   check_capacity(shares ? submission.shape.with_matrix(upload.matrix().dtype()) : submission.shape,
                  members_.workers(), store_)
       .value();
+  pb::Claim committed = upload.claim();
+  committed.set_rhs_size(submission.shape.rhs_size());
+  claims_.check_growth(upload, committed);
   const auto secured = secure_input(store_, members_, submission, upload.matrix());
   if (!secured) {
     // A rival's commit drops the parts that it does not name.

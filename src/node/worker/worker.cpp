@@ -33,6 +33,7 @@ Worker::Worker(Seams seams, NodeConfig config, Bytes memory, solve::Speed speed)
       records_(seams.runtime, members_, accounts_, table_, store_, unfinished_),
       uploads_(seams.runtime, table_, members_, store_, records_, config_.settings),
       jobs_(table_, members_, store_, records_, unfinished_, gauge_, config_.settings),
+      refinement_memory_(memory, [this] { return solver_->factor_bytes(); }),
       scope_(seams.runtime) {
   store_.open().value();
   store_.maintain([this](const std::string& bucket) {
@@ -57,7 +58,8 @@ void Worker::leave() {
 }
 
 solve::Services Worker::services() {
-  return {seams_.runtime, seams_.rpc, seams_.disk, members_, store_, table_, config_.settings, efforts_};
+  return {seams_.runtime, seams_.rpc,       seams_.disk, members_,          store_,
+          table_,         config_.settings, efforts_,    refinement_memory_};
 }
 
 Status Worker::run_job(const control::Admission& admission) {

@@ -14,6 +14,7 @@
 #include "node/worker/coordinator_watch.hpp"
 #include "node/worker/overview.hpp"
 #include "solve/effort_meter.hpp"
+#include "solve/refinement_memory.hpp"
 #include "solve/solver.hpp"
 #include "store/store.hpp"
 
@@ -68,6 +69,7 @@ class Worker {
   Jobs jobs_;
   CoordinatorWatch coordinator_watch_{seams_.runtime, seams_.rpc, members_};
   solve::EffortMeter efforts_{seams_.rpc};
+  solve::RefinementMemory refinement_memory_;
   Overview overview_{seams_.runtime, seams_.rpc,  members_,
                      store_,         unfinished_, JobBoard(table_, members_, gauge_, config_.settings)};
   Index jobs_begun_ = 0, jobs_ended_ = 0;  // as their coordinator

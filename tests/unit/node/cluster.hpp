@@ -106,7 +106,8 @@ class Cluster {
     });
   }
 
-  Settings settings;  // of the workers that start from now on
+  Settings settings;    // of the workers that start from now on
+  Bytes memory = kGiB;  // likewise
   world::World world;
   world::SimulatedEtcd etcd;
 
@@ -115,7 +116,7 @@ class Cluster {
     const auto connection = etcd.connect(node);
     NodeConfig config = etcd.config_for(node);
     config.settings = settings;
-    Worker worker({node.runtime(), node.disk(), node.rpc(), *connection}, config, kGiB);
+    Worker worker({node.runtime(), node.disk(), node.rpc(), *connection}, config, memory);
     Worker*& entry = workers_[node.name()];
     const std::shared_ptr<void> listed(entry = &worker, [&entry](void*) { entry = nullptr; });
     world::sleep_forever();

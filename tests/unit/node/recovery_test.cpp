@@ -88,7 +88,7 @@ TEST_P(LostVoters, WorkersThatHaveNotRejoinedStillCountTowardsTheCapacity) {
     lose_the_voters();
     recover({{"c2", "d1", "d2"}}).value();
     const Shape needs_all_eight{22'000};
-    ASSERT_GT(solve::memory_needed(needs_all_eight.matrix_size(), needs_all_eight.rhs_size(), 5), 5 * kGiB);
+    ASSERT_GT(solve::memory_needed(needs_all_eight.matrix_size(), 5), 5 * kGiB);
     const Status fits = cluster.at("b1", [&](Worker& worker) {
       return check_capacity(needs_all_eight, worker.members().workers(), worker.store());
     });

@@ -45,6 +45,14 @@ TEST(Ladder, GivesALargeJobNoMoreStepsThanTimeAllows) {
               ElementsAre("FP64 1024", "FP64 256", "FP64 256 shuffled", "FP64 167 shuffled"));
 }
 
+TEST(Ladder, WidensAPanelThatWouldTakeHours) {
+  EXPECT_THAT(climb(job_of(250'000, 1)),
+              ElementsAre("FP32 167", "FP64 167", "FP64 167 shuffled", "FP64 167 shuffled"));
+  EXPECT_EQ(climb(job_of(4097, 1))[0], "FP32 3");
+  EXPECT_EQ(climb(job_of(4096, 1))[0], "FP32 1");
+  EXPECT_EQ(climb(job_of(48'000, 32))[0], "FP32 32");
+}
+
 TEST(Ladder, TriesASecondShuffleWhenThePanelCannotNarrow) {
   EXPECT_THAT(climb(job_of(600, 1, true)), ElementsAre("FP64 1", "FP64 1 shuffled", "FP64 1 shuffled"));
 }
@@ -53,7 +61,7 @@ TEST(Ladder, IsShortAndKeepsEveryPanelBetweenOneAndTheCap) {
   for (const Index n : {1, 2, 3, 255, 1025, 1501, 48'000, 2'000'000}) {
     for (const Index asked : {0, 1, 3, 1024, 1025, 1 << 30}) {
       pb::Job job = job_of(n, asked);
-      Index widest = std::min<Index>({n, 1024, asked > 0 ? asked : 1024});
+      Index widest = std::min<Index>({n, 1024, asked > 0 && n <= 4096 ? asked : 1024});
       while (const auto next = next_attempt(job)) {
         ASSERT_LT(job.attempts_size(), 5);
         EXPECT_GE(next->panel_width(), 1);

@@ -105,6 +105,30 @@ TEST_F(Schedule, TheNextJobOnTheSameWorkersStartsInTheTail) {
   EXPECT_EQ(start_next(), "none");
 }
 
+TEST_F(Schedule, AJobThatOverrunsItsBookingIsAsBusyAsOneThatKeepsToIt) {
+  for (const char* id : {"1", "2"}) add(id, 48'000).outline.mutable_options()->set_panel_width(256);
+  ASSERT_EQ(start_next(), "1");
+  bring_to_step(queue[0], 10);
+  const Seconds booked = outlook("1").finish;
+  for (const double overrun : {1, 3, 20}) {
+    queue[0].outline.mutable_progress()->set_estimated_remaining_s(overrun * booked.count());
+    ASSERT_EQ(start_next(), "none") << overrun;
+  }
+  bring_to_step(queue[0], 80);
+  queue[0].outline.mutable_progress()->set_estimated_remaining_s(booked.count() / 2);
+  EXPECT_EQ(start_next(), "2");
+}
+
+TEST_F(Schedule, AJobWithBatchesOfRightHandSidesToGoIsNotIdle) {
+  for (const char* id : {"1", "2"}) add(id, 48'000).outline.mutable_options()->set_panel_width(256);
+  ASSERT_EQ(start_next(), "1");
+  bring_to_step(queue[0], 100);
+  queue[0].outline.mutable_progress()->set_estimated_remaining_s(100);
+  EXPECT_EQ(start_next(), "none");
+  queue[0].outline.mutable_progress()->set_estimated_remaining_s(3);
+  EXPECT_EQ(start_next(), "2");
+}
+
 TEST_F(Schedule, AWorkerHoldsThreeJobsAtMostHoweverIdleTheyLeaveIt) {
   for (const char* id : {"1", "2", "3", "4"}) add(id, 4000).outline.mutable_options()->set_panel_width(1);
   for (const char* id : {"1", "2", "3", "none"}) EXPECT_EQ(start_next(), id);

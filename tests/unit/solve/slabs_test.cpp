@@ -2,6 +2,7 @@
 
 #include "solve/band_solver.hpp"
 #include "solve/effort_meter.hpp"
+#include "solve/refinement_memory.hpp"
 #include "tests/unit/store/cluster.hpp"
 #include "tests/world/simulated_etcd.hpp"
 
@@ -38,6 +39,7 @@ class Slabs : public testing::Test {
       control::JobTable jobs(*connection);
       Peers peers(node.rpc(), {plan.crew().begin(), plan.crew().end()}, 0);
       EffortMeter efforts(node.rpc());
+      RefinementMemory memory(kGiB, [] { return 0; });
       body({node.runtime(),
             node.rpc(),
             node.disk(),
@@ -45,7 +47,8 @@ class Slabs : public testing::Test {
             store,
             jobs,
             {},
-            efforts},
+            efforts,
+            memory},
            peers);
       return true;
     };

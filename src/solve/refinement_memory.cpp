@@ -1,0 +1,62 @@
+#include "solve/refinement_memory.hpp"
+
+#include <algorithm>
+
+#include "core/dtype.hpp"
+
+namespace farsolve::solve {
+namespace {
+
+// c, y, the best y, the residual and the correction, and their copies on the way to and from the workers.
+constexpr Index kWorkingVectors = 16;
+constexpr Bytes kBytesPerHistory = 4 * kKiB;  // of the steps' errors, however short the vectors are
+// The probe and the condition estimate take as much as this many right-hand sides.
+constexpr Index kExtraRhs = 2;
+
+// Parts of a worker's memory: for all batches together, and for one job's b.
+constexpr Index kMemoryPerCapacity = 6, kMemoryPerResidentRhs = 64;
+// Beside factors and batches: the process, the store, and the replies that are kept for the next epoch.
+constexpr Bytes kOtherMemory = 256 * kMiB;
+// Every other worker holds about five copies of a batch, in its working memory.
+constexpr Bytes kMostBatchBytes = 32 * kMiB;
+// A batch below this part of the capacity does not wait for others, which may take minutes.
+constexpr Index kCapacityPerSmallBatch = 32;
+
+// The least that refinement keeps for each right-hand side. Each is two vectors.
+Index past_directions(const pb::Attempt& attempt) { return attempt.precision() == pb::FP64 ? 0 : 4; }
+
+Bytes vector_size(const pb::Job& job) { return job.n() * entry_bytes(job.dtype()); }
+
+}  // namespace
+
+Bytes memory_per_rhs(const pb::Job& job, const pb::Attempt& attempt) {
+  return (kWorkingVectors + 2 * past_directions(attempt)) * vector_size(job) + kBytesPerHistory;
+}
+
+Bytes rhs_spill(Bytes rhs_size, Bytes memory) {
+  return rhs_size > memory / kMemoryPerResidentRhs ? rhs_size : 0;
+}
+
+RefinementMemory::RefinementMemory(Bytes memory, std::function<Bytes()> factor_bytes)
+    : memory_(memory),
+      capacity_(std::max<Bytes>(1, memory / kMemoryPerCapacity)),
+      factor_bytes_(std::move(factor_bytes)),
+      turns_(capacity_) {}
+
+RefinementMemory::Grant RefinementMemory::acquire(const pb::Job& job, const pb::Attempt& attempt,
+                                                  Index wanted) {
+  const Bytes each = memory_per_rhs(job, attempt);
+  const Bytes free = std::min(capacity_, memory_ - factor_bytes_() - kOtherMemory);
+  const Bytes room = std::max(free, (1 + kExtraRhs) * each);
+  const Index most = std::clamp<Index>(kMostBatchBytes / vector_size(job), 1, room / each - kExtraRhs);
+  // A narrow last batch would cost as many passes as a full one.
+  const Index count = ceil_div(wanted, ceil_div(wanted, most));
+
+  Grant grant{.rhs_count = count,
+              .direction_bytes = room - (count + kExtraRhs) * kWorkingVectors * vector_size(job)};
+  const double share = double((count + kExtraRhs) * each) / double(room);
+  if (share * kCapacityPerSmallBatch > 1) grant.permit = turns_.acquire(Bytes(share * double(capacity_)));
+  return grant;
+}
+
+}  // namespace farsolve::solve

@@ -1,0 +1,55 @@
+#include "solve/result.hpp"
+
+#include "core/probe.hpp"
+
+namespace farsolve::solve {
+namespace {
+
+constexpr Seconds kShortestWait{1}, kLongestWait{15};
+
+// In pieces, since x may be on disk, and a long call there counts as a hang.
+Digest digest_of(const Buffer& x) {
+  RunningDigest digest;
+  for (Bytes offset = 0; offset < x.size(); offset += store::kBlobBlockSize)
+    offload(Lane::io, [&] { digest.add(x.view().substr(offset, store::kBlobBlockSize)); });
+  return digest.finish();
+}
+
+Result<pb::Blob> put_when_enough_are_live(store::Store& store, Ledger& ledger, const Buffer& x) {
+  for (;; sleep_for(kShortestWait)) {
+    const Status enough = store.check_enough_live(std::min(x.size(), store::kBlobBlockSize));
+    if (enough) break;
+    probe("solve.result_waits_for_workers");
+    ledger.job().set_reason("the answer waits until it can be stored safely: " + enough.error().message);
+    ledger.save();
+  }
+  pb::Blob blob;
+  const Status stored = store.for_whole_cluster(
+      [&] { blob = store.put_blob(bucket_name("result", ledger.job().id()), x).value(); });
+  if (!stored) return stored.error();
+  return blob;
+}
+
+}  // namespace
+
+void store_result(const Services& services, Ledger& ledger, const Buffer& x) {
+  pb::Job& job = ledger.job();
+  auto blob = put_when_enough_are_live(services.store, ledger, x);
+  for (Seconds wait = kShortestWait; !blob && blob.error().code == Code::no_space;) {
+    probe("solve.result_waits_for_disk");
+    // A whole copy of a block goes to one worker, however little the others get.
+    services.store.make_room(services.store.bytes_per_worker(x.size()) + store::kBlobBlockSize);
+    job.set_reason(
+        fmt::format("x is verified, but the workers' disks have no room for its {:.1f} MB; it is stored when "
+                    "other jobs are deleted",
+                    double(x.size()) / 1e6));
+    ledger.save();
+    sleep_for(std::exchange(wait, std::min(2 * wait, kLongestWait)));
+    blob = put_when_enough_are_live(services.store, ledger, x);
+  }
+  const Digest digest = digest_of(x);
+  *job.mutable_result() = blob.value();
+  job.set_result_sha256(digest);
+}
+
+}  // namespace farsolve::solve

@@ -1,0 +1,192 @@
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "core/probe.hpp"
+#include "tests/unit/node/cluster.hpp"
+
+namespace farsolve::node {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr Index kOrder = 64;
+
+// Random right-hand sides, in one part, for the matrix of the job "owner".
+struct LoadCases {
+  LoadCases(const std::string& id, Index count, Dtype dtype = pb::FLOAT64) {
+    const Shape shape{kOrder, count, dtype, pb::FLOAT64};
+    const Buffer b = Buffer::allocate(shape.rhs_size());
+    std::mt19937_64 random(count);
+    for (double& number : b.as<double>()) number = double(std::int64_t(random())) * 0x1p-63;
+    rhs = {id, shape, 0, sha256(b.view()), b};
+    submission = {.job_id = id, .shape = shape, .matrix_of = "owner", .rhs_parts = {rhs.digest}};
+  }
+
+  Part rhs;
+  Submission submission;
+};
+
+class RightHandSides : public testing::Test {
+ protected:
+  void run(const std::function<void()>& body) {
+    owner.submission.options.set_panel_width(16);
+    cluster.memory = 400 * kMiB;
+    cluster.run([&] {
+      cluster.upload("a1", owner).value();
+      cluster.commit("a1", owner).value();
+      cluster.result("a1", "owner").value();
+      body();
+    });
+  }
+
+  Status create(const LoadCases& cases) {
+    return cluster.at("a1", [&](Worker& worker) {
+      return capture([&] { worker.uploads().create(cases.rhs.job_id, cases.rhs.shape, "owner").value(); });
+    });
+  }
+
+  Status submit(const LoadCases& cases) {
+    if (const Status created = create(cases); !created) return created;
+    return cluster.at("a1", [&](Worker& worker) {
+      return capture([&] {
+        worker.uploads().put_rhs_part(cases.rhs).value();
+        worker.uploads().commit(cases.submission).value();
+      });
+    });
+  }
+
+  pb::Job job(const std::string& id) {
+    return cluster.at("a1", [&](Worker& worker) { return worker.jobs().confirmed(id); }).value();
+  }
+
+  void leave_free(Bytes size) {
+    for (const char* name : {"a1", "a2", "b1", "b2", "c1", "c2", "d1", "d2"}) {
+      world::Drive& drive = cluster.world.node(name).drive();
+      drive.set_capacity(drive.used() + size);
+    }
+  }
+
+  // And waits until a1's directory says so.
+  void leave_free_and_announce(Bytes size) {
+    leave_free(size);
+    const auto knows = [&](Worker& worker) -> Result<bool> {
+      return std::ranges::max(worker.members().workers(), {}, &Member::disk_total).disk_total < 16 * kMiB;
+    };
+    ASSERT_TRUE(world::eventually([&] { return cluster.at("a1", knows).value(); }));
+  }
+
+  // max |b − Ax|
+  double residual(const LoadCases& cases) {
+    const Buffer x = Buffer::copy_of(cluster.result("a1", cases.rhs.job_id).value());
+    std::vector<Buffer> rows;
+    for (const Part& part : owner.parts) rows.push_back(part.bytes);
+    const Buffer a = concatenate(rows);
+    const auto b = cases.rhs.bytes.as<const double>();
+    std::vector<double> r(b.begin(), b.end());
+    const Index width = std::ssize(r) / kOrder;
+    for (Index i = 0; i < kOrder * kOrder; ++i) {
+      for (Index k = 0; k < width; ++k)
+        r[i / kOrder * width + k] -= a.as<double>()[i] * x.as<double>()[i % kOrder * width + k];
+    }
+    return std::abs(std::ranges::max(r, {}, [](double number) { return std::abs(number); }));
+  }
+
+  System owner{"owner", kOrder, 1};
+  Cluster cluster{1};
+};
+
+TEST_F(RightHandSides, BatchesThatAreSolvedStaySolvedWhenAWorkerCrashes) {
+  const LoadCases cases("many", 7000, pb::COMPLEX128);
+  const Index spilled = probe_counts()["solve.spilled_right_hand_sides"];
+  run([&] {
+    submit(cases).value();
+    const auto solved = [&] { return job("many").progress().solved_rhs_count(); };
+    ASSERT_TRUE(world::eventually([&] { return solved() > 0; }));
+    const Index before = solved();
+    ASSERT_LT(before, 7000);
+    cluster.world.node(job("many").coordinator() == "d2" ? "d1" : "d2").crash();
+    ASSERT_TRUE(world::eventually([&] {
+      EXPECT_GE(solved(), before);
+      return job("many").state() == pb::SOLVED;
+    }));
+    EXPECT_FALSE(job("many").recoveries().empty());
+    EXPECT_LT(residual(cases), 1e-11);
+  });
+  EXPECT_EQ(probe_counts()["solve.spilled_right_hand_sides"], spilled + 1);
+}
+
+TEST_F(RightHandSides, LoadCasesWaitUntilTheDisksHaveRoomForTheirResult) {
+  const LoadCases cases("waits", 2000);
+  run([&] {
+    for (int i = 0; i < 3; ++i) submit(LoadCases(fmt::format("kept{}", i), 2000)).value();
+    cluster.result("a1", "kept2").value();
+    sleep_for(Seconds(60));               // for their b to be collected
+    leave_free_and_announce(700 * kKiB);  // enough for b, and not for x as well
+    const Status refused = create(cases);
+    ASSERT_FALSE(refused);
+    EXPECT_EQ(refused.error().code, Code::no_space) << refused.error().message;
+    EXPECT_THAT(job("waits").reason(), HasSubstr("short of space"));
+
+    for (const char* id : {"kept0", "kept1", "kept2"})
+      cluster.at("a1", [&](Worker& worker) { return worker.jobs().erase(id); }).value();
+    ASSERT_TRUE(world::eventually([&] { return submit(cases).ok(); }));
+    EXPECT_LT(residual(cases), 1e-11);
+  });
+}
+
+TEST_F(RightHandSides, MoreThanTheDisksCouldEverHoldAreRefusedAtOnce) {
+  run([&] {
+    leave_free_and_announce(kMiB);
+    const Status refused = create(LoadCases("huge", 14'000));
+    ASSERT_FALSE(refused);
+    EXPECT_EQ(refused.error().code, Code::invalid);
+    EXPECT_THAT(refused.error().message, HasSubstr("fewer than 14000 right-hand sides"));
+  });
+}
+
+TEST_F(RightHandSides, LoadCasesThatComeTogetherAreNotPromisedTheSameRoom) {
+  run([&] {
+    leave_free_and_announce(1700 * kKiB);
+    Index granted = 0;
+    for_each_index(4, 4, [&](Index i) {
+      granted += create(LoadCases(fmt::format("case{}", i), 2000)).ok();
+    }).value();
+    EXPECT_EQ(granted, 1);
+  });
+}
+
+TEST_F(RightHandSides, AnUploadDoesNotGetRoomForMoreOfThemByHavingAskedForOne) {
+  const LoadCases grown("grows", 2000);
+  run([&] {
+    for (int i = 0; i < 2; ++i) submit(LoadCases(fmt::format("kept{}", i), 2000)).value();
+    cluster.result("a1", "kept1").value();
+    sleep_for(Seconds(60));
+    leave_free_and_announce(700 * kKiB);
+    create(LoadCases("grows", 1)).value();
+    const Status refused = create(grown);
+    ASSERT_FALSE(refused);
+    EXPECT_EQ(refused.error().code, Code::no_space) << refused.error().message;
+    EXPECT_TRUE(control::holds_room(job("grows").claim()));
+  });
+}
+
+TEST_F(RightHandSides, AnXThatTheDisksHaveNoRoomForWaitsAndIsNotSolvedAgain) {
+  const LoadCases cases("full", 2000);
+  run([&] {
+    submit(cases).value();
+    leave_free(100 * kKiB);
+    ASSERT_TRUE(
+        world::eventually([&] { return job("full").reason().find("room for") != std::string::npos; }));
+    const pb::Job waiting = job("full");
+    sleep_for(Seconds(1800));
+    EXPECT_EQ(job("full").epoch(), waiting.epoch());
+    EXPECT_THAT(job("full").reason(), HasSubstr("x is verified"));
+    leave_free(kGiB);
+    EXPECT_LT(residual(cases), 1e-11);
+    EXPECT_THAT(job("full").recoveries(), testing::IsEmpty());
+  });
+}
+
+}  // namespace
+}  // namespace farsolve::node
