@@ -50,15 +50,13 @@ void print_growth(const Cases& cases, const std::string& family, const System& s
 
 template <class T>
 void print_answers(const Cases& cases, const std::string& family, const System& system) {
-  constexpr const char* kVerdicts[] = {"solved", "inaccurate", "ill_conditioned", "singular",
-                                       "unrepresentable"};
   const Index n = system.b.rows;
   for (const Index d : cases.widths) {
     const Answer<double> answer = find_answer(
         local_system<T>(system.rows(), d, Dealing::cyclic(n, cases.run, cases.groups, 4)), system.b);
     fmt::print("{},fp{},{},{},{},{},{:.2g},{:.2g},{:.2g},{:.2g}\n", family, 8 * sizeof(T), n, d,
-               kVerdicts[int(answer.verdict)], answer.passes, answer.backward_error,
-               answer.componentwise_error, answer.condition_estimate, answer.forward_error_estimate);
+               name_of(answer.verdict), answer.passes, answer.backward_error, answer.componentwise_error,
+               answer.condition_estimate, answer.forward_error_estimate);
   }
 }
 

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "core/units.hpp"
+#include "numeric/answer.hpp"
 
 namespace farsolve::bench {
 
@@ -15,12 +16,21 @@ struct Cases {
   Index run = 8;
   std::uint64_t seed = 1;
   bool fp32 = false;
+  bool shuffled = false;
+  std::vector<double> tolerances{1e-3};
+  Index bits = 16;
 };
+
+inline const char* name_of(numeric::Verdict verdict) {
+  return std::array{
+      "solved", "inaccurate", "ill_conditioned", "singular", "unrepresentable", "too_rough"}[int(verdict)];
+}
 
 // Each prints a table as CSV.
 void time_kernels();
 void time_complex_kernels();
 void measure_growth(const Cases& cases);
 void measure_answers(const Cases& cases);
+void measure_low_rank(const Cases& cases);
 
 }  // namespace farsolve::bench

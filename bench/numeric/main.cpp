@@ -22,5 +22,10 @@ int main(int argc, char** argv) {
   app.add_subcommand("answers", "Verdicts, errors and the passes that they took")->callback([&] {
     measure_answers(cases);
   });
+  CLI::App* low_rank = app.add_subcommand("low-rank", "Bytes, seconds and passes of the low-rank LU");
+  low_rank->add_option("--tolerance", cases.tolerances, "Of each tile")->delimiter(',');
+  low_rank->add_option("--bits", cases.bits, "Of each packed number: 16 or 32");
+  low_rank->add_flag("--shuffled", cases.shuffled, "Permute the rows and the columns at random");
+  low_rank->callback([&] { measure_low_rank(cases); });
   CLI11_PARSE(app, argc, argv);
 }

@@ -17,10 +17,14 @@ template <Scalar T>
 Matrix<T> scaled_matrix(const Scaling& scaling, RowBlock<EntryOf<T>> a);
 
 template <Entry E>
-Scaling scaling_of(RowBlock<E> a);
+Scaling scaling_of(RowBlock<E> a, RowNorm row_norm = RowNorm::largest);
 
-// A system that lies in this process's memory, factored in precision T by the reference LU. `a` must outlive
-// it.
+// A system that lies in this process's memory. `a` must outlive it.
+template <Entry E>
+RemoteSystem<E> local_system(RowBlock<E> a, const Scaling& scaling, double factor_roundoff,
+                             std::function<Matrix<E>(Op, View<const E>)> solve);
+
+// The same, factored in precision T by the dense reference LU.
 template <Scalar T>
 RemoteSystem<EntryOf<T>> local_system(RowBlock<EntryOf<T>> a, Index d, const Dealing& dealing,
                                       Multiplication how = Multiplication::full);

@@ -32,10 +32,14 @@ struct Scaling {
   Index nonfinite_row = -1;  // the first with a NaN or an infinity
 };
 
+// What a row is scaled by. With `sum`, a row of many middling entries does not outweigh those that have one
+// large entry, so a boundary-element matrix keeps its dominant diagonal.
+enum class RowNorm { largest, sum };
+
 // What one pass over some of A's rows learns. Surveys of all rows together give the Scaling.
 class Survey {
  public:
-  explicit Survey(Index n);
+  explicit Survey(Index n, RowNorm row_norm = RowNorm::largest);
   // Returns the rows' exponents.
   template <Entry E>
   std::vector<int> add(Index first_row, RowBlock<E> block);
@@ -65,6 +69,7 @@ class Survey {
   Column column(Index j) const;
 
   Index n_;
+  RowNorm row_norm_;
   std::vector<Row> rows_;
   std::vector<double> col_max_;
   std::vector<double> col_sum_;

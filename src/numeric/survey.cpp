@@ -55,13 +55,24 @@ FARSOLVE_VECTORIZED double accumulate(std::span<const E> row, double scale, doub
   return std::accumulate(lanes, lanes + kRun, 0.0);
 }
 
+FARSOLVE_VECTORIZED double sum_of_magnitudes(std::span<const double> row, double scale) {
+  constexpr std::size_t kLanes = 32;
+  double lanes[kLanes] = {};
+  const std::size_t whole = row.size() - row.size() % kLanes;
+  for (std::size_t first = 0; first < whole; first += kLanes) {
+    for (std::size_t k = 0; k < kLanes; ++k) lanes[k] += std::abs(row[first + k] * scale);
+  }
+  for (std::size_t j = whole; j < row.size(); ++j) lanes[0] += std::abs(row[j] * scale);
+  return std::accumulate(lanes, lanes + kLanes, 0.0);
+}
+
 Index first_of(Index a, Index b) { return a < 0 || b < 0 ? std::max(a, b) : std::min(a, b); }
 
 int exponent_of(Wide magnitude) { return magnitude == 0 ? 0 : std::ilogb(magnitude); }
 
 }  // namespace
 
-Survey::Survey(Index n) : n_(n), col_max_(n), col_sum_(n) {}
+Survey::Survey(Index n, RowNorm row_norm) : n_(n), row_norm_(row_norm), col_max_(n), col_sum_(n) {}
 
 template <Entry E>
 std::vector<int> Survey::add(Index first_row, RowBlock<E> block) {
@@ -86,7 +97,9 @@ void Survey::add_row(Index index, std::span<const E> row) {
     rows_.push_back({index, 0});
     return;
   }
-  const int exponent = -std::ilogb(largest);
+  int exponent = -std::ilogb(largest);
+  if (row_norm_ == RowNorm::sum && is_ordinary(exponent))
+    exponent -= std::ilogb(sum_of_magnitudes(as_reals(row), power_of_two(exponent)));
   const Wide scale = wide_power_of_two(exponent);
   Wide sum = 0;
   if (is_ordinary(exponent) && smallest * scale >= kFaint) {

@@ -1,0 +1,66 @@
+#pragma once
+
+#include "numeric/low_rank/packing.hpp"
+#include "numeric/low_rank/tiling.hpp"
+
+namespace farsolve::numeric::low_rank {
+
+using PanelDigest = std::uint64_t;
+
+// What stands for the digest of the panel before the first.
+PanelDigest origin_of(const Tiling& tiling);
+
+// What a step decided. A row of the diagonal block that loses the tournament changes places with a winner
+// from below. In that winner's tiles it would raise every rank, so such *displaced* rows are kept apart,
+// as one dense tile, until they win or their new block's turn comes.
+struct Pivots {
+  Index step = 0;
+  std::vector<Index> losers;     // positions in the diagonal block, in order
+  std::vector<Index> winners;    // positions below it: losers[i] and winners[i] are swapped
+  std::vector<Index> displaced;  // after the swaps, the sorted positions below it that hold displaced rows
+  PanelDigest previous_digest = 0;
+  double max_u = 0;  // in the diagonal block
+  double max_multiplier = 0;
+  bool zero_pivot = false;
+};
+
+// The multipliers A21·A11⁻¹ of one step, with its pivots: all that the columns to its right need of it.
+class Multipliers {
+ public:
+  // Throws Failure unless the bytes are a step of this tiling.
+  Multipliers(const Tiling& tiling, Buffer bytes);
+  // `tiles` are for the displaced rows, and then for each block below the diagonal.
+  template <Scalar T>
+  static Multipliers pack(const Tiling& tiling, const Pivots& pivots, std::span<const Tile<T>> tiles,
+                          Index bits);
+
+  const Pivots& pivots() const { return pivots_; }
+  const PackedTiles& tiles() const { return tiles_; }
+  const Buffer& bytes() const { return tiles_.bytes(); }
+  PanelDigest digest() const { return digest_; }
+
+ private:
+  PackedTiles tiles_;
+  Pivots pivots_;
+  PanelDigest digest_;
+};
+
+// A finished block column.
+struct Panel {
+  Multipliers lower;
+  PackedTiles upper;    // a tile for each block above the diagonal
+  PackedTiles inverse;  // of the diagonal block
+
+  Index step() const { return lower.pivots().step; }
+  Bytes size() const { return lower.bytes().size() + upper.bytes().size() + inverse.bytes().size(); }
+
+  Buffer encode() const;
+  // Throws Failure unless the bytes are a panel of this tiling.
+  static Panel decode(const Tiling& tiling, const Buffer& bytes);
+};
+
+// Several buffers as one, and back. Splitting copies nothing, and throws Failure unless there are `count`.
+Buffer join_buffers(std::span<const Buffer> pieces);
+std::vector<Buffer> split_buffers(const Buffer& joined, Index count);
+
+}  // namespace farsolve::numeric::low_rank

@@ -1,0 +1,115 @@
+#include "numeric/low_rank/substitution.hpp"
+
+#include "numeric/narrow_product.hpp"
+
+namespace farsolve::numeric::low_rank {
+namespace {
+
+// −op(A)·B
+template <Scalar T>
+Matrix<T> minus_product(Op op, const Matrix<T>& a, In<T> b) {
+  const auto c = Matrix<T>::zeros(op == Op::plain ? a.rows : a.cols, b.cols);
+  subtract_narrow_product<T>(c, op, a, b);
+  return c;
+}
+
+template <Scalar T>
+void copy_negated(In<T> from, View<T> to) {
+  for (Index j = 0; j < to.cols; ++j)
+    std::transform(from.column(j), from.column(j) + to.rows, to.column(j), std::negate{});
+}
+
+// C −= op(tile)·B
+template <Scalar T>
+void subtract_tile_product(View<T> c, Op op, const Tile<T>& tile, In<T> b) {
+  if (tile.rank() == 0) return;
+  if (tile.is_dense()) return subtract_narrow_product<T>(c, op, tile.right, b);
+  const bool plain = op == Op::plain;
+  const Matrix<T> inner = minus_product<T>(op, plain ? tile.right : *tile.left, b);
+  copy_negated<T>(inner, inner);
+  subtract_narrow_product<T>(c, op, plain ? *tile.left : tile.right, inner);
+}
+
+template <Scalar T>
+class Substitution {
+ public:
+  Substitution(const Tiling& tiling, const Panel& panel, View<T> y, Index first_position)
+      : tiling_(tiling), panel_(panel), pivots_(panel.lower.pivots()), y_(y), first_(first_position) {}
+
+  // y ← P_k·y, and y_i −= L_ik·y_k
+  void lower() const {
+    swap_rows();
+    const auto displaced = Matrix<T>::zeros(std::ssize(pivots_.displaced), y_.cols);
+    subtract_tile_product<T>(displaced, Op::plain, multipliers(0), own());
+    add_to_rows<T>(y_, pivots_.displaced, displaced, first_);
+    for (Index i = step() + 1; i < tiling_.blocks(); ++i)
+      subtract_tile_product<T>(block(i), Op::plain, multipliers(i - step()), own());
+  }
+
+  // y_k ← A11⁻¹·y_k, and y_i −= U_ik·y_k
+  void upper() const {
+    divide(Op::plain);
+    for (Index i = 0; i < step(); ++i)
+      subtract_tile_product<T>(block(i), Op::plain, panel_.upper.unpack<T>(i), own());
+  }
+
+  // y_k ← A11⁻ᴴ·(y_k − Σ U_ikᴴ·y_i)
+  void upper_adjoint() const {
+    for (Index i = 0; i < step(); ++i)
+      subtract_tile_product<T>(own(), Op::adjoint, panel_.upper.unpack<T>(i), block(i));
+    divide(Op::adjoint);
+  }
+
+  // y_k −= Σ L_ikᴴ·y_i, and y ← P_k·y
+  void lower_adjoint() const {
+    subtract_tile_product<T>(own(), Op::adjoint, multipliers(0),
+                             gather_rows<T>(y_, pivots_.displaced, first_));
+    for (Index i = step() + 1; i < tiling_.blocks(); ++i)
+      subtract_tile_product<T>(own(), Op::adjoint, multipliers(i - step()), block(i));
+    swap_rows();
+  }
+
+ private:
+  Index step() const { return pivots_.step; }
+  View<T> block(Index i) const {
+    return y_.row_range(tiling_.starts[i] - first_, tiling_.starts[i + 1] - first_);
+  }
+  View<T> own() const { return block(step()); }
+  Tile<T> multipliers(Index i) const { return panel_.lower.tiles().template unpack<T>(i); }
+
+  void divide(Op op) const {
+    copy_negated<T>(minus_product<T>(op, expand(panel_.inverse.unpack<T>(0)), own()), own());
+  }
+
+  void swap_rows() const {
+    for (Index j = 0; j < y_.cols; ++j) {
+      for (std::size_t i = 0; i < pivots_.losers.size(); ++i)
+        std::swap(y_(pivots_.losers[i] - first_, j), y_(pivots_.winners[i] - first_, j));
+    }
+  }
+
+  const Tiling& tiling_;
+  const Panel& panel_;
+  const Pivots& pivots_;
+  const View<T> y_;
+  const Index first_;
+};
+
+}  // namespace
+
+template <Scalar T>
+void substitute(const Tiling& tiling, const Panel& panel, Op op, Sweep sweep, View<T> y,
+                Index first_position) {
+  const bool lower = uses_lower(op, sweep);
+  const Index first = lower ? tiling.starts[panel.step()] : 0;
+  const Index end = lower ? tiling.n() : tiling.starts[panel.step() + 1];
+  require(first_position <= first && end <= first_position + y.rows, "a sweep has the rows that it needs");
+  const Substitution<T> substitution(tiling, panel, y, first_position);
+  if (op == Op::plain) return lower ? substitution.lower() : substitution.upper();
+  lower ? substitution.lower_adjoint() : substitution.upper_adjoint();
+}
+
+#define INSTANTIATE(T) template void substitute<T>(const Tiling&, const Panel&, Op, Sweep, View<T>, Index);
+FARSOLVE_FOR_EACH_SINGLE(INSTANTIATE)
+
+}  // namespace farsolve::numeric::low_rank
