@@ -10,7 +10,8 @@ add_subdirectory(proto)
 
 # Each layer may use only those above it.
 add_layer(src/core USES farsolve_proto spdlog::spdlog Boost::context PkgConfig::isal OpenSSL::Crypto
-                        tomlplusplus::tomlplusplus nlohmann_json::nlohmann_json Threads::Threads)
+                        tomlplusplus::tomlplusplus nlohmann_json::nlohmann_json Threads::Threads
+                        PkgConfig::systemd)
 add_layer(src/numeric USES core PkgConfig::openblas PkgConfig::lapacke ${metis})
 # Square roots vectorize only if they need not set errno.
 target_compile_options(numeric PRIVATE -fno-math-errno)

@@ -601,6 +601,7 @@ components:
       required: [job, resumed, n, rows_per_part, rhs_part_bytes, endpoints, homes]
       properties:
         resumed: {type: boolean, description: Some parts may be stored already.}
+        takes_parts: {type: boolean, description: "The job is uploading, or is acknowledged and has lost some of its input."}
         job: {$ref: "#/components/schemas/Job"}
         n: {type: integer}
         dtype: {$ref: "#/components/schemas/Dtype"}
@@ -655,6 +656,16 @@ components:
         label: {$ref: "#/components/schemas/Label"}
         state: {type: string, enum: [uploading, queued, running, paused, solved, failed, cancelled]}
         reason: {type: string}
+        pause:
+          type: object
+          nullable: true
+          description: Why it is paused, if it is.
+          additionalProperties: false
+          required: [cause, retry_at_s]
+          properties:
+            cause: {type: string, enum: [no_quorum, missing_input, lost_coordinators, repeated_failure]}
+            retry_at_s: {$ref: "#/components/schemas/Measure"}
+        stalls: {type: integer, description: How often it was restarted for making no progress.}
         phase: {type: string, description: "While running: loading, factoring or refining (which includes storing x)."}
         step: {type: integer}
         steps: {type: integer}

@@ -75,6 +75,9 @@ day, and its figures are of that day too. [The documents](../docs/README.md) des
 - 0214 [Faults that come faster than recoveries](0214-faults-faster-than-recoveries.md)
 - 0301 [Why a replay took six minutes](0301-the-slow-replay.md)
 - 0325 [A checkpoint that went back](0325-a-checkpoint-that-went-back.md)
+- 0410 [A job that cannot go on is paused, and stays queued underneath](0410-a-job-that-cannot-go-on-is-paused.md)
+- 0411 [A job is blamed for four coordinators lost in one phase, or seven in all](0411-blaming-a-job-for-its-coordinators.md)
+- 0412 [A worker is left out from its second restart, which the roll call notices](0412-a-worker-that-keeps-restarting.md)
 
 ## Uploads and the store
 

@@ -59,7 +59,7 @@ function diskTile(cluster) {
 function jobsTile(jobs) {
   if (!jobs) return tile("Jobs", "unknown", "Unknown", "the queue cannot be read from here");
   const lines = jobs.unfinished;
-  if (inState(lines, "paused") > 0) return tile("Jobs", "bad", `${inState(lines, "paused")} paused`, "they resume by themselves");
+  if (inState(lines, "paused") > 0) return tile("Jobs", "bad", `${inState(lines, "paused")} paused`, "each one's reason says what it waits for");
   const last = Math.max(0, ...lines.map((job) => job.estimated_finish_s ?? 0));
   const waiting = `${inState(lines, "queued")}${jobs.unlisted > 0 ? "+" : ""} queued`;
   return tile("Jobs", "plain", `${inState(lines, "running")} running`,

@@ -110,6 +110,21 @@ groups:
           summary: A running job has been at one step for {{ $value | humanizeDuration }}.
           runbook: docs/runbook.md#farsolvejobstalled
 
+      - alert: FarsolveJobRestarted
+        expr: min(farsolve_recent_stalls) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: A job made no progress for stall_timeout_s, and was restarted from its checkpoint.
+          runbook: docs/runbook.md#farsolvejobrestarted
+
+      - alert: FarsolveJobPaused
+        expr: min(farsolve_jobs{state="paused"}) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} jobs are paused: their input is missing, or they keep failing."
+          runbook: docs/runbook.md#farsolvejobpaused
+
       - alert: FarsolveQueueIsLate
         expr: min(farsolve_longest_turnaround_seconds) > 2 * 3600
         for: 10m

@@ -17,6 +17,8 @@ std::string measure(const Json& document, const char* key) {
 
 std::string progress_of(const Json& job) {
   if (job.at("steps") == 0) return text(job, "phase");
+  if (text(job, "phase").empty())
+    return fmt::format("checkpoint {} of {} steps", text(job, "checkpoint_step"), text(job, "steps"));
   return fmt::format("{} step {} of {} (checkpoint {}) on {} workers", text(job, "phase"), text(job, "step"),
                      text(job, "steps"), text(job, "checkpoint_step"), text(job, "workers"));
 }

@@ -69,7 +69,7 @@ class Uploader {
     if (!is_plan_for(plan_, shape)) throw Failure(unexpected_reply());
     observer_.on_created(plan_.at("job"));
     rhs_count_ = shape.value("rhs_count", Index(1));
-    closed_ = plan_.at("job").at("state") != "uploading";
+    closed_ = !plan_.value("takes_parts", plan_.at("job").at("state") == "uploading");
   }
 
   void learn_what_is_stored(const Part* if_begun = nullptr) {

@@ -20,6 +20,7 @@ void CoordinatorRole::observe(const Entry& role, const Entry& holders_beat) {
 Revision CoordinatorRole::act(bool wanted, const std::string& crashed) {
   if (wanted == mine()) return 0;
   if (!wanted) return change({.erasures = {KeyRange::only(kCoordinatorKey)}});
+  sought_ = true;
   if (holder().empty()) return change({.puts = {{kCoordinatorKey, self_}}});
   if (neglect() < pace_.depose_after && holder() != crashed) return 0;
 

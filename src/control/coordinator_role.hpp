@@ -16,6 +16,8 @@ class CoordinatorRole {
 
   const std::string& holder() const { return role_.value; }
   bool mine() const { return holder() == self_; }
+  // It is this worker's only because an earlier process of it died in the role.
+  bool inherited() const { return mine() && !sought_; }
   // How long the role has been vacant, or its holder silent.
   Seconds neglect() const { return silence_.length(); }
 
@@ -33,6 +35,7 @@ class CoordinatorRole {
   Pace pace_;
   Entry role_;
   Silence silence_;
+  bool sought_ = false;
 };
 
 }  // namespace farsolve::control

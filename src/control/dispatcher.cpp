@@ -17,6 +17,7 @@ constexpr Seconds kEagerFor{0.5};
 constexpr Seconds kPauseAfterOutage{0.2};
 constexpr Seconds kPauseAfterError{5};
 constexpr Seconds kTimeToTidyUp{30};
+constexpr Seconds kPatienceToStop{1};
 constexpr Index kErrorsThatFailAJob = 3;
 
 }  // namespace
@@ -35,6 +36,25 @@ Dispatcher::Dispatcher(Runtime& runtime, JobTable& jobs, Membership& membership,
       race({[this] { serve_queue(); }, [this] { expire_uploads(); }}).value();
     });
   });
+  scope_.spawn([this] {
+    for (;; sleep_for(kPauseAfterOutage)) {
+      let_go_.wait([this] { return !survived_.empty(); });
+      if (membership_.quorum().check()) report_survivals();
+    }
+  });
+}
+
+void Dispatcher::stop() {
+  scope_.cancel();
+  scope_.join();
+  std::ignore = race({[this] { report_survivals(); }, [] { sleep_for(kPatienceToStop); }});
+}
+
+// Losing the role or the quorum looks like a crash in a job's record, until this has been written.
+void Dispatcher::report_survivals() {
+  for (const std::string& job_id : std::set(survived_)) {
+    if (survived_.contains(job_id) && jobs_.report_survival(job_id)) survived_.erase(job_id);
+  }
 }
 
 void Dispatcher::expect_change() {
@@ -98,27 +118,29 @@ std::optional<Admission> Dispatcher::next_to_run(const std::vector<QueuePlace>& 
 
 bool Dispatcher::see_through(const Admission& admission) {
   bool ended = false;
-  const auto run = [&] {
-    run_until_ended(admission);
-    ended = true;
-  };
+  survived_.erase(admission.job_id);
+  const std::shared_ptr<void> let_go(nullptr, [&](void*) {
+    if (!ended) survived_.insert(admission.job_id), let_go_.notify();
+  });
+  const auto run = [&] { ended = run_until_ended_or_paused(admission); };
   const Status outcome = race({run, [&] { ended = wait_until_unwanted(admission.job_id); }});
   return outcome && ended;
 }
 
-void Dispatcher::run_until_ended(const Admission& admission) {
+bool Dispatcher::run_until_ended_or_paused(const Admission& admission) {
   const std::string& job_id = admission.job_id;
   for (Index errors = 0;;) {
     const Status outcome = run_job_(admission);
     const auto job = jobs_.get(job_id);
-    if (job ? has_ended(job->state()) : job.error().code == Code::not_found) return;
+    if (job ? has_ended(job->state()) : job.error().code == Code::not_found) return true;
+    if (job && is_paused(job.value())) return false;
 
     probe("control.job_resumed");
     const Error cause =
         outcome ? error(Code::failed, "The job stopped without an outcome.") : outcome.error();
     JobLog{job_id}.warn("Interrupted: {}", cause.message);
     const bool passing = !job || cause.code == Code::unavailable || cause.code == Code::fenced;
-    if (!passing && ++errors >= kErrorsThatFailAJob && give_up(job.value(), cause)) return;
+    if (!passing && ++errors >= kErrorsThatFailAJob && give_up(job.value(), cause)) return true;
     do {
       sleep_for(passing ? kPauseAfterOutage : kPauseAfterError);
     } while (!membership_.quorum().check());

@@ -52,6 +52,7 @@ QueuePlace place_of(const Entry& entry) {
 std::vector<QueuePlace> fair_order(std::vector<Entry> queued, const std::vector<Entry>& uploads,
                                    std::vector<Entry> ended) {
   std::vector<QueuePlace> places;
+  std::erase_if(queued, [](const Entry& entry) { return decode<pb::JobSummary>(entry).paused(); });
   std::ranges::stable_sort(queued, {}, &Entry::created);
   std::ranges::transform(queued, std::back_inserter(places), place_of);
   std::ranges::stable_partition(places, &QueuePlace::running);

@@ -65,6 +65,7 @@ std::optional<Transaction::Put> listing_of(const std::optional<pb::Job>& job) {
   pb::JobSummary summary;
   summary.set_user(job->user());
   summary.set_state(job->state());
+  summary.set_paused(is_paused(*job));
   *summary.mutable_claim() = job->claim();
   if (job->state() != pb::UPLOADING) *summary.mutable_outline() = outline_of(*job);
   if (!job->matrix_of().empty()) summary.add_borrows_from(job->matrix_of());

@@ -7,6 +7,7 @@
 #include "control/keys.hpp"
 #include "control/lineage.hpp"
 #include "control/quota.hpp"
+#include "core/fiber.hpp"
 #include "core/job_id.hpp"
 #include "core/probe.hpp"
 #include "farsolve/control.pb.h"
@@ -44,7 +45,9 @@ void fence(const std::optional<pb::Job>& job, const std::string& id, Epoch epoch
 
 void apply_in_epoch(Draft& draft, const std::string& id, Epoch epoch, const JobTable::Change& change) {
   fence(draft.job, id, epoch);
+  const pb::Job before = *draft.job;
   if (change) change(*draft.job).value();
+  note_progress(before, *draft.job);
   if (draft.job->epoch() != epoch)
     throw Failure(error(Code::invalid, "Only a new epoch changes a job's epoch."));
 }
@@ -61,6 +64,14 @@ std::vector<Entry> read_in_pages(KeyValue& etcd, KeyRange range, Index page_size
   }
 }
 
+void take_berth(pb::Job& job, const Berth& berth) {
+  job.set_first_epoch(job.epoch());
+  job.mutable_berth()->Assign(berth.workers.begin(), berth.workers.end());
+  job.set_row_groups(berth.row_groups);
+  job.set_flops_per_element(berth.flops_per_element);
+  if (job.attempts().empty()) job.set_panel_width(berth.panel_width);
+}
+
 int finality(pb::JobState state) {
   if (state == pb::DELETED) return 3;
   if (has_ended(state)) return 2;
@@ -69,7 +80,8 @@ int finality(pb::JobState state) {
 
 }  // namespace
 
-JobTable::JobTable(KeyValue& etcd, Users users) : etcd_(etcd), users_(std::move(users)) {}
+JobTable::JobTable(KeyValue& etcd, Users users, Instant process_start)
+    : etcd_(etcd), users_(std::move(users)), process_start_(process_start) {}
 
 pb::User JobTable::owner(const std::string& id) const { return users_ ? users_(owner_of(id)) : pb::User(); }
 
@@ -145,28 +157,41 @@ Result<pb::Job> JobTable::update(const std::string& id, const Change& change) {
 
 Result<pb::Job> JobTable::begin_epoch(const std::string& id, const std::string& coordinator,
                                       const Berth& berth) {
-  return rewrite_job(etcd_, id, {kCoordinatorKey, kEpochKey}, [&](Draft& draft) {
+  if (!incarnation_) incarnation_.emplace().set_number(this_runtime().random());
+  incarnation_->set_worker(coordinator);
+  incarnation_->set_took_job_at_s(this_runtime().cluster_time_s());
+  incarnation_->set_started_at_s(incarnation_->took_job_at_s() - Seconds(now() - process_start_).count());
+  const auto begun = rewrite_job(etcd_, id, {kCoordinatorKey, kEpochKey}, [&](Draft& draft) {
     pb::Job& job = existing(draft, id);
-    if (job.state() != pb::QUEUED && job.state() != pb::RUNNING) {
+    if ((job.state() != pb::QUEUED && job.state() != pb::RUNNING) || is_paused(job)) {
       throw Failure(error(Code::fenced, "Job {} is neither queued nor running.", id));
     }
     if (draft.guards[0].value != coordinator) {
       throw Failure(error(Code::fenced, "{} is no longer the coordinator.", coordinator));
     }
     job.set_epoch(std::max(epoch_in(draft.guards[1]), job.epoch()) + 1);
+    draft.also.puts.push_back({kEpochKey, std::to_string(job.epoch())});
+    hand_to(job, *incarnation_);
+    if (is_paused(job)) return;
     if (job.state() == pb::QUEUED) {
       draft.also.puts.push_back({kServed.key(job.user()), ""});
       draft.also.erasures = outdated(etcd_.peek({{kEnded.all()}}).value().reads[0]);
-      job.set_first_epoch(job.epoch());
-      job.mutable_berth()->Assign(berth.workers.begin(), berth.workers.end());
-      job.set_row_groups(berth.row_groups);
-      job.set_flops_per_element(berth.flops_per_element);
-      job.set_panel_width(berth.panel_width);
+      take_berth(job, berth);
     }
     job.set_state(pb::RUNNING);
     job.set_coordinator(coordinator);
-    draft.also.puts.push_back({kEpochKey, std::to_string(job.epoch())});
   });
+  if (!begun || !is_paused(begun.value())) return begun;
+  probe("control.job_set_aside");
+  return Error{Code::fenced, begun->reason()};
+}
+
+Status JobTable::report_survival(const std::string& id) {
+  if (!incarnation_) return {};
+  const auto job = rewrite_job(etcd_, id, {}, [&](Draft& draft) {
+    if (!has_ended(existing(draft, id).state())) note_survival(*draft.job, *incarnation_);
+  });
+  return job || job.error().code == Code::not_found ? Status() : job.error();
 }
 
 Result<pb::Job> JobTable::update_in_epoch(const std::string& id, Epoch epoch, const Change& change) {
@@ -200,6 +225,18 @@ Result<std::vector<QueuePlace>> JobTable::queue(Freshness freshness) {
     const std::vector<Read> reads{{kQueue.all()}, {kUploads.all()}, {kEnded.all()}};
     auto seen = (freshness == Freshness::hint ? etcd_.peek(reads) : etcd_.commit({.reads = reads})).value();
     return fair_order(std::move(seen.reads[0]), seen.reads[1], std::move(seen.reads[2]));
+  });
+}
+
+Result<std::vector<pb::Job>> JobTable::paused() {
+  return capture([&] {
+    std::vector<pb::Job> jobs;
+    const Outcome seen = etcd_.peek({{kQueue.all()}}).value();
+    for (const Entry& entry : seen.reads[0]) {
+      if (decode<pb::JobSummary>(entry).paused()) jobs.push_back(peek(kQueue.name(entry)).value());
+    }
+    std::erase_if(jobs, std::not_fn(is_paused));
+    return jobs;
   });
 }
 

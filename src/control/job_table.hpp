@@ -3,10 +3,12 @@
 #include <algorithm>
 #include <functional>
 #include <limits>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "control/key_value.hpp"
+#include "control/pause.hpp"
 #include "core/error.hpp"
 #include "core/units.hpp"
 #include "farsolve/job.pb.h"
@@ -87,7 +89,7 @@ class JobTable {
   using Users = std::function<pb::User(const std::string& name)>;
 
   // With `users`, create() and update() fail with over_quota rather than take a job's owner past the quota.
-  explicit JobTable(KeyValue& etcd, Users users = {});
+  explicit JobTable(KeyValue& etcd, Users users = {}, Instant process_start = {});
 
   // Returns the job that holds the id: this one, or an earlier one. Refuses new ids, with unavailable,
   // while a rebuilt etcd waits to be reconciled.
@@ -106,9 +108,12 @@ class JobTable {
   Result<pb::Job> update(const std::string& id, const Change& change);
 
   // Marks a queued or running job as running under `coordinator`, in an epoch higher than any that any
-  // job has had. Fails with fenced if it has ended, or if `coordinator` no longer holds that role.
-  // Only a queued job takes on `berth`.
+  // job has had. Fails with fenced if it has ended or is paused, or if `coordinator` no longer holds that
+  // role. Only a queued job takes on `berth`. A job that has outlived too many coordinators is paused
+  // instead.
   Result<pb::Job> begin_epoch(const std::string& id, const std::string& coordinator, const Berth& berth = {});
+  // This process no longer coordinates the job, and is not among those that it has outlived.
+  Status report_survival(const std::string& id);
 
   // These three fail with fenced unless the job is running in `epoch`.
   Result<pb::Job> update_in_epoch(const std::string& id, Epoch epoch, const Change& change);
@@ -120,6 +125,8 @@ class JobTable {
   // The running jobs, then the queued ones in the order of their turns. Its cost does not grow with the
   // finished jobs.
   Result<std::vector<QueuePlace>> queue(Freshness freshness = Freshness::hint);
+  // Those that the queue leaves out. Only a hint.
+  Result<std::vector<pb::Job>> paused();
 
   // Puts off an upload's expiry by upload_expiry_s. Does nothing to a job past uploading.
   Status touch(const std::string& id);
@@ -140,6 +147,8 @@ class JobTable {
  private:
   KeyValue& etcd_;
   const Users users_;
+  const Instant process_start_;
+  std::optional<pb::Incarnation> incarnation_;  // from the first epoch that this process begins
 };
 
 }  // namespace farsolve::control

@@ -32,6 +32,8 @@ Entry entry_at(const std::string& key, const std::vector<Entry>& entries) {
   return found == entries.end() ? Entry{} : *found;
 }
 
+bool can_serve(const Member& worker) { return worker.live && !worker.draining; }
+
 // So many workers that their retries alone would keep the voters from ever catching up.
 bool is_crowd(Index workers) { return workers > 160; }
 
@@ -215,8 +217,19 @@ class Membership::State {
     changed.notify();
 
     roster.refresh(entry_at(kRosterKey, cluster).modified, entry_at(kDisksKey, cluster).modified);
+    if (!joined && role_.inherited()) leave_inherited_role();
     stay_listed();
     seen_to_ = std::max(seen_to_, role_.act(wants_role(), reported));
+  }
+
+  // A worker that restarts faster than it is deposed would interrupt every job each time.
+  void leave_inherited_role() {
+    const auto is_successor = [&](const Member& worker) {
+      return can_serve(worker) && worker.name != self.name;
+    };
+    if (std::ranges::none_of(roster.workers(), is_successor)) return;
+    probe("control.inherited_role_left");
+    aside_until = now() + kTimeAside;
   }
 
   void stay_listed() {
@@ -269,10 +282,11 @@ class Membership::State {
     self.disk_free = space.free;
   }
 
-  bool on_duty() const { return joined && role_.mine() && failures_ < kFailuresThatEndDuty; }
+  bool on_duty() const {
+    return joined && role_.mine() && failures_ < kFailuresThatEndDuty && now() >= aside_until;
+  }
 
   bool wants_role() const {
-    const auto can_serve = [](const Member& worker) { return worker.live && !worker.draining; };
     if (now() < aside_until) return false;
     return !candidacy_.expired() && (!self.draining || std::ranges::none_of(roster.workers(), can_serve));
   }

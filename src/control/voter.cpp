@@ -7,6 +7,7 @@
 #include "control/voter_supervisor.hpp"
 #include "core/event_loop.hpp"
 #include "core/folder_disk.hpp"
+#include "core/watchdog.hpp"
 #include "net/tcp_network.hpp"
 
 namespace farsolve::control {
@@ -40,6 +41,7 @@ Status run_voter(const NodeConfig& config) {
   pthread_sigmask(SIG_BLOCK, &stop_signals, nullptr);
 
   EventLoop loop(1);
+  feed_watchdog(loop);
   return capture([&] { block_on(loop, [&] { supervise(loop, config, stop_signals); }); });
 }
 

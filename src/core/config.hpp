@@ -33,6 +33,7 @@ struct Settings {
   Index disk_mb = 0;                 // that a worker may use; 0 is its whole file system
   double failure_timeout_s = 3.5;    // silence after which a node is given up; a 2 s pause is not a death
   double hang_timeout_s = 30;        // of a blocked disk call, after which a worker acts as if paused
+  double stall_timeout_s = 600;      // without progress, after which a job is restarted from its checkpoint
   Index founding_workers = 0;        // that must join before empty voters count as a new cluster: a majority
   double max_lost_work_s = 600;      // promise 4
   double cache_retention_s = 86400;  // of a finished job's matrix and factors

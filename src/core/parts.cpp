@@ -18,6 +18,27 @@ bool are_finite(std::span<const double> numbers) {
 
 }  // namespace
 
+std::vector<Digest> digests_in(std::string_view manifest) {
+  constexpr std::size_t kDigestSize = 32;
+  std::vector<Digest> digests;
+  for (; manifest.size() >= kDigestSize; manifest.remove_prefix(kDigestSize))
+    digests.emplace_back(manifest.substr(0, kDigestSize));
+  return digests;
+}
+
+std::string as_ranges(const std::vector<Index>& sorted) {
+  constexpr std::size_t kShown = 20;
+  std::vector<std::string> ranges;
+  for (std::size_t first = 0, last = 0; first < sorted.size(); first = ++last) {
+    while (last + 1 < sorted.size() && sorted[last + 1] == sorted[last] + 1) ++last;
+    ranges.push_back(first == last ? std::to_string(sorted[first])
+                                   : fmt::format("{}-{}", sorted[first], sorted[last]));
+  }
+  if (ranges.size() > kShown)
+    ranges.resize(kShown), ranges.push_back(fmt::format("... ({} in all)", sorted.size()));
+  return fmt::format("{}", fmt::join(ranges, ", "));
+}
+
 Status check_finite(std::string_view name, Index cols, Index first, std::span<const double> numbers,
                     Dtype dtype) {
   if (are_finite(numbers)) return {};

@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <span>
 #include <string_view>
+#include <vector>
 
+#include "core/digest.hpp"
 #include "core/dtype.hpp"
 
 namespace farsolve {
@@ -28,6 +30,11 @@ struct MatrixParts {
   Index rows(Index part) const { return first_row(part + 1) - first_row(part); }
   Bytes size(Index part) const { return rows(part) * row_size(); }
 };
+
+// Of the parts, from a manifest, which has them end to end.
+std::vector<Digest> digests_in(std::string_view manifest);
+// Numbers of parts, such as "0-3, 7, 9-10". A long list is cut short.
+std::string as_ranges(const std::vector<Index>& sorted);
 
 // Fails with the row and column of the first NaN or infinity. `numbers` are entries of the array `name`,
 // which has `cols` columns, from entry number `first` on, row after row.

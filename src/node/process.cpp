@@ -13,6 +13,7 @@
 #include "core/folder_disk.hpp"
 #include "core/log.hpp"
 #include "core/memory_limit.hpp"
+#include "core/watchdog.hpp"
 #include "net/hello.hpp"
 #include "net/tcp_network.hpp"
 #include "node/api/api.hpp"
@@ -120,6 +121,7 @@ void run_worker(const NodeConfig& config) {
   const int stop = stop_descriptor();
   const solve::Speed speed = set_up_kernels(config.settings);
   EventLoop loop(config.settings.threads, Seconds(config.settings.hang_timeout_s));
+  feed_watchdog(loop);
   std::unique_ptr<RealWorker> worker;
   block_on(loop, [&] { worker = std::make_unique<RealWorker>(loop, config, speed); });
   spdlog::info("Worker of site {}: nodes reach it on {}, clients on {}", config.site, config.address,

@@ -1,7 +1,8 @@
-// One job's life: a new epoch for each attempt and after each fault, until it has ended.
+// One job's life: a new epoch for each attempt and after each fault, until it has ended or is paused.
 #include "core/log.hpp"
 #include "core/probe.hpp"
 #include "solve/epoch_run.hpp"
+#include "solve/progress_watch.hpp"
 #include "solve/result.hpp"
 #include "solve/rounding.hpp"
 #include "solve/solver.hpp"
@@ -28,13 +29,14 @@ class Coordinator {
       Ledger ledger(services_, job_id_, berth_);
       if (!std::exchange(begun_, true)) take_over(ledger.job());
       const Instant began = carried_.epoch_began = now();
-      const Status status = capture([&] { run_epoch(ledger); });
+      const Status status = race({[&] { run_epoch(ledger); }, [&] { progress_.watch(ledger.job()); }});
       if (status && control::has_ended(ledger.job().state())) return;
       if (status) continue;
 
       JobLog{job_id_, ledger.epoch()}.warn("The epoch ended: {}", status.error().message);
       if (!carried_.fault) carried_.fault = {status.error().message, now(), {}};
       if (isolated_since_ && now() - *isolated_since_ > kLongestIsolation) stand_aside_();
+      if (progress_.pause_if_hopeless(ledger.job(), status.error(), isolated_since_.has_value())) return;
       failures = now() - began > kLongestBackoff ? 0 : failures + 1;
       if (failures > 2) sleep_for(std::min(kLongestBackoff, Seconds(0.1 * failures)));
     }
@@ -52,7 +54,9 @@ class Coordinator {
     carried_.job_started -= Seconds(timing.solve_s()) + gap;
     // A longer gap is an outage, in which the job is paused and loses no work.
     const Seconds unnoticed = std::min(gap, Seconds(services_.settings.failure_timeout_s));
-    carried_.fault = {"the job lost its coordinator or its quorum", now() - gap, unnoticed};
+    const bool was_paused = job.first_epoch() == job.epoch();
+    carried_.fault = {was_paused ? "the job was paused" : "the job lost its coordinator or its quorum",
+                      now() - gap, unnoticed};
   }
 
   void run_epoch(Ledger& ledger) {
@@ -199,6 +203,7 @@ class Coordinator {
   const control::Berth berth_;
   const std::function<void()> stand_aside_;
   Carried carried_{.patience = Patience(services_.settings)};
+  ProgressWatch progress_{services_};
   std::optional<Instant> isolated_since_;  // from most live workers
   std::vector<std::string> last_crew_;
   bool begun_ = false;

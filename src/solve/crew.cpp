@@ -17,6 +17,8 @@ constexpr double kSilentTogether = 0.25;
 constexpr Seconds kShunSilent{8};
 constexpr Seconds kShunUnreachable{120};
 constexpr Seconds kShunCrowded{120};
+constexpr Seconds kShunRestarting{120};
+constexpr Index kRestartsThatShun = 2;
 
 Index site_number(const Services& services, const Member& member) {
   const auto& sites = services.directory.sites();
@@ -37,6 +39,18 @@ Peers peers_of(const Services& services, const std::vector<Member>& members) {
   return {services.rpc, std::move(crew), self - members.begin()};
 }
 
+// One that is back before the next epoch would be given tiles, and lose them, again and again.
+void leave_out_restarting(const std::vector<Member>& asked, Answers& answers, Shunned& shunned) {
+  for (Index i = 0; i < std::ssize(asked); ++i) {
+    if (!answers[i]) continue;
+    std::set<std::uint64_t>& seen = shunned.incarnations[asked[i].name];
+    if (!seen.insert(answers[i]->incarnation()).second || std::ssize(seen) <= kRestartsThatShun) continue;
+    probe("solve.left_out_restarting_worker");
+    shunned.absent[asked[i].name] = now() + kShunRestarting;
+    answers[i].reset();
+  }
+}
+
 }  // namespace
 
 Crew Crew::muster(const Services& services, const wire::Fence& fence, Shunned& shunned, Patience& patience) {
@@ -48,6 +62,7 @@ Crew Crew::muster(const Services& services, const wire::Fence& fence, Shunned& s
            (!worker.live || shunned.absent.contains(worker.name));
   });
   Answers answers = call_roll(services, fence, asked, patience.for_contact(std::ssize(asked)));
+  leave_out_restarting(asked, answers, shunned);
   excuse_draining(services.directory, asked, answers);
 
   std::vector<Member> members;

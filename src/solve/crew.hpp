@@ -24,6 +24,8 @@ struct Fault {
 struct Shunned {
   std::map<std::string, Instant> absent;   // left out without asking
   std::map<std::string, Instant> crowded;  // they keep their tiles, and get no more
+  // Of each worker, the processes that have answered a roll call.
+  std::map<std::string, std::set<std::uint64_t>> incarnations;
 };
 
 // The workers of one epoch, as its coordinator sees them.

@@ -102,6 +102,7 @@ void EpochRun::keep_record() {
 void EpochRun::update_record() {
   tracker_.update_record();
   if (carried_.rhs) carried_.rhs->add_to(*ledger_.job().mutable_progress());
+  ledger_.job().mutable_progress()->set_triangular_solves(system_.solves());
   pb::Timing& timing = *ledger_.job().mutable_timing();
   const double elapsed = (now() - std::exchange(clock_, now())).count();
   const std::string& phase = ledger_.job().progress().phase();

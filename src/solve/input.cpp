@@ -4,11 +4,11 @@
 #include <map>
 
 #include "core/outside.hpp"
+#include "core/parts.hpp"
 
 namespace farsolve::solve {
 namespace {
 
-constexpr Bytes kDigestBytes = 32;
 // Every pass over the input waits for the busiest reader. Past this much of a share, the other copy is read.
 constexpr double kReadingSlack = 1.1;
 
@@ -32,10 +32,10 @@ Input::Input(const Services& services, const pb::Job& job, const Crew& crew) : c
   std::vector<store::Holding> holdings;
   side_by_side([&] { manifest = services.store.get_blob(job.matrix().manifest()).value(); },
                [&] { holdings = services.store.inventory(job.matrix().bucket(), crew.mustered()).value(); });
-  for (Index part = 0; part < manifest.size() / kDigestBytes; ++part) {
+  for (const Digest& digest : digests_in(manifest.view())) {
     wire::StoredBlock& block = parts_.emplace_back();
-    block.set_index(part);
-    block.set_digest(Digest(manifest.view().substr(part * kDigestBytes, kDigestBytes)));
+    block.set_index(std::ssize(parts_) - 1);
+    block.set_digest(digest);
   }
   const Index rows_per_part = job.matrix().rows_per_part();
   demand(rows_per_part > 0 && std::ssize(parts_) == ceil_div(job.n(), rows_per_part),

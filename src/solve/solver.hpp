@@ -43,6 +43,9 @@ class Worker {
   // The memory that its tiles take, with their slabs, even those that are not gathered yet. Never waits.
   Bytes factor_bytes() const;
 
+  // Drops the tiles of a job that was paused in `epoch`, unless it has run since. Never waits.
+  void release(const std::string& job_id, Epoch epoch);
+
   // Shows the tiles of each attempt, with the epoch that is working on them, or zero. Never waits.
   void inspect(const std::function<void(const Factors&, Epoch)>& visit) const;
 
@@ -51,8 +54,8 @@ class Worker {
   std::unique_ptr<State> state_;
 };
 
-// Coordinates a queued or running job until it has ended. Fails with fenced if another coordinator
-// took over or the job was cancelled, and with unavailable if the quorum went; calling it again,
+// Coordinates a queued or running job until it has ended or is paused. Fails with fenced if another
+// coordinator took over or the job was cancelled, and with unavailable if the quorum went; calling it again,
 // here or on another worker, resumes the job. Calls `stand_aside` if it keeps failing while most live
 // workers are out of its reach: another coordinator may do better.
 Status coordinate(Services services, const std::string& job_id, const control::Berth& berth,

@@ -24,6 +24,7 @@ class SpreadSystem {
   // See numeric::MultiplyAdjoint.
   template <numeric::Entry E>
   numeric::Products<E> multiply_adjoint(numeric::View<const E> y);
+  Index solves() const { return solves_; }  // begun so far
 
  private:
   With<wire::InputRead> pass(wire::InputPass::Task task, Buffer payload,

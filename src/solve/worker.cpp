@@ -82,6 +82,18 @@ class Worker::State {
     return total;
   }
 
+  void release(const std::string& job_id, Epoch epoch) {
+    if (!posts_.contains(job_id)) return;
+    scope_.spawn([this, post = posts_.at(job_id), epoch] {
+      const auto permit = post->changing_shift.acquire();
+      if (post->epoch > epoch) return;
+      end_shift(*post);
+      if (post->epoch > epoch) return;
+      if (post->factors) shelf_.drop_if_idle(*post->factors);
+      post->ended = true;
+    });
+  }
+
   void inspect(const std::function<void(const Factors&, Epoch)>& visit) const {
     for (const auto& [id, factors] : shelf_.all()) {
       Epoch epoch = 0;
@@ -257,6 +269,7 @@ class Worker::State {
     end_shift(*post);
 
     wire::Remains remains;
+    remains.set_incarnation(incarnation_);
     remains.set_bytes_flops_per_s(bytes_flops_per_s_);
     const numeric::KernelChoice& kernels = numeric::kernels_in_use();
     remains.set_rounding(kernels.rounding);
@@ -323,6 +336,7 @@ class Worker::State {
   }
 
   const Services services_;
+  const std::uint64_t incarnation_ = services_.runtime.random();
   LinkTester link_tester_{services_};
   FactorsShelf shelf_;
   WarmMemory warm_{services_.runtime};
@@ -339,6 +353,8 @@ Worker::~Worker() = default;
 void Worker::expect(Bytes matrix_size) { state_->expect(matrix_size); }
 
 Bytes Worker::factor_bytes() const { return state_->factor_bytes(); }
+
+void Worker::release(const std::string& job_id, Epoch epoch) { state_->release(job_id, epoch); }
 
 void Worker::inspect(const std::function<void(const Factors&, Epoch)>& visit) const {
   state_->inspect(visit);

@@ -19,6 +19,8 @@ tests:
       - {series: 'farsolve_events_total{job="farsolve-workers", event="disk.sync_failed"}', values: 1+0x190}
       - {series: farsolve_certificate_expiry_timestamp_seconds, values: 2600000+0x190}
       - {series: farsolve_longest_stall_seconds, values: 0+0x120 0+60x70}
+      - {series: farsolve_recent_stalls, values: 0+0x120 1+0x70}
+      - {series: 'farsolve_jobs{state="paused"}', values: 0+0x120 1+0x70}
       - {series: farsolve_longest_turnaround_seconds, values: 3000+0x120 8000+0x70}
     promql_expr_test:
       - expr: ALERTS{alertstate="firing"}
@@ -37,4 +39,6 @@ tests:
           - {labels: '{alertname="FarsolveHardwareErrors"}', value: 1}
           - {labels: '{alertname="FarsolveCertificateExpires"}', value: 1}
           - {labels: '{alertname="FarsolveJobStalled"}', value: 1}
+          - {labels: '{alertname="FarsolveJobRestarted"}', value: 1}
+          - {labels: '{alertname="FarsolveJobPaused"}', value: 1}
           - {labels: '{alertname="FarsolveQueueIsLate"}', value: 1}

@@ -49,6 +49,7 @@ def test_systemd_finds_no_fault_with_the_units_and_little_exposure(package: Path
     unit.write_text((package / UNIT).read_text().replace("=/usr/bin/", f"={package}/usr/bin/"))
     target = shutil.copy((package / UNIT).with_name("farsolve.target"), scratch)
     assert "farsolve" not in output_of("systemd-analyze", "verify", unit, target)
+    assert "\nWatchdogSec=" in unit.read_text()
     output_of("systemd-analyze", "security", "--offline=true", "--threshold=20", unit)
 
 

@@ -214,6 +214,7 @@ void Clients::follow(const std::string& id) {
       continue;
     }
     expect(!before.deleted, "the deleted {} is back", id);
+    if (scenario_.ordeal == Ordeal::lost_input && job.has_pause()) std::ignore = submit(*known.acknowledged);
     expect(before.ending.value_or(job.state()) == job.state(), "{} had ended, and is now otherwise", id);
     if (control::has_ended(job.state())) return check_ending(job);
   }

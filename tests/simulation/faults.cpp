@@ -82,6 +82,7 @@ Faults::Faults(Cluster& cluster, const Scenario& scenario, Allowance& allowance)
 void Faults::run() {
   if (scenario_.weather == Weather::calm) return;
   if (scenario_.hides_fault_in_move) return hide_in_move();
+  if (scenario_.ordeal != Ordeal::none) inflict_ordeal();
   // A run that keeps to a few kinds reaches states that a mix of all would cut short.
   std::vector<Kind> kinds = dice_.shuffled(kKinds);
   kinds.resize(dice_.from_to(1, 8));

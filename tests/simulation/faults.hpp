@@ -69,6 +69,12 @@ class Faults {
   void corrupt(Node& victim);
   void fill_disks(Node& victim);
 
+  // Ordeals.
+  void inflict_ordeal();
+  void keep_restarting(Node& victim);
+  void kill_coordinators();
+  void wipe_all_workers();
+
   // The network.
   void cut_site(Node& victim);
   void cut_worker(Node& victim);

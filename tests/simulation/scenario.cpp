@@ -247,6 +247,15 @@ Scenario Scenario::draw_lone_coordinator(Seed seed, Index workers) {
   return scenario;
 }
 
+Scenario Scenario::draw_ordeal(Seed seed, Index workers) {
+  Scenario scenario = draw(seed, workers);
+  scenario.weather = Weather::storm;
+  scenario.ordeal = std::array{Ordeal::restarting_worker, Ordeal::deadly_job, Ordeal::lost_input}[seed % 3];
+  scenario.errands.resize(1);
+  scenario.loses_voters = false;  // with every disk as well, nothing would be left of the job
+  return scenario;
+}
+
 std::string Scenario::describe() const {
   std::string text = fmt::format("max_lost_work_s {:.3g}, work time {:.3g} s, memory {}; workers at",
                                  settings.max_lost_work_s, conditions.work_time.count(), machines[0].memory);

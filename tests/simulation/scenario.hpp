@@ -41,6 +41,9 @@ enum class Weather {
   storm,
 };
 
+// What befalls a job before the storm. See ordeals.cpp.
+enum class Ordeal { none, restarting_worker, deadly_job, lost_input };
+
 // All that a seed decides before the run.
 struct Scenario {
   // Without `workers`, the seed chooses up to 16.
@@ -55,6 +58,8 @@ struct Scenario {
   static Scenario draw_hidden_fault(Seed seed, Index workers = 0);
   // A job that is far too long for one worker, whose coordinator is cut off from the others.
   static Scenario draw_lone_coordinator(Seed seed, Index workers = 0);
+  // One job, with one of the ordeals.
+  static Scenario draw_ordeal(Seed seed, Index workers = 0);
   std::string describe() const;
 
   Seed world_seed;
@@ -65,6 +70,7 @@ struct Scenario {
   world::Conditions conditions;
   std::vector<Errand> errands;
   Weather weather;
+  Ordeal ordeal = Ordeal::none;
   bool forks_history = false;         // see Faults::fork_history
   bool haunts_next_epoch = false;     // see Faults::haunt_next_epoch
   bool has_stragglers = false;        // so slow that their tiles are moved

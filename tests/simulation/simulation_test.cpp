@@ -15,6 +15,7 @@ constexpr Seed kComplexSeeds = 150;
 constexpr Seed kTransposedSeeds = 60;
 constexpr Seed kHiddenFaultSeeds = 24;
 constexpr Seed kLoneCoordinatorSeeds = 12;
+constexpr Seed kOrdealSeeds = 60;
 
 // A campaign that never took one of these paths says nothing about it.
 constexpr const char* kImportantPaths[] = {"audit.checkpoint",
@@ -80,6 +81,7 @@ TEST(Simulation, KeepsEveryPromiseWhateverTheSeed) {
   EXPECT_TRUE(findings.failures.empty()) << "replay with FARSOLVE_SEEDS=" << *findings.failures.begin();
   if (findings.traces.size() < kUsualSeeds || campaign.workers != 0) return;
   for (const char* path : kImportantPaths) EXPECT_TRUE(findings.paths.contains(path)) << path << " never ran";
+  EXPECT_FALSE(findings.paths.contains("control.job_set_aside")) << "ordinary crashes were blamed on a job";
   // Of the 43 that have stragglers. A move or two by chance would meet no fault.
   EXPECT_GE(findings.paths.at("solve.moved_tile").seeds.size(), 20u);
 }
@@ -138,6 +140,19 @@ TEST(Simulation, ACoordinatorThatIsCutOffDoesNotGoOnAlone) {
   EXPECT_TRUE(findings.failures.empty()) << "replay with FARSOLVE_SEEDS=" << *findings.failures.begin();
   if (findings.traces.size() < kLoneCoordinatorSeeds) return;
   EXPECT_TRUE(findings.paths.contains("solve.refused_minority_crew"));
+}
+
+TEST(Simulation, AJobThatIsPausedOrLeavesAWorkerOutIsSolvedInTheEnd) {
+  Campaign campaign = chosen_campaign(kOrdealSeeds);
+  campaign.draw = Scenario::draw_ordeal;
+  const Campaign::Findings findings = campaign.run();
+  EXPECT_TRUE(findings.failures.empty()) << "replay with FARSOLVE_SEEDS=" << *findings.failures.begin();
+  if (findings.traces.size() < kOrdealSeeds || campaign.workers != 0) return;
+  for (const char* path :
+       {"control.inherited_role_left", "control.job_set_aside", "node.input_sent_again",
+        "solve.left_out_restarting_worker", "solve.paused_for_input", "solve.resumed_paused_job"}) {
+    EXPECT_TRUE(findings.paths.contains(path)) << path << " never ran";
+  }
 }
 
 TEST(Simulation, RepeatsItselfFromTheSameSeed) {

@@ -80,7 +80,7 @@ class Uploader:
     def _open(self, shape: Json) -> None:
         self._plan = self._ask_with_room("PUT", self._path, shape)
         self._shape = shape
-        self._closed = self._plan["job"]["state"] != "uploading"
+        self._closed = not self._plan.get("takes_parts", self._plan["job"]["state"] == "uploading")
 
     def _learn_what_is_stored(self, if_begun: int | None = None) -> None:
         self._stored.clear()

@@ -68,7 +68,7 @@ Json job_document(const JobView& view, const Caller& caller) {
   } else {
     document["shared_with"] = Json::array({caller.name});
     document["matrix_of"] = nullptr;
-    if (job.state() == pb::QUEUED) document["reason"] = "Waiting in the queue.";
+    if (job.state() == pb::QUEUED && !view.is_paused()) document["reason"] = "Waiting in the queue.";
   }
   return document;
 }

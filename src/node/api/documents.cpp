@@ -53,6 +53,13 @@ Json recoveries_of(const pb::Job& job) {
   return recoveries;
 }
 
+Json pause_of(const JobView& view) {
+  if (!view.is_paused()) return {};
+  const pb::Pause& pause = view.job.pause();
+  return {{"cause", view.paused ? "no_quorum" : lower_case(pb::Pause::Cause_Name(pause.cause()))},
+          {"retry_at_s", measure(!view.paused && pause.retry_at_s() > 0, pause.retry_at_s())}};
+}
+
 Json worker_document(const Member& worker, store::Store& store) {
   const auto drained = worker.draining ? store.safe_to_remove(worker.name) : false;
   const char* const working = !worker.draining ? "live" : drained && drained.value() ? "drained" : "draining";
@@ -85,7 +92,7 @@ Json site_document(const std::string& site, const Json& nodes) {
 }  // namespace
 
 std::string state_of(const JobView& view) {
-  return view.paused ? "paused" : lower_case(pb::JobState_Name(view.job.state()));
+  return view.is_paused() ? "paused" : lower_case(pb::JobState_Name(view.job.state()));
 }
 
 Json estimated_finish_of(const JobView& view) {
@@ -116,6 +123,8 @@ Json job_document(const JobView& view) {
           {"conjugate", job.options().conjugate()},
           {"state", state_of(view)},
           {"reason", job.reason()},
+          {"pause", pause_of(view)},
+          {"stalls", job.stalls()},
           {"phase", running ? progress.phase() : ""},
           {"step", progress.step()},
           {"steps", progress.steps()},
@@ -156,6 +165,7 @@ Json plan_document(const UploadPlan& plan, const Json& job) {
   }
   return {{"job", job},
           {"resumed", plan.resumed},
+          {"takes_parts", takes_parts(plan.job)},
           {"n", plan.job.n()},
           {"dtype", name_of(plan.job.dtype())},
           {"matrix_dtype", name_of(plan.job.matrix().dtype())},

@@ -9,6 +9,7 @@
 #include <fstream>
 
 #include "core/probe.hpp"
+#include "node/api/documents.hpp"
 #include "tls/authority.hpp"
 
 namespace farsolve::node {
@@ -75,21 +76,20 @@ void add_protection(Page& page, const store::Protection& protection) {
 }
 
 void add_unfinished_jobs(Page& page, const BoardOfJobs& board) {
-  std::map<pb::JobState, Index> counts;
+  std::map<std::string, Index> counts;
   double turnaround_s = 0, flops_per_s = 0;
   for (const JobView& view : board.views()) {
     const pb::Job& job = view.job;
-    ++counts[job.state()];
-    if (job.state() != pb::QUEUED && job.state() != pb::RUNNING) continue;
+    ++counts[state_of(view)];
+    if (view.is_paused() || (job.state() != pb::QUEUED && job.state() != pb::RUNNING)) continue;
     const double left_s =
         view.estimated_finish.value_or(Seconds(job.progress().estimated_remaining_s())).count();
     turnaround_s = std::max(turnaround_s, board.read_at_s - job.timing().created_at_s() + left_s);
     // The record counts a complex multiply-add as a real one.
     flops_per_s += job.progress().flops_per_s() * products_per_entry(job.matrix().dtype());
   }
-  for (const auto& [state, name] :
-       {std::pair(pb::UPLOADING, "uploading"), {pb::QUEUED, "queued"}, {pb::RUNNING, "running"}})
-    page.add("farsolve_jobs", "Unfinished jobs by state.", counts[state], {{"state", name}});
+  for (const char* state : {"uploading", "queued", "running", "paused"})
+    page.add("farsolve_jobs", "Unfinished jobs by state.", counts[state], {{"state", state}});
   page.add("farsolve_longest_turnaround_seconds",
            "The longest that a queued or running job is expected to take from its first byte.", turnaround_s);
   page.add("farsolve_longest_stall_seconds", "The longest that a running job has stayed at one step.",
@@ -101,13 +101,14 @@ void add_unfinished_jobs(Page& page, const BoardOfJobs& board) {
 void add_recent_jobs(Page& page, const BoardOfJobs& board) {
   std::map<pb::JobState, Index> counts;
   double turnaround_s = 0, lost_work_s = 0;
-  Index recoveries = 0;
+  Index recoveries = 0, stalls = 0;
   for (const JobView& view : board.views()) {
     const pb::Timing& timing = view.job.timing();
     if (control::has_ended(view.job.state()) && timing.ended_at_s() < board.read_at_s - kRecentS) continue;
     ++counts[view.job.state()];
     if (view.job.state() == pb::SOLVED)
       turnaround_s = std::max(turnaround_s, timing.ended_at_s() - timing.created_at_s());
+    stalls += view.job.stalls();
     recoveries += view.job.recoveries_size();
     for (const pb::Recovery& recovery : view.job.recoveries()) lost_work_s += recovery.lost_work_s();
   }
@@ -118,6 +119,7 @@ void add_recent_jobs(Page& page, const BoardOfJobs& board) {
            "The longest that one of them took from first byte to answer.", turnaround_s);
   page.add("farsolve_recent_recoveries", "Recoveries of those jobs and the running ones.", recoveries);
   page.add("farsolve_recent_lost_work_seconds", "The work that those recoveries lost.", lost_work_s);
+  page.add("farsolve_recent_stalls", "How often those jobs were restarted for making no progress.", stalls);
 }
 
 }  // namespace

@@ -52,7 +52,8 @@ Json job_line(const JobView& view, const Caller& caller) {
   if (!may_read(caller, job)) return line;
   line["id"] = name_for(caller, job.id());
   // The reason for a wait may name another of the owner's jobs.
-  if (job.state() != pb::QUEUED || may_manage(caller, job.id())) line["reason"] = job.reason();
+  if (job.state() != pb::QUEUED || view.is_paused() || may_manage(caller, job.id()))
+    line["reason"] = job.reason();
   if (!control::has_ended(job.state())) return line;
   if (job.state() == pb::SOLVED) line["backward_error"] = job.accuracy().backward_error();
   line["warning"] = job.accuracy().warning();

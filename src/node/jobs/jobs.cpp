@@ -13,6 +13,7 @@ constexpr Index kRecordsAtOnce = 16;
 
 // Short when the end may be near.
 Seconds poll_interval(const pb::Job& job) {
+  if (control::is_paused(job)) return Seconds(0.25);
   if (job.state() != pb::RUNNING) return Seconds(0.05);
   const double remaining_s = job.progress().estimated_remaining_s();
   return Seconds(remaining_s > 10 ? 1 : remaining_s > 4 ? 0.25 : 0.05);
@@ -26,6 +27,7 @@ JobView paused(pb::Job job, const Error& outage) {
 }
 
 void explain(JobView& view, const solve::Outlook& outlook) {
+  if (view.is_paused()) return;
   if (view.job.state() == pb::QUEUED) {
     view.job.set_reason(outlook.reason.empty() ? "Next to start." : outlook.reason);
     view.estimated_start = outlook.start;

@@ -16,6 +16,8 @@ namespace farsolve::node {
 
 // A job as a client may see it.
 struct JobView {
+  bool is_paused() const { return paused || control::is_paused(job); }
+
   pb::Job job;
   bool paused = false;  // there is no quorum, and `job` is the last that is known of it
   std::optional<Seconds> estimated_start = {};  // from now, if it is queued

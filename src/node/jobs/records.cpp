@@ -22,9 +22,12 @@ Index stage_of(pb::JobState state) { return state == pb::DELETED ? 2 : control::
 // The same bytes whoever writes it, and whenever.
 pb::Job record_of(pb::Job job) {
   job.clear_shared_with();  // or a recovery could undo an unshare
-  if (job.state() == pb::RUNNING) {
+  if (job.state() == pb::RUNNING || job.state() == pb::QUEUED) {
     job.set_state(pb::QUEUED);
-    job.clear_reason();
+    control::resume(job);
+    job.clear_recent_coordinators();
+    job.clear_retries();
+    job.clear_stalls();
     job.clear_epoch();
     job.clear_coordinator();
     job.clear_progress();

@@ -10,22 +10,6 @@
 namespace farsolve::node {
 namespace {
 
-constexpr Bytes kDigestSize = 32;
-
-// Such as "0-3, 7, 9-10".
-std::string as_ranges(const std::vector<Index>& sorted) {
-  constexpr std::size_t kShown = 20;
-  std::vector<std::string> ranges;
-  for (std::size_t first = 0, last = 0; first < sorted.size(); first = ++last) {
-    while (last + 1 < sorted.size() && sorted[last + 1] == sorted[last] + 1) ++last;
-    ranges.push_back(first == last ? std::to_string(sorted[first])
-                                   : fmt::format("{}-{}", sorted[first], sorted[last]));
-  }
-  if (ranges.size() > kShown)
-    ranges.resize(kShown), ranges.push_back(fmt::format("... ({} in all)", sorted.size()));
-  return fmt::format("{}", fmt::join(ranges, ", "));
-}
-
 // A block that has lost its whole copies is of unknown size until it has been protected again.
 bool may_be_part(const store::Holding& holding, const std::vector<Bytes>& sizes) {
   return is_below(holding.id.index, std::ssize(sizes)) &&
@@ -82,11 +66,25 @@ class InputCheck {
     shared_bucket_ = shared.bucket();
     secure(array_of("the manifest", shared.manifest(), true));
     const Buffer manifest = store_.get_blob(shared.manifest()).value();
-    Array a{"A", shared.bucket(), sizes_of({parts_.n, shared.dtype()}), {}, true};
-    for (Bytes at = 0; at < manifest.size(); at += kDigestSize)
-      a.digests.emplace_back(manifest.view().substr(at, kDigestSize));
-    secure(a);
+    secure({"A", shared.bucket(), sizes_of({parts_.n, shared.dtype()}), digests_in(manifest.view()), true});
     input_.matrix = shared;
+  }
+
+  void secure_matrix_again(const pb::StoredMatrix& stored) {
+    const pb::Blob& listing = stored.manifest();
+    const auto manifest = submission_.matrix_parts
+                              ? Buffer::copy_of(manifest_bytes(*submission_.matrix_parts))
+                              : store_.get_blob(listing);
+    const auto secure_all = [&] {
+      secure({"A", stored.bucket(), sizes_of({parts_.n, stored.dtype()}), digests_in(manifest->view())});
+      store_.put_blob(listing.bucket(), manifest.value()).value();
+    };
+    const Status secured = capture(secure_all);
+    if (secured || submission_.matrix_parts || secured.error().code == Code::unavailable)
+      return secured.value();
+    // Its client has sent no matrix, so it cannot send the parts again either.
+    throw Failure(error(Code::invalid, "job {} needs its matrix again: {}; submit it with A.npy",
+                        submission_.job_id, secured.error().message));
   }
 
   void secure_rhs() {
@@ -213,6 +211,13 @@ Result<StoredInput> secure_input(store::Store& store, const Directory& directory
   });
   if (!secured) return secured.error();
   return input;
+}
+
+Status secure_again(store::Store& store, const Directory& directory, const Submission& submission,
+                    const pb::StoredMatrix& stored) {
+  InputCheck check(store, directory, submission);
+  return capture(
+      [&] { side_by_side([&] { check.secure_rhs(); }, [&] { check.secure_matrix_again(stored); }); });
 }
 
 }  // namespace farsolve::node

@@ -24,4 +24,8 @@ struct StoredInput {
 Result<StoredInput> secure_input(store::Store& store, const Directory& directory,
                                  const Submission& submission, const pb::StoredMatrix& shared);
 
+// The same for an acknowledged job, whose matrix is `stored`, after its parts were sent again.
+Status secure_again(store::Store& store, const Directory& directory, const Submission& submission,
+                    const pb::StoredMatrix& stored);
+
 }  // namespace farsolve::node

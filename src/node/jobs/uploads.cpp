@@ -157,6 +157,7 @@ Result<UploadPlan> Uploads::create(const std::string& id, const Shape& shape, co
     records_.secure(plan.job).value();
     refuse_if_spent(plan.job);
     if (plan.job.n() != shape.n) throw Failure(taken(id));
+    plan.job = reopen_if_input_is_missing(table_, store_, members_, plan.job);
     plan.endpoints = takers(members_);
     plan.homes = deal_homes(members_.workers());
     return plan;
@@ -266,13 +267,17 @@ void Uploads::put_part(const Part& part, const std::string& kind, const std::str
   auto job = table_.peek(part.job_id);
   if (!job || job->state() != pb::UPLOADING || !control::holds_room(job->claim()))
     job = table_.get(part.job_id);
-  if (job->state() != pb::UPLOADING)
+  if (!takes_parts(job.value()))
     throw Failure(error(Code::conflict, "job {} takes no more parts", part.job_id));
-  touch_now_and_then(part.job_id);
-  job = claims_.obtain(job.value());
+  const store::BlockId block{bucket_for(job.value(), kind), part.index, part.digest};
+  if (job->state() == pb::UPLOADING) {
+    touch_now_and_then(part.job_id);
+    job = claims_.obtain(job.value());
+  } else if (!may_be_input_of(store_, job.value(), block)) {
+    throw Failure(taken(part.job_id));
+  }
 
-  const auto receipt = store_.put({bucket_name(kind, part.job_id), part.index, part.digest}, part.bytes,
-                                  home_site, home_worker);
+  const auto receipt = store_.put(block, part.bytes, home_site, home_worker);
   if (!receipt && receipt.error().code == Code::no_space) throw Failure(claims_.stall(job.value()));
   if (!receipt) throw Failure({Code::unavailable, receipt.error().message});
   check_hoard(job.value(), part.bytes.size());
@@ -317,10 +322,10 @@ Result<StoredParts> Uploads::stored_parts(const std::string& id, std::optional<I
   if (if_begun && !store_.has_piece_of(bucket_name("matrix", id), *if_begun)) return StoredParts{};
   return capture([&] {
     members_.quorum().check().value();
-    table_.get(id).value();
-    const auto safe_parts = [&](std::string_view kind) {
+    const pb::Job job = table_.get(id).value();
+    const auto safe_parts = [&](const std::string& kind) {
       std::vector<store::BlockId> parts;
-      for (const store::Holding& holding : store_.inventory(bucket_name(kind, id)).value()) {
+      for (const store::Holding& holding : store_.inventory(bucket_for(job, kind)).value()) {
         if (holding.protected_fully) parts.push_back(holding.id);
       }
       return parts;
@@ -351,7 +356,7 @@ Result<pb::Job> Uploads::commit(const Submission& submission) {
                                   ? matrix_to_share(submission.matrix_of, submission.shape).manifest()
                                   : job.matrix().manifest();
     if (job.input_digest() != input_digest(submission, manifest)) throw Failure(taken(id));
-    return job;
+    return takes_parts(job) ? rescue(table_, store_, members_, job, submission) : job;
   });
 }
 

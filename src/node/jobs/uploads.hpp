@@ -9,6 +9,7 @@
 #include "control/membership.hpp"
 #include "node/jobs/claims.hpp"
 #include "node/jobs/records.hpp"
+#include "node/jobs/rescue.hpp"
 #include "node/jobs/submission.hpp"
 #include "store/store.hpp"
 
@@ -50,7 +51,8 @@ class Uploads {
   Result<UploadPlan> create(const std::string& id, const Shape& shape, const std::string& matrix_of = {},
                             const std::string& user = {}, const std::string& label = {});
 
-  // These fail with conflict once the job has been committed. An empty `home_site` follows the plan.
+  // These fail with conflict once the job has been committed, unless it lacks this very part.
+  // An empty `home_site` follows the plan.
   Status put_matrix_part(const Part& part, const std::string& home_site = {});
   // b is cut every store::kBlobBlockSize bytes.
   Status put_rhs_part(const Part& part);

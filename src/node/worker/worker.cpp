@@ -3,12 +3,17 @@
 #include "control/retention.hpp"
 #include "core/log.hpp"
 #include "farsolve/node.pb.h"
+#include "solve/paused_jobs.hpp"
 #include "solve/schedule.hpp"
 
 namespace farsolve::node {
 namespace {
 
 constexpr Seconds kRecordSweepInterval{30};
+constexpr Seconds kPausedReviewInterval{2};
+// A review can ask every worker about every part, so it rests for this many times as long as it took.
+constexpr double kRestPerReview = 5;
+constexpr Seconds kLongestReview{12};  // that counts
 
 Member member_of(const NodeConfig& config, Bytes memory) {
   return {.name = config.name,
@@ -24,7 +29,8 @@ Member member_of(const NodeConfig& config, Bytes memory) {
 Worker::Worker(Seams seams, NodeConfig config, Bytes memory, solve::Speed speed)
     : seams_(seams),
       config_(std::move(config)),
-      table_(seams.etcd, [this](const std::string& name) { return accounts_.user(name); }),
+      table_(
+          seams.etcd, [this](const std::string& name) { return accounts_.user(name); }, seams.runtime.now()),
       members_(seams.runtime, seams.rpc, seams.etcd, seams.disk, config_, member_of(config_, memory)),
       accounts_(seams.runtime, seams.rpc, seams.etcd, seams.disk, members_, config_),
       store_(seams.runtime, seams.rpc, seams.disk, members_, config_.settings),
@@ -46,13 +52,16 @@ Worker::Worker(Seams seams, NodeConfig config, Bytes memory, solve::Speed speed)
         return solve::admit(queue, members_.workers(), config_.settings, gauge_.hardware());
       },
       [this](const control::Admission& admission) { return run_job(admission); });
-  news_ = seams.rpc.listen<pb::JobNews>([this](const Address&, const pb::JobNews&, Buffer) {
+  news_ = seams.rpc.listen<pb::JobNews>([this](const Address&, const pb::JobNews& news, Buffer) {
+    if (control::is_paused(news.job())) solver_->release(news.job().id(), news.job().epoch());
     if (dispatcher_) dispatcher_->expect_change();
   });
   scope_.spawn([this] { keep_records_while_coordinator(); });
+  scope_.spawn([this] { review_pauses_while_coordinator(); });
 }
 
 void Worker::leave() {
+  dispatcher_->stop();
   dispatcher_.reset();
   members_.leave();
 }
@@ -72,6 +81,7 @@ Status Worker::run_job(const control::Admission& admission) {
       solve::coordinate(services(), id, admission.berth, [this] { members_.stand_aside(); });
   scope_.spawn([this, id, alone = began_alone && number == jobs_begun_] {
     const pb::Job job = table_.get(id).value();
+    if (control::is_paused(job)) return unfinished_.announce(job);
     records_.secure(job).value();
     if (alone) gauge_.learn_from(job);
   });
@@ -82,9 +92,22 @@ Status Worker::run_job(const control::Admission& admission) {
 void Worker::keep_records_while_coordinator() {
   for (;;) {
     sleep_for(kRecordSweepInterval);
-    const control::Quorum quorum = members_.quorum();
-    if (quorum.coordinator == config_.name && quorum.check()) std::ignore = records_.secure_all();
+    if (is_coordinator()) std::ignore = records_.secure_all();
   }
+}
+
+void Worker::review_pauses_while_coordinator() {
+  for (Seconds took{};;) {
+    sleep_for(std::max(kPausedReviewInterval, kRestPerReview * took));
+    const Instant began = now();
+    if (is_coordinator()) std::ignore = capture([this] { solve::review_paused_jobs(services()); });
+    took = std::min<Seconds>(now() - began, kLongestReview);
+  }
+}
+
+bool Worker::is_coordinator() const {
+  const control::Quorum quorum = members_.quorum();
+  return quorum.coordinator == config_.name && quorum.check();
 }
 
 }  // namespace farsolve::node

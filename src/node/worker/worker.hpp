@@ -55,6 +55,8 @@ class Worker {
  private:
   Status run_job(const control::Admission& admission);
   void keep_records_while_coordinator();
+  void review_pauses_while_coordinator();
+  bool is_coordinator() const;
 
   const Seams seams_;
   const NodeConfig config_;

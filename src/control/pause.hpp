@@ -1,0 +1,27 @@
+#pragma once
+
+#include <string>
+
+#include "farsolve/job.pb.h"
+
+// The rules for setting a job aside, as changes to its record. docs/recovery.md explains them.
+namespace farsolve::control {
+
+inline bool is_paused(const pb::Job& job) { return job.state() == pb::QUEUED && job.has_pause(); }
+
+// Takes a running job back to the queue, where it keeps its checkpoint and its place and is passed over.
+void pause(pb::Job& job, pb::Pause::Cause cause, const std::string& reason);
+void resume(pb::Job& job);
+
+// A paused job is not retried while more than this many of its coordinators are down.
+inline constexpr int kMostCoordinatorsDown = 4;
+
+bool has_outlived_too_many(const pb::Job& job);
+// Enters `coordinator` in the job's record, or pauses the job if it has outlived too many others.
+void hand_to(pb::Job& job, const pb::Incarnation& coordinator);
+// The job did not end the life of this coordinator.
+void note_survival(pb::Job& job, const pb::Incarnation& coordinator);
+// A job that gets on is not to blame for the faults that came before.
+void note_progress(const pb::Job& before, pb::Job& after);
+
+}  // namespace farsolve::control

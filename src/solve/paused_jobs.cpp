@@ -1,0 +1,53 @@
+#include "solve/paused_jobs.hpp"
+
+#include <algorithm>
+
+#include "core/log.hpp"
+#include "core/probe.hpp"
+#include "solve/missing_input.hpp"
+
+namespace farsolve::solve {
+namespace {
+
+// Where nothing restarts the workers, retries would otherwise take all of them in the end.
+bool may_risk_another_coordinator(const pb::Job& job, const Directory& directory) {
+  const auto is_lost = [&](const Member& worker) {
+    return !worker.live &&
+           std::ranges::count(job.recent_coordinators(), worker.name, &pb::Incarnation::worker) > 0;
+  };
+  return std::ranges::count_if(directory.workers(), is_lost) <= control::kMostCoordinatorsDown;
+}
+
+// Nothing if the job may run again.
+std::optional<std::string> reason_to_stay_paused(const Services& services, const pb::Job& job) {
+  if (job.pause().cause() == pb::Pause::MISSING_INPUT) {
+    const MissingInput missing = find_missing_input(services.store, job);
+    return missing.any() ? std::optional(reason_for(missing, job, services.directory)) : std::nullopt;
+  }
+  // Some of its coordinators were only out of reach.
+  if (job.pause().cause() == pb::Pause::LOST_COORDINATORS && !control::has_outlived_too_many(job))
+    return std::nullopt;
+  const bool due = services.runtime.cluster_time_s() >= job.pause().retry_at_s();
+  if (due && may_risk_another_coordinator(job, services.directory)) return std::nullopt;
+  return job.reason();
+}
+
+}  // namespace
+
+void review_paused_jobs(const Services& services) {
+  for (const pb::Job& seen : services.jobs.paused().value()) {
+    const auto reason = reason_to_stay_paused(services, seen);
+    if (reason == seen.reason()) continue;
+    const auto change = [&](pb::Job& job) -> Status {
+      if (!control::is_paused(job) || job.epoch() != seen.epoch()) return {};
+      reason ? job.set_reason(*reason) : control::resume(job);
+      return {};
+    };
+    services.jobs.update(seen.id(), change).value();
+    if (reason) continue;
+    probe("solve.resumed_paused_job");
+    JobLog{seen.id()}.info("No longer paused");
+  }
+}
+
+}  // namespace farsolve::solve
