@@ -64,3 +64,17 @@ def test_nodes_feed_the_watchdog_until_their_loop_stands_still(
 
         cluster.restart(cluster.voters()[0], environment=watchdog)
         wait_until(lambda: is_fed(1), "a voter to feed it too")
+
+
+def test_a_job_that_stands_still_is_restarted_and_counted_for_the_alert(
+        new_cluster: NewCluster, example: Example, scratch: Path) -> None:
+    cluster = new_cluster(workers=4, settings={"stall_timeout_s": 4, "hang_timeout_s": 3600})
+    victim = next(name for name in cluster.workers() if name != cluster.ask("cluster")["coordinator"])
+    switch = scratch / "hang"
+    preload(cluster, victim, BUILT / "hanging_calls.so", HANG_IN="kernel", HANG_WHILE=switch)
+    wait_until_it_serves(cluster, victim)
+    switch.touch()
+    job = cluster.solve(example("random", 1000), precision="fp64", panel_width=32, timeout=60)
+    assert job["stalls"] >= 1 and "made no progress for 4 s" in job["recoveries"][0]["cause"]
+    wait_until(lambda: f"farsolve_recent_stalls {job['stalls']}".encode()
+               in cluster.request("GET", "/metrics").body, "the metric")
