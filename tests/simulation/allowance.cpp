@@ -1,13 +1,7 @@
 #include "tests/simulation/allowance.hpp"
 
-#include "control/keys.hpp"
-#include "farsolve/control.pb.h"
-
 namespace farsolve::simulation {
 namespace {
-
-// For every worker to hear that another is back, and to finish the writes that it began without it.
-constexpr Seconds kNewsSpreads{10};
 
 std::set<std::string> joined(std::set<std::string> names, const Allowance::Nodes& nodes) {
   for (const world::Node* node : nodes) names.insert(node->name());
@@ -24,24 +18,8 @@ Index sites_of(const Allowance::Nodes& nodes, const std::set<std::string>& excep
 
 }  // namespace
 
-void Allowance::on_write(const control::Entry& entry) {
-  const std::string& key = entry.key;
-  if (!key.starts_with(control::kWorkers.prefix)) return;
-  const auto record = control::decode<pb::WorkerRecord>(entry);
-  if (record.down() || record.draining()) {
-    absent_until_[key] = Instant::max();
-  } else if (absent_until_.contains(key)) {
-    absent_until_[key] = std::min<Instant>(absent_until_[key], cluster_.world().now() + kNewsSpreads);
-  }
-}
-
-void Allowance::on_block_written() {
-  std::erase_if(absent_until_, [this](const auto& entry) { return entry.second < cluster_.world().now(); });
-  fewest_live_ = std::min(fewest_live_, std::ssize(cluster_.workers()) - std::ssize(absent_until_));
-}
-
 Index Allowance::workers_left() const {
-  return spent_ ? 0 : std::max<Index>(0, (fewest_live_ - 1) / 2 - workers_among(damaged_));
+  return spent_ ? 0 : std::max<Index>(0, (std::ssize(cluster_.workers()) - 1) / 2 - workers_among(damaged_));
 }
 
 bool Allowance::all_that_remain_are_among(const std::vector<Member>& members) const {

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <map>
 #include <set>
 #include <string>
 #include <vector>
@@ -12,7 +11,7 @@ namespace farsolve::simulation {
 // Keeps lasting damage within what the promises cover. Passing faults need no allowance: they may be
 // of any size, and the cluster owes progress only once they are over.
 //
-// Covered is one site, or a minority of the workers that were live when a block was written, together with
+// Covered is one site, or any minority of all the workers, whichever were live when, together with
 // a minority of the voters. Three sites keep a voter, and two keep a worker if two had one.
 class Allowance {
  public:
@@ -22,10 +21,7 @@ class Allowance {
     service,  // they never come back
   };
 
-  explicit Allowance(Cluster& cluster) : cluster_(cluster), fewest_live_(std::ssize(cluster.workers())) {}
-
-  void on_write(const control::Entry& entry);
-  void on_block_written();
+  explicit Allowance(Cluster& cluster) : cluster_(cluster) {}
 
   // Each returns whether the damage is covered, and if so books it.
   bool take(const Nodes& nodes, Loss loss);
@@ -44,8 +40,6 @@ class Allowance {
   Index workers_among(const Names& names) const;
 
   Cluster& cluster_;
-  std::map<std::string, Instant> absent_until_;  // by worker, as far as any other may still believe
-  Index fewest_live_;
   Names damaged_;
   Names gone_;
   bool spent_ = false;

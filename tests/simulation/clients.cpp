@@ -224,6 +224,8 @@ void Clients::check_ending(const pb::Job& job) {
   Known& known = known_[job.id()];
   const System& system = *known.acknowledged->system;
   const std::string& id = job.id();
+  if (!known.ending && job.state() == pb::SOLVED)
+    cluster_.announce({Moment::kind_of(Moment::kPublication), job.coordinator(), job.coordinator()});
   if (!known.ending) probe("client.saw_" + pb::JobState_Name(job.state()));
   expect(std::exchange(known.ending, job.state()).value_or(job.state()) == job.state(), "{} ended twice", id);
   expect(job.state() != pb::CANCELLED || known.may_be_cancelled, "nobody cancelled {}", id);

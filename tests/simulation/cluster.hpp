@@ -22,6 +22,7 @@ struct Moment {
   // Of a message type's full name, or of one of the names below.
   static std::uint64_t kind_of(std::string_view name) { return checksum(name); }
   static constexpr std::string_view kAcknowledgement = "acknowledgement";
+  static constexpr std::string_view kPublication = "publication";
   static constexpr std::string_view kDecisionLeavesSite = "decision";
 };
 
@@ -38,7 +39,7 @@ class Cluster {
   bool all_know_each_other() const;
   void rebuild_etcd() { etcd_.rebuild(), ++etcd_rebuilds_; }
   Index etcd_rebuilds() const { return etcd_rebuilds_; }
-  // The workers that an operator has asked to drain.
+  // The workers that an operator has asked to drain, or has removed.
   std::set<std::string>& drained() { return drained_; }
 
   // A client's request. The worker carries on with it after the client has given up, so `request` owns

@@ -3,8 +3,33 @@
 
 namespace farsolve::simulation {
 
-void Faults::wipe(Node& victim) {
-  const Nodes nodes = with_others(victim, allowance_.workers_left());
+void Faults::wipe(Node& victim) { wipe_all(with_others(victim, allowance_.workers_left())); }
+
+// Some workers miss an acknowledgement or a publication, and the moment they are back, as many as may be of
+// the others lose their disks.
+void Faults::wipe_witnesses() {
+  constexpr Seconds kPatience{40};
+  if (dice_.happens(0.3)) lie_in_wait();
+  Nodes present = dice_.shuffled(cluster_.workers());
+  const std::string site = present.back()->site();
+  Names absent;
+  if (dice_.happens(0.5)) {
+    absent = {site};
+    std::erase_if(present, [&](const Node* worker) { return worker->site() == site; });
+  } else {
+    for (Index left = dice_.below(std::ssize(present)); left > 0; --left, present.pop_back())
+      absent.push_back(present.back()->name());
+  }
+  if (absent.empty() || present.empty()) return;
+  note("absence", fmt::format("{}", fmt::join(absent, " ")));
+  const auto severed = sever({absent, {}, true});
+  await(Moment::kind_of(dice_.happens(0.5) ? Moment::kAcknowledgement : Moment::kPublication), 1, kPatience);
+  mend(severed);
+  present.resize(std::min(std::ssize(present), allowance_.workers_left()));
+  if (!present.empty()) wipe_all(present);
+}
+
+void Faults::wipe_all(const Nodes& nodes) {
   const bool lasting = dice_.happens(kChanceOfLasting) && allowance_.take(nodes, Loss::service);
   if (!lasting && !allowance_.take(nodes, Loss::data)) return;
   note("wipe", names_of(nodes), lasting);

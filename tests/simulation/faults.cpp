@@ -94,6 +94,8 @@ void Faults::run() {
   if (scenario_.loses_voters) underway.spawn([this] { lose_voters(); });
   if (scenario_.weather == Weather::storm && (dice_.happens(kChanceOfFork) || scenario_.forks_history))
     underway.spawn([this] { fork_history(); });
+  if (scenario_.weather == Weather::storm && scenario_.wipes_witnesses)
+    underway.spawn([this] { wipe_witnesses(); });
   if (scenario_.has_stragglers) {
     Node* victim = await(at<wire::GetTile>(0).kind, dice_.from_to(1, 3), kLongAmbush);
     if (victim) underway.spawn([this, victim, strike = dice_.pick(kinds)] { (this->*strike)(*victim); });
@@ -106,8 +108,6 @@ void Faults::run() {
 }
 
 void Faults::on_moment(const Moment& moment) {
-  static const std::uint64_t block_write = at<pb::StoreWrite>(0).kind;
-  if (moment.kind == block_write) allowance_.on_block_written();
   if (at_once_) at_once_(moment);
   for (Ambush* ambush : ambushes_) {
     if (moment.kind != ambush->kind || --ambush->moments_left != 0) continue;

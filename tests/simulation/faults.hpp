@@ -65,6 +65,8 @@ class Faults {
 
   // Disks.
   void wipe(Node& victim);
+  void wipe_all(const Nodes& nodes);
+  void wipe_witnesses();
   void roll_back(Node& victim);
   void corrupt(Node& victim);
   void fill_disks(Node& victim);
@@ -77,6 +79,7 @@ class Faults {
 
   // The network.
   void cut_site(Node& victim);
+  void remove_if_too_many(const std::string& site);
   void cut_worker(Node& victim);
   void cut_from_workers(Node& victim, bool lasting);
   void isolate_coordinator();

@@ -8,6 +8,24 @@ namespace farsolve::simulation {
 void Faults::cut_site(Node& victim) {
   const bool lasting = dice_.happens(kChanceOfLasting) && allowance_.take_site(victim.site());
   cut_off("site", victim.site(), lasting);
+  if (lasting) remove_if_too_many(victim.site());
+}
+
+// Without most of the workers, nothing can be stored as promised until an operator has given them up.
+void Faults::remove_if_too_many(const std::string& site) {
+  Nodes lost = cluster_.workers();
+  std::erase_if(lost, [&](const Node* worker) { return worker->site() != site; });
+  if (2 * lost.size() <= cluster_.workers().size()) return;
+  sleep_for(a_while());
+  note("removal", names_of(lost), true);
+  for (const Node* gone : lost) {
+    cluster_.drained().insert(gone->name());
+    const auto remove = [gone](node::Worker& worker) { return worker.members().remove(gone->name()); };
+    for (;; sleep_for(Seconds(1))) {
+      const Status removed = cluster_.ask(*dice_.pick(cluster_.workers()), remove);
+      if (removed || removed.error().code == Code::not_found) break;
+    }
+  }
 }
 
 void Faults::cut_worker(Node& victim) {

@@ -82,10 +82,8 @@ std::uint64_t run(const Scenario& scenario, bool with_log) {
   Allowance allowance(cluster);
   Faults faults(cluster, scenario, allowance);
   cluster.on_moment([&](const Moment& moment) { faults.on_moment(moment); });
-  cluster.etcd().on_write([&](const Address& writer, const control::Entry& entry) {
-    auditor.on_write(writer, entry);
-    allowance.on_write(entry);
-  });
+  cluster.etcd().on_write(
+      [&](const Address& writer, const control::Entry& entry) { auditor.on_write(writer, entry); });
   cluster.world().run([&] {
     race({[&] { play(cluster, scenario, faults); }, [&] { auditor.watch_workers(); }}).value();
     cluster.world().shut_down();

@@ -16,6 +16,7 @@ constexpr Seed kOneSeedForksIn = 25;
 constexpr Seed kOneSeedIsolatesIn = 61;
 constexpr Seed kOneSeedStragglesIn = 23;
 constexpr Seed kOneSeedLosesVotersIn = 17;
+constexpr Seed kOneSeedWipesWitnessesIn = 7;
 
 const examples::Family& family_named(std::string_view name, Dtype dtype = pb::FLOAT64) {
   return *std::ranges::find(examples::catalogue(dtype), name, &examples::Family::name);
@@ -82,6 +83,18 @@ std::vector<Errand> draw_errands(Dice& dice) {
     }
   }
   return errands;
+}
+
+// Of a block of a few pages, every worker gets a whole copy. Only with many loads do b and x need a real
+// code.
+void add_many_loads(Dice dice, std::vector<Errand>& errands) {
+  std::map<std::shared_ptr<const System>, std::shared_ptr<const System>> loaded;
+  for (Errand& errand : errands) {
+    auto& system = loaded[errand.system];
+    if (!system)
+      system = std::make_shared<System>(errand.system->with_other_loads(dice.from_to(40, 100), dice));
+    errand.system = system;
+  }
 }
 
 Errand one_random_job(Dice& dice, Index n, Index panel_width) {
@@ -163,6 +176,8 @@ Scenario Scenario::draw(Seed seed, Index workers) {
     workers = dice.from_to(8, kMostWorkers);
   } else {
     scenario.errands = draw_errands(dice);
+    scenario.wipes_witnesses = seed % kOneSeedWipesWitnessesIn == 0;
+    if (scenario.wipes_witnesses) add_many_loads(Dice(~seed), scenario.errands);
   }
   if (workers == 0) workers = dice.happens(0.15) ? kMostWorkers : dice.from_to(1, kMostWorkers);
   const Bytes memory = dice.happens(0.25) ? scarce_memory(scenario.errands, workers) : 4 * kGiB;

@@ -76,6 +76,7 @@ struct Scenario {
   bool has_stragglers = false;        // so slow that their tiles are moved
   bool hides_fault_in_move = false;   // see Faults::hide_in_move
   bool isolates_coordinator = false;  // from the other workers, for good
+  bool wipes_witnesses = false;       // see Faults::wipe_witnesses
   bool loses_voters = false;          // all of them, with their disks
 };
 

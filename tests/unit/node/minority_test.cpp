@@ -42,7 +42,7 @@ class Minority : public testing::TestWithParam<int> {
   }
 
   Cluster cluster{std::uint64_t(GetParam()), 4};
-  const System system{"job", 200, 1};
+  const System system{"job", 520, 1};  // of smaller parts, every worker would get a whole copy
 };
 
 TEST_P(Minority, AJobAcknowledgedDuringACutOutlivesSevenOfTheOtherSites) {
@@ -59,11 +59,10 @@ TEST_P(Minority, AJobAcknowledgedDuringACutOutlivesSevenOfTheOtherSites) {
 
 TEST_P(Minority, AResultPublishedByABareMajorityOutlivesSevenOfIt) {
   cluster.run([&] {
-    const System large{"job", 600, 1};  // so that x is more than one small fragment
     each(kSevenOthers, &world::Node::crash);
     await_live(9);
-    cluster.upload("a1", large).value();
-    cluster.commit("a1", large).value();
+    cluster.upload("a1", system).value();
+    cluster.commit("a1", system).value();
     const std::string x = cluster.result("a1", "job").value();
     EXPECT_GE(tolerance("job", {"matrix", "result", "record"}), 7);
     each(kSeven, &world::Node::wipe);
@@ -127,10 +126,10 @@ TEST_P(Minority, ALoadCaseAcknowledgedDuringACutProtectsItsMatrixAgainstSevenMor
     cluster.world.partition({"d"});
     await_live(12);
 
-    System load{"load", 200, 2};
+    System load{"load", 520, 2};
     load.submission.matrix_of = "job";
     load.submission.matrix_parts.reset();
-    cluster.at("a1", [&](Worker& w) { return w.uploads().create("load", {200}, "job"); }).value();
+    cluster.at("a1", [&](Worker& w) { return w.uploads().create("load", {520}, "job"); }).value();
     cluster.at("a1", [&](Worker& w) { return w.uploads().put_rhs_part(load.rhs); }).value();
     cluster.commit("a1", load).value();
     EXPECT_GE(tolerance("job", {"matrix", "manifest"}), 7);
