@@ -142,12 +142,13 @@ class Diagnosis {
   void check_protection() {
     const store::Protection& store = found_.protection;
     if (store.unreadable > 0) {
-      findings.push_back({problem,
-                          "protection",
-                          {},
-                          fmt::format("{} blocks cannot be read", store.unreadable),
-                          "Bring back the workers that are down, with their disks. If none is, an upload was "
-                          "interrupted, and its blocks go when it is repeated, cancelled or expires."});
+      findings.push_back(
+          {problem,
+           "protection",
+           {},
+           fmt::format("{} blocks cannot be read", store.unreadable),
+           "Bring back the workers that are down, with their disks. If those are gone for good, "
+           "so is the data: delete the jobs that it belongs to, and submit them again."});
     }
     if (store.under_protected > 0) {
       findings.push_back(

@@ -187,8 +187,9 @@ class Doctor {
 
 }  // namespace
 
-Examination examine(solve::Services services, control::Quorum quorum, bool thorough) {
-  Examination found{thorough, std::move(quorum), services.store.protection()};
+Examination examine(solve::Services services, control::Quorum quorum, store::Protection protection,
+                    bool thorough) {
+  Examination found{thorough, std::move(quorum), protection};
   for (const Member& member : services.directory.workers()) found.workers.push_back({member});
   Doctor(services, found).examine();
   std::ranges::sort(found.links, {}, [](const LinkReadings& link) { return std::tie(link.from, link.to); });

@@ -5,6 +5,7 @@
 #include <numeric>
 #include <set>
 
+#include "core/digest.hpp"
 #include "store/erasure.hpp"
 
 namespace farsolve::store {
@@ -46,6 +47,13 @@ std::vector<Member> Roster::live() const {
   std::vector<Member> live;
   std::ranges::copy_if(workers_, std::back_inserter(live), &Member::live);
   return live;
+}
+
+std::uint64_t Roster::membership_hash() const {
+  std::uint64_t hash = 0;
+  for (const Member& worker : workers_)
+    hash = checksum(worker.name, 5 * hash + 2 * worker.live + worker.draining);
+  return hash;
 }
 
 int Roster::usual_number(const Member& worker) const { return numbers_[&worker - workers_.data()]; }

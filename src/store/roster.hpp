@@ -26,6 +26,8 @@ class Roster {
   std::vector<Member> live() const;
   // The live workers that take new pieces, dealt from the sites in turn.
   const std::vector<const Member*>& ring() const { return ring_; }
+  // Changes when a worker comes, goes, or begins or ceases to drain.
+  std::uint64_t membership_hash() const;
   // A number for a fragment on this worker that, where the code is wide enough, no other worker has.
   int usual_number(const Member& worker) const;
 

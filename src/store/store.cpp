@@ -109,9 +109,9 @@ Status Store::check_enough_live(Bytes block_size) {
 Status Store::for_whole_cluster(const std::function<void()>& body) {
   return capture([&] {
     for (;; probe("store.cluster_was_larger")) {
-      const Index assumed = parts_->peers.roster()->wanted_tolerance();
+      const Index assumed = wanted_tolerance();
       side_by_side([&] { parts_->peers.refresh_roster().value(); }, body);
-      if (parts_->peers.roster()->wanted_tolerance() <= assumed) return;
+      if (wanted_tolerance() <= assumed) return;
     }
   });
 }
@@ -242,7 +242,8 @@ void Store::maintain(std::function<Result<Retention>(const std::string& bucket)>
     });
   };
   parts.collector.emplace(parts.runtime, parts.rpc, parts.peers, parts.disk, parts.shelf, parts.retention);
-  parts.warden.emplace(parts.runtime, parts.rpc, parts.peers, parts.shelf, *parts.mender, parts.retention);
+  parts.warden.emplace(parts.runtime, parts.rpc, parts.peers, parts.shelf, *parts.mender, parts.retention,
+                       [this](const pb::Blob& blob) { return get_blob(blob); });
   parts.scrubbing.spawn([&parts] { scrub(parts.shelf, parts.pace); });
 }
 
@@ -316,7 +317,11 @@ Usage Store::usage() const {
   return usage;
 }
 
-Protection Store::protection() { return ask_wardens(parts_->peers); }
+Index Store::wanted_tolerance() const { return parts_->peers.roster()->wanted_tolerance(); }
+
+Protection Store::protection(const std::vector<pb::StoreRequired>& required) {
+  return ask_wardens(parts_->peers, required);
+}
 
 Result<bool> Store::safe_to_remove(const std::string& name) {
   require(parts_->warden.has_value(), "maintenance has started");

@@ -12,6 +12,7 @@
 #include "core/disk.hpp"
 #include "core/rpc.hpp"
 #include "farsolve/job.pb.h"
+#include "farsolve/store.pb.h"
 
 namespace farsolve::store {
 
@@ -60,14 +61,14 @@ struct Room {
   Bytes free_on_each = 0;
 };
 
-// The state of the cluster's `keep` buckets, as repair last saw it.
+// The state of the blocks that must exist, as of their latest survey.
 struct Protection {
-  Index blocks = 0;
+  Index blocks = 0;  // that can be read
   Index under_protected = 0;
-  Index unreadable = 0;        // too few pieces answer: lost, out of reach, or left by a failed put
-  Index tolerance = 0;         // of the weakest readable block; the wanted one if there is none
+  Index unreadable = 0;        // too few pieces answer, or none: lost, or out of reach
+  Index tolerance = 0;         // of the weakest block; the wanted one if none must exist
   Index wanted_tolerance = 0;  // a minority of all the workers, up to the code's width
-  bool complete = false;       // false until every bucket has been looked at
+  bool complete = false;       // every block has been looked at since the workers last changed
 };
 
 // One worker's part of the store of immutable blocks, and its door to the rest. Calls wait in a fiber.
@@ -144,7 +145,9 @@ class Store {
   // The same, once the workers that are down are back.
   Bytes bytes_per_worker_with_all_live(Bytes size) const;
   Usage usage() const;
-  Protection protection();
+  Index wanted_tolerance() const;
+  // Each bucket is named once. Needs maintain().
+  Protection protection(const std::vector<pb::StoreRequired>& required);
   // Whether every `keep` block on a draining worker is fully protected without it. Needs maintain().
   Result<bool> safe_to_remove(const std::string& worker);
 

@@ -24,48 +24,14 @@ constexpr Seconds kRetryAfter{15};
 constexpr Index kBucketsAtOnce = 4;
 constexpr std::size_t kRepairsPerWorker = 8;
 
-std::uint64_t membership_hash(const Roster& roster) {
-  std::uint64_t hash = 0;
-  for (const Member& worker : roster.workers()) {
-    hash = checksum(worker.name, 5 * hash + 2 * worker.live + worker.draining);
-  }
-  return hash;
-}
-
-void add_to(pb::StoreProtection& sum, const pb::StoreProtection& part) {
-  sum.set_blocks(sum.blocks() + part.blocks());
-  sum.set_under_protected(sum.under_protected() + part.under_protected());
-  sum.set_unreadable(sum.unreadable() + part.unreadable());
-  sum.set_complete(sum.complete() && part.complete());
-  sum.set_wanted_tolerance(std::max(sum.wanted_tolerance(), part.wanted_tolerance()));
-  if (part.has_tolerance() && (!sum.has_tolerance() || part.tolerance() < sum.tolerance())) {
-    sum.set_tolerance(part.tolerance());
-  }
-}
-
-pb::StoreProtection summarise(const Survey& found) {
-  pb::StoreProtection result;
-  result.set_complete(true);
-  result.set_wanted_tolerance(found.roster->wanted_tolerance());
-  for (const auto& [id, cover] : found.covers) {
-    if (!cover.is_readable()) {
-      result.set_unreadable(result.unreadable() + 1);
-      continue;
-    }
-    const Index tolerance = std::max<Index>(0, cover.tolerance());
-    if (result.blocks() == 0 || tolerance < result.tolerance()) result.set_tolerance(tolerance);
-    result.set_blocks(result.blocks() + 1);
-    if (!cover.is_protected(*found.roster)) result.set_under_protected(result.under_protected() + 1);
-  }
-  return result;
-}
-
 }  // namespace
 
-Warden::Warden(Runtime& runtime, Rpc& rpc, Peers& peers, Shelf& shelf, Mender& mender, AskRetention retention)
+Warden::Warden(Runtime& runtime, Rpc& rpc, Peers& peers, Shelf& shelf, Mender& mender, AskRetention retention,
+               Assessor::ReadBlob read_blob)
     : peers_(peers),
       mender_(mender),
       retention_(std::move(retention)),
+      assessor_(runtime, peers, retention_, std::move(read_blob)),
       changed_at_(runtime.now()),
       unsettled_since_(changed_at_),
       lookout_(runtime, peers, shelf, [this](const Roster& roster) { return has_settled(roster); }),
@@ -75,7 +41,7 @@ Warden::Warden(Runtime& runtime, Rpc& rpc, Peers& peers, Shelf& shelf, Mender& m
     return pb::StoreDone();
   }));
   services_.push_back(
-      serve<pb::StoreAskProtection>(rpc, [this](const auto& ask) { return summary(ask.alone()); }));
+      serve<pb::StoreAskProtection>(rpc, [this](const auto& ask) { return protection(ask); }));
   services_.push_back(rpc.listen<pb::StoreReconsider>([this](const Address&, const auto& hint, Buffer) {
     if (wards_.contains(hint.bucket())) alerted_.insert(hint.bucket());
   }));
@@ -83,7 +49,7 @@ Warden::Warden(Runtime& runtime, Rpc& rpc, Peers& peers, Shelf& shelf, Mender& m
 }
 
 void Warden::on_alert(const pb::StoreAlert& alert) {
-  if (alert.buckets().empty()) list_is_stale_ = true;
+  if (alert.buckets().empty()) list_is_stale_ = true, assessor_.doubt_all();
   const std::vector<Member> all = wardens(*peers_.roster());
   for (const std::string& bucket : alert.buckets()) {
     if (guards(peers_.self().name, bucket, all)) alerted_.insert(bucket);
@@ -99,7 +65,7 @@ void Warden::patrol() {
   for (Seconds tick{};; sleep_for(tick)) {
     const auto roster = peers_.roster();
     tick = std::max(kTick, kSettlingPerWorker * roster->workers().size() / 2);
-    const std::uint64_t latest = membership_hash(*roster);
+    const std::uint64_t latest = roster->membership_hash();
     if (std::exchange(membership_, latest) != latest) {
       if (!list_is_stale_) unsettled_since_ = now();
       changed_at_ = now();
@@ -129,7 +95,10 @@ void Warden::list_wards(const Roster& roster) {
   const std::shared_ptr<void> listed(nullptr, [this](void*) { listing_ = false; });
   const std::vector<Member> all = wardens(roster);
   const auto self = std::ranges::find(all, peers_.self().name, &Member::name);
-  if (self == all.end()) return wards_.clear();
+  if (self == all.end()) {
+    assessor_.forget_all_but({});
+    return wards_.clear();
+  }
 
   pb::StoreList request;
   request.set_shard(self - all.begin());
@@ -138,21 +107,19 @@ void Warden::list_wards(const Roster& roster) {
   const Listing listing = list_buckets(peers_, live, request);
   if (2 * std::ssize(listing.answered) <= std::ssize(live)) list_is_stale_ = true;
   std::erase_if(wards_, [&](const auto& ward) { return !listing.buckets.contains(ward.first); });
-  for (const std::string& bucket : listing.buckets) {
-    wards_[bucket].due = now();
-    wards_[bucket].protection.set_complete(false);
-  }
+  assessor_.forget_all_but(listing.buckets);
+  for (const std::string& bucket : listing.buckets) wards_[bucket].due = now();
 }
 
 void Warden::inspect(const std::string& bucket, Ward& ward) {
   ward.due.reset();
   if (const auto retention = retention_(bucket); retention && retention.value() != Retention::keep) {
     ward = {};
-    ward.protection.set_complete(true);
-    return;
+    return assessor_.forget(bucket);
   }
+  const Instant began = now();
   const Survey found = survey(peers_, bucket, {.wait = Peers::Wait::for_failure_timeout});
-  ward.protection = summarise(found);
+  assessor_.note(bucket, found, began);
   if (std::ssize(found.answered) < std::ssize(found.roster->live())) ward.due = now() + kAbsenceGrace;
   std::vector<BlockId> overdue = review(found, ward);
   if (overdue.empty()) return;
@@ -184,31 +151,37 @@ std::vector<BlockId> Warden::review(const Survey& found, Ward& ward) {
   return overdue;
 }
 
-// A worker that has just started also knows of no other, and with an empty disk it finds nothing amiss. So
-// only the asker can say that there is nobody to tell.
-pb::StoreProtection Warden::summary(bool alone) const {
-  pb::StoreProtection sum;
-  const auto roster = peers_.roster();
-  const bool accounted_for = lookout_.has_reported_start() || alone;
-  sum.set_complete(accounted_for && !list_is_stale_ && !listing_ && membership_ == membership_hash(*roster));
-  for (const auto& [bucket, ward] : wards_) add_to(sum, ward.protection);
-  return sum;
+// A worker that has just started also knows of no other, and finds nothing but on its own disk. So only the
+// asker can say that there is nobody to tell.
+pb::StoreProtection Warden::protection(const pb::StoreAskProtection& ask) {
+  if (!lookout_.has_reported_start() && !ask.alone()) return {};
+  if (ask.names_required()) return assessor_.assess(ask);
+  return list_is_stale_ || listing_ ? pb::StoreProtection() : assessor_.assess_all_found();
 }
 
-Protection ask_wardens(Peers& peers) {
+Protection ask_wardens(Peers& peers, const std::vector<pb::StoreRequired>& required) {
   const auto roster = peers.roster();
   const std::vector<Member> all = wardens(*roster);
-  pb::StoreAskProtection ask;
-  ask.set_alone(roster->workers().size() == 1);
-  const auto replies = peers.ask<pb::StoreProtection>(all, ask, Peers::Wait::unless_silent);
+  if (all.empty()) return {.wanted_tolerance = roster->wanted_tolerance()};
+  std::vector<pb::StoreAskProtection> asks(all.size());
+  for (const pb::StoreRequired& blocks : required)
+    *asks[shard_of(blocks.bucket(), std::ssize(all))].add_required() = blocks;
   pb::StoreProtection sum;
-  sum.set_complete(replies.size() == all.size());
-  for (const auto& [warden, reply] : replies) add_to(sum, reply);
+  sum.set_complete(true);
+  for_each_index(std::ssize(all), std::ssize(all), [&](Index i) {
+    asks[i].set_alone(roster->workers().size() == 1);
+    asks[i].set_names_required(true);
+    const auto reply = peers.ask<pb::StoreProtection>({all[i]}, asks[i], Peers::Wait::unless_silent);
+    add_to(sum, reply.empty() ? pb::StoreProtection() : reply.begin()->second);
+  }).value();
+  if (!sum.has_tolerance()) sum.set_wanted_tolerance(roster->wanted_tolerance());
+  // Of blocks that nobody has looked at, nothing can be promised.
+  if (!sum.has_tolerance() && sum.complete()) sum.set_tolerance(sum.wanted_tolerance());
   return {.blocks = sum.blocks(),
           .under_protected = sum.under_protected(),
           .unreadable = sum.unreadable(),
-          .tolerance = sum.has_tolerance() ? sum.tolerance() : roster->wanted_tolerance(),
-          .wanted_tolerance = sum.has_tolerance() ? sum.wanted_tolerance() : roster->wanted_tolerance(),
+          .tolerance = sum.tolerance(),
+          .wanted_tolerance = sum.wanted_tolerance(),
           .complete = sum.complete()};
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "store/collector.hpp"
+#include "store/assessor.hpp"
 #include "store/lookout.hpp"
 #include "store/mender.hpp"
 
@@ -10,7 +10,8 @@ namespace farsolve::store {
 // one, since it may become a warden at any time.
 class Warden {
  public:
-  Warden(Runtime& runtime, Rpc& rpc, Peers& peers, Shelf& shelf, Mender& mender, AskRetention retention);
+  Warden(Runtime& runtime, Rpc& rpc, Peers& peers, Shelf& shelf, Mender& mender, AskRetention retention,
+         Assessor::ReadBlob read_blob);
 
  private:
   struct Want {
@@ -19,7 +20,6 @@ class Warden {
   };
   struct Ward {
     std::optional<Instant> due;
-    pb::StoreProtection protection;
     std::map<BlockId, Want> wants;  // the blocks that need repair
   };
 
@@ -30,11 +30,12 @@ class Warden {
   void inspect(const std::string& bucket, Ward& ward);
   // Returns the blocks to repair now, and sets when the others will be due.
   static std::vector<BlockId> review(const Survey& found, Ward& ward);
-  pb::StoreProtection summary(bool alone) const;
+  pb::StoreProtection protection(const pb::StoreAskProtection& ask);
 
   Peers& peers_;
   Mender& mender_;
   AskRetention retention_;
+  Assessor assessor_;
   std::map<std::string, Ward> wards_;
   std::set<std::string> alerted_;
   std::optional<Instant> listed_at_;
@@ -48,7 +49,6 @@ class Warden {
   Scope scope_;
 };
 
-// What the wardens last saw.
-Protection ask_wardens(Peers& peers);
+Protection ask_wardens(Peers& peers, const std::vector<pb::StoreRequired>& required);
 
 }  // namespace farsolve::store

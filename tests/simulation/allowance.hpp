@@ -30,6 +30,7 @@ class Allowance {
   // How many more workers may lose their data.
   Index workers_left() const;
   const std::set<std::string>& gone() const { return gone_; }
+  bool nothing_is_gone() const { return gone_.empty() && !spent_; }
   bool all_that_remain_are_among(const std::vector<Member>& members) const;
 
  private:

@@ -49,7 +49,18 @@ void log_in_virtual_time(world::World& world) {
   spdlog::set_level(spdlog::level::debug);
 }
 
-void play(Cluster& cluster, const Scenario& scenario, Faults& faults) {
+// Whatever the faults have left on the disks, nothing that must exist is missing.
+void expect_all_clear(Cluster& cluster) {
+  const auto ask = [](node::Worker& worker) { return Result(worker.required_data().protection()); };
+  for (const Instant start = now();; sleep_for(Seconds(1))) {
+    const auto shown = cluster.ask(*cluster.workers().front(), ask);
+    if (shown && shown->complete && shown->unreadable == 0) return probe("audit.all_clear");
+    expect(now() - start < kTimeToFinish, "protection still shows {} unreadable blocks, or is still counting",
+           shown ? shown->unreadable : 0);
+  }
+}
+
+void play(Cluster& cluster, const Scenario& scenario, Faults& faults, const Allowance& allowance) {
   expect(world::eventually([&] { return cluster.all_know_each_other(); }, kTimeToJoin),
          "the workers did not find each other");
   Clients clients(cluster, scenario);
@@ -69,6 +80,7 @@ void play(Cluster& cluster, const Scenario& scenario, Faults& faults) {
   }
   if (scenario.world_seed % kOneRunIdlesIn == 0) sleep_for(kLongIdle);
   race({[&] { clients.look_again(); }, keep_time}).value();
+  if (allowance.nothing_is_gone()) expect_all_clear(cluster);
 }
 
 }  // namespace
@@ -85,7 +97,7 @@ std::uint64_t run(const Scenario& scenario, bool with_log) {
   cluster.etcd().on_write(
       [&](const Address& writer, const control::Entry& entry) { auditor.on_write(writer, entry); });
   cluster.world().run([&] {
-    race({[&] { play(cluster, scenario, faults); }, [&] { auditor.watch_workers(); }}).value();
+    race({[&] { play(cluster, scenario, faults, allowance); }, [&] { auditor.watch_workers(); }}).value();
     cluster.world().shut_down();
   });
   cluster.on_moment({});

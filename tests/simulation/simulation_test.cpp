@@ -18,7 +18,8 @@ constexpr Seed kLoneCoordinatorSeeds = 12;
 constexpr Seed kOrdealSeeds = 60;
 
 // A campaign that never took one of these paths says nothing about it.
-constexpr const char* kImportantPaths[] = {"audit.checkpoint",
+constexpr const char* kImportantPaths[] = {"audit.all_clear",
+                                           "audit.checkpoint",
                                            "audit.tile",
                                            "audit.tile_with_rows_retired_ahead",
                                            "client.cancelled",

@@ -66,7 +66,8 @@ Json doctor_document(Worker& worker, bool forced) {
   // Without a quorum, jobs may be running on the other side of a cut, and the caller's token may be revoked.
   const auto idle =
       quorum.check() ? capture([&] { return forced || checkup::is_idle(services.jobs); }) : false;
-  const checkup::Examination found = checkup::examine(services, quorum, idle && idle.value());
+  const checkup::Examination found =
+      checkup::examine(services, quorum, worker.required_data().protection(), idle && idle.value());
   Json document;
   offload(Lane::io, [&] { document = document_of(found); });
   return document;

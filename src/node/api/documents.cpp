@@ -191,10 +191,13 @@ Json queue_counts(const std::vector<control::QueuePlace>& queue) {
 }
 
 Json protection_document(const store::Protection& protection) {
-  const auto summary =
-      fmt::format("{} blocks, {} in repair, {} unreadable; any {} workers may be lost (the aim is {}){}",
-                  protection.blocks, protection.under_protected, protection.unreadable, protection.tolerance,
-                  protection.wanted_tolerance, protection.complete ? "" : "; still counting");
+  const std::string margin = protection.unreadable > 0 ? "some data is lost or out of reach"
+                             : !protection.complete
+                                 ? "still counting"
+                                 : fmt::format("any {} workers may be lost (the aim is {})",
+                                               protection.tolerance, protection.wanted_tolerance);
+  const auto summary = fmt::format("{} blocks, {} in repair, {} unreadable; {}", protection.blocks,
+                                   protection.under_protected, protection.unreadable, margin);
   return {{"summary", summary},
           {"blocks", protection.blocks},
           {"under_protected", protection.under_protected},
@@ -228,7 +231,7 @@ Json cluster_document(Worker& worker) {
           {"coordinator", quorum.coordinator},
           {"sites", sites},
           {"nodes", nodes},
-          {"protection", protection_document(worker.store().protection())},
+          {"protection", protection_document(worker.required_data().protection())},
           {"disk", {{"total_bytes", disk_total}, {"free_bytes", disk_free}}}};
 }
 

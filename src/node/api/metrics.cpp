@@ -72,6 +72,8 @@ void add_protection(Page& page, const store::Protection& protection) {
            protection.under_protected);
   page.add("farsolve_blocks_unreadable", "Blocks of which too few pieces answer.", protection.unreadable);
   page.add("farsolve_tolerated_losses", "Any this many workers may be lost.", protection.tolerance);
+  page.add("farsolve_protection_complete", "Whether every block that must exist has been looked at.",
+           Index(protection.complete));
   page.add("farsolve_wanted_tolerated_losses", "What repair aims at.", protection.wanted_tolerance);
 }
 

@@ -53,6 +53,7 @@ bool keeps_quorum(const Names& stopping, const control::Quorum& quorum) {
 
 std::string objection_of_store(Index stopping, const store::Protection& protection) {
   if (!protection.complete) return "the store is still counting its blocks";
+  if (protection.unreadable > 0) return fmt::format("{} blocks cannot be read", protection.unreadable);
   // One worker of a tiny cluster must be able to restart, although nothing covers for it.
   if (stopping <= protection.tolerance || (stopping == 1 && protection.wanted_tolerance == 0)) return {};
   return fmt::format("some blocks can spare only {} workers", protection.tolerance);
@@ -85,7 +86,7 @@ std::string objection_to_stopping(const Names& names, Worker& worker) {
   const Index workers = std::ranges::count_if(
       roll.workers, [&](const Member& member) { return member.live && names.contains(member.name); });
   if (workers == 0) return {};
-  const std::string objection = objection_of_store(workers, worker.store().protection());
+  const std::string objection = objection_of_store(workers, worker.required_data().protection());
   return objection.empty() ? objection_of_jobs(worker.services().jobs) : objection;
 }
 

@@ -8,10 +8,6 @@ namespace {
 using control::has_ended;
 using control::QueuePlace;
 
-// A voter looks at every record to find those that changed, so a large table is asked less often. The queue
-// shows meanwhile how the running jobs get on, and when one comes or goes.
-constexpr double kRecordsScannedPerS = 500;
-
 }  // namespace
 
 JobBoard::JobBoard(control::JobTable& table, const control::Membership& members, solve::Gauge& gauge,

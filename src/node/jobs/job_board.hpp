@@ -30,6 +30,9 @@ struct BoardOfJobs {
 class JobBoard {
  public:
   static constexpr Index kEndedKept = 300;
+  // A voter looks at every record to find those that changed, so a large table is asked less often. The queue
+  // shows meanwhile how the running jobs get on, and when one comes or goes.
+  static constexpr double kRecordsScannedPerS = 500;
 
   JobBoard(control::JobTable& table, const control::Membership& members, solve::Gauge& gauge,
            const Settings& settings);

@@ -65,6 +65,11 @@ Error must_wait(const std::string& reason) {
 
 }  // namespace
 
+std::optional<store::BlockId> record_on_file(const pb::Job& job) {
+  if (job.recorded_state() == pb::UPLOADING) return std::nullopt;
+  return store::BlockId{bucket_name(kKind, job.id()), stage_of(job.recorded_state())};
+}
+
 Records::Records(Runtime& runtime, control::Membership& members, control::Accounts& accounts,
                  control::JobTable& table, store::Store& store, UnfinishedJobs& unfinished)
     : members_(members),

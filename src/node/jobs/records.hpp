@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -18,6 +19,9 @@ struct Waiver {
   std::set<std::string> workers;  // that are gone for good
   bool other_sites = false;       // no worker is still to come that the roster does not list
 };
+
+// The bucket and index of the latest record that the job table knows to be in the store.
+std::optional<store::BlockId> record_on_file(const pb::Job& job);
 
 // Copies of the jobs in the store, from which the job table can be rebuilt when the voters are lost.
 //

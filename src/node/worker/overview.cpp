@@ -19,15 +19,16 @@ std::string_view WorkerView::state() const {
   return slow || effort->paused_s() > 0 ? "straggling" : "busy";
 }
 
-Overview::Overview(Runtime& runtime, Rpc& rpc, control::Membership& members, store::Store& store,
+Overview::Overview(Runtime& runtime, Rpc& rpc, control::Membership& members, RequiredData& required_data,
                    UnfinishedJobs& unfinished, JobBoard board)
     : rpc_(rpc),
       members_(members),
-      store_(store),
+      required_data_(required_data),
       unfinished_(unfinished),
       board_(std::move(board)),
       protection_source_{[this] {
-        const store::Protection protection = store_.protection();
+        members_.quorum().check().value();
+        const store::Protection protection = required_data_.protection(RequiredData::Reading::recent);
         protection_ = {now(), protection};
       }},
       scope_(runtime) {}

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "node/jobs/job_board.hpp"
+#include "node/jobs/required_data.hpp"
 #include "solve/effort_meter.hpp"
 
 namespace farsolve::node {
@@ -34,7 +35,7 @@ class Overview {
  public:
   static constexpr Seconds kInterval{1.5};
 
-  Overview(Runtime& runtime, Rpc& rpc, control::Membership& members, store::Store& store,
+  Overview(Runtime& runtime, Rpc& rpc, control::Membership& members, RequiredData& required_data,
            UnfinishedJobs& unfinished, JobBoard board);
 
   ClusterView cluster();
@@ -54,7 +55,7 @@ class Overview {
 
   Rpc& rpc_;
   control::Membership& members_;
-  store::Store& store_;
+  RequiredData& required_data_;
   UnfinishedJobs& unfinished_;
   JobBoard board_;
 

@@ -10,6 +10,7 @@
 #include "core/rpc.hpp"
 #include "node/jobs/jobs.hpp"
 #include "node/jobs/records.hpp"
+#include "node/jobs/required_data.hpp"
 #include "node/jobs/uploads.hpp"
 #include "node/worker/coordinator_watch.hpp"
 #include "node/worker/overview.hpp"
@@ -42,6 +43,7 @@ class Worker {
   Jobs& jobs() { return jobs_; }
   Overview& overview() { return overview_; }
   Records& records() { return records_; }
+  RequiredData& required_data() { return required_data_; }
   control::Membership& members() { return members_; }
   control::KeyValue& etcd() { return seams_.etcd; }
   control::Accounts& accounts() { return accounts_; }
@@ -69,11 +71,12 @@ class Worker {
   Records records_;
   Uploads uploads_;
   Jobs jobs_;
+  RequiredData required_data_{table_, members_, store_};
   CoordinatorWatch coordinator_watch_{seams_.runtime, seams_.rpc, members_};
   solve::EffortMeter efforts_{seams_.rpc};
   solve::RefinementMemory refinement_memory_;
   Overview overview_{seams_.runtime, seams_.rpc,  members_,
-                     store_,         unfinished_, JobBoard(table_, members_, gauge_, config_.settings)};
+                     required_data_, unfinished_, JobBoard(table_, members_, gauge_, config_.settings)};
   Index jobs_begun_ = 0, jobs_ended_ = 0;  // as their coordinator
   std::optional<solve::Worker> solver_;
   std::optional<control::Dispatcher> dispatcher_;

@@ -62,7 +62,7 @@ void repair(Cluster& cluster) {
     cluster.world.node(name).wipe(), cluster.world.node(name).restart();
   cluster.result("b1", "job").value();
   const auto is_whole = [](node::Worker& worker) -> Result<bool> {
-    const store::Protection protection = worker.store().protection();
+    const store::Protection protection = worker.required_data().protection();
     return protection.complete && protection.under_protected == 0;
   };
   while (!cluster.at("a1", is_whole).value()) sleep_for(Seconds(1));

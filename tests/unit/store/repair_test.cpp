@@ -16,6 +16,13 @@ std::vector<Digest> digests(const std::vector<Block>& blocks) {
   return result;
 }
 
+Protection protection_of(Cluster& cluster, const std::string& asker, Index blocks) {
+  pb::StoreRequired required;
+  required.set_bucket("matrix");
+  required.set_count(blocks);
+  return cluster.on(asker, [&](Store& store) { return store.protection({required}); });
+}
+
 TEST(Repair, LetsOneMinorityAfterAnotherBeLost) {
   for_seeds_with_upkeep(10, [](Cluster& cluster) {
     const auto blocks = cluster.fill("matrix", 12);
@@ -127,9 +134,7 @@ TEST(Repair, ReplacesWhatScrubbingFindsRotten) {
 
 TEST(Repair, ShowsInTheClustersProtection) {
   for_seeds_with_upkeep(3, [](Cluster& cluster) {
-    const auto protection = [&] {
-      return cluster.on(cluster.any(), [](Store& s) { return s.protection(); });
-    };
+    const auto protection = [&] { return protection_of(cluster, cluster.any(), 12); };
     cluster.fill("matrix", 12);
     cluster.destroy(cluster.names("site0"));
     ASSERT_TRUE(world::eventually([&] { return protection().under_protected == 12; }, Seconds(15)));
@@ -140,14 +145,14 @@ TEST(Repair, ShowsInTheClustersProtection) {
     EXPECT_TRUE(after.complete);
     EXPECT_EQ(after.blocks, 12);
     EXPECT_EQ(after.under_protected, 0);
-    EXPECT_GE(after.tolerance, 5);
+    EXPECT_GE(after.tolerance, 7);
   });
 }
 
 TEST(Repair, IsNotReportedDoneByWipedWorkersThatHaveYetToReadTheDirectory) {
   for_seeds(3, {2, 2, 2, 2}, Cluster::Upkeep::on, [](Cluster& cluster) {
     const Names workers = cluster.some(4);
-    const auto protection = [&] { return cluster.on(workers[3], [](Store& s) { return s.protection(); }); };
+    const auto protection = [&] { return protection_of(cluster, workers[3], 12); };
     cluster.fill("matrix", 12);
     ASSERT_TRUE(world::eventually([&] { return protection().complete && protection().blocks == 12; }));
 

@@ -1,0 +1,81 @@
+#include "node/jobs/required_data.hpp"
+
+#include "core/parts.hpp"
+#include "node/jobs/job_board.hpp"
+#include "node/jobs/records.hpp"
+
+namespace farsolve::node {
+namespace {
+
+constexpr Seconds kTablePatience{3};
+
+pb::StoreRequired blocks_of(const std::string& bucket, Index first, Index count) {
+  pb::StoreRequired required;
+  required.set_bucket(bucket);
+  required.set_first(first);
+  required.set_count(count);
+  return required;
+}
+
+pb::StoreRequired blocks_of(const pb::Blob& blob) {
+  pb::StoreRequired required = blocks_of(blob.bucket(), 0, blob.digests_size());
+  *required.mutable_digests() = blob.digests();
+  return required;
+}
+
+std::vector<pb::StoreRequired> required_by(const pb::Job& job) {
+  if (job.input_digest().empty() || job.state() == pb::DELETED) return {};
+  std::vector<pb::StoreRequired> required;
+  if (const auto record = record_on_file(job))
+    required.push_back(blocks_of(record->bucket, record->index, 1));
+  if (job.state() == pb::SOLVED) required.push_back(blocks_of(job.result()));
+  if (control::has_ended(job.state())) return required;
+  const pb::StoredMatrix& matrix = job.matrix();
+  required.push_back(blocks_of(matrix.bucket(), 0, MatrixParts{job.n(), matrix.dtype()}.count()));
+  *required.back().mutable_manifest() = matrix.manifest();
+  required.push_back(blocks_of(matrix.manifest()));
+  required.push_back(blocks_of(job.rhs()));
+  return required;
+}
+
+}  // namespace
+
+RequiredData::RequiredData(control::JobTable& table, const control::Membership& members, store::Store& store)
+    : table_(table), members_(members), store_(store) {}
+
+store::Protection RequiredData::protection(Reading reading) {
+  const auto give_up = [] {
+    sleep_for(kTablePatience);
+    throw Failure(error(Code::unavailable, "the job table does not answer"));
+  };
+  if (!race({[&] { read_changes(reading); }, give_up}))
+    return {.wanted_tolerance = store_.wanted_tolerance()};
+  std::map<std::string_view, const pb::StoreRequired*> by_bucket;  // jobs share matrices
+  for (const auto& [id, of_job] : by_job_) {
+    for (const pb::StoreRequired& required : of_job) by_bucket[required.bucket()] = &required;
+  }
+  std::vector<pb::StoreRequired> all;
+  for (const auto& [bucket, required] : by_bucket) all.push_back(*required);
+  return store_.protection(all);
+}
+
+void RequiredData::read_changes(Reading reading) {
+  const auto turn = one_reader_.acquire();
+  members_.quorum().check().value();
+  // A rebuilt etcd counts its revisions afresh.
+  if (std::exchange(lineage_, members_.lineage()) != members_.lineage())
+    by_job_.clear(), complete_to_ = table_size_ = 0, recent_until_ = now();
+  if (reading == Reading::recent && now() < recent_until_) return;
+  Index created = 0;
+  const auto take = [&](const control::JobChanges& page) {
+    for (const pb::Job& job : page.jobs) {
+      if ((by_job_[job.id()] = required_by(job)).empty()) by_job_.erase(job.id());
+    }
+    created += page.created;
+  };
+  complete_to_ = std::max(complete_to_, table_.peek_changes(complete_to_, take).value());
+  table_size_ += created;
+  recent_until_ = now() + Seconds(table_size_ / JobBoard::kRecordsScannedPerS);
+}
+
+}  // namespace farsolve::node

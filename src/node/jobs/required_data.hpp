@@ -1,0 +1,40 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "control/job_table.hpp"
+#include "control/membership.hpp"
+#include "store/store.hpp"
+
+namespace farsolve::node {
+
+// What the job table says must be in the store: the input of every acknowledged job that has not ended, and
+// the result and the record of every job that has not been deleted.
+class RequiredData {
+ public:
+  // A voter looks at every record to find those that changed. Whoever asks again and again makes do with a
+  // recent reading of a large table.
+  enum class Reading { fresh, recent };
+
+  RequiredData(control::JobTable& table, const control::Membership& members, store::Store& store);
+
+  // How safe it is. Not complete if the job table cannot be read. Waits in a fiber.
+  store::Protection protection(Reading reading = Reading::fresh);
+
+ private:
+  void read_changes(Reading reading);
+
+  control::JobTable& table_;
+  const control::Membership& members_;
+  store::Store& store_;
+  std::string lineage_;
+  std::map<std::string, std::vector<pb::StoreRequired>> by_job_;
+  control::Revision complete_to_ = 0;
+  Index table_size_ = 0;
+  Instant recent_until_;
+  Semaphore one_reader_{1};
+};
+
+}  // namespace farsolve::node
