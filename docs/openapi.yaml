@@ -839,7 +839,7 @@ components:
               disk_free_bytes: {type: integer}
         protection:
           type: object
-          description: Of the blocks that cannot be replaced.
+          description: Of the blocks that the job table says must exist. The figures promise nothing unless they are complete.
           properties:
             summary: {type: string}
             blocks: {type: integer}

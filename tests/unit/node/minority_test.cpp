@@ -102,7 +102,7 @@ TEST_P(Minority, AnAnswerWaitsVisiblyUntilEnoughWorkersAreLiveToKeepIt) {
   });
 }
 
-TEST_P(Minority, ACommitCountsWorkersThatJoinedAfterTheUploadAndThatItsWorkerHasNotHeardOf) {
+TEST_P(Minority, ACommitCountsWorkersThatJoinedAfterTheUpload) {
   cluster.run([&] {
     each(kSevenOthers, &world::Node::crash);
     await_live(9);

@@ -149,7 +149,10 @@ TEST_P(ShownProtection, IgnoresACacheEvenAfterAnOutageOfTheVoters) {
 TEST_P(ShownProtection, IgnoresWhatAnInterruptedPutLeftBesideAResult) {
   cluster.run([&] {
     solve();
-    interrupt_a_put(bucket_name("result", "job"));
+    const std::string bucket = bucket_name("result", "job");
+    interrupt_a_put(bucket);
+    ASSERT_EQ(cluster.at("a1", [&](Worker& w) { return w.store().inventory(bucket); })->size(), 1)
+        << "x alone";
     expect_no_alarm(2);
   });
 }

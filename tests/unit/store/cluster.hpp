@@ -167,6 +167,11 @@ class Cluster {
       for (const auto& entry : cluster.members_) all.push_back(entry.second);
       return all;
     }
+    Status refresh() const override {
+      sleep_for(Seconds(0.05));
+      std::erase(cluster.uninformed, name);
+      return {};
+    }
     Cluster& cluster;
     std::string name;
   };

@@ -117,6 +117,21 @@ TEST(Put, CountsDrainingWorkersAmongAll) {
   });
 }
 
+TEST(Put, ForTheWholeClusterCountsWorkersThatThisOneHasNotHeardOf) {
+  for_seeds(3, [](Cluster& cluster) {
+    const Block block = cluster.block("result", 0);
+    cluster.uninformed = {"w0000"};
+    cluster
+        .on("w0000",
+            [&](Store& store) {
+              return store.for_whole_cluster([&] { store.put(block.id, block.bytes).value(); });
+            })
+        .value();
+    cluster.destroy(cluster.some(7, {"w0000"}));
+    EXPECT_TRUE(cluster.can_read({block}));
+  });
+}
+
 TEST(Put, SaysHowManyWorkersItTakesWhenTooFewAreLive) {
   for_seeds(3, [](Cluster& cluster) {
     cluster.destroy(cluster.some(9));
