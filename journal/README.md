@@ -84,6 +84,8 @@ day, and its figures are of that day too. [The documents](../docs/README.md) des
 - 0040 [Two copies, and one code across all workers](0040-store-code.md)
 - 0041 [Telling a dead holder from a busy one](0041-store-silence.md)
 - 0042 [An inventory without every fragment's digest](0042-store-inventory.md)
+- 0400 [Parity is sized for all the workers](0400-parity-for-all-workers.md)
+- 0402 [Protection is derived from the job table](0402-protection-from-the-job-table.md)
 - 0328 [A false all-clear from the wardens](0328-a-false-all-clear.md)
 - 0342 [Who repairs, who collects, and the wardens' connections](0342-wardens-and-collectors.md)
 - 0340 [Factors go with their matrix](0340-factors-go-with-their-matrix.md)
@@ -171,6 +173,7 @@ day, and its figures are of that day too. [The documents](../docs/README.md) des
 ## Testing
 
 - 0080 [The whole-cluster simulation](0080-simulation.md)
+- 0401 [The simulation wipes those who saw an acknowledgement](0401-wiping-the-witnesses.md)
 - 0090 [An audit that knows only the promises](0090-audit.md)
 - 0140 [Planted bugs on a real cluster](0140-planted-bugs.md)
 - 0326 [A storm that failed by chance](0326-a-storm-that-failed-by-chance.md)

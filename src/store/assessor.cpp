@@ -10,6 +10,8 @@ namespace {
 constexpr Seconds kPatience{1};
 // A bucket of which no piece answers is on nobody's list, so repair does not look at it again.
 constexpr Seconds kLookAgainAfter{30};
+// A cut can come and go without any worker being listed as down.
+constexpr Seconds kSilenceIsBelieved{2};
 constexpr std::size_t kMostUnderway = 128;
 constexpr Bytes kDigestSize = 32;
 
@@ -78,10 +80,13 @@ pb::StoreProtection Assessor::verdict(const pb::StoreRequired& required, std::ui
   const auto known = buckets_.find(required.bucket());
   if (known == buckets_.end() || !known->second.finding) return {};
   const Bucket& bucket = known->second;
+  const Finding& finding = *bucket.finding;
   pb::StoreProtection result = compare(required, bucket);
   // What an earlier survey missed may not have been put yet.
-  if (is_wanting(result) && bucket.finding->began < bucket.required_since) return {};
-  result.set_complete(bucket.finding->membership == membership && bucket.finding->began >= doubted_at_ &&
+  if (is_wanting(result) && finding.began < bucket.required_since) return {};
+  const bool may_have_healed =
+      is_wanting(result) && !finding.all_answered && now() - finding.ended > kSilenceIsBelieved;
+  result.set_complete(finding.membership == membership && finding.began >= doubted_at_ && !may_have_healed &&
                       (bucket.manifest || !required.has_manifest()));
   return result;
 }
@@ -139,7 +144,12 @@ void Assessor::survey_now(const pb::StoreRequired& required) {
 void Assessor::note(const std::string& bucket, const Survey& found, Instant began) {
   std::optional<Finding>& finding = buckets_[bucket].finding;
   if (finding && finding->began > began) return;
-  finding = Finding{began, found.roster->membership_hash(), found.roster->wanted_tolerance(), {}};
+  finding = Finding{began,
+                    now(),
+                    found.answered.size() >= found.roster->live().size(),
+                    found.roster->membership_hash(),
+                    found.roster->wanted_tolerance(),
+                    {}};
   for (const auto& [id, cover] : found.covers) {
     if (!cover.is_readable()) continue;
     finding->readable.push_back({id.index, checksum(id.digest), std::max<Index>(0, cover.tolerance()),

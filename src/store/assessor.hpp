@@ -37,6 +37,8 @@ class Assessor {
   };
   struct Finding {
     Instant began;
+    Instant ended;
+    bool all_answered;  // of the live workers
     std::uint64_t membership;
     Index wanted_tolerance;
     std::vector<Block> readable;  // sorted by index

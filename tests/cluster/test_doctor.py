@@ -26,8 +26,13 @@ def examine(cluster: Cluster, **options: object) -> Json:
     return outcome
 
 
-def wait_until_live(cluster: Cluster, count: int) -> None:
-    wait_until(lambda: sum(node["live"] for node in cluster.ask("cluster")["nodes"]) == count, "the nodes")
+def wait_until_only_down(cluster: Cluster, *names: str) -> None:
+    """Any live worker may be the one that examines."""
+    def agrees(via: str) -> bool:
+        nodes = cluster.ask("cluster", via=via)["nodes"]
+        return {node["name"] for node in nodes if not node["live"]} == set(names)
+
+    wait_until(lambda: all(agrees(via) for via in cluster.workers() if via not in names), "the nodes")
 
 
 @pytest.mark.wan
@@ -49,7 +54,7 @@ def test_each_bad_machine_is_named_for_its_own_trouble(new_cluster: NewCluster) 
     subprocess.run(cluster.inside("site4", ["sh", "-c", setting]), check=True)
     for worker in ("worker2", "worker3", "worker5"):
         wait_until_it_serves(cluster, worker)
-    wait_until_live(cluster, 14)
+    wait_until_only_down(cluster, "worker4", "voter8")
 
     outcome = examine(cluster)
     assert "worker2" in findings(outcome, "disks") & findings(outcome, "kernels")

@@ -149,6 +149,25 @@ TEST(Repair, ShowsInTheClustersProtection) {
   });
 }
 
+TEST(Repair, RaisesNoAlarmForACutThatHasHealed) {
+  for_seeds_with_upkeep(3, [](Cluster& cluster) {
+    cluster.fill("matrix", 12);
+    sleep_for(Seconds(20));  // the put's own alerts are over
+    ASSERT_TRUE(protection_of(cluster, "w0000", 12).complete);
+    cluster.world.partition({"site2", "site3"});
+    const Names sides{"w0000", "w0015"};
+    for (const std::string& name : sides)
+      cluster.on(name, [](Store& s) { return s.reconsider("matrix"), true; });
+    const auto is_alarmed = [&](const std::string& name) {
+      return protection_of(cluster, name, 12).under_protected > 0;
+    };
+    ASSERT_TRUE(world::eventually([&] { return std::ranges::any_of(sides, is_alarmed); }));
+    cluster.world.heal();
+    EXPECT_TRUE(
+        world::eventually([&] { return protection_of(cluster, "w0000", 12).tolerance >= 7; }, Seconds(10)));
+  });
+}
+
 TEST(Repair, IsNotReportedDoneByWipedWorkersThatHaveYetToReadTheDirectory) {
   for_seeds(3, {2, 2, 2, 2}, Cluster::Upkeep::on, [](Cluster& cluster) {
     const Names workers = cluster.some(4);
