@@ -215,9 +215,10 @@ Result<StoredInput> secure_input(store::Store& store, const Directory& directory
 
 Status secure_again(store::Store& store, const Directory& directory, const Submission& submission,
                     const pb::StoredMatrix& stored) {
-  InputCheck check(store, directory, submission);
-  return capture(
-      [&] { side_by_side([&] { check.secure_rhs(); }, [&] { check.secure_matrix_again(stored); }); });
+  return store.for_whole_cluster([&] {
+    InputCheck check(store, directory, submission);
+    side_by_side([&] { check.secure_rhs(); }, [&] { check.secure_matrix_again(stored); });
+  });
 }
 
 }  // namespace farsolve::node
