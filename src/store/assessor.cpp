@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/parts.hpp"
 #include "core/probe.hpp"
 
 namespace farsolve::store {
@@ -13,7 +14,6 @@ constexpr Seconds kLookAgainAfter{30};
 // A cut can come and go without any worker being listed as down.
 constexpr Seconds kSilenceIsBelieved{2};
 constexpr std::size_t kMostUnderway = 128;
-constexpr Bytes kDigestSize = 32;
 
 bool is_wanting(const pb::StoreProtection& protection) {
   return protection.unreadable() + protection.under_protected() > 0;
@@ -129,8 +129,8 @@ void Assessor::survey_now(const pb::StoreRequired& required) {
   const auto read_manifest = [&] {
     if (!required.has_manifest()) return;
     const auto bytes = read_blob_(required.manifest());
-    for (Bytes at = 0; bytes && at < bytes->size(); at += kDigestSize)
-      manifest.push_back(checksum(bytes->view().substr(at, kDigestSize)));
+    if (!bytes) return;
+    for (const Digest& digest : digests_in(bytes->view())) manifest.push_back(checksum(digest));
   };
   Survey found;
   side_by_side(read_manifest,
