@@ -21,7 +21,8 @@ class ProgressWatch {
   bool pause_if_hopeless(const pb::Job& job, const Error& failure, bool isolated);
 
  private:
-  using Mark = std::tuple<int, Index, double, Index>;  // attempts, step, arithmetic, triangular solves
+  // Attempts, step, arithmetic, solved right-hand sides, waits to store x, triangular solves.
+  using Mark = std::tuple<int, Index, double, Index, Index, Index>;
 
   // Since the job last got further than it had ever been.
   struct Standstill {

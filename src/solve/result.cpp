@@ -15,13 +15,21 @@ Digest digest_of(const Buffer& x) {
   return digest.finish();
 }
 
+void wait_and_say_why(Ledger& ledger, Seconds time, const std::string& reason) {
+  pb::Progress& progress = *ledger.job().mutable_progress();
+  progress.set_result_waits(progress.result_waits() + 1);
+  ledger.job().set_reason(reason);
+  ledger.save();
+  sleep_for(time);
+}
+
 Result<pb::Blob> put_when_enough_are_live(store::Store& store, Ledger& ledger, const Buffer& x) {
-  for (;; sleep_for(kShortestWait)) {
+  for (;;) {
     const Status enough = store.check_enough_live(std::min(x.size(), store::kBlobBlockSize));
     if (enough) break;
     probe("solve.result_waits_for_workers");
-    ledger.job().set_reason("the answer waits until it can be stored safely: " + enough.error().message);
-    ledger.save();
+    wait_and_say_why(ledger, kShortestWait,
+                     "the answer waits until it can be stored safely: " + enough.error().message);
   }
   pb::Blob blob;
   const Status stored = store.for_whole_cluster(
@@ -39,12 +47,11 @@ void store_result(const Services& services, Ledger& ledger, const Buffer& x) {
     probe("solve.result_waits_for_disk");
     // A whole copy of a block goes to one worker, however little the others get.
     services.store.make_room(services.store.bytes_per_worker(x.size()) + store::kBlobBlockSize);
-    job.set_reason(
+    wait_and_say_why(
+        ledger, std::exchange(wait, std::min(2 * wait, kLongestWait)),
         fmt::format("x is verified, but the workers' disks have no room for its {:.1f} MB; it is stored when "
                     "other jobs are deleted",
                     double(x.size()) / 1e6));
-    ledger.save();
-    sleep_for(std::exchange(wait, std::min(2 * wait, kLongestWait)));
     blob = put_when_enough_are_live(services.store, ledger, x);
   }
   const Digest digest = digest_of(x);
