@@ -266,8 +266,26 @@ paths:
     parameters: [{$ref: "#/components/parameters/id"}]
     get:
       summary: What each worker computed and transferred for a recent job, as Trace Events for Perfetto.
+      parameters:
+        - name: bins
+          in: query
+          description: >-
+            Gives a summary instead: start_s, end_s, and for each of `workers` the shares of so many equal stretches of
+            time that went into `compute` and into `requests`.
+          schema: {type: integer, minimum: 1, maximum: 1000}
       responses:
         "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/jobs/{id}/logs:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    get:
+      summary: The job's story, from its record and from all workers. Those that are down are named.
+      parameters:
+        - {name: details, in: query, description: "Each worker's own part too. By default, if the job has at most 32.", schema: {type: boolean}}
+      responses:
+        "200":
+          description: The story.
+          content: {application/json: {schema: {$ref: "#/components/schemas/JobLog"}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/jobs/{id}/shares/{user}:
     parameters: [{$ref: "#/components/parameters/id"}, {$ref: "#/components/parameters/user"}]
@@ -355,6 +373,14 @@ paths:
         "200":
           description: The cluster as this worker sees it. Without a quorum, the workers are as last known.
           content: {application/json: {schema: {$ref: "#/components/schemas/ClusterOverview"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/overview/resources:
+    get:
+      summary: Each worker's memory and the links between the sites, some seconds old. Cheap to poll.
+      responses:
+        "200":
+          description: Both lists are empty until the first reading is in.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Resources"}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/overview/jobs:
     get:
@@ -670,7 +696,8 @@ components:
         step: {type: integer}
         steps: {type: integer}
         checkpoint_step: {type: integer}
-        fraction: {$ref: "#/components/schemas/Measure"}
+        fraction: {type: number, nullable: true, description: Of the attempt's arithmetic.}
+        time_fraction: {type: number, description: "Of the attempt's time, as estimated. This is the one for a progress bar."}
         estimated_remaining_s: {$ref: "#/components/schemas/Measure"}
         estimated_start_s: {type: number, nullable: true, description: "While queued: seconds from now."}
         estimated_finish_s: {type: number, nullable: true, description: "While queued or running: seconds from now."}
@@ -748,6 +775,48 @@ components:
               recovery_s: {$ref: "#/components/schemas/Measure"}
               replayed_tiles: {type: integer}
               restored_tiles: {type: integer}
+    JobLog:
+      type: object
+      required: [id, entries, details, truncated, silent_workers]
+      properties:
+        id: {type: string}
+        details: {type: boolean, description: Entries of that level were asked for.}
+        truncated: {type: boolean, description: "Only the workers' latest 10,000 entries are there."}
+        silent_workers: {type: array, items: {type: string}, description: "Down, or silent for 2.5 s."}
+        entries:
+          type: array
+          description: The oldest first.
+          items:
+            type: object
+            required: [time_s, worker, epoch, level, message]
+            properties:
+              time_s: {type: number, description: Unix time.}
+              worker: {type: string, description: Empty for what the job's record says.}
+              epoch: {type: integer, description: Zero if it is of none.}
+              level: {type: string, enum: [detail, info, warning]}
+              message: {type: string}
+    Resources:
+      type: object
+      required: [memory, links]
+      properties:
+        memory:
+          type: array
+          description: Of the workers that answered.
+          items:
+            type: object
+            properties:
+              worker: {type: string}
+              used_bytes: {type: integer, description: Resident.}
+              total_bytes: {type: integer, description: What it may spend on jobs.}
+        links:
+          type: array
+          items:
+            type: object
+            properties:
+              from: {type: string}
+              to: {type: string}
+              round_trip_s: {type: number, nullable: true, description: Null if there was no answer.}
+              bytes_per_s: {type: number, nullable: true, description: What the sites' workers have been sending since the reading before.}
     JobLine:
       type: object
       description: Some of a Job. One that the caller may not read has only the fields before id.
@@ -757,10 +826,12 @@ components:
         state: {type: string}
         phase: {type: string}
         fraction: {$ref: "#/components/schemas/Measure"}
+        time_fraction: {type: number}
         estimated_start_s: {$ref: "#/components/schemas/Measure"}
         estimated_finish_s: {$ref: "#/components/schemas/Measure"}
         started_at_s: {type: number}
         id: {type: string}
+        label: {$ref: "#/components/schemas/Label"}
         reason: {type: string}
         backward_error: {$ref: "#/components/schemas/Measure"}
         warning: {type: string}

@@ -157,6 +157,8 @@ day, and its figures are of that day too. [The documents](../docs/README.md) des
 - 0271 [Reading other people's files](0271-file-formats.md)
 - 0272 [What the doctor measures, and whom it blames](0272-doctor.md)
 - 0280 [The dashboard](0280-the-dashboard.md)
+- 0451 [A job's story is kept as the audit log is, and the coordinator reads memory and links](0451-a-jobs-story.md)
+- 0452 [The progress bar shows time, and an upload is idle if it stores nothing](0452-progress-in-time.md)
 - 0281 [Metrics and logs](0281-metrics-and-logs.md)
 - 0292 [Versions of what nodes keep](0292-data-formats.md)
 - 0293 [When the next node may go](0293-when-the-next-node-may-go.md)

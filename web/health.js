@@ -6,6 +6,7 @@ import {TROUBLES} from "./parts.js";
 
 const STALE_AFTER_S = 7;
 const DISK_WARNING = 0.9;
+const MEMORY_WARNING = 0.95;
 
 const allWorkers = (cluster) => cluster.sites.flatMap((site) => site.workers);
 const inState = (things, state) => things.filter((thing) => thing.state === state).length;
@@ -56,6 +57,15 @@ function diskTile(cluster) {
   return tile("Disk", tone, `${bytes(free)} free`, `of ${bytes(total)}; the fullest is at ${percent(fullest)}`);
 }
 
+function memoryTile(resources) {
+  const workers = resources?.memory ?? [];
+  if (workers.length === 0) return tile("Memory", "unknown", "Unknown", "the workers have not answered yet");
+  const sum = (key) => workers.reduce((total, worker) => total + worker[key], 0);
+  const fullest = Math.max(...workers.map((worker) => worker.used_bytes / worker.total_bytes));
+  return tile("Memory", fullest > MEMORY_WARNING ? "warn" : "good", `${bytes(sum("used_bytes"))} used`,
+    `of ${bytes(sum("total_bytes"))}; the fullest is at ${percent(fullest)}`);
+}
+
 function jobsTile(jobs) {
   if (!jobs) return tile("Jobs", "unknown", "Unknown", "the queue cannot be read from here");
   const lines = jobs.unfinished;
@@ -66,8 +76,9 @@ function jobsTile(jobs) {
     last > 0 && jobs.unlisted === 0 ? `${waiting}; all done in about ${duration(last)}` : waiting);
 }
 
-export function tiles(cluster, jobs) {
-  return html("div.tiles", quorumTile(cluster), workersTile(cluster), protectionTile(cluster), diskTile(cluster), jobsTile(jobs));
+export function tiles(cluster, resources, jobs) {
+  return html("div.tiles", quorumTile(cluster), workersTile(cluster), protectionTile(cluster), diskTile(cluster),
+    memoryTile(resources), jobsTile(jobs));
 }
 
 // Another worker of each site.

@@ -1,9 +1,10 @@
-// One job: its progress, growth, accuracy, attempts and recoveries.
+// One job: its progress, growth, accuracy, attempts and recoveries, with its timeline and its story.
 
 import {html} from "./dom.js";
 import {bytes, count, duration, measure, percent, plural} from "./format.js";
 import {growthPlot} from "./growth.js";
 import {badge, card, hasEnded, meter, nothing, table} from "./parts.js";
+import {storyTable, timelinePlot} from "./story.js";
 
 const EPSILON = 2 ** -52;
 
@@ -15,10 +16,10 @@ function progress(job) {
   const tone = {running: "", solved: "is-good", failed: "is-bad"}[job.state] ?? "is-unknown";
   return html("div.progress",
     html("div.caption",
-      html("span", html("strong", percent(job.fraction)), ` of the arithmetic · step ${count(job.step)} of ${count(job.steps)}`,
+      html("span", html("strong", percent(job.time_fraction)), ` · step ${count(job.step)} of ${count(job.steps)}`,
         !hasEnded(job) && html("span.muted", ` · checkpoint at ${count(job.checkpoint_step)}`)),
       job.estimated_finish_s != null && html("span", `about ${duration(Math.round(job.estimated_finish_s))} left`)),
-    meter(job.fraction, tone));
+    meter(job.time_fraction, tone));
 }
 
 function facts(job) {
@@ -26,6 +27,7 @@ function facts(job) {
   const estimate = (seconds) => `in about ${duration(Math.round(seconds))}`;
   return html("dl.facts",
     fact("System", `n = ${count(job.n)}`, `× ${count(job.rhs_count)}${job.dtype === "complex128" ? ", complex" : ""}`),
+    job.transpose && fact("Equations", job.conjugate ? "Aᴴx = b" : "Aᵀx = b"),
     upload > 0 && fact("Upload", duration(upload)),
     job.stored_at_sites.length > 0 && fact("Saved at", plural(job.stored_at_sites.length, "site")),
     job.estimated_start_s != null && [fact("Starts", estimate(job.estimated_start_s)), fact("Finishes", estimate(job.estimated_finish_s))],
@@ -73,13 +75,29 @@ function recoveries(job) {
       html("td.number", duration(recovery.lost_work_s)), html("td.number", duration(recovery.recovery_s)))));
 }
 
-export function jobCard(id, job, problem, me) {
+const button = (action, label) => html("button", {"data-action": action}, label);
+
+// A running job's is drawn on request, since the workers that send it are busy.
+function timeline(job, drawn) {
+  const buttons = [!hasEnded(job) && button("draw-timeline", "Draw it now"), drawn?.document && button("download-trace", "Download for Perfetto")];
+  return section("timeline", ["Timeline", html("span.buttons", buttons)], timelinePlot(drawn, hasEnded(job) ? "Loading…" : "It is drawn when the job ends."));
+}
+
+function story(told) {
+  const toggle = told?.document && button("toggle-details", told.document.details ? "Hide each worker’s part" : "Show each worker’s part");
+  return section("story", ["Story", toggle], storyTable(told));
+}
+
+export function jobCard(id, job, problem, me, extras) {
   const close = html("a.close", {href: "#/", "aria-label": "Close"}, "✕");
   if (!job) return card("job", id, close, nothing(problem ?? "Loading…"));
   const mayCancel = !hasEnded(job) && (me.admin || job.owner === me.name);
-  return card("job", [html("span.id", job.id), badge(job.state)],
-    [mayCancel && html("button.danger", {"data-action": "cancel", "data-id": job.id}, "Cancel"), close],
+  return card("job", [html("span.id", job.id), badge(job.state), job.label && html("span.label.muted", job.label)],
+    [job.state === "solved" && html("button.primary", {"data-action": "download-x"}, "Download x"),
+      mayCancel && html("button.danger", {"data-action": "cancel", "data-id": job.id}, "Cancel"), close],
     problem && html("p.note.is-warn", `This is out of date. ${problem}`),
+    extras.download?.note && html("p.note.is-plain", extras.download.note),
+    extras.download?.problem && html("p.note.download.is-bad", extras.download.problem),
     job.reason && html("p", {class: `note reason ${job.state === "failed" ? "is-bad" : "is-unknown"}`}, job.reason),
     job.warning && html("p.note.is-warn", job.warning),
     progress(job), facts(job),
@@ -88,5 +106,7 @@ export function jobCard(id, job, problem, me) {
       hasEnded(job) && section("accuracy", "Accuracy", accuracy(job)),
       html("div", {class: `history ${job.attempts.length > 1 ? "long" : hasEnded(job) ? "wide" : ""}`},
         section("attempts", "Attempts", attempts(job)), section("recoveries", "Recoveries", recoveries(job)),
-        !hasEnded(job) && section("accuracy", "Accuracy", accuracy(job)))));
+        !hasEnded(job) && section("accuracy", "Accuracy", accuracy(job)))),
+    job.attempts.length > 0 && timeline(job, extras.timeline),
+    story(extras.story));
 }

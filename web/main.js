@@ -1,20 +1,25 @@
 // Asks the worker for news while the page is in sight, and shows what the address after # selects.
 
 import {html, show} from "./dom.js";
+import {downloadResult, downloadTrace} from "./download.js";
 import {isStale, tiles, warnings} from "./health.js";
 import {jobCard} from "./job.js";
+import {linksCard} from "./links.js";
 import {hasEnded, workersLink} from "./parts.js";
 import {endedCard, queueCard} from "./queue.js";
-import {Refusal, jobPath, request, signIn, signOut, token} from "./session.js";
+import {PATIENCE_WITH_ALL_WORKERS_MS, Refusal, jobPath, request, signIn, signOut, token} from "./session.js";
+import {TIMELINE_BINS} from "./story.js";
 import {sitesCard, workersCard} from "./workers.js";
 
 const POLL_INTERVAL_MS = 2000;
 
 const element = (id) => document.getElementById(id);
-const nothingKnown = () => ({me: null, cluster: null, jobs: null, job: {}, heardAt: 0, problem: null});
+const nothingKnown = () => ({me: null, cluster: null, resources: null, jobs: null, job: {}, heardAt: 0, problem: null});
 
 let known = nothingKnown();
+let extras = {};  // of the selected job, asked for apart from the news: {id, story, timeline, download}
 let showsAllWorkers = false;
+let showsDetails = false;  // of a story
 let round = 0;  // of asking; the answers of an earlier one are dropped
 let timer;
 
@@ -46,13 +51,14 @@ function showFreshness() {
 
 function showPage() {
   showFreshness();
-  const {me, cluster, jobs} = known;
+  const {me, cluster, resources, jobs} = known;
   if (!cluster) return show(element("page"));
   const {jobId, filter} = route();
   const {document: job, problem} = known.job.id === jobId ? known.job : {};
-  const cards = filter !== null ? workersCard(cluster, filter, showsAllWorkers) :
-    [queueCard(jobs, jobId), jobId && jobCard(jobId, job, problem, me), endedCard(jobs, jobId)];
-  show(element("page"), tiles(cluster, jobs), html("div.columns", html("div.stack", cards), sitesCard(cluster)));
+  const cards = filter !== null ? workersCard(cluster, resources, filter, showsAllWorkers) :
+    [queueCard(jobs, jobId), jobId && jobCard(jobId, job, problem, me, extras.id === jobId ? extras : {}), endedCard(jobs, jobId)];
+  show(element("page"), tiles(cluster, resources, jobs),
+    html("div.columns", html("div.stack", cards), html("div.stack", sitesCard(cluster), linksCard(cluster, resources))));
   if (filter !== null && element("filter").value !== filter) element("filter").value = filter;
 }
 
@@ -60,6 +66,7 @@ function askForToken(refusal) {
   ++round;
   signOut();
   known = nothingKnown();
+  extras = {};
   showPage();
   element("cancelling").close();
   element("refusal").textContent = refusal;
@@ -83,11 +90,33 @@ async function newsOfJob(id) {
     refusedAs(({status, message}) => (status >= 500 || status === 429 ? {...earlier, problem: message} : {id, problem: message, settled: true})));
 }
 
+// Every worker may have to be asked for these, so each is asked for once in a stage of the job, unless that fails.
+async function askForExtra(name, suffix, stage) {
+  const mine = extras, earlier = mine[name] ?? {};
+  if (earlier.asking || earlier.stage === stage) return;
+  mine[name] = {...earlier, asking: true};
+  mine[name] = await request(jobPath(mine.id) + suffix, "GET", PATIENCE_WITH_ALL_WORKERS_MS).then(
+    (document) => ({document, stage}),
+    ({status, message}) => ({document: earlier.document, problem: message, stage: status === 404 ? stage : undefined}));
+  showPage();
+}
+
+const askForTimeline = (stage) => askForExtra("timeline", `/timeline?bins=${TIMELINE_BINS}`, stage);
+
+function askForExtras({id, document: job}) {
+  if (extras.id !== id) extras = {id};
+  if (!job) return;
+  const stage = [job.state, job.phase, job.epoch, job.recoveries.length, showsDetails].join();
+  askForExtra("story", `/logs?details=${showsDetails}`, stage);
+  if (hasEnded(job) && job.attempts.length > 0) askForTimeline(job.state);
+}
+
 async function gatherNews() {
   const me = known.me ?? await request("/v1/me");
-  const [cluster, jobs, job] = await Promise.all([
-    request("/v1/overview/cluster"), request("/v1/overview/jobs").catch(refusedAs(() => null)), newsOfJob(route().jobId)]);
-  return {me, cluster, jobs, job, heardAt: Date.now(), problem: null};
+  const ifThere = (path) => request(path).catch(refusedAs(() => null));
+  const [cluster, resources, jobs, job] = await Promise.all([
+    request("/v1/overview/cluster"), ifThere("/v1/overview/resources"), ifThere("/v1/overview/jobs"), newsOfJob(route().jobId)]);
+  return {me, cluster, resources, jobs, job, heardAt: Date.now(), problem: null};
 }
 
 async function poll() {
@@ -99,6 +128,7 @@ async function poll() {
   if (news.status === 401) return askForToken(token() ? news.message : "");
   known = news instanceof Error ? {...known, problem: news.message} : news;
   timer = setTimeout(poll, POLL_INTERVAL_MS);
+  if (known.problem === null) askForExtras(known.job);
   showPage();
 }
 
@@ -107,11 +137,27 @@ async function poll() {
 function startSession(newToken, remember) {
   signIn(newToken, remember);
   known = nothingKnown();
+  extras = {};
   element("token").value = "";
   element("sign-in").hidden = true;
 }
 
+async function download(what, fetchAndSave) {
+  const mine = extras;
+  mine.download = {note: `Fetching ${what}…`};
+  showPage();
+  mine.download = await fetchAndSave(known.job.document).then(() => ({}), ({message}) => ({problem: `Could not save ${what}: ${message}.`}));
+  showPage();
+}
+
 const actions = {
+  "download-x": () => download("x", downloadResult),
+  "download-trace": () => download("the timeline", downloadTrace),
+  "toggle-details"() {
+    showsDetails = !extras.story?.document?.details;
+    askForExtras(known.job);
+  },
+  "draw-timeline": () => askForTimeline(Date.now()),
   "sign-out": () => askForToken(""),
   "show-all"() {
     showsAllWorkers = true;

@@ -4,6 +4,7 @@ import {html} from "./dom.js";
 
 export const TROUBLES = ["down", "straggling", "draining"];  // of workers
 
+export const collator = new Intl.Collator("en", {numeric: true});
 export const jobLink = (id) => `#/jobs/${encodeURIComponent(id)}`;
 export const workersLink = (filter) => `#/workers/${encodeURIComponent(filter)}`;
 export const hasEnded = (job) => ["solved", "failed", "cancelled"].includes(job.state);

@@ -8,7 +8,8 @@ const TICKS_S = [1, 2, 5, 10, 20, 30, 120, 300, 600, 1200, 1800, 3600, 7200, 216
 
 function nameCell(job) {
   if (job.id === undefined) return html("td.muted", "another user’s");
-  return html("td.name", html("a", {href: jobLink(job.id), title: job.id}, job.id));
+  return html("td.name", html("a", {href: jobLink(job.id), title: job.id}, job.id),
+    job.label && html("div.label.muted", {title: job.label}, job.label));
 }
 
 function jobRow(job, selected, ...cells) {
@@ -62,7 +63,7 @@ export function queueCard(jobs, selected) {
   const spans = jobs.unfinished.map((job) => span(job, nowS)).filter(Boolean);
   const scale = timeScale(spans);
   const rows = jobs.unfinished.map((job) => jobRow(job, selected,
-    html("td.number", ["running", "paused"].includes(job.state) && percent(job.fraction)), track(job, nowS, scale),
+    html("td.number", ["running", "paused"].includes(job.state) && percent(job.time_fraction)), track(job, nowS, scale),
     estimateCell(job.estimated_start_s, nowS), estimateCell(job.estimated_finish_s, nowS)));
   return card("queue", "Queue", jobs.unlisted > 0 ? `and ${count(jobs.unlisted)} more` : "times are estimates",
     table(["Job", "State", ">n", ">Done", spans.length > 0 ? axis(scale) : "", ">Starts", ">Finishes"], rows));

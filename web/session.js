@@ -1,6 +1,7 @@
 // The token, and the requests that carry it. There is no cookie, so no other site can act for the user.
 
 const PATIENCE_MS = 5000;
+export const PATIENCE_WITH_ALL_WORKERS_MS = 30000;
 
 export class Refusal extends Error {
   constructor(status, message) {
@@ -22,13 +23,19 @@ export function signOut() {
   localStorage.removeItem("token");
 }
 
-// Throws a Refusal if the worker answers with an error, and something else if it does not answer.
-export async function request(path, method = "GET") {
+// These throw a Refusal if the worker answers with an error, and something else if it does not answer.
+
+async function send(path, options) {
   const headers = token() ? {Authorization: `Bearer ${token()}`} : {};
-  const reply = await fetch(path, {method, headers, cache: "no-store", signal: AbortSignal.timeout(PATIENCE_MS)});
-  const document = await reply.json();
-  if (!reply.ok) throw new Refusal(reply.status, document.message);
-  return document;
+  const reply = await fetch(path, {...options, headers, cache: "no-store"});
+  if (!reply.ok) throw new Refusal(reply.status, (await reply.json()).message);
+  return reply;
 }
+
+export async function request(path, method = "GET", patienceMs = PATIENCE_MS) {
+  return (await send(path, {method, signal: AbortSignal.timeout(patienceMs)})).json();
+}
+
+export const requestBytes = async (path) => (await send(path, {})).arrayBuffer();
 
 export const jobPath = (id) => `/v1/jobs/${encodeURIComponent(id)}`;

@@ -1,14 +1,13 @@
 // The sites with a cell for each worker, and the table of workers.
 
 import {html} from "./dom.js";
-import {count, duration, percent} from "./format.js";
-import {TROUBLES, badge, card, meter, nothing, table, workersLink} from "./parts.js";
+import {bytes, count, duration, percent} from "./format.js";
+import {TROUBLES, badge, card, collator, meter, nothing, table, workersLink} from "./parts.js";
 
 const STATES = [...TROUBLES, "busy", "idle"];  // in the order of their interest
 const MOST_NAMED = 2;
 const MOST_LISTED = 100;
 
-const collator = new Intl.Collator("en", {numeric: true});
 const byName = (a, b) => collator.compare(a.name, b.name);
 const troubleFirst = (a, b) => STATES.indexOf(a.state) - STATES.indexOf(b.state) || byName(a, b);
 
@@ -59,6 +58,8 @@ function workerRow(worker, cluster) {
     html("td", worker.name, worker.name === cluster.coordinator && html("span.muted", " coordinator")), html("td", worker.site),
     html("td", badge(worker.state), worker.paused_s > 0 && html("span.muted", ` ${condition(worker)}`)),
     share(worker.busy), html("td.number", percent(worker.pace)), share(worker.disk_used),
+    html("td.share.memory", worker.memory && html("div", {title: `of ${bytes(worker.memory.total_bytes)}`},
+      meter(worker.memory.used_bytes / worker.memory.total_bytes), bytes(worker.memory.used_bytes))),
     html("td.number", worker.threads), html("td.muted", worker.address));
 }
 
@@ -69,13 +70,14 @@ function matching(workers, filter) {
   return exact.length > 0 ? exact : workers.filter((worker) => words(worker).some((word) => word.includes(filter)));
 }
 
-export function workersCard(cluster, filter, showsAll) {
-  const all = cluster.sites.flatMap(({name, workers}) => workers.map((worker) => ({...worker, site: name})));
+export function workersCard(cluster, resources, filter, showsAll) {
+  const memory = new Map(resources?.memory.map((reading) => [reading.worker, reading]));
+  const all = cluster.sites.flatMap(({name, workers}) => workers.map((worker) => ({...worker, site: name, memory: memory.get(worker.name)})));
   const found = matching(all, filter.trim()).sort(troubleFirst);
   const listed = showsAll ? found : found.slice(0, MOST_LISTED);
   return card(cluster.quorum ? "list" : "list.doubtful", "Workers",
     html("input", {id: "filter", type: "search", placeholder: "Name, site or state", "aria-label": "Filter the workers"}),
     found.length === 0 ? nothing("No worker matches.") :
-      table(["Worker", "Site", "State", "Busy", ">Pace", "Disk used", ">Threads", "Address"], listed.map((worker) => workerRow(worker, cluster))),
+      table(["Worker", "Site", "State", "Busy", ">Pace", "Disk used", "Memory", ">Threads", "Address"], listed.map((worker) => workerRow(worker, cluster))),
     listed.length < found.length && html("button.more", {"data-action": "show-all"}, `Show all ${count(found.length)}`));
 }

@@ -12,7 +12,7 @@ from .case import ROOT
 
 WORKERS = 16
 # Narrow panels make a job of this size last long enough to be looked at.
-RUNNING = {"id": "arch-dam", "panel_width": 16}
+RUNNING = {"id": "arch-dam", "panel_width": 16, "label": "Reservoir full, winter"}
 WAITING = [("bob", "viaduct-wind", "bridge", 5000), ("cleo", "spillway", "dam", 7000),
            ("bob", "pier-4", "bridge", 4000)]
 
@@ -40,6 +40,7 @@ def photograph(cluster: Cluster, browser: Browser, output: Path) -> None:
         browser.photograph(output / "dashboard.png")
     browser.prefer("dark")
     browser.wait_for(".accuracy", "under", timeout_s=300)
+    browser.wait_for(".timeline .lanes")
     browser.photograph(output / "dashboard-dark.png")
 
 

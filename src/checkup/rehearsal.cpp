@@ -4,11 +4,13 @@
 
 #include "checkup/quantile.hpp"
 #include "control/keys.hpp"
+#include "core/buckets.hpp"
 #include "core/probe.hpp"
 
 namespace farsolve::checkup {
 namespace {
 
+constexpr Seconds kStillUpload{3};  // for so long, it stores nothing
 constexpr double kGoodForS = 600, kLongestRehearsalS = 40;
 // Of the workers, that may come or go before a rehearsal is out of date.
 constexpr double kMostChange = 0.1;
@@ -167,12 +169,25 @@ class Director {
   std::vector<Place> places_;
 };
 
+Bytes stored_by(const std::vector<control::Upload>& uploads, store::Store& store) {
+  std::vector<std::string> buckets;
+  for (const control::Upload& upload : uploads) {
+    for (const auto kind : {"matrix", "rhs"}) buckets.push_back(bucket_name(kind, upload.id));
+  }
+  return store.room(buckets).stored;
+}
+
 }  // namespace
 
-bool is_idle(control::JobTable& jobs) {
-  const control::Demand demand = jobs.demand().value();
-  return demand.acknowledged.empty() &&
-         std::ranges::none_of(demand.uploads, control::holds_room, &control::Upload::claim);
+bool is_idle(const solve::Services& services) {
+  const control::Demand before = services.jobs.demand().value();
+  if (!before.acknowledged.empty()) return false;
+  if (std::ranges::none_of(before.uploads, control::holds_room, &control::Upload::claim)) return true;
+  // An abandoned upload holds its room until it expires.
+  const Bytes stored = stored_by(before.uploads, services.store);
+  sleep_for(kStillUpload);
+  const control::Demand after = services.jobs.demand().value();
+  return after.acknowledged.empty() && stored_by(after.uploads, services.store) <= stored;
 }
 
 wire::Rehearsal latest_rehearsal(solve::Services services, control::KeyValue& etcd) {
@@ -185,7 +200,7 @@ wire::Rehearsal latest_rehearsal(solve::Services services, control::KeyValue& et
     const Index workers = std::ranges::count(services.directory.workers(), true, &Member::live);
     const bool fresh = std::abs(time_s - last.measured_at_s()) < kGoodForS &&
                        std::abs(workers - last.workers()) <= kMostChange * double(workers);
-    if (fresh || !is_idle(services.jobs)) return last;
+    if (fresh || !is_idle(services)) return last;
     // Two at once would each see half of the cluster's speed.
     if (std::abs(time_s - last.claimed_at_s()) < kLongestRehearsalS) continue;
     last.set_claimed_at_s(time_s);

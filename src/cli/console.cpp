@@ -1,9 +1,11 @@
 #include "cli/console.hpp"
 
+#include <semaphore.h>
 #include <sys/ioctl.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <csignal>
 #include <mutex>
 #include <thread>
 
@@ -16,6 +18,10 @@ struct Outcome {
   std::mutex mutex;
   bool printed = false;
   Json job = Json::object();
+  // For Ctrl-C.
+  Invocation invocation;
+  std::string advice;
+  bool awaits_interrupt = false;
 };
 
 // Never destroyed, since the timeout may strike while the process exits.
@@ -23,16 +29,26 @@ Outcome& outcome = *new Outcome;
 
 void print_document(const Json& document) { fmt::print("{}\n", client::encode(document, 2)); }
 
-void print_error_once(const Invocation& invocation, const Error& error) {
+void print_error_once(const Invocation& invocation, const Error& error, int exit_code) {
   if (std::exchange(outcome.printed, true)) return;
   fmt::print(stderr, "{}farsolve: {}\n", ::isatty(STDERR_FILENO) ? "\r\033[K" : "", error.message);
   if (!invocation.json) return;
   Json document = outcome.job;
   document["error"] = error.message;
-  document["exit"] = exit_code_of(error.code);
+  document["exit"] = exit_code;
   if (document.value("reason", "").empty()) document["reason"] = error.message;
   print_document(document);
   std::fflush(stdout);
+}
+
+sem_t interrupted;
+
+// The process still dies of the signal, so that a shell's loop ends too.
+void report_interrupt() {
+  while (::sem_wait(&interrupted) != 0) continue;
+  const std::lock_guard lock(outcome.mutex);
+  print_error_once(outcome.invocation, {Code::unavailable, "interrupted; " + outcome.advice}, 128 + SIGINT);
+  std::raise(SIGINT);
 }
 
 std::size_t terminal_width() {
@@ -56,9 +72,11 @@ void remember_job(const Json& job) {
 
 int print_error(const Invocation& invocation, const Error& error) {
   const std::lock_guard lock(outcome.mutex);
-  print_error_once(invocation, error);
+  print_error_once(invocation, error, exit_code_of(error.code));
   return exit_code_of(error.code);
 }
+
+void prepare_for_interrupt(const Invocation& invocation) { outcome.invocation = invocation; }
 
 void enforce_timeout(const Invocation& invocation) {
   if (invocation.timeout_s <= 0) return;
@@ -68,9 +86,24 @@ void enforce_timeout(const Invocation& invocation) {
     if (outcome.printed) return;
     print_error_once(invocation,
                      error(Code::unavailable, "timed out after {} s; it is safe to repeat the command",
-                           invocation.timeout_s));
+                           invocation.timeout_s),
+                     exit_code_of(Code::unavailable));
     std::_Exit(exit_code_of(Code::unavailable));
   }).detach();
+}
+
+void advise_on_interrupt(const std::string& advice) {
+  const std::lock_guard lock(outcome.mutex);
+  outcome.advice = advice;
+  // A second Ctrl-C ends the process at once, and a command in the background goes on ignoring them.
+  struct sigaction action = {};
+  ::sigaction(SIGINT, nullptr, &action);
+  if (action.sa_handler != SIG_DFL || std::exchange(outcome.awaits_interrupt, true)) return;
+  ::sem_init(&interrupted, 0, 0);
+  std::thread(report_interrupt).detach();
+  action.sa_handler = [](int) { ::sem_post(&interrupted); };
+  action.sa_flags = SA_RESTART | SA_RESETHAND;
+  ::sigaction(SIGINT, &action, nullptr);
 }
 
 ProgressBar::ProgressBar() : visible_(::isatty(STDERR_FILENO)) {}

@@ -22,6 +22,11 @@ int print_error(const Invocation& invocation, const Error& error);
 // Ends the process with exit 3 after --timeout, whatever it is doing.
 void enforce_timeout(const Invocation& invocation);
 
+// Once the options are known.
+void prepare_for_interrupt(const Invocation& invocation);
+// From now on, Ctrl-C prints this advice before it ends the process.
+void advise_on_interrupt(const std::string& advice);
+
 // One line on standard error that is redrawn in place. Off a terminal it shows only if FARSOLVE_PROGRESS is
 // set, as a new line each second.
 class ProgressBar {

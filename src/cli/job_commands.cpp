@@ -1,4 +1,4 @@
-// status, wait, result, timeline, cancel, delete and list.
+// status, wait, result, logs, timeline, cancel, delete and list.
 
 #include "cli/report.hpp"
 #include "cli/session.hpp"
@@ -11,6 +11,7 @@ struct Options {
   std::string id;
   std::string output;
   std::vector<std::string> states;
+  bool details = false;
 };
 
 void status(Invocation& invocation, const Options& options) {
@@ -33,6 +34,13 @@ void result(Invocation& invocation, const Options& options) {
   }
   if (job.at("state") == "solved") client::download_result(*cluster, job, output).value();
   report_ending(invocation, job);
+}
+
+void logs(Invocation& invocation, const Options& options) {
+  const std::string target =
+      client::job_path(options.id) + "/logs" + (options.details ? "?details=true" : "");
+  const Json story = connect(invocation)->call({"GET", target}).value();
+  print_outcome(invocation, story, job_log_report(story));
 }
 
 void timeline(Invocation& invocation, const Options& options) {
@@ -79,6 +87,8 @@ void add_job_commands(CLI::App& app, Invocation& invocation) {
   };
   add("status", "Show a job", status);
   add("wait", "Wait until a job has ended", wait);
+  add("logs", "Tell a job's story, from all workers", logs)
+      ->add_flag("--details", options->details, "Show every worker's part even in a job of more than 32");
   for (CLI::App* command : {add("result", "Write a solved job's x", result),
                             add("timeline", "Write what each worker did for a recent job", timeline)}) {
     command->add_option("-o,--output", options->output, "The file to write")->required();

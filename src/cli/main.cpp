@@ -55,6 +55,7 @@ int run(int argc, char** argv) {
         return std::strtod(text.c_str(), nullptr) > 0 ? "" : "give a number of seconds above 0";
       });
   app.parse_complete_callback([&] {
+    prepare_for_interrupt(invocation);
     // A local cluster that is late keeps its own time, so as to be taken down in good order.
     if (!app.got_subcommand("local")) enforce_timeout(invocation);
   });

@@ -1,5 +1,7 @@
 #include "cli/report.hpp"
 
+#include <fmt/chrono.h>
+
 namespace farsolve::cli {
 namespace {
 
@@ -122,6 +124,24 @@ std::string job_report(const Json& job) {
   for (const Json& attempt : job.at("attempts"))
     report += line("attempt", attempt_summary(attempt, text(job, "reason")));
   for (const Json& recovery : job.at("recoveries")) report += line("recovery", recovery_summary(recovery));
+  return report;
+}
+
+std::string job_log_report(const Json& story) {
+  const Json& entries = story.at("entries");
+  std::size_t width = 1;
+  for (const Json& entry : entries) width = std::max(width, text(entry, "worker").size());
+  std::string report;
+  for (const Json& entry : entries) {
+    const double time_s = number_in(entry, "time_s");
+    report += fmt::format("{:%F %T}Z {:>+8.1f} s  {:<{}}  {}{}\n", fmt::gmtime(std::time_t(time_s)),
+                          time_s - number_in(entries.front(), "time_s"), text(entry, "worker"), width,
+                          entry.at("level") == "warning" ? "WARNING: " : "", text(entry, "message"));
+  }
+  if (story.at("truncated")) report += "The workers' earliest lines are left out.\n";
+  if (!story.at("details")) report += "With --details, each worker tells its own part as well.\n";
+  if (const auto silent = story.at("silent_workers").get<std::vector<std::string>>(); !silent.empty())
+    report += fmt::format("Down or silent, so some lines may be missing: {}\n", fmt::join(silent, ", "));
   return report;
 }
 

@@ -15,6 +15,7 @@ std::string line(std::string_view label, const std::string& value);
 double number_in(const client::Json& document, const char* key);
 
 std::string job_report(const client::Json& job);
+std::string job_log_report(const client::Json& story);
 std::string job_list_report(const client::Json& jobs);
 std::string cluster_report(const client::Json& cluster);
 

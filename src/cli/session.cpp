@@ -29,6 +29,13 @@ std::unique_ptr<Failover> connect(const Invocation& invocation) {
   return std::make_unique<Failover>(endpoints, login, Failover::Reach::only_these);
 }
 
+void advise_to_repeat(const std::string& id) {
+  advise_on_interrupt(
+      fmt::format("what was sent is kept for a while. Repeat the command with the same id (--id {}), and it "
+                  "sends only what is missing",
+                  id));
+}
+
 client::UploadObserver show_upload_on(ProgressBar& bar) {
   const Instant started = std::chrono::steady_clock::now();
   return {.on_created = remember_job,
@@ -43,15 +50,33 @@ client::UploadObserver show_upload_on(ProgressBar& bar) {
           .on_waiting = [&bar](const std::string& reason) { bar.say("waiting: " + reason); }};
 }
 
-Json follow(Failover& cluster, const std::string& id) {
+Json follow(Failover& cluster, const std::string& id, const std::string& output) {
+  advise_on_interrupt(
+      fmt::format("job {0} carries on. `farsolve wait {0}` returns to it, `farsolve result {0} -o {1}` then "
+                  "writes x, and `farsolve cancel {0}` stops it",
+                  id, output));
   ProgressBar bar;
+  bool is_down = false;
+  const auto say_down = [&](const std::string& why) {
+    if (!std::exchange(is_down, true))
+      bar.say(fmt::format("waiting for the cluster, after which job {} goes on by itself: {}", id, why));
+  };
+  const auto listening = cluster.on_outage(say_down);
   const auto show = [&](const Json& job) {
     remember_job(job);
+    const bool paused = job.at("state") == "paused";
+    if (paused && job.value("/pause/cause"_json_pointer, "no_quorum") == "no_quorum") {
+      say_down(job.at("reason"));
+    } else if (std::exchange(is_down, false)) {
+      bar.say("the cluster is back");
+    } else if (paused) {
+      bar.say(fmt::format("job {} is paused: {}", id, job.at("reason").get<std::string>()));
+    }
     const std::string phase = job.at("phase");
     const bool running = job.at("state") == "running";
     const bool stepping = running && job.at("steps") != 0;
     bar.show(running && !phase.empty() ? phase : job.at("state").get<std::string>(),
-             number_in(job, "fraction"), running ? number_in(job, "estimated_remaining_s") : 0,
+             job.value("time_fraction", 0.0), running ? number_in(job, "estimated_remaining_s") : 0,
              stepping ? fmt::format("step {} of {}", number_in(job, "step"), number_in(job, "steps"))
                       : job.at("reason").get<std::string>());
   };

@@ -13,10 +13,12 @@ std::string config_file();
 // Its cluster, or only the worker that --via does.
 std::unique_ptr<client::Failover> connect(const Invocation& invocation);
 
+// For Ctrl-C during this job's upload.
+void advise_to_repeat(const std::string& id);
 client::UploadObserver show_upload_on(ProgressBar& bar);
 
-// Waits, with a progress bar, until the job has ended.
-Json follow(client::Failover& cluster, const std::string& id);
+// Waits, with a progress bar, until the job has ended. It says when the cluster is down.
+Json follow(client::Failover& cluster, const std::string& id, const std::string& output = "x.npy");
 
 // Prints the job. Unless it is solved, the command exits with 1.
 void report_ending(Invocation& invocation, const Json& job);

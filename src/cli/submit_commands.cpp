@@ -41,6 +41,7 @@ struct Options {
 Json acknowledge(client::Failover& cluster, const Options& options, const RowSource* a, const RowSource& b) {
   ProgressBar bar;
   const std::string id = options.id.value_or(client::generate_job_id());
+  advise_to_repeat(id);
   if (!options.id) bar.say("job " + id);
   remember_job({{"id", id}});
   const client::Submission submission{.id = id,
@@ -94,7 +95,7 @@ void solve(Invocation& invocation, const Options& options) {
   const std::string id = acknowledge(*cluster, options, input.a.get(), *input.b).at("id");
   // Once the job is acknowledged, no outage is a reason to give up.
   for (;;) {
-    const Json job = follow(*cluster, id);
+    const Json job = follow(*cluster, id, options.output);
     const Status written =
         job.at("state") == "solved" ? client::download_result(*cluster, job, output) : Status();
     if (!written && written.error().code == Code::unavailable) continue;
@@ -144,6 +145,7 @@ void choose_generated_rows(const Invocation& invocation, const Options& options,
 
 void upload(Invocation& invocation, const Options& options) {
   if (options.files.empty() == options.example.empty()) misuse("give either a file of rows or --example");
+  advise_to_repeat(*options.id);
   client::RowUpload upload{.id = *options.id, .only_missing = options.only_missing, .user = options.user};
   std::unique_ptr<RowSource> file;
   std::optional<client::GeneratedRows> generated;
@@ -260,8 +262,9 @@ void add_submit_commands(CLI::App& app, Invocation& invocation) {
   CLI::App& solving = add("solve", "Submit a system, wait for it and write x", solve);
   add_input_options(solving, *options);
   solving
-      .add_option("-o,--output", options->output,
-                  "Where to write x; the ending .h5, .mat, .mtx or .bin chooses another format than .npy")
+      .add_option(
+          "-o,--output", options->output,
+          "Where to write x; the ending .csv, .txt, .h5, .mat, .mtx or .bin chooses another format than .npy")
       ->required();
 
   add_input_options(add("submit", "Upload a system and return once it is acknowledged", submit), *options);

@@ -23,6 +23,7 @@ constexpr Seconds kPinnedHealthPatience{20};
 // it starts 4.5 s later, so this outlasts an election. Longer when it would cut short what has begun.
 constexpr Seconds kOutagePatience{6};
 constexpr Seconds kOutagePatienceUnderWay{20};
+constexpr Seconds kOutageWorthMentioning{3};
 // For a request that keeps failing although there is a quorum.
 constexpr Seconds kRetryPatience{45};
 // For a worker that is healthy and still does not answer.
@@ -69,6 +70,7 @@ Result<Json> Failover::call(const Request& request, const Endpoint& preferred) {
     if (!failing_since) failing_since = now();
     if (choice.outage) {
       outage_since = std::min({outage_since, started, now() - *choice.outage});
+      if (on_outage_ && now() - outage_since > kOutageWorthMentioning) on_outage_(answer.error().message);
       if (now() - outage_since > (under_way_ ? kOutagePatienceUnderWay : kOutagePatience)) return answer;
     } else {
       outage_since = Instant::max();
@@ -78,6 +80,11 @@ Result<Json> Failover::call(const Request& request, const Endpoint& preferred) {
     if (failures > 0 || now() - started > kSilenceBeforeHealthCheck) look_again();
     std::this_thread::sleep_for(Seconds(0.05) * std::min<Index>(failures, 10));
   }
+}
+
+std::shared_ptr<void> Failover::on_outage(std::function<void(const std::string& why)> observer) {
+  on_outage_ = std::move(observer);
+  return {nullptr, [this](void*) { on_outage_ = nullptr; }};
 }
 
 void Failover::look_again() {

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <deque>
+#include <functional>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -29,6 +30,9 @@ class Failover {
   Result<Json> call(const Request& request, const Endpoint& preferred = {});
   // Makes the next call look afresh for a worker that has a quorum.
   void look_again();
+  // While the result lives, a call tells `observer` why it has been kept waiting by an outage for some
+  // seconds, each time that it tries again. For a client with one thread.
+  [[nodiscard]] std::shared_ptr<void> on_outage(std::function<void(const std::string& why)> observer);
   // How often it has looked and found none.
   Index outages_seen() const { return outages_seen_; }
 
@@ -61,6 +65,7 @@ class Failover {
   const Reach reach_;
   std::atomic<bool> under_way_ = false;  // some call has succeeded
   std::atomic<Index> outages_seen_ = 0;
+  std::function<void(const std::string&)> on_outage_;
   std::mutex mutex_;
   std::deque<Worker> workers_;
   std::deque<std::pair<Address, std::unique_ptr<Connection>>> idle_;

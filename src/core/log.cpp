@@ -7,6 +7,8 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "core/fiber.hpp"
+
 namespace farsolve {
 namespace {
 
@@ -60,6 +62,7 @@ void JobLog::write(spdlog::level::level_enum level, const std::string& message) 
   writer = this;
   spdlog::log(level, "{}", message);
   writer = nullptr;
+  if (in_fiber() && this_runtime().on_job_log) this_runtime().on_job_log(*this, level, message);
 }
 
 std::string log_subject() {

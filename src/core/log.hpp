@@ -7,11 +7,17 @@
 
 #include "core/units.hpp"
 
-// A node's log. Most lines go straight to spdlog; those about a job go through a JobLog.
+// A node's log. Most lines go straight to spdlog; those about a job go through a JobLog, and so also
+// into the story that `farsolve logs` tells to whoever may read the job.
 namespace farsolve {
 
 // Logs with the job and, unless it is zero, the epoch as fields: JobLog{id, epoch}.warn("...").
 struct JobLog {
+  // For what each of a job's workers has to say. It is only in the story.
+  template <class... Values>
+  void detail(fmt::format_string<Values...> format, Values&&... values) const {
+    write(spdlog::level::debug, fmt::format(format, std::forward<Values>(values)...));
+  }
   template <class... Values>
   void info(fmt::format_string<Values...> format, Values&&... values) const {
     write(spdlog::level::info, fmt::format(format, std::forward<Values>(values)...));

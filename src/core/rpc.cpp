@@ -120,10 +120,18 @@ struct Rpc::State {
   std::map<TypeId, Subscribers<Listener>> listeners = {};
   Subscribers<std::function<void(const Address&)>> loss_listeners = {};
   std::map<Address, Instant> lost_at = {};
+  std::map<Address, Bytes> sent_to = {};
+
+  static Bytes size_of(const Packet& packet) { return std::ssize(packet.header) + packet.payload.size(); }
+
+  void send(const Address& to, Packet packet, Priority priority) {
+    sent_to[to] += size_of(packet);
+    if (network) network->send(to, std::move(packet), priority);
+  }
 
   void send(const Address& to, Packet packet) {
-    const bool small = std::ssize(packet.header) + packet.payload.size() <= kLargestUrgent;
-    if (network) network->send(to, std::move(packet), small ? Priority::urgent : Priority::bulk);
+    const bool small = size_of(packet) <= kLargestUrgent;
+    send(to, std::move(packet), small ? Priority::urgent : Priority::bulk);
   }
 
   void receive(const Address& from, Packet packet) {
@@ -221,6 +229,11 @@ Rpc::~Rpc() {
 
 const Address& Rpc::address() const { return state_->network->address(); }
 
+Bytes Rpc::bytes_sent_to(const Address& peer) const {
+  const auto sent = state_->sent_to.find(peer);
+  return sent == state_->sent_to.end() ? 0 : sent->second;
+}
+
 Rpc::Registration Rpc::keep_connections() { return state_->network->keep_connections(); }
 
 bool Rpc::parse(std::string_view bytes, AnyMessage& message) {
@@ -270,7 +283,7 @@ Result<Buffer> Rpc::exchange(const Address& to, TypeId type, const AnyMessage& r
 
 void Rpc::send_one_way(const Address& to, TypeId type, const AnyMessage& message, Buffer payload,
                        Priority priority) {
-  state_->network->send(to, {Envelope{Kind::one_way, type}.around(message), std::move(payload)}, priority);
+  state_->send(to, {Envelope{Kind::one_way, type}.around(message), std::move(payload)}, priority);
 }
 
 }  // namespace farsolve

@@ -31,6 +31,8 @@ class Rpc {
   ~Rpc();
 
   const Address& address() const;
+  // Since this node started.
+  Bytes bytes_sent_to(const Address& peer) const;
 
   // Each call runs in a fiber of its own. A Failure thrown by the handler becomes the caller's Error.
   template <class Request, class Reply>

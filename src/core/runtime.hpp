@@ -2,10 +2,13 @@
 
 #include <cstdint>
 #include <functional>
+#include <string>
 
 #include "core/units.hpp"
 
 namespace farsolve {
+
+struct JobLog;
 
 enum class Lane {
   compute,  // the worker's configured threads: kernels only
@@ -38,6 +41,9 @@ class Runtime {
 
   // Runs `work` on one of the lane's threads, then `done` on the loop.
   virtual void offload(Lane lane, Callback work, Callback done) = 0;
+
+  // If set, it is given every line that this node's fibers write to a JobLog. The level is spdlog's.
+  std::function<void(const JobLog&, int level, const std::string& message)> on_job_log;
 
  private:
   Seconds clock_correction_{0};

@@ -84,8 +84,11 @@ class Coordinator {
     Plan plan = fresh ? start(ledger, *fresh, crew, input)
                       : plan_recovery(services_, job, crew, ledger.layout(), ledger.checkpoint(),
                                       std::exchange(carried_.paces, {}));
-    JobLog{job_id_, ledger.epoch()}.info("Attempt {}, {} workers, from step {}", job.attempts_size(),
-                                         crew.size(), plan.log.steps());
+    JobLog{job_id_, ledger.epoch()}.info(
+        "Attempt {}, {} workers, from step {} of {}: {} with panel width {}{}", job.attempts_size(),
+        crew.size(), plan.log.steps(), ledger.layout().steps(),
+        pb::Precision_Name(ledger.attempt().precision()), ledger.attempt().panel_width(),
+        ledger.attempt().reused_factors() ? ", and an earlier job's factors" : "");
 
     EpochRun run(services_, ledger, crew, input, std::move(plan), carried_);
     std::visit([&](const auto& ending) { conclude(ledger, ending); }, run.run());

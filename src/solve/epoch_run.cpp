@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/log.hpp"
 #include "numeric/transposed_system.hpp"
 #include "solve/checks.hpp"
 #include "solve/rounding.hpp"
@@ -103,6 +104,7 @@ void EpochRun::update_record() {
   tracker_.update_record();
   if (carried_.rhs) carried_.rhs->add_to(*ledger_.job().mutable_progress());
   ledger_.job().mutable_progress()->set_triangular_solves(system_.solves());
+  progress_clock_.update(ledger_.job());
   pb::Timing& timing = *ledger_.job().mutable_timing();
   const double elapsed = (now() - std::exchange(clock_, now())).count();
   const std::string& phase = ledger_.job().progress().phase();
@@ -115,6 +117,7 @@ void EpochRun::update_record() {
 void EpochRun::enter_phase(const char* phase) {
   update_record();
   ledger_.job().mutable_progress()->set_phase(phase);
+  JobLog{ledger_.job().id(), ledger_.epoch()}.info("Now {}", phase);
 }
 
 EpochRun::Ending EpochRun::work() {

@@ -9,6 +9,7 @@
 #include "solve/recollection.hpp"
 #include "solve/right_hand_sides.hpp"
 #include "solve/spread_system.hpp"
+#include "solve/time_left.hpp"
 #include "solve/tracker.hpp"
 
 namespace farsolve::solve {
@@ -67,6 +68,7 @@ class EpochRun {
   const Plan plan_;
   Carried& carried_;
   Tracker tracker_;
+  ProgressClock progress_clock_;
   Pacer pacer_;
   SpreadSystem system_;
   std::optional<numeric::Certificate> certificate_;

@@ -1,7 +1,6 @@
 #include "solve/shift.hpp"
 
-#include <spdlog/spdlog.h>
-
+#include "core/log.hpp"
 #include "solve/handover.hpp"
 
 namespace farsolve::solve {
@@ -33,6 +32,10 @@ Shift::Shift(const Services& services, std::shared_ptr<Factors> factors, wire::P
   driver_ = std::make_unique<EngineDriver>(services, peers_, *factors_, plan_, timeline, turns);
   snapshotter_ =
       std::make_unique<Snapshotter>(services, peers_, *factors_, plan_, *driver_, std::move(saved));
+  JobLog{plan_.job_id(), epoch()}.detail(
+      "Holds {} tiles of {:.1f} MB in all, {} of them to be loaded and {} restored, and reads {} parts of A",
+      factors_->shard.tiles.size(), double(factors_->bytes()) / 1e6, prepared_.empty_size(),
+      prepared_.restored_size(), plan_.parts_size());
 }
 
 Shift::~Shift() {
@@ -43,6 +46,9 @@ Shift::~Shift() {
   changed_.wait([this] { return handlers_ == 0; });
   factors_->last_used = now();
   trim_warm_memory(*factors_);
+  JobLog{plan_.job_id(), epoch()}.detail(
+      "Left the epoch, after {:.3g} Gflop in {:.2f} s, and {:.1f} MB to and from other sites",
+      driver_->timed_flops() / 1e9, driver_->timed().count(), double(peers_.wan_bytes()) / 1e6);
 }
 
 void Shift::run(const std::function<void()>& handler) {
@@ -72,7 +78,8 @@ wire::Pulse Shift::poll(const wire::Poll& request) {
   driver_->progress().wait_for(interval, [&] { return driver_->finished() && !request.seen_finished(); });
   // The coordinator then goes on without this worker, as after a crash.
   if (const Status& status = driver_->status(); !status) {
-    spdlog::error("epoch {} cannot go on here: {}", epoch(), status.error().message);
+    JobLog{plan_.job_id(), epoch()}.write(spdlog::level::err,
+                                          "The epoch cannot go on here: " + status.error().message);
     status.value();
   }
 

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <set>
 
+#include "core/log.hpp"
 #include "solve/cost.hpp"
 #include "solve/effort_meter.hpp"
 #include "solve/growth_curve.hpp"
@@ -116,6 +117,9 @@ void Tracker::record_recovery(const Fault& fault, const std::vector<wire::TileSt
   recovery.set_resumed_from_step(log_.steps());
   recovery.set_replayed_tiles(std::ssize(restarted));
   recovery.set_lost_work_s(fault.unnoticed.count() + (rate > 0 ? redone / rate : 0));
+  JobLog{job.id(), ledger_.epoch()}.info(
+      "Resuming from step {} after a fault ({}): {} tiles are replayed, and {:.1f} s of work is lost",
+      log_.steps(), fault.cause, restarted.size(), recovery.lost_work_s());
 }
 
 void Tracker::update_record() {

@@ -91,6 +91,7 @@ def test_a_system_is_solved_as_the_specification_says(api: Api) -> None:
     api.ok("POST", "/v1/jobs/{id}/commit", submission)
     wait_until(lambda: api.ok("GET", "/v1/jobs/{id}", wait_s=5)["state"] == "solved", "the answer")
     assert np.allclose(a @ np.frombuffer(api.ok("GET", "/v1/jobs/{id}/result")), b)
+    assert api.ok("GET", "/v1/jobs/{id}/logs")["entries"]
     assert api.put("matrix", 0, parts[0], 70)[0] == 409
     assert api.id in [job["id"] for job in api.ok("GET", "/v1/jobs")["jobs"]]
     api.ok("POST", "/v1/jobs/{id}/cancel")
@@ -101,6 +102,7 @@ def test_a_system_is_solved_as_the_specification_says(api: Api) -> None:
 def test_the_cluster_is_described_as_the_specification_says(api: Api) -> None:
     assert api.ok("GET", "/v1/health")["quorum"]
     assert len(api.ok("GET", "/v1/cluster")["sites"]) == 4
+    assert len(wait_until(lambda: api.ok("GET", "/v1/overview/resources")["links"], "a reading")) == 12
     assert len(api.ok("GET", "/v1/doctor")["links"]) == 12
     assert api.call("POST", "/v1/workers/{name}/drain", name="nobody")[0] == 404
     assert api.call("DELETE", "/v1/workers/{name}", name="worker1")[0] == 409

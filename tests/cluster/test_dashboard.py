@@ -1,13 +1,17 @@
 """The dashboard, in Chromium, on real clusters."""
 
+import json
 import uuid
 from collections.abc import Iterator
+from pathlib import Path
 
+import numpy as np
 import pytest
 from common import Example, NewCluster
 
-from farsolve_lab import Cluster, wait_until
+from farsolve_lab import Cluster, System, wait_until
 from farsolve_lab.browser import Browser
+from farsolve_lab.system import Array
 from farsolve_machines.pauses import slowed
 
 MARKUP = "<img src=x onerror=\"document.title='injected'\">"
@@ -92,14 +96,15 @@ def test_a_user_sees_and_cancels_their_own_jobs_and_only_the_places_of_others(
 def test_markup_in_ids_and_reasons_is_only_ever_text(cluster: Cluster, browser: Browser,
                                                      example: Example) -> None:
     user = new_user(cluster)
-    user.solve(example("random", 200), id="plain")
+    user.solve(example("random", 200), id="plain", label=MARKUP)
     sign_in(browser, user)
     browser.go("/jobs/" + MARKUP)
     browser.wait_for(".job h2", MARKUP)
     # The service accepts no such id, so it is put into the replies on their way.
-    rewrite_replies(browser, f"(key, text) => /^(id|reason|detail|name)$/.test(key) ? {MARKUP!r} : text")
+    rewrite_replies(browser, f"(key, text) => /^(id|reason|detail|name|message)$/.test(key) ?"
+                             f" {MARKUP!r} : text")
     browser.go("/jobs/plain")
-    for place in (".ended td.name", ".job .reason", ".attempts td", ".site"):
+    for place in (".ended td.name", ".job .reason", ".attempts td", ".site", ".job .label", ".story td"):
         browser.wait_for(place, MARKUP)
     assert not browser.texts("main img") and browser.driver.title == "farsolve" and not browser.errors()
 
@@ -107,6 +112,54 @@ def test_markup_in_ids_and_reasons_is_only_ever_text(cluster: Cluster, browser: 
     assert refusal == "TypeError"
     browser.run("fetch('https://example.org/').catch(() => {})")
     wait_until(lambda: any("connect-src" in error for error in browser.errors()), "the policy to refuse")
+
+
+@pytest.mark.parametrize("b", [np.ones(120), np.full((120, 3), 1 + 2j)], ids=["vector", "complex columns"])
+def test_a_solved_job_has_its_label_story_and_timeline_and_x_can_be_downloaded(
+        cluster: Cluster, browser: Browser, scratch: Path, b: Array) -> None:
+    user, system = new_user(cluster), System.of(scratch, np.random.default_rng(1).random((120, 120)), b)
+    job = user.solve(system, id="job", label="Spillway, flood 2", panel_width=8)
+    sign_in(browser, user)
+    browser.wait_for(".ended td.name", "job Spillway, flood 2")
+    browser.click(".ended td.name a")
+    browser.wait_for(".story tr", f"{job['coordinator']} Attempt 1")
+    browser.wait_for(".story tr", "Solved, with a backward error")
+    browser.click("[data-action=toggle-details]")
+    browser.wait_for(".story tr", "Holds")
+    browser.wait_for(".timeline .lanes", "worker")
+    assert browser.run("return [...document.querySelectorAll('.lane .requests')]"
+                       ".some((path) => path.getBBox().height > 0)")
+    trace = browser.download("[data-action=download-trace]", scratch / "job-trace.json")
+    assert json.loads(trace.read_text())["traceEvents"]
+    x = browser.download("[data-action=download-x]", scratch / "job-x.npy")
+    np.testing.assert_array_equal(np.load(x), np.load(system.x), strict=True)
+
+    browser.run("Response.prototype.arrayBuffer = async () => new ArrayBuffer(8)")
+    browser.click("[data-action=download-x]")
+    browser.wait_for(".note.download", "damaged")
+    assert len(list(scratch.glob("job-x*"))) == 1
+
+
+@pytest.mark.wan
+def test_each_workers_memory_and_the_links_between_sites_are_shown_as_they_are(
+        new_cluster: NewCluster, browser: Browser, example: Example) -> None:
+    cluster = new_cluster(workers=4, rtt_ms=60)
+    cluster.submit(example("random", 1500), id="job", panel_width=1)
+    sign_in(browser, cluster, "worker1")
+    browser.wait_for(".tile.memory", "MB used")
+    browser.wait_for(".links td[title='from site2 to site3']", "kB/s")
+    assert all(float(text.split()[0]) >= 60 for text in browser.texts(".links td[title]"))
+    browser.click(".queue td.name a")
+    browser.click("[data-action=draw-timeline]")
+    browser.wait_for(".timeline .lanes", "worker")
+
+    browser.go("/workers/worker2")
+    browser.wait_for(".list td.memory", "MB")
+    pages = int(Path(f"/proc/{cluster.node('worker2').pid}/statm").read_text().split()[1])
+    assert float(browser.texts(".list td.memory")[0].split()[0]) == pytest.approx(pages * 4096e-6, rel=0.3)
+    cluster.cut("site3")
+    browser.wait_for(".links td[title='from site2 to site3']", "silent")
+    browser.wait_for(".links td[title='from site1 to site2']", "ms")
 
 
 def test_trouble_among_a_thousand_workers_is_named_and_found(cluster: Cluster, browser: Browser) -> None:

@@ -1,5 +1,6 @@
 """`farsolve doctor` with planted troubles. A busy machine may add slowness, but cannot hide any."""
 
+import itertools
 import subprocess
 import time
 from pathlib import Path
@@ -87,3 +88,15 @@ def test_a_running_job_is_spared_unless_forced_and_survives_even_that(
     assert not gentle["thorough"] and all(link["bytes_per_s"] is None for link in gentle["links"])
     assert examine(cluster, force=True)["median"]["fp64_flops_per_s"] > 0
     assert not cluster.finish("job", system)["recoveries"]
+
+
+def test_an_abandoned_upload_does_not_keep_speeds_from_being_measured_but_a_live_one_does(
+        new_cluster: NewCluster, example: Example) -> None:
+    cluster = new_cluster(workers=2, sites=2)
+    cluster.ask("upload", example("random", 100).a, id="abandoned", n=100)
+    assert examine(cluster)["thorough"]
+
+    doctor = cluster.start("doctor", json=True)
+    for seed in itertools.takewhile(lambda _: not doctor.done, itertools.count()):
+        cluster.ask("upload", example="random", seed=seed, id="live", n=100)
+    assert not doctor.wait().json["thorough"]

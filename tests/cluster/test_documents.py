@@ -169,6 +169,11 @@ def code_of(page: str) -> str:
     return "".join(block.text for block in blocks(page) if block.mark in ("sh", "python"))
 
 
+def test_no_two_pages_use_one_job_id_since_a_reader_may_follow_both_on_one_cluster() -> None:
+    ids = [id for page in PAGES for id in set(re.findall(r'(?:--id | id=")([\w-]+)', code_of(page)))]
+    assert [id for id in ids if ids.count(id) > 1] == []
+
+
 WITH_OWN_CLUSTER = [page for page in PAGES if "farsolve local up" in code_of(page)]
 
 

@@ -136,6 +136,8 @@ def test_other_software_reads_x_in_each_format(cluster: Cluster, a: Array, b: Ar
         "y.h5:results/u,order=F": lambda: h5py.File("y.h5")["results/u"][()].T,
         "x.mat:u": lambda: hdf5storage.loadmat("x.mat")["u"],
         "x.mtx": lambda: scipy.io.mmread("x.mtx"),
+        "x.csv": lambda: np.loadtxt("x.csv", x.dtype, delimiter=","),
+        "x.txt": lambda: np.loadtxt("x.txt", x.dtype),
         "x.bin:order=C": lambda: np.fromfile("x.bin", x.dtype).reshape(x.shape),
         "x.raw:order=F": lambda: np.fromfile("x.raw", x.dtype).reshape(x.shape, order="F")}
     for name, read in readers.items():
@@ -149,6 +151,7 @@ def test_x_never_replaces_a_file_that_holds_other_datasets(cluster: Cluster) -> 
     save_hdf5("m.h5", REAL)
     assert "holds 'model/K'" in refusal(cluster, "m.h5", x_name="m.h5:x")
     assert "order=C" in refusal(cluster, "m.h5", x_name="x.bin")
+    assert "choose .npy" in refusal(cluster, "m.h5", x_name="x.npz")
     for _ in range(2):
         cluster.ask("solve", "m.h5", "b.npy", "-o", "x.h5", id=job_for(REAL, B))
 

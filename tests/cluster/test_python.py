@@ -316,3 +316,18 @@ def test_bad_input_without_an_id_leaves_nothing_to_fill_a_quota(cluster: Cluster
 def test_help_shows_a_signature_that_fits_a_few_lines() -> None:
     assert len(str(inspect.signature(farsolve.solve))) < 300
     assert len(str(inspect.signature(farsolve.Job.solve))) < 300
+
+
+def test_a_job_survives_pickling_without_its_token_and_says_whether_it_is_done(
+        cluster: Cluster, scratch: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    a, b = random_system()
+    user = cluster.add_user("u" + new_id()[:8])
+    job = farsolve.Client(user.config).submit(a, b, label="pickled", panel_width=1)
+    assert not job.done()
+    pickled = pickle.dumps(job)
+    assert user.token.encode() not in pickled
+    assert_solves(pickle.loads(pickled).result(), a, b)
+    assert job.done() and job.logs()[0]["message"].startswith("The upload began")
+
+    monkeypatch.setenv("FARSOLVE_CONFIG", str(user.config.rename(scratch / "elsewhere.toml")))
+    assert pickle.loads(pickled).status().label == "pickled"

@@ -83,7 +83,8 @@ def test_another_user_s_job_looks_exactly_like_none(cluster: Cluster, example: E
         digest = hashlib.sha256(row).hexdigest()
         reuse = {"n": 60, "matrix_of": f"{name}/{job}", "rhs_parts": [digest]}
         replies = [bob.request(method, path + tail, {"n": 60}) for method, tail in [
-            ("GET", ""), ("GET", "/parts"), ("GET", "/result"), ("GET", "/timeline"), ("PUT", ""),
+            ("GET", ""), ("GET", "/parts"), ("GET", "/result"), ("GET", "/timeline"), ("GET", "/logs"),
+            ("PUT", ""),
             ("GET", "/overview"),
             ("DELETE", ""), ("POST", "/cancel"), ("POST", "/commit"), ("PUT", "/shares/everyone")]]
         replies += [bob.request("PUT", f"{path}/rhs/0?n=60&sha256={digest}", row),

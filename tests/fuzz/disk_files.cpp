@@ -100,8 +100,9 @@ void use_audit_log(world::Node& node, Choices& choices) {
   node.disk().write("audit/" + ring, 0, {lines}, Reuse::soon).value();
 
   const Alone directory;
-  node::AuditLog log(node.runtime(), node.rpc(), node.disk(), directory);
-  log.note({.user = "alice", .request = "POST /v1/jobs", .changes = true});
+  node::ClusterLog log(node.runtime(), node.rpc(), node.disk(), directory);
+  node::AuditLog audit(log);
+  audit.note({.user = "alice", .request = "POST /v1/jobs", .changes = true});
   const std::vector<std::string> entries = log.read(query).entries;
   require(!entries.empty(), "what is in a file does not hide a new entry");
   require(nlohmann::json::accept(fmt::format("[{}]", fmt::join(entries, ","))), "the entries are JSON");

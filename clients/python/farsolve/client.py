@@ -8,10 +8,10 @@ from urllib.parse import urlencode
 import numpy as np
 from numpy.typing import DTypeLike
 
-from .config import PathLike, read_config
+from .config import PathLike
 from .deadline import Deadline
 from .errors import InvalidInput, concerning
-from .failover import Failover, Json
+from .failover import Json
 from .inputs import Matrix, Numbers, on_stored_matrix, open_share, open_system
 from .job import Job, Precision, Session, acknowledge, job_options
 from .progress import ProgressBar
@@ -25,8 +25,8 @@ class Client:
 
     def __init__(self, config: PathLike | None = None, *, via: str | None = None,
                  progress: bool | None = None) -> None:
-        self._cluster = Failover(read_config(config, via), pinned=via is not None)
-        self._session = Session(self._cluster, progress)
+        self._session = Session(config, via, progress)
+        self._cluster = self._session.cluster
 
     def solve(self, a: Matrix, b: Numbers, *, id: str | None = None, precision: Precision = "auto",
               panel_width: int | None = None, transpose: bool = False, conjugate: bool = False,

@@ -22,6 +22,7 @@ class Config:
     endpoints: list[Endpoint]
     tls: ssl.SSLContext | None
     token: str | None = field(repr=False)
+    file: str = ""  # absolute
 
 
 def read_config(file: PathLike | None, via: str | None) -> Config:
@@ -43,4 +44,4 @@ def read_config(file: PathLike | None, via: str | None) -> Config:
     endpoints = [endpoint for endpoint in endpoints if via in (None, endpoint.name)]
     if not endpoints:
         raise InvalidInput(f"{file} names no worker {via!r}")
-    return Config(endpoints, tls, document.get("token"))
+    return Config(endpoints, tls, document.get("token"), os.path.abspath(file))

@@ -4,18 +4,19 @@ from __future__ import annotations  # or help() would spell out every alias
 
 import hashlib
 import inspect
+import os
 import secrets
 import time
 import warnings
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
-from dataclasses import dataclass
 from typing import Literal, TypeVar
 from urllib.parse import quote
 
 import numpy as np
 from scipy.linalg import LinAlgWarning
 
+from .config import PathLike, read_config
 from .connection import Request
 from .deadline import Deadline
 from .errors import Error, InvalidInput, Unavailable, concerning
@@ -35,16 +36,26 @@ OUTAGE_POLL_S = 0.3
 DOWNLOAD_TRIES = 3
 
 
-@dataclass(frozen=True)
 class Session:
-    """What a client shares with its jobs."""
+    """What a client shares with its jobs. Its pickle names client.toml, and holds no token."""
 
-    cluster: Failover
-    progress: bool | None
+    def __init__(self, file: PathLike | None, via: str | None, progress: bool | None) -> None:
+        config = read_config(file, via)
+        self.cluster = Failover(config, pinned=via is not None)
+        self.progress = progress
+        self._file, self._via = config.file, via
+
+    def __reduce__(self) -> tuple[object, ...]:
+        return _reopen_session, (self._file, self._via, self.progress)
+
+
+def _reopen_session(file: str, via: str | None, progress: bool | None) -> Session:
+    """On a machine that has no such file, $FARSOLVE_CONFIG names the cluster."""
+    return Session(file if os.path.exists(file) else None, via, progress)
 
 
 class Job:
-    """What submit and attach return. `id` is its id."""
+    """What submit and attach return. `id` is its id. It can be pickled, and the pickle holds no token."""
 
     def __init__(self, session: Session, id: str) -> None:
         self.id = id
@@ -55,6 +66,13 @@ class Job:
     def __repr__(self) -> str:
         return f"<farsolve.Job {self.id}>"
 
+    def __reduce__(self) -> tuple[object, ...]:
+        return Job, (self._session, self.id)
+
+    def done(self) -> bool:
+        """Whether it has ended, in whatever way. It does not wait."""
+        return self.status().ended
+
     def status(self) -> Status:
         """The job as it is now."""
         with self._concerned():
@@ -63,6 +81,11 @@ class Job:
     def report(self) -> str:
         """The status for people: accuracy, times, attempts and recoveries."""
         return str(self.status())
+
+    def logs(self) -> list[Json]:
+        """Its story from the workers that are up: each entry has time_s, worker, level and message."""
+        entries: list[Json] = self._ask("GET", "/logs")["entries"]
+        return entries
 
     def wait(self, timeout: float | None = None) -> Status:
         """Returns once the job has ended, in whatever way. It waits through outages."""
@@ -132,12 +155,17 @@ class Job:
 
     def _wait(self, deadline: Deadline) -> Status:
         with ProgressBar(self._session.progress) as bar:
-            wait_s = 0.0
+            wait_s = fraction = 0.0
+
+            def show_outage(why: str) -> None:
+                bar.show("waiting for the cluster", fraction, why)
+
             while True:
-                status = _through_outages(lambda: self._status(deadline, wait_s), deadline)
+                status = _through_outages(lambda: self._status(deadline, wait_s), deadline, show_outage)
                 if status.ended:
                     return status
                 _show(status, bar)
+                fraction = status.time_fraction
                 wait_s = VISIBLE_POLL_S if bar.visible else POLL_S
                 if status.state == "paused":
                     deadline.sleep(OUTAGE_POLL_S)
@@ -193,21 +221,24 @@ def _dropped_if_bad(upload: Job) -> Iterator[None]:
         raise
 
 
-def _through_outages(call: Callable[[], T], deadline: Deadline) -> T:
+def _through_outages(call: Callable[[], T], deadline: Deadline,
+                     on_outage: Callable[[str], None] = lambda why: None) -> T:
     """Once a job is acknowledged, no outage is a reason to give up."""
     while True:
-        with suppress(Unavailable):
+        try:
             return call()
+        except Unavailable as outage:
+            on_outage(str(outage))
         deadline.sleep(OUTAGE_POLL_S)
 
 
 def _show(status: Status, bar: ProgressBar) -> None:
     if status.state != "running":
         start = "" if status.estimated_start_s is None else f" Starts in {status.estimated_start_s:.0f} s."
-        bar.show(status.state, status.fraction or 0, status.reason + start)
+        bar.show(status.state, status.time_fraction, status.reason + start)
         return
     left = f", {status.estimated_remaining_s:.0f} s left" if status.estimated_remaining_s else ""
-    bar.show(status.phase or "running", status.fraction or 0, f"step {status.step} of {status.steps}{left}")
+    bar.show(status.phase or "running", status.time_fraction, f"step {status.step} of {status.steps}{left}")
 
 
 def _warn_the_caller(message: str) -> None:

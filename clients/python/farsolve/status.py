@@ -73,6 +73,7 @@ class Status:
     attempts: list[Attempt]
     recoveries: list[Recovery]
     document: dict[str, Any] = field(repr=False)  # all that the service said
+    time_fraction: float = 0  # estimated; `fraction` is of the arithmetic
     label: str = ""
     transpose: bool = False
     conjugate: bool = False

@@ -77,6 +77,14 @@ class Browser:
         self.wait_for(selector)
         self.driver.find_element("css selector", selector).send_keys(text)
 
+    def download(self, selector: str, file: Path) -> Path:
+        """Clicks, and waits until the page has saved `file`."""
+        self.driver.execute_cdp_cmd("Browser.setDownloadBehavior",
+                                    {"behavior": "allow", "downloadPath": str(file.parent)})
+        self.click(selector)
+        wait_until(lambda: file.exists() and file.stat().st_size > 0, f"the download of {file.name}")
+        return file
+
     def errors(self) -> list[str]:
         """Exceptions and breaches of the security policy since the last call, but not failed requests."""
         return [entry["message"] for entry in self.driver.get_log("browser") if entry["source"] != "network"]

@@ -68,6 +68,10 @@ class Running:
     def done(self) -> bool:
         return self.process.poll() is not None
 
+    def said(self) -> str:
+        """Its standard error so far."""
+        return os.pread(self._stderr.fileno(), 1 << 20, 0).decode(errors="replace")
+
     def kill(self) -> None:
         self.process.kill()
         self.process.wait()

@@ -1,5 +1,6 @@
 #include "client/formats/array_files.hpp"
 
+#include "client/formats/delimited_text.hpp"
 #include "client/formats/flat_array.hpp"
 #include "client/formats/hdf5.hpp"
 #include "client/formats/matrix_market.hpp"
@@ -77,6 +78,10 @@ Result<std::unique_ptr<RowSource>> open_array(std::shared_ptr<const ByteSource> 
 
 ArrayWriter::ArrayWriter(const std::string& name)
     : name_(ArrayName::parse(name).value()), format_(format_by_ending(name_.path)), file_(name_.path) {
+  if (format_ == Format::foreign) {
+    throw Failure(
+        error(Code::invalid, "cannot write {}: choose .npy, .csv, .txt, .h5, .mat, .mtx or .bin", name));
+  }
   const bool in_hdf5 = format_ == Format::hdf5 || format_ == Format::matlab;
   if (name_.is_raw() || (!in_hdf5 && !name_.dataset.empty()) ||
       (name_.by_columns && format_ != Format::raw && format_ != Format::hdf5)) {
@@ -120,6 +125,8 @@ void ArrayWriter::publish() {
   if (format_ == Format::hdf5) write_hdf5(*held(by_columns), name_.dataset, false, file_);
   if (format_ == Format::matlab) write_hdf5(*held(true), name_.dataset, true, file_);
   if (format_ == Format::matrix_market) write_matrix_market(*held(true), file_);
+  if (format_ == Format::csv) write_delimited_text(*held(false), ',', file_);
+  if (format_ == Format::tab_separated) write_delimited_text(*held(false), '\t', file_);
   file_.publish();
 }
 

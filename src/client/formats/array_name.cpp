@@ -6,6 +6,9 @@
 namespace farsolve::client {
 namespace {
 
+constexpr std::string_view kForeignEndings[] = {".gz",  ".jld2", ".json", ".nc",   ".npz", ".parquet", ".pkl",
+                                                ".vtk", ".vtu",  ".xls",  ".xlsx", ".xml", ".zip"};
+
 // Returns what precedes the separator, and leaves what follows it.
 std::string_view take_until(std::string_view& text, char separator) {
   const std::string_view first = text.substr(0, text.find(separator));
@@ -45,9 +48,13 @@ void apply(std::string_view item, ArrayName& name) {
 }  // namespace
 
 Format format_by_ending(const std::filesystem::path& path) {
-  const std::string ending = path.extension();
+  std::string ending = path.extension();
+  for (char& c : ending) c = char(std::tolower(static_cast<unsigned char>(c)));
   if (ending == ".h5" || ending == ".hdf5") return Format::hdf5;
   if (ending == ".bin" || ending == ".raw") return Format::raw;
+  if (ending == ".csv") return Format::csv;
+  if (ending == ".tsv" || ending == ".txt") return Format::tab_separated;
+  if (std::ranges::count(kForeignEndings, ending) > 0) return Format::foreign;
   return ending == ".mat" ? Format::matlab : ending == ".mtx" ? Format::matrix_market : Format::npy;
 }
 

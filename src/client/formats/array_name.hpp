@@ -13,9 +13,10 @@ namespace farsolve::client {
 // What an array is wanted as. It tells the candidates in a file apart.
 enum class Wanted { matrix, rhs };
 
-enum class Format { npy, raw, hdf5, matlab, matrix_market };
+enum class Format { npy, raw, hdf5, matlab, matrix_market, csv, tab_separated, foreign };
 
-// For files that are yet to be written. Any other ending stands for .npy.
+// For files that are yet to be written. A foreign format is one that we cannot write, and an
+// ending that names none stands for .npy.
 Format format_by_ending(const std::filesystem::path& path);
 
 // FILE[:ITEM,...] on the command line. An item is the name of a dataset, or KEY=VALUE.

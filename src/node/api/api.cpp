@@ -74,6 +74,7 @@ const std::vector<Api::Route> Api::kRoutes = {
     {"POST", "/v1/jobs/{id}/cancel", &Api::cancel},
     {"GET", "/v1/jobs/{id}/result", &Api::result},
     {"GET", "/v1/jobs/{id}/timeline", &Api::timeline},
+    {"GET", "/v1/jobs/{id}/logs", &Api::logs},
     {"PUT", "/v1/jobs/{id}/shares/{user}", &Api::share},
     {"DELETE", "/v1/jobs/{id}/shares/{user}", &Api::share},
     {"GET", "/v1/me", &Api::me},
@@ -85,6 +86,7 @@ const std::vector<Api::Route> Api::kRoutes = {
     {"DELETE", "/v1/users/{user}/tokens/{token}", &Api::revoke_token},
     {"GET", "/v1/audit", &Api::audit, Access::admin},
     {"GET", "/v1/overview/cluster", &Api::cluster_overview},
+    {"GET", "/v1/overview/resources", &Api::resources_overview},
     {"GET", "/v1/overview/jobs", &Api::jobs_overview},
     {"GET", "/v1/jobs/{id}/overview", &Api::job_overview},
     {"GET", "/metrics", &Api::metrics},
@@ -95,7 +97,9 @@ const std::vector<Api::Route> Api::kRoutes = {
 
 Api::Api(Runtime& runtime, Worker& worker)
     : worker_(worker),
-      audit_(runtime, worker.services().rpc, worker.services().disk, worker.members()),
+      log_(runtime, worker.services().rpc, worker.services().disk, worker.members()),
+      job_logs_(runtime, log_),
+      resources_(runtime, worker.services().rpc, worker.members()),
       quorum_seen_(runtime.now()),
       scope_(runtime) {
   scope_.spawn([this] {

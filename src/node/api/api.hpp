@@ -5,7 +5,9 @@
 #include "node/api/access.hpp"
 #include "node/api/audit_log.hpp"
 #include "node/api/fair_pool.hpp"
+#include "node/api/job_logs.hpp"
 #include "node/api/requests.hpp"
+#include "node/api/resource_meter.hpp"
 #include "node/worker/worker.hpp"
 
 namespace farsolve::node {
@@ -56,6 +58,7 @@ class Api {
   HttpReply erase(const HttpRequest&);
   HttpReply result(const HttpRequest&);
   HttpReply timeline(const HttpRequest&);
+  HttpReply logs(const HttpRequest&);
   // These give ids as they are inside the service.
   std::string managed_job(const HttpRequest& request);
   std::string readable_job(const HttpRequest& request);
@@ -77,13 +80,17 @@ class Api {
   // In overview_routes.cpp.
   HttpReply dashboard(const HttpRequest&);
   HttpReply cluster_overview(const HttpRequest&);
+  HttpReply resources_overview(const HttpRequest&);
   HttpReply jobs_overview(const HttpRequest&);
   HttpReply job_overview(const HttpRequest&);
   HttpReply metrics(const HttpRequest&);
   HttpReply scrape_targets(const HttpRequest&);
 
   Worker& worker_;
-  AuditLog audit_;
+  ClusterLog log_;
+  AuditLog audit_{log_};
+  JobLogs job_logs_;
+  ResourceMeter resources_;
   FairPool requests_{128, 64};
   FairPool long_polls_{32, 64};
   FairPool surveys_{4, 4};  // that read every job or ask every worker

@@ -64,8 +64,7 @@ Json doctor_document(Worker& worker, bool forced) {
   const control::Quorum quorum = worker.members().quorum();
   const solve::Services services = worker.services();
   // Without a quorum, jobs may be running on the other side of a cut, and the caller's token may be revoked.
-  const auto idle =
-      quorum.check() ? capture([&] { return forced || checkup::is_idle(services.jobs); }) : false;
+  const auto idle = quorum.check() ? capture([&] { return forced || checkup::is_idle(services); }) : false;
   const checkup::Examination found =
       checkup::examine(services, quorum, worker.required_data().protection(), idle && idle.value());
   Json document;

@@ -97,8 +97,7 @@ std::string state_of(const JobView& view) {
 
 Json estimated_finish_of(const JobView& view) {
   if (view.estimated_finish) return view.estimated_finish->count();
-  return measure(view.job.state() == pb::RUNNING && !view.paused,
-                 view.job.progress().estimated_remaining_s());
+  return measure(view.job.state() == pb::RUNNING && !view.paused, view.job.progress().time_left_s());
 }
 
 Json job_document(const JobView& view) {
@@ -130,7 +129,8 @@ Json job_document(const JobView& view) {
           {"steps", progress.steps()},
           {"checkpoint_step", progress.checkpoint_step()},
           {"fraction", solved ? 1 : progress.fraction()},
-          {"estimated_remaining_s", measure(running && !view.paused, progress.estimated_remaining_s())},
+          {"time_fraction", solved ? 1 : progress.time_fraction()},
+          {"estimated_remaining_s", measure(running && !view.paused, progress.time_left_s())},
           {"moved_tiles", progress.moved_tiles()},
           {"estimated_start_s", view.estimated_start ? Json(view.estimated_start->count()) : Json()},
           {"estimated_finish_s", estimated_finish_of(view)},

@@ -10,6 +10,8 @@ namespace {
 
 constexpr Bytes kLeastPartCost = 256 * kKiB;  // of memory, however small the part
 constexpr double kMaxWaitS = 30;
+constexpr Index kMostWorkersInDetail = 32;  // unless a caller asks
+constexpr Index kMostTimelineBins = 1000;
 
 // Null if the queue cannot be read.
 Json queue_counts_at(Worker& worker) {
@@ -143,6 +145,8 @@ HttpReply Api::result(const HttpRequest& request) {
 
 HttpReply Api::timeline(const HttpRequest& request) {
   const std::string id = readable_job(request);
+  const Index bins =
+      std::min(kMostTimelineBins, parse_number<Index>("bins", parameter(request, "bins", "0")));
   const auto permit = timelines_.acquire(request.caller.name);
   const auto timelines = solve::collect_timelines(worker_.services(), id);
   if (timelines.empty()) {
@@ -150,7 +154,21 @@ HttpReply Api::timeline(const HttpRequest& request) {
                         request.path[2]));
   }
   HttpReply reply{200, "application/json", {}, permit};
-  offload(Lane::io, [&] { reply.body = Buffer::copy_of(trace_document(timelines)); });
+  offload(Lane::io, [&] {
+    reply.body = Buffer::copy_of(bins > 0 ? binned_document(timelines, bins) : trace_document(timelines));
+  });
+  return reply;
+}
+
+HttpReply Api::logs(const HttpRequest& request) {
+  const pb::Job job = worker_.jobs().status(readable_job(request))->job;
+  const char* const usually = job.progress().workers() <= kMostWorkersInDetail ? "true" : "false";
+  const auto permit = surveys_.acquire(request.caller.name);
+  Json story = job_logs_.story_of(job, parameter(request, "details", usually) == "true");
+  story["id"] = name_for(request.caller, job.id());
+  HttpReply reply;
+  offload(Lane::io, [&] { reply = reply_with(story); });
+  reply.held_until_sent = permit;
   return reply;
 }
 

@@ -2,14 +2,13 @@
 
 #include <prometheus/metric_family.h>
 #include <prometheus/text_serializer.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <ctime>
-#include <fstream>
 
 #include "core/probe.hpp"
 #include "node/api/documents.hpp"
+#include "node/api/resource_meter.hpp"
 #include "tls/authority.hpp"
 
 namespace farsolve::node {
@@ -40,9 +39,7 @@ class Page {
 };
 
 void add_process(Page& page) {
-  Index size = 0, resident_pages = 0;
-  std::ifstream("/proc/self/statm") >> size >> resident_pages;
-  page.add("process_resident_memory_bytes", "Resident memory.", resident_pages * ::sysconf(_SC_PAGESIZE));
+  page.add("process_resident_memory_bytes", "Resident memory.", resident_memory());
   page.add("process_cpu_seconds_total", "Time on a processor.", double(std::clock()) / CLOCKS_PER_SEC);
 }
 

@@ -45,12 +45,14 @@ Json job_line(const JobView& view, const Caller& caller) {
   if (!control::has_ended(job.state())) {
     line["phase"] = job.progress().phase();
     line["fraction"] = job.progress().fraction();
+    line["time_fraction"] = job.progress().time_fraction();
     line["estimated_finish_s"] = estimated_finish_of(view);
     if (view.estimated_start) line["estimated_start_s"] = view.estimated_start->count();
     if (timing.started_at_s() > 0) line["started_at_s"] = timing.started_at_s();
   }
   if (!may_read(caller, job)) return line;
   line["id"] = name_for(caller, job.id());
+  if (!job.label().empty()) line["label"] = job.label();
   // The reason for a wait may name another of the owner's jobs.
   if (job.state() != pb::QUEUED || view.is_paused() || may_manage(caller, job.id()))
     line["reason"] = job.reason();
@@ -81,6 +83,24 @@ Json cluster_overview_document(const ClusterView& cluster) {
           {"protection", cluster.protection ? protection_document(*cluster.protection) : Json()},
           {"disk", {{"total_bytes", disk_total}, {"free_bytes", disk_free}}},
           {"sites", std::move(sites)}};
+}
+
+Json resources_document(const pb::Resources& resources, const std::vector<Member>& workers) {
+  Json memory = Json::array(), links = Json::array();
+  for (const Member& worker : workers) {
+    const auto resident = resources.resident_bytes().find(worker.name);
+    if (resident == resources.resident_bytes().end()) continue;
+    memory.push_back(
+        {{"worker", worker.name}, {"used_bytes", resident->second}, {"total_bytes", worker.memory}});
+  }
+  for (const pb::Resources::Link& link : resources.links()) {
+    links.push_back(
+        {{"from", link.from()},
+         {"to", link.to()},
+         {"round_trip_s", link.round_trip_s() > 0 ? Json(link.round_trip_s()) : Json()},
+         {"bytes_per_s", link.has_bytes_per_s() ? Json(std::round(link.bytes_per_s())) : Json()}});
+  }
+  return {{"memory", std::move(memory)}, {"links", std::move(links)}};
 }
 
 Json jobs_overview_document(const BoardOfJobs& board, Seconds age, const Caller& caller) {

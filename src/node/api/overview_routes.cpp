@@ -22,6 +22,14 @@ HttpReply Api::cluster_overview(const HttpRequest&) {
   return cluster_overview_.reply;
 }
 
+HttpReply Api::resources_overview(const HttpRequest&) {
+  HttpReply reply;
+  offload(Lane::io, [&, resources = resources_.resources(), workers = worker_.members().workers()] {
+    reply = reply_with(resources_document(resources, workers));
+  });
+  return reply;
+}
+
 HttpReply Api::jobs_overview(const HttpRequest& request) {
   const auto board = worker_.overview().jobs().value();
   HttpReply reply;

@@ -46,4 +46,32 @@ std::string trace_document(const std::vector<solve::wire::Timeline>& timelines) 
   return "{\"traceEvents\": [\n" + events + "\n]}\n";
 }
 
+std::string binned_document(const std::vector<solve::wire::Timeline>& timelines, Index bins) {
+  double start_s = HUGE_VAL, end_s = -HUGE_VAL;
+  for (const auto& timeline : timelines) {
+    for (const auto& span : timeline.spans())
+      start_s = std::min(start_s, span.start_s()), end_s = std::max(end_s, span.end_s());
+  }
+  const double bins_per_s = double(bins) / std::max(end_s - start_s, 1e-3);
+  const auto place = [&](double at_s) {
+    return std::clamp((at_s - start_s) * bins_per_s, 0.0, double(bins));
+  };
+
+  nlohmann::json workers = nlohmann::json::array();
+  for (const auto& timeline : timelines) {
+    std::vector<double> compute(bins), requests(bins);
+    for (const auto& span : timeline.spans()) {
+      std::vector<double>& shares = span.track() == solve::wire::Span::COMPUTE ? compute : requests;
+      const double from = place(span.start_s()), to = place(span.end_s());
+      for (double at = from; at < to; at = std::floor(at) + 1)
+        shares[Index(at)] += std::min(to, std::floor(at) + 1) - at;
+    }
+    for (auto* shares : {&compute, &requests}) {
+      for (double& share : *shares) share = std::round(100 * std::min(1.0, share)) / 100;
+    }
+    workers.push_back({{"worker", timeline.worker()}, {"compute", compute}, {"requests", requests}});
+  }
+  return nlohmann::json{{"start_s", start_s}, {"end_s", end_s}, {"workers", workers}}.dump();
+}
+
 }  // namespace farsolve::node

@@ -131,7 +131,7 @@ HttpReply Api::audit(const HttpRequest& request) {
   query.set_without_strangers(parameter(request, "strangers") == "false");
   query.set_limit(
       std::min(kMaxAuditEntries, parse_number<Index>("limit", parameter(request, "limit", "100"))));
-  const AuditLog::Extract extract = audit_.read(query);
+  const ClusterLog::Extract extract = log_.read(query);
   return {200, "application/json",
           Buffer::copy_of(fmt::format(R"({{"entries":[{}],"silent_workers":{}}})",
                                       fmt::join(extract.entries, ","), Json(extract.silent_workers).dump()))};

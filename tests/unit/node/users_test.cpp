@@ -147,7 +147,8 @@ TEST(AuditLog, StaysBoundedAndNobodyPushesOutTheEntriesOfAnother) {
   cluster.run([&] {
     const auto flood = [&](Worker& worker) -> Status {
       const solve::Services services = worker.services();
-      AuditLog log(services.runtime, services.rpc, services.disk, worker.members());
+      ClusterLog kept(services.runtime, services.rpc, services.disk, worker.members());
+      AuditLog log(kept);
       log.note({.user = "ann", .request = "DELETE /v1/jobs/precious", .changes = true});
       for (Index i = 0; i < 30'000; ++i) {
         const std::string request = fmt::format("{:x>300}", i);
@@ -158,7 +159,7 @@ TEST(AuditLog, StaysBoundedAndNobodyPushesOutTheEntriesOfAnother) {
       }
       pb::ReadAudit query;
       query.set_until_s(1e18), query.set_limit(10'000), query.set_user("ann");
-      EXPECT_THAT(log.read(query).entries.at(0), HasSubstr("precious"));
+      EXPECT_THAT(kept.read(query).entries.at(0), HasSubstr("precious"));
       Bytes size = 0;
       const auto files = services.disk.list("audit");
       for (const Disk::Entry& file : files.value()) size += file.size;

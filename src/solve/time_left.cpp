@@ -1,0 +1,46 @@
+#include "solve/time_left.hpp"
+
+#include "core/dtype.hpp"
+#include "solve/cost.hpp"
+
+namespace farsolve::solve {
+namespace {
+
+// Fitted in journal/0452. Right-hand sides all pass through the coordinator, in batches, and each batch takes
+// several passes over the input.
+constexpr Seconds kLeastLeft{1};
+constexpr double kRhsBytesPerS = 4e6, kInputBytesPerS = 100e6;  // the second is of each worker
+constexpr Bytes kBatchBytes = 32 * kMiB;
+
+}  // namespace
+
+Seconds refinement_left(const pb::Job& job, Seconds spent) {
+  const double n = double(job.n()), rhs_size = n * double(job.rhs_count() * entry_bytes(job.dtype()));
+  const double share = n * n * double(entry_bytes(job.matrix().dtype())) /
+                       double(std::max<Index>(1, job.progress().workers()));
+  const Seconds work(rhs_size / kRhsBytesPerS +
+                     std::max(1.0, rhs_size / kBatchBytes) * share / kInputBytesPerS);
+  return std::max({std::max(kUsualRefinement, kLeastLeft + work) - spent, spent / 4, kLeastLeft});
+}
+
+void ProgressClock::update(pb::Job& job) {
+  pb::Progress& progress = *job.mutable_progress();
+  const Seconds elapsed = now() - std::exchange(updated_at_, now());
+  const bool refines = progress.phase() == "refining";
+  if (refines) refining_ += elapsed;
+  Seconds left(progress.estimated_remaining_s());
+  // Once a batch has been timed, the estimate has the others.
+  if (progress.solved_rhs_count() == 0) left += refinement_left(job, refining_) - kUsualRefinement;
+  left = std::max(left, kLeastLeft);
+  progress.set_time_left_s(left.count());
+  const std::pair reached(progress.step(), progress.flops());
+  const bool stands_still = std::exchange(reached_, reached) == reached;
+  // Without a rate, the estimate has no arithmetic yet.
+  if (!refines && (stands_still || progress.flops_per_s() == 0)) return;
+
+  // With true estimates this rises evenly. A wrong one only changes how fast the rest is crossed.
+  const double done = progress.time_fraction();
+  progress.set_time_fraction(done + (1 - done) * elapsed / (elapsed + left));
+}
+
+}  // namespace farsolve::solve

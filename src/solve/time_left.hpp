@@ -1,0 +1,24 @@
+#pragma once
+
+#include "core/fiber.hpp"
+#include "farsolve/job.pb.h"
+
+// What a running job's progress bar shows. Neither the answer nor the queue depends on it.
+namespace farsolve::solve {
+
+// From the job's shape, less what has been spent on it. It never says that an overdue job is about to end.
+Seconds refinement_left(const pb::Job& job, Seconds spent);
+
+// Keeps a job's time_left_s and time_fraction up to date, during one epoch.
+class ProgressClock {
+ public:
+  // Call it after each fresh estimated_remaining_s.
+  void update(pb::Job& job);
+
+ private:
+  Instant updated_at_ = now();
+  std::pair<Index, double> reached_;  // the step and the flops
+  Seconds refining_{};                // spent so far
+};
+
+}  // namespace farsolve::solve
