@@ -34,6 +34,12 @@ Complex copies at n = 300, with a phase on each row and column, cross the line a
 b = A·x₀ rows are that experiment: the floating body gets x₀ back to 3e-4, and the regular 1e12 to 5e-5. A rigid motion is one
 direction in n, and rounding errors have only a share of 1/√n in it. The load's own residual and correction say far more.
 
+**A second wrong guess.** With those limits, noise of 2e-11 at n = 3,000 was solved with a true residual near 0.02%, and numpy's
+`b - A @ x` showed 0.9%. Plain sums of n terms round about 0.2·√n times as much as ours: 3.4, 8.9 and 13.6 units at n = 300, 1,500 and 3,000,
+where the true residual is 0.3. An engineer who checks us must not see 1% either, so the allowance for rounding now grows as √n/6, up to 25. That moves
+the line from an estimate of 1e15 to about 2e14 for a load that pushes the body, so the table's row for 2e-12 is now refused. `condition-1e12`
+with a random b has an allowance of 4e-5 at n = 4,096.
+
 **What remains.** A floating body with noise and a balanced load is solved, rightly for the matrix as it is stored. Only
 the warning tells.
 

@@ -195,7 +195,7 @@ class Search {
     if (gate_.backward_stable(errors) && (best_possible || load.tolerable())) {
       if (gate_.passes(errors)) return;
       return refuse_as_singular(
-          fmt::format("even the best x leaves a residual of {:.1f}% of right-hand side {}",
+          fmt::format("in FP64, x leaves a residual of about {:.1f}% of right-hand side {}",
                       100 * errors.relative_residual, system_.load_of(column)));
     }
     refuse(system_.rough ? Verdict::too_rough : Verdict::inaccurate,

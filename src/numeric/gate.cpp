@@ -129,7 +129,9 @@ Measurement<E> Gate<E>::compare(const Trial<E>& trial, const E* product, const d
   const Scaling& scaling = system_.scaling;
   const Wide norm_a = scaling.norm_inf * wide_power_of_two(scaling.norm_inf_exponent);
   // The roundings of a row's terms add up as squares, and no term is much larger than ‖y‖∞.
-  const Wide rounding = kEpsilon / 2 * std::sqrt(y.inf * sizes.inf);
+  // A user who checks x with plain sums sees √n times more, and should not see a large residual either.
+  // The cap keeps a condition of 1e12 solvable at any n.
+  const Wide rounding = std::clamp(std::sqrt(n_) / 6, 0.5, 25.0) * kEpsilon * std::sqrt(y.inf * sizes.inf);
   result.errors = {.normwise = double(unscaled_r.inf / (norm_a * x.inf + b.inf)),
                    .unguarded = double(unguarded),
                    .componentwise = double(unguarded <= bound() ? unguarded : guarded),

@@ -32,7 +32,7 @@ struct Errors {
   double scaled_normwise = kInfinity;
   // ‖c − Sy‖₂
   double residual = kInfinity;
-  // ‖c − Sy‖ / ‖c‖ in the ∞-norm or the 2-norm, whichever is worse, with what rounding may hide of it.
+  // ‖c − Sy‖ / ‖c‖ in the ∞-norm or the 2-norm, whichever is worse, with what rounding may add to it.
   double relative_residual = kInfinity;
   // ‖y‖∞, which is the error of y if c = 0
   double size = kInfinity;

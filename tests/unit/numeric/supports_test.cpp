@@ -12,12 +12,19 @@ using testing::HasSubstr;
 using testing::IsEmpty;
 using testing::Not;
 
+// As a user would check it: with plain sums in FP64.
+template <Entry E>
+double plain_relative_residual(const ProblemOf<E>& problem, View<const E> x) {
+  return distance<E>(product<E>(transposed<E>(problem.stored), x), problem.b) / max_abs<E>(problem.b);
+}
+
 // Returns whether it was solved.
 template <Entry E>
 bool expect_right_or_refused(const ProblemOf<E>& problem) {
   const Answer<E> answer = find_answer(problem.factored(), problem.b);
   if (answer.verdict == Verdict::solved) {
     EXPECT_LE(problem.errors_of(answer.x).relative_residual, 0.01);
+    EXPECT_LE(plain_relative_residual<E>(problem, answer.x), 0.01);
     EXPECT_LT(true_error<E>(problem, answer.x), 0.1);
     EXPECT_THAT(unknowns_named_in(answer.warning), Not(IsEmpty())) << answer.warning;
     return true;
