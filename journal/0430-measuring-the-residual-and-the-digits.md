@@ -28,6 +28,7 @@ Complex copies at n = 300, with a phase on each row and column, cross the line a
   and a user's need not be. The residual's own rounding is added, since at small n it can be measured as zero by luck.
 - From an estimate of 1e11, one more pass and solve measure each x's error as the correction that it would get. A tenth refuses it.
   Below that estimate the error cannot be so large, so ordinary jobs pay nothing. Such a matrix's certificate is not reused.
+- Refinement does not stop at a tiny backward error while the residual is above 0.1% and still falls. That rescued `condition-1e14` with a random b.
 - The probe's solution is nearly the weakest direction, so its largest entries name the unknowns that move, at no cost.
 
 **A wrong guess.** We expected a second right-hand side with a known solution to tell the two kinds apart. The table's
@@ -37,7 +38,7 @@ direction in n, and rounding errors have only a share of 1/√n in it. The load'
 **A second wrong guess.** With those limits, noise of 2e-11 at n = 3,000 was solved with a true residual near 0.02%, and numpy's
 `b - A @ x` showed 0.9%. Plain sums of n terms round about 0.2·√n times as much as ours: 3.4, 8.9 and 13.6 units at n = 300, 1,500 and 3,000,
 where the true residual is 0.3. An engineer who checks us must not see 1% either, so the allowance for rounding now grows as √n/6, up to 25. That moves
-the line from an estimate of 1e15 to about 2e14 for a load that pushes the body, so the table's row for 2e-12 is now refused. `condition-1e12`
+the line from an estimate of 1e15 to about 2e14 for a load that pushes the body, so the table's row for 2e-12 is now refused, with 0.7%. `condition-1e12`
 with a random b has an allowance of 4e-5 at n = 4,096.
 
 **What remains.** A floating body with noise and a balanced load is solved, rightly for the matrix as it is stored. Only
