@@ -51,8 +51,6 @@ void check(const wire::Prepared& prepared, const lu::Layout& layout) {
 }
 
 void check(const wire::InputPass& request, const wire::Prepare& plan) {
-  demand(wire::InputPass::Task_IsValid(request.task()), "a pass has a known task");
-  demand(all_below(request.workers(), plan.crew_size()), "a pass goes to crewmates");
   demand(all_below(request.empty_tiles(), plan.holders_size()), "a tile is in the layout");
 }
 

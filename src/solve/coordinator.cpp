@@ -1,7 +1,7 @@
 // One job's life: a new epoch for each attempt and after each fault, until it has ended or is paused.
 #include "core/log.hpp"
 #include "core/probe.hpp"
-#include "solve/epoch_run.hpp"
+#include "solve/dense_run.hpp"
 #include "solve/progress_watch.hpp"
 #include "solve/result.hpp"
 #include "solve/rounding.hpp"
@@ -81,17 +81,14 @@ class Coordinator {
     const Input input(services_, job, crew);
     crew.release_bystanders(input.keepers());
     last_crew_ = crew.names();
-    Plan plan = fresh ? start(ledger, *fresh, crew, input)
-                      : plan_recovery(services_, job, crew, ledger.layout(), ledger.checkpoint(),
-                                      std::exchange(carried_.paces, {}));
+    const EpochContext context{services_, ledger, crew, input, carried_};
+    const auto run = DenseRun::begin(context, fresh);
     JobLog{job_id_, ledger.epoch()}.info(
         "Attempt {}, {} workers, from step {} of {}: {} with panel width {}{}", job.attempts_size(),
-        crew.size(), plan.log.steps(), ledger.layout().steps(),
+        crew.size(), run->first_step(), job.progress().steps(),
         pb::Precision_Name(ledger.attempt().precision()), ledger.attempt().panel_width(),
         ledger.attempt().reused_factors() ? ", and an earlier job's factors" : "");
-
-    EpochRun run(services_, ledger, crew, input, std::move(plan), carried_);
-    std::visit([&](const auto& ending) { conclude(ledger, ending); }, run.run());
+    std::visit([&](const auto& ending) { conclude(ledger, ending); }, run->run());
   }
 
   Crew muster(Ledger& ledger) {
@@ -124,17 +121,8 @@ class Coordinator {
     assign(fence.mutable_running_jobs(), ledger.running_jobs());
     if (!ledger.has_attempt()) return fence;
     fence.set_factors(ledger.attempt().factors());
-    fence.set_steps(ledger.checkpoint().steps());
-    fence.set_fingerprint(ledger.checkpoint().fingerprint(fence.steps()));
+    DenseRun::describe_checkpoint(ledger, fence);
     return fence;
-  }
-
-  static Plan start(Ledger& ledger, const pb::Attempt& attempt, const Crew& crew, const Input& input) {
-    const pb::Job& job = ledger.job();
-    lu::Grid grid(paced_seats(job, crew, {}), job.row_groups());
-    ledger.start_attempt(
-        attempt, grid.deal(job.n(), attempt.panel_width(), job.matrix().rows_per_part(), input.sites()));
-    return {ledger.checkpoint(), grid.place(ledger.layout())};
   }
 
   // Reuse is a recovery in which most tiles turn out to be finished.
@@ -153,11 +141,9 @@ class Coordinator {
     }).value();
 
     for (auto& [id, factors] : found) {
-      lu::Layout layout = decode(factors.layout());
-      if (2 * factors.tiles() <= layout.tiles() || !may_reuse(ledger.job(), factors.attempt())) continue;
-      probe("solve.reused_factors");
       factors.mutable_attempt()->set_reused_factors(true);
-      return ledger.start_attempt(factors.attempt(), std::move(layout));
+      if (may_reuse(ledger.job(), factors.attempt()) && DenseRun::adopt(ledger, factors))
+        return probe("solve.reused_factors");
     }
   }
 

@@ -5,12 +5,13 @@
 
 #include "solve/input.hpp"
 #include "solve/ladder.hpp"
-#include "solve/plan.hpp"
+#include "solve/ledger.hpp"
+#include "solve/pacing.hpp"
 #include "solve/recollection.hpp"
+#include "solve/recoveries.hpp"
 #include "solve/right_hand_sides.hpp"
-#include "solve/spread_system.hpp"
+#include "solve/spread_input.hpp"
 #include "solve/time_left.hpp"
-#include "solve/tracker.hpp"
 
 namespace farsolve::solve {
 
@@ -21,7 +22,7 @@ struct Carried {
   Instant epoch_began;
   Shunned shunned;
   std::optional<Fault> fault;  // not yet in the job's record
-  OpenRecoveries recoveries;
+  Recoveries recoveries;
   Paces paces;  // that the next epoch is to balance
   Index moves = 0;
   std::optional<numeric::Scaling> scaling;
@@ -34,49 +35,60 @@ struct Solution {
   Buffer x;
 };
 
-// Takes an attempt from where its plan starts to an answer or a setback, unless a fault comes first.
+// What a job's life gives to an epoch.
+struct EpochContext {
+  const Services& services;
+  Ledger& ledger;
+  Crew& crew;
+  const Input& input;
+  Carried& carried;
+};
+
+// The seam between a job's life and its method of factorising. Takes an attempt from what its workers and its
+// log have of it to an answer or a setback, unless a fault comes first.
 class EpochRun {
  public:
   using Ending = std::variant<Solution, Setback, Paces>;  // the last: move tiles, and go on
 
-  EpochRun(const Services& services, Ledger& ledger, Crew& crew, const Input& input, Plan plan,
-           Carried& carried);
-  ~EpochRun();
-
+  virtual ~EpochRun();
+  virtual Index first_step() const = 0;
   // Throws a Failure if the epoch cannot go on.
   Ending run();
 
- private:
-  Ending work();
-  void keep_record();
-  void update_record();
-  wire::Prepare common_plan() const;
-  std::vector<wire::TileState> prepare();
-  std::optional<Setback> load(const std::vector<wire::TileState>& restarted);
-  std::optional<Ending> factor(const std::vector<wire::TileState>& restarted);
-  Ending factor_and_refine(const std::vector<wire::TileState>& restarted);
-  Setback get_ready_to_refine();
-  Ending refine();
-  template <numeric::Entry E>
-  numeric::Findings find_answer();
+ protected:
+  explicit EpochRun(const EpochContext& context);
+
+  // Load, factor and refine. Beside it, the workers are polled, and the record is updated and committed.
+  virtual Ending work() = 0;
+  virtual wire::Poll next_poll(WorkerId worker) const = 0;
+  virtual void on_pulse(WorkerId worker, const wire::Pulse& pulse) = 0;
+  virtual void update_progress() = 0;
+  // Saves the record, and moves the checkpoint on. Safe to repeat after a failure.
+  virtual Status commit() = 0;
+  // Once the job is solved.
+  virtual void complete_checkpoint() {}
+
   void enter_phase(const char* phase);
+  void fetch_right_hand_sides();
+  // After that. `factors` need only be able to solve. `history` names their pivots.
+  template <numeric::Entry E>
+  numeric::Findings find_answer(numeric::RemoteSystem<E> factors, std::uint64_t history);
+  Ending conclude(const numeric::Findings& answer, const lu::Growth& growth);
 
   const Services& services_;
   Ledger& ledger_;
   Crew& crew_;
   const Input& input_;
-  const Plan plan_;
   Carried& carried_;
-  Tracker tracker_;
-  ProgressClock progress_clock_;
-  Pacer pacer_;
-  SpreadSystem system_;
+  SpreadInput matrix_;
+
+ private:
+  void keep_record();
+  void update_record();
+
   std::optional<numeric::Certificate> certificate_;
-  bool fetched_ = false;  // that, and the right-hand sides
-  bool gathered_ = false;
-  Signal got_ready_;  // for each of those two
-  Seconds set_up_{};  // from the epoch's beginning until the workers were prepared
-  Instant clock_;     // up to when the phases' times are counted
+  ProgressClock progress_clock_;
+  Instant clock_;  // up to when the phases' times are counted
   bool keep_tiles_ = true;
 };
 

@@ -75,8 +75,28 @@ Bytes Factors::slab_bytes() const {
 }
 
 // See choose_shape() in lu/bands.cpp.
-Bytes Factors::memory_with_slabs() const {
+Bytes Factors::memory_while_refining() const {
   return resident_bytes + std::max(slab_bytes(), attempt.precision() == pb::FP64 ? bytes() / 4 : bytes());
+}
+
+Bytes Factors::memory_while_factoring() const {
+  return resident_bytes + std::max(slab_bytes(), working_memory(bytes()) - working_memory(0));
+}
+
+void Factors::describe(wire::FoundFactors& found) const {
+  *found.mutable_layout() = encode(shard.layout);
+  found.set_tiles(std::ssize(shard.tiles));
+}
+
+void Factors::describe(const wire::Fence& fence, wire::Remains& remains) {
+  shard.tiles.merge(std::exchange(given_away, {}));
+  remains.set_steps(shard.log.steps());
+  remains.set_fingerprint(shard.log.fingerprint(remains.steps()));
+  if (shard.log.starts_with(fence.steps(), fence.fingerprint()))
+    *remains.mutable_later() = winners_since(shard.log, fence.steps());
+  for (const auto& [id, tile] : shard.tiles) {
+    if (tile.history() > 0) *remains.add_tiles() = state_of(tile, shard);
+  }
 }
 
 bool fill_tile(lu::Shard& shard, const wire::TileState& state, const Buffer& elements,

@@ -6,34 +6,32 @@
 
 #include "lu/bands.hpp"
 #include "lu/tile.hpp"
+#include "solve/held_factors.hpp"
 #include "solve/solver.hpp"
 #include "solve/wire.hpp"
 
 namespace farsolve::solve {
 
-// A worker's tiles of one attempt. They outlive epochs, and a solved job's stay for new load cases.
-struct Factors {
+// A worker's tiles of one dense attempt.
+struct Factors final : HeldFactors {
   Factors(pb::Attempt of, std::string matrix_key, lu::Layout layout)
-      : attempt(std::move(of)), matrix(std::move(matrix_key)), shard(std::move(layout)) {}
+      : HeldFactors(std::move(of), std::move(matrix_key)), shard(std::move(layout)) {}
 
-  bool complete() const { return shard.log.steps() == shard.layout.steps(); }
+  bool complete() const override { return shard.log.steps() == shard.layout.steps(); }
+  Bytes memory_at_rest() const override { return bytes() + slab_bytes(); }
+  Bytes memory_while_factoring() const override;
+  Bytes memory_while_refining() const override;
+  void describe(wire::FoundFactors& found) const override;
+  void describe(const wire::Fence& fence, wire::Remains& remains) override;
+
   Bytes bytes() const;  // of the tiles
   Bytes slab_bytes() const;
-  Bytes memory_with_slabs() const;  // even before they are gathered
 
-  pb::Attempt attempt;
-  std::string matrix;
-  std::string matrix_bucket;
   lu::Shard shard;
-  std::optional<numeric::Scaling> scaling;
   std::map<lu::Slab, Buffer> slabs;           // that are gathered whole
   std::map<lu::TileId, lu::Tile> given_away;  // until the epoch starts, for their new holders to fetch
   Buffer warm;                                // pages for new tiles and slabs, until the shift ends
   Bytes resident_bytes = 0;                   // the rest may be paged out to disk
-  Bytes others_bytes = 0;                     // of the worker's memory, in use by other running jobs
-  bool in_use = false;                        // by a shift
-  bool wanted = true;                         // until the store drops the matrix
-  Instant last_used;
 };
 
 // Takes on the epoch's log and the worker's tiles in it. Tiles that are no longer its own, or belong

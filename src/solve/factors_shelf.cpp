@@ -24,52 +24,62 @@ wire::FoundFactors FactorsShelf::find_finished(const std::string& matrix) const 
   for (const auto& [id, factors] : factors_) {
     if (factors->matrix != matrix || !factors->complete()) continue;
     *found.mutable_attempt() = factors->attempt;
-    *found.mutable_layout() = encode(factors->shard.layout);
-    found.set_tiles(std::ssize(factors->shard.tiles));
+    factors->describe(found);
   }
   return found;
 }
 
-std::shared_ptr<Factors> FactorsShelf::take(const wire::Prepare& plan, const std::set<FactorsId>& running,
-                                            Bytes memory) {
+template <class Kind, class Plan>
+std::shared_ptr<Kind> FactorsShelf::take(const Plan& plan, const std::set<FactorsId>& running, Bytes memory,
+                                         const std::function<std::shared_ptr<Kind>()>& make,
+                                         const std::function<Bytes(const Kind&)>& size_of) {
   const FactorsId id = plan.attempt().factors();
   if (in_use(id)) {
     probe("solve.refused_factors_in_use");
     throw Failure(error(Code::fenced, "another job is using the factors of job {}", plan.job_id()));
   }
-  auto& entry = factors_[id];
-  if (!entry) entry = std::make_shared<Factors>(plan.attempt(), plan.matrix(), decode(plan.layout()));
-  const auto factors = entry;
-  demand(encode(factors->shard.layout).SerializeAsString() == plan.layout().SerializeAsString() &&
-             factors->attempt.precision() == plan.attempt().precision(),
-         "an attempt keeps its layout and its precision");
-  make_room(*factors, own_tile_bytes(factors->shard.layout, plan), running, memory);
+  if (!factors_.contains(id)) factors_.emplace(id, make());
+  const auto factors = std::dynamic_pointer_cast<Kind>(factors_.at(id));
+  demand(factors && factors->attempt.precision() == plan.attempt().precision() &&
+             factors->attempt.dtype() == plan.attempt().dtype(),
+         "an attempt keeps its method and its precision");
+  make_room(*factors, size_of(*factors), running, memory);
   factors->matrix_bucket = plan.matrix_bucket();
   factors->wanted = true;
   factors->in_use = true;
-  return {factors.get(), [factors](Factors*) { factors->in_use = false; }};
+  return {factors.get(), [factors](Kind*) { factors->in_use = false; }};
+}
+
+std::shared_ptr<Factors> FactorsShelf::take(const wire::Prepare& plan, const std::set<FactorsId>& running,
+                                            Bytes memory) {
+  const auto make = [&] {
+    return std::make_shared<Factors>(plan.attempt(), plan.matrix(), decode(plan.layout()));
+  };
+  return take<Factors>(plan, running, memory, make, [&](const Factors& factors) {
+    demand(encode(factors.shard.layout).SerializeAsString() == plan.layout().SerializeAsString(),
+           "an attempt keeps its layout");
+    return own_tile_bytes(factors.shard.layout, plan);
+  });
 }
 
 // Drops ended attempts' tiles: unfinished ones, older factors of this matrix, then the least recently used.
-void FactorsShelf::make_room(Factors& current, Bytes needed, const std::set<FactorsId>& running,
+void FactorsShelf::make_room(HeldFactors& current, Bytes needed, const std::set<FactorsId>& running,
                              Bytes memory) {
-  std::vector<const Factors*> idle;
+  std::vector<const HeldFactors*> idle;
   current.others_bytes = 0;
   for (const auto& [id, factors] : factors_) {
     if (factors.get() == &current) continue;
     if (running.contains(id) || in_use(id)) {
       probe("solve.jobs_shared_a_worker");
-      current.others_bytes +=
-          factors->resident_bytes +
-          std::max(factors->slab_bytes(), working_memory(factors->bytes()) - working_memory(0));
+      current.others_bytes += factors->memory_while_factoring();
     } else {
       idle.push_back(factors.get());
     }
   }
-  std::ranges::stable_sort(idle, std::greater{}, &Factors::last_used);
+  std::ranges::stable_sort(idle, std::greater{}, &HeldFactors::last_used);
   Bytes total = needed + current.others_bytes, largest = total;
-  for (const Factors* other : idle) {
-    const Bytes size = other->bytes() + other->slab_bytes();
+  for (const HeldFactors* other : idle) {
+    const Bytes size = other->memory_at_rest();
     const Bytes with_it = total + size, larger = std::max(largest, size);
     const bool fits = with_it <= larger + kCacheAllowance && with_it + working_memory(needed) <= memory;
     if (fits && other->complete() && other->matrix != current.matrix) {
@@ -93,7 +103,7 @@ void FactorsShelf::give_up_matrix(const std::string& bucket) {
 
 void FactorsShelf::drop_unwanted(Instant oldest) {
   std::erase_if(factors_, [&](const auto& entry) {
-    const Factors& factors = *entry.second;
+    const HeldFactors& factors = *entry.second;
     return !factors.in_use && (!factors.wanted || factors.last_used < oldest);
   });
 }

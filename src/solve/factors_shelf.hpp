@@ -13,7 +13,7 @@ using FactorsId = std::uint64_t;
 // All the tiles in a worker's memory: the running jobs', and the finished factors that there is room for.
 class FactorsShelf {
  public:
-  const std::map<FactorsId, std::shared_ptr<Factors>>& all() const { return factors_; }
+  const std::map<FactorsId, std::shared_ptr<HeldFactors>>& all() const { return factors_; }
   wire::FoundFactors find_finished(const std::string& matrix) const;
 
   // The factors of the plan's attempt, with room made for their tiles. Those of `running` jobs stay.
@@ -25,10 +25,15 @@ class FactorsShelf {
   void drop_unwanted(Instant oldest);
 
  private:
+  // `make` is called if the attempt is new here, and `size_of` says how much memory its factors will need.
+  template <class Kind, class Plan>
+  std::shared_ptr<Kind> take(const Plan& plan, const std::set<FactorsId>& running, Bytes memory,
+                             const std::function<std::shared_ptr<Kind>()>& make,
+                             const std::function<Bytes(const Kind&)>& size_of);
   bool in_use(FactorsId id) const { return factors_.contains(id) && factors_.at(id)->in_use; }
-  void make_room(Factors& current, Bytes needed, const std::set<FactorsId>& running, Bytes memory);
+  void make_room(HeldFactors& current, Bytes needed, const std::set<FactorsId>& running, Bytes memory);
 
-  std::map<FactorsId, std::shared_ptr<Factors>> factors_;
+  std::map<FactorsId, std::shared_ptr<HeldFactors>> factors_;
 };
 
 }  // namespace farsolve::solve

@@ -97,6 +97,21 @@ std::optional<Setback> doomed(const pb::Attempt& attempt, const lu::Growth& grow
   return Setback{"singular", numeric::singular_reason("elimination met an exactly zero pivot"), true};
 }
 
+std::optional<Setback> flaw_in(const numeric::Scaling& scaling) {
+  if (scaling.nonfinite_row >= 0) {
+    return Setback{"inaccurate", fmt::format("row {} of the matrix is not finite", scaling.nonfinite_row),
+                   true};
+  }
+  if (scaling.zero_row < 0 && scaling.zero_col < 0) return std::nullopt;
+  const bool row = scaling.zero_row >= 0;
+  return Setback{
+      "singular",
+      fmt::format("the matrix is singular: {} {} (counting from 0) is all zeros. Look for {}",
+                  row ? "row" : "column", row ? scaling.zero_row : scaling.zero_col,
+                  row ? "an equation that was never assembled" : "an unknown that no equation uses"),
+      true};
+}
+
 std::string exhausted_reason(const pb::Job& job) {
   return fmt::format(
       "no answer passed the accuracy gate in {} attempts, down to panel width {} with shuffled columns. The "

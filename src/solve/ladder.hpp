@@ -31,6 +31,9 @@ bool may_split_products(const pb::Attempt& attempt, const numeric::Scaling& scal
 // errors. Refinement cannot make up for so many.
 bool pivots_drowned(const pb::Attempt& attempt, const numeric::Scaling& scaling, Index width, double largest);
 
+// What the survey shows to be wrong with the matrix itself.
+std::optional<Setback> flaw_in(const numeric::Scaling& scaling);
+
 // Whether the elements have grown so that the attempt is not worth finishing.
 std::optional<Setback> doomed(const pb::Attempt& attempt, const lu::Growth& growth);
 

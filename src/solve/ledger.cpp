@@ -1,37 +1,13 @@
 #include "solve/ledger.hpp"
 
-#include "core/outside.hpp"
-#include "solve/wire.hpp"
-
 namespace farsolve::solve {
-namespace {
-
-constexpr Index kMostWinnersInEntry = 32'768;
-
-template <class Message>
-Message parse(const std::string& entry) {
-  Message message;
-  demand(parse_bounded(entry, message), "etcd returns what was written");
-  return message;
-}
-
-}  // namespace
-
 Ledger::Ledger(const Services& services, const std::string& job_id, const control::Berth& berth)
     : services_(services),
       job_(services.jobs.begin_epoch(job_id, services.directory.self().name, berth).value()) {
   if (job_.attempts().empty() || attempt().outcome() != "running") return;
-  const auto entries = services.jobs.read_log(job_id, epoch()).value();
+  entries_ = services.jobs.read_log(job_id, epoch()).value();
   // A record that was restored from the store has no log.
-  if (entries.empty()) {
-    job_.mutable_attempts()->RemoveLast();
-    return;
-  }
-  layout_ = decode(parse<wire::Layout>(entries[0]));
-  checkpoint_.emplace(*layout_);
-  for (entries_ = 1; entries_ < std::ssize(entries); ++entries_) {
-    extend(*checkpoint_, parse<wire::Winners>(entries[entries_]), *layout_);
-  }
+  if (entries_.empty()) job_.mutable_attempts()->RemoveLast();
 }
 
 std::vector<std::string> Ledger::running_jobs() const {
@@ -49,29 +25,15 @@ std::vector<std::string> Ledger::running_jobs() const {
   return ids;
 }
 
-void Ledger::start_attempt(const pb::Attempt& attempt, lu::Layout layout) {
+void Ledger::start_attempt(const pb::Attempt& attempt, Index steps,
+                           const google::protobuf::Message& first_entry) {
   *job_.add_attempts() = attempt;
   pb::Progress& progress = *job_.mutable_progress();
   progress.Clear();
   progress.set_phase("loading");
-  progress.set_steps(layout.steps());
-  write_entry(0, encode(layout).SerializeAsString(), 0).value();
-  layout_ = std::move(layout);
-  checkpoint_.emplace(*layout_);
-  entries_ = 1;
-}
-
-Status Ledger::commit(const lu::PanelLog& log) {
-  const Index first = checkpoint_->steps();
-  require(log.starts_with(first, checkpoint_->fingerprint(first)), "a checkpoint extends the one before it");
-  const Index end = std::min(log.steps(), first + kMostWinnersInEntry / layout_->panel_width());
-  if (end == first) return capture([this] { save(); });
-
-  const wire::Winners entry = winners_between(log, first, end);
-  if (const Status written = write_entry(entries_, entry.SerializeAsString(), end); !written) return written;
-  ++entries_;
-  extend(*checkpoint_, entry, *layout_);
-  return {};
+  progress.set_steps(steps);
+  entries_.clear();
+  append(first_entry, 0).value();
 }
 
 // A commit that failed or was cut short may have been written, so the stored checkpoint can be ahead of ours.
@@ -82,10 +44,13 @@ void Ledger::save() {
   services_.jobs.update_in_epoch(job_.id(), epoch(), change).value();
 }
 
-Status Ledger::write_entry(Index sequence, const std::string& entry, Index checkpoint_step) {
+Status Ledger::append(const google::protobuf::Message& entry, Index checkpoint_step) {
+  const std::string bytes = entry.SerializeAsString();
   const auto change = [&](pb::Job& stored) { return copy_into(stored, checkpoint_step); };
-  const auto written = services_.jobs.write_log(job_.id(), epoch(), sequence, entry, change);
-  return written ? Status() : written.error();
+  const auto written = services_.jobs.write_log(job_.id(), epoch(), entries(), bytes, change);
+  if (!written) return written.error();
+  entries_.push_back(bytes);
+  return {};
 }
 
 Status Ledger::copy_into(pb::Job& stored, Index checkpoint_step) const {

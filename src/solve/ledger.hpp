@@ -1,8 +1,6 @@
 #pragma once
 
-#include <optional>
-
-#include "lu/panel_log.hpp"
+#include "core/outside.hpp"
 #include "solve/solver.hpp"
 
 namespace farsolve::solve {
@@ -19,26 +17,28 @@ class Ledger {
   // Has every unfinished job that began an epoch before this one.
   std::vector<std::string> running_jobs() const;
 
-  // The attempt in progress, if there is one, with the steps of it that are committed.
-  bool has_attempt() const { return layout_.has_value(); }
+  // The attempt in progress, if there is one. Its method decides what the entries of its log mean.
+  bool has_attempt() const { return !entries_.empty(); }
   pb::Attempt& attempt() { return *job_.mutable_attempts()->rbegin(); }
-  const lu::Layout& layout() const { return layout_.value(); }
-  const lu::PanelLog& checkpoint() const { return checkpoint_.value(); }
+  Index entries() const { return std::ssize(entries_); }
+  template <class Message>
+  Message entry(Index sequence) const {
+    Message message;
+    demand(parse_bounded(entries_.at(sequence), message), "etcd returns what was written");
+    return message;
+  }
 
-  void start_attempt(const pb::Attempt& attempt, lu::Layout layout);
-  // Saves the record, and moves the checkpoint towards the end of `log`. Safe to repeat after a failure.
-  Status commit(const lu::PanelLog& log);
+  void start_attempt(const pb::Attempt& attempt, Index steps, const google::protobuf::Message& first_entry);
+  // Saves the record with it. After a failure, the next entry takes its place.
+  Status append(const google::protobuf::Message& entry, Index checkpoint_step);
   void save();
 
  private:
-  Status write_entry(Index sequence, const std::string& entry, Index checkpoint_step);
   Status copy_into(pb::Job& stored, Index checkpoint_step) const;
 
   const Services& services_;
   pb::Job job_;
-  std::optional<lu::Layout> layout_;
-  std::optional<lu::PanelLog> checkpoint_;
-  Index entries_ = 0;
+  std::vector<std::string> entries_;
 };
 
 }  // namespace farsolve::solve

@@ -1,6 +1,5 @@
 #include "solve/shift.hpp"
 
-#include "core/log.hpp"
 #include "solve/handover.hpp"
 
 namespace farsolve::solve {
@@ -8,19 +7,18 @@ namespace {
 
 constexpr Seconds kPatchInterval{0.1};
 
-// A crewmate is unreachable once losses have come for this long, none further apart than the second figure.
-constexpr Seconds kTroubleToComplain{6};
-constexpr Seconds kTroubleForgotten{25};
-
 }  // namespace
 
 Shift::Shift(const Services& services, std::shared_ptr<Factors> factors, wire::Prepare plan,
              Timeline& timeline, ComputeTurns& turns)
-    : services_(services),
+    : EpochSession(
+          services, {plan.job_id(), plan.epoch()},
+          {services.rpc, {plan.crew().begin(), plan.crew().end()}, plan.self()}, *factors,
+          {plan.matrix_bucket(), plan.layout().n(), plan.layout().rows_per_part(), plan.attempt().dtype()},
+          decode(plan.parts())),
       plan_(std::move(plan)),
       factors_(std::move(factors)),
-      peers_(services.rpc, {plan_.crew().begin(), plan_.crew().end()}, plan_.self()),
-      input_(services, peers_, *factors_, plan_),
+      loader_(services, peers_, input().rows(), *factors_, plan_),
       bands_(BandSolver::create(services, peers_, *factors_, plan_)) {
   SavedTiles saved;
   std::vector<lu::TileId> missing = adopt_plan(*factors_, plan_, services);
@@ -32,36 +30,18 @@ Shift::Shift(const Services& services, std::shared_ptr<Factors> factors, wire::P
   driver_ = std::make_unique<EngineDriver>(services, peers_, *factors_, plan_, timeline, turns);
   snapshotter_ =
       std::make_unique<Snapshotter>(services, peers_, *factors_, plan_, *driver_, std::move(saved));
-  JobLog{plan_.job_id(), epoch()}.detail(
+  log_.detail(
       "Holds {} tiles of {:.1f} MB in all, {} of them to be loaded and {} restored, and reads {} parts of A",
       factors_->shard.tiles.size(), double(factors_->bytes()) / 1e6, prepared_.empty_size(),
       prepared_.restored_size(), plan_.parts_size());
 }
 
 Shift::~Shift() {
-  const Shield shield;
-  ending_ = true;
   driver_->hold(true);
-  changed_.notify();
-  changed_.wait([this] { return handlers_ == 0; });
-  factors_->last_used = now();
+  end_requests();
   trim_warm_memory(*factors_);
-  JobLog{plan_.job_id(), epoch()}.detail(
-      "Left the epoch, after {:.3g} Gflop in {:.2f} s, and {:.1f} MB to and from other sites",
-      driver_->timed_flops() / 1e9, driver_->timed().count(), double(peers_.wan_bytes()) / 1e6);
-}
-
-void Shift::run(const std::function<void()>& handler) {
-  ++handlers_;
-  const std::shared_ptr<void> leave(nullptr, [this](void*) {
-    --handlers_;
-    if (ending_) changed_.notify();
-  });
-  const auto until_fenced = [this] {
-    changed_.wait([this] { return ending_; });
-    throw Failure(error(Code::fenced, "epoch {} has ended", epoch()));
-  };
-  race({handler, until_fenced}).value();
+  log_.detail("Left the epoch, after {:.3g} Gflop in {:.2f} s, and {:.1f} MB to and from other sites",
+              driver_->timed_flops() / 1e9, driver_->timed().count(), double(peers_.wan_bytes()) / 1e6);
 }
 
 void Shift::start(const wire::Start& request) {
@@ -71,17 +51,14 @@ void Shift::start(const wire::Start& request) {
   if (request.has_split_products()) factors_->attempt.set_split_products(request.split_products());
 }
 
-wire::Pulse Shift::poll(const wire::Poll& request) {
+With<wire::InputRead> Shift::load(const wire::InputPass& request, const Buffer& payload) {
+  return loader_.load(request, payload);
+}
+
+wire::Pulse Shift::report(const wire::Poll& request, Seconds interval) {
   snapshotter_->on_poll(request);
-  // The coordinator's own worker keeps the job's record fresh.
-  const Seconds interval = request.is_local() ? kLeastPollInterval : poll_interval(peers_.size());
   driver_->progress().wait_for(interval, [&] { return driver_->finished() && !request.seen_finished(); });
-  // The coordinator then goes on without this worker, as after a crash.
-  if (const Status& status = driver_->status(); !status) {
-    JobLog{plan_.job_id(), epoch()}.write(spdlog::level::err,
-                                          "The epoch cannot go on here: " + status.error().message);
-    status.value();
-  }
+  driver_->status().value();
 
   const lu::Shard& shard = factors_->shard;
   wire::Pulse pulse;
@@ -95,10 +72,6 @@ wire::Pulse Shift::poll(const wire::Poll& request) {
   pulse.set_finished(driver_->finished());
   pulse.set_timed_flops(driver_->timed_flops());
   pulse.set_timed_s(driver_->timed().count());
-  pulse.set_wan_bytes(peers_.wan_bytes());
-  for (const auto& [peer, trouble] : troubles_) {
-    if (trouble.last - trouble.first > kTroubleToComplain) pulse.add_unreachable(peer);
-  }
   return pulse;
 }
 
@@ -113,15 +86,6 @@ With<wire::Patch> Shift::patch(const wire::GetPatch& request) {
   return bands_->patch(request);
 }
 
-void Shift::on_loss(const Address& address) {
-  for (WorkerId peer = 0; peer < peers_.size(); ++peer) {
-    if (peers_[peer].address() != address) continue;
-    driver_->on_loss(peer);
-    const Instant at = services_.runtime.now();
-    Trouble& trouble = troubles_.try_emplace(peer, Trouble{at, at}).first->second;
-    if (at - trouble.last > kTroubleForgotten) trouble.first = at;
-    trouble.last = at;
-  }
-}
+void Shift::on_loss(WorkerId peer) { driver_->on_loss(peer); }
 
 }  // namespace farsolve::solve

@@ -29,7 +29,7 @@ struct Services {
   RefinementMemory& refinement_memory;
 };
 
-struct Factors;
+struct HeldFactors;
 
 // Holds tiles and reads the stored input for whichever worker coordinates. One in every worker.
 class Worker {
@@ -47,7 +47,7 @@ class Worker {
   void release(const std::string& job_id, Epoch epoch);
 
   // Shows the tiles of each attempt, with the epoch that is working on them, or zero. Never waits.
-  void inspect(const std::function<void(const Factors&, Epoch)>& visit) const;
+  void inspect(const std::function<void(const HeldFactors&, Epoch)>& visit) const;
 
  private:
   class State;

@@ -1,12 +1,10 @@
 #include "solve/spread_system.hpp"
 
 #include <limits>
-#include <set>
 
 #include "core/outside.hpp"
 #include "core/probe.hpp"
 #include "solve/factors.hpp"
-#include "solve/input_reader.hpp"
 
 namespace farsolve::solve {
 
@@ -14,27 +12,24 @@ using numeric::Matrix;
 using numeric::Op;
 using numeric::View;
 
-SpreadSystem::SpreadSystem(Crew& crew, Epoch epoch, const pb::Attempt& attempt, const lu::Layout& layout,
-                           const lu::Placement& placement)
+SpreadSystem::SpreadSystem(Crew& crew, SpreadInput& input, Epoch epoch, const pb::Attempt& attempt,
+                           const lu::Layout& layout, const lu::Placement& placement)
     : crew_(crew),
+      input_(input),
       epoch_(epoch),
       precision_(attempt.precision()),
       layout_(layout),
       bands_(layout, placement, scalar_bytes(attempt), entry_bytes(attempt.dtype())),
       columns_(column_order(attempt, layout.n())) {}
 
-With<wire::InputRead> SpreadSystem::pass(wire::InputPass::Task task, Buffer payload,
-                                         const std::vector<Index>& empty_tiles) {
-  wire::InputPass request;
-  request.set_epoch(epoch_);
-  request.set_task(task);
-  for (WorkerId worker = 0; worker < crew_.size(); ++worker) request.add_workers(worker);
+Buffer SpreadSystem::pass(wire::InputPass::Task task, Buffer payload, const std::vector<Index>& empty_tiles) {
+  wire::InputPass request = input_.request_for(task);
   assign(request.mutable_empty_tiles(), empty_tiles);
-  return crew_.peers().call<wire::InputRead>(crew_.peers().self(), request, std::move(payload)).value();
+  return input_.pass(request, std::move(payload)).payload;
 }
 
 numeric::Scaling SpreadSystem::survey(const std::vector<Index>& empty_tiles) {
-  const Buffer survey = pass(wire::InputPass::SURVEY, {}, empty_tiles).payload;
+  const Buffer survey = pass(wire::InputPass::SURVEY, {}, empty_tiles);
   surveyed_ = true;
   numeric::Scaling scaling;
   offload(Lane::compute, [&] { scaling = numeric::Survey::decode(layout_.n(), survey).scaling(); });
@@ -62,10 +57,7 @@ numeric::RemoteSystem<E> SpreadSystem::as_remote(const numeric::Scaling& scaling
     return numeric::RemoteSystem<E>{
         .scaling = scaling,
         .factor_roundoff = std::numeric_limits<numeric::RealOf<T>>::epsilon() / 2,
-        .solve = [this, &log](Op op, View<const E> b) { return solve<T>(op, b, log.winners_since(0)); },
-        .multiply = [this](View<const E> x) { return multiply(x); },
-        .both = side_by_side,
-        .compute = [](const std::function<void()>& work) { offload(Lane::compute, work); }};
+        .solve = [this, &log](Op op, View<const E> b) { return solve<T>(op, b, log.winners_since(0)); }};
   };
   return precision_ == pb::FP32 ? with_factors_of(numeric::LowPrecision<E>{}) : with_factors_of(E{});
 }
@@ -73,43 +65,6 @@ numeric::RemoteSystem<E> SpreadSystem::as_remote(const numeric::Scaling& scaling
 template numeric::RemoteSystem<double> SpreadSystem::as_remote(const numeric::Scaling&, const lu::PanelLog&);
 template numeric::RemoteSystem<numeric::Complex> SpreadSystem::as_remote(const numeric::Scaling&,
                                                                          const lu::PanelLog&);
-
-void SpreadSystem::check_all_read(const wire::InputRead& read) const {
-  const auto& parts = read.parts();
-  const Index count = std::ssize(layout_.group_of_part());
-  demand(parts.size() == count && all_below(parts, count) &&
-             std::ssize(std::set(parts.begin(), parts.end())) == count,
-         "every part is read once");
-}
-
-template <numeric::Entry E>
-numeric::Products<E> SpreadSystem::multiply_adjoint(View<const E> y) {
-  const auto done = pass(wire::InputPass::MULTIPLY_ADJOINT, Matrix<E>::copy_of(y).buffer()).message;
-  check_all_read(done);
-  return fetch_sums<E>(crew_.peers(), crew_.peers().self(), epoch_, done, y);
-}
-
-template numeric::Products<double> SpreadSystem::multiply_adjoint(View<const double>);
-template numeric::Products<numeric::Complex> SpreadSystem::multiply_adjoint(View<const numeric::Complex>);
-
-template <numeric::Entry E>
-numeric::Products<E> SpreadSystem::multiply(View<const E> x) {
-  const auto reply = pass(wire::InputPass::MULTIPLY, Matrix<E>::copy_of(x).buffer());
-  check_all_read(reply.message);
-  demand(reply.payload.size() == x.rows * x.cols * Bytes(sizeof(E) + sizeof(double)),
-         "every part has its sums");
-  const numeric::Products<E> products{{x.rows, x.cols}, {x.rows, x.cols}};
-  const double* next = reply.payload.template as<const double>().data();
-  for (const Index part : reply.message.parts()) {
-    const Index first = layout_.first_row(part), end = layout_.first_row(part + 1);
-    for (const View<double> sums :
-         {as_reals(products.signed_sum.row_range(first, end)), products.absolute_sum.row_range(first, end)}) {
-      numeric::copy<double>({next, sums.rows, x.cols, sums.rows}, sums);
-      next += sums.rows * x.cols;
-    }
-  }
-  return products;
-}
 
 // P·S·Q = L·U, where P puts the winners in order and Q shuffles the columns.
 template <numeric::Scalar T, numeric::Entry E>

@@ -2,15 +2,15 @@
 
 #include "lu/bands.hpp"
 #include "numeric/answer.hpp"
-#include "solve/crew.hpp"
+#include "solve/spread_input.hpp"
 
 namespace farsolve::solve {
 
-// The matrix and its factors, which lie spread over a crew, as the coordinator uses them.
+// Dense factors, which lie spread over a crew, as the coordinator uses them.
 class SpreadSystem {
  public:
-  SpreadSystem(Crew& crew, Epoch epoch, const pb::Attempt& attempt, const lu::Layout& layout,
-               const lu::Placement& placement);
+  SpreadSystem(Crew& crew, SpreadInput& input, Epoch epoch, const pb::Attempt& attempt,
+               const lu::Layout& layout, const lu::Placement& placement);
 
   // Fills the empty tiles from the input as well, which load() then only has to scale.
   numeric::Scaling survey(const std::vector<Index>& empty_tiles);
@@ -18,24 +18,19 @@ class SpreadSystem {
   void load(const numeric::Scaling& scaling, const std::vector<Index>& empty_tiles);
   // Ends only after the factorisation. Reports the growth inside the steps' diagonal blocks, slab by slab.
   void gather_slabs(const std::function<void(const lu::Growth&)>& report);
-  // For finished factors, whose slabs are gathered or will be. `log` and this must outlive the result.
+  // For finished factors, whose slabs are gathered or will be. It cannot multiply yet. `log` and this must
+  // outlive it.
   template <numeric::Entry E>
   numeric::RemoteSystem<E> as_remote(const numeric::Scaling& scaling, const lu::PanelLog& log);
-  // See numeric::MultiplyAdjoint.
-  template <numeric::Entry E>
-  numeric::Products<E> multiply_adjoint(numeric::View<const E> y);
   Index solves() const { return solves_; }  // begun so far
 
  private:
-  With<wire::InputRead> pass(wire::InputPass::Task task, Buffer payload,
-                             const std::vector<Index>& empty_tiles = {});
-  void check_all_read(const wire::InputRead& read) const;
-  template <numeric::Entry E>
-  numeric::Products<E> multiply(numeric::View<const E> x);
+  Buffer pass(wire::InputPass::Task task, Buffer payload, const std::vector<Index>& empty_tiles);
   template <numeric::Scalar T, numeric::Entry E>
   numeric::Matrix<E> solve(numeric::Op op, numeric::View<const E> b, std::span<const Index> winners);
 
   Crew& crew_;
+  SpreadInput& input_;
   const Epoch epoch_;
   const pb::Precision precision_;
   const lu::Layout& layout_;

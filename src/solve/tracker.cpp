@@ -12,7 +12,6 @@
 namespace farsolve::solve {
 namespace {
 
-constexpr Index kMostRecoveries = 200;  // in a job's record; later ones replace the last
 constexpr Index kStepsToJudgeRate = 3;
 // Of the budget for lost work, what is planned for. The rest covers the lag of polls and snapshots.
 constexpr double kPlannedLoss = 0.85;
@@ -25,17 +24,18 @@ Seconds step_time(Index workers, bool across_sites) {
 
 }  // namespace
 
-Tracker::Tracker(const Services& services, Ledger& ledger, Crew& crew, const Plan& plan,
-                 OpenRecoveries& recoveries)
+Tracker::Tracker(const Services& services, Ledger& ledger, const DenseLog& committed, Crew& crew,
+                 const Plan& plan, Recoveries& recoveries)
     : services_(services),
       ledger_(ledger),
+      committed_(committed),
       crew_(crew),
       log_(plan.log),
       recoveries_(recoveries),
       traffic_before_(ledger.job().traffic()),
       steps_before_(log_.steps()),
       pulses_(crew.size()) {
-  const lu::Layout& layout = ledger.layout();
+  const lu::Layout& layout = committed.layout();
   for (Index number = 0; number < layout.tiles(); ++number) total_flops_ += layout.flops(layout.tile(number));
   const std::set<WorkerId> holders(plan.placement.holders.begin(), plan.placement.holders.end());
   holders_ = std::ssize(holders);
@@ -48,7 +48,7 @@ wire::Poll Tracker::next_poll(WorkerId worker) const {
   poll.set_epoch(ledger_.epoch());
   poll.set_seen_finished(pulses_[worker].finished());
   poll.set_known_steps(log_.steps());
-  poll.set_checkpoint_step(ledger_.checkpoint().steps());
+  poll.set_checkpoint_step(committed_.checkpoint().steps());
   poll.set_unsaved_flops_limit(unsaved_flops_limit());
   poll.set_is_local(worker == crew_.peers().self());
   return poll;
@@ -63,9 +63,9 @@ double Tracker::unsaved_flops_limit() const {
 }
 
 void Tracker::on_pulse(WorkerId worker, const wire::Pulse& pulse) {
-  extend(log_, pulse.later(), ledger_.layout());
+  extend(log_, pulse.later(), committed_.layout());
   growth_.include(decode(pulse.growth()));
-  note_growth(*ledger_.attempt().mutable_growth_curve(), log_.steps(), ledger_.layout().steps(), growth_);
+  note_growth(*ledger_.attempt().mutable_growth_curve(), log_.steps(), committed_.layout().steps(), growth_);
   services_.efforts.on_pulse(ledger_.attempt().factors(), ledger_.epoch(), crew_.size(),
                              crew_.members()[worker], pulse);
   pulses_[worker] = pulse;
@@ -99,13 +99,10 @@ void Tracker::measure_rate(double flops) {
 bool Tracker::finished() const { return std::ranges::all_of(pulses_, &wire::Pulse::finished); }
 
 void Tracker::record_recovery(const Fault& fault, const std::vector<wire::TileState>& restarted) {
-  const lu::Layout& layout = ledger_.layout();
+  const lu::Layout& layout = committed_.layout();
   pb::Job& job = ledger_.job();
   const Index old_step = std::max(job.progress().step(), log_.steps());
-  if (job.recoveries_size() == kMostRecoveries) job.mutable_recoveries()->RemoveLast();
-  recoveries_[job.recoveries_size()] = {fault.at, old_step};
-
-  pb::Recovery& recovery = *job.add_recoveries();
+  pb::Recovery& recovery = recoveries_.add(job, fault, old_step, log_.steps());
   double redone = 0;
   for (const wire::TileState& tile : restarted) {
     const lu::TileId id = layout.tile(tile.number());
@@ -113,10 +110,8 @@ void Tracker::record_recovery(const Fault& fault, const std::vector<wire::TileSt
     recovery.set_restored_tiles(recovery.restored_tiles() + (history_of(tile) > 0));
   }
   const double rate = job.progress().flops_per_s();
-  recovery.set_cause(fault.cause);
-  recovery.set_resumed_from_step(log_.steps());
   recovery.set_replayed_tiles(std::ssize(restarted));
-  recovery.set_lost_work_s(fault.unnoticed.count() + (rate > 0 ? redone / rate : 0));
+  recovery.set_lost_work_s(recovery.lost_work_s() + (rate > 0 ? redone / rate : 0));
   JobLog{job.id(), ledger_.epoch()}.info(
       "Resuming from step {} after a fault ({}): {} tiles are replayed, and {:.1f} s of work is lost",
       log_.steps(), fault.cause, restarted.size(), recovery.lost_work_s());
@@ -146,13 +141,7 @@ void Tracker::update_record() {
       (std::max(Seconds(arithmetic), synchronizations) + kUsualRefinement).count());
   ledger_.attempt().set_growth(growth_.max_u);
   note_growth(*ledger_.attempt().mutable_growth_curve(), log_.steps(), progress.steps(), growth_);
-
-  std::erase_if(recoveries_, [&](const auto& entry) {
-    const auto& [place, open] = entry;
-    if (place >= job.recoveries_size()) return true;
-    job.mutable_recoveries(place)->set_recovery_s((now() - open.fault_at).count());
-    return log_.steps() > open.old_step || finished();
-  });
+  recoveries_.update(job, log_.steps(), finished());
 }
 
 }  // namespace farsolve::solve

@@ -1,25 +1,19 @@
 #pragma once
 
-#include <map>
 #include <vector>
 
 #include "solve/crew.hpp"
-#include "solve/ledger.hpp"
+#include "solve/dense_log.hpp"
 #include "solve/plan.hpp"
+#include "solve/recoveries.hpp"
 
 namespace farsolve::solve {
-
-// A recovery lasts until the job passes the step that it had reached.
-struct OpenRecovery {
-  Instant fault_at;
-  Index old_step;
-};
-using OpenRecoveries = std::map<Index, OpenRecovery>;  // by place in the job's list
 
 // Follows one epoch through the workers' pulses, and keeps the job's record up to date with them.
 class Tracker {
  public:
-  Tracker(const Services& services, Ledger& ledger, Crew& crew, const Plan& plan, OpenRecoveries& recoveries);
+  Tracker(const Services& services, Ledger& ledger, const DenseLog& committed, Crew& crew, const Plan& plan,
+          Recoveries& recoveries);
 
   wire::Poll next_poll(WorkerId worker) const;
   void on_pulse(WorkerId worker, const wire::Pulse& pulse);
@@ -42,9 +36,10 @@ class Tracker {
 
   const Services& services_;
   Ledger& ledger_;
+  const DenseLog& committed_;
   Crew& crew_;
   lu::PanelLog log_;
-  OpenRecoveries& recoveries_;
+  Recoveries& recoveries_;
   const pb::Traffic traffic_before_;
   const Index steps_before_;
   double total_flops_ = 0;

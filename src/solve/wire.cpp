@@ -78,6 +78,16 @@ wire::StoredBlock encode(const store::Holding& holding) {
   return block;
 }
 
+matrix::Part decode(const wire::StoredBlock& part) {
+  return {part.index(), part.digest(), {part.holders().begin(), part.holders().end()}};
+}
+
+std::vector<matrix::Part> decode(const google::protobuf::RepeatedPtrField<wire::StoredBlock>& parts) {
+  std::vector<matrix::Part> decoded;
+  for (const wire::StoredBlock& part : parts) decoded.push_back(decode(part));
+  return decoded;
+}
+
 wire::TileState state_of(const lu::Tile& tile, const lu::Shard& shard) {
   wire::TileState state;
   state.set_number(shard.layout.number(tile.id));

@@ -7,6 +7,7 @@
 #include "farsolve/solve.pb.h"
 #include "lu/placement.hpp"
 #include "lu/tile.hpp"
+#include "matrix/stored_rows.hpp"
 #include "numeric/scaling.hpp"
 #include "store/store.hpp"
 
@@ -29,6 +30,8 @@ numeric::Scaling decode_scaling(std::string_view bytes, Index n);
 lu::Placement decode_placement(const wire::Prepare& plan);
 
 wire::StoredBlock encode(const store::Holding& holding);
+matrix::Part decode(const wire::StoredBlock& part);
+std::vector<matrix::Part> decode(const google::protobuf::RepeatedPtrField<wire::StoredBlock>& parts);
 
 wire::TileState state_of(const lu::Tile& tile, const lu::Shard& shard);
 inline Index history_of(const wire::TileState& tile) { return tile.step() + tile.retired(); }

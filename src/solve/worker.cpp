@@ -48,7 +48,7 @@ struct Post {
   Timeline timeline;
   Signal entered;
   Semaphore changing_shift{1};
-  std::unique_ptr<Shift> shift;
+  std::unique_ptr<EpochSession> shift;
 };
 
 }  // namespace
@@ -68,7 +68,7 @@ class Worker::State {
   // The precision is not known yet. A worker that holds much will reuse those pages, or has none to spare.
   void expect(Bytes matrix_size) {
     Bytes held = 0;
-    for (const auto& [id, factors] : shelf_.all()) held += factors->bytes();
+    for (const auto& [id, factors] : shelf_.all()) held += factors->memory_at_rest();
     const Index workers = std::ranges::count(services_.directory.workers(), true, &Member::live);
     const Bytes share = matrix_size / std::max<Index>(workers, 1), memory = services_.directory.self().memory;
     if (share < kLeastWarmShare || held > kLeastWarmShare || share + working_memory(share) > memory) return;
@@ -78,7 +78,7 @@ class Worker::State {
 
   Bytes factor_bytes() const {
     Bytes total = 0;
-    for (const auto& [id, factors] : shelf_.all()) total += factors->memory_with_slabs();
+    for (const auto& [id, factors] : shelf_.all()) total += factors->memory_while_refining();
     return total;
   }
 
@@ -94,7 +94,7 @@ class Worker::State {
     });
   }
 
-  void inspect(const std::function<void(const Factors&, Epoch)>& visit) const {
+  void inspect(const std::function<void(const HeldFactors&, Epoch)>& visit) const {
     for (const auto& [id, factors] : shelf_.all()) {
       Epoch epoch = 0;
       for (const auto& [job_id, post] : posts_) {
@@ -110,13 +110,14 @@ class Worker::State {
     registrations_.push_back(services_.rpc.serve<Request, Reply>(handler));
   }
 
-  // For requests that belong to a shift, and end with it.
-  template <class Request, class Reply, class Handler>
+  // For requests that belong to a session of some kind, and end with it.
+  template <class Request, class Reply, class Session = Shift, class Handler>
   void serve_in_shift(Handler handler) {
     serve<Request, Reply>([this, handler](const Request& request, Buffer payload) {
       const auto post = working_in(epoch_of(request));
       if (!post) throw Failure(error(Code::fenced, "{} is not in epoch {}", name(), epoch_of(request)));
-      Shift* shift = post->shift.get();
+      auto* const shift = dynamic_cast<Session*>(post->shift.get());
+      demand(shift != nullptr, "a request fits the attempt's method");
       post->heard = now();
       With<Reply> reply;
       const double start_s = post->timeline.clock_s();
@@ -145,6 +146,11 @@ class Worker::State {
     return nullptr;
   }
 
+  Shift* dense_shift_in(Epoch epoch) const {
+    const auto post = working_in(epoch);
+    return post ? dynamic_cast<Shift*>(post->shift.get()) : nullptr;
+  }
+
   std::shared_ptr<Post> post_of(const std::string& job_id) {
     auto& post = posts_[job_id];
     if (!post) post = std::make_shared<Post>(services_.runtime, job_id);
@@ -154,9 +160,10 @@ class Worker::State {
   void serve_control() {
     serve<wire::GetTile, wire::Growth>([this](const wire::GetTile& request, Buffer) {
       const auto entry = shelf_.all().find(request.factors());
-      if (entry == shelf_.all().end())
-        throw Failure(error(Code::not_found, "{} has no tiles of that attempt", name()));
-      const std::shared_ptr<Factors> factors = entry->second;  // the shelf may drop them meanwhile
+      // A copy, since the shelf may drop them meanwhile.
+      const auto factors =
+          entry == shelf_.all().end() ? nullptr : std::dynamic_pointer_cast<Factors>(entry->second);
+      if (!factors) throw Failure(error(Code::not_found, "{} has no tiles of that attempt", name()));
       return hand_over(*factors, request.tile());
     });
     serve<wire::GetTimeline, wire::Timeline>([this](const auto& request, Buffer) {
@@ -172,23 +179,24 @@ class Worker::State {
 
   void serve_shift() {
     using Done = With<wire::Done>;
-    serve_in_shift<wire::InputPass, wire::InputRead>(
-        [](Shift& shift, const auto& request, const Buffer& payload) {
+    serve_in_shift<wire::InputPass, wire::InputRead, EpochSession>(
+        [](EpochSession& shift, const auto& request, const Buffer& payload) {
           return shift.input().pass(request, payload);
         });
-    serve_in_shift<wire::FetchSums, wire::Done>([](Shift& shift, const auto& request, const Buffer&) {
-      return Done{{}, shift.input().release_sums(request)};
-    });
+    serve_in_shift<wire::FetchSums, wire::Done, EpochSession>(
+        [](EpochSession& shift, const auto& request, const Buffer&) {
+          return Done{{}, shift.input().release_sums(request)};
+        });
     serve_in_shift<wire::PartRows, wire::Done>([](Shift& shift, const auto& rows, const Buffer& payload) {
-      shift.input().receive(rows, payload);
+      shift.loader().receive(rows, payload);
       return Done{};
     });
     serve_in_shift<wire::Start, wire::Done>([](Shift& shift, const auto& start, const Buffer&) {
       shift.start(start);
       return Done{};
     });
-    serve_in_shift<wire::Poll, wire::Pulse>(
-        [](Shift& shift, const auto& poll, const Buffer&) { return With{shift.poll(poll)}; });
+    serve_in_shift<wire::Poll, wire::Pulse, EpochSession>(
+        [](EpochSession& shift, const auto& poll, const Buffer&) { return With{shift.poll(poll)}; });
     serve_in_shift<wire::GatherSlab, wire::Growth>([](Shift& shift, const auto& request, const Buffer&) {
       return With{encode(shift.gather(request.slab()))};
     });
@@ -206,13 +214,13 @@ class Worker::State {
     Rpc& rpc = services_.rpc;
     registrations_.push_back(
         rpc.listen<wire::Wants>([this](const Address&, const wire::Wants& wants, Buffer) {
-          if (const auto post = working_in(wants.epoch())) post->shift->driver().on_wants(wants);
+          if (Shift* const shift = dense_shift_in(wants.epoch())) shift->driver().on_wants(wants);
         }));
     registrations_.push_back(
         rpc.listen<wire::Piece>([this](const Address&, const wire::Piece& piece, Buffer bytes) {
-          const auto post = working_in(piece.epoch());
-          if (!post) return probe("solve.ignored_piece_of_other_epoch");
-          post->shift->driver().on_piece(piece, bytes);
+          Shift* const shift = dense_shift_in(piece.epoch());
+          if (!shift) return probe("solve.ignored_piece_of_other_epoch");
+          shift->driver().on_piece(piece, bytes);
         }));
     registrations_.push_back(rpc.on_loss([this](const Address& peer) {
       for (const auto& [job_id, post] : posts_) {
@@ -252,7 +260,8 @@ class Worker::State {
   }
 
   void end_shift(Post& post) {
-    const auto shift = std::move(post.shift);
+    const auto session = std::move(post.shift);
+    auto* const shift = dynamic_cast<Shift*>(session.get());
     if (shift && shift->driver().timed() > kTimeToJudgePace) {
       const pb::Attempt& attempt = shift->factors().attempt;
       bytes_flops_per_s_ = number_bytes(attempt.precision()) * products_per_entry(attempt.dtype()) *
@@ -278,21 +287,23 @@ class Worker::State {
     const auto entry = shelf_.all().find(request.factors());
     if (entry == shelf_.all().end()) return remains;
     post->factors = request.factors();
-    lu::Shard& shard = entry->second->shard;
-    shard.tiles.merge(std::exchange(entry->second->given_away, {}));
-    remains.set_steps(shard.log.steps());
-    remains.set_fingerprint(shard.log.fingerprint(remains.steps()));
-    if (shard.log.starts_with(request.steps(), request.fingerprint())) {
-      *remains.mutable_later() = winners_since(shard.log, request.steps());
-    }
-    for (const auto& [id, tile] : shard.tiles) {
-      if (tile.history() > 0) *remains.add_tiles() = state_of(tile, shard);
-    }
+    entry->second->describe(request, remains);
     return remains;
   }
 
   wire::Prepared prepare(const wire::Prepare& plan) {
     check(plan);
+    wire::Prepared prepared;
+    begin_session(plan, [&](std::shared_ptr<Factors> factors, Timeline& timeline) {
+      factors->warm = warm_.take();
+      auto shift = std::make_unique<Shift>(services_, std::move(factors), plan, timeline, turns_);
+      prepared = shift->prepared();
+      return shift;
+    });
+    return prepared;
+  }
+
+  void begin_session(const auto& plan, const auto& make) {
     const auto post = post_of(plan.job_id());
     const auto permit = post->changing_shift.acquire();
     post->enter(plan.epoch());
@@ -303,19 +314,14 @@ class Worker::State {
       if (!other->ended && other->factors) running.insert(*other->factors);
     }
     const auto factors = shelf_.take(plan, running, services_.directory.self().memory);
-    factors->warm = warm_.take();
 
     // Restoring snapshots takes a while, and must not hold up a later epoch.
     const auto until_fenced = [&] {
       post->entered.wait([&] { return post->epoch != plan.epoch(); });
       throw Failure(error(Code::fenced, "epoch {} has ended", plan.epoch()));
     };
-    const auto begin_shift = [&] {
-      post->shift = std::make_unique<Shift>(services_, factors, plan, post->timeline, turns_);
-    };
-    race({begin_shift, until_fenced}).value();
+    race({[&] { post->shift = make(factors, post->timeline); }, until_fenced}).value();
     post->heard = now();
-    return post->shift->prepared();
   }
 
   void tidy() {
@@ -356,7 +362,7 @@ Bytes Worker::factor_bytes() const { return state_->factor_bytes(); }
 
 void Worker::release(const std::string& job_id, Epoch epoch) { state_->release(job_id, epoch); }
 
-void Worker::inspect(const std::function<void(const Factors&, Epoch)>& visit) const {
+void Worker::inspect(const std::function<void(const HeldFactors&, Epoch)>& visit) const {
   state_->inspect(visit);
 }
 

@@ -117,8 +117,9 @@ void Auditor::watch_workers() {
     for (const world::Node* machine : cluster_.workers()) {
       const node::Worker* worker = cluster_.process(*machine);
       if (!worker) continue;
-      worker->solver().inspect([&](const solve::Factors& factors, Epoch epoch) {
-        check_factors(machine->name(), factors, epoch);
+      worker->solver().inspect([&](const solve::HeldFactors& factors, Epoch epoch) {
+        if (const auto* dense = dynamic_cast<const solve::Factors*>(&factors))
+          check_factors(machine->name(), *dense, epoch);
       });
     }
   }

@@ -11,8 +11,9 @@ class CachedFactors : public testing::Test {
   Index tiles_in_memory() {
     Index tiles = 0;
     const auto count = [&](Worker& worker) {
-      worker.solver().inspect(
-          [&](const solve::Factors& factors, Epoch) { tiles += std::ssize(factors.shard.tiles); });
+      worker.solver().inspect([&](const solve::HeldFactors& factors, Epoch) {
+        tiles += std::ssize(dynamic_cast<const solve::Factors&>(factors).shard.tiles);
+      });
       return Status();
     };
     for (const char* name : {"a1", "a2", "b1", "b2", "c1", "c2", "d1", "d2"})

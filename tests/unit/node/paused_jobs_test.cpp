@@ -59,7 +59,7 @@ class Life : public testing::TestWithParam<int> {
     for (const char site : {'a', 'b', 'c', 'd'}) {
       for (int i = 1; i <= 4; ++i) {
         std::ignore = cluster.once_at(fmt::format("{}{}", site, i), [&](Worker& worker) {
-          worker.solver().inspect([&](const solve::Factors&, Epoch) { ++count; });
+          worker.solver().inspect([&](const solve::HeldFactors&, Epoch) { ++count; });
           return Status();
         });
       }

@@ -1,0 +1,61 @@
+#include "matrix/stored_rows.hpp"
+
+#include "core/outside.hpp"
+#include "core/parts.hpp"
+
+namespace farsolve::matrix {
+namespace {
+
+constexpr Bytes kCachedBytes = 512 * kKiB;
+
+}  // namespace
+
+StoredRows::StoredRows(store::Store& store, Shape shape, std::vector<Part> parts, Index threads)
+    : store_(store), shape_(std::move(shape)), parts_(std::move(parts)), threads_(threads) {
+  demand(is_below(shape_.n - 1, kMaxOrder) && shape_.rows_per_part > 0, "a matrix has rows");
+  for (const Part& part : parts_) demand(is_below(part.index, shape_.parts()), "a part is in the matrix");
+}
+
+void StoredRows::for_each_part(const std::function<void(const Part&)>& visit) const {
+  for_each_index(std::ssize(parts_), threads_ + 2, [&](Index i) { visit(parts_[i]); }).value();
+}
+
+Buffer StoredRows::read(const Part& part) const {
+  const Buffer bytes = store_.get(id_of(part), part.holders).value();
+  demand(bytes.size() == shape_.rows_in(part.index) * shape_.row_size(), "a stored part has all its rows");
+  return bytes;
+}
+
+// With few columns, the time goes on moving the rows, so they are used while the cache has them.
+template <numeric::Entry E>
+numeric::Products<E> StoredRows::multiply(const Part& part, const numeric::Scaling& scaling,
+                                          numeric::In<E> x) const {
+  const Index rows = shape_.rows_in(part.index);
+  const numeric::Products<E> sums{{rows, x.cols}, {rows, x.cols}};
+  const Bytes row_bytes = shape_.row_size();
+  Index end = 0;
+  const Scanner multiply_stretch = [&](Bytes offset, const Buffer& stretch) {
+    const Index first = offset / row_bytes;
+    end = first + rows_in<E>(stretch).rows;
+    demand(end <= rows, "a stored part has only its rows");
+    numeric::multiply_rows<E>(scaling, shape_.first_row(part.index) + first, rows_in<E>(stretch), x,
+                              sums.signed_sum.row_range(first, end), sums.absolute_sum.row_range(first, end));
+  };
+  if (x.cols <= numeric::kFewColumns) {
+    const Bytes stride = row_bytes * std::max<Index>(2, kCachedBytes / row_bytes);
+    store_.scan(id_of(part), part.holders, stride, multiply_stretch).value();
+  } else {
+    const Buffer bytes = read(part);
+    offload(Lane::compute, [&] { multiply_stretch(0, bytes); });
+  }
+  demand(end == rows, "every row is multiplied");
+  return sums;
+}
+
+#define INSTANTIATE(E)                                                                        \
+  template numeric::Products<E> StoredRows::multiply<E>(const Part&, const numeric::Scaling&, \
+                                                        numeric::In<E>) const;
+using numeric::Complex;
+FARSOLVE_FOR_EACH_ENTRY(INSTANTIATE)
+
+}  // namespace farsolve::matrix

@@ -1,0 +1,34 @@
+#pragma once
+
+#include "matrix/stored_rows.hpp"
+#include "solve/crew.hpp"
+
+namespace farsolve::solve {
+
+matrix::Shape matrix_shape(const pb::Job& job);
+
+// The stored matrix, which lies spread over a crew, as the coordinator uses it. Calls throw Failure.
+class SpreadInput {
+ public:
+  SpreadInput(Crew& crew, Epoch epoch, matrix::Shape shape)
+      : crew_(crew), epoch_(epoch), shape_(std::move(shape)) {}
+
+  const matrix::Shape& shape() const { return shape_; }
+  // One pass by all of the crew.
+  wire::InputPass request_for(wire::InputPass::Task task) const;
+  With<wire::InputRead> pass(const wire::InputPass& request, Buffer payload = {});
+  void check_all_read(const wire::InputRead& read) const;
+
+  // See numeric::RemoteSystem, and numeric::MultiplyAdjoint. Both have seen every row.
+  template <numeric::Entry E>
+  numeric::Products<E> multiply(numeric::View<const E> x);
+  template <numeric::Entry E>
+  numeric::Products<E> multiply_adjoint(numeric::View<const E> y);
+
+ private:
+  Crew& crew_;
+  const Epoch epoch_;
+  const matrix::Shape shape_;
+};
+
+}  // namespace farsolve::solve
