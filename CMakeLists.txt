@@ -17,7 +17,7 @@ add_layer(src/numeric USES core PkgConfig::openblas PkgConfig::lapacke ${metis})
 target_compile_options(numeric PRIVATE -fno-math-errno)
 # What a replay repeats must round alike on every CPU, so the compiler may not fuse operations as it sees fit.
 set_source_files_properties(src/numeric/avx2_kernels.cpp src/numeric/avx512_kernels.cpp src/numeric/elimination.cpp
-                            src/numeric/complex_kernels.cpp
+                            src/numeric/complex_kernels.cpp src/numeric/low_rank/packing.cpp
                             PROPERTIES COMPILE_OPTIONS -ffp-contract=off)
 add_layer(src/examples USES numeric)
 # An example's bits must not depend on whether the CPU can fuse a multiply with an add.

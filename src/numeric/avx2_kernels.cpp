@@ -44,13 +44,15 @@ FARSOLVE_TARGET [[gnu::always_inline]] inline void fuse(__m256d& sum, __m256d x,
 
 #include "numeric/strip_elimination.hpp"
 #include "numeric/strip_product.hpp"
+#include "numeric/thin_product.hpp"
 #endif
 
 const farsolve::numeric::OwnKernels* farsolve::numeric::avx2_kernels() {
 #ifdef __x86_64__
-  static constexpr OwnKernels kKernels{"AVX2",
-                                       {multiply<float>, factor<float>, solve_from_right<float>},
-                                       {multiply<double>, factor<double>, solve_from_right<double>}};
+  static constexpr OwnKernels kKernels{
+      "AVX2",
+      {multiply<float>, factor<float>, solve_from_right<float>, multiply_thin<float>},
+      {multiply<double>, factor<double>, solve_from_right<double>, multiply_thin<double>}};
   __builtin_cpu_init();
   if (__builtin_cpu_supports("avx2") && __builtin_cpu_supports("fma")) return &kKernels;
 #endif

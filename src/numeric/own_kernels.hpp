@@ -9,6 +9,9 @@
 // same bits, whatever the shape around an entry (journal/0300). In FP32, subnormal numbers count as zero.
 namespace farsolve::numeric {
 
+// What a product does with C.
+enum class Accumulation { set, set_negated, subtract };
+
 struct OwnKernels {
   // They take this many columns at a time.
   static constexpr Index kWidth = 8;
@@ -22,6 +25,8 @@ struct OwnKernels {
     Matrix<T> (*factor)(View<const T> a, std::span<Index> swaps);
     // Column order[k] of B ← column k of B·U⁻¹·L⁻¹. The identity pads `lu` to a multiple of kWidth.
     void (*solve_from_right)(View<const T> lu, std::span<const Index> order, View<T> b);
+    // A product that packs nothing. It may round otherwise than subtract_product().
+    void (*multiply_thin)(View<T> c, Accumulation how, View<const T> a, View<const T> b);
   };
 
   const char* name;

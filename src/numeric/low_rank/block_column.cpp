@@ -62,6 +62,7 @@ BlockColumn<T>::BlockColumn(std::shared_ptr<const Tiling> tiling, Index number, 
     demand(tiles_[i].rows() == tiling_->width(i) && tiles_[i].cols() == tiling_->width(number),
            "a column's tiles fit the tiling");
   }
+  accuracy_ = accuracy_beside<T>(expand(tiles_[number]), accuracy);
 }
 
 // Step k, seen from column j > k.
@@ -72,7 +73,7 @@ void BlockColumn<T>::apply(std::shared_ptr<const Step<T>> step) {
   require(pivots.previous_digest == last_digest_, "a column has one history");
 
   // U_kj = the winners' rows as they stand
-  const Tile<T> upper = compress(pivot_rows(pivots), accuracy_.tolerance);
+  const Tile<T> upper = compress(pivot_rows(pivots), accuracy_);
   // A_ij −= L_ik·U_kj, at once for the displaced rows, and later for the tiles
   const Update<T> update{step->of_displaced(), upper};
   displaced_rows_ = updated<T>({{}, displaced_rows(pivots)}, {&update, 1}).right;
@@ -106,17 +107,18 @@ Multipliers BlockColumn<T>::factor() {
   for (const Tile<T>& tile : lower) rows += tile.rank();
   const Matrix<T> stacked(rows, tiling_->width(number_));
   for (Index top = 0; const Tile<T>& tile : lower) {
-    copy<T>(tile.right, stacked.row_range(top, top + tile.rank()));
+    copy_rows<T>(tile.right, stacked.row_range(top, top + tile.rank()));
     top += tile.rank();
   }
   diagonal_->solve_from_right(stacked);
   for (Index top = 0; Tile<T> & tile : lower) {
-    tile.right = Matrix<T>::copy_of(stacked.row_range(top, top + tile.rank()));
+    tile.right = Matrix<T>(tile.rank(), tile.cols());
+    copy_rows<T>(stacked.row_range(top, top + tile.rank()), tile.right);
     top += tile.rank();
     const double largest = max_abs<T>(tile.right) * (tile.is_dense() ? 1 : max_abs<T>(*tile.left));
     pivots.max_multiplier = worst(pivots.max_multiplier, largest);
   }
-  return Multipliers::pack<T>(*tiling_, pivots, lower, accuracy_.bits);
+  return Multipliers::pack<T>(*tiling_, pivots, lower, accuracy_);
 }
 
 // Every live row competes. A tile of rank r is spanned by r of its rows, so it proposes only those. The
@@ -149,7 +151,7 @@ Panel BlockColumn<T>::finish(Multipliers multipliers) const {
   const Tile<T> inverse{{}, Matrix<T>::zeros(width, width)};
   for (Index i = 0; i < width; ++i) inverse.right(i, i) = 1;
   diagonal_->solve_from_right(inverse.right);
-  return {std::move(multipliers), PackedTiles::pack<T>(std::span(tiles_).first(number_), accuracy_.bits),
+  return {std::move(multipliers), PackedTiles::pack<T>(std::span(tiles_).first(number_), accuracy_),
           PackedTiles::pack<T>({&inverse, 1}, 32)};
 }
 
@@ -159,7 +161,7 @@ void BlockColumn<T>::recompress() {
   for (Index entries = 0; must_recompress() && entries < kEntriesAtOnce; ++next_tile_) {
     const Tile<T> sum = current_tile(next_tile_);
     const bool stays_dense = last ? next_tile_ == number_ : tiles_[next_tile_].is_dense();
-    tiles_[next_tile_] = stays_dense ? Tile<T>{{}, expand(sum)} : compress(sum, accuracy_.tolerance);
+    tiles_[next_tile_] = stays_dense ? Tile<T>{{}, expand(sum)} : compress(sum, accuracy_);
     entries += sum.entries();
   }
   if (!must_recompress()) deferred_.clear();

@@ -5,15 +5,17 @@
 #include <numeric>
 #include <random>
 
+#include "numeric/complex_kernels.hpp"
+#include "numeric/vectorize.hpp"
+
 namespace farsolve::numeric::low_rank {
 namespace {
 
 constexpr Index kFewestSamples = 16, kMostSamples = 64;  // in one round
 // So many samples of a round must be left over to vouch for the others.
 constexpr Index kOversampling = 4;
-// A tile of smaller norm is compressed as if it had this one. The matrix's largest entries are about 1, and
-// the digits of a faint tile matter less than those of a heavy one.
-constexpr double kLeastNorm = 1;
+// The least norm falls once a diagonal tile's inverse is larger than this, but by no more than that.
+constexpr double kHarmlessInverse = 50, kLowestShare = 0.01;
 // Of the entries of a dense tile. Nearer to 1, the ranks would cost more arithmetic than they save.
 constexpr double kWorthCompressing = 0.75;
 // Of the error allowed: what the range finder may miss, and the size of a sample that adds nothing.
@@ -33,7 +35,7 @@ const Matrix<T>& test_matrix() {
 }
 
 template <Scalar To, Scalar From>
-Matrix<To> converted(const Matrix<From>& a) {
+FARSOLVE_VECTORIZED Matrix<To> converted(const Matrix<From>& a) {
   const Matrix<To> result(a.rows, a.cols);
   std::copy_n(as_reals<From>(a).data, a.rows * a.cols * kRealsIn<From>, as_reals<To>(result).data);
   return result;
@@ -44,7 +46,9 @@ Matrix<To> converted(const Matrix<From>& a) {
 template <Entry E>
 class PivotedCholesky {
  public:
-  explicit PivotedCholesky(Matrix<E> gram) : gram_(std::move(gram)), factor_(gram_.rows, gram_.rows) {
+  explicit PivotedCholesky(Matrix<E> gram)
+      : gram_(std::move(gram)), factor_(gram_.rows, gram_.rows), weights_(gram_.rows, 1) {
+    squares_.reserve(gram_.rows), pivots_.reserve(gram_.rows);
     for (Index i = 0; i < gram_.rows; ++i) squares_.push_back(std::real(gram_(i, i)));
   }
 
@@ -58,13 +62,11 @@ class PivotedCholesky {
     const Index pivot = std::ranges::max_element(squares_) - squares_.begin(), size = gram_.rows;
     E* const column = factor_.column(rank());
     std::copy_n(gram_.column(pivot), size, column);
-    for (Index k = 0; k < rank(); ++k) {
-      const E weight = conjugate(factor_(pivot, k));
-      for (Index i = 0; i < size; ++i) column[i] -= factor_(i, k) * weight;
-    }
-    const double root = std::sqrt(squares_[pivot]);
+    for (Index k = 0; k < rank(); ++k) weights_(k, 0) = conjugate(factor_(pivot, k));
+    subtract_weighted(factor_.col_range(rank(), rank() + 1), factor_.col_range(0, rank()));
+    const double root = std::sqrt(squares_[pivot]), inverse = 1 / root;
     for (Index i = 0; i < size; ++i) {
-      column[i] = squares_[i] > 0 ? column[i] / root : E{};
+      column[i] = squares_[i] > 0 ? column[i] * inverse : E{};
       squares_[i] = std::max(0.0, squares_[i] - std::norm(column[i]));
     }
     column[pivot] = root;
@@ -75,12 +77,10 @@ class PivotedCholesky {
   // B·C⁻¹, where C is the lower triangular matrix that the pivots' rows of the factor make.
   Matrix<E> divided(Matrix<E> b) const {
     for (Index j = rank() - 1; j >= 0; --j) {
-      for (Index k = j + 1; k < rank(); ++k) {
-        const E weight = factor_(pivots_[k], j);
-        for (Index i = 0; i < b.rows; ++i) b(i, j) -= b(i, k) * weight;
-      }
-      const double diagonal = std::real(factor_(pivots_[j], j));
-      for (Index i = 0; i < b.rows; ++i) b(i, j) /= diagonal;
+      for (Index k = j + 1; k < rank(); ++k) weights_(k - j - 1, 0) = factor_(pivots_[k], j);
+      subtract_weighted(b.col_range(j, j + 1), b.col_range(j + 1, rank()));
+      const double inverse = 1 / std::real(factor_(pivots_[j], j));
+      for (Index i = 0; i < b.rows; ++i) b(i, j) *= inverse;
     }
     return b;
   }
@@ -98,7 +98,16 @@ class PivotedCholesky {
   }
 
  private:
-  const Matrix<E> gram_, factor_;
+  void subtract_weighted(View<E> column, In<E> others) const {
+    const View<const E> weights = weights_.row_range(0, others.cols);
+    if constexpr (std::floating_point<E>) {
+      multiply<E>(column, Accumulation::subtract, others, weights);
+    } else {
+      subtract_columns<double>(column, others, weights);
+    }
+  }
+
+  const Matrix<E> gram_, factor_, weights_;
   std::vector<double> squares_;
   std::vector<Index> pivots_;
 };
@@ -112,7 +121,7 @@ struct Basis {
 
   // Y −= Q·QᴴY
   void project_out(View<T> y) const {
-    if (size() > 0) subtract_product<T>(y, Multiplication::full, q, product<T>(q_adjoint, y));
+    if (size() > 0) multiply<T>(y, Accumulation::subtract, q, product<T>(q_adjoint, y));
   }
 
   void append(const Matrix<T>& more) {
@@ -120,8 +129,8 @@ struct Basis {
     const Basis wider{{q.rows, size() + more.cols}, {size() + more.cols, q.rows}};
     copy<T>(q, wider.q.col_range(0, size()));
     copy<T>(more, wider.q.col_range(size(), wider.size()));
-    copy<T>(q_adjoint, wider.q_adjoint.row_range(0, size()));
-    copy<T>(adjoint<T>(more), wider.q_adjoint.row_range(size(), wider.size()));
+    copy_rows<T>(q_adjoint, wider.q_adjoint.row_range(0, size()));
+    copy_rows<T>(adjoint<T>(more), wider.q_adjoint.row_range(size(), wider.size()));
     *this = wider;
   }
 };
@@ -135,7 +144,7 @@ struct Range {
 // Q such that ‖A − Q·QᴴA‖ is within the tolerance, unless that takes more than `most` columns. For a random
 // ω, the mean of ‖B·ω‖² is ‖B‖² in the Frobenius norm: so the samples also measure A, and what Q misses.
 template <Scalar T, Entry E = EntryOf<T>>
-std::optional<Range<T>> find_range(const Tile<T>& a, double tolerance, Index most) {
+std::optional<Range<T>> find_range(const Tile<T>& a, Accuracy accuracy, Index most) {
   Range<T> range{{{a.rows(), 0}, {0, a.rows()}}};
   for (Index used = 0; used <= most;) {
     const Index samples =
@@ -147,8 +156,7 @@ std::optional<Range<T>> find_range(const Tile<T>& a, double tolerance, Index mos
     PivotedCholesky<E> gram(product<E>(adjoint<E>(exact), exact));
     if (!std::isfinite(gram.residual())) return std::nullopt;
     if (used == 0)
-      range.allowed =
-          tolerance * tolerance * std::max(gram.residual() / double(samples), kLeastNorm * kLeastNorm);
+      range.allowed = std::norm(accuracy.allowed_error(std::sqrt(gram.residual() / double(samples))));
     used += samples;
 
     bool enough = false;
@@ -167,15 +175,37 @@ std::optional<Range<T>> find_range(const Tile<T>& a, double tolerance, Index mos
   return std::nullopt;
 }
 
+// An estimate of the spectral radius of A⁻¹, by a few steps of the power method.
+template <Scalar T>
+double size_of_inverse(View<const T> a) {
+  const SquareLu<T> lu(a);
+  const Matrix<T> x = transposed<T>(test_matrix<T>().block(0, 0, a.rows, 1));
+  double before = 0, after = 0;
+  for (int step = 0; step < 3; ++step) {
+    lu.solve_from_right(x);
+    before = std::exchange(after, 0);
+    for (const double number : x.buffer().template as<float>()) after += number * number;
+  }
+  return std::sqrt(after / before);
+}
+
 }  // namespace
 
 template <Scalar T>
-Tile<T> compress(const Tile<T>& a, double tolerance) {
+Accuracy accuracy_beside(View<const T> diagonal, Accuracy accuracy) {
+  require(diagonal.rows <= kWidestTile, "a tile is no wider than the test matrix");
+  const double share = kHarmlessInverse / size_of_inverse(diagonal);
+  accuracy.least_norm *= share >= kLowestShare ? std::min(share, 1.0) : kLowestShare;
+  return accuracy;
+}
+
+template <Scalar T>
+Tile<T> compress(const Tile<T>& a, Accuracy accuracy) {
   using E = EntryOf<T>;
   require(a.cols() <= kWidestTile, "a tile is no wider than the test matrix");
   if (a.rank() == 0) return a;
   const auto most = Index(kWorthCompressing * double(a.rows() * a.cols()) / double(a.rows() + a.cols()));
-  const auto range = find_range(a, tolerance, std::min(most, kWidestTile / 2));
+  const auto range = find_range(a, accuracy, std::min(most, kWidestTile / 2));
   if (!range) return {{}, expand(a)};
 
   // A ≈ Q·B, where B = QᴴA. Then B ≈ W·B[pivots, :].
@@ -189,7 +219,9 @@ Tile<T> compress(const Tile<T>& a, double tolerance) {
   return {product<T>(basis.q, converted<T>(gram.interpolation())), gather_rows<T>(b, gram.pivots())};
 }
 
-#define INSTANTIATE(T) template Tile<T> compress<T>(const Tile<T>&, double);
+#define INSTANTIATE(T)                                           \
+  template Accuracy accuracy_beside<T>(View<const T>, Accuracy); \
+  template Tile<T> compress<T>(const Tile<T>&, Accuracy);
 FARSOLVE_FOR_EACH_SINGLE(INSTANTIATE)
 
 }  // namespace farsolve::numeric::low_rank

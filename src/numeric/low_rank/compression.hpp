@@ -11,11 +11,25 @@ inline constexpr Index kWidestTile = 1280;
 struct Accuracy {
   double tolerance = 1e-3;  // of each tile, relative, in the Frobenius norm
   Index bits = 16;          // of each number that is sent or kept: 16 or 32
+  // A fainter tile is treated as if it had this norm. The matrix's largest entries are about 1, and the
+  // digits of a faint tile matter less than those of a heavy one.
+  double least_norm = 1;
+
+  double allowed_error(double norm) const { return tolerance * std::max(norm, least_norm); }
 };
 
-// A tile within about tolerance·max(‖A‖, 1) of A, or A expanded if no such tile is worth having. The result
-// may be A's own matrix. A zero row stays zero.
+// For the tiles in the rows or columns of this diagonal tile. If its inverse magnifies errors greatly, as
+// that of a resonant antenna does, then faint tiles matter too.
 template <Scalar T>
-Tile<T> compress(const Tile<T>& a, double tolerance);
+Accuracy accuracy_beside(View<const T> diagonal, Accuracy accuracy);
+
+// A tile within about the allowed error of A, or A expanded if no such tile is worth having. The result may
+// be A's own matrix. A zero row stays zero.
+template <Scalar T>
+Tile<T> compress(const Tile<T>& a, Accuracy accuracy);
+template <Scalar T>
+Tile<T> compress(const Tile<T>& a, double tolerance) {
+  return compress(a, Accuracy{.tolerance = tolerance});
+}
 
 }  // namespace farsolve::numeric::low_rank

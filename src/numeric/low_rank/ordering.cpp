@@ -37,6 +37,7 @@ class Matching {
     for (Index row = 0; row < n && effort_left_ > 0; ++row) {
       if (column_of_[row] < 0) augment(row);
     }
+    unmatched_ = std::ranges::count(column_of_, -1);
     for (Index row = 0, column = 0; row < n; ++row) {
       while (column_of_[row] < 0 && row_of_[column] >= 0) ++column;
       if (column_of_[row] < 0) pair(row, column);
@@ -44,6 +45,8 @@ class Matching {
   }
 
   const std::vector<Index>& row_of_column() const { return row_of_; }
+  // Rows that were paired with any column that was left.
+  Index unmatched() const { return unmatched_; }
 
  private:
   // Rows that the searches for augmenting paths may visit, for each of the matrix's.
@@ -88,7 +91,7 @@ class Matching {
 
   const std::span<const Neighbour> neighbours_;
   std::vector<Index> row_of_, column_of_, reached_from_;
-  Index effort_left_;
+  Index effort_left_, unmatched_;
 };
 
 // Undirected and unweighted: weights gave higher ranks.
@@ -148,7 +151,10 @@ Tiling choose_tiling(std::span<const Neighbour> neighbours, Index width) {
   const Index n = std::ssize(neighbours) / kNeighbours;
   const Tiling natural = Tiling::natural(n, width);
   if (natural.blocks() == 1 || width < kNarrowestCluster) return natural;
-  const std::vector<Index> row_of = Matching(neighbours, n).row_of_column();
+  const Matching matching(neighbours, n);
+  // The large entries then crowd into a few columns, and say nothing of places: log r is largest far away.
+  if (2 * matching.unmatched() > n) return natural;
+  const std::vector<Index>& row_of = matching.row_of_column();
   Graph graph = graph_of(neighbours, row_of);
   const std::vector<int> cluster_of = partition(graph, int(natural.blocks()));
 

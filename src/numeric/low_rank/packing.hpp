@@ -3,10 +3,11 @@
 #include <string>
 #include <vector>
 
-#include "numeric/low_rank/tile.hpp"
+#include "numeric/low_rank/compression.hpp"
 
 // The form in which rows and tiles are sent and kept. A *run* of numbers is packed as they are, or as one
-// scale and a 16-bit integer for each, whose error is 1e-5 of the largest.
+// scale and a 16-bit integer for each, whose error is 1e-5 of the largest. The faint terms of a low-rank tile
+// make do with 8 bits.
 namespace farsolve::numeric::low_rank {
 
 Bytes packed_size(Index numbers, Index bits);
@@ -19,6 +20,7 @@ struct TileShape {
   Index cols = 0;
   Index rank = 0;
   bool is_dense = false;
+  Index faint = 0;  // of the rank
 };
 
 // A list of tiles in one buffer, behind a note whose meaning is the writer's.
@@ -27,7 +29,12 @@ class PackedTiles {
   // Throws Failure if the bytes are no such list.
   explicit PackedTiles(Buffer bytes);
   template <Scalar T>
-  static PackedTiles pack(std::span<const Tile<T>> tiles, Index bits, const std::string& note = {});
+  static PackedTiles pack(std::span<const Tile<T>> tiles, Index bits, const std::string& note = {}) {
+    return pack<T>(tiles, Accuracy{0, bits}, note);
+  }
+  // Spends a part of each tile's allowed error on fewer bits.
+  template <Scalar T>
+  static PackedTiles pack(std::span<const Tile<T>> tiles, Accuracy accuracy, const std::string& note = {});
 
   const Buffer& bytes() const { return bytes_; }
   const std::string& note() const { return note_; }

@@ -50,7 +50,7 @@ Multipliers::Multipliers(const Tiling& tiling, Buffer bytes)
 
 template <Scalar T>
 Multipliers Multipliers::pack(const Tiling& tiling, const Pivots& pivots, std::span<const Tile<T>> tiles,
-                              Index bits) {
+                              Accuracy accuracy) {
   pb::Pivots message;
   message.set_step(int(pivots.step));
   message.mutable_losers()->Assign(pivots.losers.begin(), pivots.losers.end());
@@ -60,7 +60,7 @@ Multipliers Multipliers::pack(const Tiling& tiling, const Pivots& pivots, std::s
   message.set_max_u(pivots.max_u);
   message.set_max_multiplier(pivots.max_multiplier);
   message.set_zero_pivot(pivots.zero_pivot);
-  return {tiling, PackedTiles::pack<T>(tiles, bits, message.SerializeAsString()).bytes()};
+  return {tiling, PackedTiles::pack<T>(tiles, accuracy, message.SerializeAsString()).bytes()};
 }
 
 Buffer Panel::encode() const {
@@ -100,7 +100,7 @@ std::vector<Buffer> split_buffers(const Buffer& joined, Index count) {
 }
 
 #define INSTANTIATE(T) \
-  template Multipliers Multipliers::pack<T>(const Tiling&, const Pivots&, std::span<const Tile<T>>, Index);
+  template Multipliers Multipliers::pack<T>(const Tiling&, const Pivots&, std::span<const Tile<T>>, Accuracy);
 FARSOLVE_FOR_EACH_SINGLE(INSTANTIATE)
 
 }  // namespace farsolve::numeric::low_rank

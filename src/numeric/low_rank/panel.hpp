@@ -32,7 +32,7 @@ class Multipliers {
   // `tiles` are for the displaced rows, and then for each block below the diagonal.
   template <Scalar T>
   static Multipliers pack(const Tiling& tiling, const Pivots& pivots, std::span<const Tile<T>> tiles,
-                          Index bits);
+                          Accuracy accuracy);
 
   const Pivots& pivots() const { return pivots_; }
   const PackedTiles& tiles() const { return tiles_; }

@@ -21,8 +21,9 @@ std::vector<std::vector<Tile<T>>> compress_all(RowBlock<E> a, const Scaling& sca
       rows.push_back(Buffer::allocate(packed_row_size(tiling, i, kRealsIn<E>, accuracy.bits)));
       packer.pack<E>(row, i, a.row(row), rows.back().data());
     }
+    const Accuracy of_strip = accuracy_of_strip<T>(tiling, i, rows, accuracy);
     for (Index j = 0; j < tiling.blocks(); ++j)
-      columns[j].push_back(compress_tile<T>(tiling, i, j, rows, accuracy).template unpack<T>(0));
+      columns[j].push_back(compress_tile<T>(tiling, i, j, rows, of_strip).template unpack<T>(0));
   }
   return columns;
 }

@@ -1,77 +1,90 @@
 #include "numeric/low_rank/sample.hpp"
 
 #include "numeric/low_rank/compression.hpp"
-#include "numeric/low_rank/neighbours.hpp"
 
 namespace farsolve::numeric::low_rank {
 namespace {
 
-constexpr Index kMostColumns = 16384, kWidth = 256;
-// The ratio of a row's least neighbour to its median entry. It is 2 for uniform noise, up to 5 for Gaussian
-// noise, and 10 or more for the slowest kernel, 1/r, from n = 4,000 on.
-constexpr float kClearPeak = 7;
+constexpr Index kMostRuns = 16, kWidth = 256;
 // Of a tile's entries.
 constexpr double kWellCompressed = 0.4;
+// The root mean square of the correlations between rows. Chance gives 0.02, and kernels 0.1 or more.
+constexpr double kCorrelated = 0.06;
+// Logarithms that vary less than this may show only rounding, or one stray entry.
+constexpr double kLeastSpread = 0.015;
 
-template <class Real>
-Real nth_largest(std::vector<Real>& values, Index nth) {
-  std::ranges::nth_element(values, values.begin() + nth, std::greater{});
-  return values[nth];
-}
-
+// The sample's rows as columns, with evenly spaced runs of their entries.
 template <Entry E>
-Wide upper_median(View<const E> entries, Index stride = 1) {
-  std::vector<double> sizes;
-  for (Index j = 0; j < entries.cols; j += stride) {
-    for (Index i = 0; i < entries.rows; ++i) {
-      if (entries(i, j) != E{}) sizes.push_back(modulus(entries(i, j)));
-    }
-  }
-  return sizes.empty() ? 1 : nth_largest(sizes, std::ssize(sizes) / 2);
-}
-
-// The sample's rows as columns, with evenly spaced runs of their entries. Each row and then each column of A
-// is divided by its typical entry: dividing by the largest would flatten the peaks that are looked for.
-template <Entry E>
-Matrix<LowPrecision<E>> normalised(RowBlock<E> sample) {
-  const Index runs = std::min(sample.n, kMostColumns) / kWidth;
+Matrix<E> some_entries(RowBlock<E> sample) {
+  const Index runs = std::min(sample.n / kWidth, kMostRuns);
   const Matrix<E> entries(runs * kWidth, sample.rows);
   for (Index i = 0; i < sample.rows; ++i) {
     for (Index run = 0; run < runs; ++run)
       std::copy_n(&sample.row(i)[run * (sample.n / runs)], kWidth, &entries(run * kWidth, i));
-    const Wide typical = upper_median<E>(entries.col_range(i, i + 1));
-    for (Index j = 0; j < entries.rows; ++j) entries(j, i) = E(widened(entries(j, i)) / typical);
   }
-  const Matrix<LowPrecision<E>> result(entries.rows, entries.cols);
-  for (Index j = 0; j < entries.rows; ++j) {
-    const double typical = double(upper_median<E>(entries.row_range(j, j + 1), 4));
-    for (Index i = 0; i < entries.cols; ++i) result(j, i) = LowPrecision<E>(entries(j, i) / typical);
-  }
-  return result;
+  return entries;
 }
 
-// Whether most rows have neighbours that stand out, by which the unknowns can be ordered.
-template <Scalar T>
-bool has_peaks(View<const T> rows) {
-  Index peaked = 0;
-  for (Index i = 0; i < rows.cols; ++i) {
-    std::vector<float> sizes;
-    for (const T& entry : std::span(rows.column(i), rows.rows)) sizes.push_back(worst(0.0f, modulus(entry)));
-    peaked += nth_largest(sizes, kNeighbours) > kClearPeak * nth_largest(sizes, rows.rows / 2);
+// From those of its entries that are finite.
+void subtract_mean(View<double> logarithms) {
+  double sum = 0, count = 0;
+  for (Index j = 0; j < logarithms.cols; ++j) {
+    for (Index i = 0; i < logarithms.rows; ++i) {
+      if (std::isfinite(logarithms(i, j))) sum += logarithms(i, j), ++count;
+    }
   }
-  return 2 * peaked > rows.cols;
+  for (Index j = 0; j < logarithms.cols && count > 0; ++j) {
+    for (Index i = 0; i < logarithms.rows; ++i) logarithms(i, j) -= sum / count;
+  }
 }
 
-// Whether most tiles have low rank as they stand.
-template <Scalar T>
-bool has_low_rank(View<const T> rows) {
+// log|a|, less the mean of its row and of its column, so that no choice of units changes it.
+template <Entry E>
+Matrix<double> centred_logarithms(View<const E> entries) {
+  const Matrix<double> logarithms(entries.rows, entries.cols);
+  for (Index j = 0; j < entries.cols; ++j) {
+    for (Index i = 0; i < entries.rows; ++i) logarithms(i, j) = std::log(modulus(entries(i, j)));
+  }
+  for (int round = 0; round < 2; ++round) {  // one would do, but for zeros
+    for (Index j = 0; j < entries.cols; ++j) subtract_mean(logarithms.col_range(j, j + 1));
+    for (Index i = 0; i < entries.rows; ++i) subtract_mean(logarithms.row_range(i, i + 1));
+  }
+  return logarithms;
+}
+
+// The size of a kernel is a smooth function of two places, whatever the wavelength. So the logarithms of any
+// rows are correlated, near each other or not, and in any order of the columns. Those of noise are not.
+bool are_correlated(View<const double> logarithms) {
+  const auto finite = Matrix<double>::copy_of(logarithms);
+  for (double& number : finite.buffer().as<double>()) number = std::isfinite(number) ? number : 0;
+  const Matrix<double> gram = product<double>(adjoint<double>(finite), finite);
+  const double least = double(finite.rows) * kLeastSpread * kLeastSpread, others = double(gram.rows - 1);
+  double squares = 0;
+  for (Index j = 0; j < gram.cols; ++j) {
+    for (Index i = 0; i < j; ++i) {
+      // Taking out the columns' means has by itself given them a correlation of −1/(rows − 1).
+      if (std::min(gram(i, i), gram(j, j)) > least)
+        squares += std::norm(gram(i, j) / std::sqrt(gram(i, i) * gram(j, j)) + 1 / others);
+    }
+  }
+  return 2 * squares > kCorrelated * kCorrelated * others * double(gram.rows);
+}
+
+// Whether most tiles have low rank as they stand, once their entries are about 1.
+template <Entry E, Scalar T = LowPrecision<E>>
+bool has_low_rank(View<const E> entries, View<const double> logarithms) {
   constexpr Index kTiles = 8;
   Index compressed = 0;
   for (Index tile = 0; tile < kTiles; ++tile) {
-    const Index first = tile * (rows.rows / kWidth) / kTiles * kWidth;
-    const Tile<T> dense{{}, Matrix<T>::copy_of(rows.row_range(first, first + kWidth))};
-    compressed +=
-        double(compress(dense, Accuracy().tolerance).entries()) < kWellCompressed * double(dense.entries());
+    const Index first = tile * (entries.rows / kWidth) / kTiles * kWidth;
+    const Tile<T> dense{{}, Matrix<T>::zeros(kWidth, entries.cols)};
+    for (Index j = 0; j < entries.cols; ++j) {
+      for (Index i = 0; i < kWidth; ++i) {
+        const E entry = entries(first + i, j);
+        if (entry != E{}) dense.right(i, j) = T(entry / modulus(entry) * std::exp(logarithms(first + i, j)));
+      }
+    }
+    compressed += double(compress(dense, Accuracy()).entries()) < kWellCompressed * double(dense.entries());
   }
   return 2 * compressed > kTiles;
 }
@@ -81,8 +94,9 @@ bool has_low_rank(View<const T> rows) {
 template <Entry E>
 bool looks_compressible(RowBlock<E> sample) {
   if (sample.n < kWidth) return false;
-  const Matrix<LowPrecision<E>> rows = normalised(sample);
-  return has_low_rank<LowPrecision<E>>(rows) || has_peaks<LowPrecision<E>>(rows);
+  const Matrix<E> entries = some_entries(sample);
+  const Matrix<double> logarithms = centred_logarithms<E>(entries);
+  return are_correlated(logarithms) || has_low_rank<E>(entries, logarithms);
 }
 
 #define INSTANTIATE(E) template bool looks_compressible<E>(RowBlock<E>);

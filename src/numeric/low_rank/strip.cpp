@@ -15,8 +15,21 @@ Bytes offset_of(const Tiling& tiling, Index strip, Index column, Index reals_per
 
 template <Scalar T>
 Tile<T> transposed(const Tile<T>& tile) {
-  if (tile.is_dense()) return {{}, numeric::transposed<T>(tile.right)};
-  return {numeric::transposed<T>(tile.right), numeric::transposed<T>(*tile.left)};
+  if (tile.is_dense()) return {{}, transpose_of<T>(tile.right)};
+  return {transpose_of<T>(tile.right), transpose_of<T>(*tile.left)};
+}
+
+// Rows unpack into columns, so this is the tile's transpose.
+template <Scalar T>
+Matrix<T> unpack_tile(const Tiling& tiling, Index strip, Index column, std::span<const Buffer> rows,
+                      Index bits) {
+  require(std::ssize(rows) == tiling.width(strip), "a strip has all its rows");
+  const Bytes offset = offset_of(tiling, strip, column, kRealsIn<T>, bits);
+  const Matrix<T> tile(tiling.width(column), std::ssize(rows));
+  for (Index i = 0; i < tile.cols; ++i)
+    unpack_run(rows[i].data() + offset, bits_of(strip, column, bits),
+               as_reals(std::span(tile.column(i), tile.rows)));
+  return tile;
 }
 
 }  // namespace
@@ -35,22 +48,24 @@ void RowPacker::pack(Index row, Index strip, std::span<const E> of_a, std::byte*
                   to);
 }
 
-// Rows unpack into columns, so it is the transpose that is compressed.
+template <Scalar T>
+Accuracy accuracy_of_strip(const Tiling& tiling, Index strip, std::span<const Buffer> rows,
+                           Accuracy accuracy) {
+  return accuracy_beside<T>(unpack_tile<T>(tiling, strip, strip, rows, accuracy.bits), accuracy);
+}
+
 template <Scalar T>
 PackedTiles compress_tile(const Tiling& tiling, Index strip, Index column, std::span<const Buffer> rows,
                           Accuracy accuracy) {
-  require(std::ssize(rows) == tiling.width(strip), "a strip has all its rows");
-  const Bytes offset = offset_of(tiling, strip, column, kRealsIn<T>, accuracy.bits);
-  const Index bits = bits_of(strip, column, accuracy.bits);
-  const Tile<T> dense{{}, Matrix<T>(tiling.width(column), std::ssize(rows))};
-  for (Index i = 0; i < dense.cols(); ++i)
-    unpack_run(rows[i].data() + offset, bits, as_reals(std::span(dense.right.column(i), dense.rows())));
-  const Tile<T> tile = transposed(strip == column ? dense : compress(dense, accuracy.tolerance));
-  return PackedTiles::pack<T>({&tile, 1}, bits);
+  const Tile<T> dense{{}, unpack_tile<T>(tiling, strip, column, rows, accuracy.bits)};
+  const Tile<T> tile = transposed(strip == column ? dense : compress(dense, accuracy));
+  accuracy.bits = bits_of(strip, column, accuracy.bits);
+  return PackedTiles::pack<T>({&tile, 1}, accuracy);
 }
 
 #define INSTANTIATE(T)                                                                                    \
   template void RowPacker::pack<EntryOf<T>>(Index, Index, std::span<const EntryOf<T>>, std::byte*) const; \
+  template Accuracy accuracy_of_strip<T>(const Tiling&, Index, std::span<const Buffer>, Accuracy);        \
   template PackedTiles compress_tile<T>(const Tiling&, Index, Index, std::span<const Buffer>, Accuracy);
 FARSOLVE_FOR_EACH_SINGLE(INSTANTIATE)
 

@@ -26,6 +26,11 @@ class RowPacker {
   const Index bits_;
 };
 
+// What to give compress_tile() for this strip, from all of its packed rows. It costs as much as a few tiles.
+template <Scalar T>
+Accuracy accuracy_of_strip(const Tiling& tiling, Index strip, std::span<const Buffer> rows,
+                           Accuracy accuracy);
+
 // One tile of a strip, from all of the strip's packed rows. The diagonal tile stays dense.
 template <Scalar T>
 PackedTiles compress_tile(const Tiling& tiling, Index strip, Index column, std::span<const Buffer> rows,

@@ -1,33 +1,27 @@
 #include "numeric/low_rank/substitution.hpp"
 
-#include "numeric/narrow_product.hpp"
-
 namespace farsolve::numeric::low_rank {
 namespace {
 
-// −op(A)·B
+// op(A)·B
 template <Scalar T>
-Matrix<T> minus_product(Op op, const Matrix<T>& a, In<T> b) {
-  const auto c = Matrix<T>::zeros(op == Op::plain ? a.rows : a.cols, b.cols);
-  subtract_narrow_product<T>(c, op, a, b);
-  return c;
-}
-
-template <Scalar T>
-void copy_negated(In<T> from, View<T> to) {
-  for (Index j = 0; j < to.cols; ++j)
-    std::transform(from.column(j), from.column(j) + to.rows, to.column(j), std::negate{});
+Matrix<T> product_with(Op op, In<T> a, In<T> b) {
+  return op == Op::plain ? product<T>(a, b) : adjoint<T>(product<T>(adjoint<T>(b), a));
 }
 
 // C −= op(tile)·B
 template <Scalar T>
 void subtract_tile_product(View<T> c, Op op, const Tile<T>& tile, In<T> b) {
   if (tile.rank() == 0) return;
-  if (tile.is_dense()) return subtract_narrow_product<T>(c, op, tile.right, b);
-  const bool plain = op == Op::plain;
-  const Matrix<T> inner = minus_product<T>(op, plain ? tile.right : *tile.left, b);
-  copy_negated<T>(inner, inner);
-  subtract_narrow_product<T>(c, op, plain ? *tile.left : tile.right, inner);
+  if (op == Op::plain) {
+    if (tile.is_dense()) return multiply<T>(c, Accumulation::subtract, tile.right, b);
+    return multiply<T>(c, Accumulation::subtract, *tile.left, product<T>(tile.right, b));
+  }
+  const Matrix<T> term = tile.is_dense()
+                             ? product_with<T>(op, tile.right, b)
+                             : product_with<T>(op, tile.right, product_with<T>(op, *tile.left, b));
+  for (Index j = 0; j < c.cols; ++j)
+    std::transform(c.column(j), c.column(j) + c.rows, term.column(j), c.column(j), std::minus{});
 }
 
 template <Scalar T>
@@ -78,7 +72,7 @@ class Substitution {
   Tile<T> multipliers(Index i) const { return panel_.lower.tiles().template unpack<T>(i); }
 
   void divide(Op op) const {
-    copy_negated<T>(minus_product<T>(op, expand(panel_.inverse.unpack<T>(0)), own()), own());
+    copy<T>(product_with<T>(op, expand(panel_.inverse.unpack<T>(0)), own()), own());
   }
 
   void swap_rows() const {

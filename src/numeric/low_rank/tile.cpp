@@ -4,22 +4,6 @@ namespace farsolve::numeric::low_rank {
 namespace {
 
 template <Scalar T>
-void subtract(View<T> c, In<T> a, In<T> b) {
-  subtract_product<T>(c, Multiplication::full, a, b);
-}
-
-template <Scalar T>
-void negate(const Matrix<T>& a) {
-  for (auto& number : a.buffer().template as<RealOf<T>>()) number = -number;
-}
-
-template <Scalar T>
-void set_to_minus_product(View<T> c, In<T> a, In<T> b) {
-  for (Index j = 0; j < c.cols; ++j) std::fill_n(c.column(j), c.rows, T{});
-  subtract<T>(c, a, b);
-}
-
-template <Scalar T>
 Index rank_of(const Update<T>& update) {
   const auto& [l, u] = update;
   return l.is_dense() ? u.rank() : u.is_dense() ? l.rank() : std::min(l.rank(), u.rank());
@@ -27,14 +11,21 @@ Index rank_of(const Update<T>& update) {
 
 // left·right = −L·U, with the lesser of the two ranks. At most one of L and U is dense.
 template <Scalar T>
-void write_factors(const Update<T>& update, View<T> left, View<T> right) {
+void write_factors(const Update<T>& update, View<T> left, View<T> right, Matrix<T>& scratch) {
   const auto& [l, u] = update;
+  View<const T> core = u.is_dense() ? l.right : *u.left;
+  if (!l.is_dense() && !u.is_dense()) {
+    if (scratch.rows < l.rank() * u.rank()) scratch = Matrix<T>(4 * l.rank() * u.rank(), 1);
+    const View<T> inner{scratch.data, l.rank(), u.rank(), l.rank()};
+    multiply<T>(inner, Accumulation::set, l.right, *u.left);
+    core = inner;
+  }
   if (u.is_dense() || (!l.is_dense() && l.rank() <= u.rank())) {
     copy<T>(*l.left, left);
-    set_to_minus_product<T>(right, u.is_dense() ? l.right : product<T>(l.right, *u.left), u.right);
+    multiply<T>(right, Accumulation::set_negated, core, u.right);
   } else {
-    set_to_minus_product<T>(left, l.row_factor(), l.is_dense() ? *u.left : product<T>(l.right, *u.left));
-    copy<T>(u.right, right);
+    multiply<T>(left, Accumulation::set_negated, l.row_factor(), core);
+    copy_rows<T>(u.right, right);
   }
 }
 
@@ -51,34 +42,18 @@ Tile<T> low_rank_terms(const Tile<T>& a, std::span<const Update<T>> updates) {
   const Matrix<T> left(a.rows(), rank), right(rank, a.cols());
   if (!a.is_dense()) {
     copy<T>(*a.left, left.col_range(0, done));
-    copy<T>(a.right, right.row_range(0, done));
+    copy_rows<T>(a.right, right.row_range(0, done));
   }
+  Matrix<T> scratch;
   for (const Update<T>& update : updates) {
     if (is_dense(update) || rank_of(update) == 0) continue;
     const Index first = std::exchange(done, done + rank_of(update));
-    write_factors<T>(update, left.col_range(first, done), right.row_range(first, done));
+    write_factors<T>(update, left.col_range(first, done), right.row_range(first, done), scratch);
   }
   return {left, right};
 }
 
 }  // namespace
-
-template <Scalar T>
-Matrix<T> product(View<const T> a, View<const T> b) {
-  const Matrix<T> c(a.rows, b.cols);
-  set_to_minus_product<T>(c, a, b);
-  negate(c);
-  return c;
-}
-
-template <Scalar T>
-Matrix<T> adjoint(View<const T> a) {
-  const Matrix<T> result = transposed(a);
-  if constexpr (!std::floating_point<T>) {
-    for (T& entry : result.buffer().template as<T>()) entry = std::conj(entry);
-  }
-  return result;
-}
 
 template <Scalar T>
 Matrix<T> expand(const Tile<T>& tile) {
@@ -106,10 +81,10 @@ Tile<T> updated(const Tile<T>& a, std::span<const Update<T>> updates) {
   if (!has_dense_term && terms.entries() <= a.rows() * a.cols()) return terms;
 
   const Matrix<T> sum = a.is_dense() ? Matrix<T>::copy_of(a.right) : Matrix<T>::zeros(a.rows(), a.cols());
-  negate(*terms.left);
-  subtract<T>(sum, *terms.left, terms.right);
+  for (auto& number : terms.left->buffer().template as<RealOf<T>>()) number = -number;
+  multiply<T>(sum, Accumulation::subtract, *terms.left, terms.right);
   for (const Update<T>& update : updates) {
-    if (is_dense(update)) subtract<T>(sum, update.lower.right, update.upper.right);
+    if (is_dense(update)) multiply<T>(sum, Accumulation::subtract, update.lower.right, update.upper.right);
   }
   return {{}, sum};
 }
@@ -132,11 +107,6 @@ Tile<T> replace_rows(const Tile<T>& tile, std::span<const Index> rows, View<cons
   for (Index i = 0; i < values.rows; ++i) (*wider.left)(rows[i], tile.rank() + i) = 1;
   return wider;
 }
-
-#define INSTANTIATE_PRODUCTS(T)                                \
-  template Matrix<T> product<T>(View<const T>, View<const T>); \
-  template Matrix<T> adjoint<T>(View<const T>);
-FARSOLVE_FOR_EACH_SCALAR(INSTANTIATE_PRODUCTS)
 
 #define INSTANTIATE(T)                                                     \
   template Matrix<T> expand<T>(const Tile<T>&);                            \

@@ -3,8 +3,7 @@
 #include <optional>
 #include <span>
 
-#include "numeric/entry.hpp"
-#include "numeric/kernels.hpp"
+#include "numeric/low_rank/products.hpp"
 
 // Block low-rank LU: Amestoy et al., "Improving multifrontal methods by means of block low-rank
 // representations", SIAM J. Sci. Comput. 37 (2015). All of its arithmetic goes through our own kernels and
@@ -34,12 +33,6 @@ struct Update {
   Tile<T> lower;
   Tile<T> upper;
 };
-
-// A·B
-template <Scalar T>
-Matrix<T> product(View<const T> a, View<const T> b);
-template <Scalar T>
-Matrix<T> adjoint(View<const T> a);
 
 // The result shares nothing with a low-rank tile, and is a dense tile's own matrix.
 template <Scalar T>
