@@ -99,7 +99,7 @@ groups:
         expr: min(farsolve_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
         labels: {severity: ticket}
         annotations:
-          summary: A worker's certificate expires in {{ $value | humanizeDuration }}, and the others will then refuse it.
+          summary: A node's certificate expires in {{ $value | humanizeDuration }}, and the others will then refuse it.
           runbook: docs/runbook.md#farsolvecertificateexpires
 
       - alert: FarsolveJobStalled

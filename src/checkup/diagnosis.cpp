@@ -57,7 +57,10 @@ Symptom when(bool troubled, fmt::format_string<Args...> figure, Args&&... args) 
 
 std::string name_of(const Worker& worker) { return worker.member.name; }
 std::string name_of(const LinkReadings& link) { return link.from + " to " + link.to; }
-std::string name_of(const std::pair<const std::string, bool>& site) { return site.first; }
+template <class Figure>
+std::string name_of(const std::pair<const std::string, Figure>& named) {
+  return named.first;
+}
 std::string name_of(const control::VoterStatus& voter) { return voter.name; }
 
 class Diagnosis {
@@ -70,6 +73,7 @@ class Diagnosis {
     check_disks();
     check_networks();
     check_upkeep();
+    check_certificates();
     std::ranges::stable_sort(findings, {}, &Finding::severity);
   }
 
@@ -261,13 +265,26 @@ class Diagnosis {
     workers(warning, "versions", "Workers run another version than " + usual,
             "Finish the upgrade, as docs/upgrading.md describes.",
             [&](const Worker& w) { return when(w.facts->version() != usual, "{}", w.facts->version()); });
+  }
+
+  void check_certificates() {
+    std::map<std::string, double> days_left;
+    for (const Worker& w : found_.workers) {
+      if (w.facts && w.facts->certificate_expires_at_s() > 0)
+        days_left[name_of(w)] = (w.facts->certificate_expires_at_s() - w.facts->unix_time_s()) / kDayS;
+    }
+    for (const auto& [voter, expiry_s] : found_.voter_expiries)
+      days_left[voter] = (expiry_s - found_.unix_time_s) / kDayS;
     for (const Severity severity : {problem, warning}) {
-      workers(severity, "certificates", "Certificates expire soon",
-              "Run `farsolve init` again with --renew, copy the files, and restart the nodes in turn.",
-              [&](const Worker& w) {
-                const double days = (w.facts->certificate_expires_at_s() - w.facts->unix_time_s()) / kDayS;
-                return when(w.facts->certificate_expires_at_s() > 0 && days < kRenewSoonDays &&
-                                (days < kRenewNowDays) == (severity == problem),
+      look_at(days_left,
+              {severity,
+               "certificates",
+               {},
+               "Certificates expire soon",
+               "Run `farsolve init` again with --renew, copy the files, and restart the nodes in turn."},
+              [&](const auto& node) {
+                const double days = node.second;
+                return when(days < kRenewSoonDays && (days < kRenewNowDays) == (severity == problem),
                             "in {:.0f} days", days);
               });
     }

@@ -191,6 +191,7 @@ Examination examine(solve::Services services, control::Quorum quorum, store::Pro
                     bool thorough) {
   Examination found{thorough, std::move(quorum), protection};
   for (const Member& member : services.directory.workers()) found.workers.push_back({member});
+  found.unix_time_s = services.runtime.cluster_time_s();
   Doctor(services, found).examine();
   std::ranges::sort(found.links, {}, [](const LinkReadings& link) { return std::tie(link.from, link.to); });
   return found;

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "control/membership.hpp"
+#include "control/voter_certificates.hpp"
 #include "farsolve/checkup.pb.h"
 #include "solve/solver.hpp"
 
@@ -35,6 +36,8 @@ struct Examination {
   store::Protection protection;
   std::vector<WorkerReadings> workers;
   std::vector<LinkReadings> links;
+  control::VoterExpiries voter_expiries = {};
+  double unix_time_s = 0;
 };
 
 // Each worker talks to a few others, and a bounded number are busy at once. Unless it is `thorough`, it costs

@@ -4,11 +4,14 @@
 
 #include <csignal>
 
+#include "control/etcd_client.hpp"
+#include "control/voter_certificates.hpp"
 #include "control/voter_supervisor.hpp"
 #include "core/event_loop.hpp"
 #include "core/folder_disk.hpp"
 #include "core/watchdog.hpp"
 #include "net/tcp_network.hpp"
+#include "tls/authority.hpp"
 
 namespace farsolve::control {
 namespace {
@@ -27,6 +30,12 @@ void supervise(EventLoop& loop, const NodeConfig& config, const sigset_t& stop_s
   FolderDisk disk(config.data_dir, 0);
   const auto transport = make_grpc_transport(loop, config.tls);
   VoterSupervisor supervisor(loop, config, rpc, disk, *transport);
+  Scope beside(loop);
+  if (!config.tls.certificate.empty()) {
+    beside.spawn([&] {
+      publish_expiry(*connect_to_etcd(loop, config), config.name, tls::expiry_of(config.tls.certificate));
+    });
+  }
   race({[&] { supervisor.run(); }, [&] { wait_for_one_of(stop_signals); }}).value();
   supervisor.stop();
 }

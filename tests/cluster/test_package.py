@@ -4,8 +4,11 @@ import os
 import re
 import shlex
 import shutil
+import socket
+import ssl
 import subprocess
 import tempfile
+import tomllib
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -83,6 +86,36 @@ class Hosts:
         self.running[name].wait().checked()
         self.start(name)
 
+    def restart_together(self) -> None:
+        for node in self.running.values():
+            node.process.terminate()
+        for node in self.running.values():
+            node.wait().checked()
+        for name in self.running:
+            self.start(name)
+
+    def plan(self, name: str) -> Json:
+        return tomllib.loads((self.client.folder / f"nodes/{name}.toml").read_text())
+
+    def shown_certificate(self, name: str) -> bytes | None:
+        """At the port where workers reach the node."""
+        plan = self.plan(name)
+        voters = {voter["name"]: voter["client_address"] for voter in plan["voters"]}
+        host, port = (voters.get(name) or plan["address"]).split(":")
+        identity = self.folder / "identity.pem"
+        identity.write_text(plan["tls"]["certificate"] + plan["tls"]["key"])
+        context = ssl.create_default_context(cadata=plan["tls"]["ca"])
+        context.load_cert_chain(identity)
+        with context.wrap_socket(socket.create_connection((host, int(port))), server_hostname=host) as link:
+            return link.getpeercert(binary_form=True)
+
+    def await_expiring(self, names: list[str]) -> None:
+        def expiring() -> set[str]:
+            findings = self.client.run("doctor", json=True).json["findings"]
+            return {name for each in findings if each["check"] == "certificates" for name in each["subjects"]}
+
+        wait_until(lambda: expiring() == set(names), f"the doctor to name the certificates of {names}")
+
     def await_all(self) -> None:
         def all_live() -> bool:
             reply = self.client.run("cluster", json=True)
@@ -117,3 +150,42 @@ def test_packaged_nodes_solve_take_a_new_host_and_renew_their_keys_one_by_one(
     hosts.await_all()
     hosts.client.finish("first", first, via="worker4")
     hosts.client.solve(example("random", 300), via="worker1", panel_width=32)
+
+
+def test_all_keys_are_renewed_while_jobs_run_and_then_the_authority_is_replaced(
+        hosts: Hosts, example: Example) -> None:
+    sites = {"east": HOSTS[:1], "north": HOSTS[1:2], "west": HOSTS[2:3]}
+    names = hosts.init(sites, "--valid-days", "5")
+    workers, voters = ([name for name in names if name.startswith(role)] for role in ("worker", "voter"))
+    for name in names:
+        hosts.start(name)
+    hosts.await_all()
+    client_file, system, jobs = hosts.client.config.read_text(), example("random", 500), ["job0"]
+
+    def keep_a_job_running() -> None:
+        while hosts.client.watch(jobs[-1], lambda job: job["step"] > 0)["state"] != "running":
+            jobs.append(hosts.client.submit(system, id=f"job{len(jobs)}", panel_width=1)["id"])
+
+    hosts.client.submit(system, id=jobs[0], panel_width=1)
+    hosts.init(sites, "--renew")
+    assert hosts.client.config.read_text() == client_file
+    hosts.await_expiring(names)
+    for group, left in (workers, voters), (voters, []):
+        for name in group:
+            keep_a_job_running()
+            hosts.restart(name)
+        hosts.await_all()
+        hosts.await_expiring(left)
+    assert any([hosts.client.finish(job_id, system)["recoveries"] for job_id in jobs])
+    for name in names:
+        planned = hosts.plan(name)["tls"]["certificate"]
+        assert hosts.shown_certificate(name) == ssl.PEM_cert_to_DER_cert(planned)
+
+    keep_a_job_running()
+    for file in ("ca.pem", "ca.key"):
+        (hosts.client.folder / file).unlink()
+    hosts.init(sites, "--renew")
+    hosts.restart_together()
+    hosts.await_all()
+    for job_id in (jobs[0], jobs[-1]):
+        hosts.client.finish(job_id, system)

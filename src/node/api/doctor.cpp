@@ -65,8 +65,9 @@ Json doctor_document(Worker& worker, bool forced) {
   const solve::Services services = worker.services();
   // Without a quorum, jobs may be running on the other side of a cut, and the caller's token may be revoked.
   const auto idle = quorum.check() ? capture([&] { return forced || checkup::is_idle(services); }) : false;
-  const checkup::Examination found =
+  checkup::Examination found =
       checkup::examine(services, quorum, worker.required_data().protection(), idle && idle.value());
+  if (quorum.check()) found.voter_expiries = control::voter_expiries(worker.etcd());
   Json document;
   offload(Lane::io, [&] { document = document_of(found); });
   return document;

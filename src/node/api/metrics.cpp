@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <ctime>
 
+#include "control/voter_certificates.hpp"
 #include "core/probe.hpp"
 #include "node/api/documents.hpp"
 #include "node/api/resource_meter.hpp"
@@ -41,6 +42,19 @@ class Page {
 void add_process(Page& page) {
   page.add("process_resident_memory_bytes", "Resident memory.", resident_memory());
   page.add("process_cpu_seconds_total", "Time on a processor.", double(std::clock()) / CLOCKS_PER_SEC);
+}
+
+// The coordinator speaks for the voters.
+void add_expiries(Page& page, Worker& worker) {
+  const auto add = [&](double expiry_s, Page::Labels labels) {
+    page.add("farsolve_certificate_expiry_timestamp_seconds",
+             "When this worker's or a voter's certificate expires.", expiry_s, std::move(labels));
+  };
+  add(tls::expiry_of(worker.config().tls.certificate).time_since_epoch().count(), {});
+  const control::Quorum quorum = worker.members().quorum();
+  if (!quorum.check() || quorum.coordinator != worker.config().name) return;
+  for (const auto& [voter, expiry_s] : control::voter_expiries(worker.etcd()))
+    add(expiry_s, {{"voter", voter}});
 }
 
 void add_nodes(Page& page, const ClusterView& cluster) {
@@ -141,10 +155,7 @@ std::string worker_metrics(Worker& worker) {
   page.add("farsolve_memory_allowed_bytes", "What this worker may spend on jobs.", self.memory);
   page.add("farsolve_clock_offset_seconds", "This machine's clock less the cluster's time.",
            -this_runtime().clock_correction().count());
-  if (const std::string& certificate = worker.config().tls.certificate; !certificate.empty()) {
-    page.add("farsolve_certificate_expiry_timestamp_seconds", "When this worker's certificate expires.",
-             tls::expiry_of(certificate).time_since_epoch().count());
-  }
+  if (!worker.config().tls.certificate.empty()) add_expiries(page, worker);
   for (const auto& [event, count] : probe_counts())
     page.add("farsolve_events_total", "Passes through rare paths, such as repairs.", count,
              {{"event", event}});
