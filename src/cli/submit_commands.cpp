@@ -202,8 +202,9 @@ void add_solver_options(CLI::App& command, Options& options) {
       .add_option("--precision", options.precision, "auto may factor in low precision first; fp64 never does")
       ->check(CLI::IsMember({"auto", "fp64"}));
   command
-      .add_option("--panel-width", options.panel_width,
-                  "Columns per step, up to 1024; by default the service chooses")
+      .add_option(
+          "--panel-width", options.panel_width,
+          "Columns per step, up to 1024, and at least n/1500 above n = 4096; by default the service chooses")
       ->check(CLI::Range(Index(1), Index(1) << 40));
   CLI::Option* transpose = command.add_flag("--transpose", options.transpose, "Solve A^T x = b");
   command.add_flag("--conjugate", options.conjugate, "Solve A^H x = b, with the conjugate transpose")

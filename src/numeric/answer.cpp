@@ -10,10 +10,6 @@
 namespace farsolve::numeric {
 namespace {
 
-constexpr Bytes kBatchBytes = 32 * kMiB;
-constexpr Index kMinBatch = 8;
-constexpr Index kMaxBatch = 16'384;  // a column's refinement takes 2 KB, however short the column
-
 // LAPACK's threshold: the inverse of FP64's unit round-off.
 constexpr double kSingularCondition = 2 / kEpsilon;
 // From here on, a small backward error is not taken to mean that x has a digit: its error is measured.
@@ -54,19 +50,13 @@ class Search {
 
   Answer<E> run() {
     system_.compute([&] { list_loads(); });
-    const Index batch_size = std::clamp(kBatchBytes / (b_.rows * Index(sizeof(E))), kMinBatch, kMaxBatch);
-    std::span<const Index> rest = loads_;
     const bool certified =
         system_.certificate && system_.low_precision() && system_.certificate->condition < kDoubtfulCondition;
     if (certified) {
       answer_.condition_estimate = system_.certificate->condition;
       inverse_.unscaled = std::exp2(Wide(system_.certificate->log2_inverse_norm));
     }
-    for (bool first = !certified; solved() && (first || !rest.empty()); first = false) {
-      const auto columns = rest.first(std::min(batch_size, std::ssize(rest)));
-      rest = rest.subspan(columns.size());
-      solve_batch(columns, first);
-    }
+    if (solved() && !(certified && loads_.empty())) solve_batch(loads_, !certified);
     answer_.log2_inverse_norm = double(std::log2(inverse_.unscaled));
     if (solved()) warn_of_few_digits();
     return answer_;

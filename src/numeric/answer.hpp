@@ -36,6 +36,7 @@ struct Answer : Findings {
 };
 
 // Solves, refines, estimates the condition and applies the gate to the very x that it returns.
+// All columns of b are refined together, so the caller must keep to a batch that fits its memory.
 //
 // If `system.rough`, the gate and the accuracy are the same, and:
 // - Each pass is one plain solve and one product, for a batch of right-hand sides and three more columns.

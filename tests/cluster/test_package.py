@@ -170,7 +170,7 @@ def test_all_keys_are_renewed_while_jobs_run_and_then_the_authority_is_replaced(
     hosts.init(sites, "--renew")
     assert hosts.client.config.read_text() == client_file
     hosts.await_expiring(names)
-    for group, left in (workers, voters), (voters, []):
+    for group, left in (workers, voters), (voters, list[str]()):
         for name in group:
             keep_a_job_running()
             hosts.restart(name)
