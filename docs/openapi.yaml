@@ -661,7 +661,7 @@ components:
         matrix_of: {type: string}
         rhs_parts: {type: array, items: {$ref: "#/components/schemas/Digest"}}
         precision: {type: string, enum: [auto, fp64], default: auto}
-        panel_width: {type: integer, minimum: 0, default: 0, description: "0 lets the service choose. More than n or 1,024 is taken as that."}
+        panel_width: {type: integer, minimum: 0, default: 0, description: "0 lets the service choose. More than n or 1,024 is taken as that. Above n = 4,096, so is less than n/1,500."}
         user: {type: string, maxLength: 100, description: "Whose turn in the queue the job takes. Only an admin may name another."}
         transpose: {type: boolean, default: false, description: Solve A^T x = b.}
         conjugate: {type: boolean, default: false, description: "With transpose: solve A^H x = b."}

@@ -48,6 +48,7 @@ day, and its figures are of that day too. [The documents](../docs/README.md) des
 - 0171 [Loading, and the passes over the input](0171-loading-and-passes.md)
 - 0172 [Leaving single precision early](0172-leaving-fp32-early.md)
 - 0303 [A thousand right-hand sides: looked at, not changed](0303-many-right-hand-sides.md)
+- 0420 [Right-hand sides are solved in place, in batches that fit the coordinator](0420-batches-that-fit.md)
 - 0450 [A transposed system is an adapter, and its sums are fetched](0450-transposed-systems.md)
 - 0250 [Complex systems through the same engine](0250-complex-systems.md)
 
@@ -92,6 +93,7 @@ day, and its figures are of that day too. [The documents](../docs/README.md) des
 - 0337 [A failed sync stays failed](0337-a-failed-sync-stays-failed.md)
 - 0060 [What binds an id to its data](0060-submission.md)
 - 0130 [Uploads claim their disk space whole, and in order](0130-claims.md)
+- 0421 [Load cases claim their room, and a verified x waits for the disks](0421-load-cases-claim-room.md)
 - 0131 [What an upload costs](0131-upload-cost.md)
 - 0302 [A matrix that was not evicted, and turns for disk space](0302-caches-and-turns.md)
 - 0345 [Uploads that hold room and send nothing](0345-empty-uploads.md)
@@ -123,6 +125,7 @@ day, and its figures are of that day too. [The documents](../docs/README.md) des
 - 0111 [Two faults that the simulation found once jobs overlapped](0111-found-by-bursts.md)
 - 0210 [One model for the workers, the grid, d and the estimates](0210-cost-model.md)
 - 0215 [First come, first served, with two places a user](0215-two-places.md)
+- 0422 [An overrun counts as work, and a narrow panel is widened](0422-overruns-and-narrow-panels.md)
 - 0216 [A gauge under load](0216-a-gauge-under-load.md)
 - 0212 [What the first days showed](0212-the-day.md)
 - 0270 [An estimate from a rehearsal](0270-estimates.md)
@@ -162,6 +165,7 @@ day, and its figures are of that day too. [The documents](../docs/README.md) des
 - 0281 [Metrics and logs](0281-metrics-and-logs.md)
 - 0292 [Versions of what nodes keep](0292-data-formats.md)
 - 0293 [When the next node may go](0293-when-the-next-node-may-go.md)
+- 0423 [Voters publish when their certificates expire](0423-renewing-keys.md)
 - 0072 [The bundle](0072-bundle.md)
 - 0346 [A Debian package, and one unit for both kinds of node](0346-the-package.md)
 - 0315 [A first hour with the product](0315-a-first-hour.md)
