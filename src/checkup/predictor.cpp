@@ -83,7 +83,7 @@ Predictor::Predictor(const wire::Rehearsal& rehearsal, std::vector<Member> worke
 Predictor::Run Predictor::run(const pb::Job& job) const {
   const std::vector<control::QueuePlace> queue{{.id = {}, .user = {}, .reason = {}, .outline = job}};
   const solve::Team team = solve::Bookings(queue, workers_, settings_, hardware_).offer(queue[0]).team;
-  pb::Attempt attempt = solve::next_attempt(job).value();
+  pb::Attempt attempt = solve::first_dense_attempt(job);
   attempt.set_split_products(attempt.precision() == pb::FP32);  // as for boundary elements
   Run run = modelled(job, attempt, team);
   const double factor = correction(job, attempt);

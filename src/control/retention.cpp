@@ -50,7 +50,9 @@ Retention judge(const BucketName& bucket, const Outcome& seen, const std::string
     if (is_borrowed(bucket, seen.reads[2]) || is_borrowed(bucket, seen.reads[3])) return Retention::keep;
     return record.has_job() ? of_ended_matrix(job, settings) : Retention::drop;
   }
-  if (bucket.kind == "rhs" || bucket.kind == "snapshot" || bucket.kind == "rehearsal") return Retention::drop;
+  if (bucket.kind == "rhs" || bucket.kind == "snapshot" || bucket.kind == "panel" ||
+      bucket.kind == "rehearsal")
+    return Retention::drop;
   if (bucket.kind == "result" && job.state() == pb::DELETED) return Retention::drop;
   return Retention::keep;
 }

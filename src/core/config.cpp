@@ -33,6 +33,9 @@ void each_setting(AnySettings& settings, Visit visit) {
   visit("most_vector_bits", settings.most_vector_bits, 256);
   visit("authenticate", settings.authenticate, 0);
   visit("lend_tiles", settings.lend_tiles, 0);
+  visit("low_rank_from_n", settings.low_rank_from_n, 0);
+  visit("twins", settings.twins, 0);
+  visit("ring_size", settings.ring_size, 0);
   visit("encrypt", settings.encrypt, 0);
 }
 

@@ -45,6 +45,9 @@ struct Settings {
   Index most_vector_bits = 512;      // 256 keeps our kernels to AVX2, where wider ones slow the CPU down
   Index authenticate = 1;            // 0 asks for no tokens, and takes everybody for the first admin
   Index lend_tiles = 1;              // 0 leaves a worker that falls behind to itself
+  Index low_rank_from_n = 4000;      // below this order, --method auto goes dense at once
+  Index twins = 1;                   // 0 holds each low-rank column and slab once
+  Index ring_size = 0;               // the workers that hold one copy of the low-rank columns; 0 is up to 32
   Index encrypt = 1;                 // 0 sends everything in the clear, and takes anyone for a node
 
   Index planned_workers() const { return 2 * founding_workers; }

@@ -82,7 +82,7 @@ Booking Bookings::book(const QueuePlace& place, std::vector<Index> workers) cons
     most_threads = std::max(most_threads, workers_[worker].threads);
     used[site_of_[worker]] = true;
   }
-  const pb::Attempt attempt = next_attempt(job).value();
+  const pb::Attempt attempt = first_dense_attempt(job);
   const Problem problem{job.n(), attempt.precision(), attempt.dtype()};
   const bool has_width = place.running || job.options().panel_width() > 0;
   const Team team = arrange(problem,

@@ -2,6 +2,8 @@
 #include "core/log.hpp"
 #include "core/probe.hpp"
 #include "solve/dense_run.hpp"
+#include "solve/low_rank/analyse.hpp"
+#include "solve/low_rank/run.hpp"
 #include "solve/progress_watch.hpp"
 #include "solve/result.hpp"
 #include "solve/rounding.hpp"
@@ -66,29 +68,35 @@ class Coordinator {
     if (carried_.fault) job.set_reason("recovering: " + carried_.fault->cause);
     if (job.attempts().empty() && !job.matrix_of().empty()) adopt_earlier_factors(ledger);
 
-    std::optional<pb::Attempt> fresh;
-    if (!ledger.has_attempt()) {
-      fresh = next_attempt(job);
-      if (!fresh) return end(ledger, pb::FAILED, exhausted_reason(job));
-      fresh->set_outcome("running");
-      fresh->set_factors(services_.runtime.random());
-    }
+    if (!ledger.has_attempt() && !next_attempt(job)) return end(ledger, pb::FAILED, exhausted_reason(job));
     Crew crew = muster(ledger);
     crew.confine_to({job.berth().begin(), job.berth().end()});
-    if (fresh) fresh->set_rounding(commonest_rounding(crew));
+    const Input input(services_, job, crew);
+    std::optional<pb::Attempt> fresh;
+    if (!ledger.has_attempt()) fresh = choose_attempt(job, crew, input);
     keep_to_rounding(crew, fresh ? *fresh : ledger.attempt(),
                      job.berth().empty() ? crew.size() : job.berth_size());
-    const Input input(services_, job, crew);
     crew.release_bystanders(input.keepers());
     last_crew_ = crew.names();
     const EpochContext context{services_, ledger, crew, input, carried_};
-    const auto run = DenseRun::begin(context, fresh);
+    const bool dense = (fresh ? *fresh : ledger.attempt()).method() == pb::DENSE;
+    const auto run = dense ? DenseRun::begin(context, fresh) : low_rank::Run::begin(context, fresh);
     JobLog{job_id_, ledger.epoch()}.info(
         "Attempt {}, {} workers, from step {} of {}: {} with panel width {}{}", job.attempts_size(),
         crew.size(), run->first_step(), job.progress().steps(),
-        pb::Precision_Name(ledger.attempt().precision()), ledger.attempt().panel_width(),
+        dense ? pb::Precision_Name(ledger.attempt().precision()) : "low rank", ledger.attempt().panel_width(),
         ledger.attempt().reused_factors() ? ", and an earlier job's factors" : "");
     std::visit([&](const auto& ending) { conclude(ledger, ending); }, run->run());
+  }
+
+  pb::Attempt choose_attempt(const pb::Job& job, const Crew& crew, const Input& input) const {
+    const bool compressible = is_worth_sampling(job, services_.settings) &&
+                              low_rank::looks_compressible(services_, input, matrix_shape(job));
+    pb::Attempt attempt = next_attempt(job, compressible).value();
+    attempt.set_outcome("running");
+    attempt.set_factors(services_.runtime.random());
+    attempt.set_rounding(commonest_rounding(crew));
+    return attempt;
   }
 
   Crew muster(Ledger& ledger) {
@@ -121,7 +129,7 @@ class Coordinator {
     assign(fence.mutable_running_jobs(), ledger.running_jobs());
     if (!ledger.has_attempt()) return fence;
     fence.set_factors(ledger.attempt().factors());
-    DenseRun::describe_checkpoint(ledger, fence);
+    if (ledger.attempt().method() == pb::DENSE) DenseRun::describe_checkpoint(ledger, fence);
     return fence;
   }
 
@@ -142,7 +150,8 @@ class Coordinator {
 
     for (auto& [id, factors] : found) {
       factors.mutable_attempt()->set_reused_factors(true);
-      if (may_reuse(ledger.job(), factors.attempt()) && DenseRun::adopt(ledger, factors))
+      const auto adopt = factors.attempt().method() == pb::DENSE ? DenseRun::adopt : low_rank::Run::adopt;
+      if (may_reuse(ledger.job(), factors.attempt()) && adopt(ledger, factors))
         return probe("solve.reused_factors");
     }
   }

@@ -122,8 +122,9 @@ void Crew::bar(WorkerId worker) {
 void Crew::release_bystanders(const std::set<WorkerId>& readers) {
   const std::vector<lu::Seat> seats = this->seats();
   for (WorkerId worker = size() - 1; worker >= 0; --worker) {
-    const bool has_part =
-        seats[worker].threads > 0 || !remains_[worker].tiles().empty() || readers.contains(worker);
+    const bool has_part = seats[worker].threads > 0 || !remains_[worker].tiles().empty() ||
+                          !remains_[worker].low_rank().panels().empty() ||
+                          !remains_[worker].low_rank().columns().empty() || readers.contains(worker);
     if (has_part || worker == peers_.self()) continue;
     probe("solve.released_bystander");
     members_.erase(members_.begin() + worker);
@@ -261,10 +262,11 @@ void Crew::relieve(WorkerId worker) {
   if (std::ranges::none_of(members_, takes_tiles)) shunned_.crowded.clear();
 }
 
-void Crew::dismiss(bool keep_tiles) {
+void Crew::dismiss(bool keep_tiles, bool solved) {
   wire::Dismiss request;
   request.set_epoch(epoch_);
   request.set_keep_tiles(keep_tiles);
+  request.set_solved(solved);
   for (WorkerId worker = 0; worker < size(); ++worker) peers_.tell(worker, request, {}, Priority::urgent);
 }
 

@@ -44,6 +44,7 @@ class Crew {
   void release_bystanders(const std::set<WorkerId>& readers);
 
   Index size() const { return std::ssize(members_); }
+  WorkerId self() const { return peers_.self(); }
   Peers& peers() { return peers_; }
   const std::vector<Member>& members() const { return members_; }
   const std::vector<wire::Remains>& remains() const { return remains_; }
@@ -65,7 +66,7 @@ class Crew {
 
   // The worker had neither memory nor disk for the tiles that it was given.
   void relieve(WorkerId worker);
-  void dismiss(bool keep_tiles);
+  void dismiss(bool keep_tiles, bool solved);
 
  private:
   Crew(const Services& services, Epoch epoch, Shunned& shunned, Patience& patience,

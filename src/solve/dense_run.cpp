@@ -54,7 +54,10 @@ void DenseRun::on_pulse(WorkerId worker, const wire::Pulse& pulse) {
 
 void DenseRun::update_progress() {
   tracker_.update_record();
+  ledger_.attempt().set_factor_bytes(log_.layout().n() * log_.layout().n() * scalar_bytes(ledger_.attempt()));
   ledger_.job().mutable_progress()->set_triangular_solves(system_.solves());
+  if (carried_.rhs) carried_.rhs->add_to(*ledger_.job().mutable_progress());
+  progress_clock_.update(ledger_.job());
 }
 
 void DenseRun::complete_checkpoint() {

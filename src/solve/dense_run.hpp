@@ -3,6 +3,7 @@
 #include "solve/epoch_run.hpp"
 #include "solve/plan.hpp"
 #include "solve/spread_system.hpp"
+#include "solve/time_left.hpp"
 #include "solve/tracker.hpp"
 
 namespace farsolve::solve {
@@ -39,6 +40,7 @@ class DenseRun final : public EpochRun {
   DenseLog log_;
   const Plan plan_;
   Tracker tracker_;
+  ProgressClock progress_clock_;
   Pacer pacer_;
   SpreadSystem system_;
   bool fetched_ = false;  // the right-hand sides

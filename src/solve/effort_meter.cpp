@@ -63,7 +63,8 @@ void EffortMeter::forget_the_silent() {
 std::optional<double> EffortMeter::usual_rate(const Attempt& attempt) {
   std::vector<double> rates;
   for (const auto& [name, trace] : attempt.traces) {
-    if (trace.computing_s >= kLeastComputingS) rates.push_back(trace.flops / trace.computing_s);
+    if (trace.computing_s >= kLeastComputingS && trace.flops > 0)
+      rates.push_back(trace.flops / trace.computing_s);
   }
   if (rates.size() < 2) return std::nullopt;
   return median(std::move(rates));

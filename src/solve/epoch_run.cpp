@@ -17,6 +17,7 @@ constexpr Seconds kTimeToBlame{0.5};
 Setback setback_of(const numeric::Findings& answer) {
   if (answer.verdict == Verdict::singular) return {"singular", answer.reason, true};
   if (answer.verdict == Verdict::ill_conditioned) return {"ill_conditioned", answer.reason};
+  if (answer.verdict == Verdict::too_rough) return {"too_rough", answer.reason};
   return {"inaccurate", answer.reason, answer.verdict == Verdict::unrepresentable};
 }
 
@@ -43,7 +44,7 @@ EpochRun::EpochRun(const EpochContext& context)
   if (carried_.rhs && !carried_.rhs->belongs_to(ledger_.attempt())) carried_.rhs.reset();
 }
 
-EpochRun::~EpochRun() { crew_.dismiss(keep_tiles_); }
+EpochRun::~EpochRun() { crew_.dismiss(keep_tiles_, solved_); }
 
 EpochRun::Ending EpochRun::run() {
   std::optional<Ending> ending;
@@ -62,7 +63,8 @@ EpochRun::Ending EpochRun::run() {
   race({do_work, watch, [this] { keep_record(); }}).value();
   update_record();
   keep_tiles_ = !std::holds_alternative<Setback>(*ending);
-  if (std::holds_alternative<Solution>(*ending)) complete_checkpoint();
+  solved_ = std::holds_alternative<Solution>(*ending);
+  if (solved_) complete_checkpoint();
   return std::move(*ending);
 }
 
@@ -78,8 +80,6 @@ void EpochRun::keep_record() {
 
 void EpochRun::update_record() {
   update_progress();
-  if (carried_.rhs) carried_.rhs->add_to(*ledger_.job().mutable_progress());
-  progress_clock_.update(ledger_.job());
   pb::Timing& timing = *ledger_.job().mutable_timing();
   const double elapsed = (now() - std::exchange(clock_, now())).count();
   const std::string& phase = ledger_.job().progress().phase();

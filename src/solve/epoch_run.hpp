@@ -3,6 +3,7 @@
 #include <optional>
 #include <variant>
 
+#include "numeric/low_rank/analysis.hpp"
 #include "solve/input.hpp"
 #include "solve/ladder.hpp"
 #include "solve/ledger.hpp"
@@ -11,7 +12,6 @@
 #include "solve/recoveries.hpp"
 #include "solve/right_hand_sides.hpp"
 #include "solve/spread_input.hpp"
-#include "solve/time_left.hpp"
 
 namespace farsolve::solve {
 
@@ -26,6 +26,8 @@ struct Carried {
   Paces paces;  // that the next epoch is to balance
   Index moves = 0;
   std::optional<numeric::Scaling> scaling;
+  std::optional<numeric::low_rank::Analysis> analysis;
+  Index analysis_width = 0;
   Recollection recollection;
   std::optional<RightHandSides> rhs;
 };
@@ -87,9 +89,9 @@ class EpochRun {
   void update_record();
 
   std::optional<numeric::Certificate> certificate_;
-  ProgressClock progress_clock_;
   Instant clock_;  // up to when the phases' times are counted
   bool keep_tiles_ = true;
+  bool solved_ = false;
 };
 
 }  // namespace farsolve::solve

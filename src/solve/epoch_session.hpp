@@ -22,6 +22,8 @@ class EpochSession {
   void run(const std::function<void()>& handler);
   wire::Pulse poll(const wire::Poll& request);
   void on_loss(const Address& peer);
+  // Just before it ends: the factors will serve only new load cases.
+  virtual void note_solved() {}
 
  protected:
   // `factors` must outlive the derived session's members.

@@ -1,12 +1,14 @@
 #include "solve/factors_shelf.hpp"
 
 #include "core/outside.hpp"
+#include "core/parts.hpp"
 #include "core/probe.hpp"
 
 namespace farsolve::solve {
 namespace {
 
-// Earlier jobs' factors stay as long as they raise a worker's peak memory by no more than this.
+// Earlier jobs' factors stay as long as they raise a worker's peak memory by no more than this. Slabs of
+// low-rank factors lie on few workers, and stay whenever they fit.
 constexpr Bytes kCacheAllowance = 96 * kMiB;
 
 Bytes own_tile_bytes(const lu::Layout& layout, const wire::Prepare& plan) {
@@ -62,6 +64,18 @@ std::shared_ptr<Factors> FactorsShelf::take(const wire::Prepare& plan, const std
   });
 }
 
+// The most that it needs is for its share of the rows, while they wait to be compressed.
+std::shared_ptr<low_rank::Factors> FactorsShelf::take(const wire::PrepareLowRank& plan,
+                                                      const std::set<FactorsId>& running, Bytes memory) {
+  demand(is_below(plan.n(), kMaxOrder + 1) && plan.crew_size() > 0, "a plan has a matrix and a crew");
+  const auto make = [&] {
+    const auto factors = std::make_shared<low_rank::Factors>(plan.attempt(), plan.matrix());
+    factors->expected_bytes = plan.n() * plan.n() * scalar_bytes(plan.attempt()) / plan.crew_size();
+    return factors;
+  };
+  return take<low_rank::Factors>(plan, running, memory, make, &low_rank::Factors::memory_while_factoring);
+}
+
 // Drops ended attempts' tiles: unfinished ones, older factors of this matrix, then the least recently used.
 void FactorsShelf::make_room(HeldFactors& current, Bytes needed, const std::set<FactorsId>& running,
                              Bytes memory) {
@@ -81,7 +95,8 @@ void FactorsShelf::make_room(HeldFactors& current, Bytes needed, const std::set<
   for (const HeldFactors* other : idle) {
     const Bytes size = other->memory_at_rest();
     const Bytes with_it = total + size, larger = std::max(largest, size);
-    const bool fits = with_it <= larger + kCacheAllowance && with_it + working_memory(needed) <= memory;
+    const bool cheap = with_it <= larger + kCacheAllowance || other->attempt.method() == pb::LOW_RANK;
+    const bool fits = cheap && with_it + working_memory(needed) <= memory;
     if (fits && other->complete() && other->matrix != current.matrix) {
       total = with_it;
       largest = larger;

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "solve/factors.hpp"
+#include "solve/low_rank/factors.hpp"
 
 namespace farsolve::solve {
 
@@ -19,6 +20,8 @@ class FactorsShelf {
   // The factors of the plan's attempt, with room made for their tiles. Those of `running` jobs stay.
   // They are in use for as long as the result lives, and until then this throws fenced for them.
   std::shared_ptr<Factors> take(const wire::Prepare& plan, const std::set<FactorsId>& running, Bytes memory);
+  std::shared_ptr<low_rank::Factors> take(const wire::PrepareLowRank& plan,
+                                          const std::set<FactorsId>& running, Bytes memory);
   void drop_if_idle(FactorsId id);
   void give_up_matrix(const std::string& bucket);
   // Of those that are not in use: the ones whose matrix was given up, and those last used before `oldest`.

@@ -139,7 +139,8 @@ void Gauge::share_bandwidth() {
 void Gauge::learn_from(const pb::Job& job) {
   const pb::Timing& timing = job.timing();
   if (job.state() != pb::SOLVED || job.attempts_size() != 1 || job.attempts(0).reused_factors() ||
-      !job.recoveries().empty() || job.rhs_count() > 1 || Seconds(timing.factor_s()) < kShortestLesson)
+      job.attempts(0).method() != pb::DENSE || !job.recoveries().empty() || job.rhs_count() > 1 ||
+      Seconds(timing.factor_s()) < kShortestLesson)
     return;
   const control::Revision seen = read_corrections().revision;
   Hardware hardware = hardware_;

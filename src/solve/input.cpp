@@ -86,17 +86,40 @@ std::vector<std::vector<wire::StoredBlock>> Input::readers(const lu::Layout& lay
                                                            const lu::Placement& placement) const {
   const std::set<WorkerId> holders(placement.holders.begin(), placement.holders.end());
   const std::vector<lu::SiteId> sites = sites_of_groups(layout, placement);
+  return deal(std::ssize(holders), [&](const wire::StoredBlock& part, WorkerId worker) {
+    return placement.seats[worker].site == sites[layout.group_of_part()[part.index()]];
+  });
+}
+
+std::vector<std::vector<wire::StoredBlock>> Input::readers() const {
+  return deal(crew_.size(), [&](const wire::StoredBlock& part, WorkerId worker) {
+    return !part.holders().empty() && part.holders(0) == crew_.members()[worker].name;
+  });
+}
+
+std::vector<matrix::Part> Input::sample(Index count) const {
+  count = std::min(count, std::ssize(parts_));
+  const Index last_first = std::ssize(parts_) - count;
+  Index first = last_first / 2;
+  while (first < last_first && std::ranges::count(holders_of(parts_[first]), crew_.self()) == 0) ++first;
+  if (first == last_first) first = last_first / 2;
+  std::vector<matrix::Part> parts;
+  for (const wire::StoredBlock& part : std::span(parts_).subspan(first, count)) parts.push_back(decode(part));
+  return parts;
+}
+
+std::vector<std::vector<wire::StoredBlock>> Input::deal(
+    Index workers, const std::function<bool(const wire::StoredBlock&, WorkerId)>& is_near) const {
   std::vector<std::vector<wire::StoredBlock>> readers(crew_.size());
   for (const wire::StoredBlock& part : parts_) {
     std::vector<WorkerId> candidates = holders_of(part);
     const bool only_parity = candidates.empty();
     for (WorkerId worker = 0; only_parity && worker < crew_.size(); ++worker) candidates.push_back(worker);
 
-    const lu::SiteId site = sites[layout.group_of_part()[part.index()]];
-    const double due = 1 + kReadingSlack * (part.index() + 1) / std::ssize(holders);
+    const double due = 1 + kReadingSlack * (part.index() + 1) / workers;
     const WorkerId reader = std::ranges::min(candidates, {}, [&](WorkerId worker) {
       const Index load = std::ssize(readers[worker]);
-      return std::pair(load > due || placement.seats[worker].site != site, load);
+      return std::pair(load > due || !is_near(part, worker), load);
     });
     readers[reader].push_back(part);
   }

@@ -22,8 +22,15 @@ class Input {
   // can be.
   std::vector<std::vector<wire::StoredBlock>> readers(const lu::Layout& layout,
                                                       const lu::Placement& placement) const;
+  // The same for a method whose tiles are not near their rows: the home copies, if it can be.
+  std::vector<std::vector<wire::StoredBlock>> readers() const;
+  // So many consecutive parts from the middle of the matrix, beginning with one of this worker's if it can.
+  std::vector<matrix::Part> sample(Index count) const;
 
  private:
+  // Evenly over so many workers. `is_near` says which holders of a part are best.
+  std::vector<std::vector<wire::StoredBlock>> deal(
+      Index workers, const std::function<bool(const wire::StoredBlock&, WorkerId)>& is_near) const;
   std::vector<WorkerId> holders_of(const wire::StoredBlock& part) const;
 
   const Crew& crew_;

@@ -7,6 +7,7 @@
 #include "core/outside.hpp"
 #include "numeric/adjoint_products.hpp"
 #include "numeric/kernels.hpp"
+#include "numeric/low_rank/panel.hpp"
 
 namespace farsolve::solve {
 namespace {
@@ -33,6 +34,12 @@ std::vector<std::vector<WorkerId>> branches_of(const wire::InputPass& request, c
     for (Index i = 0; i < size; ++i) branches[first + i % count].push_back(workers[i]);
   }
   return branches;
+}
+
+Buffer merge_surveys(Index n, const std::vector<Buffer>& encoded) {
+  Survey all(n);
+  for (const Buffer& one : encoded) all.add(Survey::decode(n, one));
+  return all.encode();
 }
 
 }  // namespace
@@ -80,14 +87,22 @@ With<wire::InputRead> InputReader::combine(wire::InputPass::Task task,
   With<wire::InputRead> combined;
   std::vector<Buffer> payloads;
   for (const auto& result : results) {
-    combined.message.MergeFrom(result.message);
+    wire::InputRead& all = combined.message;
+    all.mutable_parts()->MergeFrom(result.message.parts());
+    all.set_compressed_bytes(all.compressed_bytes() + result.message.compressed_bytes());
+    all.set_compressed_entries(all.compressed_entries() + result.message.compressed_entries());
     payloads.push_back(result.payload);
   }
-  offload(Lane::compute, [&] {
-    if (task != wire::InputPass::SURVEY) return void(combined.payload = concatenate(payloads));
-    Survey all(rows_.shape().n);
-    for (const Buffer& payload : payloads) all.add(Survey::decode(rows_.shape().n, payload));
-    combined.payload = all.encode();
+  offload(Lane::compute, [&, n = rows_.shape().n] {
+    if (task == wire::InputPass::SURVEY) return void(combined.payload = merge_surveys(n, payloads));
+    if (task != wire::InputPass::SURVEY_TWICE) return void(combined.payload = concatenate(payloads));
+    std::array<std::vector<Buffer>, 2> halves;
+    for (const Buffer& payload : payloads) {
+      const std::vector<Buffer> both = numeric::low_rank::split_buffers(payload, 2);
+      halves[0].push_back(both[0]), halves[1].push_back(both[1]);
+    }
+    combined.payload =
+        numeric::low_rank::join_buffers(std::array{merge_surveys(n, halves[0]), merge_surveys(n, halves[1])});
   });
   return combined;
 }

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "numeric/answer.hpp"
+#include "numeric/low_rank/compression.hpp"
 
 namespace farsolve::solve {
 namespace {
@@ -30,6 +31,15 @@ constexpr Index kLeastSplitOrder = 6000;
 // Of the scaled entries' mean magnitude in the heaviest column: about 1 if random, under 0.04 for boundary
 // elements. Elements grow in such full matrices, and their refinement has no digit to spare (journal/0101).
 constexpr double kMostSplitDensity = 0.05;
+
+// Narrower tiles have a shorter chain of dependent work, and more overhead (journal/0460).
+constexpr Index kUsualTile = 512, kFewestBlocks = 8, kNarrowestUsualTile = 32;
+// The work on tiles grows with the cube of their number.
+constexpr Index kMostBlocks = 600;
+// A job that names a narrower panel means the dense method.
+constexpr Index kNarrowestCompressed = 64;
+// Where only the low-rank method is allowed, the last leaves the tiles as exact as FP32 can have them.
+constexpr std::array<numeric::low_rank::Accuracy, 3> kAccuracies{{{1e-3, 16}, {1e-4, 32}, {0, 32}}};
 
 Index first_panel_width(const pb::Job& job) {
   const Index asked = job.options().panel_width();
@@ -59,19 +69,94 @@ std::vector<pb::Attempt> rungs_of(const pb::Job& job) {
   return rungs;
 }
 
+Index narrowest_tile(const pb::Job& job) { return std::min(ceil_div(job.n(), kMostBlocks), kWidestPanel); }
+
+Index first_tile(const pb::Job& job) {
+  const Index asked = job.options().panel_width();
+  const Index usual = std::clamp(ceil_div(job.n(), kFewestBlocks), kNarrowestUsualTile, kUsualTile);
+  return std::min({std::max(asked > 0 ? asked : usual, narrowest_tile(job)), kWidestPanel, job.n()});
+}
+
+pb::Attempt low_rank_rung(const pb::Job& job, Index tile, numeric::low_rank::Accuracy accuracy) {
+  pb::Attempt attempt = rung(pb::FP32, tile, false);
+  attempt.set_method(pb::LOW_RANK);
+  attempt.set_tolerance(accuracy.tolerance);
+  attempt.set_bits(accuracy.bits);
+  attempt.set_dtype(job.matrix().dtype());
+  return attempt;
+}
+
+// The job's own attempts by one method.
+std::vector<const pb::Attempt*> climbed(const pb::Job& job, pb::Method method) {
+  std::vector<const pb::Attempt*> attempts;
+  for (const pb::Attempt& attempt : job.attempts()) {
+    if (attempt.method() == method && !attempt.reused_factors()) attempts.push_back(&attempt);
+  }
+  return attempts;
+}
+
+bool only_low_rank(const pb::Job& job) {
+  return job.options().has_method() && job.options().method() == pb::LOW_RANK;
+}
+
+// Growth calls for narrower tiles, and anything else for more digits. Where the dense method is allowed, it
+// is the better remedy for all but factors that were only a little too rough.
+std::optional<pb::Attempt> low_rank_after(const pb::Job& job, const pb::Attempt& last) {
+  const numeric::low_rank::Accuracy same{last.tolerance(), last.bits()};
+  if (last.outcome() == "checkpoint_lost") return low_rank_rung(job, last.panel_width(), same);
+  const auto tighter =
+      std::ranges::find_if(kAccuracies, [&](const auto& each) { return each.tolerance < last.tolerance(); });
+  if (!only_low_rank(job)) {
+    if (last.outcome() != "too_rough" || tighter != kAccuracies.begin() + 1) return std::nullopt;
+    return low_rank_rung(job, last.panel_width(), *tighter);
+  }
+  if (last.outcome() == "out_of_memory") return std::nullopt;
+  const Index narrower = std::max(last.panel_width() / 4, narrowest_tile(job));
+  const bool may_narrow = narrower < last.panel_width() && last.panel_width() * 16 > first_tile(job);
+  if (may_narrow && last.outcome() == "growth") return low_rank_rung(job, narrower, same);
+  if (tighter != kAccuracies.end()) return low_rank_rung(job, last.panel_width(), *tighter);
+  if (may_narrow && last.panel_width() == first_tile(job)) return low_rank_rung(job, narrower, same);
+  return std::nullopt;
+}
+
 }  // namespace
 
-std::optional<pb::Attempt> next_attempt(const pb::Job& job) {
+bool is_worth_sampling(const pb::Job& job, const Settings& settings) {
+  const pb::JobOptions& options = job.options();
+  const bool narrow = options.panel_width() > 0 &&
+                      options.panel_width() < std::min(kNarrowestCompressed, settings.low_rank_from_n);
+  return !options.has_method() && !options.fp64_only() && !narrow && job.n() >= settings.low_rank_from_n &&
+         climbed(job, pb::LOW_RANK).empty() && climbed(job, pb::DENSE).empty();
+}
+
+std::optional<pb::Attempt> next_attempt(const pb::Job& job, bool compressible) {
+  const auto low_rank = climbed(job, pb::LOW_RANK), dense = climbed(job, pb::DENSE);
+  if (low_rank.empty() && (compressible || only_low_rank(job)))
+    return low_rank_rung(job, first_tile(job), kAccuracies[0]);
+  if (!low_rank.empty() && dense.empty()) {
+    const auto again = low_rank_after(job, *low_rank.back());
+    if (again || only_low_rank(job)) return again;
+  }
   auto rungs = rungs_of(job);
-  const auto climbed = std::ranges::count(job.attempts(), false, &pb::Attempt::reused_factors);
-  if (climbed >= std::ssize(rungs)) return std::nullopt;
-  rungs[climbed].set_dtype(job.matrix().dtype());
-  return rungs[climbed];
+  // Single precision could not tell the matrix from a singular one either.
+  const bool suspect = !low_rank.empty() && low_rank.back()->outcome() == "ill_conditioned";
+  const Index next = std::ssize(dense) + (suspect && rungs[0].precision() == pb::FP32);
+  if (next >= std::ssize(rungs)) return std::nullopt;
+  rungs[next].set_dtype(job.matrix().dtype());
+  return rungs[next];
+}
+
+pb::Attempt first_dense_attempt(const pb::Job& job) {
+  pb::Attempt attempt = rungs_of(job).front();
+  attempt.set_dtype(job.matrix().dtype());
+  return attempt;
 }
 
 bool may_reuse(const pb::Job& job, const pb::Attempt& earlier) {
   if (job.options().fp64_only() && earlier.precision() != pb::FP64) return false;
-  return job.options().panel_width() == 0 || first_panel_width(job) == earlier.panel_width();
+  if (job.options().has_method() && job.options().method() != earlier.method()) return false;
+  const Index width = earlier.method() == pb::LOW_RANK ? first_tile(job) : first_panel_width(job);
+  return job.options().panel_width() == 0 || width == earlier.panel_width();
 }
 
 bool may_split_products(const pb::Attempt& attempt, const numeric::Scaling& scaling) {
@@ -113,6 +198,12 @@ std::optional<Setback> flaw_in(const numeric::Scaling& scaling) {
 }
 
 std::string exhausted_reason(const pb::Job& job) {
+  if (only_low_rank(job)) {
+    return fmt::format(
+        "low-rank factors gave no answer that passed the accuracy gate in {} attempts: allow the dense "
+        "method. The last: {}",
+        job.attempts_size(), job.attempts().rbegin()->detail());
+  }
   return fmt::format(
       "no answer passed the accuracy gate in {} attempts, down to panel width {} with shuffled columns. The "
       "last: {}",

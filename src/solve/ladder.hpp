@@ -3,12 +3,14 @@
 #include <optional>
 #include <string>
 
+#include "core/config.hpp"
 #include "farsolve/job.pb.h"
 #include "lu/tile.hpp"
 #include "numeric/scaling.hpp"
 
-// The retry ladder: low precision, FP64, a smaller d, shuffled columns, the smallest d that time allows.
-// It is a function of the job's record alone, so it is bounded across restarts too.
+// The retry ladder: low rank, low rank with a tighter tolerance, dense in low precision, FP64, a smaller d,
+// shuffled columns, the smallest d that time allows. Rungs that the last failure shows to be hopeless are
+// skipped. It is a function of the job's record, so it is bounded across restarts too.
 namespace farsolve::solve {
 
 // Why an attempt gave no answer. `outcome` is one of those that pb::Attempt lists.
@@ -18,8 +20,14 @@ struct Setback {
   bool final = false;  // no other attempt could do better
 };
 
-// The precision, panel width and column order to try next, unless the ladder is exhausted.
-std::optional<pb::Attempt> next_attempt(const pb::Job& job);
+// Whether the choice of method is open, and the matrix is large enough for a sample to decide it.
+bool is_worth_sampling(const pb::Job& job, const Settings& settings);
+
+// What to try next, unless the ladder is exhausted. `compressible` is what that sample says.
+std::optional<pb::Attempt> next_attempt(const pb::Job& job, bool compressible = false);
+
+// The dense attempt that the job would start with, or fall back to. The job is booked for that.
+pb::Attempt first_dense_attempt(const pb::Job& job);
 
 // Whether the job's options allow it to use factors that an earlier job made.
 bool may_reuse(const pb::Job& job, const pb::Attempt& earlier);

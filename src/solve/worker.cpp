@@ -7,6 +7,7 @@
 #include "solve/factors_shelf.hpp"
 #include "solve/handover.hpp"
 #include "solve/link_check.hpp"
+#include "solve/low_rank/session.hpp"
 #include "solve/shift.hpp"
 #include "solve/solver.hpp"
 #include "solve/warm_memory.hpp"
@@ -59,6 +60,7 @@ class Worker::State {
       : services_(services), turns_(services.directory.self().threads), scope_(services.runtime) {
     serve_control();
     serve_shift();
+    serve_low_rank();
     listen();
     registrations_.push_back(
         services_.store.on_drop([this](const std::string& bucket) { shelf_.give_up_matrix(bucket); }));
@@ -131,9 +133,11 @@ class Worker::State {
   static Epoch epoch_of(const wire::Contribute& request) { return request.solve().epoch(); }
   static Epoch epoch_of(const auto& request) { return request.epoch(); }
   static std::string span_name(const wire::InputPass& pass) {
-    return std::array{"survey and load", "load", "residual", "scale columns",
-                      "transposed residual"}[pass.task()];
+    return std::array{"survey and load",     "load",   "residual",        "scale columns",
+                      "transposed residual", "survey", "find neighbours", "compress"}[pass.task()];
   }
+  static std::string span_name(const wire::SweepSlab&) { return "triangular solves"; }
+  static std::string span_name(const wire::SavePanel&) { return "save a panel"; }
   static std::string span_name(const wire::GatherSlab&) { return "gather a slab"; }
   static std::string span_name(const wire::Substitute&) { return "triangular solves"; }
   static std::string span_name(const auto&) { return {}; }
@@ -210,6 +214,45 @@ class Worker::State {
     });
   }
 
+  void serve_low_rank() {
+    using Done = With<wire::Done>;
+    using low_rank::Session;
+    serve<wire::PrepareLowRank, wire::Done>([this](const wire::PrepareLowRank& plan, Buffer) {
+      begin_session(plan, [&](std::shared_ptr<low_rank::Factors> factors, Timeline& timeline) {
+        warm_.take();  // its pages were meant for dense tiles
+        return std::make_unique<Session>(services_, std::move(factors), plan, timeline);
+      });
+      return Done{};
+    });
+    serve_in_shift<wire::GetAnalysis, wire::Done, Session>([](Session& session, const auto&, const Buffer&) {
+      return Done{{}, session.analysis()};
+    });
+    serve_in_shift<wire::StripRows, wire::Done, Session>(
+        [](Session& session, const auto& message, const Buffer& rows) {
+          session.compressor().receive(message, rows);
+          return Done{};
+        });
+    serve_in_shift<wire::GetStripTiles, wire::Done, Session>(
+        [](Session& session, const auto& request, const Buffer&) {
+          return Done{{}, session.compressor().tiles(request)};
+        });
+    serve_in_shift<wire::StartTeam, wire::Done, Session>(
+        [](Session& session, const auto& plan, const Buffer&) {
+          session.start(plan);
+          return Done{};
+        });
+    serve_in_shift<wire::GetPanel, wire::PanelSize, Session>(
+        [](Session& session, const auto& request, const Buffer&) { return session.member().serve(request); });
+    serve_in_shift<wire::SavePanel, wire::SavedPanel, Session>(
+        [](Session& session, const auto& request, const Buffer&) {
+          return With{session.save(request.step())};
+        });
+    serve_in_shift<wire::SweepSlab, wire::Done, Session>(
+        [](Session& session, const auto& request, const Buffer& y) {
+          return Done{{}, session.member().sweep(request, y)};
+        });
+  }
+
   void listen() {
     Rpc& rpc = services_.rpc;
     registrations_.push_back(
@@ -239,6 +282,7 @@ class Worker::State {
       if (post->epoch != request.epoch()) continue;
       const auto permit = post->changing_shift.acquire();
       if (!post->shift || post->shift->epoch() != request.epoch()) continue;
+      if (request.solved()) post->shift->note_solved();
       end_shift(*post);
       if (!request.keep_tiles()) shelf_.drop_if_idle(*post->factors);
     }

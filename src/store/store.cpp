@@ -192,7 +192,7 @@ Status Store::protect(const std::string& bucket, const std::vector<Digest>& dige
 
 void Store::erase(const BlockId& id) { parts_->eraser.erase(id); }
 
-Result<pb::Blob> Store::put_blob(const std::string& bucket, Buffer bytes) {
+Result<pb::Blob> Store::put_blob(const std::string& bucket, Buffer bytes, Bytes* wan_bytes) {
   std::vector<Digest> digests(ceil_div(bytes.size(), kBlobBlockSize));
   const std::vector<Member> homes = parts_->peers.roster()->live();
   const Status stored = for_each_index(std::ssize(digests), kBlobBlocksAtOnce, [&](Index i) {
@@ -200,7 +200,8 @@ Result<pb::Blob> Store::put_blob(const std::string& bucket, Buffer bytes) {
     const Buffer block = bytes.slice(offset, std::min(kBlobBlockSize, bytes.size() - offset));
     digests[i] = digest_of(block);
     const std::string home = homes.empty() ? "" : homes[(checksum(bucket) + i) % homes.size()].site;
-    put({bucket, i, digests[i]}, block, home).value();
+    const Bytes sent = put({bucket, i, digests[i]}, block, home)->wan_bytes;
+    if (wan_bytes) *wan_bytes += sent;
   });
   if (!stored) return stored.error();
   pb::Blob blob;

@@ -114,8 +114,9 @@ class Store {
   // Best effort, for blocks that have been superseded.
   void erase(const BlockId& id);
 
-  // Bytes of any size, as blocks 0, 1, ... of a bucket. Their home copies are dealt to all sites.
-  Result<pb::Blob> put_blob(const std::string& bucket, Buffer bytes);
+  // Bytes of any size, as blocks 0, 1, ... of a bucket. Adds what it sent between sites to `wan_bytes`. Their
+  // home copies are dealt to all sites.
+  Result<pb::Blob> put_blob(const std::string& bucket, Buffer bytes, Bytes* wan_bytes = nullptr);
   Result<Buffer> get_blob(const pb::Blob& blob);
   // Fills `bytes` with whole blocks of it, from number `first` on.
   Status read_blob(const pb::Blob& blob, Index first, const Buffer& bytes);

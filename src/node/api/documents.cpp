@@ -28,7 +28,9 @@ Json attempts_of(const pb::Job& job) {
   Json attempts = Json::array();
   for (const pb::Attempt& attempt : job.attempts()) {
     const std::string stored = lower_case(pb::Precision_Name(attempt.precision()));
-    attempts.push_back({{"precision", attempt.split_products() ? "bf16x3" : stored},
+    attempts.push_back({{"method", attempt.method() == pb::LOW_RANK ? "low-rank" : "dense"},
+                        {"factor_bytes", attempt.factor_bytes()},
+                        {"precision", attempt.split_products() ? "bf16x3" : stored},
                         {"panel_width", attempt.panel_width()},
                         {"outcome", attempt.outcome()},
                         {"detail", attempt.detail()},

@@ -30,6 +30,7 @@ class BlockColumn {
               Accuracy accuracy, PanelDigest origin);
 
   Index next_step() const { return next_step_; }
+  PanelDigest last_digest() const { return last_digest_; }
   Bytes size() const;
 
   // Updates are put off, and then added to the tiles several steps at a time. While that is due, only

@@ -1,0 +1,134 @@
+#include "lu/low_rank/team.hpp"
+
+#include <algorithm>
+#include <map>
+
+namespace farsolve::lu::low_rank {
+namespace {
+
+class Former {
+ public:
+  Former(std::span<const Seat> seats, std::span<const Holdings> holdings, TeamSize size, WorkerId coordinator)
+      : seats_(seats), holdings_(holdings), size_(size), coordinator_(coordinator), duties_(seats.size()) {
+    for (WorkerId worker = 0; worker < std::ssize(seats); ++worker) {
+      if (seats[worker].threads > 0) eligible_.push_back(worker);
+    }
+    require(!eligible_.empty(), "some worker takes work");
+    size_.replicas = std::min(size.replicas, std::ssize(eligible_));
+    size_.ring = std::min(size.ring, std::ssize(eligible_) / size_.replicas);
+  }
+
+  Team form(Index columns, Index finished) {
+    team_ = {std::vector<std::vector<WorkerId>>(columns), finished, {}};
+    keep_holdings();
+    for (Index replica = 0; replica < size_.replicas; ++replica) {
+      for (Index first = finished; first < std::min(columns, finished + size_.ring); ++first)
+        deal(replica, first);
+    }
+    const Index slabs = std::min(size_.slabs, columns);
+    for (Index i = 0; i < slabs; ++i) add_slab(columns * i / slabs, columns * (i + 1) / slabs);
+    return std::move(team_);
+  }
+
+ private:
+  // Of two holders in one replica, as after a worker's return, the one that is further on stays.
+  void keep_holdings() {
+    std::map<std::pair<Index, Index>, Index> steps;
+    for (Index j = team_.finished; j < std::ssize(team_.holders); ++j)
+      team_.holders[j].assign(size_.replicas, kNobody);
+    for (WorkerId worker = 0; worker < std::ssize(holdings_); ++worker) {
+      for (const Index panel : holdings_[worker].panels) team_.holders[panel].push_back(worker);
+      for (const ColumnState& column : holdings_[worker].columns) {
+        const Index replica = std::min(column.replica, size_.replicas - 1);
+        const auto [best, is_first] = steps.try_emplace({column.number, replica}, column.step);
+        if (!is_first && best->second >= column.step) continue;
+        best->second = column.step;
+        team_.holders[column.number][replica] = worker;
+      }
+    }
+    for (Index j = team_.finished; j < std::ssize(team_.holders); ++j) {
+      for (const WorkerId holder : team_.holders[j]) {
+        if (holder != kNobody) ++duties_[holder];
+      }
+    }
+  }
+
+  // Columns first, first + ring, ... of one replica.
+  void deal(Index replica, Index first) {
+    WorkerId chosen = kNobody;
+    bool was_idle = false;
+    for (Index j = first; j < std::ssize(team_.holders); j += size_.ring) {
+      std::vector<WorkerId>& twins = team_.holders[j];
+      if (twins[replica] != kNobody) continue;
+      const WorkerId twin = *std::ranges::max_element(twins);
+      if (chosen == kNobody) {
+        chosen = choose_holder(twin, j > team_.finished ? team_.holders[j - 1][replica] : kNobody);
+        was_idle = duties_[chosen] == 0;
+      }
+      if (twin != kNobody && (!was_idle || twin == chosen)) continue;
+      twins[replica] = chosen;
+      ++duties_[chosen];
+    }
+  }
+
+  // A ring stays in a site while it can, since each change of site adds a wide-area hop to a step.
+  WorkerId choose_holder(WorkerId twin, WorkerId predecessor) const {
+    std::map<SiteId, Index> idle;
+    for (const WorkerId worker : eligible_) idle[seats_[worker].site] += duties_[worker] == 0;
+    return std::ranges::min(eligible_, {}, [&](WorkerId worker) {
+      return std::tuple(duties_[worker], same_site(worker, twin), !same_site(worker, predecessor),
+                        -idle[seats_[worker].site], worker == coordinator_);
+    });
+  }
+
+  void add_slab(Index first, Index end) {
+    Slab slab{first, end};
+    std::vector<Index> held(seats_.size());
+    for (Index j = first; j < std::min(end, team_.finished); ++j) {
+      for (const WorkerId holder : team_.holders[j]) ++held[holder];
+    }
+    const auto has_most = [&](WorkerId worker) {
+      return 2 * held[worker] > std::min(end, team_.finished) - first && held[worker] > 1;
+    };
+    std::vector<WorkerId> candidates;
+    for (WorkerId worker = 0; worker < std::ssize(seats_); ++worker) {
+      if (seats_[worker].threads > 0 || has_most(worker)) candidates.push_back(worker);
+    }
+    // The first holder is the one that the coordinator asks first.
+    while (std::ssize(slab.holders) < size_.replicas) {
+      const WorkerId twin = slab.holders.empty() ? kNobody : slab.holders[0];
+      const WorkerId holder = std::ranges::min(candidates, {}, [&](WorkerId worker) {
+        return std::tuple(worker == twin, same_site(worker, twin), !has_most(worker), slabs_[worker],
+                          duties_[worker] > 0, worker == coordinator_, !same_site(worker, coordinator_),
+                          duties_[worker]);
+      });
+      slab.holders.push_back(holder);
+      ++slabs_[holder];
+    }
+    team_.slabs.push_back(std::move(slab));
+  }
+
+  bool same_site(WorkerId worker, WorkerId other) const {
+    return other != kNobody && seats_[worker].site == seats_[other].site;
+  }
+
+  const std::span<const Seat> seats_;
+  const std::span<const Holdings> holdings_;
+  TeamSize size_;
+  const WorkerId coordinator_;
+  std::vector<WorkerId> eligible_;
+  std::vector<Index> duties_;  // unfinished columns, by worker
+  std::vector<Index> slabs_ = std::vector<Index>(seats_.size());
+  Team team_;
+};
+
+}  // namespace
+
+const Slab& Team::slab_of(Index step) const { return *std::ranges::upper_bound(slabs, step, {}, &Slab::end); }
+
+Team form_team(std::span<const Seat> seats, std::span<const Holdings> holdings, Index columns, Index finished,
+               TeamSize size, WorkerId coordinator) {
+  return Former(seats, holdings, size, coordinator).form(columns, finished);
+}
+
+}  // namespace farsolve::lu::low_rank

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "lu/low_rank/engine.hpp"
+#include "lu/placement.hpp"
+
+namespace farsolve::lu::low_rank {
+
+inline constexpr WorkerId kNobody = -1;
+
+// Neighbouring finished panels, kept together so that a triangular solve needs few hops.
+struct Slab {
+  Index first = 0;
+  Index end = 0;
+  std::vector<WorkerId> holders = {};
+
+  bool contains(Index step) const { return first <= step && step < end; }
+};
+
+// Who holds what. Each *replica* is a ring of workers that has every unfinished block column once, dealt in
+// turn. The two holders of a column, its *twins*, are at different sites and compute the same bits.
+struct Team {
+  // By column. Of one that is unfinished: its holder in each replica, or kNobody. Of the others: those who
+  // have the panel.
+  std::vector<std::vector<WorkerId>> holders;
+  Index finished = 0;  // columns, when the team was formed
+  std::vector<Slab> slabs;
+
+  const Slab& slab_of(Index step) const;
+};
+
+// What a worker has of an attempt's one history.
+struct Holdings {
+  std::vector<ColumnState> columns;
+  std::vector<Index> panels;
+};
+
+struct TeamSize {
+  Index replicas = 2;
+  Index ring = 1;  // the most workers in one replica
+  Index slabs = 1;
+};
+
+// Leaves the columns and slabs where they are, and finds holders for the rest. A column that still has one
+// twin gets another only if some worker is idle. The `coordinator` is the last to get work.
+Team form_team(std::span<const Seat> seats, std::span<const Holdings> holdings, Index columns, Index finished,
+               TeamSize size, WorkerId coordinator);
+
+}  // namespace farsolve::lu::low_rank

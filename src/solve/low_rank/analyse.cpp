@@ -1,0 +1,63 @@
+#include "solve/low_rank/analyse.hpp"
+
+#include "numeric/low_rank/ordering.hpp"
+#include "numeric/low_rank/sample.hpp"
+
+namespace farsolve::solve::low_rank {
+namespace {
+
+std::vector<Neighbour> find_neighbours(SpreadInput& matrix, const numeric::Scaling& balancing) {
+  const matrix::Shape& shape = matrix.shape();
+  const auto reply = matrix.pass(matrix.request_for(wire::InputPass::FIND_NEIGHBOURS), encode(balancing));
+  matrix.check_all_read(reply.message);
+  const auto found = reply.payload.as<const Neighbour>();
+  demand(std::ssize(found) == shape.n * kNeighbours, "every row has its neighbours");
+  std::vector<Neighbour> neighbours(found.size());
+  offload(Lane::compute, [&] {
+    demand(
+        std::ranges::all_of(
+            found, [&](const Neighbour& one) { return is_below(one.column, shape.n) && one.magnitude >= 0; }),
+        "a neighbour is an entry of the matrix");
+    for (Index taken = 0; const Index part : reply.message.parts()) {
+      const Index count = shape.rows_in(part) * kNeighbours;
+      std::ranges::copy(found.subspan(std::exchange(taken, taken + count), count),
+                        &neighbours[shape.first_row(part) * kNeighbours]);
+    }
+  });
+  return neighbours;
+}
+
+}  // namespace
+
+bool looks_compressible(const Services& services, const Input& input, const matrix::Shape& shape) {
+  const std::vector<matrix::Part> parts = input.sample(ceil_div(kSampleRows, shape.rows_per_part));
+  const matrix::StoredRows rows(services.store, shape, parts, std::ssize(parts));
+  std::vector<Buffer> pieces(parts.size());
+  rows.for_each_part(
+      [&](const matrix::Part& part) { pieces[part.index - parts[0].index] = rows.read(part); });
+  bool promising = false;
+  offload(Lane::compute, [&] {
+    const Buffer sample = concatenate(pieces);
+    promising = with_entry(shape.dtype, [&]<class E>(E) {
+      return numeric::low_rank::looks_compressible(rows.rows_in<E>(sample));
+    });
+  });
+  return promising;
+}
+
+std::variant<Analysis, Setback> analyse(SpreadInput& matrix, Index width) {
+  const Index n = matrix.shape().n;
+  const auto surveys =
+      split_buffers(matrix.pass(matrix.request_for(wire::InputPass::SURVEY_TWICE)).payload, 2);
+  Analysis analysis;
+  offload(Lane::compute, [&] {
+    analysis.scaling = numeric::Survey::decode(n, surveys[0]).scaling();
+    analysis.balancing = numeric::Survey::decode(n, surveys[1]).scaling();
+  });
+  if (auto setback = flaw_in(analysis.scaling)) return *setback;
+  const std::vector<Neighbour> neighbours = find_neighbours(matrix, analysis.balancing);
+  offload(Lane::compute, [&] { analysis.tiling = choose_tiling(neighbours, width); });
+  return analysis;
+}
+
+}  // namespace farsolve::solve::low_rank

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "solve/held_factors.hpp"
+#include "solve/low_rank/wire.hpp"
+
+namespace farsolve::solve::low_rank {
+
+// What a worker has of one low-rank attempt.
+struct Factors final : HeldFactors {
+  using HeldFactors::HeldFactors;
+
+  // Drops all that is not of this history, and the columns that it has finished.
+  void keep_to(const History& history);
+  // Drops everything, unless the analysis is the one that it has.
+  void adopt(Buffer encoded, Analysis decoded, PanelDigest digest, Bytes memory);
+  const Tiling& tiling() const;  // throws Failure before there is an analysis
+
+  bool complete() const override { return solved; }
+  Bytes memory_at_rest() const override;
+  Bytes memory_while_factoring() const override { return std::max(expected_bytes, memory_at_rest()); }
+  Bytes memory_while_refining() const override { return memory_at_rest(); }
+  void describe(wire::FoundFactors& found) const override;
+  void describe(const wire::Fence& fence, wire::Remains& remains) override;
+
+  Buffer encoded_analysis;
+  std::shared_ptr<const Analysis> analysis;
+  PanelDigest origin = 0;
+  std::map<Index, std::vector<PackedTiles>> strips;  // that were compressed here: a tile for each column
+  std::unique_ptr<Engine> engine;
+  std::map<Index, Panel> panels;  // that were finished here, or belong to a slab of this worker's
+  Bytes expected_bytes = 0;       // at the most, while the strips are gathered
+  bool solved = false;            // with these factors, of which only the slabs remain
+};
+
+}  // namespace farsolve::solve::low_rank

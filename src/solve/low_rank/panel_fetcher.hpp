@@ -1,0 +1,29 @@
+#pragma once
+
+#include <set>
+
+#include "lu/low_rank/routes.hpp"
+#include "solve/low_rank/wire.hpp"
+#include "solve/peers.hpp"
+
+namespace farsolve::solve::low_rank {
+
+// Gets a panel from the first of its sources, unless that one is late: then from whichever has it.
+class PanelFetcher {
+ public:
+  explicit PanelFetcher(Peers& peers) : peers_(peers) {}
+
+  // Waits for as long as some source may yet have it. Fails once none does.
+  Result<Buffer> fetch(const wire::GetPanel& request, const std::vector<Source>& sources);
+
+ private:
+  Buffer fetch_from(wire::GetPanel request, WorkerId source, std::optional<double> patience);
+
+  Peers& peers_;
+  std::set<WorkerId> late_;  // they were passed by, and have not been heard from since
+};
+
+// Runs the bodies side by side, until one returns. Fails as the last does, if all fail.
+Result<Buffer> first_to_succeed(Index count, const std::function<Buffer(Index)>& body);
+
+}  // namespace farsolve::solve::low_rank

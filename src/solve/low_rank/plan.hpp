@@ -1,0 +1,35 @@
+#pragma once
+
+#include "solve/low_rank/checkpoint.hpp"
+
+namespace farsolve::solve::low_rank {
+
+// What is left of an attempt when an epoch begins: one history, and what each worker has of it.
+struct Survivals {
+  History history{0};                      // its origin is 0 if nobody has an analysis
+  std::vector<wire::PanelReport> reports;  // by step
+  std::vector<Holdings> holdings;          // by worker
+  std::map<Index, WorkerId> compressors;   // by strip
+  std::vector<WorkerId> with_analysis;
+};
+
+// Takes the longest history that extends the checkpoint, and whose panels some worker has.
+Survivals find_survivals(const Crew& crew, const Checkpoint& checkpoint);
+
+// The worker for each strip. Those that nobody has are added to `missing`.
+std::vector<WorkerId> deal_strips(const Crew& crew, const Survivals& survivals, Index strips,
+                                  std::vector<Index>& missing);
+
+TeamSize team_size(const Settings& settings, const Crew& crew, const pb::Attempt& attempt);
+
+// Whether some holder has yet to load a column from A.
+bool needs_strips(const Team& team, const Survivals& survivals);
+
+// Of the work on columns up to `step`, the part that must be done again, and how many columns that is.
+struct Loss {
+  double share = 0;
+  Index columns = 0;
+};
+Loss loss_of(const Survivals& survivals, Index step, Index columns);
+
+}  // namespace farsolve::solve::low_rank

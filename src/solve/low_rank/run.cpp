@@ -1,0 +1,329 @@
+#include "solve/low_rank/run.hpp"
+
+#include <set>
+
+#include "core/probe.hpp"
+#include "solve/effort_meter.hpp"
+#include "solve/growth_curve.hpp"
+#include "solve/low_rank/analyse.hpp"
+
+namespace farsolve::solve::low_rank {
+namespace {
+
+// Of A's entries. With more, the dense method is quicker.
+constexpr double kMostEntries = 0.6;
+// Of the budget for lost work, the most by which the checkpoint may lag.
+constexpr double kMostLag = 0.4;
+// The parts of a healthy attempt's time.
+constexpr double kLoadingShare = 0.3, kFactoringShare = 0.4;
+constexpr Index kUsualSolves = 9;
+
+Setback lost_checkpoint() {
+  return {"checkpoint_lost", "a saved panel could not be read, so it is factored again"};
+}
+
+// A first guess: a dozen passes' worth of reading, and a step's hop for each block.
+Seconds usual_solve_time(const matrix::Shape& shape, Index workers) {
+  return Seconds(2 + 12 * double(shape.n * shape.row_size()) / double(workers) / 1e9 +
+                 2e-4 * double(shape.n));
+}
+
+// A step counts as one wide-area round if its multipliers cross between sites.
+void describe_team(const Team& team, const Crew& crew, Index steps, const pb::Traffic& before, pb::Job& job) {
+  std::set<WorkerId> members;
+  for (Index column = team.finished; column < std::ssize(team.holders); ++column)
+    members.insert(team.holders[column].begin(), team.holders[column].end());
+  for (const Slab& slab : team.slabs) members.insert(slab.holders.begin(), slab.holders.end());
+  members.erase(kNobody);
+  job.mutable_progress()->set_workers(std::ssize(members));
+  const auto elsewhere = [&](WorkerId worker) {
+    return crew.members()[worker].site != crew.members()[*members.begin()].site;
+  };
+  if (std::ranges::any_of(members, elsewhere))
+    job.mutable_traffic()->set_wan_rounds(before.wan_rounds() + steps);
+}
+
+void describe_factors(const std::map<Index, wire::PanelReport>& reports, Index blocks, pb::Attempt& attempt) {
+  const Index cells = cells_for(blocks);
+  std::vector<Index> sums(cells * cells), counts(cells);
+  Bytes size = 0;
+  for (const auto& [step, report] : reports) {
+    const Index column = step * cells / blocks;
+    for (Index row = 0; row < std::min<Index>(cells, report.ranks_size()); ++row)
+      sums[row * cells + column] += report.ranks(row);
+    ++counts[column];
+    size += std::clamp<Bytes>(report.size(), 0, kGiB);
+  }
+  attempt.set_factor_bytes(size);
+  pb::RankMap& map = *attempt.mutable_ranks();
+  map.set_size(cells);
+  map.clear_cells();
+  for (Index i = 0; i < cells * cells; ++i)
+    map.add_cells(counts[i % cells] == 0 ? 0 : 1 + sums[i] / counts[i % cells]);
+}
+
+}  // namespace
+
+std::unique_ptr<EpochRun> Run::begin(const EpochContext& context, const std::optional<pb::Attempt>& fresh) {
+  if (fresh)
+    context.ledger.start_attempt(*fresh, ceil_div(context.ledger.job().n(), fresh->panel_width()),
+                                 wire::LowRankEntry());
+  return std::make_unique<Run>(context);
+}
+
+bool Run::adopt(Ledger& ledger, const wire::FoundFactors& found) {
+  if (found.steps() == 0 || found.tiles() < found.steps()) return false;
+  ledger.start_attempt(found.attempt(), found.steps(), wire::LowRankEntry());
+  return true;
+}
+
+Run::Run(const EpochContext& context)
+    : EpochRun(context),
+      checkpoint_(services_, ledger_, crew_),
+      survivals_(find_survivals(crew_, checkpoint_)),
+      history_(survivals_.history),
+      traffic_before_(ledger_.job().traffic()),
+      pulses_(crew_.size()),
+      known_panels_(crew_.size()) {
+  for (const wire::PanelReport& report : survivals_.reports) record(report);
+}
+
+EpochRun::Ending Run::work() {
+  const Index old_step = ledger_.job().progress().step();
+  enter_phase("loading");
+  prepare();
+  if (const auto fault = std::exchange(carried_.fault, std::nullopt)) record_recovery(*fault, old_step);
+  if (auto setback = obtain_analysis()) return *setback;  // P·A·Q, so that most tiles have low rank
+  if (auto setback = compress()) return *setback;         // A_ij ≈ X_ij·Y_ij
+  start_team();                                           // P·A·Q ≈ L·U
+  ledger_.job().clear_reason();
+
+  enter_phase("factoring");
+  std::optional<Ending> ending;
+  const auto keep_checkpoint = [&] {
+    // Reused factors have served, and a job that loses them makes its own.
+    if (first_step() < tiling().blocks() || !ledger_.attempt().reused_factors())
+      checkpoint_.save_all(encoded_analysis_, *team_, history_, changed_);
+    changed_.wait([] { return false; });
+  };
+  const Status status =
+      race({[&] { ending = factor_and_refine(); }, [&] { ending = await_setback(); }, keep_checkpoint});
+  if (!status && status.error().code == Code::conflict) settle_disagreement(status.error().message);
+  status.value();
+  return std::move(*ending);
+}
+
+void Run::prepare() {
+  const pb::Job& job = ledger_.job();
+  wire::PrepareLowRank common;
+  common.set_epoch(ledger_.epoch());
+  common.set_job_id(job.id());
+  *common.mutable_attempt() = ledger_.attempt();
+  common.mutable_attempt()->clear_growth_curve();
+  common.mutable_attempt()->clear_ranks();
+  common.set_matrix(matrix_key(job));
+  common.set_matrix_bucket(job.matrix().bucket());
+  common.set_n(job.n());
+  common.set_rows_per_part(job.matrix().rows_per_part());
+  assign(common.mutable_crew(), crew_.peers().all());
+  common.set_origin(history_.origin());
+  assign(common.mutable_history(), history_.digests());
+  const auto parts = input_.readers();
+  crew_.each([&](WorkerId worker) {
+    wire::PrepareLowRank request = common;
+    request.set_self(worker);
+    assign(request.mutable_parts(), parts[worker]);
+    crew_.peers().call<wire::Done>(worker, request).value();
+    crew_.set_prepared(worker);
+  });
+}
+
+void Run::record_recovery(const Fault& fault, Index step_before) {
+  pb::Job& job = ledger_.job();
+  const Index old_step = std::max(step_before, first_step());
+  pb::Recovery& recovery = carried_.recoveries.add(job, fault, old_step, first_step());
+  Index columns = std::max(job.progress().steps(), old_step);
+  for (const Holdings& holdings : survivals_.holdings) {
+    for (const ColumnState& column : holdings.columns) columns = std::max(columns, column.number + 1);
+  }
+  demand(columns <= job.n(), "a column is in the matrix");
+  const Loss loss = loss_of(survivals_, old_step, columns);
+  recovery.set_lost_work_s(recovery.lost_work_s() + loss.share * job.timing().factor_s());
+  if (old_step > 0) recovery.set_replayed_tiles(loss.columns * columns);
+  if (old_step > 0 && loss.columns > 0) probe("low_rank.replayed_column");
+}
+
+// From this coordinator's memory, from a worker, from the checkpoint, or else afresh.
+std::optional<Setback> Run::obtain_analysis() {
+  const Index n = ledger_.job().n(), width = ledger_.attempt().panel_width();
+  const PanelDigest origin = history_.origin();
+  const bool carried =
+      carried_.analysis && (origin == 0 ? carried_.analysis_width == width : origin == origin_of(tiling()));
+  if (!carried && origin == 0) {
+    auto analysis = analyse(matrix_, width);
+    if (const auto* setback = std::get_if<Setback>(&analysis)) return *setback;
+    carried_.analysis = std::get<Analysis>(std::move(analysis));
+  } else if (!carried) {
+    wire::GetAnalysis request;
+    request.set_epoch(ledger_.epoch());
+    const std::vector<WorkerId>& holders = survivals_.with_analysis;
+    const WorkerId holder =
+        holders.empty() || std::ranges::count(holders, crew_.self()) > 0 ? crew_.self() : holders[0];
+    const Result<Buffer> bytes = holders.empty() ? services_.store.get_blob(*checkpoint_.analysis())
+                                                 : crew_.peers().call<wire::Done>(holder, request)->payload;
+    if (!bytes && bytes.error().code != Code::unavailable) return lost_checkpoint();
+    carried_.analysis = decode_analysis(n, bytes.value());
+    demand(origin_of(tiling()) == origin, "an analysis is the one that was asked for");
+  }
+  carried_.analysis_width = width;
+  if (origin == 0) history_ = History(origin_of(tiling()));
+  offload(Lane::compute, [&] { encoded_analysis_ = encode_analysis(*carried_.analysis); });
+  ledger_.job().mutable_progress()->set_steps(tiling().blocks());
+  return std::nullopt;
+}
+
+// Forms the team too, since its size depends on the compressed matrix's, and only new columns need strips.
+std::optional<Setback> Run::compress() {
+  pb::Attempt& attempt = ledger_.attempt();
+  const auto form = [&] {
+    for (const Holdings& holdings : survivals_.holdings) {
+      for (const ColumnState& column : holdings.columns)
+        demand(column.number < tiling().blocks(), "a column is in the matrix");
+    }
+    demand(first_step() <= tiling().blocks(), "a panel is in the matrix");
+    return form_team(crew_.seats(), survivals_.holdings, tiling().blocks(), first_step(),
+                     team_size(services_.settings, crew_, attempt), crew_.self());
+  };
+  wire::InputPass request = matrix_.request_for(wire::InputPass::COMPRESS);
+  std::vector<Index> missing;
+  const bool measured = attempt.compressed_bytes() > 0;
+  if (!measured || needs_strips(form(), survivals_))
+    compressors_ = deal_strips(crew_, survivals_, tiling().blocks(), missing);
+  if (measured && !missing.empty()) probe("low_rank.compressed_strip_again");
+  if (!measured || !missing.empty()) assign(request.mutable_compressors(), compressors_);
+  assign(request.mutable_missing_strips(), missing);
+
+  if (!request.compressors().empty() || std::ssize(survivals_.with_analysis) < crew_.size()) {
+    const wire::InputRead sizes = matrix_.pass(request, encoded_analysis_).message;
+    const double share = double(sizes.compressed_entries()) / double(tiling().n() * tiling().n());
+    if (share > kMostEntries && !ledger_.job().options().has_method())
+      return Setback{"incompressible",
+                     fmt::format("the compressed matrix has {:.0f}% of its entries", 100 * share)};
+    if (!measured) attempt.set_compressed_bytes(sizes.compressed_bytes());
+  }
+  team_ = form();
+  return std::nullopt;
+}
+
+void Run::start_team() {
+  wire::StartTeam plain = encode_team(*team_);
+  plain.set_epoch(ledger_.epoch());
+  plain.set_compressed_bytes(ledger_.attempt().compressed_bytes());
+  assign(plain.mutable_compressors(), compressors_);
+  wire::StartTeam with_checkpoint = plain;
+  for (const wire::SavedPanel& panel : checkpoint_.panels()) *with_checkpoint.add_checkpoint() = panel.blob();
+  std::set<WorkerId> slab_holders;
+  for (const Slab& slab : team_->slabs) slab_holders.insert(slab.holders.begin(), slab.holders.end());
+  factors_.emplace(crew_, ledger_.epoch(), team_->slabs, *carried_.analysis, history_);
+  crew_.each([&](WorkerId worker) {
+    crew_.peers().call<wire::Done>(worker, slab_holders.contains(worker) ? with_checkpoint : plain).value();
+  });
+}
+
+EpochRun::Ending Run::factor_and_refine() {
+  side_by_side([this] { fetch_right_hand_sides(); },
+               [this] { changed_.wait([this] { return finished(); }); });
+  if (auto setback = doomed(ledger_.attempt(), growth_)) return *setback;
+  enter_phase("refining");
+  const numeric::Findings answer = with_entry(ledger_.attempt().dtype(), [this]<class E>(E) {
+    return find_answer(factors_->as_remote<E>(), history_.digests().back());
+  });
+  return conclude(answer, growth_);
+}
+
+Setback Run::await_setback() {
+  changed_.wait([this] { return disagreement_at_ || setback_ || doomed(ledger_.attempt(), growth_); });
+  if (disagreement_at_)
+    throw Failure(error(Code::conflict, "twins chose other pivots by step {}", *disagreement_at_));
+  return setback_ ? *setback_ : *doomed(ledger_.attempt(), growth_);
+}
+
+// The next epoch keeps one history, and its fence ends the other. Whatever made them differ may do so again.
+void Run::settle_disagreement(const std::string& what) {
+  probe("low_rank.twins_disagreed");
+  ledger_.attempt().set_single_holders(true);
+  ledger_.save();
+  throw Failure({Code::unavailable, what});
+}
+
+wire::Poll Run::next_poll(WorkerId worker) const {
+  wire::Poll poll;
+  poll.set_epoch(ledger_.epoch());
+  poll.set_is_local(worker == crew_.self());
+  poll.set_known_panels(known_panels_[worker]);
+  poll.set_wait_for_checkpoint(checkpoint_.lag() > Seconds(kMostLag * services_.settings.max_lost_work_s));
+  return poll;
+}
+
+void Run::on_pulse(WorkerId worker, const wire::Pulse& pulse) {
+  const std::string& name = crew_.members()[worker].name;
+  known_panels_[worker] += pulse.panels_size();
+  for (const wire::PanelReport& report : pulse.panels()) {
+    demand(team_ && is_below(report.step(), tiling().blocks()), "a panel is in the matrix");
+    history_.record(id_of(report)) ? record(report) : void(disagreement_at_ = report.step());
+  }
+  if (pulse.has_disagreement_at()) disagreement_at_ = pulse.disagreement_at();
+  if (pulse.out_of_memory())
+    setback_ = {"out_of_memory", fmt::format("the factors outgrew the memory of {}", name)};
+  if (pulse.checkpoint_lost()) setback_ = lost_checkpoint();
+  services_.efforts.on_pulse(ledger_.attempt().factors(), ledger_.epoch(), crew_.size(),
+                             crew_.members()[worker], pulse);
+  pulses_[worker] = pulse;
+  changed_.notify();
+}
+
+void Run::record(const wire::PanelReport& report) {
+  reports_.emplace(report.step(), report);
+  growth_.include(decode(report.growth()));
+}
+
+void Run::update_progress() {
+  pb::Job& job = ledger_.job();
+  pb::Progress& progress = *job.mutable_progress();
+  progress.set_step(history_.steps());
+  progress.set_triangular_solves(factors_ ? factors_->solves() : 0);
+  carried_.recoveries.update(job, history_.steps(), finished());
+  Bytes wan_bytes = crew_.peers().wan_bytes();
+  for (const wire::Pulse& pulse : pulses_) wan_bytes += pulse.wan_bytes();
+  job.mutable_traffic()->set_solve_wan_bytes(traffic_before_.solve_wan_bytes() + wan_bytes);
+  if (team_) {
+    describe_team(*team_, crew_, history_.steps() - first_step(), traffic_before_, job);
+    describe_factors(reports_, tiling().blocks(), ledger_.attempt());
+  }
+  ledger_.attempt().set_growth(growth_.max_u);
+  note_growth(*ledger_.attempt().mutable_growth_curve(), history_.steps(), progress.steps(), growth_);
+  estimate_time_left();
+}
+
+// The epoch's own pace says best what the rest will take, once it has done enough to have one.
+void Run::estimate_time_left() {
+  pb::Progress& progress = *ledger_.job().mutable_progress();
+  const auto part_done = [&](Index step) {
+    return kLoadingShare + kFactoringShare * double(step) / double(progress.steps());
+  };
+  const double refined = std::min(0.95, double(progress.triangular_solves()) / kUsualSolves);
+  const double done =
+      team_ ? part_done(history_.steps()) + (1 - kLoadingShare - kFactoringShare) * refined : 0;
+  const double gained = done - (first_step() > 0 ? part_done(first_step()) : 0);
+  const Seconds whole =
+      gained > 0.05 ? (now() - began_) / gained : usual_solve_time(matrix_.shape(), crew_.size());
+  progress.set_fraction(done);
+  progress.set_estimated_remaining_s(
+      std::max(0.1 * whole, team_ ? (1 - done) * whole : whole - (now() - began_)).count());
+  if (carried_.rhs) carried_.rhs->add_to(progress);
+  progress.set_time_left_s(progress.estimated_remaining_s());
+  const double spent = ledger_.job().timing().solve_s();
+  progress.set_time_fraction(std::max(progress.time_fraction(), spent / (spent + progress.time_left_s())));
+}
+
+}  // namespace farsolve::solve::low_rank

@@ -1,0 +1,40 @@
+#pragma once
+
+#include "solve/epoch_session.hpp"
+#include "solve/low_rank/compressor.hpp"
+#include "solve/low_rank/team_member.hpp"
+
+namespace farsolve::solve::low_rank {
+
+// A worker's session in an epoch of a low-rank attempt.
+class Session final : public EpochSession {
+ public:
+  Session(const Services& services, std::shared_ptr<Factors> factors, const wire::PrepareLowRank& plan,
+          Timeline& timeline);
+  ~Session() override;
+
+  Compressor& compressor() { return compressor_; }
+  const Buffer& analysis() const { return factors_->encoded_analysis; }
+  void start(const wire::StartTeam& plan);
+  // Others may be started first, so this waits.
+  TeamMember& member();
+  wire::SavedPanel save(Index step);
+  void note_solved() override { solved_ = true; }
+
+ private:
+  With<wire::InputRead> load(const wire::InputPass& request, const Buffer& payload) override;
+  wire::Pulse report(const wire::Poll& request, Seconds interval) override;
+
+  const std::string job_id_;
+  const std::shared_ptr<Factors> factors_;
+  Timeline& timeline_;
+  Compressor compressor_;
+  std::optional<TeamMember> member_;
+  Signal started_;
+  bool solved_ = false;
+};
+
+// Puts a part of a checkpoint into the store, fully protected. Throws Failure.
+pb::Blob save_blob(store::Store& store, const std::string& job_id, const Buffer& bytes, Peers& peers);
+
+}  // namespace farsolve::solve::low_rank

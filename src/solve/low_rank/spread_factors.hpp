@@ -1,0 +1,36 @@
+#pragma once
+
+#include "numeric/remote_system.hpp"
+#include "solve/crew.hpp"
+#include "solve/low_rank/wire.hpp"
+
+namespace farsolve::solve::low_rank {
+
+// Finished low-rank factors, which lie in slabs on a crew, as the coordinator uses them.
+class SpreadFactors {
+ public:
+  // The last two must outlive it.
+  SpreadFactors(Crew& crew, Epoch epoch, std::vector<Slab> slabs, const Analysis& analysis,
+                const History& history);
+
+  // It cannot multiply yet. This must outlive it.
+  template <numeric::Entry E>
+  numeric::RemoteSystem<E> as_remote();
+  Index solves() const { return solves_; }  // begun so far
+
+ private:
+  template <numeric::Entry E>
+  numeric::Matrix<E> solve(numeric::Op op, numeric::View<const E> b);
+  template <numeric::Scalar T>
+  void sweep(wire::SweepSlab request, Index slab, numeric::View<T> y);
+
+  Crew& crew_;
+  const Epoch epoch_;
+  std::vector<Slab> slabs_;  // the holder that answered last is first
+  const Analysis& analysis_;
+  const History& history_;
+  std::vector<Seconds> usual_times_;  // of a slab's sweep
+  Index solves_ = 0;
+};
+
+}  // namespace farsolve::solve::low_rank
