@@ -660,8 +660,13 @@ components:
           items: {$ref: "#/components/schemas/Digest"}
         matrix_of: {type: string}
         rhs_parts: {type: array, items: {$ref: "#/components/schemas/Digest"}}
-        precision: {type: string, enum: [auto, fp64], default: auto}
-        panel_width: {type: integer, minimum: 0, default: 0, description: "0 lets the service choose. More than n or 1,024 is taken as that. Above n = 4,096, so is less than n/1,500."}
+        method:
+          type: string
+          enum: [auto, low-rank, dense]
+          default: auto
+          description: auto factors in compressed form if the matrix allows it. The other two forbid each other.
+        precision: {type: string, enum: [auto, fp64], default: auto, description: "fp64 implies the dense method, and is refused with low-rank."}
+        panel_width: {type: integer, minimum: 0, default: 0, description: "0 lets the service choose. More than n or 1,024 is taken as that. Above n = 4,096, so is less than n/1,500. It is also the side of a low-rank tile, which is at least n/600."}
         user: {type: string, maxLength: 100, description: "Whose turn in the queue the job takes. Only an admin may name another."}
         transpose: {type: boolean, default: false, description: Solve A^T x = b.}
         conjugate: {type: boolean, default: false, description: "With transpose: solve A^H x = b."}
@@ -739,8 +744,11 @@ components:
           type: array
           items:
             type: object
-            required: [precision, panel_width, outcome]
+            required: [method, precision, panel_width, outcome]
             properties:
+              method: {type: string, enum: [low-rank, dense]}
+              tolerance: {type: number, nullable: true, description: "Of low-rank factors: how roughly they may stand for A. Refinement restores the rest."}
+              factor_bytes: {type: integer, description: "What the factors take of memory, counting each number once."}
               precision:
                 type: string
                 description: >-

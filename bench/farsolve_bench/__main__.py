@@ -30,8 +30,13 @@ def cluster_options(parser: Parser) -> None:
     parser.add_argument("--scratch", type=Path, help="where matrices and the nodes' data go; default $TMPDIR")
 
 
-def job_options(parser: Parser) -> None:
+def method_options(parser: Parser) -> None:
     cluster_options(parser)
+    parser.add_argument("--method", choices=["auto", "low-rank", "dense"], help="default: auto")
+
+
+def job_options(parser: Parser) -> None:
+    method_options(parser)
     parser.add_argument("-n", type=int, default=Case.n)
     parser.add_argument("--example", default=Case.example)
     parser.add_argument("--precision", default=Case.precision, choices=["auto", "fp64"])
@@ -89,7 +94,7 @@ def add_many_jobs(commands: Commands) -> None:
     Day.add_options(command(commands, "day", "30 jobs, among faults", job_options,
                             lambda asked: day.benchmark(Case.of(asked), Day.of(asked))))
 
-    hard = command(commands, "gallery", "every example family, beside LAPACK", cluster_options,
+    hard = command(commands, "gallery", "every example family, beside LAPACK", method_options,
                    lambda asked: gallery.benchmark(Case.of(asked), asked.sizes, asked.families,
                                                    asked.clients))
     hard.set_defaults(rtt_ms="0")

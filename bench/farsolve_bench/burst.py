@@ -40,7 +40,7 @@ def _orders(case: Case) -> list[int]:
 def _details(job: Json) -> dict[str, str]:
     return {"user": job["user"], "workers": str(job["workers"]),
             **{phase: f"{job['seconds'][phase]:.1f}" for phase in ("queued", *PHASES)},
-            "attempts": " ".join(attempt["precision"] for attempt in job["attempts"]),
+            "attempts": " ".join(f"{each['method']} {each['precision']}" for each in job["attempts"]),
             "recoveries": str(len(job["recoveries"]))}
 
 
@@ -62,7 +62,7 @@ def _play(case: Case, cluster: Cluster, systems: Sequence[System], clients: int)
         for number in range(client, len(systems), clients):
             began_s = time.monotonic() - origin
             run("submit", systems[number].a, systems[number].b, id=f"job{number}", user=f"user{client + 1}",
-                precision=case.precision, panel_width=case.panel_width)
+                method=case.method, precision=case.precision, panel_width=case.panel_width)
             answers.append(waiters.submit(fetch, number, began_s))
         return answers
 

@@ -27,6 +27,7 @@ class Case:
     scratch: Path | None
     n: int = 8000
     example: str = "random"
+    method: str | None = None  # an older program knows no --method
     precision: str = "auto"
     panel_width: int | None = None
 
@@ -44,7 +45,8 @@ class Case:
         return 2 / 3 * self.n**3
 
     def __str__(self) -> str:
-        parts = [f"`{self.example}`", f"n = {self.n:,}", f"precision {self.precision}",
+        parts = [f"`{self.example}`", f"n = {self.n:,}", f"method {self.method or 'auto'}",
+                 f"precision {self.precision}",
                  f"{self.workers} {'pinned ' * self.pin}workers in {self.sites} sites", f"{self.rtt_ms} ms",
                  f"{self.mbit:g} Mbit/s a pair", *self.settings]
         if self.memory_cap_mb:

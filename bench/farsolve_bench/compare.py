@@ -29,7 +29,8 @@ def _contenders(details: Table, case: Case, xhpl: Path | None, baseline: Path | 
     contenders: dict[str, Contender] = {name: partial(_farsolve, details, name, each, None) for name, each in
                                         {"farsolve": case, "same-blas": same_blas, "dam": dam}.items()}
     if baseline:
-        contenders["baseline"] = partial(_farsolve, details, "baseline", case, baseline)
+        older = dataclasses.replace(case, method=None)
+        contenders["baseline"] = partial(_farsolve, details, "baseline", older, baseline)
     if xhpl:
         hpl = partial(peers.hpl, case, xhpl)
         contenders |= {"hpl": lambda _: hpl(), "hpl-one-site": lambda _: hpl(one_site=True)}
@@ -50,7 +51,8 @@ def benchmark(case: Case, repeats: int, only: Sequence[str], xhpl: Path | None,
 
     seconds: dict[str, list[float]] = {name: [] for name in only or contenders}
     runs = Table(f"Seconds to solve, in alternating runs: {case}. The peers solve a random matrix that is "
-                 "already in memory, in FP64, with each panel inside a site.")
+                 "already in memory, in FP64, with each panel inside a site. They do the full dense "
+                 "arithmetic, and the low-rank method does not.")
     for run in range(1, repeats + 1):
         for name, times in seconds.items():
             times.append(contenders[name](run))

@@ -34,14 +34,16 @@ def _try_family(case: Case, cluster: Cluster, family: Family, sizes: Sequence[Si
         with case.folder() as folder:
             system = System.example(folder, family.name, n)
             reference = Reference.of(system)
-            for panel_width, precision in itertools.product(panel_widths, PRECISIONS):
-                trials.append(Trial.run(cluster, family, system, reference, precision, panel_width))
+            precisions = ["auto"] if case.method == "low-rank" else PRECISIONS
+            for width, precision in itertools.product(panel_widths, precisions):
+                trials.append(Trial.run(cluster, family, system, reference, precision, width, case.method))
     return trials
 
 
 def _describe(attempt: Json) -> str:
     shuffled = " shuffled" if attempt["shuffled_columns"] else ""
-    return f"{attempt['precision']} {attempt['panel_width']}{shuffled}: {attempt['outcome']}"
+    form = "low-rank" if attempt["method"] == "low-rank" else f"dense {attempt['precision']}"
+    return f"{form} {attempt['panel_width']}{shuffled}: {attempt['outcome']}"
 
 
 def _worst(errors: Sequence[Errors]) -> str:
@@ -55,12 +57,14 @@ def _row(trials: Sequence[Trial]) -> dict[str, str]:
     ours = [trial.errors for trial in trials if trial.errors]
     theirs = [trial.reference.errors for trial in trials if trial.reference.solved]
     condition = largest.job["condition_estimate"] if largest.errors else None
+    last = (largest.job["attempts"] or [{}])[-1]
     return {"family": largest.family.name,
             "we solve": f"{len(ours)} of {len(trials)}", "our errors": _worst(ours),
             "our condition": f"{condition:.0e}" if condition else "–",
             "LAPACK solves": f"{len(theirs)} of {len(trials)}", "its errors": _worst(theirs),
             "its condition": f"{1 / largest.reference.rcond:.0e}" if largest.reference.solved else "–",
-            "our attempts": " → ".join(map(_describe, largest.job["attempts"])) or "none needed"}
+            "our attempts": " → ".join(map(_describe, largest.job["attempts"])) or "none needed",
+            "passes": str(last.get("passes", "–")), "factors, MB": f"{last.get('factor_bytes', 0) / 1e6:.1f}"}
 
 
 def _shortfall(trial: Trial) -> dict[str, str]:
@@ -70,8 +74,8 @@ def _shortfall(trial: Trial) -> dict[str, str]:
 
 def benchmark(case: Case, sizes: Sequence[Size], names: Sequence[str], clients: int) -> list[Table]:
     families = [family for family in catalogue() if not names or family.name in names]
-    outcomes = Table(f"On {case.workers} workers in {case.sites} sites, in each precision, at "
-                     f"{'; '.join(map(str, sizes))}.")
+    outcomes = Table(f"On {case.workers} workers in {case.sites} sites, by method {case.method or 'auto'} "
+                     f"in each precision that it has, at {'; '.join(map(str, sizes))}.")
     trials: list[Trial] = []
     with case.cluster() as cluster, ThreadPoolExecutor(clients) as pool:
         for of_family in pool.map(lambda family: _try_family(case, cluster, family, sizes), families):

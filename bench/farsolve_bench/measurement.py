@@ -39,8 +39,12 @@ class Measurement:
 
     def summary(self, case: Case) -> dict[str, str]:
         seconds = self.job["seconds"]
-        attempts = [f"{each['precision']} d={each['panel_width']}" for each in self.job["attempts"]]
+        attempts = [f"{each.get('method', 'dense')} {each['precision']} d={each['panel_width']}"
+                    for each in self.job["attempts"]]
+        last = self.job["attempts"][-1]
         return {"attempts": ", ".join(attempts), **{phase: f"{seconds[phase]:.2f}" for phase in PHASES},
+                "passes": str(last.get("passes", "")),
+                "factors, MB": f"{last.get('factor_bytes', 0) / MB:.0f}",
                 "WAN rounds": str(self.job["wan_rounds"]), "growth": f"{self.job['growth']:.3g}",
                 "WAN ÷ matrix": f"{self.solve_link_bytes / case.matrix_bytes:.2f}",
                 "largest worker, MB": f"{max(self.worker_peak_bytes) / MB:.0f}",
@@ -63,7 +67,7 @@ class Measurement:
 
 def _upload(case: Case, cluster: Cluster, system: System, result: Measurement) -> None:
     before = cluster.wan_bytes()
-    client = cluster.start("submit", system.a, system.b, id=JOB, precision=case.precision,
+    client = cluster.start("submit", system.a, system.b, id=JOB, method=case.method, precision=case.precision,
                            panel_width=case.panel_width, timeout=PATIENCE_S)
     while not client.done:
         result.client_peak_bytes = max(result.client_peak_bytes, peak_resident_bytes(client.process.pid))

@@ -90,8 +90,8 @@ def _visit(case: Case, costs: Table, jobs: Table, window_s: float, rest_s: float
             ready_s = time.monotonic() - began
             time.sleep(rest_s)
             observe("idle", lambda: time.sleep(window_s))
-            cluster.submit(system, id=JOB, precision=case.precision, panel_width=case.panel_width,
-                           timeout=PATIENCE_S)
+            cluster.submit(system, id=JOB, method=case.method, precision=case.precision,
+                           panel_width=case.panel_width, timeout=PATIENCE_S)
             observe("in a job", lambda: _finish(cluster, kill))
             job = cluster.finish(JOB, system)
             time.sleep(rest_s)

@@ -36,6 +36,7 @@ def parse() -> argparse.Namespace:
     run.add_argument("example")
     run.add_argument("n", type=int)
     run.add_argument("--seed", type=int, default=1)
+    run.add_argument("--method", default="auto", choices=["auto", "low-rank", "dense"])
     run.add_argument("--precision", default="auto", choices=["auto", "fp64"])
     run.add_argument("-d", "--panel-width", type=int)
     run.add_argument("--pause-all", action="store_true",

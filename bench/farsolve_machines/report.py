@@ -58,6 +58,9 @@ def estimated(record: dict[str, Any]) -> str:
 def describe(record: dict[str, Any], trace_file: Path) -> str:
     job = record["job"]
     lines = [f"{job['id']}: {job['state']} {job['reason']}".strip(),
+             *(f"{each['method']} {each['precision']} d={each['panel_width']}: {each['outcome']}, "
+               f"{each['passes']} passes, {each['factor_bytes'] / 1e6:.0f} MB of factors"
+               for each in job["attempts"]),
              f"first byte to acknowledgement {record['upload_s']:.1f} s, to answer {record['total_s']:.1f} s",
              "seconds: " + ", ".join(f"{name} {value:.1f}" for name, value in job["seconds"].items()),
              "WAN, in matrices: " + ", ".join(f"{name} {value / 8 / job['n'] ** 2:.2f}"

@@ -23,6 +23,7 @@ class Job:
     example: str
     n: int
     seed: int
+    method: str
     precision: str
     panel_width: int | None
     pause_all: bool
@@ -121,4 +122,5 @@ def _commit(share: Share, entries_by_machine: list[list[tuple[int, float]]]) -> 
             b[row] = value
     share.b_file.write_bytes(share.b_file.read_bytes()[:-8 * job.n] + b.tobytes())
     width = ["--panel-width", job.panel_width] if job.panel_width else []
-    share.machine.ask("commit", job.id, share.b_file, "--precision", job.precision, *width)
+    share.machine.ask("commit", job.id, share.b_file, "--method", job.method,
+                      "--precision", job.precision, *width)

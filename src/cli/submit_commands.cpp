@@ -20,6 +20,7 @@ struct Options {
   std::string output;
   std::optional<std::string> id;
   std::string matrix_of;
+  std::string method = "auto";
   std::string precision = "auto";
   Index panel_width = 0;
   std::string user;
@@ -54,7 +55,8 @@ Json acknowledge(client::Failover& cluster, const Options& options, const RowSou
                                       .id_is_generated = !options.id,
                                       .transpose = options.transpose,
                                       .conjugate = options.conjugate,
-                                      .label = options.label};
+                                      .label = options.label,
+                                      .method = options.method};
   Json job = client::submit(cluster, submission, show_upload_on(bar)).value();
   remember_job(job);
   return job;
@@ -199,12 +201,18 @@ void add_user_option(CLI::App& command, Options& options) {
 
 void add_solver_options(CLI::App& command, Options& options) {
   command
-      .add_option("--precision", options.precision, "auto may factor in low precision first; fp64 never does")
+      .add_option(
+          "--method", options.method,
+          "auto factors in compressed form if the matrix allows it; low-rank and dense forbid the other")
+      ->check(CLI::IsMember({"auto", "low-rank", "dense"}));
+  command
+      .add_option("--precision", options.precision,
+                  "auto may factor in low precision first; fp64 never does, and is always dense")
       ->check(CLI::IsMember({"auto", "fp64"}));
   command
-      .add_option(
-          "--panel-width", options.panel_width,
-          "Columns per step, up to 1024, and at least n/1500 above n = 4096; by default the service chooses")
+      .add_option("--panel-width", options.panel_width,
+                  "Columns per step, and the side of a low-rank tile: up to 1024, and at least n/1500 above "
+                  "n = 4096 (low-rank: n/600); by default the service chooses")
       ->check(CLI::Range(Index(1), Index(1) << 40));
   CLI::Option* transpose = command.add_flag("--transpose", options.transpose, "Solve A^T x = b");
   command.add_flag("--conjugate", options.conjugate, "Solve A^H x = b, with the conjugate transpose")

@@ -11,6 +11,7 @@
 #include "client/parallel.hpp"
 #include "core/digest.hpp"
 #include "core/label.hpp"
+#include "core/method.hpp"
 #include "core/parts.hpp"
 #include "core/probe.hpp"
 
@@ -188,6 +189,7 @@ MatrixParts describe_matrix(Failover& cluster, const Submission& submission) {
 // Finds what is wrong with the input before the job exists, short of reading all of A. Returns A's dtype.
 Dtype check_input(Failover& cluster, const Submission& submission) {
   check_label(submission.label).value();
+  parse_method(submission.method, submission.fp64_only).value();
   const RowSource& b = *submission.rhs;
   const auto [n, matrix_dtype] = describe_matrix(cluster, submission);
   if (b.rows() != n) {
@@ -213,6 +215,7 @@ Json shape_of(const Submission& submission, Dtype matrix_dtype) {
 Json commit_document(const Submission& submission, Dtype matrix_dtype, const std::vector<Part>& parts) {
   Json document = shape_of(submission, matrix_dtype);
   document["rhs_is_vector"] = submission.rhs->is_vector();
+  document["method"] = submission.method;
   document["precision"] = submission.fp64_only ? "fp64" : "auto";
   document["panel_width"] = submission.panel_width;
   document["transpose"] = submission.transpose;

@@ -28,6 +28,7 @@ struct Submission {
   bool transpose = false;
   bool conjugate = false;  // as well
   std::string label = {};
+  std::string method = "auto";
 };
 
 // Sends whatever the cluster does not hold yet, and returns the job once it is acknowledged.

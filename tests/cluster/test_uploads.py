@@ -64,6 +64,8 @@ def test_a_truncated_file_is_refused(cluster: Cluster, scratch: Path, keep: int,
     ["submit", "A.npy"], ["submit", "missing.npy", "b.npy"], ["solve", "A.npy", "b.npy"],
     ["solve", "A.npy", "b.npy", "-o", "no/folder/x.npy"], ["submit", "A.npy", "b.npy", "--id", "a/b"],
     ["submit", "A.npy", "b.npy", "--panel-width", "0"], ["submit", "A.npy", "b.npy", "--precision", "fp8"],
+    ["submit", "A.npy", "b.npy", "--method", "sparse"],
+    ["submit", "A.npy", "b.npy", "--method", "low-rank", "--precision", "fp64"],
     ["list", "--via", "nobody"], ["frobnicate"], ["example", "nothing", "5", "here"],
 ], ids=" ".join)
 def test_bad_usage_is_exit_2(cluster: Cluster, scratch: Path, words: list[str]) -> None:

@@ -42,6 +42,12 @@ def _factored(job: Record) -> bool:
     return any(not attempt["reused_factors"] for attempt in job["status"].get("attempts", []))
 
 
+def _kind(attempt: dict[str, Any]) -> str:
+    if attempt["reused_factors"]:
+        return "reused"
+    return "low-rank" if attempt.get("method") == "low-rank" else str(attempt["precision"])
+
+
 def job_rows(record: Record) -> list[dict[str, str]]:
     rows = []
     for job in record["jobs"]:
@@ -52,8 +58,7 @@ def job_rows(record: Record) -> list[dict[str, str]]:
             row |= {"until queued": f"{_took_s(job) - seconds['queued'] - seconds['solve']:.0f}",
                     **{phase: f"{seconds[phase]:.0f}" for phase in PHASES},
                     "workers": str(status["workers"]), "d": str(status["attempts"][-1]["panel_width"]),
-                    "attempts": " ".join("reused" if attempt["reused_factors"] else attempt["precision"]
-                                         for attempt in status["attempts"]),
+                    "attempts": " ".join(map(_kind, status["attempts"])),
                     "recoveries": str(len(status["recoveries"])),
                     "behind": str(jobs_ahead(job, record["jobs"])),
                     "error": f"{verdict['componentwise_error']:.0e}" if verdict["verified"] else "WRONG"}

@@ -13,7 +13,7 @@ from .deadline import Deadline
 from .errors import InvalidInput, concerning
 from .failover import Json
 from .inputs import Matrix, Numbers, on_stored_matrix, open_share, open_system
-from .job import Job, Precision, Session, acknowledge, job_options
+from .job import Job, Method, Precision, Session, acknowledge, job_options
 from .progress import ProgressBar
 from .rows import Array, travels_as
 from .status import Status
@@ -28,12 +28,12 @@ class Client:
         self._session = Session(config, via, progress)
         self._cluster = self._session.cluster
 
-    def solve(self, a: Matrix, b: Numbers, *, id: str | None = None, precision: Precision = "auto",
-              panel_width: int | None = None, transpose: bool = False, conjugate: bool = False,
-              label: str = "", timeout: float | None = None) -> Array:
+    def solve(self, a: Matrix, b: Numbers, *, id: str | None = None, method: Method = "auto",
+              precision: Precision = "auto", panel_width: int | None = None, transpose: bool = False,
+              conjugate: bool = False, label: str = "", timeout: float | None = None) -> Array:
         """As farsolve.solve."""
         deadline = Deadline(timeout)
-        options = job_options(precision, panel_width, transpose, conjugate, label)
+        options = job_options(method, precision, panel_width, transpose, conjugate, label)
         with ExitStack() as open_files:
             system = open_system(a, b, open_files)
             if system.b.size == 0:
@@ -41,12 +41,12 @@ class Client:
             job = acknowledge(self._session, id, system, options, deadline)
         return job.result(deadline.remaining_s())
 
-    def submit(self, a: Matrix, b: Numbers, *, id: str | None = None, precision: Precision = "auto",
-               panel_width: int | None = None, transpose: bool = False, conjugate: bool = False,
-               label: str = "", timeout: float | None = None) -> Job:
+    def submit(self, a: Matrix, b: Numbers, *, id: str | None = None, method: Method = "auto",
+               precision: Precision = "auto", panel_width: int | None = None, transpose: bool = False,
+               conjugate: bool = False, label: str = "", timeout: float | None = None) -> Job:
         """As farsolve.submit."""
         deadline = Deadline(timeout)
-        options = job_options(precision, panel_width, transpose, conjugate, label)
+        options = job_options(method, precision, panel_width, transpose, conjugate, label)
         with ExitStack() as open_files:
             job = acknowledge(self._session, id, open_system(a, b, open_files), options, deadline)
         return job
@@ -76,12 +76,12 @@ class Client:
                 share = open_share(a_rows, n, rows, open_files)
                 Uploader(self._cluster, id, deadline, bar).upload_share(share, rows)
 
-    def commit(self, id: str, b: Numbers, *, precision: Precision = "auto", panel_width: int | None = None,
-               transpose: bool = False, conjugate: bool = False, label: str = "",
-               timeout: float | None = None) -> Job:
+    def commit(self, id: str, b: Numbers, *, method: Method = "auto", precision: Precision = "auto",
+               panel_width: int | None = None, transpose: bool = False, conjugate: bool = False,
+               label: str = "", timeout: float | None = None) -> Job:
         """Adds b to the rows that were uploaded, and returns once the job is acknowledged."""
         deadline = Deadline(timeout)
-        options = job_options(precision, panel_width, transpose, conjugate, label)
+        options = job_options(method, precision, panel_width, transpose, conjugate, label)
         system = on_stored_matrix(Job(self._session, id).status(), b)
         return acknowledge(self._session, id, system, options, deadline)
 
@@ -104,9 +104,10 @@ class Client:
         self.close()
 
 
-def solve(a: Matrix, b: Numbers, *, id: str | None = None, precision: Precision = "auto",
-          panel_width: int | None = None, transpose: bool = False, conjugate: bool = False, label: str = "",
-          timeout: float | None = None, progress: bool | None = None) -> Array:
+def solve(a: Matrix, b: Numbers, *, id: str | None = None, method: Method = "auto",
+          precision: Precision = "auto", panel_width: int | None = None, transpose: bool = False,
+          conjugate: bool = False, label: str = "", timeout: float | None = None,
+          progress: bool | None = None) -> Array:
     """Solves Ax = b on the cluster, and returns the verified x.
 
     Parameters
@@ -117,10 +118,12 @@ def solve(a: Matrix, b: Numbers, *, id: str | None = None, precision: Precision 
     id : str, optional
         Names the job. Repeating a call with the same id and numbers is always safe, and sends only what
         is missing. By default each call is a new job.
+    method : {"auto", "low-rank", "dense"}
+        "auto" factors in compressed form if the matrix allows it. The other two forbid each other.
     precision : {"auto", "fp64"}
-        "auto" may factor in low precision. The answer passes the same gate either way.
+        "auto" may factor in low precision, and "fp64" is always dense. The gate is the same for all.
     panel_width : int, optional
-        Columns per step. By default the service chooses.
+        Columns per step, and the side of a low-rank tile. By default the service chooses.
     transpose, conjugate : bool, optional
         Solves A^T x = b, or with both A^H x = b.
     label : str, optional
@@ -149,17 +152,18 @@ def solve(a: Matrix, b: Numbers, *, id: str | None = None, precision: Precision 
         If few of x's digits can be trusted.
     """
     with Client(progress=progress) as client:
-        return client.solve(a, b, id=id, precision=precision, panel_width=panel_width, transpose=transpose,
-                            conjugate=conjugate, label=label, timeout=timeout)
+        return client.solve(a, b, id=id, method=method, precision=precision, panel_width=panel_width,
+                            transpose=transpose, conjugate=conjugate, label=label, timeout=timeout)
 
 
-def submit(a: Matrix, b: Numbers, *, id: str | None = None, precision: Precision = "auto",
-           panel_width: int | None = None, transpose: bool = False, conjugate: bool = False, label: str = "",
-           timeout: float | None = None, progress: bool | None = None) -> Job:
+def submit(a: Matrix, b: Numbers, *, id: str | None = None, method: Method = "auto",
+           precision: Precision = "auto", panel_width: int | None = None, transpose: bool = False,
+           conjugate: bool = False, label: str = "", timeout: float | None = None,
+           progress: bool | None = None) -> Job:
     """Uploads as solve does, and returns once the job is acknowledged. From then on it cannot be lost."""
     with Client(progress=progress) as client:
-        return client.submit(a, b, id=id, precision=precision, panel_width=panel_width, transpose=transpose,
-                             conjugate=conjugate, label=label, timeout=timeout)
+        return client.submit(a, b, id=id, method=method, precision=precision, panel_width=panel_width,
+                             transpose=transpose, conjugate=conjugate, label=label, timeout=timeout)
 
 
 def attach(id: str, *, progress: bool | None = None) -> Job:

@@ -27,6 +27,7 @@ from .rows import Array
 from .status import Status, job_path
 from .upload import Uploader
 
+Method = Literal["auto", "low-rank", "dense"]
 Precision = Literal["auto", "fp64"]
 T = TypeVar("T")
 
@@ -120,23 +121,24 @@ class Job:
         """Takes that back."""
         self._ask("DELETE", "/shares/" + quote(user, safe=""))
 
-    def submit(self, b: Numbers, *, id: str | None = None, precision: Precision = "auto",
-               panel_width: int | None = None, transpose: bool = False, conjugate: bool = False,
-               label: str = "", timeout: float | None = None) -> Job:
+    def submit(self, b: Numbers, *, id: str | None = None, method: Method = "auto",
+               precision: Precision = "auto", panel_width: int | None = None, transpose: bool = False,
+               conjugate: bool = False, label: str = "", timeout: float | None = None) -> Job:
         """New load cases on this job's matrix, which is neither uploaded nor, as a rule, factored again."""
         deadline = Deadline(timeout)
-        options = {**job_options(precision, panel_width, transpose, conjugate, label), "matrix_of": self.id}
+        options = {**job_options(method, precision, panel_width, transpose, conjugate, label),
+                   "matrix_of": self.id}
         with self._concerned():
             status = self._status(deadline)
         return acknowledge(self._session, id, on_stored_matrix(status, b), options, deadline)
 
-    def solve(self, b: Numbers, *, id: str | None = None, precision: Precision = "auto",
-              panel_width: int | None = None, transpose: bool = False, conjugate: bool = False,
-              label: str = "", timeout: float | None = None) -> Array:
+    def solve(self, b: Numbers, *, id: str | None = None, method: Method = "auto",
+              precision: Precision = "auto", panel_width: int | None = None, transpose: bool = False,
+              conjugate: bool = False, label: str = "", timeout: float | None = None) -> Array:
         """submit, and then its result."""
         deadline = Deadline(timeout)
-        job = self.submit(b, id=id, precision=precision, panel_width=panel_width, transpose=transpose,
-                          conjugate=conjugate, label=label, timeout=timeout)
+        job = self.submit(b, id=id, method=method, precision=precision, panel_width=panel_width,
+                          transpose=transpose, conjugate=conjugate, label=label, timeout=timeout)
         return job.result(deadline.remaining_s())
 
     def _concerned(self) -> AbstractContextManager[None]:
@@ -181,17 +183,21 @@ class Job:
         raise Unavailable("the result keeps being damaged on its way here")
 
 
-def job_options(precision: Precision, panel_width: int | None, transpose: bool, conjugate: bool,
-                label: str) -> Json:
+def job_options(method: Method, precision: Precision, panel_width: int | None, transpose: bool,
+                conjugate: bool, label: str) -> Json:
     """Checked here, since the service sees them only after the upload."""
     if precision not in ("auto", "fp64"):
         raise InvalidInput(f"precision is 'auto' or 'fp64', and not {precision!r}")
+    if method not in ("auto", "low-rank", "dense"):
+        raise InvalidInput(f"method is 'auto', 'low-rank' or 'dense', and not {method!r}")
+    if method == "low-rank" and precision == "fp64":
+        raise InvalidInput("precision 'fp64' implies the dense method, so it cannot go with 'low-rank'")
     if panel_width is not None and panel_width < 1:
         raise InvalidInput("panel_width must be 1 or more")
     if conjugate and not transpose:
         raise InvalidInput("conjugate needs transpose")
-    return {"precision": precision, "panel_width": int(panel_width or 0), "transpose": bool(transpose),
-            "conjugate": bool(conjugate), "label": label}
+    return {"method": method, "precision": precision, "panel_width": int(panel_width or 0),
+            "transpose": bool(transpose), "conjugate": bool(conjugate), "label": label}
 
 
 def acknowledge(session: Session, id: str | None, system: System, options: Json, deadline: Deadline) -> Job:

@@ -30,7 +30,14 @@ class Attempt:
     detail: str = ""
     shuffled_columns: bool = False
     reused_factors: bool = False
-    passes: int = 0
+    passes: int = 0  # products with the stored A
+    method: str = "dense"
+    factor_bytes: int = 0
+    tolerance: float | None = None  # of low-rank factors
+
+    def __str__(self) -> str:
+        form = self.precision if self.tolerance is None else f"tolerance {self.tolerance:g}"
+        return f"{self.method}, {form}, panel width {self.panel_width}: {self.outcome} {self.detail}".strip()
 
 
 @dataclass(frozen=True)
@@ -108,8 +115,7 @@ class Status:
             lines.append(("progress", f"{self.phase} step {self.step} of {self.steps}"))
         if self.state == "solved":
             lines += self._accuracy()
-        lines += [("attempt", f"{a.precision}, panel width {a.panel_width}: {a.outcome} {a.detail}".strip())
-                  for a in self.attempts]
+        lines += [("attempt", str(attempt)) for attempt in self.attempts]
         lines += [("recovery", f"{r.cause}: resumed from step {r.resumed_from_step}, "
                                f"losing {_measure(r.lost_work_s)} s of work") for r in self.recoveries]
         return f"job {self.id}: {self.state}" + "".join(f"\n  {key:<22}{text}" for key, text in lines if text)

@@ -91,10 +91,10 @@ class Trial:
 
     @staticmethod
     def run(cluster: Cluster, family: Family, system: System, reference: Reference, precision: str,
-            panel_width: int) -> "Trial":
+            panel_width: int, method: str | None = None) -> "Trial":
         system.x.unlink(missing_ok=True)
         reply = cluster.run("solve", system.a, system.b, "-o", system.x, json=True, precision=precision,
-                            panel_width=panel_width)
+                            panel_width=panel_width, method=method)
         job = (reply if reply.code == 1 else reply.checked()).json
         cluster.run("delete", job["id"]).checked()
         if not system.x.exists():

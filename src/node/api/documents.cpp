@@ -1,5 +1,6 @@
 #include "node/api/documents.hpp"
 
+#include "core/method.hpp"
 #include "core/parts.hpp"
 
 namespace farsolve::node {
@@ -28,9 +29,10 @@ Json attempts_of(const pb::Job& job) {
   Json attempts = Json::array();
   for (const pb::Attempt& attempt : job.attempts()) {
     const std::string stored = lower_case(pb::Precision_Name(attempt.precision()));
-    attempts.push_back({{"method", attempt.method() == pb::LOW_RANK ? "low-rank" : "dense"},
+    attempts.push_back({{"method", name_of(attempt.method())},
                         {"factor_bytes", attempt.factor_bytes()},
                         {"precision", attempt.split_products() ? "bf16x3" : stored},
+                        {"tolerance", measure(attempt.method() == pb::LOW_RANK, attempt.tolerance())},
                         {"panel_width", attempt.panel_width()},
                         {"outcome", attempt.outcome()},
                         {"detail", attempt.detail()},

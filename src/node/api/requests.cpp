@@ -1,5 +1,7 @@
 #include "node/api/requests.hpp"
 
+#include "core/method.hpp"
+
 namespace farsolve::node {
 namespace {
 
@@ -96,6 +98,9 @@ Submission parse_submission(const std::string& job_id, const Json& document) {
   submission.options.set_transpose(document.value("transpose", false));
   submission.options.set_conjugate(document.value("conjugate", false));
   submission.options.set_fp64_only(is_fp64_only(document.value("precision", "auto")));
+  if (const auto method =
+          parse_method(document.value("method", "auto"), submission.options.fp64_only()).value())
+    submission.options.set_method(*method);
   submission.options.set_panel_width(std::min(kMaxOrder, integer_in(document, "panel_width", 0)));
   return submission;
 }
