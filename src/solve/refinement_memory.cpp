@@ -19,6 +19,8 @@ constexpr Index kMemoryPerCapacity = 6, kMemoryPerResidentRhs = 64;
 constexpr Bytes kOtherMemory = 256 * kMiB;
 // Every other worker holds about five copies of a batch, in its working memory.
 constexpr Bytes kMostBatchBytes = 32 * kMiB;
+// Short right-hand sides gain nothing from a wider batch, and their histories would take all the room.
+constexpr Index kMostInBatch = 16'384;
 // A batch below this part of the capacity does not wait for others, which may take minutes.
 constexpr Index kCapacityPerSmallBatch = 32;
 
@@ -48,7 +50,8 @@ RefinementMemory::Grant RefinementMemory::acquire(const pb::Job& job, const pb::
   const Bytes each = memory_per_rhs(job, attempt);
   const Bytes free = std::min(capacity_, memory_ - factor_bytes_() - kOtherMemory);
   const Bytes room = std::max(free, (1 + kExtraRhs) * each);
-  const Index most = std::clamp<Index>(kMostBatchBytes / vector_size(job), 1, room / each - kExtraRhs);
+  const Index widest = std::clamp<Index>(kMostBatchBytes / vector_size(job), 1, kMostInBatch);
+  const Index most = std::min(widest, room / each - kExtraRhs);
   // A narrow last batch would cost as many passes as a full one.
   const Index count = ceil_div(wanted, ceil_div(wanted, most));
 
