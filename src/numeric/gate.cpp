@@ -121,6 +121,7 @@ Measurement<E> Gate<E>::compare(const Trial<E>& trial, const E* product, const d
     if (error == 0) continue;
     const bool vanishes = size <= vanishing_size && error <= vanishing_residual;
     const Wide ratio = std::abs(error / size);
+    result.needs_zeros |= trial.c[i] == E(0) && ratio > 0.1;
     unguarded = std::max(unguarded, ratio);
     guarded = std::max(guarded, vanishes ? error / (size + y.inf) : ratio);
   }

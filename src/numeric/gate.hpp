@@ -46,6 +46,7 @@ template <Entry E>
 struct Measurement {
   Vector<E> residual;           // c − S·y
   std::vector<bool> satisfied;  // the rows whose residual is only the rounding of their terms
+  bool needs_zeros = false;     // in some row without a load, the terms do not cancel at all
   Errors errors;
 };
 

@@ -134,12 +134,13 @@ template <Entry E>
 void Refinement<E>::correct(const E* correction) {
   correction_.assign(correction, correction + residual_.size());
   for (E& entry : correction_) entry *= residual_unit_;
-  if (!noise_.empty()) round_to_zeros();
+  if (needs_zeros_ && !noise_.empty()) round_to_zeros();
   add_multiple(trial_.y, 1, correction_);
 }
 
 // An equation such as yᵢ = 0 has no digit right until yᵢ is exactly zero. So what would be left of an
 // entry is dropped if it is within the correction's own error. If it was needed, the next step restores it.
+// Only while such an equation is left: with a large condition, that error exceeds true entries at every step.
 template <Entry E>
 void Refinement<E>::round_to_zeros() {
   const double error = largest(correction_) / 100;
@@ -171,6 +172,7 @@ void Refinement<E>::accelerate(Measurement<E> measurement, Index depth) {
   for (const Vector<E>& unit : deflated_) add_multiple(residual_, -dot(unit, residual_), unit);
   add_multiple(latest.image, 1, std::exchange(noise_, {}));
   add_multiple(latest.image, -1, residual_);  // S·δy = r before − r after
+  needs_zeros_ = measurement.needs_zeros;
   if (is_load() && !tolerable()) set_noise_aside(measurement.satisfied);
   if (depth == 0 || steps_.size() == 1) return;
 

@@ -84,6 +84,7 @@ class Refinement {
   std::vector<RefinementStep> steps_;
   std::size_t best_ = 0;
   Vector<E> best_y_;
+  bool needs_zeros_ = false;
   bool stopped_ = false;
 };
 

@@ -34,7 +34,7 @@ TEST_P(Gallery, IsSolvedAsWellAsByDgesvxOrRefusedIfSingular) {
     const Problem problem(family.name, n);
     const LapackAnswer lapack = problem.by_dgesvx();
     const bool lapack_solves = lapack.info == 0 && lapack.berr <= 100 * n * kEpsilon &&
-                               problem.errors_of(lapack.x).relative_residual <= 1e-4;
+                               problem.errors_of(lapack.x).relative_residual <= 0.005;
     const BackwardErrors theirs = lapack_solves ? problem.errors_of(lapack.x) : BackwardErrors{};
     const Answer<double> answer = climb_ladder(problem);
 

@@ -106,5 +106,15 @@ TEST(RegularSystem, WithPenaltyRowsOrACondition1e12IsSolvedAlsoForARandomLoad) {
   }
 }
 
+TEST(RegularSystem, KeepsUnknownsThatAreSmallerThanTheErrorOfTheLargest) {
+  for (int seed = 0; seed < 40; ++seed) {
+    Problem problem("vandermonde", 24 + seed % 4, seed);
+    problem.b = gaussian(problem.n, 1, seed);
+    const Answer<double> answer = find_answer(problem.factored(), problem.b);
+    ASSERT_EQ(answer.verdict, Verdict::solved) << seed << answer.reason;
+    EXPECT_LE(problem.errors_of(answer.x).componentwise, 100 * kEpsilon) << seed;
+  }
+}
+
 }  // namespace
 }  // namespace farsolve::numeric
