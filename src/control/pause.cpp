@@ -15,7 +15,8 @@ namespace {
 // Coordinators lost in a row, with no new checkpoint between them. A job tends to kill them at one place,
 // and chance at any.
 constexpr Index kLostInOnePhase = 4;
-constexpr Index kLostInAll = 7;
+constexpr Index kLostInAnyPhase = 7;
+constexpr Index kLostWithOutages = 10;
 constexpr Index kMostRemembered = 32;
 constexpr Seconds kFirstBackoff{60};
 constexpr Seconds kLongestBackoff{3600};
@@ -34,7 +35,9 @@ void note_loss_of_coordinator(pb::Job& job, const pb::Incarnation& successor) {
   // As in a power cut, which says less about the job.
   const bool both_went_down = last.worker() != successor.worker() &&
                               successor.started_at_s() > std::max(last.took_job_at_s(), last_saved_s);
-  if (last.worker() == job.coordinator() && !both_went_down) last.set_lost_in_phase(job.progress().phase());
+  if (last.worker() != job.coordinator() || both_went_down) return;
+  // Until a coordinator has saved the record, the phase in it is its predecessor's.
+  last.set_lost_in_phase(last_saved_s > last.took_job_at_s() ? job.progress().phase() : "taking over");
 }
 
 }  // namespace
@@ -62,7 +65,9 @@ bool has_outlived_too_many(const pb::Job& job) {
   for (const pb::Incarnation& lost : job.recent_coordinators()) {
     if (lost.has_lost_in_phase() && ++losses[lost.lost_in_phase()] == kLostInOnePhase) return true;
   }
-  return job.recent_coordinators_size() >= kLostInAll;
+  const auto& recent = job.recent_coordinators();
+  return std::ranges::count_if(recent, &pb::Incarnation::has_lost_in_phase) >= kLostInAnyPhase ||
+         recent.size() >= kLostWithOutages;
 }
 
 void hand_to(pb::Job& job, const pb::Incarnation& coordinator) {
@@ -74,13 +79,12 @@ void hand_to(pb::Job& job, const pb::Incarnation& coordinator) {
     if (recent.size() > kMostRemembered) job.mutable_recent_coordinators()->DeleteSubrange(0, 1);
     return;
   }
-  pause(
-      job, pb::Pause::LOST_COORDINATORS,
-      fmt::format(
-          "It was set aside, because it may be what stopped its last {} coordinators ({}). Its input "
-          "is kept. It is tried again, after a longer wait each time, unless more than {} of them are down.",
-          recent.size(), fmt::join(recent | std::views::transform(&pb::Incarnation::worker), ", "),
-          kMostCoordinatorsDown));
+  pause(job, pb::Pause::LOST_COORDINATORS,
+        fmt::format("It was set aside, because it may be what stopped its last {} coordinators ({}). Its "
+                    "input is kept. It is tried again, after a longer wait each time, but only once while "
+                    "more than {} of them are down.",
+                    recent.size(), fmt::join(recent | std::views::transform(&pb::Incarnation::worker), ", "),
+                    kMostCoordinatorsDown));
 }
 
 void note_survival(pb::Job& job, const pb::Incarnation& coordinator) {

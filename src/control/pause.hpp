@@ -13,7 +13,7 @@ inline bool is_paused(const pb::Job& job) { return job.state() == pb::QUEUED && 
 void pause(pb::Job& job, pb::Pause::Cause cause, const std::string& reason);
 void resume(pb::Job& job);
 
-// A paused job is not retried while more than this many of its coordinators are down.
+// A paused job is not retried a second time while more than this many of its coordinators are down.
 inline constexpr int kMostCoordinatorsDown = 4;
 
 bool has_outlived_too_many(const pb::Job& job);

@@ -9,8 +9,10 @@
 namespace farsolve::solve {
 namespace {
 
-// Where nothing restarts the workers, retries would otherwise take all of them in the end.
+// Where nothing restarts the workers, retries would otherwise take all of them in the end. The first is
+// always made, since they may have died by chance.
 bool may_risk_another_coordinator(const pb::Job& job, const Directory& directory) {
+  if (job.retries() <= 1) return true;
   const auto is_lost = [&](const Member& worker) {
     return !worker.live &&
            std::ranges::count(job.recent_coordinators(), worker.name, &pb::Incarnation::worker) > 0;

@@ -77,7 +77,10 @@ class Life : public testing::TestWithParam<int> {
   // As a job that exhausts its coordinator's memory would. Returns once it is paused.
   void kill_each_coordinator_as_it_refines(Index& killed) {
     const auto is_deadly = [&] {
-      return job().progress().phase() == "refining" && cluster.world.node(job().coordinator()).up();
+      const pb::Job seen = job();
+      return seen.progress().phase() == "refining" && cluster.world.node(seen.coordinator()).up() &&
+             seen.timing().started_at_s() + seen.timing().solve_s() >
+                 seen.recent_coordinators().rbegin()->took_job_at_s();
     };
     while (eventually([&] { return control::is_paused(job()) || is_deadly(); }) &&
            !control::is_paused(job())) {
@@ -277,6 +280,19 @@ TEST_P(Life, AJobThatGetsOnOutlivesAnyNumberOfCoordinators) {
   });
 }
 
+TEST_P(Life, ACoordinatorThatSavedNothingWasNotLostInItsPredecessorsPhase) {
+  cluster.run([&] {
+    start();
+    for (int crashes = 1; crashes <= 5; ++crashes) {
+      const Epoch epoch = job().epoch();
+      cluster.world.node(job().coordinator()).crash();
+      ASSERT_TRUE(eventually([&] { return job().epoch() > epoch; }));
+      ASSERT_EQ(control::is_paused(job()), crashes == 5);
+    }
+    EXPECT_TRUE(gets_solved()) << "the first retry is made although five are down";
+  });
+}
+
 TEST_P(Stall, CoordinatorsThatSurviveAJobAreNotHeldAgainstIt) {
   cluster.run([&] {
     const Index set_aside = probe_counts()["control.job_set_aside"];
@@ -293,17 +309,17 @@ TEST_P(Stall, CoordinatorsThatSurviveAJobAreNotHeldAgainstIt) {
   });
 }
 
-TEST_P(Stall, OnlyTheSeventhOutageInARowIsHeldAgainstAJob) {
+TEST_P(Stall, OnlyTheTenthOutageInARowIsHeldAgainstAJob) {
   cluster.run([&] {
     start();
     lose_pieces_while([] { return true; });
-    for (int cuts = 1; cuts <= 7; ++cuts) {
+    for (int cuts = 1; cuts <= 10; ++cuts) {
       const Epoch epoch = job().epoch();
       for (world::Node& node : cluster.world.nodes()) node.lose_power();
       sleep_for(Seconds(1));
       for (world::Node& node : cluster.world.nodes()) node.restart();
       ASSERT_TRUE(eventually([&] { return job().epoch() > epoch; }));
-      ASSERT_EQ(control::is_paused(job()), cuts == 7);
+      ASSERT_EQ(control::is_paused(job()), cuts == 10);
     }
   });
 }
