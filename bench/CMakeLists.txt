@@ -13,3 +13,10 @@ target_link_libraries(forecast PRIVATE lu)
 
 add_executable(model_bench model/main.cpp model/day.cpp)
 target_link_libraries(model_bench PRIVATE solve)
+
+# A peer, from Debian's libhmat-oss-dev, which nothing else needs.
+find_library(hmat hmat)
+if(hmat)
+  add_executable(hmat_bench peers/hmat.cpp)
+  target_link_libraries(hmat_bench PRIVATE numeric examples ${hmat})
+endif()

@@ -39,14 +39,6 @@ double seconds_since(std::chrono::steady_clock::time_point& start) {
   return Seconds(start - before).count();
 }
 
-// As they would be in single precision: so many of the n² that dense factors have.
-double share_of_entries(const std::vector<low_rank::Panel>& panels, Index n) {
-  Index entries = 0;
-  for (const low_rank::Panel& panel : panels)
-    entries += panel.lower.tiles().entries() + panel.upper.entries() + panel.inverse.entries();
-  return double(entries) / double(n * n);
-}
-
 template <Entry E>
 void print_cases(const Cases& cases, const std::string& family, const System<E>& system) {
   const Index n = system.b.rows;
@@ -65,7 +57,7 @@ void print_cases(const Cases& cases, const std::string& family, const System<E>&
       for (const low_rank::Panel& panel : lu.panels())
         bytes += panel.size(), outsiders += std::ssize(panel.lower.pivots().winners);
       fmt::print("{},{},{},{:g},{},{:.2f},{},{},{},{},{:.1e},{:.1e},{:.2f},{:.2f},{:.2f}\n", family, n, d,
-                 tolerance, promising, 100 * share_of_entries(lu.panels(), n), bytes, outsiders,
+                 tolerance, promising, 100 * double(lu.entries()) / double(n * n), bytes, outsiders,
                  name_of(answer.verdict), answer.passes, answer.componentwise_error,
                  answer.condition_estimate, analyse_s, factor_s, refine_s);
     }

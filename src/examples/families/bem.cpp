@@ -1,4 +1,5 @@
 #include "examples/bem/collocation.hpp"
+#include "examples/bem/electrical.hpp"
 #include "examples/bem/structures.hpp"
 #include "examples/families/families.hpp"
 #include "examples/formula.hpp"
@@ -56,6 +57,8 @@ constexpr Family kFamilies[] = {
     {"springs-1e-14", "BEM model on springs too soft to hold it", Nature::borderline, on_springs<14>},
     {"springs-1e-10", "BEM model that is barely supported, by soft springs", Nature::regular, on_springs<10>},
     {"penalty-supports", "BEM model held by diagonal entries of 1e20", Nature::regular, on_penalties},
+    {"conductors", "BEM model of charged spheres, with a Lagrange multiplier for each", Nature::regular,
+     bem::conductors},
 };
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "examples/bem/electrical.hpp"
 #include "examples/bem/helmholtz.hpp"
 #include "examples/families/families.hpp"
 
@@ -81,6 +82,8 @@ std::unique_ptr<Example> singular(Index n, Noise noise) {
 constexpr Family kFamilies[] = {
     {"helmholtz", "BEM model of sound scattered by a spherical cavity in water; complex", Nature::regular,
      helmholtz},
+    {"antennas", "moment-method model of an array of resonant dipoles; complex", Nature::regular,
+     bem::antennas},
     {"complex-random", "both parts uniform in [-1, 1)", Nature::regular, random},
     {"fourier", "the discrete Fourier transform, with a phase for each row", Nature::regular, fourier},
     {"complex-condition-1e6", "geometric singular values, at any size", Nature::regular, condition<6>},

@@ -52,6 +52,7 @@ struct Panel {
   PackedTiles inverse;  // of the diagonal block
 
   Index step() const { return lower.pivots().step; }
+  Index entries() const { return lower.tiles().entries() + upper.entries() + inverse.entries(); }
   Bytes size() const { return lower.bytes().size() + upper.bytes().size() + inverse.bytes().size(); }
 
   Buffer encode() const;

@@ -49,6 +49,13 @@ ReferenceLu<E>::ReferenceLu(RowBlock<E> a, Analysis analysis, Accuracy accuracy)
 }
 
 template <Entry E>
+Index ReferenceLu<E>::entries() const {
+  Index entries = 0;
+  for (const Panel& panel : panels_) entries += panel.entries();
+  return entries;
+}
+
+template <Entry E>
 Matrix<E> ReferenceLu<E>::solve(Op op, View<const E> b) const {
   const Matrix<T> y = analysis_.to_positions<E>(op, b);
   for (const Panel& panel : panels_) substitute<T>(*tiling_, panel, op, Sweep::forward, y, 0);

@@ -18,6 +18,8 @@ class ReferenceLu {
 
   const Tiling& tiling() const { return *tiling_; }
   const std::vector<Panel>& panels() const { return panels_; }
+  // Dense factors have n².
+  Index entries() const;
 
   // op(S)⁻¹·B, as well as the factors have it.
   Matrix<E> solve(Op op, View<const E> b) const;

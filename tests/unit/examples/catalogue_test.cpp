@@ -118,7 +118,7 @@ TEST(Catalogue, GivesTheSameBitsOnEveryMachine) {
     std::ranges::for_each(system.a, absorb);
     std::ranges::for_each(system.b, absorb);
   }
-  EXPECT_EQ(fingerprint, 12594469665614325414u);
+  EXPECT_EQ(fingerprint, 17370565849350410162u);
 }
 
 }  // namespace

@@ -116,7 +116,7 @@ TEST(ComplexFamilies, GiveTheSameBitsRowByRowOnEveryMachine) {
     }
     EXPECT_NE(whole.a, ComplexDense(family.name, n, 2).a) << family.name;
   }
-  EXPECT_EQ(fingerprint, 4929605432864404382u);
+  EXPECT_EQ(fingerprint, 12912842537656186779u);
 }
 
 }  // namespace

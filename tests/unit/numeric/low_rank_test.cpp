@@ -41,12 +41,7 @@ struct Factored {
     return count;
   }
 
-  double share_of_entries() const {
-    Index entries = 0;
-    for (const Panel& panel : lu.panels())
-      entries += panel.lower.tiles().entries() + panel.upper.entries() + panel.inverse.entries();
-    return double(entries) / double(problem.n * problem.n);
-  }
+  double share_of_entries() const { return double(lu.entries()) / double(problem.n * problem.n); }
 
   std::string bits() const {
     std::string all;
@@ -75,7 +70,12 @@ TEST(LowRankLu, SolvesBoundaryElementModelsToFullAccuracyInAFewPasses) {
   Factored(Problem("dam", 1500), 128).expect_solved(8);
   Factored(Problem("bridge", 1501), 128).expect_solved(8);
   Factored(Problem("penalty-supports", 900), 128).expect_solved(8);
+  Factored(Problem("conductors", 1200), 128).expect_solved(8);
   Factored(ComplexProblem("helmholtz", 900), 128).expect_solved(8);
+}
+
+TEST(LowRankLu, KeepsMoreOfFaintTilesBesideAResonantDiagonal) {
+  Factored(ComplexProblem("antennas", 2400), 240).expect_solved(13);
 }
 
 TEST(LowRankLu, CompressesAShuffledMatrixAsWellAsAnOrderedOne) {
