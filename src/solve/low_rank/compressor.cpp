@@ -182,7 +182,9 @@ void Compressor::compress_strip(Index strip) {
   changed_.wait([&] { return gathering_.at(strip).missing == 0; });
   const std::vector<Buffer> rows = std::move(gathering_.extract(strip).mapped().rows);
   const Tiling& tiling = factors_.tiling();
-  const Accuracy accuracy = accuracy_of(factors_.attempt);
+  Accuracy accuracy = accuracy_of(factors_.attempt);
+  offload(Lane::compute,
+          [&] { accuracy = accuracy_of_strip<numeric::LowPrecision<E>>(tiling, strip, rows, accuracy); });
   std::vector<std::optional<PackedTiles>> tiles(tiling.blocks());
   for_each_index(tiling.blocks(), services_.directory.self().threads, [&](Index column) {
     offload(Lane::compute, [&] {
