@@ -51,6 +51,10 @@ file(GLOB cli_sources CONFIGURE_DEPENDS src/cli/*.cpp)
 add_executable(farsolve ${cli_sources})
 target_link_libraries(farsolve PRIVATE node client lab CLI11::CLI11)
 
+if(NOT SANITIZE)
+  include(cmake/client_libraries.cmake)
+endif()
+
 enable_testing()
 add_subdirectory(tests)
 add_subdirectory(bench)

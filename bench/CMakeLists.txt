@@ -20,3 +20,8 @@ if(hmat)
   add_executable(hmat_bench peers/hmat.cpp)
   target_link_libraries(hmat_bench PRIVATE numeric examples ${hmat})
 endif()
+
+if(TARGET farsolve_shared)
+  add_executable(layouts_bench layouts/layouts.cpp)
+  target_link_libraries(layouts_bench PRIVATE farsolve_shared)
+endif()

@@ -159,6 +159,7 @@ paths:
                 matrix_dtype: {$ref: "#/components/schemas/MatrixDtype"}
                 matrix_of: {type: string, description: A job whose stored matrix this one shares.}
                 user: {type: string, description: "Whose turn for disk space it takes, as in the commit."}
+                rereadable: {type: boolean, default: false, description: This sender can read its rows again until the acknowledgement.}
                 label: {$ref: "#/components/schemas/Label"}
       responses:
         "200":
@@ -232,6 +233,51 @@ paths:
       requestBody: {$ref: "#/components/requestBodies/Numbers"}
       responses:
         "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/jobs/{id}/pieces:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    put:
+      summary: Takes pieces of A that are smaller than a part, as records that layouts.md describes.
+      parameters:
+        - {name: n, in: query, required: true, schema: {type: integer, minimum: 1}}
+        - {name: dtype, in: query, schema: {$ref: "#/components/schemas/Dtype"}}
+      requestBody: {$ref: "#/components/requestBodies/Numbers"}
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/jobs/{id}/pieces/missing:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    post:
+      summary: Given up to 1 MiB of the records' headers, says which of the pieces this worker has not seen.
+      parameters:
+        - {name: n, in: query, required: true, schema: {type: integer, minimum: 1}}
+        - {name: dtype, in: query, schema: {$ref: "#/components/schemas/Dtype"}}
+      requestBody: {$ref: "#/components/requestBodies/Numbers"}
+      responses:
+        "200":
+          description: Their places in the request, from 0.
+          content:
+            application/json:
+              schema: {type: object, required: [missing], properties: {missing: {type: array, items: {type: integer}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/jobs/{id}/assemble:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    post:
+      summary: Makes parts of the pieces, for about ten seconds, and checks that all which was sent makes one matrix.
+      description: |
+        A gap is invalid, and an overlap with different numbers is a conflict. A commit without matrix_parts does
+        the same, for as long as it takes.
+      responses:
+        "200":
+          description: Repeat it until no part is left.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [parts_left]
+                properties:
+                  parts_left: {type: integer}
+                  matrix_parts: {type: array, items: {type: string}, description: "For the commit, unless the job has had one."}
         default: {$ref: "#/components/responses/Error"}
   /v1/jobs/{id}/commit:
     parameters: [{$ref: "#/components/parameters/id"}]
@@ -627,6 +673,7 @@ components:
       required: [job, resumed, n, rows_per_part, rhs_part_bytes, endpoints, homes]
       properties:
         resumed: {type: boolean, description: Some parts may be stored already.}
+        rereadable: {type: boolean, description: Every sender so far has said so.}
         takes_parts: {type: boolean, description: "The job is uploading, or is acknowledged and has lost some of its input."}
         job: {$ref: "#/components/schemas/Job"}
         n: {type: integer}
@@ -701,7 +748,7 @@ components:
         step: {type: integer}
         steps: {type: integer}
         checkpoint_step: {type: integer}
-        fraction: {type: number, nullable: true, description: Of the attempt's arithmetic.}
+        fraction: {type: number, nullable: true, description: "Of the attempt's arithmetic; while uploading, of A."}
         time_fraction: {type: number, description: "Of the attempt's time, as estimated. This is the one for a progress bar."}
         estimated_remaining_s: {$ref: "#/components/schemas/Measure"}
         estimated_start_s: {type: number, nullable: true, description: "While queued: seconds from now."}

@@ -100,6 +100,7 @@ day, and its figures are of that day too. [The documents](../docs/README.md) des
 - 0345 [Uploads that hold room and send nothing](0345-empty-uploads.md)
 - 0213 [Six uploads at once](0213-six-uploads-at-once.md)
 - 0190 [Uploading while every worker pauses](0190-when-everyone-pauses.md)
+- 0440 [Pieces of a part wait on two disks, and its home assembles it](0440-pieces-wait-on-two-disks.md)
 
 ## Voters and membership
 
@@ -170,6 +171,7 @@ day, and its figures are of that day too. [The documents](../docs/README.md) des
 - 0072 [The bundle](0072-bundle.md)
 - 0346 [A Debian package, and one unit for both kinds of node](0346-the-package.md)
 - 0315 [A first hour with the product](0315-a-first-hour.md)
+- 0441 [The C library is the client's own code, and pdgesv talks through the BLACS](0441-libraries-for-other-languages.md)
 
 ## Examples
 

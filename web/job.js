@@ -12,6 +12,9 @@ const section = (name, title, ...content) => html(`div.part.${name}`, html("h3",
 const fact = (label, value, note) => html("div", html("dt", label), html("dd", value, note && html("span.muted", ` ${note}`)));
 
 function progress(job) {
+  if (job.state === "uploading") {
+    return html("div.progress", html("div.caption", html("span", html("strong", percent(job.fraction)), " of A has arrived")), meter(job.fraction));
+  }
   if (job.steps === 0) return null;
   const tone = {running: "", solved: "is-good", failed: "is-bad"}[job.state] ?? "is-unknown";
   return html("div.progress",

@@ -10,7 +10,7 @@ from typing import Any
 
 from farsolve_machines.day.schedule import Day
 
-from . import burst, compare, dashboard, day, formats, gallery, model, solve, upkeep, upload
+from . import burst, compare, dashboard, day, formats, gallery, layouts, model, solve, upkeep, upload
 from .case import ROOT, Case
 from .disturbances import KINDS
 from .table import Table
@@ -77,6 +77,11 @@ def add_single_jobs(commands: Commands) -> None:
 
     command(commands, "upload", "the command line beside Python", repeated_job_options,
             lambda asked: upload.benchmark(Case.of(asked), asked.repeats))
+    spread = command(commands, "layouts", "a matrix from many processes, in each layout", cluster_options,
+                     lambda asked: layouts.benchmark(Case.of(asked), asked.repeats, asked.grid))
+    spread.add_argument("-n", type=int, default=12000)
+    spread.add_argument("--repeats", type=int, default=5, help="the layouts take turns on one cluster")
+    spread.add_argument("--grid", nargs=2, type=int, default=[2, 4], help="rows and columns of processes")
     command(commands, "formats", "reading each kind of file", job_options,
             lambda asked: formats.benchmark(Case.of(asked)))
 

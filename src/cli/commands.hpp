@@ -20,11 +20,6 @@ struct Invocation {
   int exit_code = 0;
 };
 
-inline int exit_code_of(Code code) {
-  if (is_refusal(code)) return int(Code::not_found);
-  return int(code <= Code::not_found ? code : Code::unavailable);
-}
-
 inline constexpr std::uint64_t kDefaultSeed = 1;  // of examples
 
 void add_submit_commands(CLI::App& app, Invocation& invocation);

@@ -5,7 +5,7 @@ namespace {
 
 // The first endpoint if it answers, so that most people look at one worker, which then asks for all of them.
 client::Endpoint answering_worker(const Invocation& invocation) {
-  const std::vector<client::Endpoint> endpoints = client::read_endpoints(config_file()).value();
+  const std::vector<client::Endpoint> endpoints = client::read_endpoints(client::config_file()).value();
   const Json health = connect(invocation)->call({"GET", "/v1/health"}, endpoints.front()).value();
   const auto found =
       std::ranges::find(endpoints, health.at("name").get<std::string>(), &client::Endpoint::name);
@@ -13,7 +13,7 @@ client::Endpoint answering_worker(const Invocation& invocation) {
 }
 
 void show_address(Invocation& invocation, bool sign_in) {
-  const client::Login login = client::read_login(config_file()).value();
+  const client::Login login = client::read_login(client::config_file()).value();
   const client::Endpoint worker = answering_worker(invocation);
   std::string address = fmt::format("{}://{}/", login.tls ? "https" : "http", worker.address);
   if (sign_in && !login.token.empty()) address += "#token=" + login.token;

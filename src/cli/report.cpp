@@ -18,6 +18,8 @@ std::string measure(const Json& document, const char* key) {
 }
 
 std::string progress_of(const Json& job) {
+  if (job.at("state") == "uploading")
+    return fmt::format("{}% of A has arrived", int(100 * number_in(job, "fraction")));
   if (job.at("steps") == 0) return text(job, "phase");
   if (text(job, "phase").empty())
     return fmt::format("checkpoint {} of {} steps", text(job, "checkpoint_step"), text(job, "steps"));
@@ -33,7 +35,8 @@ std::string expected_start(const Json& job) {
 }
 
 std::string detail_of(const Json& job) {
-  if (job.at("state") == "running") return progress_of(job);
+  if (job.at("state") == "running" || (job.at("state") == "uploading" && text(job, "reason").empty()))
+    return progress_of(job);
   const std::string start = expected_start(job), reason = text(job, "reason");
   if (job.at("state") == "failed") return reason.substr(0, std::min(reason.find(" ("), reason.find(". ")));
   return reason + (start.empty() ? "" : " Starts " + start + ".");
@@ -119,7 +122,8 @@ std::string job_report(const Json& job) {
                                  if_complex("matrix_dtype"), text(job, "n"), text(job, "rhs_count"),
                                  if_complex("dtype"), job.at("rhs_count") == 1 ? "" : "s")) +
       line("stored at", fmt::format("{}", fmt::join(sites, ", ")));
-  if (state == "running" || state == "paused") report += line("progress", progress_of(job));
+  if (state == "uploading" || state == "running" || state == "paused")
+    report += line("progress", progress_of(job));
   if (state == "solved") report += answer_report(job);
   for (const Json& attempt : job.at("attempts"))
     report += line("attempt", attempt_summary(attempt, text(job, "reason")));

@@ -1,7 +1,5 @@
 #include "cli/session.hpp"
 
-#include <cstdlib>
-
 #include "cli/report.hpp"
 #include "client/jobs.hpp"
 
@@ -9,17 +7,8 @@ namespace farsolve::cli {
 
 using client::Failover;
 
-std::string config_file() {
-  const char* file = std::getenv("FARSOLVE_CONFIG");
-  if (!file || !*file) {
-    throw Failure(
-        error(Code::invalid, "set FARSOLVE_CONFIG to the client.toml that names the cluster's endpoints"));
-  }
-  return file;
-}
-
 std::unique_ptr<Failover> connect(const Invocation& invocation) {
-  const std::string file = config_file();
+  const std::string file = client::config_file();
   auto endpoints = client::read_endpoints(file).value();
   const client::Login login = client::read_login(file).value();
   if (invocation.via.empty())

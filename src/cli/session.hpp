@@ -8,9 +8,7 @@
 
 namespace farsolve::cli {
 
-// What FARSOLVE_CONFIG names.
-std::string config_file();
-// Its cluster, or only the worker that --via does.
+// The cluster that FARSOLVE_CONFIG names, or only the worker that --via does.
 std::unique_ptr<client::Failover> connect(const Invocation& invocation);
 
 // For Ctrl-C during this job's upload.

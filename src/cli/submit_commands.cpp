@@ -7,6 +7,7 @@
 #include "cli/share.hpp"
 #include "client/generated_rows.hpp"
 #include "client/jobs.hpp"
+#include "client/piped_upload.hpp"
 #include "core/parts.hpp"
 
 namespace farsolve::cli {
@@ -145,6 +146,23 @@ void choose_generated_rows(const Invocation& invocation, const Options& options,
   }
 }
 
+void report_upload(Invocation& invocation, const std::string& id, client::UploadCounts counts) {
+  print_outcome(invocation, {{"id", id}, {"parts", counts.parts}, {"sent", counts.sent}},
+                fmt::format("job {}: sent {} parts, and {} were there already\n", id, counts.sent,
+                            counts.parts - counts.sent));
+}
+
+void upload_from_pipe(Invocation& invocation, const Options& options, const client::ArrayName& pipe) {
+  if (!options.share.empty() || options.only_missing)
+    misuse("a pipe takes --first-row, and not --share or --only-missing");
+  const auto counts = [&] {
+    ProgressBar bar;
+    const client::PipedUpload upload{*options.id, pipe, options.n, options.first_row, options.user};
+    return client::upload_piped_rows(*connect(invocation), upload, show_upload_on(bar)).value();
+  }();
+  report_upload(invocation, *options.id, counts);
+}
+
 void upload(Invocation& invocation, const Options& options) {
   if (options.files.empty() == options.example.empty()) misuse("give either a file of rows or --example");
   advise_to_repeat(*options.id);
@@ -152,7 +170,9 @@ void upload(Invocation& invocation, const Options& options) {
   std::unique_ptr<RowSource> file;
   std::optional<client::GeneratedRows> generated;
   if (options.example.empty()) {
-    file = client::open_array(options.files.front(), Wanted::matrix).value();
+    const auto name = client::ArrayName::parse(options.files.front()).value();
+    if (client::is_pipe(name.path)) return upload_from_pipe(invocation, options, name);
+    file = client::open_array(options.files.front(), Wanted::matrix, options.n).value();
     upload.rows = file.get();
     choose_file_rows(options, upload);
   } else {
@@ -165,9 +185,7 @@ void upload(Invocation& invocation, const Options& options) {
     return client::upload_rows(*connect(invocation), upload, show_upload_on(bar)).value();
   }();
   if (!options.output.empty()) client::write_array(generated->rhs(), {0, options.n}, options.output);
-  print_outcome(invocation, {{"id", upload.id}, {"parts", counts.parts}, {"sent", counts.sent}},
-                fmt::format("job {}: sent {} parts, and {} were there already\n", upload.id, counts.sent,
-                            counts.parts - counts.sent));
+  report_upload(invocation, upload.id, counts);
 }
 
 std::unique_ptr<RowSource> sum_of_files(const std::vector<std::string>& files) {
@@ -239,7 +257,8 @@ CLI::Option* add_example_options(CLI::App& command, Options& options, const std:
 }
 
 void add_upload_options(CLI::App& command, Options& options) {
-  command.add_option("file", options.files, "A file of consecutive rows")->expected(0, 1);
+  command.add_option("file", options.files, "A file of any consecutive rows, or a pipe; - is standard input")
+      ->expected(0, 1);
   command.add_option("--id", options.id, "The job's id, the same on every machine")->required();
   command.add_option("--n", options.n, "The order of the matrix")
       ->required()

@@ -90,7 +90,7 @@ void issue_token(Invocation& invocation, const Options& options,
   const Json request = {{"sha256", to_hex(sha256(token))}, {"label", options.label}};
   const std::string id =
       cluster->call({"POST", user_path(options.name) + "/tokens", client::encode(request)})->at("id");
-  if (file) file->write(0, with_token(config_file(), token)), file->publish();
+  if (file) file->write(0, with_token(client::config_file(), token)), file->publish();
   print_outcome(invocation, {{"name", options.name}, {"token_id", id}, {"token", token}},
                 file ? fmt::format("{} has token {}; give them {}, and keep no copy\n", options.name, id,
                                    options.output)

@@ -13,12 +13,14 @@
 namespace farsolve::client {
 
 struct Request {
+  using Sink = std::function<void(Bytes offset, std::string_view piece)>;
+
   std::string method;
   std::string target;
   std::string_view body = {};
   std::string content_type = "application/json";
   // If set, takes a successful reply's body piece by piece. A repeated request starts again from 0.
-  std::function<void(Bytes offset, std::string_view piece)> sink = {};
+  Sink sink = {};
 
   bool is_heavy() const { return std::ssize(body) > kMiB; }
 };

@@ -3,6 +3,7 @@
 #include <toml++/toml.h>
 #include <unistd.h>
 
+#include <cstdlib>
 #include <cstring>
 
 namespace farsolve::client {
@@ -20,6 +21,13 @@ Result<toml::table> parse(const std::filesystem::path& file) {
 }
 
 }  // namespace
+
+std::string config_file() {
+  const char* file = std::getenv("FARSOLVE_CONFIG");
+  if (file && *file) return file;
+  throw Failure(
+      error(Code::invalid, "set FARSOLVE_CONFIG to the client.toml that names the cluster's endpoints"));
+}
 
 Result<Login> read_login(const std::filesystem::path& file) {
   const Result<toml::table> parsed = parse(file);

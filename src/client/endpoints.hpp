@@ -17,6 +17,8 @@ struct Endpoint {
   Address address;
 };
 
+// What FARSOLVE_CONFIG names. Throws Failure if it is not set.
+std::string config_file();
 // The [[endpoints]] tables of a client's TOML file: at least one.
 Result<std::vector<Endpoint>> read_endpoints(const std::filesystem::path& file);
 // Its `ca` and `token`.

@@ -45,32 +45,40 @@ Result<Json> status(Failover& cluster, const std::string& id, Seconds wait) {
 }
 
 Result<Json> wait_until_ended(Failover& cluster, const std::string& id, Seconds interval,
-                              const std::function<void(const Json& job)>& observe) {
-  for (Seconds wait(0);; wait = interval) {
+                              const std::function<void(const Json& job)>& observe, Instant deadline) {
+  const auto left = [&] { return deadline - Instant(std::chrono::steady_clock::now()); };
+  for (Seconds wait(0);; wait = std::clamp(left(), Seconds(0), interval)) {
     const auto job = status(cluster, id, wait);
     if (!job && job.error().code != Code::unavailable) return job;
     if (job) observe(job.value());
     if (job && has_ended(job.value())) return job;
+    if (left() <= Seconds(0))
+      return job ? error(Code::unavailable, "job {} has not ended yet", id) : job.error();
     if (!job || job->at("state") == "paused") std::this_thread::sleep_for(Seconds(0.3));
   }
 }
 
-Status download_result(Failover& cluster, const Json& job, ArrayWriter& file) {
+std::vector<Index> result_shape(const Json& job) {
+  std::vector<Index> shape = {job.at("n").get<Index>()};
+  if (!job.at("rhs_is_vector")) shape.push_back(job.at("rhs_count"));
+  if (!all_between(shape, 1, kLongestSide + 1)) throw Failure(unexpected_reply());
+  return shape;
+}
+
+Dtype result_dtype(const Json& job) { return parse_dtype(job.value("dtype", name_of(pb::FLOAT64))).value(); }
+
+Status stream_result(Failover& cluster, const Json& job, const Request::Sink& sink) {
   RunningDigest digest;
   Request request{"GET", job_path(job.at("id")) + "/result"};
   request.sink = [&](Bytes offset, std::string_view piece) {
     if (offset == 0) digest = {};
     digest.add(piece);
-    file.write(offset, piece);
+    sink(offset, piece);
   };
   return capture([&] {
-    std::vector<Index> shape = {job.at("n").get<Index>()};
-    if (!job.at("rhs_is_vector")) shape.push_back(job.at("rhs_count"));
-    if (!all_between(shape, 1, kLongestSide + 1)) throw Failure(unexpected_reply());
-    file.set_shape(shape, parse_dtype(job.value("dtype", name_of(pb::FLOAT64))).value());
     for (int tries = 0; tries < 3; ++tries) {
       cluster.call(request).value();
-      if (to_hex(digest.finish()) == job.at("result_sha256").get<std::string>()) return file.publish();
+      if (to_hex(digest.finish()) == job.at("result_sha256").get<std::string>()) return;
       cluster.look_again();
     }
     throw Failure(error(Code::unavailable, "the result keeps being damaged on its way here"));

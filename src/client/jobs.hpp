@@ -19,11 +19,27 @@ bool has_ended(const Json& job);
 // Answers `wait` later, or as soon as the job ends. Paused only if no worker in reach has a quorum.
 Result<Json> status(Failover& cluster, const std::string& id, Seconds wait = {});
 
-// Waits through any outage until the job has ended, showing it to `observe` about every `interval`.
+// Waits through any outage until the job has ended, showing it to `observe` about every `interval`. Past
+// the deadline it fails with unavailable.
 Result<Json> wait_until_ended(Failover& cluster, const std::string& id, Seconds interval,
-                              const std::function<void(const Json& job)>& observe);
+                              const std::function<void(const Json& job)>& observe,
+                              Instant deadline = Instant::max());
+
+// Of a solved job's x. These two throw Failure.
+std::vector<Index> result_shape(const Json& job);
+Dtype result_dtype(const Json& job);
+// Shows its bytes to `sink`, row after row. If it succeeds, they had the job's digest.
+Status stream_result(Failover& cluster, const Json& job, const Request::Sink& sink);
 
 // Fetches a solved job's x, and publishes the file if it has the job's digest.
-Status download_result(Failover& cluster, const Json& job, ArrayWriter& file);
+inline Status download_result(Failover& cluster, const Json& job, ArrayWriter& file) {
+  return capture([&] {
+    file.set_shape(result_shape(job), result_dtype(job));
+    stream_result(cluster, job, [&](Bytes offset, std::string_view piece) {
+      file.write(offset, piece);
+    }).value();
+    file.publish();
+  });
+}
 
 }  // namespace farsolve::client

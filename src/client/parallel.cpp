@@ -31,7 +31,7 @@ void in_parallel(Index count, Index threads, const std::function<void(Index)>& b
   if (!errors.empty()) throw Failure(errors.begin()->second);
 }
 
-Index threads_within_memory(Bytes each) { return std::clamp<Index>(256 * kMiB / each, 1, 48); }
+Index threads_within_memory(Bytes each, Bytes memory) { return std::clamp<Index>(memory / each, 1, 48); }
 
 Index core_count() { return std::max(1u, std::thread::hardware_concurrency()); }
 

@@ -10,8 +10,8 @@ namespace farsolve::client {
 // more start, and that of the lowest index is thrown.
 void in_parallel(Index count, Index threads, const std::function<void(Index)>& body);
 
-// How many threads can each hold `each` bytes while the client stays well under 512 MB.
-Index threads_within_memory(Bytes each);
+// How many threads can each hold `each` bytes within `memory`.
+Index threads_within_memory(Bytes each, Bytes memory = 256 * kMiB);
 
 Index core_count();
 

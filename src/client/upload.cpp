@@ -1,15 +1,8 @@
 #include "client/upload.hpp"
 
-#include <atomic>
-#include <map>
-#include <set>
-#include <thread>
-
 #include "client/complex_rows.hpp"
-#include "client/files.hpp"
 #include "client/jobs.hpp"
-#include "client/parallel.hpp"
-#include "core/digest.hpp"
+#include "client/uploader.hpp"
 #include "core/label.hpp"
 #include "core/method.hpp"
 #include "core/parts.hpp"
@@ -22,156 +15,6 @@ namespace {
 constexpr int kMaxRounds = 6;
 // Learning what is stored takes a call to every worker. Smaller shares ask only if they were begun before.
 constexpr Index kMostSharesThatAsk = 32;
-
-// Consecutive entries of A or b.
-struct Part {
-  std::string kind;  // matrix or rhs, as in the API's paths
-  Index index;
-  const RowSource* source;
-  Index first_row;  // of the whole array, at which `source` begins
-  Index first;      // entry of the whole array
-  Index count;
-  Endpoint home = {};
-  std::string sha256 = {};  // once it has been read
-
-  Bytes size() const { return count * entry_bytes(source->dtype()); }
-};
-
-// Throws unless every entry is finite.
-std::string_view read_part(const Part& part, std::vector<double>& scratch) {
-  const Index cols = part.source->cols(), width = numbers_per_entry(part.source->dtype());
-  const Index skipped = part.first % cols;  // a part of b may begin and end inside a row
-  scratch.resize(ceil_div(skipped + part.count, cols) * cols * width);
-  part.source->read(part.first / cols - part.first_row, scratch);
-  const auto numbers = std::span(scratch).subspan(skipped * width, part.count * width);
-  check_finite(part.kind == "rhs" ? "b" : "A", cols, part.first, numbers, part.source->dtype()).value();
-  return bytes_of(numbers);
-}
-
-Dtype matrix_dtype_in(const Json& document) {
-  return parse_dtype(document.value("matrix_dtype", name_of(pb::FLOAT64))).value();
-}
-
-bool is_plan_for(const Json& plan, const Json& shape) {
-  const Json& part_bytes = plan.at("rhs_part_bytes");
-  return plan.at("n") == shape.at("n") && !plan.at("homes").empty() && part_bytes.is_number_integer() &&
-         part_bytes >= kPageSize && part_bytes <= kMaxPartBytes;
-}
-
-// One job's upload. Its calls throw Failure.
-class Uploader {
- public:
-  Uploader(Failover& cluster, const std::string& id, const UploadObserver& observer)
-      : cluster_(cluster), path_(job_path(id)), observer_(observer) {}
-
-  // Creates the job if need be.
-  void open(const Json& shape) {
-    plan_ = call_with_room({"PUT", path_, encode(shape)}).value();
-    if (!is_plan_for(plan_, shape)) throw Failure(unexpected_reply());
-    observer_.on_created(plan_.at("job"));
-    rhs_count_ = shape.value("rhs_count", Index(1));
-    closed_ = !plan_.value("takes_parts", plan_.at("job").at("state") == "uploading");
-  }
-
-  void learn_what_is_stored(const Part* if_begun = nullptr) {
-    stored_.clear();
-    if (closed_ || !plan_.at("resumed")) return;
-    const std::string query = if_begun ? fmt::format("?if_begun={}", if_begun->index) : "";
-    const Json stored =
-        cluster_.call({"GET", path_ + "/parts" + query}, if_begun ? if_begun->home : Endpoint{}).value();
-    for (const std::string kind : {"matrix", "rhs"}) {
-      for (const Json& part : stored.at(kind)) stored_[{kind, part.at("part")}].insert(part.at("sha256"));
-    }
-  }
-
-  Index n() const { return plan_.at("n"); }
-  Dtype matrix_dtype() const { return matrix_dtype_in(plan_); }
-  bool closed() const { return closed_; }
-  Index sent() const { return sent_; }
-  bool holds_some(const Part& part) const { return stored_.contains({part.kind, part.index}); }
-
-  std::vector<Part> matrix_parts(const RowSource& rows, Index first_row) const {
-    const MatrixParts cut{n(), rows.dtype()};
-    const Json& homes = plan_.at("homes");
-    std::vector<Part> parts;
-    for (Index p = first_row / cut.rows_per_part(); cut.first_row(p) < first_row + rows.rows(); ++p) {
-      const Json& home = plan_.at("endpoints").at(homes.at(p % homes.size()).get<std::size_t>());
-      parts.push_back({"matrix", p, &rows, first_row, cut.first_row(p) * n(), cut.rows(p) * n(),
-                       Endpoint{home.at("name"), home.at("site"), home.at("address")}});
-    }
-    return parts;
-  }
-
-  std::vector<Part> rhs_parts(const RowSource& rhs) const {
-    const Index each = plan_.at("rhs_part_bytes").get<Bytes>() / entry_bytes(rhs.dtype());
-    const Index all = rhs.rows() * rhs.cols();
-    std::vector<Part> parts;
-    for (Index p = 0; p * each < all; ++p)
-      parts.push_back({"rhs", p, &rhs, 0, p * each, std::min(each, all - p * each)});
-    return parts;
-  }
-
-  // Fills in every part's digest, and sends those that are needed.
-  void send(std::vector<Part>& parts) {
-    Bytes total = 0, done = 0, largest = 1;
-    for (const Part& part : parts) total += part.size(), largest = std::max(largest, part.size());
-    in_parallel(std::ssize(parts), threads_within_memory(largest), [&](Index i) {
-      send_one(parts[i]);
-      const std::lock_guard lock(observer_mutex_);
-      observer_.on_progress(done += parts[i].size(), total);
-    });
-  }
-
-  Result<Json> commit(const Json& submission) {
-    return call_with_room({"POST", path_ + "/commit", encode(submission)});
-  }
-
- private:
-  bool needed(const Part& part) const {
-    const auto digests = stored_.find({part.kind, part.index});
-    return !closed_ && (digests == stored_.end() || !digests->second.contains(part.sha256));
-  }
-
-  void send_one(Part& part) {
-    if (!part.sha256.empty() && !needed(part)) return;
-    thread_local std::vector<double> scratch;
-    const std::string_view bytes = read_part(part, scratch);
-    part.sha256 = to_hex(sha256(bytes));
-    if (!needed(part)) return;
-
-    const auto detail = part.kind == "rhs" ? fmt::format("rhs_count={}", rhs_count_)
-                                           : fmt::format("home_site={}", escape(part.home.site));
-    const auto target = fmt::format("{}/{}/{}?n={}&dtype={}&{}&sha256={}", path_, part.kind, part.index, n(),
-                                    name_of(part.source->dtype()), detail, part.sha256);
-    const auto reply = call_with_room({"PUT", target, bytes, "application/octet-stream"}, part.home);
-    if (!reply && reply.error().code == Code::conflict) {
-      closed_ = true;  // somebody else has committed; our commit will tell whether with the same data
-      return;
-    }
-    reply.value();
-    ++sent_;
-  }
-
-  // Waits for as long as the disks are short.
-  Result<Json> call_with_room(const Request& request, const Endpoint& preferred = {}) {
-    for (;; std::this_thread::sleep_for(Seconds(2))) {
-      auto reply = cluster_.call(request, preferred);
-      if (reply || reply.error().code != Code::no_space) return reply;
-      const std::lock_guard lock(observer_mutex_);
-      observer_.on_waiting(reply.error().message);
-    }
-  }
-
-  Failover& cluster_;
-  const std::string path_;
-  const UploadObserver& observer_;
-  std::mutex observer_mutex_;
-  Json plan_;
-  Index rhs_count_ = 1;
-  std::map<std::pair<std::string, Index>, std::set<std::string>> stored_;
-  std::atomic<bool> closed_ = false;  // the job takes no more parts
-  std::atomic<Index> sent_ = 0;
-};
 
 // A matrix that is shared is taken to be real and to fit b. The service knows better.
 MatrixParts describe_matrix(Failover& cluster, const Submission& submission) {
@@ -224,6 +67,13 @@ Json commit_document(const Submission& submission, Dtype matrix_dtype, const std
   return document;
 }
 
+// If the job has been committed and nothing says what its matrix should be, only b is compared.
+void name_uploaded_parts(Uploader& uploader, const Submission& submission, Json& document) {
+  const std::vector<std::string> assembled = uploader.await_assembly();
+  const auto& digests = submission.matrix_parts.empty() ? assembled : submission.matrix_parts;
+  if (!digests.empty()) document["matrix_parts"] = digests;
+}
+
 }  // namespace
 
 Result<Json> submit(Failover& cluster, const Submission& submission, const UploadObserver& observer) {
@@ -235,7 +85,9 @@ Result<Json> submit(Failover& cluster, const Submission& submission, const Uploa
   std::vector<Part> parts;
   for (int round = 1;; ++round) {
     const Status opened = capture([&] {
-      uploader.open(shape_of(submission, matrix_dtype));
+      Json shape = shape_of(submission, matrix_dtype);
+      shape["rereadable"] = true;
+      uploader.open(shape);
       uploader.learn_what_is_stored();
     });
     if (!opened) return opened.error();
@@ -246,8 +98,11 @@ Result<Json> submit(Failover& cluster, const Submission& submission, const Uploa
         std::ranges::copy(uploader.matrix_parts(*submission.matrix, 0), back_inserter(parts));
     }
     const auto job = capture([&] {
-      uploader.send(parts);
-      const Json queued = uploader.commit(commit_document(submission, matrix_dtype, parts)).value();
+      uploader.send(parts, submission.memory);
+      Json document = commit_document(submission, matrix_dtype, parts);
+      if (!submission.matrix && submission.matrix_of.empty())
+        name_uploaded_parts(uploader, submission, document);
+      const Json queued = uploader.commit(document).value();
       if (submission.transpose && !queued.contains("transpose"))
         throw Failure(error(Code::invalid, "this cluster cannot solve transposed systems; upgrade it"));
       return queued;
@@ -267,24 +122,20 @@ Result<UploadCounts> upload_rows(Failover& cluster, const RowUpload& upload, con
   const MatrixParts cut{upload.rows->cols(), upload.rows->dtype()};
   const Index end_row = upload.first_row + upload.rows->rows();
   if (end_row > cut.n) return error(Code::invalid, "the rows end at {}, past n = {}", end_row, cut.n);
-  if (upload.first_row % cut.rows_per_part() != 0 ||
-      (end_row % cut.rows_per_part() != 0 && end_row != cut.n)) {
-    return error(Code::invalid,
-                 "rows {} to {} are not whole parts: at n = {}, a machine's rows begin and end at multiples "
-                 "of {} (or end at n); `farsolve rows` prints such ranges",
-                 upload.first_row, end_row, cut.n, cut.rows_per_part());
-  }
   return capture([&] {
     Uploader uploader(cluster, upload.id, observer);
     uploader.open({{"n", cut.n}, {"dtype", name_of(cut.dtype)}, {"user", upload.user}});
     std::vector<Part> parts = uploader.matrix_parts(*upload.rows, upload.first_row);
-    std::erase_if(parts, [&](const Part& part) { return !upload.wanted(part.index, part.home); });
+    std::erase_if(parts,
+                  [&](const Part& part) { return !upload.wanted(part.index, uploader.home_of(part.index)); });
     const bool always_asks = upload.only_missing || kMostSharesThatAsk * std::ssize(parts) >= cut.count();
-    if (!parts.empty()) uploader.learn_what_is_stored(always_asks ? nullptr : &parts.front());
+    const auto first_whole = std::ranges::find_if(parts, [](const Part& part) { return !part.is_piece; });
+    if (always_asks || first_whole != parts.end())
+      uploader.learn_what_is_stored(always_asks ? std::nullopt : std::optional(first_whole->index));
     if (upload.only_missing)
       std::erase_if(parts, [&](const Part& part) { return uploader.holds_some(part); });
-    if (!uploader.closed()) uploader.send(parts);
-    if (uploader.closed()) throw Failure(error(Code::conflict, "job {} takes no more rows", upload.id));
+    if (!uploader.closed()) uploader.send(parts, kUploadMemory);
+    if (uploader.closed()) throw Failure(takes_no_more(upload.id));
     return UploadCounts{std::ssize(parts), uploader.sent()};
   });
 }

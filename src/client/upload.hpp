@@ -8,6 +8,9 @@
 
 namespace farsolve::client {
 
+// For the parts that are on their way.
+inline constexpr Bytes kUploadMemory = 256 * kMiB;
+
 // Its functions are called from several threads, one at a time.
 struct UploadObserver {
   std::function<void(const Json& job)> on_created = [](const Json&) {};
@@ -17,9 +20,12 @@ struct UploadObserver {
 
 struct Submission {
   std::string id;
-  // Without `matrix` or `matrix_of`, the matrix is the one that upload_rows() calls have put together.
+  // Without `matrix` or `matrix_of`, the matrix is the one that upload_rows() and BlockUpload have put
+  // together.
   const RowSource* matrix = nullptr;
   std::string matrix_of;
+  std::vector<std::string> matrix_parts = {};  // the digests that its parts must then have, if they are known
+  Bytes memory = kUploadMemory;
   const RowSource* rhs = nullptr;
   bool fp64_only = false;
   Index panel_width = 0;
@@ -31,10 +37,11 @@ struct Submission {
   std::string method = "auto";
 };
 
-// Sends whatever the cluster does not hold yet, and returns the job once it is acknowledged.
+// Sends whatever the cluster does not hold yet, and returns the job once it is acknowledged. Fails with
+// incomplete if a matrix that was put together has gaps.
 Result<Json> submit(Failover& cluster, const Submission& submission, const UploadObserver& observer);
 
-// One machine's rows of an n x n matrix.
+// Any run of rows of an n x n matrix.
 struct RowUpload {
   std::string id;
   const RowSource* rows = nullptr;  // has n columns

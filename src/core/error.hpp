@@ -25,11 +25,18 @@ enum class Code {
   unauthenticated,
   denied,
   over_quota,
+  incomplete,  // only in clients: the kind of invalid that more rows would cure
 };
 
 // The caller is not allowed to. The command line exits as for not_found.
 constexpr bool is_refusal(Code code) {
   return code == Code::unauthenticated || code == Code::denied || code == Code::over_quota;
+}
+
+constexpr int exit_code_of(Code code) {
+  if (is_refusal(code)) return int(Code::not_found);
+  if (code == Code::incomplete) return int(Code::invalid);
+  return int(code <= Code::not_found ? code : Code::unavailable);
 }
 
 struct Error {

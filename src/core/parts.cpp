@@ -39,13 +39,23 @@ std::string as_ranges(const std::vector<Index>& sorted) {
   return fmt::format("{}", fmt::join(ranges, ", "));
 }
 
+std::optional<Index> first_not_finite(std::span<const double> numbers) {
+  if (are_finite(numbers)) return {};
+  return std::ranges::find_if(numbers, [](double number) { return !std::isfinite(number); }) -
+         numbers.begin();
+}
+
+Error not_finite(std::string_view name, double number, Index row, Index column) {
+  return error(Code::invalid, "{} has {} at row {}, column {} (counting from 0); every entry must be finite",
+               name, std::isnan(number) ? "a NaN" : "an infinity", row, column);
+}
+
 Status check_finite(std::string_view name, Index cols, Index first, std::span<const double> numbers,
                     Dtype dtype) {
-  if (are_finite(numbers)) return {};
-  const auto bad = std::ranges::find_if(numbers, [](double number) { return !std::isfinite(number); });
-  const Index entry = first + (bad - numbers.begin()) / numbers_per_entry(dtype);
-  return error(Code::invalid, "{} has {} at row {}, column {} (counting from 0); every entry must be finite",
-               name, std::isnan(*bad) ? "a NaN" : "an infinity", entry / cols, entry % cols);
+  const std::optional<Index> bad = first_not_finite(numbers);
+  if (!bad) return {};
+  const Index entry = first + *bad / numbers_per_entry(dtype);
+  return not_finite(name, numbers[*bad], entry / cols, entry % cols);
 }
 
 }  // namespace farsolve

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
 #include <span>
 #include <string_view>
 #include <vector>
@@ -33,8 +34,12 @@ struct MatrixParts {
 
 // Of the parts, from a manifest, which has them end to end.
 std::vector<Digest> digests_in(std::string_view manifest);
-// Numbers of parts, such as "0-3, 7, 9-10". A long list is cut short.
+// Numbers of parts, rows or columns, such as "0-3, 7, 9-10". A long list is cut short.
 std::string as_ranges(const std::vector<Index>& sorted);
+
+// The place of the first NaN or infinity, if there is one.
+std::optional<Index> first_not_finite(std::span<const double> numbers);
+Error not_finite(std::string_view name, double number, Index row, Index column);
 
 // Fails with the row and column of the first NaN or infinity. `numbers` are entries of the array `name`,
 // which has `cols` columns, from entry number `first` on, row after row.

@@ -21,6 +21,7 @@ TAKEN = 4
 NO_SUCH_JOB = NOT_ALLOWED = 5
 
 WIDTH = 256  # a small job that names none stays inside one site
+BUILD_EXAMPLE = "cc -Wall -Wextra -Werror circle.c $(pkg-config --cflags --libs farsolve) -lm"
 
 
 def new_id() -> str:

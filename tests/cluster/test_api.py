@@ -2,6 +2,7 @@
 
 import hashlib
 import re
+import struct
 import uuid
 from typing import Any
 
@@ -97,6 +98,28 @@ def test_a_system_is_solved_as_the_specification_says(api: Api) -> None:
     api.ok("POST", "/v1/jobs/{id}/cancel")
     api.ok("DELETE", "/v1/jobs/{id}")
     assert api.call("GET", "/v1/jobs/{id}")[0] == 404
+
+
+def test_pieces_are_taken_as_the_specification_says(api: Api) -> None:
+    a, b = np.random.default_rng(0).standard_normal((70, 70)), np.ones(70)
+    assert not api.ok("PUT", "/v1/jobs/{id}", {"n": 70})["rereadable"]
+
+    def record(row: int, first: int) -> bytes:
+        rest = struct.pack("<7q", row, 2, first, 35, 1, 2, 1) + a[row:row + 2, first::2].tobytes("F")
+        return hashlib.sha256(rest).digest() + rest
+
+    even, odd = ([record(row, first) for row in range(0, 70, 2)] for first in (0, 1))
+    api.ok("PUT", "/v1/jobs/{id}/pieces", b"".join(even), n=70)
+    assert api.ok("POST", "/v1/jobs/{id}/pieces/missing", odd[0][:88], n=70) == {"missing": [0]}
+    assert api.call("PUT", "/v1/jobs/{id}/pieces", odd[0], n=71)[0] == 400
+    assert api.call("PUT", "/v1/jobs/{id}/pieces", odd[0], n=0)[0] == 400
+    status, refusal = api.call("POST", "/v1/jobs/{id}/assemble")
+    assert status == 400 and "rows 0-69, columns 1, 3, 5" in refusal["message"]
+    api.ok("PUT", "/v1/jobs/{id}/pieces", b"".join(odd), n=70)
+    digests: Any = wait_until(lambda: api.ok("POST", "/v1/jobs/{id}/assemble").get("matrix_parts"), "parts")
+    assert digests == [digest(a[row:row + 2].tobytes()) for row in range(0, 70, 2)]
+    api.put("rhs", 0, b.tobytes(), 70)
+    api.ok("POST", "/v1/jobs/{id}/commit", {"n": 70, "rhs_parts": [digest(b.tobytes())]})
 
 
 def test_the_cluster_is_described_as_the_specification_says(api: Api) -> None:

@@ -31,3 +31,9 @@ def test_the_upkeep_benchmark_watches_a_cluster_before_during_and_after_a_job() 
     report = Running(BENCH, "upkeep", "-n", 1000, "-d", 16, "--sizes", 4, "--rest", 0, "--window", 0.5,
                      "--kill").wait().checked()
     assert report.stdout.count("\n| 4 ") == 3 + 1
+
+
+@pytest.mark.wan
+def test_the_layouts_benchmark_uploads_and_solves_in_each_layout() -> None:
+    report = Running(BENCH, "layouts", "-n", 500, "--workers", 4, "--repeats", 1, "--grid", 2, 2)
+    assert report.wait().checked().stdout.count("\n| ") == 2 + 5

@@ -141,8 +141,9 @@ def checkout(scratch: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[None]:
     folder = scratch / "checkout"
     shutil.copytree(ROOT / "clients", folder / "clients")  # pip builds inside it
     (folder / "build").mkdir()
-    (folder / "build/bin").symlink_to(program().parent)
-    for shared in ("bench", "deploy", "docs", "scripts"):
+    for built in ("bin", "include", "lib"):
+        (folder / "build" / built).symlink_to(program().parents[1] / built)
+    for shared in ("bench", "deploy", "docs", "examples", "scripts"):
         (folder / shared).symlink_to(ROOT / shared)
     monkeypatch.chdir(folder)
     monkeypatch.setenv("PATH", f"{program().parent}:{Path(sys.executable).parent}", prepend=":")

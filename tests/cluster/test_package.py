@@ -13,7 +13,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
-from common import Example
+from common import BUILD_EXAMPLE, Example
 
 from farsolve_lab import Cluster, Json, Running, program, wait_until
 
@@ -45,6 +45,17 @@ def test_the_package_depends_on_its_libraries_and_sets_up_its_user(package: Path
         output_of("env", f"DPKG_ROOT={package}", package / "DEBIAN/postinst", "configure")
         assert (package / "etc/passwd").read_text().startswith("farsolve:")
         assert (package / "etc/farsolve").stat().st_mode & 0o077 == 0
+
+
+@pytest.mark.usefixtures("configured")
+def test_the_packaged_examples_build_against_the_packaged_libraries(package: Path, scratch: Path) -> None:
+    shutil.copytree(package / "usr/share/doc/farsolve/examples", scratch, dirs_exist_ok=True)
+    assert output_of("bash", "-ec", f"""
+        cd {scratch}
+        export PKG_CONFIG_PATH={package}/usr/lib/pkgconfig XDG_CACHE_HOME={scratch}
+        {BUILD_EXAMPLE} && ./a.out
+        mpif90.mpich circle.f90 $(pkg-config --cflags --libs farsolve-fortran farsolve-scalapack) && ./a.out
+        octave-cli --path {package}/usr/share/farsolve/matlab circle.m""").count("charge 9.07") == 3
 
 
 def test_systemd_finds_no_fault_with_the_units_and_little_exposure(package: Path, scratch: Path) -> None:

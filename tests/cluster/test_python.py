@@ -223,9 +223,7 @@ def test_machines_upload_their_own_rows(cluster: Cluster, a_factor: complex, b_f
 
     with ThreadPoolExecutor() as machines:
         list(machines.map(upload, shares[:3]))
-    with pytest.raises(ValueError, match="not whole parts"):
-        upload(range(1, 333))
-    upload(shares[3])
+    upload(range(shares[3].start - 3, 333))
     assert_solves(client.commit(job_id, b).result(), a, b)
 
 

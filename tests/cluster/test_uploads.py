@@ -144,8 +144,8 @@ def test_several_machines_upload_their_own_rows(cluster: Cluster, example: Examp
     early = cluster.run("commit", job_id, system.b)
     assert early.code == 2 and "parts 11-21 of A are missing" in early.stderr
 
-    misaligned = cluster.run("upload", scratch / "1.npy", id=job_id, n=500, first_row=166)
-    assert misaligned.code == 2 and "multiples of 15" in misaligned.stderr
+    too_far = cluster.run("upload", scratch / "1.npy", id=job_id, n=500, first_row=336)
+    assert too_far.code == 2 and "past n" in too_far.stderr
     cluster.ask("upload", scratch / "1.npy", id=job_id, n=500, first_row=165)
     cluster.ask("commit", job_id, system.b)
     job = cluster.finish(job_id, system)
@@ -170,6 +170,7 @@ def test_rows_uploaded_with_two_contents_are_named(cluster: Cluster) -> None:
     cluster.ask("upload", example="random", seed=2, id=job_id, n=64, share="5/20")
     reply = cluster.run("commit", job_id, example="random")
     assert reply.code == 4 and "parts 5, 25 of A" in reply.stderr
+    assert "rows 10-11, 50-51, columns 0-63" in reply.stderr
 
 
 def test_the_client_s_memory_does_not_grow_with_the_matrix(new_cluster: NewCluster, scratch: Path) -> None:

@@ -64,9 +64,12 @@ class Client:
                  "precision": precision}
         return self._cluster.ask("GET", f"/v1/estimate?{urlencode(query)}", Deadline())
 
-    def upload(self, a_rows: Matrix, *, id: str, n: int, rows: range, timeout: float | None = None) -> None:
-        """Uploads this machine's `rows` of an n x n matrix: see share_of_rows. One machine then commits."""
+    def upload(self, a_rows: Matrix, *, id: str, n: int, rows: range | slice,
+               timeout: float | None = None) -> None:
+        """Uploads any run of `rows` of an n x n matrix. Once all have been, one machine commits."""
         deadline = Deadline(timeout)
+        if isinstance(rows, slice):
+            rows = range(n)[rows]
         if rows.step != 1 or not 0 <= rows.start <= rows.stop <= n:
             raise InvalidInput(f"{rows} is not a run of rows of a matrix with n = {n}")
         if not rows:

@@ -46,12 +46,14 @@ class _FileName:
         return bool(self.options.keys() - {"order"}) and not self.dataset
 
 
-def open_file(given: PathLike, open_files: ExitStack, square: bool) -> Rows:
-    """`square` says what to look for, if the file holds several arrays or does not tell its shape."""
+def open_file(given: PathLike, open_files: ExitStack, square: bool, columns: int = 0) -> Rows:
+    """`square` or `columns` say what to look for, if the file has several arrays or states no shape."""
     name = _FileName.parse(os.fspath(given))
     try:
         data = open_files.enter_context(name.path.open("rb"))
-        return _raw(data, name, square) if name.is_raw else _by_first_bytes(data, name, open_files, square)
+        if name.is_raw:
+            return _raw(data, name, square, columns)
+        return _by_first_bytes(data, name, open_files, square)
     except InvalidInput:
         raise
     except (OSError, ValueError, TypeError) as problem:
@@ -92,7 +94,7 @@ def _is_one_fortran_record(data: IO[bytes], size: int) -> bool:
     return before == after and 0 < int.from_bytes(before, "little") == size - 2 * MARKER_BYTES
 
 
-def _raw(data: IO[bytes], name: _FileName, square: bool) -> Rows:
+def _raw(data: IO[bytes], name: _FileName, square: bool, columns: int) -> Rows:
     if "dtype" not in name.options:
         raise InvalidInput(f"{name.path} needs its dtype, as in {name.path}:dtype=float64,order=F")
     dtype, size = np.dtype(name.options["dtype"]), name.path.stat().st_size
@@ -103,6 +105,8 @@ def _raw(data: IO[bytes], name: _FileName, square: bool) -> Rows:
 
     count = size // dtype.itemsize
     shape: Shape = (math.isqrt(count),) * 2 if square else (count,)
+    if columns:
+        shape = (count // columns, columns)
     if "shape" in name.options:
         shape = tuple(int(extent) for extent in name.options["shape"].split("x"))
     if math.prod(shape) * dtype.itemsize != size:

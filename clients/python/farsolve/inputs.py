@@ -47,9 +47,9 @@ def _is_blocks(given: Matrix) -> TypeGuard[Blocks]:
     return callable(given) or isinstance(given, Iterator)
 
 
-def _open(given: Any, name: str, open_files: ExitStack, square: bool = False) -> Rows:
+def _open(given: Any, name: str, open_files: ExitStack, square: bool = False, columns: int = 0) -> Rows:
     if isinstance(given, str | os.PathLike):
-        return open_file(given, open_files, square)
+        return open_file(given, open_files, square, columns)
     if hdf5.is_dataset(given):
         return hdf5.rows_of_dataset(given, name)
     if hasattr(given, "toarray"):
@@ -95,7 +95,7 @@ def on_stored_matrix(job: Status, b: Numbers) -> System:
 
 def open_share(given: Matrix, n: int, rows: range, open_files: ExitStack) -> Rows:
     shape = (len(rows), n)
-    share = YieldedRows(given, shape) if _is_blocks(given) else _open(given, "A", open_files)
+    share = YieldedRows(given, shape) if _is_blocks(given) else _open(given, "A", open_files, columns=n)
     if share.shape != shape:
         raise InvalidInput(f"A[{rows.start}:{rows.stop}] must have the shape {shape}, and has {share.shape}")
     return share

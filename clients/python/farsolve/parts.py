@@ -1,5 +1,7 @@
 """How a system is cut into parts. Equal systems have equal parts, whichever client cuts them."""
 
+import hashlib
+import struct
 from collections.abc import Iterator
 from dataclasses import dataclass
 from typing import Any
@@ -12,6 +14,7 @@ from .inputs import check_finite
 from .rows import Array, Rows, travels_as
 
 MAX_PART_BYTES = 16 << 20
+PIECE_HEADER_BYTES = 88
 
 
 @dataclass(frozen=True)
@@ -21,6 +24,7 @@ class Part:
     entries: Array
     dtype: np.dtype[Any]
     first_row: int = 0
+    is_piece: bool = False  # it is only some of that part's rows
 
     @property
     def size(self) -> int:
@@ -33,10 +37,18 @@ class Part:
             check_finite("A", entries, self.first_row)
         return entries.reshape(-1).view(np.uint8).data
 
+    def piece_record(self) -> bytes:
+        """See docs/layouts.md."""
+        rows, n = self.entries.shape
+        rest = struct.pack("<7q", self.first_row, rows, 0, n, n, n, 0) + self.read()
+        return hashlib.sha256(rest).digest() + rest
+
 
 def matrix_parts(rows: Rows, rows_per_part: int, first_row: int = 0) -> Iterator[Part]:
-    for index, block in enumerate(rows.blocks(rows_per_part), first_row // rows_per_part):
-        yield Part("matrix", index, block, rows.dtype, index * rows_per_part)
+    for index, block in enumerate(rows.blocks(rows_per_part, first_row), first_row // rows_per_part):
+        start = index * rows_per_part
+        is_piece = len(block) < min(rows_per_part, rows.shape[1] - start)
+        yield Part("matrix", index, block, rows.dtype, max(start, first_row), is_piece)
 
 
 def rhs_parts(b: Array, dtype: np.dtype[Any], part_bytes: int) -> Iterator[Part]:
@@ -46,7 +58,7 @@ def rhs_parts(b: Array, dtype: np.dtype[Any], part_bytes: int) -> Iterator[Part]
 
 
 def share_of_rows(n: int, index: int, count: int, dtype: DTypeLike = "float64") -> range:
-    """The rows that machine `index` of `count`, from 0, gives to Client.upload. They are whole parts."""
+    """An even share of the rows for machine `index` of `count`, from 0. It is made of whole parts."""
     if n < 1 or not 0 <= index < count:
         raise InvalidInput(f"there is no share {index} of {count} for n = {n}; they count from 0")
     row_bytes = n * travels_as(np.dtype(dtype), "A").itemsize

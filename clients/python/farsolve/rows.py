@@ -36,13 +36,22 @@ def as_array(given: ArrayLike, name: str) -> Array:
     return array
 
 
+def cuts(rows: int, height: int, first_row: int) -> list[int]:
+    """Where rows that begin at `first_row` of a matrix are cut, from 0 to `rows`."""
+    return sorted({0, *range(-first_row % height, rows, height), rows})
+
+
 class Rows(ABC):
     shape: Shape
     dtype: np.dtype[Any]  # in which it travels
+    rereadable = True
 
     @abstractmethod
-    def blocks(self, height: int) -> Iterator[Array]:
-        """All rows in order, `height` at a time. Blocks have any layout and dtype, and stay as they are."""
+    def blocks(self, height: int, first_row: int = 0) -> Iterator[Array]:
+        """All rows in order, cut at the multiples of `height` when they are numbered from `first_row`.
+
+        Blocks have any layout and dtype, and stay as they are.
+        """
 
 
 class ViewedRows(Rows):
@@ -55,11 +64,11 @@ class ViewedRows(Rows):
         self._view = view
         self._least_rows = least_rows
 
-    def blocks(self, height: int) -> Iterator[Array]:
+    def blocks(self, height: int, first_row: int = 0) -> Iterator[Array]:
         slab_rows = max(1, self._least_rows // height) * height
-        for first in range(0, self.shape[0], slab_rows):
-            slab = self._view(first, min(first + slab_rows, self.shape[0]))
-            yield from (slab[row:row + height] for row in range(0, len(slab), height))
+        for first, end in itertools.pairwise(cuts(self.shape[0], slab_rows, first_row)):
+            slab = self._view(first, end)
+            yield from (slab[i:j] for i, j in itertools.pairwise(cuts(len(slab), height, first_row + first)))
 
 
 class ReadRows(ViewedRows):
@@ -68,9 +77,9 @@ class ReadRows(ViewedRows):
     def __init__(self, shape: Shape, dtype: np.dtype[Any], read: Callable[[int, int], Array]) -> None:
         super().__init__(shape, dtype, read, SLAB_BYTES // max(1, dtype.itemsize * math.prod(shape[1:])))
 
-    def blocks(self, height: int) -> Iterator[Array]:
+    def blocks(self, height: int, first_row: int = 0) -> Iterator[Array]:
         # Copies, or each part that waits for a slow worker would keep its whole slab in memory.
-        return (block.copy("K") for block in super().blocks(height))
+        return (block.copy("K") for block in super().blocks(height, first_row))
 
 
 def rows_of_array(array: Any, name: str) -> Rows:
@@ -86,12 +95,13 @@ class YieldedRows(Rows):
     def __init__(self, given: Callable[[], Iterable[ArrayLike]] | Iterator[ArrayLike], shape: Shape) -> None:
         self.shape = shape
         self._start = given if callable(given) else None
+        self.rereadable = callable(given)
         blocks = iter(given() if callable(given) else given)
         first = [as_array(block, "a block of A") for block in itertools.islice(blocks, 1)]
         self.dtype = travels_as(first[0].dtype, "A") if first else REAL
         self._begun: Iterator[ArrayLike] | None = itertools.chain(iter(first), blocks)
 
-    def blocks(self, height: int) -> Iterator[Array]:
+    def blocks(self, height: int, first_row: int = 0) -> Iterator[Array]:
         rows, columns = self.shape
         done = filled = 0
         for given in self._once_more():
@@ -99,7 +109,8 @@ class YieldedRows(Rows):
             while len(rest):
                 if filled == 0:
                     # A copy, since the function may fill one buffer again and again.
-                    block = np.empty((min(height, rows - done), columns), self.dtype)
+                    block = np.empty((min(height - (first_row + done) % height, rows - done), columns),
+                                     self.dtype)
                 count = min(len(block) - filled, len(rest))
                 block[filled:filled + count] = rest[:count]
                 rest, done, filled = rest[count:], done + count, (filled + count) % len(block)

@@ -111,6 +111,8 @@ class Status:
                  ("system", f"{equation}n = {self.n}, "
                             f"{self.rhs_count} right-hand side{'s' * (self.rhs_count != 1)}"),
                  ("stored at", ", ".join(self.stored_at_sites))]
+        if self.state == "uploading":
+            lines.append(("progress", f"{int(100 * (self.fraction or 0))}% of A has arrived"))
         if self.state in ("running", "paused"):
             lines.append(("progress", f"{self.phase} step {self.step} of {self.steps}"))
         if self.state == "solved":

@@ -5,8 +5,9 @@ import itertools
 import json
 import time
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
+from contextlib import contextmanager
 from urllib.parse import urlencode
 
 from .config import Endpoint
@@ -15,7 +16,7 @@ from .deadline import Deadline
 from .errors import IdTaken, InvalidInput, NoSpace, NoSuchJob, PartsLost, Unavailable
 from .failover import Failover, Json
 from .inputs import System
-from .parts import Part, matrix_parts, rhs_parts
+from .parts import PIECE_HEADER_BYTES, Part, matrix_parts, rhs_parts
 from .progress import ProgressBar
 from .rows import Rows
 from .status import job_path
@@ -25,6 +26,7 @@ MAX_THREADS = 48
 BYTES_IN_FLIGHT = 256 << 20
 WAIT_FOR_SPACE_S = 2.0
 REDRAW_S = 0.5
+NUMBERS = "application/octet-stream"
 # Learning what is stored takes a call to every worker. Smaller shares ask only if they were begun before.
 MOST_SHARES_THAT_ASK = 32
 
@@ -51,13 +53,14 @@ class Uploader:
                  "matrix_dtype": system.matrix_dtype.name}
         shape |= {key: options[key] for key in ("matrix_of", "label") if key in options}
         for _ in range(MAX_ROUNDS):
-            self._open(shape)
+            self._open(shape, a.rereadable if a else True)
             self._learn_what_is_stored()
             parts = itertools.chain(rhs_parts(b, dtype, self._plan["rhs_part_bytes"]),
                                     matrix_parts(a, self._plan["rows_per_part"]) if a else ())
             try:
                 self._send(parts, b.size * dtype.itemsize + (_size_of(a) if a else 0))
-                return self._commit({**options, "rhs_is_vector": b.ndim == 1})
+                assembled = {} if a or "matrix_of" in options else self._await_assembly()
+                return self._commit({**options, **assembled, "rhs_is_vector": b.ndim == 1})
             except (PartsLost, NoSuchJob) as problem:  # an idle upload expires
                 if isinstance(problem, NoSuchJob) and not a:
                     raise
@@ -66,19 +69,17 @@ class Uploader:
 
     def upload_share(self, share: Rows, rows: range) -> None:
         n = share.shape[1]
-        self._open({"n": n, "dtype": share.dtype.name})
+        self._open({"n": n, "dtype": share.dtype.name}, rereadable=False)  # this call ends before the commit
         height = self._plan["rows_per_part"]
-        if rows.start % height or (rows.stop % height and rows.stop != n):
-            raise InvalidInput(f"rows {rows.start} to {rows.stop} are not whole parts of {height} rows; "
-                               "farsolve.share_of_rows gives ranges that are")
-        self._learn_what_is_stored(None if MOST_SHARES_THAT_ASK * len(rows) >= n else rows.start // height)
+        first_whole = -(-rows.start // height)
+        self._learn_what_is_stored(None if MOST_SHARES_THAT_ASK * len(rows) >= n else first_whole)
         if not self._closed:
             self._send(matrix_parts(share, height, rows.start), _size_of(share))
         if self._closed:
             raise IdTaken(f"job {self._plan['job']['id']} takes no more rows")
 
-    def _open(self, shape: Json) -> None:
-        self._plan = self._ask_with_room("PUT", self._path, shape)
+    def _open(self, shape: Json, rereadable: bool) -> None:
+        self._plan = self._ask_with_room("PUT", self._path, {**shape, "rereadable": rereadable})
         self._shape = shape
         self._closed = not self._plan.get("takes_parts", self._plan["job"]["state"] == "uploading")
 
@@ -91,6 +92,15 @@ class Uploader:
             for kind in ("matrix", "rhs"):
                 for part in stored[kind]:
                     self._stored[kind, part["part"]].add(part["sha256"])
+
+    def _await_assembly(self) -> Json:
+        """What the commit is to say of the matrix that was uploaded."""
+        try:
+            while (reply := self._ask_with_room("POST", f"{self._path}/assemble", {})).pop("parts_left"):
+                self._bar.show("assembling", 1, "the workers are putting the matrix together")
+        except NoSuchJob:  # or an older cluster, which has no such route; the commit will tell
+            return {}
+        return reply
 
     def _commit(self, options: Json) -> Json:
         digests = defaultdict(list)
@@ -113,7 +123,8 @@ class Uploader:
         pool = ThreadPoolExecutor(MAX_THREADS, "farsolve-upload")
         try:
             for part in parts:
-                under_way[pool.submit(self._send_one, part)] = part.size
+                send = self._send_piece if part.is_piece else self._send_one
+                under_way[pool.submit(send, part)] = part.size
                 while (len(under_way) >= MAX_THREADS or sum(under_way.values()) >= BYTES_IN_FLIGHT
                        or any(future.done() for future in under_way)):
                     collect()
@@ -141,8 +152,22 @@ class Uploader:
         query = {"n": self._shape["n"], "dtype": part.dtype.name, "sha256": digest,
                  **({"home_site": home.site} if home else {"rhs_count": self._shape["rhs_count"]})}
         target = f"{self._path}/{part.kind}/{part.index}?{urlencode(query)}"
+        with self._unless_closed():
+            self._call_with_room(Request("PUT", target, body, NUMBERS), home)
+
+    def _send_piece(self, part: Part) -> None:
+        record, home = part.piece_record(), self._home_of(part.index)
+        query = urlencode({"n": self._shape["n"], "dtype": part.dtype.name})
+        header = record[:PIECE_HEADER_BYTES]
+        question = Request("POST", f"{self._path}/pieces/missing?{query}", header, NUMBERS)
+        with self._unless_closed():
+            if not self._plan["resumed"] or json.loads(self._call_with_room(question, home))["missing"]:
+                self._call_with_room(Request("PUT", f"{self._path}/pieces?{query}", record, NUMBERS), home)
+
+    @contextmanager
+    def _unless_closed(self) -> Iterator[None]:
         try:
-            self._call_with_room(Request("PUT", target, body, "application/octet-stream"), home)
+            yield
         except IdTaken:
             self._closed = True  # by somebody else's commit; ours will tell whether with the same data
 

@@ -44,10 +44,11 @@ void write_rows(const RowSource& rows, const OutputFile& file) {
 
 }  // namespace
 
-Result<std::unique_ptr<RowSource>> open_array(const std::string& text, Wanted wanted) {
+Result<std::unique_ptr<RowSource>> open_array(const std::string& text, Wanted wanted, Index columns) {
   return capture([&] {
     const ArrayName name = ArrayName::parse(text).value();
     const auto file = std::make_shared<InputFile>(name.path);
+    if (name.is_raw() && name.dataset.empty()) return open_raw(file, name, wanted, columns);
     if (name.is_raw() || start_of(*file).starts_with(kNpyMagic) || !is_hdf5(*file))
       return open_array(file, name, wanted).value();
     if (!name.by_columns && is_from_julia(*file))

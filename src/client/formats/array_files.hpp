@@ -11,8 +11,8 @@
 // Vectors and matrices in files of any format that docs/files.md lists, named as on the command line.
 namespace farsolve::client {
 
-// The file's first bytes tell its format.
-Result<std::unique_ptr<RowSource>> open_array(const std::string& name, Wanted wanted);
+// The file's first bytes tell its format. A raw matrix that states no shape has `columns`, or else is square.
+Result<std::unique_ptr<RowSource>> open_array(const std::string& name, Wanted wanted, Index columns = 0);
 // The same for bytes that may be in memory, if they are not HDF5.
 Result<std::unique_ptr<RowSource>> open_array(std::shared_ptr<const ByteSource> file, const ArrayName& name,
                                               Wanted wanted);

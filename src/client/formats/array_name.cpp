@@ -58,10 +58,15 @@ Format format_by_ending(const std::filesystem::path& path) {
   return ending == ".mat" ? Format::matlab : ending == ".mtx" ? Format::matrix_market : Format::npy;
 }
 
+bool is_pipe(const std::filesystem::path& path) {
+  std::error_code as_absent;
+  return path == "-" || is_fifo(path, as_absent) || is_socket(path, as_absent);
+}
+
 Result<ArrayName> ArrayName::parse(const std::string& text) {
   const auto is_file = [](const std::filesystem::path& path) {
     std::error_code as_absent;
-    return is_regular_file(path, as_absent);
+    return is_regular_file(path, as_absent) || is_pipe(path);
   };
   const auto has_ending = [](const std::filesystem::path& path) {
     return format_by_ending(path) != Format::npy;

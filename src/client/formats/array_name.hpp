@@ -19,6 +19,9 @@ enum class Format { npy, raw, hdf5, matlab, matrix_market, csv, tab_separated, f
 // ending that names none stands for .npy.
 Format format_by_ending(const std::filesystem::path& path);
 
+// Whether it can be read only once. "-" is standard input.
+bool is_pipe(const std::filesystem::path& path);
+
 // FILE[:ITEM,...] on the command line. An item is the name of a dataset, or KEY=VALUE.
 struct ArrayName {
   // The path is the longest that names a file, or else that has a format's ending.

@@ -74,24 +74,31 @@ NpyHeader parse_dictionary(std::string_view text) {
   return {*dtype, *fortran_order, *shape};
 }
 
+Error truncated() { return error(Code::invalid, "is truncated inside its header"); }
+
+// The text follows its length, which takes two bytes in version 1 and four later.
+Bytes text_offset(std::string_view start) { return start[6] == 1 ? 10 : 12; }
+
 }  // namespace
 
-Result<NpyHeader> parse_npy_header(std::string_view start) {
+Result<Bytes> npy_data_offset(std::string_view start) {
   if (!start.starts_with(kNpyMagic))
     return error(Code::invalid, "is not a .npy file; write it with numpy.save");
-  const Error truncated = error(Code::invalid, "is truncated inside its header");
-  if (start.size() < 12) return truncated;
+  if (std::ssize(start) < kShortestNpyStart) return truncated();
   const int version = start[6];
   if (version < 1 || version > 3) return error(Code::invalid, "has the unknown .npy version {}", version);
-
-  const Bytes length_size = version == 1 ? 2 : 4;
   Bytes length = 0;
-  std::memcpy(&length, start.data() + 8, length_size);
-  const Bytes data_offset = 8 + length_size + length;
+  std::memcpy(&length, start.data() + 8, text_offset(start) - 8);
+  const Bytes data_offset = text_offset(start) + length;
   if (data_offset > kMaxNpyHeaderBytes) return error(Code::invalid, "has a header of {} bytes", length);
-  if (data_offset > std::ssize(start)) return truncated;
+  return data_offset;
+}
+
+Result<NpyHeader> parse_npy_header(std::string_view start) {
   return capture([&] {
-    NpyHeader header = parse_dictionary(start.substr(8 + length_size, length));
+    const Bytes data_offset = npy_data_offset(start).value();
+    if (data_offset > std::ssize(start)) throw Failure(truncated());
+    NpyHeader header = parse_dictionary(start.substr(0, data_offset).substr(text_offset(start)));
     header.data_offset = data_offset;
     return header;
   });

@@ -18,8 +18,10 @@ struct NpyHeader {
 
 inline constexpr std::string_view kNpyMagic = "\x93NUMPY";
 inline constexpr Bytes kMaxNpyHeaderBytes = 128 * kKiB;
+inline constexpr Bytes kShortestNpyStart = 12;  // that tells where the numbers begin
 
 // `start` is the beginning of a file of format version 1, 2 or 3. An error completes "<the file> ...".
+Result<Bytes> npy_data_offset(std::string_view start);
 Result<NpyHeader> parse_npy_header(std::string_view start);
 
 // For little-endian numbers in C order.

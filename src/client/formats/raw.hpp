@@ -11,6 +11,6 @@ namespace farsolve::client {
 // Numbers without a header. Only the shape is ever inferred, since a wrong dtype or order would still give a
 // system that can be solved. Throws Failure.
 std::unique_ptr<RowSource> open_raw(std::shared_ptr<const ByteSource> file, const ArrayName& name,
-                                    Wanted wanted);
+                                    Wanted wanted, Index columns = 0);
 
 }  // namespace farsolve::client

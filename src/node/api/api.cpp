@@ -26,6 +26,7 @@ bool matches(std::string_view pattern, const std::vector<std::string>& path) {
 bool is_audited(const HttpRequest& request, std::string_view pattern, const Result<HttpReply>& reply) {
   if (!reply && is_refusal(reply.error().code)) return true;
   if (request.caller.name.empty() || pattern.empty() || pattern.ends_with("{part}") ||
+      pattern.starts_with("/v1/jobs/{id}/pieces") || pattern.ends_with("/assemble") ||
       pattern == "/v1/discard")
     return false;
   if (request.method != "GET") return true;
@@ -70,6 +71,9 @@ const std::vector<Api::Route> Api::kRoutes = {
     {"GET", "/v1/jobs/{id}/parts", &Api::stored_parts},
     {"PUT", "/v1/jobs/{id}/matrix/{part}", &Api::put_part},
     {"PUT", "/v1/jobs/{id}/rhs/{part}", &Api::put_part},
+    {"PUT", "/v1/jobs/{id}/pieces", &Api::pieces},
+    {"POST", "/v1/jobs/{id}/pieces/missing", &Api::pieces},
+    {"POST", "/v1/jobs/{id}/assemble", &Api::assemble},
     {"POST", "/v1/jobs/{id}/commit", &Api::commit},
     {"POST", "/v1/jobs/{id}/cancel", &Api::cancel},
     {"GET", "/v1/jobs/{id}/result", &Api::result},
@@ -153,8 +157,8 @@ void Api::admit(HttpRequest& request, Access access) {
 // admitted again after each, with the rights that it began with.
 HttpReply Api::serve(const Route& route, HttpRequest& request) {
   // Polls and parts may wait for long, so they have pools of their own.
-  const bool waits_its_turn =
-      route.access != Access::anyone && route.handle != &Api::status && route.handle != &Api::put_part;
+  const bool waits_its_turn = route.access != Access::anyone && route.handle != &Api::status &&
+                              route.handle != &Api::put_part && route.handle != &Api::pieces;
   const auto turn = waits_its_turn ? requests_.acquire(request.caller.name) : nullptr;
   if (turn) pace(request.caller), admit(request, route.access);
   request.read_body = [&, read = request.read_body] {

@@ -52,6 +52,8 @@ class Api {
   HttpReply create(const HttpRequest&);
   HttpReply stored_parts(const HttpRequest&);
   HttpReply put_part(const HttpRequest&);
+  HttpReply pieces(const HttpRequest&);
+  HttpReply assemble(const HttpRequest&);
   HttpReply commit(const HttpRequest&);
   HttpReply status(const HttpRequest&);
   HttpReply cancel(const HttpRequest&);
@@ -59,6 +61,7 @@ class Api {
   HttpReply result(const HttpRequest&);
   HttpReply timeline(const HttpRequest&);
   HttpReply logs(const HttpRequest&);
+  void measure_uploads(std::span<JobView> views);
   // These give ids as they are inside the service.
   std::string managed_job(const HttpRequest& request);
   std::string readable_job(const HttpRequest& request);

@@ -170,6 +170,7 @@ Json plan_document(const UploadPlan& plan, const Json& job) {
   return {{"job", job},
           {"resumed", plan.resumed},
           {"takes_parts", takes_parts(plan.job)},
+          {"rereadable", plan.job.rereadable()},
           {"n", plan.job.n()},
           {"dtype", name_of(plan.job.dtype())},
           {"matrix_dtype", name_of(plan.job.matrix().dtype())},

@@ -1,5 +1,7 @@
 // The routes for jobs, from the upload to the result.
 
+#include <ranges>
+
 #include "core/job_id.hpp"
 #include "node/api/api.hpp"
 #include "node/api/trace.hpp"
@@ -12,6 +14,7 @@ constexpr Bytes kLeastPartCost = 256 * kKiB;  // of memory, however small the pa
 constexpr double kMaxWaitS = 30;
 constexpr Index kMostWorkersInDetail = 32;  // unless a caller asks
 constexpr Index kMostTimelineBins = 1000;
+constexpr std::size_t kMostUploadsMeasured = 8;  // in one list
 
 // Null if the queue cannot be read.
 Json queue_counts_at(Worker& worker) {
@@ -40,10 +43,25 @@ std::string Api::matrix_to_reuse(const HttpRequest& request, const std::string& 
   return id.value();
 }
 
+// The job table does not know how much of an upload has arrived.
+void Api::measure_uploads(std::span<JobView> views) {
+  std::vector<pb::Job*> uploads;
+  for (JobView& view : views | std::views::reverse) {
+    if (view.job.state() == pb::UPLOADING && uploads.size() < kMostUploadsMeasured)
+      uploads.push_back(&view.job);
+  }
+  for_each_index(std::ssize(uploads), kMostUploadsMeasured, [&](Index i) {
+    const double fraction = worker_.uploads().fraction_uploaded(*uploads[i]);
+    uploads[i]->mutable_progress()->set_fraction(fraction);
+    uploads[i]->mutable_progress()->set_time_fraction(fraction);
+  }).value();
+}
+
 HttpReply Api::list(const HttpRequest& request) {
   const auto permit = surveys_.acquire(request.caller.name);
-  const std::vector<JobView> views =
+  std::vector<JobView> views =
       worker_.jobs().list([&](const pb::Job& job) { return may_read(request.caller, job); }).value();
+  measure_uploads(views);
   const Json queue = queue_counts_at(worker_);
   HttpReply reply;
   offload(Lane::io, [&] {
@@ -63,7 +81,8 @@ HttpReply Api::create(const HttpRequest& request) {
   const auto create = [&] {
     plan = worker_.uploads()
                .create(id, parse_shape(document), matrix_to_reuse(request, document.value("matrix_of", "")),
-                       turn_for(request.caller, id, document.value("user", "")), document.value("label", ""))
+                       turn_for(request.caller, id, document.value("user", "")), document.value("label", ""),
+                       document.value("rereadable", false))
                .value();
   };
   // A call to the voters that began just before this worker gave them up would wait its full time again.
@@ -107,6 +126,28 @@ HttpReply Api::put_part(const HttpRequest& request) {
   return reply_with();
 }
 
+// Takes pieces, or only their headers to say which it lacks.
+HttpReply Api::pieces(const HttpRequest& request) {
+  const UploadKey upload{managed_job(request),
+                         shape_in_query(request, parameter(request, "dtype", name_of(pb::FLOAT64))).parts()};
+  const bool only_asks = request.path.back() == "missing";
+  limit_body(request, only_asks ? kMiB : kMaxPiecesBytes);
+  const auto permit =
+      part_memory_.acquire(request.caller.name, std::max(request.content_length, kLeastPartCost));
+  const Buffer body = request.read_body();
+  if (only_asks) return reply_with({{"missing", worker_.uploads().missing_pieces(upload, body).value()}});
+  worker_.uploads().put_pieces(upload, body).value();
+  worker_.solver().expect(upload.parts.n * upload.parts.row_size());
+  return reply_with();
+}
+
+HttpReply Api::assemble(const HttpRequest& request) {
+  const Completion completion = worker_.uploads().assemble(managed_job(request)).value();
+  Json document = {{"parts_left", completion.parts_left}};
+  for (const Digest& digest : completion.digests) document["matrix_parts"].push_back(to_hex(digest));
+  return reply_with(document);
+}
+
 HttpReply Api::commit(const HttpRequest& request) {
   const std::string id = managed_job(request);
   Submission submission = parse_submission(id, read_document(request));
@@ -120,7 +161,8 @@ HttpReply Api::status(const HttpRequest& request) {
   const Instant deadline = now() + wait;
   const auto permit = (wait > Seconds(0) ? long_polls_ : requests_).acquire(request.caller.name);
   pace(request.caller);
-  const JobView view = worker_.jobs().status(readable_job(request), deadline - now()).value();
+  JobView view = worker_.jobs().status(readable_job(request), deadline - now()).value();
+  measure_uploads({&view, 1});
   return reply_with(job_document(view, request.caller));
 }
 

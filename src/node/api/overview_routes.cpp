@@ -40,7 +40,8 @@ HttpReply Api::jobs_overview(const HttpRequest& request) {
 }
 
 HttpReply Api::job_overview(const HttpRequest& request) {
-  const auto reply_about = [&](const JobView& view) {
+  const auto reply_about = [&](JobView view) {
+    measure_uploads({&view, 1});
     return reply_with(with_growth_curves(job_document(view, request.caller), view.job));
   };
   if (const auto board = worker_.overview().jobs()) {

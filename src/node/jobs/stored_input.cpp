@@ -16,6 +16,12 @@ bool may_be_part(const store::Holding& holding, const std::vector<Bytes>& sizes)
          (holding.holders.empty() || holding.size == sizes[holding.id.index]);
 }
 
+std::vector<Bytes> sizes_of(const MatrixParts& parts) {
+  std::vector<Bytes> sizes;
+  for (Index p = 0; p < parts.count(); ++p) sizes.push_back(parts.size(p));
+  return sizes;
+}
+
 // Blocks 0, 1, ... of a bucket.
 struct Array {
   std::string name;
@@ -48,8 +54,8 @@ class InputCheck {
   }
 
   void secure_own_matrix() {
-    Array a{"A", bucket_name("matrix", submission_.job_id), sizes_of(parts_)};
-    a.digests = submission_.matrix_parts ? *submission_.matrix_parts : only_digests(a);
+    const Array a{"A", bucket_name("matrix", submission_.job_id), sizes_of(parts_),
+                  *submission_.matrix_parts};
     input_.matrix.set_bucket(a.bucket);
     input_.matrix.set_dtype(parts_.dtype);
     input_.matrix.set_rows_per_part(parts_.rows_per_part());
@@ -97,37 +103,6 @@ class InputCheck {
   const StoredInput& input() const { return input_; }
 
  private:
-  static std::vector<Bytes> sizes_of(const MatrixParts& parts) {
-    std::vector<Bytes> sizes;
-    for (Index p = 0; p < parts.count(); ++p) sizes.push_back(parts.size(p));
-    return sizes;
-  }
-
-  std::vector<Digest> only_digests(const Array& a) {
-    std::vector<Digest> digests(a.sizes.size());
-    std::vector<Index> missing, ambiguous;
-    for (const store::Holding& holding : store_.inventory(a.bucket).value()) {
-      if (!may_be_part(holding, a.sizes)) continue;
-      if (!std::exchange(digests[holding.id.index], holding.id.digest).empty())
-        ambiguous.push_back(holding.id.index);
-    }
-    for (Index p = 0; p < parts_.count(); ++p) {
-      if (digests[p].empty()) missing.push_back(p);
-    }
-    const auto where = fmt::format("part p is the {0} rows from row {0}p on", parts_.rows_per_part());
-    if (!missing.empty()) {
-      throw Failure(error(Code::invalid, "parts {} of A are missing ({}); upload them and commit again",
-                          as_ranges(missing), where));
-    }
-    if (!ambiguous.empty()) {
-      throw Failure(error(Code::conflict,
-                          "parts {} of A were uploaded with different contents ({}); use another id, or "
-                          "submit the whole matrix from one machine",
-                          as_ranges(ambiguous), where));
-    }
-    return digests;
-  }
-
   void secure(const Array& array) {
     std::vector<store::Holding> holdings = store_.inventory(array.bucket).value();
     if (!unprotected(array, holdings).empty()) {
@@ -196,6 +171,16 @@ class InputCheck {
 };
 
 }  // namespace
+
+std::vector<std::vector<store::Holding>> stored_versions(store::Store& store, const std::string& job_id,
+                                                         const MatrixParts& parts) {
+  const std::vector<Bytes> sizes = sizes_of(parts);
+  std::vector<std::vector<store::Holding>> versions(sizes.size());
+  for (store::Holding& holding : store.inventory(bucket_name("matrix", job_id)).value()) {
+    if (may_be_part(holding, sizes)) versions[holding.id.index].push_back(std::move(holding));
+  }
+  return versions;
+}
 
 Result<StoredInput> secure_input(store::Store& store, const Directory& directory,
                                  const Submission& submission, const pb::StoredMatrix& shared) {

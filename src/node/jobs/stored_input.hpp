@@ -19,8 +19,12 @@ struct StoredInput {
   std::vector<store::BlockId> strays;  // parts of other uploads to the same id
 };
 
+// What is stored of each part of a job's own matrix: one block for each digest.
+std::vector<std::vector<store::Holding>> stored_versions(store::Store& store, const std::string& job_id,
+                                                         const MatrixParts& parts);
+
 // Returns once every part that the submission names, and its manifest, is fully protected. `shared` is the
-// matrix that its matrix_of refers to.
+// matrix that its matrix_of refers to; without one, it has matrix_parts.
 Result<StoredInput> secure_input(store::Store& store, const Directory& directory,
                                  const Submission& submission, const pb::StoredMatrix& shared);
 

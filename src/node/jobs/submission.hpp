@@ -15,7 +15,7 @@ struct Submission {
   Shape shape;
   bool rhs_is_vector = false;
   pb::JobOptions options;
-  // With neither of these two, every part must be stored with exactly one digest.
+  // With neither of these two, the matrix is all that was uploaded: see complete_matrix().
   std::optional<std::vector<Digest>> matrix_parts;
   std::string matrix_of;
   std::vector<Digest> rhs_parts;

@@ -76,6 +76,7 @@ void reshape(pb::Job& job, const pb::Job& fresh) {
   set_shape(job, shape_of(fresh));
   job.set_matrix_of(fresh.matrix_of());
   if (!fresh.label().empty()) job.set_label(fresh.label());
+  job.set_rereadable(job.rereadable() && fresh.rereadable());
   *job.mutable_matrix() = fresh.matrix();
   pb::Claim& claim = *job.mutable_claim();
   const Bytes charged = control::charge_of(job).stored_bytes();
@@ -129,18 +130,25 @@ void check_index(const Part& part, Index count) {
 
 }  // namespace
 
-Uploads::Uploads(Runtime& runtime, control::JobTable& table, control::Membership& members,
-                 store::Store& store, Records& records, const Settings& settings)
-    : table_(table),
+Uploads::Uploads(Runtime& runtime, Rpc& rpc, Disk& disk, control::JobTable& table,
+                 control::Membership& members, store::Store& store, Records& records,
+                 const Settings& settings)
+    : rpc_(rpc),
+      table_(table),
       members_(members),
       store_(store),
       records_(records),
       claims_(table, members, store, settings),
       touch_interval_(std::min(claims_.lapse_after().count(), settings.upload_expiry_s) / 4),
-      scope_(runtime) {}
+      scope_(runtime),
+      assembler_(runtime, rpc, disk, members, table, store,
+                 [this](const UploadKey& upload, Index part, const Digest& digest, const Buffer& bytes) {
+                   store_matrix_part(
+                       {upload.job_id, {upload.parts.n, 1, upload.parts.dtype}, part, digest, bytes}, {});
+                 }) {}
 
 Result<UploadPlan> Uploads::create(const std::string& id, const Shape& shape, const std::string& matrix_of,
-                                   const std::string& user, const std::string& label) {
+                                   const std::string& user, const std::string& label, bool rereadable) {
   return capture([&] {
     check_job_id(id).value();
     check_label(label).value();
@@ -150,7 +158,7 @@ Result<UploadPlan> Uploads::create(const std::string& id, const Shape& shape, co
     const auto earlier = table_.peek(id);
     if (!earlier && earlier.error().code != Code::not_found) earlier.value();
     if (!earlier) limit_open_uploads(id);
-    UploadPlan plan{.job = open(id, shape, matrix_of, user, label), .resumed = earlier.ok()};
+    UploadPlan plan{.job = open(id, shape, matrix_of, user, label, rereadable), .resumed = earlier.ok()};
     // A rival may have given the upload another shape by now, and the plan is for this one.
     if (pb::Job latest = claims_.obtain(plan.job); latest.state() != pb::UPLOADING) plan.job = latest;
     if (plan.job.state() == pb::UPLOADING) plan.job.clear_reason();
@@ -179,7 +187,7 @@ void Uploads::limit_open_uploads(const std::string& id) {
 
 // Returns the job that holds the id. If that is still an upload, it now has this shape.
 pb::Job Uploads::open(const std::string& id, Shape shape, const std::string& matrix_of,
-                      const std::string& user, const std::string& label) {
+                      const std::string& user, const std::string& label, bool rereadable) {
   pb::Job fresh;
   const Status admitted = capture([&] {
     // Naming the shared matrix in the job table is what keeps it from being evicted.
@@ -201,6 +209,7 @@ pb::Job Uploads::open(const std::string& id, Shape shape, const std::string& mat
   fresh.set_id(id);
   fresh.set_user(user);
   fresh.set_label(label);
+  fresh.set_rereadable(rereadable);
   set_shape(fresh, shape);
   if (shape.matrix_dtype != fresh.matrix().dtype()) fresh.mutable_matrix()->set_dtype(shape.matrix_dtype);
   fresh.set_matrix_of(matrix_of);
@@ -210,7 +219,8 @@ pb::Job Uploads::open(const std::string& id, Shape shape, const std::string& mat
   const pb::Job holder = table_.create(fresh).value();
   // The workers share one clock, so a rival's upload may bear the same time.
   const bool is_ours = holder.timing().created_at_s() == fresh.timing().created_at_s() &&
-                       shape_of(holder) == shape && holder.matrix_of() == matrix_of;
+                       shape_of(holder) == shape && holder.matrix_of() == matrix_of &&
+                       holder.rereadable() == rereadable;
   if (holder.state() != pb::UPLOADING || is_ours) return holder;
   touch_now_and_then(id);
   claims_.check_growth(holder, fresh.claim());
@@ -242,11 +252,15 @@ Status Uploads::put_matrix_part(const Part& part, const std::string& home_site) 
     check_index(part, parts.count());
     check_part(part, parts.size(part.index), "A", parts.n, parts.first_row(part.index) * parts.n,
                parts.dtype);
-    const std::vector<Member> workers = takers(members_);
-    const std::vector<Index> homes = deal_homes(members_.workers());
-    const Member& home = workers[homes[part.index % homes.size()]];
-    put_part(part, "matrix", home_site.empty() ? home.site : home_site, home.name);
+    store_matrix_part(part, home_site);
   });
+}
+
+void Uploads::store_matrix_part(const Part& part, const std::string& home_site) {
+  const std::vector<Member> workers = takers(members_);
+  const std::vector<Index> homes = deal_homes(members_.workers());
+  const Member& home = workers[homes[part.index % homes.size()]];
+  put_part(part, "matrix", home_site.empty() ? home.site : home_site, home.name);
 }
 
 Status Uploads::put_rhs_part(const Part& part) {
@@ -260,28 +274,29 @@ Status Uploads::put_rhs_part(const Part& part) {
   });
 }
 
-void Uploads::put_part(const Part& part, const std::string& kind, const std::string& home_site,
-                       const std::string& home_worker) {
+// Returns the job once it may store more.
+pb::Job Uploads::admit_part(const std::string& id) {
   members_.quorum().check().value();
   // A hint will do to accept a part, since one too many harms nothing.
-  auto job = table_.peek(part.job_id);
-  if (!job || job->state() != pb::UPLOADING || !control::holds_room(job->claim()))
-    job = table_.get(part.job_id);
-  if (!takes_parts(job.value()))
-    throw Failure(error(Code::conflict, "job {} takes no more parts", part.job_id));
-  const store::BlockId block{bucket_for(job.value(), kind), part.index, part.digest};
-  if (job->state() == pb::UPLOADING) {
-    touch_now_and_then(part.job_id);
-    job = claims_.obtain(job.value());
-  } else if (!may_be_input_of(store_, job.value(), block)) {
-    throw Failure(taken(part.job_id));
-  }
+  auto job = table_.peek(id);
+  if (!job || job->state() != pb::UPLOADING || !control::holds_room(job->claim())) job = table_.get(id);
+  if (!takes_parts(job.value())) throw Failure(error(Code::conflict, "job {} takes no more parts", id));
+  if (job->state() != pb::UPLOADING) return job.value();
+  touch_now_and_then(id);
+  return claims_.obtain(job.value());
+}
+
+void Uploads::put_part(const Part& part, const std::string& kind, const std::string& home_site,
+                       const std::string& home_worker) {
+  const pb::Job job = admit_part(part.job_id);
+  const store::BlockId block{bucket_for(job, kind), part.index, part.digest};
+  if (job.state() != pb::UPLOADING && !may_be_input_of(store_, job, block)) throw Failure(taken(part.job_id));
 
   const auto receipt = store_.put(block, part.bytes, home_site, home_worker);
-  if (!receipt && receipt.error().code == Code::no_space) throw Failure(claims_.stall(job.value()));
+  if (!receipt && receipt.error().code == Code::no_space) throw Failure(claims_.stall(job));
   if (!receipt) throw Failure({Code::unavailable, receipt.error().message});
-  check_hoard(job.value(), part.bytes.size());
-  claims_.resume(job.value());
+  check_hoard(job, part.bytes.size());
+  claims_.resume(job);
 }
 
 // Parts with other digests or shapes lie side by side, so an upload can store more than it was charged for.
@@ -341,7 +356,8 @@ Result<pb::Job> Uploads::commit(const Submission& submission) {
     members_.quorum().check().value();
     pb::Job job = table_.get(id).value();
     if (job.state() == pb::UPLOADING && !submission.matrix_of.empty())
-      job = open(id, submission.shape, submission.matrix_of, submission.user, submission.label);
+      job = open(id, submission.shape, submission.matrix_of, submission.user, submission.label,
+                 job.rereadable());
     if (job.state() == pb::UPLOADING) {
       touch_now_and_then(id);
       job = claims_.obtain(job);
@@ -361,7 +377,7 @@ Result<pb::Job> Uploads::commit(const Submission& submission) {
 }
 
 // Returns the job that holds the id now, which may be a rival's.
-pb::Job Uploads::acknowledge(const pb::Job& upload, const Submission& submission) {
+pb::Job Uploads::acknowledge(const pb::Job& upload, Submission submission) {
   const bool shares = !submission.matrix_of.empty();
   // Here as well as at the write: a rival may name another matrix now, and this one again by then.
   if (shares && upload.matrix_of() != submission.matrix_of) throw Failure(begun_again(upload.id()));
@@ -372,7 +388,12 @@ pb::Job Uploads::acknowledge(const pb::Job& upload, const Submission& submission
   pb::Claim committed = upload.claim();
   committed.set_rhs_size(submission.shape.rhs_size());
   claims_.check_growth(upload, committed);
-  const auto secured = secure_input(store_, members_, submission, upload.matrix());
+  const auto secured = capture([&] {
+    if (!shares && !submission.matrix_parts)
+      submission.matrix_parts =
+          complete_matrix(rpc_, members_, store_, upload, submission.shape.parts()).digests;
+    return secure_input(store_, members_, submission, upload.matrix()).value();
+  });
   if (!secured) {
     // A rival's commit drops the parts that it does not name.
     const pb::Job latest = table_.get(upload.id()).value();

@@ -8,6 +8,7 @@
 #include "control/job_table.hpp"
 #include "control/membership.hpp"
 #include "node/jobs/claims.hpp"
+#include "node/jobs/completion.hpp"
 #include "node/jobs/records.hpp"
 #include "node/jobs/rescue.hpp"
 #include "node/jobs/submission.hpp"
@@ -44,12 +45,14 @@ class Uploads {
   // Of a user who is no admin and has no quota of jobs.
   static constexpr Index kMostOpenUploads = 256;
 
-  Uploads(Runtime& runtime, control::JobTable& table, control::Membership& members, store::Store& store,
-          Records& records, const Settings& settings);
+  Uploads(Runtime& runtime, Rpc& rpc, Disk& disk, control::JobTable& table, control::Membership& members,
+          store::Store& store, Records& records, const Settings& settings);
 
-  // `user` is whose turn for disk space the upload takes.
+  // `user` is whose turn for disk space the upload takes. `rereadable` is whether this sender can read its
+  // rows again.
   Result<UploadPlan> create(const std::string& id, const Shape& shape, const std::string& matrix_of = {},
-                            const std::string& user = {}, const std::string& label = {});
+                            const std::string& user = {}, const std::string& label = {},
+                            bool rereadable = false);
 
   // These fail with conflict once the job has been committed, unless it lacks this very part.
   // An empty `home_site` follows the plan.
@@ -60,20 +63,38 @@ class Uploads {
   // seen that part of A.
   Result<StoredParts> stored_parts(const std::string& id, std::optional<Index> if_begun = {});
 
+  // `body` is piece records, end to end. Returns once two workers have each on disk.
+  Status put_pieces(const UploadKey& upload, const Buffer& body);
+  // Which of the pieces with these headers this worker has not seen.
+  Result<std::vector<Index>> missing_pieces(const UploadKey& upload, const Buffer& headers);
+  // Does for a few seconds what a commit without digests begins with. If the job takes no parts, none is
+  // left.
+  Result<Completion> assemble(const std::string& id);
+  double fraction_uploaded(const pb::Job& job);
+
   // Success is the acknowledgement. Fails with corrupt if parts that it names must be sent again.
   Result<pb::Job> commit(const Submission& submission);
 
  private:
   void limit_open_uploads(const std::string& id);
   pb::Job open(const std::string& id, Shape shape, const std::string& matrix_of, const std::string& user,
-               const std::string& label);
+               const std::string& label, bool rereadable);
   pb::StoredMatrix matrix_to_share(const std::string& owner, const Shape& shape);
+  pb::Job admit_part(const std::string& id);
+  pb::Job admit_pieces(const UploadKey& upload);
+  void store_matrix_part(const Part& part, const std::string& home_site);
   void put_part(const Part& part, const std::string& kind, const std::string& home_site,
                 const std::string& home_worker);
   void check_hoard(const pb::Job& job, Bytes part_size);
   void touch_now_and_then(const std::string& id);
-  pb::Job acknowledge(const pb::Job& upload, const Submission& submission);
+  pb::Job acknowledge(const pb::Job& upload, Submission submission);
 
+  struct Arrived {
+    double fraction = 0;
+    Instant asked_at;
+  };
+
+  Rpc& rpc_;
   control::JobTable& table_;
   control::Membership& members_;
   store::Store& store_;
@@ -81,7 +102,9 @@ class Uploads {
   Claims claims_;
   const Seconds touch_interval_;
   std::map<std::string, Instant> touched_;
+  std::map<std::string, Arrived> fractions_;
   Scope scope_;
+  Assembler assembler_;  // last, since its fibers use all the rest
 };
 
 }  // namespace farsolve::node

@@ -37,7 +37,7 @@ Worker::Worker(Seams seams, NodeConfig config, Bytes memory, solve::Speed speed)
       gauge_(seams.runtime, seams.rpc, members_, seams.etcd, speed),
       unfinished_(seams.runtime, seams.rpc, members_, table_),
       records_(seams.runtime, members_, accounts_, table_, store_, unfinished_),
-      uploads_(seams.runtime, table_, members_, store_, records_, config_.settings),
+      uploads_(seams.runtime, seams.rpc, seams.disk, table_, members_, store_, records_, config_.settings),
       jobs_(table_, members_, store_, records_, unfinished_, gauge_, config_.settings),
       refinement_memory_(memory, [this] { return solver_->factor_bytes(); }),
       scope_(seams.runtime) {

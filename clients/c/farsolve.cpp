@@ -1,0 +1,291 @@
+// The C interface: it checks arguments, and turns handles into jobs and failures into codes.
+
+#pragma GCC visibility push(default)
+#include "clients/c/farsolve.h"
+#pragma GCC visibility pop
+
+#include <openssl/crypto.h>
+
+#include <cstring>
+
+#include "clients/c/open_job.hpp"
+
+namespace farsolve::c_library {
+namespace {
+
+// So that no small number, such as a variable that was never set, is a handle.
+constexpr farsolve_job kFirstHandle = 0x6661727300000001;
+constexpr Index kLargestStride = Index(1) << 38;
+
+thread_local std::string message;
+
+struct Singular {
+  std::string why;
+};
+
+void check(bool holds, const char* otherwise) {
+  if (!holds) throw Failure({Code::invalid, otherwise});
+}
+
+class Handles {
+ public:
+  // A program may exit while blocks are being sent, and those threads use OpenSSL.
+  Handles() { OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr); }
+
+  template <class Open>
+  void add(farsolve_job* handle, Open open) {
+    check(handle, "the place for the job's handle is NULL");
+    *handle = 0;
+    std::shared_ptr<OpenJob> job = open();
+    const std::lock_guard lock(mutex_);
+    jobs_[*handle = next_++] = std::move(job);
+  }
+
+  std::shared_ptr<OpenJob> operator[](farsolve_job handle) {
+    const std::lock_guard lock(mutex_);
+    return find(handle)->second;
+  }
+
+  std::shared_ptr<OpenJob> remove(farsolve_job handle) {
+    const std::lock_guard lock(mutex_);
+    return jobs_.extract(find(handle)).mapped();
+  }
+
+ private:
+  using Jobs = std::map<farsolve_job, std::shared_ptr<OpenJob>>;
+
+  Jobs::iterator find(farsolve_job handle) {
+    const auto found = jobs_.find(handle);
+    if (found != jobs_.end()) return found;
+    const bool closed = handle >= kFirstHandle && handle < next_;
+    throw Failure(
+        {Code::invalid, closed ? "the job's handle has been closed" : "that is not the handle of a job"});
+  }
+
+  std::mutex mutex_;
+  Jobs jobs_;
+  farsolve_job next_ = kFirstHandle;
+};
+
+Handles& handles() {
+  static auto* const handles = new Handles;  // never destroyed: threads may outlive main()
+  return *handles;
+}
+
+template <class Body>
+int as_code(Body body) noexcept {
+  try {
+    std::string warning;
+    if constexpr (std::is_void_v<decltype(body())>) {
+      body();
+    } else {
+      warning = body();
+    }
+    message = warning;
+    return FARSOLVE_OK;
+  } catch (const Failure& failure) {
+    message = failure.error.message;
+    return failure.error.code == Code::incomplete ? FARSOLVE_INCOMPLETE : exit_code_of(failure.error.code);
+  } catch (const Singular& singular) {
+    message = singular.why;
+    return FARSOLVE_SINGULAR;
+  } catch (const std::exception& problem) {
+    message = fmt::format("the call could not be completed: {}", problem.what());
+    return FARSOLVE_UNAVAILABLE;
+  }
+}
+
+std::string text_or_empty(const char* text) { return text ? text : ""; }
+
+Dtype dtype_of(int type) {
+  check(type == FARSOLVE_REAL || type == FARSOLVE_COMPLEX, "a type is FARSOLVE_REAL or FARSOLVE_COMPLEX");
+  return type == FARSOLVE_REAL ? pb::FLOAT64 : pb::COMPLEX128;
+}
+
+bool is_size(Index size, Index most = kLargestStride) { return size >= 0 && size <= most; }
+
+ArrayView view_of(const farsolve_array& array) {
+  const ArrayView view{static_cast<double*>(array.data),
+                       dtype_of(array.type),
+                       array.rows,
+                       array.cols,
+                       array.row_stride,
+                       array.col_stride};
+  if (!is_size(view.rows, kMaxOrder) || !is_size(view.cols, Index(1) << 26))
+    throw Failure(error(Code::invalid, "an array cannot be {} x {}", view.rows, view.cols));
+  if (view.rows == 0 || view.cols == 0) return view;
+  check(view.data, "the array's data is NULL");
+  const auto length = [](Index count, Index stride) {  // of a step; none is taken along a single line
+    check(count == 1 || (stride >= -kLargestStride && stride <= kLargestStride),
+          "the array's stride is absurd");
+    return count == 1 ? 0 : std::abs(stride);
+  };
+  const Index down = length(view.rows, view.row_stride), across = length(view.cols, view.col_stride);
+  const bool columns_apart =
+      (view.rows == 1 || down > 0) && (view.cols == 1 || across > (view.rows - 1) * down);
+  const bool rows_apart =
+      (view.cols == 1 || across > 0) && (view.rows == 1 || down / std::max<Index>(1, across) >= view.cols);
+  if (columns_apart || rows_apart) return view;
+  throw Failure(
+      error(Code::invalid,
+            "the leading dimension is too small: an array of {} x {} cannot have its rows {} and its "
+            "columns {} entries apart",
+            view.rows, view.cols, view.row_stride, view.col_stride));
+}
+
+Json solved(OpenJob& job, std::optional<Seconds> patience) {
+  const Json ended = job.wait(patience);
+  if (ended.at("state") == "solved") return ended;
+  const std::string why =
+      fmt::format("job {} {}: {}", job.id(), ended.at("state") == "failed" ? "failed" : "was cancelled",
+                  ended.at("reason").get<std::string>());
+  const Json& attempts = ended.at("attempts");
+  if (ended.at("state") == "failed" && !attempts.empty() && attempts.back().at("outcome") == "singular")
+    throw Singular{why};
+  throw Failure({Code::failed, why});
+}
+
+std::string field_of(OpenJob& job, const std::string& field) {
+  if (field == "id") return job.id();
+  const Json status = job.status();
+  if (field.empty()) return client::encode(status);
+  if (!status.contains(field)) throw Failure(error(Code::invalid, "a job's status has no field '{}'", field));
+  return status[field].is_string() ? status[field].get<std::string>() : client::encode(status[field]);
+}
+
+}  // namespace
+}  // namespace farsolve::c_library
+
+using namespace farsolve;
+using namespace farsolve::c_library;
+
+const char* farsolve_message() { return message.c_str(); }
+
+farsolve_array farsolve_row_major(int type, const void* data, int64_t rows, int64_t cols, int64_t ld) {
+  return {const_cast<void*>(data), rows, cols, std::max<int64_t>(ld, 0), 1, type};
+}
+
+farsolve_array farsolve_col_major(int type, const void* data, int64_t rows, int64_t cols, int64_t ld) {
+  return {const_cast<void*>(data), rows, cols, 1, std::max<int64_t>(ld, 0), type};
+}
+
+farsolve_array farsolve_vector(int type, const void* data, int64_t rows) {
+  return farsolve_col_major(type, data, rows, 1, rows);
+}
+
+int farsolve_open(const char* id, int64_t n, int type, farsolve_job* job) {
+  return as_code([&] {
+    handles().add(job, [&] {
+      check(n >= 1, "n must be at least 1");
+      return OpenJob::for_upload(text_or_empty(id), {n, dtype_of(type)});
+    });
+  });
+}
+
+int farsolve_open_on(const char* id, const char* matrix_of, farsolve_job* job) {
+  return as_code([&] {
+    handles().add(job, [&] {
+      check(matrix_of && *matrix_of, "give the id of the job that has the matrix");
+      return OpenJob::on_matrix_of(text_or_empty(id), matrix_of);
+    });
+  });
+}
+
+int farsolve_attach(const char* id, farsolve_job* job) {
+  return as_code([&] {
+    handles().add(job, [&] {
+      check(id && *id, "give the id of the job to attach to");
+      return OpenJob::existing(id);
+    });
+  });
+}
+
+int farsolve_close(farsolve_job job) {
+  return as_code([&] { handles().remove(job)->flush(); });
+}
+
+int farsolve_put(farsolve_job job, int64_t first_row, int64_t first_col, farsolve_array block) {
+  return as_code([&] {
+    handles()[job]->put(StridedRange::consecutive(first_row, block.rows),
+                        StridedRange::consecutive(first_col, block.cols), view_of(block));
+  });
+}
+
+int farsolve_put_cyclic(farsolve_job job, int64_t first_row, int64_t first_col, int64_t tile_rows,
+                        int64_t tile_cols, int64_t grid_rows, int64_t grid_cols, farsolve_array local) {
+  return as_code([&] {
+    const auto dealt = [](Index first, Index count, Index tile, Index grid) {
+      check(tile >= 1 && grid >= 1, "a tile and a grid have at least one row and one column");
+      tile = std::min(tile, kMaxOrder);  // a larger one is the whole matrix too
+      return StridedRange{first, count, tile, std::min(tile * std::min(grid, kMaxOrder), kMaxOrder)};
+    };
+    handles()[job]->put(dealt(first_row, local.rows, tile_rows, grid_rows),
+                        dealt(first_col, local.cols, tile_cols, grid_cols), view_of(local));
+  });
+}
+
+int farsolve_fill(farsolve_job job, int64_t first_row, int64_t first_col, int64_t rows, int64_t cols,
+                  int order, farsolve_callback callback, void* context) {
+  const auto compute = [=](Index row, const ArrayView& block) {
+    const int type = block.dtype == pb::FLOAT64 ? FARSOLVE_REAL : FARSOLVE_COMPLEX;
+    const int outcome =
+        callback(context, row, first_col,
+                 {block.data, block.rows, block.cols, block.row_stride, block.col_stride, type});
+    if (outcome == 0) return;
+    throw Failure(error(Code::invalid, "the callback returned {} for rows {}-{} (counting from 0)", outcome,
+                        row, row + block.rows - 1));
+  };
+  return as_code([&] {
+    check(callback, "the callback is NULL");
+    check(order == FARSOLVE_ROW_MAJOR || order == FARSOLVE_COL_MAJOR,
+          "an order is FARSOLVE_ROW_MAJOR or FARSOLVE_COL_MAJOR");
+    handles()[job]->fill({first_row, first_col, rows, cols, order == FARSOLVE_COL_MAJOR, compute});
+  });
+}
+
+int farsolve_flush(farsolve_job job) {
+  return as_code([&] { handles()[job]->flush(); });
+}
+
+int farsolve_set(farsolve_job job, const char* option, const char* value) {
+  return as_code([&] { handles()[job]->set(text_or_empty(option), text_or_empty(value)); });
+}
+
+int farsolve_commit(farsolve_job job, farsolve_array b) {
+  return as_code([&] { handles()[job]->commit(view_of(b)); });
+}
+
+int farsolve_wait(farsolve_job job, double seconds) {
+  return as_code(
+      [&] { solved(*handles()[job], seconds >= 0 ? std::optional(Seconds(seconds)) : std::nullopt); });
+}
+
+int farsolve_result(farsolve_job job, farsolve_array x) {
+  return as_code([&] {
+    const std::shared_ptr<OpenJob> open = handles()[job];
+    const ArrayView view = view_of(x);
+    const Json status = solved(*open, {});
+    open->download(status, view);
+    return status.at("warning").get<std::string>();
+  });
+}
+
+int farsolve_get(farsolve_job job, const char* field, char* text, size_t capacity) {
+  return as_code([&] {
+    check(text && capacity > 0, "there is no place for the text");
+    text[0] = '\0';
+    const std::string value = field_of(*handles()[job], text_or_empty(field));
+    if (value.size() >= capacity)
+      throw Failure(
+          error(Code::invalid, "the text needs {} bytes, and has room for {}", value.size() + 1, capacity));
+    std::memcpy(text, value.c_str(), value.size() + 1);
+  });
+}
+
+int farsolve_cancel(farsolve_job job) {
+  return as_code([&] { handles()[job]->end("POST", "/cancel"); });
+}
+
+int farsolve_delete(farsolve_job job) {
+  return as_code([&] { handles()[job]->end("DELETE", ""); });
+}

@@ -1,0 +1,116 @@
+/* farsolve: solves very large dense systems Ax = b on a cluster, which $FARSOLVE_CONFIG names.
+ *
+ * A program opens a job, hands over A in blocks, commits it with b, and gets x. Many processes may open the
+ * same id and each hand over some of A, in any layout and order. Each then flushes or closes, and one
+ * commits.
+ *
+ * Every function may be called from any thread. Rows and columns count from 0. An open job holds at most
+ * 256 MB, and no pointer to the caller's data except a callback's. */
+#ifndef FARSOLVE_H
+#define FARSOLVE_H
+
+#include <stddef.h>
+#include <stdint.h>
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+
+/* What functions return. Up to 5, these are the exit codes of the farsolve command. */
+enum {
+  FARSOLVE_OK = 0,
+  FARSOLVE_FAILED = 1,      /* the job failed or was cancelled */
+  FARSOLVE_INVALID = 2,     /* a bad handle, size or number, or a job too large for the cluster */
+  FARSOLVE_UNAVAILABLE = 3, /* the cluster is out of reach, or the job has not ended: repeat the call */
+  FARSOLVE_CONFLICT = 4,    /* the id is taken by different numbers */
+  FARSOLVE_NOT_FOUND = 5,   /* no such job, or not allowed */
+  FARSOLVE_INCOMPLETE = 6,  /* entries of A are missing: hand them over, and commit again */
+  FARSOLVE_SINGULAR = 7     /* the job failed because A is numerically singular */
+};
+
+/* The sentence that goes with this thread's latest call, valid until its next. After a success it is empty,
+ * except that farsolve_result() warns here if few of x's digits can be trusted. */
+const char* farsolve_message(void);
+
+/* An entry is a double, or two: as in double complex and std::complex<double>. */
+enum { FARSOLVE_REAL = 1, FARSOLVE_COMPLEX = 2 };
+/* As in CBLAS. */
+enum { FARSOLVE_ROW_MAJOR = 101, FARSOLVE_COL_MAJOR = 102 };
+
+/* Entry (i, j) is entry number i * row_stride + j * col_stride from `data` on. */
+typedef struct {
+  void* data;
+  int64_t rows, cols;
+  int64_t row_stride, col_stride;
+  int type;
+} farsolve_array;
+
+/* These describe memory with the leading dimension `ld`. Only farsolve_result() writes to an array. */
+farsolve_array farsolve_row_major(int type, const void* data, int64_t rows, int64_t cols, int64_t ld);
+farsolve_array farsolve_col_major(int type, const void* data, int64_t rows, int64_t cols, int64_t ld);
+farsolve_array farsolve_vector(int type, const void* data, int64_t rows);
+
+/* 0 is never a job, and a closed handle is never used again. */
+typedef int64_t farsolve_job;
+
+/* Begins or resumes the upload of an n x n matrix: what the cluster has is not sent again. Without an id
+ * (NULL or ""), one is made up. Waits while the cluster's disks are short. */
+int farsolve_open(const char* id, int64_t n, int type, farsolve_job* job);
+/* A job for new right-hand sides on the stored matrix of another. It takes no blocks. */
+int farsolve_open_on(const char* id, const char* matrix_of, farsolve_job* job);
+/* A job that exists, to wait for it or to get its x. */
+int farsolve_attach(const char* id, farsolve_job* job);
+/* Flushes a job that has not been committed, and frees the handle even if that fails. The job stays. */
+int farsolve_close(farsolve_job job);
+
+/* Hands over the block of A that begins at (first_row, first_col). It is copied, and sent in the background.
+ * Blocks may overlap where their numbers are the same. A block with a NaN or an infinity is refused whole. */
+int farsolve_put(farsolve_job job, int64_t first_row, int64_t first_col, farsolve_array block);
+/* The same for one process's share of a block-cyclic matrix, in tiles of tile_rows x tile_cols on a grid of
+ * grid_rows x grid_cols processes. Its first tile begins at (first_row, first_col): in ScaLAPACK's terms, at
+ * (MYROW * MB, MYCOL * NB). */
+int farsolve_put_cyclic(farsolve_job job, int64_t first_row, int64_t first_col, int64_t tile_rows,
+                        int64_t tile_cols, int64_t grid_rows, int64_t grid_cols, farsolve_array local);
+
+/* Writes the entries of A from (first_row, first_col) on to `block`, and returns 0. Anything else stops it.
+ */
+typedef int (*farsolve_callback)(void* context, int64_t first_row, int64_t first_col, farsolve_array block);
+/* Hands over rows x cols entries of A by asking for them, a few rows at a time, in a dense block of the given
+ * order. farsolve_commit() asks again for those that the cluster has lost, so the context must last until
+ * then. The callback runs only in the thread that made one of these two calls. */
+int farsolve_fill(farsolve_job job, int64_t first_row, int64_t first_col, int64_t rows, int64_t cols,
+                  int order, farsolve_callback callback, void* context);
+
+/* Returns once the cluster has all that this handle was given. */
+int farsolve_flush(farsolve_job job);
+
+/* Sets an option for the commit:
+ *   method       auto, low-rank or dense
+ *   precision    auto or fp64
+ *   panel_width  columns per step; by default the service chooses
+ *   transpose    N for A x = b, T for A^T x = b, or C for A^H x = b
+ *   label        your own words for the job */
+int farsolve_set(farsolve_job job, const char* option, const char* value);
+/* Flushes, adds b, which has a column for each right-hand side, and returns once the job is acknowledged.
+ * From then on it cannot be lost. A gap in A, or an overlap with different numbers, is named by rows and
+ * columns. */
+int farsolve_commit(farsolve_job job, farsolve_array b);
+
+/* Waits until the job has ended, through any outage, and returns FARSOLVE_OK if it is solved. After about
+ * `seconds`, unless that is negative, it gives up with FARSOLVE_UNAVAILABLE. */
+int farsolve_wait(farsolve_job job, double seconds);
+/* Waits, and writes x, which has b's shape and is complex if A or b is. x may be b's memory. */
+int farsolve_result(farsolve_job job, farsolve_array x);
+
+/* Copies a field of the job's status, such as id, state or backward_error, as text. Without a field (NULL or
+ * ""), it is the whole status in JSON. */
+int farsolve_get(farsolve_job job, const char* field, char* text, size_t capacity);
+int farsolve_cancel(farsolve_job job);
+/* Drops the job's data and result. Its id stays taken. */
+int farsolve_delete(farsolve_job job);
+
+#ifdef __cplusplus
+}
+#endif
+
+#endif

@@ -1,0 +1,210 @@
+#include "clients/c/open_job.hpp"
+
+#include <charconv>
+#include <cstring>
+
+#include "client/jobs.hpp"
+#include "core/label.hpp"
+
+namespace farsolve::c_library {
+namespace {
+
+// A callback is asked for this much at a time, or for one row. All threads' blocks take at most kFillMemory.
+constexpr Bytes kFillSize = kMiB, kFillMemory = 32 * kMiB;
+constexpr Bytes kRhsMemory = 64 * kMiB;
+// How often a commit asks the callbacks again, as long as that changes what is missing.
+constexpr int kMostRefills = 5;
+constexpr Seconds kPollInterval{2};
+
+template <class... Args>
+[[noreturn]] void refuse(fmt::format_string<Args...> sentence, Args&&... args) {
+  throw Failure(error(Code::invalid, sentence, std::forward<Args>(args)...));
+}
+
+const char* kind_of(Dtype dtype) { return dtype == pb::COMPLEX128 ? "complex" : "real"; }
+
+}  // namespace
+
+OpenJob::OpenJob(const std::string& id)
+    : id_(id.empty() ? client::generate_job_id() : id),
+      cluster_(client::read_endpoints(client::config_file()).value(),
+               client::read_login(client::config_file()).value(), client::Failover::Reach::any_worker),
+      submission_{.id = id_, .memory = kRhsMemory} {}
+
+std::shared_ptr<OpenJob> OpenJob::for_upload(const std::string& id, MatrixParts matrix) {
+  const auto job = std::make_shared<OpenJob>(id);
+  job->blocks_.emplace(job->cluster_, job->id_,
+                       Json{{"n", matrix.n}, {"dtype", name_of(matrix.dtype)}, {"rereadable", true}});
+  job->fill_buffers_.emplace(kFillMemory / std::max(kFillSize, matrix.row_size()));
+  job->takes_blocks_ = true;
+  return job;
+}
+
+std::shared_ptr<OpenJob> OpenJob::on_matrix_of(const std::string& id, const std::string& owner) {
+  const auto job = std::make_shared<OpenJob>(id);
+  client::status(job->cluster_, owner).value();
+  job->submission_.matrix_of = owner;
+  return job;
+}
+
+std::shared_ptr<OpenJob> OpenJob::existing(const std::string& id) {
+  const auto job = std::make_shared<OpenJob>(id);
+  job->status();
+  return job;
+}
+
+client::BlockUpload& OpenJob::blocks() {
+  if (!blocks_) refuse("job {} takes no blocks, since it was not opened by farsolve_open", id_);
+  if (!takes_blocks_) throw Failure(client::takes_no_more(id_));
+  return *blocks_;
+}
+
+void OpenJob::check_place(const StridedRange& rows, const StridedRange& columns) {
+  const Index n = blocks().cut().n;
+  if (rows.fit(n) && columns.fit(n)) return;
+  refuse("a block of {} x {} from row {}, column {} on (counting from 0) does not fit in A, which is {} x {}",
+         rows.count, columns.count, rows.first, columns.first, n, n);
+}
+
+void OpenJob::put(const StridedRange& rows, const StridedRange& columns, const ArrayView& block) {
+  if (const Dtype dtype = blocks().cut().dtype; block.dtype != dtype)
+    refuse("the block is {}, and A is {}", kind_of(block.dtype), kind_of(dtype));
+  if (block.rows == 0 || block.cols == 0) return;
+  check_place(rows, columns);
+  blocks().declare_not_rereadable();
+  blocks().put(rows, columns, block);
+}
+
+void OpenJob::fill(const Fill& fill) {
+  const Index n = blocks().cut().n;
+  if (fill.rows == 0 || fill.cols == 0) return;
+  check_place(StridedRange::consecutive(fill.first_row, fill.rows),
+              StridedRange::consecutive(fill.first_col, fill.cols));
+  // The rest may be another process's, which a commit cannot ask.
+  if (fill.rows < n || fill.cols < n) blocks().declare_not_rereadable();
+  compute_and_put(fill, fill.first_row, fill.first_row + fill.rows);
+  const std::lock_guard lock(mutex_);
+  fills_.push_back(fill);
+}
+
+void OpenJob::compute_and_put(const Fill& fill, Index first_row, Index end_row) {
+  const MatrixParts& cut = blocks().cut();
+  Index height = std::max<Index>(1, kFillSize / (fill.cols * entry_bytes(cut.dtype)));
+  if (height > cut.rows_per_part()) height -= height % cut.rows_per_part();
+  for (Index row = first_row, rows; row < end_row; row += rows) {
+    rows = std::min(height - row % height, end_row - row);
+    fill_buffers_->acquire();
+    const std::shared_ptr<void> release(nullptr, [this](void*) { fill_buffers_->release(); });
+    // What the callback leaves out is refused, and never taken for a number.
+    std::vector<double> numbers(rows * fill.cols * numbers_per_entry(cut.dtype), std::nan(""));
+    const ArrayView block{numbers.data(),
+                          cut.dtype,
+                          rows,
+                          fill.cols,
+                          fill.by_columns ? 1 : fill.cols,
+                          fill.by_columns ? rows : 1};
+    fill.compute(row, block);
+    blocks().put(StridedRange::consecutive(row, rows), StridedRange::consecutive(fill.first_col, fill.cols),
+                 block);
+  }
+}
+
+void OpenJob::fill_again() {
+  const MatrixParts& cut = blocks().cut();
+  const std::vector<bool> stored = blocks().stored_parts();
+  const std::vector<Fill> fills = (std::lock_guard(mutex_), fills_);
+  for (Index part = 0; part < cut.count(); ++part) {
+    if (stored[part]) continue;
+    for (const Fill& fill : fills) {
+      compute_and_put(fill, std::max(fill.first_row, cut.first_row(part)),
+                      std::min(fill.first_row + fill.rows, cut.first_row(part + 1)));
+    }
+  }
+}
+
+void OpenJob::flush() {
+  if (takes_blocks_) blocks_->flush();
+}
+
+void OpenJob::set(std::string_view option, const std::string& value) {
+  const std::lock_guard lock(mutex_);
+  if (option == "method") {
+    if (value != "auto" && value != "low-rank" && value != "dense")
+      refuse("method is auto, low-rank or dense, and not '{}'", value);
+    submission_.method = value;
+  } else if (option == "precision") {
+    if (value != "auto" && value != "fp64") refuse("precision is auto or fp64, and not '{}'", value);
+    submission_.fp64_only = value == "fp64";
+  } else if (option == "panel_width") {
+    Index width = 0;
+    const char* const end = value.data() + value.size();
+    if (std::from_chars(value.data(), end, width).ptr != end || width < 1)
+      refuse("panel_width is a whole number from 1 on, and not '{}'", value);
+    submission_.panel_width = width;
+  } else if (option == "transpose") {
+    if (value != "N" && value != "T" && value != "C") refuse("transpose is N, T or C, and not '{}'", value);
+    submission_.transpose = value != "N";
+    submission_.conjugate = value == "C";
+  } else if (option == "label") {
+    check_label(value).value();
+    submission_.label = value;
+  } else {
+    refuse("there is no option '{}'; there are method, precision, panel_width, transpose and label", option);
+  }
+}
+
+void OpenJob::commit(const ArrayView& b) {
+  if (b.rows == 0 || b.cols == 0) refuse("b is empty: it is {} x {}", b.rows, b.cols);
+  const client::ViewedRows rhs(b);
+  client::Submission submission = (std::lock_guard(mutex_), submission_);
+  submission.rhs = &rhs;
+  std::string missing;
+  for (int refills = 0;; ++refills, fill_again()) {
+    flush();
+    if (blocks_) submission.matrix_parts = blocks_->digests();
+    const auto job = client::submit(cluster_, submission, {});
+    if (job) break;
+    const bool worth_asking = job.error().code == Code::incomplete && refills < kMostRefills &&
+                              std::exchange(missing, job.error().message) != job.error().message &&
+                              (std::lock_guard(mutex_), !fills_.empty());
+    if (!worth_asking) throw Failure(job.error());
+  }
+  takes_blocks_ = false;
+}
+
+Json OpenJob::status() { return client::status(cluster_, id_).value(); }
+
+Json OpenJob::wait(std::optional<Seconds> patience) {
+  const Instant deadline = patience ? Instant(std::chrono::steady_clock::now()) + *patience : Instant::max();
+  const auto refuse_own_upload = [&](const Json& job) {
+    if (takes_blocks_ && job.at("state") == "uploading" && !patience)
+      refuse("job {} has not been committed; to wait for another process's commit, use farsolve_attach", id_);
+  };
+  return client::wait_until_ended(cluster_, id_, kPollInterval, refuse_own_upload, deadline).value();
+}
+
+void OpenJob::download(const Json& solved, const ArrayView& x) {
+  const std::vector<Index> shape = client::result_shape(solved);
+  const Index cols = shape.size() == 2 ? shape[1] : 1;
+  if (const Dtype dtype = client::result_dtype(solved);
+      x.rows != shape[0] || x.cols != cols || x.dtype != dtype) {
+    refuse("x is {} and {} x {}, and the array for it is {} and {} x {}", kind_of(dtype), shape[0], cols,
+           kind_of(x.dtype), x.rows, x.cols);
+  }
+  const Bytes each = entry_bytes(x.dtype);
+  client::stream_result(cluster_, solved, [&](Bytes offset, std::string_view bytes) {
+    if (offset + std::ssize(bytes) > x.size()) throw Failure(client::unexpected_reply());
+    for (Bytes size; !bytes.empty(); offset += size, bytes.remove_prefix(size)) {
+      size = std::min<Bytes>(each - offset % each, std::ssize(bytes));
+      char* const entry = reinterpret_cast<char*>(x.at(offset / each / cols, offset / each % cols));
+      std::memcpy(entry + offset % each, bytes.data(), size);
+    }
+  }).value();
+}
+
+void OpenJob::end(const std::string& method, const std::string& path) {
+  cluster_.call({method, client::job_path(id_) + path}).value();
+  takes_blocks_ = false;
+}
+
+}  // namespace farsolve::c_library

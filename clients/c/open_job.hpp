@@ -1,0 +1,61 @@
+#pragma once
+
+#include <semaphore>
+
+#include "client/block_upload.hpp"
+
+namespace farsolve::c_library {
+
+using client::ArrayView;
+using client::Json;
+
+// Entries of A that the caller computes on demand.
+struct Fill {
+  Index first_row, first_col, rows, cols;
+  bool by_columns;
+  std::function<void(Index first_row, const ArrayView& block)> compute;
+};
+
+// What a handle of the C library stands for. Any number of threads may call it. Calls throw Failure.
+class OpenJob {
+ public:
+  // An empty id is made up.
+  static std::shared_ptr<OpenJob> for_upload(const std::string& id, MatrixParts matrix);
+  static std::shared_ptr<OpenJob> on_matrix_of(const std::string& id, const std::string& owner);
+  static std::shared_ptr<OpenJob> existing(const std::string& id);
+  explicit OpenJob(const std::string& id);
+
+  const std::string& id() const { return id_; }
+
+  void put(const StridedRange& rows, const StridedRange& columns, const ArrayView& block);
+  void fill(const Fill& fill);
+  // Does nothing if the job takes no blocks.
+  void flush();
+  void set(std::string_view option, const std::string& value);
+  void commit(const ArrayView& b);
+
+  Json status();
+  // Returns the job once it has ended.
+  Json wait(std::optional<Seconds> patience);
+  void download(const Json& solved, const ArrayView& x);
+  // POST /cancel, say.
+  void end(const std::string& method, const std::string& path);
+
+ private:
+  client::BlockUpload& blocks();
+  void check_place(const StridedRange& rows, const StridedRange& columns);
+  void compute_and_put(const Fill& fill, Index first_row, Index end_row);
+  void fill_again();
+
+  const std::string id_;
+  client::Failover cluster_;
+  std::optional<client::BlockUpload> blocks_;
+  std::optional<std::counting_semaphore<>> fill_buffers_;
+  std::atomic<bool> takes_blocks_ = false;
+
+  std::mutex mutex_;
+  client::Submission submission_;
+  std::vector<Fill> fills_;
+};
+
+}  // namespace farsolve::c_library

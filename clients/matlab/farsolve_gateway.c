@@ -1,0 +1,66 @@
+/* The way from farsolve.m into the C library: [code, message, value] = farsolve_gateway(function, ...).
+ *
+ * Numbers are real arrays in which a complex entry takes two rows, so it does not matter how MATLAB or Octave
+ * store complex ones. */
+#include <farsolve.h>
+#include <string.h>
+
+#include "mex.h"
+
+enum { kLongestStatus = 1 << 20 };
+
+static const mxArray** arguments;
+static int argument_count;
+
+static const mxArray* argument(int i, mxClassID class_id) {
+  if (i >= argument_count || mxGetClassID(arguments[i]) != class_id || mxIsComplex(arguments[i]) ||
+      mxIsSparse(arguments[i]) || (class_id == mxINT64_CLASS && mxIsEmpty(arguments[i]))) {
+    mexErrMsgIdAndTxt("farsolve:invalid", "argument %d is missing or of the wrong class", i + 1);
+  }
+  return arguments[i];
+}
+
+static const char* text(int i) { return mxArrayToString(argument(i, mxCHAR_CLASS)); }
+static int64_t integer(int i) { return *(const int64_t*)mxGetData(argument(i, mxINT64_CLASS)); }
+
+static farsolve_array entries_in(const mxArray* numbers, int64_t type) {
+  const int64_t rows = (int64_t)mxGetM(numbers) / (type == FARSOLVE_COMPLEX ? 2 : 1);
+  return farsolve_col_major((int)type, mxGetData(numbers), rows, (int64_t)mxGetN(numbers), rows);
+}
+
+static int call(const char* name, mxArray** value) {
+  if (!strcmp(name, "open") || !strcmp(name, "open_on")) {
+    *value = mxCreateNumericMatrix(1, 1, mxINT64_CLASS, mxREAL);
+    farsolve_job* job = mxGetData(*value);
+    return !strcmp(name, "open") ? farsolve_open(text(1), integer(2), (int)integer(3), job)
+                                 : farsolve_open_on(text(1), text(2), job);
+  }
+  const farsolve_job job = integer(1);
+  if (!strcmp(name, "set")) return farsolve_set(job, text(2), text(3));
+  if (!strcmp(name, "put"))
+    return farsolve_put(job, integer(4), 0, entries_in(argument(2, mxDOUBLE_CLASS), integer(3)));
+  if (!strcmp(name, "commit"))
+    return farsolve_commit(job, entries_in(argument(2, mxDOUBLE_CLASS), integer(3)));
+  if (!strcmp(name, "wait")) return farsolve_wait(job, (double)integer(2));
+  if (!strcmp(name, "delete")) return farsolve_delete(job);
+  if (!strcmp(name, "close")) return farsolve_close(job);
+  if (!strcmp(name, "result")) {
+    *value = mxCreateDoubleMatrix((mwSize)integer(2), (mwSize)integer(3), mxREAL);
+    return farsolve_result(job, entries_in(*value, integer(4)));
+  }
+  if (strcmp(name, "get")) mexErrMsgIdAndTxt("farsolve:invalid", "there is no function %s", name);
+  char* field = mxMalloc(kLongestStatus);
+  const int code = farsolve_get(job, text(2), field, kLongestStatus);
+  *value = mxCreateString(field);
+  return code;
+}
+
+void mexFunction(int output_count, mxArray* outputs[], int input_count, const mxArray* inputs[]) {
+  if (output_count != 3) mexErrMsgIdAndTxt("farsolve:invalid", "call farsolve instead");
+  arguments = inputs;
+  argument_count = input_count;
+  mxArray* value = NULL;
+  outputs[0] = mxCreateDoubleScalar(call(text(0), &value));
+  outputs[1] = mxCreateString(farsolve_message());
+  outputs[2] = value ? value : mxCreateDoubleMatrix(0, 0, mxREAL);
+}

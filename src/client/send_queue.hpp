@@ -1,0 +1,50 @@
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <functional>
+#include <mutex>
+#include <thread>
+#include <vector>
+
+#include "core/error.hpp"
+#include "core/units.hpp"
+
+namespace farsolve::client {
+
+// Runs sends in the background, as many at once as fit in some memory. One thread at a time may call it.
+//
+// A send that fails is kept, since it may hold the only copy of its numbers. All sending then stops until a
+// call has thrown that Failure, and begins again with the next call.
+class SendQueue {
+ public:
+  explicit SendQueue(Bytes memory) : memory_(memory) {}
+  // Drops the sends that have not begun, and waits for the others.
+  ~SendQueue();
+
+  void await_room(Bytes size);
+  // `send` holds `size` bytes, for which there is room.
+  void add(Bytes size, std::function<void()> send);
+  void drain() { await_room(memory_); }
+
+ private:
+  struct Send {
+    Bytes size;
+    std::function<void()> run;
+  };
+  enum class State { sending, failed, failure_reported, closing };
+
+  void work();
+
+  const Bytes memory_;
+  std::mutex mutex_;
+  std::condition_variable work_came_, work_ended_;
+  std::deque<Send> waiting_;
+  Bytes held_ = 0;
+  Index unfinished_ = 0;
+  State state_ = State::sending;
+  Status failure_;
+  std::vector<std::jthread> threads_;
+};
+
+}  // namespace farsolve::client

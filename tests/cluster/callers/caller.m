@@ -1,0 +1,32 @@
+% What farsolve.m does beyond the example.
+n = 90;
+A = randn(n) + 1i * randn(n);
+b = randn(n, 3);
+[x, job] = farsolve(A, b, 'precision', 'fp64', 'panel_width', 16, 'label', 'from Octave');
+assert(x, A \ b, 1e-9);
+assert(job.label, 'from Octave');
+assert(job.attempts(1).panel_width, 16);
+assert(farsolve(job.id, b, 'transpose', 'C'), A' \ b, 1e-9);
+assert(farsolve(A, b, 'id', job.id), x);
+
+R = single(real(A));
+assert(farsolve(@(rows) R(rows, :), 1i * b(:, 1), 'transpose', 'T'), double(R).' \ (1i * b(:, 1)), 1e-9);
+
+spoiled = A;
+spoiled(5, 7) = NaN;
+refusals = {{ones(n), b}, 'farsolve:singular', 'singular'
+            {spoiled, b}, 'farsolve:invalid', 'NaN at row 4, column 6'
+            {A(:, 2:end), b}, 'farsolve:invalid', '90 x 90'
+            {A, b, 'precison', 'fp64'}, 'farsolve:invalid', 'no option'
+            {2 * A, b, 'id', job.id}, 'farsolve:conflict', 'different data'
+            {'nobody', b}, 'farsolve:not_found', 'nobody'};
+for k = 1:rows(refusals)
+  problem = struct('identifier', '', 'message', '');
+  try
+    farsolve(refusals{k, 1}{:});
+  catch problem
+  end
+  assert(problem.identifier, refusals{k, 2});
+  assert(~isempty(strfind(problem.message, refusals{k, 3})), problem.message);
+end
+disp('all is well');

@@ -1,0 +1,70 @@
+! What the Fortran module adds to the C library: sections, callbacks, strings, and `info`.
+module system
+  implicit none
+  integer, parameter :: n = 70, dp = kind(1d0)
+  complex(dp) :: a(n, n)
+contains
+  subroutine complex_entries(first_row, first_col, block)
+    integer, intent(in) :: first_row, first_col
+    complex(dp), intent(out) :: block(:, :)
+    block = a(first_row:first_row + size(block, 1) - 1, first_col:first_col + size(block, 2) - 1)
+  end subroutine
+
+  subroutine real_entries(first_row, first_col, block)
+    integer, intent(in) :: first_row, first_col
+    real(dp), intent(out) :: block(:, :)
+    block = real(a(first_row:first_row + size(block, 1) - 1, first_col:first_col + size(block, 2) - 1))
+  end subroutine
+end module
+
+program caller
+  use farsolve
+  use system
+  implicit none
+  type(farsolve_job) :: job, adjoint
+  complex(dp) :: b(n, 2), x(n + 5, 2)
+  real(dp) :: re(n, n), im(n, n), y(n)
+  character(60) :: id, label
+  integer :: info
+
+  call random_number(re)
+  call random_number(im)
+  a = cmplx(re, im, dp)
+  b = a(:, 1:2)*a(:, 3:4)
+
+  call farsolve_open(job, "", n, FARSOLVE_COMPLEX)
+  call farsolve_put(job, 1, 1, a(:, 1))
+  call farsolve_put(job, 1, 2, a(1:1, 2:30))
+  call farsolve_put_cyclic(job, 2, 2, [1, 29], [2, 1], a(2::2, 2:30))
+  call farsolve_put_cyclic(job, 3, 2, [1, 29], [2, 1], a(3::2, 2:30))
+  call farsolve_commit(job, b, info)
+  if (info /= FARSOLVE_INCOMPLETE .or. index(farsolve_message(), "columns 30-69") == 0) error stop "a gap"
+  call farsolve_fill_real(job, 1, 31, n, 40, real_entries, info)
+  if (info /= FARSOLVE_INVALID) error stop "a real callback for a complex matrix"
+  call farsolve_fill_complex(job, 1, 31, n, 40, complex_entries)
+  call farsolve_set(job, "label", "from Fortran   ")
+  call farsolve_commit(job, b)
+  call farsolve_wait(job)
+  call farsolve_result(job, x(n:1:-1, :))
+  if (maxval(abs(matmul(a, x(n:1:-1, :)) - b)) > 1d-11) error stop "a wrong x"
+  call farsolve_get(job, "label", label)
+  if (label /= "from Fortran") error stop "a wrong label"
+
+  call farsolve_get(job, "id", id)
+  call farsolve_open_on(adjoint, "", id)
+  call farsolve_set(adjoint, "transpose", "C")
+  call farsolve_commit(adjoint, b(:, 1))
+  call farsolve_result(adjoint, x(:n, 1))
+  if (maxval(abs(matmul(conjg(transpose(a)), x(:n, 1)) - b(:, 1))) > 1d-11) error stop "a wrong adjoint"
+  call farsolve_close(adjoint)
+  call farsolve_close(job)
+
+  call farsolve_open(job, "", n, FARSOLVE_REAL)
+  call farsolve_fill_real(job, 1, 1, n, n, real_entries)
+  call farsolve_commit(job, im(1, :))
+  call farsolve_result(job, y)
+  if (maxval(abs(matmul(re, y) - im(1, :))) > 1d-11) error stop "a wrong real x"
+  call farsolve_close(job)
+  print "(a)", "all is well"
+  call farsolve_flush(job)  ! stops the program
+end program

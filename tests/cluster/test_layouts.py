@@ -1,0 +1,337 @@
+"""Matrices that come in any layout: through the C library, from files of some rows, and from pipes."""
+
+import ctypes
+import io
+import itertools
+import os
+import subprocess
+import sys
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any
+
+import c_library as c
+import numpy as np
+import pytest
+from common import NewCluster, new_id, wait_until_it_serves
+
+import farsolve
+from farsolve_lab import Cluster, System, program
+from farsolve_lab.system import Array
+
+N, RANKS = 333, 6
+pytestmark = pytest.mark.usefixtures("configured")
+
+
+def random_system(dtype: type = float, n: int = N) -> tuple[Array, Array]:
+    numbers = np.random.default_rng().standard_normal((2, n, n + 2))
+    both = numbers[0] + 1j * numbers[1] if dtype is complex else numbers[0]
+    return both[:, :n], both[:, n:]
+
+
+def assert_solves(x: Array, a: Array, b: Array) -> None:
+    np.testing.assert_allclose(a @ x, b, rtol=0, atol=1e-9)
+
+
+@contextmanager
+def refused(code: int, complaint: str) -> Iterator[None]:
+    with pytest.raises(c.Refusal, match=f"^{code}: .*{complaint}"):
+        yield
+
+
+def share(rank: int) -> slice:
+    return slice(N * rank // RANKS, N * (rank + 1) // RANKS)
+
+
+def row_ranges(job: c.Job, a: Array, rank: int) -> None:
+    job.put(share(rank).start, 0, a[share(rank)])
+
+
+def column_ranges(job: c.Job, a: Array, rank: int) -> None:
+    job.put(0, share(rank).start, np.asfortranarray(a)[:, share(rank)])
+
+
+def block_cyclic(job: c.Job, a: Array, rank: int) -> None:
+    row, column = divmod(rank, 3)
+    local = a[np.arange(N) // 16 % 2 == row][:, np.arange(N) // 7 % 3 == column]
+    job.put_cyclic(16 * row, 7 * column, 16, 7, 2, 3, np.asfortranarray(local))
+
+
+def tile_by_tile(job: c.Job, a: Array, rank: int) -> None:
+    for i, j in itertools.product(range(0, N, 24), range(8 * rank, N, 8 * RANKS)):
+        job.put(i, j, a[i:i + 24, j:j + 8])
+
+
+def shuffled_overlapping_tiles_from_threads(job: c.Job, a: Array, rank: int) -> None:
+    corners = np.random.default_rng(0).permutation(list(itertools.product(range(0, N, 30), repeat=2)))
+    rows, columns = corners[rank::RANKS].T.tolist()
+    with ThreadPoolExecutor(4) as threads:
+        list(threads.map(lambda i, j: job.put(i, j, a[i:i + 33, j:j + 35]), rows, columns))
+
+
+Layout = Callable[[c.Job, Array, int], None]
+
+
+def upload(job_id: str, a: Array, layout: Layout, ranks: range = range(RANKS)) -> None:
+    def process(rank: int) -> None:
+        job = c.Job(job_id, N, c.COMPLEX if a.dtype == complex else c.REAL)
+        layout(job, a, rank)
+        job.close()
+
+    with ThreadPoolExecutor(RANKS) as processes:
+        list(processes.map(process, ranks))
+
+
+@pytest.mark.parametrize("layout, dtype", [
+    (row_ranges, complex), (column_ranges, float), (block_cyclic, complex), (tile_by_tile, float),
+    (shuffled_overlapping_tiles_from_threads, float)])
+def test_a_matrix_in_any_layout_is_the_same_job_as_its_file(cluster: Cluster, scratch: Path, layout: Layout,
+                                                            dtype: type) -> None:
+    (a, b), job_id = random_system(dtype), new_id()
+    upload(job_id, a, layout)
+    assert_solves(c.Job(job_id, how="attach").solve(b, dtype), a, b)
+    assert cluster.submit(System.of(scratch, a, b), id=job_id)["state"] == "solved"
+
+
+@pytest.mark.parametrize("layout, gap", [
+    (row_ranges, "rows 277-332, columns 0-332 "), (column_ranges, "rows 0-332, columns 277-332 "),
+    (block_cyclic, "rows 16-31, 48-63, .*, columns 14-20, 35-41, ")])
+def test_a_gap_is_named_and_can_be_filled(cluster: Cluster, layout: Layout, gap: str) -> None:
+    (a, b), job_id = random_system(), new_id()
+    upload(job_id, a, layout, range(RANKS - 1))
+    job = c.Job(job_id, N, c.REAL)
+    with refused(c.INCOMPLETE, gap):
+        job.commit(b)
+    assert cluster.status(job_id)["fraction"] == pytest.approx(5 / 6, abs=0.03)
+    assert "% of A has arrived" in cluster.run("status", job_id).stdout
+    layout(job, a, RANKS - 1)
+    assert_solves(job.solve(b), a, b)
+
+
+@pytest.mark.parametrize("late", [False, True], ids=["before the rest", "after the rest"])
+@pytest.mark.parametrize("layout", [row_ranges, column_ranges])
+def test_an_overlap_with_different_numbers_is_named(layout: Layout, late: bool) -> None:
+    (a, b), job_id = random_system(), new_id()
+    other = a[95:125, 40:80].copy()
+    other[3:22, 10:13] += 1
+    job = c.Job(job_id, N, c.REAL)
+    job.put(95, 40, other)
+    if not late:
+        job.flush()
+    upload(job_id, a, layout)
+    with refused(c.CONFLICT, "different numbers in rows 98-116, columns 50-52 "):
+        job.commit(b)
+
+
+@pytest.mark.parametrize("dtype, order", [(float, c.ROW_MAJOR), (complex, c.COL_MAJOR)])
+def test_a_callback_fills_the_matrix_as_a_rereadable_sender(cluster: Cluster, dtype: type,
+                                                            order: int) -> None:
+    (a, b), job_id = random_system(dtype), new_id()
+    shape = {"n": N, "dtype": np.dtype(dtype).name, "rereadable": True}
+    job = c.Job(job_id, N, c.COMPLEX if dtype is complex else c.REAL)
+    assert job.fill_from(a, order) == list(range(N))
+    job.flush()
+    assert cluster.request("PUT", f"/v1/jobs/{job_id}", shape).json["rereadable"]
+    job.put(0, 0, a[:1])
+    job.flush()
+    assert not cluster.request("PUT", f"/v1/jobs/{job_id}", shape).json["rereadable"]
+    assert_solves(job.solve(b, dtype), a, b)
+
+
+def test_a_program_that_runs_again_gets_the_same_job_only_with_the_same_numbers() -> None:
+    (a, b), job_id = random_system(), new_id()
+
+    def run(matrix: Array) -> Array:
+        job = c.Job(job_id, N, c.REAL)
+        for row in range(len(matrix)):
+            job.put(row, 0, matrix[row:row + 1])
+        return job.solve(b)
+
+    assert np.array_equal(run(a), run(a))
+    with refused(c.CONFLICT, "taken"):
+        run(2 * a)
+    with refused(c.CONFLICT, "takes no more rows"):
+        run(2 * a[:100])
+
+
+def test_options_reach_the_job_and_a_stored_matrix_takes_new_right_hand_sides() -> None:
+    a, b = random_system()
+    job = c.Job(None, N, c.REAL)
+    job.put(0, 0, a)
+    job.set("transpose", "T")
+    job.set("precision", "fp64")
+    job.set("label", "from C")
+    job.set("method", "low-rank")
+    with refused(c.INVALID, "cannot go with low-rank"):
+        job.commit(b)
+    job.set("method", "dense")
+    assert_solves(job.solve(b), a.T, b)
+    assert '"precision":"fp64"' in job.get("attempts") and job.get("label") == "from C"
+    more = c.Job("", job.get("id"), how="open_on")
+    assert_solves(more.solve(1j * b[:, 0], complex), a, 1j * b[:, 0])
+    more.delete()
+    with refused(c.NOT_FOUND, "deleted"):
+        more.wait(-1.0)
+
+
+def test_misuse_is_explained_and_harms_nothing_that_was_handed_over() -> None:
+    a, b = random_system()
+    job, spoiled = c.Job(None, N, c.REAL), 2 * a
+    spoiled[200, 9] = np.nan
+    job.put(0, 0, a[:, :100])
+    closed = c.Job(job.get("id"), how="attach")
+    closed.close()
+    own, place = job.handle, ctypes.byref(ctypes.c_int64())
+    misuses: list[tuple[Any, ...]] = [
+        ("flush", 0, "not the handle"), ("flush", 1, "not the handle"), ("close", closed.handle, "closed"),
+        ("open", None, 0, c.REAL, place, "at least 1"), ("open", None, 2**62, c.REAL, place, "too large"),
+        ("open", "a b", 5, c.REAL, place, "id"), ("open", None, 5, 7, place, "FARSOLVE_REAL"),
+        ("open", None, 5, c.REAL, None, "NULL"),
+        ("put", own, 1, 0, a, "does not fit"), ("put", own, 0, -1, a[:, :3], "does not fit"),
+        ("put", own, 2**63 - 1, 0, a, "does not fit"), ("put", own, 0, 0, 1j * a, "block is complex"),
+        ("put", own, 0, 0, spoiled, "NaN at row 200, column 9"),
+        ("put", own, 0, 0, np.asfortranarray(spoiled), "NaN at row 200, column 9"),
+        ("put", own, 0, 0, c.View(None, 3, 3, 3, 1, c.REAL), "NULL"),
+        ("put", own, 0, 0, c.View(8, -3, 3, 3, 1, c.REAL), "cannot be -3"),
+        ("put", own, 0, 0, c.View(8, 5, 3, 1, 4, c.REAL), "leading dimension"),
+        ("put_cyclic", own, 0, 0, 0, 4, 2, 2, a, "at least one"),
+        ("put_cyclic", own, 0, 0, 4, 4, 2, 2, a, "does not fit"),
+        ("fill", own, 0, 0, N, N, c.ROW_MAJOR, None, None, "NULL"),
+        ("fill", own, 0, 0, N, N, c.ROW_MAJOR, c.CALLBACK(lambda *_: 9), None, "returned 9"),
+        ("fill", own, 0, 0, N, N, c.ROW_MAJOR, c.CALLBACK(lambda *_: 0), None, "NaN at row 0"),
+        ("set", own, "precision", "fp8", "auto or fp64"), ("set", own, "colour", "red", "no option"),
+        ("commit", own, b[1:], "wrong length"),
+        ("commit", own, spoiled[:, 8:11], "b has a NaN at row 200, column 1"),
+        ("result", own, b.copy(), "not been committed"),
+        ("get", own, "id", ctypes.create_string_buffer(3), 3, "needs")]
+    for *words, complaint in misuses:
+        with refused(c.INVALID, complaint):
+            c.call(*words)
+    with refused(c.UNAVAILABLE, "not ended"):
+        job.wait(0.0)
+    job.put(0, 100, a[:, 100:])
+    assert_solves(job.solve(b), a, b)
+    with refused(c.INVALID, "x is real and 333 x 2"):
+        job.result(np.empty(N))
+    with refused(c.CONFLICT, "takes no more"):
+        job.put(0, 0, a)
+
+
+def test_a_singular_matrix_and_a_cancelled_job_have_their_codes() -> None:
+    singular, cancelled = c.Job(None, 50, c.REAL), c.Job(None, 50, c.REAL)
+    singular.put(0, 0, np.ones((50, 50)))
+    with refused(c.SINGULAR, "singular"):
+        singular.solve(np.ones(50))
+    cancelled.cancel()
+    with refused(c.FAILED, "cancelled"):
+        cancelled.wait(-1.0)
+
+
+def run_caller(script: str, *arguments: object) -> subprocess.CompletedProcess[str]:
+    command = [sys.executable, "-c", f"import os, sys, numpy as np, c_library as c\n{script}"]
+    environment = {**os.environ, "PYTHONPATH": os.pathsep.join([str(Path(__file__).parent), *sys.path])}
+    return subprocess.run([*command, *map(str, arguments)], env=environment, stdout=subprocess.PIPE,
+                          text=True, timeout=600)
+
+
+@pytest.mark.parametrize("ending, code", [("os.kill(os.getpid(), 9)", -9), ("sys.exit(3)", 3)])
+def test_a_caller_that_dies_half_way_leaves_an_upload_that_can_be_finished(
+        scratch: Path, ending: str, code: int) -> None:
+    (a, b), job_id = random_system(), new_id()
+    assert run_caller(f"""
+a, job = np.load(sys.argv[1]), c.Job(sys.argv[2], {N}, c.REAL)
+job.put(0, 0, a[:, :100])
+job.flush()
+job.put(0, 0, a[:200])
+{ending}""", System.of(scratch, a, b).a, job_id).returncode == code
+    job = c.Job(job_id, N, c.REAL)
+    with refused(c.INCOMPLETE, "-332, columns 100-332 "):
+        job.commit(b)
+    upload(job_id, a, block_cyclic)
+    assert_solves(job.solve(b), a, b)
+
+
+def test_the_library_holds_at_most_256_mb_of_a_larger_matrix(new_cluster: NewCluster,
+                                                             monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("FARSOLVE_CONFIG", str(new_cluster(workers=1).config))
+    outcome = run_caller("""
+from farsolve_lab.processes import peak_resident_bytes
+block = np.ones((8000, 500))
+before, job = peak_resident_bytes(os.getpid()), c.Job("big", 8000, c.REAL)
+for first in range(0, 4000, 500):
+    job.put(0, first, block)
+    job.put(first, 0, block.T)
+job.close()
+print(peak_resident_bytes(os.getpid()) - before)""")
+    assert 0 < int(outcome.stdout) < 256e6
+
+
+def test_blocks_outlive_a_lost_worker_and_an_outage_and_a_callback_makes_up_for_more(
+        new_cluster: NewCluster, monkeypatch: pytest.MonkeyPatch) -> None:
+    cluster = new_cluster(workers=4)
+    monkeypatch.setenv("FARSOLVE_CONFIG", str(cluster.config))
+    a, b = random_system()
+    by_blocks, by_callback = c.Job("blocks", N, c.REAL), c.Job("callback", N, c.REAL)
+    upload("blocks", a, column_ranges, range(RANKS - 1))
+    cluster.wipe("worker2")
+    column_ranges(by_blocks, a, RANKS - 1)
+    assert_solves(by_blocks.solve(b), a, b)
+
+    asked = by_callback.fill_from(a)
+    by_callback.flush()
+    cluster.wipe("worker1", "worker3", "worker4")
+    by_callback.put(5, 0, a[5:7])
+    with refused(c.UNAVAILABLE, ""):
+        by_callback.flush()
+    cluster.restart(*cluster.workers())
+    for worker in cluster.workers():
+        wait_until_it_serves(cluster, worker)
+    assert_solves(by_callback.solve(b), a, b)
+    assert sorted(asked) == sorted([*range(N), *range(N)])
+
+
+def npy(array: Array) -> bytes:
+    np.save(file := io.BytesIO(), array)
+    return file.getvalue()
+
+
+def from_pipe(name: str, data: bytes, job_id: str, first_row: int) -> subprocess.CompletedProcess[bytes]:
+    options = ["--id", job_id, "--n", str(N), "--first-row", str(first_row)]
+    return subprocess.run([program(), "upload", name, *options], input=data, capture_output=True, timeout=120)
+
+
+def test_any_runs_of_rows_come_from_files_pipes_and_python(cluster: Cluster, scratch: Path) -> None:
+    (a, b), job_id = random_system(), new_id()
+    system, client = System.of(scratch, a, b), farsolve.Client()
+    np.save(scratch / "rows.npy", a[3:47])
+    assert cluster.ask("upload", scratch / "rows.npy", id=job_id, n=N, first_row=3)["sent"] == 5
+    assert cluster.ask("upload", scratch / "rows.npy", id=job_id, n=N, first_row=3)["sent"] == 0
+    (scratch / "rows.bin").write_bytes(a[47:88].tobytes("F"))
+    cluster.ask("upload", f"{scratch}/rows.bin:dtype=float64,order=F", id=job_id, n=N, first_row=47)
+    (scratch / "rows.bin").write_bytes(a[88:105].tobytes())
+    client.upload(f"{scratch}/rows.bin:dtype=float64,order=C", id=job_id, n=N, rows=slice(88, 105))
+    client.upload(iter(a[105:151]), id=job_id, n=N, rows=range(105, 151))
+    client.upload(a[:3], id=job_id, n=N, rows=slice(3))
+    arrays = npy(a[151:170]) + npy(a[170]) + npy(np.asfortranarray(a[171:222]))
+    from_pipe("-", arrays, job_id, 151).check_returncode()
+    early = cluster.run("commit", job_id, system.b)
+    assert early.code == 2 and "rows 222-332, columns 0-332 " in early.stderr
+    from_pipe("/dev/stdin:dtype=float64,order=C", a[222:].tobytes(), job_id, 222).check_returncode()
+    cluster.ask("commit", job_id, system.b)
+    cluster.finish(job_id, system)
+
+
+@pytest.mark.parametrize("name, data, complaint", [
+    ("-", b"", "is empty"), ("-", bytes(999), "dtype=float64"),
+    ("-", npy(np.ones((4, N)))[:-9], "inside row 303"),
+    ("-", npy(np.ones((4, 5))), "and n is 333"), ("-", npy(np.ones((34, N))), "past n"),
+    ("-", npy(np.full((2, N), np.inf)), "infinity at row 300, column 0"),
+    ("/dev/stdin:dtype=float32,order=C", bytes(4 * N * 34), "past n"),
+    ("/dev/stdin:dtype=float64,order=C", bytes(8 * N + 8), "inside row 301"),
+    ("/dev/stdin:dtype=float64", bytes(8 * N), "order=C"),
+], ids=lambda value: value if isinstance(value, str) else "")
+def test_a_bad_pipe_is_explained(name: str, data: bytes, complaint: str) -> None:
+    outcome = from_pipe(name, data, new_id(), 300)
+    assert outcome.returncode == 2 and complaint in outcome.stderr.decode()

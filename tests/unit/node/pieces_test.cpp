@@ -1,0 +1,231 @@
+#include <gmock/gmock.h>
+
+#include "core/probe.hpp"
+#include "tests/unit/node/cluster.hpp"
+
+namespace farsolve::node {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr Index kOrder = 70;  // in parts of two rows
+
+class Pieces : public testing::TestWithParam<int> {
+ protected:
+  // Those columns of every part, with `shift` added to each entry.
+  Buffer columns(Index first, Index end, double shift = 0) const {
+    std::vector<PieceRecord> records;
+    for (const Part& part : system.parts) {
+      MatrixPiece piece = MatrixPiece::whole(key.parts, part.index);
+      piece.columns = StridedRange::consecutive(first, end - first);
+      const Buffer bytes = Buffer::allocate(PieceRecord::size_of(piece, pb::FLOAT64));
+      double* to = bytes.as<double>().data() + PieceRecord::kHeaderSize / kNumberBytes;
+      for (Index i = 0; i < piece.rows; ++i) {
+        for (Index j = first; j < end; ++j) *to++ = part.bytes.as<double>()[i * kOrder + j] + shift;
+      }
+      records.push_back(PieceRecord::seal(piece, bytes));
+    }
+    return PieceRecord::join(records);
+  }
+
+  Status put(const std::string& name, const Buffer& records) {
+    return cluster.at(name, [&](Worker& worker) {
+      return capture([&] {
+        worker.uploads().create("job", {kOrder}).value();
+        worker.uploads().put_pieces(key, records).value();
+      });
+    });
+  }
+
+  Result<pb::Job> commit(const std::string& name) {
+    Submission unnamed = system.submission;
+    unnamed.matrix_parts.reset();
+    cluster.at(name, [&](Worker& worker) { return worker.uploads().put_rhs_part(system.rhs); }).value();
+    return cluster.at(name, [&](Worker& worker) { return worker.uploads().commit(unnamed); });
+  }
+
+  // The second commit names the digests that the whole parts have.
+  void expect_the_whole_matrix(const std::string& name) {
+    const auto job = commit(name);
+    ASSERT_TRUE(job) << job.error().message;
+    EXPECT_TRUE(cluster.commit(name, system));
+    EXPECT_TRUE(cluster.result(name, "job"));
+  }
+
+  Index staged_files() {
+    Index files = 0;
+    for (world::Node& node : cluster.world.nodes()) files += std::ssize(node.drive().list("pieces").value());
+    return files;
+  }
+
+  void await_stored_parts() {
+    ASSERT_TRUE(world::eventually([&] { return staged_files() == 0; }));
+  }
+
+  void wipe_and_restart(const std::vector<std::string>& names) {
+    for (const std::string& name : names) cluster.world.node(name).wipe(), cluster.world.node(name).restart();
+    ASSERT_TRUE(world::eventually([&] { return cluster.formed(); }));
+  }
+
+  Cluster cluster{std::uint64_t(GetParam())};
+  const System system{"job", kOrder, 1};
+  const UploadKey key{"job", {kOrder}};
+};
+
+TEST_P(Pieces, PartsAreStoredAndTheirPiecesFreedBeforeAnyCommit) {
+  cluster.run([&] {
+    put("a1", columns(30, 70)).value();
+    EXPECT_GT(staged_files(), 0);
+    put("c2", columns(0, 33)).value();
+    await_stored_parts();
+    const auto stored = cluster.at("b1", [](Worker& worker) { return worker.uploads().stored_parts("job"); });
+    EXPECT_EQ(stored->matrix.size(), system.parts.size());
+    put("c2", columns(10, 40)).value();
+    expect_the_whole_matrix("d1");
+  });
+}
+
+TEST_P(Pieces, TheyOutliveAPowerLossEverywhere) {
+  cluster.run([&] {
+    put("a1", columns(0, 30)).value();
+    for (world::Node& node : cluster.world.nodes()) node.lose_power();
+    for (world::Node& node : cluster.world.nodes()) node.restart();
+    put("b1", columns(30, 70)).value();
+    expect_the_whole_matrix("c1");
+  });
+}
+
+TEST_P(Pieces, TheyOutliveTheLossOfASite) {
+  cluster.run([&] {
+    put("a1", columns(0, 30)).value();
+    for (const char* name : {"b1", "b2"}) cluster.world.node(name).wipe();
+    put("a1", columns(30, 50)).value();  // before anybody has noticed
+    sleep_for(Seconds(60));
+    put("c1", columns(50, 70)).value();
+    expect_the_whole_matrix("c1");
+  });
+}
+
+TEST_P(Pieces, DamagedOnesAreFetchedFromTheirBackups) {
+  cluster.run([&] {
+    put("a1", columns(0, 30)).value();
+    const auto damaged = probe_counts()["node.pieces_damaged"];
+    world::Drive& drive = cluster.world.node("b1").drive();
+    for (const Disk::Entry& file : drive.list("pieces").value())
+      drive.flip_bit("pieces/" + file.name, 8 * file.size - 9);
+    put("a1", columns(30, 70)).value();
+    expect_the_whole_matrix("c1");
+    EXPECT_GT(probe_counts()["node.pieces_damaged"], damaged);
+  });
+}
+
+TEST_P(Pieces, WorkersThatCrashDuringTheAssemblyCostOnlyTime) {
+  cluster.run([&] {
+    put("a1", columns(0, 30)).value();
+    side_by_side([&] { put("a1", columns(30, 70)).value(); },
+                 [&] {
+                   for (const char* name : {"b1", "c2", "d1", "a2"}) {
+                     sleep_for(Seconds(0.3 * this_runtime().random_fraction()));
+                     cluster.world.node(name).restart();
+                   }
+                 });
+    expect_the_whole_matrix("c1");
+  });
+}
+
+TEST_P(Pieces, WhatIsLostWithBothItsHoldersIsNamedAndTakenAgain) {
+  cluster.run([&] {
+    put("a1", columns(0, 30)).value();
+    wipe_and_restart({"a1", "b1"});
+    put("a1", columns(30, 70)).value();
+    const auto early = commit("c1");
+    ASSERT_FALSE(early);
+    EXPECT_THAT(early.error().message, HasSubstr("rows 0-1, 16-17, 32-33, 48-49, 64-65, columns 0-29 "));
+    put("a1", columns(0, 30)).value();
+    expect_the_whole_matrix("c1");
+  });
+}
+
+TEST_P(Pieces, APartThatWasAssembledAndThenLostTakesItsPiecesAgain) {
+  cluster.run([&] {
+    const auto put_all = [&] { put("a1", columns(0, 30)).value(), put("a1", columns(30, 70)).value(); };
+    put_all();
+    await_stored_parts();
+    cluster
+        .at("a1",
+            [&](Worker& worker) {
+              return worker.store().erase({bucket_name("matrix", "job"), 3, system.parts[3].digest}),
+                     Status();
+            })
+        .value();
+    sleep_for(Seconds(30));
+    const auto early = commit("c1");
+    ASSERT_FALSE(early);
+    EXPECT_THAT(early.error().message, HasSubstr("rows 6-7, columns 0-69 "));
+    put_all();
+    expect_the_whole_matrix("c1");
+  });
+}
+
+TEST_P(Pieces, AnOverlapThatDiffersIsFoundThoughItsHomeIsLost) {
+  cluster.run([&] {
+    cluster.upload("a1", system).value();
+    put("a1", columns(7, 9, 1)).value();
+    wipe_and_restart({"a1"});
+    const auto job = commit("c1");
+    ASSERT_FALSE(job);
+    EXPECT_EQ(job.error().code, Code::conflict);
+    EXPECT_THAT(job.error().message, HasSubstr("rows 0-69, columns 7-8 "));
+    EXPECT_TRUE(cluster.commit("c1", system)) << "a sender that names its parts is not held up by others";
+  });
+}
+
+TEST_P(Pieces, AnAcknowledgedJobWhoseInputIsLostTakesThemAgain) {
+  cluster.run([&] {
+    cluster.upload("a1", system).value();
+    cluster.commit("a1", system).value();
+    wipe_and_restart({"a1", "a2", "b1", "b2", "c1", "c2", "d1", "d2"});
+    ASSERT_TRUE(world::eventually([&] {
+      return cluster.at("a1", [](Worker& worker) { return worker.table().get("job"); })->takes_parts_again();
+    }));
+    put("a1", columns(0, 30)).value();
+    put("b1", columns(30, 70)).value();
+    Submission named = system.submission;
+    named.matrix_parts =
+        cluster.at("c1", [](Worker& worker) { return worker.uploads().assemble("job"); })->digests;
+    cluster.at("c1", [&](Worker& worker) { return worker.uploads().put_rhs_part(system.rhs); }).value();
+    cluster.at("c1", [&](Worker& worker) { return worker.uploads().commit(named); }).value();
+    EXPECT_TRUE(cluster.result("c1", "job"));
+  });
+}
+
+TEST_P(Pieces, ThoseOfACancelledUploadAreCollected) {
+  cluster.run([&] {
+    put("a1", columns(0, 30)).value();
+    cluster.at("b1", [](Worker& worker) { return worker.jobs().cancel("job"); }).value();
+    await_stored_parts();
+    EXPECT_EQ(put("a1", columns(30, 70)).error().code, Code::conflict);
+  });
+}
+
+TEST_P(Pieces, BadOnesAreRefusedAndOverlapsCannotFillTheDisks) {
+  cluster.run([&] {
+    const Buffer good = columns(0, 30), flipped = Buffer::copy_of(good.view()),
+                 astray = Buffer::copy_of(good.view());
+    flipped.as<char>().back() ^= 1;
+    astray.as<Index>()[5] = 3;  // rows, of a part that has two
+    EXPECT_EQ(put("a1", flipped).error().code, Code::corrupt);
+    EXPECT_THAT(put("a1", astray).error().message, HasSubstr("inside one part"));
+    EXPECT_THAT(put("a1", good.slice(0, good.size() - 8)).error().message, HasSubstr("cut short"));
+    EXPECT_THAT(put("a1", columns(4, 9, INFINITY)).error().message, HasSubstr("infinity at row 0, column 4"));
+    EXPECT_EQ(staged_files(), 0);
+    for (Index copy = 0; copy < StagedPieces::kMostCopies; ++copy)
+      put("a1", columns(0, 69, double(copy))).value();
+    EXPECT_THAT(put("a1", columns(1, 69)).error().message, HasSubstr("times over"));
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, Pieces, testing::Range(1, 4));
+
+}  // namespace
+}  // namespace farsolve::node
