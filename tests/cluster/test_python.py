@@ -320,8 +320,10 @@ def test_a_job_survives_pickling_without_its_token_and_says_whether_it_is_done(
         cluster: Cluster, scratch: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     a, b = random_system()
     user = cluster.add_user("u" + new_id()[:8])
-    job = farsolve.Client(user.config).submit(a, b, label="pickled", panel_width=1)
-    assert not job.done()
+    client = farsolve.Client(user.config)
+    client.upload(a, id="job", n=N, rows=range(N))
+    assert not client.attach("job").done()
+    job = client.commit("job", b, label="pickled")
     pickled = pickle.dumps(job)
     assert user.token.encode() not in pickled
     assert_solves(pickle.loads(pickled).result(), a, b)
