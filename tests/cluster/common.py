@@ -21,6 +21,8 @@ TAKEN = 4
 NO_SUCH_JOB = NOT_ALLOWED = 5
 
 WIDTH = 256  # a small job that names none stays inside one site
+# Otherwise MPICH opens every network device, and fails if another test's cluster has just taken one away.
+MPI_IN_MEMORY = ("UCX_TLS", "self,sm")
 BUILD_EXAMPLE = "cc -Wall -Wextra -Werror circle.c $(pkg-config --cflags --libs farsolve) -lm"
 
 

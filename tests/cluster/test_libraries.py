@@ -8,7 +8,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-from common import BUILD_EXAMPLE, ROOT
+from common import BUILD_EXAMPLE, MPI_IN_MEMORY, ROOT
 
 from farsolve_lab import program
 from farsolve_lab.system import Array
@@ -22,6 +22,7 @@ pytestmark = pytest.mark.usefixtures("configured", "workshop")
 def workshop(scratch: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     shutil.copytree(ROOT / "examples", scratch, dirs_exist_ok=True)
     monkeypatch.chdir(scratch)
+    monkeypatch.setenv(*MPI_IN_MEMORY)
     monkeypatch.setenv("PKG_CONFIG_PATH", str(PREFIX / "lib/pkgconfig"))
     monkeypatch.setenv("CMAKE_PREFIX_PATH", str(PREFIX))
     monkeypatch.setenv("OCTAVE_PATH", str(PREFIX / "share/farsolve/matlab"))

@@ -13,7 +13,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
-from common import BUILD_EXAMPLE, Example
+from common import BUILD_EXAMPLE, MPI_IN_MEMORY, Example
 
 from farsolve_lab import Cluster, Json, Running, program, wait_until
 
@@ -52,7 +52,7 @@ def test_the_packaged_examples_build_against_the_packaged_libraries(package: Pat
     shutil.copytree(package / "usr/share/doc/farsolve/examples", scratch, dirs_exist_ok=True)
     assert output_of("bash", "-ec", f"""
         cd {scratch}
-        export PKG_CONFIG_PATH={package}/usr/lib/pkgconfig XDG_CACHE_HOME={scratch}
+        export PKG_CONFIG_PATH={package}/usr/lib/pkgconfig XDG_CACHE_HOME={scratch} {"=".join(MPI_IN_MEMORY)}
         {BUILD_EXAMPLE} && ./a.out
         mpif90.mpich circle.f90 $(pkg-config --cflags --libs farsolve-fortran farsolve-scalapack) && ./a.out
         octave-cli --path {package}/usr/share/farsolve/matlab circle.m""").count("charge 9.07") == 3
