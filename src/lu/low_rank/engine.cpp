@@ -85,10 +85,10 @@ class TypedEngine final : public Engine {
     return !slots_.empty() && oldest_step() <= step && step <= slots_.rbegin()->first;
   }
 
-  std::optional<Task> next_task(bool may_factor) override {
+  std::optional<Task> next_task(Index factor_below) override {
     for (auto& [number, slot] : slots_) {
       if (slot.busy) continue;
-      if (auto task = task_for(slot, may_factor)) return task;
+      if (auto task = task_for(slot, factor_below)) return task;
     }
     return std::nullopt;
   }
@@ -118,12 +118,13 @@ class TypedEngine final : public Engine {
     return oldest;
   }
 
-  std::optional<Task> task_for(Slot& slot, bool may_factor) {
+  std::optional<Task> task_for(Slot& slot, Index factor_below) {
     if (!slot.column) return slot.input.empty() ? std::nullopt : std::optional(load(slot));
     if (slot.factored) return finish(slot);
     if (slot.column->must_recompress())
       return change(slot, "recompress", [&slot] { slot.column->recompress(); });
-    if (slot.state.step == slot.state.number) return may_factor ? std::optional(factor(slot)) : std::nullopt;
+    if (slot.state.step == slot.state.number)
+      return slot.state.number < factor_below ? std::optional(factor(slot)) : std::nullopt;
 
     const auto entry = received_.find(slot.state.step);
     if (entry == received_.end() || entry->second.unpacking) return std::nullopt;

@@ -52,8 +52,8 @@ class Engine {
   virtual const numeric::low_rank::Multipliers* multipliers(Index step) const = 0;
   virtual bool will_have_multipliers(Index step) const = 0;
 
-  // The work of the column whose turn comes first.
-  virtual std::optional<Task> next_task(bool may_factor) = 0;
+  // The work of the column whose turn comes first. Columns from `factor_below` on are only updated.
+  virtual std::optional<Task> next_task(Index factor_below) = 0;
   // A step whose multipliers follow from other pivots than those that a column here has seen. That column
   // stops.
   virtual std::optional<Index> disagreement() const = 0;

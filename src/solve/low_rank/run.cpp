@@ -261,7 +261,8 @@ wire::Poll Run::next_poll(WorkerId worker) const {
   poll.set_epoch(ledger_.epoch());
   poll.set_is_local(worker == crew_.self());
   poll.set_known_panels(known_panels_[worker]);
-  poll.set_wait_for_checkpoint(checkpoint_.lag() > Seconds(kMostLag * services_.settings.max_lost_work_s));
+  if (checkpoint_.lag() > Seconds(kMostLag * services_.settings.max_lost_work_s))
+    poll.set_factor_below(history_.steps());
   return poll;
 }
 

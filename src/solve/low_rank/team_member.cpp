@@ -98,7 +98,7 @@ void TeamMember::compute() {
     std::optional<Task> task;
     // Between two tasks the columns are at rest, so the next epoch can go on from there.
     throw_if_cancelled();
-    while (!(task = engine_.next_task(may_factor_)))
+    while (!(task = engine_.next_task(factor_below_)))
       changed_.wait([first = true]() mutable { return !std::exchange(first, false); });
     const Shield shield;
     const Instant began = now();
@@ -233,7 +233,8 @@ Buffer TeamMember::sweep(const Slab& slab, const wire::SweepSlab& request, const
 }
 
 void TeamMember::report(const wire::Poll& request, Seconds interval, wire::Pulse& pulse) {
-  if (std::exchange(may_factor_, !request.wait_for_checkpoint()) != may_factor_) changed_.notify();
+  const Index limit = request.has_factor_below() ? request.factor_below() : tiling_.blocks();
+  if (std::exchange(factor_below_, limit) != limit) changed_.notify();
   const Index known = std::clamp<Index>(request.known_panels(), 0, std::ssize(reports_));
   // The coordinator waits for the last panels, and for all before them.
   changed_.wait_for(interval,

@@ -48,7 +48,7 @@ class TeamMember {
   PanelFetcher fetcher_{peers_};
   std::vector<wire::PanelReport> reports_;  // of the panels that were finished here in this epoch
   Seconds computed_{};
-  bool may_factor_ = true;
+  Index factor_below_ = tiling_.blocks();
   bool checkpoint_lost_ = false;
   Status status_;
   Signal changed_;
