@@ -22,6 +22,7 @@ TeamMember::TeamMember(const Services& services, Peers& peers, Factors& factors,
       timeline_(timeline),
       plan_(plan),
       team_(decode_team(plan, tiling_.blocks(), peers.size())) {
+  check_holdings();
   for (const wire::Crewmate& crewmate : peers.all()) seats_.push_back({.site = crewmate.site()});
   const auto replica_of = [&](Index column) {
     const auto& twins = team_.holders[column];
@@ -44,6 +45,16 @@ TeamMember::TeamMember(const Services& services, Peers& peers, Factors& factors,
 }
 
 TeamMember::~TeamMember() = default;
+
+// It may have restarted, or made room for another job, since it said what it had. Others would wait for ever.
+void TeamMember::check_holdings() const {
+  for (Index i = 0; i < tiling_.blocks(); ++i) {
+    const bool owes_strip = i < plan_.compressors_size() && plan_.compressors(i) == peers_.self();
+    const bool owes_panel = i < team_.finished && std::ranges::count(team_.holders[i], peers_.self()) > 0;
+    if ((owes_strip && !factors_.strips.contains(i)) || (owes_panel && !factors_.panels.contains(i)))
+      throw Failure(error(Code::unavailable, "{} has lost its tiles", peers_[peers_.self()].name()));
+  }
+}
 
 void TeamMember::spawn(std::function<void()> body) {
   scope_.spawn([this, body = std::move(body)] {

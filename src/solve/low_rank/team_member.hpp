@@ -23,6 +23,7 @@ class TeamMember {
   void keep_only_slabs();
 
  private:
+  void check_holdings() const;
   void spawn(std::function<void()> body);
   void fetch_tiles(const std::vector<Index>& columns);
   void fetch_multipliers();
