@@ -7,14 +7,14 @@
 #include "numeric/low_rank/substitution.hpp"
 
 namespace farsolve::numeric::low_rank {
-namespace {
 
-// By block column, and then by strip.
-template <Entry E, Scalar T = LowPrecision<E>>
-std::vector<std::vector<Tile<T>>> compress_all(RowBlock<E> a, const Scaling& scaling, const Tiling& tiling,
-                                               Accuracy accuracy) {
-  const RowPacker packer(scaling, tiling, accuracy.bits);
-  std::vector<std::vector<Tile<T>>> columns(tiling.blocks());
+template <Entry E>
+std::vector<std::vector<PackedTiles>> compress_all(RowBlock<E> a, const Analysis& analysis,
+                                                   Accuracy accuracy) {
+  using T = LowPrecision<E>;
+  const Tiling& tiling = analysis.tiling;
+  const RowPacker packer(analysis.balancing, tiling, accuracy.bits);
+  std::vector<std::vector<PackedTiles>> columns(tiling.blocks());
   for (Index i = 0; i < tiling.blocks(); ++i) {
     std::vector<Buffer> rows;
     for (const Index row : std::span(tiling.rows).subspan(tiling.starts[i], tiling.width(i))) {
@@ -23,19 +23,20 @@ std::vector<std::vector<Tile<T>>> compress_all(RowBlock<E> a, const Scaling& sca
     }
     const Accuracy of_strip = accuracy_of_strip<T>(tiling, i, rows, accuracy);
     for (Index j = 0; j < tiling.blocks(); ++j)
-      columns[j].push_back(compress_tile<T>(tiling, i, j, rows, of_strip).template unpack<T>(0));
+      columns[j].push_back(compress_tile<T>(tiling, i, j, rows, of_strip));
   }
   return columns;
 }
-
-}  // namespace
 
 template <Entry E>
 ReferenceLu<E>::ReferenceLu(RowBlock<E> a, Analysis analysis, Accuracy accuracy)
     : a_(a), analysis_(std::move(analysis)), tiling_(std::make_shared<Tiling>(analysis_.tiling)) {
   std::vector<BlockColumn<T>> columns;
-  for (auto& tiles : compress_all(a, analysis_.balancing, *tiling_, accuracy))
+  for (const std::vector<PackedTiles>& column : compress_all(a, analysis_, accuracy)) {
+    std::vector<Tile<T>> tiles;
+    for (const PackedTiles& packed : column) tiles.push_back(packed.unpack<T>(0));
     columns.emplace_back(tiling_, std::ssize(columns), std::move(tiles), accuracy, origin_of(*tiling_));
+  }
 
   for (Index k = 0; k < std::ssize(columns); ++k) {
     const Multipliers multipliers = columns[k].factor();
@@ -80,8 +81,9 @@ Analysis analyse(RowBlock<E> a, Index width) {
   return {scaling_of(a), balancing, choose_tiling(neighbours, width)};
 }
 
-#define INSTANTIATE(E)           \
-  template class ReferenceLu<E>; \
+#define INSTANTIATE(E)                                                                                    \
+  template class ReferenceLu<E>;                                                                          \
+  template std::vector<std::vector<PackedTiles>> compress_all<E>(RowBlock<E>, const Analysis&, Accuracy); \
   template Analysis analyse<E>(RowBlock<E>, Index);
 FARSOLVE_FOR_EACH_ENTRY(INSTANTIATE)
 

@@ -36,4 +36,9 @@ class ReferenceLu {
 template <Entry E>
 Analysis analyse(RowBlock<E> a, Index width);
 
+// The tiles of A, by block column and then by strip.
+template <Entry E>
+std::vector<std::vector<PackedTiles>> compress_all(RowBlock<E> a, const Analysis& analysis,
+                                                   Accuracy accuracy);
+
 }  // namespace farsolve::numeric::low_rank

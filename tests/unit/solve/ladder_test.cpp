@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include <random>
+
 namespace farsolve::solve {
 namespace {
 
@@ -30,6 +32,25 @@ std::vector<std::string> climb(pb::Job job) {
   for (auto next = next_attempt(job); next && rungs.size() < 100; next = next_attempt(job)) {
     rungs.push_back(fmt::format("{} {}{}", pb::Precision_Name(next->precision()), next->panel_width(),
                                 next->shuffled_columns() ? " shuffled" : ""));
+    *job.add_attempts() = *next;
+  }
+  return rungs;
+}
+
+pb::Job only_low_rank(pb::Job job) {
+  job.mutable_options()->set_method(pb::LOW_RANK);
+  return job;
+}
+
+// The first rungs of a compressible matrix, whose attempts end with these outcomes.
+std::vector<std::string> climb(pb::Job job, const std::vector<std::string>& outcomes) {
+  std::vector<std::string> rungs;
+  for (auto next = next_attempt(job, true); next; next = next_attempt(job)) {
+    rungs.push_back(next->method() == pb::LOW_RANK
+                        ? fmt::format("{} {}", next->tolerance(), next->panel_width())
+                        : pb::Precision_Name(next->precision()));
+    if (rungs.size() > outcomes.size()) break;
+    next->set_outcome(outcomes[rungs.size() - 1]);
     *job.add_attempts() = *next;
   }
   return rungs;
@@ -113,6 +134,73 @@ TEST(Ladder, ExplainsItsExhaustionWithTheLastSetback) {
   job.mutable_attempts()->rbegin()->set_detail("elements grew");
   EXPECT_THAT(exhausted_reason(job), HasSubstr("in 5 attempts, down to panel width 1"));
   EXPECT_THAT(exhausted_reason(job), HasSubstr("elements grew"));
+}
+
+TEST(LowRankLadder, TriesOneMoreDigitAndThenGoesDense) {
+  EXPECT_THAT(climb(job_of(50'000, 512), {"too_rough", "too_rough", "inaccurate"}),
+              ElementsAre("0.001 512", "0.0001 512", "FP32", "FP64"));
+}
+
+TEST(LowRankLadder, GoesDenseAtOnceWhenMoreDigitsWouldNotHelp) {
+  for (const char* outcome : {"incompressible", "out_of_memory", "growth", "inaccurate"})
+    EXPECT_THAT(climb(job_of(50'000, 512), {outcome}), ElementsAre("0.001 512", "FP32")) << outcome;
+}
+
+TEST(LowRankLadder, SkipsSinglePrecisionForASuspectMatrix) {
+  EXPECT_THAT(climb(job_of(50'000, 512), {"ill_conditioned", "inaccurate"}),
+              ElementsAre("0.001 512", "FP64", "FP64"));
+}
+
+TEST(LowRankLadder, RepeatsTheRungWhoseCheckpointWasLost) {
+  EXPECT_THAT(climb(job_of(50'000, 512), {"too_rough", "checkpoint_lost"}),
+              ElementsAre("0.001 512", "0.0001 512", "0.0001 512"));
+}
+
+TEST(LowRankLadder, AnswersGrowthWithNarrowerTilesIfDenseIsForbidden) {
+  EXPECT_THAT(climb(only_low_rank(job_of(4000, 256)), {"growth", "growth", "growth"}),
+              ElementsAre("0.001 256", "0.001 64", "0.001 16", "0.0001 16"));
+}
+
+TEST(LowRankLadder, EndsSoonAndNeverGoesDenseIfThatIsForbidden) {
+  const std::array outcomes{"too_rough", "growth", "inaccurate", "ill_conditioned", "out_of_memory"};
+  std::mt19937 random(1);
+  for (const Index n : {1, 2, 33, 601, 4000, 250'000, 2'000'000}) {
+    for (const Index asked : {0, 1, 3, 512, 1 << 30}) {
+      for (Index trial = 0; trial < 100; ++trial) {
+        pb::Job job = only_low_rank(job_of(n, asked));
+        while (auto next = next_attempt(job)) {
+          ASSERT_LT(job.attempts_size(), 5);
+          ASSERT_EQ(next->method(), pb::LOW_RANK);
+          ASSERT_TRUE(1 <= next->panel_width() && next->panel_width() <= std::min<Index>(n, 1024));
+          next->set_outcome(outcomes[random() % outcomes.size()]);
+          *job.add_attempts() = *next;
+        }
+        EXPECT_THAT(exhausted_reason(job), HasSubstr("allow the dense method"));
+      }
+    }
+  }
+}
+
+TEST(LowRankLadder, SamplesOnlyALargeJobThatLeavesTheMethodOpenAndHasNotBegun) {
+  const Settings settings;
+  EXPECT_TRUE(is_worth_sampling(job_of(settings.low_rank_from_n), settings));
+  EXPECT_FALSE(is_worth_sampling(job_of(settings.low_rank_from_n - 1), settings));
+  EXPECT_FALSE(is_worth_sampling(job_of(50'000, 0, true), settings));
+  EXPECT_FALSE(is_worth_sampling(job_of(50'000, 32), settings));
+  EXPECT_FALSE(is_worth_sampling(only_low_rank(job_of(50'000)), settings));
+  pb::Job begun = job_of(50'000);
+  begun.add_attempts();
+  EXPECT_FALSE(is_worth_sampling(begun, settings));
+}
+
+TEST(LowRankLadder, ReusesFactorsOnlyOfAMethodThatTheJobAllows) {
+  const pb::Attempt low_rank = next_attempt(job_of(50'000), true).value();
+  pb::Job dense = job_of(50'000);
+  dense.mutable_options()->set_method(pb::DENSE);
+  EXPECT_TRUE(may_reuse(job_of(50'000), low_rank));
+  EXPECT_FALSE(may_reuse(dense, low_rank));
+  EXPECT_FALSE(may_reuse(job_of(50'000, 0, true), low_rank));
+  EXPECT_FALSE(may_reuse(only_low_rank(job_of(50'000)), attempt_of(pb::FP32, 256)));
 }
 
 }  // namespace
