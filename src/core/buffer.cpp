@@ -1,8 +1,10 @@
 #include "core/buffer.hpp"
 
+#include <sanitizer/asan_interface.h>
 #include <sys/mman.h>
 
 #include <algorithm>
+#include <bit>
 #include <cstring>
 #include <map>
 #include <mutex>
@@ -20,6 +22,13 @@ constexpr Bytes kLarge = 64 * kKiB;
 constexpr Bytes kHugePage = 2 * kMiB;
 // The pool keeps this much, or one part in so many of what is in use: pieces grow with the job.
 constexpr Bytes kLeastKept = 64 * kMiB, kUsedPerKept = 16;
+
+// The sanitizer must know where a buffer ends. Its header gives GCC a __has_feature too.
+#if __has_feature(address_sanitizer) || defined(__SANITIZE_ADDRESS__)
+constexpr bool kChecksAddresses = true;
+#else
+constexpr bool kChecksAddresses = false;
+#endif
 
 struct Region {
   std::byte* start;
@@ -118,6 +127,20 @@ Pool& pool() {
   return *pool;
 }
 
+// The C library aligns a block by cutting slivers off a larger one, and searches ever longer as slivers and
+// odd sizes pile up. So we align by ourselves, and ask for only sixteen sizes to an octave (journal/0473).
+std::shared_ptr<std::byte> allocate_small(Bytes size) {
+  if (kChecksAddresses) {
+    return {static_cast<std::byte*>(::operator new(size, kVectorAlignment)),
+            [](std::byte* bytes) { ::operator delete(bytes, kVectorAlignment); }};
+  }
+  const auto alignment = Bytes(kVectorAlignment),
+             grain = std::max<Bytes>(std::bit_floor(std::size_t(size)) / 16, 1);
+  auto block = std::make_shared_for_overwrite<std::byte[]>(round_up(size, grain) + alignment - 1);
+  std::byte* const start = block.get() + (-reinterpret_cast<std::uintptr_t>(block.get()) & (alignment - 1));
+  return {std::move(block), start};
+}
+
 void advise(const Buffer& slice, int advice) {
   const auto address = reinterpret_cast<std::intptr_t>(slice.data());
   const Bytes first = round_up(address, kPageSize) - address, pages = (slice.size() - first) / kPageSize;
@@ -129,10 +152,7 @@ void advise(const Buffer& slice, int advice) {
 Buffer Buffer::allocate(Bytes size) {
   require(size >= 0, "a buffer's size is not negative");
   if (size == 0) return {};
-  if (size < kLarge) {
-    auto* start = static_cast<std::byte*>(::operator new(size, kVectorAlignment));
-    return {{start, [](std::byte* bytes) { ::operator delete(bytes, kVectorAlignment); }}, size};
-  }
+  if (size < kLarge) return {allocate_small(size), size};
   const Region region = pool().take(round_up(size, kPageSize));
   return {{region.start, [region](std::byte*) { pool().give_back(region); }}, size};
 }

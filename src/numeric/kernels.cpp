@@ -1,5 +1,7 @@
 #include "numeric/kernels.hpp"
 
+#include <cstring>
+
 #include "numeric/blas.hpp"
 #include "numeric/complex_kernels.hpp"
 #include "numeric/entry.hpp"
@@ -54,6 +56,23 @@ void subtract_evenly(View<T> c, In<T> a, In<T> b) {
   }
 }
 
+// Shorter columns are not worth a call to memmove each.
+constexpr Bytes kShortColumn = 256;
+
+// Each column by moves of `Size` bytes, of which the last may overlap the one before.
+template <Bytes Size>
+void copy_in_moves(View<const std::byte> from, View<std::byte> to) {
+  for (Index j = 0; j < from.cols; ++j) {
+    for (Bytes i = 0; i + Size < from.rows; i += Size) std::memcpy(&to(i, j), &from(i, j), Size);
+    std::memcpy(&to(from.rows - Size, j), &from(from.rows - Size, j), Size);
+  }
+}
+
+template <class Byte, class T>
+View<Byte> as_bytes(View<T> a) {
+  return {reinterpret_cast<Byte*>(a.data), a.rows * Bytes(sizeof(T)), a.cols, a.stride * Bytes(sizeof(T))};
+}
+
 }  // namespace
 
 template <Scalar T>
@@ -83,12 +102,16 @@ void subtract_product(View<T> c, Multiplication how, In<T> a, In<T> b) {
 template <Scalar T>
 void copy(In<T> from, View<T> to) {
   require(from.rows == to.rows && from.cols == to.cols, "a copy has the shape of its original");
+  if (const Bytes size = from.rows * Bytes(sizeof(T)); 0 < size && size <= kShortColumn) {
+    const auto by_moves = size >= 16 ? copy_in_moves<16> : size >= 8 ? copy_in_moves<8> : copy_in_moves<4>;
+    return by_moves(as_bytes<const std::byte>(from), as_bytes<std::byte>(to));
+  }
   for (Index j = 0; j < from.cols; ++j) std::copy_n(from.column(j), from.rows, to.column(j));
 }
 
 template <Scalar T>
 double max_abs(View<const T> a) {
-  return largest_magnitude(a);
+  return largest_magnitude(a.rows == a.stride ? View<const T>{a.data, a.rows * a.cols, 1, 0} : a);
 }
 
 #define INSTANTIATE(T)                                                      \

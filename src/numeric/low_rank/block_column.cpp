@@ -107,13 +107,13 @@ Multipliers BlockColumn<T>::factor() {
   for (const Tile<T>& tile : lower) rows += tile.rank();
   const Matrix<T> stacked(rows, tiling_->width(number_));
   for (Index top = 0; const Tile<T>& tile : lower) {
-    copy_rows<T>(tile.right, stacked.row_range(top, top + tile.rank()));
+    copy<T>(tile.right, stacked.row_range(top, top + tile.rank()));
     top += tile.rank();
   }
   diagonal_->solve_from_right(stacked);
   for (Index top = 0; Tile<T> & tile : lower) {
     tile.right = Matrix<T>(tile.rank(), tile.cols());
-    copy_rows<T>(stacked.row_range(top, top + tile.rank()), tile.right);
+    copy<T>(stacked.row_range(top, top + tile.rank()), tile.right);
     top += tile.rank();
     const double largest = max_abs<T>(tile.right) * (tile.is_dense() ? 1 : max_abs<T>(*tile.left));
     pivots.max_multiplier = worst(pivots.max_multiplier, largest);

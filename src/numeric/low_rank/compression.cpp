@@ -129,8 +129,8 @@ struct Basis {
     const Basis wider{{q.rows, size() + more.cols}, {size() + more.cols, q.rows}};
     copy<T>(q, wider.q.col_range(0, size()));
     copy<T>(more, wider.q.col_range(size(), wider.size()));
-    copy_rows<T>(q_adjoint, wider.q_adjoint.row_range(0, size()));
-    copy_rows<T>(adjoint<T>(more), wider.q_adjoint.row_range(size(), wider.size()));
+    copy<T>(q_adjoint, wider.q_adjoint.row_range(0, size()));
+    copy<T>(adjoint<T>(more), wider.q_adjoint.row_range(size(), wider.size()));
     *this = wider;
   }
 };

@@ -115,7 +115,7 @@ struct Balanced {
   std::byte* pack_terms(Index first, Index end, Index bits, std::byte* to) const {
     for (Index k = first; k < end; ++k) to = pack_run(run_of(*tile.left, k, 1), bits, to);
     const Matrix<T> rows(end - first, tile.cols());
-    copy_rows<T>(tile.right.row_range(first, end), rows);
+    copy<T>(tile.right.row_range(first, end), rows);
     return pack_run(run_of(rows, 0, rows.cols), bits, to);
   }
 
@@ -130,7 +130,7 @@ const std::byte* unpack_terms(const std::byte* from, Index bits, const Tile<T>& 
   if (end - first == tile.rank()) return unpack_run(from, bits, run_of(tile.right, 0, tile.cols()));
   const Matrix<T> rows(end - first, tile.cols());
   from = unpack_run(from, bits, run_of(rows, 0, rows.cols));
-  copy_rows<T>(rows, tile.right.row_range(first, end));
+  copy<T>(rows, tile.right.row_range(first, end));
   return from;
 }
 

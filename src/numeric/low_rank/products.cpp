@@ -54,20 +54,6 @@ void multiply_splitting_right(View<T> c, Accumulation how, In<T> a, In<T> b) {
   }
 }
 
-// Each column by moves of `Size` bytes, of which the last may overlap the one before.
-template <Bytes Size>
-void copy_in_moves(View<const std::byte> from, View<std::byte> to) {
-  for (Index j = 0; j < from.cols; ++j) {
-    for (Bytes i = 0; i + Size < from.rows; i += Size) std::memcpy(&to(i, j), &from(i, j), Size);
-    std::memcpy(&to(from.rows - Size, j), &from(from.rows - Size, j), Size);
-  }
-}
-
-template <class Byte, class T>
-View<Byte> as_bytes(View<T> a) {
-  return {reinterpret_cast<Byte*>(a.data), a.rows * Bytes(sizeof(T)), a.cols, a.stride * Bytes(sizeof(T))};
-}
-
 template <class Word>
 struct Four {
   using Type [[gnu::vector_size(4 * sizeof(Word))]] = Word;
@@ -120,15 +106,6 @@ Matrix<T> product(View<const T> a, View<const T> b) {
 }
 
 template <Scalar T>
-void copy_rows(In<T> from, View<T> to) {
-  require(from.rows == to.rows && from.cols == to.cols, "a copy has the shape of its original");
-  const Bytes size = from.rows * Bytes(sizeof(T));
-  if (size == 0 || size > 256) return copy<T>(from, to);
-  const auto by_moves = size >= 16 ? copy_in_moves<16> : size >= 8 ? copy_in_moves<8> : copy_in_moves<4>;
-  by_moves(as_bytes<const std::byte>(from), as_bytes<std::byte>(to));
-}
-
-template <Scalar T>
 Matrix<T> transpose_of(View<const T> a) {
   if (sizeof(T) > sizeof(double) || a.rows < 4 || a.cols < 4) return transposed(a);
   const Matrix<T> result(a.cols, a.rows);
@@ -148,7 +125,6 @@ Matrix<T> adjoint(View<const T> a) {
 #define INSTANTIATE(T)                                            \
   template void multiply<T>(View<T>, Accumulation, In<T>, In<T>); \
   template Matrix<T> product<T>(View<const T>, View<const T>);    \
-  template void copy_rows<T>(In<T>, View<T>);                     \
   template Matrix<T> transpose_of<T>(View<const T>);              \
   template Matrix<T> adjoint<T>(View<const T>);
 FARSOLVE_FOR_EACH_SCALAR(INSTANTIATE)

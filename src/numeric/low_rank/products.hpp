@@ -3,8 +3,8 @@
 #include "numeric/entry.hpp"
 #include "numeric/own_kernels.hpp"
 
-// Products and copies of the factors of tiles, most of which have only a few rows or columns. The bits of a
-// result depend on the operands alone.
+// Products and transposes of the factors of tiles, most of which have only a few rows or columns. The bits of
+// a result depend on the operands alone.
 namespace farsolve::numeric::low_rank {
 
 // C = A·B, C = −A·B, or C −= A·B
@@ -14,10 +14,6 @@ void multiply(View<T> c, Accumulation how, In<T> a, In<T> b);
 // A·B
 template <Scalar T>
 Matrix<T> product(View<const T> a, View<const T> b);
-
-// Like copy(), and quick for a few long rows.
-template <Scalar T>
-void copy_rows(In<T> from, View<T> to);
 
 // Aᵀ and Aᴴ
 template <Scalar T>

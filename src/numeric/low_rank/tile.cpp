@@ -25,7 +25,7 @@ void write_factors(const Update<T>& update, View<T> left, View<T> right, Matrix<
     multiply<T>(right, Accumulation::set_negated, core, u.right);
   } else {
     multiply<T>(left, Accumulation::set_negated, l.row_factor(), core);
-    copy_rows<T>(u.right, right);
+    copy<T>(u.right, right);
   }
 }
 
@@ -42,7 +42,7 @@ Tile<T> low_rank_terms(const Tile<T>& a, std::span<const Update<T>> updates) {
   const Matrix<T> left(a.rows(), rank), right(rank, a.cols());
   if (!a.is_dense()) {
     copy<T>(*a.left, left.col_range(0, done));
-    copy_rows<T>(a.right, right.row_range(0, done));
+    copy<T>(a.right, right.row_range(0, done));
   }
   Matrix<T> scratch;
   for (const Update<T>& update : updates) {
