@@ -18,7 +18,10 @@ struct Cases {
   bool fp32 = false;
   bool shuffled = false;
   std::vector<double> tolerances{1e-3};
+  std::vector<double> least_norms{1};
   Index bits = 16;
+  Index threads = 1;
+  bool unstored = false;
 };
 
 inline const char* name_of(numeric::Verdict verdict) {

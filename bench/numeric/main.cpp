@@ -25,7 +25,10 @@ int main(int argc, char** argv) {
   CLI::App* low_rank = app.add_subcommand("low-rank", "Bytes, seconds and passes of the low-rank LU");
   low_rank->add_option("--tolerance", cases.tolerances, "Of each tile")->delimiter(',');
   low_rank->add_option("--bits", cases.bits, "Of each packed number: 16 or 32");
-  low_rank->add_flag("--shuffled", cases.shuffled, "Permute the rows and the columns at random");
+  low_rank->add_option("--least-norm", cases.least_norms, "That a tile is taken to have")->delimiter(',');
+  low_rank->add_option("--threads", cases.threads);
+  low_rank->add_flag("--unstored", cases.unstored, "Make the rows afresh for each pass")
+      ->excludes(low_rank->add_flag("--shuffled", cases.shuffled, "Permute the rows and the columns at random"));
   low_rank->callback([&] { measure_low_rank(cases); });
   CLI11_PARSE(app, argc, argv);
 }

@@ -111,7 +111,8 @@ int main(int argc, char** argv) {
   Model model(build(examples::Noise(1)), std::stol(argv[2]));
   fmt::print("solver,tolerance,entries_percent,verdict,passes,componentwise,factor_cpu_s,refine_cpu_s\n");
   measure("farsolve", 1e-3, model, [&] {
-    return low_rank::ReferenceLu<double>(model.rows(), low_rank::analyse(model.rows(), 512), {});
+    const auto a = low_rank::LocalMatrix<double>::of(model.rows());
+    return low_rank::ReferenceLu<double>(a, low_rank::analyse(a, 512), {});
   });
   for (const double tolerance : {1e-2, 1e-3, 1e-4})
     measure("hmat-oss", tolerance, model, [&] { return HierarchicalLu(model, tolerance); });

@@ -29,11 +29,7 @@ RemoteSystem<E> local_system(RowBlock<E> a, const Scaling& scaling, double facto
     multiply_rows<E>(scaling, 0, a, x, products.signed_sum, products.absolute_sum);
     return products;
   };
-  const auto in_turn = [](const std::function<void()>& first, const std::function<void()>& second) {
-    first();
-    second();
-  };
-  return {scaling, factor_roundoff, solve, multiply, in_turn};
+  return {scaling, factor_roundoff, solve, multiply};
 }
 
 template <Scalar T>

@@ -1,51 +1,93 @@
 #include "numeric/low_rank/reference.hpp"
 
-#include "numeric/local_system.hpp"
+#include <deque>
+
 #include "numeric/low_rank/block_column.hpp"
 #include "numeric/low_rank/ordering.hpp"
 #include "numeric/low_rank/strip.hpp"
 #include "numeric/low_rank/substitution.hpp"
 
 namespace farsolve::numeric::low_rank {
+namespace {
+
+constexpr Index kRowsAtOnce = 24, kMostParts = 64;
+
+// Calls use(part, first_row, rows) for all rows. The calls for one part come one after another.
+template <Entry E>
+void pass_over(const LocalMatrix<E>& a, const auto& use) {
+  const Index blocks = ceil_div(a.n, kRowsAtOnce), parts = std::min(blocks, kMostParts);
+  a.for_each(parts, [&](Index part) {
+    for (Index first = part * kRowsAtOnce; first < a.n; first += parts * kRowsAtOnce)
+      a.with_rows(first, std::min(kRowsAtOnce, a.n - first), [&](RowBlock<E> rows) { use(part, first, rows); });
+  });
+}
 
 template <Entry E>
-std::vector<std::vector<PackedTiles>> compress_all(RowBlock<E> a, const Analysis& analysis,
+std::vector<Buffer> packed_strip(const LocalMatrix<E>& a, const RowPacker& packer, const Tiling& tiling,
+                                 Index strip, Index bits) {
+  const auto rows = std::span(tiling.rows).subspan(tiling.starts[strip], tiling.width(strip));
+  const Bytes size = packed_row_size(tiling, strip, kRealsIn<E>, bits);
+  std::vector<Buffer> packed;
+  for (std::size_t first = 0; first < rows.size(); first = packed.size()) {
+    Index count = 1;  // neighbouring rows are quicker to make together
+    while (first + count < rows.size() && count < kRowsAtOnce && rows[first + count] == rows[first] + count)
+      ++count;
+    a.with_rows(rows[first], count, [&](RowBlock<E> block) {
+      for (Index i = 0; i < count; ++i)
+        packer.pack<E>(rows[first + i], strip, block.row(i), packed.emplace_back(Buffer::allocate(size)).data());
+    });
+  }
+  return packed;
+}
+
+}  // namespace
+
+template <Entry E>
+std::vector<std::vector<PackedTiles>> compress_all(const LocalMatrix<E>& a, const Analysis& analysis,
                                                    Accuracy accuracy) {
   using T = LowPrecision<E>;
   const Tiling& tiling = analysis.tiling;
   const RowPacker packer(analysis.balancing, tiling, accuracy.bits);
-  std::vector<std::vector<PackedTiles>> columns(tiling.blocks());
-  for (Index i = 0; i < tiling.blocks(); ++i) {
-    std::vector<Buffer> rows;
-    for (const Index row : std::span(tiling.rows).subspan(tiling.starts[i], tiling.width(i))) {
-      rows.push_back(Buffer::allocate(packed_row_size(tiling, i, kRealsIn<E>, accuracy.bits)));
-      packer.pack<E>(row, i, a.row(row), rows.back().data());
-    }
+  std::vector<std::vector<PackedTiles>> strips(tiling.blocks()), columns(tiling.blocks());
+  a.for_each(tiling.blocks(), [&](Index i) {
+    const std::vector<Buffer> rows = packed_strip(a, packer, tiling, i, accuracy.bits);
     const Accuracy of_strip = accuracy_of_strip<T>(tiling, i, rows, accuracy);
-    for (Index j = 0; j < tiling.blocks(); ++j)
-      columns[j].push_back(compress_tile<T>(tiling, i, j, rows, of_strip));
+    for (Index j = 0; j < tiling.blocks(); ++j) strips[i].push_back(compress_tile<T>(tiling, i, j, rows, of_strip));
+  });
+  for (std::vector<PackedTiles>& strip : strips) {
+    for (Index j = 0; j < tiling.blocks(); ++j) columns[j].push_back(std::move(strip[j]));
   }
   return columns;
 }
 
 template <Entry E>
-ReferenceLu<E>::ReferenceLu(RowBlock<E> a, Analysis analysis, Accuracy accuracy)
-    : a_(a), analysis_(std::move(analysis)), tiling_(std::make_shared<Tiling>(analysis_.tiling)) {
-  std::vector<BlockColumn<T>> columns;
-  for (const std::vector<PackedTiles>& column : compress_all(a, analysis_, accuracy)) {
+LocalMatrix<E> LocalMatrix<E>::of(RowBlock<E> a) {
+  return {a.n, [a](Index first, Index rows, const Use& use) { use({a.row(first).data(), rows, a.n}); },
+          [](Index count, const Work& work) {
+            for (Index i = 0; i < count; ++i) work(i);
+          }};
+}
+
+template <Entry E>
+ReferenceLu<E>::ReferenceLu(LocalMatrix<E> a, Analysis analysis, Accuracy accuracy)
+    : a_(std::move(a)), analysis_(std::move(analysis)), tiling_(std::make_shared<Tiling>(analysis_.tiling)) {
+  std::deque<BlockColumn<T>> columns;
+  const PanelDigest origin = origin_of(*tiling_);
+  for (auto& packed : compress_all(a_, analysis_, accuracy)) {
     std::vector<Tile<T>> tiles;
-    for (const PackedTiles& packed : column) tiles.push_back(packed.unpack<T>(0));
-    columns.emplace_back(tiling_, std::ssize(columns), std::move(tiles), accuracy, origin_of(*tiling_));
+    for (const PackedTiles& tile : std::exchange(packed, {})) tiles.push_back(tile.unpack<T>(0));
+    columns.emplace_back(tiling_, std::ssize(columns), std::move(tiles), accuracy, origin);
   }
 
-  for (Index k = 0; k < std::ssize(columns); ++k) {
-    const Multipliers multipliers = columns[k].factor();
-    panels_.push_back(columns[k].finish(multipliers));
+  while (!columns.empty()) {
+    const Multipliers multipliers = columns.front().factor();
+    panels_.push_back(columns.front().finish(multipliers));
+    columns.pop_front();
     const auto step = std::make_shared<const Step<T>>(multipliers);
-    for (Index j = k + 1; j < std::ssize(columns); ++j) {
+    a_.for_each(std::ssize(columns), [&](Index j) {
       columns[j].apply(step);
       while (columns[j].must_recompress()) columns[j].recompress();
-    }
+    });
   }
 }
 
@@ -67,24 +109,43 @@ Matrix<E> ReferenceLu<E>::solve(Op op, View<const E> b) const {
 
 template <Entry E>
 RemoteSystem<E> ReferenceLu<E>::as_system() const {
-  RemoteSystem<E> system = local_system<E>(a_, analysis_.scaling, std::numeric_limits<float>::epsilon() / 2,
-                                           [this](Op op, View<const E> b) { return solve(op, b); });
-  system.rough = true;
-  return system;
+  const auto multiply = [this](View<const E> x) {
+    const Products<E> products{{a_.n, x.cols}, {a_.n, x.cols}};
+    pass_over(a_, [&](Index, Index first, RowBlock<E> block) {
+      const Index end = first + block.rows;
+      multiply_rows<E>(analysis_.scaling, first, block, x, products.signed_sum.row_range(first, end),
+                       products.absolute_sum.row_range(first, end));
+    });
+    return products;
+  };
+  return {.scaling = analysis_.scaling,
+          .factor_roundoff = std::numeric_limits<float>::epsilon() / 2,
+          .solve = [this](Op op, View<const E> b) { return solve(op, b); },
+          .multiply = multiply,
+          .rough = true};
 }
 
 template <Entry E>
-Analysis analyse(RowBlock<E> a, Index width) {
-  const Scaling balancing = scaling_of(a, RowNorm::sum);
+Analysis analyse(const LocalMatrix<E>& a, Index width) {
+  std::vector by_largest(kMostParts, Survey(a.n)), by_sum(kMostParts, Survey(a.n, RowNorm::sum));
+  pass_over(a, [&](Index part, Index first, RowBlock<E> block) {
+    by_largest[part].add(first, block), by_sum[part].add(first, block);
+  });
+  for (Index part = 1; part < kMostParts; ++part) by_largest[0].add(by_largest[part]), by_sum[0].add(by_sum[part]);
+  const Scaling balancing = by_sum[0].scaling();
+  const NeighbourSearch search(balancing);
   std::vector<Neighbour> neighbours(a.n * kNeighbours);
-  NeighbourSearch(balancing).find(0, a, neighbours);
-  return {scaling_of(a), balancing, choose_tiling(neighbours, width)};
+  pass_over(a, [&](Index, Index first, RowBlock<E> block) {
+    search.find(first, block, std::span(neighbours).subspan(first * kNeighbours, block.rows * kNeighbours));
+  });
+  return {by_largest[0].scaling(), balancing, choose_tiling(neighbours, width)};
 }
 
-#define INSTANTIATE(E)                                                                                    \
-  template class ReferenceLu<E>;                                                                          \
-  template std::vector<std::vector<PackedTiles>> compress_all<E>(RowBlock<E>, const Analysis&, Accuracy); \
-  template Analysis analyse<E>(RowBlock<E>, Index);
+#define INSTANTIATE(E)           \
+  template struct LocalMatrix<E>; \
+  template class ReferenceLu<E>; \
+  template std::vector<std::vector<PackedTiles>> compress_all<E>(const LocalMatrix<E>&, const Analysis&, Accuracy); \
+  template Analysis analyse<E>(const LocalMatrix<E>&, Index);
 FARSOLVE_FOR_EACH_ENTRY(INSTANTIATE)
 
 }  // namespace farsolve::numeric::low_rank

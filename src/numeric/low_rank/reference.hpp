@@ -7,14 +7,28 @@
 
 namespace farsolve::numeric::low_rank {
 
-// The whole low-rank LU in one thread. The workers of a cluster compute the same bits.
+// A matrix at hand. A benchmark makes the rows whenever they are needed, to try orders that no memory holds.
+template <Entry E>
+struct LocalMatrix {
+  using Use = std::function<void(RowBlock<E>)>;
+  using Work = std::function<void(Index)>;
+
+  // In memory, which must outlive it, and for one thread.
+  static LocalMatrix of(RowBlock<E> a);
+
+  Index n;
+  std::function<void(Index first_row, Index rows, const Use&)> with_rows;
+  // For each number below `count`, in any order or side by side.
+  std::function<void(Index count, const Work&)> for_each;
+};
+
+// The whole low-rank LU in one process. The workers of a cluster compute the same bits.
 template <Entry E>
 class ReferenceLu {
  public:
   using T = LowPrecision<E>;
 
-  // `a` must outlive it.
-  ReferenceLu(RowBlock<E> a, Analysis analysis, Accuracy accuracy);
+  ReferenceLu(LocalMatrix<E> a, Analysis analysis, Accuracy accuracy);
 
   const Tiling& tiling() const { return *tiling_; }
   const std::vector<Panel>& panels() const { return panels_; }
@@ -27,18 +41,18 @@ class ReferenceLu {
   RemoteSystem<E> as_system() const;
 
  private:
-  const RowBlock<E> a_;
+  const LocalMatrix<E> a_;
   const Analysis analysis_;
   const std::shared_ptr<const Tiling> tiling_;
   std::vector<Panel> panels_;
 };
 
 template <Entry E>
-Analysis analyse(RowBlock<E> a, Index width);
+Analysis analyse(const LocalMatrix<E>& a, Index width);
 
 // The tiles of A, by block column and then by strip.
 template <Entry E>
-std::vector<std::vector<PackedTiles>> compress_all(RowBlock<E> a, const Analysis& analysis,
+std::vector<std::vector<PackedTiles>> compress_all(const LocalMatrix<E>& a, const Analysis& analysis,
                                                    Accuracy accuracy);
 
 }  // namespace farsolve::numeric::low_rank

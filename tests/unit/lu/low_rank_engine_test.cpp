@@ -21,11 +21,11 @@ struct Case {
   template <numeric::Entry E>
   Case(const numeric::ProblemOf<E>& problem, Index width, bool given_order = false, Accuracy accuracy = {})
       : dtype(std::same_as<E, double> ? pb::FLOAT64 : pb::COMPLEX128), accuracy(accuracy) {
-    Analysis analysis = analyse(problem.rows(), width);
+    Analysis analysis = analyse(LocalMatrix<E>::of(problem.rows()), width);
     if (given_order) analysis.tiling = Tiling::natural(problem.n, width);
     tiling = std::make_shared<Tiling>(analysis.tiling);
-    columns = compress_all(problem.rows(), analysis, accuracy);
-    panels = ReferenceLu<E>(problem.rows(), analysis, accuracy).panels();
+    columns = compress_all(LocalMatrix<E>::of(problem.rows()), analysis, accuracy);
+    panels = ReferenceLu<E>(LocalMatrix<E>::of(problem.rows()), analysis, accuracy).panels();
   }
 
   std::unique_ptr<Engine> engine(Bytes window = kGiB) const {

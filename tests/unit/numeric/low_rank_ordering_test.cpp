@@ -12,7 +12,7 @@ namespace {
 
 // Decoding checks that it is a tiling at all.
 Tiling tiling_of(const Problem& problem, Index width) {
-  return Tiling::decode(problem.n, analyse(problem.rows(), width).tiling.encode());
+  return Tiling::decode(problem.n, analyse(LocalMatrix<double>::of(problem.rows()), width).tiling.encode());
 }
 
 bool is_natural(const Tiling& tiling) {

@@ -13,10 +13,10 @@ enum class Order { chosen, given };
 template <Entry E>
 struct Factored {
   Factored(const ProblemOf<E>& problem, Index width, Order order = Order::chosen, Accuracy accuracy = {})
-      : problem(problem), lu(problem.rows(), analysis_of(width, order), accuracy) {}
+      : problem(problem), lu(LocalMatrix<E>::of(problem.rows()), analysis_of(width, order), accuracy) {}
 
   Analysis analysis_of(Index width, Order order) const {
-    Analysis analysis = analyse(problem.rows(), width);
+    Analysis analysis = analyse(LocalMatrix<E>::of(problem.rows()), width);
     if (order == Order::given) analysis.tiling = Tiling::natural(problem.n, width);
     return analysis;
   }
