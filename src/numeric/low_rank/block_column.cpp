@@ -62,7 +62,7 @@ BlockColumn<T>::BlockColumn(std::shared_ptr<const Tiling> tiling, Index number, 
     demand(tiles_[i].rows() == tiling_->width(i) && tiles_[i].cols() == tiling_->width(number),
            "a column's tiles fit the tiling");
   }
-  accuracy_ = accuracy_beside<T>(expand(tiles_[number]), accuracy);
+  accuracy_ = accuracy_beside<T>(expand(tiles_[number]), tiling_->blocks(), accuracy);
 }
 
 // Step k, seen from column j > k.

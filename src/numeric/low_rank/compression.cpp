@@ -16,6 +16,8 @@ constexpr Index kFewestSamples = 16, kMostSamples = 64;  // in one round
 constexpr Index kOversampling = 4;
 // The least norm falls once a diagonal tile's inverse is larger than this, but by no more than that.
 constexpr double kHarmlessInverse = 50, kLowestShare = 0.01;
+// The errors of more tiles in a row than this may together be no larger than those of so many (journal/0470).
+constexpr double kFewBlocks = 64;
 // Of the entries of a dense tile. Nearer to 1, the ranks would cost more arithmetic than they save.
 constexpr double kWorthCompressing = 0.75;
 // Of the error allowed: what the range finder may miss, and the size of a sample that adds nothing.
@@ -192,10 +194,11 @@ double size_of_inverse(View<const T> a) {
 }  // namespace
 
 template <Scalar T>
-Accuracy accuracy_beside(View<const T> diagonal, Accuracy accuracy) {
+Accuracy accuracy_beside(View<const T> diagonal, Index blocks, Accuracy accuracy) {
   require(diagonal.rows <= kWidestTile, "a tile is no wider than the test matrix");
   const double share = kHarmlessInverse / size_of_inverse(diagonal);
   accuracy.least_norm *= share >= kLowestShare ? std::min(share, 1.0) : kLowestShare;
+  accuracy.least_norm *= std::min(kFewBlocks / double(blocks), 1.0);
   return accuracy;
 }
 
@@ -220,7 +223,7 @@ Tile<T> compress(const Tile<T>& a, Accuracy accuracy) {
 }
 
 #define INSTANTIATE(T)                                           \
-  template Accuracy accuracy_beside<T>(View<const T>, Accuracy); \
+  template Accuracy accuracy_beside<T>(View<const T>, Index, Accuracy); \
   template Tile<T> compress<T>(const Tile<T>&, Accuracy);
 FARSOLVE_FOR_EACH_SINGLE(INSTANTIATE)
 

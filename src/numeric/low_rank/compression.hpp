@@ -18,10 +18,10 @@ struct Accuracy {
   double allowed_error(double norm) const { return tolerance * std::max(norm, least_norm); }
 };
 
-// For the tiles in the rows or columns of this diagonal tile. If its inverse magnifies errors greatly, as
-// that of a resonant antenna does, then faint tiles matter too.
+// For the tiles in the rows or columns of this diagonal tile. Faint tiles matter more if there are many
+// `blocks`, since their errors add up, and if its inverse magnifies errors greatly, as a resonant antenna's does.
 template <Scalar T>
-Accuracy accuracy_beside(View<const T> diagonal, Accuracy accuracy);
+Accuracy accuracy_beside(View<const T> diagonal, Index blocks, Accuracy accuracy);
 
 // A tile within about the allowed error of A, or A expanded if no such tile is worth having. The result may
 // be A's own matrix. A zero row stays zero.
