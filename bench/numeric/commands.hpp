@@ -5,6 +5,7 @@
 
 #include "core/units.hpp"
 #include "numeric/answer.hpp"
+#include "numeric/low_rank/compression.hpp"
 
 namespace farsolve::bench {
 
@@ -17,7 +18,7 @@ struct Cases {
   std::uint64_t seed = 1;
   bool fp32 = false;
   bool shuffled = false;
-  std::vector<double> tolerances{1e-3};
+  std::vector<double> tolerances{numeric::low_rank::Accuracy().tolerance};
   std::vector<double> least_norms{1};
   Index bits = 16;
   Index threads = 1;

@@ -30,14 +30,16 @@ struct System {
     if (cases.unstored) return;
     stored = Matrix<E>(a.n, a.n);
     constexpr Index kRows = 96;
-    a.for_each(ceil_div(a.n, kRows),
-               [&](Index k) { fill(k * kRows, stored.col_range(k * kRows, std::min(a.n, (k + 1) * kRows))); });
+    a.for_each(ceil_div(a.n, kRows), [&](Index k) {
+      fill(k * kRows, stored.col_range(k * kRows, std::min(a.n, (k + 1) * kRows)));
+    });
     if (cases.shuffled) shuffle(examples::Noise(a.n));
     a.with_rows = low_rank::LocalMatrix<E>::of({stored.data, a.n, a.n}).with_rows;
   }
 
   void fill(Index first, View<E> rows) const {
-    example.fill(first, as_reals(std::span(rows.data, a.n * rows.cols)), as_reals(std::span(&b(first, 0), rows.cols)));
+    example.fill(first, as_reals(std::span(rows.data, a.n * rows.cols)),
+                 as_reals(std::span(&b(first, 0), rows.cols)));
   }
 
   void shuffle(examples::Noise noise) {
@@ -93,8 +95,8 @@ void print_cases(const Cases& cases, const std::string& family, const System<E>&
     const double analyse_s = seconds_since(clock);
     for (const double tolerance : cases.tolerances) {
       for (const double least_norm : cases.least_norms) {
-        fmt::print("{},{},{},{:g},{:g},{},{:.2f},{}\n", family, n, d, tolerance, least_norm, promising, analyse_s,
-                   factor_and_refine(system, analysis, {tolerance, cases.bits, least_norm}));
+        fmt::print("{},{},{},{:g},{:g},{},{:.2f},{}\n", family, n, d, tolerance, least_norm, promising,
+                   analyse_s, factor_and_refine(system, analysis, {tolerance, cases.bits, least_norm}));
         std::fflush(stdout);
       }
     }

@@ -28,7 +28,8 @@ int main(int argc, char** argv) {
   low_rank->add_option("--least-norm", cases.least_norms, "That a tile is taken to have")->delimiter(',');
   low_rank->add_option("--threads", cases.threads);
   low_rank->add_flag("--unstored", cases.unstored, "Make the rows afresh for each pass")
-      ->excludes(low_rank->add_flag("--shuffled", cases.shuffled, "Permute the rows and the columns at random"));
+      ->excludes(
+          low_rank->add_flag("--shuffled", cases.shuffled, "Permute the rows and the columns at random"));
   low_rank->callback([&] { measure_low_rank(cases); });
   CLI11_PARSE(app, argc, argv);
 }

@@ -110,7 +110,7 @@ int main(int argc, char** argv) {
   const auto build = argv[1] == std::string_view("dam") ? examples::bem::dam : examples::bem::bridge;
   Model model(build(examples::Noise(1)), std::stol(argv[2]));
   fmt::print("solver,tolerance,entries_percent,verdict,passes,componentwise,factor_cpu_s,refine_cpu_s\n");
-  measure("farsolve", 1e-3, model, [&] {
+  measure("farsolve", low_rank::Accuracy().tolerance, model, [&] {
     const auto a = low_rank::LocalMatrix<double>::of(model.rows());
     return low_rank::ReferenceLu<double>(a, low_rank::analyse(a, 512), {});
   });

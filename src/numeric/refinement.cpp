@@ -113,7 +113,6 @@ void Refinement<E>::step(const RemoteSystem<E>& system, const Gate<E>& gate,
     const bool paced = std::ranges::any_of(active, &Refinement::is_homogeneous);
     for (Index k = 0; k < residuals.cols; ++k) {
       active[k]->record(measurements[k], gate);
-      if (getenv("TRACE")) fmt::print(stderr, "{}{:.1e}({:.0e}){}", active[k]->is_load() ? "load " : active[k]->is_homogeneous() ? "probe " : "est ", measurements[k].errors.*active[k]->goal_.measure, measurements[k].errors.residual, k + 1 == residuals.cols ? "\n" : "  ");  // TEMP
       if (active[k]->finished(paced && !active[k]->is_homogeneous() ? kMaxSteps : patience_for(system))) {
         active[k]->settle_on_best();
       } else {

@@ -27,7 +27,8 @@ struct RemoteSystem {
   // All n rows, from the stored input.
   std::function<Products<E>(View<const E> x)> multiply;
   // Runs both, perhaps overlapping their waits. Each may call solve and multiply.
-  std::function<void(std::function<void()>, std::function<void()>)> both = [](const auto& first, const auto& second) { first(), second(); };
+  std::function<void(std::function<void()>, std::function<void()>)> both =
+      [](const auto& first, const auto& second) { first(), second(); };
   // Runs arithmetic that may take a large part of a second and makes none of the calls above.
   std::function<void(std::function<void()>)> compute = [](const std::function<void()>& work) { work(); };
   // From an earlier answer with these low-precision factors. It spares the probe and the condition estimate.

@@ -8,7 +8,7 @@ namespace {
 
 // The probe is S·y = S·y₀ for a random y₀. We refine its error, which solves S·e = 0 from e = y₀. So the
 // first pass forms S·y₀, and if e does not vanish, every pass measures S·e to the last bit.
-constexpr Goal kProbeGoal{&Errors::size, 1e-8, 1e-6};
+constexpr Goal kProbeGoal{&Errors::size, 1e-6, 1e-6};
 constexpr Goal kEstimateGoal{&Errors::relative_residual, 1e-4, 1e-4};
 
 // A softness is ‖S·e‖₂ / ‖e‖₂ over the same for y₀, so the condition of S is at least its inverse.

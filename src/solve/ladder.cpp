@@ -32,14 +32,14 @@ constexpr Index kLeastSplitOrder = 6000;
 // elements. Elements grow in such full matrices, and their refinement has no digit to spare (journal/0101).
 constexpr double kMostSplitDensity = 0.05;
 
-// Narrower tiles have a shorter chain of dependent work, and more overhead (journal/0460).
+// Narrower tiles have a shorter chain of dependent work, and more overhead (journal/0470).
 constexpr Index kUsualTile = 512, kFewestBlocks = 8, kNarrowestUsualTile = 32;
 // The work on tiles grows with the cube of their number.
 constexpr Index kMostBlocks = 600;
 // A job that names a narrower panel means the dense method.
 constexpr Index kNarrowestCompressed = 64;
 // Where only the low-rank method is allowed, the last leaves the tiles as exact as FP32 can have them.
-constexpr std::array<numeric::low_rank::Accuracy, 3> kAccuracies{{{1e-3, 16}, {1e-4, 32}, {0, 32}}};
+constexpr std::array<numeric::low_rank::Accuracy, 3> kAccuracies{{{}, {3e-5, 32}, {0, 32}}};
 
 Index first_panel_width(const pb::Job& job) {
   const Index asked = job.options().panel_width();

@@ -222,7 +222,7 @@ Tile<T> compress(const Tile<T>& a, Accuracy accuracy) {
   return {product<T>(basis.q, converted<T>(gram.interpolation())), gather_rows<T>(b, gram.pivots())};
 }
 
-#define INSTANTIATE(T)                                           \
+#define INSTANTIATE(T)                                                  \
   template Accuracy accuracy_beside<T>(View<const T>, Index, Accuracy); \
   template Tile<T> compress<T>(const Tile<T>&, Accuracy);
 FARSOLVE_FOR_EACH_SINGLE(INSTANTIATE)

@@ -9,7 +9,7 @@ inline constexpr Index kWidestTile = 1280;
 
 // How rough the factors may be.
 struct Accuracy {
-  double tolerance = 1e-3;  // of each tile, relative, in the Frobenius norm
+  double tolerance = 3e-4;  // of each tile, relative, in the Frobenius norm
   Index bits = 16;          // of each number that is sent or kept: 16 or 32
   // A fainter tile is treated as if it had this norm. The matrix's largest entries are about 1, and the
   // digits of a faint tile matter less than those of a heavy one.
@@ -19,7 +19,8 @@ struct Accuracy {
 };
 
 // For the tiles in the rows or columns of this diagonal tile. Faint tiles matter more if there are many
-// `blocks`, since their errors add up, and if its inverse magnifies errors greatly, as a resonant antenna's does.
+// `blocks`, since their errors add up, and if its inverse magnifies errors greatly, as a resonant antenna's
+// does.
 template <Scalar T>
 Accuracy accuracy_beside(View<const T> diagonal, Index blocks, Accuracy accuracy);
 

@@ -18,7 +18,8 @@ void pass_over(const LocalMatrix<E>& a, const auto& use) {
   const Index blocks = ceil_div(a.n, kRowsAtOnce), parts = std::min(blocks, kMostParts);
   a.for_each(parts, [&](Index part) {
     for (Index first = part * kRowsAtOnce; first < a.n; first += parts * kRowsAtOnce)
-      a.with_rows(first, std::min(kRowsAtOnce, a.n - first), [&](RowBlock<E> rows) { use(part, first, rows); });
+      a.with_rows(first, std::min(kRowsAtOnce, a.n - first),
+                  [&](RowBlock<E> rows) { use(part, first, rows); });
   });
 }
 
@@ -34,7 +35,8 @@ std::vector<Buffer> packed_strip(const LocalMatrix<E>& a, const RowPacker& packe
       ++count;
     a.with_rows(rows[first], count, [&](RowBlock<E> block) {
       for (Index i = 0; i < count; ++i)
-        packer.pack<E>(rows[first + i], strip, block.row(i), packed.emplace_back(Buffer::allocate(size)).data());
+        packer.pack<E>(rows[first + i], strip, block.row(i),
+                       packed.emplace_back(Buffer::allocate(size)).data());
     });
   }
   return packed;
@@ -52,7 +54,8 @@ std::vector<std::vector<PackedTiles>> compress_all(const LocalMatrix<E>& a, cons
   a.for_each(tiling.blocks(), [&](Index i) {
     const std::vector<Buffer> rows = packed_strip(a, packer, tiling, i, accuracy.bits);
     const Accuracy of_strip = accuracy_of_strip<T>(tiling, i, rows, accuracy);
-    for (Index j = 0; j < tiling.blocks(); ++j) strips[i].push_back(compress_tile<T>(tiling, i, j, rows, of_strip));
+    for (Index j = 0; j < tiling.blocks(); ++j)
+      strips[i].push_back(compress_tile<T>(tiling, i, j, rows, of_strip));
   });
   for (std::vector<PackedTiles>& strip : strips) {
     for (Index j = 0; j < tiling.blocks(); ++j) columns[j].push_back(std::move(strip[j]));
@@ -62,7 +65,10 @@ std::vector<std::vector<PackedTiles>> compress_all(const LocalMatrix<E>& a, cons
 
 template <Entry E>
 LocalMatrix<E> LocalMatrix<E>::of(RowBlock<E> a) {
-  return {a.n, [a](Index first, Index rows, const Use& use) { use({a.row(first).data(), rows, a.n}); },
+  return {a.n,
+          [a](Index first, Index rows, const Use& use) {
+            use({a.row(first).data(), rows, a.n});
+          },
           [](Index count, const Work& work) {
             for (Index i = 0; i < count; ++i) work(i);
           }};
@@ -131,7 +137,8 @@ Analysis analyse(const LocalMatrix<E>& a, Index width) {
   pass_over(a, [&](Index part, Index first, RowBlock<E> block) {
     by_largest[part].add(first, block), by_sum[part].add(first, block);
   });
-  for (Index part = 1; part < kMostParts; ++part) by_largest[0].add(by_largest[part]), by_sum[0].add(by_sum[part]);
+  for (Index part = 1; part < kMostParts; ++part)
+    by_largest[0].add(by_largest[part]), by_sum[0].add(by_sum[part]);
   const Scaling balancing = by_sum[0].scaling();
   const NeighbourSearch search(balancing);
   std::vector<Neighbour> neighbours(a.n * kNeighbours);
@@ -141,10 +148,11 @@ Analysis analyse(const LocalMatrix<E>& a, Index width) {
   return {by_largest[0].scaling(), balancing, choose_tiling(neighbours, width)};
 }
 
-#define INSTANTIATE(E)           \
-  template struct LocalMatrix<E>; \
-  template class ReferenceLu<E>; \
-  template std::vector<std::vector<PackedTiles>> compress_all<E>(const LocalMatrix<E>&, const Analysis&, Accuracy); \
+#define INSTANTIATE(E)                                                                                   \
+  template struct LocalMatrix<E>;                                                                        \
+  template class ReferenceLu<E>;                                                                         \
+  template std::vector<std::vector<PackedTiles>> compress_all<E>(const LocalMatrix<E>&, const Analysis&, \
+                                                                 Accuracy);                              \
   template Analysis analyse<E>(const LocalMatrix<E>&, Index);
 FARSOLVE_FOR_EACH_ENTRY(INSTANTIATE)
 

@@ -6,8 +6,8 @@ namespace farsolve::numeric::low_rank {
 namespace {
 
 constexpr Index kMostRuns = 16, kWidth = 256;
-// Of a tile's entries.
-constexpr double kWellCompressed = 0.4;
+// A tile is well compressed if it comes within the tolerance with so many of its entries.
+constexpr double kTolerance = 1e-3, kWellCompressed = 0.4;
 // The root mean square of the correlations between rows. Chance gives 0.02, and kernels 0.1 or more.
 constexpr double kCorrelated = 0.06;
 // Logarithms that vary less than this may show only rounding, or one stray entry.
@@ -84,7 +84,7 @@ bool has_low_rank(View<const E> entries, View<const double> logarithms) {
         if (entry != E{}) dense.right(i, j) = T(entry / modulus(entry) * std::exp(logarithms(first + i, j)));
       }
     }
-    compressed += double(compress(dense, Accuracy()).entries()) < kWellCompressed * double(dense.entries());
+    compressed += double(compress(dense, kTolerance).entries()) < kWellCompressed * double(dense.entries());
   }
   return 2 * compressed > kTiles;
 }

@@ -51,7 +51,8 @@ void RowPacker::pack(Index row, Index strip, std::span<const E> of_a, std::byte*
 template <Scalar T>
 Accuracy accuracy_of_strip(const Tiling& tiling, Index strip, std::span<const Buffer> rows,
                            Accuracy accuracy) {
-  return accuracy_beside<T>(unpack_tile<T>(tiling, strip, strip, rows, accuracy.bits), tiling.blocks(), accuracy);
+  return accuracy_beside<T>(unpack_tile<T>(tiling, strip, strip, rows, accuracy.bits), tiling.blocks(),
+                            accuracy);
 }
 
 template <Scalar T>

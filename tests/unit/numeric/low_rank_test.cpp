@@ -78,6 +78,15 @@ TEST(LowRankLu, KeepsMoreOfFaintTilesBesideAResonantDiagonal) {
   Factored(ComplexProblem("antennas", 2400), 240).expect_solved(13);
 }
 
+// Each of the far tiles is fainter than the tolerance, but together they are not.
+TEST(LowRankLu, KeepsFaintTilesIfThereAreMany) {
+  Problem problem(2048);
+  for (Index i = 0; i < problem.n; ++i) {
+    for (Index j = 0; j < problem.n; ++j) problem.a(i, j) = i == j ? 1 : 2e-5;
+  }
+  EXPECT_LT(Factored(problem, 8, Order::given).unrefined_error(), 1e-4);
+}
+
 TEST(LowRankLu, CompressesAShuffledMatrixAsWellAsAnOrderedOne) {
   const Problem problem = charged_spheres(3, 500);
   const Factored ordered(problem, 64), mixed(shuffled(problem), 64);

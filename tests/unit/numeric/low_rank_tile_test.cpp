@@ -89,7 +89,7 @@ TYPED_TEST(Tiles, CompressionKeepsTheToleranceWithLittleMoreThanTheLeastRank) {
 
 TYPED_TEST(Tiles, AFaintTileKeepsFewerDigits) {
   const auto faint = decaying<TypeParam>(200, 200, 30, 1e-2, 0.5);
-  EXPECT_LE(compress(faint, Accuracy()).rank(), 5);
+  EXPECT_LE(compress(faint, 1e-3).rank(), 5);
   EXPECT_GE(compress(faint, Accuracy{.least_norm = 1e-2}).rank(), 10);
   EXPECT_EQ(compress(decaying<TypeParam>(200, 200, 30, 1e-5, 0.5), Accuracy()).rank(), 0);
 }

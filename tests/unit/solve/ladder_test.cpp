@@ -138,27 +138,27 @@ TEST(Ladder, ExplainsItsExhaustionWithTheLastSetback) {
 
 TEST(LowRankLadder, TriesOneMoreDigitAndThenGoesDense) {
   EXPECT_THAT(climb(job_of(50'000, 512), {"too_rough", "too_rough", "inaccurate"}),
-              ElementsAre("0.001 512", "0.0001 512", "FP32", "FP64"));
+              ElementsAre("0.0003 512", "3e-05 512", "FP32", "FP64"));
 }
 
 TEST(LowRankLadder, GoesDenseAtOnceWhenMoreDigitsWouldNotHelp) {
   for (const char* outcome : {"incompressible", "out_of_memory", "growth", "inaccurate"})
-    EXPECT_THAT(climb(job_of(50'000, 512), {outcome}), ElementsAre("0.001 512", "FP32")) << outcome;
+    EXPECT_THAT(climb(job_of(50'000, 512), {outcome}), ElementsAre("0.0003 512", "FP32")) << outcome;
 }
 
 TEST(LowRankLadder, SkipsSinglePrecisionForASuspectMatrix) {
   EXPECT_THAT(climb(job_of(50'000, 512), {"ill_conditioned", "inaccurate"}),
-              ElementsAre("0.001 512", "FP64", "FP64"));
+              ElementsAre("0.0003 512", "FP64", "FP64"));
 }
 
 TEST(LowRankLadder, RepeatsTheRungWhoseCheckpointWasLost) {
   EXPECT_THAT(climb(job_of(50'000, 512), {"too_rough", "checkpoint_lost"}),
-              ElementsAre("0.001 512", "0.0001 512", "0.0001 512"));
+              ElementsAre("0.0003 512", "3e-05 512", "3e-05 512"));
 }
 
 TEST(LowRankLadder, AnswersGrowthWithNarrowerTilesIfDenseIsForbidden) {
   EXPECT_THAT(climb(only_low_rank(job_of(4000, 256)), {"growth", "growth", "growth"}),
-              ElementsAre("0.001 256", "0.001 64", "0.001 16", "0.0001 16"));
+              ElementsAre("0.0003 256", "0.0003 64", "0.0003 16", "3e-05 16"));
 }
 
 TEST(LowRankLadder, EndsSoonAndNeverGoesDenseIfThatIsForbidden) {
