@@ -36,6 +36,7 @@ void each_setting(AnySettings& settings, Visit visit) {
   visit("low_rank_from_n", settings.low_rank_from_n, 0);
   visit("twins", settings.twins, 0);
   visit("ring_size", settings.ring_size, 0);
+  visit("least_slabs", settings.least_slabs, 1);
   visit("encrypt", settings.encrypt, 0);
 }
 

@@ -48,6 +48,7 @@ struct Settings {
   Index low_rank_from_n = 4000;      // below this order, --method auto goes dense at once
   Index twins = 1;                   // 0 holds each low-rank column and slab once
   Index ring_size = 0;               // the workers that hold one copy of the low-rank columns; 0 is up to 32
+  Index least_slabs = 1;             // of finished low-rank factors; there are more if memory needs them
   Index encrypt = 1;                 // 0 sends everything in the clear, and takes anyone for a node
 
   Index planned_workers() const { return 2 * founding_workers; }

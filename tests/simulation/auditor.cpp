@@ -54,15 +54,27 @@ void Auditor::on_write(const Address& writer, const control::Entry& entry) {
   if (std::exchange(etcd_rebuilds_, cluster_.etcd_rebuilds()) != cluster_.etcd_rebuilds()) {
     jobs_.clear();
     checkpoints_.clear();
+    low_rank_.forget_checkpoints();
   }
   check_change(writer, std::exchange(jobs_[job.id()], job), job);
+  passes_.on_record(job);
   if (job.state() != pb::RUNNING || job.attempts().empty()) return;
-  check_checkpoint(job);
   for (const Errand& errand : scenario_.errands) {
     const pb::Blob manifest = node::manifest_of(job.id(), errand.system->part_digests);
     if (manifest.digests(0) == job.matrix().manifest().digests(0))
       systems_[job.attempts().rbegin()->factors()] = errand.system.get();
   }
+  check_checkpoint(job);
+}
+
+void Auditor::on_moment(const Moment& moment) {
+  if (!scenario_.low_rank) return;
+  low_rank_.on_moment(moment);
+  passes_.on_moment(moment);
+}
+
+void Auditor::check_result(const std::string& job_id, const System& system, const Buffer& x) const {
+  if (scenario_.low_rank) passes_.check_result(job_id, system, x);
 }
 
 void Auditor::check_change(const Address& writer, const pb::Job& before, const pb::Job& after) const {
@@ -83,6 +95,8 @@ void Auditor::check_change(const Address& writer, const pb::Job& before, const p
 void Auditor::check_checkpoint(const pb::Job& job) {
   const auto entries = cluster_.etcd().entries(control::KeyRange::under(control::log_prefix(job.id())));
   expect(!entries.empty(), "{} has an attempt and no log", job.id());
+  if (const pb::Attempt& attempt = *job.attempts().rbegin(); attempt.method() == pb::LOW_RANK)
+    return low_rank_.on_record(job, *systems_.at(attempt.factors()), entries);
   const auto layout = decode<wire::Layout>(entries[0]);
   History winners;
   for (const control::Entry& entry : std::span(entries).subspan(1)) {

@@ -6,6 +6,8 @@
 
 #include "solve/factors.hpp"
 #include "tests/simulation/cluster.hpp"
+#include "tests/simulation/low_rank_auditor.hpp"
+#include "tests/simulation/pass_auditor.hpp"
 #include "tests/simulation/replay.hpp"
 
 namespace farsolve::simulation {
@@ -18,6 +20,8 @@ class Auditor {
 
   // Call it after every write to etcd that takes effect.
   void on_write(const Address& writer, const control::Entry& entry);
+  void on_moment(const Moment& moment);
+  void check_result(const std::string& job_id, const System& system, const Buffer& x) const;
   [[noreturn]] void watch_workers();
 
  private:
@@ -40,6 +44,8 @@ class Auditor {
 
   Cluster& cluster_;
   const Scenario& scenario_;
+  LowRankAuditor low_rank_;
+  PassAuditor passes_;
   Index etcd_rebuilds_ = 0;
   std::map<std::string, pb::Job> jobs_;
   std::map<std::pair<std::string, FactorsId>, History> checkpoints_;  // by job and attempt

@@ -13,6 +13,7 @@ constexpr Seconds kRetryPause{0.3};
 constexpr Seconds kLongPoll{3};
 constexpr Index kPartsAtOnce = 16;
 constexpr Index kLastLooks = 2;
+constexpr Index kManyLoads = 30;
 
 node::Shape shape_of(const Errand& errand) {
   return {errand.system->n, errand.system->rhs_count, errand.system->dtype, errand.system->matrix_dtype};
@@ -36,8 +37,8 @@ bool same_data(const System& one, const System& other) {
 
 }  // namespace
 
-Clients::Clients(Cluster& cluster, const Scenario& scenario)
-    : cluster_(cluster), scenario_(scenario), dice_(scenario.client_seed) {}
+Clients::Clients(Cluster& cluster, const Scenario& scenario, const Auditor& auditor)
+    : cluster_(cluster), scenario_(scenario), auditor_(auditor), dice_(scenario.client_seed) {}
 
 // Repeats the request, at any worker, for as long as the reply says that this is safe and may help.
 template <class Request>
@@ -229,12 +230,10 @@ void Clients::check_ending(const pb::Job& job) {
   if (!known.ending) probe("client.saw_" + pb::JobState_Name(job.state()));
   expect(std::exchange(known.ending, job.state()).value_or(job.state()) == job.state(), "{} ended twice", id);
   expect(job.state() != pb::CANCELLED || known.may_be_cancelled, "nobody cancelled {}", id);
-  expect(job.state() != pb::FAILED || system.may_be_refused(), "{} failed: {}", id, job.reason());
-  if (job.attempts_size() > 1) {
-    const pb::Attempt& first = job.attempts(0);
-    expect(!system.is_well_behaved(first.precision() == pb::FP64), "{} needed a second attempt: {}", id,
-           first.detail());
-  }
+  const bool may_be_too_rough = job.options().method() == pb::LOW_RANK && !system.is_well_behaved(false);
+  expect(job.state() != pb::FAILED || system.may_be_refused() || may_be_too_rough, "{} failed: {}", id,
+         job.reason());
+  check_attempts(job, system);
   if (!job.recoveries().empty()) {
     expect(scenario_.weather == Weather::storm, "{} recovered from no fault: {}", id,
            job.recoveries(0).cause());
@@ -250,6 +249,24 @@ void Clients::check_ending(const pb::Job& job) {
   if (job.state() == pb::SOLVED) fetch_result(id);
 }
 
+void Clients::check_attempts(const pb::Job& job, const System& system) const {
+  if (!job.attempts().empty() && job.attempts(0).method() == pb::LOW_RANK) {
+    const pb::Attempt& last = *job.attempts().rbegin();
+    probe(fmt::format("client.saw_low_rank_end_{}_as_{}", last.outcome(), pb::Method_Name(last.method())));
+  }
+  for (const pb::Attempt& attempt : job.attempts()) {
+    const std::string& outcome = attempt.outcome();
+    // Only a fault beyond the promises takes a checkpoint.
+    const bool excused = outcome == "incompressible" ||
+                         (outcome == "checkpoint_lost" && scenario_.ordeal == Ordeal::lost_input);
+    if (excused || &attempt == &*job.attempts().rbegin()) continue;
+    expect(!system.is_well_behaved(attempt.precision() == pb::FP64) && outcome != "checkpoint_lost" &&
+               outcome != "out_of_memory",
+           "{} needed a second attempt: {}", job.id(), attempt.detail());
+    return;
+  }
+}
+
 void Clients::fetch_result(const std::string& id) {
   const auto x = insist(id, [id](node::Worker& worker) {
     return capture([&] { return worker.jobs().result(worker.jobs().solved_job(id).value()).value(); });
@@ -261,6 +278,7 @@ void Clients::fetch_result(const std::string& id) {
   probe("client.checked_result");
   const System& system = *known.acknowledged->system;
   if (system.dtype != system.matrix_dtype) probe("client.checked_complex_load_on_real_matrix");
+  if (system.rhs_count > kManyLoads) probe("client.checked_many_loads");
   if (system.transpose) probe("client.checked_transposed_result");
   expect(system.family.nature != examples::Nature::singular, "the singular {} has a result", id);
   const double error = system.backward_error(x.value());
@@ -269,6 +287,7 @@ void Clients::fetch_result(const std::string& id) {
   const Digest digest = sha256(x->view());
   const Digest earlier = std::exchange(known.result, digest);
   expect(earlier.empty() || earlier == digest, "{} has two results", id);
+  if (earlier.empty()) auditor_.check_result(id, system, x.value());
 }
 
 }  // namespace farsolve::simulation

@@ -5,6 +5,7 @@
 #include <set>
 #include <string>
 
+#include "tests/simulation/auditor.hpp"
 #include "tests/simulation/cluster.hpp"
 #include "tests/simulation/scenario.hpp"
 
@@ -14,7 +15,7 @@ namespace farsolve::simulation {
 // against all the replies before it.
 class Clients {
  public:
-  Clients(Cluster& cluster, const Scenario& scenario);
+  Clients(Cluster& cluster, const Scenario& scenario, const Auditor& auditor);
 
   // Returns when every errand is over, and every acknowledged job has been seen to end.
   void run();
@@ -46,10 +47,12 @@ class Clients {
   void withdraw(const Errand& errand);
   void follow(const std::string& id);
   void check_ending(const pb::Job& job);
+  void check_attempts(const pb::Job& job, const System& system) const;
   void fetch_result(const std::string& id);
 
   Cluster& cluster_;
   const Scenario& scenario_;
+  const Auditor& auditor_;
   Dice dice_;
   std::map<std::string, Known> known_;
   std::set<const Errand*> running_;

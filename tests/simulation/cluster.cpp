@@ -10,12 +10,9 @@ namespace farsolve::simulation {
 namespace {
 
 constexpr Seconds kClientPatience{30};
-// Rpc's envelope is a byte, the message's type and the call's id.
-constexpr std::size_t kEnvelopeSize = 17;
 
 bool is_decision(std::uint64_t type, const Packet& packet) {
-  static const std::uint64_t piece_type = Moment::kind_of(solve::wire::Piece::descriptor()->full_name());
-  if (type != piece_type) return false;
+  if (type != Moment::kind_of<solve::wire::Piece>()) return false;
   solve::wire::Piece piece;
   return piece.ParseFromString(packet.header.substr(kEnvelopeSize)) &&
          lu::Kind(piece.name().kind()) == lu::Kind::decision;
@@ -32,7 +29,7 @@ Cluster::Cluster(const Scenario& scenario)
     machine.set_slowdown(spec.slowdown);
     machine.boot([this, &machine, spec, settings] { run_worker(machine, spec, settings); });
   }
-  world_.links().set_filter([this](const Address& from, const Address& to, const Packet& packet) {
+  world_.links().set_filter([this](const Address& from, const Address& to, Packet& packet) {
     observe(from, to, packet);
     return true;
   });
@@ -88,12 +85,12 @@ void Cluster::announce(const Moment& moment) const {
   if (listener_) listener_(moment);
 }
 
-void Cluster::observe(const Address& from, const Address& to, const Packet& packet) {
+void Cluster::observe(const Address& from, const Address& to, Packet& packet) {
   const auto time = std::bit_cast<std::uint64_t>(world_.now().time_since_epoch().count());
   trace_ = checksum(packet.payload.view(), checksum(packet.header, checksum(to, trace_ ^ time)));
   const auto* header = reinterpret_cast<const unsigned char*>(packet.header.data());
   const std::uint64_t type = boost::endian::load_little_u64(header + 1);
-  announce({type, from, to});
+  announce({type, from, to, &packet});
   if (is_decision(type, packet) && world_.node(from).site() != world_.node(to).site())
     announce({Moment::kind_of(Moment::kDecisionLeavesSite), from, from});
 }

@@ -13,16 +13,27 @@
 
 namespace farsolve::simulation {
 
+// Rpc's envelope is a byte, the message's type and the call's id.
+inline constexpr std::size_t kEnvelopeSize = 17;
+
 // Something that happens, at which a fault can be aimed: mostly, a message of some type is sent.
 struct Moment {
   std::uint64_t kind;
   const std::string& from;
   const std::string& to;
+  Packet* packet = nullptr;                 // not yet under way
+  mutable bool packet_was_altered = false;  // by a fault
 
   // Of a message type's full name, or of one of the names below.
   static std::uint64_t kind_of(std::string_view name) { return checksum(name); }
+  template <class Message>
+  static std::uint64_t kind_of() {
+    static const std::uint64_t kind = kind_of(Message::descriptor()->full_name());
+    return kind;
+  }
   static constexpr std::string_view kAcknowledgement = "acknowledgement";
   static constexpr std::string_view kPublication = "publication";
+  static constexpr std::string_view kProduct = "product";
   static constexpr std::string_view kDecisionLeavesSite = "decision";
 };
 
@@ -59,7 +70,7 @@ class Cluster {
   };
 
   void run_worker(world::Node& machine, const Machine& spec, Settings settings);
-  void observe(const Address& from, const Address& to, const Packet& packet);
+  void observe(const Address& from, const Address& to, Packet& packet);
   // Returns when `body` has ended or died with its process, or when the client's patience has run out.
   void run_request(const world::Node& machine, std::function<void(node::Worker&)> body);
 

@@ -32,7 +32,7 @@ struct Aim {
 
 template <class Message>
 Aim at(double moments) {
-  return {Moment::kind_of(Message::descriptor()->full_name()), moments};
+  return {Moment::kind_of<Message>(), moments};
 }
 
 const std::vector<Aim>& aims() {
@@ -43,6 +43,15 @@ const std::vector<Aim>& aims() {
                                      at<wire::Piece>(60),      at<wire::Piece>(60),
                                      at<wire::Poll>(20),       at<wire::GetPatch>(2),
                                      at<wire::Contribute>(30), at<wire::Dismiss>(1)};
+  return aims;
+}
+
+const std::vector<Aim>& low_rank_aims() {
+  static const std::vector<Aim> aims{
+      at<pb::StoreWrite>(60), at<wire::Fence>(1),     at<wire::PrepareLowRank>(1), at<wire::InputPass>(4),
+      at<wire::StripRows>(2), at<wire::StartTeam>(1), at<wire::GetStripTiles>(2),  at<wire::GetPanel>(3),
+      at<wire::GetPanel>(15), at<wire::SavePanel>(1), at<wire::SavePanel>(1),      at<wire::Poll>(20),
+      at<wire::SweepSlab>(1), at<wire::SweepSlab>(3), at<wire::Dismiss>(1)};
   return aims;
 }
 
@@ -86,9 +95,12 @@ void Faults::run() {
   // A run that keeps to a few kinds reaches states that a mix of all would cut short.
   std::vector<Kind> kinds = dice_.shuffled(kKinds);
   kinds.resize(dice_.from_to(1, 8));
+  for (Index left = scenario_.low_rank ? dice_.below(4) : 0; left > 0; --left)
+    kinds.push_back(dice_.pick(kLowRankKinds));
   if (scenario_.weather == Weather::brief_pauses) kinds = {&Faults::pause_briefly};
 
   if (scenario_.isolates_coordinator) isolate_coordinator();
+  if (scenario_.wipes_team) wipe_team_after_checkpoint();
   if (scenario_.haunts_next_epoch) haunt_next_epoch();
   Scope underway;
   if (scenario_.loses_voters) underway.spawn([this] { lose_voters(); });
@@ -96,6 +108,7 @@ void Faults::run() {
     underway.spawn([this] { fork_history(); });
   if (scenario_.weather == Weather::storm && scenario_.wipes_witnesses)
     underway.spawn([this] { wipe_witnesses(); });
+  if (scenario_.twins_differ) underway.spawn([this] { make_twins_differ(); });
   if (scenario_.has_stragglers) {
     Node* victim = await(at<wire::GetTile>(0).kind, dice_.from_to(1, 3), kLongAmbush);
     if (victim) underway.spawn([this, victim, strike = dice_.pick(kinds)] { (this->*strike)(*victim); });
@@ -109,6 +122,8 @@ void Faults::run() {
 
 void Faults::on_moment(const Moment& moment) {
   if (at_once_) at_once_(moment);
+  if (scenario_.low_rank) follow_team(moment);
+  if (scenario_.twins_differ) alter_numbers(moment);
   for (Ambush* ambush : ambushes_) {
     if (moment.kind != ambush->kind || --ambush->moments_left != 0) continue;
     ambush->victim = &world_.node(dice_.happens(0.5) ? moment.from : moment.to);
@@ -125,7 +140,7 @@ world::Node* Faults::await(std::uint64_t kind, Index moments, Seconds patience) 
 }
 
 world::Node& Faults::lie_in_wait() {
-  const Aim aim = dice_.pick(aims());
+  const Aim aim = dice_.pick(scenario_.low_rank ? low_rank_aims() : aims());
   Node* victim = await(aim.kind, 1 + Index(dice_.between(0, aim.moments * std::ssize(cluster_.workers()))));
   if (!victim) victim = dice_.pick(cluster_.workers());
   if (dice_.happens(0.5)) sleep_for(Seconds(dice_.across(0.001, 0.5)));
@@ -136,6 +151,14 @@ world::Node& Faults::lie_in_wait() {
 world::Node* Faults::coordinator() {
   const auto role = cluster_.etcd().entries(control::KeyRange::only(control::kCoordinatorKey));
   return role.empty() ? nullptr : &world_.node(role[0].value);
+}
+
+std::uint64_t Faults::preparation() const {
+  return scenario_.low_rank ? Moment::kind_of<wire::PrepareLowRank>() : Moment::kind_of<wire::Prepare>();
+}
+
+std::uint64_t Faults::start() const {
+  return scenario_.low_rank ? Moment::kind_of<wire::StartTeam>() : Moment::kind_of<wire::Start>();
 }
 
 void Faults::note(std::string_view fault, std::string_view victims, bool lasting) {
@@ -294,7 +317,7 @@ void Faults::drain(Node& victim) {
 }
 
 void Faults::isolate_coordinator() {
-  await(at<wire::Start>(0).kind, 1, kLongAmbush);
+  await(start(), 1, kLongAmbush);
   if (Node* victim = coordinator(); victim && allowance_.take({victim}, Loss::service))
     cut_from_workers(*victim, true);
 }

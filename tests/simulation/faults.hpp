@@ -4,7 +4,9 @@
 #include <map>
 #include <optional>
 
+#include "solve/wire.hpp"
 #include "tests/simulation/allowance.hpp"
+#include "tests/simulation/calls.hpp"
 
 namespace farsolve::simulation {
 
@@ -33,6 +35,7 @@ class Faults {
     Names to;
     bool both_ways;
   };
+  enum class Altered { tiles, multipliers, panel };
   using Cuts = std::list<Cut>;
   using Kind = void (Faults::*)(Node& victim);
 
@@ -40,6 +43,9 @@ class Faults {
   Node* await(std::uint64_t kind, Index moments, Seconds patience = Seconds(8));
   Node& lie_in_wait();
   Node* coordinator();
+  // The kinds of the messages with which an epoch of the scenario's method begins.
+  std::uint64_t preparation() const;
+  std::uint64_t start() const;
   void note(std::string_view fault, std::string_view victims, bool lasting = false);
   static std::string names_of(const Nodes& nodes);
   Seconds a_while();
@@ -71,6 +77,21 @@ class Faults {
   void corrupt(Node& victim);
   void fill_disks(Node& victim);
 
+  // Low-rank teams.
+  void follow_team(const Moment& moment);
+  void alter_numbers(const Moment& moment);
+  void make_twins_differ();
+  void lose_twins_of_column(Node& victim);
+  void lose_twins_of_slab(Node& victim);
+  void wipe_team(Node& victim);
+  void wipe_team_after_checkpoint();
+  void crash_coordinator(Node& victim);
+  void delay_product(Node&);
+  void restart_at_once(Node& victim);
+  void crash_and_restart(Node& node);
+  std::optional<pb::Job> running_job();
+  Nodes nodes_of(const std::set<Index>& crewmates);
+
   // Ordeals.
   void inflict_ordeal();
   void keep_restarting(Node& victim);
@@ -98,7 +119,7 @@ class Faults {
   void mend(Cuts::iterator severed);
 
   static constexpr double kChanceOfLasting = 0.3;
-  static const std::vector<Kind> kKinds;
+  static const std::vector<Kind> kKinds, kLowRankKinds;
 
   Cluster& cluster_;
   world::World& world_;
@@ -113,6 +134,11 @@ class Faults {
   std::map<std::string, Index> paused_;
   std::map<std::string, Index> full_;
   Cuts cuts_;
+  std::map<Epoch, google::protobuf::RepeatedPtrField<solve::wire::Crewmate>> crews_;
+  std::optional<solve::wire::StartTeam> team_;  // the latest
+  Calls<solve::wire::GetStripTiles> tile_calls_;
+  Calls<solve::wire::GetPanel> panel_calls_;
+  std::optional<Altered> alters_;  // in the next reply that has such numbers
 };
 
 }  // namespace farsolve::simulation

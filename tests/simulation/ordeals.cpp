@@ -1,5 +1,4 @@
 // Faults that a job cannot simply recover from: it must leave a worker out, or be paused.
-#include "solve/wire.hpp"
 #include "tests/simulation/faults.hpp"
 
 namespace farsolve::simulation {
@@ -9,16 +8,11 @@ constexpr Seconds kTimeToStart{40};
 constexpr Index kRestarts = 8;
 constexpr Index kMostCoordinatorsKilled = 7;
 
-template <class Message>
-std::uint64_t kind_of() {
-  return Moment::kind_of(Message::descriptor()->full_name());
-}
-
 }  // namespace
 
 void Faults::inflict_ordeal() {
   if (scenario_.ordeal == Ordeal::deadly_job) return kill_coordinators();
-  Node* victim = await(kind_of<solve::wire::Prepare>(), 1, kTimeToStart);
+  Node* victim = await(preparation(), 1, kTimeToStart);
   if (victim) scenario_.ordeal == Ordeal::lost_input ? wipe_all_workers() : keep_restarting(*victim);
 }
 
@@ -27,7 +21,7 @@ void Faults::keep_restarting(Node& victim) {
   note("keeps_restarting", victim.name());
   for (Index left = kRestarts; left > 0; --left) {
     restart(victim);
-    await(kind_of<solve::wire::Start>(), 1, Seconds(dice_.between(2, 4)));
+    await(start(), 1, Seconds(dice_.between(2, 4)));
   }
 }
 
@@ -35,7 +29,7 @@ void Faults::keep_restarting(Node& victim) {
 void Faults::kill_coordinators() {
   Scope supervisor;
   for (Index left = kMostCoordinatorsKilled; left > 0; --left) {
-    if (!await(kind_of<solve::wire::Prepare>(), 1, kTimeToStart) || !coordinator()) break;
+    if (!await(preparation(), 1, kTimeToStart) || !coordinator()) break;
     Node* victim = coordinator();
     note("killed_by_job", victim->name());
     victim->crash();

@@ -60,10 +60,11 @@ void expect_all_clear(Cluster& cluster) {
   }
 }
 
-void play(Cluster& cluster, const Scenario& scenario, Faults& faults, const Allowance& allowance) {
+void play(Cluster& cluster, const Scenario& scenario, Faults& faults, const Allowance& allowance,
+          const Auditor& auditor) {
   expect(world::eventually([&] { return cluster.all_know_each_other(); }, kTimeToJoin),
          "the workers did not find each other");
-  Clients clients(cluster, scenario);
+  Clients clients(cluster, scenario, auditor);
   const auto keep_time = [&] {
     sleep_for(kTimeToFinish);
     expect(false, "the clients still wait, {} s after the last fault:{}", kTimeToFinish.count(),
@@ -80,6 +81,8 @@ void play(Cluster& cluster, const Scenario& scenario, Faults& faults, const Allo
   }
   if (scenario.world_seed % kOneRunIdlesIn == 0) sleep_for(kLongIdle);
   race({[&] { clients.look_again(); }, keep_time}).value();
+  // The job went on in the end, but only because its time for making no progress ran out.
+  expect(!scenario.low_rank || !probe_counts().contains("solve.job_stalled"), "a job stalled");
   if (allowance.nothing_is_gone()) expect_all_clear(cluster);
 }
 
@@ -93,11 +96,12 @@ std::uint64_t run(const Scenario& scenario, bool with_log) {
   Auditor auditor(cluster, scenario);
   Allowance allowance(cluster);
   Faults faults(cluster, scenario, allowance);
-  cluster.on_moment([&](const Moment& moment) { faults.on_moment(moment); });
+  cluster.on_moment([&](const Moment& moment) { faults.on_moment(moment), auditor.on_moment(moment); });
   cluster.etcd().on_write(
       [&](const Address& writer, const control::Entry& entry) { auditor.on_write(writer, entry); });
   cluster.world().run([&] {
-    race({[&] { play(cluster, scenario, faults, allowance); }, [&] { auditor.watch_workers(); }}).value();
+    race({[&] { play(cluster, scenario, faults, allowance, auditor); }, [&] { auditor.watch_workers(); }})
+        .value();
     cluster.world().shut_down();
   });
   cluster.on_moment({});

@@ -12,11 +12,14 @@ namespace {
 constexpr Index kMostWorkers = 16;
 constexpr Index kLargestOrder = 150;
 constexpr Index kMostLoads = 4;
+constexpr Index kMostBlocks = 30;
 constexpr Seed kOneSeedForksIn = 25;
 constexpr Seed kOneSeedIsolatesIn = 61;
 constexpr Seed kOneSeedStragglesIn = 23;
 constexpr Seed kOneSeedLosesVotersIn = 17;
 constexpr Seed kOneSeedWipesWitnessesIn = 7;
+constexpr Seed kOneSeedWipesTeamIn = 12;
+constexpr Seed kOneSeedFloatsIn = 19;
 
 const examples::Family& family_named(std::string_view name, Dtype dtype = pb::FLOAT64) {
   return *std::ranges::find(examples::catalogue(dtype), name, &examples::Family::name);
@@ -135,6 +138,11 @@ Bytes scarce_memory(const std::vector<Errand>& errands, Index workers) {
   return ceil_div(most, workers);
 }
 
+void keep_jobs_admissible(Scenario& scenario) {
+  const Bytes least = scarce_memory(scenario.errands, std::ssize(scenario.machines));
+  for (Machine& machine : scenario.machines) machine.memory = std::max(machine.memory, least);
+}
+
 std::vector<Machine> draw_machines(Dice& dice, Index count, Bytes memory) {
   const bool even_sites = dice.happens(0.6), alike = dice.happens(0.5);
   const Index sites = dice.happens(0.85) ? std::ssize(kSites) : dice.from_to(1, std::ssize(kSites));
@@ -155,6 +163,33 @@ world::Conditions draw_conditions(Dice& dice) {
           .straggler_delay = Seconds(dice.across(0.005, 0.1)),
           .work_time = Seconds(dice.across(0.001, 0.05)),
           .sync_time = Seconds(dice.across(0.001, 0.05))};
+}
+
+// A borrower that names no method still takes low-rank factors if it finds them.
+void use_low_rank(Dice& dice, std::vector<Errand>& errands) {
+  for (Errand& errand : errands) {
+    pb::JobOptions& options = errand.options;
+    options.clear_fp64_only();
+    if (errand.matrix_of.empty() || dice.happens(0.7)) options.set_method(pb::LOW_RANK);
+    if (options.panel_width() > 0)
+      options.set_panel_width(std::max(options.panel_width(), ceil_div(errand.system->n, kMostBlocks)));
+  }
+}
+
+// Its loads are in balance, so only the probe can tell that it has no one answer.
+Errand floating_body(Dice& dice) {
+  const examples::Family& family = family_named("unsupported-balanced");
+  return {.id = "floating",
+          .system = std::make_shared<System>(family, dice.from_to(60, kLargestOrder), 1, dice)};
+}
+
+// Just large enough to be sampled. With narrow tiles it does not compress after all, and goes dense.
+Errand draw_open_method(Dice& dice) {
+  const examples::Family& family =
+      family_named(dice.pick(std::array{"dam", "parter", "lehmer", "random", "unsupported-balanced"}));
+  Errand errand{.id = "auto", .system = std::make_shared<System>(family, dice.from_to(256, 280), 1, dice)};
+  errand.options.set_panel_width(dice.from_to(16, 64));
+  return errand;
 }
 
 }  // namespace
@@ -207,8 +242,7 @@ Scenario Scenario::draw_complex(Seed seed, Index workers) {
   Dice dice(~seed);
   make_complex(dice, scenario.errands,
                scenario.forks_history || scenario.haunts_next_epoch || scenario.has_stragglers);
-  const Bytes least = scarce_memory(scenario.errands, std::ssize(scenario.machines));
-  for (Machine& machine : scenario.machines) machine.memory = std::max(machine.memory, least);
+  keep_jobs_admissible(scenario);
   return scenario;
 }
 
@@ -271,10 +305,45 @@ Scenario Scenario::draw_ordeal(Seed seed, Index workers) {
   return scenario;
 }
 
+Scenario Scenario::draw_low_rank(Seed seed, Index workers) {
+  Dice dice(5 * seed);
+  const auto draw_world = dice.pick(std::array{draw, draw, draw, draw, draw, draw_complex, draw_complex,
+                                               draw_transposed, draw_burst, draw_ordeal});
+  const bool wipes_team = workers == 0 && seed % kOneSeedWipesTeamIn == 0;
+  Scenario scenario = wipes_team ? draw(seed, kMostWorkers) : draw_world(seed, workers);
+  scenario.low_rank = true;
+  scenario.twins_differ = scenario.weather == Weather::storm && dice.happens(0.25);
+  scenario.forks_history = scenario.haunts_next_epoch = scenario.has_stragglers = false;
+  if (wipes_team) scenario.errands = {one_random_job(dice, dice.from_to(40, 80), 3)};
+  if (seed % kOneSeedFloatsIn == 0 && scenario.ordeal == Ordeal::none)
+    scenario.errands = {floating_body(dice)};
+  use_low_rank(dice, scenario.errands);
+  if (!wipes_team && scenario.ordeal == Ordeal::none && dice.happens(0.12)) {
+    scenario.errands = {draw_open_method(dice)};
+    if (dice.happens(0.5)) scenario.errands.push_back(draw_borrower(dice, scenario.errands[0]));
+  }
+  keep_jobs_admissible(scenario);
+  Settings& settings = scenario.settings;
+  settings.low_rank_from_n = 16;
+  settings.twins = dice.happens(0.8);
+  settings.ring_size = dice.below(4);
+  settings.least_slabs = dice.from_to(1, 4);
+  if (wipes_team) {
+    // The team must be a minority, and must still be at work when its first panels are saved.
+    scenario.wipes_team = true, scenario.weather = Weather::storm;
+    scenario.conditions.work_time = Seconds(dice.between(0.02, 0.05));
+    settings.ring_size = dice.from_to(1, 2), settings.least_slabs = 1;
+  }
+  return scenario;
+}
+
 std::string Scenario::describe() const {
   std::string text = fmt::format("max_lost_work_s {:.3g}, work time {:.3g} s, memory {}; workers at",
                                  settings.max_lost_work_s, conditions.work_time.count(), machines[0].memory);
   for (const Machine& machine : machines) text += " " + machine.site;
+  if (low_rank)
+    text += fmt::format("; twins {}, ring {}, slabs {}", settings.twins, settings.ring_size,
+                        settings.least_slabs);
   for (const Errand& errand : errands) {
     const System& system = *errand.system;
     text += fmt::format("\n{}: {}, n {}, {} {} loads, condition {:.2g}, {}", errand.id, system.family.name,

@@ -60,6 +60,8 @@ struct Scenario {
   static Scenario draw_lone_coordinator(Seed seed, Index workers = 0);
   // One job, with one of the ordeals.
   static Scenario draw_ordeal(Seed seed, Index workers = 0);
+  // Any of those worlds, with jobs that use the low-rank method or may choose it, on teams of all sizes.
+  static Scenario draw_low_rank(Seed seed, Index workers = 0);
   std::string describe() const;
 
   Seed world_seed;
@@ -78,6 +80,9 @@ struct Scenario {
   bool isolates_coordinator = false;  // from the other workers, for good
   bool wipes_witnesses = false;       // see Faults::wipe_witnesses
   bool loses_voters = false;          // all of them, with their disks
+  bool low_rank = false;              // the faults aim at that method
+  bool wipes_team = false;            // see Faults::wipe_team_after_checkpoint
+  bool twins_differ = false;          // see Faults::make_twins_differ
 };
 
 }  // namespace farsolve::simulation

@@ -16,6 +16,7 @@ constexpr Seed kTransposedSeeds = 60;
 constexpr Seed kHiddenFaultSeeds = 24;
 constexpr Seed kLoneCoordinatorSeeds = 12;
 constexpr Seed kOrdealSeeds = 60;
+constexpr Seed kLowRankSeeds = 240;
 
 // A campaign that never took one of these paths says nothing about it.
 constexpr const char* kImportantPaths[] = {"audit.all_clear",
@@ -57,6 +58,34 @@ constexpr const char* kImportantPaths[] = {"audit.all_clear",
                                            "store.rebuilt_from_parity",
                                            "store.torn_record_skipped"};
 
+constexpr const char* kLowRankPaths[] = {"audit.complex_panel",
+                                         "audit.panel",
+                                         "audit.panel_of_second_history",
+                                         "audit.resumed_from_low_rank_checkpoint",
+                                         "audit.sweep_of_later_slab",
+                                         "audit.x_met_every_row",
+                                         "client.checked_complex_load_on_real_matrix",
+                                         "client.checked_many_loads",
+                                         "client.checked_transposed_result",
+                                         "client.saw_low_rank_end_singular_as_LOW_RANK",
+                                         "client.saw_low_rank_end_solved_as_DENSE",
+                                         "fault.coordinator_lost_while_factoring",
+                                         "fault.coordinator_lost_while_loading",
+                                         "fault.coordinator_lost_while_refining",
+                                         "fault.late_product",
+                                         "fault.site_cut",
+                                         "fault.team_wiped",
+                                         "fault.twins_of_column_lost",
+                                         "fault.twins_of_slab_lost",
+                                         "low_rank.compressed_strip_again",
+                                         "low_rank.dropped_column_of_other_history",
+                                         "low_rank.passed_by_a_source",
+                                         "low_rank.replayed_column",
+                                         "low_rank.restored_panel",
+                                         "low_rank.twin_slab_was_first",
+                                         "low_rank.twins_disagreed",
+                                         "solve.reused_factors"};
+
 // FARSOLVE_SEEDS is FIRST-LAST, or one seed, whose log is then shown.
 Campaign chosen_campaign(Seed usual_seeds = kUsualSeeds) {
   Campaign campaign{.last = usual_seeds};
@@ -70,15 +99,18 @@ Campaign chosen_campaign(Seed usual_seeds = kUsualSeeds) {
   return campaign;
 }
 
-TEST(Simulation, KeepsEveryPromiseWhateverTheSeed) {
-  const Campaign campaign = chosen_campaign();
-  const Campaign::Findings findings = campaign.run();
-
+void print_paths(const Campaign::Findings& findings) {
   fmt::print("{:<56}{:>12}{:>10}{:>12}\n", "path", "times", "seeds", "first seed");
   for (const auto& [name, path] : findings.paths)
     fmt::print("{:<56}{:>12}{:>10}{:>12}\n", name, path.passes, path.seeds.size(), *path.seeds.begin());
   fmt::print("{} seeds kept every promise, and {} did not\n", findings.traces.size(),
              findings.failures.size());
+}
+
+TEST(Simulation, KeepsEveryPromiseWhateverTheSeed) {
+  const Campaign campaign = chosen_campaign();
+  const Campaign::Findings findings = campaign.run();
+  print_paths(findings);
 
   EXPECT_TRUE(findings.failures.empty()) << "replay with FARSOLVE_SEEDS=" << *findings.failures.begin();
   if (findings.traces.size() < kUsualSeeds || campaign.workers != 0) return;
@@ -126,6 +158,20 @@ TEST(Simulation, KeepsEveryPromiseForTransposedJobs) {
     EXPECT_TRUE(findings.paths.contains(path)) << path << " never ran";
 }
 
+TEST(Simulation, KeepsEveryPromiseForLowRankJobs) {
+  Campaign campaign = chosen_campaign(kLowRankSeeds);
+  campaign.draw = Scenario::draw_low_rank;
+  const Campaign::Findings findings = campaign.run();
+  print_paths(findings);
+  EXPECT_TRUE(findings.failures.empty()) << "replay with FARSOLVE_SEEDS=" << *findings.failures.begin();
+  if (findings.traces.size() < kLowRankSeeds || campaign.workers != 0) return;
+  for (const char* path : kLowRankPaths) EXPECT_TRUE(findings.paths.contains(path)) << path << " never ran";
+  const auto was_restored = [&](Seed seed) {
+    return findings.paths.at("low_rank.restored_panel").seeds.contains(seed);
+  };
+  EXPECT_GE(std::ranges::count_if(findings.paths.at("fault.team_wiped").seeds, was_restored), 10);
+}
+
 TEST(Simulation, ReportsAFaultThatAMoveOfTilesHides) {
   Campaign campaign = chosen_campaign(kHiddenFaultSeeds);
   campaign.draw = Scenario::draw_hidden_fault;
@@ -163,6 +209,10 @@ TEST(Simulation, RepeatsItselfFromTheSameSeed) {
   EXPECT_EQ(traces, campaign.run().traces);
   ASSERT_EQ(traces.size(), campaign.last);
   EXPECT_NE(traces.at(1), traces.at(2));
+
+  Campaign low_rank{.last = 6};
+  low_rank.draw = Scenario::draw_low_rank;
+  EXPECT_EQ(low_rank.run().traces, low_rank.run().traces);
 }
 
 }  // namespace

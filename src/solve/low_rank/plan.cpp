@@ -95,7 +95,7 @@ TeamSize team_size(const Settings& settings, const Crew& crew, const pb::Attempt
   const Index ring = settings.ring_size > 0 ? settings.ring_size : kUsualRing;
   return {.replicas = attempt.single_holders() || settings.twins == 0 ? 1 : 2,
           .ring = std::max(ring, holders_for(kColumnBytes, kColumnShare)),
-          .slabs = std::max<Index>(1, holders_for(kFactorBytes, kSlabShare))};
+          .slabs = std::max(settings.least_slabs, holders_for(kFactorBytes, kSlabShare))};
 }
 
 bool needs_strips(const Team& team, const Survivals& survivals) {

@@ -1,0 +1,47 @@
+#pragma once
+
+#include "tests/simulation/calls.hpp"
+#include "tests/simulation/low_rank_replay.hpp"
+
+namespace farsolve::simulation {
+
+// Judges low-rank attempts by the job table and by what is sent: their logs, every panel that is reported or
+// passed on, and every sweep of a triangular solve.
+class LowRankAuditor {
+ public:
+  // For each write of a running job whose attempt is a low-rank one.
+  void on_record(const pb::Job& job, const System& system, std::span<const control::Entry> log);
+  void forget_checkpoints();
+  void on_moment(const Moment& moment);
+
+ private:
+  using PanelDigest = solve::low_rank::PanelDigest;
+
+  struct Attempt {
+    const System& system;
+    const pb::Attempt record;
+    std::optional<LowRankReplay> replay = {};  // many attempts end before their first panel
+  };
+  struct Checkpoint {
+    std::vector<PanelDigest> chain;  // the origin, and then each step's digest
+    Index recoveries = 0;
+  };
+
+  LowRankReplay& replay_of(Epoch epoch);
+  std::vector<PanelDigest> chain_in(const pb::Job& job, std::span<const control::Entry> log);
+  void check_one_history(Epoch epoch, PanelDigest digest, std::string_view whose);
+  void check_panel(const Moment& reply, const solve::wire::GetPanel& request);
+  void check_sweep(const Moment& reply, const With<solve::wire::SweepSlab>& request);
+
+  std::map<std::uint64_t, Attempt> attempts_;  // by their factors' id
+  std::map<Epoch, Attempt*> epochs_;
+  std::map<std::pair<std::string, std::uint64_t>, Checkpoint> checkpoints_;  // by job and attempt
+  std::map<Epoch, std::set<PanelDigest>> relied_on_;  // by the checkpoint and the sweeps
+  std::map<std::pair<Epoch, Index>, PanelDigest> slab_ends_;
+  Calls<solve::wire::GetStripTiles> tile_calls_;
+  Calls<solve::wire::GetPanel> panel_calls_;
+  Calls<solve::wire::Poll> polls_;
+  Calls<solve::wire::SweepSlab> sweeps_;
+};
+
+}  // namespace farsolve::simulation

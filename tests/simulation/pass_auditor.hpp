@@ -1,0 +1,34 @@
+#pragma once
+
+#include "solve/wire.hpp"
+#include "tests/simulation/calls.hpp"
+
+namespace farsolve::simulation {
+
+// Keeps the products with A that reach a job's coordinator until the job has ended, to show that its very x
+// was multiplied by every row.
+class PassAuditor {
+ public:
+  void on_record(const pb::Job& job);
+  void on_moment(const Moment& moment);
+  void check_result(const std::string& job_id, const System& system, const Buffer& x) const;
+
+ private:
+  struct Product {
+    With<solve::wire::InputPass> request;
+    With<solve::wire::InputRead> reply;
+  };
+  struct Job {
+    bool has_ended = false;
+    std::vector<Product> products;
+  };
+
+  template <numeric::Entry E>
+  static std::vector<Index> parts_that_are_right(const System& system, const Product& product);
+
+  std::map<std::string, Job> jobs_;
+  std::map<Epoch, std::pair<std::string, Address>> epochs_;  // the job, and its coordinator
+  Calls<solve::wire::InputPass> passes_;
+};
+
+}  // namespace farsolve::simulation
