@@ -23,9 +23,12 @@ constexpr Seconds kLongestBackoff{3600};
 // Jobs share their coordinator. Retried together, the harmless ones would share the blame again.
 constexpr double kJitter = 0.5;
 
+Seconds least_backoff(Index retries) {
+  return std::min(kLongestBackoff, kFirstBackoff * std::exp2(double(retries)));
+}
+
 Seconds backoff(Index retries) {
-  const Seconds doubled = std::min(kLongestBackoff, kFirstBackoff * std::exp2(double(retries)));
-  return doubled * (1 + kJitter * this_runtime().random_fraction());
+  return least_backoff(retries) * (1 + kJitter * this_runtime().random_fraction());
 }
 
 void note_loss_of_coordinator(pb::Job& job, const pb::Incarnation& successor) {
@@ -52,6 +55,12 @@ void pause(pb::Job& job, pb::Pause::Cause cause, const std::string& reason) {
   if (cause == pb::Pause::MISSING_INPUT) return job.set_takes_parts_again(true);
   job.mutable_pause()->set_retry_at_s(this_runtime().cluster_time_s() + backoff(job.retries()).count());
   job.set_retries(job.retries() + 1);
+}
+
+// A wait that is longer than any backoff means that the clock has been set back since.
+bool retry_is_due(const pb::Job& job) {
+  const Seconds left(job.pause().retry_at_s() - this_runtime().cluster_time_s());
+  return left <= Seconds(0) || left > 2 * least_backoff(job.retries() - 1);
 }
 
 void resume(pb::Job& job) {

@@ -11,6 +11,7 @@ inline bool is_paused(const pb::Job& job) { return job.state() == pb::QUEUED && 
 
 // Takes a running job back to the queue, where it keeps its checkpoint and its place and is passed over.
 void pause(pb::Job& job, pb::Pause::Cause cause, const std::string& reason);
+bool retry_is_due(const pb::Job& job);
 void resume(pb::Job& job);
 
 // A paused job is not retried a second time while more than this many of its coordinators are down.

@@ -29,8 +29,8 @@ std::optional<std::string> reason_to_stay_paused(const Services& services, const
   // Some of its coordinators were only out of reach.
   if (job.pause().cause() == pb::Pause::LOST_COORDINATORS && !control::has_outlived_too_many(job))
     return std::nullopt;
-  const bool due = services.runtime.cluster_time_s() >= job.pause().retry_at_s();
-  if (due && may_risk_another_coordinator(job, services.directory)) return std::nullopt;
+  if (control::retry_is_due(job) && may_risk_another_coordinator(job, services.directory))
+    return std::nullopt;
   return job.reason();
 }
 

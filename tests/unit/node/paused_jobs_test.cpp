@@ -260,6 +260,17 @@ TEST_P(Life, AJobThatKillsItsCoordinatorsIsSetAsideAndRetriedEverMoreRarely) {
   });
 }
 
+TEST_P(Life, AJobThatWasSetAsideIsRetriedAlthoughTheClockIsSetBack) {
+  cluster.run([&] {
+    start();
+    Index killed = 0;
+    kill_each_coordinator_as_it_refines(killed);
+    ASSERT_TRUE(job().has_pause());
+    for (world::Node& node : cluster.world.nodes()) node.skew_clock(Seconds(-86'400), 1);
+    EXPECT_TRUE(gets_solved());
+  });
+}
+
 TEST_P(Life, AJobThatGetsOnOutlivesAnyNumberOfCoordinators) {
   system = System("job", 192, 1);
   system.submission.options.set_panel_width(2);
