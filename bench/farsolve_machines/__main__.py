@@ -15,6 +15,7 @@ from .day import report as day_report
 from .day.chair import Desk
 from .day.guest import Guest
 from .day.schedule import Day
+from .lone_client import send_alone
 from .machine import Machine
 from .run import Job, lead, take_part
 
@@ -32,16 +33,18 @@ def parse() -> argparse.Namespace:
     start = commands.add_parser("start", help="start this machine's nodes; one machine waits for all")
     start.add_argument("plan", type=Path, help="a copy of the folder that `plan` filled, less its ca.key")
     run = commands.add_parser("run", help="upload, solve and check a job; one machine reports")
-    run.add_argument("id")
-    run.add_argument("example")
-    run.add_argument("n", type=int)
-    run.add_argument("--seed", type=int, default=1)
+    send = commands.add_parser("send", help="on one machine only: upload a whole job, and check its answer")
+    for command in run, send:
+        command.add_argument("id")
+        command.add_argument("example")
+        command.add_argument("n", type=int)
+        command.add_argument("--seed", type=int, default=1)
     run.add_argument("--method", default="auto", choices=["auto", "low-rank", "dense"])
     run.add_argument("--precision", default="auto", choices=["auto", "fp64"])
     run.add_argument("-d", "--panel-width", type=int)
     run.add_argument("--pause-all", action="store_true",
                      help="from the first byte on, each worker stops for 2 s in every 30, at its own phase")
-    day = commands.add_parser("day", help="a compressed working day; one machine reports")
+    day = commands.add_parser("day", help="a compressed working day, or a burst; one machine reports")
     day.add_argument("-n", type=int, default=64000, help="the largest order; the smallest is a quarter of it")
     Day.add_options(day)
     return parser.parse_args()
@@ -70,6 +73,10 @@ def main() -> None:
         return
     if options.command == "day":
         return play_day(machine, Day.of(options))
+    if options.command == "send":
+        outcome = send_alone(machine, options.id, options.example, options.n, options.seed)
+        print(json.dumps(outcome))
+        raise SystemExit(0 if outcome["verified"] else 1)
     job = Job(**{field.name: getattr(options, field.name) for field in dataclasses.fields(Job)})
     if machine.host != machine.chair:
         return take_part(machine, job)

@@ -84,7 +84,7 @@ def take_part(machine: Machine, job: Job) -> None:
 def lead(machine: Machine, job: Job) -> dict[str, Any]:
     """Returns the run's record. Machines whose workers are lost during the solve take no further part."""
     share, guests = Share(machine, job), Chair(machine.host, len(machine.workers) - 1)
-    estimate = machine.ask("estimate", job.n, "--precision", job.precision,
+    estimate = machine.ask("estimate", job.n, "--method", job.method, "--precision", job.precision,
                            "--uploaders", len(machine.workers))
     began_s = time.time()
     guests.announce("begin")

@@ -50,3 +50,7 @@ def test_machines_that_each_upload_their_rows_check_all_rows_of_the_answer(
     assert sorted(machine["host"] for machine in record["machines"]) == HOSTS
 
     assert "verified: 8 of 8" in on_every_machine("day", "-n", 600, "--jobs", 8, "--length-s", 5)
+    assert "verified: 2 of 2" in on_every_machine("day", "--seed", 2, "--burst", 500, 600, "--calm",
+                                                  "--sent-from", "users-sites")
+    alone = Running(BENCH, "--program", program(), "--folder", scratch / HOSTS[0], "send", "one", "dam", 500)
+    assert json.loads(alone.wait().checked().stdout)["verified"]

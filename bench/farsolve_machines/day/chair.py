@@ -4,13 +4,17 @@ import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from dataclasses import asdict
+from http.client import HTTPException
 from typing import Any
 
 from ..machine import Machine
 from ..meeting import PATIENCE_S, Chair, Line
 from .loads import write_load
 from .schedule import Arrival, Day
+
+POLL_PERIOD_S = 1
 
 
 class Desk:
@@ -19,6 +23,7 @@ class Desk:
         self._arrivals = day.arrivals(len(machine.workers))
         self._shares = {job.id: threading.Semaphore(0) for job in self._arrivals}
         self._submitted = {job.id: threading.Event() for job in self._arrivals}
+        self._ended = {job.id: threading.Event() for job in self._arrivals}
         self._guests = Chair(machine.host, len(machine.workers))
         self._origin = time.monotonic()
         self._guests.announce("begin")
@@ -26,9 +31,11 @@ class Desk:
     def play(self) -> dict[str, Any]:
         """Returns the day's record."""
         lines = self._guests.lines()
-        with ThreadPoolExecutor(len(lines) + len(self._arrivals)) as threads:
+        with ThreadPoolExecutor(len(lines) + 2 * len(self._arrivals)) as threads:
             listening = threads.map(self._listen, lines)
+            promises = threads.map(self._first_promise, self._arrivals)
             jobs = list(threads.map(self._see_through, self._arrivals))
+            jobs = [job | promise for job, promise in zip(jobs, promises)]
             list(listening)
         cluster = self._machine.ask("cluster")
         self._guests.announce([job["id"] for job in jobs if job["status"].get("state") == "solved"])
@@ -53,6 +60,15 @@ class Desk:
                  for _ in self._machine.workers):
             self._machine.ask("commit", job.id, load, "--user", job.user)
 
+    def _first_promise(self, job: Arrival) -> dict[str, float]:
+        """When the service first said how long the job would still take, and what it said."""
+        self._ended[job.id].wait(job.at_s)
+        while not self._ended[job.id].wait(POLL_PERIOD_S):
+            with suppress(OSError, HTTPException):
+                if promised_s := self._machine.fetch_job(job.id)["estimated_finish_s"]:
+                    return {"promised_at_s": self._clock_s(), "promised_s": promised_s}
+        return {}
+
     def _see_through(self, job: Arrival) -> dict[str, Any]:
         """A job that is refused or fails is in the record without a status."""
         try:
@@ -64,6 +80,7 @@ class Desk:
             status = {}
             self._submitted[job.id].set()
         ended_s = self._clock_s()
+        self._ended[job.id].set()
         print(f"{ended_s:.0f} s: {job.id}, n = {job.n}, {status.get('state', 'LOST')} after "
               f"{ended_s - job.at_s:.0f} s", file=sys.stderr, flush=True)
         return asdict(job) | {"ended_s": ended_s, "status": status}

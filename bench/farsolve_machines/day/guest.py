@@ -69,11 +69,22 @@ class Guest:
     def _clock_s(self) -> float:
         return time.monotonic() - self._origin
 
+    def _share_to_send(self, job: Arrival) -> str | None:
+        machine = self._machine
+        sites = {node["name"]: node["site"] for node in machine.nodes
+                 if node["name"] in machine.workers.values()}
+        site = self._day.sending_site(job.user, sorted(set(sites.values())))
+        if site is None:
+            return home_share(machine)
+        senders = sorted(name for name in sites if sites[name] == site)
+        return f"{senders.index(machine.worker)}/{len(senders)}" if machine.worker in senders else None
+
     def _upload(self, job: Arrival) -> None:
         time.sleep(max(0, job.at_s - self._clock_s()))
         with suppress(SystemExit):  # then the commit fails too, and the job is reported as lost
-            self._machine.ask("upload", "--id", job.id, "--n", job.n, "--example", job.example, "--seed",
-                              job.seed, "--share", home_share(self._machine), "--user", job.user)
+            if share := self._share_to_send(job):
+                self._machine.ask("upload", "--id", job.id, "--n", job.n, "--example", job.example, "--seed",
+                                  job.seed, "--share", share, "--user", job.user)
         with self._sending:
             self._chair.send(job.id)
 
@@ -119,7 +130,8 @@ class Guest:
                 status = self._machine.fetch_job(job.id)
                 if status["state"] in ENDINGS:
                     break
-                if status["step"] > fraction * status["steps"]:
+                steps_done = status["step"] / max(1, status["steps"])
+                if (status["time_fraction"] if self._day.burst else steps_done) > fraction:
                     return True
         return False
 

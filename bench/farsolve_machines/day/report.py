@@ -17,6 +17,10 @@ def _took_s(job: Record) -> float:
     return float(job["ended_s"] - job["at_s"])
 
 
+def _promise_error(job: Record) -> float:
+    return float(job["promised_s"] / (job["ended_s"] - job["promised_at_s"]) - 1)
+
+
 def _moments(job: Record) -> tuple[float, float, float]:
     """Its acknowledgement, start and end, by the cluster's clock."""
     seconds = job["status"]["seconds"]
@@ -57,6 +61,7 @@ def job_rows(record: Record) -> list[dict[str, str]]:
             seconds, verdict = status["seconds"], _verdict(job, record)
             row |= {"until queued": f"{_took_s(job) - seconds['queued'] - seconds['solve']:.0f}",
                     **{phase: f"{seconds[phase]:.0f}" for phase in PHASES},
+                    "promise off by": f"{_promise_error(job):+.0%}" if "promised_s" in job else "",
                     "workers": str(status["workers"]), "d": str(status["attempts"][-1]["panel_width"]),
                     "attempts": " ".join(map(_kind, status["attempts"])),
                     "recoveries": str(len(status["recoveries"])),

@@ -2,6 +2,7 @@
 
 import argparse
 import random
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 USERS = 40
@@ -15,8 +16,12 @@ CRASH_CHANCE = 0.8
 @dataclass(frozen=True)
 class Crash:
     victim: int      # among the workers, in the order of their names
-    fraction: float  # of the job's steps
+    fraction: float  # of the job's steps; in a burst, of its whole solve
     down_s: float
+
+
+def _crash(chance: random.Random, workers: int) -> Crash:
+    return Crash(chance.randrange(workers), chance.uniform(0.05, 0.8), chance.uniform(5, 20))
 
 
 @dataclass(frozen=True)
@@ -38,6 +43,8 @@ class Day:
     length_s: float
     seed: int
     calm: bool
+    burst: Sequence[int] = ()
+    sent_from: str = "everywhere"
 
     @staticmethod
     def add_options(parser: argparse.ArgumentParser) -> None:
@@ -45,17 +52,32 @@ class Day:
         parser.add_argument("--length-s", type=float, default=1200, help="over which the jobs arrive")
         parser.add_argument("--seed", type=int, default=1, help="it is also in the jobs' ids")
         parser.add_argument("--calm", action="store_true", help="no crashes and no pauses")
+        parser.add_argument("--burst", type=int, nargs="+", default=[], metavar="N",
+                            help="only a `dam` of each order, all at once, each with a user and a crash")
+        parser.add_argument("--sent-from", default="everywhere",
+                            choices=["everywhere", "users-sites", "one-site"],
+                            help="whose machines upload a job: all, its user's site's, or the first site's")
 
     @staticmethod
     def of(options: argparse.Namespace) -> "Day":
-        return Day(options.n, options.jobs, options.length_s, options.seed, options.calm)
+        return Day(options.n, options.jobs, options.length_s, options.seed, options.calm, options.burst,
+                   options.sent_from)
+
+    def sending_site(self, user: str, sites: list[str]) -> str | None:
+        """None if every machine sends its own rows."""
+        users_site = sites[int(user.removeprefix("user")) % len(sites)]
+        return {"everywhere": None, "users-sites": users_site, "one-site": sites[0]}[self.sent_from]
 
     def arrivals(self, workers: int) -> list[Arrival]:
         """Orders are uniform from n/4 to n. A load case uses one of the last three matrices."""
         chance = random.Random(self.seed)
+        if self.burst:
+            return [Arrival(f"day{self.seed}-{number}", f"user{len(BUSY_USERS) + number}", 0, "dam", n,
+                            chance.randrange(1 << 30), None, None if self.calm else _crash(chance, workers))
+                    for number, n in enumerate(self.burst, 1)]
         arrivals: list[Arrival] = []
         for number, (at_s, user) in enumerate(self._submissions(chance), 1):
-            crash = Crash(chance.randrange(workers), chance.uniform(0.05, 0.8), chance.uniform(5, 20))
+            crash = _crash(chance, workers)
             crashes = chance.random() < CRASH_CHANCE and not self.calm
             matrix = ("dam" if chance.random() < 0.8 else "random", chance.randint(self.n // 4, self.n),
                       chance.randrange(1 << 30))
