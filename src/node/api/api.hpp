@@ -8,6 +8,7 @@
 #include "node/api/job_logs.hpp"
 #include "node/api/requests.hpp"
 #include "node/api/resource_meter.hpp"
+#include "node/api/upload_line.hpp"
 #include "node/worker/worker.hpp"
 
 namespace farsolve::node {
@@ -98,6 +99,7 @@ class Api {
   FairPool long_polls_{32, 64};
   FairPool surveys_{4, 4};  // that read every job or ask every worker
   FairPool part_memory_{64 * kMiB, 64 * kMiB};
+  UploadLine upload_line_{part_memory_, worker_.services().jobs, worker_.members()};
   FairPool document_memory_{32 * kMiB, 16 * kMiB};
   FairPool result_memory_{64 * kMiB, 64 * kMiB};
   FairPool timelines_{1, 1};

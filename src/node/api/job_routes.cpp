@@ -114,8 +114,9 @@ HttpReply Api::put_part(const HttpRequest& request) {
             .index = parse_number<Index>("the part", request.path[4]),
             .digest = parse_digest(parameter(request, "sha256"))};
   limit_body(request, std::max(kMaxPartBytes, store::kBlobBlockSize));
-  const auto permit =
-      part_memory_.acquire(request.caller.name, std::max(request.content_length, kLeastPartCost));
+  const Bytes cost = std::max(request.content_length, kLeastPartCost);
+  const auto permit = of_matrix ? upload_line_.acquire(request.caller.name, part.job_id, cost)
+                                : part_memory_.acquire(request.caller.name, cost);
   part.bytes = request.read_body();
   if (of_matrix) {
     worker_.uploads().put_matrix_part(part, parameter(request, "home_site")).value();
