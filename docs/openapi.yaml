@@ -59,6 +59,7 @@ paths:
         - {name: rhs_count, in: query, schema: {type: integer, default: 1}}
         - {name: dtype, in: query, schema: {type: string, enum: [float64, complex128], default: float64}}
         - {name: precision, in: query, description: That of memory and seconds., schema: {type: string, enum: [auto, fp64], default: auto}}
+        - {name: method, in: query, description: That of seconds., schema: {type: string, enum: [auto, low-rank, dense], default: auto}}
       responses:
         "200":
           description: The estimate, even of a job that does not fit.
@@ -551,12 +552,13 @@ components:
         network_bytes_per_s: {type: number, nullable: true, description: Inside its site.}
     Estimate:
       type: object
-      required: [n, rhs_count, dtype, precision, input_bytes, workers, fits, reason, queue, memory, disk, seconds, precisions, basis]
+      required: [n, rhs_count, dtype, precision, input_bytes, workers, fits, reason, queue, memory, disk, method, seconds, precisions, methods, basis]
       properties:
         n: {type: integer}
         rhs_count: {type: integer}
         dtype: {type: string}
         precision: {type: string}
+        method: {type: string, description: "That it would try first, and that seconds is for. The matrix is taken to compress."}
         input_bytes: {type: integer}
         workers: {type: integer, description: That are live and not draining.}
         fits: {type: boolean, description: Whether the cluster would accept it.}
@@ -590,6 +592,12 @@ components:
               memory_bytes_per_worker: {type: integer}
               solve_s: {type: number}
               load_cases_s: {type: number, description: "For as many right-hand sides again, with matrix_of."}
+        methods:
+          type: object
+          description: For low-rank and for dense, in the default precision.
+          additionalProperties:
+            type: object
+            properties: {workers: {type: integer}, solve_s: {type: number}, load_cases_s: {type: number}}
         basis:
           type: object
           properties:

@@ -131,6 +131,8 @@ day, and its figures are of that day too. [The documents](../docs/README.md) des
 - 0216 [A gauge under load](0216-a-gauge-under-load.md)
 - 0212 [What the first days showed](0212-the-day.md)
 - 0270 [An estimate from a rehearsal](0270-estimates.md)
+- 0510 [Booked for low rank, and again if it goes dense](0510-booked-for-low-rank.md)
+- 0511 [Uploads one after another](0511-uploads-one-after-another.md)
 
 ## Large clusters
 

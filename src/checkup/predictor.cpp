@@ -6,12 +6,14 @@
 #include "core/dtype.hpp"
 #include "solve/bookings.hpp"
 #include "solve/ladder.hpp"
+#include "solve/low_rank/cost.hpp"
 
 namespace farsolve::checkup {
 namespace {
 
-// Of what a worker sends when it does nothing else. In a job its bytes come in bursts, between products.
-constexpr double kUsableBandwidth = 0.55;
+// Of what a worker sends while it also receives, as in a rehearsal. The cost model takes the rate one way. In
+// a dense job the bytes come in bursts, between products.
+constexpr double kOneWayBandwidth = 1.5, kUsableBandwidth = 0.55;
 // The cost model takes a kernel's peak, and a rehearsal times it on real tiles.
 constexpr double kPeakOverRehearsed = 1.1;
 constexpr double kRoundTripsToUpload = 20, kRoundTripsToStart = 12;
@@ -39,7 +41,7 @@ bool overlap(const pb::Job& solved, const pb::Job& other) {
 
 bool went_smoothly(const pb::Job& job) {
   return job.state() == pb::SOLVED && job.attempts_size() == 1 && !job.attempts(0).reused_factors() &&
-         job.recoveries().empty() && job.row_groups() > 0 && job.progress().workers() >= job.row_groups();
+         job.recoveries().empty() && solve::holders_of(job, 1) > 0;
 }
 
 // The latest jobs that had a healthy cluster to themselves.
@@ -70,10 +72,12 @@ Predictor::Predictor(const wire::Rehearsal& rehearsal, std::vector<Member> worke
   }
   hardware_.workers = std::ssize(workers_);
   hardware_.sites = std::ssize(sites);
+  if (!workers_.empty()) hardware_.memory = workers_.front().memory;
   if (rehearsal.measured_at_s() == 0) return;
   hardware_.speed = {kPeakOverRehearsed * rehearsal.kernels().fp64(),
                      kPeakOverRehearsed * rehearsal.kernels().fp32()};
-  hardware_.worker_bytes_per_s = kUsableBandwidth * rehearsal.worker_bytes_per_s();
+  hardware_.worker_bytes_per_s = kOneWayBandwidth * rehearsal.worker_bytes_per_s();
+  hardware_.corrections[solve::Hardware::transfers] = kOneWayBandwidth / kUsableBandwidth;
   if (rehearsal.link_bytes_per_s() > 0) hardware_.link_bytes_per_s = rehearsal.link_bytes_per_s();
   hardware_.round_trip = Seconds(rehearsal.round_trip_s());
   split_speedup_ = rehearsal.kernels().split() / rehearsal.kernels().fp32();
@@ -83,8 +87,9 @@ Predictor::Predictor(const wire::Rehearsal& rehearsal, std::vector<Member> worke
 Predictor::Run Predictor::run(const pb::Job& job) const {
   const std::vector<control::QueuePlace> queue{{.id = {}, .user = {}, .reason = {}, .outline = job}};
   const solve::Team team = solve::Bookings(queue, workers_, settings_, hardware_).offer(queue[0]).team;
-  pb::Attempt attempt = solve::first_dense_attempt(job);
-  attempt.set_split_products(attempt.precision() == pb::FP32);  // as for boundary elements
+  pb::Attempt attempt = solve::first_attempt(job, solve::first_method(job, settings_));
+  // As for boundary elements.
+  attempt.set_split_products(attempt.method() == pb::DENSE && attempt.precision() == pb::FP32);
   Run run = modelled(job, attempt, team);
   const double factor = correction(job, attempt);
   run.solve *= factor, run.load_cases *= factor;
@@ -96,15 +101,20 @@ Predictor::Run Predictor::modelled(const pb::Job& job, const pb::Attempt& attemp
   solve::Hardware hardware = hardware_;
   if (attempt.split_products()) hardware.speed.fp32 *= split_speedup_;
   const solve::Cost cost =
-      solve::cost_of({job.n(), attempt.precision(), job.matrix().dtype()}, team, hardware);
+      solve::cost_of({job.n(), attempt.precision(), job.matrix().dtype(), attempt.method()}, team, hardware);
 
   const double workers = double(hardware.workers), x_bytes = double(rhs_bytes(job));
   const double flops = kFlopsPerEntry * double(matrix_bytes(job)) / sizeof(double) * x_bytes /
                        double(job.n() * Bytes(sizeof(double)));
+  const bool dense = attempt.method() == pb::DENSE;
+  // Dense triangular solves take x to every worker. Slabs are few, which leaves the branches of a pass.
+  const double copies = dense ? workers : std::sqrt(workers);
   const Seconds pass(flops / (workers * threads_ * hardware.speed.fp64) +
-                     workers * x_bytes / hardware.worker_bytes_per_s);
-  const Seconds columns = solve::refinement_passes(attempt.precision()) * pass;
-  return {team.workers, cost.total() + columns,
+                     copies * x_bytes / hardware.worker_bytes_per_s *
+                         hardware.corrections[solve::Hardware::transfers]);
+  const Seconds columns =
+      pass * (dense ? solve::refinement_passes(attempt.precision()) : solve::low_rank::kUsualPasses);
+  return {attempt.method(), team.workers, cost.total() + columns,
           kRoundTripsToStart * hardware.round_trip + cost.refining + columns};
 }
 
@@ -113,8 +123,11 @@ double Predictor::correction(const pb::Job& job, const pb::Attempt& attempt) con
   double sum = 0, weights = kWeightOfModel, youth = 1;
   for (const pb::Job& past : precedents_) {
     const pb::Attempt& made = past.attempts(0);
-    const solve::Team team{past.progress().workers(), threads_, std::min(hardware_.sites, past.row_groups()),
-                           past.row_groups(), made.panel_width()};
+    if (made.method() != attempt.method()) continue;
+    const Index sites =
+        made.method() == pb::DENSE ? std::min(hardware_.sites, past.row_groups()) : hardware_.sites;
+    const solve::Team team{solve::holders_of(past, hardware_.workers), threads_, sites, past.row_groups(),
+                           made.panel_width()};
     const double ratio = Seconds(past.timing().solve_s()) / modelled(past, made, team).solve;
     const bool same_kind =
         made.precision() == attempt.precision() && past.matrix().dtype() == job.matrix().dtype();

@@ -15,7 +15,8 @@ namespace farsolve::checkup {
 class Predictor {
  public:
   struct Run {
-    Index workers = 0;  // that would hold its tiles
+    pb::Method method = pb::DENSE;
+    Index workers = 0;  // that would hold its tiles, or compress them
     Seconds solve{};
     Seconds load_cases{};  // as many again, on its factors
   };
@@ -23,7 +24,7 @@ class Predictor {
   Predictor(const wire::Rehearsal& rehearsal, std::vector<Member> workers, const Settings& settings,
             std::span<const pb::Job> jobs);
 
-  // Of `job`, these need only the shape and the options.
+  // Of `job`, these need only the shape and the options. If it may be compressed, it is taken to compress.
   Run run(const pb::Job& job) const;
   // If clients send as fast as the cluster stores.
   Seconds upload(const pb::Job& job) const;

@@ -10,6 +10,7 @@ struct Options {
   Index rhs_count = 1;
   std::string dtype = "float64";
   std::string precision = "auto";
+  std::string method = "auto";
   Index uploaders = 1;
 };
 
@@ -53,9 +54,13 @@ std::string basis_summary(const Json& basis) {
 std::string estimate_report(const Json& estimate) {
   const Json &memory = estimate.at("memory"), &disk = estimate.at("disk"), &queue = estimate.at("queue");
   const Json &seconds = estimate.at("seconds"), &precisions = estimate.at("precisions");
-  const auto in_both = [&](const char* key) {
-    return fmt::format("{} by default, {} with --precision fp64", time_in(precisions.at("auto"), key),
-                       time_in(precisions.at("fp64"), key));
+  const auto by_method = [&](const char* key) {
+    const Json& methods = estimate.at("methods");
+    const std::string dense = time_in(methods.at("dense"), key), fp64 = time_in(precisions.at("fp64"), key);
+    if (estimate.at("method") == "dense")
+      return fmt::format("{} dense, {} with --precision fp64", dense, fp64);
+    return fmt::format("{} if the matrix compresses, {} if not, {} with --precision fp64",
+                       time_in(methods.at("low-rank"), key), dense, fp64);
   };
   const bool waits_for_disk = estimate.at("fits") && disk.at("bytes") > disk.at("free_bytes");
   return fmt::format("n = {}, {}, {} right-hand side{}: {} on {} workers\n", number_in(estimate, "n"),
@@ -72,15 +77,16 @@ std::string estimate_report(const Json& estimate) {
          line("upload", upload_summary(estimate.at("upload"))) +
          line("queue", fmt::format("{}, with {} jobs running and {} queued", time_in(seconds, "queued"),
                                    number_in(queue, "running"), number_in(queue, "queued"))) +
-         line("solve", in_both("solve_s")) + line("first byte to answer", time_in(seconds, "total")) +
-         line("new load cases", in_both("load_cases_s")) +
+         line("solve", by_method("solve_s")) + line("first byte to answer", time_in(seconds, "total")) +
+         line("new load cases", by_method("load_cases_s")) +
          line("based on", basis_summary(estimate.at("basis")));
 }
 
 void estimate(Invocation& invocation, const Options& options) {
   const auto cluster = connect(invocation);
-  const std::string target = fmt::format("/v1/estimate?n={}&rhs_count={}&dtype={}&precision={}", options.n,
-                                         options.rhs_count, options.dtype, options.precision);
+  const std::string target =
+      fmt::format("/v1/estimate?n={}&rhs_count={}&dtype={}&precision={}&method={}", options.n,
+                  options.rhs_count, options.dtype, options.precision, options.method);
   Json estimate = cluster->call({"GET", target}).value();
   allow_for_client(estimate, *cluster, options.uploaders);
   print_outcome(invocation, estimate, estimate_report(estimate));
@@ -100,6 +106,9 @@ void add_estimate_command(CLI::App& app, Invocation& invocation) {
       ->check(CLI::IsMember({"float64", "complex128"}));
   command.add_option("--precision", options->precision, "That of the memory and the total time")
       ->check(CLI::IsMember({"auto", "fp64"}));
+  command
+      .add_option("--method", options->method, "That of the total time; auto takes the matrix to compress")
+      ->check(CLI::IsMember({"auto", "low-rank", "dense"}));
   command.add_option("--uploaders", options->uploaders, "How many machines like this one share the upload")
       ->check(from_one);
 }

@@ -133,7 +133,7 @@ bool Dispatcher::run_until_ended_or_paused(const Admission& admission) {
     const Status outcome = run_job_(admission);
     const auto job = jobs_.get(job_id);
     if (job ? has_ended(job->state()) : job.error().code == Code::not_found) return true;
-    if (job && is_paused(job.value())) return false;
+    if (job && (is_paused(job.value()) || waits_for_dense_berth(job.value()))) return false;
 
     probe("control.job_resumed");
     const Error cause =

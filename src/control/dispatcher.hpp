@@ -23,8 +23,9 @@ class Dispatcher {
  public:
   // The waiting job that may start beside the running ones, if there is one. Never waits.
   using Admit = std::function<std::optional<Admission>(const std::vector<QueuePlace>&)>;
-  // Called again for as long as the job has neither ended nor been paused, and cancelled once somebody else
-  // has ended it. An error other than unavailable or fenced fails the job on its third occurrence.
+  // Called again for as long as the job has neither ended nor gone back into the queue, and cancelled once
+  // somebody else has ended it. An error other than unavailable or fenced fails the job on its third
+  // occurrence.
   using RunJob = std::function<Status(const Admission&)>;
 
   Dispatcher(Runtime& runtime, JobTable& jobs, Membership& membership, const Settings& settings, Admit admit,

@@ -38,6 +38,12 @@ std::string reason_for(const QueuePlace& place) {
   return fmt::format("Waiting for {} job{} ahead of it.", place.position, place.position == 1 ? "" : "s");
 }
 
+void follow(pb::Job& outline, const pb::Job& solved) {
+  *outline.mutable_berth() = solved.berth();
+  if (!outline.has_booked_for() && !outline.options().has_method() && solved.booked_for() == pb::DENSE)
+    outline.set_booked_for(pb::DENSE);
+}
+
 QueuePlace place_of(const Entry& entry) {
   const auto summary = decode<pb::JobSummary>(entry);
   return {.id = kQueue.name(entry),
@@ -79,7 +85,7 @@ std::vector<QueuePlace> fair_order(std::vector<Entry> queued, const std::vector<
       place.lone = user.unfinished == 1 && (user.ends.empty() || user.ends.front() < place.queued);
       const auto solved = last_solved.find(place.outline.matrix().bucket());
       place.follows = solved != last_solved.end() && solved->second.first > place.queued;
-      if (place.follows) *place.outline.mutable_berth() = solved->second.second.berth();
+      if (place.follows) follow(place.outline, solved->second.second);
     }
     const auto turn = turn_of(place, user);
     ++user.ahead;

@@ -55,6 +55,8 @@ pb::Job outline_of(const pb::Job& job) {
   *outline.mutable_options() = job.options();
   *outline.mutable_berth() = job.berth();
   outline.set_panel_width(job.panel_width());
+  if (job.has_booked_for()) outline.set_booked_for(job.booked_for());
+  *outline.mutable_low_rank_berth()->mutable_team() = job.low_rank_berth().team();
   *outline.mutable_progress() = job.progress();
   return outline;
 }
@@ -83,6 +85,7 @@ Transaction::Put end_of_run(const pb::Job& job) {
   summary.set_state(job.state());
   summary.mutable_outline()->mutable_matrix()->set_bucket(job.matrix().bucket());
   *summary.mutable_outline()->mutable_berth() = job.berth();
+  summary.mutable_outline()->set_booked_for(job.booked_for());
   return {kEnded.key(std::to_string(job.epoch())), summary.SerializeAsString()};
 }
 

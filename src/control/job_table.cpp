@@ -69,7 +69,11 @@ void take_berth(pb::Job& job, const Berth& berth) {
   job.mutable_berth()->Assign(berth.workers.begin(), berth.workers.end());
   job.set_row_groups(berth.row_groups);
   job.set_flops_per_element(berth.flops_per_element);
-  if (job.attempts().empty()) job.set_panel_width(berth.panel_width);
+  berth.method ? job.set_booked_for(*berth.method) : job.clear_booked_for();
+  *job.mutable_low_rank_berth() = berth.low_rank;
+  // The ladder's dense rungs follow from their first.
+  if (std::ranges::count(job.attempts(), pb::DENSE, &pb::Attempt::method) == 0)
+    job.set_panel_width(berth.panel_width);
 }
 
 int finality(pb::JobState state) {
@@ -166,6 +170,8 @@ Result<pb::Job> JobTable::begin_epoch(const std::string& id, const std::string& 
     if ((job.state() != pb::QUEUED && job.state() != pb::RUNNING) || is_paused(job)) {
       throw Failure(error(Code::fenced, "Job {} is neither queued nor running.", id));
     }
+    if (waits_for_dense_berth(job) && berth.method != pb::DENSE)
+      throw Failure(error(Code::fenced, "Job {} has gone back into the queue.", id));
     if (draft.guards[0].value != coordinator) {
       throw Failure(error(Code::fenced, "{} is no longer the coordinator.", coordinator));
     }

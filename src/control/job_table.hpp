@@ -44,7 +44,9 @@ struct Berth {
   std::vector<std::string> workers = {};  // that hold its tiles; none stands for all
   Index row_groups = 0;
   Index panel_width = 0;
-  double flops_per_element = 0;  // received
+  double flops_per_element = 0;           // received
+  std::optional<pb::Method> method = {};  // none if it has room for either
+  pb::LowRankBerth low_rank = {};
 };
 
 // A job that is being uploaded.
@@ -64,6 +66,10 @@ struct JobChanges {
   std::vector<pb::Job> jobs;
   Index created = 0;  // of those
 };
+
+inline bool waits_for_dense_berth(const pb::Job& job) {
+  return job.state() == pb::QUEUED && job.has_booked_for() && job.booked_for() == pb::DENSE;
+}
 
 inline bool holds_room(const pb::Claim& claim) {
   return claim.state() == pb::Claim::GRANTED || claim.state() == pb::Claim::STALLED;
@@ -109,8 +115,8 @@ class JobTable {
 
   // Marks a queued or running job as running under `coordinator`, in an epoch higher than any that any
   // job has had. Fails with fenced if it has ended or is paused, or if `coordinator` no longer holds that
-  // role. Only a queued job takes on `berth`. A job that has outlived too many coordinators is paused
-  // instead.
+  // role. Only a queued job takes on `berth`, and one that waits for a dense berth takes no other. A job
+  // that has outlived too many coordinators is paused instead.
   Result<pb::Job> begin_epoch(const std::string& id, const std::string& coordinator, const Berth& berth = {});
   // This process no longer coordinates the job, and is not among those that it has outlived.
   Status report_survival(const std::string& id);

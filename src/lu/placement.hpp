@@ -20,6 +20,7 @@ struct Seat {
   Index threads = 1;  // zero for a worker that takes no new tiles
   double pace = 1;    // of each, relative to the other workers'
   double flops_per_element = kLeastFlopsPerElement;
+  bool booked = false;  // for the job's low-rank team
 
   double speed() const { return threads * pace; }
 };

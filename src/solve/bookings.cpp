@@ -5,8 +5,9 @@
 #include <set>
 
 #include "core/job_id.hpp"
+#include "lu/low_rank/team.hpp"
 #include "solve/ladder.hpp"
-#include "solve/solver.hpp"
+#include "solve/wire.hpp"
 
 namespace farsolve::solve {
 namespace {
@@ -64,6 +65,7 @@ Bookings::Bookings(std::span<const QueuePlace> queue, std::vector<Member> worker
   }
   hardware_.workers = std::ssize(workers_);
   hardware_.sites = std::ssize(sites_);
+  hardware_.memory = workers_.front().memory;
   for (Index i = 0; i < std::ssize(queue) && (queue[i].running || i < kMostCounted); ++i) {
     if (!queue[i].has_turn()) break;
     const Booking booking = queue[i].running ? book_running(queue[i]) : on_all_workers(queue[i]);
@@ -73,7 +75,12 @@ Bookings::Bookings(std::span<const QueuePlace> queue, std::vector<Member> worker
   count_loads();
 }
 
-Booking Bookings::book(const QueuePlace& place, std::vector<Index> workers) const {
+// A running job that has yet to choose holds room for the dense method.
+pb::Method Bookings::method_of(const QueuePlace& place) const {
+  return place.running ? place.outline.booked_for() : first_method(place.outline, settings_);
+}
+
+Booking Bookings::book(const QueuePlace& place, pb::Method method, std::vector<Index> workers) const {
   const pb::Job& job = place.outline;
   Index threads = 0, most_threads = 1;
   std::vector<bool> used(sites_.size());
@@ -82,46 +89,72 @@ Booking Bookings::book(const QueuePlace& place, std::vector<Index> workers) cons
     most_threads = std::max(most_threads, workers_[worker].threads);
     used[site_of_[worker]] = true;
   }
-  const pb::Attempt attempt = first_dense_attempt(job);
-  const Problem problem{job.n(), attempt.precision(), attempt.dtype()};
-  const bool has_width = place.running || job.options().panel_width() > 0;
+  const pb::Attempt attempt = first_attempt(job, method);
+  const Problem problem{job.n(), attempt.precision(), attempt.dtype(), method};
+  const bool has_width = place.running || job.options().panel_width() > 0 || method == pb::LOW_RANK;
   const Team team = arrange(problem,
                             {.workers = std::ssize(workers),
                              .threads = double(threads) / workers.size(),
                              .sites = std::ranges::count(used, true),
                              .panel_width = has_width ? attempt.panel_width() : 0},
                             hardware_);
-  const Cost cost = cost_of(problem, team, hardware_);
-  // In FP64 whatever the first attempt's precision: any job may fall back to it, even from its refinement.
-  const Index shares = std::max<Index>(1, threads / most_threads);
+  Cost cost = cost_of(problem, team, hardware_);
+  if (place.follows && method == pb::LOW_RANK)
+    cost = {.loading = {},
+            .factoring = {},
+            .refining = cost.refining,
+            .busy = cost.busy * (cost.refining / cost.total())};
   return {.place = &place,
           .workers = std::move(workers),
+          .method = method,
           .team = team,
-          .memory = memory_needed(job.n() * job.n() * entry_bytes(problem.dtype), shares) / shares,
+          .cost = cost,
+          .memory = memory_of(problem, std::max<Index>(1, threads / most_threads)),
           .busy = cost.busy,
           .idle = cost.total() - cost.busy,
           .ends = cost.total()};
 }
 
-Booking Bookings::on_all_workers(const QueuePlace& place) const {
+Booking Bookings::on_all_workers(const QueuePlace& place, pb::Method method) const {
   std::vector<Index> all(workers_.size());
   std::iota(all.begin(), all.end(), 0);
-  return book(place, std::move(all));
+  return book(place, method, std::move(all));
 }
 
-Booking Bookings::on_its_berth(const QueuePlace& place) const {
-  const std::set<std::string_view> berth(place.outline.berth().begin(), place.outline.berth().end());
-  std::vector<Index> left;
+std::vector<Index> Bookings::numbers_of(const google::protobuf::RepeatedPtrField<std::string>& names) const {
+  const std::set<std::string_view> wanted(names.begin(), names.end());
+  std::vector<Index> numbers;
   for (Index i = 0; i < std::ssize(workers_); ++i) {
-    if (berth.contains(workers_[i].name)) left.push_back(i);
+    if (wanted.contains(workers_[i].name)) numbers.push_back(i);
   }
+  return numbers;
+}
+
+// None stands for all.
+std::vector<std::string> Bookings::names_of(const std::vector<Index>& workers) const {
+  std::vector<std::string> names;
+  for (const Index worker : workers) names.push_back(workers_[worker].name);
+  return workers.size() == workers_.size() ? std::vector<std::string>() : names;
+}
+
+Booking Bookings::on_its_berth(const QueuePlace& place, pb::Method method) const {
+  std::vector<Index> left = numbers_of(place.outline.berth());
   // As in Crew::confine_to().
-  return 2 * left.size() > berth.size() ? book(place, std::move(left)) : on_all_workers(place);
+  return 2 * std::ssize(left) > place.outline.berth_size() ? book(place, method, std::move(left))
+                                                           : on_all_workers(place, method);
 }
 
 Booking Bookings::book_running(const QueuePlace& place) const {
-  Booking booking = on_its_berth(place);
+  Booking booking = on_its_berth(place, method_of(place));
   const pb::Progress& progress = place.outline.progress();
+  if (booking.method == pb::LOW_RANK) {
+    booking.ring_holders = numbers_of(place.outline.low_rank_berth().team());
+    const double busy_share = booking.busy / booking.ends;
+    if (progress.estimated_remaining_s() > 0) booking.ends = Seconds(progress.estimated_remaining_s());
+    booking.busy = busy_share * booking.ends;
+    booking.idle = booking.ends - booking.busy;
+    return booking;
+  }
   if (progress.step() == 0 || progress.steps() == 0) return booking;
   booking.busy *= std::max(0.0, 1 - progress.fraction());
   const Seconds modelled = booking.busy + booking.idle * (1 - double(progress.step()) / progress.steps());
@@ -141,6 +174,7 @@ Booking Bookings::book_running(const QueuePlace& place) const {
 void Bookings::count_loads() {
   loads_.assign(workers_.size(), {});
   for (const Booking& booking : running_) {
+    for (const Index worker : booking.ring_holders) ++loads_[worker].teams;
     for (const Index worker : booking.workers) {
       Load& load = loads_[worker];
       ++load.jobs;
@@ -158,19 +192,19 @@ void Bookings::count_loads() {
 }
 
 // 1, 2, 4, ... or all workers from each of some sites: any one site, or the least loaded few.
-std::vector<Booking> Bookings::candidates(const QueuePlace& place) const {
-  std::vector<Booking> bookings{on_all_workers(place)};
+std::vector<Booking> Bookings::candidates(const QueuePlace& place, pb::Method method) const {
+  std::vector<Booking> bookings{on_all_workers(place, method)};
   if (place.outline.options().panel_width() > 0) return bookings;
   const auto holds = [&](const Booking& booking) {
     return std::ranges::all_of(booking.workers,
                                [&](Index i) { return booking.memory <= workers_[i].memory; });
   };
   const auto consider = [&](const std::vector<Index>& workers) {
-    Booking booking = book(place, workers);
+    Booking booking = book(place, method, workers);
     if (workers.size() < workers_.size() && holds(booking)) bookings.push_back(std::move(booking));
   };
   if (place.follows) {  // where the factors are, so that no tile has to move
-    Booking booking = on_its_berth(place);
+    Booking booking = on_its_berth(place, method);
     if (holds(booking)) return {std::move(booking)};
   }
   const std::size_t largest = std::ranges::max(sites_, {}, &std::vector<Index>::size).size();
@@ -189,10 +223,12 @@ std::vector<Booking> Bookings::candidates(const QueuePlace& place) const {
   return bookings;
 }
 
-// A worker takes another job once those that it has will leave it idle for half of their time.
+// A worker takes another job once those that it has will leave it idle for half of their time. A low-rank
+// job needs each only in spells, and waits for nothing but room.
 void Bookings::fit_in(Booking& booking) const {
   const Seconds length = booking.ends;
   Seconds busy{};
+  Index company = 0;
   const auto wait_for = [&](Seconds time, const auto& reason) {
     if (time <= booking.starts && !booking.reason.empty()) return;
     booking.starts = time;
@@ -203,6 +239,7 @@ void Bookings::fit_in(Booking& booking) const {
     if (load.jobs == 0) continue;
     const Booking &first = *load.first_to_end, &last = *load.last_to_end;
     busy = std::max(busy, load.busy);
+    company = std::max(company, load.jobs);
     if (load.memory + booking.memory > workers_[worker].memory) {
       wait_for(first.ends, [&] {
         return fmt::format("Waiting for memory: it needs {:.2f} GB on each of {} workers.",
@@ -212,23 +249,27 @@ void Bookings::fit_in(Booking& booking) const {
       wait_for(first.ends, [&] {
         return fmt::format("Waiting for {} to end.", as_known_to(*booking.place, *first.place));
       });
-    } else if (!booking.place->follows && 2 * load.busy > last.ends &&
+    } else if (booking.method == pb::DENSE && !booking.place->follows && 2 * load.busy > last.ends &&
                last.ends < kMuchLonger * length * last.overrun) {
       wait_for(2 * load.busy - last.ends, [&] {
         return fmt::format("Waiting for {} to near its end.", as_known_to(*booking.place, *last.place));
       });
     }
   }
-  booking.ends += booking.starts + std::clamp(busy - booking.starts, Seconds(0), kMuchLonger * booking.busy);
+  // Dense jobs take turns by their age, and a low-rank one gets an equal share.
+  const double others_share = booking.method == pb::DENSE ? kMuchLonger : double(company);
+  booking.ends += booking.starts + std::clamp(busy - booking.starts, Seconds(0), others_share * booking.busy);
 }
 
 // Fewer workers waste less. A job may use so few that it ends with the queue's backlog, since no choice
 // would make the slowest job faster than that.
 Booking Bookings::choose(std::vector<Booking> candidates) const {
   const Seconds soonest = std::ranges::min_element(candidates, {}, &Booking::ends)->ends;
-  const bool hurries = alone_ || is_large(candidates.front().place->outline, workers_);
+  const bool large = is_large(candidates.front().place->outline, workers_);
+  // Every worker reads its rows of such a matrix in every pass, so none is set free by sparing it.
+  const double least_patience = large && candidates.front().method == pb::LOW_RANK ? 1 : kLeastPatience;
   const Seconds deadline =
-      std::clamp(hurries ? Seconds(0) : backlog_, kLeastPatience * soonest, kMostPatience * soonest);
+      std::clamp(alone_ || large ? Seconds(0) : backlog_, least_patience * soonest, kMostPatience * soonest);
   prefer(candidates, [&](const Booking& booking) { return booking.ends <= deadline; });
   prefer(candidates, [](const Booking& booking) { return booking.reason.empty(); });
   return *std::ranges::min_element(candidates, {}, [](const Booking& booking) {
@@ -236,7 +277,7 @@ Booking Bookings::choose(std::vector<Booking> candidates) const {
   });
 }
 
-Booking Bookings::offer(const QueuePlace& place) const {
+Booking Bookings::offer(const QueuePlace& place, pb::Method method) const {
   const pb::Job& job = place.outline;
   const auto after = [&](const Booking& other, std::string reason) {
     return Booking{.place = &place, .workers = {}, .starts = other.ends, .reason = std::move(reason)};
@@ -250,9 +291,11 @@ Booking Bookings::offer(const QueuePlace& place) const {
     return after(*std::ranges::min_element(running_, {}, &Booking::ends),
                  fmt::format("Waiting for a running job to end: max_running_jobs is {}.", running_.size()));
   }
-  std::vector<Booking> bookings = candidates(place);
+  std::vector<Booking> bookings = candidates(place, method);
   if (job.n() <= settings_.one_site_up_to_n)
     prefer(bookings, [](const Booking& booking) { return booking.team.sites == 1; });
+  if (method == pb::LOW_RANK)  // so that twins are at different sites
+    prefer(bookings, [](const Booking& booking) { return booking.team.sites > 1; });
   if (alone_ && job.n() >= kSpreadWhenAlone) {
     prefer(bookings, [&](const Booking& booking) {
       return booking.team.sites == hardware_.sites &&
@@ -260,16 +303,56 @@ Booking Bookings::offer(const QueuePlace& place) const {
     });
   }
   for (Booking& booking : bookings) fit_in(booking);
-  return choose(std::move(bookings));
+  Booking chosen = choose(std::move(bookings));
+  if (method == pb::LOW_RANK && !place.follows) chosen.ring_holders = ring_holders_for(chosen);
+  return chosen;
 }
 
+// Two rings, each in one site if it can be, of the workers that are in the fewest teams.
+std::vector<Index> Bookings::ring_holders_for(const Booking& booking) const {
+  const Index ring = std::min(lu::low_rank::kUsualRing, std::ssize(booking.workers) / 2);
+  std::vector<std::vector<Index>> sites(sites_.size());
+  for (const Index worker : booking.workers) sites[site_of_[worker]].push_back(worker);
+  const auto teams = [this](Index worker) { return loads_[worker].teams; };
+  for (std::vector<Index>& site : sites) {
+    std::ranges::stable_sort(site, {}, teams);
+    site.resize(std::min(ring, std::ssize(site)));
+  }
+  std::ranges::stable_sort(sites, {}, [&](const std::vector<Index>& site) {
+    return std::transform_reduce(site.begin(), site.end(), 0.0, std::plus(), teams) /
+           std::max<double>(1, site.size());
+  });
+  std::vector<Index> holders;
+  for (const std::vector<Index>& site : sites) holders.insert(holders.end(), site.begin(), site.end());
+  holders.resize(std::min(2 * ring, std::ssize(holders)));
+  return holders;
+}
+
+// If nothing runs, a job gets room for either method, and so goes dense without coming back for more.
 control::Berth Bookings::berth_of(const Booking& booking) const {
-  control::Berth berth{
-      .row_groups = booking.team.groups,
-      .panel_width = booking.team.panel_width,
-      .flops_per_element = flops_per_element(hardware_, booking.place->outline.matrix().dtype())};
-  if (booking.workers.size() == workers_.size()) return berth;
-  for (const Index worker : booking.workers) berth.workers.push_back(workers_[worker].name);
+  const QueuePlace& place = *booking.place;
+  control::Berth berth{.workers = names_of(booking.workers),
+                       .row_groups = booking.team.groups,
+                       .panel_width = booking.team.panel_width,
+                       .flops_per_element = flops_per_element(hardware_, place.outline.matrix().dtype()),
+                       .method = booking.method};
+  if (booking.method == pb::DENSE) return berth;
+  if (running_.empty() && !place.outline.has_booked_for()) {
+    berth = berth_of(offer(place, pb::DENSE));
+    berth.method.reset();
+  }
+  berth.low_rank = low_rank_berth_of(booking);
+  return berth;
+}
+
+pb::LowRankBerth Bookings::low_rank_berth_of(const Booking& booking) const {
+  pb::LowRankBerth berth;
+  assign(berth.mutable_workers(), names_of(booking.workers));
+  assign(berth.mutable_team(), names_of(booking.ring_holders));
+  const double crowding = booking.ends / booking.cost.total();
+  berth.mutable_expected()->set_load_s(crowding * booking.cost.loading.count());
+  berth.mutable_expected()->set_factor_s(crowding * booking.cost.factoring.count());
+  berth.mutable_expected()->set_refine_s(crowding * booking.cost.refining.count());
   return berth;
 }
 

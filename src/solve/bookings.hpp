@@ -16,10 +16,13 @@ namespace farsolve::solve {
 struct Booking {
   const control::QueuePlace* place;
   std::vector<Index> workers;  // none if no room would let it start
+  pb::Method method = pb::DENSE;
   Team team = {};
-  Bytes memory = 0;    // on each
-  Seconds busy{};      // what is left of its work, on each
-  Seconds idle{};      // and of its waiting
+  std::vector<Index> ring_holders = {};  // of `workers`, if the method is low rank
+  Cost cost = {};                        // with the cluster to itself
+  Bytes memory = 0;                      // on each
+  Seconds busy{};                        // what is left of its work, on each
+  Seconds idle{};                        // and of its waiting
   double overrun = 1;  // how many times slower than the cost model it runs, and a job beside it would
   Seconds starts{};
   Seconds ends{};
@@ -33,8 +36,11 @@ class Bookings {
            const Hardware& hardware);
 
   // The best place for a waiting job, now or later. It is now if nothing runs.
-  Booking offer(const control::QueuePlace& place) const;
-  Booking on_all_workers(const control::QueuePlace& place) const;
+  Booking offer(const control::QueuePlace& place) const { return offer(place, method_of(place)); }
+  Booking offer(const control::QueuePlace& place, pb::Method method) const;
+  Booking on_all_workers(const control::QueuePlace& place) const {
+    return on_all_workers(place, method_of(place));
+  }
   control::Berth berth_of(const Booking& booking) const;
   Seconds last_end() const;
   const std::vector<Booking>& running() const { return running_; }
@@ -47,17 +53,24 @@ class Bookings {
   // What the running jobs have of one worker.
   struct Load {
     Index jobs = 0;
+    Index teams = 0;
     Seconds busy{};
     Bytes memory = 0;
     const Booking* first_to_end = nullptr;
     const Booking* last_to_end = nullptr;
   };
 
-  Booking book(const control::QueuePlace& place, std::vector<Index> workers) const;
-  Booking on_its_berth(const control::QueuePlace& place) const;
+  pb::Method method_of(const control::QueuePlace& place) const;
+  Booking book(const control::QueuePlace& place, pb::Method method, std::vector<Index> workers) const;
+  Booking on_all_workers(const control::QueuePlace& place, pb::Method method) const;
+  Booking on_its_berth(const control::QueuePlace& place, pb::Method method) const;
+  std::vector<Index> numbers_of(const google::protobuf::RepeatedPtrField<std::string>& names) const;
+  std::vector<std::string> names_of(const std::vector<Index>& workers) const;
+  std::vector<Index> ring_holders_for(const Booking& booking) const;
+  pb::LowRankBerth low_rank_berth_of(const Booking& booking) const;
   Booking book_running(const control::QueuePlace& place) const;
   void count_loads();
-  std::vector<Booking> candidates(const control::QueuePlace& place) const;
+  std::vector<Booking> candidates(const control::QueuePlace& place, pb::Method method) const;
   void fit_in(Booking& booking) const;
   Booking choose(std::vector<Booking> candidates) const;
 

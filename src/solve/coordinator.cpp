@@ -1,4 +1,4 @@
-// One job's life: a new epoch for each attempt and after each fault, until it has ended or is paused.
+// One job's life: a new epoch for each attempt and after each fault, until it has ended or waits again.
 #include "core/log.hpp"
 #include "core/probe.hpp"
 #include "solve/dense_run.hpp"
@@ -32,7 +32,7 @@ class Coordinator {
       if (!std::exchange(begun_, true)) take_over(ledger.job());
       const Instant began = carried_.epoch_began = now();
       const Status status = race({[&] { run_epoch(ledger); }, [&] { progress_.watch(ledger.job()); }});
-      if (status && control::has_ended(ledger.job().state())) return;
+      if (status && ledger.job().state() != pb::RUNNING) return;
       if (status) continue;
 
       JobLog{job_id_, ledger.epoch()}.warn("The epoch ended: {}", status.error().message);
@@ -57,6 +57,7 @@ class Coordinator {
     // A longer gap is an outage, in which the job is paused and loses no work.
     const Seconds unnoticed = std::min(gap, Seconds(services_.settings.failure_timeout_s));
     const bool was_paused = job.first_epoch() == job.epoch();
+    if (was_paused && job.attempts().rbegin()->outcome() != "running") return;  // between two attempts
     carried_.fault = {was_paused ? "the job was paused" : "the job lost its coordinator or its quorum",
                       now() - gap, unnoticed};
   }
@@ -67,13 +68,16 @@ class Coordinator {
       job.mutable_timing()->set_started_at_s(services_.runtime.cluster_time_s() - elapsed_s());
     if (carried_.fault) job.set_reason("recovering: " + carried_.fault->cause);
     if (job.attempts().empty() && !job.matrix_of().empty()) adopt_earlier_factors(ledger);
+    if (job.state() != pb::RUNNING) return;
 
     if (!ledger.has_attempt() && !next_attempt(job)) return end(ledger, pb::FAILED, exhausted_reason(job));
     Crew crew = muster(ledger);
-    crew.confine_to({job.berth().begin(), job.berth().end()});
     const Input input(services_, job, crew);
     std::optional<pb::Attempt> fresh;
-    if (!ledger.has_attempt()) fresh = choose_attempt(job, crew, input);
+    if (!ledger.has_attempt()) fresh = choose_attempt(job, input);
+    if (!book_for((fresh ? *fresh : ledger.attempt()).method(), ledger)) return;
+    crew.confine_to({job.berth().begin(), job.berth().end()});
+    if (fresh) fresh->set_rounding(commonest_rounding(crew));
     keep_to_rounding(crew, fresh ? *fresh : ledger.attempt(),
                      job.berth().empty() ? crew.size() : job.berth_size());
     crew.release_bystanders(input.keepers());
@@ -89,14 +93,32 @@ class Coordinator {
     std::visit([&](const auto& ending) { conclude(ledger, ending); }, run->run());
   }
 
-  pb::Attempt choose_attempt(const pb::Job& job, const Crew& crew, const Input& input) const {
-    const bool compressible = is_worth_sampling(job, services_.settings) &&
+  pb::Attempt choose_attempt(const pb::Job& job, const Input& input) const {
+    const bool compressible = first_method(job, services_.settings) == pb::LOW_RANK &&
+                              is_worth_sampling(job, services_.settings) &&
                               low_rank::looks_compressible(services_, input, matrix_shape(job));
     pb::Attempt attempt = next_attempt(job, compressible).value();
     attempt.set_outcome("running");
     attempt.set_factors(services_.runtime.random());
-    attempt.set_rounding(commonest_rounding(crew));
     return attempt;
+  }
+
+  // Returns whether the job has room for the method. If not, it has given up what it had and is back in the
+  // queue, at its old place: so no job holds room while it waits for more.
+  static bool book_for(pb::Method method, Ledger& ledger) {
+    pb::Job& job = ledger.job();
+    const bool fits = method == pb::LOW_RANK || job.booked_for() == pb::DENSE;
+    if (!job.has_booked_for() && method == pb::LOW_RANK)
+      *job.mutable_berth() = job.low_rank_berth().workers();
+    job.set_booked_for(method);
+    if (fits) return true;
+    probe("solve.queued_again_for_dense");
+    JobLog{job.id(), ledger.epoch()}.info("Back in the queue, to be booked for the dense method");
+    job.set_state(pb::QUEUED);
+    job.clear_reason();
+    if (!ledger.has_attempt()) job.clear_progress();
+    ledger.save();
+    return false;
   }
 
   Crew muster(Ledger& ledger) {
@@ -151,8 +173,10 @@ class Coordinator {
     for (auto& [id, factors] : found) {
       factors.mutable_attempt()->set_reused_factors(true);
       const auto adopt = factors.attempt().method() == pb::DENSE ? DenseRun::adopt : low_rank::Run::adopt;
-      if (may_reuse(ledger.job(), factors.attempt()) && adopt(ledger, factors))
-        return probe("solve.reused_factors");
+      if (!may_reuse(ledger.job(), factors.attempt())) continue;
+      if (factors.attempt().method() == pb::DENSE && ledger.job().booked_for() == pb::LOW_RANK)
+        return void(book_for(pb::DENSE, ledger));
+      if (adopt(ledger, factors)) return probe("solve.reused_factors");
     }
   }
 

@@ -5,6 +5,8 @@
 #include <vector>
 
 #include "solve/factors.hpp"
+#include "solve/low_rank/cost.hpp"
+#include "solve/solver.hpp"
 #include "solve/wire.hpp"
 
 namespace farsolve::solve {
@@ -152,7 +154,19 @@ bool panels_fit(const Problem& problem, const Team& team) {
 }  // namespace
 
 Cost cost_of(const Problem& problem, const Team& team, const Hardware& hardware) {
+  if (problem.method == pb::LOW_RANK) return low_rank::cost_of(problem, team, hardware);
   return Model(problem, team, hardware).cost();
+}
+
+Index holders_of(const pb::Job& job, Index workers) {
+  if (job.attempts(0).method() == pb::LOW_RANK) return job.berth().empty() ? workers : job.berth_size();
+  return job.row_groups() > 0 && job.progress().workers() >= job.row_groups() ? job.progress().workers() : 0;
+}
+
+// Dense tiles count in FP64, since any job may fall back to it, even from its refinement.
+Bytes memory_of(const Problem& problem, Index workers) {
+  if (problem.method == pb::LOW_RANK) return low_rank::memory_of(problem, workers);
+  return memory_needed(problem.n * problem.n * entry_bytes(problem.dtype), workers) / workers;
 }
 
 // Either precision gives the same, since FP64 has half the speed and twice the bytes. A complex element has
@@ -163,6 +177,7 @@ double flops_per_element(const Hardware& hardware, Dtype dtype) {
 }
 
 Team arrange(const Problem& problem, Team team, const Hardware& hardware) {
+  if (problem.method == pb::LOW_RANK) return team;
   const Index asked = team.panel_width;
   const std::vector<Index> counts = group_counts(team);
   const Index narrowest = problem.n >= kLongJob ? kPanelWidths.back() : kPanelWidths.front();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <limits>
 
 #include "core/dtype.hpp"
 #include "farsolve/job.pb.h"
@@ -18,7 +19,8 @@ struct Speed {
 // What is known of a cluster. The defaults stand until something has been measured.
 struct Hardware {
   // Each correction multiplies one kind of time. They are learnt from finished jobs.
-  enum Term { arithmetic, transfers, links, steps, loading, refining, kTerms };
+  // The last three are the phases of the low-rank method.
+  enum Term { arithmetic, transfers, links, steps, loading, refining, compressing, ring, passes, kTerms };
 
   Speed speed = {};
   double worker_bytes_per_s = 250e6;  // each way
@@ -26,16 +28,18 @@ struct Hardware {
   Seconds round_trip{0.032};          // between sites
   Index workers = 1;                  // that store the input
   Index sites = 1;
-  std::array<double, kTerms> corrections{1, 1, 1, 1, 1, 1};
+  Bytes memory = std::numeric_limits<Bytes>::max();  // of a worker
+  std::array<double, kTerms> corrections{1, 1, 1, 1, 1, 1, 1, 1, 1};
 };
 
 struct Problem {
   Index n = 1;
   pb::Precision precision = pb::FP64;
   Dtype dtype = pb::FLOAT64;  // of the matrix
+  pb::Method method = pb::DENSE;
 };
 
-// The workers that hold the tiles, and how the matrix is cut among them.
+// The workers that hold the tiles or compress them, and how the matrix is cut among them.
 struct Team {
   Index workers = 1;
   double threads = 1;  // of each
@@ -60,6 +64,12 @@ inline constexpr Seconds kUsualRefinement{3};
 constexpr double refinement_passes(pb::Precision precision) { return precision == pb::FP64 ? 3 : 5; }
 
 Cost cost_of(const Problem& problem, const Team& team, const Hardware& hardware);
+
+// The size of a solved job's Team, in a cluster of so many workers. Zero if its record does not tell.
+Index holders_of(const pb::Job& job, Index workers);
+
+// On its busiest worker, with room for whichever rung of the same method follows.
+Bytes memory_of(const Problem& problem, Index workers);
 
 // The arithmetic that a worker could have done instead of receiving one element and passing it on.
 double flops_per_element(const Hardware& hardware, Dtype dtype);

@@ -70,7 +70,8 @@ std::shared_ptr<low_rank::Factors> FactorsShelf::take(const wire::PrepareLowRank
   demand(is_below(plan.n(), kMaxOrder + 1) && plan.crew_size() > 0, "a plan has a matrix and a crew");
   const auto make = [&] {
     const auto factors = std::make_shared<low_rank::Factors>(plan.attempt(), plan.matrix());
-    factors->expected_bytes = plan.n() * plan.n() * scalar_bytes(plan.attempt()) / plan.crew_size();
+    factors->expected_bytes = plan.n() * plan.n() * numbers_per_entry(plan.attempt().dtype()) /
+                              plan.crew_size() * std::clamp<Index>(plan.attempt().bits() / 8, 0, 4);
     return factors;
   };
   return take<low_rank::Factors>(plan, running, memory, make, &low_rank::Factors::memory_while_factoring);

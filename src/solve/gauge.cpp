@@ -115,7 +115,7 @@ double Gauge::bandwidth_to(const Member& neighbour) {
 Gauge::Stored Gauge::read_corrections() {
   const control::Entry entry = etcd_.peek({{control::KeyRange::only(control::kCorrectionsKey)}})->single(0);
   const auto stored = control::decode<pb::Corrections>(entry);
-  if (stored.factors_size() == Hardware::kTerms)
+  if (stored.factors_size() <= Hardware::kTerms)
     std::ranges::copy(stored.factors(), hardware_.corrections.begin());
   note_bandwidth(stored.worker_bytes_per_s());
   return {entry.modified, stored.worker_bytes_per_s()};
@@ -139,8 +139,7 @@ void Gauge::share_bandwidth() {
 void Gauge::learn_from(const pb::Job& job) {
   const pb::Timing& timing = job.timing();
   if (job.state() != pb::SOLVED || job.attempts_size() != 1 || job.attempts(0).reused_factors() ||
-      job.attempts(0).method() != pb::DENSE || !job.recoveries().empty() || job.rhs_count() > 1 ||
-      Seconds(timing.factor_s()) < kShortestLesson)
+      !job.recoveries().empty() || job.rhs_count() > 1 || Seconds(timing.factor_s()) < kShortestLesson)
     return;
   const control::Revision seen = read_corrections().revision;
   Hardware hardware = hardware_;
@@ -154,12 +153,15 @@ void Gauge::learn_from(const pb::Job& job) {
     if (job.berth().empty() || std::ranges::count(job.berth(), worker.name) > 0)
       own_sites.insert(worker.site);
   }
-  if (own_sites.empty() || job.progress().workers() < job.row_groups() || job.row_groups() == 0) return;
+  const pb::Attempt& attempt = job.attempts(0);
+  const Index holders = holders_of(job, workers);
+  if (own_sites.empty() || holders == 0) return;
+  hardware.memory = directory_.self().memory;
   hardware.workers = workers;
   hardware.sites = std::ssize(sites);
-  const Problem problem{job.n(), job.attempts(0).precision(), job.matrix().dtype()};
-  const Team team{job.progress().workers(), double(threads) / workers, std::ssize(own_sites),
-                  job.row_groups(), job.attempts(0).panel_width()};
+  const Problem problem{job.n(), attempt.precision(), job.matrix().dtype(), attempt.method()};
+  const Team team{holders, double(threads) / workers, std::ssize(own_sites), job.row_groups(),
+                  attempt.panel_width()};
   const Seconds rest(timing.solve_s() - timing.load_s() - timing.factor_s());
   JobLog{job.id()}.info("The model expected {:.1f} s, at {:.0f} MB/s a worker and {:.0f} ms",
                         cost_of(problem, team, hardware).total().count(), hardware.worker_bytes_per_s / 1e6,

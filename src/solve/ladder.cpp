@@ -146,7 +146,13 @@ std::optional<pb::Attempt> next_attempt(const pb::Job& job, bool compressible) {
   return rungs[next];
 }
 
-pb::Attempt first_dense_attempt(const pb::Job& job) {
+pb::Method first_method(const pb::Job& job, const Settings& settings) {
+  if (job.has_booked_for()) return job.booked_for();
+  return only_low_rank(job) || is_worth_sampling(job, settings) ? pb::LOW_RANK : pb::DENSE;
+}
+
+pb::Attempt first_attempt(const pb::Job& job, pb::Method method) {
+  if (method == pb::LOW_RANK) return low_rank_rung(job, first_tile(job), kAccuracies[0]);
   pb::Attempt attempt = rungs_of(job).front();
   attempt.set_dtype(job.matrix().dtype());
   return attempt;

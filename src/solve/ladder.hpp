@@ -26,8 +26,11 @@ bool is_worth_sampling(const pb::Job& job, const Settings& settings);
 // What to try next, unless the ladder is exhausted. `compressible` is what that sample says.
 std::optional<pb::Attempt> next_attempt(const pb::Job& job, bool compressible = false);
 
-// The dense attempt that the job would start with, or fall back to. The job is booked for that.
-pb::Attempt first_dense_attempt(const pb::Job& job);
+// What a job is booked for while it waits: low rank, unless that is ruled out or has been given up.
+pb::Method first_method(const pb::Job& job, const Settings& settings);
+
+// The attempt that the job would start with by this method.
+pb::Attempt first_attempt(const pb::Job& job, pb::Method method);
 
 // Whether the job's options allow it to use factors that an earlier job made.
 bool may_reuse(const pb::Job& job, const pb::Attempt& earlier);

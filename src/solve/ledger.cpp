@@ -56,6 +56,9 @@ Status Ledger::append(const google::protobuf::Message& entry, Index checkpoint_s
 Status Ledger::copy_into(pb::Job& stored, Index checkpoint_step) const {
   stored.set_state(job_.state());
   stored.set_reason(job_.reason());
+  if (job_.state() == pb::QUEUED) stored.clear_coordinator();
+  if (job_.has_booked_for()) stored.set_booked_for(job_.booked_for());
+  *stored.mutable_berth() = job_.berth();
   *stored.mutable_progress() = job_.progress();
   stored.mutable_progress()->set_checkpoint_step(checkpoint_step);
   *stored.mutable_attempts() = job_.attempts();

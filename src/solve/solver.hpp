@@ -54,7 +54,7 @@ class Worker {
   std::unique_ptr<State> state_;
 };
 
-// Coordinates a queued or running job until it has ended or is paused. Fails with fenced if another
+// Coordinates a queued or running job until it has ended or waits again. Fails with fenced if another
 // coordinator took over or the job was cancelled, and with unavailable if the quorum went; calling it again,
 // here or on another worker, resumes the job. Calls `stand_aside` if it keeps failing while most live
 // workers are out of its reach: another coordinator may do better.

@@ -1,7 +1,7 @@
 #include "solve/time_left.hpp"
 
 #include "core/dtype.hpp"
-#include "solve/cost.hpp"
+#include "solve/low_rank/cost.hpp"
 
 namespace farsolve::solve {
 namespace {
@@ -11,6 +11,11 @@ namespace {
 constexpr Seconds kLeastLeft{1};
 constexpr double kRhsBytesPerS = 4e6, kInputBytesPerS = 100e6;  // the second is of each worker
 constexpr Bytes kBatchBytes = 32 * kMiB;
+// Loading shows no progress, and refinement may take more passes, so neither counts as more nearly done.
+constexpr double kMostOfPhase = 0.9;
+// The booking's own pace weighs as much as this part of the job.
+constexpr double kWeightOfBooking = 0.3;
+constexpr double kShortestPhase = 0.1;
 
 }  // namespace
 
@@ -21,6 +26,23 @@ Seconds refinement_left(const pb::Job& job, Seconds spent) {
   const Seconds work(rhs_size / kRhsBytesPerS +
                      std::max(1.0, rhs_size / kBatchBytes) * share / kInputBytesPerS);
   return std::max({std::max(kUsualRefinement, kLeastLeft + work) - spent, spent / 4, kLeastLeft});
+}
+
+void estimate_low_rank(pb::Job& job, Index first_step, Seconds spent) {
+  pb::Progress& progress = *job.mutable_progress();
+  const pb::ExpectedTime& expected = job.low_rank_berth().expected();
+  const double load = std::max(expected.load_s(), kShortestPhase), factor = expected.factor_s();
+  const double refine = std::max(expected.refine_s(), kShortestPhase), whole = load + factor + refine;
+  const auto at_step = [&](Index step) { return load + factor * double(step) / double(progress.steps()); };
+  const double refined =
+      std::min(kMostOfPhase, double(progress.triangular_solves()) / low_rank::kUsualPasses);
+  const bool has_loaded = first_step > 0 || progress.phase() != "loading";
+  const double done =
+      has_loaded ? at_step(progress.step()) + refine * refined : std::min(spent.count(), kMostOfPhase * load);
+  const double gained = done - (first_step > 0 ? at_step(first_step) : 0);
+  const double pace = (spent.count() + kWeightOfBooking * whole) / (gained + kWeightOfBooking * whole);
+  progress.set_fraction(done / whole);
+  progress.set_estimated_remaining_s(pace * (whole - done));
 }
 
 void ProgressClock::update(pb::Job& job) {

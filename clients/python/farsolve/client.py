@@ -57,11 +57,11 @@ class Client:
         job.status()
         return job
 
-    def estimate(self, n: int, *, rhs_count: int = 1, dtype: DTypeLike = "float64",
+    def estimate(self, n: int, *, rhs_count: int = 1, dtype: DTypeLike = "float64", method: Method = "auto",
                  precision: Precision = "auto") -> Json:
         """As farsolve.estimate."""
         query = {"n": n, "rhs_count": rhs_count, "dtype": travels_as(np.dtype(dtype), "A").name,
-                 "precision": precision}
+                 "method": method, "precision": precision}
         return self._cluster.ask("GET", f"/v1/estimate?{urlencode(query)}", Deadline())
 
     def upload(self, a_rows: Matrix, *, id: str, n: int, rows: range | slice,
@@ -174,8 +174,8 @@ def attach(id: str, *, progress: bool | None = None) -> Job:
     return Client(progress=progress).attach(id)
 
 
-def estimate(n: int, *, rhs_count: int = 1, dtype: DTypeLike = "float64",
+def estimate(n: int, *, rhs_count: int = 1, dtype: DTypeLike = "float64", method: Method = "auto",
              precision: Precision = "auto") -> Json:
     """The memory, disk and time that such a system would take on this cluster."""
     with Client() as client:
-        return client.estimate(n, rhs_count=rhs_count, dtype=dtype, precision=precision)
+        return client.estimate(n, rhs_count=rhs_count, dtype=dtype, method=method, precision=precision)

@@ -74,10 +74,11 @@ class Former {
   // A ring stays in a site while it can, since each change of site adds a wide-area hop to a step.
   WorkerId choose_holder(WorkerId twin, WorkerId predecessor) const {
     std::map<SiteId, Index> idle;
-    for (const WorkerId worker : eligible_) idle[seats_[worker].site] += duties_[worker] == 0;
+    for (const WorkerId worker : eligible_)
+      idle[seats_[worker].site] += duties_[worker] == 0 && seats_[worker].booked;
     return std::ranges::min(eligible_, {}, [&](WorkerId worker) {
-      return std::tuple(duties_[worker], same_site(worker, twin), !same_site(worker, predecessor),
-                        -idle[seats_[worker].site], worker == coordinator_);
+      return std::tuple(duties_[worker], same_site(worker, twin), !seats_[worker].booked,
+                        !same_site(worker, predecessor), -idle[seats_[worker].site], worker == coordinator_);
     });
   }
 
@@ -94,6 +95,7 @@ class Former {
     for (WorkerId worker = 0; worker < std::ssize(seats_); ++worker) {
       if (seats_[worker].threads > 0 || has_most(worker)) candidates.push_back(worker);
     }
+    std::ranges::rotate(candidates, candidates.begin() + size_.lot % candidates.size());
     // The first holder is the one that the coordinator asks first.
     while (std::ssize(slab.holders) < size_.replicas) {
       const WorkerId twin = slab.holders.empty() ? kNobody : slab.holders[0];

@@ -9,6 +9,8 @@
 namespace farsolve::lu::low_rank {
 
 inline constexpr WorkerId kNobody = -1;
+// Each holder receives every multiplier, however many there are, so more would add bytes and gain little.
+inline constexpr Index kUsualRing = 32;
 
 // Neighbouring finished panels, kept together so that a triangular solve needs few hops.
 struct Slab {
@@ -41,6 +43,7 @@ struct TeamSize {
   Index replicas = 2;
   Index ring = 1;  // the most workers in one replica
   Index slabs = 1;
+  std::uint64_t lot = 0;  // decides among equally good holders of slabs, so that jobs choose different ones
 };
 
 // Leaves the columns and slabs where they are, and finds holders for the rest. A column that still has one

@@ -2,6 +2,7 @@
 
 #include "checkup/predictor.hpp"
 #include "checkup/rehearsal.hpp"
+#include "core/method.hpp"
 #include "node/api/requests.hpp"
 #include "node/jobs/admission.hpp"
 #include "node/jobs/homes.hpp"
@@ -12,13 +13,14 @@ namespace {
 
 using control::QueuePlace;
 
-pb::Job outline_of(const Shape& shape, bool fp64_only) {
+pb::Job outline_of(const Shape& shape, bool fp64_only, std::optional<pb::Method> method = {}) {
   pb::Job job;
   job.set_n(shape.n);
   job.set_rhs_count(shape.rhs_count);
   job.set_dtype(shape.dtype);
   job.mutable_matrix()->set_dtype(shape.matrix_dtype);
   job.mutable_options()->set_fp64_only(fp64_only);
+  if (method) job.mutable_options()->set_method(*method);
   return job;
 }
 
@@ -73,9 +75,10 @@ Json basis_of(const checkup::wire::Rehearsal& rehearsal, Index precedents) {
 }  // namespace
 
 Json estimate_document(Worker& worker, const Shape& shape, const std::string& precision,
-                       const std::string& user) {
+                       const std::string& method, const std::string& user) {
   check_shape(shape).value();
-  const pb::Job job = outline_of(shape, is_fp64_only(precision));
+  const bool fp64_only = is_fp64_only(precision);
+  const pb::Job job = outline_of(shape, fp64_only, parse_method(method, fp64_only).value());
   worker.members().quorum().check().value();
   const solve::Services services = worker.services();
   const auto rehearsal = checkup::latest_rehearsal(services, worker.etcd());
@@ -100,9 +103,10 @@ Json estimate_document(Worker& worker, const Shape& shape, const std::string& pr
     join(queue, {.id = {}, .user = user, .reason = {}, .outline = job});
     const Seconds wait =
         solve::forecast(queue, workers, services.settings, predictor.hardware()).at({}).start;
-    document["seconds"] = {{"upload", predictor.upload(job).count()},
-                           {"queued", wait.count()},
-                           {"solve", predictor.run(job).solve.count()}};
+    const auto first = predictor.run(job);
+    document["method"] = name_of(first.method);
+    document["seconds"] = {
+        {"upload", predictor.upload(job).count()}, {"queued", wait.count()}, {"solve", first.solve.count()}};
     for (const std::string each : {"auto", "fp64"}) {
       const auto run = predictor.run(outline_of(shape, is_fp64_only(each)));
       document["precisions"][each] = {
@@ -110,6 +114,11 @@ Json estimate_document(Worker& worker, const Shape& shape, const std::string& pr
           {"memory_bytes_per_worker", peak_memory(shape, each, std::ssize(workers))},
           {"solve_s", run.solve.count()},
           {"load_cases_s", run.load_cases.count()}};
+    }
+    for (const pb::Method each : {pb::LOW_RANK, pb::DENSE}) {
+      const auto run = predictor.run(outline_of(shape, false, each));
+      document["methods"][name_of(each)] = {
+          {"workers", run.workers}, {"solve_s", run.solve.count()}, {"load_cases_s", run.load_cases.count()}};
     }
     precedents = predictor.precedents();
   });

@@ -5,8 +5,6 @@
 namespace farsolve::solve::low_rank {
 namespace {
 
-// Each holder receives every multiplier, however many there are, so more would add bytes and gain little.
-constexpr Index kUsualRing = 32;
 // For each byte of A, once it is compressed and packed: the factors, and the columns while they are updated.
 constexpr double kFactorBytes = 1.3, kColumnBytes = 2.2;
 // Of a worker's memory, for one slab and for its columns.
@@ -86,6 +84,14 @@ std::vector<WorkerId> deal_strips(const Crew& crew, const Survivals& survivals, 
   return compressors;
 }
 
+std::vector<lu::Seat> seats_for_team(const Crew& crew, const pb::Job& job) {
+  const auto& team = job.low_rank_berth().team();
+  std::vector<lu::Seat> seats = crew.seats();
+  for (WorkerId worker = 0; worker < crew.size(); ++worker)
+    seats[worker].booked = team.empty() || std::ranges::count(team, crew.members()[worker].name) > 0;
+  return seats;
+}
+
 TeamSize team_size(const Settings& settings, const Crew& crew, const pb::Attempt& attempt) {
   const auto memory = double(std::ranges::min(crew.members(), {}, &Member::memory).memory);
   const auto holders_for = [&](double bytes_per_byte, double share) {
@@ -95,7 +101,8 @@ TeamSize team_size(const Settings& settings, const Crew& crew, const pb::Attempt
   const Index ring = settings.ring_size > 0 ? settings.ring_size : kUsualRing;
   return {.replicas = attempt.single_holders() || settings.twins == 0 ? 1 : 2,
           .ring = std::max(ring, holders_for(kColumnBytes, kColumnShare)),
-          .slabs = std::max(settings.least_slabs, holders_for(kFactorBytes, kSlabShare))};
+          .slabs = std::max(settings.least_slabs, holders_for(kFactorBytes, kSlabShare)),
+          .lot = attempt.factors()};
 }
 
 bool needs_strips(const Team& team, const Survivals& survivals) {

@@ -20,6 +20,9 @@ Survivals find_survivals(const Crew& crew, const Checkpoint& checkpoint);
 std::vector<WorkerId> deal_strips(const Crew& crew, const Survivals& survivals, Index strips,
                                   std::vector<Index>& missing);
 
+// With those marked that the queue has booked for the job's team.
+std::vector<lu::Seat> seats_for_team(const Crew& crew, const pb::Job& job);
+
 TeamSize team_size(const Settings& settings, const Crew& crew, const pb::Attempt& attempt);
 
 // Whether some holder has yet to load a column from A.

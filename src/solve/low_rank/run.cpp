@@ -6,6 +6,7 @@
 #include "solve/effort_meter.hpp"
 #include "solve/growth_curve.hpp"
 #include "solve/low_rank/analyse.hpp"
+#include "solve/time_left.hpp"
 
 namespace farsolve::solve::low_rank {
 namespace {
@@ -14,18 +15,9 @@ namespace {
 constexpr double kMostEntries = 0.6;
 // Of the budget for lost work, the most by which the checkpoint may lag.
 constexpr double kMostLag = 0.4;
-// The parts of a healthy attempt's time.
-constexpr double kLoadingShare = 0.3, kFactoringShare = 0.4;
-constexpr Index kUsualSolves = 9;
 
 Setback lost_checkpoint() {
   return {"checkpoint_lost", "a saved panel could not be read, so it is factored again"};
-}
-
-// A first guess: a dozen passes' worth of reading, and a step's hop for each block.
-Seconds usual_solve_time(const matrix::Shape& shape, Index workers) {
-  return Seconds(2 + 12 * double(shape.n * shape.row_size()) / double(workers) / 1e9 +
-                 2e-4 * double(shape.n));
 }
 
 // A step counts as one wide-area round if its multipliers cross between sites.
@@ -191,8 +183,8 @@ std::optional<Setback> Run::compress() {
         demand(column.number < tiling().blocks(), "a column is in the matrix");
     }
     demand(first_step() <= tiling().blocks(), "a panel is in the matrix");
-    return form_team(crew_.seats(), survivals_.holdings, tiling().blocks(), first_step(),
-                     team_size(services_.settings, crew_, attempt), crew_.self());
+    return form_team(seats_for_team(crew_, ledger_.job()), survivals_.holdings, tiling().blocks(),
+                     first_step(), team_size(services_.settings, crew_, attempt), crew_.self());
   };
   wire::InputPass request = matrix_.request_for(wire::InputPass::COMPRESS);
   std::vector<Index> missing;
@@ -306,21 +298,9 @@ void Run::update_progress() {
   estimate_time_left();
 }
 
-// The epoch's own pace says best what the rest will take, once it has done enough to have one.
 void Run::estimate_time_left() {
   pb::Progress& progress = *ledger_.job().mutable_progress();
-  const auto part_done = [&](Index step) {
-    return kLoadingShare + kFactoringShare * double(step) / double(progress.steps());
-  };
-  const double refined = std::min(0.95, double(progress.triangular_solves()) / kUsualSolves);
-  const double done =
-      team_ ? part_done(history_.steps()) + (1 - kLoadingShare - kFactoringShare) * refined : 0;
-  const double gained = done - (first_step() > 0 ? part_done(first_step()) : 0);
-  const Seconds whole =
-      gained > 0.05 ? (now() - began_) / gained : usual_solve_time(matrix_.shape(), crew_.size());
-  progress.set_fraction(done);
-  progress.set_estimated_remaining_s(
-      std::max(0.1 * whole, team_ ? (1 - done) * whole : whole - (now() - began_)).count());
+  estimate_low_rank(ledger_.job(), first_step(), now() - began_);
   if (carried_.rhs) carried_.rhs->add_to(progress);
   progress.set_time_left_s(progress.estimated_remaining_s());
   const double spent = ledger_.job().timing().solve_s();

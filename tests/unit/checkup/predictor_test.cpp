@@ -77,8 +77,24 @@ TEST_F(PredictorTest, RecordedRunsAreWithinAFifth) {
     hire(run.workers);
     pb::Job job = job_of(run.n);
     job.clear_options();
+    job.mutable_options()->set_method(pb::DENSE);
     EXPECT_NEAR(predictor().upload(job).count() / run.upload_s, 1, 0.2) << run.n;
     EXPECT_NEAR(solve_s(job) / run.solve_s, 1, 0.2) << run.n;
+  }
+}
+
+TEST_F(PredictorTest, RecordedLowRankRunsAreWithinAFifth) {
+  rehearsal_.mutable_kernels()->set_fp64(77e9);
+  rehearsal_.mutable_kernels()->set_fp32(140e9);
+  rehearsal_.set_worker_bytes_per_s(86e6);
+  rehearsal_.set_link_bytes_per_s(450e6);
+  hire(64);
+  for (Member& worker : workers_) worker.memory = 4 * kGiB * 5 / 6;
+  for (const auto& [n, measured_s] : {std::pair(64'000, 21.7), {64'000, 23.5}, {125'000, 86.5}}) {
+    pb::Job job = job_of(n);
+    job.clear_options();
+    EXPECT_EQ(predictor().run(job).method, pb::LOW_RANK);
+    EXPECT_NEAR(solve_s(job) / measured_s, 1, 0.2) << n;
   }
 }
 

@@ -2,16 +2,19 @@
 
 #include <gmock/gmock.h>
 
+#include <ranges>
+
 namespace farsolve::solve {
 namespace {
 
 using control::QueuePlace;
 using testing::HasSubstr;
 
-// Sixteen workers a0 .. d3 of 4 GiB. Jobs are added in the queue's order.
+// Sixteen workers a0 .. d3 of 4 GiB, which solve densely. Jobs are added in the queue's order.
 class Schedule : public testing::Test {
  protected:
   Schedule() {
+    settings.low_rank_from_n = std::numeric_limits<Index>::max();
     for (const std::string site : {"a", "b", "c", "d"}) {
       for (int i = 0; i < 4; ++i)
         workers.push_back({.name = site + std::to_string(i), .site = site, .memory = 4 * kGiB});
@@ -35,6 +38,8 @@ class Schedule : public testing::Test {
     QueuePlace& place = *std::ranges::find(queue, admitted->job_id, &QueuePlace::id);
     place.running = true;
     place.outline.mutable_berth()->Assign(berth.begin(), berth.end());
+    if (admitted->berth.method) place.outline.set_booked_for(*admitted->berth.method);
+    *place.outline.mutable_low_rank_berth() = admitted->berth.low_rank;
     std::ranges::stable_partition(queue, &QueuePlace::running);
     return admitted->job_id;
   }
@@ -269,6 +274,88 @@ TEST_F(Schedule, EveryJobOfALongQueueHasAReasonAndALaterStart) {
     EXPECT_GT(outlooks.at(std::to_string(i)).finish, outlooks.at(std::to_string(i)).start);
     EXPECT_GE(outlooks.at(std::to_string(i)).start, outlooks.at(std::to_string(i - 1)).start);
   }
+}
+
+// 256 machines of one core and 4 GiB, and the usual ladder.
+class FullSize : public Schedule {
+ protected:
+  FullSize() {
+    settings = {};
+    hardware = {.speed = {69e9, 138e9}, .worker_bytes_per_s = 120e6, .link_bytes_per_s = 1250e6};
+    workers.clear();
+    for (int i = 0; i < 256; ++i)
+      workers.push_back(
+          {.name = std::to_string(i), .site = std::to_string(i % 4), .memory = 4 * kGiB * 5 / 6});
+  }
+
+  pb::Job& job(const std::string& id) { return std::ranges::find(queue, id, &QueuePlace::id)->outline; }
+
+  // As the coordinator does with a matrix that compresses.
+  void start_low_rank(const std::string& id) {
+    ASSERT_EQ(start_next(), id);
+    job(id).set_booked_for(pb::LOW_RANK);
+    *job(id).mutable_berth() = job(id).low_rank_berth().workers();
+  }
+
+  void send_back_for_dense(const std::string& id) {
+    job(id).set_booked_for(pb::DENSE);
+    std::ranges::find(queue, id, &QueuePlace::id)->running = false;
+    std::ranges::sort(queue, {},
+                      [](const QueuePlace& place) { return std::pair(!place.running, place.queued); });
+  }
+};
+
+TEST_F(FullSize, ThreeJobsFactorSideBySideOnDifferentTeams) {
+  std::map<std::string, Index> teams;
+  for (const char* id : {"1", "2", "3", "4"}) add(id, 250'000, id);
+  for (const char* id : {"1", "2", "3"}) {
+    start_low_rank(id);
+    EXPECT_EQ(job(id).low_rank_berth().team_size(), 64);
+    EXPECT_TRUE(job(id).berth().empty()) << job(id).berth_size();
+    for (const std::string& name : job(id).low_rank_berth().team()) ++teams[name];
+    EXPECT_EQ(std::ranges::count(teams | std::views::values, 1), std::ssize(teams)) << id;
+  }
+  EXPECT_EQ(start_next(), "none");
+}
+
+TEST_F(FullSize, TwoJobsRunWithASiteCutOff) {
+  for (Member& worker : workers) worker.live = worker.site != "2";
+  for (const char* id : {"1", "2"}) add(id, 250'000);
+  for (const char* id : {"1", "2"}) start_low_rank(id);
+}
+
+TEST_F(FullSize, OnAnIdleClusterAJobHasRoomForEitherMethodUntilItHasChosen) {
+  for (const char* id : {"1", "2"}) add(id, 250'000);
+  ASSERT_EQ(start_next(), "1");
+  EXPECT_FALSE(job("1").has_booked_for());
+  EXPECT_EQ(start_next(), "none");
+}
+
+TEST_F(FullSize, JobsThatAllGoDenseRunInTheirOldOrderAndNoNewcomerPassesThem) {
+  for (const char* id : {"1", "2", "3", "new"}) add(id, 250'000, id);
+  for (const char* id : {"1", "2", "3"}) start_low_rank(id);
+  for (const char* id : {"3", "1"}) {
+    send_back_for_dense(id);
+    EXPECT_EQ(start_next(), "none");
+    EXPECT_THAT(outlook(id).reason, HasSubstr("memory"));
+  }
+  send_back_for_dense("2");
+  for (const char* id : {"1", "2", "3"}) {
+    ASSERT_EQ(start_next(), id);
+    EXPECT_EQ(start_next(), "none");
+    queue.erase(queue.begin());
+  }
+  EXPECT_EQ(start_next(), "new");
+}
+
+TEST_F(FullSize, AWaitingJobIsPromisedItsMethodsTimeAndMoreOfItInCompany) {
+  add("1", 250'000);
+  const Seconds alone = outlook("1").finish;
+  add("2", 250'000);
+  EXPECT_GT(outlook("2").finish, 1.2 * alone);
+  EXPECT_LT(outlook("2").finish, 2 * alone);
+  job("1").mutable_options()->set_method(pb::DENSE);
+  EXPECT_GT(outlook("1").finish, 2 * alone);
 }
 
 }  // namespace

@@ -1,0 +1,24 @@
+# Booked for low rank, and again if it goes dense
+
+**Problem.** The queue booked every job as a dense one in FP64: 2.8 GB on each of 256 workers at n = 250,000. So two such jobs never ran together, though a low-rank
+one needs 0.5 GB for a minute and then only its team. `estimate` said 86 s for a solve of 23.5.
+
+**Options.**
+- *Keep the low-rank booking and ask for more when the job climbs.* Two jobs that both climb wait for each other's memory for ever.
+- *Book the dense memory anyway, and only the time for low rank.* No deadlock, and no second job.
+- **Give everything up and queue again.** The job keeps its place, since the order is by the revision that first listed it. It costs a write, a read and a second roll call.
+  On an idle cluster the job gets both berths at once and sheds the dense one after its sample, so a lone `random` pays nothing.
+
+A stale hint can still show such a job as running, and the dispatcher resumes running jobs without booking them. So `begin_epoch` refuses it any berth but a dense one.
+
+**Teams.** Each job's `form_team` chose the same first 64 workers. Asking the workers what they hold fails when two jobs compress at the same time, which is the usual case, so the queue
+books the rings. Our first try booked 40 workers a site, to include the slabs: the third job's ring then overlapped in a site of 64. Now it books 32, and slabs are placed by lot.
+
+**The model** has ten constants, fitted to these runs of `dam` on 64 one-core machines. It is no test of it that they agree.
+
+| n | survey and neighbours | ordering | gather and compress | factor | refine | solve | factors, MB |
+|---|---|---|---|---|---|---|---|
+| 64,000 | 1.2 | 1.0 | 4.3 | 7.7, 8.3 | 7.0, 7.6 | 21.7, 23.5 | 317 |
+| 125,000 | 8.7 | 1.9 | 17 | 19.1 | 38.1 | 86.5 | 671 |
+
+We had guessed that the factors grow as n^1.4, and it is n^1.12. A pass takes five times as long at the larger size, not four: 2 GB a worker no longer stay in the page cache.
