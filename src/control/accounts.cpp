@@ -184,8 +184,11 @@ void Accounts::rewrite(const std::function<void(pb::Accounts&)>& edit) {
   }
 }
 
+// Any minority of all the workers may be lost with the voters, whichever are live now.
 void Accounts::spread() {
+  members_.refresh().value();
   std::vector<Member> workers = members_.workers();
+  const Index all = std::ssize(workers), needed = (all - 1) / 2 + 1;
   std::erase_if(workers, [](const Member& worker) { return !worker.live; });
   pb::SaveAccounts news;
   *news.mutable_accounts() = accounts_;
@@ -193,9 +196,10 @@ void Accounts::spread() {
   for_each_index(std::ssize(workers), kWorkersAtOnce, [&](Index i) {
     if (rpc_.call<pb::AccountsSaved>(workers[i].address, news, kPatienceWithWorker)) ++saved;
   }).value();
-  if (2 * saved > std::ssize(workers)) return;
-  throw Failure(error(Code::unavailable, "the change is made, but only {} of {} workers have saved it", saved,
-                      workers.size()));
+  if (saved >= needed) return;
+  throw Failure(error(Code::unavailable,
+                      "the change is made, but only {} of the {} workers have saved it, and it takes {}",
+                      saved, all, needed));
 }
 
 }  // namespace farsolve::control

@@ -39,7 +39,7 @@ class Accounts {
   // Makes the copy hold every change made before the call.
   Status catch_up();
   // `edit` may run more than once, and may throw Failure. Returns once every worker that answers goes by the
-  // outcome, and most have it on disk.
+  // outcome, and more than any minority of all have it on disk.
   Status change(const std::function<void(pb::Accounts&)>& edit);
   // After the voters were lost: enters the latest copy among the `witnesses`, all of which must answer.
   Status recover(const std::vector<std::string>& witnesses);

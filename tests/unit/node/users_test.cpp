@@ -98,6 +98,23 @@ TEST_P(Users, AnOldDiskCannotUndoARevocationAfterTheVotersAreLost) {
   });
 }
 
+TEST_P(Users, ARevocationIsNotConfirmedWhileOnlyAMinorityOfAllWorkersHaveIt) {
+  cluster.run([&] {
+    add("ann"), add("bob");
+    for (const auto name : {"a2", "b2", "c2", "d1", "d2"}) cluster.world.node(name).crash();
+    sleep_for(kUntilAllIsQuiet);
+    const auto revoke = [](Worker& worker) {
+      return worker.accounts().change([](pb::Accounts& accounts) { control::remove_user(accounts, "bob"); });
+    };
+    const Status revoked = cluster.once_at("a1", revoke);
+    ASSERT_FALSE(revoked);
+    EXPECT_THAT(revoked.error().message, HasSubstr("only 3 of the 8 workers"));
+    EXPECT_EQ(refusal("b1", "bob"), Code::unauthenticated);
+    cluster.world.node("d2").restart();
+    add("cat");
+  });
+}
+
 TEST_P(Users, TheLastAdminWithATokenStays) {
   cluster.run([&] {
     add("ann");
