@@ -32,6 +32,11 @@ constexpr RetryPolicy kAmongFew{kPrompt, std::nullopt, Seconds(0.2), false};
 constexpr RetryPolicy kInCrowdAfterPromptAnswer{kPrompt, 3, Seconds(1), false};
 constexpr RetryPolicy kInCrowd{kPatience / 2, 3, Seconds(1), true};
 
+bool shows_a_vote(const Result<std::string>& reply) {
+  pb::etcd::StatusReply status;
+  return reply && status.ParseFromString(reply.value()) && !status.learner();
+}
+
 class EtcdClient final : public KeyValue {
  public:
   EtcdClient(std::unique_ptr<EtcdTransport> transport, const NodeConfig& config)
@@ -84,12 +89,29 @@ class EtcdClient final : public KeyValue {
     std::set<std::string> names;
     for (const auto& [sent, answers] : probes_) {
       for (const auto& [voter, bytes] : std::exchange(answers->replies, {})) {
-        pb::etcd::StatusReply status;
-        if (bytes && status.ParseFromString(bytes.value()) && !status.learner())
-          names.insert(voters_[voter].name);
+        if (shows_a_vote(bytes)) names.insert(voters_[voter].name);
       }
     }
     return {names.begin(), names.end()};
+  }
+
+  bool reaches_sites(Index count) override {
+    const auto inbox = std::make_shared<Inbox>();
+    std::set<std::string> sites;
+    const auto enough = [&] {
+      for (const auto& [voter, bytes] : std::exchange(inbox->replies, {})) {
+        if (shows_a_vote(bytes)) sites.insert(voters_[voter].site);
+      }
+      return std::ssize(sites) >= count;
+    };
+    for (const Instant deadline = now() + kPatience; now() < deadline;) {
+      for (const std::size_t voter : nearest_first_) {
+        if (!sites.contains(voters_[voter].site))
+          send(voter, {.method = kStatusMethod, .patience = kPatience}, inbox);
+      }
+      if (inbox->arrived.wait_for(kProbePatience, enough)) return true;
+    }
+    return false;
   }
 
   void set_crowded(bool crowded) override { crowded_ = crowded; }

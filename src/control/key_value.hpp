@@ -81,6 +81,8 @@ class KeyValue {
   virtual Result<Outcome> peek_without_quorum(const std::vector<Read>& reads) { return peek(reads); }
   // The names of the voters that answer within a second and have a vote, sorted.
   virtual std::vector<std::string> reachable_voters() = 0;
+  // Whether voters of so many sites answer from now on, within about five seconds. Returns once they have.
+  virtual bool reaches_sites(Index count) = 0;
   // In a crowd, calls repeat themselves more sparingly. Never waits.
   virtual void set_crowded(bool crowded) = 0;
 };

@@ -95,6 +95,14 @@ class Membership::State {
     }
   }
 
+  Status confirm_sites() {
+    const Index needed = quorum().needed_sites;
+    if (etcd_.reaches_sites(needed)) return {};
+    probe("control.sites_unconfirmed");
+    return error(Code::unavailable,
+                 "This worker cannot reach voters at {} sites. Work resumes by itself when it can.", needed);
+  }
+
   Roll roll() {
     const Entry seen = etcd_.commit({.reads = {{KeyRange::only(kLineageKey)}}}).value().single(0);
     if (seen.modified == 0) throw Failure(error(Code::unavailable, "No worker has joined these voters yet."));
@@ -364,6 +372,8 @@ bool Membership::wait_while_newcomer() {
   sleep_for(std::min(left, kGlance));
   return true;
 }
+
+Status Membership::confirm_sites() { return state_->confirm_sites(); }
 
 Result<Roll> Membership::roll() {
   return capture([&] { return state_->roll(); });

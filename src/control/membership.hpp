@@ -43,6 +43,9 @@ class Membership final : public Directory {
   // timeout, from when it joined, to say which it is. Waits for a little of that, so that the caller can look
   // again, and returns whether any was left.
   bool wait_while_newcomer();
+  // quorum() is seconds old, and while voters are being replaced, half of the sites can be a majority of the
+  // rest. This fails with unavailable unless a majority of the sites answer now.
+  Status confirm_sites();
   // Also brings workers() up to date.
   Result<Roll> roll();
   // Draining outlasts a restart.

@@ -61,6 +61,7 @@ SimulatedEtcd::SimulatedEtcd(World& world, const std::vector<std::string>& sites
     for (Index i = 0; i < voters_per_site; ++i)
       voters_.push_back(&world.add_node(fmt::format("voter{}", voters_.size() + 1), site));
   }
+  members_ = std::ssize(voters_);
   leader_ = voters_[world.timeline().below(std::ssize(voters_))];
 }
 
@@ -120,7 +121,7 @@ void SimulatedEtcd::propose(Node& voter, const Address& sender, const pb::etcd::
   }
   std::ranges::sort(delays);
   const Seconds to_commit =
-      world_.links().latency(voter.address(), leader.address()) + 2 * delays[voters_.size() / 2];
+      world_.links().latency(voter.address(), leader.address()) + 2 * delays[members_ / 2];
   world_.timeline().after(to_commit, [=, this, &voter, &leader] {
     if (!has_majority(leader)) return;
     const Instant applied_at = world_.now();
@@ -158,7 +159,7 @@ bool SimulatedEtcd::in_touch(const Node& a, const Node& b) const {
 
 bool SimulatedEtcd::has_majority(const Node& voter) const {
   return std::ranges::count_if(voters_, [&](const Node* other) { return in_touch(voter, *other); }) >
-         std::ssize(voters_) / 2;
+         members_ / 2;
 }
 
 // Elections happen when a request needs to know.

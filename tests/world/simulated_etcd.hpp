@@ -31,6 +31,8 @@ class SimulatedEtcd {
   Node& leader() const { return *leader_; }  // or the last one
   // The disaster: a new, empty cluster.
   void rebuild() { history_ = {}; }
+  // As while a wiped voter is being replaced: it is down, and a majority of the others will do.
+  void remove_member(Node& voter) { voter.crash(), --members_; }
   Index calls() const { return calls_; }
 
   // For tests that watch from outside: what is committed now, and each put once its transaction is applied.
@@ -53,6 +55,7 @@ class SimulatedEtcd {
 
   World& world_;
   std::vector<Node*> voters_;
+  Index members_ = 0;
   Node* leader_ = nullptr;
   std::optional<Instant> election_ends_;
   std::map<std::string, Instant> last_led_;  // by voter

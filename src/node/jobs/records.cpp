@@ -85,7 +85,10 @@ Status Records::secure(const pb::Job& job) {
   unfinished_.announce(job);
   const std::string bytes = stamped(record_of(job).SerializeAsString());
   const store::BlockId block{bucket_name(kKind, job.id()), stage_of(state), sha256(bytes)};
-  const Status stored = store_.for_whole_cluster([&] { store_.put(block, Buffer::copy_of(bytes)).value(); });
+  const Status stored = store_.for_whole_cluster([&] {
+    side_by_side([&] { members_.confirm_sites().value(); },
+                 [&] { store_.put(block, Buffer::copy_of(bytes)).value(); });
+  });
   if (!stored) {
     return error(Code::unavailable, "job {} cannot be put on record yet: {}", job.id(),
                  stored.error().message);

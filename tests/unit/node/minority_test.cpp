@@ -57,6 +57,20 @@ TEST_P(Minority, AJobAcknowledgedDuringACutOutlivesSevenOfTheOtherSites) {
   });
 }
 
+TEST_P(Minority, TwoSitesAcknowledgeNothingAlthoughTheyHaveAMajorityOfTheVotersThatAreLeft) {
+  cluster.run([&] {
+    const System small{"small", 20, 1};
+    cluster.upload("a1", small).value();
+    cluster.etcd.remove_member(*cluster.etcd.voters().back());
+    sleep_for(Seconds(GetParam() % 2 * 10));
+    cluster.world.partition({"c", "d"});
+    for (const Instant end = now() + Seconds(30); now() < end; sleep_for(Seconds(0.2)))
+      ASSERT_FALSE(cluster.once_at("a1", [&](Worker& w) { return w.uploads().commit(small.submission); }));
+    cluster.world.heal();
+    EXPECT_TRUE(cluster.commit("a1", small));
+  });
+}
+
 TEST_P(Minority, AResultPublishedByABareMajorityOutlivesSevenOfIt) {
   cluster.run([&] {
     each(kSevenOthers, &world::Node::crash);
