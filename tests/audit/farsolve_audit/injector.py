@@ -232,7 +232,8 @@ class Injector:
         deadline = time.monotonic() + 2 * AMBUSH_WAIT_S
         while time.monotonic() < deadline:
             states = self._recorder.call("list", timeout_s=5).listing
-            for job_id in [job_id for job_id, state in states.items() if state == "running"]:
+            # An admin's list has the other users' jobs too, as USER/ID. They belong to other histories.
+            for job_id in [name for name, state in states.items() if state == "running" and "/" not in name]:
                 while time.monotonic() < deadline:
                     call = self._recorder.call("status", job_id, timeout_s=5)
                     if call.state != "running":
