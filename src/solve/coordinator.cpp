@@ -198,8 +198,8 @@ class Coordinator {
   }
 
   // x is in the store, at two sites, before the one write that makes it the job's result.
-  void conclude(Ledger& ledger, const Solution& solution) {
-    store_result(services_, ledger, solution.x);
+  void conclude(Ledger& ledger, Solution) {
+    store_result(services_, ledger, *carried_.rhs);
     ledger.attempt().set_outcome("solved");
     ledger.job().mutable_progress()->set_fraction(1);
     end(ledger, pb::SOLVED, "");

@@ -41,7 +41,7 @@ EpochRun::EpochRun(const EpochContext& context)
       carried_(context.carried),
       matrix_(crew_, ledger_.epoch(), matrix_shape(ledger_.job())),
       clock_(now()) {
-  if (carried_.rhs && !carried_.rhs->belongs_to(ledger_.attempt())) carried_.rhs.reset();
+  if (carried_.rhs && !carried_.rhs->serves(ledger_.attempt())) carried_.rhs.reset();
 }
 
 EpochRun::~EpochRun() { crew_.dismiss(keep_tiles_, solved_); }
@@ -135,7 +135,7 @@ EpochRun::Ending EpochRun::conclude(const numeric::Findings& answer, const lu::G
   accuracy.set_log2_inverse_norm(answer.log2_inverse_norm);
   accuracy.set_warning(answer.warning);
   if (answer.verdict != Verdict::solved) return setback_of(answer);
-  return Solution{carried_.rhs->x()};
+  return Solution{};
 }
 
 }  // namespace farsolve::solve

@@ -32,10 +32,8 @@ struct Carried {
   std::optional<RightHandSides> rhs;
 };
 
-// A verified x, row after row.
-struct Solution {
-  Buffer x;
-};
+// Carried::rhs holds a verified x.
+struct Solution {};
 
 // What a job's life gives to an epoch.
 struct EpochContext {

@@ -7,14 +7,6 @@ namespace {
 
 constexpr Seconds kShortestWait{1}, kLongestWait{15};
 
-// In pieces, since x may be on disk, and a long call there counts as a hang.
-Digest digest_of(const Buffer& x) {
-  RunningDigest digest;
-  for (Bytes offset = 0; offset < x.size(); offset += store::kBlobBlockSize)
-    offload(Lane::io, [&] { digest.add(x.view().substr(offset, store::kBlobBlockSize)); });
-  return digest.finish();
-}
-
 void wait_and_say_why(Ledger& ledger, Seconds time, const std::string& reason) {
   pb::Progress& progress = *ledger.job().mutable_progress();
   progress.set_result_waits(progress.result_waits() + 1);
@@ -40,8 +32,9 @@ Result<pb::Blob> put_when_enough_are_live(store::Store& store, Ledger& ledger, c
 
 }  // namespace
 
-void store_result(const Services& services, Ledger& ledger, const Buffer& x) {
+void store_result(const Services& services, Ledger& ledger, RightHandSides& solved) {
   pb::Job& job = ledger.job();
+  const Buffer& x = solved.x();
   auto blob = put_when_enough_are_live(services.store, ledger, x);
   for (Seconds wait = kShortestWait; !blob && blob.error().code == Code::no_space;) {
     probe("solve.result_waits_for_disk");
@@ -54,7 +47,7 @@ void store_result(const Services& services, Ledger& ledger, const Buffer& x) {
                     double(x.size()) / 1e6));
     blob = put_when_enough_are_live(services.store, ledger, x);
   }
-  const Digest digest = digest_of(x);
+  const Digest digest = solved.confirm(blob.value());
   *job.mutable_result() = blob.value();
   job.set_result_sha256(digest);
 }

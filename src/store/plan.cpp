@@ -243,4 +243,20 @@ Bytes planned_bytes_per_worker(Bytes size, const Roster& roster) {
   return Bytes(double(size) * (copies + parity) * kHeadersAndUnevenness);
 }
 
+bool fits_on_roomiest(Bytes size, Bytes block_size, const std::map<std::string, Bytes>& free,
+                      const Roster& roster) {
+  // Each round passes over those that the last one's share was too much for, so the share only grows.
+  for (Bytes share = 0;;) {
+    const auto has_room = [&](const Member& worker) {
+      return free.contains(worker.name) && free.at(worker.name) >= share;
+    };
+    if (!plan({.size = std::min(size, block_size), .usable = has_room}, {}, roster)) return false;
+    std::vector<Member> workers = roster.workers();
+    for (Member& worker : workers) worker.live = worker.live && has_room(worker);
+    const Bytes needed = planned_bytes_per_worker(size, Roster(std::move(workers)));
+    if (needed <= share) return true;
+    share = needed;
+  }
+}
+
 }  // namespace farsolve::store

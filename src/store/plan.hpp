@@ -37,4 +37,9 @@ double parity_ratio(Bytes size, const Roster& roster, Purpose purpose = Purpose:
 // The most that one worker holds of `size` bytes in many blocks, whose homes go round the sites.
 Bytes planned_bytes_per_worker(Bytes size, const Roster& roster);
 
+// Whether puts of `size` bytes in all would succeed. They pass over the fullest workers, at the price of a
+// fatter code on the others.
+bool fits_on_roomiest(Bytes size, Bytes block_size, const std::map<std::string, Bytes>& free,
+                      const Roster& roster);
+
 }  // namespace farsolve::store

@@ -17,8 +17,6 @@ constexpr Index kBlobBlocksAtOnce = 4;
 constexpr std::size_t kLongestBucketName = 1024;
 constexpr std::size_t kDigestSize = 32;
 constexpr int kProtectRounds = 4;
-// A put does well enough without one worker in so many.
-constexpr std::size_t kWorkersPerFullOne = 8;
 
 std::vector<Holding> holdings(const Survey& found) {
   std::vector<Holding> result;
@@ -275,16 +273,17 @@ Room Store::room(const std::vector<std::string>& buckets) {
   std::vector<Member> workers = parts_->peers.roster()->live();
   std::erase_if(workers, [](const Member& worker) { return worker.draining; });
   Room sum;
-  std::vector<Bytes> free;
   for (const auto& [name, room] :
        parts_->peers.ask<pb::StoreRoom>(workers, request, Peers::Wait::unless_silent)) {
     sum.free += room.free();
     sum.stored += room.stored();
-    free.push_back(room.free());
+    sum.free_by_worker[name] = room.free();
   }
-  std::ranges::sort(free);
-  if (!free.empty()) sum.free_on_each = free[free.size() / kWorkersPerFullOne];
   return sum;
+}
+
+bool Store::blobs_fit(Bytes size, const Room& room) const {
+  return fits_on_roomiest(size, kBlobBlockSize, room.free_by_worker, *parts_->peers.roster());
 }
 
 Result<std::vector<std::string>> Store::buckets(const std::string& prefix,

@@ -57,8 +57,7 @@ struct Usage {
 struct Room {
   Bytes free = 0;
   Bytes stored = 0;  // of the buckets that were asked about
-  // No sum: what each has free, but for the fullest few. A block needs a fragment on nearly all.
-  Bytes free_on_each = 0;
+  std::map<std::string, Bytes> free_by_worker;
 };
 
 // The state of the blocks that must exist, as of their latest survey.
@@ -137,6 +136,9 @@ class Store {
 
   // Asks the workers, so both figures are fresh and agree. One that does not answer has no room.
   Room room(const std::vector<std::string>& buckets);
+  // Whether enough workers have room for their share of so many bytes. Few blocks fill the disks unevenly, so
+  // the sum says too little.
+  bool blobs_fit(Bytes size, const Room& room) const;
   // The sorted names of the buckets that start with `prefix`, on any worker that answers.
   // Fails unless all `witnesses`, and most live workers, do.
   Result<std::vector<std::string>> buckets(const std::string& prefix,

@@ -90,6 +90,14 @@ Disk::Space Drive::space() const {
   return {capacity_, std::max<Bytes>(0, capacity_ - taken_by_others_ - used())};
 }
 
+std::vector<Buffer> Drive::spills() const {
+  std::vector<Buffer> areas;
+  for (const auto& spill : spills_) {
+    if (const auto area = spill.lock()) areas.push_back(*area);
+  }
+  return areas;
+}
+
 Bytes Drive::used() const {
   Bytes used = 0;
   for (const auto& [path, file] : files()) used += std::ssize(file.bytes);

@@ -45,6 +45,10 @@ class Drive {
   // Returns the damaged file's path, or nothing if the folder holds no bytes.
   std::string flip_random_bit(const std::string& folder = "");
 
+  // Memory that may be paged out here, while its process keeps it.
+  void note_spill(const std::shared_ptr<Buffer>& area) { spills_.push_back(area); }
+  std::vector<Buffer> spills() const;
+
   const std::map<std::string, File>& files() const { return contents_.files; }
   Bytes used() const;
 
@@ -53,6 +57,7 @@ class Drive {
 
   Timeline& timeline_;
   Snapshot contents_;
+  std::vector<std::weak_ptr<Buffer>> spills_;
   Bytes capacity_ = 32 * kGiB;
   Bytes taken_by_others_ = 0;
 };

@@ -50,9 +50,10 @@ class SimulatedDisk final : public Disk {
   Result<Buffer> spill_area(Bytes size) override {
     return after(conditions_.disk_time, [&]() -> Result<Buffer> {
       if (size > space().free) return error(Code::no_space, "the disk has no room to spill {} bytes", size);
-      Buffer area = Buffer::allocate(size);
-      std::ranges::fill(area.as<char>(), 0);
-      return area;
+      const auto area = std::make_shared<Buffer>(Buffer::allocate(size));
+      std::ranges::fill(area->as<char>(), 0);
+      drive_.note_spill(area);
+      return Buffer({area, area->data()}, size);
     });
   }
 

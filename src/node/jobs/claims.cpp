@@ -117,9 +117,10 @@ Status Claims::find_room(const std::string& id, const pb::Claim& claim, const Li
   for (const pb::Claim& other : line.acknowledged)
     acknowledged += stored_size(other.matrix_size() + other.rhs_size());
   bool some_are_short = false;
-  for (const Bytes on_each = needed_on_each(claim, line); const Member& worker : takers(directory_)) {
+  const Bytes usual_share = store_.bytes_per_worker(blobs_to_come(claim, line));
+  for (const Member& worker : takers(directory_)) {
     listed_free += worker.disk_free;
-    some_are_short |= worker.disk_free / 2 < on_each;
+    some_are_short |= worker.disk_free / 2 < usual_share;
   }
   if (listed_free / 2 >= disk_needed(claim, line) + acknowledged && !some_are_short) return {};
   if (std::ssize(line.waiting_ahead) >= kWaitersThatMeasure) return wait(line);
@@ -139,8 +140,8 @@ Status Claims::find_room(const std::string& id, const pb::Claim& claim, const Li
       counted.waiting_ahead.size() < line.waiting_ahead.size())
     room = measure(id, claim, counted);
   const Bytes lacking = disk_needed(claim, counted) - room.stored;
-  const Bytes on_each = needed_on_each(claim, counted);
-  if (lacking <= room.free && on_each <= room.free_on_each) return {};
+  const Bytes blobs = blobs_to_come(claim, counted), on_each = store_.bytes_per_worker(blobs);
+  if (lacking <= room.free && store_.blobs_fit(blobs, room)) return {};
   if (counted.waiting_ahead.empty())
     store_.make_room(std::max(on_each, (lacking + lacking / 8) / std::ssize(takers(directory_))));
   return wait(counted);
@@ -215,14 +216,14 @@ Bytes Claims::disk_needed(const pb::Claim& own, const Line& line) const {
          std::ssize(workers) * rhs_spill(largest_rhs, workers);
 }
 
-// For the b and x that are still to come. Their few blocks fill the disks unevenly, so a sum says too little.
-Bytes Claims::needed_on_each(const pb::Claim& own, const Line& line) const {
+// The size of every b and x that is not stored yet.
+Bytes Claims::blobs_to_come(const pb::Claim& own, const Line& line) {
   Bytes size = 2 * own.rhs_size();
   for (const pb::Claim& claim : line.acknowledged) size += claim.rhs_size();
   for (const auto* uploads : {&line.granted, &line.waiting_ahead}) {
     for (const Upload& upload : *uploads) size += 2 * upload.claim.rhs_size();
   }
-  return store_.bytes_per_worker(size);
+  return size;
 }
 
 bool Claims::needs_snapshots(const pb::Claim& claim) const {

@@ -56,7 +56,7 @@ class Claims {
   static std::map<std::string, Bytes> shared_matrices(const pb::Claim& own, const Line& line);
   std::set<std::string> squatters(const std::string& id, const Line& line, Bytes stored);
   Bytes disk_needed(const pb::Claim& own, const Line& line) const;
-  Bytes needed_on_each(const pb::Claim& own, const Line& line) const;
+  static Bytes blobs_to_come(const pb::Claim& own, const Line& line);
   bool needs_snapshots(const pb::Claim& claim) const;
   void lapse_idle(const Line& line);
   void take_back_after(const std::string& id, const std::string& reason);

@@ -116,6 +116,20 @@ TEST_F(RightHandSides, BatchesThatAreSolvedStaySolvedWhenAWorkerCrashes) {
   EXPECT_EQ(probe_counts()["solve.spilled_right_hand_sides"], spilled + 1);
 }
 
+TEST_F(RightHandSides, DamageToThePagedOutBOrXNeitherReachesTheResultNorFailsTheJob) {
+  run([&] {
+    constexpr Index kCount = 14'000, kInX = 0, kInB = kCount - 1;
+    for (const auto& [column, damage] : {std::pair(kInX, 3.0), {kInB, 3.0}, {kInB, HUGE_VAL}}) {
+      const std::string id = fmt::format("{}-{}", column, damage);
+      const LoadCases cases(id, kCount);
+      submit(cases).value();
+      ASSERT_TRUE(world::eventually([&] { return job(id).progress().solved_rhs_count() > 0; }));
+      cluster.world.node(job(id).coordinator()).drive().spills().at(0).as<double>()[column] = damage;
+      EXPECT_LT(residual(cases), 1e-11) << id;
+    }
+  });
+}
+
 TEST_F(RightHandSides, LoadCasesWaitUntilTheDisksHaveRoomForTheirResult) {
   const LoadCases cases("waits", 2000);
   run([&] {
@@ -131,6 +145,20 @@ TEST_F(RightHandSides, LoadCasesWaitUntilTheDisksHaveRoomForTheirResult) {
     for (const char* id : {"kept0", "kept1", "kept2"})
       cluster.at("a1", [&](Worker& worker) { return worker.jobs().erase(id); }).value();
     ASSERT_TRUE(world::eventually([&] { return submit(cases).ok(); }));
+    EXPECT_LT(residual(cases), 1e-11);
+  });
+}
+
+TEST_F(RightHandSides, AMinorityOfFullDisksHoldsNoUploadUp) {
+  const LoadCases cases("fits", 2000);
+  run([&] {
+    for (const char* name : {"a2", "b2", "c2"}) {
+      world::Drive& drive = cluster.world.node(name).drive();
+      drive.set_taken_by_others(drive.space().free);
+    }
+    sleep_for(Seconds(60));  // for the directory to say so
+    const Status submitted = submit(cases);
+    ASSERT_TRUE(submitted) << submitted.error().message;
     EXPECT_LT(residual(cases), 1e-11);
   });
 }
