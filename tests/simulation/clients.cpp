@@ -281,9 +281,10 @@ void Clients::fetch_result(const std::string& id) {
   if (system.rhs_count > kManyLoads) probe("client.checked_many_loads");
   if (system.transpose) probe("client.checked_transposed_result");
   expect(system.family.nature != examples::Nature::singular, "the singular {} has a result", id);
-  const double error = system.backward_error(x.value());
+  const auto [error, residual] = system.errors_of(x.value());
   expect(error <= 100 * system.n * std::numeric_limits<double>::epsilon(), "{} has a backward error of {}",
          id, error);
+  expect(residual <= 0.01, "{} leaves a residual of {} times b", id, residual);
   const Digest digest = sha256(x->view());
   const Digest earlier = std::exchange(known.result, digest);
   expect(earlier.empty() || earlier == digest, "{} has two results", id);

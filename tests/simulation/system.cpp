@@ -109,39 +109,41 @@ Buffer System::part(Index index) const {
   return a.slice(parts.first_row(index) * parts.row_size(), parts.size(index));
 }
 
-double System::backward_error(const Buffer& x) const {
-  if (x.size() != b.size()) return HUGE_VAL;
-  long double worst = 0;
+System::Errors System::errors_of(const Buffer& x) const {
+  if (x.size() != b.size()) return {HUGE_VAL};
+  Errors worst;
   for (Index k = 0; k < rhs_count; ++k) {
     const auto entry = [&](const Buffer& array, Index i) {
       return entry_of(array, dtype, i * rhs_count + k);
     };
-    long double residual = 0, norm_a = 0, norm_x = 0, norm_b = 0;
+    long double residual = 0, norm_a = 0, norm_x = 0, norm_b = 0, scaled_residual = 0, scaled_b = 0;
     for (Index i = 0; i < n; ++i) {
-      if (!std::isfinite(std::abs(entry(x, i)))) return HUGE_VAL;
+      if (!std::isfinite(std::abs(entry(x, i)))) return {HUGE_VAL};
       std::complex<long double> rest = entry(b, i);
-      long double row = 0;
+      long double row = 0, largest = 0;
       for (Index j = 0; j < n; ++j) {
         const auto stored = entry_of(a, matrix_dtype, transpose ? j * n + i : i * n + j);
         rest -= (conjugate ? std::conj(stored) : stored) * entry(x, j);
-        row += std::sqrt(std::norm(stored));
+        const long double size = std::sqrt(std::norm(stored));
+        row += size, largest = std::max(largest, size);
       }
       residual = std::max(residual, std::abs(rest));
+      scaled_residual = std::max(scaled_residual, std::abs(rest) / largest);
+      scaled_b = std::max(scaled_b, std::abs(entry(b, i)) / largest);
       norm_a = std::max(norm_a, row);
       norm_x = std::max(norm_x, std::abs(entry(x, i)));
       norm_b = std::max(norm_b, std::abs(entry(b, i)));
     }
-    if (residual > 0) worst = std::max(worst, residual / (norm_a * norm_x + norm_b));
+    if (residual == 0) continue;
+    worst.backward = std::max(worst.backward, double(residual / (norm_a * norm_x + norm_b)));
+    worst.relative_residual = std::max(worst.relative_residual, double(scaled_residual / scaled_b));
   }
-  return double(worst);
+  return worst;
 }
 
 bool System::may_be_refused() const {
   constexpr double kNearlySingular = 1e14;
-  // From here on, a load that pushes along the weakest direction can leave a residual of 1%.
-  constexpr double kBarelySupported = 1e13;
-  return family.nature == examples::Nature::singular ||
-         condition > (family.nature == examples::Nature::borderline ? kBarelySupported : kNearlySingular);
+  return family.nature == examples::Nature::singular || condition > kNearlySingular;
 }
 
 bool System::is_well_behaved(bool in_fp64) const {

@@ -20,8 +20,12 @@ struct System {
   System transposed(bool and_conjugated, Dice& dice) const;
 
   Buffer part(Index index) const;
-  // Promise 2's measure for the worst right-hand side, in extended precision.
-  double backward_error(const Buffer& x) const;
+  // Promise 2's measures for the worst right-hand side, in extended precision.
+  struct Errors {
+    double backward = 0;
+    double relative_residual = 0;  // with each row divided by its largest entry
+  };
+  Errors errors_of(const Buffer& x) const;
   bool may_be_refused() const;
   // Whether the first attempt has no excuse for failing.
   bool is_well_behaved(bool in_fp64) const;

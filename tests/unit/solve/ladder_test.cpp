@@ -82,7 +82,8 @@ TEST(Ladder, IsShortAndKeepsEveryPanelBetweenOneAndTheCap) {
   for (const Index n : {1, 2, 3, 255, 1025, 1501, 48'000, 2'000'000}) {
     for (const Index asked : {0, 1, 3, 1024, 1025, 1 << 30}) {
       pb::Job job = job_of(n, asked);
-      Index widest = std::min<Index>({n, 1024, asked > 0 && n <= 4096 ? asked : 1024});
+      const Index widened = n > 4096 ? ceil_div(n, Index(1500)) : 0;
+      Index widest = std::min<Index>({n, 1024, asked > 0 ? std::max(asked, widened) : 1024});
       while (const auto next = next_attempt(job)) {
         ASSERT_LT(job.attempts_size(), 5);
         EXPECT_GE(next->panel_width(), 1);
