@@ -20,6 +20,7 @@ struct Outcome {
   Json job = Json::object();
   // For Ctrl-C.
   Invocation invocation;
+  std::string obstacle;
   std::string advice;
   bool awaits_interrupt = false;
 };
@@ -70,6 +71,11 @@ void remember_job(const Json& job) {
   outcome.job = job;
 }
 
+void remember_obstacle(const std::string& why) {
+  const std::lock_guard lock(outcome.mutex);
+  outcome.obstacle = why.empty() ? "" : fmt::format(" ({})", why);
+}
+
 int print_error(const Invocation& invocation, const Error& error) {
   const std::lock_guard lock(outcome.mutex);
   print_error_once(invocation, error, exit_code_of(error.code));
@@ -85,8 +91,8 @@ void enforce_timeout(const Invocation& invocation) {
     const std::lock_guard lock(outcome.mutex);
     if (outcome.printed) return;
     print_error_once(invocation,
-                     error(Code::unavailable, "timed out after {} s; it is safe to repeat the command",
-                           invocation.timeout_s),
+                     error(Code::unavailable, "timed out after {} s{}; it is safe to repeat the command",
+                           invocation.timeout_s, outcome.obstacle),
                      exit_code_of(Code::unavailable));
     std::_Exit(exit_code_of(Code::unavailable));
   }).detach();

@@ -16,6 +16,9 @@ void print_outcome(const Invocation& invocation, const Json& document, const std
 // Keeps the latest that is known of a job, to be part of the document if the command fails.
 void remember_job(const Json& job);
 
+// Keeps what the command is being held up by, to be told if it times out.
+void remember_obstacle(const std::string& why);
+
 // Returns the exit code.
 int print_error(const Invocation& invocation, const Error& error);
 

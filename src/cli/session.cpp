@@ -12,10 +12,10 @@ std::unique_ptr<Failover> connect(const Invocation& invocation) {
   auto endpoints = client::read_endpoints(file).value();
   const client::Login login = client::read_login(file).value();
   if (invocation.via.empty())
-    return std::make_unique<Failover>(endpoints, login, Failover::Reach::any_worker);
+    return std::make_unique<Failover>(endpoints, login, Failover::Reach::any_worker, remember_obstacle);
   std::erase_if(endpoints, [&](const client::Endpoint& endpoint) { return endpoint.name != invocation.via; });
   if (endpoints.empty()) throw Failure(error(Code::invalid, "{} names no worker '{}'", file, invocation.via));
-  return std::make_unique<Failover>(endpoints, login, Failover::Reach::only_these);
+  return std::make_unique<Failover>(endpoints, login, Failover::Reach::only_these, remember_obstacle);
 }
 
 void advise_to_repeat(const std::string& id) {

@@ -48,8 +48,8 @@ Result<Json> health_of(const Address& address, const Login& login, Seconds patie
 
 Failover::Worker::Worker(Endpoint where) : endpoint(std::move(where)), liveness(kSilenceBeforeHealthCheck) {}
 
-Failover::Failover(const std::vector<Endpoint>& endpoints, Login login, Reach reach)
-    : login_(std::move(login)), reach_(reach) {
+Failover::Failover(const std::vector<Endpoint>& endpoints, Login login, Reach reach, RetryObserver on_retry)
+    : login_(std::move(login)), reach_(reach), on_retry_(std::move(on_retry)) {
   for (const Endpoint& endpoint : endpoints) workers_.emplace_back(endpoint);
 }
 
@@ -64,7 +64,9 @@ Result<Json> Failover::call(const Request& request, const Endpoint& preferred) {
                               ? ask(*choice.worker, request)
                               : error(Code::unavailable, "no worker can be reached; {}", choice.obstacle);
     if (answer) under_way_ = true;
-    if (answer || answer.error().code != Code::unavailable) return answer;
+    const bool settled = answer || answer.error().code != Code::unavailable;
+    if (on_retry_) on_retry_(settled ? "" : answer.error().message);
+    if (settled) return answer;
 
     probe("client.failed_over");
     if (!failing_since) failing_since = now();

@@ -23,7 +23,10 @@ class Failover {
  public:
   enum class Reach { only_these, any_worker };
 
-  Failover(const std::vector<Endpoint>& endpoints, Login login, Reach reach);
+  // Hears, from any thread, why a request is being repeated, and an empty reason when one is answered.
+  using RetryObserver = std::function<void(const std::string& why)>;
+
+  Failover(const std::vector<Endpoint>& endpoints, Login login, Reach reach, RetryObserver on_retry = {});
 
   // Tries `preferred`, then its site, then the rest. Returns the reply's document, or the service's error.
   // Fails with unavailable once the cluster has been out of reach or without a quorum for some seconds.
@@ -63,6 +66,7 @@ class Failover {
 
   const Login login_;
   const Reach reach_;
+  const RetryObserver on_retry_;
   std::atomic<bool> under_way_ = false;  // some call has succeeded
   std::atomic<Index> outages_seen_ = 0;
   std::function<void(const std::string&)> on_outage_;

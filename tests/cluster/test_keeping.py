@@ -1,7 +1,7 @@
 """Acknowledged data stays safe over time: through repair, collection and the sharing of a matrix."""
 
 import pytest
-from common import NewTrial
+from common import UNAVAILABLE, Example, NewCluster, NewTrial
 
 from farsolve_audit.data import Recipe
 from farsolve_audit.history import Call
@@ -57,6 +57,15 @@ def test_a_minority_may_be_wiped_although_another_was_down_at_the_upload(trial: 
     trial.cluster.wipe(*SECOND_LOSS)
     trial.cluster.restart(*FIRST_LOSS)
     trial.verify(left_down=SECOND_LOSS)
+
+
+def test_with_too_few_workers_live_a_submission_is_refused_and_says_why(
+        new_cluster: NewCluster, example: Example) -> None:
+    cluster, system = new_cluster(), example("random", 100)
+    cluster.kill(*FIRST_LOSS, *SECOND_LOSS[1:])
+    wait_until(lambda: sum(not node["live"] for node in cluster.ask("cluster")["nodes"]) == 5, "the roll")
+    reply = cluster.run("submit", system.a, system.b, timeout=8)
+    assert reply.code == UNAVAILABLE and "only 3 of the 8 workers are live" in reply.stderr
 
 
 @pytest.mark.wan
