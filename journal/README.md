@@ -95,6 +95,7 @@ day, and its figures are of that day too. [The documents](../docs/README.md) des
 - 0060 [What binds an id to its data](0060-submission.md)
 - 0130 [Uploads claim their disk space whole, and in order](0130-claims.md)
 - 0421 [Load cases claim their room, and a verified x waits for the disks](0421-load-cases-claim-room.md)
+- 0481 [Three holes that the fixes of 0411, 0420 and 0421 had opened](0481-full-disks-clocks-and-spills.md)
 - 0131 [What an upload costs](0131-upload-cost.md)
 - 0302 [A matrix that was not evicted, and turns for disk space](0302-caches-and-turns.md)
 - 0345 [Uploads that hold room and send nothing](0345-empty-uploads.md)
@@ -108,6 +109,7 @@ day, and its figures are of that day too. [The documents](../docs/README.md) des
 - 0200 [Heartbeats leave etcd](0200-a-ring-of-hails.md)
 - 0051 [A write that may be applied twice](0051-a-write-applied-twice.md)
 - 0052 [Voters vouch for each other's disks](0052-old-and-empty-voters.md)
+- 0482 [Two more places that counted only those who were there](0482-counting-voters-and-workers.md)
 - 0061 [When a job's record goes into the store](0061-records.md)
 - 0152 [Recovery hears every worker](0152-recovery-hears-everyone.md)
 - 0062 [Telling a slow worker from a silent one, and showing `paused`](0062-failover-and-paused.md)
