@@ -114,3 +114,17 @@ def test_jobs_in_one_site_and_in_all_outlive_a_fault_together(new_cluster: NewCl
         cluster.kill(job["coordinator"])
     for job_id, system in systems.items():
         assert cluster.finish(job_id, system)["recoveries"], f"{job_id} ended before the fault"
+
+
+def test_six_jobs_at_once_go_through_disks_that_hold_three(new_cluster: NewCluster, example: Example) -> None:
+    """As 150,000 to 250,000 on 256 disks of 25 GB, which hold 12.8 times the largest matrix."""
+    orders = range(5000, 2999, -400)
+    cluster = new_cluster(workers=8, settings={"disk_mb": round(12.8 * 8 * 5000**2 / 8 / 2**20),
+                                               "low_rank_from_n": min(orders)})
+    systems = [example("dam", n) for n in orders]
+    clients = [cluster.start("solve", each.a, each.b, "-o", each.x, user=f"user{n}")
+               for n, each in zip(orders, systems)]
+    replies = [client.wait().checked() for client in clients]
+    assert any("short of space" in reply.stderr for reply in replies)
+    for system in systems:
+        system.check()

@@ -21,6 +21,9 @@ constexpr char kShortOfSpace[] = "the workers' disks are short of space";
 constexpr Bytes kRoomForParts = 32 * kMaxPartBytes;
 // Measuring asks every worker, so only the front of a long line does it.
 constexpr Index kWaitersThatMeasure = 8;
+// With more workers than this, it does so for only one of an upload's senders at a time, since each may ask.
+constexpr Index kWorkersThatAllMeasure = 32;
+constexpr Seconds kMeasurementLasts{1.5};
 // Enough to repair the loss of one worker in eight.
 constexpr Index kInputPerRepairRoom = 8;
 // Uploads that store less than this in the time of a lapse stand still: at 500 GB, under 4 MB/s.
@@ -29,6 +32,11 @@ constexpr Index kClaimedPerLeastProgress = 1000;
 constexpr Index kLapsesRemembered = 10;
 // On the slow side, so that a job that takes snapshots has been expected to.
 constexpr double kFlopsPerThread = 5e9;
+
+bool was_just_measured(const pb::Job& job) {
+  return job.state() == pb::UPLOADING && job.claim().state() == pb::Claim::WAITING &&
+         std::abs(this_runtime().cluster_time_s() - job.claim().measured_at_s()) < kMeasurementLasts.count();
+}
 
 // Jobs run side by side only while they fit the workers' memory together.
 Bytes most_running(const std::vector<Bytes>& sizes, Bytes memory) {
@@ -71,6 +79,12 @@ pb::Job Claims::obtain(const pb::Job& job) {
     return {};
   };
   return table_.update(job.id(), grant).value();
+}
+
+void Claims::check_worth_asking(const pb::Job& job) {
+  if (was_just_measured(job))
+    throw Failure(
+        {Code::no_space, job.reason().empty() ? "the workers' disks are being measured" : job.reason()});
 }
 
 void Claims::check_growth(const pb::Job& job, const pb::Claim& wanted) {
@@ -124,6 +138,7 @@ Status Claims::find_room(const std::string& id, const pb::Claim& claim, const Li
   }
   if (listed_free / 2 >= disk_needed(claim, line) + acknowledged && !some_are_short) return {};
   if (std::ssize(line.waiting_ahead) >= kWaitersThatMeasure) return wait(line);
+  if (std::ssize(takers(directory_)) > kWorkersThatAllMeasure) take_turn_to_measure(id);
 
   Line counted = line;
   store::Room room = measure(id, claim, line);
@@ -147,7 +162,18 @@ Status Claims::find_room(const std::string& id, const pb::Claim& claim, const Li
   return wait(counted);
 }
 
+void Claims::take_turn_to_measure(const std::string& id) {
+  const auto take = [](pb::Job& job) -> Status {
+    check_worth_asking(job);
+    if (job.state() == pb::UPLOADING && job.claim().state() == pb::Claim::WAITING)
+      job.mutable_claim()->set_measured_at_s(this_runtime().cluster_time_s());
+    return {};
+  };
+  table_.update(id, take).value();
+}
+
 store::Room Claims::measure(const std::string& id, const pb::Claim& claim, const Line& line) {
+  probe("node.disks_measured");
   std::vector<std::string> begun;
   for (const auto kind : {"matrix", "rhs"}) {
     begun.push_back(bucket_name(kind, id));

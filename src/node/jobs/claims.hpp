@@ -27,6 +27,8 @@ class Claims {
   // Returns the job once its claim is granted, or it is past uploading. Until then fails with no_space,
   // and shows the reason in the job.
   pb::Job obtain(const pb::Job& job);
+  // Fails with no_space if it waits, and another of its senders has only just asked. Never waits.
+  static void check_worth_asking(const pb::Job& job);
   // Fails with no_space if a granted upload cannot have another b or shared matrix now. It keeps its grant,
   // and so the parts of A that it has stored.
   void check_growth(const pb::Job& job, const pb::Claim& wanted);
@@ -52,6 +54,7 @@ class Claims {
 
   Line line_of(const std::string& id);
   Status find_room(const std::string& id, const pb::Claim& claim, const Line& line);
+  void take_turn_to_measure(const std::string& id);
   store::Room measure(const std::string& id, const pb::Claim& claim, const Line& line);
   static std::map<std::string, Bytes> shared_matrices(const pb::Claim& own, const Line& line);
   std::set<std::string> squatters(const std::string& id, const Line& line, Bytes stored);

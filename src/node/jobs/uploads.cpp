@@ -157,7 +157,7 @@ Result<UploadPlan> Uploads::create(const std::string& id, const Shape& shape, co
     members_.quorum().check().value();
     const auto earlier = table_.peek(id);
     if (!earlier && earlier.error().code != Code::not_found) earlier.value();
-    if (!earlier) limit_open_uploads(id);
+    earlier ? Claims::check_worth_asking(earlier.value()) : limit_open_uploads(id);
     UploadPlan plan{.job = open(id, shape, matrix_of, user, label, rereadable), .resumed = earlier.ok()};
     // A rival may have given the upload another shape by now, and the plan is for this one.
     if (pb::Job latest = claims_.obtain(plan.job); latest.state() != pb::UPLOADING) plan.job = latest;

@@ -12,11 +12,11 @@
 
 namespace farsolve::node {
 
-// A random system, cut as a client would cut it.
+// An example system, cut as a client would cut it.
 struct System {
-  System(const std::string& id, Index n, examples::Seed seed) {
+  System(const std::string& id, Index n, examples::Seed seed, const std::string& example = "random") {
     const Buffer a = Buffer::allocate(n * n * kNumberBytes), b = Buffer::allocate(n * kNumberBytes);
-    examples::make_example("random", n, seed).value()->fill(0, a.as<double>(), b.as<double>());
+    examples::make_example(example, n, seed).value()->fill(0, a.as<double>(), b.as<double>());
     rhs = {id, {n}, 0, sha256(b.view()), b};
     submission = {
         .job_id = id, .shape = {n}, .matrix_parts = std::vector<Digest>(), .rhs_parts = {rhs.digest}};

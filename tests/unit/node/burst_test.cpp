@@ -1,0 +1,103 @@
+#include "core/probe.hpp"
+#include "tests/unit/node/cluster.hpp"
+
+namespace farsolve::node {
+namespace {
+
+// As a client does: waits for room, and sends again what has been lost. Any other refusal fails the test.
+void submit(Cluster& cluster, const std::string& via, const System& system) {
+  for (;; sleep_for(Seconds(2))) {
+    const Status sent =
+        capture([&] { cluster.upload(via, system).value(), cluster.commit(via, system).value(); });
+    if (sent) return;
+    if (sent.error().code != Code::no_space && sent.error().code != Code::corrupt) sent.value();
+  }
+}
+
+void resize_disks(Cluster& cluster, Index workers_per_site, Bytes size) {
+  for (Index i = 0; i < 4 * workers_per_site; ++i)
+    cluster.world.node(fmt::format("{}{}", char('a' + i % 4), 1 + i / 4)).drive().set_capacity(size);
+}
+
+pb::Job job_of(Cluster& cluster, const std::string& id) {
+  return cluster.at("a1", [&](Worker& worker) { return worker.jobs().status(id, Seconds(0)); })->job;
+}
+
+class Burst : public testing::TestWithParam<int> {
+ protected:
+  Burst() { cluster.settings.low_rank_from_n = 300; }
+
+  void solve_all(const std::vector<System>& systems) {
+    for_each_index(std::ssize(systems), std::ssize(systems), [&](Index i) {
+      const std::string via = fmt::format("{}1", char('a' + i % 4));
+      submit(cluster, via, systems[i]);
+      cluster.result(via, systems[i].submission.job_id).value();
+    }).value();
+  }
+
+  Cluster cluster{std::uint64_t(GetParam())};
+};
+
+// Orders of 150,000 to 250,000 on 256 disks of 25 GB, which hold 12.8 times the largest matrix.
+TEST_P(Burst, TwoOfSixJobsEachGoThroughDisksThatHoldThree) {
+  constexpr Index kLargest = 1000;
+  resize_disks(cluster, 2, Bytes(12.8 * kLargest * kLargest * kNumberBytes / 8));
+  auto before = probe_counts();
+  cluster.run([&] {
+    for (const std::string burst : {"first", "second"}) {
+      std::vector<System> systems;
+      for (Index i = 0; i < 6; ++i) {
+        systems.emplace_back(fmt::format("{}{}", burst, i), kLargest - 80 * i, i, "dam");
+        systems.back().submission.user = fmt::format("user{}", i);
+      }
+      const Instant began = now();
+      solve_all(systems);
+      // A claim lapses only after two minutes, so no wait ended that way.
+      EXPECT_LT(now() - began, Seconds(120));
+    }
+  });
+  for (const char* path : {"node.upload_waits_its_turn", "store.bucket_evicted"})
+    EXPECT_GT(probe_counts()[path], before[path]) << path;
+}
+
+TEST_P(Burst, JobsThatLeaveLowRankTogetherAreAllBookedAgainAndCountNoRecovery) {
+  cluster.world.conditions().work_time = Seconds(0.01);
+  const std::vector<System> systems{
+      {"dam", 600, 1, "dam"}, {"one", 600, 2}, {"two", 600, 3}, {"three", 600, 4}};
+  const Index before = probe_counts()["solve.queued_again_for_dense"];
+  cluster.run([&] {
+    solve_all(systems);
+    for (const System& system : systems) {
+      const pb::Job job = job_of(cluster, system.submission.job_id);
+      EXPECT_EQ(job.booked_for(), job.attempts().rbegin()->method()) << job.id();
+      EXPECT_TRUE(job.recoveries().empty()) << job.id();
+    }
+  });
+  EXPECT_GE(probe_counts()["solve.queued_again_for_dense"], before + 2);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, Burst, testing::Range(1, 3));
+
+TEST(ManySenders, OfAnUploadThatWaitsForRoomDoNotEachAskEveryWorker) {
+  constexpr Index kPerSite = 10, kRounds = 5;
+  Cluster cluster(1, kPerSite);
+  resize_disks(cluster, kPerSite, 4 * kMiB);
+  const auto create = [&](Index i, const std::string& id) {
+    return cluster.at(fmt::format("{}{}", char('a' + i % 4), 1 + i / 4),
+                      [&](Worker& worker) { return worker.uploads().create(id, {1800}); });
+  };
+  cluster.run([&] {
+    create(0, "granted").value();
+    const Index before = probe_counts()["node.disks_measured"];
+    for_each_index(4 * kPerSite, 4 * kPerSite, [&](Index i) {
+      for (Index round = 0; round < kRounds; ++round, sleep_for(Seconds(2)))
+        EXPECT_EQ(create(i, "waiting").error().code, Code::no_space);
+    }).value();
+    EXPECT_LE(probe_counts()["node.disks_measured"] - before, 2 * kRounds);
+    cluster.at("a1", [](Worker& worker) { return worker.jobs().cancel("granted"); }).value();
+    EXPECT_TRUE(create(0, "waiting"));
+  });
+}
+
+}  // namespace
+}  // namespace farsolve::node
