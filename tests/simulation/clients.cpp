@@ -256,9 +256,9 @@ void Clients::check_attempts(const pb::Job& job, const System& system) const {
   }
   for (const pb::Attempt& attempt : job.attempts()) {
     const std::string& outcome = attempt.outcome();
-    // Only a fault beyond the promises takes a checkpoint.
+    // A job does not wait for a checkpoint that a fault beyond the promises has taken or put out of reach.
     const bool excused = outcome == "incompressible" ||
-                         (outcome == "checkpoint_lost" && scenario_.ordeal == Ordeal::lost_input);
+                         (outcome == "checkpoint_lost" && probe_counts().contains("fault.majority_away"));
     if (excused || &attempt == &*job.attempts().rbegin()) continue;
     expect(!system.is_well_behaved(attempt.precision() == pb::FP64) && outcome != "checkpoint_lost" &&
                outcome != "out_of_memory",
