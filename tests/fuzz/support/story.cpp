@@ -23,8 +23,9 @@ struct Story {
   void (*tell)(Cluster&);
 };
 
-System submit(Cluster& cluster, Index n, Index panel_width) {
+System submit(Cluster& cluster, Index n, Index panel_width, std::optional<pb::Method> method = {}) {
   System system("job", n, 1);
+  if (method) system.submission.options.set_method(*method);
   system.submission.options.set_panel_width(panel_width);
   cluster.upload("a1", system).value();
   cluster.commit("a1", system).value();
@@ -75,7 +76,18 @@ void lend(Cluster& cluster) {
   cluster.result("b1", "job").value();
 }
 
-constexpr std::array kStories = {Story{1, solve_twice}, Story{1, recover}, Story{2, repair}, Story{2, lend}};
+// Every worker loses what it has in memory, so the job goes on from its saved panels.
+void restore_panels(Cluster& cluster) {
+  for (const char* name : {"a1", "b1", "c1", "d1"}) cluster.world.node(name).set_slowdown(20);
+  submit(cluster, 24, 4, pb::LOW_RANK);
+  const auto status = [](node::Worker& worker) { return worker.table().get("job"); };
+  while (cluster.at("a1", status)->progress().checkpoint_step() == 0) sleep_for(Seconds(0.1));
+  for (const char* name : {"a1", "b1", "c1", "d1"}) cluster.world.node(name).restart();
+  cluster.result("b1", "job").value();
+}
+
+constexpr std::array kStories = {Story{1, solve_twice}, Story{1, recover}, Story{2, repair}, Story{2, lend},
+                                 Story{1, restore_panels}};
 
 void live_through(const Story& story, const Meddler& meddler, Ambush& ambush) {
   Cluster cluster(1, story.workers_per_site);
