@@ -392,6 +392,7 @@ def test_every_promise_holds_under_load_and_random_faults(
     verdict = storm(new_cluster(), scratch, Load(seed=1, clients=4, max_n=1500), duration_s=75)
     assert not verdict.violations, str(verdict)
     assert verdict.counts["faults"] and verdict.counts["answers checked"], str(verdict)
+    assert verdict.counts["checked: low rank"], str(verdict)
     assert verdict.counts["requests of an intruder"] >= 10, str(verdict)
     asked = verdict.counts["checked: asked for all sites"]
     assert 4 * asked >= verdict.counts["solved"], str(verdict)

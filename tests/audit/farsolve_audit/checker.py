@@ -49,6 +49,7 @@ def _crossed_sites(job: Job) -> bool:
 
 TRAITS: dict[str, Callable[[Job], bool]] = {
     "complex": lambda job: _recipe(job).family in COMPLEX or _recipe(job).complex_loads,
+    "low rank": lambda job: all("low-rank" in call.options for call in job.candidates),
     "several load cases": lambda job: _recipe(job).load_cases > 1,
     "on a stored matrix": lambda job: bool(job.candidates[0].matrix_of),
     "asked for all sites": _asked_for_all_sites,

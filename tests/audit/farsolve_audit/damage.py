@@ -62,6 +62,31 @@ def corrupt_memory(node: Node, draw: random.Random) -> int:
     return flipped
 
 
+def stored_bytes(nodes: list[Node]) -> dict[Path, bytes]:
+    contents = {}
+    for file in (file for node in nodes for file in Path(node.data_dir).rglob("*.segment")):
+        with suppress(FileNotFoundError):
+            contents[file] = file.read_bytes()
+    return contents
+
+
+def corrupt_copies_in_memory(nodes: list[Node], originals: list[bytes], draw: random.Random) -> int:
+    """Flips high bits in each page that is mostly made of these bytes, and returns how many pages."""
+    words = np.unique(np.concatenate([np.frombuffer(original[first:][:(len(original) - first) // 8 * 8], "u8")
+                                      for original in originals if len(original) > 8 for first in (0, 4)]))
+    flipped = 0
+    for node in nodes:
+        with open(f"/proc/{node.pid}/mem", "r+b", buffering=0) as memory:
+            for page in _resident_pages(node):
+                found = np.frombuffer(os.pread(memory.fileno(), PAGE_BYTES, page), "u8")
+                places = np.flatnonzero(words[np.searchsorted(words, found) % len(words)] == found)
+                if len(np.unique(found[places])) > 0.9 * len(found):
+                    for place in draw.sample(places.tolist(), 16):
+                        _flip(memory.fileno(), page + 8 * place + 3, 6)
+                    flipped += 1
+    return flipped
+
+
 @contextmanager
 def disk_limit(cluster: Cluster, names: list[str], disk_mb: int) -> Iterator[None]:
     """Restarts workers with so small a disk, and afterwards with the one they had."""

@@ -11,6 +11,7 @@ REGULAR = ["random", "dam", "bridge", "thin-walled", "dominant", "zero-diagonal"
 SINGULAR = ["singular-consistent", "singular-inconsistent", "repeated-column", "unsupported-balanced"]
 COMPLEX = ["helmholtz", "complex-random", "complex-condition-1e6"]
 COMPLEX_SINGULAR = "complex-singular"
+BOUNDARY_ELEMENTS = ["dam", "bridge", "thin-walled", "helmholtz"]
 
 
 @dataclass(frozen=True)

@@ -10,13 +10,14 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass, replace
 
-from .data import COMPLEX, COMPLEX_SINGULAR, REGULAR, SINGULAR, Data, Recipe
+from .data import BOUNDARY_ELEMENTS, COMPLEX, COMPLEX_SINGULAR, REGULAR, SINGULAR, Data, Recipe
 from .history import Call
 from .recorder import Recorder
 
 REPEATS = 4  # of a command that exits 3; the final phase follows up what is left
 MOST_STEPS = 60
 COMPLEX_SHARE = 0.2  # of the matrices, and of the random loads
+LOW_RANK_SHARE = 0.8  # of the boundary-element models, which at these sizes would all go dense
 
 
 @dataclass(frozen=True)
@@ -55,6 +56,7 @@ class User:
         self._draw = random.Random(f"{load.seed}/{name}")
         # A sequence of its own, so that what else a seed does is the same at any COMPLEX_SHARE.
         self._draw_dtype = random.Random(f"{load.seed}/{name}/dtype")
+        self._draw_method = random.Random(f"{load.seed}/{name}/method")
         self._sites = recorder.sites()
         run = uuid.uuid4().hex[:4]  # a cluster never takes an id twice, but may see a seed twice
         self._ids = (f"{name}{run}-{number}" for number in itertools.count(1))
@@ -188,7 +190,14 @@ class User:
         if data:
             timeout_s += data.recipe.n**2 // 2_000_000
         return self._recorder.call(verb, job_id, data, via=via, timeout_s=timeout_s, matrix_of=matrix_of,
-                                   options=draw_options(self._draw, data.recipe.n) if data else [])
+                                   options=self._options_for(data.recipe) if data else [])
+
+    def _options_for(self, recipe: Recipe) -> list[str]:
+        options = draw_options(self._draw, recipe.n)
+        may_compress = recipe.family in BOUNDARY_ELEMENTS and "--precision" not in options
+        if may_compress and self._draw_method.random() < LOW_RANK_SHARE:
+            options += ["--method", "low-rank"]
+        return options
 
     def _insist(self, verb: str, job_id: str, data: Data | None = None, matrix_of: str = "") -> Call:
         for _ in range(REPEATS):

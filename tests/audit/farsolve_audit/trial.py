@@ -38,9 +38,9 @@ class Trial:
         self._seeds = itertools.count(1)
 
     def submit(self, job_id: str, n: int = N, *, via: str = "", options: Sequence[str] = ON_ALL_SITES,
-               started: Callable[[int], None] | None = None) -> Future[Call]:
+               started: Callable[[int], None] | None = None, load_cases: int = 0) -> Future[Call]:
         """Submits a fresh model in the background, and repeats the command until it is acknowledged."""
-        recipe = Recipe(self._family, n, next(self._seeds))
+        recipe = Recipe(self._family, n, next(self._seeds), load_cases)
 
         def insist() -> Call:
             with self.recorder.data(recipe) as data:
