@@ -283,7 +283,7 @@ paths:
   /v1/jobs/{id}/commit:
     parameters: [{$ref: "#/components/parameters/id"}]
     post:
-      summary: Says which parts make the job, and queues it. Success is the acknowledgement.
+      summary: Says which parts make the job, and queues it. Without `rereadable`, success is the acknowledgement.
       description: |
         The first commit fixes the id's data. A later one returns the same job if it names the same data and
         the same transpose and conjugate, whatever its other options, and fails with conflict otherwise.
@@ -292,6 +292,22 @@ paths:
         content: {application/json: {schema: {$ref: "#/components/schemas/Submission"}}}
       responses:
         "200": {$ref: "#/components/responses/Job"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/jobs/{id}/acknowledgement:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    get:
+      summary: For senders that stay, and cheap enough for hundreds to ask every two seconds.
+      responses:
+        "200":
+          description: Unless it says that the job is acknowledged or has ended, it may be a moment old.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  state: {type: string}
+                  acknowledged: {type: boolean}
+                  parts_requested_at_s: {type: number, description: "When it changes, send what the list of parts lacks."}
         default: {$ref: "#/components/responses/Error"}
   /v1/jobs/{id}/cancel:
     parameters: [{$ref: "#/components/parameters/id"}]
@@ -682,7 +698,7 @@ components:
       properties:
         resumed: {type: boolean, description: Some parts may be stored already.}
         rereadable: {type: boolean, description: Every sender so far has said so.}
-        takes_parts: {type: boolean, description: "The job is uploading, or is acknowledged and has lost some of its input."}
+        takes_parts: {type: boolean, description: "The job is uploading, or is committed and has lost some of its input."}
         job: {$ref: "#/components/schemas/Job"}
         n: {type: integer}
         dtype: {$ref: "#/components/schemas/Dtype"}
@@ -714,6 +730,7 @@ components:
           description: Without it or matrix_of, every part must have been stored with exactly one digest.
           items: {$ref: "#/components/schemas/Digest"}
         matrix_of: {type: string}
+        rereadable: {type: boolean, default: false, description: "The job may come back unacknowledged. Then ask for its status until it is acknowledged; if it `takes_parts` or is gone, upload what is missing and commit again."}
         rhs_parts: {type: array, items: {$ref: "#/components/schemas/Digest"}}
         method:
           type: string
@@ -741,6 +758,9 @@ components:
         conjugate: {type: boolean}
         label: {$ref: "#/components/schemas/Label"}
         state: {type: string, enum: [uploading, queued, running, paused, solved, failed, cancelled]}
+        acknowledged: {type: boolean, description: "It is saved. A large job may start, and even end, before that."}
+        takes_parts: {type: boolean, description: As in the plan.}
+        rereadable: {type: boolean, description: As in the plan.}
         reason: {type: string}
         pause:
           type: object
@@ -981,6 +1001,7 @@ components:
             unreadable: {type: integer}
             tolerance: {type: integer, description: Any this many workers may be lost.}
             wanted_tolerance: {type: integer}
+            unacknowledged_jobs: {type: integer, description: "Committed and unfinished, with two copies so far. The other figures leave their input out."}
             complete: {type: boolean, description: False until every block has been looked at.}
         disk:
           type: object

@@ -42,7 +42,8 @@ function protectionTile({protection, quorum}) {
   if (!protection || !quorum) return tile("Protection", "unknown", "Unknown", "the store cannot be surveyed from here");
   const {blocks, unreadable, under_protected: inRepair, tolerance, wanted_tolerance: wanted} = protection;
   if (unreadable > 0) return tile("Protection", "bad", `${count(unreadable)} unreadable`, `and ${plural(blocks, "readable block")}`);
-  const margin = `the data outlives any ${plural(tolerance, "worker")}`;
+  const early = protection.unacknowledged_jobs > 0 ? `, but for ${plural(protection.unacknowledged_jobs, "unacknowledged job")}` : "";
+  const margin = `the data outlives any ${plural(tolerance, "worker")}${early}`;
   if (inRepair > 0 || tolerance < wanted) {
     return tile("Protection", "warn", inRepair > 0 ? `${count(inRepair)} in repair` : "Reduced", margin);
   }

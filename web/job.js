@@ -32,7 +32,7 @@ function facts(job) {
     fact("System", `n = ${count(job.n)}`, `× ${count(job.rhs_count)}${job.dtype === "complex128" ? ", complex" : ""}`),
     job.transpose && fact("Equations", job.conjugate ? "Aᴴx = b" : "Aᵀx = b"),
     upload > 0 && fact("Upload", duration(upload)),
-    job.stored_at_sites.length > 0 && fact("Saved at", plural(job.stored_at_sites.length, "site")),
+    job.stored_at_sites.length > 0 && fact(job.acknowledged === false ? "Not yet acknowledged; copies at" : "Saved at", plural(job.stored_at_sites.length, "site")),
     job.estimated_start_s != null && [fact("Starts", estimate(job.estimated_start_s)), fact("Finishes", estimate(job.estimated_finish_s))],
     job.attempts.length > 0 && [
       fact("Queued", duration(queued)), fact("Solve", duration(solve)),

@@ -7,6 +7,7 @@ import signal
 import ssl
 import subprocess
 import sys
+import threading
 import time
 import tomllib
 import urllib.request
@@ -36,6 +37,16 @@ class Machine:
                 break
             time.sleep(1)
         raise SystemExit(done.returncode)
+
+    def upload_and_stay(self, b_file: Path, *words: object) -> None:
+        """Returns once the rows are sent, and their b is in the file. The sender stays behind."""
+        b_file.unlink(missing_ok=True)
+        sender = threading.Thread(target=self.ask, args=(*words, "--stay", "--rhs-out", b_file), daemon=True)
+        sender.start()
+        while sender.is_alive() and not b_file.exists():
+            time.sleep(0.05)
+        if not b_file.exists():
+            raise SystemExit(f"{words} failed")
 
     def fetch_job(self, job_id: str) -> Any:
         """From this machine's worker, by HTTP: a process for each poll would slow that worker."""

@@ -9,6 +9,8 @@ from typing import Any
 from .estimate import compare
 
 NORMS = ("residual_norm", "matrix_norm", "x_norm", "rhs_norm")
+MOMENTS = {"sent": "sent_s", "started or saved": "upload_s", "acknowledged": "acknowledged_s",
+           "answered": "total_s"}
 DETAILS = ("attempts", "refinement_steps", "moved_tiles", "recoveries")
 
 
@@ -61,7 +63,8 @@ def describe(record: dict[str, Any], trace_file: Path) -> str:
              *(f"{each['method']} {each['precision']} d={each['panel_width']}: {each['outcome']}, "
                f"{each['passes']} passes, {each['factor_bytes'] / 1e6:.0f} MB of factors"
                for each in job["attempts"]),
-             f"first byte to acknowledgement {record['upload_s']:.1f} s, to answer {record['total_s']:.1f} s",
+             "from the first byte: " + ", ".join(f"{name} {record[key]:.1f} s"
+                                                 for name, key in MOMENTS.items() if key in record),
              "seconds: " + ", ".join(f"{name} {value:.1f}" for name, value in job["seconds"].items()),
              "WAN, in matrices: " + ", ".join(f"{name} {value / 8 / job['n'] ** 2:.2f}"
                                               for name, value in job["wan_bytes"].items()),

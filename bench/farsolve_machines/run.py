@@ -14,7 +14,7 @@ from .machine import Machine
 from .meeting import Chair, join
 from .pauses import PAUSE_PERIOD_S, pausing
 from .usage import Meter
-from .watch import stalls, watch
+from .watch import POLL_PERIOD_S, stalls, watch
 
 
 @dataclass(frozen=True)
@@ -51,8 +51,8 @@ class Share:
 
     def _upload_for(self, worker: str) -> list[tuple[int, float]]:
         job, b_file = self.job, self.machine.folder / f"{worker}.b.npy"
-        self.machine.ask("--via", worker, "upload", "--id", job.id, "--n", job.n, "--example", job.example,
-                         "--seed", job.seed, "--share", "home", "--rhs-out", b_file)
+        self.machine.upload_and_stay(b_file, "--via", worker, "upload", "--id", job.id, "--n", job.n,
+                                     "--example", job.example, "--seed", job.seed, "--share", "home")
         entries = array.array("d", b_file.read_bytes()[-8 * job.n:])
         return [(row, value) for row, value in enumerate(entries) if value]
 
@@ -88,14 +88,21 @@ def lead(machine: Machine, job: Job) -> dict[str, Any]:
                            "--uploaders", len(machine.workers))
     began_s = time.time()
     guests.announce("begin")
-    with share.disturbed(), open(machine.folder / f"{job.id}.polls", "w") as polls:
-        _commit(share, guests.gather(share.upload()))
-        upload_s = time.time() - began_s
-        guests.announce("acknowledged")
+    polls_file = machine.folder / f"{job.id}.polls"
+    with share.disturbed(), open(polls_file, "w") as polls, ThreadPoolExecutor() as pool:
+        acknowledged_at_s = pool.submit(_commit, share, guests.gather(share.upload()))
+        sent_s = time.time() - began_s
+        while not acknowledged_at_s.done() and _is_uploading(machine, job.id):
+            time.sleep(POLL_PERIOD_S)
+        if acknowledged_at_s.done():
+            acknowledged_at_s.result()
+        guests.announce("committed")
         share.end_of("upload")
         document, sightings = watch(machine, job.id, began_s, polls)
         share.end_of("solve")
+    upload_s = document["created_at_s"] + document["seconds"]["upload"] - began_s
     record = {"run": asdict(job), "workers": len(machine.workers), "began_at_s": began_s,
+              "sent_s": sent_s, "acknowledged_s": acknowledged_at_s.result() - began_s,
               "upload_s": upload_s, "total_s": sightings[-1].at_s, "job": document,
               "stalls": stalls(sightings), "estimate": estimate, "machines": []}
     record_file = machine.folder / f"{job.id}.json"
@@ -114,7 +121,15 @@ def lead(machine: Machine, job: Job) -> dict[str, Any]:
     return record
 
 
-def _commit(share: Share, entries_by_machine: list[list[tuple[int, float]]]) -> None:
+def _is_uploading(machine: Machine, job_id: str) -> bool:
+    try:
+        return bool(machine.fetch_job(f"{job_id}/acknowledgement")["state"] == "uploading")
+    except OSError:
+        return True
+
+
+def _commit(share: Share, entries_by_machine: list[list[tuple[int, float]]]) -> float:
+    """Returns the time of the acknowledgement."""
     job = share.job
     b = array.array("d", bytes(8 * job.n))
     for entries in entries_by_machine:
@@ -124,3 +139,4 @@ def _commit(share: Share, entries_by_machine: list[list[tuple[int, float]]]) -> 
     width = ["--panel-width", job.panel_width] if job.panel_width else []
     share.machine.ask("commit", job.id, share.b_file, "--method", job.method,
                       "--precision", job.precision, *width)
+    return time.time()

@@ -3,6 +3,7 @@
 #include <cmath>
 #include <set>
 
+#include "control/provisional.hpp"
 #include "core/dtype.hpp"
 #include "solve/bookings.hpp"
 #include "solve/ladder.hpp"
@@ -35,7 +36,7 @@ double similarity(const pb::Job& one, const pb::Job& other) {
 
 bool overlap(const pb::Job& solved, const pb::Job& other) {
   const pb::Timing &one = solved.timing(), &two = other.timing();
-  return &solved != &other && two.acknowledged_at_s() > 0 && two.created_at_s() < one.ended_at_s() &&
+  return &solved != &other && control::upload_ended_at_s(two) > 0 && two.created_at_s() < one.ended_at_s() &&
          (two.ended_at_s() == 0 || two.ended_at_s() > one.started_at_s());
 }
 
@@ -149,7 +150,7 @@ Seconds Predictor::modelled_upload(const pb::Job& job) const {
 Seconds Predictor::upload(const pb::Job& job) const {
   std::vector<double> ratios;
   for (const pb::Job& past : precedents_) {
-    const Seconds took(past.timing().acknowledged_at_s() - past.timing().created_at_s());
+    const Seconds took(control::upload_ended_at_s(past.timing()) - past.timing().created_at_s());
     if (past.matrix_of().empty() && similarity(job, past) > 0.1)
       ratios.push_back(took / modelled_upload(past));
   }

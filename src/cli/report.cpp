@@ -121,7 +121,9 @@ std::string job_report(const Json& job) {
       line("system", fmt::format("{}{}n = {}, {} {}right-hand side{}", transposition_of(job),
                                  if_complex("matrix_dtype"), text(job, "n"), text(job, "rhs_count"),
                                  if_complex("dtype"), job.at("rhs_count") == 1 ? "" : "s")) +
-      line("stored at", fmt::format("{}", fmt::join(sites, ", ")));
+      line("stored at",
+           fmt::format("{}{}", fmt::join(sites, ", "),
+                       sites.empty() || job.value("acknowledged", true) ? "" : " (not acknowledged)"));
   if (state == "uploading" || state == "running" || state == "paused")
     report += line("progress", progress_of(job));
   if (state == "solved") report += answer_report(job);

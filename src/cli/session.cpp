@@ -7,6 +7,20 @@ namespace farsolve::cli {
 
 using client::Failover;
 
+namespace {
+
+void show_job_on(ProgressBar& bar, const Json& job) {
+  const std::string phase = job.at("phase");
+  const bool running = job.at("state") == "running";
+  const bool stepping = running && job.at("steps") != 0;
+  bar.show(running && !phase.empty() ? phase : job.at("state").get<std::string>(),
+           job.value("time_fraction", 0.0), running ? number_in(job, "estimated_remaining_s") : 0,
+           stepping ? fmt::format("step {} of {}", number_in(job, "step"), number_in(job, "steps"))
+                    : job.at("reason").get<std::string>());
+}
+
+}  // namespace
+
 std::unique_ptr<Failover> connect(const Invocation& invocation) {
   const std::string file = client::config_file();
   auto endpoints = client::read_endpoints(file).value();
@@ -36,7 +50,9 @@ client::UploadObserver show_upload_on(ProgressBar& bar) {
                 bar.show("uploading", double(done) / double(total), left_s,
                          fmt::format("{} at {}/s", format_bytes(double(total)), format_bytes(rate)));
               },
-          .on_waiting = [&bar](const std::string& reason) { bar.say("waiting: " + reason); }};
+          .on_waiting = [&bar](const std::string& reason) { bar.say("waiting: " + reason); },
+          .on_provisional = [&bar](const Json& job) { remember_job(job), show_job_on(bar, job); },
+          .poll_interval = Seconds(bar.visible() ? 0.25 : 2)};
 }
 
 Json follow(Failover& cluster, const std::string& id, const std::string& output) {
@@ -61,13 +77,7 @@ Json follow(Failover& cluster, const std::string& id, const std::string& output)
     } else if (paused) {
       bar.say(fmt::format("job {} is paused: {}", id, job.at("reason").get<std::string>()));
     }
-    const std::string phase = job.at("phase");
-    const bool running = job.at("state") == "running";
-    const bool stepping = running && job.at("steps") != 0;
-    bar.show(running && !phase.empty() ? phase : job.at("state").get<std::string>(),
-             job.value("time_fraction", 0.0), running ? number_in(job, "estimated_remaining_s") : 0,
-             stepping ? fmt::format("step {} of {}", number_in(job, "step"), number_in(job, "steps"))
-                      : job.at("reason").get<std::string>());
+    show_job_on(bar, job);
   };
   return client::wait_until_ended(cluster, id, Seconds(bar.visible() ? 0.25 : 2), show).value();
 }

@@ -1,6 +1,7 @@
 // solve, submit, and for a matrix that several machines put together: rows, upload and commit.
 
 #include <optional>
+#include <thread>
 
 #include "cli/report.hpp"
 #include "cli/session.hpp"
@@ -34,11 +35,30 @@ struct Options {
   Index first_row = 0;
   std::string share;
   bool only_missing = false;
+  bool stay = false;
   std::string example;
   examples::Seed seed = kDefaultSeed;
 };
 
+// For senders that have stayed to close a gap, or to get on with it.
+constexpr Seconds kPatienceWithSenders{60}, kTimeToSend{3};
+
 [[noreturn]] void misuse(const std::string& message) { throw Failure({Code::invalid, message}); }
+
+Result<Json> submit_with_senders(client::Failover& cluster, const client::Submission& submission,
+                                 ProgressBar& bar) {
+  std::string missing;
+  for (Instant changed_at;; std::this_thread::sleep_for(kTimeToSend)) {
+    const auto job = client::submit(cluster, submission, show_upload_on(bar));
+    if (job || job.error().code != Code::incomplete ||
+        !client::status(cluster, submission.id)->value("rereadable", false))
+      return job;
+    const Instant now = std::chrono::steady_clock::now();
+    if (std::exchange(missing, job.error().message) != job.error().message) changed_at = now;
+    if (now - changed_at > kPatienceWithSenders) return job;
+    bar.say("waiting for the senders of the rows that are missing");
+  }
+}
 
 Json acknowledge(client::Failover& cluster, const Options& options, const RowSource* a, const RowSource& b) {
   ProgressBar bar;
@@ -57,8 +77,9 @@ Json acknowledge(client::Failover& cluster, const Options& options, const RowSou
                                       .transpose = options.transpose,
                                       .conjugate = options.conjugate,
                                       .label = options.label,
+                                      .only_needs_result = !options.output.empty(),
                                       .method = options.method};
-  Json job = client::submit(cluster, submission, show_upload_on(bar)).value();
+  Json job = submit_with_senders(cluster, submission, bar).value();
   remember_job(job);
   return job;
 }
@@ -153,8 +174,8 @@ void report_upload(Invocation& invocation, const std::string& id, client::Upload
 }
 
 void upload_from_pipe(Invocation& invocation, const Options& options, const client::ArrayName& pipe) {
-  if (!options.share.empty() || options.only_missing)
-    misuse("a pipe takes --first-row, and not --share or --only-missing");
+  if (!options.share.empty() || options.only_missing || options.stay)
+    misuse("a pipe takes --first-row, and not --share, --only-missing or --stay");
   const auto counts = [&] {
     ProgressBar bar;
     const client::PipedUpload upload{*options.id, pipe, options.n, options.first_row, options.user};
@@ -180,11 +201,25 @@ void upload(Invocation& invocation, const Options& options) {
         &generated.emplace(examples::make_example(options.example, options.n, options.seed).value());
     choose_generated_rows(invocation, options, upload);
   }
+  const auto write_rhs = [&] {
+    if (!options.output.empty()) client::write_array(generated->rhs(), {0, options.n}, options.output);
+  };
   const auto counts = [&] {
     ProgressBar bar;
+    // This machine's own worker is the likeliest to have been lost with its rows.
+    Invocation later = invocation;
+    if (options.share == "home") later.via.clear();
+    const auto cluster = connect(later);
+    if (options.stay) {
+      upload.stay = [&]() -> client::Failover& {
+        write_rhs();
+        bar.say("all rows are sent; staying until the job is acknowledged");
+        return *cluster;
+      };
+    }
     return client::upload_rows(*connect(invocation), upload, show_upload_on(bar)).value();
   }();
-  if (!options.output.empty()) client::write_array(generated->rhs(), {0, options.n}, options.output);
+  if (!options.stay) write_rhs();
   report_upload(invocation, upload.id, counts);
 }
 
@@ -273,6 +308,9 @@ void add_upload_options(CLI::App& command, Options& options) {
   add_user_option(command, options);
   CLI::Option* only_missing =
       command.add_flag("--only-missing", options.only_missing, "Trust every part that is already stored");
+  command.add_flag("--stay", options.stay,
+                   "Stay until the job is acknowledged, to send again what is lost. If all senders do, a "
+                   "large job starts sooner");
   command.add_option("--rhs-out", options.output, "Write these rows' entries of b, and zeros elsewhere")
       ->needs(example)
       ->excludes(only_missing);

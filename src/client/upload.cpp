@@ -1,5 +1,7 @@
 #include "client/upload.hpp"
 
+#include <thread>
+
 #include "client/complex_rows.hpp"
 #include "client/jobs.hpp"
 #include "client/uploader.hpp"
@@ -15,6 +17,8 @@ namespace {
 constexpr int kMaxRounds = 6;
 // Learning what is stored takes a call to every worker. Smaller shares ask only if they were begun before.
 constexpr Index kMostSharesThatAsk = 32;
+
+constexpr Seconds kShortestPause{0.03}, kSendersPoll{2};
 
 // A matrix that is shared is taken to be real and to fit b. The service knows better.
 MatrixParts describe_matrix(Failover& cluster, const Submission& submission) {
@@ -49,6 +53,7 @@ Json shape_of(const Submission& submission, Dtype matrix_dtype) {
                 {"rhs_count", submission.rhs->cols()},
                 {"dtype", name_of(common_dtype(submission.rhs->dtype(), matrix_dtype))},
                 {"matrix_dtype", name_of(matrix_dtype)},
+                {"rereadable", true},
                 {"user", submission.user},
                 {"label", submission.label}};
   if (!submission.matrix_of.empty()) shape["matrix_of"] = submission.matrix_of;
@@ -74,6 +79,53 @@ void name_uploaded_parts(Uploader& uploader, const Submission& submission, Json&
   if (!digests.empty()) document["matrix_parts"] = digests;
 }
 
+Error cancelled_early(const std::string& id) {
+  return error(Code::failed, "job {} was cancelled before it was acknowledged", id);
+}
+
+// Fails with corrupt if the job has lost some of its input. No outage is a reason to give up.
+Json await_acknowledgement(Failover& cluster, const Submission& submission, Json job,
+                           const UploadObserver& observer) {
+  const std::string& id = submission.id;
+  // An earlier release acknowledges at the commit, and says nothing of it.
+  if (!job.contains("acknowledged")) return job;
+  for (Seconds pause = kShortestPause; !job.value("acknowledged", false);) {
+    observer.on_provisional(job);
+    if (job.at("state") == "cancelled") throw Failure(cancelled_early(id));
+    const bool takes_parts = job.value("takes_parts", false);
+    if (takes_parts && has_ended(job) && submission.only_needs_result) break;
+    if (takes_parts) throw Failure(error(Code::corrupt, "job {} has lost some of its input", id));
+    if (has_ended(job) || job.at("state") == "paused")
+      std::this_thread::sleep_for(std::exchange(pause, std::min(1.5 * pause, Seconds(0.5))));
+    const auto latest = status(cluster, id, observer.poll_interval);
+    if (latest || latest.error().code != Code::unavailable) job = latest.value();
+  }
+  return job;
+}
+
+void send_missing(Failover& cluster, const std::string& id, const Json& shape, std::vector<Part> parts) {
+  const UploadObserver nobody;
+  Uploader uploader(cluster, id, nobody);
+  uploader.open(shape);
+  uploader.learn_what_is_stored();
+  std::erase_if(parts, [&](const Part& part) { return uploader.closed() || uploader.holds_some(part); });
+  if (!parts.empty()) uploader.send(parts, kUploadMemory);
+}
+
+void stay(Failover& cluster, const std::string& id, const std::function<void()>& send_again) {
+  for (double requested_at_s = 0;; std::this_thread::sleep_for(kSendersPoll)) {
+    const auto job = cluster.call({"GET", job_path(id) + "/acknowledgement"});
+    if (!job && job.error().code == Code::unavailable) continue;
+    if (job->at("acknowledged") == true) return;
+    if (job->at("state") == "cancelled") throw Failure(cancelled_early(id));
+    if (job->at("parts_requested_at_s") == requested_at_s) continue;
+    probe("client.sent_parts_again");
+    const Status sent = capture(send_again);
+    if (sent) requested_at_s = job->at("parts_requested_at_s");
+    if (!sent && sent.error().code != Code::unavailable) sent.value();
+  }
+}
+
 }  // namespace
 
 Result<Json> submit(Failover& cluster, const Submission& submission, const UploadObserver& observer) {
@@ -85,9 +137,7 @@ Result<Json> submit(Failover& cluster, const Submission& submission, const Uploa
   std::vector<Part> parts;
   for (int round = 1;; ++round) {
     const Status opened = capture([&] {
-      Json shape = shape_of(submission, matrix_dtype);
-      shape["rereadable"] = true;
-      uploader.open(shape);
+      uploader.open(shape_of(submission, matrix_dtype));
       uploader.learn_what_is_stored();
     });
     if (!opened) return opened.error();
@@ -105,7 +155,7 @@ Result<Json> submit(Failover& cluster, const Submission& submission, const Uploa
       const Json queued = uploader.commit(document).value();
       if (submission.transpose && !queued.contains("transpose"))
         throw Failure(error(Code::invalid, "this cluster cannot solve transposed systems; upgrade it"));
-      return queued;
+      return await_acknowledgement(cluster, submission, queued, observer);
     });
     // The corrected input will come under another id. Until it expired, this upload would hold disk and
     // quota.
@@ -124,7 +174,11 @@ Result<UploadCounts> upload_rows(Failover& cluster, const RowUpload& upload, con
   if (end_row > cut.n) return error(Code::invalid, "the rows end at {}, past n = {}", end_row, cut.n);
   return capture([&] {
     Uploader uploader(cluster, upload.id, observer);
-    uploader.open({{"n", cut.n}, {"dtype", name_of(cut.dtype)}, {"user", upload.user}});
+    const Json shape = {{"n", cut.n},
+                        {"dtype", name_of(cut.dtype)},
+                        {"user", upload.user},
+                        {"rereadable", bool(upload.stay)}};
+    uploader.open(shape);
     std::vector<Part> parts = uploader.matrix_parts(*upload.rows, upload.first_row);
     std::erase_if(parts,
                   [&](const Part& part) { return !upload.wanted(part.index, uploader.home_of(part.index)); });
@@ -132,10 +186,15 @@ Result<UploadCounts> upload_rows(Failover& cluster, const RowUpload& upload, con
     const auto first_whole = std::ranges::find_if(parts, [](const Part& part) { return !part.is_piece; });
     if (always_asks || first_whole != parts.end())
       uploader.learn_what_is_stored(always_asks ? std::nullopt : std::optional(first_whole->index));
+    std::vector<Part> all = parts;
     if (upload.only_missing)
       std::erase_if(parts, [&](const Part& part) { return uploader.holds_some(part); });
     if (!uploader.closed()) uploader.send(parts, kUploadMemory);
     if (uploader.closed()) throw Failure(takes_no_more(upload.id));
+    if (upload.stay) {
+      Failover& workers = upload.stay();
+      stay(workers, upload.id, [&] { send_missing(workers, upload.id, shape, all); });
+    }
     return UploadCounts{std::ssize(parts), uploader.sent()};
   });
 }

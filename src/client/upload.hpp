@@ -16,6 +16,9 @@ struct UploadObserver {
   std::function<void(const Json& job)> on_created = [](const Json&) {};
   std::function<void(Bytes done, Bytes total)> on_progress = [](Bytes, Bytes) {};
   std::function<void(const std::string& reason)> on_waiting = [](const std::string&) {};
+  // Again and again, from the commit until the acknowledgement.
+  std::function<void(const Json& job)> on_provisional = [](const Json&) {};
+  Seconds poll_interval{2};
 };
 
 struct Submission {
@@ -34,11 +37,12 @@ struct Submission {
   bool transpose = false;
   bool conjugate = false;  // as well
   std::string label = {};
+  bool only_needs_result = false;  // so once there is one, nothing is sent again for an acknowledgement
   std::string method = "auto";
 };
 
-// Sends whatever the cluster does not hold yet, and returns the job once it is acknowledged. Fails with
-// incomplete if a matrix that was put together has gaps.
+// Sends whatever the cluster does not hold yet or loses, and returns the job once it is acknowledged. Fails
+// with incomplete if a matrix that was put together has gaps.
 Result<Json> submit(Failover& cluster, const Submission& submission, const UploadObserver& observer);
 
 // Any run of rows of an n x n matrix.
@@ -51,6 +55,9 @@ struct RowUpload {
   // Takes any stored part for the right one, without reading the rows to compare.
   bool only_missing = false;
   std::string user = {};
+  // If set, it is called once all is sent. The upload then stays until the job is acknowledged, and sends
+  // again what is lost, through the workers that this returns.
+  std::function<Failover&()> stay = {};
 };
 
 struct UploadCounts {

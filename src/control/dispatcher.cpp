@@ -134,6 +134,7 @@ bool Dispatcher::run_until_ended_or_paused(const Admission& admission) {
     const auto job = jobs_.get(job_id);
     if (job ? has_ended(job->state()) : job.error().code == Code::not_found) return true;
     if (job && (is_paused(job.value()) || waits_for_dense_berth(job.value()))) return false;
+    if (job && job->state() == pb::UPLOADING) return false;  // its id has come free
 
     probe("control.job_resumed");
     const Error cause =

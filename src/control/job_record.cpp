@@ -4,6 +4,7 @@
 
 #include "control/job_table.hpp"
 #include "control/keys.hpp"
+#include "control/provisional.hpp"
 #include "control/quota.hpp"
 #include "core/buckets.hpp"
 #include "core/fiber.hpp"
@@ -33,11 +34,20 @@ Status check_change(const pb::Job& before, const pb::Job& after) {
     pb::Job allowed = before;
     *allowed.mutable_shared_with() = after.shared_with();
     if (after.recorded_state() == before.state()) allowed.set_recorded_state(before.state());
+    if (awaits_acknowledgement(before)) {
+      if (!after.has_provisional()) allowed.clear_provisional();
+      allowed.mutable_timing()->set_acknowledged_at_s(after.timing().acknowledged_at_s());
+      allowed.set_parity_wan_bytes(after.parity_wan_bytes());
+      allowed.set_takes_parts_again(after.takes_parts_again());
+      allowed.set_parts_requested_at_s(after.parts_requested_at_s());
+    }
     if (same(allowed, after)) return {};
     return error(Code::conflict, "Job {} has ended and can only be deleted.", before.id());
   }
-  if (before.state() == pb::UPLOADING) return {};
-  if (after.state() == pb::UPLOADING || !same_input(before, after)) {
+  if (before.state() == pb::UPLOADING || (before.has_provisional() && after.state() == pb::UPLOADING))
+    return {};
+  if (after.state() == pb::UPLOADING || !same_input(before, after) ||
+      after.has_provisional() > before.has_provisional()) {
     return error(Code::conflict, "Job {} has been acknowledged, so its input cannot change. Use another id.",
                  before.id());
   }
@@ -69,6 +79,8 @@ std::optional<Transaction::Put> listing_of(const std::optional<pb::Job>& job) {
   summary.set_state(job->state());
   summary.set_paused(is_paused(*job));
   *summary.mutable_claim() = job->claim();
+  summary.mutable_claim()->set_parity_deferred(job->state() == pb::UPLOADING ? job->rereadable()
+                                                                             : job->has_provisional());
   if (job->state() != pb::UPLOADING) *summary.mutable_outline() = outline_of(*job);
   if (!job->matrix_of().empty()) summary.add_borrows_from(job->matrix_of());
   for (const auto& bucket : {job->matrix().bucket(), job->matrix().manifest().bucket()}) {
@@ -97,6 +109,12 @@ void keep_lists_in_step(const std::optional<pb::Job>& before, const pb::Job& aft
     transaction.erasures = {KeyRange::under(log_prefix(after.id()))};
     if (before && before->state() == pb::RUNNING) transaction.puts.push_back(end_of_run(after));
   }
+  const bool awaited = before && awaits_acknowledgement(*before);
+  if (awaited && after.state() == pb::UPLOADING)
+    transaction.erasures.push_back(KeyRange::under(log_prefix(after.id())));
+  if (awaited < awaits_acknowledgement(after)) transaction.puts.push_back({kProvisional.key(after.id()), ""});
+  if (awaited > awaits_acknowledgement(after))
+    transaction.erasures.push_back(KeyRange::only(kProvisional.key(after.id())));
   const auto was = listing_of(before);
   const auto is = listing_of(after);
   if (was && (!is || is->key != was->key)) transaction.erasures.push_back(KeyRange::only(was->key));

@@ -246,6 +246,15 @@ Result<std::vector<pb::Job>> JobTable::paused() {
   });
 }
 
+Result<std::vector<std::string>> JobTable::provisional() {
+  return capture([&] {
+    const Outcome seen = etcd_.peek({{kProvisional.all()}}).value();
+    std::vector<std::string> ids;
+    for (const Entry& entry : seen.reads[0]) ids.push_back(kProvisional.name(entry));
+    return ids;
+  });
+}
+
 Status JobTable::touch(const std::string& id) {
   return capture([&] {
     const std::string key = kUploads.key(id);

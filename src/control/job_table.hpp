@@ -134,6 +134,9 @@ class JobTable {
   // Those that the queue leaves out. Only a hint.
   Result<std::vector<pb::Job>> paused();
 
+  // The ids of those that await their acknowledgement, ended or not. Only a hint.
+  Result<std::vector<std::string>> provisional();
+
   // Puts off an upload's expiry by upload_expiry_s. Does nothing to a job past uploading.
   Status touch(const std::string& id);
   Result<std::vector<Upload>> uploads();

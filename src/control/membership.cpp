@@ -345,6 +345,11 @@ Membership::~Membership() = default;
 const Member& Membership::self() const { return state_->self; }
 const std::vector<std::string>& Membership::sites() const { return state_->sites; }
 const std::string& Membership::lineage() const { return state_->ancestry.lineage(); }
+bool Membership::is_coordinator() const {
+  const Quorum latest = quorum();
+  return latest.coordinator == self().name && latest.check();
+}
+
 Quorum Membership::quorum() const { return state_->quorum(); }
 Index Membership::accounts_version() const { return state_->accounts_version; }
 

@@ -31,7 +31,8 @@ class Membership final : public Directory {
   std::vector<Member> workers() const override;
   const std::vector<std::string>& sites() const override;
   Status refresh() const override;
-  Quorum quorum() const;  // never waits
+  Quorum quorum() const;        // never waits
+  bool is_coordinator() const;  // as far as it knows, and with a quorum
 
   // Of the users' accounts in etcd, as of the latest look.
   Index accounts_version() const;

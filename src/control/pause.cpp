@@ -7,6 +7,7 @@
 #include <map>
 #include <ranges>
 
+#include "control/provisional.hpp"
 #include "core/fiber.hpp"
 
 namespace farsolve::control {
@@ -52,7 +53,8 @@ void pause(pb::Job& job, pb::Pause::Cause cause, const std::string& reason) {
   job.mutable_progress()->clear_phase();
   job.mutable_progress()->set_step(job.progress().checkpoint_step());
   job.mutable_pause()->set_cause(cause);
-  if (cause == pb::Pause::MISSING_INPUT) return job.set_takes_parts_again(true);
+  if (cause == pb::Pause::MISSING_INPUT) return request_parts(job);
+  if (cause == pb::Pause::PARITY_FIRST) return;
   job.mutable_pause()->set_retry_at_s(this_runtime().cluster_time_s() + backoff(job.retries()).count());
   job.set_retries(job.retries() + 1);
 }

@@ -5,6 +5,7 @@
 #include "control/job_table.hpp"
 #include "control/keys.hpp"
 #include "control/lineage.hpp"
+#include "control/provisional.hpp"
 #include "core/fiber.hpp"
 #include "farsolve/control.pb.h"
 
@@ -19,12 +20,20 @@ std::vector<Read> reads_for(const BucketName& bucket) {
   return reads;
 }
 
-bool is_borrowed(const BucketName& bucket, const std::vector<Entry>& listings) {
-  return std::ranges::any_of(listings, [&](const Entry& listing) {
+Retention kept(const BucketName& bucket, bool parity_deferred) {
+  return bucket.kind == "matrix" && parity_deferred ? Retention::keep_copies : Retention::keep;
+}
+
+// The most that any of the jobs which share it needs.
+Retention for_borrowers(const BucketName& bucket, const std::vector<Entry>& listings) {
+  Retention most = Retention::drop;
+  for (const Entry& listing : listings) {
     const auto summary = decode<pb::JobSummary>(listing);
     const bool idle = summary.state() == pb::UPLOADING && summary.claim().state() == pb::Claim::LAPSED;
-    return !idle && std::ranges::count(summary.borrows_from(), bucket.job_id) > 0;
-  });
+    if (!idle && std::ranges::count(summary.borrows_from(), bucket.job_id) > 0)
+      most = std::min(most, kept(bucket, summary.claim().parity_deferred()));
+  }
+  return most;
 }
 
 // Clocks of two nodes meet here, but their skew can only change how long a cache lasts.
@@ -34,27 +43,30 @@ Retention of_ended_matrix(const pb::Job& job, const Settings& settings) {
   return age_s < settings.cache_retention_s ? Retention::cache : Retention::drop;
 }
 
-Retention judge(const BucketName& bucket, const Outcome& seen, const std::string& lineage,
-                const Settings& settings) {
-  if (decode<pb::Lineage>(seen.single(0)).id() != lineage || awaits_recovery(seen.single(0)))
-    return Retention::keep;
-
-  const auto record = decode<pb::JobRecord>(seen.single(1));
+Retention for_owner(const BucketName& bucket, const pb::JobRecord& record, const Settings& settings) {
   const pb::Job& job = record.job();
   if (bucket.kind == "matrix" && job.state() == pb::UPLOADING && !holds_room(job.claim()))
     return Retention::cache;
-  if (record.has_job() && !has_ended(job.state())) return Retention::keep;
+  if (record.has_job() && !has_ended(job.state())) return kept(bucket, defers_parity(job, settings));
+  const bool is_input = is_matrix(bucket) || bucket.kind == "rhs";
+  if (is_input && awaits_acknowledgement(job) && !is_abandoned(job, settings)) return kept(bucket, true);
   // Until its ending is on record in the store, a disaster would bring the job back as it was before.
   if (!job.input_digest().empty() && job.recorded_state() != job.state()) return Retention::keep;
-  if (is_matrix(bucket)) {
-    if (is_borrowed(bucket, seen.reads[2]) || is_borrowed(bucket, seen.reads[3])) return Retention::keep;
-    return record.has_job() ? of_ended_matrix(job, settings) : Retention::drop;
-  }
+  if (is_matrix(bucket)) return record.has_job() ? of_ended_matrix(job, settings) : Retention::drop;
   if (bucket.kind == "rhs" || bucket.kind == "snapshot" || bucket.kind == "panel" ||
       bucket.kind == "rehearsal")
     return Retention::drop;
   if (bucket.kind == "result" && job.state() == pb::DELETED) return Retention::drop;
   return Retention::keep;
+}
+
+Retention judge(const BucketName& bucket, const Outcome& seen, const std::string& lineage,
+                const Settings& settings) {
+  if (decode<pb::Lineage>(seen.single(0)).id() != lineage || awaits_recovery(seen.single(0)))
+    return Retention::keep;
+  const Retention own = for_owner(bucket, decode<pb::JobRecord>(seen.single(1)), settings);
+  if (!is_matrix(bucket)) return own;
+  return std::min({own, for_borrowers(bucket, seen.reads[2]), for_borrowers(bucket, seen.reads[3])});
 }
 
 }  // namespace
@@ -67,7 +79,8 @@ Result<Retention> retention_of(const std::string& bucket, KeyValue& etcd, const 
   return capture([&] {
     // A hint is enough to keep something, but not to lose it.
     const auto reads = reads_for(*name);
-    if (judge(*name, etcd.peek(reads).value(), lineage, settings) == Retention::keep) return Retention::keep;
+    const Retention hint = judge(*name, etcd.peek(reads).value(), lineage, settings);
+    if (hint == Retention::keep) return hint;
     return judge(*name, etcd.commit({.reads = reads}).value(), lineage, settings);
   });
 }

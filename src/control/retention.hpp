@@ -12,6 +12,7 @@ namespace farsolve::control {
 //
 //   rhs, snapshot      kept until the job ends
 //   matrix, manifest   kept while an unfinished job refers to them, then a cache for cache_retention_s
+//                      a matrix needs no parity while all those jobs defer it
 //   result             kept until the job is deleted
 //   rehearsal          belongs to no job, and is dropped once it is left alone
 //   record             kept, since a deleted job's is its tombstone

@@ -15,10 +15,11 @@ struct BucketName {
   std::string job_id;
 };
 
-// What the job table says of a bucket.
+// What the job table says of a bucket. The earlier, the more it asks.
 enum class Retention {
-  keep,   // irreplaceable: repaired, never evicted
-  cache,  // needs no parity or repair; evicted, oldest first, when disks are short
+  keep,         // irreplaceable: repaired, never evicted
+  keep_copies,  // the same, but repair makes no parity: its sender is still there
+  cache,        // needs no parity or repair; evicted, oldest first, when disks are short
   drop,
 };
 

@@ -34,6 +34,8 @@ void each_setting(AnySettings& settings, Visit visit) {
   visit("authenticate", settings.authenticate, 0);
   visit("lend_tiles", settings.lend_tiles, 0);
   visit("low_rank_from_n", settings.low_rank_from_n, 0);
+  visit("defer_parity_from_n", settings.defer_parity_from_n, 0);
+  visit("defer_parity_s", settings.defer_parity_s, 0);
   visit("twins", settings.twins, 0);
   visit("ring_size", settings.ring_size, 0);
   visit("least_slabs", settings.least_slabs, 1);

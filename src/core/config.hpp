@@ -46,6 +46,8 @@ struct Settings {
   Index authenticate = 1;            // 0 asks for no tokens, and takes everybody for the first admin
   Index lend_tiles = 1;              // 0 leaves a worker that falls behind to itself
   Index low_rank_from_n = 4000;      // below this order, --method auto goes dense at once
+  Index defer_parity_from_n = 8000;  // below this order, each part gets its parity as it arrives
+  double defer_parity_s = 300;       // that parity yields to its job's low-rank solve; 0 puts it first
   Index twins = 1;                   // 0 holds each low-rank column and slab once
   Index ring_size = 0;               // the workers that hold one copy of the low-rank columns; 0 is up to 32
   Index least_slabs = 1;             // of finished low-rank factors; there are more if memory needs them

@@ -1,4 +1,5 @@
 // One job's life: a new epoch for each attempt and after each fault, until it has ended or waits again.
+#include "control/provisional.hpp"
 #include "core/log.hpp"
 #include "core/probe.hpp"
 #include "solve/dense_run.hpp"
@@ -75,6 +76,7 @@ class Coordinator {
     const Input input(services_, job, crew);
     std::optional<pb::Attempt> fresh;
     if (!ledger.has_attempt()) fresh = choose_attempt(job, input);
+    if (job.has_provisional() && job.attempts().empty() && fresh->method() == pb::DENSE) return put_parity_first(job);
     if (!book_for((fresh ? *fresh : ledger.attempt()).method(), ledger)) return;
     crew.confine_to({job.berth().begin(), job.berth().end()});
     if (fresh) fresh->set_rounding(commonest_rounding(crew));
@@ -119,6 +121,18 @@ class Coordinator {
     if (!ledger.has_attempt()) job.clear_progress();
     ledger.save();
     return false;
+  }
+
+  // A dense solve is too long to go without parity, and would be slowed by it.
+  void put_parity_first(pb::Job& job) const {
+    probe("solve.dense_job_waits_for_parity");
+    const auto step_back = [](pb::Job& stored) -> Status {
+      if (!stored.has_provisional()) return {};
+      control::put_parity_first(stored);
+      stored.set_booked_for(pb::DENSE);
+      return {};
+    };
+    job = services_.jobs.update_in_epoch(job.id(), job.epoch(), step_back).value();
   }
 
   Crew muster(Ledger& ledger) {

@@ -129,6 +129,10 @@ bool is_worth_sampling(const pb::Job& job, const Settings& settings) {
          climbed(job, pb::LOW_RANK).empty() && climbed(job, pb::DENSE).empty();
 }
 
+bool may_be_low_rank(const pb::Job& job, const Settings& settings) {
+  return only_low_rank(job) || is_worth_sampling(job, settings);
+}
+
 std::optional<pb::Attempt> next_attempt(const pb::Job& job, bool compressible) {
   const auto low_rank = climbed(job, pb::LOW_RANK), dense = climbed(job, pb::DENSE);
   if (low_rank.empty() && (compressible || only_low_rank(job)))

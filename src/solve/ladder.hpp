@@ -22,6 +22,8 @@ struct Setback {
 
 // Whether the choice of method is open, and the matrix is large enough for a sample to decide it.
 bool is_worth_sampling(const pb::Job& job, const Settings& settings);
+// Of a job that has made no attempt.
+bool may_be_low_rank(const pb::Job& job, const Settings& settings);
 
 // What to try next, unless the ladder is exhausted. `compressible` is what that sample says.
 std::optional<pb::Attempt> next_attempt(const pb::Job& job, bool compressible = false);

@@ -63,7 +63,10 @@ Status Ledger::copy_into(pb::Job& stored, Index checkpoint_step) const {
   stored.mutable_progress()->set_checkpoint_step(checkpoint_step);
   *stored.mutable_attempts() = job_.attempts();
   *stored.mutable_recoveries() = job_.recoveries();
+  const double acknowledged_at_s =
+      stored.timing().acknowledged_at_s();  // may be later than the epoch's start
   *stored.mutable_timing() = job_.timing();
+  stored.mutable_timing()->set_acknowledged_at_s(acknowledged_at_s);
   *stored.mutable_traffic() = job_.traffic();
   if (job_.has_accuracy()) *stored.mutable_accuracy() = job_.accuracy();
   if (job_.has_result()) *stored.mutable_result() = job_.result();

@@ -22,6 +22,7 @@ bool may_risk_another_coordinator(const pb::Job& job, const Directory& directory
 
 // Nothing if the job may run again.
 std::optional<std::string> reason_to_stay_paused(const Services& services, const pb::Job& job) {
+  if (job.pause().cause() == pb::Pause::PARITY_FIRST) return job.reason();
   if (job.pause().cause() == pb::Pause::MISSING_INPUT) {
     const MissingInput missing = find_missing_input(services.store, job);
     return missing.any() ? std::optional(reason_for(missing, job, services.directory)) : std::nullopt;

@@ -27,6 +27,7 @@ void Cover::add_copy(const Member& worker, Placement::Copy copy) {
   holders_.insert(copy.home ? holders_.begin() : holders_.end(), &worker);
   wan_bytes_ = std::max(wan_bytes_, copy.wan_bytes);
   block_size_ = copy.size;
+  has_home_ |= copy.home;
 }
 
 bool Cover::add_fragment(const Member& worker, Shape shape) {
@@ -68,6 +69,7 @@ bool Cover::is_protected(const Roster& roster, Purpose purpose) const {
 
 bool Cover::needs_repair(const Roster& roster, Purpose purpose) const {
   if (!is_protected(roster, purpose)) return true;
+  if (purpose == Purpose::copies) return false;
   const Index wanted = roster.tolerance_for(purpose);
   if (tolerance() >= wanted + ceil_div(roster.slack(), 2)) return false;
   // Slack is worth filling a code's holes for, but not a whole new code.

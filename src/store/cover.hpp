@@ -38,6 +38,8 @@ class Cover {
   // Any this many workers may be lost: copies + fragments − needed, for the best code. At least −1.
   Index tolerance() const;
   bool has_its_copies(const Roster& roster) const;
+  bool has_home() const { return has_home_; }
+  bool has_fragments() const { return !codes_.empty(); }
   bool is_protected(const Roster& roster, Purpose purpose = Purpose::put) const;
   // Also true while the block is protected but most of its slack has gone and is cheap to restore.
   bool needs_repair(const Roster& roster, Purpose purpose) const;
@@ -61,6 +63,7 @@ class Cover {
   std::vector<Code> codes_;
   Bytes wan_bytes_ = 0;
   Bytes block_size_ = 0;
+  bool has_home_ = false;
 };
 
 }  // namespace farsolve::store

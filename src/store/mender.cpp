@@ -19,14 +19,12 @@ Mender::Mender(Rpc& rpc, Peers& peers, Fetcher& fetcher, Spreader& spreader, con
     : peers_(peers), fetcher_(fetcher), spreader_(spreader), upkeep_(upkeep) {
   service_ = serve<pb::StoreMend>(rpc, [this](const pb::StoreMend& request) {
     const auto turn = (request.throttled() ? throttled_turns_ : turns_).acquire();
-    const Seconds rest =
-        mend(from_message(request.block()), request.throttled() ? Purpose::repair : Purpose::put);
-    if (request.throttled()) sleep_for(rest);
-    return pb::StoreDone();
+    return mend(request);
   });
 }
 
-Status Mender::mend_all(const std::vector<BlockId>& blocks, const Survey& survey, Pace pace) {
+Status Mender::mend_all(const std::vector<BlockId>& blocks, const Survey& survey, Pace pace,
+                        Redundancy redundancy, Bytes& wan_bytes) {
   const Index workers = std::ssize(survey.roster->ring());
   const Index width =
       std::clamp<Index>(pace == Pace::throttled ? workers : 3 * workers, 1, kMostOrdersAtOnce);
@@ -35,48 +33,69 @@ Status Mender::mend_all(const std::vector<BlockId>& blocks, const Survey& survey
   Index failures_in_a_row = 0;
   for_each_index(std::ssize(blocks), width, [&](Index i) {
     if (failures_in_a_row >= width) return;
-    const Status mended = order(blocks[i], survey, pace);
+    const auto mended = order(blocks[i], survey, pace, redundancy);
     failures_in_a_row = mended ? 0 : failures_in_a_row + 1;
-    if (!mended) outcome = mended;
+    mended ? void(wan_bytes += mended->wan_bytes()) : void(outcome = mended.error());
   }).value();
   return outcome;
 }
 
-Status Mender::order(const BlockId& id, const Survey& survey, Pace pace) {
+Result<pb::StoreSent> Mender::order(const BlockId& id, const Survey& survey, Pace pace,
+                                    Redundancy redundancy) {
   const auto& ring = survey.roster->ring();
   std::vector<const Member*> menders;
-  for (const std::string& name : survey.covers.at(id).holders()) menders.push_back(survey.roster->find(name));
+  const Cover& cover = survey.covers.at(id);
+  for (const std::string& name : cover.holders()) menders.push_back(survey.roster->find(name));
   if (!ring.empty()) menders.push_back(ring[checksum(id.digest) % ring.size()]);
   menders.push_back(&peers_.self());
 
   pb::StoreMend request;
   *request.mutable_block() = to_message(id);
   request.set_throttled(pace == Pace::throttled);
-  Status outcome;
+  if (redundancy == Redundancy::two_copies) {
+    request.set_only_copies(true);
+    request.set_has_home(cover.has_home());
+    for (const std::string& name : cover.holders()) request.add_holders(name);
+  }
+  Result<pb::StoreSent> reply = pb::StoreSent();
   for (const Member* mender : menders) {
     if (peers_.is_silent(*mender)) continue;
-    const auto reply = peers_.call_while_heard<pb::StoreDone>(*mender, request, kMendPatience);
-    if (reply) return {};
-    outcome = reply.error();
-    if (reply.error().code != Code::unavailable) break;
+    reply = peers_.call_while_heard<pb::StoreSent>(*mender, request, kMendPatience);
+    if (reply || reply.error().code != Code::unavailable) break;
   }
-  return outcome;
+  return reply;
 }
 
-Seconds Mender::mend(const BlockId& id, Purpose purpose) {
-  Placement held = fetcher_.locate(id, Fetcher::Until::all_answer).placement;
+Placement Mender::find_pieces(const pb::StoreMend& request) {
+  if (request.holders().empty())
+    return fetcher_.locate(from_message(request.block()), Fetcher::Until::all_answer).placement;
+  Placement held;
+  for (const std::string& holder : request.holders()) held.copies[holder] = {.home = request.has_home()};
+  return held;
+}
+
+pb::StoreSent Mender::mend(const pb::StoreMend& request) {
+  const BlockId id = from_message(request.block());
+  const Purpose purpose = request.only_copies() ? Purpose::copies
+                          : request.throttled() ? Purpose::repair
+                                                : Purpose::put;
+  Placement held = find_pieces(request);
   const auto roster = peers_.roster();
   const Cover cover(held, *roster);
   if (!cover.needs_repair(*roster, purpose)) return {};
   const bool can_wait = 2 * cover.tolerance() > roster->wanted_tolerance();
   const LoadedPiece copy = fetcher_.fetch(id, held).value();
   // Reading may have shown pieces to be damaged.
-  held = fetcher_.locate(id, Fetcher::Until::all_answer).placement;
+  held = find_pieces(request);
   const auto spread =
       spreader_.spread({id, copy.bytes, copy.piece.label.checksum, {}, std::move(held), {}, purpose});
   const Bytes moved = spread->sent + copy.bytes.size();
   probe("store.block_repaired");
-  return (can_wait ? upkeep_.slowdown() : 1) * Seconds(double(moved) / kThrottledBytesPerSecond);
+  if (request.throttled())
+    sleep_for((can_wait ? upkeep_.slowdown() : 1) * Seconds(double(moved) / kThrottledBytesPerSecond));
+  pb::StoreSent sent;
+  sent.set_wan_bytes(spread->receipt.wan_bytes);
+  return sent;
 }
 
 }  // namespace farsolve::store

@@ -7,7 +7,7 @@
 
 namespace farsolve::store {
 
-// Brings blocks back to full protection. Each is mended by a worker that holds it, so that the work
+// Gives blocks their redundancy back. Each is mended by a worker that holds it, so that the work
 // spreads over the cluster and the block itself need not travel first.
 class Mender {
  public:
@@ -16,13 +16,15 @@ class Mender {
 
   Mender(Rpc& rpc, Peers& peers, Fetcher& fetcher, Spreader& spreader, const UpkeepPace& upkeep);
 
-  // Tries all of `blocks`, which are in `survey`. Returns the last failure.
-  Status mend_all(const std::vector<BlockId>& blocks, const Survey& survey, Pace pace);
+  // Tries all of `blocks`, which are in `survey`, and adds what that sent between sites. Returns the last
+  // failure.
+  Status mend_all(const std::vector<BlockId>& blocks, const Survey& survey, Pace pace, Redundancy redundancy,
+                  Bytes& wan_bytes);
 
  private:
-  Status order(const BlockId& id, const Survey& survey, Pace pace);
-  // Returns how long throttled repair should rest after it.
-  Seconds mend(const BlockId& id, Purpose purpose);
+  Result<pb::StoreSent> order(const BlockId& id, const Survey& survey, Pace pace, Redundancy redundancy);
+  pb::StoreSent mend(const pb::StoreMend& request);
+  Placement find_pieces(const pb::StoreMend& request);
 
   Peers& peers_;
   Fetcher& fetcher_;

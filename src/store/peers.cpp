@@ -136,10 +136,12 @@ Seconds Peers::ping_patience() const {
   return std::min(kLeastPingPatience + 4 * usual_ping_, failure_timeout_);
 }
 
-void Peers::fail_once_silent(const Member& worker) {
-  do {
+void Peers::fail_once_silent(const Member& worker, Seconds grace) {
+  sleep_for(grace);
+  for (Seconds silence{}; silence <= grace;) {
     sleep_for(kRoundTrip);
-  } while (!has_fallen_silent(worker));
+    silence = has_fallen_silent(worker) ? silence + kRoundTrip : Seconds(0);
+  }
   throw Failure(error(Code::unavailable, "worker {} does not answer", worker.name));
 }
 

@@ -48,12 +48,20 @@ class Peers {
 
   // A call that may take long, but ends soon after the worker falls silent.
   template <class Reply, class Request>
-  Result<Reply> call_while_heard(const Member& worker, const Request& request, Seconds patience) {
+  Result<Reply> call_while_heard(const Member& worker, const Request& request, Seconds patience,
+                                 Buffer payload = {}, Seconds grace = {}) {
     Reply reply;
-    const Status outcome = race({[&] { reply = call<Reply>(worker, request, patience).value().message; },
-                                 [&] { fail_once_silent(worker); }});
+    const Status outcome =
+        race({[&] { reply = call<Reply>(worker, request, patience, payload).value().message; },
+              [&] { fail_once_silent(worker, grace); }});
     if (!outcome) return outcome.error();
     return reply;
+  }
+  // The same, but it sits out a pause.
+  template <class Reply, class Request>
+  Result<Reply> call_until_lost(const Member& worker, const Request& request, Seconds patience,
+                                Buffer payload = {}) {
+    return call_while_heard<Reply>(worker, request, patience, std::move(payload), failure_timeout_);
   }
 
   enum class Wait { unless_silent, for_failure_timeout };
@@ -90,7 +98,7 @@ class Peers {
   Seconds ping_patience() const;
   void note_heard(const std::string& name);
   void ping(const Member& worker);
-  void fail_once_silent(const Member& worker);
+  void fail_once_silent(const Member& worker, Seconds grace);
   // `call_one` returns true to stop waiting for the others.
   void call_each(const std::vector<Member>& workers, Wait wait,
                  const std::function<bool(const Member&, Seconds patience)>& call_one);

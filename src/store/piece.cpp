@@ -1,5 +1,7 @@
 #include "store/piece.hpp"
 
+#include "store/erasure.hpp"
+
 namespace farsolve::store {
 namespace {
 
@@ -48,6 +50,18 @@ Piece from_message(const pb::StorePiece& message) {
 }
 
 std::string describe(const BlockId& id) { return fmt::format("block {} of {}", id.index, id.bucket); }
+
+std::vector<LoadedPiece> fragments_of(const BlockId& id, const Buffer& block,
+                                      const std::vector<Shape>& shapes) {
+  if (shapes.empty()) return {};
+  std::vector<int> numbers;
+  for (const Shape shape : shapes) numbers.push_back(shape.number);
+  std::vector<LoadedPiece> pieces;
+  for (const Buffer& bytes : encode(block, shapes.front().needed, numbers))
+    pieces.push_back(
+        {{id, shapes[pieces.size()], {bytes.size(), checksum(bytes.view()), block.size()}}, bytes});
+  return pieces;
+}
 
 std::uint64_t checksum_of(const Buffer& bytes) {
   return pass_over(bytes, [](std::string_view view) { return checksum(view); });

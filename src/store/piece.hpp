@@ -44,6 +44,10 @@ Piece from_message(const pb::StorePiece& message);
 // For error messages.
 std::string describe(const BlockId& id);
 
+// All of one code. It takes long, and belongs on another thread.
+std::vector<LoadedPiece> fragments_of(const BlockId& id, const Buffer& block,
+                                      const std::vector<Shape>& shapes);
+
 // These leave the loop for all but small buffers.
 std::uint64_t checksum_of(const Buffer& bytes);
 Digest digest_of(const Buffer& bytes);

@@ -129,7 +129,8 @@ class Planner {
 
   // Completes whichever code costs least: one that workers already hold, or a new one.
   bool add_fragments() {
-    if (std::ssize(holders_) > tolerance_ + roster_.slack()) return true;
+    if (request_.purpose == Purpose::copies || std::ssize(holders_) > tolerance_ + roster_.slack())
+      return true;
     const Index width = std::min<Index>(std::ssize(usable_), kCodeWidth);
     const Index most_needed = width - tolerance_;
     if (most_needed < 1) return false;

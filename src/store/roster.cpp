@@ -66,6 +66,7 @@ Index Roster::wanted_tolerance() const {
 }
 
 Index Roster::tolerance_for(Purpose purpose) const {
+  if (purpose == Purpose::copies) return 0;
   return purpose == Purpose::put ? wanted_tolerance() : std::min(wanted_tolerance(), affordable_on(width()));
 }
 

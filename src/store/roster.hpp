@@ -10,8 +10,9 @@ namespace farsolve::store {
 // Fragments that come to more than this many times their block are a last resort.
 inline constexpr Index kMostExpansion = 5;
 
-// A put keeps the promise or fails. Repair comes as close to it as the live workers can afford.
-enum class Purpose { put, repair };
+// A put keeps the promise or fails. Repair comes as close to it as the live workers can afford. The whole
+// copies alone promise nothing.
+enum class Purpose { put, repair, copies };
 
 // The workers at one moment, and the protection that they call for.
 class Roster {

@@ -20,6 +20,9 @@ ShelfService::ShelfService(Rpc& rpc, Shelf& shelf) : rpc_(rpc), shelf_(shelf) {
       rpc.serve<pb::StoreWrite, pb::StoreWritten>([this](const pb::StoreWrite& request, Buffer bytes) {
         return With<pb::StoreWritten>{write(request, std::move(bytes))};
       }),
+      rpc.serve<pb::StoreWriteFragments, pb::StoreWritten>([this](const auto& request, Buffer bytes) {
+        return With<pb::StoreWritten>{write(request, bytes)};
+      }),
       rpc.serve<pb::StoreCut, pb::StoreDone>([this](const pb::StoreCut& request, Buffer) {
         return With<pb::StoreDone>{{}, cut(request)};
       }),
@@ -44,27 +47,57 @@ ShelfService::ShelfService(Rpc& rpc, Shelf& shelf) : rpc_(rpc), shelf_(shelf) {
 pb::StoreWritten ShelfService::write(const pb::StoreWrite& request, Buffer bytes) {
   demand(is_sound(request), "a piece is one of a block");
   pb::StoreWritten reply;
-  if (waiting_for_disk_ >= kMostWaitingForDisk) {
-    probe("store.too_busy_to_write");
-    reply.set_busy(true);
-    return reply;
-  }
+  reply.set_busy(is_busy());
+  if (reply.busy()) return reply;
   if (!request.neighbour().empty()) {
     const auto stretch = from_neighbour(request);
     reply.set_needs_bytes(!stretch);
     if (!stretch) return reply;
     bytes = stretch.value();
   }
-  const Bytes size = bytes.size();
+  check_and_write({{from_message(request.piece()), std::move(bytes)}});
+  return reply;
+}
+
+pb::StoreWritten ShelfService::write(const pb::StoreWriteFragments& request, const Buffer& bytes) {
+  std::vector<LoadedPiece> pieces;
+  for (Bytes offset = 0; const pb::StorePiece& piece : request.pieces()) {
+    demand(is_sound(piece) && piece.needed() > 0 && offset + piece.size() <= bytes.size() &&
+               pieces.size() < kMostFragmentsAtOnce,
+           "a few fragments come with their bytes");
+    pieces.push_back({from_message(piece), bytes.slice(offset, piece.size())});
+    offset += piece.size();
+  }
+  pb::StoreWritten reply;
+  reply.set_busy(is_busy());
+  if (!reply.busy()) check_and_write(pieces);
+  return reply;
+}
+
+bool ShelfService::is_busy() const {
+  if (waiting_for_disk_ < kMostWaitingForDisk) return false;
+  probe("store.too_busy_to_write");
+  return true;
+}
+
+// All are checked before any is written, so that they share one fsync.
+void ShelfService::check_and_write(const std::vector<LoadedPiece>& pieces) {
+  Bytes size = 0;
+  for (const LoadedPiece& loaded : pieces) size += loaded.bytes.size();
   waiting_for_disk_ += size;
   const std::shared_ptr<void> on_exit(nullptr, [this, size](void*) { waiting_for_disk_ -= size; });
-
-  const LoadedPiece loaded{from_message(request.piece()), std::move(bytes)};
-  if (!is_intact(loaded.piece.label, loaded.bytes)) {
+  for (const auto& [piece, bytes] : pieces) {
+    if (is_intact(piece.label, bytes)) continue;
     probe("store.damaged_in_transit");
-    throw Failure(
-        error(Code::unavailable, "a piece of {} was damaged on its way", describe(loaded.piece.block)));
+    throw Failure(error(Code::unavailable, "a piece of {} was damaged on its way", describe(piece.block)));
   }
+  if (pieces.size() == 1) return offer_and_write(pieces[0]);
+  for_each_index(std::ssize(pieces), kMostFragmentsAtOnce, [&](Index i) {
+    offer_and_write(pieces[i]);
+  }).value();
+}
+
+void ShelfService::offer_and_write(const LoadedPiece& loaded) {
   std::shared_ptr<void> on_offer;
   if (loaded.piece.shape.whole()) {
     const auto entry = arriving_.emplace(loaded.piece.block, loaded.bytes);
@@ -72,7 +105,6 @@ pb::StoreWritten ShelfService::write(const pb::StoreWrite& request, Buffer bytes
     arrived_.notify();
   }
   shelf_.write(loaded).value();
-  return reply;
 }
 
 Result<Buffer> ShelfService::from_neighbour(const pb::StoreWrite& request) {

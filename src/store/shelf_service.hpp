@@ -4,6 +4,8 @@
 
 namespace farsolve::store {
 
+inline constexpr int kMostFragmentsAtOnce = 64;
+
 // Serves this worker's shelf to the others.
 class ShelfService {
  public:
@@ -11,6 +13,10 @@ class ShelfService {
 
  private:
   pb::StoreWritten write(const pb::StoreWrite& request, Buffer bytes);
+  pb::StoreWritten write(const pb::StoreWriteFragments& request, const Buffer& bytes);
+  bool is_busy() const;
+  void check_and_write(const std::vector<LoadedPiece>& pieces);
+  void offer_and_write(const LoadedPiece& loaded);
   Result<Buffer> from_neighbour(const pb::StoreWrite& request);
   Buffer cut(const pb::StoreCut& request);
   With<pb::StorePiece> read(const pb::StoreRead& request);

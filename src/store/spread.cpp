@@ -178,8 +178,10 @@ class Delivery {
     }
     if (fragments.empty()) return;
     needed_ = fragments.front().shape.needed;
+    std::vector<Shape> shapes;
+    for (const Assignment& fragment : fragments) shapes.push_back(fragment.shape);
     std::vector<LoadedPiece> pieces;
-    offload(Lane::io, [&] { pieces = make_fragments(fragments); });
+    offload(Lane::io, [&] { pieces = fragments_of(block_.id, block_.bytes, shapes); });
     for (std::size_t i = 0; i < pieces.size(); ++i)
       start(*fragments[i].worker, std::move(pieces[i]), neighbour_of(fragments[i], assignments));
   }
@@ -205,18 +207,6 @@ class Delivery {
       return other.shape.whole() && other.worker->site == fragment.worker->site;
     });
     return copy == assignments.end() ? Address() : copy->worker->address;
-  }
-
-  std::vector<LoadedPiece> make_fragments(const std::vector<Assignment>& assignments) const {
-    const int needed = assignments.front().shape.needed;
-    std::vector<int> numbers;
-    for (const Assignment& assignment : assignments) numbers.push_back(assignment.shape.number);
-    std::vector<LoadedPiece> pieces;
-    for (const Buffer& bytes : encode(block_.bytes, needed, numbers)) {
-      const Label label{bytes.size(), checksum(bytes.view()), block_.bytes.size()};
-      pieces.push_back({{block_.id, assignments[pieces.size()].shape, label}, bytes});
-    }
-    return pieces;
   }
 
   void start(const Member& worker, LoadedPiece loaded, const Address& neighbour = {}) {
@@ -299,7 +289,9 @@ Result<Spreader::Outcome> Spreader::spread(Consignment consignment) {
   const auto roster = peers_.roster();
   const Bytes size = consignment.bytes.size();
   const double expansion = std::max(kExpansion, parity_ratio(size, *roster, consignment.purpose));
-  const Bytes memory = Bytes(expansion * double(size)) + kMemoryPerCall * roster->width();
+  const Bytes memory = consignment.purpose == Purpose::copies
+                           ? size + 2 * kMemoryPerCall
+                           : Bytes(expansion * double(size)) + kMemoryPerCall * roster->width();
   struct Underway {
     Semaphore::Permit permit;
     std::optional<Delivery> delivery;

@@ -5,6 +5,7 @@
 
 #include "core/probe.hpp"
 #include "store/eraser.hpp"
+#include "store/parity_sender.hpp"
 #include "store/plan.hpp"
 #include "store/scrub.hpp"
 #include "store/shelf_service.hpp"
@@ -24,7 +25,8 @@ std::vector<Holding> holdings(const Survey& found) {
     for (const auto& [id, cover] : found.covers) {
       if (!cover.is_readable()) continue;
       result.push_back({id, cover.holders(), cover.is_protected(*found.roster), cover.wan_bytes(),
-                        std::max<Index>(0, cover.tolerance()), cover.block_size()});
+                        std::max<Index>(0, cover.tolerance()), cover.block_size(),
+                        cover.has_its_copies(*found.roster)});
     }
   });
   return result;
@@ -41,9 +43,13 @@ Status check_heard(const std::set<std::string>& answered, const Roster& roster,
   return error(Code::unavailable, "only {} of the {} live workers answer; try again", answers, live);
 }
 
+Purpose purpose_of(Redundancy redundancy) {
+  return redundancy == Redundancy::full ? Purpose::put : Purpose::copies;
+}
+
 // Of blocks 0, 1, ... with these digests. Fails if one cannot be read.
 Result<std::vector<BlockId>> unprotected(const Survey& found, const std::string& bucket,
-                                         const std::vector<Digest>& digests) {
+                                         const std::vector<Digest>& digests, Redundancy redundancy) {
   std::vector<BlockId> blocks;
   for (Index i = 0; i < std::ssize(digests); ++i) {
     const BlockId id{bucket, i, digests[i]};
@@ -54,7 +60,7 @@ Result<std::vector<BlockId>> unprotected(const Survey& found, const std::string&
       }
       return error(Code::unavailable, "too few of the workers that hold {} answer", describe(id));
     }
-    if (!cover->second.is_protected(*found.roster)) blocks.push_back(id);
+    if (!cover->second.is_protected(*found.roster, purpose_of(redundancy))) blocks.push_back(id);
   }
   return blocks;
 }
@@ -80,6 +86,7 @@ struct Store::Parts {
   // From open() on.
   std::optional<ShelfService> service;
   std::optional<Mender> mender;
+  std::optional<ParitySender> parity_sender;
   // From maintain() on.
   AskRetention retention;
   std::optional<Collector> collector;
@@ -97,6 +104,7 @@ Status Store::open() {
   if (const Status opened = parts.shelf.open(); !opened) return opened;
   parts.service.emplace(parts.rpc, parts.shelf);
   parts.mender.emplace(parts.rpc, parts.peers, parts.fetcher, parts.spreader, parts.pace);
+  parts.parity_sender.emplace(parts.rpc, parts.peers, parts.shelf);
   return {};
 }
 
@@ -115,14 +123,17 @@ Status Store::for_whole_cluster(const std::function<void()>& body) {
 }
 
 Result<Receipt> Store::put(const BlockId& id, Buffer bytes, const std::string& home_site,
-                           const std::string& home_worker) {
+                           const std::string& home_worker, Redundancy redundancy) {
   if (id.bucket.empty() || id.bucket.size() > kLongestBucketName || id.digest.size() != kDigestSize) {
     return error(Code::invalid, "a block needs a bucket's name and a SHA-256 digest");
   }
   parts_->eraser.revoke(id);
   const std::string home = home_site.empty() ? parts_->peers.self().site : home_site;
-  const auto outcome = parts_->spreader.spread(
-      {.id = id, .bytes = std::move(bytes), .home_site = home, .home_worker = home_worker});
+  const auto outcome = parts_->spreader.spread({.id = id,
+                                                .bytes = std::move(bytes),
+                                                .home_site = home,
+                                                .home_worker = home_worker,
+                                                .purpose = purpose_of(redundancy)});
   if (!outcome) return outcome.error();
   return outcome->receipt;
 }
@@ -147,13 +158,15 @@ bool Store::has_piece_of(const std::string& bucket, Index index) const {
   return next && next->index == index;
 }
 
-Result<std::vector<Holding>> Store::inventory(const std::string& bucket) {
-  const Survey found = survey(parts_->peers, bucket, {.pin = true});
-  std::vector<Holding> listed = holdings(found);
-  const bool all_answered = found.answered.size() >= found.roster->live().size();
-  if (all_answered || std::ranges::all_of(listed, &Holding::protected_fully)) return listed;
-  // Of many workers, more can be pausing at any moment than a code has slack.
-  probe("store.inventory_waited_for_the_silent");
+Result<std::vector<Holding>> Store::inventory(const std::string& bucket, Redundancy expected) {
+  if (expected == Redundancy::full) {
+    const Survey found = survey(parts_->peers, bucket, {.pin = true});
+    std::vector<Holding> listed = holdings(found);
+    const bool all_answered = found.answered.size() >= found.roster->live().size();
+    if (all_answered || std::ranges::all_of(listed, &Holding::protected_fully)) return listed;
+    // Of many workers, more can be pausing at any moment than a code has slack.
+    probe("store.inventory_waited_for_the_silent");
+  }
   return holdings(survey(parts_->peers, bucket, {.wait = Peers::Wait::for_failure_timeout, .pin = true}));
 }
 
@@ -173,17 +186,30 @@ Result<std::vector<Holding>> Store::census(const std::string& bucket,
   return holdings(found);
 }
 
-Status Store::protect(const std::string& bucket, const std::vector<Digest>& digests) {
+Result<std::vector<Holding>> Store::protect(const std::string& bucket, const std::vector<Digest>& digests,
+                                            Redundancy redundancy, Bytes* wan_bytes) {
   require(parts_->mender.has_value(), "the store is open");
+  Bytes uncounted = 0;
+  Bytes& sent = wan_bytes ? *wan_bytes : uncounted;
   Status mended;
   for (int round = 0; round < kProtectRounds; ++round) {
     const Survey found =
         survey(parts_->peers, bucket, {.wait = Peers::Wait::for_failure_timeout, .pin = true});
-    const auto wanting = unprotected(found, bucket, digests);
+    const auto wanting = unprotected(found, bucket, digests, redundancy);
     if (!wanting) return wanting.error();
-    if (wanting->empty()) return {};
-    if (!mended && round > 1) return mended;
-    mended = parts_->mender->mend_all(wanting.value(), found, Mender::Pace::full_speed);
+    if (wanting->empty()) return holdings(found);
+    if (!mended && round > 1) return mended.error();
+    std::vector<BlockId> bare, damaged;
+    for (const BlockId& id : wanting.value()) {
+      const Cover& cover = found.covers.at(id);
+      (round == 0 && cover.has_its_copies(*found.roster) && !cover.has_fragments() ? bare : damaged)
+          .push_back(id);
+    }
+    side_by_side([&] { parts_->parity_sender->order(bare, found, sent); },
+                 [&] {
+                   mended =
+                       parts_->mender->mend_all(damaged, found, Mender::Pace::full_speed, redundancy, sent);
+                 });
   }
   return error(Code::unavailable, "workers kept failing while {} was being protected", bucket);
 }
@@ -334,11 +360,14 @@ Result<bool> Store::safe_to_remove(const std::string& name) {
   if (!is_conclusive(std::ssize(listing.answered), *roster)) return false;
   for (const std::string& bucket : listing.buckets) {
     const auto retention = parts_->retention(bucket);
-    if (retention && retention.value() != Retention::keep) continue;
+    const bool only_copies = retention && retention.value() == Retention::keep_copies;
+    if (retention && retention.value() != Retention::keep && !only_copies) continue;
     const Survey found = survey(parts_->peers, bucket, {});
     if (!is_conclusive(std::ssize(found.answered), *found.roster)) return false;
     for (const auto& [id, cover] : found.covers) {
-      if (cover.is_readable() && !cover.is_protected(*found.roster)) return false;
+      if (cover.is_readable() &&
+          !cover.is_protected(*found.roster, only_copies ? Purpose::copies : Purpose::put))
+        return false;
     }
   }
   return true;

@@ -29,6 +29,11 @@ struct BlockId {
   auto operator<=>(const BlockId&) const = default;
 };
 
+enum class Redundancy {
+  two_copies,  // at two sites
+  full,        // and parity that outlives any minority of the workers, live or not
+};
+
 struct Receipt {
   std::vector<std::string> sites;  // that hold a whole copy
   Bytes wan_bytes = 0;
@@ -36,6 +41,8 @@ struct Receipt {
 };
 
 struct Holding {
+  bool has(Redundancy wanted) const { return wanted == Redundancy::full ? protected_fully : has_its_copies; }
+
   BlockId id;
   // The names of the workers with a whole copy, the home copy's first. Empty if only parity is left.
   std::vector<std::string> holders;
@@ -43,6 +50,7 @@ struct Holding {
   Bytes wan_bytes = 0;           // what its put() sent between sites
   Index tolerance = 0;           // any this many workers may be lost
   Bytes size = 0;                // known only if there are holders
+  bool has_its_copies = false;
 };
 
 // What one worker's disk holds.
@@ -64,10 +72,11 @@ struct Room {
 struct Protection {
   Index blocks = 0;  // that can be read
   Index under_protected = 0;
-  Index unreadable = 0;        // too few pieces answer, or none: lost, or out of reach
-  Index tolerance = 0;         // of the weakest block; the wanted one if none must exist
-  Index wanted_tolerance = 0;  // a minority of all the workers, up to the code's width
-  bool complete = false;       // every block has been looked at since the workers last changed
+  Index unreadable = 0;           // too few pieces answer, or none: lost, or out of reach
+  Index tolerance = 0;            // of the weakest block; the wanted one if none must exist
+  Index wanted_tolerance = 0;     // a minority of all the workers, up to the code's width
+  bool complete = false;          // every block has been looked at since the workers last changed
+  Index unacknowledged_jobs = 0;  // that may have started: their input is not among the blocks
 };
 
 // One worker's part of the store of immutable blocks, and its door to the rest. Calls wait in a fiber.
@@ -85,11 +94,10 @@ class Store {
   // protected in `body`, which runs again if the cluster turns out to be larger. It may throw Failure.
   Status for_whole_cluster(const std::function<void()>& body);
 
-  // Returns once whole copies at two sites, and parity that outlives any minority of the workers, live or
-  // not, are fsynced. `id.digest` is trusted. One copy goes to `home_site` if it can; empty means this one.
-  // Within that site it goes to `home_worker`, if there is such a one.
+  // Returns once that redundancy is fsynced. `id.digest` is trusted. One copy goes to `home_site` if it can;
+  // empty means this one. Within that site it goes to `home_worker`, if there is such a one.
   Result<Receipt> put(const BlockId& id, Buffer bytes, const std::string& home_site = {},
-                      const std::string& home_worker = {});
+                      const std::string& home_worker = {}, Redundancy redundancy = Redundancy::full);
   // Checked bytes, from this disk, else from `holders`, else from any copy, else from parity.
   Result<Buffer> get(const BlockId& id, const std::vector<std::string>& holders = {});
   // The same, faster, for work that can be done again: the scanner sees this disk's bytes before they are
@@ -100,16 +108,18 @@ class Store {
   // once it is put. Never waits.
   bool has_piece_of(const std::string& bucket, Index index) const;
   // What the workers that answer in time hold of a bucket, sorted. Lists the blocks that can be read.
-  // Silent workers get the whole failure timeout only if a block seems unprotected without them.
-  Result<std::vector<Holding>> inventory(const std::string& bucket);
+  // Silent workers get the whole failure timeout unless the blocks have parity to spare for them.
+  Result<std::vector<Holding>> inventory(const std::string& bucket, Redundancy expected = Redundancy::full);
   // The same, asking only the named workers, and giving each the whole failure timeout to answer.
   Result<std::vector<Holding>> inventory(const std::string& bucket, const std::vector<std::string>& workers);
   // The same, for when a missed block would be lost: fails unless all `witnesses`, and most live workers,
   // answer.
   Result<std::vector<Holding>> census(const std::string& bucket, const std::vector<std::string>& witnesses);
-  // Brings blocks 0, 1, ... with these digests back to full protection, at full speed. Fails with
-  // not_found if one is gone. Make the bucket's retention `keep` first, or it may be evicted again.
-  Status protect(const std::string& bucket, const std::vector<Digest>& digests);
+  // Gives blocks 0, 1, ... with these digests that redundancy, at full speed, and returns an inventory that
+  // shows it. Fails with not_found if one is gone. Keep the bucket first, or it may be evicted again. Adds
+  // what it sends between sites to `wan_bytes`, as it goes.
+  Result<std::vector<Holding>> protect(const std::string& bucket, const std::vector<Digest>& digests,
+                                       Redundancy redundancy = Redundancy::full, Bytes* wan_bytes = nullptr);
   // Best effort, for blocks that have been superseded.
   void erase(const BlockId& id);
 

@@ -113,37 +113,40 @@ void Warden::list_wards(const Roster& roster) {
 
 void Warden::inspect(const std::string& bucket, Ward& ward) {
   ward.due.reset();
-  if (const auto retention = retention_(bucket); retention && retention.value() != Retention::keep) {
+  const auto retention = retention_(bucket);
+  const bool only_copies = retention && retention.value() == Retention::keep_copies;
+  if (retention && retention.value() != Retention::keep && !only_copies) {
     ward = {};
     return assessor_.forget(bucket);
   }
   const Instant began = now();
   const Survey found = survey(peers_, bucket, {.wait = Peers::Wait::for_failure_timeout});
-  assessor_.note(bucket, found, began);
+  only_copies ? assessor_.forget(bucket) : assessor_.note(bucket, found, began);
   if (std::ssize(found.answered) < std::ssize(found.roster->live())) ward.due = now() + kAbsenceGrace;
-  std::vector<BlockId> overdue = review(found, ward);
+  std::vector<BlockId> overdue = review(found, ward, only_copies ? Purpose::copies : Purpose::repair);
   if (overdue.empty()) return;
 
   // The weakest first, and only so many that the next failure is soon taken into account.
   std::ranges::stable_sort(overdue, {}, [&](const BlockId& id) { return found.covers.at(id).tolerance(); });
   overdue.resize(std::min(overdue.size(), kRepairsPerWorker * found.roster->workers().size()));
-  if (!mender_.mend_all(overdue, found, Mender::Pace::throttled)) probe("store.repair_failed");
+  const Redundancy redundancy = only_copies ? Redundancy::two_copies : Redundancy::full;
+  if (Bytes sent = 0; !mender_.mend_all(overdue, found, Mender::Pace::throttled, redundancy, sent))
+    probe("store.repair_failed");
   for (const BlockId& id : overdue) ward.wants.at(id).tried_at = now();
   ward.due = now() + kTick;
 }
 
-std::vector<BlockId> Warden::review(const Survey& found, Ward& ward) {
+std::vector<BlockId> Warden::review(const Survey& found, Ward& ward, Purpose purpose) {
   const Seconds grace =
       std::ssize(found.answered) == std::ssize(found.roster->workers()) ? kPutGrace : kAbsenceGrace;
   std::map<BlockId, Want> earlier = std::exchange(ward.wants, {});
   std::vector<BlockId> overdue;
   for (const auto& [id, cover] : found.covers) {
-    if (!cover.is_readable() || !cover.needs_repair(*found.roster, Purpose::repair)) continue;
+    if (!cover.is_readable() || !cover.needs_repair(*found.roster, purpose)) continue;
     const Want want = ward.wants[id] = earlier.try_emplace(id, Want{now()}).first->second;
     Instant due = want.since + grace;
     // Slack may be out of reach for long, as when a disk is full.
-    const Seconds pause =
-        cover.is_protected(*found.roster, Purpose::repair) ? kMostBetweenPatrols : kRetryAfter;
+    const Seconds pause = cover.is_protected(*found.roster, purpose) ? kMostBetweenPatrols : kRetryAfter;
     if (want.tried_at) due = std::max(due, *want.tried_at + pause);
     if (due <= now()) overdue.push_back(id);
     ward.due = std::min(ward.due.value_or(due), due);

@@ -29,7 +29,7 @@ class Warden {
   void list_wards(const Roster& roster);
   void inspect(const std::string& bucket, Ward& ward);
   // Returns the blocks to repair now, and sets when the others will be due.
-  static std::vector<BlockId> review(const Survey& found, Ward& ward);
+  static std::vector<BlockId> review(const Survey& found, Ward& ward, Purpose purpose);
   pb::StoreProtection protection(const pb::StoreAskProtection& ask);
 
   Peers& peers_;

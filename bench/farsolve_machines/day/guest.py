@@ -83,8 +83,9 @@ class Guest:
         time.sleep(max(0, job.at_s - self._clock_s()))
         with suppress(SystemExit):  # then the commit fails too, and the job is reported as lost
             if share := self._share_to_send(job):
-                self._machine.ask("upload", "--id", job.id, "--n", job.n, "--example", job.example, "--seed",
-                                  job.seed, "--share", share, "--user", job.user)
+                self._machine.upload_and_stay(
+                    self._machine.folder / f"{job.id}.sent.npy", "upload", "--id", job.id, "--n", job.n,
+                    "--example", job.example, "--seed", job.seed, "--share", share, "--user", job.user)
         with self._sending:
             self._chair.send(job.id)
 

@@ -64,9 +64,12 @@ class Client:
                  "method": method, "precision": precision}
         return self._cluster.ask("GET", f"/v1/estimate?{urlencode(query)}", Deadline())
 
-    def upload(self, a_rows: Matrix, *, id: str, n: int, rows: range | slice,
+    def upload(self, a_rows: Matrix, *, id: str, n: int, rows: range | slice, stay: bool = False,
                timeout: float | None = None) -> None:
-        """Uploads any run of `rows` of an n x n matrix. Once all have been, one machine commits."""
+        """Uploads any run of `rows` of an n x n matrix. Once all have been, one machine commits.
+
+        With `stay` it returns only when the job is acknowledged, and sends again what is lost. If all
+        senders stay, a large job starts sooner, and the commit, made elsewhere, waits for their rows."""
         deadline = Deadline(timeout)
         if isinstance(rows, slice):
             rows = range(n)[rows]
@@ -77,7 +80,7 @@ class Client:
         with ExitStack() as open_files, ProgressBar(self._session.progress) as bar:
             with concerning(id, "It is safe to repeat the call."):
                 share = open_share(a_rows, n, rows, open_files)
-                Uploader(self._cluster, id, deadline, bar).upload_share(share, rows)
+                Uploader(self._cluster, id, deadline, bar).upload_share(share, rows, stay)
 
     def commit(self, id: str, b: Numbers, *, method: Method = "auto", precision: Precision = "auto",
                panel_width: int | None = None, transpose: bool = False, conjugate: bool = False,

@@ -209,7 +209,8 @@ def acknowledge(session: Session, id: str | None, system: System, options: Json,
         tidily = _dropped_if_bad(Job(session, id))
     with concerning(id, f"Repeat the call with id={id!r}, and it sends only what is missing."):
         with tidily, ProgressBar(session.progress) as bar:
-            queued = Uploader(session.cluster, id, deadline, bar).submit(system, options)
+            uploader = Uploader(session.cluster, id, deadline, bar)
+            queued = uploader.submit(system, options, lambda job: _show(Status.of(job), bar))
             if options["transpose"] and "transpose" not in queued:
                 raise InvalidInput("this cluster cannot solve transposed systems; upgrade it")
             return Job(session, queued["id"])

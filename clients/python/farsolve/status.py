@@ -84,6 +84,7 @@ class Status:
     label: str = ""
     transpose: bool = False
     conjugate: bool = False
+    acknowledged: bool = True  # a large job may start before it is
 
     @staticmethod
     def of(document: Json) -> "Status":

@@ -5,15 +5,15 @@ import itertools
 import json
 import time
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from urllib.parse import urlencode
 
 from .config import Endpoint
 from .connection import Request
 from .deadline import Deadline
-from .errors import IdTaken, InvalidInput, NoSpace, NoSuchJob, PartsLost, Unavailable
+from .errors import IdTaken, InvalidInput, JobCancelled, NoSpace, NoSuchJob, PartsLost, Unavailable
 from .failover import Failover, Json
 from .inputs import System
 from .parts import PIECE_HEADER_BYTES, Part, matrix_parts, rhs_parts
@@ -26,6 +26,9 @@ MAX_THREADS = 48
 BYTES_IN_FLIGHT = 256 << 20
 WAIT_FOR_SPACE_S = 2.0
 REDRAW_S = 0.5
+SHORTEST_PAUSE_S = 0.03
+SENDERS_POLL_S = 2.0
+PATIENCE_WITH_SENDERS_S = 60.0  # that have stayed: to close a gap, or to get on with it
 NUMBERS = "application/octet-stream"
 # Learning what is stored takes a call to every worker. Smaller shares ask only if they were begun before.
 MOST_SHARES_THAT_ASK = 32
@@ -46,37 +49,77 @@ class Uploader:
         self._stored: dict[tuple[str, int], set[str]] = defaultdict(set)
         self._digests: dict[tuple[str, int], str] = {}
 
-    def submit(self, system: System, options: Json) -> Json:
-        """Returns the job once it is acknowledged. `options` are the commit's, and may name matrix_of."""
+    def submit(self, system: System, options: Json, show: Callable[[Json], None]) -> Json:
+        """Returns the job once it is acknowledged. `options` are the commit's, and may name matrix_of.
+
+        `show` is given the job again and again, if it starts before that."""
         a, b, dtype = system.a, system.b, system.dtype
         shape = {"n": len(b), "rhs_count": b.size // len(b), "dtype": dtype.name,
                  "matrix_dtype": system.matrix_dtype.name}
         shape |= {key: options[key] for key in ("matrix_of", "label") if key in options}
+        rereadable = a.rereadable if a else True
         for _ in range(MAX_ROUNDS):
-            self._open(shape, a.rereadable if a else True)
+            self._open(shape, rereadable)
             self._learn_what_is_stored()
             parts = itertools.chain(rhs_parts(b, dtype, self._plan["rhs_part_bytes"]),
                                     matrix_parts(a, self._plan["rows_per_part"]) if a else ())
             try:
                 self._send(parts, b.size * dtype.itemsize + (_size_of(a) if a else 0))
                 assembled = {} if a or "matrix_of" in options else self._await_assembly()
-                return self._commit({**options, **assembled, "rhs_is_vector": b.ndim == 1})
+                document = {**options, **assembled, "rhs_is_vector": b.ndim == 1, "rereadable": rereadable}
+                return self._await_acknowledgement(self._commit(document), show)
             except (PartsLost, NoSuchJob) as problem:  # an idle upload expires
                 if isinstance(problem, NoSuchJob) and not a:
                     raise
                 trouble = str(problem)
         raise Unavailable(trouble)
 
-    def upload_share(self, share: Rows, rows: range) -> None:
+    def upload_share(self, share: Rows, rows: range, stay: bool) -> None:
+        if stay and not share.rereadable:
+            raise InvalidInput("to stay, it must be able to read the rows again: give an array or a function")
+        self._send_share(share, rows, stay)
+        if self._closed:
+            raise IdTaken(f"job {self._plan['job']['id']} takes no more rows")
+        requested_at_s = 0
+        while stay:
+            self._deadline.sleep(SENDERS_POLL_S)
+            with suppress(Unavailable):
+                job = self._cluster.ask("GET", f"{self._path}/acknowledgement", self._deadline)
+                self._refuse_if_cancelled(job)
+                stay = not job["acknowledged"]
+                if stay and job["parts_requested_at_s"] != requested_at_s:
+                    self._send_share(share, rows, stay)
+                    requested_at_s = job["parts_requested_at_s"]
+
+    def _send_share(self, share: Rows, rows: range, stay: bool) -> None:
         n = share.shape[1]
-        self._open({"n": n, "dtype": share.dtype.name}, rereadable=False)  # this call ends before the commit
+        self._open({"n": n, "dtype": share.dtype.name}, rereadable=stay)
         height = self._plan["rows_per_part"]
         first_whole = -(-rows.start // height)
         self._learn_what_is_stored(None if MOST_SHARES_THAT_ASK * len(rows) >= n else first_whole)
         if not self._closed:
             self._send(matrix_parts(share, height, rows.start), _size_of(share))
-        if self._closed:
-            raise IdTaken(f"job {self._plan['job']['id']} takes no more rows")
+
+    def _await_acknowledgement(self, job: Json, show: Callable[[Json], None]) -> Json:
+        """No outage is a reason to give up. An earlier release acknowledges at the commit."""
+        acknowledged, pause_s = job.get("acknowledged", True), SHORTEST_PAUSE_S
+        while not acknowledged:
+            self._refuse_if_cancelled(job)
+            if job.get("takes_parts"):
+                raise PartsLost(f"job {job['id']} has lost some of its input")
+            show(job)
+            if job["state"] not in ("queued", "running"):
+                self._deadline.sleep(pause_s)
+                pause_s = min(1.5 * pause_s, REDRAW_S)
+            with suppress(Unavailable):
+                job = self._cluster.ask("GET", f"{self._path}?wait_s={REDRAW_S}", self._deadline)
+            self._deadline.check()
+            acknowledged = job.get("acknowledged", False)
+        return job
+
+    def _refuse_if_cancelled(self, job: Json) -> None:
+        if job["state"] == "cancelled" and not job["acknowledged"]:
+            raise JobCancelled(f"job {self._plan['job']['id']} was cancelled before it was acknowledged")
 
     def _open(self, shape: Json, rereadable: bool) -> None:
         self._plan = self._ask_with_room("PUT", self._path, {**shape, "rereadable": rereadable})
@@ -95,6 +138,20 @@ class Uploader:
 
     def _await_assembly(self) -> Json:
         """What the commit is to say of the matrix that was uploaded."""
+        gaps, changed_at = "", 0.0
+        while True:
+            try:
+                return self._assemble()
+            except InvalidInput as problem:
+                if str(problem) != gaps:
+                    gaps, changed_at = str(problem), time.monotonic()
+                overdue = time.monotonic() - changed_at > PATIENCE_WITH_SENDERS_S
+                if overdue or not self._plan.get("rereadable"):
+                    raise
+            self._bar.show("waiting", 0, "for the senders of the rows that are missing")
+            self._deadline.sleep(2 * SENDERS_POLL_S)
+
+    def _assemble(self) -> Json:
         try:
             while (reply := self._ask_with_room("POST", f"{self._path}/assemble", {})).pop("parts_left"):
                 self._bar.show("assembling", 1, "the workers are putting the matrix together")

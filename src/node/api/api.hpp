@@ -56,6 +56,7 @@ class Api {
   HttpReply pieces(const HttpRequest&);
   HttpReply assemble(const HttpRequest&);
   HttpReply commit(const HttpRequest&);
+  HttpReply acknowledgement(const HttpRequest&);
   HttpReply status(const HttpRequest&);
   HttpReply cancel(const HttpRequest&);
   HttpReply erase(const HttpRequest&);

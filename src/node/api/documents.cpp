@@ -17,7 +17,7 @@ Json measure(bool known, double value) { return known ? Json(value) : Json(); }
 Json seconds_of(const pb::Timing& timing) {
   // The two times may come from different clocks.
   const auto between = [](double from, double to) { return from > 0 && to > from ? to - from : 0.0; };
-  return {{"upload", between(timing.created_at_s(), timing.acknowledged_at_s())},
+  return {{"upload", between(timing.created_at_s(), control::upload_ended_at_s(timing))},
           {"queued", between(timing.acknowledged_at_s(), timing.started_at_s())},
           {"solve", timing.solve_s()},
           {"load", timing.load_s()},
@@ -126,6 +126,9 @@ Json job_document(const JobView& view) {
           {"conjugate", job.options().conjugate()},
           {"state", state_of(view)},
           {"reason", job.reason()},
+          {"acknowledged", view.is_acknowledged()},
+          {"takes_parts", takes_parts(job)},
+          {"rereadable", job.rereadable()},
           {"pause", pause_of(view)},
           {"stalls", job.stalls()},
           {"phase", running ? progress.phase() : ""},
@@ -157,9 +160,16 @@ Json job_document(const JobView& view) {
           {"seconds", seconds_of(job.timing())},
           {"wan_rounds", job.traffic().wan_rounds()},
           {"wan_bytes",
-           {{"upload", job.traffic().upload_wan_bytes()}, {"solve", job.traffic().solve_wan_bytes()}}},
+           {{"upload", job.traffic().upload_wan_bytes() + job.parity_wan_bytes()},
+            {"solve", job.traffic().solve_wan_bytes()}}},
           {"attempts", attempts_of(job)},
           {"recoveries", recoveries_of(job)}};
+}
+
+Json acknowledgement_document(const JobView& view) {
+  return {{"state", state_of(view)},
+          {"acknowledged", view.is_acknowledged()},
+          {"parts_requested_at_s", view.job.parts_requested_at_s()}};
 }
 
 Json plan_document(const UploadPlan& plan, const Json& job) {
@@ -201,14 +211,18 @@ Json protection_document(const store::Protection& protection) {
                                  ? "still counting"
                                  : fmt::format("any {} workers may be lost (the aim is {})",
                                                protection.tolerance, protection.wanted_tolerance);
-  const auto summary = fmt::format("{} blocks, {} in repair, {} unreadable; {}", protection.blocks,
-                                   protection.under_protected, protection.unreadable, margin);
+  auto summary = fmt::format("{} blocks, {} in repair, {} unreadable; {}", protection.blocks,
+                             protection.under_protected, protection.unreadable, margin);
+  if (const Index jobs = protection.unacknowledged_jobs; jobs > 0)
+    summary += fmt::format("; that leaves out {} unacknowledged job{}, with only two copies so far", jobs,
+                           jobs == 1 ? "" : "s");
   return {{"summary", summary},
           {"blocks", protection.blocks},
           {"under_protected", protection.under_protected},
           {"unreadable", protection.unreadable},
           {"tolerance", protection.tolerance},
           {"wanted_tolerance", protection.wanted_tolerance},
+          {"unacknowledged_jobs", protection.unacknowledged_jobs},
           {"complete", protection.complete}};
 }
 

@@ -157,6 +157,10 @@ HttpReply Api::commit(const HttpRequest& request) {
   return reply_with(job_document({worker_.uploads().commit(submission).value()}, request.caller));
 }
 
+HttpReply Api::acknowledgement(const HttpRequest& request) {
+  return reply_with(acknowledgement_document({worker_.jobs().glance(managed_job(request)).value()}));
+}
+
 HttpReply Api::status(const HttpRequest& request) {
   const Seconds wait(std::min(kMaxWaitS, parse_number<double>("wait_s", parameter(request, "wait_s", "0"))));
   const Instant deadline = now() + wait;

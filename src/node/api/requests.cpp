@@ -94,6 +94,7 @@ Submission parse_submission(const std::string& job_id, const Json& document) {
                         .rhs_parts = parse_digests(document.at("rhs_parts"))};
   if (document.contains("matrix_parts")) submission.matrix_parts = parse_digests(document["matrix_parts"]);
   submission.user = document.value("user", "");
+  submission.rereadable = document.value("rereadable", false);
   submission.label = document.value("label", "");
   submission.options.set_transpose(document.value("transpose", false));
   submission.options.set_conjugate(document.value("conjugate", false));

@@ -54,6 +54,8 @@ bool keeps_quorum(const Names& stopping, const control::Quorum& quorum) {
 std::string objection_of_store(Index stopping, const store::Protection& protection) {
   if (!protection.complete) return "the store is still counting its blocks";
   if (protection.unreadable > 0) return fmt::format("{} blocks cannot be read", protection.unreadable);
+  if (stopping > 1 && protection.unacknowledged_jobs > 0)
+    return "a job that is not acknowledged yet can spare only 1 worker";
   // One worker of a tiny cluster must be able to restart, although nothing covers for it.
   if (stopping <= protection.tolerance || (stopping == 1 && protection.wanted_tolerance == 0)) return {};
   return fmt::format("some blocks can spare only {} workers", protection.tolerance);

@@ -46,13 +46,17 @@ Bytes most_running(const std::vector<Bytes>& sizes, Bytes memory) {
 
 }  // namespace
 
+Seconds lapse_after(const Settings& settings) {
+  return Seconds(std::max(10.0, settings.upload_expiry_s / 30));
+}
+
 Claims::Claims(control::JobTable& table, const Directory& directory, store::Store& store,
                const Settings& settings)
     : table_(table),
       directory_(directory),
       store_(store),
       max_lost_work_(settings.max_lost_work_s),
-      lapse_after_(std::max(10.0, settings.upload_expiry_s / 30)) {}
+      lapse_after_(node::lapse_after(settings)) {}
 
 pb::Job Claims::obtain(const pb::Job& job) {
   if (job.state() != pb::UPLOADING || holds_room(job.claim())) return job;
@@ -218,7 +222,11 @@ std::set<std::string> Claims::squatters(const std::string& id, const Line& line,
 Bytes Claims::disk_needed(const pb::Claim& own, const Line& line) const {
   std::vector<pb::Claim> others = line.acknowledged;
   Bytes to_store = own.matrix_size() + 2 * own.rhs_size();  // A, b and x
-  for (const pb::Claim& claim : line.acknowledged) to_store += claim.rhs_size();
+  for (const pb::Claim& claim : line.acknowledged) {
+    // Parity is half of what a matrix takes.
+    to_store +=
+        claim.rhs_size() + (claim.parity_deferred() ? (claim.matrix_size() + claim.shared_size()) / 2 : 0);
+  }
   for (const auto* uploads : {&line.granted, &line.waiting_ahead}) {
     for (const Upload& upload : *uploads) {
       to_store += upload.claim.matrix_size() + 2 * upload.claim.rhs_size();

@@ -12,6 +12,9 @@
 
 namespace farsolve::node {
 
+// How long a sender may do nothing before it is taken to have gone.
+Seconds lapse_after(const Settings& settings);
+
 // Gives out disk space to uploads, whole and one after another, so that they cannot each take a share and
 // then wait for the rest. Users take turns. Calls wait in a fiber, and throw Failure.
 //

@@ -32,8 +32,14 @@ struct Faults {
 // One look at every part.
 class Round {
  public:
-  Round(Rpc& rpc, const Directory& directory, store::Store& store, const UploadKey& upload)
-      : rpc_(rpc), directory_(directory), store_(store), upload_(upload), digests_(upload.parts.count()) {}
+  Round(Rpc& rpc, const Directory& directory, store::Store& store, const UploadKey& upload,
+        store::Redundancy expected)
+      : rpc_(rpc),
+        directory_(directory),
+        store_(store),
+        upload_(upload),
+        expected_(expected),
+        digests_(upload.parts.count()) {}
 
   // Returns how many parts the workers were still assembling by themselves. If none, the pieces that are left
   // will stay where they are. A worker that is down is not waited for: its pieces have backups.
@@ -56,7 +62,7 @@ class Round {
 
   // Returns how many parts it did not get to.
   Index examine_parts(Instant deadline) {
-    stored_ = stored_versions(store_, upload_.job_id, upload_.parts);
+    stored_ = stored_versions(store_, upload_.job_id, upload_.parts, expected_);
     std::vector<Index> doubtful;
     for (Index part = 0; part < upload_.parts.count(); ++part) {
       if (holders_.contains(part) || stored_[part].size() > 1) {
@@ -82,7 +88,7 @@ class Round {
   // them.
   bool gaps_are_out_of_date() const {
     if (gaps_.parts.empty()) return false;
-    const auto stored = stored_versions(store_, upload_.job_id, upload_.parts);
+    const auto stored = stored_versions(store_, upload_.job_id, upload_.parts, expected_);
     return std::ranges::any_of(gaps_.parts,
                                [&](Index part) { return stored[part].size() > stored_[part].size(); });
   }
@@ -154,6 +160,7 @@ class Round {
   const Directory& directory_;
   store::Store& store_;
   const UploadKey& upload_;
+  const store::Redundancy expected_;
   std::map<Index, std::multimap<Index, std::string>> holders_;  // of each part, by how much they have of it
   std::vector<std::vector<store::Holding>> stored_;
   std::vector<Digest> digests_;
@@ -167,7 +174,8 @@ Completion complete_matrix(Rpc& rpc, const Directory& directory, store::Store& s
                            const MatrixParts& parts, Instant deadline) {
   const UploadKey key{upload.id(), parts};
   for (;;) {
-    Round round(rpc, directory, store, key);
+    Round round(rpc, directory, store, key,
+                upload.rereadable() ? store::Redundancy::two_copies : store::Redundancy::full);
     Index parts_left = upload.sent_in_pieces() ? round.find_leftovers() : 0;
     if (parts_left == 0) {
       parts_left = round.examine_parts(deadline);

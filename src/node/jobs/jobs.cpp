@@ -27,7 +27,7 @@ JobView paused(pb::Job job, const Error& outage) {
 }
 
 void explain(JobView& view, const solve::Outlook& outlook) {
-  if (view.is_paused()) return;
+  if (view.paused || control::is_paused(view.job)) return;
   if (view.job.state() == pb::QUEUED) {
     view.job.set_reason(outlook.reason.empty() ? "Next to start." : outlook.reason);
     view.estimated_start = outlook.start;
@@ -63,6 +63,12 @@ Result<JobView> Jobs::status(const std::string& id, Seconds wait) {
   });
 }
 
+Result<pb::Job> Jobs::glance(const std::string& id) {
+  const auto hint = table_.peek(id);
+  if (hint && !control::is_acknowledged(hint.value()) && !has_ended(hint->state())) return hint;
+  return capture([&] { return shown(confirmed(id).value()); });
+}
+
 Result<pb::Job> Jobs::confirmed(const std::string& id) {
   return doubting_absence([&] { return table_.get(id); });
 }
@@ -84,6 +90,9 @@ Result<pb::Job> Jobs::await_ending(pb::Job job, Seconds wait) {
     if (!hint) continue;
     // An ending is final, and this one came after the call began, so it needs no confirmation.
     if (has_ended(hint->state())) return hint;
+    if (job.has_provisional() &&
+        (!hint->has_provisional() || hint->takes_parts_again() > job.takes_parts_again()))
+      break;
     job = hint.value();
   }
   return confirmed(job.id());

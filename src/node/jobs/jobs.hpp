@@ -7,6 +7,7 @@
 
 #include "control/job_table.hpp"
 #include "control/membership.hpp"
+#include "control/provisional.hpp"
 #include "node/jobs/records.hpp"
 #include "solve/gauge.hpp"
 #include "solve/schedule.hpp"
@@ -16,7 +17,11 @@ namespace farsolve::node {
 
 // A job as a client may see it.
 struct JobView {
-  bool is_paused() const { return paused || control::is_paused(job); }
+  bool is_paused() const { return paused || (control::is_paused(job) && !control::waits_for_parity(job)); }
+  // Without a quorum it was not put on record to be shown.
+  bool is_acknowledged() const {
+    return control::is_acknowledged(job) && (!paused || job.recorded_state() != pb::UPLOADING);
+  }
 
   pb::Job job;
   bool paused = false;  // there is no quorum, and `job` is the last that is known of it
@@ -36,8 +41,11 @@ class Jobs {
   Jobs(control::JobTable& table, control::Membership& members, store::Store& store, Records& records,
        UnfinishedJobs& unfinished, solve::Gauge& gauge, const Settings& settings);
 
-  // Answers after `wait`, or as soon as the job has ended.
+  // Answers after `wait`, or as soon as the job has ended, is no longer provisional, or needs its sender.
   Result<JobView> status(const std::string& id, Seconds wait = {});
+  // For the many senders who ask again and again. It is a hint, unless it says that the job is acknowledged
+  // or has ended.
+  Result<pb::Job> glance(const std::string& id);
   // Without a quorum it has only the unfinished jobs, and `wanted` is shown them as shared with nobody.
   Result<std::vector<JobView>> list(const std::function<bool(const pb::Job&)>& wanted);
   // A job that has ended stays as it is.

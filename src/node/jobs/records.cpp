@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "control/provisional.hpp"
 #include "core/buckets.hpp"
 #include "core/data_format.hpp"
 #include "core/outside.hpp"
@@ -41,6 +42,8 @@ pb::Job record_of(pb::Job job) {
     job.mutable_traffic()->clear_wan_rounds();
     job.mutable_traffic()->clear_solve_wan_bytes();
   }
+  // Once an outcome is on record, nothing is left for an acknowledgement to promise.
+  if (control::awaits_acknowledgement(job)) job.clear_provisional();
   job.set_recorded_state(job.state());
   return job;
 }
@@ -81,7 +84,7 @@ Records::Records(Runtime& runtime, control::Membership& members, control::Accoun
 
 Status Records::secure(const pb::Job& job) {
   const pb::JobState state = job.state() == pb::RUNNING ? pb::QUEUED : job.state();
-  if (job.recorded_state() == state) return {};
+  if (job.recorded_state() == state || (state == pb::QUEUED && job.has_provisional())) return {};
   unfinished_.announce(job);
   const std::string bytes = stamped(record_of(job).SerializeAsString());
   const store::BlockId block{bucket_name(kKind, job.id()), stage_of(state), sha256(bytes)};

@@ -26,7 +26,8 @@ std::optional<store::BlockId> record_on_file(const pb::Job& job);
 // Copies of the jobs in the store, from which the job table can be rebuilt when the voters are lost.
 //
 // No client is told of an acknowledgement, an ending or a deletion before it is on record. A record is
-// written only after the job table has decided, so the loser of a race for an id never leaves one.
+// written only after the job table has decided, so the loser of a race for an id never leaves one. Nor does
+// a provisional job before it ends, since its id may yet be bound to other data.
 class Records {
  public:
   Records(Runtime& runtime, control::Membership& members, control::Accounts& accounts,
@@ -34,6 +35,8 @@ class Records {
 
   // Returns once a client may see `job`.
   Status secure(const pb::Job& job);
+  // Tells the workers of a job that needs no record yet.
+  void announce(const pb::Job& job) { unfinished_.announce(job); }
   // Secures the jobs that no client has asked about.
   Status secure_all();
 

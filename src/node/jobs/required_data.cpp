@@ -29,7 +29,7 @@ std::vector<pb::StoreRequired> required_by(const pb::Job& job) {
   if (const auto record = record_on_file(job))
     required.push_back(blocks_of(record->bucket, record->index, 1));
   if (job.state() == pb::SOLVED) required.push_back(blocks_of(job.result()));
-  if (control::has_ended(job.state())) return required;
+  if (control::has_ended(job.state()) || job.has_provisional()) return required;
   const pb::StoredMatrix& matrix = job.matrix();
   required.push_back(blocks_of(matrix.bucket(), 0, MatrixParts{job.n(), matrix.dtype()}.count()));
   *required.back().mutable_manifest() = matrix.manifest();
@@ -56,7 +56,9 @@ store::Protection RequiredData::protection(Reading reading) {
   }
   std::vector<pb::StoreRequired> all;
   for (const auto& [bucket, required] : by_bucket) all.push_back(*required);
-  return store_.protection(all);
+  store::Protection protection = store_.protection(all);
+  protection.unacknowledged_jobs = std::ssize(provisional_);
+  return protection;
 }
 
 void RequiredData::read_changes(Reading reading) {
@@ -64,12 +66,14 @@ void RequiredData::read_changes(Reading reading) {
   members_.quorum().check().value();
   // A rebuilt etcd counts its revisions afresh.
   if (std::exchange(lineage_, members_.lineage()) != members_.lineage())
-    by_job_.clear(), complete_to_ = table_size_ = 0, recent_until_ = now();
+    by_job_.clear(), provisional_.clear(), complete_to_ = table_size_ = 0, recent_until_ = now();
   if (reading == Reading::recent && now() < recent_until_) return;
   Index created = 0;
   const auto take = [&](const control::JobChanges& page) {
     for (const pb::Job& job : page.jobs) {
       if ((by_job_[job.id()] = required_by(job)).empty()) by_job_.erase(job.id());
+      provisional_.erase(job.id());
+      if (job.has_provisional() && !control::has_ended(job.state())) provisional_.insert(job.id());
     }
     created += page.created;
   };

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -31,6 +32,7 @@ class RequiredData {
   store::Store& store_;
   std::string lineage_;
   std::map<std::string, std::vector<pb::StoreRequired>> by_job_;
+  std::set<std::string> provisional_;  // and unfinished
   control::Revision complete_to_ = 0;
   Index table_size_ = 0;
   Instant recent_until_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "control/provisional.hpp"
 #include "core/job_id.hpp"
 #include "core/outside.hpp"
 #include "core/parts.hpp"
@@ -16,7 +17,12 @@ bool has_digest(const auto& digests, const store::BlockId& block) {
   return is_below(block.index, std::ssize(digests)) && digests[block.index] == block.digest;
 }
 
-// To a worker that is cut off, or whose peers are mostly down, every input seems to be missing.
+bool needs_input(const pb::Job& job) {
+  return !control::has_ended(job.state()) || control::awaits_acknowledgement(job);
+}
+
+}  // namespace
+
 bool hears_most_workers(store::Store& store, const Directory& directory, const pb::Job& job) {
   std::vector<std::string> live;
   for (const Member& worker : directory.workers()) {
@@ -25,10 +31,8 @@ bool hears_most_workers(store::Store& store, const Directory& directory, const p
   return 2 * live.size() > directory.workers().size() && store.census(job.rhs().bucket(), live);
 }
 
-}  // namespace
-
 bool takes_parts(const pb::Job& job) {
-  return job.state() == pb::UPLOADING || (job.takes_parts_again() && !control::has_ended(job.state()));
+  return job.state() == pb::UPLOADING || (job.takes_parts_again() && needs_input(job));
 }
 
 std::string bucket_for(const pb::Job& job, const std::string& kind) {
@@ -38,10 +42,10 @@ std::string bucket_for(const pb::Job& job, const std::string& kind) {
 
 pb::Job reopen_if_input_is_missing(control::JobTable& table, store::Store& store, const Directory& directory,
                                    const pb::Job& job) {
-  if (takes_parts(job) || control::has_ended(job.state())) return job;
+  if (takes_parts(job) || !needs_input(job)) return job;
   if (!solve::find_missing_input(store, job).any() || !hears_most_workers(store, directory, job)) return job;
   const auto reopen = [](pb::Job& latest) -> Status {
-    if (!control::has_ended(latest.state())) latest.set_takes_parts_again(true);
+    if (needs_input(latest)) control::request_parts(latest);
     return {};
   };
   return table.update(job.id(), reopen).value();
@@ -58,10 +62,11 @@ bool may_be_input_of(store::Store& store, const pb::Job& job, const store::Block
 
 pb::Job rescue(control::JobTable& table, store::Store& store, const Directory& directory, const pb::Job& job,
                const Submission& submission) {
-  secure_again(store, directory, submission, job.matrix()).value();
+  const auto redundancy = job.has_provisional() ? store::Redundancy::two_copies : store::Redundancy::full;
+  secure_again(store, directory, job, submission.matrix_parts, redundancy).value();
   probe("node.input_sent_again");
-  const auto close = [](pb::Job& latest) -> Status {
-    if (control::has_ended(latest.state())) return {};
+  const auto close = [&](pb::Job& latest) -> Status {
+    if (!needs_input(latest) || latest.input_digest() != job.input_digest()) return {};
     latest.clear_takes_parts_again();
     if (control::is_paused(latest) && latest.pause().cause() == pb::Pause::MISSING_INPUT)
       control::resume(latest);

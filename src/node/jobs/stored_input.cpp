@@ -29,6 +29,7 @@ struct Array {
   std::vector<Bytes> sizes;
   std::vector<Digest> digests;
   bool shared = false;  // it belongs to another job
+  store::Redundancy redundancy = store::Redundancy::full;
 
   bool names(const store::Holding& holding) const {
     return may_be_part(holding, sizes) && holding.id.digest == digests[holding.id.index];
@@ -45,8 +46,13 @@ Array array_of(const std::string& name, const pb::Blob& blob, bool shared) {
 
 class InputCheck {
  public:
-  InputCheck(store::Store& store, const Directory& directory, const Submission& submission)
-      : store_(store), submission_(submission), parts_(submission.shape.parts()) {
+  InputCheck(store::Store& store, const Directory& directory, const Submission& submission,
+             store::Redundancy of_matrix, Bytes* wan_bytes = nullptr)
+      : store_(store),
+        submission_(submission),
+        parts_(submission.shape.parts()),
+        of_matrix_(of_matrix),
+        wan_bytes_(wan_bytes) {
     for (const Member& worker : directory.workers()) {
       site_of_[worker.name] = worker.site;
       if (!worker.live) down_.push_back(worker.name);
@@ -54,8 +60,12 @@ class InputCheck {
   }
 
   void secure_own_matrix() {
-    const Array a{"A", bucket_name("matrix", submission_.job_id), sizes_of(parts_),
-                  *submission_.matrix_parts};
+    const Array a{"A",
+                  bucket_name("matrix", submission_.job_id),
+                  sizes_of(parts_),
+                  *submission_.matrix_parts,
+                  false,
+                  of_matrix_};
     input_.matrix.set_bucket(a.bucket);
     input_.matrix.set_dtype(parts_.dtype);
     input_.matrix.set_rows_per_part(parts_.rows_per_part());
@@ -68,11 +78,14 @@ class InputCheck {
   }
 
   void secure_shared_matrix(const pb::StoredMatrix& shared) {
-    for (const std::string& bucket : {shared.bucket(), shared.manifest().bucket()}) store_.reconsider(bucket);
     shared_bucket_ = shared.bucket();
-    secure(array_of("the manifest", shared.manifest(), true));
-    const Buffer manifest = store_.get_blob(shared.manifest()).value();
-    secure({"A", shared.bucket(), sizes_of({parts_.n, shared.dtype()}), digests_in(manifest.view()), true});
+    const auto secure_parts = [&] {
+      const auto manifest = store_.get_blob(shared.manifest());
+      if (!manifest && manifest.error().code == Code::not_found) throw Failure(why_unreadable());
+      secure({"A", shared.bucket(), sizes_of({parts_.n, shared.dtype()}), digests_in(manifest->view()), true,
+              of_matrix_});
+    };
+    side_by_side([&] { secure(array_of("the manifest", shared.manifest(), true)); }, secure_parts);
     input_.matrix = shared;
   }
 
@@ -82,7 +95,8 @@ class InputCheck {
                               ? Buffer::copy_of(manifest_bytes(*submission_.matrix_parts))
                               : store_.get_blob(listing);
     const auto secure_all = [&] {
-      secure({"A", stored.bucket(), sizes_of({parts_.n, stored.dtype()}), digests_in(manifest->view())});
+      secure({"A", stored.bucket(), sizes_of({parts_.n, stored.dtype()}), digests_in(manifest->view()), false,
+              of_matrix_});
       store_.put_blob(listing.bucket(), manifest.value()).value();
     };
     const Status secured = capture(secure_all);
@@ -104,14 +118,17 @@ class InputCheck {
 
  private:
   void secure(const Array& array) {
-    std::vector<store::Holding> holdings = store_.inventory(array.bucket).value();
+    // An inventory need not wait for a pausing worker, but only parity can make up for one.
+    const bool has_parity = of_matrix_ == store::Redundancy::full && !wan_bytes_;
+    std::vector<store::Holding> holdings;
+    if (has_parity) holdings = store_.inventory(array.bucket).value();
     if (!unprotected(array, holdings).empty()) {
       // A worker has failed since the parts arrived, or they have been only a cache for a while.
-      probe("node.input_protected_again");
-      const Status mended = store_.protect(array.bucket, array.digests);
+      if (has_parity) probe("node.input_protected_again");
+      const auto mended = store_.protect(array.bucket, array.digests, array.redundancy, wan_bytes_);
       if (!mended && mended.error().code != Code::not_found) throw Failure(mended.error());
       if (!mended && array.shared) throw Failure(why_unreadable());
-      holdings = store_.inventory(array.bucket).value();
+      holdings = mended ? mended.value() : store_.inventory(array.bucket, array.redundancy).value();
     }
     if (const auto wanting = unprotected(array, holdings); !wanting.empty()) {
       throw Failure(error(array.shared ? Code::unavailable : Code::corrupt,
@@ -123,7 +140,7 @@ class InputCheck {
   static std::vector<Index> unprotected(const Array& array, const std::vector<store::Holding>& holdings) {
     std::vector<bool> safe(array.sizes.size());
     for (const store::Holding& holding : holdings) {
-      if (holding.protected_fully && array.names(holding)) safe[holding.id.index] = true;
+      if (holding.has(array.redundancy) && array.names(holding)) safe[holding.id.index] = true;
     }
     std::vector<Index> parts;
     for (Index p = 0; p < std::ssize(safe); ++p) {
@@ -137,6 +154,7 @@ class InputCheck {
       if (!array.shared) input_.strays.push_back(holding.id);
       return;
     }
+    input_.has_parity &= holding.protected_fully;
     if (!array.shared) input_.wan_bytes += holding.wan_bytes;
     for (const std::string& holder : holding.holders) {
       if (site_of_.contains(holder)) input_.sites.insert(site_of_.at(holder));
@@ -164,6 +182,8 @@ class InputCheck {
   store::Store& store_;
   const Submission& submission_;
   const MatrixParts parts_;
+  const store::Redundancy of_matrix_;
+  Bytes* const wan_bytes_;  // only if parity has been deferred
   std::map<std::string, std::string> site_of_;
   std::vector<std::string> down_;
   std::string shared_bucket_;
@@ -173,21 +193,25 @@ class InputCheck {
 }  // namespace
 
 std::vector<std::vector<store::Holding>> stored_versions(store::Store& store, const std::string& job_id,
-                                                         const MatrixParts& parts) {
+                                                         const MatrixParts& parts,
+                                                         store::Redundancy expected) {
   const std::vector<Bytes> sizes = sizes_of(parts);
   std::vector<std::vector<store::Holding>> versions(sizes.size());
-  for (store::Holding& holding : store.inventory(bucket_name("matrix", job_id)).value()) {
+  for (store::Holding& holding : store.inventory(bucket_name("matrix", job_id), expected).value()) {
     if (may_be_part(holding, sizes)) versions[holding.id.index].push_back(std::move(holding));
   }
   return versions;
 }
 
 Result<StoredInput> secure_input(store::Store& store, const Directory& directory,
-                                 const Submission& submission, const pb::StoredMatrix& shared) {
+                                 const Submission& submission, const pb::StoredMatrix& shared,
+                                 store::Redundancy redundancy) {
+  if (!submission.matrix_of.empty())
+    store.reconsider(shared.bucket()), store.reconsider(shared.manifest().bucket());
   StoredInput input;
   const Status secured = store.for_whole_cluster([&] {
     store.check_enough_live(submission.shape.parts().size(0)).value();
-    InputCheck check(store, directory, submission);
+    InputCheck check(store, directory, submission, redundancy);
     const auto secure_matrix = [&] {
       submission.matrix_of.empty() ? check.secure_own_matrix() : check.secure_shared_matrix(shared);
     };
@@ -198,11 +222,21 @@ Result<StoredInput> secure_input(store::Store& store, const Directory& directory
   return input;
 }
 
-Status secure_again(store::Store& store, const Directory& directory, const Submission& submission,
-                    const pb::StoredMatrix& stored) {
+Status secure_again(store::Store& store, const Directory& directory, const pb::Job& job,
+                    const std::optional<std::vector<Digest>>& matrix_parts, store::Redundancy redundancy,
+                    Bytes* wan_bytes) {
+  const Submission submission{.job_id = job.id(),
+                              .shape = shape_of(job),
+                              .matrix_parts = matrix_parts,
+                              .matrix_of = job.matrix_of().empty() ? job.id() : job.matrix_of(),
+                              .rhs_parts = {job.rhs().digests().begin(), job.rhs().digests().end()}};
   return store.for_whole_cluster([&] {
-    InputCheck check(store, directory, submission);
-    side_by_side([&] { check.secure_rhs(); }, [&] { check.secure_matrix_again(stored); });
+    InputCheck check(store, directory, submission, redundancy, wan_bytes);
+    const auto secure_matrix = [&] {
+      job.has_provisional() && !matrix_parts ? check.secure_shared_matrix(job.matrix())
+                                             : check.secure_matrix_again(job.matrix());
+    };
+    side_by_side([&] { check.secure_rhs(); }, secure_matrix);
   });
 }
 

@@ -21,6 +21,8 @@ struct Submission {
   std::vector<Digest> rhs_parts;
   std::string user = {};
   std::string label = {};  // if empty, the upload keeps its own
+  bool rereadable =
+      false;  // its client stays until the acknowledgement, so the commit need not wait for that
 };
 
 // Whether it agrees with itself.

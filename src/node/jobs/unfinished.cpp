@@ -25,7 +25,9 @@ UnfinishedJobs::UnfinishedJobs(Runtime& runtime, Rpc& rpc, const Directory& dire
 }
 
 void UnfinishedJobs::note(const pb::Job& job) {
-  if (control::has_ended(job.state())) {
+  const bool unbound =
+      job.state() == pb::UPLOADING && jobs_.contains(job.id()) && jobs_[job.id()].has_provisional();
+  if (control::has_ended(job.state()) || unbound) {
     jobs_.erase(job.id());
   } else if (job.state() != pb::UPLOADING) {
     (jobs_[job.id()] = job).clear_shared_with();  // an unshare would not reach this memory

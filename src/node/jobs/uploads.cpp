@@ -1,14 +1,17 @@
 #include "node/jobs/uploads.hpp"
 
+#include "control/provisional.hpp"
 #include "control/quota.hpp"
 #include "core/buckets.hpp"
 #include "core/job_id.hpp"
 #include "core/label.hpp"
 #include "core/parts.hpp"
 #include "core/probe.hpp"
+#include "node/jobs/acknowledger.hpp"
 #include "node/jobs/admission.hpp"
 #include "node/jobs/homes.hpp"
 #include "node/jobs/stored_input.hpp"
+#include "solve/ladder.hpp"
 
 namespace farsolve::node {
 namespace {
@@ -21,7 +24,9 @@ constexpr Bytes kLeastPartSize = 64 * kKiB;
 constexpr Index kMostSmallParts = 100;
 
 void refuse_if_spent(const pb::Job& job) {
-  if (job.state() != pb::DELETED && (job.state() == pb::UPLOADING || !job.input_digest().empty())) return;
+  const bool in_use =
+      job.state() == pb::UPLOADING || control::is_acknowledged(job) || control::awaits_acknowledgement(job);
+  if (job.state() != pb::DELETED && in_use) return;
   throw Failure(error(Code::conflict,
                       "the id {} belongs to a job that was {}, and is never used again; choose another",
                       job.id(), job.state() == pb::DELETED ? "deleted" : "cancelled"));
@@ -97,7 +102,7 @@ void enqueue(pb::Job& job, const Submission& submission, const StoredInput& inpu
   job.mutable_claim()->set_rhs_size(submission.shape.rhs_size());
   job.mutable_claim()->clear_earlier_size();
   job.mutable_claim()->clear_shared_bucket();
-  job.mutable_claim()->clear_shared_size();
+  if (input.has_parity) job.mutable_claim()->clear_shared_size();
   job.set_user(submission.user);
   if (!submission.label.empty()) job.set_label(submission.label);
   set_shape(job, submission.shape);
@@ -109,7 +114,8 @@ void enqueue(pb::Job& job, const Submission& submission, const StoredInput& inpu
   *job.mutable_rhs() = input.rhs;
   job.mutable_stored_at_sites()->Assign(input.sites.begin(), input.sites.end());
   job.mutable_traffic()->set_upload_wan_bytes(input.wan_bytes);
-  job.mutable_timing()->set_acknowledged_at_s(this_runtime().cluster_time_s());
+  if (input.has_parity) return control::acknowledge(job);
+  job.mutable_provisional()->set_committed_at_s(this_runtime().cluster_time_s());
 }
 
 // Where no digests say which parts are meant, parts of the other dtype could pass for them by their size.
@@ -138,6 +144,7 @@ Uploads::Uploads(Runtime& runtime, Rpc& rpc, Disk& disk, control::JobTable& tabl
       members_(members),
       store_(store),
       records_(records),
+      settings_(settings),
       claims_(table, members, store, settings),
       touch_interval_(std::min(claims_.lapse_after().count(), settings.upload_expiry_s) / 4),
       scope_(runtime),
@@ -238,6 +245,9 @@ pb::StoredMatrix Uploads::matrix_to_share(const std::string& owner, const Shape&
   if (job.input_digest().empty()) {
     throw Failure(error(Code::invalid, "job {} has no matrix to share: its upload was not finished", owner));
   }
+  // Its id could still be bound to other data, whose commit would erase these parts.
+  if (job.has_provisional() && !control::has_ended(job.state()))
+    throw Failure(error(Code::unavailable, "job {} can share its matrix once it is acknowledged", owner));
   if (job.n() != shape.n) {
     throw Failure(error(Code::invalid, "b has the wrong length: it has {} rows, and the matrix of {} has {}",
                         shape.n, owner, job.n()));
@@ -286,13 +296,18 @@ pb::Job Uploads::admit_part(const std::string& id) {
   return claims_.obtain(job.value());
 }
 
+store::Redundancy Uploads::redundancy_for(const pb::Job& job, const std::string& kind) const {
+  return kind == "matrix" && control::defers_parity(job, settings_) ? store::Redundancy::two_copies
+                                                                    : store::Redundancy::full;
+}
+
 void Uploads::put_part(const Part& part, const std::string& kind, const std::string& home_site,
                        const std::string& home_worker) {
   const pb::Job job = admit_part(part.job_id);
   const store::BlockId block{bucket_for(job, kind), part.index, part.digest};
   if (job.state() != pb::UPLOADING && !may_be_input_of(store_, job, block)) throw Failure(taken(part.job_id));
 
-  const auto receipt = store_.put(block, part.bytes, home_site, home_worker);
+  const auto receipt = store_.put(block, part.bytes, home_site, home_worker, redundancy_for(job, kind));
   if (!receipt && receipt.error().code == Code::no_space) throw Failure(claims_.stall(job));
   if (!receipt) throw Failure({Code::unavailable, receipt.error().message});
   check_hoard(job, part.bytes.size());
@@ -340,8 +355,9 @@ Result<StoredParts> Uploads::stored_parts(const std::string& id, std::optional<I
     const pb::Job job = table_.get(id).value();
     const auto safe_parts = [&](const std::string& kind) {
       std::vector<store::BlockId> parts;
-      for (const store::Holding& holding : store_.inventory(bucket_for(job, kind)).value()) {
-        if (holding.protected_fully) parts.push_back(holding.id);
+      const store::Redundancy redundancy = redundancy_for(job, kind);
+      for (const store::Holding& holding : store_.inventory(bucket_for(job, kind), redundancy).value()) {
+        if (holding.has(redundancy)) parts.push_back(holding.id);
       }
       return parts;
     };
@@ -362,7 +378,7 @@ Result<pb::Job> Uploads::commit(const Submission& submission) {
       touch_now_and_then(id);
       job = claims_.obtain(job);
     }
-    if (job.state() == pb::UPLOADING) job = acknowledge(job, submission);
+    if (job.state() == pb::UPLOADING) job = bind(job, submission);
     records_.secure(job).value();
     refuse_if_spent(job);
 
@@ -372,12 +388,30 @@ Result<pb::Job> Uploads::commit(const Submission& submission) {
                                   ? matrix_to_share(submission.matrix_of, submission.shape).manifest()
                                   : job.matrix().manifest();
     if (job.input_digest() != input_digest(submission, manifest)) throw Failure(taken(id));
-    return takes_parts(job) ? rescue(table_, store_, members_, job, submission) : job;
+    return commit_again(job, submission);
   });
 }
 
+// Whatever a job that has this very input still needs of it.
+pb::Job Uploads::commit_again(pb::Job job, const Submission& submission) {
+  const Digest input = job.input_digest();
+  if (takes_parts(job)) job = rescue(table_, store_, members_, job, submission);
+  const bool is_due = !submission.rereadable || control::has_ended(job.state());
+  if (Bytes sent = 0; is_due && control::awaits_acknowledgement(job)) {
+    const auto secured =
+        capture([&] { return secure_and_acknowledge(table_, store_, members_, records_, job, sent); });
+    if (!secured && takes_parts(reopen_if_input_is_missing(table_, store_, members_, job)))
+      throw Failure({Code::corrupt, secured.error().message});
+    job = secured.value();
+  }
+  records_.secure(job).value();
+  refuse_if_spent(job);
+  if (job.input_digest() != input || (is_due && job.has_provisional())) throw Failure(begun_again(job.id()));
+  return job;
+}
+
 // Returns the job that holds the id now, which may be a rival's.
-pb::Job Uploads::acknowledge(const pb::Job& upload, Submission submission) {
+pb::Job Uploads::bind(const pb::Job& upload, Submission submission) {
   const bool shares = !submission.matrix_of.empty();
   // Here as well as at the write: a rival may name another matrix now, and this one again by then.
   if (shares && upload.matrix_of() != submission.matrix_of) throw Failure(begun_again(upload.id()));
@@ -390,9 +424,10 @@ pb::Job Uploads::acknowledge(const pb::Job& upload, Submission submission) {
   claims_.check_growth(upload, committed);
   const auto secured = capture([&] {
     if (!shares && !submission.matrix_parts)
-      submission.matrix_parts =
-          complete_matrix(rpc_, members_, store_, upload, submission.shape.parts()).digests;
-    return secure_input(store_, members_, submission, upload.matrix()).value();
+      submission.matrix_parts = complete(upload, submission.shape.parts()).digests;
+    const auto redundancy =
+        submission.rereadable ? redundancy_for(upload, "matrix") : store::Redundancy::full;
+    return secure_input(store_, members_, submission, upload.matrix(), redundancy).value();
   });
   if (!secured) {
     // A rival's commit drops the parts that it does not name.
@@ -411,9 +446,13 @@ pb::Job Uploads::acknowledge(const pb::Job& upload, Submission submission) {
       return begun_again(job.id());
     }
     enqueue(job, submission, input);
+    const bool parity_first =
+        !job.rereadable() || settings_.defer_parity_s == 0 || !solve::may_be_low_rank(job, settings_);
+    if (job.has_provisional() && parity_first) control::put_parity_first(job);
     return {};
   };
   const pb::Job job = table_.update(upload.id(), queue).value();
+  if (job.has_provisional()) records_.announce(job);
   if (job.input_digest() == input_digest(submission, input.matrix.manifest()) && !input.strays.empty()) {
     scope_.spawn([this, strays = input.strays] {
       for (const store::BlockId& stray : strays) store_.erase(stray);

@@ -17,7 +17,7 @@
 namespace farsolve::node {
 
 struct UploadPlan {
-  pb::Job job;           // past uploading if the id has been acknowledged
+  pb::Job job;           // past uploading if the id has been committed
   bool resumed = false;  // some parts may be stored already
   std::vector<Member> endpoints;
   std::vector<Index> homes;  // see deal_homes()
@@ -72,7 +72,8 @@ class Uploads {
   Result<Completion> assemble(const std::string& id);
   double fraction_uploaded(const pb::Job& job);
 
-  // Success is the acknowledgement. Fails with corrupt if parts that it names must be sent again.
+  // Success is the acknowledgement, unless the submission is rereadable and the job comes back provisional.
+  // Fails with corrupt if parts that it names must be sent again.
   Result<pb::Job> commit(const Submission& submission);
 
  private:
@@ -87,7 +88,10 @@ class Uploads {
                 const std::string& home_worker);
   void check_hoard(const pb::Job& job, Bytes part_size);
   void touch_now_and_then(const std::string& id);
-  pb::Job acknowledge(const pb::Job& upload, Submission submission);
+  store::Redundancy redundancy_for(const pb::Job& job, const std::string& kind) const;
+  Completion complete(const pb::Job& job, const MatrixParts& parts, Instant deadline = Instant::max());
+  pb::Job bind(const pb::Job& upload, Submission submission);
+  pb::Job commit_again(pb::Job job, const Submission& submission);
 
   struct Arrived {
     double fraction = 0;
@@ -99,6 +103,7 @@ class Uploads {
   control::Membership& members_;
   store::Store& store_;
   Records& records_;
+  const Settings& settings_;
   Claims claims_;
   const Seconds touch_interval_;
   std::map<std::string, Instant> touched_;

@@ -1,5 +1,6 @@
 // What Uploads does for a matrix that comes in pieces, or from several senders.
 
+#include "control/provisional.hpp"
 #include "node/jobs/rescue.hpp"
 #include "node/jobs/uploads.hpp"
 
@@ -61,15 +62,26 @@ Result<std::vector<Index>> Uploads::missing_pieces(const UploadKey& upload, cons
   });
 }
 
+Completion Uploads::complete(const pb::Job& job, const MatrixParts& parts, Instant deadline) {
+  const auto completion =
+      capture([&] { return complete_matrix(rpc_, members_, store_, job, parts, deadline); });
+  if (!completion && completion.error().code == Code::invalid && job.rereadable()) {
+    std::ignore = table_.update(job.id(), [](pb::Job& latest) -> Status {
+      if (takes_parts(latest)) control::request_parts(latest);
+      return {};
+    });
+  }
+  return completion.value();
+}
+
 Result<Completion> Uploads::assemble(const std::string& id) {
   return capture([&] {
     members_.quorum().check().value();
     const pb::Job job = table_.get(id).value();
     if (!takes_parts(job) || !job.matrix_of().empty()) return Completion();
     touch_now_and_then(id);
-    const auto completion = capture([&] {
-      return complete_matrix(rpc_, members_, store_, job, shape_of(job).parts(), now() + kLongestAssembly);
-    });
+    const auto completion =
+        capture([&] { return complete(job, shape_of(job).parts(), now() + kLongestAssembly); });
     // A rival's commit ends the assembly, and drops the parts that it does not name.
     if (!completion && !takes_parts(table_.get(id).value())) return Completion();
     return completion.value();

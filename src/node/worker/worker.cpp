@@ -52,9 +52,11 @@ Worker::Worker(Seams seams, NodeConfig config, Bytes memory, solve::Speed speed)
         return solve::admit(queue, members_.workers(), config_.settings, gauge_.hardware());
       },
       [this](const control::Admission& admission) { return run_job(admission); });
+  acknowledger_.emplace(seams.runtime, table_, members_, store_, records_, config_.settings);
   news_ = seams.rpc.listen<pb::JobNews>([this](const Address&, const pb::JobNews& news, Buffer) {
     if (control::is_paused(news.job())) solver_->release(news.job().id(), news.job().epoch());
     if (dispatcher_) dispatcher_->expect_change();
+    if (news.job().has_provisional()) acknowledger_->expect_change();
   });
   scope_.spawn([this] { keep_records_while_coordinator(); });
   scope_.spawn([this] { review_pauses_while_coordinator(); });
@@ -92,7 +94,7 @@ Status Worker::run_job(const control::Admission& admission) {
 void Worker::keep_records_while_coordinator() {
   for (;;) {
     sleep_for(kRecordSweepInterval);
-    if (is_coordinator()) std::ignore = records_.secure_all();
+    if (members_.is_coordinator()) std::ignore = records_.secure_all();
   }
 }
 
@@ -100,14 +102,9 @@ void Worker::review_pauses_while_coordinator() {
   for (Seconds took{};;) {
     sleep_for(std::max(kPausedReviewInterval, kRestPerReview * took));
     const Instant began = now();
-    if (is_coordinator()) std::ignore = capture([this] { solve::review_paused_jobs(services()); });
+    if (members_.is_coordinator()) std::ignore = capture([this] { solve::review_paused_jobs(services()); });
     took = std::min<Seconds>(now() - began, kLongestReview);
   }
-}
-
-bool Worker::is_coordinator() const {
-  const control::Quorum quorum = members_.quorum();
-  return quorum.coordinator == config_.name && quorum.check();
 }
 
 }  // namespace farsolve::node

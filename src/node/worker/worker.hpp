@@ -8,6 +8,7 @@
 #include "control/membership.hpp"
 #include "core/config.hpp"
 #include "core/rpc.hpp"
+#include "node/jobs/acknowledger.hpp"
 #include "node/jobs/jobs.hpp"
 #include "node/jobs/records.hpp"
 #include "node/jobs/required_data.hpp"
@@ -58,7 +59,6 @@ class Worker {
   Status run_job(const control::Admission& admission);
   void keep_records_while_coordinator();
   void review_pauses_while_coordinator();
-  bool is_coordinator() const;
 
   const Seams seams_;
   const NodeConfig config_;
@@ -80,6 +80,7 @@ class Worker {
   Index jobs_begun_ = 0, jobs_ended_ = 0;  // as their coordinator
   std::optional<solve::Worker> solver_;
   std::optional<control::Dispatcher> dispatcher_;
+  std::optional<Acknowledger> acknowledger_;
   Rpc::Registration news_;
   Scope scope_;
 };

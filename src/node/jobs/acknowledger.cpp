@@ -1,0 +1,157 @@
+#include "node/jobs/acknowledger.hpp"
+
+#include "control/provisional.hpp"
+#include "core/log.hpp"
+#include "core/probe.hpp"
+#include "node/jobs/claims.hpp"
+#include "node/jobs/rescue.hpp"
+#include "node/jobs/stored_input.hpp"
+#include "solve/missing_input.hpp"
+
+namespace farsolve::node {
+namespace {
+
+constexpr Seconds kPoll{0.5};
+// After news of a change, until the nearest voter has surely applied it.
+constexpr Seconds kEagerPoll{0.03}, kEagerFor{0.5};
+// A job that has not started by then has to queue.
+constexpr Seconds kTimeToStart{3};
+constexpr Seconds kRetryAfter{1};
+constexpr Seconds kLookAtAbandonedAfter{600};
+
+bool same_binding(const pb::Job& one, const pb::Job& other) {
+  return control::awaits_acknowledgement(one) && one.input_digest() == other.input_digest() &&
+         one.provisional().committed_at_s() == other.provisional().committed_at_s();
+}
+
+}  // namespace
+
+pb::Job secure_and_acknowledge(control::JobTable& table, store::Store& store, const Directory& directory,
+                               Records& records, const pb::Job& job, Bytes& wan_bytes) {
+  const bool ended = control::has_ended(job.state());
+  const auto secure_outcome = [&] {
+    if (ended) records.secure(job).value();
+    if (job.state() != pb::SOLVED) return;
+    const std::vector<Digest> digests(job.result().digests().begin(), job.result().digests().end());
+    store.for_whole_cluster([&] { store.protect(job.result().bucket(), digests).value(); }).value();
+  };
+  const auto redundancy = ended ? store::Redundancy::two_copies : store::Redundancy::full;
+  side_by_side(secure_outcome,
+               [&] { secure_again(store, directory, job, {}, redundancy, &wan_bytes).value(); });
+
+  const auto acknowledge = [&](pb::Job& latest) -> Status {
+    if (!same_binding(latest, job)) return {};
+    control::acknowledge(latest);
+    latest.set_parity_wan_bytes(wan_bytes);
+    return {};
+  };
+  const pb::Job latest = table.update(job.id(), acknowledge).value();
+  probe(ended ? "node.acknowledged_by_outcome" : "node.acknowledged_by_parity");
+  return latest;
+}
+
+Acknowledger::Acknowledger(Runtime& runtime, control::JobTable& table, control::Membership& members,
+                           store::Store& store, Records& records, const Settings& settings)
+    : runtime_(runtime),
+      table_(table),
+      members_(members),
+      store_(store),
+      records_(records),
+      settings_(settings),
+      scope_(runtime) {
+  scope_.spawn([this] {
+    for (;; sleep_for(kPoll)) serve();
+  });
+}
+
+void Acknowledger::expect_change() {
+  eager_until_ = runtime_.now() + kEagerFor;
+  told_.notify();
+}
+
+void Acknowledger::await_change() {
+  if (now() < eager_until_) return sleep_for(kEagerPoll);
+  told_.wait_for(kPoll, [this] { return now() < eager_until_; });
+}
+
+// Two that both take themselves for the coordinator do no harm: protecting only adds pieces.
+void Acknowledger::serve() {
+  std::set<std::string> active;
+  for (Scope jobs; members_.is_coordinator(); await_change()) {
+    const auto ids = table_.provisional();
+    for (const std::string& id : ids ? ids.value() : std::vector<std::string>()) {
+      if (!active.insert(id).second) continue;
+      jobs.spawn([&, id] {
+        if (!capture([&] { see_through(id); })) sleep_for(kRetryAfter);
+        active.erase(id);
+      });
+    }
+  }
+}
+
+void Acknowledger::see_through(const std::string& id) {
+  const Instant first_seen = now();
+  Bytes wan_bytes = 0;
+  for (Loss loss;;) {
+    const pb::Job job = table_.peek(id).value();
+    const Stage stage = stage_of(job, first_seen);
+    if (stage == Stage::done) return;
+    if (control::is_abandoned(job, settings_)) return sleep_for(kLookAtAbandonedAfter);
+    const auto await_next_stage = [&] {
+      for (;; await_change()) {
+        if (const auto latest = table_.peek(id); latest && stage_of(latest.value(), first_seen) != stage)
+          return;
+      }
+    };
+    const auto try_to_acknowledge = [&] {
+      records_.secure(secure_and_acknowledge(table_, store_, members_, records_, job, wan_bytes)).value();
+    };
+    const Instant began = now();
+    if (stage == Stage::solving) {
+      probe("node.parity_yielded");
+      await_next_stage();
+    } else if (const Status tried = race({try_to_acknowledge, await_next_stage}); !tried) {
+      JobLog{id}.info("It cannot be acknowledged yet: {}", tried.error().message);
+      look_for_loss(job, loss);
+      sleep_for(std::clamp<Seconds>(now() - began, kRetryAfter, 10 * kRetryAfter));
+    }
+  }
+}
+
+Acknowledger::Stage Acknowledger::stage_of(const pb::Job& job, Instant first_seen) const {
+  if (!control::awaits_acknowledgement(job)) return Stage::done;
+  if (control::has_ended(job.state())) return Stage::ended;
+  const bool starts =
+      job.state() == pb::QUEUED && !control::is_paused(job) && now() - first_seen < kTimeToStart;
+  const bool low_rank = job.state() == pb::RUNNING &&
+                        (job.attempts().empty() || job.attempts().rbegin()->method() == pb::LOW_RANK);
+  const bool overdue =
+      runtime_.cluster_time_s() - job.provisional().committed_at_s() >= settings_.defer_parity_s;
+  return (starts || low_rank) && !overdue ? Stage::solving : Stage::needs_parity;
+}
+
+// Unbinding is safe even if the client is only slow: its next commit binds the id again.
+void Acknowledger::look_for_loss(const pb::Job& job, Loss& loss) {
+  const solve::MissingInput missing = solve::find_missing_input(store_, job);
+  if (!missing.any() || !hears_most_workers(store_, members_, job)) return void(loss = {});
+  const std::string what = solve::reason_for(missing, job, members_);
+  const bool is_news = what != loss.what || !job.takes_parts_again();
+  if (is_news) loss = {what, now()};
+  if (!is_news && now() - loss.since < lapse_after(settings_)) return;
+  const auto change = [&](pb::Job& latest) -> Status {
+    if (!same_binding(latest, job)) return {};
+    if (!is_news && control::is_paused(latest)) {
+      control::unbind(latest);
+    } else if (latest.state() == pb::QUEUED && !control::is_paused(latest)) {
+      control::pause(latest, pb::Pause::MISSING_INPUT, what);
+    } else if (is_news) {
+      control::request_parts(latest);
+    }
+    return {};
+  };
+  const bool unbound = table_.update(job.id(), change)->state() == pb::UPLOADING;
+  probe(unbound ? "node.id_unbound" : "node.parts_requested");
+  if (unbound) JobLog{job.id()}.warn("Its input is lost and nobody sends it again, so the id is free");
+}
+
+}  // namespace farsolve::node

@@ -1,0 +1,128 @@
+"""Jobs that start with two copies of their matrix, and are acknowledged later."""
+
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import c_library as c
+import numpy as np
+import pytest
+from common import TAKEN, Example, NewCluster
+
+import farsolve
+from farsolve_lab import Cluster, System, wait_until
+from farsolve_lab.command import Json
+
+N = 1280
+SLOWLY = {"method": "low-rank", "panel_width": 16}  # each step waits for the links
+DEFERRING = {"defer_parity_from_n": 0, "low_rank_from_n": 0}
+MINORITY = ["worker1", "worker4", "worker6"]
+pytestmark = pytest.mark.wan
+
+
+def holders_of_first_row(cluster: Cluster, system: System) -> list[str]:
+    row = np.load(system.a, mmap_mode="r")[0, :64].tobytes()
+    return [node.name for node in cluster.nodes("worker")
+            if any(row in file.read_bytes() for file in Path(node.data_dir).glob("store/*.segment"))]
+
+
+def await_window(cluster: Cluster, job_id: str) -> Json:
+    job = cluster.watch(job_id, lambda job: job["state"] == "running")
+    assert not job["acknowledged"]
+    return job
+
+
+def wipe_both_copies(cluster: Cluster, system: System) -> None:
+    holders = holders_of_first_row(cluster, system)
+    assert len(holders) == 2
+    cluster.wipe(*holders)
+    cluster.restart(*holders)
+
+
+def by_submit(cluster: Cluster, system: System, job_id: str) -> None:
+    assert cluster.submit(system, id=job_id, **SLOWLY)["acknowledged"]
+
+
+def by_senders_that_stay(cluster: Cluster, system: System, job_id: str) -> None:
+    with ThreadPoolExecutor() as threads, farsolve.Client(cluster.config) as client:
+        rows = slice(N // 2, N)
+        last = threads.submit(client.upload, np.load(system.a)[rows], id=job_id, n=N, rows=rows, stay=True)
+        first = cluster.start("upload", system.a, id=job_id, n=N, share="0/2", stay=True)
+        cluster.watch(job_id, lambda job: True)
+        assert cluster.ask("commit", job_id, system.b, **SLOWLY)["acknowledged"]
+        first.wait().checked()
+        last.result()
+
+
+def by_python(cluster: Cluster, system: System, job_id: str) -> None:
+    with farsolve.Client(cluster.config) as client:
+        a, b = np.load(system.a), np.load(system.b)
+        assert client.submit(a, b, id=job_id, method="low-rank", panel_width=16).status().acknowledged
+
+
+def by_a_callback(cluster: Cluster, system: System, job_id: str) -> None:
+    job = c.Job(job_id, N, c.REAL)
+    asked = job.fill_from(np.load(system.a))
+    for option, value in SLOWLY.items():
+        job.set(option, str(value))
+    job.commit(np.load(system.b))
+    assert asked.count(0) > 1 and len(asked) < 2 * N
+
+
+@pytest.mark.parametrize("submit", [by_submit, by_senders_that_stay, by_python, by_a_callback])
+def test_a_client_sends_again_what_is_lost_before_the_acknowledgement(
+        new_cluster: NewCluster, example: Example, monkeypatch: pytest.MonkeyPatch,
+        submit: Callable[[Cluster, System, str], None]) -> None:
+    cluster, system = new_cluster(settings=DEFERRING), example("dam", N)
+    monkeypatch.setenv("FARSOLVE_CONFIG", str(cluster.config))
+    with ThreadPoolExecutor() as thread:
+        submitted = thread.submit(submit, cluster, system, "job")
+        await_window(cluster, "job")
+        wipe_both_copies(cluster, system)
+        submitted.result()
+    cluster.wipe(*MINORITY)
+    cluster.finish("job", system)
+
+
+def test_an_id_is_bound_as_long_as_its_input_lasts(new_cluster: NewCluster, example: Example) -> None:
+    cluster = new_cluster(settings=DEFERRING | {"upload_expiry_s": 300})
+    system, other = example("dam", N), example("random", N)
+    for job_id in "solved", "lost":
+        client = cluster.start("submit", system.a, system.b, id=job_id, **SLOWLY)
+        await_window(cluster, job_id)
+        client.kill()
+        if job_id == "solved":
+            assert cluster.ask("cluster")["protection"]["unacknowledged_jobs"] == 1
+            assert cluster.run("submit", other.a, other.b, id=job_id).code == TAKEN
+            cluster.finish(job_id, system)
+            cluster.watch(job_id, lambda job: job["acknowledged"])
+            system = example("bridge", N)
+    wipe_both_copies(cluster, system)
+    cluster.watch("lost", lambda job: job["state"] == "uploading")
+    cluster.solve(other, id="lost")
+
+
+def test_only_an_answer_takes_the_place_of_parity(new_cluster: NewCluster, example: Example) -> None:
+    cluster, system = new_cluster(settings=DEFERRING), example("dam", N)
+    job = cluster.solve(system, id="quick", **SLOWLY)
+    assert job["acknowledged"] and job["seconds"]["queued"] == 0
+    assert 0 < job["wan_bytes"]["upload"] < 1.2 * 8 * N * N
+    assert len(holders_of_first_row(cluster, system)) == 2
+
+    load_case = cluster.ask("submit", system.b, matrix_of="quick", **SLOWLY)
+    assert load_case["acknowledged"] and load_case["state"] == "solved"
+    assert len(holders_of_first_row(cluster, system)) == 2
+
+    dense = example("random", N)
+    job = cluster.submit(dense, id="dense")
+    assert job["acknowledged"] and job["wan_bytes"]["upload"] > 2 * 8 * N * N
+    cluster.wipe(*MINORITY)
+    assert cluster.finish("dense", dense)["attempts"][-1]["method"] == "dense"
+    wait_until(lambda: cluster.ask("cluster")["protection"]["unacknowledged_jobs"] == 0, "an empty window")
+
+
+def test_the_plain_order_is_a_setting(new_cluster: NewCluster, example: Example) -> None:
+    cluster, system = new_cluster(settings=DEFERRING | {"defer_parity_s": 0}), example("dam", N)
+    assert cluster.submit(system, id="job", **SLOWLY)["state"] != "solved"
+    cluster.wipe(*MINORITY)
+    cluster.finish("job", system)
