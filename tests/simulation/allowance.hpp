@@ -31,6 +31,7 @@ class Allowance {
   Index workers_left() const;
   bool is_damaged(const world::Node& node) const { return damaged_.contains(node.name()); }
   const std::set<std::string>& gone() const { return gone_; }
+  const std::set<std::string>& damaged() const { return damaged_; }
   bool nothing_is_gone() const { return gone_.empty() && !spent_; }
   bool all_that_remain_are_among(const std::vector<Member>& members) const;
 

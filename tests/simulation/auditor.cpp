@@ -81,6 +81,7 @@ void Auditor::check_change(const Address& writer, const pb::Job& before, const p
   const std::string& id = after.id();
   expect(after.epoch() >= before.epoch(), "{} went back to epoch {}", id, after.epoch());
   if (after.state() == pb::DELETED || before.state() == pb::UPLOADING) return;
+  if (before.has_provisional() && !has_ended(before.state()) && after.state() == pb::UPLOADING) return;
   expect(after.input_digest() == before.input_digest(), "the input of {} changed", id);
   expect(after.attempts_size() >= before.attempts_size(), "{} forgot an attempt", id);
   const bool moved_on = after.state() == pb::SOLVED || after.timing().solve_s() != before.timing().solve_s();

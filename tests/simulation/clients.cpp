@@ -25,7 +25,8 @@ node::Submission submission_of(const Errand& errand) {
                               .options = errand.options,
                               .matrix_of = errand.matrix_of,
                               .rhs_parts = {sha256(errand.system->b.view())},
-                              .user = errand.user};
+                              .user = errand.user,
+                              .rereadable = errand.stays};
   if (errand.matrix_of.empty()) submission.matrix_parts = errand.system->part_digests;
   return submission;
 }
@@ -34,6 +35,8 @@ bool same_data(const System& one, const System& other) {
   return one.a.view() == other.a.view() && one.b.view() == other.b.view() && one.dtype == other.dtype &&
          one.transpose == other.transpose && one.conjugate == other.conjugate;
 }
+
+bool advises_sending_matrix(const Error& refusal) { return refusal.message.ends_with("with A.npy"); }
 
 }  // namespace
 
@@ -47,6 +50,7 @@ auto Clients::insist(const std::string& id, Request request) {
     auto reply = cluster_.ask(*dice_.pick(cluster_.workers()), request);
     if (reply || (reply.error().code != Code::unavailable && reply.error().code != Code::no_space))
       return reply;
+    if (scenario_.defers_parity && advises_sending_matrix(reply.error())) return reply;
     known_[id].last_heard = reply.error().message;
     spdlog::debug("client of {}: {}", id, reply.error().message);
   }
@@ -83,7 +87,16 @@ void Clients::run_errand(const Errand& errand) {
 
   for (;;) {
     const Index rebuilds = cluster_.etcd_rebuilds();
-    const Result<pb::Job> job = submit(errand);
+    Result<pb::Job> job = submit(errand);
+    if (job && job->has_provisional() && errand.heir) return leave_to_itself(errand);
+    if (job && job->has_provisional()) job = await_acknowledgement(errand, job.value());
+    // Without parity, the loss of two workers is enough to take a finished job's matrix.
+    if (!job && scenario_.defers_parity && scenario_.weather == Weather::storm && !errand.matrix_of.empty() &&
+        advises_sending_matrix(job.error())) {
+      probe("client.sent_shared_matrix_itself");
+      later_errands_.emplace_back(errand).matrix_of.clear();
+      return run_errand(later_errands_.back());
+    }
     if (job) {
       note_acknowledgement(errand, job.value());
       return follow(errand.id);
@@ -98,17 +111,58 @@ void Clients::run_errand(const Errand& errand) {
 Result<pb::Job> Clients::submit(const Errand& errand) {
   return capture([&] {
     insist(errand.id, [&errand](node::Worker& worker) {
-      return worker.uploads().create(errand.id, shape_of(errand), errand.matrix_of);
+      return worker.uploads().create(errand.id, shape_of(errand), errand.matrix_of, {}, {}, errand.stays);
     }).value();
     send_parts(errand);
     const auto commit = [&errand, &cluster = cluster_](node::Worker& worker) {
       const auto job = worker.uploads().commit(submission_of(errand));
       const std::string& name = worker.members().self().name;
-      if (job) cluster.announce({Moment::kind_of(Moment::kAcknowledgement), name, name});
+      if (job && !job->has_provisional())
+        cluster.announce({Moment::kind_of(Moment::kAcknowledgement), name, name});
       return job;
     };
     return insist(errand.id, commit).value();
   });
+}
+
+// Fails with corrupt if the submission must be repeated.
+Result<pb::Job> Clients::await_acknowledgement(const Errand& errand, pb::Job job) {
+  const Digest input = job.input_digest();
+  const Error repeat = error(Code::corrupt, "{} must be submitted again", errand.id);
+  for (;; sleep_for(kRetryPause)) {
+    const auto view = insist(
+        errand.id, [id = errand.id](node::Worker& worker) { return worker.jobs().status(id, kLongPoll); });
+    // It may have gone with the job table, or have been withdrawn: the next commit tells.
+    if (!view || view->job.input_digest() != input) return repeat;
+    job = view->job;
+    known_[errand.id].last_heard = "provisional: " + job.reason();
+    if (view->is_acknowledged()) break;
+    if (job.state() == pb::CANCELLED || node::takes_parts(job))
+      return probe("client.submitted_again"), repeat;
+  }
+  const std::string& anyone = cluster_.workers().front()->name();
+  cluster_.announce({Moment::kind_of(Moment::kAcknowledgement), anyone, anyone});
+  return job;
+}
+
+// Somebody else watches what becomes of the job: it is acknowledged, or ends, or its id comes free.
+void Clients::leave_to_itself(const Errand& errand) {
+  probe("client.died_before_acknowledgement");
+  for (;; sleep_for(kRetryPause)) {
+    const auto view = insist(
+        errand.id, [id = errand.id](node::Worker& worker) { return worker.jobs().status(id, kLongPoll); });
+    expect(view || cluster_.etcd_rebuilds() > 0, "the provisional {} has vanished", errand.id);
+    if (!view || view->job.state() == pb::UPLOADING) break;
+    known_[errand.id].last_heard = "left to itself: " + view->job.reason();
+    if (!view->is_acknowledged() && !control::has_ended(view->job.state())) continue;
+    note_acknowledgement(errand, view->job);
+    return follow(errand.id);
+  }
+  probe("client.took_over_free_id");
+  Errand& heir = later_errands_.emplace_back(errand);
+  heir.system = std::exchange(heir.heir, nullptr);
+  heir.matrix_of.clear();
+  run_errand(heir);
 }
 
 void Clients::send_parts(const Errand& errand) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <list>
 #include <map>
 #include <optional>
 #include <set>
@@ -40,6 +41,8 @@ class Clients {
   auto insist(const std::string& id, Request request);
   void run_errand(const Errand& errand);
   Result<pb::Job> submit(const Errand& errand);
+  Result<pb::Job> await_acknowledgement(const Errand& errand, pb::Job job);
+  void leave_to_itself(const Errand& errand);
   void send_parts(const Errand& errand);
   void note_acknowledgement(const Errand& errand, const pb::Job& job);
   void check_refusal(const Errand& errand, const Error& refusal);
@@ -56,6 +59,7 @@ class Clients {
   Dice dice_;
   std::map<std::string, Known> known_;
   std::set<const Errand*> running_;
+  std::list<Errand> later_errands_;
 };
 
 }  // namespace farsolve::simulation

@@ -32,6 +32,8 @@ struct Moment {
     return kind;
   }
   static constexpr std::string_view kAcknowledgement = "acknowledgement";
+  static constexpr std::string_view kBinding = "binding";  // of a provisional job
+  static constexpr std::string_view kEarlyResult = "early result";
   static constexpr std::string_view kPublication = "publication";
   static constexpr std::string_view kProduct = "product";
   static constexpr std::string_view kDecisionLeavesSite = "decision";

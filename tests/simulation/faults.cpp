@@ -99,6 +99,8 @@ void Faults::run() {
     kinds.push_back(dice_.pick(kLowRankKinds));
   if (scenario_.weather == Weather::brief_pauses) kinds = {&Faults::pause_briefly};
 
+  if (scenario_.defers_parity && scenario_.weather == Weather::storm && dice_.happens(0.6))
+    strike_provisional_job();
   if (scenario_.isolates_coordinator) isolate_coordinator();
   if (scenario_.wipes_team) wipe_team_after_checkpoint();
   if (scenario_.haunts_next_epoch) haunt_next_epoch();

@@ -92,6 +92,12 @@ class Faults {
   std::optional<pb::Job> running_job();
   Nodes nodes_of(const std::set<Index>& crewmates);
 
+  // Provisional jobs.
+  void strike_provisional_job();
+  void wipe_both_copies(Node&);
+  void crash_after_early_result(Node&);
+  void wipe_after_early_result(Node& committer);
+
   // Ordeals.
   void inflict_ordeal();
   void keep_restarting(Node& victim);

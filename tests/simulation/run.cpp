@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include "core/log.hpp"
+#include "tests/simulation/acknowledgement_auditor.hpp"
 #include "tests/simulation/auditor.hpp"
 #include "tests/simulation/clients.hpp"
 #include "tests/simulation/expect.hpp"
@@ -97,8 +98,11 @@ std::uint64_t run(const Scenario& scenario, bool with_log) {
   Allowance allowance(cluster);
   Faults faults(cluster, scenario, allowance);
   cluster.on_moment([&](const Moment& moment) { faults.on_moment(moment), auditor.on_moment(moment); });
-  cluster.etcd().on_write(
-      [&](const Address& writer, const control::Entry& entry) { auditor.on_write(writer, entry); });
+  AcknowledgementAuditor acknowledgements(cluster, allowance);
+  cluster.etcd().on_write([&](const Address& writer, const control::Entry& entry) {
+    auditor.on_write(writer, entry);
+    if (scenario.defers_parity) acknowledgements.on_write(writer, entry);
+  });
   cluster.world().run([&] {
     race({[&] { play(cluster, scenario, faults, allowance, auditor); }, [&] { auditor.watch_workers(); }})
         .value();

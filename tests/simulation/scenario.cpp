@@ -337,6 +337,23 @@ Scenario Scenario::draw_low_rank(Seed seed, Index workers) {
   return scenario;
 }
 
+Scenario Scenario::draw_deferred_parity(Seed seed, Index workers) {
+  Dice dice(7 * seed);
+  Scenario scenario = dice.happens(0.85) ? draw_low_rank(seed, workers) : draw(seed, workers);
+  scenario.defers_parity = true;
+  // The loss of every disk would take along the results that are published in place of parity.
+  if (scenario.ordeal == Ordeal::lost_input) scenario.ordeal = Ordeal::none;
+  scenario.settings.defer_parity_from_n = 0;
+  scenario.settings.defer_parity_s = dice.pick(std::array{0.0, 1.0, 300.0, 300.0, 300.0, 300.0});
+  for (Errand& errand : scenario.errands) {
+    errand.stays = dice.happens(0.9);
+    const bool alone = std::ranges::count(scenario.errands, errand.id, &Errand::id) == 1;
+    if (!alone || errand.withdrawal != Errand::Withdrawal::none || !dice.happens(0.35)) continue;
+    errand.heir = std::make_shared<System>(errand.system->with_other_loads(errand.system->rhs_count, dice));
+  }
+  return scenario;
+}
+
 std::string Scenario::describe() const {
   std::string text = fmt::format("max_lost_work_s {:.3g}, work time {:.3g} s, memory {}; workers at",
                                  settings.max_lost_work_s, conditions.work_time.count(), machines[0].memory);

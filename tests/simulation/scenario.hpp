@@ -33,6 +33,9 @@ struct Errand {
   Seconds starts_after{0};
   Withdrawal withdrawal = Withdrawal::none;
   Seconds withdraws_after{0};  // from its start
+  bool stays = false;          // and can send its rows again until the acknowledgement
+  // Its client dies once the job is provisional. If the id comes free, this other system takes it.
+  std::shared_ptr<const System> heir = {};
 };
 
 enum class Weather {
@@ -62,6 +65,8 @@ struct Scenario {
   static Scenario draw_ordeal(Seed seed, Index workers = 0);
   // Any of those worlds, with jobs that use the low-rank method or may choose it, on teams of all sizes.
   static Scenario draw_low_rank(Seed seed, Index workers = 0);
+  // The same, with clients that stay, so that jobs start with two copies of their matrix.
+  static Scenario draw_deferred_parity(Seed seed, Index workers = 0);
   std::string describe() const;
 
   Seed world_seed;
@@ -81,6 +86,7 @@ struct Scenario {
   bool wipes_witnesses = false;       // see Faults::wipe_witnesses
   bool loses_voters = false;          // all of them, with their disks
   bool low_rank = false;              // the faults aim at that method
+  bool defers_parity = false;         // see Faults::strike_provisional_job
   bool wipes_team = false;            // see Faults::wipe_team_after_checkpoint
   bool twins_differ = false;          // see Faults::make_twins_differ
 };

@@ -13,6 +13,7 @@ constexpr Seed kUsualSeeds = 1000;
 constexpr Seed kBurstSeeds = 200;
 constexpr Seed kComplexSeeds = 150;
 constexpr Seed kTransposedSeeds = 60;
+constexpr Seed kDeferredParitySeeds = 200;
 constexpr Seed kHiddenFaultSeeds = 24;
 constexpr Seed kLoneCoordinatorSeeds = 12;
 constexpr Seed kOrdealSeeds = 60;
@@ -170,6 +171,20 @@ TEST(Simulation, KeepsEveryPromiseForLowRankJobs) {
     return findings.paths.at("low_rank.restored_panel").seeds.contains(seed);
   };
   EXPECT_GE(std::ranges::count_if(findings.paths.at("fault.team_wiped").seeds, was_restored), 10);
+}
+
+TEST(Simulation, KeepsEveryPromiseForJobsThatStartBeforeTheirAcknowledgement) {
+  Campaign campaign = chosen_campaign(kDeferredParitySeeds);
+  campaign.draw = Scenario::draw_deferred_parity;
+  const Campaign::Findings findings = campaign.run();
+  print_paths(findings);
+  EXPECT_TRUE(findings.failures.empty()) << "replay with FARSOLVE_SEEDS=" << *findings.failures.begin();
+  if (findings.traces.size() < kDeferredParitySeeds || campaign.workers != 0) return;
+  for (const char* path : {"audit.acknowledged_input", "audit.acknowledged_outcome", "client.submitted_again",
+                           "client.took_over_free_id", "fault.coordinator_lost_before_acknowledging",
+                           "node.acknowledged_by_parity", "node.id_unbound", "store.parity_sent_in_batch"}) {
+    EXPECT_TRUE(findings.paths.contains(path)) << path << " never ran";
+  }
 }
 
 TEST(Simulation, ReportsAFaultThatAMoveOfTilesHides) {
