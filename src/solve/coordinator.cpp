@@ -76,7 +76,8 @@ class Coordinator {
     const Input input(services_, job, crew);
     std::optional<pb::Attempt> fresh;
     if (!ledger.has_attempt()) fresh = choose_attempt(job, input);
-    if (job.has_provisional() && job.attempts().empty() && fresh->method() == pb::DENSE) return put_parity_first(job);
+    if (job.has_provisional() && job.attempts().empty() && fresh->method() == pb::DENSE)
+      return put_parity_first(job);
     if (!book_for((fresh ? *fresh : ledger.attempt()).method(), ledger)) return;
     crew.confine_to({job.berth().begin(), job.berth().end()});
     if (fresh) fresh->set_rounding(commonest_rounding(crew));

@@ -3,8 +3,9 @@
 #include "control/provisional.hpp"
 #include "core/log.hpp"
 #include "core/probe.hpp"
+#include "farsolve/node.pb.h"
 #include "node/jobs/claims.hpp"
-#include "node/jobs/rescue.hpp"
+#include "node/jobs/homes.hpp"
 #include "node/jobs/stored_input.hpp"
 #include "solve/missing_input.hpp"
 
@@ -16,7 +17,9 @@ constexpr Seconds kPoll{0.5};
 constexpr Seconds kEagerPoll{0.03}, kEagerFor{0.5};
 // A job that has not started by then has to queue.
 constexpr Seconds kTimeToStart{3};
-constexpr Seconds kRetryAfter{1};
+constexpr Seconds kRetryAfter{1}, kLongestTry{3600};
+// By then the directory would have listed the others as down, if they were.
+constexpr Seconds kLongestIsolation{15};
 constexpr Seconds kLookAtAbandonedAfter{600};
 
 bool same_binding(const pb::Job& one, const pb::Job& other) {
@@ -50,15 +53,21 @@ pb::Job secure_and_acknowledge(control::JobTable& table, store::Store& store, co
   return latest;
 }
 
-Acknowledger::Acknowledger(Runtime& runtime, control::JobTable& table, control::Membership& members,
+Acknowledger::Acknowledger(Runtime& runtime, Rpc& rpc, control::JobTable& table, control::Membership& members,
                            store::Store& store, Records& records, const Settings& settings)
     : runtime_(runtime),
+      rpc_(rpc),
       table_(table),
       members_(members),
       store_(store),
       records_(records),
       settings_(settings),
       scope_(runtime) {
+  service_ = rpc.serve<pb::TryToAcknowledge, pb::TriedToAcknowledge>([this](const auto& request, Buffer) {
+    const pb::Job job = table_.get(request.job_id()).value();
+    if (Bytes sent = request.wan_bytes(); control::awaits_acknowledgement(job)) try_here(job, sent);
+    return With{pb::TriedToAcknowledge()};
+  });
   scope_.spawn([this] {
     for (;; sleep_for(kPoll)) serve();
   });
@@ -92,6 +101,7 @@ void Acknowledger::serve() {
 void Acknowledger::see_through(const std::string& id) {
   const Instant first_seen = now();
   Bytes wan_bytes = 0;
+  Index failures = 0;
   for (Loss loss;;) {
     const pb::Job job = table_.peek(id).value();
     const Stage stage = stage_of(job, first_seen);
@@ -104,18 +114,41 @@ void Acknowledger::see_through(const std::string& id) {
       }
     };
     const auto try_to_acknowledge = [&] {
-      records_.secure(secure_and_acknowledge(table_, store_, members_, records_, job, wan_bytes)).value();
+      failures == 0 ? try_here(job, wan_bytes) : try_anywhere(job, wan_bytes);
     };
     const Instant began = now();
     if (stage == Stage::solving) {
       probe("node.parity_yielded");
+      failures = 0;
       await_next_stage();
     } else if (const Status tried = race({try_to_acknowledge, await_next_stage}); !tried) {
       JobLog{id}.info("It cannot be acknowledged yet: {}", tried.error().message);
+      if (++failures == 1) continue;
       look_for_loss(job, loss);
       sleep_for(std::clamp<Seconds>(now() - began, kRetryAfter, 10 * kRetryAfter));
     }
   }
+}
+
+void Acknowledger::try_here(const pb::Job& job, Bytes& wan_bytes) {
+  records_.secure(secure_and_acknowledge(table_, store_, members_, records_, job, wan_bytes)).value();
+}
+
+// Behind a broken link, the coordinator may never see the pieces that others do.
+void Acknowledger::try_anywhere(const pb::Job& job, Bytes wan_bytes) {
+  const std::vector<Member> workers = takers(members_);
+  pb::TryToAcknowledge request;
+  request.set_job_id(job.id());
+  request.set_wan_bytes(wan_bytes);
+  // A worker that is out of reach is not always listed as down.
+  const Member& worker = workers[runtime_.random() % workers.size()];
+  const auto watch = [&] {
+    for (;; sleep_for(kRetryAfter))
+      rpc_.call<pb::StoreDone>(worker.address, pb::StorePing(), Seconds(settings_.failure_timeout_s)).value();
+  };
+  race({[&] { rpc_.call<pb::TriedToAcknowledge>(worker.address, request, kLongestTry).value(); }, watch})
+      .value();
+  sleep_for(kEagerFor);  // until the nearest voter knows
 }
 
 Acknowledger::Stage Acknowledger::stage_of(const pb::Job& job, Instant first_seen) const {
@@ -130,10 +163,21 @@ Acknowledger::Stage Acknowledger::stage_of(const pb::Job& job, Instant first_see
   return (starts || low_rank) && !overdue ? Stage::solving : Stage::needs_parity;
 }
 
+// To a worker that is cut off, every input seems to be missing. Another should then be the coordinator.
+bool Acknowledger::hears_most_workers(const pb::Job& job) {
+  const std::vector<Member> workers = members_.workers();
+  if (2 * std::ranges::count(workers, true, &Member::live) <= std::ssize(workers)) return false;
+  const bool hears = store_.census(job.rhs().bucket(), {}).ok();
+  isolated_since_ = hears ? std::nullopt : std::optional(isolated_since_.value_or(now()));
+  if (!hears && now() - *isolated_since_ > kLongestIsolation) isolated_since_.reset(), members_.stand_aside();
+  return hears;
+}
+
 // Unbinding is safe even if the client is only slow: its next commit binds the id again.
 void Acknowledger::look_for_loss(const pb::Job& job, Loss& loss) {
-  const solve::MissingInput missing = solve::find_missing_input(store_, job);
-  if (!missing.any() || !hears_most_workers(store_, members_, job)) return void(loss = {});
+  const solve::MissingInput missing =
+      hears_most_workers(job) ? solve::find_missing_input(store_, job) : solve::MissingInput();
+  if (!missing.any()) return void(loss = {});
   const std::string what = solve::reason_for(missing, job, members_);
   const bool is_news = what != loss.what || !job.takes_parts_again();
   if (is_news) loss = {what, now()};

@@ -18,8 +18,8 @@ pb::Job secure_and_acknowledge(control::JobTable& table, store::Store& store, co
 // client is still there. It asks for parts that are lost, and frees the id if none come.
 class Acknowledger {
  public:
-  Acknowledger(Runtime& runtime, control::JobTable& table, control::Membership& members, store::Store& store,
-               Records& records, const Settings& settings);
+  Acknowledger(Runtime& runtime, Rpc& rpc, control::JobTable& table, control::Membership& members,
+               store::Store& store, Records& records, const Settings& settings);
 
   // A job has been committed, paused or has ended. Without this hint it is noticed a little later.
   void expect_change();
@@ -35,16 +35,22 @@ class Acknowledger {
   void serve();
   void see_through(const std::string& id);
   Stage stage_of(const pb::Job& job, Instant first_seen) const;
+  void try_here(const pb::Job& job, Bytes& wan_bytes);
+  void try_anywhere(const pb::Job& job, Bytes wan_bytes);
+  bool hears_most_workers(const pb::Job& job);
   void look_for_loss(const pb::Job& job, Loss& loss);
 
   Runtime& runtime_;
+  Rpc& rpc_;
   control::JobTable& table_;
   control::Membership& members_;
   store::Store& store_;
   Records& records_;
   const Settings& settings_;
   Instant eager_until_;
+  std::optional<Instant> isolated_since_;
   Signal told_;
+  Rpc::Registration service_;
   Scope scope_;
 };
 

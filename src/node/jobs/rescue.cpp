@@ -21,8 +21,7 @@ bool needs_input(const pb::Job& job) {
   return !control::has_ended(job.state()) || control::awaits_acknowledgement(job);
 }
 
-}  // namespace
-
+// To a worker that is cut off, or whose peers are mostly down, every input seems to be missing.
 bool hears_most_workers(store::Store& store, const Directory& directory, const pb::Job& job) {
   std::vector<std::string> live;
   for (const Member& worker : directory.workers()) {
@@ -30,6 +29,8 @@ bool hears_most_workers(store::Store& store, const Directory& directory, const p
   }
   return 2 * live.size() > directory.workers().size() && store.census(job.rhs().bucket(), live);
 }
+
+}  // namespace
 
 bool takes_parts(const pb::Job& job) {
   return job.state() == pb::UPLOADING || (job.takes_parts_again() && needs_input(job));

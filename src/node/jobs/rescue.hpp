@@ -16,9 +16,6 @@ bool takes_parts(const pb::Job& job);
 // Where the parts of "matrix" or "rhs" go. An acknowledged job's matrix may be another job's.
 std::string bucket_for(const pb::Job& job, const std::string& kind);
 
-// To a worker that is cut off, or whose peers are mostly down, every input seems to be missing.
-bool hears_most_workers(store::Store& store, const Directory& directory, const pb::Job& job);
-
 // Returns the job, which takes parts if they are missing, although its coordinator may not know that yet.
 pb::Job reopen_if_input_is_missing(control::JobTable& table, store::Store& store, const Directory& directory,
                                    const pb::Job& job);

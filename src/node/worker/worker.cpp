@@ -52,7 +52,7 @@ Worker::Worker(Seams seams, NodeConfig config, Bytes memory, solve::Speed speed)
         return solve::admit(queue, members_.workers(), config_.settings, gauge_.hardware());
       },
       [this](const control::Admission& admission) { return run_job(admission); });
-  acknowledger_.emplace(seams.runtime, table_, members_, store_, records_, config_.settings);
+  acknowledger_.emplace(seams.runtime, seams.rpc, table_, members_, store_, records_, config_.settings);
   news_ = seams.rpc.listen<pb::JobNews>([this](const Address&, const pb::JobNews& news, Buffer) {
     if (control::is_paused(news.job())) solver_->release(news.job().id(), news.job().epoch());
     if (dispatcher_) dispatcher_->expect_change();
