@@ -114,6 +114,12 @@ Status Accounts::change(const std::function<void(pb::Accounts&)>& edit) {
   });
 }
 
+Status Accounts::secure() {
+  return capture([&] {
+    if (spread_version_ != accounts_.version()) spread();
+  });
+}
+
 Status Accounts::recover(const std::vector<std::string>& witnesses) {
   return capture([&] {
     std::vector<Member> workers = members_.workers();
@@ -196,10 +202,12 @@ void Accounts::spread() {
   for_each_index(std::ssize(workers), kWorkersAtOnce, [&](Index i) {
     if (rpc_.call<pb::AccountsSaved>(workers[i].address, news, kPatienceWithWorker)) ++saved;
   }).value();
-  if (saved >= needed) return;
-  throw Failure(error(Code::unavailable,
-                      "the change is made, but only {} of the {} workers have saved it, and it takes {}",
-                      saved, all, needed));
+  if (saved < needed) {
+    throw Failure(error(Code::unavailable,
+                        "the change is made, but only {} of the {} workers have saved it, and it takes {}",
+                        saved, all, needed));
+  }
+  spread_version_ = news.accounts().version();
 }
 
 }  // namespace farsolve::control

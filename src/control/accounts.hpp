@@ -41,6 +41,9 @@ class Accounts {
   // `edit` may run more than once, and may throw Failure. Returns once every worker that answers goes by the
   // outcome, and more than any minority of all have it on disk.
   Status change(const std::function<void(pb::Accounts&)>& edit);
+  // For a repeated change that finds nothing left to do, since its first try may have failed halfway: makes
+  // this copy as safe as change() would. Calls on the workers only if that has not been done here before.
+  Status secure();
   // After the voters were lost: enters the latest copy among the `witnesses`, all of which must answer.
   Status recover(const std::vector<std::string>& witnesses);
 
@@ -59,6 +62,7 @@ class Accounts {
   const Digest founding_token_;
   pb::Accounts accounts_;
   std::map<Digest, Caller> callers_;
+  Index spread_version_ = 0;
   Index saved_version_ = 0;
   Semaphore saving_{1};
   // Readings of etcd, which all who wait for one share.

@@ -59,13 +59,16 @@ def test_a_minority_may_be_wiped_although_another_was_down_at_the_upload(trial: 
     trial.verify(left_down=SECOND_LOSS)
 
 
-def test_with_too_few_workers_live_a_submission_is_refused_and_says_why(
+def test_with_too_few_workers_live_neither_a_submission_nor_a_revocation_is_confirmed(
         new_cluster: NewCluster, example: Example) -> None:
     cluster, system = new_cluster(), example("random", 100)
+    ann, token = cluster.add_user("ann"), cluster.ask("token", "add", "ann")
     cluster.kill(*FIRST_LOSS, *SECOND_LOSS[1:])
     wait_until(lambda: sum(not node["live"] for node in cluster.ask("cluster")["nodes"]) == 5, "the roll")
-    reply = cluster.run("submit", system.a, system.b, timeout=8)
-    assert reply.code == UNAVAILABLE and "only 3 of the 8 workers are live" in reply.stderr
+    submission = cluster.start("submit", system.a, system.b, timeout=8)
+    revocation = ann.start("token", "revoke", "ann", token["token_id"], timeout=8)
+    for reply in submission.wait(), revocation.wait():
+        assert reply.code == UNAVAILABLE and "only 3 of the 8 workers" in reply.stderr
 
 
 @pytest.mark.wan

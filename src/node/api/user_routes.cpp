@@ -110,7 +110,10 @@ HttpReply Api::revoke_token(const HttpRequest& request) {
   const auto is_it = [&](const pb::Token& token) { return token_id(token.sha256()) == id; };
   if (!request.caller.admin && std::ranges::none_of(worker_.accounts().user(name).tokens(), is_it)) {
     worker_.accounts().catch_up().value();
-    if (std::ranges::none_of(worker_.accounts().user(name).tokens(), is_it)) return reply_with();
+    if (std::ranges::none_of(worker_.accounts().user(name).tokens(), is_it)) {
+      worker_.accounts().secure().value();
+      return reply_with();
+    }
   }
   worker_.accounts().change([&](pb::Accounts& all) { control::revoke_token(all, name, id); }).value();
   return reply_with();
