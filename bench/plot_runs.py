@@ -27,7 +27,8 @@ def row_of(record: dict[str, Any], commit: str, conditions: str) -> dict[str, ob
     solve, upload = report.usage(record, "solve"), report.usage(record, "upload")
     peaks = ("worker_memory_gb", "machine_memory_gb", "disk_gb")
     return {"commit": commit, "conditions": conditions, "example": record["run"]["example"], "n": job["n"],
-            "precision": attempt["precision"], "machines": record["workers"], "workers": job["workers"],
+            "precision": "low-rank" if attempt["method"] == "low-rank" else attempt["precision"],
+            "machines": record["workers"], "workers": job["workers"],
             "sites": len(job["stored_at_sites"]), "row_groups": job.get("row_groups", 0),
             "panel_width": attempt["panel_width"],
             **{f"{name}_s": f"{seconds[name]:.1f}"

@@ -3,7 +3,6 @@
 import csv
 import functools
 import json
-import statistics
 import subprocess
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -21,7 +20,7 @@ MACHINES = {"fp64_flops_per_s": 69e9, "fp32_flops_per_s": 138e9, "worker_bytes_p
             "link_gbit": 100}
 COUNTS = ("n", "machines", "workers", "sites", "row_groups", "panel_width")
 TIMES = ("upload_s", "load_s", "factor_s", "solve_s")
-TERMS = ("arithmetic", "transfers", "links", "steps", "loading", "refining")
+TERMS = ("arithmetic", "transfers", "links", "steps", "loading", "refining", "compressing", "ring", "passes")
 SIZES = (16, 32, 64, 128, 256, 512, 1000)
 SCALINGS: dict[str, Callable[[int], int]] = {
     "Strong scaling: n = 64,000": lambda _: 64_000,
@@ -32,6 +31,9 @@ FAULTS = ("paused", "crash", "kill", "cut")
 QUICKER = "quicker"  # machines: plotted, and left out of the fit and the predictions
 SHARED = "shared_cores"  # by 1,000 workers
 PLAYERS = 5
+# Of a matrix, for each machine with its core to itself, and the senders' part of that. docs/predictions.md has
+# the runs that they come from.
+UPLOADS = {"uploaded_bytes_per_s": 20e6, "protected_bytes_per_s": 14e6, "senders_share": 0.4}
 
 Row = dict[str, Any]
 
@@ -56,13 +58,6 @@ def _fit(runs: list[Row]) -> Table:
         {name: str(run[name]) for name in ("commit", "conditions", "n", "precision", "machines")}
         | {"measured": f"{run['solve_s']:.0f}", "model, if healthy": f"{fitted_s:.0f}"}
         for run, fitted_s in zip(runs, reply["fitted_s"])])
-
-
-def _upload_rate(runs: list[Row], machines: int) -> float:
-    """For each machine, on the measured cluster that is nearest in size."""
-    nearest = min((run["machines"] for run in runs), key=lambda size: abs(size - machines))
-    return float(statistics.median(8 * run["n"] ** 2 / nearest / run["upload_s"] for run in runs
-                                   if run["machines"] == nearest and QUICKER not in run["conditions"]))
 
 
 def _play(runs: list[Row], days: list[Row]) -> list[list[Row]]:
@@ -133,5 +128,8 @@ def benchmark(file: Path, commits: Sequence[str], slowdowns: Sequence[float],
     if plot:
         _plot(runs, plot)
     play = functools.partial(_play, runs)
-    return [_fit(runs), played_days.compressed(play, _upload_rate(runs, 64)),
-            played_days.real(play, _upload_rate(runs, 256), slowdowns)]
+    conditions = UPLOADS | {"slowdown": slowdowns[0]}
+    with file.with_name("bursts.csv").open(newline="") as lines:
+        bursts = played_days.bursts(play, conditions, list(csv.DictReader(lines)))
+    return [_fit(runs), bursts, played_days.compressed(play, conditions),
+            played_days.real(play, conditions, slowdowns)]

@@ -10,31 +10,32 @@ from farsolve_machines.day.schedule import BUSY_USERS, OPENING_BURST, Day
 
 from .table import Table
 
-COMPRESSED_SEEDS, REAL_SEEDS = range(1, 101), range(1, 21)
-# With this, the former schedule's play of seed 1 ends within 4% of the measured day; see journal 0215.
-COMPRESSED_SLOWDOWN = 3.0
-BURSTS = range(1, 11)
-REAL_LENGTH_S, LONGEST_JOB_S = 36_000, 7200
+COMPRESSED_SEEDS, REAL_SEEDS = range(1, 21), range(1, 21)
+REAL_LENGTH_S, AIM_S, LONGEST_JOB_S = 36_000, 1800, 7200
+SITES = ["0", "1", "2", "3"]
+BYTES_PER_GBIT = 125e6
 
 Row = dict[str, Any]
 Play = Callable[[list[Row]], list[list[Row]]]
 
 
-def _compressed_jobs(seed: int) -> list[Row]:
-    arrivals = Day(64_000, 30, 1200, seed, calm=True).arrivals(64)
+def _jobs_of(day: Day, machines: int) -> list[Row]:
+    arrivals = day.arrivals(machines)
     ids = [each.id for each in arrivals]
-    return [{"user": each.user, "at_s": each.at_s, "n": each.n,
-             "matrix": ids.index(each.matrix_of or each.id)} for each in arrivals]
+    sites = [day.sending_site(each.user, SITES) for each in arrivals]
+    return [{"user": each.user, "at_s": each.at_s, "n": each.n, "compresses": each.example == "dam",
+             "matrix": ids.index(each.matrix_of or each.id), "site": site and int(site)}
+            for each, site in zip(arrivals, sites)]
 
 
-def _real_jobs(seed: int, burst: int, sweeps: bool) -> list[Row]:
+def _real_jobs(seed: int, sweeps: bool) -> list[Row]:
     """The compressed day's users, and no load cases. With `sweeps`, its arrivals too."""
     chance = random.Random(seed)
-    jobs = []
-    for number, each in enumerate(Day(250_000, 30, REAL_LENGTH_S, seed, calm=True).arrivals(256)):
+    jobs = _jobs_of(Day(250_000, 30, REAL_LENGTH_S, seed, calm=True, sent_from="users-sites"), 256)
+    for number, job in enumerate(jobs):
         n, at_s = chance.randint(150_000, 250_000), chance.uniform(0, REAL_LENGTH_S)
-        at_s = each.at_s if sweeps else 0 if number < burst else at_s
-        jobs.append({"user": each.user, "at_s": at_s, "n": n, "matrix": number})
+        at_s = job["at_s"] if sweeps else 0 if number < OPENING_BURST else at_s
+        job |= {"at_s": at_s, "n": n, "matrix": number, "compresses": True}
     return jobs
 
 
@@ -44,66 +45,65 @@ def _times_s(day: Row, fates: list[Row]) -> list[float]:
 
 def _most_ahead(day: Row, fates: list[Row]) -> int:
     records = [{"user": job["user"], "status": {"created_at_s": 0, "seconds": {
-        "upload": fate["acknowledged_s"], "queued": fate["started_s"] - fate["acknowledged_s"],
+        "upload": fate["uploaded_s"], "queued": fate["started_s"] - fate["uploaded_s"],
         "solve": fate["ended_s"] - fate["started_s"]}}} for job, fate in zip(day["jobs"], fates)]
     return max(jobs_ahead(record, records) for record in records if record["user"] not in BUSY_USERS)
 
 
-def compressed(play: Play, uploaded_bytes_per_s: float, slowdown: float = COMPRESSED_SLOWDOWN) -> Table:
-    conditions: Row = {"machines": 64, "link_gbit": 100, "has_learnt": False, "slowdown": slowdown,
-                       "tick_s": 1, "uploaded_bytes_per_s": uploaded_bytes_per_s}
-    days = [conditions | {"jobs": _compressed_jobs(seed)} for seed in COMPRESSED_SEEDS]
+def _links_allow_s(day: Row) -> float:
+    """The slowest job if each site sent one copy, a job at a time over all its links, and no more was needed."""
+    free_at_s, slowest_s = [0.0] * len(SITES), 0.0
+    for job in sorted(day["jobs"], key=lambda job: job["at_s"]):
+        sending_s = 8 * job["n"] ** 2 / ((len(SITES) - 1) * day["link_gbit"] * BYTES_PER_GBIT)
+        free_at_s[job["site"]] = max(free_at_s[job["site"]], job["at_s"]) + sending_s
+        slowest_s = max(slowest_s, free_at_s[job["site"]] - job["at_s"])
+    return slowest_s
+
+
+def bursts(play: Play, conditions: Row, measured: list[Row]) -> Table:
+    """The benchmark's senders are the workers' own machines."""
+    days = [conditions | {
+        "machines": int(run["machines"]), "link_gbit": float(run["link_gbit"]), "has_learnt": False, "tick_s": 1,
+        "slowdown": 1 if run["faults"] == "none" else conditions["slowdown"],
+        "jobs": _jobs_of(Day(0, 0, 0, 1, True, [int(n) for n in run["orders"].split()], run["sent_from"]), 1)}
+        for run in measured]
+    return Table("The slowest job of a burst, in seconds from its first byte.", [
+        run | {"played_s": f"{max(_times_s(day, fates)):.0f}"}
+        for run, day, fates in zip(measured, days, play(days))])
+
+
+def compressed(play: Play, conditions: Row) -> Table:
+    days = [conditions | {"machines": 64, "link_gbit": 100, "has_learnt": False, "tick_s": 1,
+                          "jobs": _jobs_of(Day(64_000, 30, 1200, seed, calm=True), 64)}
+            for seed in COMPRESSED_SEEDS]
     played = list(zip(days, play(days)))
     slowest = [max(_times_s(*each)) for each in played]
-    ends = [max(fate["ended_s"] for fate in fates) for _, fates in played]
-    cases = [fate for day, fates in played for number, (job, fate) in enumerate(zip(day["jobs"], fates))
-             if job["matrix"] != number]
     return Table(f"Played, not measured: {len(days)} compressed days on 64 machines, in seconds.", [{
         "seed 1's slowest job": f"{slowest[0]:.0f}",
-        "its end": f"{ends[0]:.0f}",
         "slowest job, median day": f"{statistics.median(slowest):.0f}", "worst day": f"{max(slowest):.0f}",
         "median job": f"{statistics.median(time for each in played for time in _times_s(*each)):.0f}",
-        "median end": f"{statistics.median(ends):.0f}",
-        "unfair days": str(sum(_most_ahead(*each) > MOST_JOBS_AHEAD for each in played)),
-        "load cases that reuse": f"{statistics.mean(fate['reused_factors'] for fate in cases):.0%}"}])
+        "unfair days": str(sum(_most_ahead(*each) > MOST_JOBS_AHEAD for each in played))}])
 
 
-def _slowest_s(play: Play, conditions: Row, burst: int, sweeps: bool = False,
-               jobs: int | None = None) -> list[float]:
-    days = [conditions | {"jobs": _real_jobs(seed, burst, sweeps)[:jobs]} for seed in REAL_SEEDS]
-    return [max(_times_s(*each)) for each in zip(days, play(days))]
+def _real_figures(play: Play, conditions: Row, sweeps: bool) -> dict[str, str]:
+    days = [conditions | {"jobs": _real_jobs(seed, sweeps)} for seed in REAL_SEEDS]
+    slowest_s = [max(_times_s(*each)) for each in zip(days, play(days))]
+    ratios = [time_s / _links_allow_s(day) for time_s, day in zip(slowest_s, days)]
+    return {"minutes, median / worst day": f"{statistics.median(slowest_s) / 60:.0f} / {max(slowest_s) / 60:.0f}",
+            "days within 30 minutes": str(sum(each <= AIM_S for each in slowest_s)),
+            "within two hours": str(sum(each <= LONGEST_JOB_S for each in slowest_s)),
+            "over what the links allow, median / worst": f"{statistics.median(ratios):.2f} / {max(ratios):.2f}"}
 
 
-def _median_and_worst(slowest_s: list[float]) -> str:
-    within = sum(each <= LONGEST_JOB_S for each in slowest_s)
-    return f"{statistics.median(slowest_s) / 60:.0f} / {max(slowest_s) / 60:.0f} / {within}"
-
-
-def _largest_within(slowest_s: list[float]) -> str:
-    size = next((size for size, each in enumerate(slowest_s) if each > LONGEST_JOB_S), None)
-    return f"{len(slowest_s)} or more" if size is None else str(size or "none")
-
-
-def _largest_burst(by_burst: list[list[float]]) -> str:
-    """On the median day and on the worst, given each day's slowest job for each of BURSTS."""
-    return (f"{_largest_within([statistics.median(each) for each in by_burst])} / "
-            f"{_largest_within([max(each) for each in by_burst])}")
-
-
-def real(play: Play, uploaded_bytes_per_s: float, slowdowns: Sequence[float]) -> Table:
-    table = Table(f"Predicted, not measured. Of {len(REAL_SEEDS)} real days: the slowest job's minutes on "
-                  "the median day / on the worst / days within two hours. Uploads take the measured "
-                  f"{uploaded_bytes_per_s / 1e6:.1f} MB/s a machine, at best.")
+def real(play: Play, conditions: Row, slowdowns: Sequence[float]) -> Table:
+    """The users have machines of their own, but the senders' work is left in the workers' figures."""
+    table = Table(f"Predicted, not measured: the slowest job of each of {len(REAL_SEEDS)} real days.")
     for gbit in (10, 1):
         for slowdown in slowdowns:
-            conditions = {"machines": 256, "link_gbit": gbit, "has_learnt": True, "slowdown": slowdown,
-                          "tick_s": 10, "uploaded_bytes_per_s": uploaded_bytes_per_s}
-            by_burst = [_slowest_s(play, conditions, burst) for burst in BURSTS]
-            alone = [_slowest_s(play, conditions, burst, jobs=burst) for burst in BURSTS]
-            table.rows.append({
-                "Gbit/s a pair": str(gbit), "faults slow a solve by": f"{slowdown:g}",
-                "burst of six": _median_and_worst(by_burst[OPENING_BURST - 1]),
-                "and sweeps all day": _median_and_worst(_slowest_s(play, conditions, OPENING_BURST, True)),
-                "largest burst, median / worst day": _largest_burst(by_burst),
-                "the same, with no other jobs": _largest_burst(alone)})
+            for sweeps in (False, True):
+                day = conditions | {"machines": 256, "link_gbit": gbit, "has_learnt": True, "tick_s": 5,
+                                    "slowdown": slowdown, "senders_share": 0}
+                table.rows.append({"Gbit/s a pair": str(gbit), "faults slow a solve by": f"{slowdown:g}",
+                                   "after the burst": "sweeps" if sweeps else "single jobs",
+                                   **_real_figures(play, day, sweeps)})
     return table

@@ -1,14 +1,16 @@
 #include "bench/model/day.hpp"
 
 #include <algorithm>
-#include <array>
 #include <cmath>
 #include <map>
 #include <numeric>
+#include <set>
 
+#include "bench/model/sharing.hpp"
 #include "control/fair_queue.hpp"
 #include "control/keys.hpp"
 #include "farsolve/control.pb.h"
+#include "solve/ladder.hpp"
 #include "solve/schedule.hpp"
 
 namespace farsolve::bench {
@@ -16,26 +18,25 @@ namespace {
 
 constexpr Index kSites = 4, kLinks = kSites * (kSites - 1), kTicksBetweenLooks = 10;
 constexpr double kDiskBytes = 32.0 * kGiB;
-// In matrices: a job's claim on the disks, and what its upload and an FP32 solve send between workers' sites.
-constexpr double kClaimed = 5, kSpread = 2.5, kSolved = 0.85;
+// In matrices: what one takes of the disks, and what crosses between sites for its parity and for a solve.
+constexpr double kStored = 4.1, kParity = 1.6, kSolvedDensely = 0.85, kSolvedCompressed = 0.25;
+// Parity begins if a job has not started by then.
+constexpr Seconds kTimeToStart{3};
 
-enum class Stage { ahead, unclaimed, uploading, queued, running, done };
+enum class Stage { ahead, unclaimed, uploading, unprotected, queued, running, done };
 
 struct Job : Arrival {
-  bool active() const { return stage == Stage::uploading || stage == Stage::running; }
-  double uploaded_bytes() const { return matrix == number ? 8.0 * n * n : 0; }
+  double bytes() const { return 8.0 * n * n; }
+  double uploaded_bytes() const { return matrix == number ? bytes() : 0; }
+  bool is_committed() const { return stage >= Stage::unprotected && stage < Stage::done; }
 
   Index number;
   Stage stage = Stage::ahead;
-  control::Revision listed = 0;  // in its folder of etcd
+  control::Revision listed = 0, created = 0;  // in its folder of etcd, and as an upload
   Fate fate = {};
   control::Berth berth = {};
-  // Of the stage: its length with the cluster to itself, and what it then takes of the cores and the links.
-  Seconds length{};
   std::vector<Index> holders = {};
-  double core = 0;                     // of each holder
-  std::array<double, kSites> links{};  // out of each site
-  double done = 0;
+  Activity work = {}, parity = {};
 };
 
 control::Entry listing(const Job& job, const control::Folder& folder, pb::JobState state) {
@@ -48,33 +49,36 @@ control::Entry listing(const Job& job, const control::Folder& folder, pb::JobSta
   outline.set_panel_width(job.berth.panel_width);
   outline.mutable_matrix()->set_bucket(std::to_string(job.matrix));
   outline.mutable_berth()->Assign(job.berth.workers.begin(), job.berth.workers.end());
+  if (job.berth.method) outline.set_booked_for(*job.berth.method);
+  *outline.mutable_low_rank_berth() = job.berth.low_rank;
   if (state == pb::RUNNING) {
     pb::Progress& progress = *outline.mutable_progress();
     progress.set_steps(job.n);
-    progress.set_step(std::llround(job.n * (1 - std::cbrt(1 - job.done))));
-    progress.set_fraction(job.done);
-    progress.set_estimated_remaining_s(job.length.count() * (1 - job.done));
+    progress.set_step(std::llround(job.n * (1 - std::cbrt(1 - job.work.done))));
+    progress.set_fraction(job.work.done);
+    progress.set_estimated_remaining_s(job.work.length.count() * (1 - job.work.done));
   }
   return {folder.key(std::to_string(job.number)), summary.SerializeAsString(), job.listed, job.listed};
 }
 
 class Play {
  public:
-  explicit Play(const Day& day) : day_(day), workers_(small_machines(day.machines)), all_(day.machines) {
-    std::iota(all_.begin(), all_.end(), 0);
+  explicit Play(const Day& day) : day_(day), workers_(small_machines(day.machines)) {
     for (const Arrival& arrival : day.arrivals) jobs_.push_back({arrival, std::ssize(jobs_)});
   }
 
   std::vector<Fate> run() {
     for (; std::ranges::count(jobs_, Stage::done, &Job::stage) < std::ssize(jobs_); clock_ += day_.tick) {
       for (Job& job : jobs_) {
-        const bool has_matrix = job.matrix == job.number || jobs_[job.matrix].stage >= Stage::queued;
-        if (job.stage == Stage::ahead && job.at <= clock_ && has_matrix) enter(job, Stage::unclaimed);
+        const bool has_matrix = job.matrix == job.number || jobs_[job.matrix].stage >= Stage::unprotected;
+        if (job.stage != Stage::ahead || job.at > clock_ || !has_matrix) continue;
+        enter(job, Stage::unclaimed);
+        job.created = job.listed;
       }
       if (clock_ >= next_look_) {
         next_look_ = clock_ + kTicksBetweenLooks * day_.tick;
         grant_disks();
-        while (const auto admitted = solve::admit(queue(), workers_, Settings(), day_.believed))
+        while (const auto admitted = solve::admit(queue(), workers_, settings_, day_.believed))
           start(jobs_[std::stoi(admitted->job_id)], admitted->berth);
       }
       advance();
@@ -85,12 +89,22 @@ class Play {
   }
 
  private:
-  Seconds on_link(double bytes) const { return Seconds(bytes / day_.hardware.link_bytes_per_s); }
+  // The resources are the workers' cores, and then the links.
+  Index link(Index from, Index to) const { return day_.machines + from * kSites + to; }
+  std::vector<Seconds> no_use() const { return std::vector<Seconds>(day_.machines + kSites * kSites); }
+  void use_links(std::vector<Seconds>& use, double bytes, std::optional<Index> only_from = {}) const {
+    for (Index from = 0; from < kSites; ++from) {
+      for (Index to = 0; to < kSites; ++to) {
+        if (from != to && from == only_from.value_or(from))
+          use[link(from, to)] +=
+              Seconds(bytes / (only_from ? kSites - 1 : kLinks) / day_.hardware.link_bytes_per_s);
+      }
+    }
+  }
 
   void enter(Job& job, Stage stage) {
     job.stage = stage;
     job.listed = ++revision_;
-    job.done = 0;
     next_look_ = clock_;
   }
 
@@ -111,92 +125,137 @@ class Play {
     return control::fair_order(acknowledged(), uploads(), ended());
   }
 
-  // As Claims does.
-  void grant_disks() {
-    double claimed = 0;
-    for (const Job& job : jobs_) {
-      if (job.stage >= Stage::uploading && job.stage != Stage::done)
-        claimed += kClaimed * job.uploaded_bytes();
+  // As Claims::disk_needed() does: with room for repair, for snapshots, and for multipliers that leave
+  // memory.
+  bool has_room(const Job& job) const {
+    double others = 0, largest = job.uploaded_bytes();
+    for (const Job& other : jobs_) {
+      if (other.stage < Stage::uploading || other.stage == Stage::done) continue;
+      others += other.uploaded_bytes();
+      largest = std::max(largest, other.uploaded_bytes());
     }
+    const double memory = double(day_.machines * workers_[0].memory), all = others + job.uploaded_bytes();
+    const double spill = std::max(largest / 2, std::min(all, memory) - memory / 2);
+    return kStored * (all + others / 8 + std::min(others, memory)) + spill <= day_.machines * kDiskBytes;
+  }
+
+  void grant_disks() {
     std::vector<control::Entry> served;
     for (const auto& [user, revision] : served_)
       served.push_back({control::kServed.key(user), "", 0, revision});
+    bool someone_waits = false;
     for (const control::Upload& upload : control::fair_uploads(uploads(), acknowledged(), served)) {
       Job& job = jobs_[std::stoi(upload.id)];
       if (job.stage != Stage::unclaimed) continue;
-      claimed += kClaimed * job.uploaded_bytes();
-      if (claimed <= day_.machines * kDiskBytes || job.uploaded_bytes() == 0) begin_upload(job);
+      if (job.uploaded_bytes() > 0 && (someone_waits = someone_waits || !has_room(job))) continue;
+      begin_upload(job);
     }
   }
 
+  // A part goes to its home in any site, and from there to one other.
   void begin_upload(Job& job) {
-    const double bytes = job.uploaded_bytes();
-    const Seconds working(bytes / day_.machines / day_.uploaded_bytes_per_s);
-    const Seconds spreading = on_link(kSpread * bytes / kLinks), sending = on_link(bytes / kSites);
+    const double bytes = job.uploaded_bytes(), share = bytes / day_.machines;
+    std::vector<Seconds> use = no_use();
+    for (Index worker = 0; worker < day_.machines; ++worker) {
+      const double sent = !job.site ? 1 : worker % kSites == *job.site ? kSites : 0;
+      use[worker] = Seconds(share / day_.uploaded_bytes_per_s * (1 + day_.senders_share * (sent - 1)));
+    }
+    use_links(use, bytes);
+    if (job.site) use_links(use, bytes * (kSites - 1) / kSites, job.site);
     job.stage = Stage::uploading;
-    job.length = std::max({working, spreading + sending, day_.tick});
-    job.holders = all_;
-    job.core = working / job.length;
-    job.links.fill(spreading / job.length);
-    job.links[job.number % kSites] += sending / job.length;
+    job.work = Activity(use, day_.tick);
+
+    use = no_use();
+    std::fill_n(use.begin(), day_.machines, Seconds(share / day_.protected_bytes_per_s));
+    use_links(use, kParity * bytes);
+    job.parity = Activity(use, day_.tick);
   }
 
-  // A worker drops a finished job's tiles when the next one starts there.
+  // A worker drops a finished job's dense tiles when the next one starts there.
   bool finds_factors(const Job& job) {
+    if (job.compresses) return job.matrix != job.number && jobs_[job.matrix].stage == Stage::done;
     const auto tiles = std::ranges::count(shelved_, job.matrix, [](const auto& held) { return held.second; });
     for (const Index worker : job.holders) shelved_.erase(worker);
     return job.matrix != job.number && tiles > 0 && 2 * tiles > last_holders_[job.matrix];
   }
 
+  // As the coordinator does, once it has seen a sample.
   void start(Job& job, const control::Berth& berth) {
     job.berth = berth;
-    job.holders = berth.workers.empty() ? all_ : std::vector<Index>();
-    for (const std::string& name : berth.workers) job.holders.push_back(std::stoi(name));
-    std::array<bool, kSites> used{};
-    for (const Index worker : job.holders) used[worker % kSites] = true;
-    solve::Hardware hardware = day_.hardware;
-    hardware.workers = day_.machines, hardware.sites = kSites;
-    const solve::Team team{std::ssize(job.holders), 1, std::ranges::count(used, true), berth.row_groups,
-                           berth.panel_width};
-    const solve::Cost cost = solve::cost_of({job.n, pb::FP32}, team, hardware);
+    job.berth.method = job.compresses ? pb::LOW_RANK : pb::DENSE;
+    served_[job.user] = ++revision_;
+    if (!job.compresses && job.parity.done < 1) return void(job.stage = Stage::unprotected);
+    if (!job.compresses && berth.method == pb::LOW_RANK) return;
+    if (job.compresses)
+      job.berth.workers.assign(berth.low_rank.workers().begin(), berth.low_rank.workers().end());
+    job.holders.resize(job.berth.workers.empty() ? day_.machines : 0);
+    std::iota(job.holders.begin(), job.holders.end(), 0);
+    for (const std::string& name : job.berth.workers) job.holders.push_back(std::stoi(name));
     job.stage = Stage::running;
     job.fate.started = clock_;
     job.fate.reused_factors = finds_factors(job);
-    job.length = (job.fate.reused_factors ? cost.total() - cost.factoring : cost.total()) * day_.slowdown;
-    job.core = cost.busy / cost.total();
-    job.links.fill(on_link(kSolved * 8.0 * job.n * job.n / kLinks) / job.length);
-    served_[job.user] = ++revision_;
+    job.work = solve_of(job);
   }
 
-  // A job goes at the pace of its most crowded core, or of the most crowded site's links.
+  // Faults add to a solve's waiting, and not to its work.
+  Activity solve_of(const Job& job) const {
+    std::set<Index> sites;
+    for (const Index worker : job.holders) sites.insert(worker % kSites);
+    solve::Hardware hardware = day_.hardware;
+    hardware.workers = day_.machines, hardware.sites = kSites, hardware.memory = workers_[0].memory;
+    pb::Job outline;
+    outline.set_n(job.n);
+    outline.set_panel_width(job.berth.panel_width);
+    const solve::Team team{std::ssize(job.holders), 1, std::ssize(sites), job.berth.row_groups,
+                           solve::first_attempt(outline, *job.berth.method).panel_width()};
+    const solve::Cost cost =
+        solve::cost_of({job.n, pb::FP32, pb::FLOAT64, *job.berth.method}, team, hardware);
+    const Seconds skipped = job.compresses ? cost.loading + cost.factoring : cost.factoring;
+    const double part = job.fate.reused_factors ? 1 - skipped / cost.total() : 1;
+    std::vector<Seconds> use = no_use();
+    for (const Index worker : job.holders) use[worker] = part * cost.busy;
+    use_links(use, part * (job.compresses ? kSolvedCompressed : kSolvedDensely) * job.bytes());
+    return Activity(use, part * cost.total() * day_.slowdown);
+  }
+
+  bool makes_parity(const Job& job) const {
+    const Seconds yields_for = job.stage == Stage::running ? Seconds(300) : kTimeToStart;
+    return job.is_committed() && job.parity.done < 1 &&
+           (job.stage == Stage::unprotected || clock_ - job.fate.uploaded > yields_for);
+  }
+
   void advance() {
-    std::vector<double> cores(day_.machines);
-    std::array<double, kSites> links{};
-    for (const Job& job : jobs_) {
-      if (!job.active()) continue;
-      for (const Index worker : job.holders) cores[worker] += job.core;
-      for (Index site = 0; site < kSites; ++site) links[site] += job.links[site];
-    }
+    std::multimap<control::Revision, Activity*> by_age;
+    std::vector<Activity*> uploads, all;
     for (Job& job : jobs_) {
-      if (!job.active()) continue;
-      double crowding = std::max(1.0, std::ranges::max(links));
-      for (const Index worker : job.holders) crowding = std::max(crowding, cores[worker]);
-      if ((job.done += day_.tick / job.length / crowding) >= 1) finish_stage(job);
+      if (job.stage == Stage::uploading) by_age.emplace(job.created, &job.work);
+      if (job.stage == Stage::uploading || job.stage == Stage::running) all.push_back(&job.work);
+      if (makes_parity(job)) all.push_back(&job.parity);
+    }
+    for (const auto& [created, upload] : by_age) uploads.push_back(upload);
+    serve_in_order(uploads, day_.machines);
+    share(all);
+    for (Activity* activity : all) activity->done += activity->pace * day_.tick / activity->length;
+    for (Job& job : jobs_) {
+      if (job.stage == Stage::unprotected && job.parity.done >= 1)
+        job.stage = Stage::queued, next_look_ = clock_;
+      if ((job.stage == Stage::uploading || job.stage == Stage::running) && job.work.done >= 1)
+        finish_stage(job);
     }
   }
 
   void finish_stage(Job& job) {
     const bool solved = job.stage == Stage::running;
-    (solved ? job.fate.ended : job.fate.acknowledged) = clock_ + day_.tick;
+    (solved ? job.fate.ended : job.fate.uploaded) = clock_ + day_.tick;
     enter(job, solved ? Stage::done : Stage::queued);
-    if (!solved) return;
+    if (!solved || job.compresses) return;
     for (const Index worker : job.holders) shelved_[worker] = job.matrix;
     last_holders_[job.matrix] = std::ssize(job.holders);
   }
 
   const Day& day_;
   const std::vector<Member> workers_;
-  std::vector<Index> all_;
+  const Settings settings_;
   std::vector<Job> jobs_;
   std::map<std::string, control::Revision> served_;
   std::map<Index, Index> shelved_;       // each worker's finished matrix

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -16,21 +17,25 @@ struct Arrival {
   Seconds at;
   Index n;
   Index matrix;  // the number of the job that uploads it: its own, or an earlier one
+  bool compresses;
+  std::optional<Index> site;  // from which it is sent; without one, every machine sends its own rows
 };
 
-// Every job is solved in FP32, and sent from one site.
+// Every job is solved by its first attempt.
 struct Day {
   Index machines;
   solve::Hardware hardware;
-  solve::Hardware believed;     // by the schedule
-  double uploaded_bytes_per_s;  // for each worker, with its core to itself
-  double slowdown;              // of every solve, by faults
+  solve::Hardware believed;  // by the schedule
+  // Of a matrix, for each worker with its core to itself: until two copies are down, and then its parity.
+  double uploaded_bytes_per_s, protected_bytes_per_s;
+  double senders_share;  // of an upload's processor time, that falls on the sending site's workers alone
+  double slowdown;       // of every solve, by faults
   Seconds tick;
   std::vector<Arrival> arrivals;
 };
 
 struct Fate {
-  Seconds acknowledged{}, started{}, ended{};
+  Seconds uploaded{}, started{}, ended{};
   bool reused_factors = false;
 };
 

@@ -14,12 +14,17 @@ using Json = nlohmann::json;
 constexpr Index kSites = 4, kFittingRounds = 200;
 constexpr double kBytesPerGigabit = 125e6;
 
+// The table of runs has the method in place of the precision, if it is low rank.
+pb::Method method_in(const Json& row) { return row.at("precision") == "low-rank" ? pb::LOW_RANK : pb::DENSE; }
+
 struct Run {
   Run(const Json& row, solve::Hardware hardware)
-      : problem{row.at("n"), row.at("precision") == "fp64" ? pb::FP64 : pb::FP32},
-        team(solve::arrange(
-            problem, {row.at("workers"), 1, row.at("sites"), row.at("row_groups"), row.at("panel_width")},
-            hardware)),
+      : problem{row.at("n"), row.at("precision") == "fp64" ? pb::FP64 : pb::FP32, pb::FLOAT64,
+                method_in(row)},
+        team(solve::arrange(problem,
+                            {row.at(problem.method == pb::DENSE ? "workers" : "machines"), 1, row.at("sites"),
+                             row.at("row_groups"), row.at("panel_width")},
+                            hardware)),
         machines(row.at("machines")),
         healthy(row.at("conditions") == "healthy") {
     const double load_s = row.at("load_s"), factor_s = row.at("factor_s"), solve_s = row.at("solve_s");
@@ -54,6 +59,7 @@ Json predict(const Json& point, const solve::Hardware& hardware) {
   std::vector<control::QueuePlace> queue(1);
   queue[0].outline.set_n(point.at("n"));
   queue[0].outline.mutable_options()->set_fp64_only(point.at("precision") == "fp64");
+  queue[0].outline.mutable_options()->set_method(method_in(point));
   const Settings settings;
   const solve::Bookings bookings(queue, small_machines(point.at("machines")), settings, hardware);
   const solve::Booking chosen = bookings.offer(queue[0]);
@@ -68,6 +74,8 @@ Json play_day(const Json& asked, const solve::Hardware& nominal, const solve::Ha
           .hardware = fitted,
           .believed = asked.at("has_learnt") ? fitted : nominal,
           .uploaded_bytes_per_s = asked.at("uploaded_bytes_per_s"),
+          .protected_bytes_per_s = asked.at("protected_bytes_per_s"),
+          .senders_share = asked.at("senders_share"),
           .slowdown = asked.at("slowdown"),
           .tick = Seconds(asked.at("tick_s").get<double>()),
           .arrivals = {}};
@@ -75,12 +83,15 @@ Json play_day(const Json& asked, const solve::Hardware& nominal, const solve::Ha
     hardware->link_bytes_per_s = asked.at("link_gbit").get<double>() * kBytesPerGigabit;
     hardware->corrections[solve::Hardware::links] = 1;
   }
-  for (const Json& job : asked.at("jobs"))
-    day.arrivals.push_back(
-        {job.at("user"), Seconds(job.at("at_s").get<double>()), job.at("n"), job.at("matrix")});
+  for (const Json& job : asked.at("jobs")) {
+    const Json& site = job.at("site");
+    day.arrivals.push_back({job.at("user"), Seconds(job.at("at_s").get<double>()), job.at("n"),
+                            job.at("matrix"), job.at("compresses"),
+                            site.is_null() ? std::nullopt : std::optional<Index>(site)});
+  }
   Json fates;
   for (const Fate& fate : play(day)) {
-    fates.push_back({{"acknowledged_s", fate.acknowledged.count()},
+    fates.push_back({{"uploaded_s", fate.uploaded.count()},
                      {"started_s", fate.started.count()},
                      {"ended_s", fate.ended.count()},
                      {"reused_factors", fate.reused_factors}});
@@ -92,7 +103,8 @@ Json answer(const Json& request) {
   solve::Hardware hardware{.speed = {request.at("fp64_flops_per_s"), request.at("fp32_flops_per_s")},
                            .worker_bytes_per_s = request.at("worker_bytes_per_s"),
                            .link_bytes_per_s = request.at("link_gbit").get<double>() * kBytesPerGigabit,
-                           .sites = kSites};
+                           .sites = kSites,
+                           .memory = small_machines(1)[0].memory};
   const solve::Hardware nominal = hardware;
   std::vector<Run> runs;
   for (const Json& row : request.at("runs")) runs.emplace_back(row, hardware);

@@ -35,13 +35,6 @@ constexpr double kWorthAnotherGrid = 1.1;
 
 constexpr double kMostErrorLearnt = 4, kLargestCorrection = 20;
 
-// Activities overlap, but not perfectly: two of equal length take 1.26 times as long as one.
-Seconds overlapped(std::initializer_list<Seconds> activities) {
-  double cubes = 0;
-  for (const Seconds each : activities) cubes += each.count() * each.count() * each.count();
-  return Seconds(std::cbrt(cubes));
-}
-
 // One attempt on a P × Q grid. Over the steps, the live rows number n/2 on average.
 class Model {
  public:
@@ -152,6 +145,12 @@ bool panels_fit(const Problem& problem, const Team& team) {
 }
 
 }  // namespace
+
+Seconds overlapped(std::initializer_list<Seconds> activities) {
+  double cubes = 0;
+  for (const Seconds each : activities) cubes += each.count() * each.count() * each.count();
+  return Seconds(std::cbrt(cubes));
+}
 
 Cost cost_of(const Problem& problem, const Team& team, const Hardware& hardware) {
   if (problem.method == pb::LOW_RANK) return low_rank::cost_of(problem, team, hardware);

@@ -63,6 +63,9 @@ inline constexpr Seconds kUsualRefinement{3};
 // Over the stored input, usually.
 constexpr double refinement_passes(pb::Precision precision) { return precision == pb::FP64 ? 3 : 5; }
 
+// Activities overlap, but not perfectly: two of equal length take 1.26 times as long as one.
+Seconds overlapped(std::initializer_list<Seconds> activities);
+
 Cost cost_of(const Problem& problem, const Team& team, const Hardware& hardware);
 
 // The size of a solved job's Team, in a cluster of so many workers. Zero if its record does not tell.

@@ -11,11 +11,11 @@ namespace {
 
 // Fitted in journal/0510. Flops are those of the FP32 kernel that would take as long.
 constexpr double kFittedOrder = 64'000, kFittedTile = 512;
-constexpr double kFactorBytes = 317e6, kFactorGrowth = 1.15;  // at that order, and as a power of it
-constexpr double kUpdateFlops = 14e12, kUpdateGrowth = 1.6;
+constexpr double kFactorBytes = 420e6, kFactorGrowth = 1.27;  // at that order, and as a power of it
+constexpr double kUpdateFlops = 20e12, kUpdateGrowth = 1.6;
 constexpr double kChainFlops = 2e9;  // of a step
 constexpr double kOrderingFlopsPerRow = 2.2e6, kCompressingFlopsPerEntry = 4000;
-constexpr double kScannedBytesPerS = 1.1e9, kDiskBytesPerS = 550e6, kSweptBytesPerS = 2e9;
+constexpr double kScannedBytesPerS = 1.1e9, kDiskBytesPerS = 780e6, kSweptBytesPerS = 2e9;
 constexpr double kSurveys = 2, kPackedNumberBytes = 2;
 // A worker sends as much as it receives, on the same core.
 constexpr double kWays = 2;
@@ -24,7 +24,7 @@ constexpr double kCachedShare = 0.5;
 constexpr double kRoundTripsToStart = 20, kRoundTripsPerPass = 4, kRoundTripsToPublish = 10;
 constexpr Seconds kHandoff{0.003};
 // Of the usual size of the factors, what a team has room for: its columns, and then the slabs.
-constexpr double kRoomForFactors = 6;
+constexpr double kRoomForFactors = 5;
 
 double factor_bytes(const Problem& problem) {
   const double n = double(problem.n);
@@ -54,7 +54,7 @@ class Model {
         kRoundTripsToPublish * hardware_.round_trip;
     const double in_rings = std::min(1.0, 2 * ring_of(team_.workers) / team_.workers);
     return {.loading = loading * correction(Hardware::compressing),
-            .factoring = std::max(chain(), holder_work()) * correction(Hardware::ring),
+            .factoring = overlapped({chain(), holder_work()}) * correction(Hardware::ring),
             .refining = refining * correction(Hardware::passes),
             .busy = (reading + gathering) * correction(Hardware::compressing) +
                     in_rings * holder_work() * correction(Hardware::ring) +

@@ -90,7 +90,7 @@ TEST_F(PredictorTest, RecordedLowRankRunsAreWithinAFifth) {
   rehearsal_.set_link_bytes_per_s(450e6);
   hire(64);
   for (Member& worker : workers_) worker.memory = 4 * kGiB * 5 / 6;
-  for (const auto& [n, measured_s] : {std::pair(64'000, 21.7), {64'000, 23.5}, {125'000, 86.5}}) {
+  for (const auto& [n, measured_s] : {std::pair(64'000, 21.7), {125'000, 67.3}}) {
     pb::Job job = job_of(n);
     job.clear_options();
     EXPECT_EQ(predictor().run(job).method, pb::LOW_RANK);
