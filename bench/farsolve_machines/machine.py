@@ -53,6 +53,13 @@ class Machine:
         opener, origin = self._api
         return json.load(opener.open(f"{origin}/v1/jobs/{job_id}", timeout=PATIENCE_S))
 
+    def is_uploading(self, job_id: str) -> bool:
+        """Or may be. The status of an upload would ask every worker."""
+        try:
+            return bool(self.fetch_job(f"{job_id}/acknowledgement")["state"] == "uploading")
+        except OSError:
+            return True
+
     @cached_property
     def _api(self) -> tuple[urllib.request.OpenerDirector, str]:
         client = tomllib.loads((self.folder / "client.toml").read_text())

@@ -92,7 +92,7 @@ def lead(machine: Machine, job: Job) -> dict[str, Any]:
     with share.disturbed(), open(polls_file, "w") as polls, ThreadPoolExecutor() as pool:
         acknowledged_at_s = pool.submit(_commit, share, guests.gather(share.upload()))
         sent_s = time.time() - began_s
-        while not acknowledged_at_s.done() and _is_uploading(machine, job.id):
+        while not acknowledged_at_s.done() and machine.is_uploading(job.id):
             time.sleep(POLL_PERIOD_S)
         if acknowledged_at_s.done():
             acknowledged_at_s.result()
@@ -119,13 +119,6 @@ def lead(machine: Machine, job: Job) -> dict[str, Any]:
     record_file.write_text(json.dumps(record))
     machine.ask("timeline", job.id, "-o", machine.folder / f"{job.id}.trace.json")
     return record
-
-
-def _is_uploading(machine: Machine, job_id: str) -> bool:
-    try:
-        return bool(machine.fetch_job(f"{job_id}/acknowledgement")["state"] == "uploading")
-    except OSError:
-        return True
 
 
 def _commit(share: Share, entries_by_machine: list[list[tuple[int, float]]]) -> float:

@@ -65,6 +65,8 @@ class Desk:
         self._ended[job.id].wait(job.at_s)
         while not self._ended[job.id].wait(POLL_PERIOD_S):
             with suppress(OSError, HTTPException):
+                if self._machine.is_uploading(job.id):
+                    continue
                 if promised_s := self._machine.fetch_job(job.id)["estimated_finish_s"]:
                     return {"promised_at_s": self._clock_s(), "promised_s": promised_s}
         return {}

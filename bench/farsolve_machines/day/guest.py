@@ -128,6 +128,8 @@ class Guest:
         self._over.wait(job.at_s - self._clock_s())
         while not self._over.wait(POLL_PERIOD_S):
             with suppress(OSError, HTTPException):
+                if self._machine.is_uploading(job.id):
+                    continue
                 status = self._machine.fetch_job(job.id)
                 if status["state"] in ENDINGS:
                     break
