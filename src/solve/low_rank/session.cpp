@@ -59,11 +59,10 @@ With<wire::InputRead> Session::load(const wire::InputPass& request, const Buffer
 
 wire::Pulse Session::report(const wire::Poll& request, Seconds interval) {
   wire::Pulse pulse;
-  if (member_) {
-    member_->report(request, interval, pulse);
-  } else {
-    sleep_for(interval);
-  }
+  // A large crew is polled seconds apart, and a short factorisation would end within that.
+  const Instant due = now() + interval;
+  if (started_.wait_for(interval, [this] { return member_.has_value(); }))
+    member_->report(request, std::max<Seconds>(due - now(), {}), pulse);
   return pulse;
 }
 
