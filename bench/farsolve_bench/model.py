@@ -31,8 +31,8 @@ FAULTS = ("paused", "crash", "kill", "cut")
 QUICKER = "quicker"  # machines: plotted, and left out of the fit and the predictions
 SHARED = "shared_cores"  # by 1,000 workers
 PLAYERS = 5
-# Of a matrix, for each machine with its core to itself, and the senders' part of that. docs/predictions.md has
-# the runs that they come from.
+# Of a matrix, for each machine with its core to itself, and the senders' part of that.
+# docs/predictions.md has the runs that they come from.
 UPLOADS = {"uploaded_bytes_per_s": 20e6, "protected_bytes_per_s": 14e6, "senders_share": 0.4}
 
 Row = dict[str, Any]

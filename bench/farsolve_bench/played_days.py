@@ -51,7 +51,7 @@ def _most_ahead(day: Row, fates: list[Row]) -> int:
 
 
 def _links_allow_s(day: Row) -> float:
-    """The slowest job if each site sent one copy, a job at a time over all its links, and no more was needed."""
+    """The slowest job if each site sent one copy, a job at a time, and nothing else was needed."""
     free_at_s, slowest_s = [0.0] * len(SITES), 0.0
     for job in sorted(day["jobs"], key=lambda job: job["at_s"]):
         sending_s = 8 * job["n"] ** 2 / ((len(SITES) - 1) * day["link_gbit"] * BYTES_PER_GBIT)
@@ -63,8 +63,8 @@ def _links_allow_s(day: Row) -> float:
 def bursts(play: Play, conditions: Row, measured: list[Row]) -> Table:
     """The benchmark's senders are the workers' own machines."""
     days = [conditions | {
-        "machines": int(run["machines"]), "link_gbit": float(run["link_gbit"]), "has_learnt": False, "tick_s": 1,
-        "slowdown": 1 if run["faults"] == "none" else conditions["slowdown"],
+        "machines": int(run["machines"]), "link_gbit": float(run["link_gbit"]), "has_learnt": False,
+        "tick_s": 1, "slowdown": 1 if run["faults"] == "none" else conditions["slowdown"],
         "jobs": _jobs_of(Day(0, 0, 0, 1, True, [int(n) for n in run["orders"].split()], run["sent_from"]), 1)}
         for run in measured]
     return Table("The slowest job of a burst, in seconds from its first byte.", [
@@ -89,10 +89,11 @@ def _real_figures(play: Play, conditions: Row, sweeps: bool) -> dict[str, str]:
     days = [conditions | {"jobs": _real_jobs(seed, sweeps)} for seed in REAL_SEEDS]
     slowest_s = [max(_times_s(*each)) for each in zip(days, play(days))]
     ratios = [time_s / _links_allow_s(day) for time_s, day in zip(slowest_s, days)]
-    return {"minutes, median / worst day": f"{statistics.median(slowest_s) / 60:.0f} / {max(slowest_s) / 60:.0f}",
+    median_s = statistics.median(slowest_s)
+    return {"minutes, median / worst day": f"{median_s / 60:.0f} / {max(slowest_s) / 60:.0f}",
             "days within 30 minutes": str(sum(each <= AIM_S for each in slowest_s)),
             "within two hours": str(sum(each <= LONGEST_JOB_S for each in slowest_s)),
-            "over what the links allow, median / worst": f"{statistics.median(ratios):.2f} / {max(ratios):.2f}"}
+            "over the links' limit, median / worst": f"{statistics.median(ratios):.2f} / {max(ratios):.2f}"}
 
 
 def real(play: Play, conditions: Row, slowdowns: Sequence[float]) -> Table:

@@ -219,7 +219,7 @@ class Play {
   }
 
   bool makes_parity(const Job& job) const {
-    const Seconds yields_for = job.stage == Stage::running ? Seconds(300) : kTimeToStart;
+    const Seconds yields_for = job.stage == Stage::running ? Seconds(settings_.defer_parity_s) : kTimeToStart;
     return job.is_committed() && job.parity.done < 1 &&
            (job.stage == Stage::unprotected || clock_ - job.fate.uploaded > yields_for);
   }
