@@ -1,5 +1,6 @@
 #include "node/jobs/completion.hpp"
 
+#include "core/buckets.hpp"
 #include "core/outside.hpp"
 #include "core/part_assembly.hpp"
 #include "core/probe.hpp"
@@ -85,9 +86,12 @@ class Round {
   }
 
   // Another commit, or a sender that is still at work, may have made a part of pieces while we looked for
-  // them.
+  // them. Or their holders may have returned.
   bool gaps_are_out_of_date() const {
     if (gaps_.parts.empty()) return false;
+    // With most workers away the parts may well be there, and a sender that has exited cannot repeat them.
+    store_.census(bucket_name("matrix", upload_.job_id), {}).value();
+    store_.check_enough_live(upload_.parts.size(0)).value();
     const auto stored = stored_versions(store_, upload_.job_id, upload_.parts, expected_);
     return std::ranges::any_of(gaps_.parts,
                                [&](Index part) { return stored[part].size() > stored_[part].size(); });
@@ -179,7 +183,7 @@ Completion complete_matrix(Rpc& rpc, const Directory& directory, store::Store& s
     Index parts_left = upload.sent_in_pieces() ? round.find_leftovers() : 0;
     if (parts_left == 0) {
       parts_left = round.examine_parts(deadline);
-      if (upload.sent_in_pieces() && round.gaps_are_out_of_date()) continue;
+      if (round.gaps_are_out_of_date()) continue;
       round.refuse_if_faulty();
     }
     if (parts_left == 0) return {0, round.digests()};

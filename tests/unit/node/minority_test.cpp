@@ -45,6 +45,21 @@ class Minority : public testing::TestWithParam<int> {
   const System system{"job", 520, 1};  // of smaller parts, every worker would get a whole copy
 };
 
+TEST_P(Minority, PartsAreNotCalledMissingWhileMostWorkersAreAway) {
+  cluster.run([&] {
+    cluster.upload("a1", system).value();
+    Submission of_any_parts = system.submission;
+    of_any_parts.matrix_parts.reset();
+    const auto commit = [&](Worker& worker) { return worker.uploads().commit(of_any_parts); };
+    for (const Names& names : {kSeven, kSevenOthers}) each(names, &world::Node::crash);
+    EXPECT_EQ(cluster.once_at("a1", commit).error().code, Code::unavailable);
+    await_live(2);
+    EXPECT_EQ(cluster.once_at("a1", commit).error().code, Code::unavailable);
+    for (const Names& names : {kSeven, kSevenOthers}) each(names, &world::Node::restart);
+    cluster.at("a1", commit).value();
+  });
+}
+
 TEST_P(Minority, AJobAcknowledgedDuringACutOutlivesSevenOfTheOtherSites) {
   cluster.run([&] {
     cluster.world.partition({"d"});
