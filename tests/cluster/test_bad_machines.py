@@ -73,6 +73,8 @@ def skew_clocks(trial: Trial, first: str, hours_from_first: dict[str, int]) -> N
     trial.cluster.kill(*trial.cluster.workers())
     start(first, 0)
     wait_until_it_serves(trial.cluster, first)
+    wait_until(lambda: trial.cluster.run("cluster", json=True, via=first).json.get("coordinator") == first,
+               f"{first} to coordinate")
     for name, hours in hours_from_first.items():
         start(name, hours)
     wait_until(lambda: times_logged(trial.cluster, "off the cluster's time") >= len(hours_from_first),
@@ -92,7 +94,8 @@ def check_seconds(job: Json, at_most_s: float) -> None:
 def test_clocks_that_are_hours_apart_harm_neither_jobs_nor_their_figures(trial: Trial, direction: int,
                                                                          all_restart: bool) -> None:
     began, workers = time.monotonic(), trial.cluster.workers()
-    first = trial.recorder.cluster()["coordinator"]
+    # A coordinator that restarts leaves its role to the others.
+    first = next(name for name in workers if name != trial.recorder.cluster()["coordinator"])
     skew_clocks(trial, first, {name: direction * 5 * i for i, name in enumerate(workers, 1) if name != first})
     with trial.busy() as job:
         assert job["coordinator"] == first
