@@ -29,6 +29,8 @@ class TypedEngine final : public Engine {
   Bytes size() const override {
     Bytes size = 0;
     for (const auto& [number, slot] : slots_) size += slot.size;
+    // A holder of neighbouring columns finishes them in turn, and needs every step until it reaches the last.
+    for (const auto& [step, received] : received_) size += received.unpacked ? received.unpacked_size : 0;
     return size;
   }
 
@@ -109,6 +111,7 @@ class TypedEngine final : public Engine {
   struct Received {
     Multipliers packed;
     std::shared_ptr<const Step<T>> unpacked = {};
+    Bytes unpacked_size = 0;
     bool unpacking = false;
   };
 
@@ -186,6 +189,7 @@ class TypedEngine final : public Engine {
             [&received, step] {
               received.unpacking = false;
               received.unpacked = *step;
+              received.unpacked_size = *step ? (*step)->size() : 0;
               return std::nullopt;
             }};
   }

@@ -48,6 +48,13 @@ Step<T>::Step(const Multipliers& multipliers) : pivots(multipliers.pivots()), di
 }
 
 template <Scalar T>
+Bytes Step<T>::size() const {
+  Index entries = 0;
+  for (const Tile<T>& tile : tiles) entries += tile.entries();
+  return entries * Bytes(sizeof(T));
+}
+
+template <Scalar T>
 BlockColumn<T>::BlockColumn(std::shared_ptr<const Tiling> tiling, Index number, std::vector<Tile<T>> tiles,
                             Accuracy accuracy, PanelDigest origin)
     : tiling_(std::move(tiling)),

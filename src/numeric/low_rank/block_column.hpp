@@ -11,6 +11,7 @@ namespace farsolve::numeric::low_rank {
 template <Scalar T>
 struct Step {
   explicit Step(const Multipliers& multipliers);
+  Bytes size() const;
 
   const Tile<T>& of_displaced() const { return tiles[0]; }
   const Tile<T>& of_block(Index i) const { return tiles[i - pivots.step]; }
