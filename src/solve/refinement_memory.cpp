@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/dtype.hpp"
+#include "numeric/remote_system.hpp"
 
 namespace farsolve::solve {
 namespace {
@@ -10,8 +11,6 @@ namespace {
 // c, y, the best y, the residual and the correction, and their copies on the way to and from the workers.
 constexpr Index kWorkingVectors = 16;
 constexpr Bytes kBytesPerHistory = 4 * kKiB;  // of the steps' errors, however short the vectors are
-// The probe and the condition estimate take as much as this many right-hand sides.
-constexpr Index kExtraRhs = 2;
 
 // Parts of a worker's memory: for all batches together, and for one job's b.
 constexpr Index kMemoryPerCapacity = 6, kMemoryPerResidentRhs = 64;
@@ -25,7 +24,15 @@ constexpr Index kMostInBatch = 16'384;
 constexpr Index kCapacityPerSmallBatch = 32;
 
 // The least that refinement keeps for each right-hand side. Each is two vectors.
-Index past_directions(const pb::Attempt& attempt) { return attempt.precision() == pb::FP64 ? 0 : 4; }
+Index past_directions(const pb::Attempt& attempt) {
+  return attempt.method() == pb::LOW_RANK ? 12 : attempt.precision() == pb::FP64 ? 0 : 4;
+}
+
+// The probe and the condition estimate take as much as this many right-hand sides. Low-rank factors serve
+// only a matrix that the first batch has certified, so later ones need neither.
+Index extra_rhs(const pb::Attempt& attempt, bool first_batch) {
+  return attempt.method() != pb::LOW_RANK ? 2 : first_batch ? 3 : 0;
+}
 
 Bytes vector_size(const pb::Job& job) { return job.n() * entry_bytes(job.dtype()); }
 
@@ -48,16 +55,19 @@ RefinementMemory::RefinementMemory(Bytes memory, std::function<Bytes()> factor_b
 RefinementMemory::Grant RefinementMemory::acquire(const pb::Job& job, const pb::Attempt& attempt,
                                                   Index wanted) {
   const Bytes each = memory_per_rhs(job, attempt);
+  const Index extra = extra_rhs(attempt, wanted >= job.rhs_count());
   const Bytes free = std::min(capacity_, memory_ - factor_bytes_() - kOtherMemory);
-  const Bytes room = std::max(free, (1 + kExtraRhs) * each);
+  const Bytes room = std::max(free, (1 + extra) * each);
   const Index widest = std::clamp<Index>(kMostBatchBytes / vector_size(job), 1, kMostInBatch);
-  const Index most = std::min(widest, room / each - kExtraRhs);
+  const Index most = std::min(widest, room / each - extra);
   // A narrow last batch would cost as many passes as a full one.
   const Index count = ceil_div(wanted, ceil_div(wanted, most));
 
-  Grant grant{.rhs_count = count,
-              .direction_bytes = room - (count + kExtraRhs) * kWorkingVectors * vector_size(job)};
-  const double share = double((count + kExtraRhs) * each) / double(room);
+  // The directions may have some room beyond what is planned, which nobody is charged for.
+  const Bytes vectors = (count + extra) * vector_size(job);
+  const Bytes ample = std::max(numeric::kMostDirectionBytes, 2 * past_directions(attempt) * vectors);
+  Grant grant{.rhs_count = count, .direction_bytes = std::min(ample, room - kWorkingVectors * vectors)};
+  const double share = double((count + extra) * each) / double(room);
   if (share * kCapacityPerSmallBatch > 1) grant.permit = turns_.acquire(Bytes(share * double(capacity_)));
   return grant;
 }

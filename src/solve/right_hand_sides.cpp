@@ -100,7 +100,7 @@ Findings RightHandSides::solve(numeric::RemoteSystem<E> system, const pb::Job& j
       system.certificate = {findings_.condition_estimate, findings_.log2_inverse_norm};
     }
     system.first_load = solved_;
-    system.direction_bytes = std::min(numeric::kMostDirectionBytes, grant.direction_bytes);
+    system.direction_bytes = grant.direction_bytes;
     const Findings findings = solve_batch(system, grant.rhs_count);
     recollection.forget_replies();
     if (findings.verdict != Verdict::solved) {

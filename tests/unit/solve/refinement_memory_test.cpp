@@ -34,6 +34,19 @@ TEST_F(Batches, AHundredLoadCasesOfTheLargestJobFitBesideItsFactors) {
   });
 }
 
+TEST_F(Batches, LowRankFactorsGetTwelveDirectionsForEachLoadAndForTheFirstBatchsThreeProbes) {
+  attempt.set_method(pb::LOW_RANK), job.set_rhs_count(100);
+  world.run([&] {
+    for (const auto& [wanted, probes] : {std::pair(100, 3), {90, 0}}) {
+      const auto grant = memory.acquire(job, attempt, wanted);
+      const Index columns = grant.rhs_count + probes;
+      EXPECT_GE(columns, 7);
+      EXPECT_GE(grant.direction_bytes, columns * 12 * 2 * job.n() * 8);
+      EXPECT_LE(columns * memory_per_rhs(job, attempt), kMemory / 6);
+    }
+  });
+}
+
 TEST_F(Batches, AWorkerWithNothingToSpareStillSolvesOneAtATime) {
   factors = kMemory;
   world.run([&] { EXPECT_EQ(memory.acquire(job, attempt, 100).rhs_count, 1); });
