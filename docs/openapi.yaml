@@ -466,7 +466,7 @@ paths:
   /v1/jobs/{id}/overview:
     parameters: [{$ref: "#/components/parameters/id"}]
     get:
-      summary: The job's status with each attempt's growth_by_step, a second or two old. Cheap to poll.
+      summary: The job's status with each attempt's growth_by_step and ranks, a second or two old. Cheap to poll.
       responses:
         "200": {$ref: "#/components/responses/Job"}
         default: {$ref: "#/components/responses/Error"}
@@ -773,6 +773,7 @@ components:
             retry_at_s: {$ref: "#/components/schemas/Measure"}
         stalls: {type: integer, description: How often it was restarted for making no progress.}
         phase: {type: string, description: "While running: loading, factoring or refining (which includes storing x)."}
+        activity: {type: string, description: "While running, in words: ordering, compressing, a step, or a pass over A."}
         step: {type: integer}
         steps: {type: integer}
         checkpoint_step: {type: integer}
@@ -798,7 +799,7 @@ components:
         growth: {$ref: "#/components/schemas/Measure"}
         max_multiplier: {$ref: "#/components/schemas/Measure"}
         refinement_steps: {type: integer}
-        warning: {type: string}
+        warning: {type: string, description: "Of a solved job: that few digits can be trusted. Before that: that the model may be free to move."}
         result_sha256: {type: string, nullable: true}
         created_at_s: {type: number, description: Unix time.}
         seconds:
@@ -824,6 +825,7 @@ components:
               method: {type: string, enum: [low-rank, dense]}
               tolerance: {type: number, nullable: true, description: "Of low-rank factors: how roughly they may stand for A. Refinement restores the rest."}
               factor_bytes: {type: integer, description: "What the factors take of memory, counting each number once."}
+              twins: {type: boolean, description: "Low-rank factors are held twice, so that a pause or a crash stops nothing."}
               precision:
                 type: string
                 description: >-
@@ -836,6 +838,13 @@ components:
               reused_factors: {type: boolean}
               passes: {type: integer, description: Products with the stored A.}
               growth: {$ref: "#/components/schemas/Measure"}
+              ranks:
+                type: array
+                maxItems: 32
+                description: >-
+                  Only in the job's overview, and empty for dense factors. L and U as a square of cells, row after
+                  row: the mean rank of each cell's finished tiles, or null if it has none.
+                items: {type: array, items: {type: integer, nullable: true}}
               growth_by_step:
                 type: array
                 maxItems: 64
@@ -908,6 +917,7 @@ components:
         n: {type: integer}
         state: {type: string}
         phase: {type: string}
+        method: {type: string, description: Of its latest attempt.}
         fraction: {$ref: "#/components/schemas/Measure"}
         time_fraction: {type: number}
         estimated_start_s: {$ref: "#/components/schemas/Measure"}

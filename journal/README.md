@@ -44,6 +44,7 @@ day, and its figures are of that day too. [The documents](../docs/README.md) des
 - 0430 [A floating body is refused by its measured residual and error](0430-measuring-the-residual-and-the-digits.md)
 - 0431 [Rough factors use the same refinement, with a probe whose error is refined](0431-refining-with-rough-factors.md)
 - 0480 [Rounding to zero only where an equation needs it](0480-zeros-only-where-an-equation-needs-them.md)
+- 0485 [What users see of the low-rank method](0485-what-users-see-of-low-rank.md)
 - 0005 [Triangular solves in a few bands](0005-banded-solves.md)
 - 0170 [Fewer bands, cut into slabs](0170-slabs.md)
 - 0171 [Loading, and the passes over the input](0171-loading-and-passes.md)

@@ -4,6 +4,7 @@ import {html} from "./dom.js";
 import {bytes, count, duration, measure, percent, plural} from "./format.js";
 import {growthPlot} from "./growth.js";
 import {badge, card, hasEnded, meter, nothing, table} from "./parts.js";
+import {rankMap} from "./ranks.js";
 import {storyTable, timelinePlot} from "./story.js";
 
 const EPSILON = 2 ** -52;
@@ -19,7 +20,7 @@ function progress(job) {
   const tone = {running: "", solved: "is-good", failed: "is-bad"}[job.state] ?? "is-unknown";
   return html("div.progress",
     html("div.caption",
-      html("span", html("strong", percent(job.time_fraction)), ` · step ${count(job.step)} of ${count(job.steps)}`,
+      html("span", html("strong", percent(job.time_fraction)), " · ", job.activity || `step ${count(job.step)} of ${count(job.steps)}`,
         !hasEnded(job) && html("span.muted", ` · checkpoint at ${count(job.checkpoint_step)}`)),
       job.estimated_finish_s != null && html("span", `about ${duration(Math.round(job.estimated_finish_s))} left`)),
     meter(job.time_fraction, tone));
@@ -60,15 +61,28 @@ function accuracy(job) {
   ];
 }
 
+function factors(job) {
+  const attempt = job.attempts.at(-1);
+  if (attempt?.method !== "low-rank") return null;
+  const matrixSize = job.n ** 2 * (job.matrix_dtype === "complex128" ? 16 : 8);
+  const size = attempt.factor_bytes;
+  return section("factors", "Low-rank factors", html("div.beside", rankMap(attempt), html("dl.facts",
+    fact("Tolerance", measure(attempt.tolerance)), fact("Tiles", `up to ${count(attempt.panel_width)} wide`),
+    size > 0 && [fact(job.step < job.steps ? "Size so far" : "Size", bytes(size), `${measure((100 * size) / matrixSize)}% of A`),
+      fact("Held", attempt.twins ? "twice" : "once")],
+    attempt.passes > 0 && fact("Passes over A", count(attempt.passes)))));
+}
+
 function attempts(job) {
   const rows = job.attempts.map((attempt) => {
     const outcome = attempt.outcome === "running" && job.state !== "running" ? job.state : attempt.outcome;
     const notes = [attempt.shuffled_columns && "shuffled columns", attempt.reused_factors && "reused factors", attempt.detail];
-    return html("tr", html("td", attempt.precision), html("td.number", attempt.panel_width),
-      html("td.number", measure(attempt.growth || null)),
-      html("td.prose", badge(outcome, outcome.replace("_", "-")), " ", html("span.muted", notes.filter(Boolean).join("; "))));
+    const form = attempt.method === "low-rank" ? measure(attempt.tolerance) : attempt.precision;
+    return html("tr", html("td", attempt.method, " ", html("span.muted", form)), html("td.number", attempt.panel_width),
+      html("td.number", measure(attempt.growth || null)), html("td.number", attempt.passes || "–"),
+      html("td.prose", badge(outcome, outcome.replaceAll("_", "-")), " ", html("span.muted", notes.filter(Boolean).join("; "))));
   });
-  return table(["Precision", ">Panel width", ">Growth", "Outcome"], rows);
+  return table(["Method", ">Panel width", ">Growth", ">Passes", "Outcome"], rows);
 }
 
 function recoveries(job) {
@@ -110,6 +124,7 @@ export function jobCard(id, job, problem, me, extras) {
       html("div", {class: `history ${job.attempts.length > 1 ? "long" : hasEnded(job) ? "wide" : ""}`},
         section("attempts", "Attempts", attempts(job)), section("recoveries", "Recoveries", recoveries(job)),
         !hasEnded(job) && section("accuracy", "Accuracy", accuracy(job)))),
+    factors(job),
     job.attempts.length > 0 && timeline(job, extras.timeline),
     story(extras.story));
 }

@@ -2,7 +2,7 @@
 
 import {html} from "./dom.js";
 import {clock, count, duration, measure, percent, plural} from "./format.js";
-import {badge, card, jobLink, nothing, table} from "./parts.js";
+import {badge, card, hasEnded, jobLink, nothing, table} from "./parts.js";
 
 const TICKS_S = [1, 2, 5, 10, 20, 30, 120, 300, 600, 1200, 1800, 3600, 7200, 21600, 86400, 604800];
 
@@ -14,7 +14,8 @@ function nameCell(job) {
 
 function jobRow(job, selected, ...cells) {
   return html("tr", {class: job.id !== undefined && job.id === selected && "selected"}, nameCell(job),
-    html("td", badge(job.state, job.state === "running" && job.phase ? job.phase : job.state)),
+    html("td", badge(job.state, job.state === "running" && job.phase ? job.phase : job.state),
+      job.warning && !hasEnded(job) && html("span", {title: job.warning}, " ", badge("is-warn", "may be free to move"))),
     html("td.number", count(job.n)), cells);
 }
 
@@ -73,9 +74,9 @@ export function endedCard(jobs, selected) {
   if (!jobs?.ended.length) return null;
   const note = (job) => job.reason || job.warning || (job.recoveries > 0 && `recovered from ${plural(job.recoveries, "fault")}`);
   const rows = jobs.ended.map((job) => jobRow(job, selected,
-    html("td.number", job.solve_s > 0 ? duration(job.solve_s) : "–"), html("td.number", measure(job.backward_error)),
+    html("td.number", job.solve_s > 0 ? duration(job.solve_s) : "–"), html("td.muted", job.method), html("td.number", measure(job.backward_error)),
     html("td.muted.clipped", {title: note(job)}, note(job)),
     html("td.number.muted", `${duration(Math.max(0, Math.round(jobs.read_at_s - job.ended_at_s)))} ago`)));
   return card("ended", "Ended", ["the latest; ", html("code", "farsolve list"), " has all"],
-    table(["Job", "State", ">n", ">Solve", ">Backward error", "", ">Ended"], rows));
+    table(["Job", "State", ">n", ">Solve", "Method", ">Backward error", "", ">Ended"], rows));
 }

@@ -23,8 +23,9 @@ std::string progress_of(const Json& job) {
   if (job.at("steps") == 0) return text(job, "phase");
   if (text(job, "phase").empty())
     return fmt::format("checkpoint {} of {} steps", text(job, "checkpoint_step"), text(job, "steps"));
-  return fmt::format("{} step {} of {} (checkpoint {}) on {} workers", text(job, "phase"), text(job, "step"),
-                     text(job, "steps"), text(job, "checkpoint_step"), text(job, "workers"));
+  return fmt::format("{}: {} (checkpoint {}){}", text(job, "phase"), text(job, "activity"),
+                     text(job, "checkpoint_step"),
+                     job.at("workers") == 0 ? "" : fmt::format(" on {} workers", text(job, "workers")));
 }
 
 std::string expected_start(const Json& job) {
@@ -34,16 +35,30 @@ std::string expected_start(const Json& job) {
   return start + ", to finish in " + format_duration(number_in(job, "estimated_finish_s"));
 }
 
+std::string gist_of(const std::string& words) {
+  return words.substr(0, std::min(words.find(" ("), words.find(". ")));
+}
+
 std::string detail_of(const Json& job) {
   if (job.at("state") == "running" || (job.at("state") == "uploading" && text(job, "reason").empty()))
     return progress_of(job);
   const std::string start = expected_start(job), reason = text(job, "reason");
-  if (job.at("state") == "failed") return reason.substr(0, std::min(reason.find(" ("), reason.find(". ")));
+  if (job.at("state") == "failed") return gist_of(reason);
   return reason + (start.empty() ? "" : " Starts " + start + ".");
 }
 
 const char* transposition_of(const Json& job) {
   return job.value("conjugate", false) ? "A^H x = b, " : job.value("transpose", false) ? "A^T x = b, " : "";
+}
+
+std::string factors_summary(const Json& job) {
+  if (job.at("attempts").empty()) return "";
+  const Json& attempt = job.at("attempts").back();
+  const double size = attempt.value("factor_bytes", 0.0), n = number_in(job, "n");
+  const double matrix_size = n * n * (text(job, "matrix_dtype") == "complex128" ? 16 : 8);
+  return fmt::format("{}, {:.3g}% of the size of A{}; refined in {} passes over A", format_bytes(size),
+                     100 * size / matrix_size, attempt.value("twins", false) ? ", held twice" : "",
+                     text(attempt, "passes"));
 }
 
 std::string answer_report(const Json& job) {
@@ -54,21 +69,13 @@ std::string answer_report(const Json& job) {
                                             measure(job, "componentwise_error"))) +
          line("forward error", "about " + measure(job, "forward_error_estimate")) +
          line("condition", measure(job, "condition_estimate") + " after scaling") +
-         line("growth", measure(job, "growth")) +
+         line("growth", measure(job, "growth")) + line("factors", factors_summary(job)) +
          line("time",
               fmt::format("upload {}, queued {}, solve {} (load {}, factor {}, refine {})", took("upload"),
                           took("queued"), took("solve"), took("load"), took("factor"), took("refine"))) +
          line("between sites", fmt::format("{} to upload; {} and {} rounds to solve", sent("upload"),
                                            sent("solve"), text(job, "wan_rounds"))) +
          line("result sha256", text(job, "result_sha256"));
-}
-
-std::string attempt_summary(const Json& attempt, const std::string& reason_given) {
-  const std::string detail = text(attempt, "detail");
-  return fmt::format("{}, panel width {}{}{}: {}{}", text(attempt, "precision"), text(attempt, "panel_width"),
-                     attempt.at("shuffled_columns") ? ", shuffled columns" : "",
-                     attempt.at("reused_factors") ? ", reused factors" : "", text(attempt, "outcome"),
-                     detail.empty() || detail == reason_given ? "" : " (" + detail + ")");
 }
 
 std::string recovery_summary(const Json& recovery) {
@@ -107,6 +114,16 @@ double number_in(const Json& document, const char* key) {
   return document.at(key).is_number() ? document.at(key).get<double>() : 0;
 }
 
+std::string attempt_summary(const Json& attempt, bool with_detail) {
+  const std::string detail = with_detail ? text(attempt, "detail") : "";
+  const bool low_rank = text(attempt, "method") == "low-rank";
+  return fmt::format("{}, {}, panel width {}{}{}: {}{}", text(attempt, "method"),
+                     low_rank ? "tolerance " + measure(attempt, "tolerance") : text(attempt, "precision"),
+                     text(attempt, "panel_width"), attempt.at("shuffled_columns") ? ", shuffled columns" : "",
+                     attempt.at("reused_factors") ? ", reused factors" : "", text(attempt, "outcome"),
+                     detail.empty() ? "" : " (" + detail + ")");
+}
+
 std::string job_report(const Json& job) {
   const std::string state = job.at("state");
   const auto sites = job.at("stored_at_sites").get<std::vector<std::string>>();
@@ -127,8 +144,11 @@ std::string job_report(const Json& job) {
   if (state == "uploading" || state == "running" || state == "paused")
     report += line("progress", progress_of(job));
   if (state == "solved") report += answer_report(job);
-  for (const Json& attempt : job.at("attempts"))
-    report += line("attempt", attempt_summary(attempt, text(job, "reason")));
+  for (const Json& attempt : job.at("attempts")) {
+    const std::string detail = text(attempt, "detail");
+    report += line("attempt",
+                   attempt_summary(attempt, detail != text(job, "reason") && detail != text(job, "warning")));
+  }
   for (const Json& recovery : job.at("recoveries")) report += line("recovery", recovery_summary(recovery));
   return report;
 }
@@ -158,8 +178,10 @@ std::string job_list_report(const Json& jobs) {
   for (const Json& job : jobs) width = std::clamp(text(job, "label").size(), width, kWidestLabels);
   std::string report = fmt::format(kRow, "ID", "USER", "STATE", "N", "RHS", "LABEL", width, "DETAIL");
   for (const Json& job : jobs) {
+    const std::string warning = job.at("state") == "solved" ? "" : text(job, "warning");
+    const std::string detail = (warning.empty() ? "" : gist_of(warning) + ". ") + detail_of(job);
     report += fmt::format(kRow, text(job, "id"), text(job, "user"), text(job, "state"), text(job, "n"),
-                          text(job, "rhs_count"), text(job, "label"), width, detail_of(job));
+                          text(job, "rhs_count"), text(job, "label"), width, detail);
   }
   return report;
 }

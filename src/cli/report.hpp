@@ -14,6 +14,7 @@ std::string line(std::string_view label, const std::string& value);
 // Zero for null.
 double number_in(const client::Json& document, const char* key);
 
+std::string attempt_summary(const client::Json& attempt, bool with_detail);
 std::string job_report(const client::Json& job);
 std::string job_log_report(const client::Json& story);
 std::string job_list_report(const client::Json& jobs);

@@ -4,22 +4,30 @@
 #include "client/jobs.hpp"
 
 namespace farsolve::cli {
-
-using client::Failover;
-
 namespace {
 
+// The bar starts again with each attempt, and why the last one ended may be a reason to cancel the job.
+void tell_of_setbacks(ProgressBar& bar, const Json& job) {
+  static std::size_t told = 0;  // a command follows one job, on two bars if it starts during its upload
+  const Json& attempts = job.at("attempts");
+  for (; !client::has_ended(job) && told < attempts.size() && attempts[told].at("outcome") != "running";
+       ++told)
+    bar.say(fmt::format("attempt {}: {}", told + 1, attempt_summary(attempts[told], true)));
+}
+
 void show_job_on(ProgressBar& bar, const Json& job) {
+  tell_of_setbacks(bar, job);
   const std::string phase = job.at("phase");
   const bool running = job.at("state") == "running";
-  const bool stepping = running && job.at("steps") != 0;
+  const std::string activity = job.value("activity", "");
   bar.show(running && !phase.empty() ? phase : job.at("state").get<std::string>(),
            job.value("time_fraction", 0.0), running ? number_in(job, "estimated_remaining_s") : 0,
-           stepping ? fmt::format("step {} of {}", number_in(job, "step"), number_in(job, "steps"))
-                    : job.at("reason").get<std::string>());
+           activity.empty() ? job.at("reason").get<std::string>() : activity);
 }
 
 }  // namespace
+
+using client::Failover;
 
 std::unique_ptr<Failover> connect(const Invocation& invocation) {
   const std::string file = client::config_file();

@@ -91,15 +91,19 @@ class Coordinator {
     JobLog{job_id_, ledger.epoch()}.info(
         "Attempt {}, {} workers, from step {} of {}: {} with panel width {}{}", job.attempts_size(),
         crew.size(), run->first_step(), job.progress().steps(),
-        dense ? pb::Precision_Name(ledger.attempt().precision()) : "low rank", ledger.attempt().panel_width(),
+        dense ? pb::Precision_Name(ledger.attempt().precision())
+              : fmt::format("low rank at tolerance {:g}", ledger.attempt().tolerance()),
+        ledger.attempt().panel_width(),
         ledger.attempt().reused_factors() ? ", and an earlier job's factors" : "");
     std::visit([&](const auto& ending) { conclude(ledger, ending); }, run->run());
   }
 
   pb::Attempt choose_attempt(const pb::Job& job, const Input& input) const {
-    const bool compressible = first_method(job, services_.settings) == pb::LOW_RANK &&
-                              is_worth_sampling(job, services_.settings) &&
-                              low_rank::looks_compressible(services_, input, matrix_shape(job));
+    const bool sampled =
+        first_method(job, services_.settings) == pb::LOW_RANK && is_worth_sampling(job, services_.settings);
+    const bool compressible = sampled && low_rank::looks_compressible(services_, input, matrix_shape(job));
+    if (sampled && !compressible)
+      JobLog{job_id_, job.epoch()}.info("A sample of the rows does not compress, so the method is dense");
     pb::Attempt attempt = next_attempt(job, compressible).value();
     attempt.set_outcome("running");
     attempt.set_factors(services_.runtime.random());
@@ -187,6 +191,7 @@ class Coordinator {
 
     for (auto& [id, factors] : found) {
       factors.mutable_attempt()->set_reused_factors(true);
+      factors.mutable_attempt()->clear_passes();
       const auto adopt = factors.attempt().method() == pb::DENSE ? DenseRun::adopt : low_rank::Run::adopt;
       if (!may_reuse(ledger.job(), factors.attempt())) continue;
       if (factors.attempt().method() == pb::DENSE && ledger.job().booked_for() == pb::LOW_RANK)

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "core/log.hpp"
 #include "numeric/transposed_system.hpp"
 
 namespace farsolve::solve {
@@ -92,8 +91,11 @@ void EpochRun::update_record() {
 void EpochRun::enter_phase(const char* phase) {
   update_record();
   ledger_.job().mutable_progress()->set_phase(phase);
-  JobLog{ledger_.job().id(), ledger_.epoch()}.info("Now {}", phase);
+  ledger_.job().mutable_progress()->clear_activity();
+  log().info("Now {}", phase);
 }
+
+void EpochRun::count_pass() { ledger_.attempt().set_passes(ledger_.attempt().passes() + 1); }
 
 void EpochRun::fetch_right_hand_sides() {
   if (ledger_.attempt().reused_factors()) certificate_ = certificate_from(services_, ledger_.job());
@@ -103,14 +105,16 @@ void EpochRun::fetch_right_hand_sides() {
 template <numeric::Entry E>
 numeric::Findings EpochRun::find_answer(numeric::RemoteSystem<E> remote, std::uint64_t history) {
   const pb::Job& job = ledger_.job();
-  remote.multiply = [this](numeric::View<const E> x) { return matrix_.multiply(x); };
+  remote.multiply = [this](numeric::View<const E> x) { return count_pass(), matrix_.multiply(x); };
   remote.both = side_by_side;
   remote.compute = [](const std::function<void()>& work) { offload(Lane::compute, work); };
   carried_.recollection.keep_to(ledger_.attempt().factors(), history);
   carried_.recollection.assist(remote);
   if (job.options().transpose()) {
     using numeric::Transposition;
-    const auto multiply = [this](numeric::View<const E> y) { return matrix_.multiply_adjoint(y); };
+    const auto multiply = [this](numeric::View<const E> y) {
+      return count_pass(), matrix_.multiply_adjoint(y);
+    };
     remote = numeric::transposed_system<E>(
         remote, job.options().conjugate() ? Transposition::conjugate : Transposition::plain,
         carried_.recollection.assisted<E>("multiply adjoint", multiply));

@@ -3,6 +3,7 @@
 #include <optional>
 #include <variant>
 
+#include "core/log.hpp"
 #include "numeric/low_rank/analysis.hpp"
 #include "solve/input.hpp"
 #include "solve/ladder.hpp"
@@ -68,6 +69,7 @@ class EpochRun {
   // Once the job is solved.
   virtual void complete_checkpoint() {}
 
+  JobLog log() const { return {ledger_.job().id(), ledger_.epoch()}; }
   void enter_phase(const char* phase);
   void fetch_right_hand_sides();
   // After that. `factors` need only be able to solve. `history` names their pivots.
@@ -85,6 +87,7 @@ class EpochRun {
  private:
   void keep_record();
   void update_record();
+  void count_pass();  // for those who watch: the answer brings the final count
 
   std::optional<numeric::Certificate> certificate_;
   Instant clock_;  // up to when the phases' times are counted

@@ -45,6 +45,19 @@ void estimate_low_rank(pb::Job& job, Index first_step, Seconds spent) {
   progress.set_estimated_remaining_s(pace * (whole - done));
 }
 
+void show_low_rank_time(pb::Job& job) {
+  pb::Progress& progress = *job.mutable_progress();
+  Seconds left(progress.estimated_remaining_s());
+  // The booking counts one right-hand side. Once a batch has been timed, the estimate has the others.
+  if (job.rhs_count() > 1 && progress.solved_rhs_count() == 0)
+    left += std::max(Seconds(0), refinement_left(job, Seconds(job.timing().refine_s())) - kUsualRefinement);
+  progress.set_time_left_s(left.count());
+  // Time that passes without progress, or went into earlier attempts, must not carry the bar on.
+  const double spent = job.timing().solve_s();
+  const double passed = std::min(progress.fraction(), spent / (spent + left.count()));
+  progress.set_time_fraction(std::max(progress.time_fraction(), passed));
+}
+
 void ProgressClock::update(pb::Job& job) {
   pb::Progress& progress = *job.mutable_progress();
   const Seconds elapsed = now() - std::exchange(updated_at_, now());

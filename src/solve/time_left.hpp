@@ -13,6 +13,9 @@ Seconds refinement_left(const pb::Job& job, Seconds spent);
 // booked for, at the pace of an epoch that began at `first_step` and has lasted for `spent`.
 void estimate_low_rank(pb::Job& job, Index first_step, Seconds spent);
 
+// Then sets its time_left_s and time_fraction, for people.
+void show_low_rank_time(pb::Job& job);
+
 // Keeps a job's time_left_s and time_fraction up to date, during one epoch.
 class ProgressClock {
  public:

@@ -233,3 +233,42 @@ def test_the_page_says_when_its_worker_is_silent_or_has_no_quorum(
     browser.wait_for(".tile.workers", "Unknown")
     cluster.heal()
     wait_until(lambda: not browser.texts(".warning"), "the warning to go", every_s=0.25)
+
+
+def test_the_ranks_of_a_jobs_tiles_are_drawn(cluster: Cluster, browser: Browser, example: Example) -> None:
+    user = new_user(cluster)
+    job = user.solve(example("dam", 1500), id="dam", method="low-rank", panel_width=128)
+    user.solve(example("dam", 200), id="small")
+    sign_in(browser, user)
+    browser.wait_for(".ended tr", "low-rank")
+    browser.go("/jobs/dam")
+    browser.wait_for(".factors", "e-4 Tiles up to 128 wide")
+    browser.wait_for(".factors", f"Held twice Passes over A {job['attempts'][0]['passes']}")
+
+    ranks = np.array(user.request("GET", "/v1/jobs/dam/overview").json["attempts"][0]["ranks"])
+    assert ranks.shape == (job["steps"], job["steps"]) and np.trace(ranks) == 1500
+    assert 0 < ranks.min() < 30
+    cells = browser.run("return [...document.querySelectorAll('.map rect')].map((cell) => "
+                        "[cell.y.baseVal.value, cell.x.baseVal.value, cell.textContent, "
+                        "getComputedStyle(cell).fill])")
+    assert len(cells) == ranks.size and all(text.endswith(f"rank {ranks[i, j]}") for i, j, text, _ in cells)
+    colours = {ranks[i, j]: colour for i, j, _, colour in cells}
+    assert colours[ranks.min()] != colours[ranks.max()]
+
+    browser.go("/jobs/small")
+    browser.wait_for(".attempts", "dense fp32")
+    assert not browser.texts(".factors")
+
+
+@pytest.mark.wan
+def test_a_running_job_that_may_be_free_to_move_is_marked(new_cluster: NewCluster, browser: Browser,
+                                                          example: Example) -> None:
+    cluster = new_cluster(workers=4)
+    sign_in(browser, cluster)
+    cluster.submit(example("springs-1e-10", 4000), id="job", panel_width=64)
+    cluster.watch("job", lambda job: job["warning"])
+    cluster.shape(rtt_ms=400)  # for each of 63 dense steps
+    browser.wait_for(".queue tr", "may be free to move")
+    browser.click(".queue td.name a")
+    browser.wait_for(".job .note.is-warn", "unknowns that move most")
+    cluster.ask("cancel", "job")

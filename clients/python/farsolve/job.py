@@ -245,7 +245,8 @@ def _show(status: Status, bar: ProgressBar) -> None:
         bar.show(status.state, status.time_fraction, status.reason + start)
         return
     left = f", {status.estimated_remaining_s:.0f} s left" if status.estimated_remaining_s else ""
-    bar.show(status.phase or "running", status.time_fraction, f"step {status.step} of {status.steps}{left}")
+    warning = status.warning and ". " + status.warning.partition(" (")[0]
+    bar.show(status.phase or "running", status.time_fraction, status.activity + left + warning)
 
 
 def _warn_the_caller(message: str) -> None:

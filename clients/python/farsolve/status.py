@@ -34,6 +34,7 @@ class Attempt:
     method: str = "dense"
     factor_bytes: int = 0
     tolerance: float | None = None  # of low-rank factors
+    twins: bool = False  # they are held twice
 
     def __str__(self) -> str:
         form = self.precision if self.tolerance is None else f"tolerance {self.tolerance:g}"
@@ -81,6 +82,7 @@ class Status:
     recoveries: list[Recovery]
     document: dict[str, Any] = field(repr=False)  # all that the service said
     time_fraction: float = 0  # estimated; `fraction` is of the arithmetic
+    activity: str = ""  # within the phase, in words
     label: str = ""
     transpose: bool = False
     conjugate: bool = False
@@ -115,7 +117,8 @@ class Status:
         if self.state == "uploading":
             lines.append(("progress", f"{int(100 * (self.fraction or 0))}% of A has arrived"))
         if self.state in ("running", "paused"):
-            lines.append(("progress", f"{self.phase} step {self.step} of {self.steps}"))
+            lines.append(("progress", f"{self.phase}: {self.activity}" if self.activity else
+                          f"step {self.step} of {self.steps}"))
         if self.state == "solved":
             lines += self._accuracy()
         lines += [("attempt", str(attempt)) for attempt in self.attempts]
@@ -129,6 +132,8 @@ class Status:
                 ("forward error", f"about {_measure(self.forward_error_estimate)}"),
                 ("condition", f"{_measure(self.condition_estimate)} after scaling"),
                 ("growth", _measure(self.growth)),
+                *(("factors", f"{last.factor_bytes / 1e6:.1f} MB{', held twice' * last.twins}; "
+                              f"refined in {last.passes} passes over A") for last in self.attempts[-1:]),
                 ("time", ", ".join(f"{key} {seconds:.1f} s" for key, seconds in self.seconds.items())),
                 ("result sha256", self.result_sha256 or "")]
 

@@ -28,7 +28,9 @@ def demonstrate(n: int, workers: int) -> None:
         os.environ.update(FARSOLVE_CONFIG=str(cluster.config), FARSOLVE_PROGRESS="1")
         show("Look at the cluster.", "cluster")
         show("Assemble a boundary-element model of a dam.", "example", "dam", n, system.folder)
-        show("Solve it.", "solve", system.a, system.b, "-o", system.x, "--id", "dam")
+        show("Solve it. From 4,000 unknowns, its factors are compressed. Refinement restores the digits.",
+             "solve", system.a, system.b, "-o", system.x, "--id", "dam")
+        show("Hear how it went.", "logs", "dam")
         errors = system.check()
         print(f"\n# numpy finds the backward error {errors.normwise:.1e}; the promise is {errors.bound:.1e}.")
     print("# The cluster is stopped, and its files are removed.")
@@ -37,7 +39,7 @@ def demonstrate(n: int, workers: int) -> None:
 def main() -> None:
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
     roomy = len(os.sched_getaffinity(0)) >= 8
-    n = int(sys.argv[1]) if sys.argv[1:] else 6000 if roomy else 4000  # a smaller job stays in one site
+    n = int(sys.argv[1]) if sys.argv[1:] else 8000 if roomy else 4000  # a smaller job is dense
     with tempfile.TemporaryDirectory(prefix="farsolve-demo-") as folder:
         os.chdir(folder)
         demonstrate(n, workers=16 if roomy else 8)

@@ -33,6 +33,7 @@ Json attempts_of(const pb::Job& job) {
                         {"factor_bytes", attempt.factor_bytes()},
                         {"precision", attempt.split_products() ? "bf16x3" : stored},
                         {"tolerance", measure(attempt.method() == pb::LOW_RANK, attempt.tolerance())},
+                        {"twins", attempt.twins()},
                         {"panel_width", attempt.panel_width()},
                         {"outcome", attempt.outcome()},
                         {"detail", attempt.detail()},
@@ -42,6 +43,18 @@ Json attempts_of(const pb::Job& job) {
                         {"growth", attempt.growth()}});
   }
   return attempts;
+}
+
+std::string activity_of(const pb::Job& job) {
+  const pb::Progress& progress = job.progress();
+  if (progress.phase().empty() || job.attempts().empty()) return "";
+  if (!progress.activity().empty()) return progress.activity();
+  const Index passes = job.attempts().rbegin()->passes();
+  if (progress.phase() != "refining") return fmt::format("step {} of {}", progress.step(), progress.steps());
+  const std::string pass = fmt::format("pass {} over A", std::max<Index>(passes, 1));
+  if (progress.solved_rhs_count() == 0) return pass;
+  return fmt::format("{}, {} of {} right-hand sides solved", pass, progress.solved_rhs_count(),
+                     job.rhs_count());
 }
 
 Json recoveries_of(const pb::Job& job) {
@@ -104,6 +117,15 @@ Json estimated_finish_of(const JobView& view) {
   return measure(view.job.state() == pb::RUNNING && !view.paused, view.job.progress().time_left_s());
 }
 
+// A suspicion stands until the job has its verdict, which in FP64 may be an hour later.
+std::string warning_of(const pb::Job& job) {
+  if (job.state() == pb::SOLVED || job.state() == pb::FAILED) return job.accuracy().warning();
+  for (const pb::Attempt& attempt : job.attempts()) {
+    if (attempt.method() == pb::LOW_RANK && attempt.outcome() == "ill_conditioned") return attempt.detail();
+  }
+  return "";
+}
+
 Json job_document(const JobView& view) {
   const pb::Job& job = view.job;
   const pb::Progress& progress = job.progress();
@@ -132,6 +154,7 @@ Json job_document(const JobView& view) {
           {"pause", pause_of(view)},
           {"stalls", job.stalls()},
           {"phase", running ? progress.phase() : ""},
+          {"activity", running ? activity_of(job) : ""},
           {"step", progress.step()},
           {"steps", progress.steps()},
           {"checkpoint_step", progress.checkpoint_step()},
@@ -154,7 +177,7 @@ Json job_document(const JobView& view) {
           {"growth", measured(accuracy.growth())},
           {"max_multiplier", measured(accuracy.max_multiplier())},
           {"refinement_steps", accuracy.refinement_steps()},
-          {"warning", accuracy.warning()},
+          {"warning", warning_of(job)},
           {"result_sha256", solved ? Json(to_hex(job.result_sha256())) : Json()},
           {"created_at_s", job.timing().created_at_s()},
           {"seconds", seconds_of(job.timing())},

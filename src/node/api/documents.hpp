@@ -11,6 +11,7 @@ using Json = nlohmann::ordered_json;
 
 std::string state_of(const JobView& view);
 Json estimated_finish_of(const JobView& view);
+std::string warning_of(const pb::Job& job);
 // With ids as they are inside the service. A client gets the one in access.hpp.
 Json job_document(const JobView& view);
 Json acknowledgement_document(const JobView& view);

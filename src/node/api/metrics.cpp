@@ -7,6 +7,7 @@
 #include <ctime>
 
 #include "control/voter_certificates.hpp"
+#include "core/method.hpp"
 #include "core/probe.hpp"
 #include "node/api/documents.hpp"
 #include "node/api/resource_meter.hpp"
@@ -110,6 +111,31 @@ void add_unfinished_jobs(Page& page, const BoardOfJobs& board) {
   page.add("farsolve_flops_per_second", "The sum of the running jobs' healthy rates.", flops_per_s);
 }
 
+bool is_recent(const pb::Job& job, const BoardOfJobs& board) {
+  return !control::has_ended(job.state()) || job.timing().ended_at_s() >= board.read_at_s - kRecentS;
+}
+
+// Low-rank attempts that are given up, or take many passes, explain a slow day.
+void add_recent_attempts(Page& page, const BoardOfJobs& board) {
+  std::map<std::pair<pb::Method, bool>, Index> counts;
+  Index most_passes = 0;
+  for (const JobView& view : board.views()) {
+    for (const pb::Attempt& attempt : view.job.attempts()) {
+      if (!is_recent(view.job, board) || attempt.outcome() == "running") continue;
+      ++counts[{attempt.method(), attempt.outcome() == "solved"}];
+      if (view.job.rhs_count() == 1) most_passes = std::max(most_passes, attempt.passes());
+    }
+  }
+  for (const pb::Method method : {pb::LOW_RANK, pb::DENSE}) {
+    for (const bool solved : {true, false})
+      page.add("farsolve_recent_attempts", "The finished attempts of recent and running jobs.",
+               counts[{method, solved}],
+               {{"method", std::string(name_of(method))}, {"outcome", solved ? "solved" : "given_up"}});
+  }
+  page.add("farsolve_recent_passes",
+           "The most products with A that one of them took for one right-hand side.", most_passes);
+}
+
 // Gauges over the job table, since counters would be lost with each coordinator.
 void add_recent_jobs(Page& page, const BoardOfJobs& board) {
   std::map<pb::JobState, Index> counts;
@@ -117,7 +143,7 @@ void add_recent_jobs(Page& page, const BoardOfJobs& board) {
   Index recoveries = 0, stalls = 0;
   for (const JobView& view : board.views()) {
     const pb::Timing& timing = view.job.timing();
-    if (control::has_ended(view.job.state()) && timing.ended_at_s() < board.read_at_s - kRecentS) continue;
+    if (!is_recent(view.job, board)) continue;
     ++counts[view.job.state()];
     if (view.job.state() == pb::SOLVED)
       turnaround_s = std::max(turnaround_s, timing.ended_at_s() - timing.created_at_s());
@@ -177,6 +203,7 @@ std::string cluster_metrics(Overview& overview) {
   if (board) {
     add_unfinished_jobs(page, *board);
     add_recent_jobs(page, *board);
+    add_recent_attempts(page, *board);
   }
   return page.text();
 }

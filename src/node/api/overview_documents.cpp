@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "core/method.hpp"
+
 namespace farsolve::node {
 namespace {
 
@@ -56,13 +58,25 @@ Json job_line(const JobView& view, const Caller& caller) {
   // The reason for a wait may name another of the owner's jobs.
   if (job.state() != pb::QUEUED || view.is_paused() || may_manage(caller, job.id()))
     line["reason"] = job.reason();
+  if (const std::string warning = warning_of(job); !warning.empty() || control::has_ended(job.state()))
+    line["warning"] = warning;
+  if (!job.attempts().empty()) line["method"] = name_of(job.attempts().rbegin()->method());
   if (!control::has_ended(job.state())) return line;
   if (job.state() == pb::SOLVED) line["backward_error"] = job.accuracy().backward_error();
-  line["warning"] = job.accuracy().warning();
   line["solve_s"] = rounded(timing.solve_s());
   line["recoveries"] = job.recoveries_size();
   line["ended_at_s"] = timing.ended_at_s();
   return line;
+}
+
+// Rows of cells, with null for those that have no finished tile.
+Json ranks_document(const pb::RankMap& map) {
+  Json rows = Json::array();
+  for (Index i = 0; map.size() > 0 && i < map.cells_size(); ++i) {
+    if (i % map.size() == 0) rows.push_back(Json::array());
+    rows.back().push_back(map.cells(i) == 0 ? Json() : Json(map.cells(i) - 1));
+  }
+  return rows;
 }
 
 }  // namespace
@@ -125,8 +139,9 @@ Json jobs_overview_document(const BoardOfJobs& board, Seconds age, const Caller&
           {"ended", std::move(ended)}};
 }
 
-Json with_growth_curves(Json document, const pb::Job& job) {
+Json with_plots(Json document, const pb::Job& job) {
   for (int i = 0; i < job.attempts_size(); ++i) {
+    document["attempts"][i]["ranks"] = ranks_document(job.attempts(i).ranks());
     Json& curve = document["attempts"][i]["growth_by_step"] = Json::array();
     for (const pb::GrowthCurve::Point& point : job.attempts(i).growth_curve().points())
       curve.push_back(

@@ -13,6 +13,6 @@ Json resources_document(const pb::Resources& resources, const std::vector<Member
 Json jobs_overview_document(const BoardOfJobs& board, Seconds age, const Caller& caller);
 
 // Adds each attempt's growth by step to a job's document.
-Json with_growth_curves(Json document, const pb::Job& job);
+Json with_plots(Json document, const pb::Job& job);
 
 }  // namespace farsolve::node

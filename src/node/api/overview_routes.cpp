@@ -42,7 +42,7 @@ HttpReply Api::jobs_overview(const HttpRequest& request) {
 HttpReply Api::job_overview(const HttpRequest& request) {
   const auto reply_about = [&](JobView view) {
     measure_uploads({&view, 1});
-    return reply_with(with_growth_curves(job_document(view, request.caller), view.job));
+    return reply_with(with_plots(job_document(view, request.caller), view.job));
   };
   if (const auto board = worker_.overview().jobs()) {
     for (const JobView& view : board.value()->views()) {

@@ -35,6 +35,14 @@ void describe_team(const Team& team, const Crew& crew, Index steps, const pb::Tr
     job.mutable_traffic()->set_wan_rounds(before.wan_rounds() + steps);
 }
 
+bool has_twins(const Team& team) {
+  const auto held_twice = [](const std::vector<WorkerId>& holders) {
+    return std::ssize(holders) - std::ranges::count(holders, kNobody) > 1;
+  };
+  return std::ranges::all_of(std::span(team.holders).subspan(team.finished), held_twice) &&
+         std::ranges::all_of(team.slabs, held_twice, &Slab::holders);
+}
+
 void describe_factors(const std::map<Index, wire::PanelReport>& reports, Index blocks, pb::Attempt& attempt) {
   const Index cells = cells_for(blocks);
   std::vector<Index> sums(cells * cells), counts(cells);
@@ -91,6 +99,9 @@ EpochRun::Ending Run::work() {
   ledger_.job().clear_reason();
 
   enter_phase("factoring");
+  log().info("The compressed matrix takes {:.1f} MB. A team of {} holds it{}",
+             double(ledger_.attempt().compressed_bytes()) / 1e6, ledger_.job().progress().workers(),
+             ledger_.attempt().twins() ? " twice" : "");
   std::optional<Ending> ending;
   const auto keep_checkpoint = [&] {
     // Reused factors have served, and a job that loses them makes its own.
@@ -103,6 +114,11 @@ EpochRun::Ending Run::work() {
   if (!status && status.error().code == Code::conflict) settle_disagreement(status.error().message);
   status.value();
   return std::move(*ending);
+}
+
+void Run::begin_activity(const char* activity) {
+  ledger_.job().mutable_progress()->set_activity(activity);
+  log().info("Now {}", activity);
 }
 
 void Run::prepare() {
@@ -152,6 +168,7 @@ std::optional<Setback> Run::obtain_analysis() {
   const bool carried =
       carried_.analysis && (origin == 0 ? carried_.analysis_width == width : origin == origin_of(tiling()));
   if (!carried && origin == 0) {
+    begin_activity("ordering the unknowns");
     auto analysis = analyse(matrix_, width);
     if (const auto* setback = std::get_if<Setback>(&analysis)) return *setback;
     carried_.analysis = std::get<Analysis>(std::move(analysis));
@@ -196,6 +213,7 @@ std::optional<Setback> Run::compress() {
   assign(request.mutable_missing_strips(), missing);
 
   if (!request.compressors().empty() || std::ssize(survivals_.with_analysis) < crew_.size()) {
+    if (!request.compressors().empty()) begin_activity("compressing the matrix");
     const wire::InputRead sizes = matrix_.pass(request, encoded_analysis_).message;
     const double share = double(sizes.compressed_entries()) / double(tiling().n() * tiling().n());
     if (share > kMostEntries && !ledger_.job().options().has_method())
@@ -291,6 +309,7 @@ void Run::update_progress() {
   job.mutable_traffic()->set_solve_wan_bytes(traffic_before_.solve_wan_bytes() + wan_bytes);
   if (team_) {
     describe_team(*team_, crew_, history_.steps() - first_step(), traffic_before_, job);
+    ledger_.attempt().set_twins(has_twins(*team_));
     describe_factors(reports_, tiling().blocks(), ledger_.attempt());
   }
   ledger_.attempt().set_growth(growth_.max_u);
@@ -302,9 +321,7 @@ void Run::estimate_time_left() {
   pb::Progress& progress = *ledger_.job().mutable_progress();
   estimate_low_rank(ledger_.job(), first_step(), now() - began_);
   if (carried_.rhs) carried_.rhs->add_to(progress);
-  progress.set_time_left_s(progress.estimated_remaining_s());
-  const double spent = ledger_.job().timing().solve_s();
-  progress.set_time_fraction(std::max(progress.time_fraction(), spent / (spent + progress.time_left_s())));
+  show_low_rank_time(ledger_.job());
 }
 
 }  // namespace farsolve::solve::low_rank

@@ -24,6 +24,7 @@ class Run final : public EpochRun {
   void update_progress() override;
   Status commit() override { return checkpoint_.commit(); }
 
+  void begin_activity(const char* activity);
   void prepare();
   void record_recovery(const Fault& fault, Index step_before);
   std::optional<Setback> obtain_analysis();
