@@ -6,8 +6,8 @@ enable_language(Fortran)
 file(GLOB c_sources CONFIGURE_DEPENDS clients/c/*.cpp)
 set(from_core buffer digest error matrix_pieces part_assembly parts probe)
 set(from_tls context openssl session vector_gcm)
-set(from_client array_view block_upload connection endpoints failover jobs parallel reply row_source send_queue
-                upload uploader)
+set(from_client array_view block_upload connection draft_memory endpoints failover jobs parallel reply row_source
+                send_queue upload uploader)
 foreach(layer core tls client)
   list(TRANSFORM from_${layer} REPLACE "(.+)" "src/${layer}/\\1.cpp")
   list(APPEND c_sources ${from_${layer}})

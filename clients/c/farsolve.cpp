@@ -5,6 +5,7 @@
 #pragma GCC visibility pop
 
 #include <openssl/crypto.h>
+#include <pthread.h>
 
 #include <cstring>
 
@@ -30,7 +31,11 @@ void check(bool holds, const char* otherwise) {
 class Handles {
  public:
   // A program may exit while blocks are being sent, and those threads use OpenSSL.
-  Handles() { OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr); }
+  explicit Handles(farsolve_job first) : first_(first), next_(first) {
+    OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
+  }
+
+  farsolve_job next() const { return next_; }
 
   template <class Open>
   void add(farsolve_job* handle, Open open) {
@@ -57,18 +62,24 @@ class Handles {
   Jobs::iterator find(farsolve_job handle) {
     const auto found = jobs_.find(handle);
     if (found != jobs_.end()) return found;
-    const bool closed = handle >= kFirstHandle && handle < next_;
-    throw Failure(
-        {Code::invalid, closed ? "the job's handle has been closed" : "that is not the handle of a job"});
+    check(handle >= kFirstHandle && handle < next_, "that is not the handle of a job");
+    check(handle >= first_, "the job's handle is from before a fork; open its id again in this process");
+    throw Failure({Code::invalid, "the job's handle has been closed"});
   }
 
   std::mutex mutex_;
   Jobs jobs_;
-  farsolve_job next_ = kFirstHandle;
+  const farsolve_job first_;
+  farsolve_job next_;
 };
 
+// Never destroyed: threads may outlive main(). A forked child has none of its parent's jobs' threads, and
+// would wait for them for ever.
 Handles& handles() {
-  static auto* const handles = new Handles;  // never destroyed: threads may outlive main()
+  static Handles* handles = [] {
+    pthread_atfork(nullptr, nullptr, [] { handles = new Handles(handles->next()); });
+    return new Handles(kFirstHandle);
+  }();
   return *handles;
 }
 

@@ -4,8 +4,8 @@
  * same id and each hand over some of A, in any layout and order. Each then flushes or closes, and one
  * commits.
  *
- * Every function may be called from any thread. Rows and columns count from 0. An open job holds at most
- * 256 MB, and no pointer to the caller's data except a callback's. */
+ * Every function may be called from any thread. Rows and columns count from 0. The library holds at most
+ * 256 MB, and no pointer to the caller's data except a callback's. A handle does not outlive a fork. */
 #ifndef FARSOLVE_H
 #define FARSOLVE_H
 

@@ -96,7 +96,9 @@ void OpenJob::compute_and_put(const Fill& fill, Index first_row, Index end_row) 
     fill_buffers_->acquire();
     const std::shared_ptr<void> release(nullptr, [this](void*) { fill_buffers_->release(); });
     // What the callback leaves out is refused, and never taken for a number.
-    std::vector<double> numbers(rows * fill.cols * numbers_per_entry(cut.dtype), std::nan(""));
+    const Buffer memory = Buffer::allocate(rows * fill.cols * entry_bytes(cut.dtype));
+    const std::span numbers = memory.as<double>();
+    std::ranges::fill(numbers, std::nan(""));
     const ArrayView block{numbers.data(),
                           cut.dtype,
                           rows,

@@ -1,15 +1,18 @@
 #include "client/block_upload.hpp"
 
+#include <cstring>
 #include <ranges>
 
+#include "client/draft_memory.hpp"
 #include "client/jobs.hpp"
 #include "core/part_assembly.hpp"
 
 namespace farsolve::client {
 namespace {
 
-// With the pool's idle buffers and the connections, these keep a sender under 256 MB.
-constexpr Bytes kDraftMemory = 32 * kMiB, kSendingMemory = 96 * kMiB;
+// For all uploads of a process together. With the pool's idle buffers and the connections, these keep it
+// under 256 MB.
+constexpr Bytes kDraftMemory = 32 * kMiB, kSendingMemory = 80 * kMiB;
 // Of one request, unless a single piece is larger.
 constexpr Bytes kBatchSize = 4 * kMiB;
 constexpr std::size_t kMostPiecesInBatch = 4096;
@@ -60,6 +63,7 @@ BlockUpload::BlockUpload(Failover& cluster, std::string id, Json shape, UploadOb
       observer_(giving_up_once(closing_, std::move(observer))),
       uploader_(cluster, id_, observer_),
       cut_{shape_.at("n"), parse_dtype(shape_.at("dtype").get<std::string>()).value()},
+      draft_memory_(DraftMemory::shared()),
       queue_(kSendingMemory) {
   uploader_.open(shape_);
 }
@@ -98,22 +102,28 @@ void BlockUpload::take(const MatrixPiece& piece, const ArrayView& entries) {
     entries.pack(bytes.as<double>().data());
     return send_part(part, bytes);
   }
-  const auto cost_of = [](const auto& home) { return home.second.cost; };
-  for (;;) {
-    Bytes cost = 0;
-    for (const auto& home : homes_) cost += cost_of(home);
-    if (cost <= kDraftMemory) break;
-    send_some_drafts(std::ranges::max_element(homes_, {}, cost_of)->second);
-  }
-  Draft draft{piece, std::vector<double>(entries.size() / kNumberBytes)};
+  make_room_for_a_draft();
+  Draft draft{piece, std::pmr::vector<double>(entries.size() / kNumberBytes, draft_memory_.get())};
   (piece.by_columns ? entries.transposed() : entries).pack(draft.numbers.data());
   keep(std::move(draft));
+}
+
+// Another upload may be holding the memory, so this one may always keep enough for a request.
+void BlockUpload::make_room_for_a_draft() {
+  const auto cost_of = [](const auto& home) { return home.second.cost; };
+  while (draft_memory_->used() > kDraftMemory) {
+    Bytes cost = 0;
+    for (const auto& home : homes_) cost += cost_of(home);
+    if (cost <= kBatchSize) return;
+    send_some_drafts(std::ranges::max_element(homes_, {}, cost_of)->second);
+  }
 }
 
 void BlockUpload::keep(Draft draft) {
   const Index part = draft.piece.part(cut_);
   Home& home = homes_[uploader_.home_number(part)];
-  Drafts& drafts = home.parts[part];
+  Drafts& drafts =
+      home.parts.try_emplace(part, Drafts{std::pmr::vector<Draft>(draft_memory_.get())}).first->second;
   drafts.entries += draft.piece.entries();
   bool extended = false;
   for (Draft& earlier : drafts.of_part | std::views::reverse | std::views::take(kDraftsSearched)) {
@@ -164,11 +174,10 @@ void BlockUpload::send_some_drafts(Home& home) {
   queue_.await_room(size);
 
   const Buffer records = Buffer::allocate(size);
-  std::vector<std::pair<MatrixPiece, Buffer>> unsealed;
   for (Bytes at = 0; const Draft* draft : batch) {
     const Buffer record = records.slice(at, PieceRecord::size_of(draft->piece, cut_.dtype));
+    std::memcpy(record.data() + PieceRecord::kDigestSize, &draft->piece, sizeof draft->piece);
     std::ranges::copy(draft->numbers, record.as<double>().begin() + PieceRecord::kHeaderSize / kNumberBytes);
-    unsealed.emplace_back(draft->piece, record);
     at += record.size(), home.cost -= draft->cost();
   }
   for (std::size_t left = batch.size(); left > 0;) {
@@ -178,9 +187,10 @@ void BlockUpload::send_some_drafts(Home& home) {
     drafts.entries = 0, left -= gone;
     if (drafts.of_part.empty()) home.parts.erase(home.parts.begin());
   }
-  offered_ += std::ssize(unsealed);
-  enqueue(size, size - std::ssize(unsealed) * PieceRecord::kHeaderSize, [this, records, unsealed] {
-    for (const auto& [piece, record] : unsealed) PieceRecord::seal(piece, record);
+  offered_ += std::ssize(batch);
+  enqueue(size, size - std::ssize(batch) * PieceRecord::kHeaderSize, [this, records] {
+    for (const PieceRecord& record : PieceRecord::split(records, cut_))
+      PieceRecord::seal(record.piece(), record.bytes());
     uploader_.send_pieces(records);
     if (uploader_.closed()) throw Failure(takes_no_more(id_));
   });

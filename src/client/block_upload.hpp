@@ -1,10 +1,14 @@
 #pragma once
 
+#include <memory_resource>
+
 #include "client/array_view.hpp"
 #include "client/send_queue.hpp"
 #include "client/uploader.hpp"
 
 namespace farsolve::client {
+
+class DraftMemory;
 
 // Uploads a matrix, or one sender's share of it, that is handed over in blocks of any shape and in any order.
 // Blocks that make a whole part here are sent as that part, and the rest as pieces, many to a request.
@@ -34,13 +38,13 @@ class BlockUpload {
  private:
   struct Draft {
     MatrixPiece piece;
-    std::vector<double> numbers;
+    std::pmr::vector<double> numbers;
 
     Bytes cost() const { return Bytes(sizeof(Draft) + numbers.capacity() * kNumberBytes); }
     bool extend(const Draft& next);
   };
   struct Drafts {
-    std::vector<Draft> of_part;
+    std::pmr::vector<Draft> of_part;
     Index entries = 0;
   };
   struct Home {
@@ -49,6 +53,7 @@ class BlockUpload {
   };
 
   void take(const MatrixPiece& piece, const ArrayView& entries);
+  void make_room_for_a_draft();
   void keep(Draft draft);
   void send_if_whole(Home& home, Index part);
   void send_part(Index part, Buffer bytes);
@@ -67,6 +72,7 @@ class BlockUpload {
   std::atomic<Index> offered_ = 0;  // parts and pieces
 
   std::mutex taking_;  // one block is copied at a time, which bounds the memory
+  const std::shared_ptr<DraftMemory> draft_memory_;
   std::map<Index, Home> homes_;
   bool knows_what_is_stored_ = false;
 

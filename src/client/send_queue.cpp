@@ -16,15 +16,20 @@ Status run_safely(const std::function<void()>& send) {
 }  // namespace
 
 SendQueue::~SendQueue() {
-  const std::lock_guard lock(mutex_);
-  state_ = State::closing;
-  work_came_.notify_all();
+  {
+    const std::lock_guard lock(mutex_);
+    state_ = State::closing;
+    work_came_.notify_all();
+  }
+  threads_.clear();
+  held_by_all_ -= held_;
 }
 
 void SendQueue::await_room(Bytes size) {
   std::unique_lock lock(mutex_);
   if (state_ == State::failure_reported) state_ = State::sending, work_came_.notify_all();
-  work_ended_.wait(lock, [&] { return state_ == State::failed || held_ == 0 || held_ + size <= memory_; });
+  work_ended_.wait(lock,
+                   [&] { return state_ == State::failed || held_ == 0 || held_by_all_ + size <= memory_; });
   if (state_ != State::failed) return;
   state_ = State::failure_reported;
   failure_.value();
@@ -32,7 +37,7 @@ void SendQueue::await_room(Bytes size) {
 
 void SendQueue::add(Bytes size, std::function<void()> send) {
   const std::lock_guard lock(mutex_);
-  held_ += size;
+  held_ += size, held_by_all_ += size;
   waiting_.push_back({size, std::move(send)});
   if (std::ssize(threads_) < std::min(++unfinished_, kMostThreads)) threads_.emplace_back([this] { work(); });
   work_came_.notify_one();
@@ -51,7 +56,7 @@ void SendQueue::work() {
     if (outcome) send.run = nullptr;
     lock.lock();
     if (outcome) {
-      held_ -= send.size, --unfinished_;
+      held_ -= send.size, held_by_all_ -= send.size, --unfinished_;
     } else {
       waiting_.push_front(std::move(send));
       if (state_ == State::sending) state_ = State::failed, failure_ = outcome;

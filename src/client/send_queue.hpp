@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <deque>
 #include <functional>
@@ -12,7 +13,8 @@
 
 namespace farsolve::client {
 
-// Runs sends in the background, as many at once as fit in some memory. One thread at a time may call it.
+// Runs sends in the background, as many at once as fit in some memory, which all queues of a process share.
+// Each may always have one. One thread at a time may call it.
 //
 // A send that fails is kept, since it may hold the only copy of its numbers. All sending then stops until a
 // call has thrown that Failure, and begins again with the next call.
@@ -41,6 +43,7 @@ class SendQueue {
   std::condition_variable work_came_, work_ended_;
   std::deque<Send> waiting_;
   Bytes held_ = 0;
+  static inline std::atomic<Bytes> held_by_all_ = 0;
   Index unfinished_ = 0;
   State state_ = State::sending;
   Status failure_;

@@ -33,8 +33,10 @@ std::string describe(std::vector<Region> regions) {
 PartAssembly::PartAssembly(const MatrixParts& parts, Index part, Of what)
     : parts_(parts),
       first_row_(parts.first_row(part)),
-      states_(parts.rows(part) * parts.n, kMissing),
-      bytes_(Buffer::allocate(what == Of::numbers ? parts.size(part) : 0)) {}
+      states_(Buffer::allocate(parts.rows(part) * parts.n)),
+      bytes_(Buffer::allocate(what == Of::numbers ? parts.size(part) : 0)) {
+  std::ranges::fill(states_.as<char>(), kMissing);
+}
 
 void PartAssembly::add(const MatrixPiece& piece, std::span<const double> numbers) {
   const StridedRange& columns = piece.columns;
@@ -46,7 +48,7 @@ void PartAssembly::add(const MatrixPiece& piece, std::span<const double> numbers
     for (Index i = 0; i < piece.rows; ++i) {
       const Index at = (piece.first_row - first_row_ + i) * parts_.n + columns[j];
       if (bytes_.empty()) {
-        std::fill_n(&states_[at], count, kPresent);
+        std::fill_n(&states_.as<char>()[at], count, kPresent);
         continue;
       }
       const double* from = &numbers[(i * down + j * across) * width];
@@ -60,7 +62,7 @@ template <Index kWidth>
 void PartAssembly::add_run(Index at, Index count, const double* from, Index step) {
   constexpr Bytes kSize = kWidth * kNumberBytes;
   double* const to = bytes_.as<double>().data() + at * kWidth;
-  char* const states = &states_[at];
+  char* const states = &states_.as<char>()[at];
   char any_there = 0;
   for (Index j = 0; j < count; ++j) any_there |= states[j];
   if (!any_there) {
@@ -80,8 +82,8 @@ void PartAssembly::add_run(Index at, Index count, const double* from, Index step
 
 std::vector<Region> PartAssembly::regions_that_are(State state) const {
   std::vector<Region> regions;
-  const auto states_of = [&](Index i) { return std::string_view(states_).substr(i * parts_.n, parts_.n); };
-  for (Index i = 0; i * parts_.n < std::ssize(states_); ++i) {
+  const auto states_of = [&](Index i) { return states_.view().substr(i * parts_.n, parts_.n); };
+  for (Index i = 0; i * parts_.n < states_.size(); ++i) {
     const std::string_view row = states_of(i);
     if (row.find(state) == row.npos) continue;
     if (i > 0 && row == states_of(i - 1)) {

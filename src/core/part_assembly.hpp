@@ -41,7 +41,7 @@ class PartAssembly {
 
   const MatrixParts parts_;
   const Index first_row_;
-  std::string states_;  // of the entries, row after row
+  Buffer states_;  // of the entries, row after row
   Buffer bytes_;
 };
 

@@ -1,7 +1,6 @@
 #include "core/parts.hpp"
 
 #include <bit>
-#include <cmath>
 #include <cstdint>
 
 namespace farsolve {
@@ -39,15 +38,19 @@ std::string as_ranges(const std::vector<Index>& sorted) {
   return fmt::format("{}", fmt::join(ranges, ", "));
 }
 
+// These look at bits, since to compare a signalling NaN would end a Fortran program that traps them.
 std::optional<Index> first_not_finite(std::span<const double> numbers) {
   if (are_finite(numbers)) return {};
-  return std::ranges::find_if(numbers, [](double number) { return !std::isfinite(number); }) -
+  return std::ranges::find_if(numbers,
+                              [](double number) {
+                                return !are_finite({&number, 1});
+                              }) -
          numbers.begin();
 }
 
 Error not_finite(std::string_view name, double number, Index row, Index column) {
   return error(Code::invalid, "{} has {} at row {}, column {} (counting from 0); every entry must be finite",
-               name, std::isnan(number) ? "a NaN" : "an infinity", row, column);
+               name, std::bit_cast<std::uint64_t>(number) << 12 != 0 ? "a NaN" : "an infinity", row, column);
 }
 
 Status check_finite(std::string_view name, Index cols, Index first, std::span<const double> numbers,

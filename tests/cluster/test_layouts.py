@@ -253,6 +253,39 @@ job.put(0, 0, a[:200])
     assert_solves(job.solve(b), a, b)
 
 
+def test_a_forked_child_is_refused_its_parents_handle_and_can_open_the_job_itself() -> None:
+    outcome = run_caller("""
+a, job = np.eye(200) + 1, c.Job(sys.argv[1], 200, c.REAL)
+job.put(0, 0, a[:100])
+if os.fork() == 0:
+    try:
+        job.flush()
+    except c.Refusal as refusal:
+        print(refusal)
+    own = c.Job(sys.argv[1], 200, c.REAL)
+    own.put(100, 0, a[100:])
+    sys.exit(own.close())
+assert os.wait()[1] == 0 and np.allclose(job.solve(a.sum(axis=1)), 1)""", new_id())
+    assert outcome.returncode == 0 and "before a fork" in outcome.stdout
+
+
+def test_the_library_holds_at_most_256_mb_for_many_threads_and_two_jobs(
+        new_cluster: NewCluster, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("FARSOLVE_CONFIG", str(new_cluster(workers=1).config))
+    outcome = run_caller("""
+from concurrent.futures import ThreadPoolExecutor
+from farsolve_lab.processes import peak_resident_bytes
+tile = np.ones((100, 100))
+before, jobs = peak_resident_bytes(os.getpid()), [c.Job(name, 6000, c.REAL) for name in "ab"]
+with ThreadPoolExecutor(32) as threads:
+    places = [divmod(int(k), 60) for k in np.random.default_rng(0).permutation(3000)]
+    list(threads.map(lambda at: [job.put(100 * at[1], 100 * at[0], tile) for job in jobs], places))
+for job in jobs:
+    job.close()
+print(peak_resident_bytes(os.getpid()) - before)""")
+    assert 0 < int(outcome.stdout) < 256e6
+
+
 def test_the_library_holds_at_most_256_mb_of_a_larger_matrix(new_cluster: NewCluster,
                                                              monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setenv("FARSOLVE_CONFIG", str(new_cluster(workers=1).config))

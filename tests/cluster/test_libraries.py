@@ -66,7 +66,8 @@ def test_the_c_library_brings_no_mpi_or_blas_and_shows_only_its_own_names() -> N
 
 
 def test_the_fortran_module_takes_sections_and_callbacks_and_stops_without_info() -> None:
-    run(f"gfortran {CALLERS}/module.f90 $(pkg-config --cflags --libs farsolve-fortran)")
+    run(f"gfortran -ffpe-trap=invalid,zero,overflow {CALLERS}/module.f90"
+        " $(pkg-config --cflags --libs farsolve-fortran)")
     outcome = run("./a.out", 2)
     assert outcome.stdout == "all is well\n" and "handle has been closed" in outcome.stderr
 

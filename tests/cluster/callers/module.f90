@@ -60,6 +60,9 @@ program caller
   call farsolve_close(job)
 
   call farsolve_open(job, "", n, FARSOLVE_REAL)
+  y = transfer(int(z"7ff4000000000000", 8), 1d0)  ! what -finit-real=snan leaves in an entry that was never set
+  call farsolve_put(job, 1, 5, y, info)
+  if (info /= FARSOLVE_INVALID .or. index(farsolve_message(), "NaN at row 0, column 4") == 0) error stop "a NaN"
   call farsolve_fill_real(job, 1, 1, n, n, real_entries)
   call farsolve_commit(job, im(1, :))
   call farsolve_result(job, y)
