@@ -219,6 +219,19 @@ def test_misuse_is_explained_and_harms_nothing_that_was_handed_over() -> None:
         job.put(0, 0, a)
 
 
+def test_processes_that_disagree_on_the_size_are_told_so_and_nothing_is_lost() -> None:
+    (a, b), job_id = random_system(), new_id()
+    job = c.Job(job_id, N, c.REAL)
+    job.put(0, 0, a[:, :100])
+    job.flush()
+    c.Job(job_id, N + 1, c.REAL).close()
+    job.put(0, 100, a[:, 100:])
+    with refused(c.INVALID, "n = 333, .* n = 334"):
+        job.flush()
+    c.Job(job_id, N, c.REAL).close()
+    assert_solves(job.solve(b), a, b)
+
+
 def test_a_singular_matrix_and_a_cancelled_job_have_their_codes() -> None:
     singular, cancelled = c.Job(None, 50, c.REAL), c.Job(None, 50, c.REAL)
     singular.put(0, 0, np.ones((50, 50)))

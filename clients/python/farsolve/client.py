@@ -73,8 +73,8 @@ class Client:
         deadline = Deadline(timeout)
         if isinstance(rows, slice):
             rows = range(n)[rows]
-        if rows.step != 1 or not 0 <= rows.start <= rows.stop <= n:
-            raise InvalidInput(f"{rows} is not a run of rows of a matrix with n = {n}")
+        if not isinstance(rows, range) or rows.step != 1 or not 0 <= rows.start <= rows.stop <= n:
+            raise InvalidInput(f"{rows} is not a run of rows of a matrix with n = {n}; give a slice")
         if not rows:
             return
         with ExitStack() as open_files, ProgressBar(self._session.progress) as bar:

@@ -24,7 +24,14 @@ pb::Job Uploads::admit_pieces(const UploadKey& upload) {
   if (job.sent_in_pieces() && fits(job)) return job;
   const auto mark = [&](pb::Job& latest) -> Status {
     if (!takes_parts(latest)) return error(Code::conflict, "job {} takes no more parts", latest.id());
-    if (!fits(latest)) return error(Code::invalid, "job {} was opened for another matrix", latest.id());
+    if (!fits(latest)) {
+      return error(
+          Code::invalid,
+          "these entries are of a {} matrix with n = {}, and job {} was last opened for another ({}, "
+          "n = {}); every process must give the same, and opening it again keeps what was sent",
+          name_of(upload.parts.dtype), upload.parts.n, latest.id(), name_of(latest.matrix().dtype()),
+          latest.n());
+    }
     latest.set_sent_in_pieces(true);
     return {};
   };
