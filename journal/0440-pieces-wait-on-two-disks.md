@@ -30,8 +30,18 @@ from the first block to the acknowledgement, as median (range), and times that o
 | n; runs; load | whole parts | n/P rows | n/P columns | block-cyclic | a tile at a time |
 |---|---|---|---|---|---|
 | 12,000; 3; 72 to 121 | 4.8 (3.4–5.1) | 4.4 (4.2–4.4), 0.92 | 5.0 (4.9–6.5), 1.04 | 5.9 (5.0–9.6), 1.24 | 5.8 (5.8–6.8), 1.22 |
+| 10,000; 5; 99 to 154 | 4.2 (3.2–4.6) | 4.6 (3.7–4.9), **1.11** | 5.0 (4.5–5.9), 1.18 | 5.2 (4.3–5.4), 1.23 | 5.2 (4.5–5.2), 1.23 |
 
-Nothing was measured on separate machines. Where the links between sites are the limit, the backup alone makes it 1.39 to 1.46 times, by calculation.
+**A wrong guess.** For links that are the limit we had calculated 1.39 to 1.46 times. With `--mbit 200` it was 1.69. The backup was always the home's next neighbour, so four
+of the twelve directions between sites carried all the backups. A home's parts now take turns among the other sites. n = 8,000, 5 runs:
+
+| backup | whole parts | n/P rows | n/P columns | block-cyclic | a tile at a time |
+|---|---|---|---|---|---|
+| at the next site | 6.1 (5.3–6.7) | 6.0 (5.6–6.1), 0.98 | 10.3 (10.2–13.2), **1.69** | 10.4 (10.2–10.7), **1.69** | 11.4 (10.5–11.5), **1.85** |
+| at each in turn | 5.9 (5.5–6.8) | 6.0 (5.4–6.9), 1.01 | 7.3 (6.9–8.0), 1.22 | 7.2 (6.9–8.0), 1.22 | 7.9 (7.3–8.2), 1.32 |
+
+Seven `farsolve upload` commands and a commit, at n = 12,000, 9 runs and a load near 150, took 4.6 s (3.8–4.9) for files of whole parts, 4.8 (3.6–7.1) for n/P rows, and 5.0 (4.1–8.2)
+for those from pipes: 1.05 and 1.08 times. Nothing was measured on separate machines.
 
 **Left open.** The claim on the disks does not count pieces. A piece whose backup is lost gets no new one. A sender that can read its rows again could do without
 the backup; it says so already, and nothing acts on that yet.

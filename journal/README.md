@@ -178,6 +178,7 @@ day, and its figures are of that day too. [The documents](../docs/README.md) des
 - 0346 [A Debian package, and one unit for both kinds of node](0346-the-package.md)
 - 0315 [A first hour with the product](0315-a-first-hour.md)
 - 0441 [The C library is the client's own code, and pdgesv talks through the BLACS](0441-libraries-for-other-languages.md)
+- 0442 [The C library's 256 MB did not hold for threads, so it has a heap of its own](0442-the-librarys-256-mb.md)
 
 ## Examples
 

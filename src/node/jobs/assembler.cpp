@@ -29,6 +29,17 @@ std::vector<Member> line_from(Index home, const std::vector<Member>& workers, st
   return line;
 }
 
+// The places in a line at which its home's parts take turns to have their backup, so that all the links from
+// its site carry the same.
+std::vector<Index> backup_places(const std::vector<Member>& line) {
+  std::vector<Index> places;
+  for (Index place = 1; place < std::ssize(line); ++place) {
+    if (line[place].site != line[0].site) places.push_back(place);
+  }
+  if (places.empty()) places.push_back(std::min<Index>(1, std::ssize(line) - 1));
+  return places;
+}
+
 std::vector<PieceRecord> headers_in(const Buffer& payload, const UploadKey& upload) {
   return PieceRecord::split(payload, upload.parts, PieceRecord::Form::header_only);
 }
@@ -63,9 +74,21 @@ void Assembler::distribute(const UploadKey& upload, const std::vector<PieceRecor
   std::map<Index, std::vector<PieceRecord>> by_home;
   for (const PieceRecord& record : records)
     by_home[homes[record.piece().part(upload.parts) % homes.size()]].push_back(record);
-  const std::vector groups(by_home.begin(), by_home.end());
+  const Index round = std::ssize(directory_.workers());
+  std::vector<std::pair<std::vector<PieceRecord>, std::vector<Member>>> groups;
+  for (const auto& [home, of_home] : by_home) {
+    const std::vector<Member> line = line_from(home, workers, homes);
+    const std::vector<Index> places = backup_places(line);
+    std::map<Index, std::vector<PieceRecord>> by_backup;
+    for (const PieceRecord& record : of_home)
+      by_backup[places[record.piece().part(upload.parts) / round % places.size()]].push_back(record);
+    for (auto& [backup, some] : by_backup) {
+      std::vector<Member>& own = groups.emplace_back(std::move(some), line).second;
+      if (backup > 1) std::swap(own[1], own[backup]);
+    }
+  }
   for_each_index(std::ssize(groups), kHomesAtOnce, [&](Index i) {
-    place(upload, groups[i].second, line_from(groups[i].first, workers, homes));
+    place(upload, groups[i].first, groups[i].second);
   }).value();
 }
 

@@ -85,6 +85,17 @@ TEST_P(Pieces, PartsAreStoredAndTheirPiecesFreedBeforeAnyCommit) {
   });
 }
 
+TEST_P(Pieces, TheBackupsOfOneHomeAreSpreadOverAllOtherSites) {
+  cluster.run([&] {
+    std::vector<PieceRecord> records = PieceRecord::split(columns(0, 30), key.parts);
+    std::erase_if(records,
+                  [&](const PieceRecord& record) { return record.piece().part(key.parts) % 8 != 0; });
+    put("a1", PieceRecord::join(records)).value();
+    for (const char* name : {"a1", "b1", "c1", "d1"})
+      EXPECT_FALSE(cluster.world.node(name).drive().list("pieces")->empty()) << name;
+  });
+}
+
 TEST_P(Pieces, TheyOutliveAPowerLossEverywhere) {
   cluster.run([&] {
     put("a1", columns(0, 30)).value();
@@ -140,7 +151,7 @@ TEST_P(Pieces, WhatIsLostWithBothItsHoldersIsNamedAndTakenAgain) {
     put("a1", columns(30, 70)).value();
     const auto early = commit("c1");
     ASSERT_FALSE(early);
-    EXPECT_THAT(early.error().message, HasSubstr("rows 0-1, 16-17, 32-33, 48-49, 64-65, columns 0-29 "));
+    EXPECT_THAT(early.error().message, HasSubstr("rows 0-1, 48-49, columns 0-29 "));
     put("a1", columns(0, 30)).value();
     expect_the_whole_matrix("c1");
   });
