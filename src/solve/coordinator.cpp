@@ -60,7 +60,7 @@ class Coordinator {
     const bool was_paused = job.first_epoch() == job.epoch();
     if (was_paused && job.attempts().rbegin()->outcome() != "running") return;  // between two attempts
     carried_.fault = {was_paused ? "the job was paused" : "the job lost its coordinator or its quorum",
-                      now() - gap, unnoticed};
+                      now() - gap, unnoticed, false};
   }
 
   void run_epoch(Ledger& ledger) {
@@ -149,7 +149,8 @@ class Coordinator {
         carried_.fault = {name + " stopped answering", began, now() - began};
     }
     refuse_minority(crew);
-    return carried_.fault ? crew.without_broken_links() : std::move(crew);
+    const bool test_links = carried_.fault && carried_.fault->links_may_be_broken;
+    return test_links ? crew.without_broken_links() : std::move(crew);
   }
 
   // Nobody joins a running epoch, so a few workers would replay the others' tiles and then do all the work.

@@ -179,48 +179,61 @@ void Crew::each(const std::function<void(WorkerId)>& body) const {
   for_each_index(size(), size(), body).value();
 }
 
-Fault Crew::watch(const std::function<wire::Poll(WorkerId)>& next_poll,
-                  const std::function<void(WorkerId, const wire::Pulse&)>& on_pulse) {
+Fault Crew::watch(const Watcher& watcher) {
   std::vector<Seconds> silence(size());
-  std::optional<Fault> fault;
-  const auto poll_until_lost = [&](WorkerId worker) {
-    for (Index failures = 0; !fault;) {
-      const bool prepared = prepared_[worker];
-      const auto pulse = peers_.call<wire::Pulse>(worker, next_poll(worker));
-      const bool answered = pulse || pulse.error().code == Code::fenced;
-      failures = answered ? 0 : failures + 1;
-      if (answered) patience_.survived(std::exchange(silence[worker], {}) - poll_interval(size()));
-      if (fault) return;
-      if (pulse) demand(all_below(pulse->message.unreachable(), size()), "only crewmates are accused");
-      if (pulse) on_pulse(worker, pulse->message);
-
-      if (pulse && !pulse->message.unreachable().empty()) {
-        fault = give_up_unreachable(worker, pulse->message);
-      } else if (failures == kFailedCallsForDeath) {
-        fault = give_up({worker}, "went down", silence[worker], until_listed_as_down());
-      } else if (!pulse && answered && prepared) {
-        fault = give_up({worker}, "restarted", {}, {});
-      } else if (!pulse) {
-        sleep_for(kTick / 2);
-      }
-    }
+  std::optional<Fault> fatal;
+  const auto judge = [&](const Fault& fault) {
+    if (!fatal && (is_lost(self()) || !watcher.carry_on(fault))) fatal = fault;
+    if (!fatal) gave_up_->notify();
   };
   Scope pollers;
-  for (WorkerId worker = 0; worker < size(); ++worker)
-    pollers.spawn([&, worker] { poll_until_lost(worker); });
-
-  while (!fault) {
+  for (WorkerId worker = 0; worker < size(); ++worker) {
+    pollers.spawn([&, worker] {
+      while (!fatal && !is_lost(worker)) {
+        if (const auto fault = poll(worker, watcher, silence[worker])) judge(*fault);
+        if (fatal) pollers.cancel();
+      }
+    });
+  }
+  while (!fatal) {
     // Silence is counted in ticks, so that a pause of the coordinator itself is not blamed on the others.
     sleep_for(kTick);
-    for (Seconds& seconds : silence) seconds += kTick;
-    if (!fault) fault = give_up_silent(silence);
+    for (WorkerId worker = 0; worker < size(); ++worker)
+      silence[worker] = is_lost(worker) ? Seconds(0) : silence[worker] + kTick;
+    if (const auto fault = fatal ? std::nullopt : give_up_silent(silence)) judge(*fault);
   }
-  return *fault;
+  return *fatal;
+}
+
+std::optional<Fault> Crew::poll(WorkerId worker, const Watcher& watcher, Seconds& silence) {
+  for (Index failures = 0; failures < kFailedCallsForDeath; ++failures, sleep_for(kTick / 2)) {
+    const bool prepared = prepared_[worker];
+    const auto pulse = peers_.call<wire::Pulse>(worker, watcher.next_poll(worker));
+    if (is_lost(worker)) return std::nullopt;
+    if (!pulse && pulse.error().code != Code::fenced) continue;
+    patience_.survived(std::exchange(silence, {}) - poll_interval(size()));
+    if (!pulse && prepared) return crash_of(worker, "restarted", {}, {});
+    if (!pulse) return sleep_for(kTick / 2), std::nullopt;
+    demand(all_below(pulse->message.unreachable(), size()), "only crewmates are accused");
+    watcher.on_pulse(worker, pulse->message);
+    return give_up_unreachable(worker, pulse->message);
+  }
+  if (is_lost(worker)) return std::nullopt;
+  return crash_of(worker, "went down", silence, until_listed_as_down());
+}
+
+// A broken link is silent. Only a machine that can be reached refuses a call so soon.
+Fault Crew::crash_of(WorkerId worker, std::string_view what, Seconds unnoticed, Seconds shun) {
+  Fault fault = give_up({worker}, what, unnoticed, shun);
+  fault.links_may_be_broken = unnoticed > Seconds(services_.settings.failure_timeout_s);
+  return fault;
 }
 
 // One that cannot reach the coordinator, or most others, has only itself to blame.
-Fault Crew::give_up_unreachable(WorkerId accuser, const wire::Pulse& pulse) {
+std::optional<Fault> Crew::give_up_unreachable(WorkerId accuser, const wire::Pulse& pulse) {
   std::vector<WorkerId> accused(pulse.unreachable().begin(), pulse.unreachable().end());
+  std::erase_if(accused, [this](WorkerId worker) { return is_lost(worker); });
+  if (accused.empty()) return std::nullopt;
   if (std::ranges::count(accused, peers_.self()) > 0 || 2 * std::ssize(accused) > size()) accused = {accuser};
   return give_up(accused, "could not be reached by other workers", {}, kShunUnreachable);
 }
@@ -244,6 +257,7 @@ Fault Crew::give_up(const std::vector<WorkerId>& workers, std::string_view what,
   constexpr Index kMostNames = 8;
   std::vector<std::string> names;
   for (const WorkerId worker : workers) {
+    lost_.insert(worker);
     shunned_.absent[members_[worker].name] = now() + shun;
     if (std::ssize(names) < kMostNames) names.push_back(members_[worker].name);
   }

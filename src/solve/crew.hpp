@@ -13,11 +13,12 @@
 
 namespace farsolve::solve {
 
-// Something that ended an epoch.
+// Something that cost an epoch some of its workers, or ended it.
 struct Fault {
   std::string cause;
   Instant at;         // as near as can be told
   Seconds unnoticed;  // how long the job went on without knowing
+  bool links_may_be_broken = true;
 };
 
 // Workers that the next epochs do not count on, and until when.
@@ -26,6 +27,13 @@ struct Shunned {
   std::map<std::string, Instant> crowded;  // they keep their tiles, and get no more
   // Of each worker, the processes that have answered a roll call.
   std::map<std::string, std::set<std::uint64_t>> incarnations;
+};
+
+struct Watcher {
+  std::function<wire::Poll(WorkerId)> next_poll;
+  std::function<void(WorkerId, const wire::Pulse&)> on_pulse;
+  // Whether the epoch goes on without the lost workers, which now include those of this fault.
+  std::function<bool(const Fault&)> carry_on;
 };
 
 // The workers of one epoch, as its coordinator sees them.
@@ -59,9 +67,21 @@ class Crew {
   // Runs `body` for all at once. The first failure is thrown.
   void each(const std::function<void(WorkerId)>& body) const;
 
-  // Polls the workers until one of them is lost. A worker that is still preparing counts as heard.
-  Fault watch(const std::function<wire::Poll(WorkerId)>& next_poll,
-              const std::function<void(WorkerId, const wire::Pulse&)>& on_pulse);
+  // Polls the workers until one of them is lost, and the epoch cannot go on without it. A worker that is
+  // still preparing counts as heard.
+  Fault watch(const Watcher& watcher);
+  bool is_lost(WorkerId worker) const { return lost_.contains(worker); }
+  const std::set<WorkerId>& lost() const { return lost_; }
+  // As Peers::call, but it fails once the worker is lost.
+  template <class Reply, class Request>
+  Result<With<Reply>> call(WorkerId worker, const Request& request, const Buffer& payload = {}) {
+    Result<With<Reply>> reply = error(Code::unavailable, "{} is lost", members_[worker].name);
+    if (is_lost(worker)) return reply;
+    race({[&] { reply = peers_.call<Reply>(worker, request, payload); },
+          [&] { gave_up_->wait([&] { return is_lost(worker); }); }})
+        .value();
+    return reply;
+  }
   void set_prepared(WorkerId worker) { prepared_[worker] = true; }
 
   // The worker had neither memory nor disk for the tiles that it was given.
@@ -71,7 +91,9 @@ class Crew {
  private:
   Crew(const Services& services, Epoch epoch, Shunned& shunned, Patience& patience,
        std::vector<Member> members, std::vector<wire::Remains> remains);
-  Fault give_up_unreachable(WorkerId accuser, const wire::Pulse& pulse);
+  std::optional<Fault> poll(WorkerId worker, const Watcher& watcher, Seconds& silence);
+  Fault crash_of(WorkerId worker, std::string_view what, Seconds unnoticed, Seconds shun);
+  std::optional<Fault> give_up_unreachable(WorkerId accuser, const wire::Pulse& pulse);
   std::optional<Fault> give_up_silent(const std::vector<Seconds>& silence);
   Seconds until_listed_as_down() const;
   Fault give_up(const std::vector<WorkerId>& workers, std::string_view what, Seconds unnoticed, Seconds shun);
@@ -84,6 +106,8 @@ class Crew {
   std::vector<wire::Remains> remains_;
   std::vector<bool> prepared_;
   std::set<std::string> barred_;
+  std::set<WorkerId> lost_;
+  std::shared_ptr<Signal> gave_up_ = std::make_shared<Signal>();
   const std::vector<std::string> mustered_ = names();
   Peers peers_;
 };

@@ -54,8 +54,9 @@ EpochRun::Ending EpochRun::run() {
   };
   const auto watch = [&] {
     const Fault fault =
-        crew_.watch([this](WorkerId worker) { return next_poll(worker); },
-                    [this](WorkerId worker, const wire::Pulse& pulse) { on_pulse(worker, pulse); });
+        crew_.watch({[this](WorkerId worker) { return next_poll(worker); },
+                     [this](WorkerId worker, const wire::Pulse& pulse) { on_pulse(worker, pulse); },
+                     [this](const Fault& loss) { return carry_on(loss); }});
     if (!carried_.fault) carried_.fault = fault;
     throw Failure({Code::unavailable, fault.cause});
   };

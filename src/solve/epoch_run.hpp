@@ -63,6 +63,8 @@ class EpochRun {
   virtual Ending work() = 0;
   virtual wire::Poll next_poll(WorkerId worker) const = 0;
   virtual void on_pulse(WorkerId worker, const wire::Pulse& pulse) = 0;
+  // See Watcher.
+  virtual bool carry_on(const Fault&) { return false; }
   virtual void update_progress() = 0;
   // Saves the record, and moves the checkpoint on. Safe to repeat after a failure.
   virtual Status commit() = 0;

@@ -17,6 +17,7 @@ using numeric::Survey;
 
 constexpr Bytes kSumBytesInFlight = 64 * kMiB;
 constexpr Index kLongestDirectList = 8;
+constexpr Bytes kLargestVector = 4 * kGiB;
 
 // Any worker on the way may be paused, so the tree has only two levels: √W branches, each within a site.
 std::vector<std::vector<WorkerId>> branches_of(const wire::InputPass& request, const Peers& peers) {
@@ -64,8 +65,7 @@ With<wire::InputRead> InputReader::pass(const wire::InputPass& request, const Bu
   const Index count = std::ssize(branches) + 1;
   std::vector<With<wire::InputRead>> results(count);
   for_each_index(count, count, [&](Index i) {
-    results[i] =
-        i == std::ssize(branches) ? own_pass(request, payload) : pass_on(request, branches[i], payload);
+    results[i] = i == std::ssize(branches) ? load_(request, payload) : pass_on(request, branches[i], payload);
   }).value();
   return combine(request.task(), results);
 }
@@ -74,11 +74,6 @@ With<wire::InputRead> InputReader::pass_on(wire::InputPass request, const std::v
                                            const Buffer& payload) {
   assign(request.mutable_workers(), branch);
   return peers_.call<wire::InputRead>(branch[0], request, payload).value();
-}
-
-With<wire::InputRead> InputReader::own_pass(const wire::InputPass& request, const Buffer& payload) {
-  if (request.task() != wire::InputPass::MULTIPLY) return load_(request, payload);
-  return with_entry(rows_.shape().dtype, [&]<class E>(E) { return multiply<E>(payload); });
 }
 
 With<wire::InputRead> InputReader::combine(wire::InputPass::Task task,
@@ -107,19 +102,28 @@ With<wire::InputRead> InputReader::combine(wire::InputPass::Task task,
   return combined;
 }
 
-template <numeric::Entry E>
-With<wire::InputRead> InputReader::multiply(const Buffer& x_bytes) {
+Buffer InputReader::multiply(const wire::Multiply& request, const Buffer& payload) {
+  const matrix::Shape& shape = rows_.shape();
   demand(scaling_.has_value(), "the input is loaded before it is multiplied");
-  const Matrix<E> x(x_bytes, rows_.shape().n, x_bytes.size() / rows_.shape().row_size());
-  With<wire::InputRead> result;
-  std::vector<Buffer> sums;
-  rows_.for_each_part([&](const matrix::Part& part) {
-    const numeric::Products<E> products = rows_.multiply<E>(part, *scaling_, x);
-    result.message.add_parts(part.index);
-    sums.insert(sums.end(), {products.signed_sum.buffer(), products.absolute_sum.buffer()});
-  });
-  result.payload = concatenate(sums);
-  return result;
+  demand(request.pass() > 0 && request.size() > 0 && request.size() <= kLargestVector &&
+             request.size() % shape.row_size() == 0,
+         "x has whole columns");
+  const matrix::StoredRows rows(services_.store, shape, decode(request.parts()),
+                                services_.directory.self().threads);
+  std::map<Index, Buffer> sums;  // by part
+  const auto multiply_parts = [&]<class E>(E) {
+    const Matrix<E> x(broadcast_.receive(request, payload), shape.n, request.size() / shape.row_size());
+    rows.for_each_part([&](const matrix::Part& part) {
+      const numeric::Products<E> products = rows.multiply<E>(part, *scaling_, x);
+      sums[part.index] =
+          concatenate(std::array{products.signed_sum.buffer(), products.absolute_sum.buffer()});
+    });
+  };
+  race({[&] { with_entry(shape.dtype, multiply_parts); }, [&] { broadcast_.await_end_of(request.pass()); }})
+      .value();
+  std::vector<Buffer> in_order;
+  for (const wire::StoredBlock& part : request.parts()) in_order.push_back(sums.at(part.index()));
+  return concatenate(in_order);
 }
 
 // Every branch has sums of the full length. They are fetched a few at a time and added at once, so that a

@@ -6,7 +6,7 @@
 
 #include "matrix/stored_rows.hpp"
 #include "numeric/answer.hpp"
-#include "solve/peers.hpp"
+#include "solve/broadcast.hpp"
 #include "solve/solver.hpp"
 
 namespace farsolve::solve {
@@ -43,11 +43,10 @@ class InputReader {
   const matrix::StoredRows& rows() const { return rows_; }
   With<wire::InputRead> pass(const wire::InputPass& request, const Buffer& payload);
   Buffer release_sums(const wire::FetchSums& request);
+  Buffer multiply(const wire::Multiply& request, const Buffer& payload);
+  Broadcast& broadcast() { return broadcast_; }
 
  private:
-  With<wire::InputRead> own_pass(const wire::InputPass& request, const Buffer& payload);
-  template <numeric::Entry E>
-  With<wire::InputRead> multiply(const Buffer& x);
   template <numeric::Entry E>
   wire::InputRead multiply_adjoint(const wire::InputPass& request, const Buffer& y);
   With<wire::InputRead> pass_on(wire::InputPass request, const std::vector<WorkerId>& branch,
@@ -61,6 +60,7 @@ class InputReader {
   const matrix::StoredRows rows_;
   const std::optional<numeric::Scaling>& scaling_;
   const Load load_;
+  Broadcast broadcast_{peers_};
   std::map<Index, Buffer> unfetched_sums_;
   Index sums_made_ = 0;
 };

@@ -14,6 +14,18 @@ matrix::Shape matrix_shape(const pb::Job& job) {
   return {job.matrix().bucket(), job.n(), job.matrix().rows_per_part(), job.matrix().dtype()};
 }
 
+void SpreadInput::set_readers(const std::vector<std::vector<wire::StoredBlock>>& parts) {
+  parts_.assign(shape_.parts(), {});
+  for (WorkerId reader = 0; reader < crew_.size(); ++reader) {
+    for (const wire::StoredBlock& block : parts[reader]) {
+      PlacedPart& part = parts_.at(block.index()) = {block, {reader}};
+      for (const std::string& name : block.holders()) {
+        if (const auto holder = crew_.find(name); holder && holder != reader) part.readers.push_back(*holder);
+      }
+    }
+  }
+}
+
 wire::InputPass SpreadInput::request_for(wire::InputPass::Task task) const {
   wire::InputPass request;
   request.set_epoch(epoch_);
@@ -47,20 +59,28 @@ template numeric::Products<numeric::Complex> SpreadInput::multiply_adjoint(View<
 
 template <numeric::Entry E>
 numeric::Products<E> SpreadInput::multiply(View<const E> x) {
-  const auto reply = pass(request_for(wire::InputPass::MULTIPLY), Matrix<E>::copy_of(x).buffer());
-  check_all_read(reply.message);
-  demand(reply.payload.size() == x.rows * x.cols * Bytes(sizeof(E) + sizeof(double)),
-         "every part has its sums");
+  const auto turn = multiplying_.acquire();
+  const Buffer x_bytes = Matrix<E>::copy_of(x).buffer();
+  wire::Multiply request;
+  request.set_epoch(epoch_);
+  request.set_pass(++products_);
+  request.set_size(x_bytes.size());
   const numeric::Products<E> products{{x.rows, x.cols}, {x.rows, x.cols}};
-  const double* next = reply.payload.template as<const double>().data();
-  for (const Index part : reply.message.parts()) {
-    const Index first = shape_.first_row(part), end = shape_.first_row(part + 1);
-    for (const View<double> sums :
-         {as_reals(products.signed_sum.row_range(first, end)), products.absolute_sum.row_range(first, end)}) {
-      numeric::copy<double>({next, sums.rows, x.cols, sums.rows}, sums);
-      next += sums.rows * x.cols;
+  demand(std::ssize(parts_) == shape_.parts(), "every part has a reader");
+  run_product_pass(crew_, parts_, request, x_bytes, [&](std::span<const Index> parts, const Buffer& reply) {
+    Index rows = 0;
+    for (const Index part : parts) rows += shape_.rows_in(part);
+    demand(reply.size() == rows * x.cols * Bytes(sizeof(E) + sizeof(double)), "every part has its sums");
+    const double* next = reply.as<const double>().data();
+    for (const Index part : parts) {
+      const Index first = shape_.first_row(part), end = shape_.first_row(part + 1);
+      for (const View<double> sums : {as_reals(products.signed_sum.row_range(first, end)),
+                                      products.absolute_sum.row_range(first, end)}) {
+        numeric::copy<double>({next, sums.rows, x.cols, sums.rows}, sums);
+        next += sums.rows * x.cols;
+      }
     }
-  }
+  });
   return products;
 }
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "matrix/stored_rows.hpp"
-#include "solve/crew.hpp"
+#include "solve/product_pass.hpp"
 
 namespace farsolve::solve {
 
@@ -14,6 +14,8 @@ class SpreadInput {
       : crew_(crew), epoch_(epoch), shape_(std::move(shape)) {}
 
   const matrix::Shape& shape() const { return shape_; }
+  // For each worker, the parts that it has been told to read.
+  void set_readers(const std::vector<std::vector<wire::StoredBlock>>& parts);
   // One pass by all of the crew.
   wire::InputPass request_for(wire::InputPass::Task task) const;
   With<wire::InputRead> pass(const wire::InputPass& request, Buffer payload = {});
@@ -29,6 +31,9 @@ class SpreadInput {
   Crew& crew_;
   const Epoch epoch_;
   const matrix::Shape shape_;
+  std::vector<PlacedPart> parts_;
+  Semaphore multiplying_{1};  // a worker keeps only the latest x
+  Index products_ = 0;
 };
 
 }  // namespace farsolve::solve

@@ -133,9 +133,10 @@ class Worker::State {
   static Epoch epoch_of(const wire::Contribute& request) { return request.solve().epoch(); }
   static Epoch epoch_of(const auto& request) { return request.epoch(); }
   static std::string span_name(const wire::InputPass& pass) {
-    return std::array{"survey and load",     "load",   "residual",        "scale columns",
-                      "transposed residual", "survey", "find neighbours", "compress"}[pass.task()];
+    return std::array{"survey and load", "load",    "", "scale columns", "transposed residual", "survey",
+                      "find neighbours", "compress"}[pass.task()];
   }
+  static std::string span_name(const wire::Multiply&) { return "residual"; }
   static std::string span_name(const wire::SweepSlab&) { return "triangular solves"; }
   static std::string span_name(const wire::SavePanel&) { return "save a panel"; }
   static std::string span_name(const wire::GatherSlab&) { return "gather a slab"; }
@@ -186,6 +187,14 @@ class Worker::State {
     serve_in_shift<wire::InputPass, wire::InputRead, EpochSession>(
         [](EpochSession& shift, const auto& request, const Buffer& payload) {
           return shift.input().pass(request, payload);
+        });
+    serve_in_shift<wire::Multiply, wire::Done, EpochSession>(
+        [](EpochSession& shift, const auto& request, const Buffer& x) {
+          return Done{{}, shift.input().multiply(request, x)};
+        });
+    serve_in_shift<wire::GetChunk, wire::Done, EpochSession>(
+        [](EpochSession& shift, const auto& request, const Buffer&) {
+          return Done{{}, shift.input().broadcast().chunk(request)};
         });
     serve_in_shift<wire::FetchSums, wire::Done, EpochSession>(
         [](EpochSession& shift, const auto& request, const Buffer&) {

@@ -133,4 +133,19 @@ Team form_team(std::span<const Seat> seats, std::span<const Holdings> holdings, 
   return Former(seats, holdings, size, coordinator).form(columns, finished);
 }
 
+bool has_columns(const Team& team, WorkerId worker) {
+  return std::ranges::any_of(std::span(team.holders).subspan(team.finished),
+                             [&](const auto& twins) { return std::ranges::count(twins, worker) > 0; });
+}
+
+// A panel that nobody held when the team was formed comes from the checkpoint.
+bool survives(const Team& team, const std::set<WorkerId>& lost) {
+  const auto has_holder = [&](const std::vector<WorkerId>& holders) {
+    const auto is_left = [&](WorkerId holder) { return holder != kNobody && !lost.contains(holder); };
+    return holders.empty() || std::ranges::any_of(holders, is_left);
+  };
+  return std::ranges::all_of(team.holders, has_holder) &&
+         std::ranges::all_of(team.slabs, has_holder, &Slab::holders);
+}
+
 }  // namespace farsolve::lu::low_rank

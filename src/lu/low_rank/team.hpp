@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <span>
 #include <vector>
 
@@ -50,5 +51,9 @@ struct TeamSize {
 // twin gets another only if some worker is idle. The `coordinator` is the last to get work.
 Team form_team(std::span<const Seat> seats, std::span<const Holdings> holdings, Index columns, Index finished,
                TeamSize size, WorkerId coordinator);
+
+bool has_columns(const Team& team, WorkerId worker);  // unfinished ones
+// Whether every column and every slab has a holder left.
+bool survives(const Team& team, const std::set<WorkerId>& lost);
 
 }  // namespace farsolve::lu::low_rank

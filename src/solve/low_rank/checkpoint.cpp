@@ -26,6 +26,15 @@ std::vector<WorkerId> savers_in(const Crew& crew, const Team& team) {
   return std::ssize(idle) >= kSavesAtOnce / 2 ? idle : std::vector<WorkerId>();
 }
 
+// Without idle workers, one of the panel's own holders saves it.
+WorkerId saver_of(Index step, std::vector<WorkerId> savers, const Team& team, const Crew& crew) {
+  const auto is_absent = [&](WorkerId worker) { return worker == kNobody || crew.is_lost(worker); };
+  std::erase_if(savers, is_absent);
+  if (savers.empty()) savers = team.holders[step];
+  std::erase_if(savers, is_absent);
+  return savers.empty() ? crew.self() : savers[step % savers.size()];
+}
+
 }  // namespace
 
 Checkpoint::Checkpoint(const Services& services, Ledger& ledger, Crew& crew)
@@ -58,21 +67,17 @@ void Checkpoint::save_all(const Buffer& analysis, const Team& team, const Histor
     *unlogged_analysis_.mutable_analysis() = blob;
     unlogged_analysis_.set_origin(history.origin());
   };
-  const std::vector<WorkerId> savers = savers_in(crew_, team);
+  const std::vector<WorkerId> idle = savers_in(crew_, team);
   const auto save_panel = [&](Index step) {
     grown.wait([&] { return history.steps() > step; });
     known_since_[step] = now();
     wire::SavePanel request;
     request.set_epoch(ledger_.epoch());
     request.set_step(step);
-    // Without idle workers, one of the panel's own holders saves it.
-    const WorkerId saver =
-        savers.empty() ? std::ranges::max(team.holders[step]) : savers[step % savers.size()];
-    const auto saved =
-        until_saved([&] { return crew_.peers().call<wire::SavedPanel>(saver, request)->message; });
+    const auto saved = until_saved(
+        [&] { return crew_.call<wire::SavedPanel>(saver_of(step, idle, team, crew_), request)->message; });
     if (!history.contains(id_of(saved.report())) || saved.report().step() != step)
-      throw Failure(
-          error(Code::conflict, "{} has other pivots for step {}", crew_.members()[saver].name, step));
+      throw Failure(error(Code::conflict, "other pivots were saved for step {}", step));
     unlogged_[step] = saved;
   };
   const Index first = steps();

@@ -1,6 +1,7 @@
 #include "solve/low_rank/panel_fetcher.hpp"
 
 #include "core/probe.hpp"
+#include "solve/first_to_succeed.hpp"
 
 namespace farsolve::solve::low_rank {
 namespace {
@@ -10,29 +11,13 @@ Seconds hop_time(Bytes size) { return Seconds(0.12 + double(size) / 40e6); }
 
 }  // namespace
 
-Result<Buffer> first_to_succeed(Index count, const std::function<Buffer(Index)>& body) {
-  Result<Buffer> outcome = error(Code::not_found, "no worker has it");
-  Index running = count;
-  Signal ended;
-  Scope scope;
-  for (Index i = 0; i < count; ++i) {
-    scope.spawn([&, i] {
-      const Result<Buffer> result = capture([&] { return body(i); });
-      if (!outcome) outcome = result;
-      --running;
-      ended.notify();
-    });
-  }
-  ended.wait([&] { return outcome || running == 0; });
-  return outcome;
-}
-
-Result<Buffer> PanelFetcher::fetch(const wire::GetPanel& request, const std::vector<Source>& sources) {
+Result<Buffer> PanelFetcher::fetch(const wire::GetPanel& request, std::vector<Source> sources) {
+  std::erase_if(sources, [this](const Source& source) { return lost_.contains(source.worker); });
   const auto trusted =
       std::ranges::find_if(sources, [this](const Source& source) { return !late_.contains(source.worker); });
   const double head_start =
       trusted == sources.end() ? sources.empty() ? 0 : sources.back().patience : trusted->patience;
-  return first_to_succeed(std::ssize(sources), [&](Index i) {
+  return first_to_succeed(std::ssize(sources), Seconds(0), [&](Index i) {
     const bool at_once = i == 0 && trusted == sources.begin();
     const double patience = std::max(0.0, sources[i].patience - head_start);
     const Buffer bytes =

@@ -14,16 +14,15 @@ class PanelFetcher {
   explicit PanelFetcher(Peers& peers) : peers_(peers) {}
 
   // Waits for as long as some source may yet have it. Fails once none does.
-  Result<Buffer> fetch(const wire::GetPanel& request, const std::vector<Source>& sources);
+  Result<Buffer> fetch(const wire::GetPanel& request, std::vector<Source> sources);
+  void avoid(std::set<WorkerId> lost) { lost_ = std::move(lost); }
 
  private:
   Buffer fetch_from(wire::GetPanel request, WorkerId source, std::optional<double> patience);
 
   Peers& peers_;
+  std::set<WorkerId> lost_;
   std::set<WorkerId> late_;  // they were passed by, and have not been heard from since
 };
-
-// Runs the bodies side by side, until one returns. Fails as the last does, if all fail.
-Result<Buffer> first_to_succeed(Index count, const std::function<Buffer(Index)>& body);
 
 }  // namespace farsolve::solve::low_rank

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "core/log.hpp"
 #include "core/probe.hpp"
 #include "solve/effort_meter.hpp"
 #include "solve/growth_curve.hpp"
@@ -137,6 +138,7 @@ void Run::prepare() {
   common.set_origin(history_.origin());
   assign(common.mutable_history(), history_.digests());
   const auto parts = input_.readers();
+  matrix_.set_readers(parts);
   crew_.each([&](WorkerId worker) {
     wire::PrepareLowRank request = common;
     request.set_self(worker);
@@ -236,7 +238,9 @@ void Run::start_team() {
   for (const Slab& slab : team_->slabs) slab_holders.insert(slab.holders.begin(), slab.holders.end());
   factors_.emplace(crew_, ledger_.epoch(), team_->slabs, *carried_.analysis, history_);
   crew_.each([&](WorkerId worker) {
-    crew_.peers().call<wire::Done>(worker, slab_holders.contains(worker) ? with_checkpoint : plain).value();
+    const auto started =
+        crew_.call<wire::Done>(worker, slab_holders.contains(worker) ? with_checkpoint : plain);
+    if (!crew_.is_lost(worker)) started.value();
   });
 }
 
@@ -270,6 +274,7 @@ wire::Poll Run::next_poll(WorkerId worker) const {
   wire::Poll poll;
   poll.set_epoch(ledger_.epoch());
   poll.set_is_local(worker == crew_.self());
+  assign(poll.mutable_lost(), crew_.lost());
   poll.set_known_panels(known_panels_[worker]);
   if (checkpoint_.lag() > Seconds(kMostLag * services_.settings.max_lost_work_s))
     poll.set_factor_below(history_.steps());
@@ -291,6 +296,24 @@ void Run::on_pulse(WorkerId worker, const wire::Pulse& pulse) {
                              crew_.members()[worker], pulse);
   pulses_[worker] = pulse;
   changed_.notify();
+}
+
+// A lost worker is one that is late for ever: its twins, and the other copies of its parts, take its place.
+bool Run::carry_on(const Fault& fault) {
+  // Every worker takes part in a product with the transpose.
+  if (!team_ || ledger_.job().options().transpose() || !survives(*team_, crew_.lost())) return false;
+  // If most are out of reach, the cut is more likely around the coordinator.
+  if (2 * std::ssize(crew_.lost()) >= crew_.size()) return false;
+  const auto is_lost = [this](WorkerId worker) { return crew_.is_lost(worker); };
+  for (WorkerId worker = 0; worker < crew_.size(); ++worker) {
+    const bool may_need_tiles =
+        !is_lost(worker) && has_columns(*team_, worker) && !pulses_[worker].has_tiles();
+    if (may_need_tiles && std::ranges::any_of(compressors_, is_lost)) return false;
+  }
+  probe("low_rank.carried_on");
+  JobLog{ledger_.job().id(), ledger_.epoch()}.warn("Going on, although {}", fault.cause);
+  carried_.recoveries.add(ledger_.job(), fault, history_.steps(), history_.steps());
+  return true;
 }
 
 void Run::record(const wire::PanelReport& report) {

@@ -21,6 +21,7 @@ class Run final : public EpochRun {
   Ending work() override;
   wire::Poll next_poll(WorkerId worker) const override;
   void on_pulse(WorkerId worker, const wire::Pulse& pulse) override;
+  bool carry_on(const Fault& fault) override;
   void update_progress() override;
   Status commit() override { return checkpoint_.commit(); }
 

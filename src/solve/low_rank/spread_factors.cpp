@@ -1,7 +1,7 @@
 #include "solve/low_rank/spread_factors.hpp"
 
 #include "core/probe.hpp"
-#include "solve/low_rank/panel_fetcher.hpp"
+#include "solve/first_to_succeed.hpp"
 
 namespace farsolve::solve::low_rank {
 namespace {
@@ -64,10 +64,9 @@ void SpreadFactors::sweep(wire::SweepSlab request, Index slab, View<T> y) {
   const Buffer sent = Matrix<T>::copy_of(rows).buffer();
   const std::vector<WorkerId> holders = slabs_[slab].holders;
   const Buffer swept =
-      first_to_succeed(std::ssize(holders), [&](Index i) {
-        if (i > 0) sleep_for(kLateFactor * usual_times_[slab] + kLateMargin);
+      first_to_succeed(std::ssize(holders), kLateFactor * usual_times_[slab] + kLateMargin, [&](Index i) {
         const Instant began = now();
-        const Buffer reply = crew_.peers().call<wire::Done>(holders[i], request, sent)->payload;
+        const Buffer reply = crew_.call<wire::Done>(holders[i], request, sent)->payload;
         if (i > 0) probe("low_rank.twin_slab_was_first");
         usual_times_[slab] = usual_times_[slab] > Seconds(0)
                                  ? std::min(now() - began, kLateFactor * usual_times_[slab])

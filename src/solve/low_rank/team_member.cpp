@@ -6,7 +6,7 @@
 namespace farsolve::solve::low_rank {
 namespace {
 
-// A lost worker ends the epoch, so a call that fails is simply made again until then.
+// The epoch ends when no source is left, so a call that fails is simply made again until then.
 constexpr Seconds kRetryInterval{0.2};
 constexpr Index kPanelsInFlight = 4;
 // Of a worker's memory, for the factors of all its jobs.
@@ -36,7 +36,8 @@ TeamMember::TeamMember(const Services& services, Peers& peers, Factors& factors,
     if (const auto replica = replica_of(column); replica && engine_.take_column(column, *replica))
       fresh.push_back(column);
   }
-  if (!fresh.empty()) spawn([this, fresh] { fetch_tiles(fresh); });
+  has_tiles_ = fresh.empty();
+  if (!has_tiles_) spawn([this, fresh] { fetch_tiles(fresh); });
   spawn([this] { fetch_multipliers(); });
   for (Index thread = 0; thread < services.directory.self().threads; ++thread) spawn([this] { compute(); });
   for (const Slab& slab : team_.slabs) {
@@ -86,6 +87,7 @@ void TeamMember::fetch_tiles(const std::vector<Index>& columns) {
     for (auto& [strip, tile] : tiles[j]) column.push_back(std::move(tile));
     engine_.supply(columns[j], std::move(column));
   }
+  has_tiles_ = true;
 }
 
 void TeamMember::fetch_multipliers() {
@@ -246,6 +248,7 @@ Buffer TeamMember::sweep(const Slab& slab, const wire::SweepSlab& request, const
 void TeamMember::report(const wire::Poll& request, Seconds interval, wire::Pulse& pulse) {
   const Index limit = request.has_factor_below() ? request.factor_below() : tiling_.blocks();
   if (std::exchange(factor_below_, limit) != limit) changed_.notify();
+  fetcher_.avoid({request.lost().begin(), request.lost().end()});
   const Index known = std::clamp<Index>(request.known_panels(), 0, std::ssize(reports_));
   // The coordinator waits for the last panels, and for all before them.
   changed_.wait_for(interval,
@@ -255,6 +258,7 @@ void TeamMember::report(const wire::Poll& request, Seconds interval, wire::Pulse
   if (const auto step = engine_.disagreement()) pulse.set_disagreement_at(*step);
   pulse.set_out_of_memory(double(factors_.memory_at_rest() + factors_.others_bytes) >
                           kMostMemory * double(services_.directory.self().memory));
+  pulse.set_has_tiles(has_tiles_);
   pulse.set_checkpoint_lost(checkpoint_lost_);
   pulse.set_timed_s(computed_.count());
 }

@@ -50,6 +50,7 @@ class TeamMember {
   std::vector<wire::PanelReport> reports_;  // of the panels that were finished here in this epoch
   Seconds computed_{};
   Index factor_below_ = tiling_.blocks();
+  bool has_tiles_ = false;
   bool checkpoint_lost_ = false;
   Status status_;
   Signal changed_;

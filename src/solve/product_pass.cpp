@@ -1,0 +1,130 @@
+#include "solve/product_pass.hpp"
+
+#include "core/probe.hpp"
+#include "solve/broadcast.hpp"
+
+namespace farsolve::solve {
+namespace {
+
+// A reader is late after this much of the time in which half of the parts came, and this much more.
+constexpr double kLateFactor = 1.5;
+constexpr Seconds kLateMargin{0.1};
+// Few, since the late reader may answer at any moment.
+constexpr Index kPartsPerSubstitute = 2;
+// The coordinator sends x to all workers itself, unless that takes more than this.
+constexpr Bytes kMostDirectBytes = 2 * kMiB;
+
+class ProductPass {
+ public:
+  ProductPass(Crew& crew, std::span<const PlacedPart> parts, const wire::Multiply& request, const Buffer& x,
+              const TakeSums& take)
+      : crew_(crew), parts_(parts), request_(request), x_(x), take_(take) {
+    for (Index part = 0; part < std::ssize(parts); ++part) open_[part].unasked = parts[part].readers;
+  }
+
+  void run() {
+    const Instant began = now();
+    Deal first = deal(false);
+    first.try_emplace(crew_.self());
+    std::vector<WorkerId> readers;
+    for (const auto& [worker, parts] : first) readers.push_back(worker);
+    if (x_.size() * std::ssize(readers) > kMostDirectBytes)
+      tree_ = broadcast_tree(crew_.peers(), crew_.self(), readers);
+    ask(first);
+
+    for (std::optional<Instant> late_at;; news_ = false) {
+      const bool early = late_at && now() < *late_at;
+      changed_.wait_for(early ? *late_at - now() : kUntilDone, [this] { return news_; });
+      status_.value();
+      if (open_.empty()) return;
+      if (!late_at && 2 * open_.size() <= parts_.size())
+        late_at = began + kLateFactor * (now() - began) + kLateMargin;
+      ask(deal(late_at && now() >= *late_at));
+    }
+  }
+
+ private:
+  using Deal = std::map<WorkerId, std::vector<Index>>;
+
+  struct OpenPart {
+    std::vector<WorkerId> unasked;
+    Index calls = 0;  // under way
+  };
+
+  // To workers that are free: the parts that nobody is working on and, if it is `late`, a few of the others.
+  Deal deal(bool late) {
+    Deal dealt;
+    for (auto& [number, part] : open_) {
+      if (part.calls > 0 && !late) continue;
+      std::erase_if(part.unasked,
+                    [this](WorkerId worker) { return crew_.is_lost(worker) || failed_[worker]; });
+      if (part.calls == 0 && part.unasked.empty())
+        throw Failure(error(Code::unavailable, "no holder of part {} answers{}", number, last_failure_));
+      const auto reader = std::ranges::find_if(part.unasked, [&, calls = part.calls](WorkerId worker) {
+        return !busy_[worker] &&
+               (calls == 0 || !dealt.contains(worker) || std::ssize(dealt[worker]) < kPartsPerSubstitute);
+      });
+      if (reader == part.unasked.end()) continue;
+      if (part.calls++ > 0) probe("solve.asked_other_copy_for_late_product");
+      dealt[*reader].push_back(number);
+      part.unasked.erase(reader);
+    }
+    return dealt;
+  }
+
+  void ask(const Deal& dealt) {
+    for (const auto& [worker, parts] : dealt) {
+      busy_[worker] = true;
+      calls_.spawn([this, worker = worker, parts = parts] {
+        const Status status = capture([&] { multiply(worker, parts); });
+        if (!status && status_) status_ = status;
+        busy_[worker] = false;
+        news_ = true;
+        changed_.notify();
+      });
+    }
+  }
+
+  void multiply(WorkerId worker, const std::vector<Index>& parts) {
+    wire::Multiply request = request_;
+    for (const Index part : parts) *request.add_parts() = parts_[part].block;
+    const bool in_tree = worker != crew_.self() && tree_.contains(worker);
+    if (in_tree) assign(request.mutable_sources(), tree_.at(worker));
+    const auto reply = crew_.call<wire::Done>(worker, request, in_tree ? Buffer() : x_);
+    if (reply) {
+      take_(parts, reply->payload);
+      for (const Index part : parts) open_.erase(part);
+      return;
+    }
+    if (reply.error().code != Code::unavailable && reply.error().code != Code::fenced) reply.value();
+    failed_[worker] = true;
+    last_failure_ = ": " + reply.error().message;
+    for (const Index part : parts) {
+      if (open_.contains(part)) --open_.at(part).calls;
+    }
+  }
+
+  Crew& crew_;
+  const std::span<const PlacedPart> parts_;
+  const wire::Multiply& request_;
+  const Buffer& x_;
+  const TakeSums& take_;
+  std::map<WorkerId, std::vector<WorkerId>> tree_;
+  std::map<Index, OpenPart> open_;
+  std::vector<bool> busy_ = std::vector<bool>(crew_.size());
+  std::vector<bool> failed_ = std::vector<bool>(crew_.size());
+  std::string last_failure_;
+  Status status_;
+  bool news_ = false;
+  Signal changed_;
+  Scope calls_;
+};
+
+}  // namespace
+
+void run_product_pass(Crew& crew, std::span<const PlacedPart> parts, const wire::Multiply& request,
+                      const Buffer& x, const TakeSums& take) {
+  ProductPass(crew, parts, request, x, take).run();
+}
+
+}  // namespace farsolve::solve
