@@ -9,7 +9,9 @@
 namespace farsolve::solve {
 namespace {
 
-constexpr Bytes kChunkSize = 512 * kKiB;
+constexpr Bytes kChunkSize = 512 * kKiB, kLargestSize = 4 * kGiB;
+// The coordinator sends the bytes to all workers itself, unless that takes more than this.
+constexpr Bytes kMostDirectBytes = 2 * kMiB;
 // Enough to fill a link between sites.
 constexpr Index kChunksInFlight = 8;
 // Well above the time that a chunk takes through a healthy tree, and well below a pause.
@@ -36,21 +38,35 @@ Failure superseded(Index pass) { return Failure(error(Code::unavailable, "pass {
 
 }  // namespace
 
-// Sorted by site, most subtrees lie within one.
-Tree broadcast_tree(const Peers& peers, WorkerId root, std::vector<WorkerId> workers) {
+BroadcastTree::BroadcastTree(const Peers& peers, Epoch epoch, Index pass, Buffer bytes,
+                             std::vector<WorkerId> workers)
+    : bytes_(std::move(bytes)) {
+  common_.set_epoch(epoch);
+  common_.set_pass(pass);
+  common_.set_size(bytes_.size());
+  if (bytes_.size() * std::ssize(workers) <= kMostDirectBytes) return;
+  // Sorted by site, most subtrees lie within one.
+  const WorkerId root = peers.self();
   std::erase(workers, root);
   std::ranges::stable_sort(workers, {}, [&](WorkerId worker) {
     return std::pair(peers[worker].site() != peers[root].site(), peers[worker].site());
   });
   workers.insert(workers.begin(), root);
-  Tree tree{{root, {}}};
-  add_subtrees(workers, {}, tree);
-  return tree;
+  add_subtrees(workers, {}, sources_);
 }
 
-Buffer Broadcast::receive(const wire::Multiply& request, const Buffer& payload) {
+Buffer BroadcastTree::address(WorkerId worker, wire::Shared& shared) const {
+  shared = common_;
+  if (!sources_.contains(worker)) return bytes_;
+  assign(shared.mutable_sources(), sources_.at(worker));
+  return {};
+}
+
+Buffer Broadcast::receive(const wire::Shared& request, const Buffer& payload) {
   if (request.pass() < latest_->pass) throw superseded(request.pass());
-  demand(payload.empty() || payload.size() == request.size(), "x comes whole or not at all");
+  demand(request.pass() > 0 && is_below(request.size(), kLargestSize) &&
+             (payload.empty() || payload.size() == request.size()),
+         "shared bytes come whole or not at all");
   if (request.pass() > latest_->pass) {
     *(latest_ = std::make_shared<Vector>()) = {
         request.pass(), payload.empty() ? Buffer::allocate(request.size()) : payload,
@@ -58,13 +74,13 @@ Buffer Broadcast::receive(const wire::Multiply& request, const Buffer& payload) 
     changed_.notify();
   }
   const std::shared_ptr<Vector> x = latest_;
-  demand(x->bytes.size() == request.size(), "a pass has one x");
+  demand(x->bytes.size() == request.size(), "a pass shares one thing");
   fetch(request, *x);
   return x->bytes;
 }
 
-void Broadcast::fetch(const wire::Multiply& request, Vector& x) {
-  demand(all_below(request.sources(), peers_.size()), "x comes from crewmates");
+void Broadcast::fetch(const wire::Shared& request, Vector& x) {
+  demand(all_below(request.sources(), peers_.size()), "chunks come from crewmates");
   std::vector<WorkerId> sources(request.sources().begin(), request.sources().end());
   for_each_index(std::ssize(x.has_chunk), kChunksInFlight, [&](Index number) {
     if (x.has_chunk[number]) return;
@@ -90,7 +106,7 @@ Buffer Broadcast::chunk(const wire::GetChunk& request) {
   changed_.wait([&] { return latest_->pass >= request.pass(); });
   const std::shared_ptr<Vector> x = latest_;
   if (x->pass > request.pass()) throw superseded(request.pass());
-  demand(is_below(request.number(), std::ssize(x->has_chunk)), "a chunk is in x");
+  demand(is_below(request.number(), std::ssize(x->has_chunk)), "a chunk is in what is shared");
   changed_.wait([&] { return x->has_chunk[request.number()] || latest_ != x; });
   if (latest_ != x) throw superseded(request.pass());
   return chunk_of(x->bytes, request.number());

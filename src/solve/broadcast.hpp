@@ -4,21 +4,30 @@
 
 #include "solve/peers.hpp"
 
-// How the x of a product reaches the workers: in chunks, down a binary tree. Each worker pulls the chunks
-// from its parent, and passes by a parent that is late.
+// How what a pass shares, such as the x of a product, reaches the workers: in chunks, down a binary tree.
+// Each worker pulls the chunks from its parent, and passes by a parent that is late.
 namespace farsolve::solve {
 
-// For each of `workers`, whom it asks, in order. `root` has x, and asks nobody.
-std::map<WorkerId, std::vector<WorkerId>> broadcast_tree(const Peers& peers, WorkerId root,
-                                                         std::vector<WorkerId> workers);
+// The coordinator's side.
+class BroadcastTree {
+ public:
+  BroadcastTree(const Peers& peers, Epoch epoch, Index pass, Buffer bytes, std::vector<WorkerId> workers);
 
-// A worker's place in that tree. It keeps the x of the latest pass. Calls wait in a fiber, and throw Failure.
+  // Tells `worker` where the bytes come from, and returns its request's payload.
+  Buffer address(WorkerId worker, wire::Shared& shared) const;
+
+ private:
+  wire::Shared common_;
+  Buffer bytes_;
+  std::map<WorkerId, std::vector<WorkerId>> sources_;  // the others get the bytes with the request
+};
+
+// A worker's side. It keeps the bytes of the latest pass. Calls wait in a fiber, and throw Failure.
 class Broadcast {
  public:
   explicit Broadcast(Peers& peers) : peers_(peers) {}
 
-  // The request's x, which is `payload` if that is not empty.
-  Buffer receive(const wire::Multiply& request, const Buffer& payload);
+  Buffer receive(const wire::Shared& request, const Buffer& payload);
   Buffer chunk(const wire::GetChunk& request);
   // Throws once a later pass has begun.
   [[noreturn]] void await_end_of(Index pass);
@@ -30,7 +39,7 @@ class Broadcast {
     std::vector<bool> has_chunk;
   };
 
-  void fetch(const wire::Multiply& request, Vector& x);
+  void fetch(const wire::Shared& request, Vector& x);
 
   Peers& peers_;
   std::shared_ptr<Vector> latest_ = std::make_shared<Vector>();

@@ -72,8 +72,13 @@ class Coordinator {
     if (job.state() != pb::RUNNING) return;
 
     if (!ledger.has_attempt() && !next_attempt(job)) return end(ledger, pb::FAILED, exhausted_reason(job));
-    Crew crew = muster(ledger);
-    const Input input(services_, job, crew);
+    // Each of the two waits for whoever is paused, so they wait together.
+    std::optional<Crew> mustered;
+    Result<std::vector<wire::StoredBlock>> parts = std::vector<wire::StoredBlock>();
+    side_by_side([&] { mustered.emplace(muster(ledger)); },
+                 [&] { parts = capture([&] { return locate_parts(services_, job, carried_.shunned); }); });
+    Crew& crew = *mustered;
+    const Input input(std::move(parts).value(), crew);
     std::optional<pb::Attempt> fresh;
     if (!ledger.has_attempt()) fresh = choose_attempt(job, input);
     if (job.has_provisional() && job.attempts().empty() && fresh->method() == pb::DENSE)
@@ -189,6 +194,7 @@ class Coordinator {
       const auto [entry, first] = found.try_emplace(reply->message.attempt().factors(), reply->message);
       if (!first) entry->second.set_tiles(entry->second.tiles() + reply->message.tiles());
     }).value();
+    add_saved_factors(ledger.job(), found);
 
     for (auto& [id, factors] : found) {
       factors.mutable_attempt()->set_reused_factors(true);
@@ -199,6 +205,17 @@ class Coordinator {
         return void(book_for(pb::DENSE, ledger));
       if (adopt(ledger, factors)) return probe("solve.reused_factors");
     }
+  }
+
+  void add_saved_factors(const pb::Job& job, std::map<std::uint64_t, wire::FoundFactors>& found) const {
+    const auto owner = services_.jobs.get(job.matrix_of());
+    if (!owner || owner->state() != pb::SOLVED || matrix_key(owner.value()) != matrix_key(job)) return;
+    if (owner->attempts().empty() || !owner->attempts().rbegin()->has_saved_factors()) return;
+    wire::FoundFactors& factors = found[owner->attempts().rbegin()->factors()];
+    *factors.mutable_attempt() = *owner->attempts().rbegin();
+    factors.mutable_attempt()->set_outcome("running");
+    factors.mutable_attempt()->clear_passes();
+    factors.set_steps(owner->progress().steps());
   }
 
   void conclude(Ledger& ledger, const Paces& paces) {

@@ -53,14 +53,20 @@ void leave_out_restarting(const std::vector<Member>& asked, Answers& answers, Sh
 
 }  // namespace
 
+std::vector<Member> workers_to_ask(const Directory& directory, const Shunned& shunned) {
+  std::vector<Member> asked = directory.workers();
+  std::erase_if(asked, [&](const Member& worker) {
+    const auto absent = shunned.absent.find(worker.name);
+    const bool is_shunned = absent != shunned.absent.end() && absent->second > now();
+    return worker.name != directory.self().name && (!worker.live || is_shunned);
+  });
+  return asked;
+}
+
 Crew Crew::muster(const Services& services, const wire::Fence& fence, Shunned& shunned, Patience& patience) {
   for (auto* workers : {&shunned.absent, &shunned.crowded})
     std::erase_if(*workers, [](const auto& entry) { return entry.second <= now(); });
-  std::vector<Member> asked = services.directory.workers();
-  std::erase_if(asked, [&](const Member& worker) {
-    return worker.name != services.directory.self().name &&
-           (!worker.live || shunned.absent.contains(worker.name));
-  });
+  std::vector<Member> asked = workers_to_ask(services.directory, shunned);
   Answers answers = call_roll(services, fence, asked, patience.for_contact(std::ssize(asked)));
   leave_out_restarting(asked, answers, shunned);
   excuse_draining(services.directory, asked, answers);

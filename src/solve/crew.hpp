@@ -29,6 +29,9 @@ struct Shunned {
   std::map<std::string, std::set<std::uint64_t>> incarnations;
 };
 
+// Those that seem live, and are not shunned.
+std::vector<Member> workers_to_ask(const Directory& directory, const Shunned& shunned);
+
 struct Watcher {
   std::function<wire::Poll(WorkerId)> next_poll;
   std::function<void(WorkerId, const wire::Pulse&)> on_pulse;

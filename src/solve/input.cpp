@@ -27,24 +27,29 @@ std::vector<lu::SiteId> sites_of_groups(const lu::Layout& layout, const lu::Plac
 
 }  // namespace
 
-Input::Input(const Services& services, const pb::Job& job, const Crew& crew) : crew_(crew) {
+std::vector<wire::StoredBlock> locate_parts(const Services& services, const pb::Job& job,
+                                            const Shunned& shunned) {
+  std::vector<std::string> asked;
+  for (const Member& worker : workers_to_ask(services.directory, shunned)) asked.push_back(worker.name);
+  std::vector<wire::StoredBlock> parts;
   Buffer manifest;
   std::vector<store::Holding> holdings;
   side_by_side([&] { manifest = services.store.get_blob(job.matrix().manifest()).value(); },
-               [&] { holdings = services.store.inventory(job.matrix().bucket(), crew.mustered()).value(); });
+               [&] { holdings = services.store.inventory(job.matrix().bucket(), asked).value(); });
   for (const Digest& digest : digests_in(manifest.view())) {
-    wire::StoredBlock& block = parts_.emplace_back();
-    block.set_index(std::ssize(parts_) - 1);
+    wire::StoredBlock& block = parts.emplace_back();
+    block.set_index(std::ssize(parts) - 1);
     block.set_digest(digest);
   }
   const Index rows_per_part = job.matrix().rows_per_part();
-  demand(rows_per_part > 0 && std::ssize(parts_) == ceil_div(job.n(), rows_per_part),
+  demand(rows_per_part > 0 && std::ssize(parts) == ceil_div(job.n(), rows_per_part),
          "the manifest lists the matrix's parts");
   for (const store::Holding& holding : holdings) {
     const Index part = holding.id.index;
-    if (is_below(part, std::ssize(parts_)) && parts_[part].digest() == holding.id.digest)
-      parts_[part] = encode(holding);
+    if (is_below(part, std::ssize(parts)) && parts[part].digest() == holding.id.digest)
+      parts[part] = encode(holding);
   }
+  return parts;
 }
 
 std::vector<WorkerId> Input::holders_of(const wire::StoredBlock& part) const {

@@ -9,10 +9,14 @@
 
 namespace farsolve::solve {
 
+// The parts of a job's matrix, with those of their holders that a roll call would ask. Throws Failure.
+std::vector<wire::StoredBlock> locate_parts(const Services& services, const pb::Job& job,
+                                            const Shunned& shunned);
+
 // Where the parts of a job's matrix are, among a crew.
 class Input {
  public:
-  Input(const Services& services, const pb::Job& job, const Crew& crew);
+  Input(std::vector<wire::StoredBlock> parts, const Crew& crew) : crew_(crew), parts_(std::move(parts)) {}
 
   // Workers that have a copy of every part between them, as near to the tiles as can be.
   std::set<WorkerId> keepers() const;

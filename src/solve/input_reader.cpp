@@ -7,6 +7,7 @@
 #include "core/outside.hpp"
 #include "numeric/adjoint_products.hpp"
 #include "numeric/kernels.hpp"
+#include "numeric/low_rank/neighbours.hpp"
 #include "numeric/low_rank/panel.hpp"
 
 namespace farsolve::solve {
@@ -17,7 +18,6 @@ using numeric::Survey;
 
 constexpr Bytes kSumBytesInFlight = 64 * kMiB;
 constexpr Index kLongestDirectList = 8;
-constexpr Bytes kLargestVector = 4 * kGiB;
 
 // Any worker on the way may be paused, so the tree has only two levels: √W branches, each within a site.
 std::vector<std::vector<WorkerId>> branches_of(const wire::InputPass& request, const Peers& peers) {
@@ -82,15 +82,12 @@ With<wire::InputRead> InputReader::combine(wire::InputPass::Task task,
   With<wire::InputRead> combined;
   std::vector<Buffer> payloads;
   for (const auto& result : results) {
-    wire::InputRead& all = combined.message;
-    all.mutable_parts()->MergeFrom(result.message.parts());
-    all.set_compressed_bytes(all.compressed_bytes() + result.message.compressed_bytes());
-    all.set_compressed_entries(all.compressed_entries() + result.message.compressed_entries());
+    combined.message.mutable_parts()->MergeFrom(result.message.parts());
     payloads.push_back(result.payload);
   }
   offload(Lane::compute, [&, n = rows_.shape().n] {
     if (task == wire::InputPass::SURVEY) return void(combined.payload = merge_surveys(n, payloads));
-    if (task != wire::InputPass::SURVEY_TWICE) return void(combined.payload = concatenate(payloads));
+    if (task != wire::InputPass::SURVEY_TWICE) return;
     std::array<std::vector<Buffer>, 2> halves;
     for (const Buffer& payload : payloads) {
       const std::vector<Buffer> both = numeric::low_rank::split_buffers(payload, 2);
@@ -102,28 +99,49 @@ With<wire::InputRead> InputReader::combine(wire::InputPass::Task task,
   return combined;
 }
 
-Buffer InputReader::multiply(const wire::Multiply& request, const Buffer& payload) {
-  const matrix::Shape& shape = rows_.shape();
-  demand(scaling_.has_value(), "the input is loaded before it is multiplied");
-  demand(request.pass() > 0 && request.size() > 0 && request.size() <= kLargestVector &&
-             request.size() % shape.row_size() == 0,
-         "x has whole columns");
-  const matrix::StoredRows rows(services_.store, shape, decode(request.parts()),
+Buffer InputReader::read_parts(const wire::ReadParts& request, const Buffer& payload) {
+  demand(wire::ReadParts::Task_IsValid(request.task()), "a pass has a known task");
+  const matrix::StoredRows rows(services_.store, rows_.shape(), decode(request.parts()),
                                 services_.directory.self().threads);
-  std::map<Index, Buffer> sums;  // by part
-  const auto multiply_parts = [&]<class E>(E) {
-    const Matrix<E> x(broadcast_.receive(request, payload), shape.n, request.size() / shape.row_size());
-    rows.for_each_part([&](const matrix::Part& part) {
-      const numeric::Products<E> products = rows.multiply<E>(part, *scaling_, x);
-      sums[part.index] =
-          concatenate(std::array{products.signed_sum.buffer(), products.absolute_sum.buffer()});
+  std::map<Index, Buffer> results;  // by part
+  const auto read = [&] {
+    const Buffer shared = broadcast_.receive(request.shared(), payload);
+    const Work work = with_entry(rows_.shape().dtype, [&]<class E>(E) {
+      return request.task() == wire::ReadParts::MULTIPLY ? multiplier<E>(shared)
+                                                         : neighbour_finder<E>(shared);
     });
+    rows.for_each_part([&](const matrix::Part& part) { results[part.index] = work(part); });
   };
-  race({[&] { with_entry(shape.dtype, multiply_parts); }, [&] { broadcast_.await_end_of(request.pass()); }})
-      .value();
+  race({read, [&] { broadcast_.await_end_of(request.shared().pass()); }}).value();
   std::vector<Buffer> in_order;
-  for (const wire::StoredBlock& part : request.parts()) in_order.push_back(sums.at(part.index()));
+  for (const wire::StoredBlock& part : request.parts()) in_order.push_back(results.at(part.index()));
   return concatenate(in_order);
+}
+
+template <numeric::Entry E>
+InputReader::Work InputReader::multiplier(const Buffer& x_bytes) const {
+  demand(scaling_.has_value(), "the input is loaded before it is multiplied");
+  const Matrix<E> x(x_bytes, rows_.shape().n, x_bytes.size() / rows_.shape().row_size());
+  return [this, x](const matrix::Part& part) {
+    const numeric::Products<E> products = rows_.multiply<E>(part, *scaling_, x);
+    return concatenate(std::array{products.signed_sum.buffer(), products.absolute_sum.buffer()});
+  };
+}
+
+template <numeric::Entry E>
+InputReader::Work InputReader::neighbour_finder(const Buffer& encoded_balancing) const {
+  using namespace numeric::low_rank;
+  const auto balancing =
+      std::make_shared<const numeric::Scaling>(decode_scaling(encoded_balancing.view(), rows_.shape().n));
+  return [this, balancing,
+          search = std::make_shared<const NeighbourSearch>(*balancing)](const matrix::Part& part) {
+    const Buffer bytes = rows_.read(part);
+    const numeric::RowBlock<E> block = rows_.rows_in<E>(bytes);
+    const Buffer found = Buffer::allocate(block.rows * kNeighbours * Bytes(sizeof(Neighbour)));
+    offload(Lane::compute,
+            [&] { search->find(rows_.shape().first_row(part.index), block, found.as<Neighbour>()); });
+    return found;
+  };
 }
 
 // Every branch has sums of the full length. They are fetched a few at a time and added at once, so that a

@@ -30,10 +30,10 @@ numeric::Products<E> fetch_sums(Peers& peers, WorkerId worker, Epoch epoch, cons
 inline constexpr Bytes kRowBytesInFlight = 48 * kMiB;
 
 // A worker's part in the passes over the stored input: it reads the parts that lie on its own disk.
-// Passes spread and return along a tree, so that no worker sends a vector to all the others.
+// A pass whose results must be added up spreads and returns along a tree.
 class InputReader {
  public:
-  // This worker's share of any pass but the products: what the method of factorising makes of the rows.
+  // This worker's share of a pass along the tree: what the method of factorising makes of the rows.
   using Load = std::function<With<wire::InputRead>(const wire::InputPass&, const Buffer& payload)>;
 
   // `scaling` must outlive it, and be set by a pass before the first product.
@@ -43,10 +43,15 @@ class InputReader {
   const matrix::StoredRows& rows() const { return rows_; }
   With<wire::InputRead> pass(const wire::InputPass& request, const Buffer& payload);
   Buffer release_sums(const wire::FetchSums& request);
-  Buffer multiply(const wire::Multiply& request, const Buffer& payload);
+  Buffer read_parts(const wire::ReadParts& request, const Buffer& payload);
   Broadcast& broadcast() { return broadcast_; }
 
  private:
+  using Work = std::function<Buffer(const matrix::Part&)>;
+  template <numeric::Entry E>
+  Work multiplier(const Buffer& x_bytes) const;
+  template <numeric::Entry E>
+  Work neighbour_finder(const Buffer& encoded_balancing) const;
   template <numeric::Entry E>
   wire::InputRead multiply_adjoint(const wire::InputPass& request, const Buffer& y);
   With<wire::InputRead> pass_on(wire::InputPass request, const std::vector<WorkerId>& branch,

@@ -38,6 +38,31 @@ With<wire::InputRead> SpreadInput::pass(const wire::InputPass& request, Buffer p
   return crew_.peers().call<wire::InputRead>(crew_.peers().self(), request, std::move(payload)).value();
 }
 
+BroadcastTree SpreadInput::share(Buffer bytes, std::vector<WorkerId> workers) {
+  return {crew_.peers(), epoch_, ++passes_, std::move(bytes), std::move(workers)};
+}
+
+void SpreadInput::read_parts(wire::ReadParts::Task task, Buffer shared, Bytes result_row_size,
+                             const std::function<void(Index, const Buffer&)>& take) {
+  require(std::ssize(parts_) == shape_.parts(), "the parts have readers");
+  const auto turn = reading_.acquire();
+  std::set<WorkerId> readers;
+  for (const PlacedPart& part : parts_) {
+    const auto reader =
+        std::ranges::find_if(part.readers, [this](WorkerId one) { return !crew_.is_lost(one); });
+    if (reader != part.readers.end()) readers.insert(*reader);
+  }
+  const BroadcastTree tree = share(std::move(shared), {readers.begin(), readers.end()});
+  run_hedged_pass(crew_, parts_, task, tree, [&](std::span<const Index> parts, Buffer results) {
+    for (const Index part : parts) {
+      const Bytes size = shape_.rows_in(part) * result_row_size;
+      demand(size <= results.size(), "every part has its result");
+      take(part, results.slice(0, size));
+      results = results.slice(size, results.size() - size);
+    }
+  });
+}
+
 void SpreadInput::check_all_read(const wire::InputRead& read) const {
   const auto& parts = read.parts();
   const Index count = shape_.parts();
@@ -59,28 +84,18 @@ template numeric::Products<numeric::Complex> SpreadInput::multiply_adjoint(View<
 
 template <numeric::Entry E>
 numeric::Products<E> SpreadInput::multiply(View<const E> x) {
-  const auto turn = multiplying_.acquire();
-  const Buffer x_bytes = Matrix<E>::copy_of(x).buffer();
-  wire::Multiply request;
-  request.set_epoch(epoch_);
-  request.set_pass(++products_);
-  request.set_size(x_bytes.size());
   const numeric::Products<E> products{{x.rows, x.cols}, {x.rows, x.cols}};
-  demand(std::ssize(parts_) == shape_.parts(), "every part has a reader");
-  run_product_pass(crew_, parts_, request, x_bytes, [&](std::span<const Index> parts, const Buffer& reply) {
-    Index rows = 0;
-    for (const Index part : parts) rows += shape_.rows_in(part);
-    demand(reply.size() == rows * x.cols * Bytes(sizeof(E) + sizeof(double)), "every part has its sums");
-    const double* next = reply.as<const double>().data();
-    for (const Index part : parts) {
-      const Index first = shape_.first_row(part), end = shape_.first_row(part + 1);
-      for (const View<double> sums : {as_reals(products.signed_sum.row_range(first, end)),
-                                      products.absolute_sum.row_range(first, end)}) {
-        numeric::copy<double>({next, sums.rows, x.cols, sums.rows}, sums);
-        next += sums.rows * x.cols;
-      }
+  const auto take = [&](Index part, const Buffer& result) {
+    const double* next = result.as<const double>().data();
+    const Index first = shape_.first_row(part), end = shape_.first_row(part + 1);
+    for (const View<double> sums :
+         {as_reals(products.signed_sum.row_range(first, end)), products.absolute_sum.row_range(first, end)}) {
+      numeric::copy<double>({next, sums.rows, x.cols, sums.rows}, sums);
+      next += sums.rows * x.cols;
     }
-  });
+  };
+  read_parts(wire::ReadParts::MULTIPLY, Matrix<E>::copy_of(x).buffer(),
+             x.cols * Bytes(sizeof(E) + sizeof(double)), take);
   return products;
 }
 

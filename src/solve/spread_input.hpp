@@ -1,7 +1,7 @@
 #pragma once
 
 #include "matrix/stored_rows.hpp"
-#include "solve/product_pass.hpp"
+#include "solve/hedged_pass.hpp"
 
 namespace farsolve::solve {
 
@@ -19,7 +19,11 @@ class SpreadInput {
   // One pass by all of the crew.
   wire::InputPass request_for(wire::InputPass::Task task) const;
   With<wire::InputRead> pass(const wire::InputPass& request, Buffer payload = {});
-  void check_all_read(const wire::InputRead& read) const;
+  // `take` is given each part's result, which has so many bytes for each row. It may see a part twice.
+  void read_parts(wire::ReadParts::Task task, Buffer shared, Bytes result_row_size,
+                  const std::function<void(Index part, const Buffer& result)>& take);
+  // Ends the sharing of whatever was shared before.
+  BroadcastTree share(Buffer bytes, std::vector<WorkerId> workers);
 
   // See numeric::RemoteSystem, and numeric::MultiplyAdjoint. Both have seen every row.
   template <numeric::Entry E>
@@ -28,12 +32,14 @@ class SpreadInput {
   numeric::Products<E> multiply_adjoint(numeric::View<const E> y);
 
  private:
+  void check_all_read(const wire::InputRead& read) const;
+
   Crew& crew_;
   const Epoch epoch_;
   const matrix::Shape shape_;
   std::vector<PlacedPart> parts_;
-  Semaphore multiplying_{1};  // a worker keeps only the latest x
-  Index products_ = 0;
+  Semaphore reading_{1};  // a worker keeps only what was shared last
+  Index passes_ = 0;
 };
 
 }  // namespace farsolve::solve

@@ -43,6 +43,7 @@ struct Post {
   }
 
   Epoch epoch = 0;
+  Epoch planned = 0;  // the latest epoch whose session has begun
   Instant heard{};
   bool ended = false;
   std::optional<FactorsId> factors;  // of its latest attempt
@@ -116,6 +117,7 @@ class Worker::State {
   template <class Request, class Reply, class Session = Shift, class Handler>
   void serve_in_shift(Handler handler) {
     serve<Request, Reply>([this, handler](const Request& request, Buffer payload) {
+      if constexpr (!std::is_same_v<Request, wire::Poll>) await_plan(epoch_of(request));
       const auto post = working_in(epoch_of(request));
       if (!post) throw Failure(error(Code::fenced, "{} is not in epoch {}", name(), epoch_of(request)));
       auto* const shift = dynamic_cast<Session*>(post->shift.get());
@@ -131,12 +133,17 @@ class Worker::State {
   }
 
   static Epoch epoch_of(const wire::Contribute& request) { return request.solve().epoch(); }
+  static Epoch epoch_of(const wire::ReadParts& request) { return request.shared().epoch(); }
+  static Epoch epoch_of(const wire::Compress& request) { return request.shared().epoch(); }
   static Epoch epoch_of(const auto& request) { return request.epoch(); }
   static std::string span_name(const wire::InputPass& pass) {
-    return std::array{"survey and load", "load",    "", "scale columns", "transposed residual", "survey",
-                      "find neighbours", "compress"}[pass.task()];
+    return std::array{
+        "survey and load", "load", "", "scale columns", "transposed residual", "survey"}[pass.task()];
   }
-  static std::string span_name(const wire::Multiply&) { return "residual"; }
+  static std::string span_name(const wire::ReadParts& pass) {
+    return pass.task() == wire::ReadParts::MULTIPLY ? "residual" : "find neighbours";
+  }
+  static std::string span_name(const wire::Compress&) { return "compress"; }
   static std::string span_name(const wire::SweepSlab&) { return "triangular solves"; }
   static std::string span_name(const wire::SavePanel&) { return "save a panel"; }
   static std::string span_name(const wire::GatherSlab&) { return "gather a slab"; }
@@ -149,6 +156,16 @@ class Worker::State {
       if (post->shift && post->shift->epoch() == epoch) return post;
     }
     return nullptr;
+  }
+
+  // Crewmates that had their plans sooner may be asking already.
+  void await_plan(Epoch epoch) {
+    for (const auto& [job_id, entry] : posts_) {
+      if (entry->epoch != epoch || entry->ended || entry->planned == epoch) continue;
+      const std::shared_ptr<Post> post = entry;
+      post->entered.wait_for(kOrphaned, [&] { return post->epoch != epoch || post->planned == epoch; });
+      return;
+    }
   }
 
   Shift* dense_shift_in(Epoch epoch) const {
@@ -188,9 +205,9 @@ class Worker::State {
         [](EpochSession& shift, const auto& request, const Buffer& payload) {
           return shift.input().pass(request, payload);
         });
-    serve_in_shift<wire::Multiply, wire::Done, EpochSession>(
+    serve_in_shift<wire::ReadParts, wire::Done, EpochSession>(
         [](EpochSession& shift, const auto& request, const Buffer& x) {
-          return Done{{}, shift.input().multiply(request, x)};
+          return Done{{}, shift.input().read_parts(request, x)};
         });
     serve_in_shift<wire::GetChunk, wire::Done, EpochSession>(
         [](EpochSession& shift, const auto& request, const Buffer&) {
@@ -236,6 +253,10 @@ class Worker::State {
     serve_in_shift<wire::GetAnalysis, wire::Done, Session>([](Session& session, const auto&, const Buffer&) {
       return Done{{}, session.analysis()};
     });
+    serve_in_shift<wire::Compress, wire::Compressed, Session>(
+        [](Session& session, const auto& request, const Buffer& analysis) {
+          return With{session.compress(request, analysis)};
+        });
     serve_in_shift<wire::StripRows, wire::Done, Session>(
         [](Session& session, const auto& message, const Buffer& rows) {
           session.compressor().receive(message, rows);
@@ -375,6 +396,8 @@ class Worker::State {
     };
     race({[&] { post->shift = make(factors, post->timeline); }, until_fenced}).value();
     post->heard = now();
+    post->planned = plan.epoch();
+    post->entered.notify();
   }
 
   void tidy() {

@@ -8,22 +8,16 @@ namespace {
 
 std::vector<Neighbour> find_neighbours(SpreadInput& matrix, const numeric::Scaling& balancing) {
   const matrix::Shape& shape = matrix.shape();
-  const auto reply = matrix.pass(matrix.request_for(wire::InputPass::FIND_NEIGHBOURS), encode(balancing));
-  matrix.check_all_read(reply.message);
-  const auto found = reply.payload.as<const Neighbour>();
-  demand(std::ssize(found) == shape.n * kNeighbours, "every row has its neighbours");
-  std::vector<Neighbour> neighbours(found.size());
-  offload(Lane::compute, [&] {
-    demand(
-        std::ranges::all_of(
-            found, [&](const Neighbour& one) { return is_below(one.column, shape.n) && one.magnitude >= 0; }),
-        "a neighbour is an entry of the matrix");
-    for (Index taken = 0; const Index part : reply.message.parts()) {
-      const Index count = shape.rows_in(part) * kNeighbours;
-      std::ranges::copy(found.subspan(std::exchange(taken, taken + count), count),
-                        &neighbours[shape.first_row(part) * kNeighbours]);
-    }
-  });
+  std::vector<Neighbour> neighbours(shape.n * kNeighbours);
+  const auto is_entry = [&](const Neighbour& one) {
+    return is_below(one.column, shape.n) && one.magnitude >= 0;
+  };
+  matrix.read_parts(wire::ReadParts::FIND_NEIGHBOURS, encode(balancing),
+                    kNeighbours * Bytes(sizeof(Neighbour)), [&](Index part, const Buffer& result) {
+                      const auto found = result.as<const Neighbour>();
+                      demand(std::ranges::all_of(found, is_entry), "a neighbour is an entry of the matrix");
+                      std::ranges::copy(found, &neighbours[shape.first_row(part) * kNeighbours]);
+                    });
   return neighbours;
 }
 

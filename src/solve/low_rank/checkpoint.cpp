@@ -39,13 +39,21 @@ WorkerId saver_of(Index step, std::vector<WorkerId> savers, const Team& team, co
 
 Checkpoint::Checkpoint(const Services& services, Ledger& ledger, Crew& crew)
     : services_(services), ledger_(ledger), crew_(crew) {
-  for (Index i = 1; i < ledger.entries(); ++i) {
-    const auto entry = ledger.entry<wire::LowRankEntry>(i);
-    if (entry.has_analysis()) analysis_ = entry.analysis(), origin_ = entry.origin();
-    for (const wire::SavedPanel& panel : entry.panels()) {
-      demand(analysis_ && panel.report().step() == steps(), "the log has no gaps");
-      panels_.push_back(panel);
-    }
+  if (ledger.attempt().reused_factors() && ledger.attempt().has_saved_factors()) {
+    // They are only a cache, and the workers may still have them in memory.
+    const auto bytes = services.store.get_blob(ledger.attempt().saved_factors());
+    wire::LowRankEntry all;
+    if (bytes && all.ParseFromArray(bytes->data(), int(bytes->size()))) add(all);
+    if (analysis_) return;
+  }
+  for (Index i = 1; i < ledger.entries(); ++i) add(ledger.entry<wire::LowRankEntry>(i));
+}
+
+void Checkpoint::add(const wire::LowRankEntry& entry) {
+  if (entry.has_analysis()) analysis_ = entry.analysis(), origin_ = entry.origin();
+  for (const wire::SavedPanel& panel : entry.panels()) {
+    demand(analysis_ && panel.report().step() == steps(), "the log has no gaps");
+    panels_.push_back(panel);
   }
 }
 
@@ -86,6 +94,18 @@ void Checkpoint::save_all(const Buffer& analysis, const Team& team, const Histor
       save_panel(first + i);
     }).value();
   });
+  if (!ledger_.attempt().has_saved_factors()) save_index();
+}
+
+void Checkpoint::save_index() {
+  wire::LowRankEntry all = unlogged_analysis_;
+  if (analysis_) *all.mutable_analysis() = *analysis_, all.set_origin(origin_);
+  assign(all.mutable_panels(), panels_);
+  for (const auto& [step, panel] : unlogged_) *all.add_panels() = panel;
+  const Buffer bytes = Buffer::copy_of(all.SerializeAsString());
+  const pb::Blob blob =
+      until_saved([&] { return save_blob(services_.store, ledger_.job().id(), bytes, crew_.peers()); });
+  *ledger_.attempt().mutable_saved_factors() = blob;
 }
 
 Status Checkpoint::commit() {
@@ -95,8 +115,7 @@ Status Checkpoint::commit() {
   if (!entry.has_analysis() && entry.panels().empty()) return capture([this] { ledger_.save(); });
 
   if (const Status logged = ledger_.append(entry, steps() + entry.panels_size()); !logged) return logged;
-  if (entry.has_analysis()) analysis_ = entry.analysis(), origin_ = entry.origin();
-  panels_.insert(panels_.end(), entry.panels().begin(), entry.panels().end());
+  add(entry);
   unlogged_.erase(unlogged_.begin(), unlogged_.lower_bound(steps()));
   known_since_.erase(known_since_.begin(), known_since_.lower_bound(steps()));
   return {};

@@ -29,6 +29,8 @@ class Checkpoint {
  private:
   template <class Put>
   auto until_saved(const Put& put);
+  void add(const wire::LowRankEntry& entry);
+  void save_index();
 
   const Services& services_;
   Ledger& ledger_;

@@ -2,7 +2,6 @@
 
 #include <set>
 
-#include "numeric/low_rank/neighbours.hpp"
 #include "numeric/low_rank/strip.hpp"
 
 namespace farsolve::solve::low_rank {
@@ -10,59 +9,37 @@ namespace farsolve::solve::low_rank {
 using numeric::RowBlock;
 using numeric::Survey;
 
+namespace {
+
+bool is_gathered(const wire::Compress& request, Index position) {
+  return !request.gathered().empty() && request.gathered()[position] != 0;
+}
+
+}  // namespace
+
 Compressor::Compressor(const Services& services, Peers& peers, Epoch epoch, const matrix::StoredRows& rows,
                        Factors& factors)
     : services_(services), peers_(peers), epoch_(epoch), rows_(rows), factors_(factors) {}
 
-With<wire::InputRead> Compressor::load(const wire::InputPass& request, const Buffer& payload) {
-  return with_entry(rows_.shape().dtype, [&]<class E>(E) {
-    if (request.task() == wire::InputPass::SURVEY_TWICE) return survey<E>();
-    if (request.task() == wire::InputPass::FIND_NEIGHBOURS) return find_neighbours<E>(payload);
-    demand(request.task() == wire::InputPass::COMPRESS, "a pass fits the attempt's method");
-    return compress<E>(request, payload);
-  });
-}
-
-template <numeric::Entry E>
-With<wire::InputRead> Compressor::survey() const {
+Buffer Compressor::survey() const {
   const Index n = rows_.shape().n;
   Survey by_largest(n), by_sum(n, numeric::RowNorm::sum);
   Semaphore surveying(1);
   rows_.for_each_part([&](const matrix::Part& part) {
     const Buffer bytes = rows_.read(part);
     const auto permit = surveying.acquire();
-    offload(Lane::compute, [&] {
+    const auto add_rows = [&]<class E>(E) {
       const RowBlock<E> block = rows_.rows_in<E>(bytes);
       for (Index i = 0; i < block.rows; ++i) {  // while the cache has the row
         for (Survey* const survey : {&by_largest, &by_sum})
           survey->add(rows_.shape().first_row(part.index) + i, RowBlock<E>{block.row(i).data(), 1, n});
       }
-    });
+    };
+    offload(Lane::compute, [&] { with_entry(rows_.shape().dtype, add_rows); });
   });
-  With<wire::InputRead> found;
-  offload(Lane::compute, [&] {
-    found.payload = join_buffers(std::array{by_largest.encode(), by_sum.encode()});
-  });
-  return found;
-}
-
-template <numeric::Entry E>
-With<wire::InputRead> Compressor::find_neighbours(const Buffer& encoded_balancing) const {
-  const numeric::Scaling balancing = decode_scaling(encoded_balancing.view(), rows_.shape().n);
-  const NeighbourSearch search(balancing);
-  With<wire::InputRead> result;
-  std::vector<Buffer> lists;
-  rows_.for_each_part([&](const matrix::Part& part) {
-    const Buffer bytes = rows_.read(part);
-    const RowBlock<E> block = rows_.rows_in<E>(bytes);
-    const Buffer found = Buffer::allocate(block.rows * kNeighbours * Bytes(sizeof(Neighbour)));
-    offload(Lane::compute,
-            [&] { search.find(rows_.shape().first_row(part.index), block, found.as<Neighbour>()); });
-    result.message.add_parts(part.index);
-    lists.push_back(found);
-  });
-  result.payload = concatenate(lists);
-  return result;
+  Buffer both;
+  offload(Lane::compute, [&] { both = join_buffers(std::array{by_largest.encode(), by_sum.encode()}); });
+  return both;
 }
 
 void Compressor::adopt(const Buffer& encoded_analysis) {
@@ -76,42 +53,58 @@ void Compressor::adopt(const Buffer& encoded_analysis) {
   factors_.adopt(encoded_analysis, std::move(analysis), origin, services_.directory.self().memory);
 }
 
-template <numeric::Entry E>
-With<wire::InputRead> Compressor::compress(const wire::InputPass& request, const Buffer& encoded_analysis) {
-  adopt(encoded_analysis);
+wire::Compressed Compressor::compress(const wire::Compress& request) {
   if (request.compressors().empty()) return {};
+  const std::vector<Index> own = begin_gathering(request);
+  with_entry(rows_.shape().dtype, [&]<class E>(E) {
+    const auto compress_own = [&](Index i) { compress_strip<E>(own[i]); };
+    side_by_side([&] { send_rows<E>(request); },
+                 [&] { for_each_index(std::ssize(own), std::ssize(own), compress_own).value(); });
+  });
+  wire::Compressed size;
+  for (const auto& [strip, tiles] : factors_.strips) {
+    if (request.compressors(strip) != peers_.self()) continue;
+    for (const PackedTiles& tile : tiles) {
+      size.set_bytes(size.bytes() + tile.bytes().size());
+      size.set_entries(size.entries() + tile.entries());
+    }
+  }
+  return size;
+}
+
+// Returns the strips that this worker is to compress. The rows that it has of them from earlier epochs stay.
+std::vector<Index> Compressor::begin_gathering(const wire::Compress& request) {
   const Tiling& tiling = factors_.tiling();
   demand(request.compressors_size() == tiling.blocks() && all_below(request.compressors(), peers_.size()) &&
              all_below(request.missing_strips(), tiling.blocks()) && row_sizes_.empty(),
          "every strip has a compressor in the crew, once in an epoch");
+  demand(request.gathered().empty() || std::ssize(request.gathered()) == tiling.n(),
+         "every row is accounted for");
   std::vector<Index> own;
+  auto earlier = std::exchange(factors_.gathering, {});
   for (const Index strip : request.missing_strips()) {
-    if (request.compressors(strip) != peers_.self()) continue;
-    if (gathering_.try_emplace(strip, std::vector<Buffer>(tiling.width(strip)), tiling.width(strip)).second)
-      own.push_back(strip);
-  }
-  for (Index strip = 0; strip < tiling.blocks(); ++strip)
-    row_sizes_.push_back(packed_row_size(tiling, strip, numeric::kRealsIn<E>, factors_.attempt.bits()));
-  changed_.notify();
-
-  side_by_side(
-      [&] { send_rows<E>(request); },
-      [&] {
-        for_each_index(std::ssize(own), std::ssize(own), [&](Index i) { compress_strip<E>(own[i]); }).value();
-      });
-  wire::InputRead sizes;
-  for (const auto& [strip, tiles] : factors_.strips) {
-    if (request.compressors(strip) != peers_.self()) continue;
-    for (const PackedTiles& tile : tiles) {
-      sizes.set_compressed_bytes(sizes.compressed_bytes() + tile.bytes().size());
-      sizes.set_compressed_entries(sizes.compressed_entries() + tile.entries());
+    if (request.compressors(strip) != peers_.self() || factors_.gathering.contains(strip)) continue;
+    own.push_back(strip);
+    Gathering& gathering =
+        factors_.gathering[strip] = {std::vector<Buffer>(tiling.width(strip)), tiling.width(strip)};
+    for (Index row = 0; row < tiling.width(strip); ++row) {
+      if (!is_gathered(request, tiling.starts[strip] + row)) continue;
+      if (!earlier.contains(strip) || earlier.at(strip).rows[row].empty())
+        throw Failure(error(Code::unavailable, "{} has lost its rows", peers_[peers_.self()].name()));
+      gathering.rows[row] = earlier.at(strip).rows[row];
+      --gathering.missing;
     }
   }
-  return {sizes};
+  for (Index strip = 0; strip < tiling.blocks(); ++strip) {
+    row_sizes_.push_back(
+        packed_row_size(tiling, strip, numbers_per_entry(rows_.shape().dtype), factors_.attempt.bits()));
+  }
+  changed_.notify();
+  return own;
 }
 
 template <numeric::Entry E>
-void Compressor::send_rows(const wire::InputPass& request) {
+void Compressor::send_rows(const wire::Compress& request) {
   struct Delivery {
     wire::StripRows message;
     Bytes size = 0;
@@ -129,7 +122,7 @@ void Compressor::send_rows(const wire::InputPass& request) {
     for (const Index position :
          std::span(position_of).subspan(first_row, rows_.shape().rows_in(part.index))) {
       const Index strip = tiling.block_of(position);
-      if (!missing.contains(strip)) continue;
+      if (!missing.contains(strip) || is_gathered(request, position)) continue;
       Delivery& delivery = by_compressor[request.compressors(strip)];
       delivery.message.add_positions(position);
       delivery.size += row_size(strip);
@@ -167,8 +160,8 @@ void Compressor::receive(const wire::StripRows& message, const Buffer& rows) {
   Bytes offset = 0;
   for (const Index position : message.positions()) {
     const Index strip = tiling.block_of(position);
-    const auto entry = gathering_.find(strip);
-    demand(entry != gathering_.end() && offset + row_size(strip) <= rows.size(),
+    const auto entry = factors_.gathering.find(strip);
+    demand(entry != factors_.gathering.end() && offset + row_size(strip) <= rows.size(),
            "a row comes whole, to its strip");
     Buffer& row = entry->second.rows[position - tiling.starts[strip]];
     demand(row.empty(), "a row comes once");
@@ -179,8 +172,9 @@ void Compressor::receive(const wire::StripRows& message, const Buffer& rows) {
 
 template <numeric::Entry E>
 void Compressor::compress_strip(Index strip) {
-  changed_.wait([&] { return gathering_.at(strip).missing == 0; });
-  const std::vector<Buffer> rows = std::move(gathering_.extract(strip).mapped().rows);
+  changed_.wait([&] { return factors_.gathering.at(strip).missing == 0; });
+  const auto turn = compressing_.acquire();
+  const std::vector<Buffer>& rows = factors_.gathering.at(strip).rows;
   const Tiling& tiling = factors_.tiling();
   Accuracy accuracy = accuracy_of(factors_.attempt);
   offload(Lane::compute,
@@ -193,6 +187,7 @@ void Compressor::compress_strip(Index strip) {
   }).value();
   std::vector<PackedTiles>& kept = factors_.strips[strip] = {};
   for (auto& tile : tiles) kept.push_back(std::move(*tile));
+  factors_.gathering.erase(strip);
 }
 
 Buffer Compressor::tiles(const wire::GetStripTiles& request) const {

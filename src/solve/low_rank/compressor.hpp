@@ -12,26 +12,18 @@ class Compressor {
   Compressor(const Services& services, Peers& peers, Epoch epoch, const matrix::StoredRows& rows,
              Factors& factors);
 
-  // See InputReader::Load.
-  With<wire::InputRead> load(const wire::InputPass& request, const Buffer& payload);
+  // By the rows' largest entries, and by their sums.
+  Buffer survey() const;
+  // Unless the worker has an analysis.
+  void adopt(const Buffer& encoded_analysis);
+  wire::Compressed compress(const wire::Compress& request);
   void receive(const wire::StripRows& message, const Buffer& rows);
   Buffer tiles(const wire::GetStripTiles& request) const;
 
  private:
-  struct Gathering {
-    std::vector<Buffer> rows;
-    Index missing;
-  };
-
+  std::vector<Index> begin_gathering(const wire::Compress& request);
   template <numeric::Entry E>
-  With<wire::InputRead> survey() const;
-  template <numeric::Entry E>
-  With<wire::InputRead> find_neighbours(const Buffer& encoded_balancing) const;
-  template <numeric::Entry E>
-  With<wire::InputRead> compress(const wire::InputPass& request, const Buffer& encoded_analysis);
-  void adopt(const Buffer& encoded_analysis);
-  template <numeric::Entry E>
-  void send_rows(const wire::InputPass& request);
+  void send_rows(const wire::Compress& request);
   template <numeric::Entry E>
   void compress_strip(Index strip);
   Bytes row_size(Index strip) const { return row_sizes_[strip]; }
@@ -41,8 +33,8 @@ class Compressor {
   const Epoch epoch_;
   const matrix::StoredRows& rows_;
   Factors& factors_;
-  std::vector<Bytes> row_sizes_;          // by strip, once the gathering has begun
-  std::map<Index, Gathering> gathering_;  // by strip
+  std::vector<Bytes> row_sizes_;  // by strip, once the gathering has begun
+  Semaphore compressing_{1};      // so that the end of an epoch wastes the work on only one strip
   Signal changed_;
 };
 

@@ -12,7 +12,7 @@ constexpr Index kMemoryPerWindow = 32;
 
 void Factors::keep_to(const History& history) {
   if (history.origin() != origin) {
-    analysis.reset(), engine.reset(), strips.clear(), panels.clear(), origin = 0;
+    analysis.reset(), engine.reset(), gathering.clear(), strips.clear(), panels.clear(), origin = 0;
     return;
   }
   if (!engine) return;
@@ -44,6 +44,9 @@ const Tiling& Factors::tiling() const {
 Bytes Factors::memory_at_rest() const {
   Bytes size = engine ? engine->size() : 0;
   for (const auto& [step, panel] : panels) size += panel.size();
+  for (const auto& [strip, some] : gathering) {
+    for (const Buffer& row : some.rows) size += row.size();
+  }
   for (const auto& [strip, tiles] : strips) {
     for (const PackedTiles& tile : tiles) size += tile.bytes().size();
   }
@@ -60,6 +63,13 @@ void Factors::describe(const wire::Fence&, wire::Remains& remains) {
   wire::LowRankRemains& held = *remains.mutable_low_rank();
   held.set_origin(origin);
   for (const auto& [strip, tiles] : strips) held.add_strips(strip);
+  for (const auto& [strip, some] : gathering) {
+    wire::GatheredRows& gathered = *held.add_gathered();
+    gathered.set_strip(strip);
+    for (Index row = 0; row < std::ssize(some.rows); ++row) {
+      if (!some.rows[row].empty()) gathered.add_rows(row);
+    }
+  }
   for (const auto& [step, panel] : panels) *held.add_panels() = report_of(tiling(), panel);
   for (const ColumnState& column : engine->columns()) {
     wire::ColumnState& state = *held.add_columns();

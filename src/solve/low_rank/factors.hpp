@@ -8,6 +8,11 @@
 
 namespace farsolve::solve::low_rank {
 
+struct Gathering {
+  std::vector<Buffer> rows;  // packed, or empty until they come
+  Index missing;
+};
+
 // What a worker has of one low-rank attempt.
 struct Factors final : HeldFactors {
   using HeldFactors::HeldFactors;
@@ -28,6 +33,7 @@ struct Factors final : HeldFactors {
   Buffer encoded_analysis;
   std::shared_ptr<const Analysis> analysis;
   PanelDigest origin = 0;
+  std::map<Index, Gathering> gathering;              // by strip, until it is compressed
   std::map<Index, std::vector<PackedTiles>> strips;  // that were compressed here: a tile for each column
   std::unique_ptr<Engine> engine;
   std::map<Index, Panel> panels;  // that were finished here, or belong to a slab of this worker's

@@ -49,6 +49,10 @@ Survivals find_survivals(const Crew& crew, const Checkpoint& checkpoint) {
     if (!remains.has_low_rank() || remains.low_rank().origin() != survivals.history.origin()) continue;
     survivals.with_analysis.push_back(worker);
     for (const Index strip : remains.low_rank().strips()) survivals.compressors[strip] = worker;
+    for (const wire::GatheredRows& gathered : remains.low_rank().gathered()) {
+      auto& best = survivals.gatherers[gathered.strip()];
+      if (gathered.rows_size() >= best.second.rows_size()) best = {worker, gathered};
+    }
     for (const wire::PanelReport& panel : remains.low_rank().panels()) {
       held.push_back(id_of(panel));
       reports.emplace(panel.digest(), panel);
@@ -62,26 +66,35 @@ Survivals find_survivals(const Crew& crew, const Checkpoint& checkpoint) {
   return survivals;
 }
 
-std::vector<WorkerId> deal_strips(const Crew& crew, const Survivals& survivals, Index strips,
-                                  std::vector<Index>& missing) {
+void deal_strips(const Crew& crew, const Survivals& survivals, const Tiling& tiling,
+                 wire::Compress& request) {
   const std::vector<lu::Seat> seats = crew.seats();
-  std::vector<WorkerId> takers, compressors;
+  std::vector<WorkerId> takers;
   for (WorkerId worker = 0; worker < crew.size(); ++worker) {
     if (seats[worker].threads > 0) takers.push_back(worker);
   }
   std::vector<Index> dealt(crew.size());
-  for (Index strip = 0; strip < strips; ++strip) {
+  for (const auto& [strip, gatherer] : survivals.gatherers) ++dealt[gatherer.first];
+  for (Index strip = 0; strip < tiling.blocks(); ++strip) {
     if (const auto held = survivals.compressors.find(strip); held != survivals.compressors.end()) {
-      compressors.push_back(held->second);
+      request.add_compressors(held->second);
       continue;
     }
-    compressors.push_back(std::ranges::min(takers, {}, [&](WorkerId worker) {
+    request.add_missing_strips(strip);
+    if (const auto begun = survivals.gatherers.find(strip); begun != survivals.gatherers.end()) {
+      const auto& [worker, gathered] = begun->second;
+      demand(all_below(gathered.rows(), tiling.width(strip)), "a gathered row is in its strip");
+      request.mutable_gathered()->resize(tiling.n());
+      for (const Index row : gathered.rows()) (*request.mutable_gathered())[tiling.starts[strip] + row] = 1;
+      request.add_compressors(worker);
+      continue;
+    }
+    const WorkerId taker = std::ranges::min(takers, {}, [&](WorkerId worker) {
       return std::pair(double(dealt[worker] + 1) / double(seats[worker].threads), worker == crew.self());
-    }));
-    ++dealt[compressors.back()];
-    missing.push_back(strip);
+    });
+    request.add_compressors(taker);
+    ++dealt[taker];
   }
-  return compressors;
 }
 
 std::vector<lu::Seat> seats_for_team(const Crew& crew, const pb::Job& job) {

@@ -10,15 +10,15 @@ struct Survivals {
   std::vector<wire::PanelReport> reports;  // by step
   std::vector<Holdings> holdings;          // by worker
   std::map<Index, WorkerId> compressors;   // by strip
+  std::map<Index, std::pair<WorkerId, wire::GatheredRows>> gatherers;  // by strip: who has most of its rows
   std::vector<WorkerId> with_analysis;
 };
 
 // Takes the longest history that extends the checkpoint, and whose panels some worker has.
 Survivals find_survivals(const Crew& crew, const Checkpoint& checkpoint);
 
-// The worker for each strip. Those that nobody has are added to `missing`.
-std::vector<WorkerId> deal_strips(const Crew& crew, const Survivals& survivals, Index strips,
-                                  std::vector<Index>& missing);
+// Gives each strip a worker, and says which strips and rows they lack.
+void deal_strips(const Crew& crew, const Survivals& survivals, const Tiling& tiling, wire::Compress& request);
 
 // With those marked that the queue has booked for the job's team.
 std::vector<lu::Seat> seats_for_team(const Crew& crew, const pb::Job& job);

@@ -1,5 +1,6 @@
 #include "solve/low_rank/run.hpp"
 
+#include <numeric>
 #include <set>
 
 #include "core/log.hpp"
@@ -16,6 +17,10 @@ namespace {
 constexpr double kMostEntries = 0.6;
 // Of the budget for lost work, the most by which the checkpoint may lag.
 constexpr double kMostLag = 0.4;
+
+void idle() {
+  Signal().wait([] { return false; });
+}
 
 Setback lost_checkpoint() {
   return {"checkpoint_lost", "a saved panel could not be read, so it is factored again"};
@@ -73,7 +78,8 @@ std::unique_ptr<EpochRun> Run::begin(const EpochContext& context, const std::opt
 }
 
 bool Run::adopt(Ledger& ledger, const wire::FoundFactors& found) {
-  if (found.steps() == 0 || found.tiles() < found.steps()) return false;
+  if (found.steps() == 0 || (found.tiles() < found.steps() && !found.attempt().has_saved_factors()))
+    return false;
   ledger.start_attempt(found.attempt(), found.steps(), wire::LowRankEntry());
   return true;
 }
@@ -89,29 +95,15 @@ Run::Run(const EpochContext& context)
   for (const wire::PanelReport& report : survivals_.reports) record(report);
 }
 
+// Workers hold a request until they are ready for it, so nothing waits for all to be prepared or started.
 EpochRun::Ending Run::work() {
   const Index old_step = ledger_.job().progress().step();
   enter_phase("loading");
-  prepare();
+  const auto parts = input_.readers();
+  matrix_.set_readers(parts);
   if (const auto fault = std::exchange(carried_.fault, std::nullopt)) record_recovery(*fault, old_step);
-  if (auto setback = obtain_analysis()) return *setback;  // P·A·Q, so that most tiles have low rank
-  if (auto setback = compress()) return *setback;         // A_ij ≈ X_ij·Y_ij
-  start_team();                                           // P·A·Q ≈ L·U
-  ledger_.job().clear_reason();
-
-  enter_phase("factoring");
-  log().info("The compressed matrix takes {:.1f} MB. A team of {} holds it{}",
-             double(ledger_.attempt().compressed_bytes()) / 1e6, ledger_.job().progress().workers(),
-             ledger_.attempt().twins() ? " twice" : "");
   std::optional<Ending> ending;
-  const auto keep_checkpoint = [&] {
-    // Reused factors have served, and a job that loses them makes its own.
-    if (first_step() < tiling().blocks() || !ledger_.attempt().reused_factors())
-      checkpoint_.save_all(encoded_analysis_, *team_, history_, changed_);
-    changed_.wait([] { return false; });
-  };
-  const Status status =
-      race({[&] { ending = factor_and_refine(); }, [&] { ending = await_setback(); }, keep_checkpoint});
+  const Status status = race({[&] { prepare(parts), idle(); }, [&] { ending = solve(); }});
   if (!status && status.error().code == Code::conflict) settle_disagreement(status.error().message);
   status.value();
   return std::move(*ending);
@@ -122,7 +114,29 @@ void Run::begin_activity(const char* activity) {
   log().info("Now {}", activity);
 }
 
-void Run::prepare() {
+EpochRun::Ending Run::solve() {
+  if (auto setback = obtain_analysis()) return *setback;  // P·A·Q, so that most tiles have low rank
+  if (auto setback = compress()) return *setback;         // A_ij ≈ X_ij·Y_ij
+  ledger_.job().clear_reason();
+
+  enter_phase("factoring");
+  log().info("The compressed matrix takes {:.1f} MB. A team of {} holds it{}",
+             double(ledger_.attempt().compressed_bytes()) / 1e6, ledger_.job().progress().workers(),
+             ledger_.attempt().twins() ? " twice" : "");
+  const auto keep_checkpoint = [&] {
+    // Reused factors have served, and a job that loses them makes its own.
+    if (first_step() < tiling().blocks() || !ledger_.attempt().reused_factors())
+      checkpoint_.save_all(encoded_analysis_, *team_, history_, changed_);
+  };
+  std::optional<Ending> ending;
+  race({[&] { start_team(), idle(); },          // P·A·Q ≈ L·U
+        [&] { ending = factor_and_refine(); },  // x += (L·U)⁻¹·(b − A·x)
+        [&] { ending = await_setback(); }, [&] { keep_checkpoint(), idle(); }})
+      .value();
+  return std::move(*ending);
+}
+
+void Run::prepare(const std::vector<std::vector<wire::StoredBlock>>& parts) {
   const pb::Job& job = ledger_.job();
   wire::PrepareLowRank common;
   common.set_epoch(ledger_.epoch());
@@ -135,15 +149,14 @@ void Run::prepare() {
   common.set_n(job.n());
   common.set_rows_per_part(job.matrix().rows_per_part());
   assign(common.mutable_crew(), crew_.peers().all());
-  common.set_origin(history_.origin());
-  assign(common.mutable_history(), history_.digests());
-  const auto parts = input_.readers();
-  matrix_.set_readers(parts);
+  common.set_origin(survivals_.history.origin());
+  assign(common.mutable_history(), survivals_.history.digests());
   crew_.each([&](WorkerId worker) {
     wire::PrepareLowRank request = common;
     request.set_self(worker);
     assign(request.mutable_parts(), parts[worker]);
-    crew_.peers().call<wire::Done>(worker, request).value();
+    const auto prepared = crew_.call<wire::Done>(worker, request);
+    if (!crew_.is_lost(worker)) prepared.value();
     crew_.set_prepared(worker);
   });
 }
@@ -205,26 +218,42 @@ std::optional<Setback> Run::compress() {
     return form_team(seats_for_team(crew_, ledger_.job()), survivals_.holdings, tiling().blocks(),
                      first_step(), team_size(services_.settings, crew_, attempt), crew_.self());
   };
-  wire::InputPass request = matrix_.request_for(wire::InputPass::COMPRESS);
-  std::vector<Index> missing;
+  wire::Compress request;
   const bool measured = attempt.compressed_bytes() > 0;
-  if (!measured || needs_strips(form(), survivals_))
-    compressors_ = deal_strips(crew_, survivals_, tiling().blocks(), missing);
-  if (measured && !missing.empty()) probe("low_rank.compressed_strip_again");
-  if (!measured || !missing.empty()) assign(request.mutable_compressors(), compressors_);
-  assign(request.mutable_missing_strips(), missing);
+  if (!measured || needs_strips(form(), survivals_)) deal_strips(crew_, survivals_, tiling(), request);
+  compressors_.assign(request.compressors().begin(), request.compressors().end());
+  if (measured && request.missing_strips().empty()) request.clear_compressors();
+  if (measured && !request.missing_strips().empty()) probe("low_rank.compressed_strip_again");
+  if (!request.gathered().empty()) probe("low_rank.kept_gathered_rows");
 
   if (!request.compressors().empty() || std::ssize(survivals_.with_analysis) < crew_.size()) {
     if (!request.compressors().empty()) begin_activity("compressing the matrix");
-    const wire::InputRead sizes = matrix_.pass(request, encoded_analysis_).message;
-    const double share = double(sizes.compressed_entries()) / double(tiling().n() * tiling().n());
+    const wire::Compressed size = ask_to_compress(request);
+    const double share = double(size.entries()) / double(tiling().n() * tiling().n());
     if (share > kMostEntries && !ledger_.job().options().has_method())
       return Setback{"incompressible",
                      fmt::format("the compressed matrix has {:.0f}% of its entries", 100 * share)};
-    if (!measured) attempt.set_compressed_bytes(sizes.compressed_bytes());
+    if (!measured) attempt.set_compressed_bytes(size.bytes());
   }
   team_ = form();
+  factors_.emplace(crew_, ledger_.epoch(), team_->slabs, *carried_.analysis, history_);
   return std::nullopt;
+}
+
+wire::Compressed Run::ask_to_compress(const wire::Compress& common) {
+  std::vector<WorkerId> workers(crew_.size());
+  std::iota(workers.begin(), workers.end(), 0);
+  const bool all_have_it = std::ssize(survivals_.with_analysis) == crew_.size();
+  const BroadcastTree tree = matrix_.share(all_have_it ? Buffer() : encoded_analysis_, workers);
+  wire::Compressed all;
+  crew_.each([&](WorkerId worker) {
+    wire::Compress request = common;
+    const Buffer payload = tree.address(worker, *request.mutable_shared());
+    const wire::Compressed own = crew_.peers().call<wire::Compressed>(worker, request, payload)->message;
+    all.set_bytes(all.bytes() + own.bytes());
+    all.set_entries(all.entries() + own.entries());
+  });
+  return all;
 }
 
 void Run::start_team() {
@@ -236,7 +265,6 @@ void Run::start_team() {
   for (const wire::SavedPanel& panel : checkpoint_.panels()) *with_checkpoint.add_checkpoint() = panel.blob();
   std::set<WorkerId> slab_holders;
   for (const Slab& slab : team_->slabs) slab_holders.insert(slab.holders.begin(), slab.holders.end());
-  factors_.emplace(crew_, ledger_.epoch(), team_->slabs, *carried_.analysis, history_);
   crew_.each([&](WorkerId worker) {
     const auto started =
         crew_.call<wire::Done>(worker, slab_holders.contains(worker) ? with_checkpoint : plain);

@@ -26,10 +26,12 @@ class Run final : public EpochRun {
   Status commit() override { return checkpoint_.commit(); }
 
   void begin_activity(const char* activity);
-  void prepare();
+  Ending solve();
+  void prepare(const std::vector<std::vector<wire::StoredBlock>>& parts);
   void record_recovery(const Fault& fault, Index step_before);
   std::optional<Setback> obtain_analysis();
   std::optional<Setback> compress();
+  wire::Compressed ask_to_compress(const wire::Compress& common);
   void start_team();
   Ending factor_and_refine();
   void estimate_time_left();

@@ -33,6 +33,7 @@ void Session::start(const wire::StartTeam& plan) {
   demand(!member_, "a team starts once in an epoch");
   factors_->attempt.set_compressed_bytes(plan.compressed_bytes());
   factors_->expected_bytes = 0;
+  factors_->gathering.clear();
   member_.emplace(services_, peers_, *factors_, timeline_, plan);
   started_.notify();
 }
@@ -53,8 +54,14 @@ wire::SavedPanel Session::save(Index step) {
   return saved;
 }
 
-With<wire::InputRead> Session::load(const wire::InputPass& request, const Buffer& payload) {
-  return compressor_.load(request, payload);
+With<wire::InputRead> Session::load(const wire::InputPass& request, const Buffer&) {
+  demand(request.task() == wire::InputPass::SURVEY_TWICE, "a pass fits the attempt's method");
+  return {{}, compressor_.survey()};
+}
+
+wire::Compressed Session::compress(const wire::Compress& request, const Buffer& payload) {
+  if (request.shared().size() > 0) compressor_.adopt(input().broadcast().receive(request.shared(), payload));
+  return compressor_.compress(request);
 }
 
 wire::Pulse Session::report(const wire::Poll& request, Seconds interval) {

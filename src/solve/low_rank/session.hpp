@@ -15,6 +15,7 @@ class Session final : public EpochSession {
 
   Compressor& compressor() { return compressor_; }
   const Buffer& analysis() const { return factors_->encoded_analysis; }
+  wire::Compressed compress(const wire::Compress& request, const Buffer& payload);
   void start(const wire::StartTeam& plan);
   // Others may be started first, so this waits.
   TeamMember& member();

@@ -1,7 +1,6 @@
-#include "solve/product_pass.hpp"
+#include "solve/hedged_pass.hpp"
 
 #include "core/probe.hpp"
-#include "solve/broadcast.hpp"
 
 namespace farsolve::solve {
 namespace {
@@ -11,25 +10,19 @@ constexpr double kLateFactor = 1.5;
 constexpr Seconds kLateMargin{0.1};
 // Few, since the late reader may answer at any moment.
 constexpr Index kPartsPerSubstitute = 2;
-// The coordinator sends x to all workers itself, unless that takes more than this.
-constexpr Bytes kMostDirectBytes = 2 * kMiB;
 
-class ProductPass {
+class HedgedPass {
  public:
-  ProductPass(Crew& crew, std::span<const PlacedPart> parts, const wire::Multiply& request, const Buffer& x,
-              const TakeSums& take)
-      : crew_(crew), parts_(parts), request_(request), x_(x), take_(take) {
+  HedgedPass(Crew& crew, std::span<const PlacedPart> parts, wire::ReadParts::Task task,
+             const BroadcastTree& tree, const TakeResults& take)
+      : crew_(crew), parts_(parts), task_(task), tree_(tree), take_(take) {
     for (Index part = 0; part < std::ssize(parts); ++part) open_[part].unasked = parts[part].readers;
   }
 
   void run() {
     const Instant began = now();
     Deal first = deal(false);
-    first.try_emplace(crew_.self());
-    std::vector<WorkerId> readers;
-    for (const auto& [worker, parts] : first) readers.push_back(worker);
-    if (x_.size() * std::ssize(readers) > kMostDirectBytes)
-      tree_ = broadcast_tree(crew_.peers(), crew_.self(), readers);
+    first.try_emplace(crew_.self());  // it is the root of the tree
     ask(first);
 
     for (std::optional<Instant> late_at;; news_ = false) {
@@ -65,7 +58,7 @@ class ProductPass {
                (calls == 0 || !dealt.contains(worker) || std::ssize(dealt[worker]) < kPartsPerSubstitute);
       });
       if (reader == part.unasked.end()) continue;
-      if (part.calls++ > 0) probe("solve.asked_other_copy_for_late_product");
+      if (part.calls++ > 0) probe("solve.asked_other_copy_of_late_part");
       dealt[*reader].push_back(number);
       part.unasked.erase(reader);
     }
@@ -76,7 +69,7 @@ class ProductPass {
     for (const auto& [worker, parts] : dealt) {
       busy_[worker] = true;
       calls_.spawn([this, worker = worker, parts = parts] {
-        const Status status = capture([&] { multiply(worker, parts); });
+        const Status status = capture([&] { read(worker, parts); });
         if (!status && status_) status_ = status;
         busy_[worker] = false;
         news_ = true;
@@ -85,12 +78,12 @@ class ProductPass {
     }
   }
 
-  void multiply(WorkerId worker, const std::vector<Index>& parts) {
-    wire::Multiply request = request_;
+  void read(WorkerId worker, const std::vector<Index>& parts) {
+    wire::ReadParts request;
+    request.set_task(task_);
     for (const Index part : parts) *request.add_parts() = parts_[part].block;
-    const bool in_tree = worker != crew_.self() && tree_.contains(worker);
-    if (in_tree) assign(request.mutable_sources(), tree_.at(worker));
-    const auto reply = crew_.call<wire::Done>(worker, request, in_tree ? Buffer() : x_);
+    const Buffer payload = tree_.address(worker, *request.mutable_shared());
+    const auto reply = crew_.call<wire::Done>(worker, request, payload);
     if (reply) {
       take_(parts, reply->payload);
       for (const Index part : parts) open_.erase(part);
@@ -106,10 +99,9 @@ class ProductPass {
 
   Crew& crew_;
   const std::span<const PlacedPart> parts_;
-  const wire::Multiply& request_;
-  const Buffer& x_;
-  const TakeSums& take_;
-  std::map<WorkerId, std::vector<WorkerId>> tree_;
+  const wire::ReadParts::Task task_;
+  const BroadcastTree& tree_;
+  const TakeResults& take_;
   std::map<Index, OpenPart> open_;
   std::vector<bool> busy_ = std::vector<bool>(crew_.size());
   std::vector<bool> failed_ = std::vector<bool>(crew_.size());
@@ -122,9 +114,9 @@ class ProductPass {
 
 }  // namespace
 
-void run_product_pass(Crew& crew, std::span<const PlacedPart> parts, const wire::Multiply& request,
-                      const Buffer& x, const TakeSums& take) {
-  ProductPass(crew, parts, request, x, take).run();
+void run_hedged_pass(Crew& crew, std::span<const PlacedPart> parts, wire::ReadParts::Task task,
+                     const BroadcastTree& tree, const TakeResults& take) {
+  HedgedPass(crew, parts, task, tree, take).run();
 }
 
 }  // namespace farsolve::solve
