@@ -9,9 +9,9 @@
 namespace farsolve::solve {
 namespace {
 
-constexpr Bytes kChunkSize = 512 * kKiB, kLargestSize = 4 * kGiB;
+constexpr Bytes kLargestSize = 4 * kGiB, kSmallestChunk = 64;
 // The coordinator sends the bytes to all workers itself, unless that takes more than this.
-constexpr Bytes kMostDirectBytes = 2 * kMiB;
+constexpr Index kMostDirectChunks = 4;
 // Enough to fill a link between sites.
 constexpr Index kChunksInFlight = 8;
 // Well above the time that a chunk takes through a healthy tree, and well below a pause.
@@ -30,21 +30,18 @@ void add_subtrees(std::span<const WorkerId> workers, const std::vector<WorkerId>
   }
 }
 
-Buffer chunk_of(const Buffer& x, Index number) {
-  return x.slice(number * kChunkSize, std::min(kChunkSize, x.size() - number * kChunkSize));
-}
-
 Failure superseded(Index pass) { return Failure(error(Code::unavailable, "pass {} is over", pass)); }
 
 }  // namespace
 
-BroadcastTree::BroadcastTree(const Peers& peers, Epoch epoch, Index pass, Buffer bytes,
+BroadcastTree::BroadcastTree(const Peers& peers, Epoch epoch, Index pass, Buffer bytes, Bytes chunk_size,
                              std::vector<WorkerId> workers)
     : bytes_(std::move(bytes)) {
   common_.set_epoch(epoch);
   common_.set_pass(pass);
   common_.set_size(bytes_.size());
-  if (bytes_.size() * std::ssize(workers) <= kMostDirectBytes) return;
+  common_.set_chunk_size(chunk_size);
+  if (bytes_.size() * std::ssize(workers) <= kMostDirectChunks * chunk_size) return;
   // Sorted by site, most subtrees lie within one.
   const WorkerId root = peers.self();
   std::erase(workers, root);
@@ -64,13 +61,15 @@ Buffer BroadcastTree::address(WorkerId worker, wire::Shared& shared) const {
 
 Buffer Broadcast::receive(const wire::Shared& request, const Buffer& payload) {
   if (request.pass() < latest_->pass) throw superseded(request.pass());
-  demand(request.pass() > 0 && is_below(request.size(), kLargestSize) &&
+  demand(request.pass() > 0 && request.chunk_size() >= kSmallestChunk &&
+             request.chunk_size() < kLargestSize && is_below(request.size(), kLargestSize) &&
              (payload.empty() || payload.size() == request.size()),
          "shared bytes come whole or not at all");
   if (request.pass() > latest_->pass) {
     *(latest_ = std::make_shared<Vector>()) = {
         request.pass(), payload.empty() ? Buffer::allocate(request.size()) : payload,
-        std::vector<bool>(ceil_div(request.size(), kChunkSize), !payload.empty())};
+        std::vector<bool>(ceil_div(request.size(), request.chunk_size()), !payload.empty()),
+        request.chunk_size()};
     changed_.notify();
   }
   const std::shared_ptr<Vector> x = latest_;
@@ -94,7 +93,7 @@ void Broadcast::fetch(const wire::Shared& request, Vector& x) {
                            if (i > 0) std::iter_swap(sources.begin(), std::ranges::find(sources, order[i]));
                            return reply;
                          }).value();
-    const Buffer place = chunk_of(x.bytes, number);
+    const Buffer place = x.chunk(number);
     demand(bytes.size() == place.size(), "a chunk comes whole");
     if (!x.has_chunk[number]) std::memcpy(place.data(), bytes.data(), bytes.size());
     x.has_chunk[number] = true;
@@ -109,7 +108,7 @@ Buffer Broadcast::chunk(const wire::GetChunk& request) {
   demand(is_below(request.number(), std::ssize(x->has_chunk)), "a chunk is in what is shared");
   changed_.wait([&] { return x->has_chunk[request.number()] || latest_ != x; });
   if (latest_ != x) throw superseded(request.pass());
-  return chunk_of(x->bytes, request.number());
+  return x->chunk(request.number());
 }
 
 void Broadcast::await_end_of(Index pass) {

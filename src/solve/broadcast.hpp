@@ -11,7 +11,8 @@ namespace farsolve::solve {
 // The coordinator's side.
 class BroadcastTree {
  public:
-  BroadcastTree(const Peers& peers, Epoch epoch, Index pass, Buffer bytes, std::vector<WorkerId> workers);
+  BroadcastTree(const Peers& peers, Epoch epoch, Index pass, Buffer bytes, Bytes chunk_size,
+                std::vector<WorkerId> workers);
 
   // Tells `worker` where the bytes come from, and returns its request's payload.
   Buffer address(WorkerId worker, wire::Shared& shared) const;
@@ -37,6 +38,11 @@ class Broadcast {
     Index pass = 0;
     Buffer bytes;
     std::vector<bool> has_chunk;
+    Bytes chunk_size = 0;
+
+    Buffer chunk(Index number) const {
+      return bytes.slice(number * chunk_size, std::min(chunk_size, bytes.size() - number * chunk_size));
+    }
   };
 
   void fetch(const wire::Shared& request, Vector& x);

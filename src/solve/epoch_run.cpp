@@ -38,7 +38,7 @@ EpochRun::EpochRun(const EpochContext& context)
       crew_(context.crew),
       input_(context.input),
       carried_(context.carried),
-      matrix_(crew_, ledger_.epoch(), matrix_shape(ledger_.job())),
+      matrix_(crew_, ledger_.epoch(), matrix_shape(ledger_.job()), services_.settings.chunk_bytes),
       clock_(now()) {
   if (carried_.rhs && !carried_.rhs->serves(ledger_.attempt())) carried_.rhs.reset();
 }

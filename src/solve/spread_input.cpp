@@ -39,7 +39,7 @@ With<wire::InputRead> SpreadInput::pass(const wire::InputPass& request, Buffer p
 }
 
 BroadcastTree SpreadInput::share(Buffer bytes, std::vector<WorkerId> workers) {
-  return {crew_.peers(), epoch_, ++passes_, std::move(bytes), std::move(workers)};
+  return {crew_.peers(), epoch_, ++passes_, std::move(bytes), chunk_size_, std::move(workers)};
 }
 
 void SpreadInput::read_parts(wire::ReadParts::Task task, Buffer shared, Bytes result_row_size,

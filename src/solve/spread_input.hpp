@@ -10,8 +10,8 @@ matrix::Shape matrix_shape(const pb::Job& job);
 // The stored matrix, which lies spread over a crew, as the coordinator uses it. Calls throw Failure.
 class SpreadInput {
  public:
-  SpreadInput(Crew& crew, Epoch epoch, matrix::Shape shape)
-      : crew_(crew), epoch_(epoch), shape_(std::move(shape)) {}
+  SpreadInput(Crew& crew, Epoch epoch, matrix::Shape shape, Bytes chunk_size)
+      : crew_(crew), epoch_(epoch), shape_(std::move(shape)), chunk_size_(chunk_size) {}
 
   const matrix::Shape& shape() const { return shape_; }
   // For each worker, the parts that it has been told to read.
@@ -37,6 +37,7 @@ class SpreadInput {
   Crew& crew_;
   const Epoch epoch_;
   const matrix::Shape shape_;
+  const Bytes chunk_size_;
   std::vector<PlacedPart> parts_;
   Semaphore reading_{1};  // a worker keeps only what was shared last
   Index passes_ = 0;

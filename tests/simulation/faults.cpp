@@ -42,7 +42,8 @@ const std::vector<Aim>& aims() {
                                      at<wire::Start>(1),       at<wire::Piece>(10),
                                      at<wire::Piece>(60),      at<wire::Piece>(60),
                                      at<wire::Poll>(20),       at<wire::GetPatch>(2),
-                                     at<wire::Contribute>(30), at<wire::Dismiss>(1)};
+                                     at<wire::Contribute>(30), at<wire::Dismiss>(1),
+                                     at<wire::ReadParts>(8)};
   return aims;
 }
 
@@ -51,7 +52,8 @@ const std::vector<Aim>& low_rank_aims() {
       at<pb::StoreWrite>(60), at<wire::Fence>(1),     at<wire::PrepareLowRank>(1), at<wire::InputPass>(4),
       at<wire::StripRows>(2), at<wire::StartTeam>(1), at<wire::GetStripTiles>(2),  at<wire::GetPanel>(3),
       at<wire::GetPanel>(15), at<wire::SavePanel>(1), at<wire::SavePanel>(1),      at<wire::Poll>(20),
-      at<wire::SweepSlab>(1), at<wire::SweepSlab>(3), at<wire::Dismiss>(1)};
+      at<wire::SweepSlab>(1), at<wire::SweepSlab>(3), at<wire::Dismiss>(1),        at<wire::ReadParts>(8),
+      at<wire::Compress>(2)};
   return aims;
 }
 

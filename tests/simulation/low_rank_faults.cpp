@@ -42,8 +42,9 @@ void Faults::follow_team(const Moment& moment) {
   if (const auto plan = message_in<wire::PrepareLowRank>(moment)) crews_[plan->epoch()] = plan->crew();
   if (const auto team = message_in<wire::StartTeam>(moment)) team_ = *team;
   const auto pass = message_in<wire::InputPass>(moment);
-  if (pass &&
-      (pass->task() == wire::InputPass::MULTIPLY || pass->task() == wire::InputPass::MULTIPLY_ADJOINT))
+  const auto reading = message_in<wire::ReadParts>(moment);
+  if ((reading && reading->task() == wire::ReadParts::MULTIPLY) ||
+      (pass && pass->task() == wire::InputPass::MULTIPLY_ADJOINT))
     cluster_.announce({Moment::kind_of(Moment::kProduct), moment.to, moment.to});
 }
 
@@ -142,7 +143,9 @@ void Faults::delay_product(Node&) {
 // It tells a new epoch what it holds, and has lost that by the time that it is given its part.
 void Faults::restart_at_once(Node& victim) {
   crash_and_restart(victim);
-  if (Node* fenced = await(Moment::kind_of<wire::TestLinks>(), 1)) crash_and_restart(*fenced);
+  Node* const fenced = await(Moment::kind_of<wire::Fence>(), 1);
+  sleep_for(Seconds(dice_.between(0.001, 0.05)));
+  if (fenced) crash_and_restart(*fenced);
 }
 
 void Faults::crash_and_restart(Node& node) {

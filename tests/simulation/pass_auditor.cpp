@@ -36,27 +36,38 @@ void PassAuditor::on_record(const pb::Job& job) {
 }
 
 void PassAuditor::on_moment(const Moment& moment) {
-  const auto request = passes_.answered_by(moment);
-  if (!request) return;
-  const auto task = request->message.task();
-  const auto& [job_id, coordinator] = epochs_.at(request->message.epoch());
+  if (const auto asked = message_in<wire::ReadParts>(moment); asked && !moment.packet->payload.empty())
+    shared_.try_emplace({asked->shared().epoch(), asked->shared().pass()}, moment.packet->payload);
+  if (const auto asked = readings_.answered_by(moment);
+      asked && asked->message.task() == wire::ReadParts::MULTIPLY) {
+    const wire::Shared& shared = asked->message.shared();
+    Product product{shared_.at({shared.epoch(), shared.pass()}), {}, moment.packet->payload};
+    for (const wire::StoredBlock& part : asked->message.parts()) product.parts.push_back(part.index());
+    keep(shared.epoch(), moment.to, std::move(product));
+  }
+  if (const auto asked = passes_.answered_by(moment);
+      asked && asked->message.task() == wire::InputPass::MULTIPLY_ADJOINT) {
+    const auto parts = body_of<wire::InputRead>(moment).parts();
+    keep(asked->message.epoch(), moment.to, {asked->payload, {parts.begin(), parts.end()}, std::nullopt});
+  }
+}
+
+void PassAuditor::keep(Epoch epoch, const Address& receiver, Product product) {
+  const auto& [job_id, coordinator] = epochs_.at(epoch);
   Job& job = jobs_.at(job_id);
-  if (task != wire::InputPass::MULTIPLY && task != wire::InputPass::MULTIPLY_ADJOINT) return;
-  if (moment.to == coordinator && !job.has_ended)
-    job.products.push_back({*request, {body_of<wire::InputRead>(moment), moment.packet->payload}});
+  if (receiver == coordinator && !job.has_ended) job.products.push_back(std::move(product));
 }
 
 // Sums of the adjoint are added up on their way, so there the list of parts is believed.
 template <numeric::Entry E>
 std::vector<Index> PassAuditor::parts_that_are_right(const System& system, const Product& product) {
-  std::vector<Index> listed(product.reply.message.parts().begin(), product.reply.message.parts().end());
-  if (product.request.message.task() == wire::InputPass::MULTIPLY_ADJOINT) return listed;
+  std::vector<Index> listed = product.parts;
+  if (!product.sums) return listed;
   const MatrixParts parts{system.n, system.matrix_dtype};
   const numeric::Scaling scaling =
       numeric::scaling_of<E>({system.a.as<const E>().data(), system.n, system.n});
-  const numeric::Matrix<E> x(product.request.payload, system.n,
-                             product.request.payload.size() / parts.row_size());
-  std::string_view sums = product.reply.payload.view();
+  const numeric::Matrix<E> x(product.x, system.n, product.x.size() / parts.row_size());
+  std::string_view sums = product.sums->view();
   std::erase_if(listed, [&](Index part) {
     const numeric::Products<E> own{{parts.rows(part), x.cols}, {parts.rows(part), x.cols}};
     const numeric::RowBlock<E> rows{system.part(part).as<const E>().data(), parts.rows(part), system.n};
@@ -74,7 +85,7 @@ void PassAuditor::check_result(const std::string& job_id, const System& system, 
   const double zero = 0;
   parts_seen.erase(fingerprint(&zero, system.n, 0));  // its product is known
   for (const Product& product : jobs_.at(job_id).products) {
-    auto columns = fingerprints_of_columns(system, product.request.payload);
+    auto columns = fingerprints_of_columns(system, product.x);
     std::erase_if(columns, [&](std::uint64_t column) { return !parts_seen.contains(column); });
     if (columns.empty()) continue;
     const auto parts = solve::with_entry(

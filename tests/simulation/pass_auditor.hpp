@@ -15,20 +15,24 @@ class PassAuditor {
 
  private:
   struct Product {
-    With<solve::wire::InputPass> request;
-    With<solve::wire::InputRead> reply;
+    Buffer x;
+    std::vector<Index> parts;
+    std::optional<Buffer> sums;  // not for the adjoint
   };
   struct Job {
     bool has_ended = false;
     std::vector<Product> products;
   };
 
+  void keep(Epoch epoch, const Address& receiver, Product product);
   template <numeric::Entry E>
   static std::vector<Index> parts_that_are_right(const System& system, const Product& product);
 
   std::map<std::string, Job> jobs_;
   std::map<Epoch, std::pair<std::string, Address>> epochs_;  // the job, and its coordinator
+  std::map<std::pair<Epoch, Index>, Buffer> shared_;         // by pass, as the coordinator gave it out
   Calls<solve::wire::InputPass> passes_;
+  Calls<solve::wire::ReadParts> readings_;
 };
 
 }  // namespace farsolve::simulation

@@ -197,6 +197,7 @@ Errand draw_open_method(Dice& dice) {
 Scenario Scenario::draw(Seed seed, Index workers) {
   Dice dice(seed);
   Scenario scenario{dice.seed(), dice.seed(), dice.seed()};
+  if (seed % 3 == 0) scenario.settings.chunk_bytes = kKiB;  // so that short vectors go down the tree too
   if (workers > kMostWorkers) {
     // A tile or two for every worker.
     scenario.errands = {one_random_job(dice, 8 * std::llround(std::sqrt(workers)), 4)};

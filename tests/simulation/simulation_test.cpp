@@ -78,13 +78,17 @@ constexpr const char* kLowRankPaths[] = {"audit.complex_panel",
                                          "fault.team_wiped",
                                          "fault.twins_of_column_lost",
                                          "fault.twins_of_slab_lost",
+                                         "low_rank.carried_on",
                                          "low_rank.compressed_strip_again",
                                          "low_rank.dropped_column_of_other_history",
+                                         "low_rank.kept_gathered_rows",
                                          "low_rank.passed_by_a_source",
                                          "low_rank.replayed_column",
                                          "low_rank.restored_panel",
                                          "low_rank.twin_slab_was_first",
                                          "low_rank.twins_disagreed",
+                                         "solve.asked_other_copy_of_late_part",
+                                         "solve.passed_by_a_late_parent",
                                          "solve.reused_factors"};
 
 // FARSOLVE_SEEDS is FIRST-LAST, or one seed, whose log is then shown.
