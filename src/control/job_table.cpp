@@ -117,11 +117,14 @@ Result<pb::Job> JobTable::peek_without_quorum(const std::string& id) {
   return job_in(etcd_.peek_without_quorum({{KeyRange::only(kJobs.key(id))}}), id);
 }
 
-Result<Revision> JobTable::peek_changes(Revision after, const std::function<void(JobChanges)>& take) {
+Result<Revision> JobTable::read_changes(Revision after, const std::function<void(JobChanges)>& take,
+                                        Freshness freshness) {
   return capture([&] {
     Revision complete_to = std::numeric_limits<Revision>::max();
     for (KeyRange range = kJobs.all();;) {
-      const Outcome page = etcd_.peek({{range, kJobsPerPage, after}}).value();
+      const std::vector<Read> reads{{range, kJobsPerPage, after}};
+      const Outcome page =
+          (freshness == Freshness::hint ? etcd_.peek(reads) : etcd_.commit({.reads = reads})).value();
       complete_to = std::min(complete_to, page.revision);
       JobChanges changes;
       for (const Entry& entry : page.reads[0]) {

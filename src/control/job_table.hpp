@@ -107,7 +107,8 @@ class JobTable {
   Result<pb::Job> peek_without_quorum(const std::string& id);
   // Gives `take` the jobs written since `after`, a page at a time. Returns the revision up to which none is
   // missing.
-  Result<Revision> peek_changes(Revision after, const std::function<void(JobChanges)>& take);
+  Result<Revision> read_changes(Revision after, const std::function<void(JobChanges)>& take,
+                                Freshness freshness = Freshness::hint);
   Result<std::vector<pb::Job>> list();
   // A job that has ended can only be deleted: that is promise 3. Ending it drops its log. Fails with
   // conflict for any other change to it, or to an acknowledged job's input. Only an epoch can solve a job.

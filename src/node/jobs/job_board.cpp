@@ -40,7 +40,7 @@ void JobBoard::read_changes() {
     created += page.created;
     forget_the_oldest();
   };
-  complete_to_ = std::max(complete_to_, table_.peek_changes(complete_to_, take).value());
+  complete_to_ = std::max(complete_to_, table_.read_changes(complete_to_, take).value());
   table_size_ += created;
   changes_due_ = now() + Seconds(table_size_ / kRecordsScannedPerS);
 

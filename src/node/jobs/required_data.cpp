@@ -81,7 +81,9 @@ void RequiredData::read_changes(Reading reading) {
     }
     created += page.created;
   };
-  complete_to_ = std::max(complete_to_, table_.peek_changes(complete_to_, take).value());
+  // A voter that lags would leave out a job that has just been acknowledged.
+  const auto freshness = reading == Reading::fresh ? control::Freshness::confirmed : control::Freshness::hint;
+  complete_to_ = std::max(complete_to_, table_.read_changes(complete_to_, take, freshness).value());
   table_size_ += created;
   recent_until_ = now() + Seconds(table_size_ / JobBoard::kRecordsScannedPerS);
 }
