@@ -44,6 +44,8 @@ def parse() -> argparse.Namespace:
     run.add_argument("-d", "--panel-width", type=int)
     run.add_argument("--pause-all", action="store_true",
                      help="from the first byte on, each worker stops for 2 s in every 30, at its own phase")
+    run.add_argument("--pause-at-random", action="store_true", help="the same, at random times and lengths")
+    run.add_argument("--slow-site", metavar="SITE", help="its workers run for only half of the time")
     day = commands.add_parser("day", help="a compressed working day, or a burst; one machine reports")
     day.add_argument("-n", type=int, default=64000, help="the largest order; the smallest is a quarter of it")
     Day.add_options(day)

@@ -12,7 +12,7 @@ from typing import Any
 
 from .machine import Machine
 from .meeting import Chair, join
-from .pauses import PAUSE_PERIOD_S, pausing
+from .pauses import PAUSE_PERIOD_S, at_half_speed, pausing, pausing_at_random
 from .usage import Meter
 from .watch import POLL_PERIOD_S, stalls, watch
 
@@ -27,6 +27,8 @@ class Job:
     precision: str
     panel_width: int | None
     pause_all: bool
+    pause_at_random: bool
+    slow_site: str | None
 
 
 class Share:
@@ -39,8 +41,13 @@ class Share:
         self.usage: dict[str, Any] = {}
 
     def disturbed(self) -> AbstractContextManager[None]:
-        phase_s = random.Random(f"{self.job.seed} {self.machine.host}").uniform(0, PAUSE_PERIOD_S)
-        return pausing(self.machine.worker_pid, phase_s) if self.job.pause_all else nullcontext()
+        job, pid = self.job, self.machine.worker_pid
+        dice = random.Random(f"{job.seed} {self.machine.host}")
+        if job.pause_at_random:
+            return pausing_at_random(pid, dice)
+        if job.slow_site == self.machine.worker_config["site"]:
+            return at_half_speed(pid)
+        return pausing(pid, dice.uniform(0, PAUSE_PERIOD_S)) if job.pause_all else nullcontext()
 
     def upload(self) -> list[tuple[int, float]]:
         """Generates and uploads the rows that this machine's workers will hold. Returns their part of b."""

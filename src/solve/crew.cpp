@@ -11,6 +11,7 @@ namespace farsolve::solve {
 namespace {
 
 constexpr Seconds kTick{0.1};
+constexpr Seconds kBetweenLooks{1};  // for a worker that was given up
 // Of the failure timeout. Workers that are this close to it are given up along with the first.
 constexpr double kSilentTogether = 0.25;
 // Long enough for the directory to learn of a death by itself.
@@ -190,12 +191,12 @@ Fault Crew::watch(const Watcher& watcher) {
   std::optional<Fault> fatal;
   const auto judge = [&](const Fault& fault) {
     if (!fatal && (is_lost(self()) || !watcher.carry_on(fault))) fatal = fault;
-    if (!fatal) gave_up_->notify();
+    fatal ? may_return_.clear() : gave_up_->notify();
   };
   Scope pollers;
   for (WorkerId worker = 0; worker < size(); ++worker) {
     pollers.spawn([&, worker] {
-      while (!fatal && !is_lost(worker)) {
+      while (!fatal && (!is_lost(worker) || may_return_.contains(worker))) {
         if (const auto fault = poll(worker, watcher, silence[worker])) judge(*fault);
         if (fatal) pollers.cancel();
       }
@@ -215,7 +216,7 @@ std::optional<Fault> Crew::poll(WorkerId worker, const Watcher& watcher, Seconds
   for (Index failures = 0; failures < kFailedCallsForDeath; ++failures, sleep_for(kTick / 2)) {
     const bool prepared = prepared_[worker];
     const auto pulse = peers_.call<wire::Pulse>(worker, watcher.next_poll(worker));
-    if (is_lost(worker)) return std::nullopt;
+    if (is_lost(worker) && !take_back(worker, pulse)) return sleep_for(kBetweenLooks), std::nullopt;
     if (!pulse && pulse.error().code != Code::fenced) continue;
     patience_.survived(std::exchange(silence, {}) - poll_interval(size()));
     if (!pulse && prepared) return crash_of(worker, "restarted", {}, {});
@@ -225,7 +226,18 @@ std::optional<Fault> Crew::poll(WorkerId worker, const Watcher& watcher, Seconds
     return give_up_unreachable(worker, pulse->message);
   }
   if (is_lost(worker)) return std::nullopt;
+  may_return_.insert(worker);
   return crash_of(worker, "went down", silence, until_listed_as_down());
+}
+
+// One that was only out of reach, and is still in the epoch, can read its parts and serve its panels again.
+bool Crew::take_back(WorkerId worker, const Result<With<wire::Pulse>>& pulse) {
+  if (!pulse && pulse.error().code == Code::fenced) may_return_.erase(worker);
+  if (!pulse || may_return_.erase(worker) == 0) return false;
+  probe("solve.took_worker_back");
+  lost_.erase(worker);
+  shunned_.absent.erase(members_[worker].name);
+  return true;
 }
 
 // A broken link is silent. Only a machine that can be reached refuses a call so soon.
@@ -252,6 +264,7 @@ std::optional<Fault> Crew::give_up_silent(const std::vector<Seconds>& silence) {
     if (silence[worker] > patience - Seconds(kSilentTogether * services_.settings.failure_timeout_s))
       silent.push_back(worker);
   }
+  may_return_.insert(silent.begin(), silent.end());
   return give_up(silent, "stopped answering", patience, until_listed_as_down());
 }
 

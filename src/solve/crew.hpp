@@ -95,6 +95,7 @@ class Crew {
   Crew(const Services& services, Epoch epoch, Shunned& shunned, Patience& patience,
        std::vector<Member> members, std::vector<wire::Remains> remains);
   std::optional<Fault> poll(WorkerId worker, const Watcher& watcher, Seconds& silence);
+  bool take_back(WorkerId worker, const Result<With<wire::Pulse>>& pulse);
   Fault crash_of(WorkerId worker, std::string_view what, Seconds unnoticed, Seconds shun);
   std::optional<Fault> give_up_unreachable(WorkerId accuser, const wire::Pulse& pulse);
   std::optional<Fault> give_up_silent(const std::vector<Seconds>& silence);
@@ -110,6 +111,7 @@ class Crew {
   std::vector<bool> prepared_;
   std::set<std::string> barred_;
   std::set<WorkerId> lost_;
+  std::set<WorkerId> may_return_;  // of those
   std::shared_ptr<Signal> gave_up_ = std::make_shared<Signal>();
   const std::vector<std::string> mustered_ = names();
   Peers peers_;

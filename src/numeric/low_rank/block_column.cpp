@@ -11,8 +11,9 @@ namespace {
 // A tile takes the updates of so many steps at once. Fewer would cost more recompressions, and more would
 // keep more multipliers in memory.
 constexpr Index kDeferredSteps = 16;
-// The last recompression but one comes this many steps before the column's turn, so that the last is short.
-constexpr Index kLastSteps = 2;
+// The next panel waits for a column's last recompression, so those before its turn get ever shorter: the last
+// long one comes this many steps before, and has the time of these steps to end in.
+constexpr Index kStepsAfterLong = 8, kLastSteps = 2;
 constexpr Index kEntriesAtOnce = 300'000;
 
 std::vector<Index> positions_from(Index first, Index count) {
@@ -90,7 +91,8 @@ void BlockColumn<T>::apply(std::shared_ptr<const Step<T>> step) {
   deferred_.push_back(std::move(step));
 
   const Index steps_left = number_ - next_step_;
-  if (steps_left == 0 || steps_left % kDeferredSteps == kLastSteps) next_tile_ = next_step_;
+  if (steps_left == 0 || steps_left == kLastSteps || steps_left % kDeferredSteps == kStepsAfterLong)
+    next_tile_ = next_step_;
 }
 
 // Step k, seen from column k.

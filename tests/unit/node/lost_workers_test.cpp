@@ -1,0 +1,110 @@
+#include "core/probe.hpp"
+#include "tests/unit/node/cluster.hpp"
+
+namespace farsolve::node {
+namespace {
+
+using Names = std::vector<std::string>;
+
+// A low-rank job of 40 steps, which factors for about a minute.
+class LostWorkers : public testing::TestWithParam<int> {
+ protected:
+  LostWorkers() {
+    system.submission.options.set_method(pb::LOW_RANK);
+    system.submission.options.set_panel_width(16);
+  }
+
+  pb::Job job(const std::string& id = "job") {
+    return cluster.at(witness, [&](Worker& w) { return w.table().get(id); }).value();
+  }
+
+  pb::Job start_and_await(const std::string& phase) {
+    cluster.upload("a1", system).value();
+    cluster.world.conditions().work_time = Seconds(0.15);
+    cluster.commit("a1", system).value();
+    const auto is_there = [&] { return job().progress().phase() == phase && job().progress().step() > 2; };
+    EXPECT_TRUE(world::eventually(is_there, Seconds(600)));
+    witness = job().coordinator();
+    return job();
+  }
+
+  pb::Job solved(const std::string& id = "job") {
+    EXPECT_TRUE(world::eventually([&] { return job(id).state() == pb::SOLVED; }, Seconds(600)));
+    return job(id);
+  }
+
+  // Each seed takes another one.
+  std::string other_worker() const {
+    Names others = all;
+    std::erase(others, witness);
+    return others[GetParam() % others.size()];
+  }
+
+  bool ran(const std::string& path) { return probe_counts()[path] > before[path]; }
+
+  const Names all{"a1", "a2", "b1", "b2", "c1", "c2", "d1", "d2"};
+  Cluster cluster{std::uint64_t(GetParam())};
+  System system{"job", 640, 1, "dam"};
+  std::string witness = "a1";
+  std::map<std::string, std::int64_t> before = probe_counts();
+};
+
+TEST_P(LostWorkers, ACrashWhileFactoringEndsNoEpoch) {
+  cluster.run([&] {
+    const Epoch epoch = start_and_await("factoring").epoch();
+    cluster.world.node(other_worker()).crash();
+    const pb::Job ended = solved();
+    EXPECT_EQ(ended.epoch(), epoch);
+    EXPECT_EQ(ended.recoveries_size(), 1);
+  });
+}
+
+TEST_P(LostWorkers, ASilentDeathWhileRefiningEndsNoEpoch) {
+  cluster.run([&] {
+    const Epoch epoch = start_and_await("refining").epoch();
+    cluster.world.node(other_worker()).lose_power();
+    EXPECT_EQ(solved().epoch(), epoch);
+  });
+}
+
+TEST_P(LostWorkers, ASiteThatIsCutOffAndHealsIsUsedAgainInTheSameEpoch) {
+  cluster.run([&] {
+    const Epoch epoch = start_and_await("factoring").epoch();
+    const std::string site = witness.starts_with("d") ? "c" : "d";
+    Names cut, rest;
+    for (const std::string& name : all) (name.starts_with(site) ? cut : rest).push_back(name);
+    cluster.world.links().block(cut, rest), cluster.world.links().block(rest, cut);
+    ASSERT_TRUE(world::eventually([&] { return job().recoveries_size() > 0; }));
+    cluster.world.links().heal();
+    EXPECT_EQ(solved().epoch(), epoch);
+    EXPECT_TRUE(ran("solve.took_worker_back"));
+  });
+}
+
+TEST_P(LostWorkers, FactorsOutliveARestartOfAllWorkers) {
+  cluster.run([&] {
+    start_and_await("factoring");
+    ASSERT_TRUE(solved().attempts(0).has_saved_factors());
+    sleep_for(Seconds(120));  // for the collection of what the job needs no more
+    for (const std::string& name : all) cluster.world.node(name).restart();
+    ASSERT_TRUE(world::eventually([&] { return cluster.formed(); }));
+
+    System load_case{"load", 640, 2, "dam"};
+    load_case.parts.clear();
+    load_case.submission.matrix_parts.reset();
+    load_case.submission.matrix_of = "job";
+    before = probe_counts();
+    cluster.upload("a1", load_case).value();
+    cluster.commit("a1", load_case).value();
+    const pb::Job ended = solved("load");
+    ASSERT_EQ(ended.attempts_size(), 1);
+    EXPECT_TRUE(ended.attempts(0).reused_factors());
+    EXPECT_TRUE(ran("low_rank.restored_panel"));
+    EXPECT_FALSE(ran("low_rank.compressed_strip_again"));
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, LostWorkers, testing::Range(0, 7));
+
+}  // namespace
+}  // namespace farsolve::node
