@@ -170,10 +170,11 @@ void Refinement<E>::accelerate(Measurement<E> measurement, Index depth) {
   Direction latest{std::move(correction_), std::move(residual_)};
   residual_ = std::move(measurement.residual);
   for (const Vector<E>& unit : deflated_) add_multiple(residual_, -dot(unit, residual_), unit);
+  const bool minds_noise = !noise_.empty() || !about_to_arrive();
   add_multiple(latest.image, 1, std::exchange(noise_, {}));
   add_multiple(latest.image, -1, residual_);  // S·δy = r before − r after
   needs_zeros_ = measurement.needs_zeros;
-  if (is_load() && !tolerable()) set_noise_aside(measurement.satisfied);
+  if (is_load() && !tolerable() && minds_noise) set_noise_aside(measurement.satisfied);
   if (depth == 0 || steps_.size() == 1) return;
 
   const double whole = std::real(dot(latest.image, latest.image));
@@ -197,8 +198,17 @@ void Refinement<E>::accelerate(Measurement<E> measurement, Index depth) {
   }
 }
 
+// Whether a step that gains as much as the last one would reach the target.
+template <Entry E>
+bool Refinement<E>::about_to_arrive() const {
+  if (steps_.size() < 2) return false;
+  const double last = steps_.back().errors.*goal_.measure, before = steps_.end()[-2].errors.*goal_.measure;
+  return last * last <= goal_.target * before;
+}
+
 // Correcting the rounding noise of large rows would spill the factors' errors into small ones for ever,
-// such as a row that a penalty of 1e20 holds near zero.
+// such as a row that a penalty of 1e20 holds near zero. But rows that are left alone may end just above the
+// target, which costs a pass: so it does not begin with what looks like the last step.
 template <Entry E>
 void Refinement<E>::set_noise_aside(const std::vector<bool>& satisfied) {
   const auto worst_row = std::ranges::max_element(residual_, {}, [](E entry) { return modulus(entry); });

@@ -68,6 +68,7 @@ class Refinement {
   void round_to_zeros();
   void record(const Measurement<E>& measurement, const Gate<E>& gate);
   void accelerate(Measurement<E> measurement, Index depth);
+  bool about_to_arrive() const;
   void set_noise_aside(const std::vector<bool>& satisfied);
   void settle_on_best();
   bool finished(Index patience) const;

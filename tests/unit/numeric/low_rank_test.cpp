@@ -2,6 +2,8 @@
 
 #include "numeric/kernel_choice.hpp"
 #include "numeric/low_rank/reference.hpp"
+#include "numeric/low_rank/sample.hpp"
+#include "numeric/tournament.hpp"
 #include "tests/unit/numeric/kernel_matrices.hpp"
 
 namespace farsolve::numeric::low_rank {
@@ -27,6 +29,38 @@ struct Factored {
                     x = gaussian<E>(problem.n, 3, 5);
     const Matrix<E> b = numeric::product<E>(op == Op::plain ? s : numeric::adjoint<E>(s), x);
     return distance<E>(lu.solve(op, b), x) / max_abs<E>(x);
+  }
+
+  // max|P·S·Q − L·U| over the largest entry, for the balanced matrix that was factored.
+  double factor_residual() const {
+    const Tiling& tiling = lu.tiling();
+    Matrix<E> rest = gather_rows<E>(
+        scaled_matrix<E>(scaling_of(problem.rows(), RowNorm::sum), problem.rows()), tiling.rows);
+    rest = transposed<E>(gather_rows<E>(transposed<E>(rest), tiling.columns));
+    for (const Panel& panel : lu.panels()) subtract_step(rest, panel);
+    return max_abs<E>(rest) / 2;
+  }
+
+  void subtract_step(View<E> rest, const Panel& panel) const {
+    using T = LowPrecision<E>;
+    const auto dense = [](const PackedTiles& tiles, Index i) {
+      return converted<E, T>(expand(tiles.unpack<T>(i)));
+    };
+    const std::vector<Index>& starts = lu.tiling().starts;
+    const Pivots& pivots = panel.lower.pivots();
+    const Index k = pivots.step, n = problem.n, first = starts[k], width = starts[k + 1] - first;
+    for (std::size_t i = 0; i < pivots.losers.size(); ++i) {
+      for (Index j = 0; j < n; ++j) std::swap(rest(pivots.losers[i], j), rest(pivots.winners[i], j));
+    }
+    const auto lower = Matrix<E>::zeros(n, width), upper = Matrix<E>::zeros(width, n);
+    for (Index i = 0; i < width; ++i) lower(first + i, i) = upper(i, first + i) = 1;
+    SquareLu<E>(dense(panel.inverse, 0)).solve_from_right(upper.col_range(first, first + width));
+    for (Index i = k + 1; i < lu.tiling().blocks(); ++i) {
+      copy<E>(dense(panel.lower.tiles(), i - k), lower.row_range(starts[i], starts[i + 1]));
+      copy<E>(dense(lu.panels()[i].upper, k), upper.col_range(starts[i], starts[i + 1]));
+    }
+    add_to_rows<E>(lower, pivots.displaced, dense(panel.lower.tiles(), 0));
+    multiply<E>(rest, Accumulation::subtract, lower, upper);
   }
 
   double largest(double Pivots::*measure) const {
@@ -58,6 +92,7 @@ struct Factored {
 
   void expect_stable(double most_error) const {
     EXPECT_LT(largest(&Pivots::max_multiplier), 10);
+    EXPECT_LT(factor_residual(), most_error);
     EXPECT_LT(unrefined_error(Op::plain), most_error);
     EXPECT_LT(unrefined_error(Op::adjoint), most_error);
   }
@@ -166,6 +201,58 @@ TEST(LowRankTournament, TakesConstraintsWithAZeroDiagonalBlock) {
   }
   Factored(problem, 64, Order::given).expect_solved(10);
   Factored(shuffled(problem), 64).expect_solved(10);
+}
+
+// With the rows and the columns shuffled, so the ordering has to see through it too.
+template <Entry E>
+void expect_sound_factors(const ProblemOf<E>& problem, double most_entries, Index most_passes,
+                          double most_growth = 10) {
+  const Factored factored(shuffled(problem), 64);
+  EXPECT_TRUE(looks_compressible<E>({factored.problem.stored.column(problem.n / 2), kSampleRows, problem.n}));
+  EXPECT_LT(factored.factor_residual(), 3 * Accuracy().tolerance);
+  EXPECT_LT(factored.largest(&Pivots::max_multiplier), most_growth);
+  EXPECT_LT(factored.largest(&Pivots::max_u), most_growth);
+  EXPECT_LT(factored.share_of_entries(), most_entries);
+  factored.expect_solved(most_passes);
+}
+
+TEST(HostileMatrices, ThinWalls) { expect_sound_factors(Problem("thin-walled", 1200), 0.6, 8); }
+TEST(HostileMatrices, ManyBodies) { expect_sound_factors(charged_spheres(12, 100), 0.3, 7); }
+TEST(HostileMatrices, PenaltyRows) { expect_sound_factors(Problem("penalty-supports", 1200), 0.7, 7); }
+TEST(HostileMatrices, ResonantWires) {
+  expect_sound_factors(ComplexProblem("antennas", 1200), 0.25, 18, 200);
+}
+
+TEST(HostileMatrices, FourPointsToAWavelength) {
+  const auto wave = [](double r) { return std::polar(1 / r, 15 * r); };
+  expect_sound_factors(kernel_problem<Complex>(sphere_points(1200), 0.03, wave), 0.85, 7);
+}
+
+TEST(HostileMatrices, NoiseInTheEntries) {
+  const Problem problem = charged_spheres(2, 600);
+  const Matrix<double> noise = gaussian<double>(problem.n, problem.n, 3);
+  for (Index i = 0; i < problem.n; ++i) {
+    for (Index j = 0; j < problem.n; ++j) problem.a(i, j) *= 1 + 1e-4 * noise(i, j);
+  }
+  expect_sound_factors(problem, 0.35, 7);
+}
+
+TEST(HostileMatrices, DenseConstraints) {
+  const Problem problem = charged_spheres(2, 600);
+  const Matrix<double> weights = gaussian<double>(problem.n, 6, 3);
+  for (Index k = 0; k < weights.cols; ++k) {
+    for (Index j = 0; j < problem.n; ++j)
+      problem.a(k, j) = problem.a(j, k) = j < weights.cols ? 0 : weights(j, k);
+  }
+  expect_sound_factors(problem, 0.4, 7, 50);
+}
+
+// A stray entry in each row adds little to a tile's rank, but elimination spreads it over all tiles.
+TEST(HostileMatrices, RanksThatGrowDuringElimination) {
+  const Problem problem = charged_spheres(2, 600);
+  const std::vector<Index> partners = examples::Noise(3).permutation(problem.n);
+  for (Index i = 0; i < problem.n; ++i) problem.a(i, partners[i]) += problem.a(i, i) / 2;
+  expect_sound_factors(problem, 0.85, 7);
 }
 
 TEST(LowRankLu, ReportsAZeroPivot) {
