@@ -6,7 +6,6 @@
 #include "examples/example.hpp"
 #include "numeric/low_rank/reference.hpp"
 #include "numeric/low_rank/sample.hpp"
-#include "numeric/low_rank/strip.hpp"
 
 namespace farsolve::bench {
 namespace {
@@ -97,10 +96,7 @@ void print_cases(const Cases& cases, const std::string& family, const System<E>&
     for (const double tolerance : cases.tolerances) {
       for (const double least_norm : cases.least_norms) {
         fmt::print("{},{},{},{:g},{:g},{},{:.2f},{}\n", family, n, d, tolerance, least_norm, promising,
-                   analyse_s,
-                   factor_and_refine(system, analysis, {tolerance, cases.bits, least_norm, cases.samples}));
-        fmt::print("fetched {:.1f}% of the entries\n",
-                   100 * double(low_rank::numbers_fetched.exchange(0)) / double(n * n));
+                   analyse_s, factor_and_refine(system, analysis, {tolerance, cases.bits, least_norm}));
         std::fflush(stdout);
       }
     }

@@ -26,7 +26,6 @@ int main(int argc, char** argv) {
   low_rank->add_option("--tolerance", cases.tolerances, "Of each tile")->delimiter(',');
   low_rank->add_option("--bits", cases.bits, "Of each packed number: 16 or 32");
   low_rank->add_option("--least-norm", cases.least_norms, "That a tile is taken to have")->delimiter(',');
-  low_rank->add_option("--samples", cases.samples, "Compress from sketches of so many samples");
   low_rank->add_option("--threads", cases.threads);
   low_rank->add_flag("--unstored", cases.unstored, "Make the rows afresh for each pass")
       ->excludes(

@@ -1,9 +1,5 @@
 #include "numeric/low_rank/strip.hpp"
 
-#include <random>
-
-#include "numeric/tournament.hpp"
-
 namespace farsolve::numeric::low_rank {
 namespace {
 
@@ -36,40 +32,6 @@ Matrix<T> unpack_tile(const Tiling& tiling, Index strip, Index column, std::span
   return tile;
 }
 
-// Of the allowed error. Interpolating from the skeleton rows magnifies what the sketch leaves out.
-constexpr double kSketchShare = 0.2;
-
-// Ωᵀ·Aᵀ, which is made row by row where A is stored, and sent in 16 bits. Its norm is about the tile's.
-template <Scalar T>
-Matrix<T> sketch_of(const Matrix<T>& transpose, Index samples) {
-  static const Matrix<T> signs = [samples] {
-    std::mt19937_64 random(2);
-    const Matrix<T> entries(samples, kWidestTile);
-    for (T& entry : entries.buffer().template as<T>())
-      entry = (random() % 2 ? 1 : -1) / std::sqrt(float(samples));
-    return entries;
-  }();
-  const Tile<T> sketch{{}, product<T>(signs.col_range(0, transpose.rows), transpose)};
-  return PackedTiles::pack<T>({&sketch, 1}, 16).template unpack<T>(0).right;
-}
-
-// The sketch names the skeleton rows, and a second pass fetches them: A ≈ X·X[skeleton]⁻¹·A[skeleton].
-// If its rank is too high for the sketch, that pass fetches the whole tile.
-template <Scalar T>
-Tile<T> from_sketch(const Matrix<T>& transpose, Accuracy accuracy) {
-  Accuracy finer = accuracy;
-  finer.tolerance *= kSketchShare;
-  const Tile<T> sketch = compress<T>({{}, transpose_of<T>(sketch_of(transpose, accuracy.samples))}, finer);
-  numbers_fetched += accuracy.samples * transpose.cols + transpose.rows * sketch.rank();
-  if (sketch.is_dense()) return transposed(compress<T>({{}, transpose}, accuracy));
-  const Matrix<T> rows(transpose.rows, sketch.rank());
-  if (sketch.rank() == 0) return {sketch.left, transpose_of<T>(rows)};
-  const std::vector<Index> skeleton = pivot_order<T>(*sketch.left);
-  for (Index k = 0; k < rows.cols; ++k) std::copy_n(transpose.column(skeleton[k]), rows.rows, rows.column(k));
-  SquareLu<T>(gather_rows<T>(*sketch.left, skeleton)).solve_from_right(*sketch.left);
-  return compress<T>({sketch.left, transpose_of<T>(rows)}, accuracy);
-}
-
 }  // namespace
 
 Bytes packed_row_size(const Tiling& tiling, Index strip, Index reals_per_entry, Index bits) {
@@ -97,10 +59,7 @@ template <Scalar T>
 PackedTiles compress_tile(const Tiling& tiling, Index strip, Index column, std::span<const Buffer> rows,
                           Accuracy accuracy) {
   const Tile<T> dense{{}, unpack_tile<T>(tiling, strip, column, rows, accuracy.bits)};
-  const bool sketched = accuracy.samples > 0 && strip != column;
-  if (!sketched) numbers_fetched += dense.entries();
-  const Tile<T> tile = sketched ? from_sketch(dense.right, accuracy)
-                                : transposed(strip == column ? dense : compress(dense, accuracy));
+  const Tile<T> tile = transposed(strip == column ? dense : compress(dense, accuracy));
   accuracy.bits = bits_of(strip, column, accuracy.bits);
   return PackedTiles::pack<T>({&tile, 1}, accuracy);
 }

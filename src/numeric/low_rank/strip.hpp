@@ -1,7 +1,5 @@
 #pragma once
 
-#include <atomic>
-
 #include "numeric/low_rank/compression.hpp"
 #include "numeric/low_rank/packing.hpp"
 #include "numeric/low_rank/scaled_rows.hpp"
@@ -32,9 +30,6 @@ class RowPacker {
 template <Scalar T>
 Accuracy accuracy_of_strip(const Tiling& tiling, Index strip, std::span<const Buffer> rows,
                            Accuracy accuracy);
-
-// The numbers that the tiles so far would have had to fetch from where their rows are stored.
-inline std::atomic<Index> numbers_fetched;
 
 // One tile of a strip, from all of the strip's packed rows. The diagonal tile stays dense.
 template <Scalar T>
