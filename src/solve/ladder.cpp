@@ -34,8 +34,8 @@ constexpr double kMostSplitDensity = 0.05;
 
 // Narrower tiles have a shorter chain of dependent work, and more overhead (journal/0470).
 constexpr Index kUsualTile = 512, kFewestBlocks = 8, kNarrowestUsualTile = 32;
-// The work on tiles grows with the cube of their number.
-constexpr Index kMostBlocks = 600;
+// The work on tiles grows with the cube of their number, so a very large matrix gets wider ones.
+constexpr Index kMostUsualBlocks = 240, kMostBlocks = 600;
 // A job that names a narrower panel means the dense method.
 constexpr Index kNarrowestCompressed = 64;
 // Where only the low-rank method is allowed, the last leaves the tiles as exact as FP32 can have them.
@@ -73,7 +73,8 @@ Index narrowest_tile(const pb::Job& job) { return std::min(ceil_div(job.n(), kMo
 
 Index first_tile(const pb::Job& job) {
   const Index asked = job.options().panel_width();
-  const Index usual = std::clamp(ceil_div(job.n(), kFewestBlocks), kNarrowestUsualTile, kUsualTile);
+  const Index usual = std::max(std::clamp(ceil_div(job.n(), kFewestBlocks), kNarrowestUsualTile, kUsualTile),
+                               ceil_div(job.n(), kMostUsualBlocks));
   return std::min({std::max(asked > 0 ? asked : usual, narrowest_tile(job)), kWidestPanel, job.n()});
 }
 

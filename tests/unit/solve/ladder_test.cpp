@@ -152,6 +152,11 @@ TEST(LowRankLadder, SkipsSinglePrecisionForASuspectMatrix) {
               ElementsAre("0.0003 512", "FP64", "FP64"));
 }
 
+TEST(LowRankLadder, GivesOnlyAVeryLargeMatrixWiderTiles) {
+  EXPECT_EQ(next_attempt(job_of(120'000), true)->panel_width(), 512);
+  EXPECT_EQ(next_attempt(job_of(250'000), true)->panel_width(), 1024);
+}
+
 TEST(LowRankLadder, RepeatsTheRungWhoseCheckpointWasLost) {
   EXPECT_THAT(climb(job_of(50'000, 512), {"too_rough", "checkpoint_lost"}),
               ElementsAre("0.0003 512", "3e-05 512", "3e-05 512"));
