@@ -6,6 +6,14 @@ compressing, the step, or the pass over A. The service writes it once, and the c
 
 **The bar** was time spent over time spent plus time left. With round trips of 250 ms it stood at 54% while the job was still compressing, and a second attempt
 began with the first one's time to its credit. It now never passes the share of the booked time that the finished work stands for.
+With many right-hand sides, the first batch's time so far is also counted for each batch still to come. One run each, `dam` 14,000 on eight workers of a very busy machine:
+
+| the bar, in %, after | a quarter | a half | three quarters of the solve |
+|---|---|---|---|
+| one right-hand side, 6 s | 9 | 32 | 55 |
+| 400 on cached factors, 51 s, before the batches were counted | 46 | 77 | 77 |
+| the same, 42 s, now | 37 | 46 | 58 |
+| the same on dense factors, 46 s, which we left as it was | 74 | 95 | 98 |
 
 **The suspicion** that a model is free to move was only in an attempt's detail. We could have stored it as the job's warning, but then every ending of the dense
 attempt must clear it, and some write no accuracy at all. The warning is instead derived from the attempts, until the job has its verdict. A client that

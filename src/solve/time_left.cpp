@@ -49,8 +49,11 @@ void show_low_rank_time(pb::Job& job) {
   pb::Progress& progress = *job.mutable_progress();
   Seconds left(progress.estimated_remaining_s());
   // The booking counts one right-hand side. Once a batch has been timed, the estimate has the others.
-  if (job.rhs_count() > 1 && progress.solved_rhs_count() == 0)
-    left += std::max(Seconds(0), refinement_left(job, Seconds(job.timing().refine_s())) - kUsualRefinement);
+  if (job.rhs_count() > 1 && progress.solved_rhs_count() == 0) {
+    const Seconds refining(job.timing().refine_s());
+    const Index batches = ceil_div(job.n() * job.rhs_count() * entry_bytes(job.dtype()), kBatchBytes);
+    left += std::max(double(batches - 1) * refining, refinement_left(job, refining) - kUsualRefinement);
+  }
   progress.set_time_left_s(left.count());
   // Time that passes without progress, or went into earlier attempts, must not carry the bar on.
   const double spent = job.timing().solve_s();
