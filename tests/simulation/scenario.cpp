@@ -176,9 +176,10 @@ void use_low_rank(Dice& dice, std::vector<Errand>& errands) {
   }
 }
 
-// Its loads are in balance, so only the probe can tell that it has no one answer.
+// Its loads are in balance, so refinement may converge, and then only the probe tells that it is singular.
 Errand floating_body(Dice& dice) {
-  const examples::Family& family = family_named("unsupported-balanced");
+  const examples::Family& family =
+      family_named(dice.pick(std::array{"unsupported-balanced", "singular-consistent"}));
   return {.id = "floating",
           .system = std::make_shared<System>(family, dice.from_to(60, kLargestOrder), 1, dice)};
 }
