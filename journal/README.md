@@ -190,6 +190,7 @@ day, and its figures are of that day too. [The documents](../docs/README.md) des
 
 - 0080 [The whole-cluster simulation](0080-simulation.md)
 - 0401 [The simulation wipes those who saw an acknowledgement](0401-wiping-the-witnesses.md)
+- 0490 [The low-rank method under faults](0490-low-rank-in-the-simulation.md)
 - 0090 [An audit that knows only the promises](0090-audit.md)
 - 0140 [Planted bugs on a real cluster](0140-planted-bugs.md)
 - 0326 [A storm that failed by chance](0326-a-storm-that-failed-by-chance.md)

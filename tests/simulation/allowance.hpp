@@ -29,7 +29,6 @@ class Allowance {
   bool take_link(const std::string& site, const std::string& other);
   // How many more workers may lose their data.
   Index workers_left() const;
-  bool is_damaged(const world::Node& node) const { return damaged_.contains(node.name()); }
   const std::set<std::string>& gone() const { return gone_; }
   const std::set<std::string>& damaged() const { return damaged_; }
   bool nothing_is_gone() const { return gone_.empty() && !spent_; }

@@ -267,7 +267,9 @@ void Faults::hide_in_move() {
 
 void Faults::keep_down(const Nodes& nodes, bool lasting) {
   for (const Node* node : nodes) ++down_[node->name()];
-  const auto is_away = [this](const Node* worker) { return !worker->up() || allowance_.is_damaged(*worker); };
+  const auto is_away = [this](const Node* worker) {
+    return !worker->up() || allowance_.damaged().contains(worker->name());
+  };
   if (2 * std::ranges::count_if(cluster_.workers(), is_away) >= std::ssize(cluster_.workers()))
     probe("fault.majority_away");
   if (lasting) return;
