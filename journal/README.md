@@ -206,3 +206,4 @@ day, and its figures are of that day too. [The documents](../docs/README.md) des
 - 0150 [What a second reading of the late changes found](0150-review.md)
 - 0220 [A review of the speed work](0220-review-of-the-speed-work.md)
 - 0320 [Are the changed tests as strict as before?](0320-are-the-tests-as-strict.md)
+- 0483 [A second reading of the fixes 0400 to 0431, and of the tests that they changed](0483-checking-the-fixes.md)
