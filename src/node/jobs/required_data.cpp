@@ -7,7 +7,7 @@
 namespace farsolve::node {
 namespace {
 
-constexpr Seconds kTablePatience{3}, kCatchUpPatience{0.5};
+constexpr Seconds kTablePatience{3};
 
 pb::StoreRequired blocks_of(const std::string& bucket, Index first, Index count) {
   pb::StoreRequired required;
@@ -68,10 +68,6 @@ void RequiredData::read_changes(Reading reading) {
   if (std::exchange(lineage_, members_.lineage()) != members_.lineage())
     by_job_.clear(), provisional_.clear(), complete_to_ = table_size_ = 0, recent_until_ = now();
   if (reading == Reading::recent && now() < recent_until_) return;
-  // The nearby voter may not have heard of a job that was just acknowledged, until a call has passed through
-  // the voters' log. During an election, what it has must do.
-  if (reading == Reading::fresh)
-    race({[&] { std::ignore = table_.get(""); }, [] { sleep_for(kCatchUpPatience); }}).value();
   Index created = 0;
   const auto take = [&](const control::JobChanges& page) {
     for (const pb::Job& job : page.jobs) {
