@@ -37,6 +37,7 @@ day, and its figures are of that day too. [The documents](../docs/README.md) des
 - 0006 [Moving tiles off slow workers](0006-moving-tiles.md)
 - 0032 [A matrix that a smaller d rescues](0032-tournament-trap.md)
 - 0142 [A matrix that exhausts the ladder](0142-end-of-the-ladder.md)
+- 0460 [The low-rank LU runs on two rings of twins](0460-a-team-of-twins.md)
 
 ## The answer
 
@@ -53,6 +54,7 @@ day, and its figures are of that day too. [The documents](../docs/README.md) des
 - 0420 [Right-hand sides are solved in place, in batches that fit the coordinator](0420-batches-that-fit.md)
 - 0450 [A transposed system is an adapter, and its sums are fetched](0450-transposed-systems.md)
 - 0250 [Complex systems through the same engine](0250-complex-systems.md)
+- 0461 [A pass goes to each worker directly, and asks the other copy of a late part](0461-a-pass-asks-the-other-copy.md)
 
 ## Kernels
 
@@ -81,6 +83,7 @@ day, and its figures are of that day too. [The documents](../docs/README.md) des
 - 0410 [A job that cannot go on is paused, and stays queued underneath](0410-a-job-that-cannot-go-on-is-paused.md)
 - 0411 [A job is blamed for four coordinators lost in one phase, or seven in all](0411-blaming-a-job-for-its-coordinators.md)
 - 0412 [A worker is left out from its second restart, which the roll call notices](0412-a-worker-that-keeps-restarting.md)
+- 0462 [A low-rank epoch goes on without a lost worker](0462-going-on-without-a-worker.md)
 
 ## Uploads and the store
 
