@@ -31,6 +31,7 @@ from the first block to the acknowledgement, as median (range), and times that o
 |---|---|---|---|---|---|
 | 12,000; 3; 72 to 121 | 4.8 (3.4–5.1) | 4.4 (4.2–4.4), 0.92 | 5.0 (4.9–6.5), 1.04 | 5.9 (5.0–9.6), 1.24 | 5.8 (5.8–6.8), 1.22 |
 | 10,000; 5; 99 to 154 | 4.2 (3.2–4.6) | 4.6 (3.7–4.9), **1.11** | 5.0 (4.5–5.9), 1.18 | 5.2 (4.3–5.4), 1.23 | 5.2 (4.5–5.2), 1.23 |
+| 13,000; 7; 100 to 200; with the change below | 6.0 (5.3–9.3) | 6.1 (4.8–8.9), 1.02 | 7.9 (5.6–9.8), 1.31 | 8.4 (6.2–9.2), 1.40 | 8.4 (5.9–18.2), 1.40 |
 
 **A wrong guess.** For links that are the limit we had calculated 1.39 to 1.46 times. With `--mbit 200` it was 1.69. The backup was always the home's next neighbour, so four
 of the twelve directions between sites carried all the backups. A home's parts now take turns among the other sites. n = 8,000, 5 runs:
