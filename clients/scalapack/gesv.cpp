@@ -133,8 +133,10 @@ class CollectiveSolve {
     exchange_b(Way::to_root);
     int code = FARSOLVE_UNAVAILABLE;
     for (int round = 0; round < kRounds && (code == FARSOLVE_UNAVAILABLE || code == FARSOLVE_INCOMPLETE);
-         ++round)
+         ++round) {
+      if (round > 0 && grid_.is_root()) say("trying again, and sending whatever is missing");
       code = submit();
+    }
     if (code != FARSOLVE_OK && grid_.is_root() && !commit_in_doubt_) farsolve_delete(job_);
     if (code == FARSOLVE_OK) code = agree(grid_.is_root() ? download() : FARSOLVE_OK);
     if (code == FARSOLVE_OK) exchange_b(Way::from_root);
