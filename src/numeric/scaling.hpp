@@ -46,6 +46,8 @@ class Survey {
   void add(const Survey& other);
   // Throws Failure unless every row has been added.
   Scaling scaling() const;
+  // The 1-norm of each column of S.
+  std::vector<double> column_norms() const;
 
   // About five bytes for each column, and for each row that was added.
   Buffer encode() const;

@@ -149,12 +149,21 @@ Scaling Survey::scaling() const {
   for (const Row& row : rows_) result.row_exponents[row.index] = row.exponent;
   demand(std::ranges::count(result.row_exponents, INT_MIN) == 0, "every row has been surveyed");
   for (Index j = 0; j < n_; ++j) {
-    const auto [max, sum] = column(j);
+    const Wide max = column(j).max;
     if (max == 0) result.zero_col = first_of(result.zero_col, j);
     result.col_exponents[j] = -exponent_of(max);
-    result.norm1 = std::max(result.norm1, double(sum * wide_power_of_two(result.col_exponents[j])));
   }
+  for (const double norm : column_norms()) result.norm1 = std::max(result.norm1, norm);
   return result;
+}
+
+std::vector<double> Survey::column_norms() const {
+  std::vector<double> norms;
+  for (Index j = 0; j < n_; ++j) {
+    const auto [max, sum] = column(j);
+    norms.push_back(double(sum * wide_power_of_two(-exponent_of(max))));
+  }
+  return norms;
 }
 
 Buffer Survey::encode() const {

@@ -7,6 +7,10 @@ namespace farsolve::numeric::low_rank {
 namespace {
 
 constexpr Index kRun = 64;
+// A column is dense if its entries' mean is so near its largest, and it is so much heavier than the median
+// one.
+constexpr double kDenseMean = 1.0 / 16, kDenseOverMedian = 8;
+constexpr int kVanishingExponent = -40;
 
 [[gnu::always_inline]] inline float size_of(float x) { return std::abs(x); }
 [[gnu::always_inline]] inline float size_of(std::complex<float> z) {
@@ -48,6 +52,19 @@ void select_largest(std::span<const T> row, std::span<Neighbour> found) {
 }
 
 }  // namespace
+
+Scaling scaling_for_search(const Survey& survey) {
+  Scaling scaling = survey.scaling();
+  const std::vector<double> norms = survey.column_norms();
+  std::vector<double> sorted = norms;
+  std::ranges::nth_element(sorted, sorted.begin() + std::ssize(norms) / 2);
+  const double dense =
+      std::max(kDenseMean * double(norms.size()), kDenseOverMedian * sorted[norms.size() / 2]);
+  for (std::size_t j = 0; j < norms.size(); ++j) {
+    if (norms[j] > dense) scaling.col_exponents[j] += kVanishingExponent;
+  }
+  return scaling;
+}
 
 NeighbourSearch::NeighbourSearch(const Scaling& scaling)
     : columns_(Tiling::natural(std::ssize(scaling.col_exponents), kAll).columns), rows_(scaling, columns_) {}

@@ -37,7 +37,9 @@ class Matching {
     for (Index row = 0; row < n && effort_left_ > 0; ++row) {
       if (column_of_[row] < 0) augment(row);
     }
-    unmatched_ = std::ranges::count(column_of_, -1);
+    for (Index column = 0; column < n; ++column) {
+      if (row_of_[column] < 0) unmatched_.push_back(column);
+    }
     for (Index row = 0, column = 0; row < n; ++row) {
       while (column_of_[row] < 0 && row_of_[column] >= 0) ++column;
       if (column_of_[row] < 0) pair(row, column);
@@ -45,8 +47,8 @@ class Matching {
   }
 
   const std::vector<Index>& row_of_column() const { return row_of_; }
-  // Rows that were paired with any column that was left.
-  Index unmatched() const { return unmatched_; }
+  // Columns that were paired with any row that was left.
+  const std::vector<Index>& unmatched() const { return unmatched_; }
 
  private:
   // Rows that the searches for augmenting paths may visit, for each of the matrix's.
@@ -90,8 +92,8 @@ class Matching {
   }
 
   const std::span<const Neighbour> neighbours_;
-  std::vector<Index> row_of_, column_of_, reached_from_;
-  Index effort_left_, unmatched_;
+  std::vector<Index> row_of_, column_of_, reached_from_, unmatched_;
+  Index effort_left_;
 };
 
 // Undirected and unweighted: weights gave higher ranks.
@@ -153,10 +155,12 @@ Tiling choose_tiling(std::span<const Neighbour> neighbours, Index width) {
   if (natural.blocks() == 1 || width < kNarrowestCluster) return natural;
   const Matching matching(neighbours, n);
   // The large entries then crowd into a few columns, and say nothing of places: log r is largest far away.
-  if (2 * matching.unmatched() > n) return natural;
+  if (2 * std::ssize(matching.unmatched()) > n) return natural;
   const std::vector<Index>& row_of = matching.row_of_column();
   Graph graph = graph_of(neighbours, row_of);
-  const std::vector<int> cluster_of = partition(graph, int(natural.blocks()));
+  std::vector<int> cluster_of = partition(graph, int(natural.blocks()));
+  // Constraints have no place, and would raise the ranks of any strip that they joined.
+  for (const Index column : matching.unmatched()) cluster_of[column] = int(natural.blocks());
 
   Tiling clustered{{}, natural.columns, {0}};
   std::ranges::stable_sort(clustered.columns, {}, [&](Index column) { return cluster_of[column]; });

@@ -139,13 +139,13 @@ Analysis analyse(const LocalMatrix<E>& a, Index width) {
   });
   for (Index part = 1; part < kMostParts; ++part)
     by_largest[0].add(by_largest[part]), by_sum[0].add(by_sum[part]);
-  const Scaling balancing = by_sum[0].scaling();
-  const NeighbourSearch search(balancing);
+  const Scaling for_search = scaling_for_search(by_sum[0]);
+  const NeighbourSearch search(for_search);
   std::vector<Neighbour> neighbours(a.n * kNeighbours);
   pass_over(a, [&](Index, Index first, RowBlock<E> block) {
     search.find(first, block, std::span(neighbours).subspan(first * kNeighbours, block.rows * kNeighbours));
   });
-  return {by_largest[0].scaling(), balancing, choose_tiling(neighbours, width)};
+  return {by_largest[0].scaling(), by_sum[0].scaling(), choose_tiling(neighbours, width)};
 }
 
 #define INSTANTIATE(E)                                                                                   \

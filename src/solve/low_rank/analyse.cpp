@@ -6,14 +6,14 @@
 namespace farsolve::solve::low_rank {
 namespace {
 
-std::vector<Neighbour> find_neighbours(SpreadInput& matrix, const numeric::Scaling& balancing) {
+std::vector<Neighbour> find_neighbours(SpreadInput& matrix, const numeric::Scaling& scaling) {
   const matrix::Shape& shape = matrix.shape();
   std::vector<Neighbour> neighbours(shape.n * kNeighbours);
   const auto is_entry = [&](const Neighbour& one) {
     return is_below(one.column, shape.n) && one.magnitude >= 0;
   };
-  matrix.read_parts(wire::ReadParts::FIND_NEIGHBOURS, encode(balancing),
-                    kNeighbours * Bytes(sizeof(Neighbour)), [&](Index part, const Buffer& result) {
+  matrix.read_parts(wire::ReadParts::FIND_NEIGHBOURS, encode(scaling), kNeighbours * Bytes(sizeof(Neighbour)),
+                    [&](Index part, const Buffer& result) {
                       const auto found = result.as<const Neighbour>();
                       demand(std::ranges::all_of(found, is_entry), "a neighbour is an entry of the matrix");
                       std::ranges::copy(found, &neighbours[shape.first_row(part) * kNeighbours]);
@@ -44,12 +44,15 @@ std::variant<Analysis, Setback> analyse(SpreadInput& matrix, Index width) {
   const auto surveys =
       split_buffers(matrix.pass(matrix.request_for(wire::InputPass::SURVEY_TWICE)).payload, 2);
   Analysis analysis;
+  numeric::Scaling for_search;
   offload(Lane::compute, [&] {
     analysis.scaling = numeric::Survey::decode(n, surveys[0]).scaling();
-    analysis.balancing = numeric::Survey::decode(n, surveys[1]).scaling();
+    const auto by_sums = numeric::Survey::decode(n, surveys[1]);
+    analysis.balancing = by_sums.scaling();
+    for_search = scaling_for_search(by_sums);
   });
   if (auto setback = flaw_in(analysis.scaling)) return *setback;
-  const std::vector<Neighbour> neighbours = find_neighbours(matrix, analysis.balancing);
+  const std::vector<Neighbour> neighbours = find_neighbours(matrix, for_search);
   offload(Lane::compute, [&] { analysis.tiling = choose_tiling(neighbours, width); });
   return analysis;
 }

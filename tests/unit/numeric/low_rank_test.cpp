@@ -237,14 +237,21 @@ TEST(HostileMatrices, NoiseInTheEntries) {
   expect_sound_factors(problem, 0.35, 7);
 }
 
-TEST(HostileMatrices, DenseConstraints) {
+// Each constraint's weights are as large as the diagonal, so they would be most of a row's largest entries.
+Problem with_dense_constraints(Index count) {
   const Problem problem = charged_spheres(2, 600);
-  const Matrix<double> weights = gaussian<double>(problem.n, 6, 3);
-  for (Index k = 0; k < weights.cols; ++k) {
+  const Matrix<double> weights = gaussian<double>(problem.n, count, 3);
+  const double diagonal = problem.a(0, 0);
+  for (Index k = 0; k < count; ++k) {
     for (Index j = 0; j < problem.n; ++j)
-      problem.a(k, j) = problem.a(j, k) = j < weights.cols ? 0 : weights(j, k);
+      problem.a(k, j) = problem.a(j, k) = j < count ? 0 : std::copysign(diagonal, weights(j, k));
   }
-  expect_sound_factors(problem, 0.4, 7, 50);
+  return problem;
+}
+
+TEST(HostileMatrices, DenseConstraints) {
+  expect_sound_factors(with_dense_constraints(6), 0.4, 7, 200);
+  expect_sound_factors(with_dense_constraints(24), 0.45, 7, 200);
 }
 
 // A stray entry in each row adds little to a tile's rank, but elimination spreads it over all tiles.
