@@ -4,6 +4,7 @@
 
 #include "client/complex_rows.hpp"
 #include "client/jobs.hpp"
+#include "client/parallel.hpp"
 #include "client/uploader.hpp"
 #include "core/label.hpp"
 #include "core/method.hpp"
@@ -18,6 +19,7 @@ constexpr int kMaxRounds = 6;
 // Learning what is stored takes a call to every worker. Smaller shares ask only if they were begun before.
 constexpr Index kMostSharesThatAsk = 32;
 
+constexpr Index kSmallRhs = 1 << 20;  // entries
 constexpr Seconds kShortestPause{0.03}, kSendersPoll{2};
 
 // A matrix that is shared is taken to be real and to fit b. The service knows better.
@@ -49,11 +51,13 @@ Dtype check_input(Failover& cluster, const Submission& submission) {
 }
 
 Json shape_of(const Submission& submission, Dtype matrix_dtype) {
+  // It will wait for its parity anyway, which is ready sooner if each part gets it as it arrives.
+  const bool is_dense = submission.matrix && (submission.fp64_only || submission.method == "dense");
   Json shape = {{"n", submission.rhs->rows()},
                 {"rhs_count", submission.rhs->cols()},
                 {"dtype", name_of(common_dtype(submission.rhs->dtype(), matrix_dtype))},
                 {"matrix_dtype", name_of(matrix_dtype)},
-                {"rereadable", true},
+                {"rereadable", !is_dense},
                 {"user", submission.user},
                 {"label", submission.label}};
   if (!submission.matrix_of.empty()) shape["matrix_of"] = submission.matrix_of;
@@ -62,6 +66,7 @@ Json shape_of(const Submission& submission, Dtype matrix_dtype) {
 
 Json commit_document(const Submission& submission, Dtype matrix_dtype, const std::vector<Part>& parts) {
   Json document = shape_of(submission, matrix_dtype);
+  document["rereadable"] = true;
   document["rhs_is_vector"] = submission.rhs->is_vector();
   document["method"] = submission.method;
   document["precision"] = submission.fp64_only ? "fp64" : "auto";
@@ -72,11 +77,17 @@ Json commit_document(const Submission& submission, Dtype matrix_dtype, const std
   return document;
 }
 
-// If the job has been committed and nothing says what its matrix should be, only b is compared.
-void name_uploaded_parts(Uploader& uploader, const Submission& submission, Json& document) {
-  const std::vector<std::string> assembled = uploader.await_assembly();
-  const auto& digests = submission.matrix_parts.empty() ? assembled : submission.matrix_parts;
-  if (!digests.empty()) document["matrix_parts"] = digests;
+// Returns the digests of a matrix that was uploaded before. If the job has been committed and nothing says
+// what they should be, there are none, and only b is compared.
+std::vector<std::string> send_and_assemble(Uploader& uploader, const Submission& submission,
+                                           std::vector<Part>& parts) {
+  if (submission.matrix || !submission.matrix_of.empty())
+    return uploader.send(parts, submission.memory), std::vector<std::string>();
+  std::vector<std::string> assembled;
+  in_parallel(2, 2, [&](Index i) {
+    i == 0 ? uploader.send(parts, submission.memory) : void(assembled = uploader.await_assembly());
+  });
+  return submission.matrix_parts.empty() ? assembled : submission.matrix_parts;
 }
 
 Error cancelled_early(const std::string& id) {
@@ -138,7 +149,9 @@ Result<Json> submit(Failover& cluster, const Submission& submission, const Uploa
   for (int round = 1;; ++round) {
     const Status opened = capture([&] {
       uploader.open(shape_of(submission, matrix_dtype));
-      uploader.learn_what_is_stored();
+      // Asking waits for every worker, which takes longer than sending a small b again.
+      if (submission.matrix || submission.rhs->rows() * submission.rhs->cols() > kSmallRhs)
+        uploader.learn_what_is_stored();
     });
     if (!opened) return opened.error();
     if (parts.empty()) {
@@ -148,10 +161,9 @@ Result<Json> submit(Failover& cluster, const Submission& submission, const Uploa
         std::ranges::copy(uploader.matrix_parts(*submission.matrix, 0), back_inserter(parts));
     }
     const auto job = capture([&] {
-      uploader.send(parts, submission.memory);
+      const auto assembled = send_and_assemble(uploader, submission, parts);
       Json document = commit_document(submission, matrix_dtype, parts);
-      if (!submission.matrix && submission.matrix_of.empty())
-        name_uploaded_parts(uploader, submission, document);
+      if (!assembled.empty()) document["matrix_parts"] = assembled;
       const Json queued = uploader.commit(document).value();
       if (submission.transpose && !queued.contains("transpose"))
         throw Failure(error(Code::invalid, "this cluster cannot solve transposed systems; upgrade it"));

@@ -167,6 +167,7 @@ std::vector<std::string> Uploader::await_assembly() {
     if (!reply && reply.error().code == Code::invalid)
       throw Failure({Code::incomplete, reply.error().message});
     if (reply->at("parts_left") == 0) return reply->value("matrix_parts", std::vector<std::string>());
+    const std::lock_guard lock(observer_mutex_);
     observer_.on_waiting("the workers are putting the matrix together");
   }
   return {};

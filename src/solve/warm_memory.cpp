@@ -6,12 +6,14 @@ namespace farsolve::solve {
 namespace {
 
 constexpr Seconds kPatience{30};
+// A job may still have to wait for its parity, which takes longer the larger it is.
+constexpr double kBytesPerSecondOfPatience = 15e6;
 constexpr Bytes kTouchedAtOnce = 2 * kMiB;
 
 }  // namespace
 
 void WarmMemory::prepare(Bytes size, Bytes touched) {
-  wanted_until_ = now() + kPatience;
+  wanted_until_ = now() + kPatience + Seconds(double(size) / kBytesPerSecondOfPatience);
   if (!memory_.empty()) return;
   memory_ = Buffer::allocate(size);
   scope_.spawn([this, touched, memory = memory_] {

@@ -29,6 +29,7 @@ REDRAW_S = 0.5
 SHORTEST_PAUSE_S = 0.03
 SENDERS_POLL_S = 2.0
 PATIENCE_WITH_SENDERS_S = 60.0  # that have stayed: to close a gap, or to get on with it
+SMALL_RHS = 1 << 20  # entries; asking waits for every worker, which takes longer than sending them again
 NUMBERS = "application/octet-stream"
 # Learning what is stored takes a call to every worker. Smaller shares ask only if they were begun before.
 MOST_SHARES_THAT_ASK = 32
@@ -58,9 +59,12 @@ class Uploader:
                  "matrix_dtype": system.matrix_dtype.name}
         shape |= {key: options[key] for key in ("matrix_of", "label") if key in options}
         rereadable = a.rereadable if a else True
+        # It will wait for its parity anyway, which is ready sooner if each part gets it as it arrives.
+        is_dense = a is not None and (options["method"] == "dense" or options["precision"] == "fp64")
         for _ in range(MAX_ROUNDS):
-            self._open(shape, rereadable)
-            self._learn_what_is_stored()
+            self._open(shape, rereadable and not is_dense)
+            if a or b.size > SMALL_RHS:
+                self._learn_what_is_stored()
             parts = itertools.chain(rhs_parts(b, dtype, self._plan["rhs_part_bytes"]),
                                     matrix_parts(a, self._plan["rows_per_part"]) if a else ())
             try:

@@ -119,8 +119,10 @@ HttpReply Api::put_part(const HttpRequest& request) {
                                 : part_memory_.acquire(request.caller.name, cost);
   part.bytes = request.read_body();
   if (of_matrix) {
-    worker_.uploads().put_matrix_part(part, parameter(request, "home_site")).value();
-    worker_.solver().expect(part.shape.matrix_size());
+    bool parity_deferred = false;
+    worker_.uploads().put_matrix_part(part, parameter(request, "home_site"), &parity_deferred).value();
+    // Such a job is most likely low-rank. If not, there is time while it waits for its parity.
+    if (!parity_deferred) worker_.solver().expect(part.shape.matrix_size());
   } else {
     worker_.uploads().put_rhs_part(part).value();
   }

@@ -126,7 +126,8 @@ class InputCheck {
       // A worker has failed since the parts arrived, or they have been only a cache for a while.
       if (has_parity) probe("node.input_protected_again");
       const auto mended = store_.protect(array.bucket, array.digests, array.redundancy, wan_bytes_);
-      if (!mended && mended.error().code != Code::not_found) throw Failure(mended.error());
+      if (!mended && mended.error().code != Code::not_found && !is_worth_sending_again(array, mended.error()))
+        throw Failure(mended.error());
       if (!mended && array.shared) throw Failure(why_unreadable());
       holdings = mended ? mended.value() : store_.inventory(array.bucket, array.redundancy).value();
     }
@@ -135,6 +136,12 @@ class InputCheck {
                           "parts {} of {} are not safely stored", as_ranges(wanting), array.name));
     }
     for (const store::Holding& holding : holdings) account_for(array, holding);
+  }
+
+  // Two holders can be out of reach for good and still be listed as live.
+  bool is_worth_sending_again(const Array& array, const Error& failure) const {
+    return failure.code == Code::unavailable && !array.shared &&
+           array.redundancy == store::Redundancy::two_copies && store_.census(array.bucket, {});
   }
 
   static std::vector<Index> unprotected(const Array& array, const std::vector<store::Holding>& holdings) {

@@ -255,22 +255,23 @@ pb::StoredMatrix Uploads::matrix_to_share(const std::string& owner, const Shape&
   return job.matrix();
 }
 
-Status Uploads::put_matrix_part(const Part& part, const std::string& home_site) {
+Status Uploads::put_matrix_part(const Part& part, const std::string& home_site, bool* parity_deferred) {
   return capture([&] {
     check_shape(part.shape).value();
     const MatrixParts parts = part.shape.parts();
     check_index(part, parts.count());
     check_part(part, parts.size(part.index), "A", parts.n, parts.first_row(part.index) * parts.n,
                parts.dtype);
-    store_matrix_part(part, home_site);
+    const store::Redundancy redundancy = store_matrix_part(part, home_site);
+    if (parity_deferred) *parity_deferred = redundancy != store::Redundancy::full;
   });
 }
 
-void Uploads::store_matrix_part(const Part& part, const std::string& home_site) {
+store::Redundancy Uploads::store_matrix_part(const Part& part, const std::string& home_site) {
   const std::vector<Member> workers = takers(members_);
   const std::vector<Index> homes = deal_homes(members_.workers());
   const Member& home = workers[homes[part.index % homes.size()]];
-  put_part(part, "matrix", home_site.empty() ? home.site : home_site, home.name);
+  return put_part(part, "matrix", home_site.empty() ? home.site : home_site, home.name);
 }
 
 Status Uploads::put_rhs_part(const Part& part) {
@@ -301,17 +302,19 @@ store::Redundancy Uploads::redundancy_for(const pb::Job& job, const std::string&
                                                                     : store::Redundancy::full;
 }
 
-void Uploads::put_part(const Part& part, const std::string& kind, const std::string& home_site,
-                       const std::string& home_worker) {
+store::Redundancy Uploads::put_part(const Part& part, const std::string& kind, const std::string& home_site,
+                                    const std::string& home_worker) {
   const pb::Job job = admit_part(part.job_id);
   const store::BlockId block{bucket_for(job, kind), part.index, part.digest};
   if (job.state() != pb::UPLOADING && !may_be_input_of(store_, job, block)) throw Failure(taken(part.job_id));
 
-  const auto receipt = store_.put(block, part.bytes, home_site, home_worker, redundancy_for(job, kind));
+  const store::Redundancy redundancy = redundancy_for(job, kind);
+  const auto receipt = store_.put(block, part.bytes, home_site, home_worker, redundancy);
   if (!receipt && receipt.error().code == Code::no_space) throw Failure(claims_.stall(job));
   if (!receipt) throw Failure({Code::unavailable, receipt.error().message});
   check_hoard(job, part.bytes.size());
   claims_.resume(job);
+  return redundancy;
 }
 
 // Parts with other digests or shapes lie side by side, so an upload can store more than it was charged for.

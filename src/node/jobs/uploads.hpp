@@ -56,7 +56,8 @@ class Uploads {
 
   // These fail with conflict once the job has been committed, unless it lacks this very part.
   // An empty `home_site` follows the plan.
-  Status put_matrix_part(const Part& part, const std::string& home_site = {});
+  Status put_matrix_part(const Part& part, const std::string& home_site = {},
+                         bool* parity_deferred = nullptr);
   // b is cut every store::kBlobBlockSize bytes.
   Status put_rhs_part(const Part& part);
   // Finding out takes a call to every worker. So with `if_begun`, it lists nothing unless this worker has
@@ -83,9 +84,9 @@ class Uploads {
   pb::StoredMatrix matrix_to_share(const std::string& owner, const Shape& shape);
   pb::Job admit_part(const std::string& id);
   pb::Job admit_pieces(const UploadKey& upload);
-  void store_matrix_part(const Part& part, const std::string& home_site);
-  void put_part(const Part& part, const std::string& kind, const std::string& home_site,
-                const std::string& home_worker);
+  store::Redundancy store_matrix_part(const Part& part, const std::string& home_site);
+  store::Redundancy put_part(const Part& part, const std::string& kind, const std::string& home_site,
+                             const std::string& home_worker);
   void check_hoard(const pb::Job& job, Bytes part_size);
   void touch_now_and_then(const std::string& id);
   store::Redundancy redundancy_for(const pb::Job& job, const std::string& kind) const;

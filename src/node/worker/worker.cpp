@@ -57,6 +57,8 @@ Worker::Worker(Seams seams, NodeConfig config, Bytes memory, solve::Speed speed)
     if (control::is_paused(news.job())) solver_->release(news.job().id(), news.job().epoch());
     if (dispatcher_) dispatcher_->expect_change();
     if (news.job().has_provisional()) acknowledger_->expect_change();
+    if (control::waits_for_parity(news.job()) && check_shape(shape_of(news.job())))
+      solver_->expect(shape_of(news.job()).matrix_size());
   });
   scope_.spawn([this] { keep_records_while_coordinator(); });
   scope_.spawn([this] { review_pauses_while_coordinator(); });
