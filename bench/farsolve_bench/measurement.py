@@ -9,6 +9,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from farsolve_lab import Cluster, Json, System
+from farsolve_lab.command import Running
 from farsolve_lab.processes import peak_resident_bytes
 
 from .case import JOB, PATIENCE_S, Case
@@ -65,15 +66,18 @@ class Measurement:
                     if at > self.disturbed_at and (job["step"] > old_step or job["state"] in ENDED))
 
 
-def _upload(case: Case, cluster: Cluster, system: System, result: Measurement) -> None:
+def _upload(case: Case, cluster: Cluster, system: System, result: Measurement) -> Running:
+    """Returns the client once the job has been acknowledged or has begun."""
     before = cluster.wan_bytes()
     client = cluster.start("submit", system.a, system.b, id=JOB, method=case.method, precision=case.precision,
                            panel_width=case.panel_width, timeout=PATIENCE_S)
-    while not client.done:
+    while not client.done and not cluster.has_begun(JOB):
         result.client_peak_bytes = max(result.client_peak_bytes, peak_resident_bytes(client.process.pid))
-        time.sleep(0.01)
-    client.wait().checked()
+        time.sleep(0.03)
+    if client.done:
+        client.wait().checked()
     result.upload_link_bytes = cluster.wan_bytes() - before
+    return client
 
 
 def _disk_bytes(cluster: Cluster) -> int:
@@ -100,7 +104,7 @@ def measure(case: Case, system: System, disturbance: Disturbance | None = None,
     with case.cluster(program=program) as cluster, ThreadPoolExecutor() as background:
         if estimate:
             result.estimate = cluster.ask("estimate", case.n, precision=case.precision)
-        _upload(case, cluster, system, result)
+        client = _upload(case, cluster, system, result)
         origin = time.monotonic()  # on an idle cluster a job starts as it is acknowledged
         over = threading.Event()
         playing = background.submit(disturbance.play, cluster, origin, over) if disturbance else None
@@ -114,6 +118,7 @@ def measure(case: Case, system: System, disturbance: Disturbance | None = None,
         result.worker_peak_bytes = [peak_resident_bytes(node.pid) for node in cluster.nodes("worker")]
         result.disk_bytes = _disk_bytes(cluster) // case.workers
         cluster.resume(*cluster.workers())
+        client.wait().checked()
         result.job = cluster.ask("wait", JOB)
         cluster.ask("result", JOB, "-o", system.x)
         if timeline:

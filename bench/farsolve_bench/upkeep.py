@@ -7,7 +7,7 @@ import time
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, replace
 
-from farsolve_lab import Cluster, Json
+from farsolve_lab import Cluster, Json, wait_until
 from farsolve_lab.processes import Usage, connections, process_group, usage
 
 from .case import JOB, PATIENCE_S, Case
@@ -90,9 +90,11 @@ def _visit(case: Case, costs: Table, jobs: Table, window_s: float, rest_s: float
             ready_s = time.monotonic() - began
             time.sleep(rest_s)
             observe("idle", lambda: time.sleep(window_s))
-            cluster.submit(system, id=JOB, method=case.method, precision=case.precision,
-                           panel_width=case.panel_width, timeout=PATIENCE_S)
+            client = cluster.start("submit", system.a, system.b, id=JOB, method=case.method,
+                                   precision=case.precision, panel_width=case.panel_width, timeout=PATIENCE_S)
+            wait_until(lambda: client.done or cluster.has_begun(JOB), "the job", PATIENCE_S)
             observe("in a job", lambda: _finish(cluster, kill))
+            client.wait().checked()
             job = cluster.finish(JOB, system)
             time.sleep(rest_s)
             observe("after it", lambda: time.sleep(window_s))

@@ -121,6 +121,13 @@ class Cluster:
         job: Json = (reply if reply.code == 1 else reply.checked()).json
         return job
 
+    def has_begun(self, job_id: str) -> bool:
+        """Whether it has made an attempt, which a large job may before `submit` returns."""
+        glance = self.request("GET", f"/v1/jobs/{job_id}/acknowledgement")
+        if glance.status != 200 or glance.json["state"] != "running":
+            return False
+        return bool(self.request("GET", f"/v1/jobs/{job_id}").json.get("attempts"))
+
     def watch(self, job_id: str, condition: Callable[[Json], bool], timeout_s: float = 120,
               every_s: float = 0.05) -> Json:
         """Returns the job's first status that meets `condition`, riding out unavailability."""

@@ -26,7 +26,7 @@ PROMISED_FIELDS = [
 KEPT_FIELDS = [
     "id", "n", "state", "reason", "phase", "step", "steps", "checkpoint_step", "epoch", "coordinator",
     "stored_at_sites", "result_sha256", "recoveries", "wan_rounds", "backward_error", "componentwise_error",
-    "forward_error_estimate", "warning"]
+    "forward_error_estimate", "warning", "acknowledged"]
 REQUEST = ["number", "verb", "id", "start", "via", "timeout_s", "final", "recipe", "digest", "matrix_of",
            "options", "account"]
 REPLY = ["number", "end", "thawed", "exit", "job", "listing", "answer", "token_id", "error", "malformed"]

@@ -211,5 +211,43 @@ TEST(Protect, RestoresACacheThatLostItsSparesOrSaysThatItIsGone) {
   });
 }
 
+TEST(Protect, SendsDeferredParityOnceAndInBatchesWhileWorkersPause) {
+  for_seeds_with_upkeep(5, [](Cluster& cluster) {
+    cluster.retention = [](const std::string&) { return Retention::keep_copies; };
+    std::vector<Block> blocks;
+    for (Index i = 0; i < 64; ++i) {
+      const Block& block = blocks.emplace_back(cluster.block("matrix", i));
+      cluster
+          .on(cluster.any(),
+              [&](Store& store) { return store.put(block.id, block.bytes, {}, {}, Redundancy::two_copies); })
+          .value();
+    }
+    const auto pieces = [&] {
+      Index sum = 0;
+      for (const std::string& name : cluster.names()) sum += cluster.store(name)->usage().pieces;
+      return sum;
+    };
+    sleep_for(Seconds(60));
+    ASSERT_EQ(pieces(), 2 * 64) << "repair makes no parity";
+
+    const Probe batches("store.parity_sent_in_batch"), mended("store.block_repaired");
+    const Names three = cluster.some(3);
+    const auto pause_two = [&] {
+      sleep_for(Seconds(0.1));
+      for (const auto& name : {three[1], three[2]}) cluster.world.node(name).pause();
+      sleep_for(Seconds(2));
+      for (const auto& name : {three[1], three[2]}) cluster.world.node(name).resume();
+    };
+    side_by_side(pause_two, [&] {
+      cluster.on(three[0], [&](Store& store) { return store.protect("matrix", digests(blocks)); }).value();
+    });
+    EXPECT_LE(batches.count(), 16);
+    EXPECT_EQ(mended.count(), 0);
+    EXPECT_EQ(pieces(), 16 * 64);
+    cluster.destroy(cluster.some(7));
+    EXPECT_TRUE(cluster.can_read(blocks));
+  });
+}
+
 }  // namespace
 }  // namespace farsolve::store

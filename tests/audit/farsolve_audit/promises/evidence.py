@@ -40,8 +40,11 @@ class Job:
 
     @cached_property
     def acknowledgement(self) -> Call | None:
-        """A status beyond the upload promises as much as the reply to the submission, which may be lost."""
-        seen = [call for call in self.calls if call.state in ("queued", "running", "solved", "failed")]
+        """A status beyond the upload promises as much as the reply to the submission, which may be lost.
+
+        One that says it is not acknowledged promises nothing, unless it shows an outcome."""
+        seen = [call for call in self.calls if call.state in ("solved", "failed")
+                or (call.state in ("queued", "running") and call.job.get("acknowledged", True))]
         return first(self.accepted + seen)
 
     @cached_property
