@@ -1,5 +1,7 @@
 #include "tests/simulation/acknowledgement_auditor.hpp"
 
+#include <ranges>
+
 #include "control/keys.hpp"
 #include "core/parts.hpp"
 #include "farsolve/control.pb.h"
@@ -13,11 +15,30 @@ void AcknowledgementAuditor::on_write(const Address& writer, const control::Entr
   const pb::Job before = std::exchange(jobs_[job.id()], job);
   // A record that comes back after the loss of the voters has its old time.
   const bool is_new = job.timing().acknowledged_at_s() > 0 && before.timing().acknowledged_at_s() == 0;
+  if (control::has_ended(job.state()) && before.has_provisional()) note_copies(job);
   if (is_new && !before.id().empty()) check(job);
   if (!job.has_provisional()) return;
   if (!before.has_provisional()) cluster_.announce({Moment::kind_of(Moment::kBinding), writer, writer});
   if (job.state() == pb::SOLVED && before.state() != pb::SOLVED)
     cluster_.announce({Moment::kind_of(Moment::kEarlyResult), writer, writer});
+}
+
+void AcknowledgementAuditor::watch_copies() {
+  for (;; sleep_for(Seconds(0.02))) {
+    for (const auto& [id, job] : jobs_) {
+      if (control::has_ended(job.state()) && control::awaits_acknowledgement(job)) note_copies(job);
+    }
+  }
+}
+
+void AcknowledgementAuditor::note_copies(const pb::Job& job) {
+  for (Index part = 0; job.n() > 0 && part < MatrixParts{job.n(), job.matrix().dtype()}.count(); ++part) {
+    std::set<std::string>& sites = sites_[job.id()][part];
+    for (const world::Node* machine : cluster_.workers()) {
+      node::Worker* worker = sites.size() < 2 ? cluster_.process(*machine) : nullptr;
+      if (worker && worker->store().has_piece_of(job.matrix().bucket(), part)) sites.insert(machine->site());
+    }
+  }
 }
 
 void AcknowledgementAuditor::check(const pb::Job& job) const {
@@ -31,8 +52,14 @@ void AcknowledgementAuditor::check(const pb::Job& job) const {
   };
   const Index parts = MatrixParts{job.n(), job.matrix().dtype()}.count();
   expect_parity(job.rhs().bucket(), job.rhs().digests_size());
-  probe(control::has_ended(job.state()) ? "audit.acknowledged_outcome" : "audit.acknowledged_input");
-  if (!control::has_ended(job.state())) return expect_parity(job.matrix().bucket(), parts);
+  // A job that has only just ended may be acknowledged for the parity that was found before.
+  const auto has_parity = [&](Index part) {
+    return std::ssize(possible_holders(job.matrix().bucket(), part)) > minority;
+  };
+  const bool by_outcome =
+      control::has_ended(job.state()) && !std::ranges::all_of(std::views::iota(Index(0), parts), has_parity);
+  probe(by_outcome ? "audit.acknowledged_outcome" : "audit.acknowledged_input");
+  if (!by_outcome) return expect_parity(job.matrix().bucket(), parts);
 
   expect_parity(job.result().bucket(), job.result().digests_size());
   std::set<std::string> all_sites;
@@ -40,9 +67,7 @@ void AcknowledgementAuditor::check(const pb::Job& job) const {
     if (!cluster_.drained().contains(worker->name())) all_sites.insert(worker->site());
   }
   for (Index part = 0; part < parts; ++part) {
-    std::set<std::string> sites;
-    for (const world::Node* holder : possible_holders(job.matrix().bucket(), part))
-      sites.insert(holder->site());
+    const std::set<std::string>& sites = sites_.at(job.id()).at(part);
     expect(sites.size() >= std::min<std::size_t>(2, all_sites.size()),
            "{} was acknowledged with part {} at one site or none", job.id(), part);
   }

@@ -104,7 +104,8 @@ std::uint64_t run(const Scenario& scenario, bool with_log) {
     if (scenario.defers_parity) acknowledgements.on_write(writer, entry);
   });
   cluster.world().run([&] {
-    race({[&] { play(cluster, scenario, faults, allowance, auditor); }, [&] { auditor.watch_workers(); }})
+    race({[&] { play(cluster, scenario, faults, allowance, auditor); }, [&] { auditor.watch_workers(); },
+          [&] { acknowledgements.watch_copies(); }})
         .value();
     cluster.world().shut_down();
   });
