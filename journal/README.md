@@ -39,6 +39,14 @@ day, and its figures are of that day too. [The documents](../docs/README.md) des
 - 0142 [A matrix that exhausts the ladder](0142-end-of-the-ladder.md)
 - 0460 [The low-rank LU runs on two rings of twins](0460-a-team-of-twins.md)
 
+## The low-rank method's numerics
+
+- 0470 [The tolerance, the floor and the tile](0470-tolerance-floor-and-tile.md)
+- 0471 [Ordering from the entries alone, and hostile matrices](0471-ordering-and-the-sample.md)
+- 0472 [The tournament on compressed tiles has one round, inside one node](0472-the-tournament-on-compressed-tiles.md)
+- 0473 [Where the CPU time goes, and a shortcut that cost passes](0473-where-the-low-rank-cpu-time-goes.md)
+- 0474 [16 bits against 32, sketches against gathering, and hmat-oss](0474-16-bits-sketches-and-hmat-oss.md)
+
 ## The answer
 
 - 0022 [Refinement, the probe and the verdict](0022-answer.md)
