@@ -26,11 +26,12 @@ std::vector<std::string> Ledger::running_jobs() const {
 }
 
 void Ledger::start_attempt(const pb::Attempt& attempt, Index steps,
-                           const google::protobuf::Message& first_entry) {
+                           const google::protobuf::Message& first_entry, const std::string& activity) {
   *job_.add_attempts() = attempt;
   pb::Progress& progress = *job_.mutable_progress();
   progress.Clear();
   progress.set_phase("loading");
+  progress.set_activity(activity);
   progress.set_steps(steps);
   entries_.clear();
   append(first_entry, 0).value();

@@ -28,7 +28,8 @@ class Ledger {
     return message;
   }
 
-  void start_attempt(const pb::Attempt& attempt, Index steps, const google::protobuf::Message& first_entry);
+  void start_attempt(const pb::Attempt& attempt, Index steps, const google::protobuf::Message& first_entry,
+                     const std::string& activity = {});
   // Saves the record with it. After a failure, the next entry takes its place.
   Status append(const google::protobuf::Message& entry, Index checkpoint_step);
   void save();

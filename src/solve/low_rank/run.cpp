@@ -17,6 +17,7 @@ namespace {
 constexpr double kMostEntries = 0.6;
 // Of the budget for lost work, the most by which the checkpoint may lag.
 constexpr double kMostLag = 0.4;
+constexpr const char* kOrdering = "ordering the unknowns";
 
 void idle() {
   Signal().wait([] { return false; });
@@ -73,7 +74,7 @@ void describe_factors(const std::map<Index, wire::PanelReport>& reports, Index b
 std::unique_ptr<EpochRun> Run::begin(const EpochContext& context, const std::optional<pb::Attempt>& fresh) {
   if (fresh)
     context.ledger.start_attempt(*fresh, ceil_div(context.ledger.job().n(), fresh->panel_width()),
-                                 wire::LowRankEntry());
+                                 wire::LowRankEntry(), kOrdering);
   return std::make_unique<Run>(context);
 }
 
@@ -183,7 +184,7 @@ std::optional<Setback> Run::obtain_analysis() {
   const bool carried =
       carried_.analysis && (origin == 0 ? carried_.analysis_width == width : origin == origin_of(tiling()));
   if (!carried && origin == 0) {
-    begin_activity("ordering the unknowns");
+    begin_activity(kOrdering);
     auto analysis = analyse(matrix_, width);
     if (const auto* setback = std::get_if<Setback>(&analysis)) return *setback;
     carried_.analysis = std::get<Analysis>(std::move(analysis));
