@@ -14,6 +14,10 @@ A stale hint can still show such a job as running, and the dispatcher resumes ru
 **Teams.** Each job's `form_team` chose the same first 64 workers. Asking the workers what they hold fails when two jobs compress at the same time, which is the usual case, so the queue
 books the rings. Our first try booked 40 workers a site, to include the slabs: the third job's ring then overlapped in a site of 64. Now it books 32, and slabs are placed by lot.
 
+**Coordinators.** One worker held the role for every job, and each job's ordering, polls and refinement ran on its one core. A second job now gets a *deputy*. The appointment is a fenced write to the job's record,
+so no lease is needed: a deputy may begin epochs only while the record names it, and the holder ends that by beginning one itself. Passing the mandate in a call instead would have let a
+delayed deputy take the job back. A job that has run before gets no deputy, which keeps the count of coordinators that it has outlived as it was. **The gain is not measured.**
+
 **The model** has ten constants, fitted to these runs of `dam` on 64 one-core machines. It is no test of it that they agree.
 
 | n | survey and neighbours | ordering | gather and compress | factor | refine | solve | factors, MB |

@@ -76,6 +76,33 @@ void take_berth(pb::Job& job, const Berth& berth) {
     job.set_panel_width(berth.panel_width);
 }
 
+// These three edit a draft whose guards are the coordinator's key and the epoch's.
+void check_role(const Draft& draft, const std::string& worker) {
+  if (draft.guards[0].value != worker)
+    throw Failure(error(Code::fenced, "{} is no longer the coordinator.", worker));
+}
+
+void raise_epoch(Draft& draft, const Berth& berth) {
+  pb::Job& job = *draft.job;
+  if ((job.state() != pb::QUEUED && job.state() != pb::RUNNING) || is_paused(job))
+    throw Failure(error(Code::fenced, "Job {} is neither queued nor running.", job.id()));
+  if (waits_for_dense_berth(job) && berth.method != pb::DENSE)
+    throw Failure(error(Code::fenced, "Job {} has gone back into the queue.", job.id()));
+  job.set_epoch(std::max(epoch_in(draft.guards[1]), job.epoch()) + 1);
+  draft.also.puts.push_back({kEpochKey, std::to_string(job.epoch())});
+}
+
+void set_running(KeyValue& etcd, Draft& draft, const std::string& coordinator, const Berth& berth) {
+  pb::Job& job = *draft.job;
+  if (job.state() == pb::QUEUED) {
+    draft.also.puts.push_back({kServed.key(job.user()), ""});
+    draft.also.erasures = outdated(etcd.peek({{kEnded.all()}}).value().reads[0]);
+    take_berth(job, berth);
+  }
+  job.set_state(pb::RUNNING);
+  job.set_coordinator(coordinator);
+}
+
 int finality(pb::JobState state) {
   if (state == pb::DELETED) return 3;
   if (has_ended(state)) return 2;
@@ -170,29 +197,30 @@ Result<pb::Job> JobTable::begin_epoch(const std::string& id, const std::string& 
   incarnation_->set_started_at_s(incarnation_->took_job_at_s() - Seconds(now() - process_start_).count());
   const auto begun = rewrite_job(etcd_, id, {kCoordinatorKey, kEpochKey}, [&](Draft& draft) {
     pb::Job& job = existing(draft, id);
-    if ((job.state() != pb::QUEUED && job.state() != pb::RUNNING) || is_paused(job)) {
-      throw Failure(error(Code::fenced, "Job {} is neither queued nor running.", id));
-    }
-    if (waits_for_dense_berth(job) && berth.method != pb::DENSE)
-      throw Failure(error(Code::fenced, "Job {} has gone back into the queue.", id));
-    if (draft.guards[0].value != coordinator) {
-      throw Failure(error(Code::fenced, "{} is no longer the coordinator.", coordinator));
-    }
-    job.set_epoch(std::max(epoch_in(draft.guards[1]), job.epoch()) + 1);
-    draft.also.puts.push_back({kEpochKey, std::to_string(job.epoch())});
+    const bool is_deputy =
+        job.state() == pb::RUNNING && job.run_by_deputy() && job.coordinator() == coordinator;
+    if (!is_deputy) check_role(draft, coordinator);
+    raise_epoch(draft, berth);
     hand_to(job, *incarnation_);
     if (is_paused(job)) return;
-    if (job.state() == pb::QUEUED) {
-      draft.also.puts.push_back({kServed.key(job.user()), ""});
-      draft.also.erasures = outdated(etcd_.peek({{kEnded.all()}}).value().reads[0]);
-      take_berth(job, berth);
-    }
-    job.set_state(pb::RUNNING);
-    job.set_coordinator(coordinator);
+    set_running(etcd_, draft, coordinator, berth);
+    job.set_run_by_deputy(draft.guards[0].value != coordinator);
   });
   if (!begun || !is_paused(begun.value())) return begun;
   probe("control.job_set_aside");
   return Error{Code::fenced, begun->reason()};
+}
+
+Result<pb::Job> JobTable::appoint(const std::string& id, const std::string& role_holder,
+                                  const std::string& deputy, const Berth& berth) {
+  return rewrite_job(etcd_, id, {kCoordinatorKey, kEpochKey}, [&](Draft& draft) {
+    if (existing(draft, id).state() != pb::QUEUED)
+      throw Failure(error(Code::fenced, "Job {} is not queued.", id));
+    check_role(draft, role_holder);
+    raise_epoch(draft, berth);
+    set_running(etcd_, draft, deputy, berth);
+    draft.job->set_run_by_deputy(true);
+  });
 }
 
 Status JobTable::report_survival(const std::string& id) {

@@ -119,6 +119,10 @@ class JobTable {
   // role. Only a queued job takes on `berth`, and one that waits for a dense berth takes no other. A job
   // that has outlived too many coordinators is paused instead.
   Result<pb::Job> begin_epoch(const std::string& id, const std::string& coordinator, const Berth& berth = {});
+  // Starts a queued job likewise, but under `deputy`, who may then begin its epochs until a holder of the
+  // role does. Fails with fenced if the job is not queued.
+  Result<pb::Job> appoint(const std::string& id, const std::string& role_holder, const std::string& deputy,
+                          const Berth& berth);
   // This process no longer coordinates the job, and is not among those that it has outlived.
   Status report_survival(const std::string& id);
 

@@ -89,6 +89,8 @@ constexpr const char* kLowRankPaths[] = {"audit.complex_panel",
                                          "low_rank.twins_disagreed",
                                          "solve.asked_other_copy_of_late_part",
                                          "solve.passed_by_a_late_parent",
+                                         "node.deputy_failed",
+                                         "solve.queued_again_for_dense",
                                          "solve.reused_factors"};
 
 // FARSOLVE_SEEDS is FIRST-LAST, or one seed, whose log is then shown.

@@ -51,7 +51,11 @@ void Overview::freshen(std::initializer_list<Source*> sources) {
 
 void Overview::read_efforts() {
   const std::vector<Member> workers = members_.workers();
-  const auto coordinator = std::ranges::find(workers, members_.quorum().coordinator, &Member::name);
+  // Running jobs come first, and the oldest may be a deputy's.
+  const bool one_runs = jobs_ && !jobs_->jobs.empty() && jobs_->jobs.front()->job.state() == pb::RUNNING &&
+                        now() - jobs_->read_at < kRecent;
+  const std::string name = one_runs ? jobs_->jobs.front()->job.coordinator() : members_.quorum().coordinator;
+  const auto coordinator = std::ranges::find(workers, name, &Member::name);
   if (coordinator == workers.end()) return efforts_.reset();
   auto efforts = solve::EffortMeter::ask(rpc_, coordinator->address);
   if (!efforts) return efforts_.reset();

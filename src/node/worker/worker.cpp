@@ -46,6 +46,7 @@ Worker::Worker(Seams seams, NodeConfig config, Bytes memory, solve::Speed speed)
     return control::retention_of(bucket, seams_.etcd, members_.lineage(), config_.settings);
   });
   solver_.emplace(services());
+  deputies_.emplace(services(), members_);
   dispatcher_.emplace(
       seams.runtime, table_, members_, config_.settings,
       [this](const auto& queue) {
@@ -67,6 +68,7 @@ Worker::Worker(Seams seams, NodeConfig config, Bytes memory, solve::Speed speed)
 void Worker::leave() {
   dispatcher_->stop();
   dispatcher_.reset();
+  deputies_->resign();
   members_.leave();
 }
 
@@ -77,12 +79,10 @@ solve::Services Worker::services() {
 
 Status Worker::run_job(const control::Admission& admission) {
   const std::string& id = admission.job_id;
-  JobLog{id}.info("Coordinating it");
   const bool began_alone = jobs_begun_ == jobs_ended_;
   const Index number = ++jobs_begun_;
   const std::shared_ptr<void> count_ending(nullptr, [this](void*) { ++jobs_ended_; });
-  const Status outcome =
-      solve::coordinate(services(), id, admission.berth, [this] { members_.stand_aside(); });
+  const Status outcome = deputies_->coordinate(admission);
   scope_.spawn([this, id, alone = began_alone && number == jobs_begun_] {
     const pb::Job job = table_.get(id).value();
     if (control::is_paused(job)) return unfinished_.announce(job);

@@ -14,6 +14,7 @@
 #include "node/jobs/required_data.hpp"
 #include "node/jobs/uploads.hpp"
 #include "node/worker/coordinator_watch.hpp"
+#include "node/worker/deputies.hpp"
 #include "node/worker/overview.hpp"
 #include "solve/effort_meter.hpp"
 #include "solve/refinement_memory.hpp"
@@ -79,6 +80,7 @@ class Worker {
                      required_data_, unfinished_, JobBoard(table_, members_, gauge_, config_.settings)};
   Index jobs_begun_ = 0, jobs_ended_ = 0;  // as their coordinator
   std::optional<solve::Worker> solver_;
+  std::optional<Deputies> deputies_;
   std::optional<control::Dispatcher> dispatcher_;
   std::optional<Acknowledger> acknowledger_;
   Rpc::Registration news_;

@@ -163,6 +163,20 @@ TEST(JobTable, ALoadCaseGoesFirstOnceItsMatrixIsSolved) {
   });
 }
 
+TEST(JobTable, ADeputyBeginsEpochsOnlyUntilTheHolderOfTheRoleDoes) {
+  with_table([](JobTable& jobs, KeyValue&) {
+    jobs.create(job_named("job", pb::QUEUED)).value();
+    EXPECT_EQ(jobs.begin_epoch("job", "deputy").error().code, Code::fenced);
+    EXPECT_EQ(jobs.appoint("job", "usurper", "deputy", {}).error().code, Code::fenced);
+    jobs.appoint("job", "me", "deputy", {}).value();
+    EXPECT_EQ(jobs.appoint("job", "me", "other", {}).error().code, Code::fenced);
+    EXPECT_EQ(jobs.begin_epoch("job", "other").error().code, Code::fenced);
+    for (int i = 0; i < 2; ++i) EXPECT_TRUE(jobs.begin_epoch("job", "deputy"));
+    jobs.begin_epoch("job", "me").value();
+    EXPECT_EQ(jobs.begin_epoch("job", "deputy").error().code, Code::fenced);
+  });
+}
+
 TEST(JobTable, OnlyAUsersLatestRunsAreRemembered) {
   with_table([](JobTable& jobs, KeyValue& etcd) {
     for (const char* id : {"1", "2", "3", "4", "5", "6", "7", "8"})

@@ -76,6 +76,25 @@ TEST_P(Burst, JobsThatLeaveLowRankTogetherAreAllBookedAgainAndCountNoRecovery) {
   EXPECT_GE(probe_counts()["solve.queued_again_for_dense"], before + 2);
 }
 
+TEST_P(Burst, JobsSideBySideHaveDifferentCoordinatorsAndOutliveADeputyThatGoesAway) {
+  const std::vector<System> systems{{"one", 800, 1, "dam"}, {"two", 800, 2, "dam"}};
+  cluster.run([&] {
+    for (const System& system : systems) cluster.upload("a1", system).value();
+    cluster.world.conditions().work_time = Seconds(0.1);
+    for (const System& system : systems) cluster.commit("a1", system).value();
+    ASSERT_TRUE(world::eventually([&] { return !job_of(cluster, "two").attempts().empty(); }));
+    const std::string holder = job_of(cluster, "one").coordinator(),
+                      deputy = job_of(cluster, "two").coordinator();
+    ASSERT_NE(deputy, holder);
+    cluster.world.conditions().work_time = Seconds(0.001);
+    world::Node& node = cluster.world.node(deputy);
+    GetParam() == 1 ? node.crash() : node.lose_power();
+    for (const char* id : {"one", "two"}) EXPECT_TRUE(cluster.result(holder, id));
+    const auto status = [](Worker& worker) { return worker.jobs().status("two", Seconds(0)); };
+    EXPECT_EQ(cluster.at(holder, status)->job.coordinator(), holder);
+  });
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, Burst, testing::Range(1, 3));
 
 TEST(ManySenders, OfAnUploadThatWaitsForRoomDoNotEachAskEveryWorker) {
