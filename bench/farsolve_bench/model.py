@@ -31,9 +31,9 @@ FAULTS = ("paused", "crash", "kill", "cut")
 QUICKER = "quicker"  # machines: plotted, and left out of the fit and the predictions
 SHARED = "shared_cores"  # by 1,000 workers
 PLAYERS = 5
-# Of a matrix, for each machine with its core to itself, and the senders' part of that.
-# docs/predictions.md has the runs that they come from.
-UPLOADS = {"uploaded_bytes_per_s": 20e6, "protected_bytes_per_s": 14e6, "senders_share": 0.4}
+# Of a matrix, for each machine with its core to itself; and the senders' part of an upload's processor time.
+# docs/predictions.md says where they come from.
+UPLOADS = {"protected_bytes_per_s": 14e6, "senders_share": 0.4}
 
 Row = dict[str, Any]
 
@@ -122,13 +122,13 @@ def _plot(runs: list[Row], file: Path) -> None:
     figure.savefig(file, dpi=80)
 
 
-def benchmark(file: Path, commits: Sequence[str], slowdowns: Sequence[float],
+def benchmark(file: Path, commits: Sequence[str], slowdowns: Sequence[float], upload_mb_s: float,
               plot: Path | None) -> list[Table]:
     runs = _read(file, commits)
     if plot:
         _plot(runs, plot)
     play = functools.partial(_play, runs)
-    conditions = UPLOADS | {"slowdown": slowdowns[0]}
+    conditions = UPLOADS | {"uploaded_bytes_per_s": upload_mb_s * 1e6, "slowdown": slowdowns[0]}
     with file.with_name("bursts.csv").open(newline="") as lines:
         bursts = played_days.bursts(play, conditions, list(csv.DictReader(lines)))
     return [_fit(runs), bursts, played_days.compressed(play, conditions),

@@ -238,7 +238,7 @@ class Play {
     for (Activity* activity : all) activity->done += activity->pace * day_.tick / activity->length;
     for (Job& job : jobs_) {
       if (job.stage == Stage::unprotected && job.parity.done >= 1)
-        job.stage = Stage::queued, next_look_ = clock_;
+        job.stage = Stage::queued, job.fate.uploaded = next_look_ = clock_;
       if ((job.stage == Stage::uploading || job.stage == Stage::running) && job.work.done >= 1)
         finish_stage(job);
     }
