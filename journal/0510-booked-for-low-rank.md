@@ -18,11 +18,13 @@ books the rings. Our first try booked 40 workers a site, to include the slabs: t
 so no lease is needed: a deputy may begin epochs only while the record names it, and the holder ends that by beginning one itself. Passing the mandate in a call instead would have let a
 delayed deputy take the job back. A job that has run before gets no deputy, which keeps the count of coordinators that it has outlived as it was. **The gain is not measured.**
 
-**The model** has ten constants, fitted to these runs of `dam` on 64 one-core machines. It is no test of it that they agree.
+**The model** has ten constants, fitted to the first two of these runs of `dam` on 64 one-core machines, and then to the others. It is no test of it that they agree.
 
 | n | survey and neighbours | ordering | gather and compress | factor | refine | solve | factors, MB |
 |---|---|---|---|---|---|---|---|
 | 64,000 | 1.2 | 1.0 | 4.3 | 7.7, 8.3 | 7.0, 7.6 | 21.7, 23.5 | 317 |
 | 125,000 | 8.7 | 1.9 | 17 | 19.1 | 38.1 | 86.5 | 671 |
+| 64,000, at a tolerance of 3e-4 | | | | 10.8 | 4.5 | 21.7 | 420 |
+| 125,000, likewise | 6.2 | 1.6 | 14 | 27.6 | 16.7 | 67.3 | 980 |
 
-We had guessed that the factors grow as n^1.4, and it is n^1.12. A pass takes five times as long at the larger size, not four: 2 GB a worker no longer stay in the page cache.
+We had guessed that the factors grow as n^1.4, and it is n^1.12 to n^1.27. A pass takes five times as long at the larger size, not four: 2 GB a worker no longer stay in the page cache.

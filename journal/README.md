@@ -148,6 +148,7 @@ day, and its figures are of that day too. [The documents](../docs/README.md) des
 - 0270 [An estimate from a rehearsal](0270-estimates.md)
 - 0510 [Booked for low rank, and again if it goes dense](0510-booked-for-low-rank.md)
 - 0511 [Uploads one after another](0511-uploads-one-after-another.md)
+- 0512 [The day, refitted](0512-the-day-refitted.md)
 
 ## Large clusters
 
