@@ -100,6 +100,7 @@ day, and its figures are of that day too. [The documents](../docs/README.md) des
 - 0042 [An inventory without every fragment's digest](0042-store-inventory.md)
 - 0400 [Parity is sized for all the workers](0400-parity-for-all-workers.md)
 - 0500 [Solving before the acknowledgement](0500-solving-before-the-acknowledgement.md)
+- 0501 [Three orders of an upload, and what the simulation found](0501-three-orders-of-an-upload.md)
 - 0402 [Protection is derived from the job table](0402-protection-from-the-job-table.md)
 - 0328 [A false all-clear from the wardens](0328-a-false-all-clear.md)
 - 0342 [Who repairs, who collects, and the wardens' connections](0342-wardens-and-collectors.md)
