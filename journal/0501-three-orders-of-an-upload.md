@@ -9,19 +9,20 @@ One run a row, on the same machines, every answer checked independently. Seconds
 | copies, then parity in batches, then the solve | `defer_parity_s = 0` | 20.8 | 62.1 | 62.6 | 113.9 | 2.54 |
 | **copies, then the solve** | | 23.7 | 32.5 | 86.6 | **83.8** | 1.01 |
 
-**Wrong guess: batches would make the plain order faster.** They cost about as much processor time as before (34 s a machine in both orders, with what the host stole), and
+**Wrong guess: batches would make the plain order faster.** They cost about as much processor time as before (33 s a machine against 34, with what the host stole), and
 two phases each wait for the slowest machine, where a put could outvote it. So a job that is known to be dense keeps the old order, and so does a sender that cannot stay.
 At 256 workers a fragment has 138 KB and a batch four of them, so batches should do better there. That is not measured.
 
 **The commit took 8.8 s, not 1.** Some of 64 workers is always pausing. Parity can make up for its silence and a second copy cannot, so every question to all workers took 2 s,
-and a commit asked four in a row. It no longer asks whether a small b is stored, and sends b while the matrix is looked at.
+and a commit asked four in a row. It no longer asks whether a small b is stored, and sends b while the matrix is looked at. The table is from before that, and from before the next change.
+The orders have not been compared on bursts.
 
 **The first phase is bound by the processor,** 15 s a machine on average and 12 to 21 in all. From `perf` on one machine:
 
 | share | |
 |---|---|
 | 31% | the kernel providing fresh pages, which is dear in a virtual machine: 10 for the page cache, 7 for tiles that a dense job would need, most of the rest for the client's and the worker's buffers |
-| 25% | the machines' network tunnel |
+| 23% | the machines' network tunnel |
 | 16% | idle, mostly in its own pause and after its last part |
 | under 2% each | CRC-64, AES-GCM, the check for NaN |
 

@@ -20,7 +20,7 @@ constexpr int kMaxRounds = 6;
 constexpr Index kMostSharesThatAsk = 32;
 
 constexpr Index kSmallRhs = 1 << 20;  // entries
-constexpr Seconds kShortestPause{0.03}, kSendersPoll{2};
+constexpr Seconds kShortestPause{0.03}, kSendersPoll{2}, kLongestRest{20};
 
 // A matrix that is shared is taken to be real and to fit b. The service knows better.
 MatrixParts describe_matrix(Failover& cluster, const Submission& submission) {
@@ -131,7 +131,11 @@ void stay(Failover& cluster, const std::string& id, const std::function<void()>&
     if (job->at("state") == "cancelled") throw Failure(cancelled_early(id));
     if (job->at("parts_requested_at_s") == requested_at_s) continue;
     probe("client.sent_parts_again");
+    const Instant began = std::chrono::steady_clock::now();
     const Status sent = capture(send_again);
+    // Each round asks every worker, and a commit that waits for slower senders keeps calling for more.
+    std::this_thread::sleep_for(
+        std::min<Seconds>(3 * (std::chrono::steady_clock::now() - began), kLongestRest));
     if (sent) requested_at_s = job->at("parts_requested_at_s");
     if (!sent && sent.error().code != Code::unavailable) sent.value();
   }

@@ -398,8 +398,9 @@ Result<pb::Job> Uploads::commit(const Submission& submission) {
 // Whatever a job that has this very input still needs of it.
 pb::Job Uploads::commit_again(pb::Job job, const Submission& submission) {
   const Digest input = job.input_digest();
-  if (takes_parts(job)) job = rescue(table_, store_, members_, job, submission);
   const bool is_due = !submission.rereadable || control::has_ended(job.state());
+  if (!takes_parts(job) && !(is_due && job.has_provisional())) return job;
+  if (takes_parts(job)) job = rescue(table_, store_, members_, job, submission);
   if (Bytes sent = 0; is_due && control::awaits_acknowledgement(job)) {
     const auto secured =
         capture([&] { return secure_and_acknowledge(table_, store_, members_, records_, job, sent); });
