@@ -36,9 +36,15 @@ The seeds' numbers are those of the time.
 right, since panels can be recomputed; the check now excuses it only if a majority was away. A zero right-hand side needs no product. And
 `unsupported-balanced` was meant to test the probe, but at these sizes it does not converge even without one; `singular-consistent` does.
 
+**More seeds.** Of seeds 241 to 3,000 at 618b637, where a crash no longer ends the epoch, one failed. In 1042, two jobs on a Hilbert matrix each
+end their ladder with tiles of width 1, which takes 400 virtual seconds at 20 ms a task, and the others' 600 s run out. It is left as it is.
+
+**Fuzzing.** 150,000 forged panels, tiles and analyses broke nothing. In the messages of a job that resumes from its saved panels, a sweep
+without right-hand sides added an offset to a null pointer. It is now refused.
+
 ## Planted bugs
 
-Each was run through the 240 seeds of `scripts/test`.
+Each was run through the 240 seeds of `scripts/test`, before late parts were asked of their other copy.
 
 | bug | seeds that fail | by what |
 |---|---|---|

@@ -214,6 +214,7 @@ With<wire::PanelSize> TeamMember::serve(const wire::GetPanel& request) {
 Buffer TeamMember::sweep(const wire::SweepSlab& request, const Buffer& payload) {
   demand(is_below(request.slab(), std::ssize(team_.slabs)) && holds(team_.slabs[request.slab()]),
          "a sweep goes to the slab's holder");
+  demand(request.rhs_count() > 0, "a sweep has right-hand sides");
   const Slab& slab = team_.slabs[request.slab()];
   // Each digest covers the one before it, so the last vouches for the whole slab.
   PanelDigest expected = request.digest();
