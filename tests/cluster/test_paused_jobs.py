@@ -1,6 +1,7 @@
 """Jobs that cannot go on, through the real clients; and the watchdog. tests/unit/node has the other cases."""
 
 import socket
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
@@ -59,8 +60,11 @@ def test_nodes_feed_the_watchdog_until_their_loop_stands_still(
         wait_until_it_serves(cluster, "worker1")
         assert all(is_fed(30) for _ in range(5))
         switch.touch()
-        cluster.solve(example("random", 300))
-        wait_until(lambda: not is_fed(2), "the worker to fall silent", every_s=0)
+        # Like systemd, we keep reading: a full socket would stop the worker before it touches its disk.
+        with ThreadPoolExecutor(1) as pool:
+            solving = pool.submit(lambda: cluster.solve(example("random", 300)))
+            wait_until(lambda: not is_fed(2), "the worker to fall silent", every_s=0)
+            solving.result()
 
         cluster.restart(cluster.voters()[0], environment=watchdog)
         wait_until(lambda: is_fed(1), "a voter to feed it too")
