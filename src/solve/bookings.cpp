@@ -149,9 +149,8 @@ Booking Bookings::book_running(const QueuePlace& place) const {
   const pb::Progress& progress = place.outline.progress();
   if (booking.method == pb::LOW_RANK) {
     booking.ring_holders = numbers_of(place.outline.low_rank_berth().team());
-    const double busy_share = booking.busy / booking.ends;
     if (progress.estimated_remaining_s() > 0) booking.ends = Seconds(progress.estimated_remaining_s());
-    booking.busy = busy_share * booking.ends;
+    booking.busy = std::clamp(booking.busy * (1 - progress.fraction()), Seconds(0), booking.ends);
     booking.idle = booking.ends - booking.busy;
     return booking;
   }

@@ -12,16 +12,16 @@ namespace {
 // Fitted in journal/0510. Flops are those of the FP32 kernel that would take as long.
 constexpr double kFittedOrder = 64'000, kFittedTile = 512;
 constexpr double kFactorBytes = 420e6, kFactorGrowth = 1.27;  // at that order, and as a power of it
-constexpr double kUpdateFlops = 20e12, kUpdateGrowth = 1.6;
+constexpr double kUpdateFlops = 10e12, kUpdateGrowth = 1.9;
 constexpr double kChainFlops = 2e9;  // of a step
-constexpr double kOrderingFlopsPerRow = 2.2e6, kCompressingFlopsPerEntry = 4000;
-constexpr double kScannedBytesPerS = 1.1e9, kDiskBytesPerS = 780e6, kSweptBytesPerS = 2e9;
+constexpr double kOrderingFlopsPerRow = 2.2e6, kCompressingFlopsPerEntry = 3000;
+constexpr double kScannedBytesPerS = 1.6e9, kDiskBytesPerS = 780e6, kSweptBytesPerS = 2e9;
 constexpr double kSurveys = 2, kPackedNumberBytes = 2;
 // A worker sends as much as it receives, on the same core.
 constexpr double kWays = 2;
 // Rows are read from the page cache while they take less than this part of a worker's memory.
 constexpr double kCachedShare = 0.5;
-constexpr double kRoundTripsToStart = 20, kRoundTripsPerPass = 4, kRoundTripsToPublish = 10;
+constexpr double kRoundTripsToStart = 12, kRoundTripsPerPass = 3, kRoundTripsToPublish = 6;
 constexpr Seconds kHandoff{0.003};
 // Of the usual size of the factors, what a team has room for: its columns, and then the slabs.
 constexpr double kRoomForFactors = 5;

@@ -6,7 +6,7 @@
 // equations.
 namespace farsolve::solve::low_rank {
 
-inline constexpr Index kUsualPasses = 7;
+inline constexpr Index kUsualPasses = 6;
 
 Cost cost_of(const Problem& problem, const Team& team, const Hardware& hardware);
 Bytes memory_of(const Problem& problem, Index workers);
