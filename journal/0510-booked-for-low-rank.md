@@ -28,3 +28,16 @@ delayed deputy take the job back. A job that has run before gets no deputy, whic
 | 125,000, likewise | 6.2 | 1.6 | 14 | 27.6 | 16.7 | 67.3 | 980 |
 
 We had guessed that the factors grow as n^1.4, and it is n^1.12 to n^1.27. A pass takes five times as long at the larger size, not four: 2 GB a worker no longer stay in the page cache.
+
+**A second mistake.** With 32 workers in a ring, those runs said little of a holder's arithmetic, and the model was 1.5 to 2.4 times too high on 4 and 16 local workers. We fitted it to these too.
+Runs after that, on a machine busy with other work, one each:
+
+| workers | n | solve, s | `estimate` | the job's first promise |
+|---|---|---|---|---|
+| 8 | 10,000 | 3.1 | +13% | 0% |
+| 8 | 16,000 | 4.5 | **+33%** | +17% |
+| 16 | 20,000 | 5.8 | +26% | −10% |
+| 4 | three of 12,000 at once | 12 to 15 | | **−65%**, −30%, +4% |
+| 8 | 12,000, 13,000 and 14,000 at once | 7 to 9 | | +16%, −16%, **−44%** |
+
+The worst is each time the job that started first. It is promised the time of a job alone, since the model does not know of the uploads behind it.

@@ -12,3 +12,5 @@
 An upload that sends a worker five times its share loses its place, so that sending parts again and again starves nobody.
 
 **Limit.** Uploads from one site over a slow link still share it, if their parts go to workers at other sites: each worker then sees only slow clients.
+
+**Measured** only on four local workers: three uploads of 1.15 GB that began together ended after 4, 6 and 7 s, then 4, 5 and 6, then 7, 9 and 12. We did not time them without the line.

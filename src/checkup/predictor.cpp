@@ -17,6 +17,8 @@ namespace {
 constexpr double kOneWayBandwidth = 1.5, kUsableBandwidth = 0.55;
 // The cost model takes a kernel's peak, and a rehearsal times it on real tiles.
 constexpr double kPeakOverRehearsed = 1.1;
+// Of an upload's time with its parity, what its two copies take.
+constexpr double kCopiesShare = 0.42;
 constexpr double kRoundTripsToUpload = 20, kRoundTripsToStart = 12;
 // Of A, in each pass, for each right-hand side: the residual, its bound and the triangular solves.
 constexpr double kFlopsPerEntry = 6;
@@ -140,8 +142,8 @@ double Predictor::correction(const pb::Job& job, const pb::Attempt& attempt) con
   return std::exp(sum / weights);
 }
 
-Seconds Predictor::modelled_upload(const pb::Job& job) const {
-  const double bytes = double(matrix_bytes(job) + rhs_bytes(job));
+Seconds Predictor::modelled_upload(const pb::Job& job, bool defers_parity) const {
+  const double bytes = double(matrix_bytes(job) + rhs_bytes(job)) * (defers_parity ? kCopiesShare : 1);
   return kRoundTripsToUpload * hardware_.round_trip +
          Seconds(bytes / stored_bytes_per_s_ / double(hardware_.workers));
 }
@@ -150,12 +152,15 @@ Seconds Predictor::modelled_upload(const pb::Job& job) const {
 Seconds Predictor::upload(const pb::Job& job) const {
   std::vector<double> ratios;
   for (const pb::Job& past : precedents_) {
-    const Seconds took(control::upload_ended_at_s(past.timing()) - past.timing().created_at_s());
+    const double ended_at_s = control::upload_ended_at_s(past.timing());
+    const Seconds took(ended_at_s - past.timing().created_at_s());
     if (past.matrix_of().empty() && similarity(job, past) > 0.1)
-      ratios.push_back(took / modelled_upload(past));
+      ratios.push_back(took / modelled_upload(past, ended_at_s != past.timing().acknowledged_at_s()));
   }
   const double ratio = ratios.empty() ? 1 : std::ranges::min(ratios);
-  return modelled_upload(job) * std::clamp(ratio, 1 / kMostCorrection, kMostCorrection);
+  const bool defers_parity = solve::first_method(job, settings_) == pb::LOW_RANK &&
+                             job.n() >= settings_.defer_parity_from_n && settings_.defer_parity_s > 0;
+  return modelled_upload(job, defers_parity) * std::clamp(ratio, 1 / kMostCorrection, kMostCorrection);
 }
 
 // Fitted to measured peaks (journal/0270).

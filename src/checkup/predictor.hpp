@@ -26,7 +26,7 @@ class Predictor {
 
   // Of `job`, these need only the shape and the options. If it may be compressed, it is taken to compress.
   Run run(const pb::Job& job) const;
-  // If clients send as fast as the cluster stores.
+  // Until it can start, if clients send as fast as the cluster stores, and stay to the end.
   Seconds upload(const pb::Job& job) const;
 
   const solve::Hardware& hardware() const { return hardware_; }
@@ -34,7 +34,7 @@ class Predictor {
 
  private:
   Run modelled(const pb::Job& job, const pb::Attempt& attempt, const solve::Team& team) const;
-  Seconds modelled_upload(const pb::Job& job) const;
+  Seconds modelled_upload(const pb::Job& job, bool defers_parity) const;
   double correction(const pb::Job& job, const pb::Attempt& attempt) const;
 
   const std::vector<Member> workers_;

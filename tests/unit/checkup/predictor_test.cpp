@@ -88,12 +88,14 @@ TEST_F(PredictorTest, RecordedLowRankRunsAreWithinAFifth) {
   rehearsal_.mutable_kernels()->set_fp32(140e9);
   rehearsal_.set_worker_bytes_per_s(86e6);
   rehearsal_.set_link_bytes_per_s(450e6);
+  rehearsal_.set_stored_bytes_per_s(10.8e6);
   hire(64);
   for (Member& worker : workers_) worker.memory = 4 * kGiB * 5 / 6;
-  for (const auto& [n, measured_s] : {std::pair(64'000, 21.7), {125'000, 67.3}}) {
+  for (const auto& [n, upload_s, measured_s] : {std::tuple(64'000, 20.8, 21.7), {125'000, 65.5, 67.3}}) {
     pb::Job job = job_of(n);
     job.clear_options();
     EXPECT_EQ(predictor().run(job).method, pb::LOW_RANK);
+    EXPECT_NEAR(predictor().upload(job).count() / upload_s, 1, 0.2) << n;
     EXPECT_NEAR(solve_s(job) / measured_s, 1, 0.2) << n;
   }
 }
