@@ -32,12 +32,13 @@ inverse is large it is up to 100 times lower still, which the resonant `antennas
 | `dam` | 64,000 | 512 | 5.1 | 401 | 6 | |
 | `dam` | 128,000 | 512 | 3.7 | 1,065 | 6 | |
 | `dam` | 128,000 | 1,024 | 3.3 | 1,178 | 7 | |
+| `dam` | 250,000 | 1,024 | 2.0 | 2,558 | 6 | 6,100, 7 |
 | `bridge` | 16,000 | 512 | 19.0 | 102 | 6 | 200, 5 |
 | `bridge` | 32,000 | 512 | 11.5 | 232 | 6 | 483, 6 |
 | `bridge` | 64,000 | 512 | 7.3 | 555 | 7 | |
 
-The prototype keeps FP32, and stops at a componentwise error of 1e-13 where we go on to 7e-16. At 250,000 with tiles of 1,024, a run of the reference
-was cut short after two passes, with errors of 6e-3 and 1.6e-5: the same gain of 400, which makes 7 passes.
+The prototype keeps FP32, and stops at a componentwise error of 1e-13 where we go on to 7e-16. Its figures at 250,000 are of another dam. We did not take `bridge` beyond 64,000,
+or finish a run at 250,000 with tiles of 512.
 
 **The tile.** The updates cost blocks³, and the chain of panels grows with the tile. At 30,000, tiles of 1,024 had 10.6% of the entries against 8.9% for 512,
 and a critical path of 3.6 s against 2.2. At 128,000 they halve the updates (85 CPU-seconds against 167), and the panels' part of the chain is
