@@ -30,7 +30,7 @@ delayed deputy take the job back. A job that has run before gets no deputy, whic
 We had guessed that the factors grow as n^1.4, and it is n^1.12 to n^1.27. A pass takes five times as long at the larger size, not four: 2 GB a worker no longer stay in the page cache.
 
 **A second mistake.** With 32 workers in a ring, those runs said little of a holder's arithmetic, and the model was 1.5 to 2.4 times too high on 4 and 16 local workers. We fitted it to these too.
-Runs after that, on a machine busy with other work, one each:
+Runs after that, one each, and all but the last on a machine busy with other work:
 
 | workers | n | solve, s | `estimate` | the job's first promise |
 |---|---|---|---|---|
@@ -39,5 +39,6 @@ Runs after that, on a machine busy with other work, one each:
 | 16 | 20,000 | 5.8 | +26% | −10% |
 | 4 | three of 12,000 at once | 12 to 15 | | **−65%**, −30%, +4% |
 | 8 | 12,000, 13,000 and 14,000 at once | 7 to 9 | | +16%, −16%, **−44%** |
+| 64 machines, all pausing, three crashes | 64,000, 85,000 and 75,000 at once | 70 to 98 | | **−70%**, **−48%**, −29% |
 
-The worst is each time the job that started first. It is promised the time of a job alone, since the model does not know of the uploads behind it.
+The worst is each time the job that started first. It is promised the time of a job alone, since the model does not know of the uploads behind it, nor of pauses.
