@@ -13,6 +13,8 @@ None of the Python failures was a test of the dense method that `auto` had sent 
 
 An hour later, at 1b13e33, the watchdog's test failed. It did not read the watchdog's socket during its solve, so after ten signs the worker stood still in
 `sd_notify`, and a slow upload let that come before the disk call that was meant to hang. It now keeps reading, as systemd does.
+And a download from the dashboard never arrived. The likely cause, which the failure did not record, is that Chromium drops its requests when another
+cluster's network devices come or go. The page now repeats a download that is dropped.
 
 **Time.** The tests took 4,400 s between them, on a machine that others kept busy. A quarter is `test_faults.py`. The longest are the storm (105 s), the rolling restart (76),
 flipped messages (65), the two restorations from a snapshot (63 each) and the three faults under a mixed queue (54 each). They wait for timeouts and round trips, which

@@ -1,6 +1,6 @@
 // The token, and the requests that carry it. There is no cookie, so no other site can act for the user.
 
-const PATIENCE_MS = 5000;
+const PATIENCE_MS = 5000, RETRY_MS = 1000;
 export const PATIENCE_WITH_ALL_WORKERS_MS = 30000;
 
 export class Refusal extends Error {
@@ -36,6 +36,15 @@ export async function request(path, method = "GET", patienceMs = PATIENCE_MS) {
   return (await send(path, {method, signal: AbortSignal.timeout(patienceMs)})).json();
 }
 
-export const requestBytes = async (path) => (await send(path, {})).arrayBuffer();
+// Browsers drop their requests whenever a network comes or goes, and nothing else would repeat this one.
+export async function requestBytes(path, tries = 4) {
+  try {
+    return await (await send(path, {})).arrayBuffer();
+  } catch (problem) {
+    if (problem instanceof Refusal || tries === 1) throw problem;
+    await new Promise((resolve) => setTimeout(resolve, RETRY_MS));
+    return requestBytes(path, tries - 1);
+  }
+}
 
 export const jobPath = (id) => `/v1/jobs/${encodeURIComponent(id)}`;

@@ -131,6 +131,8 @@ def test_a_solved_job_has_its_label_story_and_timeline_and_x_can_be_downloaded(
                        ".some((path) => path.getBBox().height > 0)")
     trace = browser.download("[data-action=download-trace]", scratch / "job-trace.json")
     assert json.loads(trace.read_text())["traceEvents"]
+    browser.run("const real = fetch; let dropped = 0; window.fetch = (path, options) => "
+                "path.endsWith('/result') && !dropped++ ? Promise.reject(TypeError()) : real(path, options)")
     x = browser.download("[data-action=download-x]", scratch / "job-x.npy")
     np.testing.assert_array_equal(np.load(x), np.load(system.x), strict=True)
 

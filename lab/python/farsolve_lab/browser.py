@@ -82,7 +82,11 @@ class Browser:
         self.driver.execute_cdp_cmd("Browser.setDownloadBehavior",
                                     {"behavior": "allow", "downloadPath": str(file.parent)})
         self.click(selector)
-        wait_until(lambda: file.exists() and file.stat().st_size > 0, f"the download of {file.name}")
+        try:
+            wait_until(lambda: file.exists() and file.stat().st_size > 0, f"the download of {file.name}")
+        except TimeoutError as problem:
+            problem.add_note(f"The page says: {self.texts('.note')}")
+            raise
         return file
 
     def errors(self) -> list[str]:
