@@ -307,6 +307,7 @@ paths:
                 properties:
                   state: {type: string}
                   acknowledged: {type: boolean}
+                  created_at_s: {type: number, description: "If it is not that of the plan's job, the id has come free since, and your rows must be sent again."}
                   parts_requested_at_s: {type: number, description: "When it changes, send what the list of parts lacks."}
         default: {$ref: "#/components/responses/Error"}
   /v1/jobs/{id}/cancel:
@@ -730,7 +731,7 @@ components:
           description: Without it or matrix_of, every part must have been stored with exactly one digest.
           items: {$ref: "#/components/schemas/Digest"}
         matrix_of: {type: string}
-        rereadable: {type: boolean, default: false, description: "The job may come back unacknowledged. Then ask for its status until it is acknowledged; if it `takes_parts` or is gone, upload what is missing and commit again."}
+        rereadable: {type: boolean, default: false, description: "The job may come back unacknowledged. Then ask for its status until it is acknowledged; if it `takes_parts` or is gone, upload what is missing and commit again. If its `input_sha256` becomes another, the id has been taken by other data."}
         rhs_parts: {type: array, items: {$ref: "#/components/schemas/Digest"}}
         method:
           type: string
@@ -759,6 +760,7 @@ components:
         label: {$ref: "#/components/schemas/Label"}
         state: {type: string, enum: [uploading, queued, running, paused, solved, failed, cancelled]}
         acknowledged: {type: boolean, description: "It is saved. A large job may start, and even end, before that."}
+        input_sha256: {type: string, nullable: true, description: "Names A, b and the transposition, from the commit on."}
         takes_parts: {type: boolean, description: As in the plan.}
         rereadable: {type: boolean, description: As in the plan.}
         reason: {type: string}

@@ -94,12 +94,20 @@ Error cancelled_early(const std::string& id) {
   return error(Code::failed, "job {} was cancelled before it was acknowledged", id);
 }
 
+Error taken_meanwhile(const std::string& id) {
+  return error(Code::conflict,
+               "job {} lost its input before it was acknowledged, and another submission has taken the id; "
+               "choose another",
+               id);
+}
+
 // Fails with corrupt if the job has lost some of its input. No outage is a reason to give up.
 Json await_acknowledgement(Failover& cluster, const Submission& submission, Json job,
                            const UploadObserver& observer) {
   const std::string& id = submission.id;
   // An earlier release acknowledges at the commit, and says nothing of it.
   if (!job.contains("acknowledged")) return job;
+  const Json input = job.value("input_sha256", Json());
   for (Seconds pause = kShortestPause; !job.value("acknowledged", false);) {
     observer.on_provisional(job);
     if (job.at("state") == "cancelled") throw Failure(cancelled_early(id));
@@ -110,6 +118,9 @@ Json await_acknowledgement(Failover& cluster, const Submission& submission, Json
       std::this_thread::sleep_for(std::exchange(pause, std::min(1.5 * pause, Seconds(0.5))));
     const auto latest = status(cluster, id, observer.poll_interval);
     if (latest || latest.error().code != Code::unavailable) job = latest.value();
+    // While this client was away, the input may have been lost, and the id have come free.
+    if (const Json bound = job.value("input_sha256", Json()); !bound.is_null() && bound != input)
+      throw Failure(taken_meanwhile(id));
   }
   return job;
 }
@@ -123,11 +134,17 @@ void send_missing(Failover& cluster, const std::string& id, const Json& shape, s
   if (!parts.empty()) uploader.send(parts, kUploadMemory);
 }
 
-void stay(Failover& cluster, const std::string& id, const std::function<void()>& send_again) {
+// Returns false if the id has come free and is an upload again, which knows nothing of this sender's rows.
+bool stay(Failover& cluster, const std::string& id, const Json& created_at_s,
+          const std::function<void()>& send_again) {
   for (double requested_at_s = 0;; std::this_thread::sleep_for(kSendersPoll)) {
     const auto job = cluster.call({"GET", job_path(id) + "/acknowledgement"});
     if (!job && job.error().code == Code::unavailable) continue;
-    if (job->at("acknowledged") == true) return;
+    if (job->at("created_at_s") != created_at_s) {
+      if (job->at("state") == "uploading") return false;
+      throw Failure(taken_meanwhile(id));
+    }
+    if (job->at("acknowledged") == true) return true;
     if (job->at("state") == "cancelled") throw Failure(cancelled_early(id));
     if (job->at("parts_requested_at_s") == requested_at_s) continue;
     probe("client.sent_parts_again");
@@ -150,6 +167,7 @@ Result<Json> submit(Failover& cluster, const Submission& submission, const Uploa
   const ComplexRows complex_rhs(*submission.rhs);
   Uploader uploader(cluster, submission.id, observer);
   std::vector<Part> parts;
+  std::vector<std::string> committed;  // later rounds mean the same rows, whoever else has sent some by then
   for (int round = 1;; ++round) {
     const Status opened = capture([&] {
       uploader.open(shape_of(submission, matrix_dtype));
@@ -165,10 +183,12 @@ Result<Json> submit(Failover& cluster, const Submission& submission, const Uploa
         std::ranges::copy(uploader.matrix_parts(*submission.matrix, 0), back_inserter(parts));
     }
     const auto job = capture([&] {
-      const auto assembled = send_and_assemble(uploader, submission, parts);
+      auto assembled = send_and_assemble(uploader, submission, parts);
       Json document = commit_document(submission, matrix_dtype, parts);
+      if (!committed.empty()) assembled = committed;
       if (!assembled.empty()) document["matrix_parts"] = assembled;
       const Json queued = uploader.commit(document).value();
+      committed = assembled;
       if (submission.transpose && !queued.contains("transpose"))
         throw Failure(error(Code::invalid, "this cluster cannot solve transposed systems; upgrade it"));
       return await_acknowledgement(cluster, submission, queued, observer);
@@ -209,7 +229,9 @@ Result<UploadCounts> upload_rows(Failover& cluster, const RowUpload& upload, con
     if (uploader.closed()) throw Failure(takes_no_more(upload.id));
     if (upload.stay) {
       Failover& workers = upload.stay();
-      stay(workers, upload.id, [&] { send_missing(workers, upload.id, shape, all); });
+      if (!stay(workers, upload.id, uploader.job().at("created_at_s"),
+                [&] { send_missing(workers, upload.id, shape, all); }))
+        return upload_rows(workers, upload, observer).value();
     }
     return UploadCounts{std::ssize(parts), uploader.sent()};
   });

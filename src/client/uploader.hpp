@@ -44,6 +44,7 @@ class Uploader {
   MatrixParts cut() const { return {plan_.at("n"), matrix_dtype()}; }
   Dtype matrix_dtype() const { return matrix_dtype_in(plan_); }
   // Whether somebody has committed the job. Our commit will tell whether with the same data.
+  const Json& job() const { return plan_.at("job"); }  // as open() found it
   bool closed() const { return closed_; }
   Index sent() const { return sent_; }
   bool holds_some(const Part& part) const { return stored_.contains({part.kind, part.index}); }

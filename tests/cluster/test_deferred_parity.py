@@ -1,5 +1,7 @@
 """Jobs that start with two copies of their matrix, and are acknowledged later."""
 
+import signal
+import sys
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -7,11 +9,11 @@ from pathlib import Path
 import c_library as c
 import numpy as np
 import pytest
-from common import TAKEN, Example, NewCluster
+from common import ROOT, TAKEN, Example, NewCluster
 
 import farsolve
 from farsolve_lab import Cluster, System, wait_until
-from farsolve_lab.command import Json
+from farsolve_lab.command import Json, Running
 
 N = 1280
 SLOWLY = {"method": "low-rank", "panel_width": 16}  # each step waits for the links
@@ -100,6 +102,50 @@ def test_an_id_is_bound_as_long_as_its_input_lasts(new_cluster: NewCluster, exam
     wipe_both_copies(cluster, system)
     cluster.watch("lost", lambda job: job["state"] == "uploading")
     cluster.solve(other, id="lost")
+
+
+def in_python(cluster: Cluster, call: str) -> Running:
+    script = (f"import sys; sys.path.insert(0, '{ROOT}/clients/python'); import farsolve, numpy as np\n"
+              f"try: farsolve.Client().{call}\nexcept farsolve.IdTaken: sys.exit({TAKEN})")
+    return Running(sys.executable, "-c", script, config=cluster.config)
+
+
+def solving(cluster: Cluster, system: System) -> list[Running]:
+    x = cluster.config.with_name("x.npy")
+    return [cluster.start("solve", system.a, system.b, "-o", x, id="job", **SLOWLY)]
+
+
+def solving_in_python(cluster: Cluster, system: System) -> list[Running]:
+    return [in_python(cluster, f"solve(np.load('{system.a}'), np.load('{system.b}'), id='job', **{SLOWLY})")]
+
+
+def staying(cluster: Cluster, system: System) -> list[Running]:
+    rows = slice(N // 2, N)
+    call = f"upload(np.load('{system.a}')[{rows}], id='job', n={N}, rows={rows}, stay=True)"
+    senders = [cluster.start("upload", system.a, id="job", n=N, share="0/2", stay=True),
+               in_python(cluster, call)]
+    cluster.watch("job", lambda job: True)
+    return [*senders, cluster.start("commit", "job", system.b, **SLOWLY)]
+
+
+@pytest.mark.parametrize("start", [solving, solving_in_python, staying])
+def test_a_client_that_sleeps_while_other_data_takes_its_id_does_not_take_that_job_for_its_own(
+        new_cluster: NewCluster, example: Example, start: Callable[[Cluster, System], list[Running]]) -> None:
+    cluster, system = new_cluster(settings=DEFERRING | {"upload_expiry_s": 300}), example("dam", N)
+    clients = start(cluster, system)
+    await_window(cluster, "job")
+    cluster.watch("job", lambda job: job["step"] > 0)
+    for client in clients:
+        client.process.send_signal(signal.SIGSTOP)
+    try:
+        wipe_both_copies(cluster, system)
+        cluster.watch("job", lambda job: job["state"] == "uploading")
+        cluster.solve(example("random", N), id="job")
+    finally:
+        for client in clients:
+            client.process.send_signal(signal.SIGCONT)
+    assert [client.wait().code for client in clients] == [TAKEN] * len(clients)
+    assert not cluster.config.with_name("x.npy").exists()
 
 
 def test_only_an_answer_takes_the_place_of_parity(new_cluster: NewCluster, example: Example) -> None:

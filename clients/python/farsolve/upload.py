@@ -61,6 +61,7 @@ class Uploader:
         rereadable = a.rereadable if a else True
         # It will wait for its parity anyway, which is ready sooner if each part gets it as it arrives.
         is_dense = a is not None and (options["method"] == "dense" or options["precision"] == "fp64")
+        committed: Json = {}  # later rounds mean the same rows, whoever else has sent some by then
         for _ in range(MAX_ROUNDS):
             self._open(shape, rereadable and not is_dense)
             if a or b.size > SMALL_RHS:
@@ -70,8 +71,10 @@ class Uploader:
             try:
                 self._send(parts, b.size * dtype.itemsize + (_size_of(a) if a else 0))
                 assembled = {} if a or "matrix_of" in options else self._await_assembly()
-                document = {**options, **assembled, "rhs_is_vector": b.ndim == 1, "rereadable": rereadable}
-                return self._await_acknowledgement(self._commit(document), show)
+                document = {**options, **assembled, **committed, "rhs_is_vector": b.ndim == 1}
+                job = self._commit(document | {"rereadable": rereadable})
+                committed = committed or assembled
+                return self._await_acknowledgement(job, show)
             except (PartsLost, NoSuchJob) as problem:  # an idle upload expires
                 if isinstance(problem, NoSuchJob) and not a:
                     raise
@@ -84,11 +87,15 @@ class Uploader:
         self._send_share(share, rows, stay)
         if self._closed:
             raise IdTaken(f"job {self._plan['job']['id']} takes no more rows")
-        requested_at_s = 0
+        requested_at_s, created_at_s = 0, self._plan["job"]["created_at_s"]
         while stay:
             self._deadline.sleep(SENDERS_POLL_S)
             with suppress(Unavailable):
                 job = self._cluster.ask("GET", f"{self._path}/acknowledgement", self._deadline)
+                if job["created_at_s"] != created_at_s:  # the id came free, and knows nothing of these rows
+                    if job["state"] != "uploading":
+                        raise self._taken_meanwhile()
+                    return self.upload_share(share, rows, stay)
                 self._refuse_if_cancelled(job)
                 stay = not job["acknowledged"]
                 if stay and job["parts_requested_at_s"] != requested_at_s:
@@ -107,6 +114,7 @@ class Uploader:
     def _await_acknowledgement(self, job: Json, show: Callable[[Json], None]) -> Json:
         """No outage is a reason to give up. An earlier release acknowledges at the commit."""
         acknowledged, pause_s = job.get("acknowledged", True), SHORTEST_PAUSE_S
+        own_input = job.get("input_sha256")
         while not acknowledged:
             self._refuse_if_cancelled(job)
             if job.get("takes_parts"):
@@ -118,8 +126,14 @@ class Uploader:
             with suppress(Unavailable):
                 job = self._cluster.ask("GET", f"{self._path}?wait_s={REDRAW_S}", self._deadline)
             self._deadline.check()
+            if job.get("input_sha256") not in (None, own_input):
+                raise self._taken_meanwhile()
             acknowledged = job.get("acknowledged", False)
         return job
+
+    def _taken_meanwhile(self) -> IdTaken:
+        return IdTaken(f"job {self._plan['job']['id']} lost its input before it was acknowledged, and another "
+                       "submission has taken the id; choose another")
 
     def _refuse_if_cancelled(self, job: Json) -> None:
         if job["state"] == "cancelled" and not job["acknowledged"]:

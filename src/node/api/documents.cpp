@@ -149,6 +149,7 @@ Json job_document(const JobView& view) {
           {"state", state_of(view)},
           {"reason", job.reason()},
           {"acknowledged", view.is_acknowledged()},
+          {"input_sha256", job.input_digest().empty() ? Json() : Json(to_hex(job.input_digest()))},
           {"takes_parts", takes_parts(job)},
           {"rereadable", job.rereadable()},
           {"pause", pause_of(view)},
@@ -192,6 +193,7 @@ Json job_document(const JobView& view) {
 Json acknowledgement_document(const JobView& view) {
   return {{"state", state_of(view)},
           {"acknowledged", view.is_acknowledged()},
+          {"created_at_s", view.job.timing().created_at_s()},
           {"parts_requested_at_s", view.job.parts_requested_at_s()}};
 }
 
