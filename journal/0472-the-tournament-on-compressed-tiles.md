@@ -1,6 +1,6 @@
 # The tournament on compressed tiles has one round, inside one node
 
-**The brief's tree** exists because a panel's rows lie on many machines: each proposes d rows, and proposals merge in pairs, within a site and then across
+**The dense method's tree** exists because a panel's rows lie on many machines: each proposes d rows, and proposals merge in pairs, within a site and then across
 sites ([0355](0355-the-tournament.md)). A compressed block column is a few megabytes and lies whole on one worker. So three things differ.
 
 - **A tile of rank r proposes r rows.** If the tile is X·Y, the rows that partial pivoting picks from X span all the others with modest weights. Its

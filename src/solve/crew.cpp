@@ -233,7 +233,8 @@ std::optional<Fault> Crew::poll(WorkerId worker, const Watcher& watcher, Seconds
 // One that was only out of reach, and is still in the epoch, can read its parts and serve its panels again.
 bool Crew::take_back(WorkerId worker, const Result<With<wire::Pulse>>& pulse) {
   if (!pulse && pulse.error().code == Code::fenced) may_return_.erase(worker);
-  if (!pulse || may_return_.erase(worker) == 0) return false;
+  // Without its tiles, it may have missed the start of the team, and would keep every request waiting.
+  if (!pulse || !pulse->message.has_tiles() || may_return_.erase(worker) == 0) return false;
   probe("solve.took_worker_back");
   lost_.erase(worker);
   shunned_.absent.erase(members_[worker].name);

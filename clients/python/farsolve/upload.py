@@ -132,8 +132,8 @@ class Uploader:
         return job
 
     def _taken_meanwhile(self) -> IdTaken:
-        return IdTaken(f"job {self._plan['job']['id']} lost its input before it was acknowledged, and another "
-                       "submission has taken the id; choose another")
+        return IdTaken(f"job {self._plan['job']['id']} lost its input before it was acknowledged, and "
+                       "another submission has taken the id; choose another")
 
     def _refuse_if_cancelled(self, job: Json) -> None:
         if job["state"] == "cancelled" and not job["acknowledged"]:

@@ -10,6 +10,8 @@ namespace farsolve::node {
 namespace {
 
 constexpr Seconds kReportInterval{1}, kGlance{0.4};
+// Longer than an election. Without the voters it can move no checkpoint on, and another worker may.
+constexpr Seconds kLongestWithoutVoters{15};
 // A deputy is busy. Taking its job back costs an epoch, as its death would.
 constexpr double kTimeoutsOfSilence = 1.5;
 
@@ -113,8 +115,12 @@ Status Deputies::act_as_deputy(const std::string& job_id, Task& task) {
     throw Failure(error(Code::unavailable, "most workers are out of its reach"));
   };
   const auto until_it_must_stop = [&] {
-    while (!task.changed.wait_for(kGlance, [&] { return task.superseded; })) {
-      if (const control::Quorum quorum = members_.quorum(); quorum.etcd_answers) quorum.check().value();
+    for (Seconds unheard{}; !task.changed.wait_for(kGlance, [&] { return task.superseded; });) {
+      const control::Quorum quorum = members_.quorum();
+      unheard = quorum.etcd_answers ? Seconds(0) : unheard + kGlance;
+      if (quorum.etcd_answers) quorum.check().value();
+      if (unheard > kLongestWithoutVoters)
+        throw Failure(error(Code::unavailable, "the voters are out of its reach"));
     }
     probe("node.deputy_superseded");
     throw Failure(error(Code::fenced, "job {} has been given to it again", job_id));

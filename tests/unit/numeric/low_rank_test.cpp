@@ -249,6 +249,16 @@ Problem with_dense_constraints(Index count) {
   return problem;
 }
 
+TEST(HostileMatrices, ConstraintsWithWeightsOfAnySize) {
+  const Problem problem = charged_spheres(2, 600);
+  const Matrix<double> weights = gaussian<double>(problem.n, 6, 3);
+  for (Index k = 0; k < weights.cols; ++k) {
+    for (Index j = 0; j < problem.n; ++j)
+      problem.a(k, j) = problem.a(j, k) = j < weights.cols ? 0 : weights(j, k);
+  }
+  expect_sound_factors(problem, 0.4, 7, 50);
+}
+
 TEST(HostileMatrices, DenseConstraints) {
   expect_sound_factors(with_dense_constraints(6), 0.4, 7, 200);
   expect_sound_factors(with_dense_constraints(24), 0.45, 7, 200);

@@ -4,6 +4,7 @@
 
 #include <numeric>
 
+#include "farsolve/numeric.pb.h"
 #include "numeric/products.hpp"
 #include "tests/unit/numeric/matrices.hpp"
 
@@ -169,6 +170,15 @@ TEST(Survey, TravelsInFiveBytesAColumnAndRefusesDamagedBytes) {
   EXPECT_LE(bytes.size(), 5 * n + 100);
   EXPECT_THROW(Survey::decode(n, bytes.slice(0, bytes.size() / 2)), Failure);
   EXPECT_THROW(Survey::decode(n - 1, bytes), Failure);
+}
+
+TEST(Survey, RefusesAnExponentThatNoMatrixHas) {
+  Survey survey(3);
+  survey.add(0, rows_of(gaussian(3, 3, 1), 0, 3));
+  pb::Survey message;
+  ASSERT_TRUE(message.ParseFromString(std::string(survey.encode().view())));
+  message.set_col_exponents(1, 1 << 20);
+  EXPECT_THROW(Survey::decode(3, Buffer::copy_of(message.SerializeAsString())), Failure);
 }
 
 }  // namespace
