@@ -297,6 +297,8 @@ paths:
     parameters: [{$ref: "#/components/parameters/id"}]
     get:
       summary: For senders that stay, and cheap enough for hundreds to ask every two seconds.
+      parameters:
+        - {name: parts, in: query, description: "With 1, an acknowledged job lists its matrix_parts, if it still knows them.", schema: {type: integer}}
       responses:
         "200":
           description: Unless it says that the job is acknowledged or has ended, it may be a moment old.
@@ -307,6 +309,7 @@ paths:
                 properties:
                   state: {type: string}
                   acknowledged: {type: boolean}
+                  matrix_parts: {type: array, items: {type: string}, description: The digests. Compare those of your own rows.}
                   created_at_s: {type: number, description: "If it is not that of the plan's job, the id has come free since, and your rows must be sent again."}
                   parts_requested_at_s: {type: number, description: "When it changes, send what the list of parts lacks."}
         default: {$ref: "#/components/responses/Error"}

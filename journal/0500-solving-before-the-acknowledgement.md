@@ -26,5 +26,5 @@ the solve starts: at worst after `defer_parity_s` plus the parity.
 
 **What we had missed: the clients.** An audit from outside stopped a client in the window, let its input be lost and its id come free, and submitted other data under that id. On waking, every kind of client
 believed the status, which is keyed by the id alone. `solve` wrote the other job's x and exited 0. The simulation could not see it, since its clients are not ours. A status now has `input_sha256`, and a client
-compares it with its commit's. A sender that stays compares the time at which the upload was created. A repeated `commit` names the parts that it named first.
+compares it with its commit's. A sender that stays compares the time at which the upload was created, and in the end its parts' digests. A repeated `commit` names the parts that it named first.
 The same audit showed that a `commit` that starts before a sender takes what an abandoned upload left in that sender's place. The late sender gets exit 4, and the page on clients now says to commit after the senders.

@@ -134,27 +134,37 @@ void send_missing(Failover& cluster, const std::string& id, const Json& shape, s
   if (!parts.empty()) uploader.send(parts, kUploadMemory);
 }
 
+// A submission that names its own parts can take an id from under the senders of other rows.
+void check_parts(const std::string& id, const Json& acknowledged, const std::vector<Part>& sent) {
+  if (!acknowledged.contains("matrix_parts")) return;
+  const Json& digests = acknowledged.at("matrix_parts");
+  for (const Part& part : sent) {
+    if (!part.sha256.empty() && (part.index >= std::ssize(digests) || digests[part.index] != part.sha256))
+      throw Failure(error(Code::conflict, "job {} was acknowledged with other rows than these", id));
+  }
+}
+
 // Returns false if the id has come free and is an upload again, which knows nothing of this sender's rows.
-bool stay(Failover& cluster, const std::string& id, const Json& created_at_s,
+bool stay(Failover& cluster, const std::string& id, const Json& created_at_s, const std::vector<Part>& sent,
           const std::function<void()>& send_again) {
   for (double requested_at_s = 0;; std::this_thread::sleep_for(kSendersPoll)) {
-    const auto job = cluster.call({"GET", job_path(id) + "/acknowledgement"});
+    const auto job = cluster.call({"GET", job_path(id) + "/acknowledgement?parts=1"});
     if (!job && job.error().code == Code::unavailable) continue;
     if (job->at("created_at_s") != created_at_s) {
       if (job->at("state") == "uploading") return false;
       throw Failure(taken_meanwhile(id));
     }
-    if (job->at("acknowledged") == true) return true;
+    if (job->at("acknowledged") == true) return check_parts(id, job.value(), sent), true;
     if (job->at("state") == "cancelled") throw Failure(cancelled_early(id));
     if (job->at("parts_requested_at_s") == requested_at_s) continue;
     probe("client.sent_parts_again");
     const Instant began = std::chrono::steady_clock::now();
-    const Status sent = capture(send_again);
+    const Status resent = capture(send_again);
     // Each round asks every worker, and a commit that waits for slower senders keeps calling for more.
     std::this_thread::sleep_for(
         std::min<Seconds>(3 * (std::chrono::steady_clock::now() - began), kLongestRest));
-    if (sent) requested_at_s = job->at("parts_requested_at_s");
-    if (!sent && sent.error().code != Code::unavailable) sent.value();
+    if (resent) requested_at_s = job->at("parts_requested_at_s");
+    if (!resent && resent.error().code != Code::unavailable) resent.value();
   }
 }
 
@@ -229,7 +239,7 @@ Result<UploadCounts> upload_rows(Failover& cluster, const RowUpload& upload, con
     if (uploader.closed()) throw Failure(takes_no_more(upload.id));
     if (upload.stay) {
       Failover& workers = upload.stay();
-      if (!stay(workers, upload.id, uploader.job().at("created_at_s"),
+      if (!stay(workers, upload.id, uploader.job().at("created_at_s"), parts,
                 [&] { send_missing(workers, upload.id, shape, all); }))
         return upload_rows(workers, upload, observer).value();
     }

@@ -119,13 +119,17 @@ def solving_in_python(cluster: Cluster, system: System) -> list[Running]:
     return [in_python(cluster, f"solve(np.load('{system.a}'), np.load('{system.b}'), id='job', **{SLOWLY})")]
 
 
-def staying(cluster: Cluster, system: System) -> list[Running]:
+def start_senders(cluster: Cluster, system: System) -> list[Running]:
     rows = slice(N // 2, N)
     call = f"upload(np.load('{system.a}')[{rows}], id='job', n={N}, rows={rows}, stay=True)"
     senders = [cluster.start("upload", system.a, id="job", n=N, share="0/2", stay=True),
                in_python(cluster, call)]
     cluster.watch("job", lambda job: True)
-    return [*senders, cluster.start("commit", "job", system.b, **SLOWLY)]
+    return senders
+
+
+def staying(cluster: Cluster, system: System) -> list[Running]:
+    return [*start_senders(cluster, system), cluster.start("commit", "job", system.b, **SLOWLY)]
 
 
 @pytest.mark.parametrize("start", [solving, solving_in_python, staying])
@@ -146,6 +150,15 @@ def test_a_client_that_sleeps_while_other_data_takes_its_id_does_not_take_that_j
             client.process.send_signal(signal.SIGCONT)
     assert [client.wait().code for client in clients] == [TAKEN] * len(clients)
     assert not cluster.config.with_name("x.npy").exists()
+
+
+def test_senders_that_stay_learn_that_a_job_was_acknowledged_with_other_rows(new_cluster: NewCluster,
+                                                                             example: Example) -> None:
+    cluster, system = new_cluster(settings=DEFERRING), example("dam", N)
+    senders = start_senders(cluster, system)
+    wait_until(lambda: cluster.status("job")["fraction"] == 1, "all rows to arrive")
+    cluster.solve(example("bridge", N), id="job")
+    assert [sender.wait().code for sender in senders] == [TAKEN, TAKEN]
 
 
 def test_only_an_answer_takes_the_place_of_parity(new_cluster: NewCluster, example: Example) -> None:

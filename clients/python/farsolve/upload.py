@@ -91,12 +91,13 @@ class Uploader:
         while stay:
             self._deadline.sleep(SENDERS_POLL_S)
             with suppress(Unavailable):
-                job = self._cluster.ask("GET", f"{self._path}/acknowledgement", self._deadline)
+                job = self._cluster.ask("GET", f"{self._path}/acknowledgement?parts=1", self._deadline)
                 if job["created_at_s"] != created_at_s:  # the id came free, and knows nothing of these rows
                     if job["state"] != "uploading":
                         raise self._taken_meanwhile()
                     return self.upload_share(share, rows, stay)
                 self._refuse_if_cancelled(job)
+                self._check_parts(job.get("matrix_parts"))
                 stay = not job["acknowledged"]
                 if stay and job["parts_requested_at_s"] != requested_at_s:
                     self._send_share(share, rows, stay)
@@ -130,6 +131,12 @@ class Uploader:
                 raise self._taken_meanwhile()
             acknowledged = job.get("acknowledged", False)
         return job
+
+    def _check_parts(self, acknowledged: list[str] | None) -> None:
+        """A submission that names its own parts can take an id from under the senders of other rows."""
+        if acknowledged and any(acknowledged[index:index + 1] != [digest]
+                                for (kind, index), digest in self._digests.items() if kind == "matrix"):
+            raise IdTaken(f"job {self._plan['job']['id']} was acknowledged with other rows than these")
 
     def _taken_meanwhile(self) -> IdTaken:
         return IdTaken(f"job {self._plan['job']['id']} lost its input before it was acknowledged, and "

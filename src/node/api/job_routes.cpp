@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "core/job_id.hpp"
+#include "core/parts.hpp"
 #include "node/api/api.hpp"
 #include "node/api/trace.hpp"
 #include "solve/timeline.hpp"
@@ -160,7 +161,15 @@ HttpReply Api::commit(const HttpRequest& request) {
 }
 
 HttpReply Api::acknowledgement(const HttpRequest& request) {
-  return reply_with(acknowledgement_document({worker_.jobs().glance(managed_job(request)).value()}));
+  const JobView view{worker_.jobs().glance(managed_job(request)).value()};
+  Json document = acknowledgement_document(view);
+  if (!view.is_acknowledged() || parameter(request, "parts") != "1") return reply_with(document);
+  // The manifest of a job that has ended is only a cache.
+  const auto manifest = worker_.store().get_blob(view.job.matrix().manifest());
+  if (!manifest && manifest.error().code == Code::not_found) return reply_with(document);
+  for (const Digest& digest : digests_in(manifest->view()))
+    document["matrix_parts"].push_back(to_hex(digest));
+  return reply_with(document);
 }
 
 HttpReply Api::status(const HttpRequest& request) {

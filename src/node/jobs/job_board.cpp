@@ -61,6 +61,12 @@ void JobBoard::note(pb::Job job) {
     jobs_.erase(id);
   } else if (!has_ended(job.state()) || job.recorded_state() == job.state()) {
     jobs_[id] = std::make_shared<JobView>(JobView{std::move(job)});
+  } else if (jobs_.contains(id) && !job.attempts().empty() &&
+             jobs_.at(id)->job.attempts_size() == job.attempts_size()) {
+    // The plot tells of no ending, and would otherwise be two readings old.
+    JobView view = *jobs_.at(id);
+    *view.job.mutable_attempts()->rbegin()->mutable_growth_curve() = job.attempts().rbegin()->growth_curve();
+    jobs_[id] = std::make_shared<JobView>(std::move(view));
   }
 }
 
