@@ -46,6 +46,7 @@ def job_options(parser: Parser) -> None:
 def repeated_job_options(parser: Parser) -> None:
     job_options(parser)
     parser.add_argument("--repeats", type=int, default=1, help="each has a fresh matrix and a fresh cluster")
+    parser.add_argument("--seed", type=int, default=Case.seed, help="for other matrices than the last time")
 
 
 def command(commands: Commands, name: str, purpose: str, add_options: Callable[[Parser], object],

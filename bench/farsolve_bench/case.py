@@ -30,6 +30,7 @@ class Case:
     method: str | None = None  # an older program knows no --method
     precision: str = "auto"
     panel_width: int | None = None
+    seed: int = 0  # added to each run's number
 
     @staticmethod
     def of(options: argparse.Namespace) -> "Case":
@@ -61,7 +62,7 @@ class Case:
     @contextmanager
     def system(self, seed: int) -> Iterator[System]:
         with self.folder() as folder:
-            yield System.example(folder, self.example, self.n, seed)
+            yield System.example(folder, self.example, self.n, self.seed + seed)
 
     @contextmanager
     def cluster(self, wan_only: bool = False, program: Path | None = None) -> Iterator[Cluster]:

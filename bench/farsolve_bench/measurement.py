@@ -29,6 +29,7 @@ class Measurement:
     backward_error: float = float("nan")  # by numpy
     upload_link_bytes: int = 0
     solve_link_bytes: int = 0
+    client_s: float = 0  # from the first byte until the job was acknowledged and seen to have ended
     client_peak_bytes: int = 0
     worker_peak_bytes: list[int] = field(default_factory=list)
     polls: list[tuple[float, Json]] = field(default_factory=list)  # when each status came
@@ -44,7 +45,7 @@ class Measurement:
                     for each in self.job["attempts"]]
         last = self.job["attempts"][-1]
         return {"attempts": ", ".join(attempts), **{phase: f"{seconds[phase]:.2f}" for phase in PHASES},
-                "passes": str(last.get("passes", "")),
+                "for the client": f"{self.client_s:.2f}", "passes": str(last.get("passes", "")),
                 "factors, MB": f"{last.get('factor_bytes', 0) / MB:.0f}",
                 "WAN rounds": str(self.job["wan_rounds"]), "growth": f"{self.job['growth']:.3g}",
                 "WAN ÷ matrix": f"{self.solve_link_bytes / case.matrix_bytes:.2f}",
@@ -104,6 +105,7 @@ def measure(case: Case, system: System, disturbance: Disturbance | None = None,
     with case.cluster(program=program) as cluster, ThreadPoolExecutor() as background:
         if estimate:
             result.estimate = cluster.ask("estimate", case.n, precision=case.precision)
+        first_byte_at = time.monotonic()
         client = _upload(case, cluster, system, result)
         origin = time.monotonic()  # on an idle cluster a job starts as it is acknowledged
         over = threading.Event()
@@ -111,6 +113,8 @@ def measure(case: Case, system: System, disturbance: Disturbance | None = None,
         before = cluster.wan_bytes()
         try:
             _poll_to_the_end(cluster, result)
+            client.wait().checked()
+            result.client_s = time.monotonic() - first_byte_at
         finally:
             over.set()
         result.disturbed_at = playing.result() if playing else None
@@ -118,7 +122,6 @@ def measure(case: Case, system: System, disturbance: Disturbance | None = None,
         result.worker_peak_bytes = [peak_resident_bytes(node.pid) for node in cluster.nodes("worker")]
         result.disk_bytes = _disk_bytes(cluster) // case.workers
         cluster.resume(*cluster.workers())
-        client.wait().checked()
         result.job = cluster.ask("wait", JOB)
         cluster.ask("result", JOB, "-o", system.x)
         if timeline:
