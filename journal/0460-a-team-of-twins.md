@@ -7,7 +7,7 @@ Compressed, `dam` at 64,000 has 0.4 GB of factors instead of 16. What is left is
 The stored matrix (`src/matrix`) knows no epoch. Refinement, the gate, batches of right-hand sides and transposes are therefore shared, and were not written twice.
 
 **The layout.** A model of 256 machines, made before any code, gave these seconds, healthy and with all pausing: the dense grid with compressed pieces 116 and 296, a 2-D team 77 and 124,
-whole columns on 32 workers 89 and 108, and the same held twice with 16-bit multipliers 54 and 59. We built the last, and single holders as its special case ([0495](README.md#the-factorisation) compares them).
+whole columns on 32 workers 89 and 108, and the same held twice with 16-bit multipliers 54 and 59. We built the last, and single holders as its special case ([0495](0495-twins-and-the-teams-size.md) compares them).
 
 - A worker holds whole block columns, so the tournament and the pivot rows need no message. Only the packed multipliers travel.
 - They go round a ring in the order of the columns. The holder of the next column has them first, and everybody sends and receives them once.

@@ -38,6 +38,7 @@ day, and its figures are of that day too. [The documents](../docs/README.md) des
 - 0032 [A matrix that a smaller d rescues](0032-tournament-trap.md)
 - 0142 [A matrix that exhausts the ladder](0142-end-of-the-ladder.md)
 - 0460 [The low-rank LU runs on two rings of twins](0460-a-team-of-twins.md)
+- 0495 [Twins against single holders, and the team's size](0495-twins-and-the-teams-size.md)
 
 ## The low-rank method's numerics
 
