@@ -49,3 +49,5 @@ No seed lost an acknowledged job or gave an id two results. Planted bugs, in 200
 | put a provisional job on record before its end, and not at it | 1 |
 
 The second passed at first because the auditor gave every worker that had ever been damaged the benefit of the doubt. It now notes where each part really was between the job's end and its acknowledgement.
+
+**A late change broke every large dense job.** To prepare its memory while the parity is stored, a worker read the clock in a message's handler, where only a fiber may, and aborted. It took 64 MiB of matrix a worker, which no test of the window had. A benchmark of the old version against the new found it, and a test now has that size.

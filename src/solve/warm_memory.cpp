@@ -13,7 +13,7 @@ constexpr Bytes kTouchedAtOnce = 2 * kMiB;
 }  // namespace
 
 void WarmMemory::prepare(Bytes size, Bytes touched) {
-  wanted_until_ = now() + kPatience + Seconds(double(size) / kBytesPerSecondOfPatience);
+  wanted_until_ = runtime_.now() + kPatience + Seconds(double(size) / kBytesPerSecondOfPatience);
   if (!memory_.empty()) return;
   memory_ = Buffer::allocate(size);
   scope_.spawn([this, touched, memory = memory_] {

@@ -9,7 +9,7 @@ namespace farsolve::solve {
 // take longer than all the rest of loading (journal/0171), and an upload leaves the cores time for it.
 class WarmMemory {
  public:
-  explicit WarmMemory(Runtime& runtime) : scope_(runtime) {}
+  explicit WarmMemory(Runtime& runtime) : runtime_(runtime), scope_(runtime) {}
 
   // Sets `size` bytes aside, unless some are already, and touches the first `touched` in the background.
   // They are freed a while after the last call.
@@ -18,6 +18,7 @@ class WarmMemory {
   Buffer take();
 
  private:
+  Runtime& runtime_;
   Buffer memory_;
   Instant wanted_until_;
   Scope scope_;

@@ -180,6 +180,14 @@ def test_only_an_answer_takes_the_place_of_parity(new_cluster: NewCluster, examp
     wait_until(lambda: cluster.ask("cluster")["protection"]["unacknowledged_jobs"] == 0, "an empty window")
 
 
+def test_workers_make_ready_for_a_large_job_that_turns_out_dense(new_cluster: NewCluster,
+                                                                 example: Example) -> None:
+    cluster = new_cluster()
+    system = example("random", 8300)  # from 64 MiB a worker, memory is prepared while the parity is stored
+    job = cluster.solve(system, id="job", timeout=240)
+    assert [attempt["method"] for attempt in job["attempts"]] == ["dense"] and not job["recoveries"]
+
+
 def test_the_plain_order_is_a_setting(new_cluster: NewCluster, example: Example) -> None:
     cluster, system = new_cluster(settings=DEFERRING | {"defer_parity_s": 0}), example("dam", N)
     assert cluster.submit(system, id="job", **SLOWLY)["state"] != "solved"
