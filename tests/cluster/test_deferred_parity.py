@@ -185,7 +185,8 @@ def test_workers_make_ready_for_a_large_job_that_turns_out_dense(new_cluster: Ne
     cluster = new_cluster()
     system = example("random", 8300)  # from 64 MiB a worker, memory is prepared while the parity is stored
     job = cluster.solve(system, id="job", timeout=240)
-    assert [attempt["method"] for attempt in job["attempts"]] == ["dense"] and not job["recoveries"]
+    assert [attempt["method"] for attempt in job["attempts"]] == ["dense"]
+    assert all(node.pid for node in cluster.nodes("worker")), "a worker died"
 
 
 def test_the_plain_order_is_a_setting(new_cluster: NewCluster, example: Example) -> None:
