@@ -161,6 +161,7 @@ paths:
                 matrix_of: {type: string, description: A job whose stored matrix this one shares.}
                 user: {type: string, description: "Whose turn for disk space it takes, as in the commit."}
                 rereadable: {type: boolean, default: false, description: This sender can read its rows again until the acknowledgement.}
+                stays: {type: boolean, default: false, description: "This sender will report to `senders` until the acknowledgement. Once one has said so, a commit without digests takes only rows that are reported."}
                 label: {$ref: "#/components/schemas/Label"}
       responses:
         "200":
@@ -296,22 +297,29 @@ paths:
   /v1/jobs/{id}/acknowledgement:
     parameters: [{$ref: "#/components/parameters/id"}]
     get:
-      summary: For senders that stay, and cheap enough for hundreds to ask every two seconds.
+      summary: Whether the job is acknowledged. Cheap enough for hundreds to ask every two seconds.
       parameters:
         - {name: parts, in: query, description: "With 1, an acknowledged job lists its matrix_parts, if it still knows them.", schema: {type: integer}}
       responses:
-        "200":
-          description: Unless it says that the job is acknowledged or has ended, it may be a moment old.
-          content:
-            application/json:
-              schema:
-                type: object
-                properties:
-                  state: {type: string}
-                  acknowledged: {type: boolean}
-                  matrix_parts: {type: array, items: {type: string}, description: The digests. Compare those of your own rows.}
-                  created_at_s: {type: number, description: "If it is not that of the plan's job, the id has come free since, and your rows must be sent again."}
-                  parts_requested_at_s: {type: number, description: "When it changes, send what the list of parts lacks."}
+        "200": {$ref: "#/components/responses/Acknowledgement"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/jobs/{id}/senders:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    post:
+      summary: A sender that stays says every two seconds which rows it has sent, and learns whether the job is acknowledged.
+      parameters:
+        - {name: parts, in: query, description: "With 1, an acknowledged job lists its matrix_parts, if it still knows them.", schema: {type: integer}}
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [created_at_s, rows]
+              properties:
+                created_at_s: {type: number, description: "That of the plan's job."}
+                rows: {type: array, description: "Pairs [first, end), in ascending order.", items: {type: array, items: {type: integer}}}
+      responses:
+        "200": {$ref: "#/components/responses/Acknowledgement"}
         default: {$ref: "#/components/responses/Error"}
   /v1/jobs/{id}/cancel:
     parameters: [{$ref: "#/components/parameters/id"}]
@@ -489,6 +497,18 @@ components:
       required: true
       content: {application/octet-stream: {schema: {type: string, format: binary}}}
   responses:
+    Acknowledgement:
+      description: Unless it says that the job is acknowledged or has ended, it may be a moment old.
+      content:
+        application/json:
+          schema:
+            type: object
+            properties:
+              state: {type: string}
+              acknowledged: {type: boolean}
+              matrix_parts: {type: array, items: {type: string}, description: The digests. Compare those of your own rows.}
+              created_at_s: {type: number, description: "If it is not that of the plan's job, the id has come free since, and your rows must be sent again."}
+              parts_requested_at_s: {type: number, description: "When it changes, send what the list of parts lacks."}
     Done:
       description: Done.
       content: {application/json: {schema: {type: object}}}

@@ -151,6 +151,7 @@ day, and its figures are of that day too. [The documents](../docs/README.md) des
 - 0510 [Booked for low rank, and again if it goes dense](0510-booked-for-low-rank.md)
 - 0511 [Uploads one after another](0511-uploads-one-after-another.md)
 - 0512 [The day, refitted](0512-the-day-refitted.md)
+- 0513 [Rows count only while their sender is there](0513-rows-count-while-their-sender-is-there.md)
 
 ## Large clusters
 

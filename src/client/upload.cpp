@@ -144,13 +144,24 @@ void check_parts(const std::string& id, const Json& acknowledged, const std::vec
   }
 }
 
+Json row_ranges(const std::vector<Part>& parts) {
+  Json ranges = Json::array();
+  for (const Part& part : parts) {
+    const Index first = part.first / part.source->cols(), end = first + part.count / part.source->cols();
+    if (ranges.empty() || ranges.back()[1] != first) ranges.push_back({first, end});
+    ranges.back()[1] = end;
+  }
+  return ranges;
+}
+
 // Returns false if the id has come free and is an upload again, which knows nothing of this sender's rows.
-bool stay(Failover& cluster, const std::string& id, const Json& created_at_s, const std::vector<Part>& sent,
+bool stay(Failover& cluster, const std::string& id, const Json& sender, const std::vector<Part>& sent,
           const std::function<void()>& send_again) {
+  const std::string body = encode(sender);
   for (double requested_at_s = 0;; std::this_thread::sleep_for(kSendersPoll)) {
-    const auto job = cluster.call({"GET", job_path(id) + "/acknowledgement?parts=1"});
+    const auto job = cluster.call({"POST", job_path(id) + "/senders?parts=1", body});
     if (!job && job.error().code == Code::unavailable) continue;
-    if (job->at("created_at_s") != created_at_s) {
+    if (job->at("created_at_s") != sender.at("created_at_s")) {
       if (job->at("state") == "uploading") return false;
       throw Failure(taken_meanwhile(id));
     }
@@ -223,7 +234,8 @@ Result<UploadCounts> upload_rows(Failover& cluster, const RowUpload& upload, con
     const Json shape = {{"n", cut.n},
                         {"dtype", name_of(cut.dtype)},
                         {"user", upload.user},
-                        {"rereadable", bool(upload.stay)}};
+                        {"rereadable", bool(upload.stay)},
+                        {"stays", bool(upload.stay)}};
     uploader.open(shape);
     std::vector<Part> parts = uploader.matrix_parts(*upload.rows, upload.first_row);
     std::erase_if(parts,
@@ -239,8 +251,8 @@ Result<UploadCounts> upload_rows(Failover& cluster, const RowUpload& upload, con
     if (uploader.closed()) throw Failure(takes_no_more(upload.id));
     if (upload.stay) {
       Failover& workers = upload.stay();
-      if (!stay(workers, upload.id, uploader.job().at("created_at_s"), parts,
-                [&] { send_missing(workers, upload.id, shape, all); }))
+      const Json sender = {{"created_at_s", uploader.job().at("created_at_s")}, {"rows", row_ranges(all)}};
+      if (!stay(workers, upload.id, sender, parts, [&] { send_missing(workers, upload.id, shape, all); }))
         return upload_rows(workers, upload, observer).value();
     }
     return UploadCounts{std::ssize(parts), uploader.sent()};

@@ -111,7 +111,7 @@ void Clients::run_errand(const Errand& errand) {
 Result<pb::Job> Clients::submit(const Errand& errand) {
   return capture([&] {
     insist(errand.id, [&errand](node::Worker& worker) {
-      return worker.uploads().create(errand.id, shape_of(errand), errand.matrix_of, {}, {}, errand.stays);
+      return worker.uploads().create(errand.id, shape_of(errand), errand.matrix_of, {}, {}, {errand.stays});
     }).value();
     send_parts(errand);
     const auto commit = [&errand, &cluster = cluster_](node::Worker& worker) {

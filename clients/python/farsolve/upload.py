@@ -88,10 +88,11 @@ class Uploader:
         if self._closed:
             raise IdTaken(f"job {self._plan['job']['id']} takes no more rows")
         requested_at_s, created_at_s = 0, self._plan["job"]["created_at_s"]
+        sender = {"created_at_s": created_at_s, "rows": [[rows.start, rows.stop]]}
         while stay:
             self._deadline.sleep(SENDERS_POLL_S)
             with suppress(Unavailable):
-                job = self._cluster.ask("GET", f"{self._path}/acknowledgement?parts=1", self._deadline)
+                job = self._cluster.ask("POST", f"{self._path}/senders?parts=1", self._deadline, sender)
                 if job["created_at_s"] != created_at_s:  # the id came free, and knows nothing of these rows
                     if job["state"] != "uploading":
                         raise self._taken_meanwhile()
@@ -105,7 +106,7 @@ class Uploader:
 
     def _send_share(self, share: Rows, rows: range, stay: bool) -> None:
         n = share.shape[1]
-        self._open({"n": n, "dtype": share.dtype.name}, rereadable=stay)
+        self._open({"n": n, "dtype": share.dtype.name, "stays": stay}, rereadable=stay)
         height = self._plan["rows_per_part"]
         first_whole = -(-rows.start // height)
         self._learn_what_is_stored(None if MOST_SHARES_THAT_ASK * len(rows) >= n else first_whole)

@@ -76,6 +76,7 @@ const std::vector<Api::Route> Api::kRoutes = {
     {"POST", "/v1/jobs/{id}/assemble", &Api::assemble},
     {"POST", "/v1/jobs/{id}/commit", &Api::commit},
     {"GET", "/v1/jobs/{id}/acknowledgement", &Api::acknowledgement},
+    {"POST", "/v1/jobs/{id}/senders", &Api::hear_sender},
     {"POST", "/v1/jobs/{id}/cancel", &Api::cancel},
     {"GET", "/v1/jobs/{id}/result", &Api::result},
     {"GET", "/v1/jobs/{id}/timeline", &Api::timeline},

@@ -83,7 +83,7 @@ HttpReply Api::create(const HttpRequest& request) {
     plan = worker_.uploads()
                .create(id, parse_shape(document), matrix_to_reuse(request, document.value("matrix_of", "")),
                        turn_for(request.caller, id, document.value("user", "")), document.value("label", ""),
-                       document.value("rereadable", false))
+                       {document.value("rereadable", false), document.value("stays", false)})
                .value();
   };
   // A call to the voters that began just before this worker gave them up would wait its full time again.
@@ -170,6 +170,20 @@ HttpReply Api::acknowledgement(const HttpRequest& request) {
   for (const Digest& digest : digests_in(manifest->view()))
     document["matrix_parts"].push_back(to_hex(digest));
   return reply_with(document);
+}
+
+HttpReply Api::hear_sender(const HttpRequest& request) {
+  const std::string id = managed_job(request);
+  const Json sender = read_document(request);
+  pb::RowRanges rows;
+  for (const Json& range : sender.at("rows")) {
+    pb::RowRanges::Range& added = *rows.add_ranges();
+    added.set_first(range.at(0)), added.set_end(range.at(1));
+  }
+  // If the id has come free since, what this sender sent is not what the upload holds.
+  if (sender.at("created_at_s") == worker_.jobs().glance(id)->timing().created_at_s())
+    worker_.uploads().senders().hear(id, rows);
+  return acknowledgement(request);
 }
 
 HttpReply Api::status(const HttpRequest& request) {

@@ -82,6 +82,7 @@ void reshape(pb::Job& job, const pb::Job& fresh) {
   job.set_matrix_of(fresh.matrix_of());
   if (!fresh.label().empty()) job.set_label(fresh.label());
   job.set_rereadable(job.rereadable() && fresh.rereadable());
+  job.set_senders_stay(job.senders_stay() || fresh.senders_stay());
   *job.mutable_matrix() = fresh.matrix();
   pb::Claim& claim = *job.mutable_claim();
   const Bytes charged = control::charge_of(job).stored_bytes();
@@ -146,6 +147,7 @@ Uploads::Uploads(Runtime& runtime, Rpc& rpc, Disk& disk, control::JobTable& tabl
       records_(records),
       settings_(settings),
       claims_(table, members, store, settings),
+      senders_(rpc, members),
       touch_interval_(std::min(claims_.lapse_after().count(), settings.upload_expiry_s) / 4),
       scope_(runtime),
       assembler_(runtime, rpc, disk, members, table, store,
@@ -155,7 +157,7 @@ Uploads::Uploads(Runtime& runtime, Rpc& rpc, Disk& disk, control::JobTable& tabl
                  }) {}
 
 Result<UploadPlan> Uploads::create(const std::string& id, const Shape& shape, const std::string& matrix_of,
-                                   const std::string& user, const std::string& label, bool rereadable) {
+                                   const std::string& user, const std::string& label, Sender sender) {
   return capture([&] {
     check_job_id(id).value();
     check_label(label).value();
@@ -165,7 +167,7 @@ Result<UploadPlan> Uploads::create(const std::string& id, const Shape& shape, co
     const auto earlier = table_.peek(id);
     if (!earlier && earlier.error().code != Code::not_found) earlier.value();
     earlier ? Claims::check_worth_asking(earlier.value()) : limit_open_uploads(id);
-    UploadPlan plan{.job = open(id, shape, matrix_of, user, label, rereadable), .resumed = earlier.ok()};
+    UploadPlan plan{.job = open(id, shape, matrix_of, user, label, sender), .resumed = earlier.ok()};
     // A rival may have given the upload another shape by now, and the plan is for this one.
     if (pb::Job latest = claims_.obtain(plan.job); latest.state() != pb::UPLOADING) plan.job = latest;
     if (plan.job.state() == pb::UPLOADING) plan.job.clear_reason();
@@ -194,7 +196,7 @@ void Uploads::limit_open_uploads(const std::string& id) {
 
 // Returns the job that holds the id. If that is still an upload, it now has this shape.
 pb::Job Uploads::open(const std::string& id, Shape shape, const std::string& matrix_of,
-                      const std::string& user, const std::string& label, bool rereadable) {
+                      const std::string& user, const std::string& label, Sender sender) {
   pb::Job fresh;
   const Status admitted = capture([&] {
     // Naming the shared matrix in the job table is what keeps it from being evicted.
@@ -216,7 +218,8 @@ pb::Job Uploads::open(const std::string& id, Shape shape, const std::string& mat
   fresh.set_id(id);
   fresh.set_user(user);
   fresh.set_label(label);
-  fresh.set_rereadable(rereadable);
+  fresh.set_rereadable(sender.rereadable);
+  fresh.set_senders_stay(sender.stays);
   set_shape(fresh, shape);
   if (shape.matrix_dtype != fresh.matrix().dtype()) fresh.mutable_matrix()->set_dtype(shape.matrix_dtype);
   fresh.set_matrix_of(matrix_of);
@@ -227,7 +230,7 @@ pb::Job Uploads::open(const std::string& id, Shape shape, const std::string& mat
   // The workers share one clock, so a rival's upload may bear the same time.
   const bool is_ours = holder.timing().created_at_s() == fresh.timing().created_at_s() &&
                        shape_of(holder) == shape && holder.matrix_of() == matrix_of &&
-                       holder.rereadable() == rereadable;
+                       holder.rereadable() == sender.rereadable && holder.senders_stay() == sender.stays;
   if (holder.state() != pb::UPLOADING || is_ours) return holder;
   touch_now_and_then(id);
   claims_.check_growth(holder, fresh.claim());
@@ -376,7 +379,7 @@ Result<pb::Job> Uploads::commit(const Submission& submission) {
     pb::Job job = table_.get(id).value();
     if (job.state() == pb::UPLOADING && !submission.matrix_of.empty())
       job = open(id, submission.shape, submission.matrix_of, submission.user, submission.label,
-                 job.rereadable());
+                 {job.rereadable()});
     if (job.state() == pb::UPLOADING) {
       touch_now_and_then(id);
       job = claims_.obtain(job);

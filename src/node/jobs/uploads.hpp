@@ -11,6 +11,7 @@
 #include "node/jobs/completion.hpp"
 #include "node/jobs/records.hpp"
 #include "node/jobs/rescue.hpp"
+#include "node/jobs/senders.hpp"
 #include "node/jobs/submission.hpp"
 #include "store/store.hpp"
 
@@ -21,6 +22,12 @@ struct UploadPlan {
   bool resumed = false;  // some parts may be stored already
   std::vector<Member> endpoints;
   std::vector<Index> homes;  // see deal_homes()
+};
+
+// What a client says of itself when it opens an upload.
+struct Sender {
+  bool rereadable = false;  // it can read its rows again
+  bool stays = false;       // until the acknowledgement, while somebody else commits
 };
 
 struct Part {
@@ -48,11 +55,9 @@ class Uploads {
   Uploads(Runtime& runtime, Rpc& rpc, Disk& disk, control::JobTable& table, control::Membership& members,
           store::Store& store, Records& records, const Settings& settings);
 
-  // `user` is whose turn for disk space the upload takes. `rereadable` is whether this sender can read its
-  // rows again.
+  // `user` is whose turn for disk space the upload takes.
   Result<UploadPlan> create(const std::string& id, const Shape& shape, const std::string& matrix_of = {},
-                            const std::string& user = {}, const std::string& label = {},
-                            bool rereadable = false);
+                            const std::string& user = {}, const std::string& label = {}, Sender sender = {});
 
   // These fail with conflict once the job has been committed, unless it lacks this very part.
   // An empty `home_site` follows the plan.
@@ -72,6 +77,7 @@ class Uploads {
   // left.
   Result<Completion> assemble(const std::string& id);
   double fraction_uploaded(const pb::Job& job);
+  Senders& senders() { return senders_; }
 
   // Success is the acknowledgement, unless the submission is rereadable and the job comes back provisional.
   // Fails with corrupt if parts that it names must be sent again.
@@ -80,7 +86,7 @@ class Uploads {
  private:
   void limit_open_uploads(const std::string& id);
   pb::Job open(const std::string& id, Shape shape, const std::string& matrix_of, const std::string& user,
-               const std::string& label, bool rereadable);
+               const std::string& label, Sender sender);
   pb::StoredMatrix matrix_to_share(const std::string& owner, const Shape& shape);
   pb::Job admit_part(const std::string& id);
   pb::Job admit_pieces(const UploadKey& upload);
@@ -106,6 +112,7 @@ class Uploads {
   Records& records_;
   const Settings& settings_;
   Claims claims_;
+  Senders senders_;
   const Seconds touch_interval_;
   std::map<std::string, Instant> touched_;
   std::map<std::string, Arrived> fractions_;

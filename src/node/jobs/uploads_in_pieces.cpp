@@ -12,6 +12,14 @@ constexpr Seconds kLongestAssembly{10};
 // How many workers may be asked about one upload's progress in a second.
 constexpr double kArrivalQuestionsPerSecond = 256;
 
+Error without_sender(const std::vector<Index>& rows) {
+  return error(
+      Code::invalid,
+      "rows {} of A (counting from 0) have no sender that stays, and may be left from another upload; "
+      "once one sender stays all must, so upload them again with --stay, or use another id",
+      as_ranges(rows));
+}
+
 }  // namespace
 
 // The commit looks for pieces only if the job says that there may be some.
@@ -70,6 +78,10 @@ Result<std::vector<Index>> Uploads::missing_pieces(const UploadKey& upload, cons
 }
 
 Completion Uploads::complete(const pb::Job& job, const MatrixParts& parts, Instant deadline) {
+  // This comes first, so that the parts which are then found include all that those senders have sent.
+  const bool needs_senders = job.senders_stay() && job.state() == pb::UPLOADING;
+  const auto abandoned =
+      needs_senders ? senders_.rows_without_sender(job.id(), parts.n) : std::vector<Index>();
   const auto completion =
       capture([&] { return complete_matrix(rpc_, members_, store_, job, parts, deadline); });
   if (!completion && completion.error().code == Code::invalid && job.rereadable()) {
@@ -78,6 +90,9 @@ Completion Uploads::complete(const pb::Job& job, const MatrixParts& parts, Insta
       return {};
     });
   }
+  if (completion->parts_left == 0 && !abandoned.empty()) throw Failure(without_sender(abandoned));
+  if (job.rereadable() && !job.senders_stay() && table_.get(job.id())->senders_stay())
+    throw Failure(error(Code::unavailable, "the senders of job {} began during the commit", job.id()));
   return completion.value();
 }
 
