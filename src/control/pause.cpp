@@ -36,9 +36,8 @@ void note_loss_of_coordinator(pb::Job& job, const pb::Incarnation& successor) {
   if (job.recent_coordinators().empty()) return;
   pb::Incarnation& last = *job.mutable_recent_coordinators()->rbegin();
   const double last_saved_s = job.timing().started_at_s() + job.timing().solve_s();
-  // As in a power cut, which says less about the job.
-  const bool both_went_down = last.worker() != successor.worker() &&
-                              successor.started_at_s() > std::max(last.took_job_at_s(), last_saved_s);
+  // As in a power cut, or when the only worker that is left keeps restarting. That says less about the job.
+  const bool both_went_down = successor.started_at_s() > std::max(last.took_job_at_s(), last_saved_s);
   if (last.worker() != job.coordinator() || both_went_down) return;
   // Until a coordinator has saved the record, the phase in it is its predecessor's.
   last.set_lost_in_phase(last_saved_s > last.took_job_at_s() ? job.progress().phase() : "taking over");

@@ -36,6 +36,8 @@ constexpr double kMostSplitDensity = 0.05;
 constexpr Index kUsualTile = 512, kFewestBlocks = 8, kNarrowestUsualTile = 32;
 // The work on tiles grows with the cube of their number, so a very large matrix gets wider ones.
 constexpr Index kMostUsualBlocks = 240, kMostBlocks = 600;
+// Tiles narrower than this pivot no better, and each is still a task and a message.
+constexpr Index kNarrowestRetry = 8;
 // A job that names a narrower panel means the dense method.
 constexpr Index kNarrowestCompressed = 64;
 // Where only the low-rank method is allowed, the last leaves the tiles as exact as FP32 can have them.
@@ -112,7 +114,7 @@ std::optional<pb::Attempt> low_rank_after(const pb::Job& job, const pb::Attempt&
     return low_rank_rung(job, last.panel_width(), *tighter);
   }
   if (last.outcome() == "out_of_memory") return std::nullopt;
-  const Index narrower = std::max(last.panel_width() / 4, narrowest_tile(job));
+  const Index narrower = std::max({last.panel_width() / 4, narrowest_tile(job), kNarrowestRetry});
   const bool may_narrow = narrower < last.panel_width() && last.panel_width() * 16 > first_tile(job);
   if (may_narrow && last.outcome() == "growth") return low_rank_rung(job, narrower, same);
   if (tighter != kAccuracies.end()) return low_rank_rung(job, last.panel_width(), *tighter);

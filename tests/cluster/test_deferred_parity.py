@@ -136,6 +136,7 @@ def staying(cluster: Cluster, system: System) -> list[Running]:
 def test_a_client_that_sleeps_while_other_data_takes_its_id_does_not_take_that_job_for_its_own(
         new_cluster: NewCluster, example: Example, start: Callable[[Cluster, System], list[Running]]) -> None:
     cluster, system = new_cluster(settings=DEFERRING | {"upload_expiry_s": 300}), example("dam", N)
+    cluster.shape(rtt_ms=300)  # or its passes take a second in all, and a job that is solved keeps its id
     clients = start(cluster, system)
     await_window(cluster, "job")
     cluster.watch("job", lambda job: job["step"] > 0)
@@ -143,7 +144,9 @@ def test_a_client_that_sleeps_while_other_data_takes_its_id_does_not_take_that_j
         client.process.send_signal(signal.SIGSTOP)
     try:
         wipe_both_copies(cluster, system)
-        cluster.watch("job", lambda job: job["state"] == "uploading")
+        cluster.shape(rtt_ms="25-40")
+        job = cluster.watch("job", lambda job: job["state"] in ("uploading", "solved"))
+        assert job["state"] == "uploading", "the job ended before the fault"
         cluster.solve(example("random", N), id="job")
     finally:
         for client in clients:

@@ -20,7 +20,7 @@ constexpr Seconds kTimeToStart{3};
 constexpr Seconds kRetryAfter{1}, kLongestTry{3600};
 // By then the directory would have listed the others as down, if they were.
 constexpr Seconds kLongestIsolation{15};
-constexpr Seconds kLookAtAbandonedAfter{600};
+constexpr Seconds kLongestWaitForHolders{30}, kLookAtAbandonedAfter{600};
 
 bool same_binding(const pb::Job& one, const pb::Job& other) {
   return control::awaits_acknowledgement(one) && one.input_digest() == other.input_digest() &&
@@ -102,6 +102,7 @@ void Acknowledger::see_through(const std::string& id) {
   const Instant first_seen = now();
   Bytes wan_bytes = 0;
   Index failures = 0;
+  std::string logged;
   for (Loss loss;;) {
     const pb::Job job = table_.peek(id).value();
     const Stage stage = stage_of(job, first_seen);
@@ -122,10 +123,16 @@ void Acknowledger::see_through(const std::string& id) {
       failures = 0;
       await_next_stage();
     } else if (const Status tried = race({try_to_acknowledge, await_next_stage}); !tried) {
-      JobLog{id}.info("It cannot be acknowledged yet: {}", tried.error().message);
+      probe("node.acknowledgement_failed");
+      if (std::exchange(logged, tried.error().message) != tried.error().message)
+        JobLog{id}.info("It cannot be acknowledged yet: {}", logged);
       if (++failures == 1) continue;
       look_for_loss(job, loss);
       sleep_for(std::clamp<Seconds>(now() - began, kRetryAfter, 10 * kRetryAfter));
+      // Its id stays bound. A client that sends the parts again acknowledges it, so only a holder's return
+      // is left to look for.
+      if (stage == Stage::ended && !loss.what.empty())
+        sleep_for(std::min<Seconds>(now() - loss.since, kLongestWaitForHolders));
     }
   }
 }
@@ -181,7 +188,7 @@ void Acknowledger::look_for_loss(const pb::Job& job, Loss& loss) {
   const std::string what = solve::reason_for(missing, job, members_);
   const bool is_news = what != loss.what || !job.takes_parts_again();
   if (is_news) loss = {what, now()};
-  if (!is_news && now() - loss.since < lapse_after(settings_)) return;
+  if (!is_news && (control::has_ended(job.state()) || now() - loss.since < lapse_after(settings_))) return;
   const auto change = [&](pb::Job& latest) -> Status {
     if (!same_binding(latest, job)) return {};
     if (!is_news && control::is_paused(latest)) {

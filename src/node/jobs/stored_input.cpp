@@ -180,6 +180,8 @@ class InputCheck {
           "try again when they are back, or submit it again with A.npy",
           submission_.matrix_of, down_.size(), down_.front());
     }
+    if (submission_.matrix_of == submission_.job_id)
+      return error(Code::not_found, "both copies of some parts of A are lost; submit the same A and b again");
     probe("node.shared_matrix_evicted");
     return error(Code::not_found,
                  "the matrix of job {} has been evicted from the store; submit it again with A.npy",

@@ -335,6 +335,24 @@ TEST_P(Stall, OnlyTheTenthOutageInARowIsHeldAgainstAJob) {
   });
 }
 
+TEST(Blame, AWorkerThatKeepsTakingOverFromItselfCountsAsOutages) {
+  world::World world(1);
+  world.run([] {
+    pb::Job job;
+    job.set_state(pb::RUNNING);
+    job.set_coordinator("a1");
+    for (int crashes = 0; crashes <= 10; ++crashes) {
+      pb::Incarnation process;
+      process.set_worker("a1");
+      process.set_number(crashes);
+      process.set_started_at_s(10 * crashes);
+      process.set_took_job_at_s(10 * crashes + 1);
+      control::hand_to(job, process);
+      ASSERT_EQ(control::is_paused(job), crashes == 10);
+    }
+  });
+}
+
 class Restarts : public Life {
  protected:
   // At once, so that no connection is refused for long.

@@ -167,6 +167,11 @@ TEST(LowRankLadder, AnswersGrowthWithNarrowerTilesIfDenseIsForbidden) {
               ElementsAre("0.0003 256", "0.0003 64", "0.0003 16", "3e-05 16"));
 }
 
+TEST(LowRankLadder, NeverNarrowsItsTilesToAFewColumns) {
+  EXPECT_THAT(climb(only_low_rank(job_of(140, 20)), {"growth", "growth"}),
+              ElementsAre("0.0003 20", "0.0003 8", "3e-05 8"));
+}
+
 TEST(LowRankLadder, EndsSoonAndNeverGoesDenseIfThatIsForbidden) {
   const std::array outcomes{"too_rough", "growth", "inaccurate", "ill_conditioned", "out_of_memory"};
   std::mt19937 random(1);
