@@ -21,6 +21,7 @@ struct Cases {
   std::vector<double> tolerances{numeric::low_rank::Accuracy().tolerance};
   std::vector<double> least_norms{1};
   Index bits = 16;
+  Index samples = 0;
   Index threads = 1;
   bool unstored = false;
 };

@@ -46,6 +46,7 @@ struct Settings {
   Index authenticate = 1;            // 0 asks for no tokens, and takes everybody for the first admin
   Index lend_tiles = 1;              // 0 leaves a worker that falls behind to itself
   Index low_rank_from_n = 4000;      // below this order, --method auto goes dense at once
+  Index sketch_from_n = 60'000;      // below this order, rows are gathered whole to be compressed
   Index defer_parity_from_n = 8000;  // below this order, each part gets its parity as it arrives
   double defer_parity_s = 300;       // that parity yields to its job's low-rank solve; 0 puts it first
   Index twins = 1;                   // 0 holds each low-rank column and slab once

@@ -262,6 +262,15 @@ class Worker::State {
           session.compressor().receive(message, rows);
           return Done{};
         });
+    serve_in_shift<wire::GetSkeletons, wire::SkeletonRows, Session>(
+        [](Session& session, const auto& request, const Buffer&) {
+          return With{session.compressor().skeletons(request)};
+        });
+    serve_in_shift<wire::SkeletonRows, wire::Done, Session>(
+        [](Session& session, const auto& message, const Buffer& rows) {
+          session.compressor().receive(message, rows);
+          return Done{};
+        });
     serve_in_shift<wire::GetStripTiles, wire::Done, Session>(
         [](Session& session, const auto& request, const Buffer&) {
           return Done{{}, session.compressor().tiles(request)};

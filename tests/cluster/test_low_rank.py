@@ -233,3 +233,15 @@ def test_a_running_job_says_what_it_is_doing_and_its_bar_never_falls(new_cluster
     fractions = [job["time_fraction"] for job in seen]
     assert fractions == sorted(fractions)
     assert max(job["time_fraction"] for job in seen if job["phase"] == "loading") < 0.5
+
+
+@pytest.mark.parametrize("name", ["dam", "helmholtz"])
+def test_sketches_give_as_good_factors_as_whole_rows(cluster: Cluster, new_cluster: NewCluster,
+                                                     example: Example, name: str) -> None:
+    system = example(name, LARGE)
+    jobs = [each.solve(system) for each in (cluster, new_cluster(settings={"sketch_from_n": 0}))]
+    cluster.ask("delete", jobs[0]["id"])
+    whole, sketched = map(only_attempt, jobs)
+    assert sketched["factor_bytes"] != whole["factor_bytes"]
+    assert sketched["factor_bytes"] < 1.03 * whole["factor_bytes"]
+    assert sketched["passes"] <= whole["passes"] + 1 and system.errors().componentwise < 1e-14

@@ -327,6 +327,7 @@ Scenario Scenario::draw_low_rank(Seed seed, Index workers) {
   keep_jobs_admissible(scenario);
   Settings& settings = scenario.settings;
   settings.low_rank_from_n = 16;
+  if (seed % 2 == 0) settings.sketch_from_n = 0;
   settings.twins = dice.happens(0.8);
   settings.ring_size = dice.below(4);
   settings.least_slabs = dice.from_to(1, 4);

@@ -6,6 +6,7 @@ namespace farsolve::numeric::low_rank {
 
 // The widest tile that can be compressed.
 inline constexpr Index kWidestTile = 1280;
+inline constexpr Index kMostSketchSamples = 64;
 
 // How rough the factors may be.
 struct Accuracy {
@@ -14,6 +15,8 @@ struct Accuracy {
   // A fainter tile is treated as if it had this norm. The matrix's largest entries are about 1, and the
   // digits of a faint tile matter less than those of a heavy one.
   double least_norm = 1;
+  // Unless zero, a tile of A is compressed from so many samples of each row, and from its skeleton rows.
+  Index samples = 0;
 
   double allowed_error(double norm) const { return tolerance * std::max(norm, least_norm); }
 };

@@ -1,6 +1,7 @@
 #include "numeric/low_rank/reference.hpp"
 
 #include <deque>
+#include <map>
 
 #include "numeric/low_rank/block_column.hpp"
 #include "numeric/low_rank/ordering.hpp"
@@ -25,9 +26,9 @@ void pass_over(const LocalMatrix<E>& a, const auto& use) {
 
 template <Entry E>
 std::vector<Buffer> packed_strip(const LocalMatrix<E>& a, const RowPacker& packer, const Tiling& tiling,
-                                 Index strip, Index bits) {
+                                 Index strip, Accuracy accuracy) {
   const auto rows = std::span(tiling.rows).subspan(tiling.starts[strip], tiling.width(strip));
-  const Bytes size = packed_row_size(tiling, strip, kRealsIn<E>, bits);
+  const Bytes size = packed_row_size(tiling, strip, kRealsIn<E>, accuracy);
   std::vector<Buffer> packed;
   for (std::size_t first = 0; first < rows.size(); first = packed.size()) {
     Index count = 1;  // neighbouring rows are quicker to make together
@@ -42,6 +43,28 @@ std::vector<Buffer> packed_strip(const LocalMatrix<E>& a, const RowPacker& packe
   return packed;
 }
 
+template <Entry E>
+std::vector<std::vector<Buffer>> packed_skeletons(const LocalMatrix<E>& a, const RowPacker& packer,
+                                                  const Tiling& tiling, Index strip,
+                                                  const std::vector<Skeleton<LowPrecision<E>>>& skeletons,
+                                                  Index bits) {
+  std::map<Index, std::vector<Index>> columns_by_row;
+  for (Index j = 0; j < tiling.blocks(); ++j) {
+    for (const Index i : skeletons[j].rows) columns_by_row[i].push_back(j);
+  }
+  std::vector<std::vector<Buffer>> packed(tiling.blocks());
+  for (const auto& wanted : columns_by_row) {
+    const Index row = tiling.rows[tiling.starts[strip] + wanted.first];
+    a.with_rows(row, 1, [&](RowBlock<E> block) {
+      for (const Index j : wanted.second) {
+        packed[j].push_back(Buffer::allocate(packed_size(tiling.width(j) * kRealsIn<E>, bits)));
+        packer.pack_skeleton_row<E>(row, j, block.row(0), packed[j].back().data());
+      }
+    });
+  }
+  return packed;
+}
+
 }  // namespace
 
 template <Entry E>
@@ -49,13 +72,16 @@ std::vector<std::vector<PackedTiles>> compress_all(const LocalMatrix<E>& a, cons
                                                    Accuracy accuracy) {
   using T = LowPrecision<E>;
   const Tiling& tiling = analysis.tiling;
-  const RowPacker packer(analysis.balancing, tiling, accuracy.bits);
+  const RowPacker packer(analysis.balancing, tiling, accuracy);
   std::vector<std::vector<PackedTiles>> strips(tiling.blocks()), columns(tiling.blocks());
   a.for_each(tiling.blocks(), [&](Index i) {
-    const std::vector<Buffer> rows = packed_strip(a, packer, tiling, i, accuracy.bits);
-    const Accuracy of_strip = accuracy_of_strip<T>(tiling, i, rows, accuracy);
+    const std::vector<Buffer> rows = packed_strip(a, packer, tiling, i, accuracy);
+    const StripCompressor<T> strip(tiling, i, rows, accuracy);
+    std::vector<Skeleton<T>> skeletons;
+    for (Index j = 0; j < tiling.blocks(); ++j) skeletons.push_back(strip.skeleton(j));
+    const auto skeleton_rows = packed_skeletons(a, packer, tiling, i, skeletons, accuracy.bits);
     for (Index j = 0; j < tiling.blocks(); ++j)
-      strips[i].push_back(compress_tile<T>(tiling, i, j, rows, of_strip));
+      strips[i].push_back(strip.tile(j, skeletons[j], skeleton_rows[j]));
   });
   for (std::vector<PackedTiles>& strip : strips) {
     for (Index j = 0; j < tiling.blocks(); ++j) columns[j].push_back(std::move(strip[j]));

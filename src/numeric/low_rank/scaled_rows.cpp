@@ -24,17 +24,20 @@ ScaledRows::ScaledRows(const Scaling& scaling, std::span<const Index> columns)
 }
 
 template <Entry E>
-void ScaledRows::fill(Index row, std::span<const E> of_a, std::span<LowPrecision<E>> of_s) const {
-  require(of_s.size() == columns_.size() && of_a.size() == scaling_.col_exponents.size(), "a row is whole");
+void ScaledRows::fill(Index row, std::span<const E> of_a, std::span<LowPrecision<E>> of_s,
+                      Index first) const {
+  require(first + of_s.size() <= columns_.size() && of_a.size() == scaling_.col_exponents.size(),
+          "a row is whole");
+  const std::span columns = columns_.subspan(first, of_s.size());
   const int exponent = scaling_.row_exponents[row];
   if (!factors_.empty() && is_moderate(exponent))
-    return scale<E>(of_a.data(), power_of_two(exponent), columns_, factors_.data(), of_s.data());
-  scaled_columns<LowPrecision<E>>(scaling_, row, {of_a.data(), 1, std::ssize(of_a)}, columns_,
+    return scale<E>(of_a.data(), power_of_two(exponent), columns, factors_.data() + first, of_s.data());
+  scaled_columns<LowPrecision<E>>(scaling_, row, {of_a.data(), 1, std::ssize(of_a)}, columns,
                                   {of_s.data(), 1, std::ssize(of_s), 1});
 }
 
 #define INSTANTIATE(E) \
-  template void ScaledRows::fill<E>(Index, std::span<const E>, std::span<LowPrecision<E>>) const;
+  template void ScaledRows::fill<E>(Index, std::span<const E>, std::span<LowPrecision<E>>, Index) const;
 FARSOLVE_FOR_EACH_ENTRY(INSTANTIATE)
 
 }  // namespace farsolve::numeric::low_rank

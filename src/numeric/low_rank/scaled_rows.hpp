@@ -10,8 +10,9 @@ class ScaledRows {
   // Both must outlive it.
   ScaledRows(const Scaling& scaling, std::span<const Index> columns);
 
+  // As many entries as `of_s` has room for, from that of columns[first] on.
   template <Entry E>
-  void fill(Index row, std::span<const E> of_a, std::span<LowPrecision<E>> of_s) const;
+  void fill(Index row, std::span<const E> of_a, std::span<LowPrecision<E>> of_s, Index first = 0) const;
 
  private:
   const Scaling& scaling_;

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "core/probe.hpp"
 #include "numeric/low_rank/strip.hpp"
 
 namespace farsolve::solve::low_rank {
@@ -13,6 +14,12 @@ namespace {
 
 bool is_gathered(const wire::Compress& request, Index position) {
   return !request.gathered().empty() && request.gathered()[position] != 0;
+}
+
+void check(const wire::SkeletonRows& rows, const Tiling& tiling) {
+  demand(rows.positions_size() == rows.columns_size() && all_below(rows.positions(), tiling.n()) &&
+             all_below(rows.columns(), tiling.blocks()),
+         "a skeleton's row is in a tile of the matrix");
 }
 
 }  // namespace
@@ -58,7 +65,7 @@ wire::Compressed Compressor::compress(const wire::Compress& request) {
   const std::vector<Index> own = begin_gathering(request);
   with_entry(rows_.shape().dtype, [&]<class E>(E) {
     const auto compress_own = [&](Index i) { compress_strip<E>(own[i]); };
-    side_by_side([&] { send_rows<E>(request); },
+    side_by_side([&] { send_rows<E>(request), send_skeleton_rows<E>(request); },
                  [&] { for_each_index(std::ssize(own), std::ssize(own), compress_own).value(); });
   });
   wire::Compressed size;
@@ -96,23 +103,23 @@ std::vector<Index> Compressor::begin_gathering(const wire::Compress& request) {
     }
   }
   for (Index strip = 0; strip < tiling.blocks(); ++strip) {
-    row_sizes_.push_back(
-        packed_row_size(tiling, strip, numbers_per_entry(rows_.shape().dtype), factors_.attempt.bits()));
+    row_sizes_.push_back(packed_row_size(tiling, strip, numbers_per_entry(rows_.shape().dtype),
+                                         accuracy_of(factors_.attempt)));
   }
   changed_.notify();
   return own;
 }
 
-template <numeric::Entry E>
-void Compressor::send_rows(const wire::Compress& request) {
+// add(position, message) puts into a message what is to be sent of one row, and returns its bytes. Then
+// pack(message, i, row, entries, to) packs the message's item i, and returns its end.
+template <class Message, numeric::Entry E>
+void Compressor::send_from_parts(const wire::Compress& request, const auto& add, const auto& pack) {
   struct Delivery {
-    wire::StripRows message;
+    Message message;
     Bytes size = 0;
   };
   const Tiling& tiling = factors_.tiling();
-  const std::set<Index> missing(request.missing_strips().begin(), request.missing_strips().end());
   const std::vector<Index> position_of = inverse_of(tiling.rows);
-  const RowPacker packer(factors_.analysis->balancing, tiling, factors_.attempt.bits());
   Semaphore in_flight(kRowBytesInFlight);
   Status delivered;
   Scope deliveries;
@@ -121,24 +128,21 @@ void Compressor::send_rows(const wire::Compress& request) {
     std::map<WorkerId, Delivery> by_compressor;
     for (const Index position :
          std::span(position_of).subspan(first_row, rows_.shape().rows_in(part.index))) {
-      const Index strip = tiling.block_of(position);
-      if (!missing.contains(strip) || is_gathered(request, position)) continue;
-      Delivery& delivery = by_compressor[request.compressors(strip)];
-      delivery.message.add_positions(position);
-      delivery.size += row_size(strip);
+      Delivery& delivery = by_compressor[request.compressors(tiling.block_of(position))];
+      delivery.size += add(position, delivery.message);
     }
+    std::erase_if(by_compressor, [](const auto& entry) { return entry.second.size == 0; });
     if (by_compressor.empty()) return;
     const Buffer bytes = rows_.read(part);
     for (auto& [compressor, delivery] : by_compressor) {
       const auto permit = in_flight.acquire(delivery.size);
       delivered.value();
       const Buffer packed = Buffer::allocate(delivery.size);
-      offload(Lane::compute, [&, &delivery = delivery] {
+      offload(Lane::compute, [&, &message = delivery.message] {
         std::byte* to = packed.data();
-        for (const Index position : delivery.message.positions()) {
-          const Index row = tiling.rows[position], strip = tiling.block_of(position);
-          packer.pack<E>(row, strip, rows_.rows_in<E>(bytes).row(row - first_row),
-                         std::exchange(to, to + row_size(strip)));
+        for (int i = 0; i < message.positions_size(); ++i) {
+          const Index row = tiling.rows[message.positions(i)];
+          to = pack(message, i, row, rows_.rows_in<E>(bytes).row(row - first_row), to);
         }
       });
       delivery.message.set_epoch(epoch_);
@@ -150,6 +154,74 @@ void Compressor::send_rows(const wire::Compress& request) {
   });
   deliveries.join();
   delivered.value();
+}
+
+template <numeric::Entry E>
+void Compressor::send_rows(const wire::Compress& request) {
+  const Tiling& tiling = factors_.tiling();
+  const std::set<Index> missing(request.missing_strips().begin(), request.missing_strips().end());
+  const RowPacker packer(factors_.analysis->balancing, tiling, accuracy_of(factors_.attempt));
+  const auto add = [&](Index position, wire::StripRows& message) -> Bytes {
+    const Index strip = tiling.block_of(position);
+    if (!missing.contains(strip) || is_gathered(request, position)) return 0;
+    message.add_positions(position);
+    return row_size(strip);
+  };
+  const auto pack = [&](const wire::StripRows& message, int i, Index row, std::span<const E> entries,
+                        std::byte* to) {
+    const Index strip = tiling.block_of(message.positions(i));
+    packer.pack<E>(row, strip, entries, to);
+    return to + row_size(strip);
+  };
+  send_from_parts<wire::StripRows, E>(request, add, pack);
+}
+
+Compressor::ColumnsByPosition Compressor::ask_for_skeletons(const wire::Compress& request) {
+  const Tiling& tiling = factors_.tiling();
+  const std::set<Index> missing(request.missing_strips().begin(), request.missing_strips().end());
+  const std::vector<Index> position_of = inverse_of(tiling.rows);
+  std::vector<wire::GetSkeletons> questions(peers_.size());
+  rows_.for_each_part([&](const matrix::Part& part) {
+    for (const Index position :
+         std::span(position_of)
+             .subspan(rows_.shape().first_row(part.index), rows_.shape().rows_in(part.index))) {
+      const Index strip = tiling.block_of(position);
+      if (missing.contains(strip)) questions[request.compressors(strip)].add_positions(position);
+    }
+  });
+  ColumnsByPosition wanted;
+  for_each_index(peers_.size(), peers_.size(), [&](WorkerId compressor) {
+    wire::GetSkeletons& question = questions[compressor];
+    if (question.positions().empty()) return;
+    question.set_epoch(epoch_);
+    const wire::SkeletonRows reply = peers_.call<wire::SkeletonRows>(compressor, question)->message;
+    check(reply, tiling);
+    for (int i = 0; i < reply.positions_size(); ++i) wanted[reply.positions(i)].push_back(reply.columns(i));
+  }).value();
+  return wanted;
+}
+
+template <numeric::Entry E>
+void Compressor::send_skeleton_rows(const wire::Compress& request) {
+  if (factors_.attempt.samples() == 0) return;
+  ColumnsByPosition wanted = ask_for_skeletons(request);
+  const RowPacker packer(factors_.analysis->balancing, factors_.tiling(), accuracy_of(factors_.attempt));
+  const auto add = [&](Index position, wire::SkeletonRows& message) {
+    Bytes size = 0;
+    for (const Index column : wanted[position])
+      message.add_positions(position), message.add_columns(column), size += skeleton_row_size(column);
+    return size;
+  };
+  const auto pack = [&](const wire::SkeletonRows& message, int i, Index row, std::span<const E> entries,
+                        std::byte* to) {
+    return packer.pack_skeleton_row<E>(row, message.columns(i), entries, to);
+  };
+  send_from_parts<wire::SkeletonRows, E>(request, add, pack);
+}
+
+Bytes Compressor::skeleton_row_size(Index column) const {
+  return packed_size(factors_.tiling().width(column) * numbers_per_entry(rows_.shape().dtype),
+                     factors_.attempt.bits());
 }
 
 // Rows may arrive before the pass does.
@@ -170,24 +242,81 @@ void Compressor::receive(const wire::StripRows& message, const Buffer& rows) {
   }
 }
 
+wire::SkeletonRows Compressor::skeletons(const wire::GetSkeletons& request) {
+  changed_.wait([this] { return !row_sizes_.empty(); });
+  const Tiling& tiling = factors_.tiling();
+  demand(all_below(request.positions(), tiling.n()), "a row is in the matrix");
+  wire::SkeletonRows wanted;
+  for (const Index position : request.positions()) {
+    const Index strip = tiling.block_of(position);
+    changed_.wait([&] { return skeletons_.contains(strip) || !factors_.gathering.contains(strip); });
+    // A strip ends without the rows that are in none of its skeletons.
+    if (!skeletons_.contains(strip)) continue;
+    for (Index column = 0; column < tiling.blocks(); ++column) {
+      if (std::ranges::binary_search(skeletons_.at(strip).rows[column], position - tiling.starts[strip]))
+        wanted.add_positions(position), wanted.add_columns(column);
+    }
+  }
+  return wanted;
+}
+
+void Compressor::receive(const wire::SkeletonRows& message, const Buffer& rows) {
+  const Tiling& tiling = factors_.tiling();
+  check(message, tiling);
+  Bytes offset = 0;
+  for (int i = 0; i < message.positions_size(); ++i) {
+    const Index strip = tiling.block_of(message.positions(i)), column = message.columns(i);
+    const Bytes size = skeleton_row_size(column);
+    demand(skeletons_.contains(strip) && offset + size <= rows.size(), "a row comes whole, to its strip");
+    Skeletons& skeletons = skeletons_.at(strip);
+    const auto place =
+        std::ranges::equal_range(skeletons.rows[column], message.positions(i) - tiling.starts[strip]);
+    demand(!place.empty(), "a row comes only if it is in the skeleton");
+    Buffer& row = skeletons.packed[column][place.begin() - skeletons.rows[column].begin()];
+    demand(row.empty(), "a row comes once");
+    row = rows.slice(std::exchange(offset, offset + size), size);
+    if (--skeletons.missing == 0) changed_.notify();
+  }
+}
+
+void Compressor::for_each_tile(const std::function<void(Index column)>& work) {
+  const auto turn = compressing_.acquire();
+  for_each_index(factors_.tiling().blocks(), services_.directory.self().threads, [&](Index column) {
+    offload(Lane::compute, [&] { work(column); });
+  }).value();
+}
+
 template <numeric::Entry E>
 void Compressor::compress_strip(Index strip) {
-  changed_.wait([&] { return factors_.gathering.at(strip).missing == 0; });
-  const auto turn = compressing_.acquire();
-  const std::vector<Buffer>& rows = factors_.gathering.at(strip).rows;
+  using T = numeric::LowPrecision<E>;
   const Tiling& tiling = factors_.tiling();
-  Accuracy accuracy = accuracy_of(factors_.attempt);
-  offload(Lane::compute,
-          [&] { accuracy = accuracy_of_strip<numeric::LowPrecision<E>>(tiling, strip, rows, accuracy); });
+  changed_.wait([&] { return factors_.gathering.at(strip).missing == 0; });
+  std::optional<StripCompressor<T>> compressor;
+  const std::vector<Buffer>& rows = factors_.gathering.at(strip).rows;
+  const Accuracy accuracy = accuracy_of(factors_.attempt);
+  offload(Lane::compute, [&] { compressor.emplace(tiling, strip, rows, accuracy); });
+  std::vector<Skeleton<T>> chosen(tiling.blocks());
+  if (accuracy.samples > 0)
+    for_each_tile([&](Index column) { chosen[column] = compressor->skeleton(column); });
+
+  Skeletons& skeletons = skeletons_[strip];
+  for (const Skeleton<T>& skeleton : chosen) {
+    if (skeleton.interpolation) probe("low_rank.tile_from_skeleton");
+    skeletons.rows.push_back(skeleton.rows);
+    skeletons.packed.emplace_back(skeleton.rows.size());
+    skeletons.missing += std::ssize(skeleton.rows);
+  }
+  changed_.notify();
+  changed_.wait([&] { return skeletons.missing == 0; });
+
   std::vector<std::optional<PackedTiles>> tiles(tiling.blocks());
-  for_each_index(tiling.blocks(), services_.directory.self().threads, [&](Index column) {
-    offload(Lane::compute, [&] {
-      tiles[column] = compress_tile<numeric::LowPrecision<E>>(tiling, strip, column, rows, accuracy);
-    });
-  }).value();
+  for_each_tile([&](Index column) {
+    tiles[column] = compressor->tile(column, chosen[column], skeletons.packed[column]);
+  });
   std::vector<PackedTiles>& kept = factors_.strips[strip] = {};
   for (auto& tile : tiles) kept.push_back(std::move(*tile));
   factors_.gathering.erase(strip);
+  skeletons_.erase(strip);
 }
 
 Buffer Compressor::tiles(const wire::GetStripTiles& request) const {

@@ -17,6 +17,8 @@ namespace {
 constexpr double kMostEntries = 0.6;
 // Of the budget for lost work, the most by which the checkpoint may lag.
 constexpr double kMostLag = 0.4;
+// Of each row of a tile, in its sketch. A tile whose rank is over two thirds of it travels whole.
+constexpr Index kSamples = 48;
 constexpr const char* kOrdering = "ordering the unknowns";
 
 void idle() {
@@ -72,9 +74,14 @@ void describe_factors(const std::map<Index, wire::PanelReport>& reports, Index b
 }  // namespace
 
 std::unique_ptr<EpochRun> Run::begin(const EpochContext& context, const std::optional<pb::Attempt>& fresh) {
-  if (fresh)
-    context.ledger.start_attempt(*fresh, ceil_div(context.ledger.job().n(), fresh->panel_width()),
-                                 wire::LowRankEntry(), kOrdering);
+  if (fresh) {
+    const Index n = context.ledger.job().n();
+    pb::Attempt attempt = *fresh;
+    if (n >= context.services.settings.sketch_from_n && attempt.tolerance() > 0)
+      attempt.set_samples(std::min(kSamples, attempt.panel_width() / 2));
+    context.ledger.start_attempt(attempt, ceil_div(n, attempt.panel_width()), wire::LowRankEntry(),
+                                 kOrdering);
+  }
   return std::make_unique<Run>(context);
 }
 

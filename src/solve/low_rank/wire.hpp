@@ -24,7 +24,9 @@ inline PanelId id_of(const wire::PanelReport& report) {
   return {report.step(), report.digest(), report.previous()};
 }
 
-inline Accuracy accuracy_of(const pb::Attempt& attempt) { return {attempt.tolerance(), attempt.bits()}; }
+inline Accuracy accuracy_of(const pb::Attempt& attempt) {
+  return {.tolerance = attempt.tolerance(), .bits = attempt.bits(), .samples = attempt.samples()};
+}
 
 // The positions that a slab's sweeps need.
 struct Positions {
