@@ -25,7 +25,8 @@ int main(int argc, char** argv) {
   CLI::App* low_rank = app.add_subcommand("low-rank", "Bytes, seconds and passes of the low-rank LU");
   low_rank->add_option("--tolerance", cases.tolerances, "Of each tile")->delimiter(',');
   low_rank->add_option("--bits", cases.bits, "Of each packed number: 16 or 32");
-  low_rank->add_option("--samples", cases.samples, "In each row of a sketch; 0 gathers whole rows");
+  low_rank->add_option("--samples", cases.samples, "In each row of a sketch; 0 gathers whole rows")
+      ->check(CLI::Range(0, 48));
   low_rank->add_option("--least-norm", cases.least_norms, "That a tile is taken to have")->delimiter(',');
   low_rank->add_option("--threads", cases.threads);
   low_rank->add_flag("--unstored", cases.unstored, "Make the rows afresh for each pass")

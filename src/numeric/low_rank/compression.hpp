@@ -6,7 +6,9 @@ namespace farsolve::numeric::low_rank {
 
 // The widest tile that can be compressed.
 inline constexpr Index kWidestTile = 1280;
-inline constexpr Index kMostSketchSamples = 64;
+// Of each row of a tile, in its sketch. A tile whose rank is over two thirds of that travels whole. The
+// samples beyond the rank vouch for it, so a narrow tile does not get fewer.
+inline constexpr Index kSketchSamples = 48;
 
 // How rough the factors may be.
 struct Accuracy {

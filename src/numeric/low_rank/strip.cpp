@@ -55,7 +55,7 @@ template <Scalar T>
 Matrix<T> sketches_of(const Tiling& tiling, std::span<const T> row, Index samples) {
   static const Matrix<T> signs = [] {
     std::mt19937_64 random(2);
-    const Matrix<T> entries(kMostSketchSamples, kWidestTile);
+    const Matrix<T> entries(kSketchSamples, kWidestTile);
     for (T& entry : entries.buffer().template as<T>()) entry = random() % 2 ? 1.f : -1.f;
     return entries;
   }();

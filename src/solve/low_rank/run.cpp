@@ -17,8 +17,6 @@ namespace {
 constexpr double kMostEntries = 0.6;
 // Of the budget for lost work, the most by which the checkpoint may lag.
 constexpr double kMostLag = 0.4;
-// Of each row of a tile, in its sketch. A tile whose rank is over two thirds of it travels whole.
-constexpr Index kSamples = 48;
 constexpr const char* kOrdering = "ordering the unknowns";
 
 void idle() {
@@ -78,7 +76,7 @@ std::unique_ptr<EpochRun> Run::begin(const EpochContext& context, const std::opt
     const Index n = context.ledger.job().n();
     pb::Attempt attempt = *fresh;
     if (n >= context.services.settings.sketch_from_n && attempt.tolerance() > 0)
-      attempt.set_samples(std::min(kSamples, attempt.panel_width() / 2));
+      attempt.set_samples(kSketchSamples);
     context.ledger.start_attempt(attempt, ceil_div(n, attempt.panel_width()), wire::LowRankEntry(),
                                  kOrdering);
   }

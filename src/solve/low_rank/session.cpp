@@ -16,7 +16,7 @@ Session::Session(const Services& services, std::shared_ptr<Factors> factors, con
       compressor_(services, peers_, plan.epoch(), input().rows(), *factors_) {
   demand(is_below(plan.self(), plan.crew_size()), "a worker is in its own crew");
   demand(plan.attempt().bits() == 16 || plan.attempt().bits() == 32, "numbers are packed in 16 or 32 bits");
-  demand(is_below(plan.attempt().samples(), kMostSketchSamples + 1), "a sketch has few samples");
+  demand(is_below(plan.attempt().samples(), kSketchSamples + 1), "a sketch has few samples");
   demand(!factors_->analysis || factors_->tiling().n() == plan.n(), "an attempt keeps its matrix");
   factors_->keep_to(History(plan.origin(), {plan.history().data(), std::size_t(plan.history_size())}));
 }
