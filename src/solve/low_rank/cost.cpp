@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "core/config.hpp"
 #include "lu/low_rank/team.hpp"
 #include "solve/factors.hpp"
 
@@ -17,6 +18,8 @@ constexpr double kChainFlops = 2e9;  // of a step
 constexpr double kOrderingFlopsPerRow = 2.2e6, kCompressingFlopsPerEntry = 3000;
 constexpr double kScannedBytesPerS = 1.6e9, kDiskBytesPerS = 780e6, kSweptBytesPerS = 2e9;
 constexpr double kSurveys = 2, kPackedNumberBytes = 2;
+// Of what whole rows would take.
+constexpr double kSketchedBytes = 0.19, kSketchedFlops = 0.7;
 // A worker sends as much as it receives, on the same core.
 constexpr double kWays = 2;
 // Rows are read from the page cache while they take less than this part of a worker's memory.
@@ -42,10 +45,13 @@ class Model {
         hardware_(hardware),
         n_(problem.n),
         steps_(std::ceil(n_ / team.panel_width)),
-        gathered_(n_ * n_ * kPackedNumberBytes * numbers_per_entry(problem.dtype)) {}
+        sketched_(problem.n >= Settings().sketch_from_n),
+        gathered_(n_ * n_ * kPackedNumberBytes * numbers_per_entry(problem.dtype) *
+                  (sketched_ ? kSketchedBytes : 1)) {}
 
   Cost cost() const {
-    const Seconds reading = kSurveys * input_pass(), gathering = input_pass() + compressing();
+    const Seconds reading = kSurveys * input_pass(),
+                  gathering = (sketched_ ? 2 : 1) * input_pass() + compressing();
     const Seconds loading = kRoundTripsToStart * hardware_.round_trip + reading + ordering() +
                             std::max(gathering, over_links(gathered_));
     const Seconds sweeps(factor_bytes(problem_) / kSweptBytesPerS);
@@ -79,7 +85,8 @@ class Model {
   Seconds compressing() const {
     const double part = std::ceil(steps_ / team_.workers) / steps_;
     return transfer(part * gathered_) +
-           arithmetic(kCompressingFlopsPerEntry * part * n_ * n_) / team_.threads;
+           arithmetic(kCompressingFlopsPerEntry * (sketched_ ? kSketchedFlops : 1) * part * n_ * n_) /
+               team_.threads;
   }
 
   // Bytes that come from all sites alike, and go to the team's.
@@ -107,7 +114,9 @@ class Model {
   const Problem& problem_;
   const Team& team_;
   const Hardware& hardware_;
-  const double n_, steps_, gathered_;
+  const double n_, steps_;
+  const bool sketched_;
+  const double gathered_;
 };
 
 }  // namespace
