@@ -71,6 +71,7 @@ void take_berth(pb::Job& job, const Berth& berth) {
   job.set_flops_per_element(berth.flops_per_element);
   berth.method ? job.set_booked_for(*berth.method) : job.clear_booked_for();
   *job.mutable_low_rank_berth() = berth.low_rank;
+  job.set_expected_dense_s(berth.dense_time.count());
   // The ladder's dense rungs follow from their first.
   if (std::ranges::count(job.attempts(), pb::DENSE, &pb::Attempt::method) == 0)
     job.set_panel_width(berth.panel_width);
@@ -300,7 +301,8 @@ Result<std::vector<Upload>> JobTable::uploads() {
   return capture([&] {
     const Outcome seen = etcd_.peek({{kUploads.all()}}).value();
     std::vector<Upload> uploads;
-    for (const Entry& entry : seen.reads[0]) uploads.push_back({kUploads.name(entry), entry.modified});
+    for (const Entry& entry : seen.reads[0])
+      uploads.push_back({kUploads.name(entry), entry.modified, decode<pb::JobSummary>(entry).claim()});
     return uploads;
   });
 }

@@ -47,6 +47,7 @@ struct Berth {
   double flops_per_element = 0;           // received
   std::optional<pb::Method> method = {};  // none if it has room for either
   pb::LowRankBerth low_rank = {};
+  Seconds dense_time{};  // expected
 };
 
 // A job that is being uploaded.

@@ -48,6 +48,11 @@ std::string as_known_to(const control::QueuePlace& waiting, const control::Queue
 
 }  // namespace
 
+// A dense job has most of its arithmetic early.
+double Booking::utilisation() const {
+  return method == pb::LOW_RANK ? cost.busy / cost.total() : ends > Seconds(0) ? busy / ends : 0;
+}
+
 Bookings::Bookings(std::span<const QueuePlace> queue, std::vector<Member> workers, const Settings& settings,
                    const Hardware& hardware)
     : settings_(settings),
@@ -178,6 +183,7 @@ void Bookings::count_loads() {
       Load& load = loads_[worker];
       ++load.jobs;
       load.busy += booking.busy;
+      load.utilisation += booking.utilisation();
       load.memory += booking.memory;
       if (!load.first_to_end || booking.ends < load.first_to_end->ends) load.first_to_end = &booking;
       if (!load.last_to_end || booking.ends > load.last_to_end->ends) load.last_to_end = &booking;
@@ -263,13 +269,19 @@ void Bookings::fit_in(Booking& booking) const {
 // Fewer workers waste less. A job may use so few that it ends with the queue's backlog, since no choice
 // would make the slowest job faster than that.
 Booking Bookings::choose(std::vector<Booking> candidates) const {
-  const Seconds soonest = std::ranges::min_element(candidates, {}, &Booking::ends)->ends;
+  // More workers meet more pauses. Among other jobs, the backlog already makes a job spare them.
+  const auto end_of = [this](const Booking& booking) {
+    const Index n = booking.place->outline.n();
+    if (!alone_ || booking.method != pb::DENSE || n < kSpreadWhenAlone) return booking.ends;
+    return booking.ends + pause_allowance(n, booking.team.groups, booking.team.panel_width);
+  };
+  const Seconds soonest = end_of(*std::ranges::min_element(candidates, {}, end_of));
   const bool large = is_large(candidates.front().place->outline, workers_);
   // Every worker reads its rows of such a matrix in every pass, so none is set free by sparing it.
   const double least_patience = large && candidates.front().method == pb::LOW_RANK ? 1 : kLeastPatience;
   const Seconds deadline =
       std::clamp(alone_ || large ? Seconds(0) : backlog_, least_patience * soonest, kMostPatience * soonest);
-  prefer(candidates, [&](const Booking& booking) { return booking.ends <= deadline; });
+  prefer(candidates, [&](const Booking& booking) { return end_of(booking) <= deadline; });
   prefer(candidates, [](const Booking& booking) { return booking.reason.empty(); });
   return *std::ranges::min_element(candidates, {}, [](const Booking& booking) {
     return std::pair((booking.busy + booking.idle) * booking.workers.size(), booking.ends);
@@ -328,30 +340,34 @@ std::vector<Index> Bookings::ring_holders_for(const Booking& booking) const {
 }
 
 // If nothing runs, a job gets room for either method, and so goes dense without coming back for more.
-control::Berth Bookings::berth_of(const Booking& booking) const {
+control::Berth Bookings::berth_of(const Booking& booking, const Slowdown& slowdown_of) const {
+  const double slowdown = slowdown_of(booking);
   const QueuePlace& place = *booking.place;
   control::Berth berth{.workers = names_of(booking.workers),
                        .row_groups = booking.team.groups,
                        .panel_width = booking.team.panel_width,
                        .flops_per_element = flops_per_element(hardware_, place.outline.matrix().dtype()),
                        .method = booking.method};
-  if (booking.method == pb::DENSE) return berth;
+  if (booking.method == pb::DENSE) {
+    berth.dense_time = slowdown * booking.cost.total();
+    return berth;
+  }
   if (running_.empty() && !place.outline.has_booked_for()) {
-    berth = berth_of(offer(place, pb::DENSE));
+    berth = berth_of(offer(place, pb::DENSE), slowdown_of);
     berth.method.reset();
   }
-  berth.low_rank = low_rank_berth_of(booking);
+  berth.low_rank = low_rank_berth_of(booking, slowdown);
   return berth;
 }
 
-pb::LowRankBerth Bookings::low_rank_berth_of(const Booking& booking) const {
+pb::LowRankBerth Bookings::low_rank_berth_of(const Booking& booking, double slowdown) const {
   pb::LowRankBerth berth;
   assign(berth.mutable_workers(), names_of(booking.workers));
   assign(berth.mutable_team(), names_of(booking.ring_holders));
-  const double crowding = booking.ends / booking.cost.total();
-  berth.mutable_expected()->set_load_s(crowding * booking.cost.loading.count());
-  berth.mutable_expected()->set_factor_s(crowding * booking.cost.factoring.count());
-  berth.mutable_expected()->set_refine_s(crowding * booking.cost.refining.count());
+  berth.mutable_expected()->set_slowdown(slowdown);
+  berth.mutable_expected()->set_load_s(slowdown * booking.cost.loading.count());
+  berth.mutable_expected()->set_factor_s(slowdown * booking.cost.factoring.count());
+  berth.mutable_expected()->set_refine_s(slowdown * booking.cost.refining.count());
   return berth;
 }
 
@@ -373,6 +389,20 @@ void Bookings::let_pass(Seconds time) {
     booking.busy = std::clamp(booking.ends - booking.idle, Seconds(0), booking.busy);
   }
   std::erase_if(running_, [](const Booking& booking) { return !(booking.ends > Seconds(0)); });
+  count_loads();
+}
+
+// Whenever a job wants a thread, it shares it with all else that does. A job that really runs was told of
+// its company when it started.
+void Bookings::share_threads(double upload_utilisation) {
+  for (Booking& booking : running_) {
+    if (booking.place->running) continue;
+    double most = 0;
+    for (const Index worker : booking.workers) most = std::max(most, loads_[worker].utilisation);
+    const double crowding = 1 + upload_utilisation + most - booking.utilisation();
+    const double change = crowding / std::exchange(booking.crowding, crowding);
+    booking.ends *= change, booking.busy *= change, booking.idle *= change;
+  }
   count_loads();
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <span>
 #include <string>
@@ -14,6 +15,8 @@ namespace farsolve::solve {
 
 // What one job takes of the cluster. Times are from now.
 struct Booking {
+  double utilisation() const;  // of its workers' threads, if it had them to itself
+
   const control::QueuePlace* place;
   std::vector<Index> workers;  // none if no room would let it start
   pb::Method method = pb::DENSE;
@@ -23,7 +26,8 @@ struct Booking {
   Bytes memory = 0;                      // on each
   Seconds busy{};                        // what is left of its work, on each
   Seconds idle{};                        // and of its waiting
-  double overrun = 1;  // how many times slower than the cost model it runs, and a job beside it would
+  double overrun = 1;   // how many times slower than the cost model it runs, and a job beside it would
+  double crowding = 1;  // in a forecast: by so much the company that it has now stretches its times
   Seconds starts{};
   Seconds ends{};
   std::string reason = {};  // why it does not start now; empty if it can
@@ -41,13 +45,15 @@ class Bookings {
   Booking on_all_workers(const control::QueuePlace& place) const {
     return on_all_workers(place, method_of(place));
   }
-  control::Berth berth_of(const Booking& booking) const;
+  using Slowdown = std::function<double(const Booking&)>;
+  control::Berth berth_of(const Booking& booking, const Slowdown& slowdown_of) const;
   Seconds last_end() const;
   const std::vector<Booking>& running() const { return running_; }
 
   // For forecasts.
   void add(Booking booking);
   void let_pass(Seconds time);
+  void share_threads(double upload_utilisation);
 
  private:
   // What the running jobs have of one worker.
@@ -55,6 +61,7 @@ class Bookings {
     Index jobs = 0;
     Index teams = 0;
     Seconds busy{};
+    double utilisation = 0;
     Bytes memory = 0;
     const Booking* first_to_end = nullptr;
     const Booking* last_to_end = nullptr;
@@ -67,7 +74,7 @@ class Bookings {
   std::vector<Index> numbers_of(const google::protobuf::RepeatedPtrField<std::string>& names) const;
   std::vector<std::string> names_of(const std::vector<Index>& workers) const;
   std::vector<Index> ring_holders_for(const Booking& booking) const;
-  pb::LowRankBerth low_rank_berth_of(const Booking& booking) const;
+  pb::LowRankBerth low_rank_berth_of(const Booking& booking, double slowdown) const;
   Booking book_running(const control::QueuePlace& place) const;
   void count_loads();
   std::vector<Booking> candidates(const control::QueuePlace& place, pb::Method method) const;

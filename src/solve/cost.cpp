@@ -175,6 +175,10 @@ double flops_per_element(const Hardware& hardware, Dtype dtype) {
          numbers_per_entry(dtype);
 }
 
+Seconds pause_allowance(Index n, Index groups, Index panel_width) {
+  return kPauseAllowancePerGroup * (groups - 1) * n / panel_width;
+}
+
 Team arrange(const Problem& problem, Team team, const Hardware& hardware) {
   if (problem.method == pb::LOW_RANK) return team;
   const Index asked = team.panel_width;
@@ -190,7 +194,7 @@ Team arrange(const Problem& problem, Team team, const Hardware& hardware) {
       if (width > narrowest && (asked > 0 || !panels_fit(problem, team))) break;
       const Seconds time =
           cost_of(problem, team, hardware).factoring * (groups == counts[0] ? 1 : kWorthAnotherGrid) +
-          kPauseAllowancePerGroup * (counts[0] - 1) * problem.n / team.panel_width;
+          pause_allowance(problem.n, counts[0], team.panel_width);
       if (time < shortest) {
         shortest = time;
         best = team;

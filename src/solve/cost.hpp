@@ -77,6 +77,9 @@ Bytes memory_of(const Problem& problem, Index workers);
 // The arithmetic that a worker could have done instead of receiving one element and passing it on.
 double flops_per_element(const Hardware& hardware, Dtype dtype);
 
+// The healthy time that a dense job would give to be rid of its steps, in any of which a worker may pause.
+Seconds pause_allowance(Index n, Index groups, Index panel_width);
+
 // Fills in the fastest grid and panel width whose panels fit a worker's memory.
 Team arrange(const Problem& problem, Team team, const Hardware& hardware);
 

@@ -26,15 +26,29 @@ constexpr double kGainWorthStoring = 1.2;
 
 constexpr Seconds kShortestLesson{3};
 constexpr double kWeightOfOneJob = 0.4;
+// Of a low-rank solve, what recoveries may have taken. Among many workers, few jobs see no fault.
+constexpr double kMostRecovering = 0.25;
+
+bool is_a_lesson(const pb::Job& job, bool was_alone) {
+  if (job.state() != pb::SOLVED || job.attempts_size() != 1 || job.attempts(0).reused_factors() ||
+      job.rhs_count() > 1 || Seconds(job.timing().factor_s()) < kShortestLesson)
+    return false;
+  if (job.attempts(0).method() == pb::DENSE) return was_alone && job.recoveries().empty();
+  double recovering_s = 0;
+  for (const pb::Recovery& recovery : job.recoveries()) recovering_s += recovery.recovery_s();
+  return recovering_s <= kMostRecovering * job.timing().solve_s();
+}
 
 }  // namespace
 
-Gauge::Gauge(Runtime& runtime, Rpc& rpc, const Directory& directory, control::KeyValue& etcd, Speed speed)
+Gauge::Gauge(Runtime& runtime, Rpc& rpc, const Directory& directory, control::KeyValue& etcd,
+             const Settings& settings, Speed speed)
     : runtime_(runtime),
       rpc_(rpc),
       directory_(directory),
       etcd_(etcd),
       hardware_{speed},
+      meter_(runtime, settings),
       interval_(kFirstInterval),
       scope_(runtime) {
   registration_ = rpc.serve<wire::GetSpeed, wire::Speed>([speed](const auto&, Buffer) {
@@ -55,6 +69,16 @@ Hardware Gauge::hardware() {
     });
   }
   return hardware_;
+}
+
+Hardware Gauge::informed_hardware() {
+  if (!informed_) std::ignore = capture([this] { read_corrections(); });
+  return hardware();
+}
+
+Background Gauge::background(control::JobTable& table) {
+  const Index live = std::ranges::count(directory_.workers(), true, &Member::live);
+  return meter_.read(table, hardware_, std::max<Index>(1, live));
 }
 
 void Gauge::measure() {
@@ -118,6 +142,7 @@ Gauge::Stored Gauge::read_corrections() {
   if (stored.factors_size() <= Hardware::kTerms)
     std::ranges::copy(stored.factors(), hardware_.corrections.begin());
   note_bandwidth(stored.worker_bytes_per_s());
+  informed_ = true;
   return {entry.modified, stored.worker_bytes_per_s()};
 }
 
@@ -136,11 +161,9 @@ void Gauge::share_bandwidth() {
   if (best_bytes_per_s_ > kGainWorthStoring * stored.worker_bytes_per_s) write_corrections(stored.revision);
 }
 
-void Gauge::learn_from(const pb::Job& job) {
+void Gauge::learn_from(const pb::Job& job, bool was_alone) {
+  if (!is_a_lesson(job, was_alone)) return;
   const pb::Timing& timing = job.timing();
-  if (job.state() != pb::SOLVED || job.attempts_size() != 1 || job.attempts(0).reused_factors() ||
-      !job.recoveries().empty() || job.rhs_count() > 1 || Seconds(timing.factor_s()) < kShortestLesson)
-    return;
   const control::Revision seen = read_corrections().revision;
   Hardware hardware = hardware_;
   std::set<std::string> sites, own_sites;
@@ -162,12 +185,16 @@ void Gauge::learn_from(const pb::Job& job) {
   const Problem problem{job.n(), attempt.precision(), job.matrix().dtype(), attempt.method()};
   const Team team{holders, double(threads) / workers, std::ssize(own_sites), job.row_groups(),
                   attempt.panel_width()};
-  const Seconds rest(timing.solve_s() - timing.load_s() - timing.factor_s());
+  const Seconds healthy = cost_of(problem, team, hardware).total();
+  const double slowdown = problem.method == pb::LOW_RANK
+                              ? std::max(1.0, job.low_rank_berth().expected().slowdown())
+                              : meter_.pauses().slowdown(problem.method, job.n(), holders, healthy);
   JobLog{job.id()}.info("The model expected {:.1f} s, at {:.0f} MB/s a worker and {:.0f} ms",
-                        cost_of(problem, team, hardware).total().count(), hardware.worker_bytes_per_s / 1e6,
+                        slowdown * healthy.count(), hardware.worker_bytes_per_s / 1e6,
                         hardware.round_trip.count() * 1e3);
-  learn(hardware, problem, team, {Seconds(timing.load_s()), Seconds(timing.factor_s()), rest},
-        kWeightOfOneJob);
+  const Seconds loading(timing.load_s() / slowdown), factoring(timing.factor_s() / slowdown);
+  const Seconds rest = Seconds(timing.solve_s() / slowdown) - loading - factoring;
+  learn(hardware, problem, team, {loading, factoring, rest}, kWeightOfOneJob);
 
   hardware_.corrections = hardware.corrections;
   write_corrections(seen);

@@ -7,6 +7,7 @@
 #include "core/directory.hpp"
 #include "core/fiber.hpp"
 #include "core/rpc.hpp"
+#include "solve/background.hpp"
 #include "solve/cost.hpp"
 
 namespace farsolve::solve {
@@ -16,12 +17,18 @@ namespace farsolve::solve {
 class Gauge {
  public:
   // `speed` is this worker's own.
-  Gauge(Runtime& runtime, Rpc& rpc, const Directory& directory, control::KeyValue& etcd, Speed speed);
+  Gauge(Runtime& runtime, Rpc& rpc, const Directory& directory, control::KeyValue& etcd,
+        const Settings& settings, Speed speed);
 
   // What is known now, without the numbers of workers and sites. If that is old, measures in the background.
   Hardware hardware();
-  // From a job that had the cluster to itself, if it was healthy. Waits in a fiber, and throws Failure.
-  void learn_from(const pb::Job& job);
+  // The same, but it waits in a fiber for what other workers have learnt, if it has never read that.
+  Hardware informed_hardware();
+  BackgroundMeter& meter() { return meter_; }
+  Background background(control::JobTable& table);  // waits in a fiber
+  // From a job that went smoothly. A dense one must also have had the cluster to itself, since its
+  // corrections choose grids and widths. Waits in a fiber, and throws Failure.
+  void learn_from(const pb::Job& job, bool was_alone);
 
  private:
   struct Reading {
@@ -46,6 +53,8 @@ class Gauge {
   const Directory& directory_;
   control::KeyValue& etcd_;
   Hardware hardware_;
+  BackgroundMeter meter_;
+  bool informed_ = false;
   std::deque<Reading> readings_;  // the latest few
   double best_bytes_per_s_ = 0;
   Instant due_{};

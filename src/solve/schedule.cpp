@@ -11,7 +11,7 @@ using control::QueuePlace;
 
 // These bound the work for a long queue.
 constexpr Index kMostPassed = 16;
-constexpr Index kMostForecast = 32;
+constexpr Index kMostForecast = 32, kMostForecastAtAStart = 8;
 // Of the time that the running jobs have left, the least by which a forecast moves on.
 constexpr double kShortestSkip = 0.02;
 
@@ -35,12 +35,101 @@ bool may_pass(const Booking& booking, const Booking& blocked, const Bookings& bo
   return in_turn && blocked.workers.empty();  // a job that waits for its matrix has no use for idle workers
 }
 
+// Plays the queue and the uploads forward. Each job is slowed by those that start after it, too.
+class Forecast {
+ public:
+  Forecast(Bookings bookings, const Background& background)
+      : bookings_(std::move(bookings)), background_(background) {
+    for (const Booking& booking : bookings_.running()) outlooks_[booking.place->id].finish = booking.ends;
+  }
+
+  void start(Booking booking) {
+    const Seconds healthy = booking.cost.total();
+    const Index n = booking.place->outline.n();
+    booking.ends = healthy * background_.pauses.slowdown(booking.method, n, booking.team.workers, healthy);
+    booking.idle = booking.ends - booking.busy;
+    outlooks_[booking.place->id].start = clock_;
+    bookings_.add(std::move(booking));
+    bookings_.share_threads(upload_utilisation());
+  }
+
+  // Looks closely at no more than `most` jobs.
+  std::map<std::string, Outlook> play(std::span<const QueuePlace> queue, Index most) {
+    Index ahead = 0;
+    Seconds beyond{};
+    for (const QueuePlace& place : queue) {
+      if (outlooks_.contains(place.id)) continue;
+      if (ahead++ < most) {
+        const std::string obstacle = start_when_possible(place);
+        const bool first = ahead == 1 && place.has_turn();
+        outlooks_[place.id].reason = !first ? place.reason : obstacle.empty() ? "Next to start." : obstacle;
+      } else {
+        const Seconds length = bookings_.on_all_workers(place).ends;
+        beyond += length;
+        outlooks_[place.id] = {place.reason, clock_ + beyond, clock_ + beyond + length};
+      }
+    }
+    for (const Background::Upload& upload : background_.uploads) {
+      if (outlooks_.contains(upload.place.id) || ahead++ >= most) continue;
+      while (clock_ < upload.ends) advance(upload.ends - clock_);
+      start_when_possible(upload.place);
+    }
+    while (!bookings_.running().empty()) advance(bookings_.last_end());
+    return std::move(outlooks_);
+  }
+
+ private:
+  Seconds uploads_end() const {
+    return background_.uploads.empty() ? Seconds(0) : background_.uploads.back().ends;
+  }
+  double upload_utilisation() const { return clock_ < uploads_end() ? background_.upload_utilisation : 0; }
+
+  // Returns what it had to wait for at first.
+  std::string start_when_possible(const QueuePlace& place) {
+    Booking booking = bookings_.offer(place);
+    const std::string obstacle = booking.reason;
+    for (; !booking.reason.empty(); booking = bookings_.offer(place))
+      advance(std::max(booking.starts, kShortestSkip * bookings_.last_end()));
+    start(std::move(booking));
+    return obstacle;
+  }
+
+  // Stops short at any ending, which changes the others' pace.
+  void advance(Seconds time) {
+    if (clock_ < uploads_end()) time = std::min(time, uploads_end() - clock_);
+    for (const Booking& booking : bookings_.running()) {
+      time = std::min(time, booking.ends);
+      if (booking.place->running) continue;
+      Outlook& outlook = outlooks_[booking.place->id];
+      outlook.finish = clock_ + booking.ends;
+      outlook.slowdown = (outlook.finish - outlook.start) / booking.cost.total();
+    }
+    clock_ += time;
+    bookings_.let_pass(time);
+    bookings_.share_threads(upload_utilisation());
+  }
+
+  Bookings bookings_;
+  const Background& background_;
+  std::map<std::string, Outlook> outlooks_;
+  Seconds clock_{};
+};
+
 }  // namespace
 
 std::optional<control::Admission> admit(std::span<const QueuePlace> queue, std::vector<Member> workers,
-                                        const Settings& settings, const Hardware& hardware) {
+                                        const Settings& settings, const Hardware& hardware,
+                                        const Background& background) {
   if (queue.empty() || queue.back().running) return std::nullopt;
   const Bookings bookings(queue, std::move(workers), settings, hardware);
+  const auto slowdown_of = [&](const Booking& booking) {
+    Forecast forecast(bookings, background);
+    forecast.start(booking);
+    return forecast
+        .play(queue.first(std::min<std::size_t>(queue.size(), kMostForecast)), kMostForecastAtAStart)
+        .at(booking.place->id)
+        .slowdown;
+  };
   std::vector<Booking> blocked;
   for (const QueuePlace& place : queue) {
     if (place.running) continue;
@@ -48,40 +137,17 @@ std::optional<control::Admission> admit(std::span<const QueuePlace> queue, std::
     Booking booking = bookings.offer(place);
     const auto passes = [&](const Booking& other) { return may_pass(booking, other, bookings); };
     if (booking.reason.empty() && std::ranges::all_of(blocked, passes))
-      return control::Admission{place.id, bookings.berth_of(booking)};
+      return control::Admission{place.id, bookings.berth_of(booking, slowdown_of)};
     blocked.push_back(std::move(booking));
   }
   return std::nullopt;
 }
 
 std::map<std::string, Outlook> forecast(std::span<const QueuePlace> queue, std::vector<Member> workers,
-                                        const Settings& settings, const Hardware& hardware) {
-  std::map<std::string, Outlook> outlooks;
-  Bookings bookings(queue, std::move(workers), settings, hardware);
-  for (const Booking& booking : bookings.running()) outlooks[booking.place->id].finish = booking.ends;
-  Seconds clock{};
-  Index ahead = 0;
-  for (const QueuePlace& place : queue) {
-    if (place.running) continue;
-    const bool first = ahead++ == 0 && place.has_turn();
-    if (ahead > kMostForecast) {
-      const Seconds length = bookings.on_all_workers(place).ends;
-      clock += length;
-      outlooks[place.id] = {place.reason, clock, clock + length};
-      continue;
-    }
-    Booking booking = bookings.offer(place);
-    std::string reason = place.reason;
-    if (first) reason = booking.reason.empty() ? "Next to start." : booking.reason;
-    for (; !booking.reason.empty(); booking = bookings.offer(place)) {
-      const Seconds wait = std::max(booking.starts, kShortestSkip * bookings.last_end());
-      bookings.let_pass(wait);
-      clock += wait;
-    }
-    bookings.add(booking);
-    outlooks[place.id] = {reason, clock, clock + booking.ends};
-  }
-  return outlooks;
+                                        const Settings& settings, const Hardware& hardware,
+                                        const Background& background) {
+  return Forecast(Bookings(queue, std::move(workers), settings, hardware), background)
+      .play(queue, kMostForecast);
 }
 
 }  // namespace farsolve::solve

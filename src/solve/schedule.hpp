@@ -7,6 +7,7 @@
 
 #include "control/dispatcher.hpp"
 #include "core/directory.hpp"
+#include "solve/background.hpp"
 #include "solve/cost.hpp"
 
 // Which job starts when, and on which workers; docs/queue.md has the rules. It is a function of the queue,
@@ -17,17 +18,18 @@ namespace farsolve::solve {
 // `queue` is in the order of JobTable::queue().
 std::optional<control::Admission> admit(std::span<const control::QueuePlace> queue,
                                         std::vector<Member> workers, const Settings& settings,
-                                        const Hardware& hardware);
+                                        const Hardware& hardware, const Background& background = {});
 
 struct Outlook {
   std::string reason;
   Seconds start{};  // from now
   Seconds finish{};
+  double slowdown = 1;  // by pauses, uploads and other jobs
 };
 
-// For each job, by its id.
+// For each job and each upload of the background, by its id.
 std::map<std::string, Outlook> forecast(std::span<const control::QueuePlace> queue,
                                         std::vector<Member> workers, const Settings& settings,
-                                        const Hardware& hardware);
+                                        const Hardware& hardware, const Background& background = {});
 
 }  // namespace farsolve::solve

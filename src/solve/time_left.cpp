@@ -69,6 +69,9 @@ void ProgressClock::update(pb::Job& job) {
   Seconds left(progress.estimated_remaining_s());
   // Once a batch has been timed, the estimate has the others.
   if (progress.solved_rhs_count() == 0) left += refinement_left(job, refining_) - kUsualRefinement;
+  // The rate is the best so far, and at first there is none.
+  const Seconds booked(job.expected_dense_s() - job.timing().solve_s());
+  left += (1 - progress.fraction()) * std::max(Seconds(0), booked - left);
   left = std::max(left, kLeastLeft);
   progress.set_time_left_s(left.count());
   const std::pair reached(progress.step(), progress.flops());

@@ -6,6 +6,7 @@
 #include "node/api/requests.hpp"
 #include "node/jobs/admission.hpp"
 #include "node/jobs/homes.hpp"
+#include "solve/ladder.hpp"
 #include "solve/schedule.hpp"
 
 namespace farsolve::node {
@@ -33,6 +34,26 @@ void join(std::vector<QueuePlace>& queue, QueuePlace newcomer) {
          (place->running || std::ranges::count(queue.begin(), place, place->user, &QueuePlace::user) <= own))
     ++place;
   queue.insert(place, std::move(newcomer));
+}
+
+// It is uploaded after the others, as far as they keep the workers busy.
+Json seconds_of(const QueuePlace& newcomer, std::vector<QueuePlace> queue,
+                const solve::Background& background, const checkup::Predictor& predictor,
+                const std::vector<Member>& workers, const Settings& settings) {
+  const Seconds others = background.uploads.empty() ? Seconds(0) : background.uploads.back().ends;
+  const Seconds upload = predictor.upload(newcomer.outline) + background.upload_utilisation * others;
+  solve::Background with_it = background;
+  with_it.uploads.insert(
+      std::ranges::upper_bound(with_it.uploads, upload, {}, &solve::Background::Upload::ends),
+      {newcomer, upload});
+  const double slowdown =
+      solve::forecast(queue, workers, settings, predictor.hardware(), with_it)[{}].slowdown;
+  join(queue, newcomer);
+  const Seconds wait =
+      solve::forecast(queue, workers, settings, predictor.hardware(), background).at({}).start;
+  return {{"upload", upload.count()},
+          {"queued", wait.count()},
+          {"solve", slowdown * predictor.run(newcomer.outline).solve.count()}};
 }
 
 Bytes peak_memory(const Shape& shape, const std::string& precision, Index workers) {
@@ -84,7 +105,8 @@ Json estimate_document(Worker& worker, const Shape& shape, const std::string& pr
   const auto rehearsal = checkup::latest_rehearsal(services, worker.etcd());
   const std::vector<Member> workers = takers(worker.members());
   const std::vector<pb::Job> jobs = services.jobs.list().value();
-  std::vector<QueuePlace> queue = services.jobs.queue().value();
+  const std::vector<QueuePlace> queue = services.jobs.queue().value();
+  const solve::Background background = worker.gauge().background(services.jobs);
   const Status fits = check_capacity(shape, worker.members().workers(), worker.store());
 
   Json document = {{"n", shape.n},
@@ -100,13 +122,9 @@ Json estimate_document(Worker& worker, const Shape& shape, const std::string& pr
   Index precedents = 0;
   offload(Lane::io, [&] {
     const checkup::Predictor predictor(rehearsal, workers, services.settings, jobs);
-    join(queue, {.id = {}, .user = user, .reason = {}, .outline = job});
-    const Seconds wait =
-        solve::forecast(queue, workers, services.settings, predictor.hardware()).at({}).start;
-    const auto first = predictor.run(job);
-    document["method"] = name_of(first.method);
-    document["seconds"] = {
-        {"upload", predictor.upload(job).count()}, {"queued", wait.count()}, {"solve", first.solve.count()}};
+    document["method"] = name_of(solve::first_method(job, services.settings));
+    document["seconds"] = seconds_of({.id = {}, .user = user, .reason = {}, .outline = job}, queue,
+                                     background, predictor, workers, services.settings);
     for (const std::string each : {"auto", "fp64"}) {
       const auto run = predictor.run(outline_of(shape, is_fp64_only(each)));
       document["precisions"][each] = {

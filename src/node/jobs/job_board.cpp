@@ -73,8 +73,10 @@ void JobBoard::note(pb::Job job) {
 std::vector<SharedView> JobBoard::in_queue(const std::vector<QueuePlace>& queue) {
   if (queue.empty()) return {};
   std::map<std::string, solve::Outlook> outlooks;
-  offload(Lane::io, [&, workers = members_.workers(), hardware = gauge_.hardware()] {
-    outlooks = solve::forecast(queue, workers, settings_, hardware);
+  const solve::Hardware hardware = gauge_.informed_hardware();
+  const solve::Background background = gauge_.background(table_);
+  offload(Lane::io, [&, workers = members_.workers()] {
+    outlooks = solve::forecast(queue, workers, settings_, hardware, background);
   });
   std::vector<SharedView> views;
   for (const QueuePlace& place : queue) {

@@ -32,9 +32,9 @@ void explain(JobView& view, const solve::Outlook& outlook) {
     view.job.set_reason(outlook.reason.empty() ? "Next to start." : outlook.reason);
     view.estimated_start = outlook.start;
   }
-  // Once a job has measured its own rate, it knows better than the model.
-  if (view.job.progress().flops_per_s() == 0 && outlook.finish > Seconds(0))
-    view.estimated_finish = outlook.finish;
+  // A job that has an estimate of its own knows better.
+  const bool has_own = view.job.state() == pb::RUNNING && view.job.progress().time_left_s() > 0;
+  if (!has_own && outlook.finish > Seconds(0)) view.estimated_finish = outlook.finish;
 }
 
 Jobs::Jobs(control::JobTable& table, control::Membership& members, store::Store& store, Records& records,
@@ -109,7 +109,9 @@ void Jobs::explain_waits(std::span<JobView> views) {
   if (std::ranges::none_of(views, [](const JobView& view) { return view.job.state() == pb::QUEUED; })) return;
   const auto queue = table_.queue();
   if (!queue) return;
-  const auto outlooks = solve::forecast(queue.value(), members_.workers(), settings_, gauge_.hardware());
+  const solve::Hardware hardware = gauge_.informed_hardware();
+  const solve::Background background = gauge_.background(table_);
+  const auto outlooks = solve::forecast(queue.value(), members_.workers(), settings_, hardware, background);
   for (JobView& view : views) {
     if (view.job.state() != pb::QUEUED) continue;
     // If the queue no longer has it waiting, it has only just started.

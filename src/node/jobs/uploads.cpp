@@ -139,12 +139,13 @@ void check_index(const Part& part, Index count) {
 
 Uploads::Uploads(Runtime& runtime, Rpc& rpc, Disk& disk, control::JobTable& table,
                  control::Membership& members, store::Store& store, Records& records,
-                 const Settings& settings)
+                 solve::BackgroundMeter& meter, const Settings& settings)
     : rpc_(rpc),
       table_(table),
       members_(members),
       store_(store),
       records_(records),
+      meter_(meter),
       settings_(settings),
       claims_(table, members, store, settings),
       senders_(rpc, members),
@@ -274,7 +275,9 @@ store::Redundancy Uploads::store_matrix_part(const Part& part, const std::string
   const std::vector<Member> workers = takers(members_);
   const std::vector<Index> homes = deal_homes(members_.workers());
   const Member& home = workers[homes[part.index % homes.size()]];
-  return put_part(part, "matrix", home_site.empty() ? home.site : home_site, home.name);
+  const auto redundancy = put_part(part, "matrix", home_site.empty() ? home.site : home_site, home.name);
+  meter_.note_part(part.job_id, part.bytes.size());
+  return redundancy;
 }
 
 Status Uploads::put_rhs_part(const Part& part) {

@@ -13,6 +13,7 @@
 #include "node/jobs/rescue.hpp"
 #include "node/jobs/senders.hpp"
 #include "node/jobs/submission.hpp"
+#include "solve/background.hpp"
 #include "store/store.hpp"
 
 namespace farsolve::node {
@@ -53,7 +54,7 @@ class Uploads {
   static constexpr Index kMostOpenUploads = 256;
 
   Uploads(Runtime& runtime, Rpc& rpc, Disk& disk, control::JobTable& table, control::Membership& members,
-          store::Store& store, Records& records, const Settings& settings);
+          store::Store& store, Records& records, solve::BackgroundMeter& meter, const Settings& settings);
 
   // `user` is whose turn for disk space the upload takes.
   Result<UploadPlan> create(const std::string& id, const Shape& shape, const std::string& matrix_of = {},
@@ -110,6 +111,7 @@ class Uploads {
   control::Membership& members_;
   store::Store& store_;
   Records& records_;
+  solve::BackgroundMeter& meter_;
   const Settings& settings_;
   Claims claims_;
   Senders senders_;

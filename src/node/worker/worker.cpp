@@ -34,10 +34,11 @@ Worker::Worker(Seams seams, NodeConfig config, Bytes memory, solve::Speed speed)
       members_(seams.runtime, seams.rpc, seams.etcd, seams.disk, config_, member_of(config_, memory)),
       accounts_(seams.runtime, seams.rpc, seams.etcd, seams.disk, members_, config_),
       store_(seams.runtime, seams.rpc, seams.disk, members_, config_.settings),
-      gauge_(seams.runtime, seams.rpc, members_, seams.etcd, speed),
+      gauge_(seams.runtime, seams.rpc, members_, seams.etcd, config_.settings, speed),
       unfinished_(seams.runtime, seams.rpc, members_, table_),
       records_(seams.runtime, members_, accounts_, table_, store_, unfinished_),
-      uploads_(seams.runtime, seams.rpc, seams.disk, table_, members_, store_, records_, config_.settings),
+      uploads_(seams.runtime, seams.rpc, seams.disk, table_, members_, store_, records_, gauge_.meter(),
+               config_.settings),
       jobs_(table_, members_, store_, records_, unfinished_, gauge_, config_.settings),
       refinement_memory_(memory, [this] { return solver_->factor_bytes(); }),
       scope_(seams.runtime) {
@@ -50,7 +51,9 @@ Worker::Worker(Seams seams, NodeConfig config, Bytes memory, solve::Speed speed)
   dispatcher_.emplace(
       seams.runtime, table_, members_, config_.settings,
       [this](const auto& queue) {
-        return solve::admit(queue, members_.workers(), config_.settings, gauge_.hardware());
+        const bool some_wait = !queue.empty() && !queue.back().running;
+        const auto background = some_wait ? gauge_.background(table_) : solve::Background();
+        return solve::admit(queue, members_.workers(), config_.settings, gauge_.hardware(), background);
       },
       [this](const control::Admission& admission) { return run_job(admission); });
   acknowledger_.emplace(seams.runtime, seams.rpc, table_, members_, store_, records_, config_.settings);
@@ -80,14 +83,15 @@ solve::Services Worker::services() {
 Status Worker::run_job(const control::Admission& admission) {
   const std::string& id = admission.job_id;
   const bool began_alone = jobs_begun_ == jobs_ended_;
-  const Index number = ++jobs_begun_;
+  const Index number = ++jobs_begun_, parts_before = gauge_.meter().parts_noted();
   const std::shared_ptr<void> count_ending(nullptr, [this](void*) { ++jobs_ended_; });
   const Status outcome = deputies_->coordinate(admission);
-  scope_.spawn([this, id, alone = began_alone && number == jobs_begun_] {
+  const bool alone = began_alone && number == jobs_begun_ && parts_before == gauge_.meter().parts_noted();
+  scope_.spawn([this, id, alone] {
     const pb::Job job = table_.get(id).value();
     if (control::is_paused(job)) return unfinished_.announce(job);
     records_.secure(job).value();
-    if (alone) gauge_.learn_from(job);
+    gauge_.learn_from(job, alone);
   });
   return outcome;
 }

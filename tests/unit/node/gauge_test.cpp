@@ -29,5 +29,41 @@ TEST(Gauge, ACoordinatorThatTakesOverABusyClusterKeepsTheBandwidthOfTheIdleOne) 
   });
 }
 
+TEST(Gauge, SeesItsWorkersPausesAndHowFarTheUploadsHaveCome) {
+  Cluster cluster(1);
+  const System system("job", 640, 1);
+  cluster.run([&] {
+    const auto background = [&] {
+      const auto read = [](Worker& worker) -> Result<solve::Background> {
+        return worker.gauge().background(worker.table());
+      };
+      return cluster.at("a1", read).value();
+    };
+    for (Index round = 0; round < 3; ++round) {
+      cluster.world.node("a1").pause(), sleep_for(Seconds(2));
+      cluster.world.node("a1").resume(), sleep_for(Seconds(28));
+    }
+    EXPECT_NEAR(background().pauses.length.count(), 2, 0.3);
+    EXPECT_NEAR(background().pauses.share, 2.0 / 30, 0.02);
+
+    // It is sent a quarter of its share in ten seconds.
+    cluster.at("a1", [&](Worker& worker) { return worker.uploads().create("job", {640}); }).value();
+    for (Index second = 0; second < 10; ++second, sleep_for(Seconds(1))) {
+      const auto note = [](Worker& worker) -> Status {
+        return worker.gauge().meter().note_part("job", 640 * 640 * kNumberBytes / 8 / 40), Status();
+      };
+      cluster.at("a1", note).value();
+    }
+    ASSERT_EQ(background().uploads.size(), 1);
+    EXPECT_NEAR(background().uploads[0].ends.count(), 30, 6);
+
+    sleep_for(Seconds(100));
+    EXPECT_TRUE(background().uploads.empty());
+    EXPECT_EQ(background().pauses.share, 0);
+    cluster.upload("a1", system).value();
+    EXPECT_EQ(background().uploads.at(0).ends, Seconds(0));
+  });
+}
+
 }  // namespace
 }  // namespace farsolve::node

@@ -358,5 +358,53 @@ TEST_F(FullSize, AWaitingJobIsPromisedItsMethodsTimeAndMoreOfItInCompany) {
   EXPECT_GT(outlook("1").finish, 2 * alone);
 }
 
+TEST_F(FullSize, AJobIsPromisedMoreTimeForThePausesTheUploadsAndTheJobsBehindIt) {
+  add("first", 200'000);
+  Background background;
+  const auto promise = [&] {
+    const pb::ExpectedTime time =
+        admit(queue, workers, settings, hardware, background)->berth.low_rank.expected();
+    const Seconds promised(time.load_s() + time.factor_s() + time.refine_s());
+    EXPECT_NEAR(promised / forecast(queue, workers, settings, hardware, background).at("first").finish, 1,
+                1e-6);
+    return promised;
+  };
+  const Seconds alone = promise();
+  background.pauses = {Seconds(2), 2.0 / 30};
+  const Seconds pausing = promise();
+  EXPECT_GT(pausing, alone + Seconds(15));
+
+  QueuePlace upload = queue[0];
+  upload.id = "upload", upload.outline.mutable_matrix()->set_bucket("upload");
+  background.uploads = {{upload, Seconds(5000)}};
+  background.upload_utilisation = 0.02;  // one client on a slow link
+  EXPECT_LT(promise(), 1.05 * pausing);
+  background.upload_utilisation = 1;
+  EXPECT_NEAR(promise() / pausing, 2, 0.01);
+
+  background.uploads.clear();
+  add("second", 200'000);
+  EXPECT_GT(promise(), 1.2 * pausing);
+}
+
+TEST_F(FullSize, ADenseJobOf64000GetsTheSameGridOfAThousandWorkersAsOf64) {
+  add("job", 64'000).outline.mutable_options()->set_method(pb::DENSE);
+  for (const double speed : {138e9, 220e9}) {
+    for (const double bandwidth : {120e6, 190e6}) {
+      hardware = {.speed = {speed / 2, speed}, .worker_bytes_per_s = bandwidth};
+      const auto berth_among = [&](Index count) {
+        workers.clear();
+        for (Index i = 0; i < count; ++i)
+          workers.push_back({.name = std::to_string(i), .site = std::to_string(i % 4), .memory = kGiB});
+        return admit(queue, workers, settings, hardware)->berth;
+      };
+      const control::Berth few = berth_among(64), many = berth_among(1000);
+      EXPECT_TRUE(few.workers.empty());
+      EXPECT_EQ(many.workers.size(), 64);
+      EXPECT_EQ(std::pair(many.row_groups, many.panel_width), std::pair(few.row_groups, few.panel_width));
+    }
+  }
+}
+
 }  // namespace
 }  // namespace farsolve::solve
