@@ -10,6 +10,8 @@
 #include "client/jobs.hpp"
 #include "client/piped_upload.hpp"
 #include "core/parts.hpp"
+#include "numeric/low_rank/sample.hpp"
+#include "solve/wire.hpp"
 
 namespace farsolve::cli {
 namespace {
@@ -60,6 +62,21 @@ Result<Json> submit_with_senders(client::Failover& cluster, const client::Submis
   }
 }
 
+// What the service's own sample will find, known in time to choose the order of the upload. The middle rows
+// are dear to read from a file that is stored by columns, so the first must fail too.
+bool looks_dense(const RowSource& a) {
+  using numeric::low_rank::kSampleRows;
+  const Index n = a.rows();
+  if (n != a.cols() || n < Settings().defer_parity_from_n) return false;
+  return solve::with_entry(a.dtype(), [&]<class E>(E) {
+    std::vector<E> rows(kSampleRows * n);
+    return std::ranges::none_of(std::array{Index(0), n / 2}, [&](Index first_row) {
+      a.read(first_row, numeric::as_reals(std::span(rows)));
+      return numeric::low_rank::looks_compressible<E>({rows.data(), kSampleRows, n});
+    });
+  });
+}
+
 Json acknowledge(client::Failover& cluster, const Options& options, const RowSource* a, const RowSource& b) {
   ProgressBar bar;
   const std::string id = options.id.value_or(client::generate_job_id());
@@ -78,7 +95,8 @@ Json acknowledge(client::Failover& cluster, const Options& options, const RowSou
                                       .conjugate = options.conjugate,
                                       .label = options.label,
                                       .only_needs_result = !options.output.empty(),
-                                      .method = options.method};
+                                      .method = options.method,
+                                      .looks_dense = a && options.method == "auto" && looks_dense(*a)};
   Json job = submit_with_senders(cluster, submission, bar).value();
   remember_job(job);
   return job;

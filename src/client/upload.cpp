@@ -52,7 +52,8 @@ Dtype check_input(Failover& cluster, const Submission& submission) {
 
 Json shape_of(const Submission& submission, Dtype matrix_dtype) {
   // It will wait for its parity anyway, which is ready sooner if each part gets it as it arrives.
-  const bool is_dense = submission.matrix && (submission.fp64_only || submission.method == "dense");
+  const bool is_dense =
+      submission.matrix && (submission.fp64_only || submission.method == "dense" || submission.looks_dense);
   Json shape = {{"n", submission.rhs->rows()},
                 {"rhs_count", submission.rhs->cols()},
                 {"dtype", name_of(common_dtype(submission.rhs->dtype(), matrix_dtype))},

@@ -39,6 +39,7 @@ struct Submission {
   std::string label = {};
   bool only_needs_result = false;  // so once there is one, nothing is sent again for an acknowledgement
   std::string method = "auto";
+  bool looks_dense = false;  // a sample of the matrix does not compress
 };
 
 // Sends whatever the cluster does not hold yet or loses, and returns the job once it is acknowledged. Fails

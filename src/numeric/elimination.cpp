@@ -221,6 +221,15 @@ bool SquareLu<T>::singular() const {
 }
 
 template <Scalar T>
+double SquareLu<T>::pivot_quantile(double share) const {
+  std::vector<double> sizes;
+  for (Index k = 0; k < factors_.rows; ++k) sizes.push_back(max_abs<T>(factors_.block(k, k, 1, 1)));
+  const auto place = sizes.begin() + Index(share * double(factors_.rows - 1));
+  std::ranges::nth_element(sizes, place);
+  return *place;
+}
+
+template <Scalar T>
 double SquareLu<T>::max_abs_u() const {
   double largest = 0;
   for (Index j = 0; j < factors_.cols; ++j) {

@@ -39,6 +39,8 @@ class SquareLu {
   // Whether a pivot is exactly zero. Solving then gives infinities or NaNs.
   bool singular() const;
   double max_abs_u() const;
+  // The size that this share of the pivots do not exceed.
+  double pivot_quantile(double share) const;
   // B ← op(A)⁻¹·B
   void solve(Op op, View<T> b) const;
   // B ← B·A⁻¹, backward stably

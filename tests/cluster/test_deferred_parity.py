@@ -206,9 +206,19 @@ def test_workers_make_ready_for_a_large_job_that_turns_out_dense(new_cluster: Ne
                                                                  example: Example) -> None:
     cluster = new_cluster()
     system = example("random", 8300)  # from 64 MiB a worker, memory is prepared while the parity is stored
-    job = cluster.solve(system, id="job", timeout=240)
-    assert [attempt["method"] for attempt in job["attempts"]] == ["dense"]
+    a = np.load(system.a)
+    a[:64] = np.eye(64, len(a))  # so that the command takes it for a model
+    job = cluster.solve(System.of(system.folder, a, np.load(system.b)), id="job", timeout=240)
+    assert [attempt["method"] for attempt in job["attempts"]] == ["dense"] and job["rereadable"]
     assert all(node.pid for node in cluster.nodes("worker")), "a worker died"
+
+
+def test_a_large_matrix_that_will_go_dense_gets_its_parity_as_it_arrives(new_cluster: NewCluster,
+                                                                         example: Example) -> None:
+    cluster = new_cluster()
+    assert not cluster.submit(example("random", 8000), id="noise")["rereadable"]
+    cluster.ask("cancel", "noise")
+    assert cluster.submit(example("dam", 8000), id="model")["rereadable"]
 
 
 def test_the_plain_order_is_a_setting(new_cluster: NewCluster, example: Example) -> None:

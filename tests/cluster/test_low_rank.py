@@ -7,7 +7,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 from common import BAD_INPUT, Example, NewCluster
-from scipy.linalg import hadamard
+from scipy.linalg import block_diag, hadamard
 
 from farsolve_lab import Cluster, Json, System
 from farsolve_lab.gallery import Reference, Trial, catalogue
@@ -62,6 +62,15 @@ def test_a_random_matrix_goes_dense_at_once(cluster: Cluster, example: Example) 
     cluster.ask("delete", job["id"])
 
 
+def test_a_model_with_noise_in_its_entries_goes_dense_at_once(cluster: Cluster, example: Example,
+                                                              scratch: Path) -> None:
+    model = example("conductors", LARGE)
+    a = np.load(model.a) * np.random.default_rng(1).normal(1, 1e-2, (LARGE, LARGE))
+    job = cluster.solve(System.of(scratch / "noisy", a, np.load(model.b)))
+    cluster.ask("delete", job["id"])
+    assert rungs(job) == [("dense", "fp32", "solved")]
+
+
 @pytest.mark.parametrize("name", ["dam", "helmholtz"])
 def test_the_factors_serve_many_load_cases_and_the_transposed_system(
         eager: Cluster, example: Example, scratch: Path, name: str) -> None:
@@ -114,20 +123,42 @@ def test_a_job_that_allows_only_low_rank_narrows_its_tiles_and_then_fails_instea
     assert eager.run("submit", system.a, system.b, method="low-rank", precision="fp64").code == BAD_INPUT
 
 
+def test_narrower_tiles_solve_what_grew_in_wide_ones(eager: Cluster, scratch: Path) -> None:
+    """Wilkinson's matrix doubles its last column at each step. Narrow clusters cut that chain."""
+    order = 64
+    wilkinson = np.eye(order) - 0.99 * np.tri(order, k=-1)
+    wilkinson[:-1, -1] = np.linspace(0.5, 1, order - 1)
+    a = block_diag(*8 * [wilkinson])
+    job = eager.solve(System.of(scratch, a, a @ random_like(a, len(a))), method="low-rank", panel_width=order)
+    assert [(each["method"], each["panel_width"], each["outcome"]) for each in job["attempts"]] == [
+        ("low-rank", order, "growth"), ("low-rank", order // 4, "solved")]
+
+
+def smooth_kernel(folder: Path, diagonal: float) -> System:
+    """It compresses well, and its inverse hangs on just what is dropped."""
+    random = np.random.default_rng(1)
+    points = random.random((SMALL, 2)) @ [1, 1j]
+    a = np.exp(-20 * np.abs(points[:, None] - points) ** 2) + diagonal * np.eye(SMALL)
+    return System.of(folder, a, random.standard_normal(SMALL))
+
+
+def test_pivots_under_the_tolerance_end_the_attempt_before_any_pass(eager: Cluster, scratch: Path) -> None:
+    job = eager.solve(smooth_kernel(scratch, 1e-3))
+    assert rungs(job) == [("low-rank", "fp32", "inaccurate"), ("dense", "fp32", "solved")]
+    assert job["attempts"][0]["passes"] == 0 and "first panel" in job["attempts"][0]["detail"]
+
+
 def test_a_matrix_that_compresses_and_does_not_converge_goes_dense_by_itself(
         eager: Cluster, scratch: Path) -> None:
-    """A smooth kernel compresses well, and its inverse hangs on just what is dropped."""
-    random = np.random.default_rng(1)
-    points = random.random((2000, 2)) @ [1, 1j]
-    a = np.exp(-20 * np.abs(points[:, None] - points) ** 2) + 1e-3 * np.eye(len(points))
-    job = eager.solve(System.of(scratch, a, random.standard_normal(len(a))))
+    job = eager.solve(smooth_kernel(scratch, 1e-2))
     *rough, dense = job["attempts"]
     assert rough and all(each["method"] == "low-rank" and each["passes"] > 0 for each in rough)
     assert (dense["method"], dense["precision"], dense["outcome"]) == ("dense", "fp32", "solved")
 
 
-def test_factors_that_outgrow_their_memory_make_way_for_the_dense_method(new_cluster: NewCluster,
-                                                                         scratch: Path) -> None:
+@pytest.mark.parametrize("threads, outcome", [(8, "out_of_memory"), (1, "incompressible")])
+def test_factors_that_outgrow_their_memory_or_their_time_make_way_for_the_dense_method(
+        new_cluster: NewCluster, scratch: Path, threads: int, outcome: str) -> None:
     """Each tile has a low rank of its own, so every step adds to the ranks of all that remain."""
     tile, blocks, rank, random = 64, 160, 4, np.random.default_rng(1)
     left, right = random.standard_normal((2, blocks, blocks, tile, rank))
@@ -136,9 +167,11 @@ def test_factors_that_outgrow_their_memory_make_way_for_the_dense_method(new_clu
         tiles[i, :, i] = 30 * hadamard(tile)
     a = tiles.reshape(blocks * tile, -1)
     # About the least memory with which the job is admitted. One worker has room for the compressed A.
-    cluster = new_cluster(workers=16, rtt_ms=0, settings={"memory_mb": 415, "ring_size": 1})
+    settings = {"memory_mb": 415, "ring_size": 1, "threads": threads}
+    cluster = new_cluster(workers=16, rtt_ms=0, settings=settings)
     job = cluster.solve(System.of(scratch, a, np.ones(len(a))), panel_width=tile)
-    assert rungs(job) == [("low-rank", "fp32", "out_of_memory"), ("dense", "fp32", "solved")]
+    assert rungs(job) == [("low-rank", "fp32", outcome), ("dense", "fp32", "solved")]
+    assert outcome == "out_of_memory" or re.match(r"by step 1?\d,", job["attempts"][0]["detail"])
 
 
 def test_a_floating_body_gets_its_verdict_from_the_low_rank_factors(cluster: Cluster,

@@ -41,6 +41,14 @@ std::vector<Index> skeleton_of(const Tile<T>& tile) {
   return tile.is_dense() ? positions_from(0, tile.rows()) : pivot_order<T>(*tile.left);
 }
 
+// Never zero.
+template <Scalar T>
+double frobenius_norm(const Matrix<T>& a) {
+  double squares = std::numeric_limits<double>::min();
+  for (const double number : a.buffer().template as<float>()) squares += number * number;
+  return std::sqrt(squares);
+}
+
 }  // namespace
 
 template <Scalar T>
@@ -101,7 +109,9 @@ Multipliers BlockColumn<T>::factor() {
   require(next_step_ == number_ && !must_recompress(), "a column is factored in its turn");
   Pivots pivots = tournament();
   // A11 = the winners' rows
-  diagonal_.emplace(expand(pivot_rows(pivots)));
+  const Matrix<T> winners = expand(pivot_rows(pivots));
+  diagonal_.emplace(winners);
+  pivots.usual_pivot = diagonal_->pivot_quantile(0.75) / frobenius_norm(winners);
   pivots.max_u = diagonal_->max_abs_u();
   pivots.zero_pivot = diagonal_->singular();
 

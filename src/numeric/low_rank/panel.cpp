@@ -21,7 +21,8 @@ Pivots parse_pivots(const Tiling& tiling, const std::string& note) {
                       message.previous_digest(),
                       message.max_u(),
                       message.max_multiplier(),
-                      message.zero_pivot()};
+                      message.zero_pivot(),
+                      message.usual_pivot()};
   const Index first = tiling.starts[pivots.step], below = tiling.starts[pivots.step + 1];
   demand(pivots.losers.size() == pivots.winners.size() && ascends_within(pivots.losers, first, below) &&
              ascends_within(pivots.winners, below, tiling.n()) &&
@@ -60,6 +61,7 @@ Multipliers Multipliers::pack(const Tiling& tiling, const Pivots& pivots, std::s
   message.set_max_u(pivots.max_u);
   message.set_max_multiplier(pivots.max_multiplier);
   message.set_zero_pivot(pivots.zero_pivot);
+  message.set_usual_pivot(pivots.usual_pivot);
   return {tiling, PackedTiles::pack<T>(tiles, accuracy, message.SerializeAsString()).bytes()};
 }
 

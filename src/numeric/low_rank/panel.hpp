@@ -22,6 +22,7 @@ struct Pivots {
   double max_u = 0;  // in the diagonal block
   double max_multiplier = 0;
   bool zero_pivot = false;
+  double usual_pivot = 0;  // what three quarters of them do not exceed, over the Frobenius norm of A11
 };
 
 // The multipliers A21·A11⁻¹ of one step, with its pivots: all that the columns to its right need of it.

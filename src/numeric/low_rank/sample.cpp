@@ -1,6 +1,7 @@
 #include "numeric/low_rank/sample.hpp"
 
 #include "numeric/low_rank/compression.hpp"
+#include "numeric/low_rank/noise_floor.hpp"
 
 namespace farsolve::numeric::low_rank {
 namespace {
@@ -89,14 +90,45 @@ bool has_low_rank(View<const E> entries, View<const double> logarithms) {
   return 2 * compressed > kTiles;
 }
 
+// A transform, such as Fourier's, has no near field to order by, and its pivots lie everywhere.
+template <Entry E>
+bool has_no_peaks(RowBlock<E> sample) {
+  for (Index i = 0; i < sample.rows; ++i) {
+    const double size = modulus(sample.row(i)[0]);
+    const auto is_alike = [size](E entry) { return std::abs(modulus(entry) - size) < 1e-6 * size; };
+    if (!std::ranges::all_of(sample.row(i), is_alike)) return false;
+  }
+  return true;
+}
+
+// Whether the rows are sparse, and no two have a quarter of their columns in common, as neighbours would.
+// Then each elimination fills in more tiles.
+template <Entry E>
+bool is_scattered(RowBlock<E> sample) {
+  constexpr Index kFewest = 12, kMost = 256;  // of a row's entries
+  std::vector<std::vector<Index>> patterns(sample.rows);
+  for (Index i = 0; i < sample.rows; ++i) {
+    for (Index j = 0; j < sample.n && std::ssize(patterns[i]) <= kMost; ++j) {
+      if (sample.row(i)[j] != E{}) patterns[i].push_back(j);
+    }
+    if (std::ssize(patterns[i]) < kFewest || std::ssize(patterns[i]) > kMost) return false;
+    for (Index other = 0; other < i; ++other) {
+      std::vector<Index> common;
+      std::ranges::set_intersection(patterns[i], patterns[other], std::back_inserter(common));
+      if (4 * common.size() >= patterns[i].size()) return false;
+    }
+  }
+  return true;
+}
+
 }  // namespace
 
 template <Entry E>
 bool looks_compressible(RowBlock<E> sample) {
-  if (sample.n < kWidth) return false;
+  if (sample.n < kWidth || has_no_peaks(sample) || is_scattered(sample)) return false;
   const Matrix<E> entries = some_entries(sample);
   const Matrix<double> logarithms = centred_logarithms<E>(entries);
-  return are_correlated(logarithms) || has_low_rank<E>(entries, logarithms);
+  return (are_correlated(logarithms) || has_low_rank<E>(entries, logarithms)) && !has_noise_floor(sample);
 }
 
 #define INSTANTIATE(E) template bool looks_compressible<E>(RowBlock<E>);

@@ -8,6 +8,7 @@
 #include "solve/effort_meter.hpp"
 #include "solve/growth_curve.hpp"
 #include "solve/low_rank/analyse.hpp"
+#include "solve/low_rank/prospects.hpp"
 #include "solve/time_left.hpp"
 
 namespace farsolve::solve::low_rank {
@@ -48,6 +49,17 @@ bool has_twins(const Team& team) {
   };
   return std::ranges::all_of(std::span(team.holders).subspan(team.finished), held_twice) &&
          std::ranges::all_of(team.slabs, held_twice, &Slab::holders);
+}
+
+Resources resources_of(const Settings& settings, const Crew& crew, const pb::Attempt& attempt) {
+  std::set<std::string> sites;
+  double threads = 0;
+  for (const Member& member : crew.members()) sites.insert(member.site), threads += double(member.threads);
+  const TeamSize size = team_size(settings, crew, attempt);
+  return {.ring = std::min(size.ring, ceil_div(crew.size(), size.replicas)),
+          .workers = crew.size(),
+          .threads = threads / double(crew.size()),
+          .sites = std::ssize(sites)};
 }
 
 void describe_factors(const std::map<Index, wire::PanelReport>& reports, Index blocks, pb::Attempt& attempt) {
@@ -322,6 +334,10 @@ void Run::on_pulse(WorkerId worker, const wire::Pulse& pulse) {
     demand(team_ && is_below(report.step(), tiling().blocks()), "a panel is in the matrix");
     history_.record(id_of(report)) ? record(report) : void(disagreement_at_ = report.step());
   }
+  const pb::Attempt& attempt = ledger_.attempt();
+  const bool may_go_dense = !ledger_.job().options().has_method() && !attempt.reused_factors();
+  if (may_go_dense && !pulse.panels().empty() && !setback_)
+    setback_ = poor_prospects(attempt, tiling(), reports_, resources_of(services_.settings, crew_, attempt));
   if (pulse.has_disagreement_at()) disagreement_at_ = pulse.disagreement_at();
   if (pulse.out_of_memory())
     setback_ = {"out_of_memory", fmt::format("the factors outgrew the memory of {}", name)};

@@ -58,6 +58,9 @@ wire::PanelReport report_of(const Tiling& tiling, const Panel& panel) {
   report.set_previous(pivots.previous_digest);
   report.set_size(panel.size());
   *report.mutable_growth() = encode(lu::Growth{pivots.max_u, pivots.max_multiplier, pivots.zero_pivot});
+  report.set_usual_pivot(pivots.usual_pivot);
+  const Index dense = tiling.width(pivots.step) * (tiling.n() - tiling.starts[pivots.step + 1]);
+  if (dense > 0) report.set_density(double(panel.lower.tiles().entries()) / double(dense));
   const auto rank_of = [&](Index i) {
     if (i == pivots.step) return tiling.width(i);
     return i < pivots.step ? panel.upper.shape(i).rank : panel.lower.tiles().shape(i - pivots.step).rank;

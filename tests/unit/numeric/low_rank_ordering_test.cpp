@@ -118,6 +118,56 @@ TEST(Sample, TellsModelsFromNoise) {
   }
 }
 
+TEST(Sample, RefusesATransformAndScatteredSparseRows) {
+  EXPECT_FALSE(sample_says_yes<Complex>("fourier", 30000, 15000));
+  const Index n = 30000;
+  const auto scattered = Matrix<double>::zeros(n, kSampleRows),
+             banded = Matrix<double>::zeros(n, kSampleRows);
+  const examples::Noise noise(1);
+  for (Index i = 0; i < kSampleRows; ++i) {
+    for (Index k = 0; k < 30; ++k)
+      scattered(noise.branch(i).below(k, n), i) = banded(i + k, i) = 1.0 / double(k + 1);
+  }
+  EXPECT_FALSE(looks_compressible<double>({scattered.data, kSampleRows, n}));
+  EXPECT_TRUE(looks_compressible<double>({banded.data, kSampleRows, n}));
+}
+
+// Rows of a kernel on a sphere of 8,000 points, consecutive or from all over it, with relative noise.
+template <Entry E>
+bool kernel_sample_says_yes(const auto& kernel, Index row_stride, double noise) {
+  const std::vector<Point> points = sphere_points(8000);
+  const Index n = std::ssize(points);
+  const Matrix<E> rows = gaussian<E>(n, kSampleRows, 1);
+  for (Index i = 0; i < kSampleRows; ++i) {
+    const Point& p = points[(n / 2 + i * row_stride) % n];
+    for (Index j = 0; const Point& q : points) {
+      const double r = std::max(0.01, std::hypot(p[0] - q[0], p[1] - q[1], p[2] - q[2]));
+      rows(j, i) = kernel(r) * (1.0 + noise * rows(j, i)), ++j;
+    }
+  }
+  return looks_compressible<E>({rows.data, kSampleRows, n});
+}
+
+TEST(Sample, RefusesOnlyNoiseThatIsAboveTheTolerance) {
+  const auto laplace = [](double r) { return 1 / r; };
+  const auto wave = [](double r) { return std::polar(1 / r, 4 * r); };
+  for (const Index stride : {1, 1237}) {
+    for (const double noise : {0.0, 1e-6, 3e-4, 3e-3, 1e-2}) {
+      EXPECT_EQ(kernel_sample_says_yes<double>(laplace, stride, noise), noise < 1e-3) << noise;
+      EXPECT_EQ(kernel_sample_says_yes<Complex>(wave, stride, noise), noise < 1e-3) << noise;
+    }
+  }
+}
+
+TEST(Sample, TakesNoWavelengthForNoise) {
+  for (const Index stride : {1, 1237}) {
+    for (double k = 5; k < 80; k *= 1.3) {  // down to 2.3 points to a wavelength
+      const auto wave = [k](double r) { return std::polar(1 / r, k * r); };
+      EXPECT_TRUE(kernel_sample_says_yes<Complex>(wave, stride, 0)) << k;
+    }
+  }
+}
+
 // Its rows lie near each other but not close together, so they have neither low rank nor peaks of their own.
 TEST(Sample, KnowsAShortWaveInAnyOrder) {
   const auto problem =
