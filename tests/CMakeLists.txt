@@ -11,7 +11,10 @@ foreach(suite ${suites})
   file(GLOB sources CONFIGURE_DEPENDS unit/${suite}/*.cpp)
   add_executable(${suite}_test ${sources})
   target_link_libraries(${suite}_test PRIVATE ${suite} examples world GTest::gmock GTest::gtest_main)
-  add_test(NAME ${suite} COMMAND ${suite}_test --gtest_brief=1)
+  foreach(shard RANGE 3)  # the longest suite takes minutes in one process
+    add_test(NAME ${suite}.${shard} COMMAND ${suite}_test --gtest_brief=1)
+    set_tests_properties(${suite}.${shard} PROPERTIES ENVIRONMENT "GTEST_TOTAL_SHARDS=4;GTEST_SHARD_INDEX=${shard}")
+  endforeach()
 endforeach()
 
 # Whole clusters of real workers in that world. See docs/testing.md.

@@ -22,6 +22,7 @@ from farsolve_lab import Cluster, System
 
 def pytest_configure(config: pytest.Config) -> None:
     config.addinivalue_line("markers", "wan: needs the privileges to delay, cap or cut links")
+    config.addinivalue_line("markers", "essential: starts a cluster of its own even on a small machine")
     # On a busy machine, OpenBLAS's threads spend seconds waiting for each other, here and in our children.
     threadpool_limits(1)
     os.environ["OPENBLAS_NUM_THREADS"] = "1"
@@ -49,6 +50,10 @@ def pytest_runtest_setup(item: pytest.Function) -> None:
     # A trial's jobs last until its fault only because each of their steps waits for a round trip.
     if (item.get_closest_marker("wan") or "new_trial" in item.fixturenames) and _missing_privileges():
         pytest.skip("emulating the links between sites needs root, network namespaces and TUN devices")
+    is_small = len(os.sched_getaffinity(0)) < 4 and not os.environ.get("FARSOLVE_ALL_TESTS")
+    if is_small and "new_cluster" in item.fixturenames and not item.get_closest_marker("essential"):
+        pytest.skip("on fewer than four cores, the tests that start a cluster of their own take hours; "
+                    "set FARSOLVE_ALL_TESTS to run them")
 
 
 @pytest.hookimpl(hookwrapper=True)

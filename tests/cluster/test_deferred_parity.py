@@ -86,6 +86,7 @@ def test_a_client_sends_again_what_is_lost_before_the_acknowledgement(
     cluster.finish("job", system)
 
 
+@pytest.mark.essential
 def test_an_id_is_bound_as_long_as_its_input_lasts(new_cluster: NewCluster, example: Example) -> None:
     cluster = new_cluster(settings=DEFERRING | {"upload_expiry_s": 300})
     system, other = example("dam", N), example("random", N)

@@ -80,6 +80,7 @@ def send(trial: Trial, number: signal.Signals) -> Callable[[str], None]:
 # Crashes
 
 @pytest.mark.parametrize("victim_of", [bystander, coordinator])
+@pytest.mark.essential
 def test_a_job_resumes_from_its_checkpoint_without_a_killed_worker(trial: Trial, victim_of: Victim) -> None:
     with trial.busy() as job:
         victim = victim_of(job)
@@ -132,6 +133,7 @@ def test_any_seven_of_sixteen_workers_may_be_wiped_and_left_down(
 
 
 @pytest.mark.wan
+@pytest.mark.essential
 def test_the_site_that_took_an_upload_may_be_wiped_right_after_the_acknowledgement(trial: Trial) -> None:
     victims, kill = ["worker1", "worker2", "worker5"], send(trial, signal.SIGKILL)
     trial.cluster.shape(mbit=50)  # a copy that was not waited for is still on its way
@@ -217,6 +219,7 @@ def test_bits_flipped_in_memory_never_give_a_wrong_answer(trial: Trial) -> None:
 
 
 @pytest.mark.wan
+@pytest.mark.essential
 def test_bits_flipped_in_every_worker_during_refinement_never_give_a_wrong_answer(trial: Trial) -> None:
     """This also hits x, and any copy of the input that the verification might take from memory."""
     workers = trial.cluster.nodes("worker")
@@ -326,6 +329,7 @@ def test_the_site_that_took_an_upload_may_be_cut_off_at_once(trial: Trial, site:
 
 
 @pytest.mark.wan
+@pytest.mark.essential
 def test_a_two_two_split_pauses_jobs_and_refuses_new_ones_until_it_heals(trial: Trial) -> None:
     with trial.busy():
         trial.cluster.cut("site1", "site3", keep_clients=True)
@@ -357,6 +361,7 @@ def test_jobs_end_while_a_link_flaps(trial: Trial) -> None:
     trial.verify()
 
 
+@pytest.mark.essential
 def test_of_two_clients_racing_with_one_id_through_different_sites_exactly_one_wins(trial: Trial) -> None:
     with trial.busy(steps=60):
         for number, n in enumerate([1, 40, 300, 300, 1500, 1500]):

@@ -54,6 +54,7 @@ def expect_resumed(trial: Trial, before: Json, via: str = "") -> Json:
     return outcome
 
 
+@pytest.mark.essential
 def test_a_job_survives_the_crash_of_a_team_member_and_then_of_its_coordinator(trial: Trial) -> None:
     start(trial)
     job = await_checkpoint(trial)

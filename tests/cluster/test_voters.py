@@ -107,6 +107,7 @@ def test_jobs_go_on_when_the_leader_is_killed_or_paused(new_cluster: NewCluster,
         assert replaced(cluster, before) == set()
 
 
+@pytest.mark.essential
 def test_three_wiped_voters_are_replaced(new_cluster: NewCluster, example: Example) -> None:
     cluster = new_cluster()
     before = member_ids(cluster)
