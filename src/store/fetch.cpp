@@ -26,9 +26,8 @@ Result<LoadedPiece> Fetcher::fetch(const BlockId& id, const std::vector<std::str
     const Located located = locate(id, Until::all_answer);
     auto copy = fetch(id, located.placement);
     if (copy) return copy;
-    if (located.conclusive && !Cover(located.placement, *peers_.roster()).is_readable()) {
+    if (located.conclusive && !Cover(located.placement, *peers_.roster()).is_readable())
       return error(Code::not_found, "{} is not in the store", describe(id));
-    }
     if (last_try) return copy;
     sleep_for(kGlance);
   }
@@ -65,7 +64,9 @@ Fetcher::Located Fetcher::locate(const BlockId& id, Until until) {
       roster->live(), request, Peers::Wait::unless_silent, [&](const pb::StorePieces& reply) {
         return until == Until::first_copy && !reply.pieces().empty() && reply.pieces(0).needed() == 0;
       });
-  Located located{.conclusive = is_conclusive(std::ssize(replies), *roster)};
+  // A worker that has just started with an empty disk knows only itself.
+  const bool knows_cluster = roster->workers().size() > 1 || peers_.is_only_worker();
+  Located located{.conclusive = knows_cluster && is_conclusive(std::ssize(replies), *roster)};
   for (const auto& [worker, reply] : replies) {
     for (const auto& message : reply.pieces()) {
       const Piece piece = from_message(message);

@@ -58,6 +58,11 @@ std::shared_ptr<const Roster> Peers::confirmed_roster() {
   return roster();
 }
 
+bool Peers::is_only_worker() {
+  heard_from_voters_ = heard_from_voters_ || refresh_roster().ok();
+  return heard_from_voters_ && directory_.workers().size() == 1;
+}
+
 bool Peers::within(const std::optional<Instant>& event, Seconds age) const {
   return event && runtime_.now() - *event < age;
 }

@@ -24,6 +24,8 @@ class Peers {
   // When the directory gives up half of the workers at once, they are asked before that is believed.
   std::shared_ptr<const Roster> confirmed_roster();
   Status refresh_roster() const { return directory_.refresh(); }
+  // False unless the voters have said so.
+  bool is_only_worker();
 
   // Whether its last ping went unanswered. A silent worker is pinged again, so that its return is seen.
   bool is_silent(const Member& worker);
@@ -108,6 +110,7 @@ class Peers {
   const Directory& directory_;
   const Seconds failure_timeout_;
   mutable Index workers_ = 0;  // in the latest roster
+  bool heard_from_voters_ = false;
   std::map<std::string, Contact> contacts_;
   Seconds usual_transfer_{0};
   Seconds usual_ping_{0};

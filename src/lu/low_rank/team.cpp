@@ -62,7 +62,8 @@ class Former {
       if (twins[replica] != kNobody) continue;
       const WorkerId twin = *std::ranges::max_element(twins);
       if (chosen == kNobody) {
-        chosen = choose_holder(twin, j > team_.finished ? team_.holders[j - 1][replica] : kNobody);
+        chosen = choose_holder(twin, j > team_.finished ? team_.holders[j - 1][replica] : kNobody,
+                               twins_after(replica, first));
         was_idle = duties_[chosen] == 0;
       }
       if (twin != kNobody && (!was_idle || twin == chosen)) continue;
@@ -71,14 +72,35 @@ class Former {
     }
   }
 
+  // By site, the holders further round the other ring that still need a twin.
+  std::map<SiteId, Index> twins_after(Index replica, Index first) const {
+    std::map<SiteId, Index> waiting;
+    for (Index j = first + 1; j < std::min(std::ssize(team_.holders), team_.finished + size_.ring); ++j) {
+      const WorkerId twin = *std::ranges::max_element(team_.holders[j]);
+      if (twin != kNobody && team_.holders[j][replica] == kNobody) ++waiting[seats_[twin].site];
+    }
+    return waiting;
+  }
+
   // A ring stays in a site while it can, since each change of site adds a wide-area hop to a step.
-  WorkerId choose_holder(WorkerId twin, WorkerId predecessor) const {
-    std::map<SiteId, Index> idle;
-    for (const WorkerId worker : eligible_)
-      idle[seats_[worker].site] += duties_[worker] == 0 && seats_[worker].booked;
+  WorkerId choose_holder(WorkerId twin, WorkerId predecessor, const std::map<SiteId, Index>& waiting) const {
+    std::map<SiteId, Index> idle, booked;
+    Index all_idle = 0;
+    for (const WorkerId worker : eligible_) {
+      if (duties_[worker] > 0) continue;
+      ++all_idle, ++idle[seats_[worker].site];
+      booked[seats_[worker].site] += seats_[worker].booked;
+    }
+    // Those who wait at one site may need every idle worker of the others.
+    const auto is_needed_later = [&](WorkerId worker) {
+      return std::ranges::any_of(waiting, [&](const auto& at) {
+        return at.first != seats_[worker].site && at.second >= all_idle - idle[at.first];
+      });
+    };
     return std::ranges::min(eligible_, {}, [&](WorkerId worker) {
       return std::tuple(duties_[worker], same_site(worker, twin), !seats_[worker].booked,
-                        !same_site(worker, predecessor), -idle[seats_[worker].site], worker == coordinator_);
+                        is_needed_later(worker), !same_site(worker, predecessor),
+                        -booked[seats_[worker].site], worker == coordinator_);
     });
   }
 

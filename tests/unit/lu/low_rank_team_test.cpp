@@ -77,7 +77,7 @@ TEST(Team, PutsTwinsAtDifferentSitesAndSparesTheCoordinator) {
 }
 
 TEST(Team, KeepsTwinsAtDifferentSitesWhenEveryWorkerIsNeeded) {
-  for (const Index sites : {2, 4}) {
+  for (const Index sites : {2, 3, 4, 5}) {
     for (Index workers = sites; workers <= 64; workers += sites) {
       const auto seats = seats_in_turn(workers, sites);
       for (const auto& twins : fresh_team(seats, 40, {.ring = 32}).holders)

@@ -132,6 +132,18 @@ TEST(Put, ForTheWholeClusterCountsWorkersThatThisOneHasNotHeardOf) {
   });
 }
 
+TEST(Get, DoesNotCallABlockLostBeforeItHasHeardOfTheOtherWorkers) {
+  for_seeds(3, [](Cluster& cluster) {
+    const Block block = cluster.fill("panel", 1).at(0);
+    cluster.uninformed = {"w0000"};
+    cluster.world.node("w0000").wipe();
+    cluster.world.node("w0000").restart();
+    sleep_for(Seconds(1));
+    EXPECT_EQ(cluster.on("w0000", [&](Store& store) { return store.get(block.id); })->view(),
+              block.bytes.view());
+  });
+}
+
 TEST(Put, SaysHowManyWorkersItTakesWhenTooFewAreLive) {
   for_seeds(3, [](Cluster& cluster) {
     cluster.destroy(cluster.some(9));
