@@ -158,6 +158,10 @@ bool Store::has_piece_of(const std::string& bucket, Index index) const {
   return next && next->index == index;
 }
 
+bool Store::has_whole_copy(const BlockId& id) const {
+  return std::ranges::any_of(parts_->shelf.pieces_of(id), &Shape::whole, &Piece::shape);
+}
+
 Result<std::vector<Holding>> Store::inventory(const std::string& bucket, Redundancy expected) {
   if (expected == Redundancy::full) {
     const Survey found = survey(parts_->peers, bucket, {.pin = true});

@@ -107,6 +107,7 @@ class Store {
   // Whether this worker has a piece of some block with this index. In a cluster of up to 256, nearly all do
   // once it is put. Never waits.
   bool has_piece_of(const std::string& bucket, Index index) const;
+  bool has_whole_copy(const BlockId& id) const;
   // What the workers that answer in time hold of a bucket, sorted. Lists the blocks that can be read.
   // Silent workers get the whole failure timeout unless the blocks have parity to spare for them.
   Result<std::vector<Holding>> inventory(const std::string& bucket, Redundancy expected = Redundancy::full);

@@ -4,7 +4,6 @@
 
 #include "control/keys.hpp"
 #include "farsolve/control.pb.h"
-#include "node/jobs/submission.hpp"
 #include "tests/simulation/expect.hpp"
 
 namespace farsolve::simulation {
@@ -54,16 +53,13 @@ void Auditor::on_write(const Address& writer, const control::Entry& entry) {
   if (std::exchange(etcd_rebuilds_, cluster_.etcd_rebuilds()) != cluster_.etcd_rebuilds()) {
     jobs_.clear();
     checkpoints_.clear();
-    low_rank_.forget_checkpoints();
+    low_rank_.forget_job_table();
+    passes_.forget_job_table();
   }
   check_change(writer, std::exchange(jobs_[job.id()], job), job);
   passes_.on_record(job);
   if (job.state() != pb::RUNNING || job.attempts().empty()) return;
-  for (const Errand& errand : scenario_.errands) {
-    const pb::Blob manifest = node::manifest_of(job.id(), errand.system->part_digests);
-    if (manifest.digests(0) == job.matrix().manifest().digests(0))
-      systems_[job.attempts().rbegin()->factors()] = errand.system.get();
-  }
+  systems_[job.attempts().rbegin()->factors()] = &scenario_.system_with_matrix_of(job);
   check_checkpoint(job);
 }
 
@@ -81,6 +77,7 @@ void Auditor::check_change(const Address& writer, const pb::Job& before, const p
   const std::string& id = after.id();
   expect(after.epoch() >= before.epoch(), "{} went back to epoch {}", id, after.epoch());
   if (after.state() == pb::DELETED || before.state() == pb::UPLOADING) return;
+  // LossAuditor judges whether the id had to come free.
   if (before.has_provisional() && !has_ended(before.state()) && after.state() == pb::UPLOADING) return;
   expect(after.input_digest() == before.input_digest(), "the input of {} changed", id);
   expect(after.attempts_size() >= before.attempts_size(), "{} forgot an attempt", id);

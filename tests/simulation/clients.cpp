@@ -14,6 +14,7 @@ constexpr Seconds kLongPoll{3};
 constexpr Index kPartsAtOnce = 16;
 constexpr Index kLastLooks = 2;
 constexpr Index kManyLoads = 30;
+constexpr double kMostEntriesIfCompressible = 0.6;
 
 node::Shape shape_of(const Errand& errand) {
   return {errand.system->n, errand.system->rhs_count, errand.system->dtype, errand.system->matrix_dtype};
@@ -310,13 +311,22 @@ void Clients::check_attempts(const pb::Job& job, const System& system) const {
   }
   for (const pb::Attempt& attempt : job.attempts()) {
     const std::string& outcome = attempt.outcome();
-    // A job does not wait for a checkpoint that a fault beyond the promises has taken or put out of reach.
-    const bool excused = outcome == "incompressible" ||
-                         (outcome == "checkpoint_lost" && probe_counts().contains("fault.majority_away"));
-    if (excused || &attempt == &*job.attempts().rbegin()) continue;
-    expect(!system.is_well_behaved(attempt.precision() == pb::FP64) && outcome != "checkpoint_lost" &&
-               outcome != "out_of_memory",
-           "{} needed a second attempt: {}", job.id(), attempt.detail());
+    if (outcome == "out_of_memory") {
+      expect(scenario_.has_tiny_worker, "{} had memory to spare, and yet {}", job.id(), attempt.detail());
+      probe("client.saw_out_of_memory");
+      continue;
+    }
+    if (outcome == "incompressible") {
+      const double share = LowRankReplay(system, attempt).share_of_entries();
+      expect(!job.options().has_method() && share > kMostEntriesIfCompressible,
+             "{} gave up low rank, though its tiles keep {:.0f}% of the entries", job.id(), 100 * share);
+      probe("client.saw_incompressible");
+      continue;
+    }
+    // LossAuditor has judged a lost checkpoint when it happened.
+    if (outcome == "checkpoint_lost" || &attempt == &*job.attempts().rbegin()) continue;
+    expect(!system.is_well_behaved(attempt.precision() == pb::FP64), "{} needed a second attempt: {}",
+           job.id(), attempt.detail());
     return;
   }
 }

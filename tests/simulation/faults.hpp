@@ -35,7 +35,7 @@ class Faults {
     Names to;
     bool both_ways;
   };
-  enum class Altered { tiles, multipliers, panel };
+  enum class Altered { tiles, multipliers, panel, upper };
   using Cuts = std::list<Cut>;
   using Kind = void (Faults::*)(Node& victim);
 

@@ -48,7 +48,7 @@ void LowRankAuditor::on_record(const pb::Job& job, const System& system,
   if (steps > 0) check_one_history(job.epoch(), chain.back(), "the checkpoint");
 }
 
-void LowRankAuditor::forget_checkpoints() { checkpoints_.clear(); }
+void LowRankAuditor::forget_job_table() { checkpoints_.clear(), relied_on_.clear(); }
 
 std::vector<PanelDigest> LowRankAuditor::chain_in(const pb::Job& job, std::span<const control::Entry> log) {
   std::vector<PanelDigest> chain;
@@ -103,7 +103,7 @@ void LowRankAuditor::check_panel(const Moment& reply, const wire::GetPanel& requ
   const Buffer& bytes = reply.packet->payload;
   if (request.whole()) {
     const Panel panel = Panel::decode(replay.tiling(), bytes);
-    reply.packet_was_altered ? replay.admit(panel.lower) : replay.check(panel, reply.from);
+    reply.packet_was_altered ? replay.admit(panel) : replay.check(panel, reply.from);
   } else {
     const Multipliers multipliers(replay.tiling(), bytes);
     reply.packet_was_altered ? replay.admit(multipliers) : replay.check(multipliers, reply.from);

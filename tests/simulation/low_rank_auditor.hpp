@@ -11,7 +11,8 @@ class LowRankAuditor {
  public:
   // For each write of a running job whose attempt is a low-rank one.
   void on_record(const pb::Job& job, const System& system, std::span<const control::Entry> log);
-  void forget_checkpoints();
+  // Epochs may then be numbered afresh.
+  void forget_job_table();
   void on_moment(const Moment& moment);
 
  private:

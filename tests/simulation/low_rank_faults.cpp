@@ -12,16 +12,16 @@ namespace wire = solve::wire;
 
 constexpr Seconds kPatience{20};
 
-// Changes the first number of some packed tiles in its fourth digit, as a wrong kernel might.
-bool alter_first_number(Packet& packet, Bytes start) {
+// Changes the first number of some packed tiles in its fourth digit, as a wrong kernel might. The
+// payload is joined from so many pieces, or from none if it is only those tiles.
+bool alter_first_number(Packet& packet, Index pieces, Index piece) {
   const Buffer bytes = Buffer::copy_of(packet.payload.view());
+  const Buffer tiles = pieces == 0 ? bytes : numeric::low_rank::split_buffers(bytes, pieces)[piece];
   std::uint32_t header_size = 0;
-  std::memcpy(&header_size, bytes.data() + start, sizeof header_size);
-  const Bytes first = start + Bytes(sizeof header_size) + round_up(header_size, sizeof(float));
-  // The sizes of joined buffers come first.
-  const Bytes end = start == 0 ? bytes.size() : start + bytes.as<const Bytes>()[0];
-  if (first == end) return false;
-  bytes.data()[first + 1] ^= std::byte{0x10};
+  std::memcpy(&header_size, tiles.data(), sizeof header_size);
+  const Bytes first = Bytes(sizeof header_size) + round_up(header_size, sizeof(float));
+  if (first == tiles.size()) return false;
+  tiles.data()[first + 1] ^= std::byte{0x10};
   packet.payload = bytes;
   return true;
 }
@@ -49,23 +49,26 @@ void Faults::follow_team(const Moment& moment) {
 }
 
 void Faults::alter_numbers(const Moment& moment) {
-  std::optional<Bytes> start;
+  std::optional<Index> pieces;
   if (const auto asked = tile_calls_.answered_by(moment); asked && alters_ == Altered::tiles)
-    start = asked->message.strips_size() * asked->message.columns_size() * Bytes(sizeof(Bytes));
-  if (const auto asked = panel_calls_.answered_by(moment);
-      asked && !asked->message.only_size() &&
-      alters_ == (asked->message.whole() ? Altered::panel : Altered::multipliers))
-    start = asked->message.whole() ? 3 * sizeof(Bytes) : 0;
-  if (!start || !alter_first_number(*moment.packet, *start)) return;
-  note("altered_numbers", moment.to);
+    pieces = asked->message.strips_size() * asked->message.columns_size();
+  if (const auto asked = panel_calls_.answered_by(moment); asked && !asked->message.only_size()) {
+    const bool whole = asked->message.whole();
+    if (whole ? alters_ == Altered::panel || alters_ == Altered::upper : alters_ == Altered::multipliers)
+      pieces = whole ? 3 : 0;
+  }
+  if (!pieces || !alter_first_number(*moment.packet, *pieces, alters_ == Altered::upper)) return;
+  note(alters_ == Altered::upper ? "altered_only_u" : "altered_numbers", moment.to);
   moment.packet_was_altered = true;
   alters_.reset();
 }
 
 // One worker gets other numbers than its twin: for a column, for a step, or for a slab or the checkpoint.
+// If they are in U, no digest shows it.
 void Faults::make_twins_differ() {
   for (Index left = dice_.from_to(1, 3); left > 0; --left) {
-    const Altered what = dice_.pick(std::array{Altered::tiles, Altered::multipliers, Altered::panel});
+    const Altered what =
+        dice_.pick(std::array{Altered::tiles, Altered::multipliers, Altered::panel, Altered::upper});
     if (what != Altered::tiles) await(Moment::kind_of<wire::GetPanel>(), dice_.from_to(1, 40), kPatience);
     alters_ = what;
     await(Moment::kind_of<wire::Dismiss>(), 1, kPatience);

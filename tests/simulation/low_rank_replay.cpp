@@ -19,8 +19,22 @@ LowRankReplay::LowRankReplay(const System& system, const pb::Attempt& attempt)
   origin_ = origin_of(*tiling_);
 }
 
+double LowRankReplay::share_of_entries() const {
+  Index entries = 0;
+  for (const auto& column : columns_) {
+    for (const PackedTiles& tile : column) entries += tile.entries();
+  }
+  return double(entries) / double(tiling_->n() * tiling_->n());
+}
+
 void LowRankReplay::admit(const Multipliers& multipliers) {
   multipliers_.emplace(multipliers.digest(), multipliers);
+}
+
+// If L is still that of a known history, the change is in U, and the sweeps cannot be recomputed.
+void LowRankReplay::admit(const Panel& panel) {
+  if (multipliers_.contains(panel.lower.digest())) excuse(panel.step());
+  admit(panel.lower);
 }
 
 void LowRankReplay::check(const PanelId& panel, std::string_view whose) {

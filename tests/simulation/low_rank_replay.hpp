@@ -18,11 +18,14 @@ class LowRankReplay {
 
   LowRankReplay(const System& system, const pb::Attempt& attempt);
   const solve::low_rank::Tiling& tiling() const { return *tiling_; }
+  // Of A's entries, how many its compressed tiles keep.
+  double share_of_entries() const;
 
   // Some worker got other tiles for this column, so its panels cannot be judged.
   void excuse(Index column) { excused_.insert(column); }
   // Multipliers that were changed on their way. Histories may pass through them.
   void admit(const solve::low_rank::Multipliers& multipliers);
+  void admit(const Panel& panel);
   // It is judged as soon as the chain before it is known.
   void check(const PanelId& panel, std::string_view whose);
   void check(const solve::low_rank::Multipliers& multipliers, std::string_view whose);

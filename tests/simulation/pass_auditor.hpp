@@ -11,6 +11,7 @@ class PassAuditor {
  public:
   void on_record(const pb::Job& job);
   void on_moment(const Moment& moment);
+  void forget_job_table() { shared_.clear(); }
   void check_result(const std::string& job_id, const System& system, const Buffer& x) const;
 
  private:

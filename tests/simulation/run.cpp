@@ -10,6 +10,7 @@
 #include "tests/simulation/clients.hpp"
 #include "tests/simulation/expect.hpp"
 #include "tests/simulation/faults.hpp"
+#include "tests/simulation/loss_auditor.hpp"
 
 namespace farsolve::simulation {
 namespace {
@@ -99,13 +100,15 @@ std::uint64_t run(const Scenario& scenario, bool with_log) {
   Faults faults(cluster, scenario, allowance);
   cluster.on_moment([&](const Moment& moment) { faults.on_moment(moment), auditor.on_moment(moment); });
   AcknowledgementAuditor acknowledgements(cluster, allowance);
+  LossAuditor losses(cluster, scenario, allowance);
   cluster.etcd().on_write([&](const Address& writer, const control::Entry& entry) {
     auditor.on_write(writer, entry);
+    losses.on_write(writer, entry);
     if (scenario.defers_parity) acknowledgements.on_write(writer, entry);
   });
   cluster.world().run([&] {
     race({[&] { play(cluster, scenario, faults, allowance, auditor); }, [&] { auditor.watch_workers(); },
-          [&] { acknowledgements.watch_copies(); }})
+          [&] { acknowledgements.watch_copies(); }, [&] { losses.watch(); }})
         .value();
     cluster.world().shut_down();
   });

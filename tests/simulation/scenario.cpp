@@ -4,6 +4,7 @@
 #include <array>
 #include <map>
 
+#include "node/jobs/submission.hpp"
 #include "solve/solver.hpp"
 
 namespace farsolve::simulation {
@@ -20,6 +21,7 @@ constexpr Seed kOneSeedLosesVotersIn = 17;
 constexpr Seed kOneSeedWipesWitnessesIn = 7;
 constexpr Seed kOneSeedWipesTeamIn = 12;
 constexpr Seed kOneSeedFloatsIn = 19;
+constexpr Seed kOneSeedRunsOutOfMemoryIn = 29;
 
 const examples::Family& family_named(std::string_view name, Dtype dtype = pb::FLOAT64) {
   return *std::ranges::find(examples::catalogue(dtype), name, &examples::Family::name);
@@ -193,6 +195,18 @@ Errand draw_open_method(Dice& dice) {
   return errand;
 }
 
+// The others have room for the job, so it is admitted, and can go dense.
+void add_tiny_worker(Dice dice, Scenario& scenario) {
+  if (scenario.machines.size() < 3) return;
+  const examples::Family& family = family_named(dice.pick(std::array{"parter", "lehmer"}));
+  Errand errand{.id = "auto", .system = std::make_shared<System>(family, dice.from_to(256, 280), 1, dice)};
+  errand.options.set_panel_width(dice.from_to(48, 64));
+  scenario.errands = {errand};
+  for (Machine& machine : scenario.machines) machine.memory = 4 * kGiB;
+  scenario.machines[dice.below(std::ssize(scenario.machines))].memory = kKiB;
+  scenario.has_tiny_worker = true;
+}
+
 }  // namespace
 
 Scenario Scenario::draw(Seed seed, Index workers) {
@@ -325,6 +339,8 @@ Scenario Scenario::draw_low_rank(Seed seed, Index workers) {
     if (dice.happens(0.5)) scenario.errands.push_back(draw_borrower(dice, scenario.errands[0]));
   }
   keep_jobs_admissible(scenario);
+  if (seed % kOneSeedRunsOutOfMemoryIn == 0 && !wipes_team && scenario.ordeal == Ordeal::none)
+    add_tiny_worker(Dice(~seed), scenario);
   Settings& settings = scenario.settings;
   settings.low_rank_from_n = 16;
   if (seed % 2 == 0) settings.sketch_from_n = 0;
@@ -355,6 +371,15 @@ Scenario Scenario::draw_deferred_parity(Seed seed, Index workers) {
     errand.heir = std::make_shared<System>(errand.system->with_other_loads(errand.system->rhs_count, dice));
   }
   return scenario;
+}
+
+const System& Scenario::system_with_matrix_of(const pb::Job& job) const {
+  const auto owner = std::ranges::find_if(errands, [&](const Errand& errand) {
+    return node::manifest_of(job.id(), errand.system->part_digests).digests(0) ==
+           job.matrix().manifest().digests(0);
+  });
+  require(owner != errands.end(), "a job's matrix is some client's");
+  return *owner->system;
 }
 
 std::string Scenario::describe() const {

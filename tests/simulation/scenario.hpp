@@ -68,6 +68,7 @@ struct Scenario {
   // The same, with clients that stay, so that jobs start with two copies of their matrix.
   static Scenario draw_deferred_parity(Seed seed, Index workers = 0);
   std::string describe() const;
+  const System& system_with_matrix_of(const pb::Job& job) const;
 
   Seed world_seed;
   Seed fault_seed;
@@ -88,6 +89,7 @@ struct Scenario {
   bool low_rank = false;              // the faults aim at that method
   bool defers_parity = false;         // see Faults::strike_provisional_job
   bool wipes_team = false;            // see Faults::wipe_team_after_checkpoint
+  bool has_tiny_worker = false;       // which has no room for its share of any low-rank factors
   bool twins_differ = false;          // see Faults::make_twins_differ
 };
 

@@ -70,6 +70,9 @@ constexpr const char* kLowRankPaths[] = {"audit.complex_panel",
                                          "client.checked_transposed_result",
                                          "client.saw_low_rank_end_singular_as_LOW_RANK",
                                          "client.saw_low_rank_end_solved_as_DENSE",
+                                         "client.saw_incompressible",
+                                         "client.saw_out_of_memory",
+                                         "fault.altered_only_u",
                                          "fault.coordinator_lost_while_factoring",
                                          "fault.coordinator_lost_while_loading",
                                          "fault.coordinator_lost_while_refining",
@@ -187,9 +190,10 @@ TEST(Simulation, KeepsEveryPromiseForJobsThatStartBeforeTheirAcknowledgement) {
   print_paths(findings);
   EXPECT_TRUE(findings.failures.empty()) << "replay with FARSOLVE_SEEDS=" << *findings.failures.begin();
   if (findings.traces.size() < kDeferredParitySeeds || campaign.workers != 0) return;
-  for (const char* path : {"audit.acknowledged_input", "audit.acknowledged_outcome", "client.submitted_again",
-                           "client.took_over_free_id", "fault.coordinator_lost_before_acknowledging",
-                           "node.acknowledged_by_parity", "node.id_unbound", "store.parity_sent_in_batch"}) {
+  for (const char* path :
+       {"audit.acknowledged_input", "audit.acknowledged_outcome", "audit.unbound_input_was_out_of_reach",
+        "client.submitted_again", "client.took_over_free_id", "fault.coordinator_lost_before_acknowledging",
+        "node.acknowledged_by_parity", "node.id_unbound", "store.parity_sent_in_batch"}) {
     EXPECT_TRUE(findings.paths.contains(path)) << path << " never ran";
   }
 }
