@@ -81,10 +81,10 @@ class Worker {
   Index jobs_begun_ = 0, jobs_ended_ = 0;  // as their coordinator
   std::optional<solve::Worker> solver_;
   std::optional<Deputies> deputies_;
+  Scope scope_;  // outlives the dispatcher, whose jobs start fibers in it as they end
   std::optional<control::Dispatcher> dispatcher_;
   std::optional<Acknowledger> acknowledger_;
   Rpc::Registration news_;
-  Scope scope_;
 };
 
 }  // namespace farsolve::node
