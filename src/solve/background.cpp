@@ -8,7 +8,7 @@ namespace {
 
 // Fitted in journal/0530. So often a job waits for all of its workers, and a dense one also once in so many
 // columns.
-constexpr double kBarriers = 9, kColumnsPerBarrier = 1280;
+constexpr double kBarriers = 10, kColumnsPerBarrier = 1280;
 // Of a worker's bandwidth, the rate of parts that keeps one of its threads busy.
 constexpr double kSaturatingShare = 0.1;
 
@@ -28,10 +28,13 @@ control::QueuePlace place_of(const control::Upload& upload) {
 
 }  // namespace
 
+// A short job passes several barriers within one pause, but each wait is another chance to meet one.
 double Pauses::slowdown(pb::Method method, Index n, Index workers, Seconds healthy) const {
+  if (share == 0) return 1;
   const double barriers = kBarriers + (method == pb::DENSE ? double(n) / kColumnsPerBarrier : 0);
-  const double some_worker_pauses = 1 - std::pow(1 - share, workers);
-  return 1 + share + some_worker_pauses * std::min(1.0, barriers * length / healthy);
+  const double none_pauses = std::pow(1 - share, workers);
+  const double chances = std::min(barriers, (1 + healthy / length) / none_pauses);
+  return 1 + share + (1 - none_pauses) * chances * length / healthy;
 }
 
 BackgroundMeter::BackgroundMeter(Runtime& runtime, const Settings& settings)
