@@ -27,7 +27,7 @@ double upload_ended_at_s(const pb::Timing& timing) {
 }
 
 void put_parity_first(pb::Job& job) {
-  pause(job, pb::Pause::PARITY_FIRST, "Its parity is being stored.");
+  pause(job, pb::Pause::PARITY_FIRST, kStoringParity);
   job.mutable_timing()->clear_started_at_s();
 }
 
@@ -64,6 +64,7 @@ void unbind(pb::Job& job) {
   upload.set_epoch(job.epoch());
   *upload.mutable_claim() = job.claim();
   upload.mutable_claim()->set_state(pb::Claim::LAPSED);
+  upload.mutable_claim()->clear_parity_granted();
   upload.mutable_timing()->set_created_at_s(this_runtime().cluster_time_s());
   job = upload;
 }

@@ -17,6 +17,7 @@ bool is_abandoned(const pb::Job& job, const Settings& settings);
 // When it started or was acknowledged, whichever came first; 0 until then.
 double upload_ended_at_s(const pb::Timing& timing);
 
+inline constexpr char kStoringParity[] = "Its parity is being stored.";
 void put_parity_first(pb::Job& job);
 bool waits_for_parity(const pb::Job& job);
 void request_parts(pb::Job& job);

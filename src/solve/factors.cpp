@@ -11,6 +11,7 @@ namespace farsolve::solve {
 namespace {
 
 constexpr Bytes kFixedWorkingMemory = 350 * kMiB;
+constexpr Bytes kTilesPerWindow = 4;  // in bytes of each
 constexpr Bytes kLeastWindow = 160 * kMiB;
 
 // Gives the tiles one stretch of memory, so that neighbours can be updated by one product.
@@ -175,7 +176,7 @@ std::vector<lu::TileId> adopt_plan(Factors& factors, const wire::Prepare& plan, 
 }
 
 // The slabs take about a quarter of a healthy share.
-Bytes working_memory(Bytes tile_bytes) { return kFixedWorkingMemory + tile_bytes / 4; }
+Bytes working_memory(Bytes tile_bytes) { return kFixedWorkingMemory + tile_bytes / kTilesPerWindow; }
 
 Bytes engine_window(const Factors& factors, Bytes memory, Bytes slabs) {
   const Bytes tiles = factors.bytes();
@@ -189,6 +190,15 @@ Bytes engine_window(const Factors& factors, Bytes memory, Bytes slabs) {
 Bytes memory_needed(Bytes matrix_size, Index workers) {
   const Bytes share = ceil_div(matrix_size, workers);
   return workers * (share + working_memory(share));
+}
+
+Bytes most_running(std::vector<Bytes> sizes, Bytes memory, Index workers) {
+  std::erase(sizes, 0);
+  if (sizes.empty()) return 0;
+  std::ranges::sort(sizes);
+  const Bytes capacity = (memory - workers * kFixedWorkingMemory) / (kTilesPerWindow + 1) * kTilesPerWindow;
+  if (sizes.size() == 1 || sizes[0] + sizes[1] > capacity) return sizes.back();
+  return std::min(std::reduce(sizes.begin(), sizes.end()), std::max(sizes.back(), capacity));
 }
 
 std::vector<Index> column_order(const pb::Attempt& attempt, Index n) {

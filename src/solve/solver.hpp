@@ -64,5 +64,7 @@ Status coordinate(Services services, const std::string& job_id, const control::B
 // The memory that all workers together need to solve a system of this size in FP64. Right-hand sides add
 // nothing, since their batches fit into what is left.
 Bytes memory_needed(Bytes matrix_size, Index workers);
+// Of dense jobs whose matrices have these sizes, the most bytes that run side by side.
+Bytes most_running(std::vector<Bytes> sizes, Bytes memory, Index workers);
 
 }  // namespace farsolve::solve

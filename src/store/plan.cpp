@@ -225,13 +225,13 @@ double parity_ratio(Bytes size, const Roster& roster, Purpose purpose) {
   return double(roster.width() - 2) / ideal_needed(size, roster.width(), roster, purpose);
 }
 
-Bytes planned_bytes_per_worker(Bytes size, const Roster& roster) {
+Bytes planned_bytes_per_worker(Bytes size, const Roster& roster, bool with_parity) {
   const Index workers = std::ssize(roster.ring());
   if (workers <= 2) return size;
   std::map<std::string, Index> workers_in;
   for (const Member* worker : roster.ring()) ++workers_in[worker->site];
 
-  const double parity = parity_ratio(kGiB, roster) / double(workers);
+  const double parity = with_parity ? parity_ratio(kGiB, roster) / double(workers) : 0;
   double copies = 0;
   for (const auto& [site, count] : workers_in) {
     double share = (workers_in.size() == 1 ? 2.0 : 1.0) / double(count);

@@ -35,7 +35,7 @@ Status check_enough_live(Bytes size, const Roster& roster);
 double parity_ratio(Bytes size, const Roster& roster, Purpose purpose = Purpose::put);
 
 // The most that one worker holds of `size` bytes in many blocks, whose homes go round the sites.
-Bytes planned_bytes_per_worker(Bytes size, const Roster& roster);
+Bytes planned_bytes_per_worker(Bytes size, const Roster& roster, bool with_parity = true);
 
 // Whether puts of `size` bytes in all would succeed. They pass over the fullest workers, at the price of a
 // fatter code on the others.

@@ -326,8 +326,8 @@ Result<std::vector<std::string>> Store::buckets(const std::string& prefix,
   return std::vector(listing.buckets.begin(), listing.buckets.end());
 }
 
-Bytes Store::bytes_per_worker(Bytes size) const {
-  return planned_bytes_per_worker(size, *parts_->peers.roster());
+Bytes Store::bytes_per_worker(Bytes size, Redundancy redundancy) const {
+  return planned_bytes_per_worker(size, *parts_->peers.roster(), redundancy == Redundancy::full);
 }
 
 Bytes Store::bytes_per_worker_with_all_live(Bytes size) const {

@@ -155,7 +155,7 @@ class Store {
   Result<std::vector<std::string>> buckets(const std::string& prefix,
                                            const std::vector<std::string>& witnesses = {});
   // The most that any one worker must store when `size` bytes are put in many blocks.
-  Bytes bytes_per_worker(Bytes size) const;
+  Bytes bytes_per_worker(Bytes size, Redundancy redundancy = Redundancy::full) const;
   // The same, once the workers that are down are back.
   Bytes bytes_per_worker_with_all_live(Bytes size) const;
   Usage usage() const;

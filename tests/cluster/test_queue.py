@@ -128,3 +128,16 @@ def test_six_jobs_at_once_go_through_disks_that_hold_three(new_cluster: NewClust
     assert any("short of space" in reply.stderr for reply in replies)
     for system in systems:
         system.check()
+
+
+def test_six_jobs_that_defer_their_parity_go_through_disks_that_hold_three_with_it(
+        new_cluster: NewCluster, example: Example) -> None:
+    n = 4000
+    cluster = new_cluster(workers=8, settings={"disk_mb": round(14.5 * 8 * n**2 / 8 / 2**20),
+                                               "defer_parity_from_n": n})
+    systems = [example(kind, n, seed) for seed, kind in enumerate(2 * ["dam"] + 4 * ["random"])]
+    clients = [cluster.start("solve", each.a, each.b, "-o", each.x, user=f"user{number}")
+               for number, each in enumerate(systems)]
+    for client, system in zip(clients, systems):
+        client.wait().checked()
+        system.check()

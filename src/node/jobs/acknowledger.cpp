@@ -4,7 +4,6 @@
 #include "core/log.hpp"
 #include "core/probe.hpp"
 #include "farsolve/node.pb.h"
-#include "node/jobs/claims.hpp"
 #include "node/jobs/homes.hpp"
 #include "node/jobs/stored_input.hpp"
 #include "solve/missing_input.hpp"
@@ -62,6 +61,7 @@ Acknowledger::Acknowledger(Runtime& runtime, Rpc& rpc, control::JobTable& table,
       store_(store),
       records_(records),
       settings_(settings),
+      claims_(table, members, store, settings),
       scope_(runtime) {
   service_ = rpc.serve<pb::TryToAcknowledge, pb::TriedToAcknowledge>([this](const auto& request, Buffer) {
     const pb::Job job = table_.get(request.job_id()).value();
@@ -115,6 +115,7 @@ void Acknowledger::see_through(const std::string& id) {
       }
     };
     const auto try_to_acknowledge = [&] {
+      if (stage == Stage::needs_parity) claims_.obtain_parity(job);
       failures == 0 ? try_here(job, wan_bytes) : try_anywhere(job, wan_bytes);
     };
     const Instant began = now();

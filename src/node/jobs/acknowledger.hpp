@@ -4,6 +4,7 @@
 
 #include "control/job_table.hpp"
 #include "control/membership.hpp"
+#include "node/jobs/claims.hpp"
 #include "node/jobs/records.hpp"
 
 namespace farsolve::node {
@@ -47,6 +48,7 @@ class Acknowledger {
   store::Store& store_;
   Records& records_;
   const Settings& settings_;
+  Claims claims_;
   Instant eager_until_;
   std::optional<Instant> isolated_since_;
   Signal told_;

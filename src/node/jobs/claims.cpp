@@ -2,20 +2,22 @@
 
 #include <algorithm>
 #include <cmath>
-#include <numeric>
 
+#include "control/provisional.hpp"
 #include "core/buckets.hpp"
 #include "core/job_id.hpp"
 #include "core/parts.hpp"
 #include "core/probe.hpp"
 #include "node/jobs/admission.hpp"
 #include "node/jobs/homes.hpp"
+#include "solve/solver.hpp"
 
 namespace farsolve::node {
 namespace {
 
 using control::holds_room;
 using control::Upload;
+using store::Redundancy;
 
 constexpr char kShortOfSpace[] = "the workers' disks are short of space";
 constexpr Bytes kRoomForParts = 32 * kMaxPartBytes;
@@ -24,6 +26,8 @@ constexpr Index kWaitersThatMeasure = 8;
 // With more workers than this, it does so for only one of an upload's senders at a time, since each may ask.
 constexpr Index kWorkersThatAllMeasure = 32;
 constexpr Seconds kMeasurementLasts{1.5};
+// By then the matrices of jobs that have ended have been evicted, if their room was asked for.
+constexpr Seconds kTimeToEvict{20};
 // Enough to repair the loss of one worker in eight.
 constexpr Index kInputPerRepairRoom = 8;
 // Uploads that store less than this in the time of a lapse stand still: at 500 GB, under 4 MB/s.
@@ -38,12 +42,6 @@ bool was_just_measured(const pb::Job& job) {
          std::abs(this_runtime().cluster_time_s() - job.claim().measured_at_s()) < kMeasurementLasts.count();
 }
 
-// Jobs run side by side only while they fit the workers' memory together.
-Bytes most_running(const std::vector<Bytes>& sizes, Bytes memory) {
-  if (sizes.empty()) return 0;
-  return std::min(std::reduce(sizes.begin(), sizes.end()), std::max(std::ranges::max(sizes), memory));
-}
-
 }  // namespace
 
 Seconds lapse_after(const Settings& settings) {
@@ -55,7 +53,7 @@ Claims::Claims(control::JobTable& table, const Directory& directory, store::Stor
     : table_(table),
       directory_(directory),
       store_(store),
-      max_lost_work_(settings.max_lost_work_s),
+      settings_(settings),
       lapse_after_(node::lapse_after(settings)) {}
 
 pb::Job Claims::obtain(const pb::Job& job) {
@@ -67,7 +65,9 @@ pb::Job Claims::obtain(const pb::Job& job) {
     std::erase_if(counted.waiting_ahead, [](const Upload& upload) { return upload.claim.matrix_size() > 0; });
     counted.stalled_ahead = false;
   }
-  const Status room = find_room(job.id(), job.claim(), counted);
+  pb::Claim claim = job.claim();
+  claim.set_parity_deferred(job.rereadable());
+  const Status room = find_room(job.id(), claim, counted);
   if (!room) {
     probe("node.upload_waits_its_turn");
     lapse_idle(line);
@@ -99,9 +99,46 @@ void Claims::check_growth(const pb::Job& job, const pb::Claim& wanted) {
   Line line = line_of(job.id());
   line.waiting_ahead.clear();
   line.stalled_ahead = false;
-  const Status room = find_room(job.id(), wanted, line);
+  pb::Claim claim = wanted;
+  claim.set_parity_deferred(job.rereadable());
+  const Status room = find_room(job.id(), claim, line);
   if (!room) lapse_idle(line);
   room.value();
+}
+
+// No upload was granted unless any one job's parity still fitted. So when the jobs that have theirs have
+// ended and given way, the next goes ahead whatever the disks say, and no wait goes in a circle.
+bool Claims::may_store_parity(const pb::Job& job) {
+  Line line = line_of(job.id());
+  line.waiting_ahead.clear();
+  line.stalled_ahead = line.keeps_room_for_parity = false;
+  const auto has_parity = [this](const pb::Claim& other) {
+    return other.matrix_size() > 0 && !lacks_room_for_parity(other);
+  };
+  const bool alone = line.granted.empty() && line.acknowledged.size() == 1;
+  const bool fits = find_room(job.id(), job.claim(), line).ok() || alone;
+  if (fits || std::ranges::any_of(line.acknowledged, has_parity)) return none_ahead_since_.reset(), fits;
+  none_ahead_since_ = none_ahead_since_.value_or(now());
+  if (now() - *none_ahead_since_ < kTimeToEvict) return false;
+  none_ahead_since_.reset();
+  return true;
+}
+
+void Claims::obtain_parity(const pb::Job& job) {
+  if (job.claim().parity_granted() || job.claim().matrix_size() == 0) return;
+  const Semaphore::Permit so_that_each_grant_sees_the_last = granting_parity_.acquire();
+  const bool fits = may_store_parity(job);
+  const std::string wait = fmt::format("Its parity waits for other jobs to end: {}.", kShortOfSpace);
+  const auto note = [&](pb::Job& latest) -> Status {
+    if (!latest.has_provisional() || control::has_ended(latest.state())) return {};
+    if (fits) latest.mutable_claim()->set_parity_granted(true);
+    if (control::waits_for_parity(latest)) latest.set_reason(fits ? control::kStoringParity : wait);
+    return {};
+  };
+  if (fits || (control::waits_for_parity(job) && job.reason() != wait)) table_.update(job.id(), note).value();
+  if (fits) return;
+  probe("node.parity_waits_for_disk");
+  throw Failure({Code::no_space, wait});
 }
 
 // Earlier uploads count whether or not they have been granted yet, so two grants need not see each other.
@@ -221,33 +258,61 @@ std::set<std::string> Claims::squatters(const std::string& id, const Line& line,
 // On all disks together. A job that is alone needs no room to spare, or the largest would never start.
 Bytes Claims::disk_needed(const pb::Claim& own, const Line& line) const {
   std::vector<pb::Claim> others = line.acknowledged;
-  Bytes to_store = own.matrix_size() + 2 * own.rhs_size();  // A, b and x
-  for (const pb::Claim& claim : line.acknowledged) {
-    // Parity is half of what a matrix takes.
-    to_store +=
-        claim.rhs_size() + (claim.parity_deferred() ? (claim.matrix_size() + claim.shared_size()) / 2 : 0);
-  }
+  Bytes copies = own.matrix_size(), whole = blobs_to_come(own, line);
   for (const auto* uploads : {&line.granted, &line.waiting_ahead}) {
     for (const Upload& upload : *uploads) {
-      to_store += upload.claim.matrix_size() + 2 * upload.claim.rhs_size();
+      copies += upload.claim.matrix_size();
       others.push_back(upload.claim);
     }
   }
-  for (const auto& [bucket, size] : shared_matrices(own, line)) to_store += size;
+  for (const auto& [bucket, size] : shared_matrices(own, line)) whole += size;
+  for (const pb::Claim& claim : others)
+    (lacks_room_for_parity(claim) ? copies : whole) += claim.matrix_size() / kInputPerRepairRoom;
+  return stored_size(copies, Redundancy::two_copies) + stored_size(whole) + parity_to_come(own, line) +
+         room_to_run(own, others);
+}
+
+Bytes Claims::parity_to_come(const pb::Claim& own, const Line& line) const {
+  Bytes granted = 0, largest_deferred = 0;
+  const auto count = [&](const pb::Claim& claim) {
+    const Bytes size = claim.matrix_size();
+    lacks_room_for_parity(claim) ? largest_deferred = std::max(largest_deferred, size) : granted += size;
+  };
+  count(own);
+  for (const auto* uploads : {&line.granted, &line.waiting_ahead}) {
+    for (const Upload& upload : *uploads) count(upload.claim);
+  }
+  for (const pb::Claim& claim : line.acknowledged) {
+    if (claim.parity_deferred()) count(claim), granted += claim.shared_size();
+  }
+  const Bytes size = granted + (line.keeps_room_for_parity ? largest_deferred : 0);
+  return stored_size(size) - stored_size(size, Redundancy::two_copies);
+}
+
+// For snapshots, and for what leaves the memory. Any job may turn out to be dense.
+Bytes Claims::room_to_run(const pb::Claim& own, const std::vector<pb::Claim>& others) const {
   const std::vector<Member> workers = takers(directory_);
   Bytes memory = 0, largest_rhs = own.rhs_size();
   for (const Member& worker : workers) memory += worker.memory;
+  const auto most_running = [&](const std::vector<Bytes>& sizes) {
+    return solve::most_running(sizes, memory, std::ssize(workers));
+  };
   std::vector<Bytes> all{own.matrix_size()}, saving;
   for (const pb::Claim& claim : others) {
-    to_store += claim.matrix_size() / kInputPerRepairRoom;
     all.push_back(claim.matrix_size());
     largest_rhs = std::max(largest_rhs, claim.rhs_size());
     if (needs_snapshots(claim)) saving.push_back(claim.matrix_size());
   }
   // Half of the largest job, or else whatever of the running jobs' tiles half of the workers cannot hold.
-  const Bytes spill = std::max(std::ranges::max(all) / 2, most_running(all, memory) - memory / 2);
-  return stored_size(to_store + most_running(saving, memory)) + spill +
-         std::ssize(workers) * rhs_spill(largest_rhs, workers);
+  const Bytes spill = std::max(std::ranges::max(all) / 2, most_running(all) - memory / 2);
+  return stored_size(most_running(saving)) + spill + std::ssize(workers) * rhs_spill(largest_rhs, workers);
+}
+
+// An upload's listing says only that its senders can read their rows again. A small one gets parity anyway.
+bool Claims::lacks_room_for_parity(const pb::Claim& claim) const {
+  const double entries = double(claim.matrix_size() / entry_bytes(claim.matrix_dtype()));
+  return claim.parity_deferred() && !claim.parity_granted() &&
+         entries >= std::pow(double(settings_.defer_parity_from_n), 2);
 }
 
 // The size of every b and x that is not stored yet.
@@ -265,7 +330,7 @@ bool Claims::needs_snapshots(const pb::Claim& claim) const {
   for (const Member& worker : takers(directory_)) flops_per_s += kFlopsPerThread * double(worker.threads);
   const Index entries = claim.matrix_size() / entry_bytes(claim.matrix_dtype());
   const double flops = 2.0 / 3 * std::pow(double(entries), 1.5) * products_per_entry(claim.matrix_dtype());
-  return flops > flops_per_s * max_lost_work_.count();
+  return flops > flops_per_s * settings_.max_lost_work_s;
 }
 
 // Ages are counted on this worker's own clock.
@@ -322,8 +387,8 @@ void Claims::move(const std::string& id, pb::Claim::State from, pb::Claim::State
   });
 }
 
-Bytes Claims::stored_size(Bytes size) const {
-  return store_.bytes_per_worker(size) * std::ssize(takers(directory_));
+Bytes Claims::stored_size(Bytes size, Redundancy redundancy) const {
+  return store_.bytes_per_worker(size, redundancy) * std::ssize(takers(directory_));
 }
 
 }  // namespace farsolve::node

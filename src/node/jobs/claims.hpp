@@ -8,6 +8,7 @@
 #include "control/job_table.hpp"
 #include "core/config.hpp"
 #include "core/directory.hpp"
+#include "core/fiber.hpp"
 #include "store/store.hpp"
 
 namespace farsolve::node {
@@ -20,6 +21,9 @@ Seconds lapse_after(const Settings& settings);
 //
 // An upload stores parts only while its claim is granted. Otherwise those that it has are a cache: so a
 // claim can be taken back, when it is idle or when the disks have shrunk, and no wait goes in a circle.
+//
+// A matrix whose parity is deferred seldom comes to need it. So it claims room for two copies, all such share
+// room for one's parity, and each asks before it takes any. If all need it, they get it one after another.
 class Claims {
  public:
   Claims(control::JobTable& table, const Directory& directory, store::Store& store, const Settings& settings);
@@ -35,6 +39,8 @@ class Claims {
   // Fails with no_space if a granted upload cannot have another b or shared matrix now. It keeps its grant,
   // and so the parts of A that it has stored.
   void check_growth(const pb::Job& job, const pb::Claim& wanted);
+  // For a provisional job. Fails with no_space until another job has ended.
+  void obtain_parity(const pb::Job& job);
   // The disks are full in spite of the grant. Stops the later uploads, and returns what to tell the client.
   Error stall(const pb::Job& job);
   void resume(const pb::Job& job);
@@ -46,6 +52,7 @@ class Claims {
     std::vector<control::Upload> waiting_ahead;
     std::vector<pb::Claim> acknowledged;
     bool stalled_ahead = false;
+    bool keeps_room_for_parity = true;
   };
 
   // What a waiting upload has seen since those that hold room last got on.
@@ -57,25 +64,31 @@ class Claims {
 
   Line line_of(const std::string& id);
   Status find_room(const std::string& id, const pb::Claim& claim, const Line& line);
+  bool may_store_parity(const pb::Job& job);
   void take_turn_to_measure(const std::string& id);
   store::Room measure(const std::string& id, const pb::Claim& claim, const Line& line);
   static std::map<std::string, Bytes> shared_matrices(const pb::Claim& own, const Line& line);
   std::set<std::string> squatters(const std::string& id, const Line& line, Bytes stored);
   Bytes disk_needed(const pb::Claim& own, const Line& line) const;
+  Bytes parity_to_come(const pb::Claim& own, const Line& line) const;
+  Bytes room_to_run(const pb::Claim& own, const std::vector<pb::Claim>& others) const;
+  bool lacks_room_for_parity(const pb::Claim& claim) const;
   static Bytes blobs_to_come(const pb::Claim& own, const Line& line);
   bool needs_snapshots(const pb::Claim& claim) const;
   void lapse_idle(const Line& line);
   void take_back_after(const std::string& id, const std::string& reason);
   void move(const std::string& id, pb::Claim::State from, pb::Claim::State to, const std::string& reason);
-  Bytes stored_size(Bytes size) const;
+  Bytes stored_size(Bytes size, store::Redundancy redundancy = store::Redundancy::full) const;
 
   control::JobTable& table_;
   const Directory& directory_;
   store::Store& store_;
-  const Seconds max_lost_work_;
+  const Settings& settings_;
   const Seconds lapse_after_;
   std::map<control::Revision, Instant> first_seen_;  // of the uploads' latest touches
   std::map<std::string, Standstill> standstills_;    // by the waiting upload
+  Semaphore granting_parity_{1};
+  std::optional<Instant> none_ahead_since_;  // of the jobs whose parity waits
 };
 
 }  // namespace farsolve::node

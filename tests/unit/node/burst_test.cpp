@@ -95,6 +95,98 @@ TEST_P(Burst, JobsSideBySideHaveDifferentCoordinatorsAndOutliveADeputyThatGoesAw
   });
 }
 
+// Six of the largest order, whose senders stay. With their parity, the disks would hold three.
+class DeferredBurst : public Burst {
+ protected:
+  static constexpr Index kOrder = 800, kJobs = 6;
+
+  DeferredBurst() { cluster.settings.defer_parity_from_n = 0; }
+
+  void make_systems(const std::string& example) {
+    resize_disks(cluster, 2, Bytes(14.5 * kOrder * kOrder * kNumberBytes / 8));
+    for (Index i = 0; i < kJobs; ++i) {
+      systems.emplace_back(fmt::format("job{}", i), kOrder, i, example);
+      systems.back().submission.user = fmt::format("user{}", i);
+      systems.back().submission.rereadable = true;
+    }
+  }
+
+  Status open(const System& system) {
+    const Submission& job = system.submission;
+    return cluster.at("a1", [&](Worker& worker) {
+      return capture(
+          [&] { worker.uploads().create(job.job_id, job.shape, {}, job.user, {}, {true}).value(); });
+    });
+  }
+
+  // Returns how many had room at once. No part may be refused after that.
+  Index send_all() {
+    const Index granted = std::ranges::count_if(systems, [&](const System& each) { return open(each).ok(); });
+    for_each_index(kJobs, kJobs, [&](Index i) {
+      while (!open(systems[i])) sleep_for(Seconds(2));
+      cluster
+          .at("b1",
+              [&](Worker& worker) {
+                return capture([&] {
+                  worker.uploads().put_rhs_part(systems[i].rhs).value();
+                  for_each_index(std::ssize(systems[i].parts), 8, [&](Index p) {
+                    worker.uploads().put_matrix_part(systems[i].parts[p]).value();
+                  }).value();
+                  worker.uploads().commit(systems[i].submission).value();
+                });
+              })
+          .value();
+    }).value();
+    return granted;
+  }
+
+  bool all_are_done() {
+    return std::ranges::all_of(systems, [&](const System& system) {
+      const pb::Job job = job_of(cluster, system.submission.job_id);
+      return job.state() == pb::SOLVED && !job.has_provisional();
+    });
+  }
+
+  std::vector<System> systems;
+};
+
+TEST_P(DeferredBurst, JobsThatCompressClaimLittleMoreThanTheirTwoCopiesAndSoonGiveWay) {
+  make_systems("dam");
+  auto before = probe_counts();
+  cluster.run([&] {
+    const Instant began = now();
+    EXPECT_EQ(send_all(), kJobs - 1);
+    ASSERT_TRUE(world::eventually([&] { return all_are_done(); }));
+    EXPECT_LT(now() - began, Seconds(40));
+  });
+  EXPECT_EQ(probe_counts()["node.upload_waits_for_disk"], before["node.upload_waits_for_disk"]);
+}
+
+TEST_P(DeferredBurst, JobsThatAllTurnOutDenseGetTheirParityInTurnAndNoDiskFills) {
+  make_systems("random");
+  cluster.world.conditions().work_time = Seconds(0.02);
+  auto before = probe_counts();
+  cluster.run([&] {
+    const auto watch_disks = [&] {
+      for (;; sleep_for(Seconds(0.05))) {
+        const auto space = cluster.world.node("c1").drive().space();
+        ASSERT_GT(space.free, space.total / 32);
+      }
+    };
+    const auto solve = [&] {
+      send_all();
+      ASSERT_TRUE(world::eventually([&] { return all_are_done(); }, Seconds(600)));
+    };
+    race({watch_disks, solve}).value();
+    for (const System& system : systems) {
+      const pb::Timing timing = job_of(cluster, system.submission.job_id).timing();
+      EXPECT_LE(timing.acknowledged_at_s(), timing.started_at_s());
+    }
+  });
+  EXPECT_GT(probe_counts()["node.parity_waits_for_disk"], before["node.parity_waits_for_disk"]);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, DeferredBurst, testing::Range(1, 3));
 INSTANTIATE_TEST_SUITE_P(Seeds, Burst, testing::Range(1, 3));
 
 TEST(ManySenders, OfAnUploadThatWaitsForRoomDoNotEachAskEveryWorker) {
