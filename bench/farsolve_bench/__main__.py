@@ -113,9 +113,9 @@ def add_many_jobs(commands: Commands) -> None:
                   lambda asked: model.benchmark(asked.runs, asked.commits, asked.slowdowns,
                                                 asked.upload_mb_s, asked.plot))
     fit.add_argument("--commits", nargs="+", default=[], help="use only their runs")
-    fit.add_argument("--slowdowns", nargs="+", type=float, default=[1.5, 2.4],
-                     help="of a solve, by faults; bursts and compressed days take the first")
-    fit.add_argument("--upload-mb-s", type=float, default=20, help="a machine, until two copies are down")
+    fit.add_argument("--slowdowns", nargs="+", type=float, default=[1.2, 2],
+                     help="of a solve, by crashes; bursts and compressed days take the first")
+    fit.add_argument("--upload-mb-s", type=float, default=22, help="a machine, until two copies are down")
     fit.add_argument("--plot", type=Path, metavar="FILE.png", help="draw strong and weak scaling")
 
 

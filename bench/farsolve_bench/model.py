@@ -128,7 +128,8 @@ def benchmark(file: Path, commits: Sequence[str], slowdowns: Sequence[float], up
     if plot:
         _plot(runs, plot)
     play = functools.partial(_play, runs)
-    conditions = UPLOADS | {"uploaded_bytes_per_s": upload_mb_s * 1e6, "slowdown": slowdowns[0]}
+    conditions = UPLOADS | {"uploaded_bytes_per_s": upload_mb_s * 1e6, "slowdown": slowdowns[0],
+                            "pausing": True, "disk_bytes": 32 * 2**30}
     with file.with_name("bursts.csv").open(newline="") as lines:
         bursts = played_days.bursts(play, conditions, list(csv.DictReader(lines)))
     return [_fit(runs), bursts, played_days.compressed(play, conditions),

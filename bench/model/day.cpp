@@ -12,14 +12,15 @@
 #include "farsolve/control.pb.h"
 #include "solve/ladder.hpp"
 #include "solve/schedule.hpp"
+#include "solve/solver.hpp"
 
 namespace farsolve::bench {
 namespace {
 
 constexpr Index kSites = 4, kLinks = kSites * (kSites - 1), kTicksBetweenLooks = 10;
-constexpr double kDiskBytes = 32.0 * kGiB;
-// In matrices: what one takes of the disks, and what crosses between sites for its parity and for a solve.
-constexpr double kStored = 4.1, kParity = 1.6, kSolvedDensely = 0.85, kSolvedCompressed = 0.25;
+// In matrices: what the disks are claimed for, and what crosses between sites for parity and for a solve.
+constexpr double kCopiesStored = 2.1, kParityStored = 2.2;
+constexpr double kParity = 1.6, kSolvedDensely = 0.85, kSolvedCompressed = 0.25, kSolvedFromSketches = 0.09;
 // Parity begins if a job has not started by then.
 constexpr Seconds kTimeToStart{3};
 
@@ -33,6 +34,7 @@ struct Job : Arrival {
   Index number;
   Stage stage = Stage::ahead;
   control::Revision listed = 0, created = 0;  // in its folder of etcd, and as an upload
+  bool parity_granted = false;
   Fate fate = {};
   control::Berth berth = {};
   std::vector<Index> holders = {};
@@ -125,18 +127,33 @@ class Play {
     return control::fair_order(acknowledged(), uploads(), ended());
   }
 
-  // As Claims::disk_needed() does: with room for repair, for snapshots, and for multipliers that leave
-  // memory.
+  // As Claims::disk_needed() does, for an upload or for its parity.
   bool has_room(const Job& job) const {
-    double others = 0, largest = job.uploaded_bytes();
-    for (const Job& other : jobs_) {
-      if (other.stage < Stage::uploading || other.stage == Stage::done) continue;
-      others += other.uploaded_bytes();
-      largest = std::max(largest, other.uploaded_bytes());
+    const bool for_parity = job.is_committed();
+    double copies = 0, parity = 0, unprotected = 0;
+    std::vector<Bytes> all, others;
+    for (const Job& each : jobs_) {
+      const bool own = &each == &job;
+      if (!own && (each.stage < Stage::uploading || each.stage == Stage::done)) continue;
+      const double size = each.uploaded_bytes(), with_repair = own ? size : size * 9 / 8;
+      copies += with_repair;
+      if (each.parity_granted || (own && for_parity)) parity += with_repair;
+      if (!each.parity_granted && !for_parity) unprotected = std::max(unprotected, size);
+      all.push_back(Bytes(size));
+      if (!own || for_parity) others.push_back(Bytes(size));
     }
-    const double memory = double(day_.machines * workers_[0].memory), all = others + job.uploaded_bytes();
-    const double spill = std::max(largest / 2, std::min(all, memory) - memory / 2);
-    return kStored * (all + others / 8 + std::min(others, memory)) + spill <= day_.machines * kDiskBytes;
+    const Bytes memory = day_.machines * workers_[0].memory;
+    const Bytes running = solve::most_running(all, memory, day_.machines);
+    const Bytes spill = std::max(std::ranges::max(all) / 2, running - memory / 2);
+    return kCopiesStored * copies + kParityStored * (parity + unprotected) +
+               (kCopiesStored + kParityStored) * solve::most_running(others, memory, day_.machines) + spill <=
+           day_.machines * day_.disk_bytes;
+  }
+
+  bool obtains_parity(Job& job) {
+    const auto has_parity = [](const Job& other) { return other.is_committed() && other.parity_granted; };
+    return job.parity_granted =
+               job.parity_granted || has_room(job) || std::ranges::none_of(jobs_, has_parity);
   }
 
   void grant_disks() {
@@ -214,8 +231,11 @@ class Play {
     const double part = job.fate.reused_factors ? 1 - skipped / cost.total() : 1;
     std::vector<Seconds> use = no_use();
     for (const Index worker : job.holders) use[worker] = part * cost.busy;
-    use_links(use, part * (job.compresses ? kSolvedCompressed : kSolvedDensely) * job.bytes());
-    return Activity(use, part * cost.total() * day_.slowdown);
+    const double compressed = job.n >= settings_.sketch_from_n ? kSolvedFromSketches : kSolvedCompressed;
+    use_links(use, part * (job.compresses ? compressed : kSolvedDensely) * job.bytes());
+    const Seconds healthy = part * cost.total();
+    const double pauses = day_.pauses.slowdown(*job.berth.method, job.n, team.workers, healthy);
+    return Activity(use, healthy * pauses * day_.slowdown);
   }
 
   bool makes_parity(const Job& job) const {
@@ -230,10 +250,13 @@ class Play {
     for (Job& job : jobs_) {
       if (job.stage == Stage::uploading) by_age.emplace(job.created, &job.work);
       if (job.stage == Stage::uploading || job.stage == Stage::running) all.push_back(&job.work);
-      if (makes_parity(job)) all.push_back(&job.parity);
+      if (makes_parity(job) && obtains_parity(job)) all.push_back(&job.parity);
     }
     for (const auto& [created, upload] : by_age) uploads.push_back(upload);
     serve_in_order(uploads, day_.machines);
+    for (Job& job : jobs_) {
+      if (job.stage == Stage::running) hold_up(job.work, all, job.holders);
+    }
     share(all);
     for (Activity* activity : all) activity->done += activity->pace * day_.tick / activity->length;
     for (Job& job : jobs_) {

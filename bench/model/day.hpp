@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "core/directory.hpp"
+#include "solve/background.hpp"
 #include "solve/cost.hpp"
 
 namespace farsolve::bench {
@@ -24,12 +25,14 @@ struct Arrival {
 // Every job is solved by its first attempt.
 struct Day {
   Index machines;
+  double disk_bytes;  // of each
   solve::Hardware hardware;
   solve::Hardware believed;  // by the schedule
   // Of a matrix, for each worker with its core to itself: until two copies are down, and then its parity.
   double uploaded_bytes_per_s, protected_bytes_per_s;
   double senders_share;  // of an upload's processor time, that falls on the sending site's workers alone
-  double slowdown;       // of every solve, by faults
+  solve::Pauses pauses;
+  double slowdown;  // of every solve, by crashes
   Seconds tick;
   std::vector<Arrival> arrivals;
 };

@@ -13,6 +13,7 @@ using Json = nlohmann::json;
 
 constexpr Index kSites = 4, kFittingRounds = 200;
 constexpr double kBytesPerGigabit = 125e6;
+constexpr Seconds kPause{2}, kPausePeriod{30};
 
 // The table of runs has the method in place of the precision, if it is low rank.
 pb::Method method_in(const Json& row) { return row.at("precision") == "low-rank" ? pb::LOW_RANK : pb::DENSE; }
@@ -71,11 +72,13 @@ Json predict(const Json& point, const solve::Hardware& hardware) {
 // A cluster that is never idle learns no corrections, and goes by the nominal figures.
 Json play_day(const Json& asked, const solve::Hardware& nominal, const solve::Hardware& fitted) {
   Day day{.machines = asked.at("machines"),
+          .disk_bytes = asked.at("disk_bytes"),
           .hardware = fitted,
           .believed = asked.at("has_learnt") ? fitted : nominal,
           .uploaded_bytes_per_s = asked.at("uploaded_bytes_per_s"),
           .protected_bytes_per_s = asked.at("protected_bytes_per_s"),
           .senders_share = asked.at("senders_share"),
+          .pauses = {kPause, asked.at("pausing") ? kPause / kPausePeriod : 0},
           .slowdown = asked.at("slowdown"),
           .tick = Seconds(asked.at("tick_s").get<double>()),
           .arrivals = {}};

@@ -51,4 +51,12 @@ void serve_in_order(std::span<Activity* const> uploads, Index cores) {
   }
 }
 
+void hold_up(Activity& solve, std::span<Activity* const> all, std::span<const Index> cores) {
+  double used = 0;
+  for (const Activity* other : all) {
+    for (const Index core : cores) used += other == &solve ? 0 : other->pace * other->needs[core];
+  }
+  solve.most_pace = 1 / (1 + used / cores.size());
+}
+
 }  // namespace farsolve::bench

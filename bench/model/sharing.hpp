@@ -25,4 +25,8 @@ void share(std::span<Activity* const> activities);
 // share the links equally, since no worker can tell who is behind which.
 void serve_in_order(std::span<Activity* const> uploads, Index cores);
 
+// A solve waits its turn whenever it wants one of these cores, long before they are used up. The others are
+// taken at their latest paces.
+void hold_up(Activity& solve, std::span<Activity* const> all, std::span<const Index> cores);
+
 }  // namespace farsolve::bench
