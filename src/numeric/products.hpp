@@ -12,12 +12,32 @@ struct Products {
   Matrix<double> absolute_sum;
 };
 
-// Up to this many columns of X, multiply_rows() is as fast on a few rows as on many.
+template <Entry E>
+struct ProductViews {
+  View<E> signed_sum;
+  View<double> absolute_sum;
+};
+
+template <Entry E>
+struct PlacedRows {
+  Index first_row;
+  RowBlock<E> block;
+};
+
+// Up to this many columns of X, a product is as fast on a few rows as on many.
 inline constexpr Index kFewColumns = 4;
 
-// Fills the rows of the products that belong to `block`. Shares no code with the factorisation.
+// Fills the products of the first block with each X, then those of the second, and so on. Each has the bits
+// that it would have alone. Shares no code with the factorisation.
+template <Entry E>
+void multiply_together(const Scaling& scaling, std::span<const PlacedRows<E>> blocks,
+                       std::span<const View<const E>> xs, std::span<const ProductViews<E>> products);
+
 template <Entry E>
 void multiply_rows(const Scaling& scaling, Index first_row, RowBlock<E> block, In<E> x, View<E> signed_sum,
-                   View<double> absolute_sum);
+                   View<double> absolute_sum) {
+  multiply_together<E>(scaling, std::array{PlacedRows<E>{first_row, block}}, std::array{x},
+                       std::array{ProductViews<E>{signed_sum, absolute_sum}});
+}
 
 }  // namespace farsolve::numeric
