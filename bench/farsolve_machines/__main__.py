@@ -10,7 +10,7 @@ from pathlib import Path
 
 from farsolve_bench.table import Table
 
-from . import report
+from . import load_cases, report
 from .day import report as day_report
 from .day.chair import Desk
 from .day.guest import Guest
@@ -34,7 +34,10 @@ def parse() -> argparse.Namespace:
     start.add_argument("plan", type=Path, help="a copy of the folder that `plan` filled, less its ca.key")
     run = commands.add_parser("run", help="upload, solve and check a job; one machine reports")
     send = commands.add_parser("send", help="on one machine only: upload a whole job, and check its answer")
-    for command in run, send:
+    loads = commands.add_parser("loads", help="time and check new load cases on the matrix of an earlier run")
+    loads.add_argument("--matrix-of", required=True, help="that run, whose example, n and seed are given")
+    loads.add_argument("--count", type=int, default=100)
+    for command in run, send, loads:
         command.add_argument("id")
         command.add_argument("example")
         command.add_argument("n", type=int)
@@ -42,8 +45,9 @@ def parse() -> argparse.Namespace:
     run.add_argument("--method", default="auto", choices=["auto", "low-rank", "dense"])
     run.add_argument("--precision", default="auto", choices=["auto", "fp64"])
     run.add_argument("-d", "--panel-width", type=int)
-    run.add_argument("--pause-all", action="store_true",
-                     help="from the first byte on, each worker stops for 2 s in every 30, at its own phase")
+    for command in run, loads:
+        command.add_argument("--pause-all", action="store_true",
+                             help="each worker stops for 2 s in every 30, at its own phase")
     run.add_argument("--pause-at-random", action="store_true", help="the same, at random times and lengths")
     run.add_argument("--slow-site", metavar="SITE", help="its workers run for only half of the time")
     day = commands.add_parser("day", help="a compressed working day, or a burst; one machine reports")
@@ -63,6 +67,15 @@ def play_day(machine: Machine, day: Day) -> None:
     raise SystemExit(0 if day_report.passed(record) else 1)
 
 
+def time_load_cases(machine: Machine, options: argparse.Namespace) -> None:
+    names = [field.name for field in dataclasses.fields(load_cases.LoadCases)]
+    record = load_cases.solve(machine, load_cases.LoadCases(*(getattr(options, name) for name in names)))
+    if record:
+        (machine.folder / f"{options.id}.json").write_text(json.dumps(record))
+        print(f"independent check: {record['check']}")
+        raise SystemExit(0 if record["check"]["verified"] else 1)
+
+
 def main() -> None:
     options = parse()
     machine = Machine(options.program, options.folder, options.host)
@@ -75,6 +88,8 @@ def main() -> None:
         return
     if options.command == "day":
         return play_day(machine, Day.of(options))
+    if options.command == "loads":
+        return time_load_cases(machine, options)
     if options.command == "send":
         outcome = send_alone(machine, options.id, options.example, options.n, options.seed)
         print(json.dumps(outcome))

@@ -53,16 +53,17 @@ void write_system(const Invocation& invocation, const Options& options, const cl
                 fmt::format("wrote {} and {}\n", matrix, rhs));
 }
 
-std::unique_ptr<client::RowSource> open_vector(const std::string& file, Index n) {
-  auto vector = client::open_array(file, client::Wanted::rhs).value();
-  if (vector->rows() == n && vector->cols() == 1) return vector;
+std::unique_ptr<client::RowSource> open_columns(const std::string& file, Index n, std::optional<Index> cols) {
+  auto array = client::open_array(file, client::Wanted::rhs).value();
+  if (array->rows() == n && array->cols() == cols.value_or(array->cols())) return array;
+  if (cols > 1) throw Failure(error(Code::invalid, "{} must be {} x {}, as b is", file, n, *cols));
   throw Failure(error(Code::invalid, "{} must be a vector of {}", file, n));
 }
 
 void check_answer(Invocation& invocation, const Options& options, const client::GeneratedRows& a,
                   client::RowRange rows) {
-  const auto x = open_vector(options.answer, options.n);
-  const auto own_rhs = options.rhs.empty() ? nullptr : open_vector(options.rhs, options.n);
+  const auto own_rhs = options.rhs.empty() ? nullptr : open_columns(options.rhs, options.n, std::nullopt);
+  const auto x = open_columns(options.answer, options.n, own_rhs ? own_rhs->cols() : 1);
   const client::Residual residual = measure_residual(a, own_rhs ? *own_rhs : a.rhs(), *x, rows);
   const double bound = 100 * double(options.n) * DBL_EPSILON;
   const bool passed = residual.backward_error() <= bound;

@@ -17,42 +17,56 @@ void raise_to(double& largest, double value) {
   if (std::isnan(value) || value > largest) largest = value;
 }
 
+// Column after column.
 template <class Entry>
-std::vector<Entry> read_entries(const RowSource& vector, Index first, Index count) {
-  std::vector<Entry> entries(count);
-  vector.read(first,
-              {reinterpret_cast<double*>(entries.data()), std::size_t(count * vector.numbers_per_row())});
-  return entries;
+std::vector<std::vector<Entry>> read_columns(const RowSource& array, Index first, Index count) {
+  std::vector<Entry> entries(count * array.cols());
+  array.read(first,
+             {reinterpret_cast<double*>(entries.data()), std::size_t(count * array.numbers_per_row())});
+  std::vector<std::vector<Entry>> columns(array.cols(), std::vector<Entry>(count));
+  for (Index i = 0; i < std::ssize(entries); ++i) columns[i % array.cols()][i / array.cols()] = entries[i];
+  return columns;
+}
+
+template <class Entry, class Wide>
+void add_row(const Entry* row, const std::vector<Entry>& x, Entry rhs, Residual& worst, std::mutex& mutex) {
+  Wide residual = rhs;
+  long double scale = std::abs(rhs), row_sum = 0;
+  for (std::size_t j = 0; j < x.size(); ++j) {
+    const Wide entry = row[j], term = entry * Wide(x[j]);
+    residual -= term;
+    scale += numeric::modulus(term);
+    row_sum += numeric::modulus(entry);
+  }
+  const std::lock_guard lock(mutex);
+  raise_to(worst.residual_norm, double(numeric::modulus(residual)));
+  raise_to(worst.matrix_norm, double(row_sum));
+  raise_to(worst.rhs_norm, std::abs(rhs));
+  if (residual != Wide(0)) raise_to(worst.componentwise_error, double(numeric::modulus(residual) / scale));
 }
 
 template <class Entry, class Wide>
 Residual residual_of(const RowSource& a, const RowSource& b, const RowSource& answer, RowRange range) {
-  const Index n = a.cols();
-  const std::vector<Entry> x = read_entries<Entry>(answer, 0, n);
-  Residual worst;
-  for (const Entry entry : x) raise_to(worst.x_norm, std::abs(entry));
+  const auto x = read_columns<Entry>(answer, 0, a.cols());
+  std::vector<Residual> columns(x.size());
   std::mutex mutex;
   scan_rows(a, range, [&](Index first_row, std::span<const double> numbers) {
     const auto* rows = reinterpret_cast<const Entry*>(numbers.data());
-    const std::vector<Entry> rhs =
-        read_entries<Entry>(b, first_row, std::ssize(numbers) / a.numbers_per_row());
-    for (Index i = 0; i < std::ssize(rhs); ++i) {
-      Wide residual = rhs[i];
-      long double scale = std::abs(rhs[i]), row_sum = 0;
-      for (Index j = 0; j < n; ++j) {
-        const Wide entry = rows[i * n + j], term = entry * Wide(x[j]);
-        residual -= term;
-        scale += numeric::modulus(term);
-        row_sum += numeric::modulus(entry);
-      }
-      const std::lock_guard lock(mutex);
-      raise_to(worst.residual_norm, double(numeric::modulus(residual)));
-      raise_to(worst.matrix_norm, double(row_sum));
-      raise_to(worst.rhs_norm, std::abs(rhs[i]));
-      if (residual != Wide(0))
-        raise_to(worst.componentwise_error, double(numeric::modulus(residual) / scale));
+    const auto rhs = read_columns<Entry>(b, first_row, std::ssize(numbers) / a.numbers_per_row());
+    for (std::size_t k = 0; k < x.size(); ++k) {
+      for (std::size_t i = 0; i < rhs[k].size(); ++i)
+        add_row<Entry, Wide>(rows + i * a.cols(), x[k], rhs[k][i], columns[k], mutex);
     }
   });
+  double componentwise_error = 0;
+  for (std::size_t k = 0; k < x.size(); ++k) {
+    for (const Entry entry : x[k]) raise_to(columns[k].x_norm, std::abs(entry));
+    raise_to(componentwise_error, columns[k].componentwise_error);
+  }
+  Residual worst = std::ranges::max(columns, {}, [](const Residual& column) {
+    return std::isnan(column.backward_error()) ? HUGE_VAL : column.backward_error();
+  });
+  worst.componentwise_error = componentwise_error;
   return worst;
 }
 

@@ -17,7 +17,8 @@ struct Residual {
   }
 };
 
-// By plain loops in extended precision. Each entry of `b` is read after its row of `a`.
+// By plain loops in extended precision. Each entry of `b` is read after its row of `a`. Of many
+// columns, the componentwise error is the largest, and the norms belong to the largest backward error.
 Residual measure_residual(const RowSource& a, const RowSource& b, const RowSource& x, RowRange range);
 
 }  // namespace farsolve::client

@@ -41,6 +41,7 @@ void each_setting(AnySettings& settings, Visit visit) {
   visit("ring_size", settings.ring_size, 0);
   visit("least_slabs", settings.least_slabs, 1);
   visit("chunk_bytes", settings.chunk_bytes, 64);
+  visit("batch_bytes", settings.batch_bytes, 8);
   visit("encrypt", settings.encrypt, 0);
 }
 

@@ -53,6 +53,7 @@ struct Settings {
   Index ring_size = 0;               // the workers that hold one copy of the low-rank columns; 0 is up to 32
   Index least_slabs = 1;             // of finished low-rank factors; there are more if memory needs them
   Bytes chunk_bytes = 512 * kKiB;    // in which a vector is passed from worker to worker
+  Bytes batch_bytes = 12 * kMiB;     // of the right-hand sides that one helper refines together
   Index encrypt = 1;                 // 0 sends everything in the clear, and takes anyone for a node
 
   Index planned_workers() const { return 2 * founding_workers; }

@@ -6,7 +6,8 @@
 namespace farsolve::matrix {
 namespace {
 
-constexpr Bytes kCachedBytes = 512 * kKiB;
+constexpr Bytes kCachedBytes = 256 * kKiB;
+constexpr Index kRowsPerTile = 4;  // of the product's kernel
 
 }  // namespace
 
@@ -28,10 +29,10 @@ Buffer StoredRows::read(const Part& part) const {
 
 // With few columns, the time goes on moving the rows, so they are used while the cache has them.
 template <numeric::Entry E>
-numeric::Products<E> StoredRows::multiply(const Part& part, const numeric::Scaling& scaling,
-                                          numeric::In<E> x) const {
+Buffer StoredRows::multiply(const Part& part, const numeric::Scaling& scaling, numeric::In<E> x) const {
   const Index rows = shape_.rows_in(part.index);
-  const numeric::Products<E> sums{{rows, x.cols}, {rows, x.cols}};
+  const Buffer product = Buffer::allocate(rows * x.cols * kSumBytes<E>);
+  const numeric::ProductViews<E> sums = sums_in<E>(product, rows);
   const Bytes row_bytes = shape_.row_size();
   Index end = 0;
   const Scanner multiply_stretch = [&](Bytes offset, const Buffer& stretch) {
@@ -41,20 +42,14 @@ numeric::Products<E> StoredRows::multiply(const Part& part, const numeric::Scali
     numeric::multiply_rows<E>(scaling, shape_.first_row(part.index) + first, rows_in<E>(stretch), x,
                               sums.signed_sum.row_range(first, end), sums.absolute_sum.row_range(first, end));
   };
-  if (x.cols <= numeric::kFewColumns) {
-    const Bytes stride = row_bytes * std::max<Index>(2, kCachedBytes / row_bytes);
-    store_.scan(id_of(part), part.holders, stride, multiply_stretch).value();
-  } else {
-    const Buffer bytes = read(part);
-    offload(Lane::compute, [&] { multiply_stretch(0, bytes); });
-  }
+  const Bytes stride = row_bytes * round_up(ceil_div(kCachedBytes, row_bytes), kRowsPerTile);
+  store_.scan(id_of(part), part.holders, stride, multiply_stretch).value();
   demand(end == rows, "every row is multiplied");
-  return sums;
+  return product;
 }
 
-#define INSTANTIATE(E)                                                                        \
-  template numeric::Products<E> StoredRows::multiply<E>(const Part&, const numeric::Scaling&, \
-                                                        numeric::In<E>) const;
+#define INSTANTIATE(E) \
+  template Buffer StoredRows::multiply<E>(const Part&, const numeric::Scaling&, numeric::In<E>) const;
 using numeric::Complex;
 FARSOLVE_FOR_EACH_ENTRY(INSTANTIATE)
 

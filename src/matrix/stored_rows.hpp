@@ -30,6 +30,18 @@ struct Part {
   std::vector<std::string> holders;  // of whole copies
 };
 
+// A part's product, as it is sent: its rows of R·A·X, followed by those of R·|A|·|X|.
+template <numeric::Entry E>
+inline constexpr Bytes kSumBytes = sizeof(E) + sizeof(double);
+
+template <numeric::Entry E>
+numeric::ProductViews<E> sums_in(const Buffer& product, Index rows) {
+  const Index cols = product.size() / (rows * kSumBytes<E>);
+  auto* const signed_sum = reinterpret_cast<E*>(product.data());
+  return {{signed_sum, rows, cols, rows},
+          {reinterpret_cast<double*>(signed_sum + rows * cols), rows, cols, rows}};
+}
+
 // Some parts of a matrix: usually those that one worker reads from its own disk. Calls wait in a fiber, and
 // throw Failure.
 class StoredRows {
@@ -37,6 +49,7 @@ class StoredRows {
   StoredRows(store::Store& store, Shape shape, std::vector<Part> parts, Index threads);
 
   const Shape& shape() const { return shape_; }
+  const std::vector<Part>& parts() const { return parts_; }
   // Several at a time, so that one is read or sent while each thread works on another.
   void for_each_part(const std::function<void(const Part&)>& visit) const;
   Buffer read(const Part& part) const;
@@ -45,9 +58,9 @@ class StoredRows {
     const auto entries = bytes.as<const E>();
     return {entries.data(), std::ssize(entries) / shape_.n, shape_.n};
   }
-  // The part's rows of R·A·X and of R·|A|·|X|.
+  // The part's product with an X of a few columns. SharedScan is for more.
   template <numeric::Entry E>
-  numeric::Products<E> multiply(const Part& part, const numeric::Scaling& scaling, numeric::In<E> x) const;
+  Buffer multiply(const Part& part, const numeric::Scaling& scaling, numeric::In<E> x) const;
 
  private:
   store::BlockId id_of(const Part& part) const { return {shape_.bucket, part.index, part.digest}; }

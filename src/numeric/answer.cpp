@@ -62,6 +62,16 @@ class Search {
     return answer_;
   }
 
+  Matrix<E> iterates() {
+    Matrix<E> y;
+    system_.compute([&] {
+      y = Matrix<E>::zeros(b_.rows, b_.cols);
+      for (std::size_t k = 0; k < loads_.size(); ++k)
+        std::ranges::copy(batch_[k].trial().y, y.column(loads_[k]));
+    });
+    return y;
+  }
+
  private:
   bool solved() const { return answer_.verdict == Verdict::solved; }
   std::span<E> x(Index k) const { return std::span(answer_.x.column(k), b_.rows); }
@@ -87,10 +97,14 @@ class Search {
   }
 
   void solve_batch(std::span<const Index> columns, bool first) {
-    std::vector<Refinement<E>> batch;
+    std::vector<Refinement<E>>& batch = batch_;
     system_.compute([&] {
-      for (const Index k : columns)
+      for (const Index k : columns) {
         batch.emplace_back(gate_.scale(std::span(b_.column(k), b_.rows)), kLoadGoal);
+        const View<const E> start = system_.start;
+        if (start.cols > 0 && max_abs<E>(start.col_range(k, k + 1)) < kInfinity)
+          batch.back().start_from(std::span(start.column(k), start.rows));
+      }
     });
     if (!first) {
       Refinement<E>::refine(system_, gate_, batch);
@@ -271,6 +285,7 @@ class Search {
   const Gate<E> gate_;
   View<const E> b_;
   std::vector<Index> loads_;
+  std::vector<Refinement<E>> batch_;  // theirs first
   InverseNorms inverse_;
   std::string motion_;  // of the probe's solution, in which the weakest directions stand out
   bool sound_ = false;  // the factors are as good as their precision allows
@@ -282,10 +297,16 @@ class Search {
 template <Entry E>
 Answer<E> find_answer(const RemoteSystem<E>& system, In<E> b) {
   require(b.rows == system.n() && b.rows > 0, "b has a row for each equation");
+  require(system.start.cols == 0 || (system.start.rows == b.rows && system.start.cols == b.cols),
+          "a start has the shape of b");
   Index passes = 0;
   RemoteSystem<E> counted = system;
-  counted.multiply = [&](View<const E> x) { return ++passes, system.multiply(x); };
-  Answer<E> answer = Search<E>(counted, b).run();
+  Search<E> search(counted, b);
+  counted.multiply = [&](View<const E> x) {
+    if (system.before_pass) system.before_pass([&] { return search.iterates(); });
+    return ++passes, system.multiply(x);
+  };
+  Answer<E> answer = search.run();
   answer.passes = passes;
   return answer;
 }

@@ -34,8 +34,8 @@ struct ScaledRow {
   double scale;
 };
 
-// Short runs, summed in extra precision: the rounding error does not grow with n. Within a run, no sum has more
-// than 32 terms. Every entry of the products is summed in the same order, whatever its tile and the CPU.
+// Short runs, summed in extra precision: the rounding error does not grow with n. Within a run, no sum has
+// more than 32 terms. Every entry of the products is summed in the same order, whatever its tile and the CPU.
 constexpr Index kRun = 1024, kLap = 256, kLanes = 8;
 
 #define UNROLLED _Pragma("GCC unroll 8")
@@ -53,7 +53,8 @@ struct TileSums {
   using Bits = typename Register<Width>::Bits;
   V with_signs[Rows][Cols] = {}, absolute[Rows][Cols] = {};
 
-  [[gnu::always_inline]] void add_terms(const ScaledRow* rows, const double* const* columns, Index j, Index count) {
+  [[gnu::always_inline]] void add_terms(const ScaledRow* rows, const double* const* columns, Index j,
+                                        Index count) {
     constexpr std::int64_t kMagnitude = std::numeric_limits<std::int64_t>::max();
     V x[Cols] = {};
     UNROLLED for (int k = 0; k < Cols; ++k) std::memcpy(&x[k], columns[k] + j, count * sizeof(double));
@@ -69,8 +70,8 @@ struct TileSums {
 
   [[gnu::always_inline]] void add(const TileSums& other) {
     UNROLLED for (int i = 0; i < Rows; ++i) {
-      UNROLLED for (int k = 0; k < Cols; ++k)
-        with_signs[i][k] += other.with_signs[i][k], absolute[i][k] += other.absolute[i][k];
+      UNROLLED for (int k = 0; k < Cols; ++k) with_signs[i][k] += other.with_signs[i][k],
+          absolute[i][k] += other.absolute[i][k];
     }
   }
 };
@@ -83,7 +84,8 @@ FARSOLVE_VECTORIZED void add_run(const ScaledRow* rows, const double* const* col
     TileSums<Width, Rows, Cols> run;
     for (Index start = first; start < whole; start += kLap) {
       TileSums<Width, Rows, Cols> lap;
-      for (Index j = start; j < std::min(whole, start + kLap); j += kLanes) lap.add_terms(rows, columns, j + lane, Width);
+      for (Index j = start; j < std::min(whole, start + kLap); j += kLanes)
+        lap.add_terms(rows, columns, j + lane, Width);
       run.add(lap);
     }
     if (whole + lane < end) {
@@ -103,8 +105,8 @@ FARSOLVE_VECTORIZED void add_run(const ScaledRow* rows, const double* const* col
   }
 }
 
-// A run of all the rows stays in the cache while the columns pass by, so each operand is read from memory once.
-// A tile's sums nearly fill the registers.
+// A run of all the rows stays in the cache while the columns pass by, so each operand is read from memory
+// once. A tile's sums nearly fill the registers.
 template <int Width, int Rows = Width / 2>
 void multiply_in_tiles(std::span<const ScaledRow> rows, std::span<const double* const> columns, Index n,
                        View<WideSums<double>> totals) {
@@ -254,26 +256,32 @@ void multiply_together(const Scaling& scaling, std::span<const PlacedRows<E>> bl
     const View<const E> x = xs[i % xs.size()];
     require(x.rows == block.n && first_row + block.rows <= std::ssize(scaling.row_exponents),
             "the rows and x belong to one system");
-    const auto fits = [&, rows = block.rows](const auto& sum) { return sum.rows == rows && sum.cols == x.cols; };
+    const auto fits = [&, rows = block.rows](const auto& sum) {
+      return sum.rows == rows && sum.cols == x.cols;
+    };
     require(fits(products[i].signed_sum) && fits(products[i].absolute_sum),
             "the products have a row for each of the block's");
     ordinary &= std::ranges::all_of(exponents_of(blocks[i / xs.size()]), is_ordinary);
   }
   if (products.size() > 1 && !(ordinary && std::same_as<E, double>)) {
     for (std::size_t i = 0; i < products.size(); ++i)
-      multiply_together(scaling, blocks.subspan(i / xs.size(), 1), xs.subspan(i % xs.size(), 1), products.subspan(i, 1));
+      multiply_together(scaling, blocks.subspan(i / xs.size(), 1), xs.subspan(i % xs.size(), 1),
+                        products.subspan(i, 1));
   } else if (!ordinary) {
-    multiply_extremes(exponents_of(blocks[0]), blocks[0].block, xs[0], products[0].signed_sum, products[0].absolute_sum);
+    multiply_extremes(exponents_of(blocks[0]), blocks[0].block, xs[0], products[0].signed_sum,
+                      products[0].absolute_sum);
   } else if constexpr (std::same_as<E, double>) {
     multiply_real(scaling, blocks, xs, products);
   } else {
     const auto multiply = xs[0].cols <= kFewColumns ? multiply_by_few<E> : multiply_by_many<E>;
-    multiply(exponents_of(blocks[0]), blocks[0].block, xs[0], products[0].signed_sum, products[0].absolute_sum);
+    multiply(exponents_of(blocks[0]), blocks[0].block, xs[0], products[0].signed_sum,
+             products[0].absolute_sum);
   }
 }
 
-#define INSTANTIATE(E) \
-  template void multiply_together<E>(const Scaling&, std::span<const PlacedRows<E>>, std::span<const View<const E>>, std::span<const ProductViews<E>>);
+#define INSTANTIATE(E)                                                               \
+  template void multiply_together<E>(const Scaling&, std::span<const PlacedRows<E>>, \
+                                     std::span<const View<const E>>, std::span<const ProductViews<E>>);
 FARSOLVE_FOR_EACH_ENTRY(INSTANTIATE)
 
 }  // namespace farsolve::numeric

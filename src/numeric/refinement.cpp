@@ -55,6 +55,12 @@ Refinement<E>::Refinement(Trial<E> trial, Goal goal)
     : trial_(std::move(trial)), goal_(goal), residual_(trial_.c) {}
 
 template <Entry E>
+void Refinement<E>::start_from(std::span<const E> y) {
+  trial_.y.assign(y.begin(), y.end());
+  std::ranges::fill(residual_, E(0));
+}
+
+template <Entry E>
 void Refinement<E>::deflate(View<const E> columns) {
   for (Index k = 0; k < columns.cols; ++k) {
     Vector<E> column(columns.column(k), columns.column(k) + columns.rows);

@@ -35,6 +35,8 @@ class Refinement {
  public:
   // The trial's y must be zero, unless its c is.
   Refinement(Trial<E> trial, Goal goal);
+  // In place of zero, before the first step, which then only measures it.
+  void start_from(std::span<const E> y);
   void set_goal(Goal goal) { goal_ = goal; }
   // Leaves the residual's part along the dominant directions of these columns uncorrected.
   void deflate(View<const E> columns);

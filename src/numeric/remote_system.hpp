@@ -41,6 +41,11 @@ struct RemoteSystem {
   Index first_load = 0;
   // For the past directions of all right-hand sides together.
   Bytes direction_bytes = kMostDirectionBytes;
+  // Is shown the iterates of all right-hand sides before each product. A later search for the same b may
+  // `start` from them. That saves it passes, and nothing else: the probe starts afresh, and the gate is the
+  // same.
+  std::function<void(const std::function<Matrix<E>()>& iterates)> before_pass = {};
+  Matrix<E> start = {};
 
   Index n() const { return std::ssize(scaling.row_exponents); }
   Index load_of(Index column) const { return first_load + column / columns_per_load; }

@@ -8,11 +8,19 @@
 // Each worker pulls the chunks from its parent, and passes by a parent that is late.
 namespace farsolve::solve {
 
-// The coordinator's side.
+// The passes of one root, which follow one another. The coordinator's are stream 0, and each helper has its
+// own.
+struct Stream {
+  Epoch epoch;
+  Index number;
+  Bytes chunk_size;
+};
+inline constexpr Index kCoordinatorsStream = 0;
+
+// The root's side.
 class BroadcastTree {
  public:
-  BroadcastTree(const Peers& peers, Epoch epoch, Index pass, Buffer bytes, Bytes chunk_size,
-                std::vector<WorkerId> workers);
+  BroadcastTree(const Peers& peers, Stream stream, Index pass, Buffer bytes, std::vector<WorkerId> workers);
 
   // Tells `worker` where the bytes come from, and returns its request's payload.
   Buffer address(WorkerId worker, wire::Shared& shared) const;
@@ -23,7 +31,7 @@ class BroadcastTree {
   std::map<WorkerId, std::vector<WorkerId>> sources_;  // the others get the bytes with the request
 };
 
-// A worker's side. It keeps the bytes of the latest pass. Calls wait in a fiber, and throw Failure.
+// A worker's side. It keeps the bytes of each stream's latest pass. Calls wait in a fiber, and throw Failure.
 class Broadcast {
  public:
   explicit Broadcast(Peers& peers) : peers_(peers) {}
@@ -31,7 +39,7 @@ class Broadcast {
   Buffer receive(const wire::Shared& request, const Buffer& payload);
   Buffer chunk(const wire::GetChunk& request);
   // Throws once a later pass has begun.
-  [[noreturn]] void await_end_of(Index pass);
+  [[noreturn]] void await_end_of(const wire::Shared& request);
 
  private:
   struct Vector {
@@ -45,10 +53,12 @@ class Broadcast {
     }
   };
 
+  std::shared_ptr<Vector>& latest_of(Index stream);
   void fetch(const wire::Shared& request, Vector& x);
+  Buffer fetch_chunk(wire::GetChunk wanted, std::vector<WorkerId>& sources);
 
   Peers& peers_;
-  std::shared_ptr<Vector> latest_ = std::make_shared<Vector>();
+  std::map<Index, std::shared_ptr<Vector>> latest_;  // by stream
   Signal changed_;
 };
 

@@ -191,7 +191,7 @@ Fault Crew::watch(const Watcher& watcher) {
   std::optional<Fault> fatal;
   const auto judge = [&](const Fault& fault) {
     if (!fatal && (is_lost(self()) || !watcher.carry_on(fault))) fatal = fault;
-    fatal ? may_return_.clear() : gave_up_->notify();
+    fatal ? may_return_.clear() : peers_.set_lost(lost_);
   };
   Scope pollers;
   for (WorkerId worker = 0; worker < size(); ++worker) {
@@ -237,6 +237,7 @@ bool Crew::take_back(WorkerId worker, const Result<With<wire::Pulse>>& pulse) {
   if (!pulse || !pulse->message.has_tiles() || may_return_.erase(worker) == 0) return false;
   probe("solve.took_worker_back");
   lost_.erase(worker);
+  peers_.set_lost(lost_);
   shunned_.absent.erase(members_[worker].name);
   return true;
 }

@@ -78,12 +78,7 @@ class Crew {
   // As Peers::call, but it fails once the worker is lost.
   template <class Reply, class Request>
   Result<With<Reply>> call(WorkerId worker, const Request& request, const Buffer& payload = {}) {
-    Result<With<Reply>> reply = error(Code::unavailable, "{} is lost", members_[worker].name);
-    if (is_lost(worker)) return reply;
-    race({[&] { reply = peers_.call<Reply>(worker, request, payload); },
-          [&] { gave_up_->wait([&] { return is_lost(worker); }); }})
-        .value();
-    return reply;
+    return peers_.call_unless_lost<Reply>(worker, request, payload);
   }
   void set_prepared(WorkerId worker) { prepared_[worker] = true; }
 
@@ -112,7 +107,6 @@ class Crew {
   std::set<std::string> barred_;
   std::set<WorkerId> lost_;
   std::set<WorkerId> may_return_;  // of those
-  std::shared_ptr<Signal> gave_up_ = std::make_shared<Signal>();
   const std::vector<std::string> mustered_ = names();
   Peers peers_;
 };

@@ -134,7 +134,7 @@ wire::Prepare DenseRun::common_plan() const {
 std::vector<wire::TileState> DenseRun::prepare() {
   const wire::Prepare common = common_plan();
   const auto parts = input_.readers(log_.layout(), plan_.placement);
-  matrix_.set_readers(parts);
+  matrix_.set_readers(crew_, parts);
 
   std::vector<wire::TileState> restarted;
   Semaphore memory(kPlansInFlight);

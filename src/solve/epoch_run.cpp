@@ -38,7 +38,8 @@ EpochRun::EpochRun(const EpochContext& context)
       crew_(context.crew),
       input_(context.input),
       carried_(context.carried),
-      matrix_(crew_, ledger_.epoch(), matrix_shape(ledger_.job()), services_.settings.chunk_bytes),
+      matrix_(crew_.peers(), {ledger_.epoch(), kCoordinatorsStream, services_.settings.chunk_bytes},
+              matrix_shape(ledger_.job())),
       clock_(now()) {
   if (carried_.rhs && !carried_.rhs->serves(ledger_.attempt())) carried_.rhs.reset();
 }
@@ -104,11 +105,11 @@ void EpochRun::fetch_right_hand_sides() {
 }
 
 template <numeric::Entry E>
-numeric::Findings EpochRun::find_answer(numeric::RemoteSystem<E> remote, std::uint64_t history) {
+numeric::Findings EpochRun::find_answer(numeric::RemoteSystem<E> remote, std::uint64_t history,
+                                        Helpers* helpers) {
   const pb::Job& job = ledger_.job();
   remote.multiply = [this](numeric::View<const E> x) { return count_pass(), matrix_.multiply(x); };
-  remote.both = side_by_side;
-  remote.compute = [](const std::function<void()>& work) { offload(Lane::compute, work); };
+  run_in_fibers(remote);
   carried_.recollection.keep_to(ledger_.attempt().factors(), history);
   carried_.recollection.assist(remote);
   if (job.options().transpose()) {
@@ -121,24 +122,19 @@ numeric::Findings EpochRun::find_answer(numeric::RemoteSystem<E> remote, std::ui
         carried_.recollection.assisted<E>("multiply adjoint", multiply));
   }
   remote.certificate = certificate_;
-  return carried_.rhs->solve(remote, job, carried_.recollection);
+  return carried_.rhs->solve(remote, job, carried_.recollection, helpers);
 }
 
-template numeric::Findings EpochRun::find_answer(numeric::RemoteSystem<double>, std::uint64_t);
-template numeric::Findings EpochRun::find_answer(numeric::RemoteSystem<numeric::Complex>, std::uint64_t);
+template numeric::Findings EpochRun::find_answer(numeric::RemoteSystem<double>, std::uint64_t, Helpers*);
+template numeric::Findings EpochRun::find_answer(numeric::RemoteSystem<numeric::Complex>, std::uint64_t,
+                                                 Helpers*);
 
 EpochRun::Ending EpochRun::conclude(const numeric::Findings& answer, const lu::Growth& growth) {
   ledger_.attempt().set_passes(answer.passes);
   pb::Accuracy& accuracy = *ledger_.job().mutable_accuracy();
-  accuracy.set_backward_error(answer.backward_error);
-  accuracy.set_componentwise_error(answer.componentwise_error);
-  accuracy.set_forward_error_estimate(answer.forward_error_estimate);
-  accuracy.set_condition_estimate(answer.condition_estimate);
+  describe(answer, accuracy);
   accuracy.set_growth(growth.max_u);
   accuracy.set_max_multiplier(growth.max_multiplier);
-  accuracy.set_refinement_steps(answer.refinement_steps);
-  accuracy.set_log2_inverse_norm(answer.log2_inverse_norm);
-  accuracy.set_warning(answer.warning);
   if (answer.verdict != Verdict::solved) return setback_of(answer);
   return Solution{};
 }

@@ -76,7 +76,8 @@ class EpochRun {
   void fetch_right_hand_sides();
   // After that. `factors` need only be able to solve. `history` names their pivots.
   template <numeric::Entry E>
-  numeric::Findings find_answer(numeric::RemoteSystem<E> factors, std::uint64_t history);
+  numeric::Findings find_answer(numeric::RemoteSystem<E> factors, std::uint64_t history,
+                                Helpers* helpers = nullptr);
   Ending conclude(const numeric::Findings& answer, const lu::Growth& growth);
 
   const Services& services_;

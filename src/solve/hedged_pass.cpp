@@ -13,16 +13,16 @@ constexpr Index kPartsPerSubstitute = 2;
 
 class HedgedPass {
  public:
-  HedgedPass(Crew& crew, std::span<const PlacedPart> parts, wire::ReadParts::Task task,
+  HedgedPass(Peers& peers, std::span<const PlacedPart> parts, wire::ReadParts::Task task,
              const BroadcastTree& tree, const TakeResults& take)
-      : crew_(crew), parts_(parts), task_(task), tree_(tree), take_(take) {
+      : peers_(peers), parts_(parts), task_(task), tree_(tree), take_(take) {
     for (Index part = 0; part < std::ssize(parts); ++part) open_[part].unasked = parts[part].readers;
   }
 
   void run() {
     const Instant began = now();
     Deal first = deal(false);
-    first.try_emplace(crew_.self());  // it is the root of the tree
+    first.try_emplace(peers_.self());  // it is the root of the tree
     ask(first);
 
     for (std::optional<Instant> late_at;; news_ = false) {
@@ -50,7 +50,7 @@ class HedgedPass {
     for (auto& [number, part] : open_) {
       if (part.calls > 0 && !late) continue;
       std::erase_if(part.unasked,
-                    [this](WorkerId worker) { return crew_.is_lost(worker) || failed_[worker]; });
+                    [this](WorkerId worker) { return peers_.is_lost(worker) || failed_[worker]; });
       if (part.calls == 0 && part.unasked.empty())
         throw Failure(error(Code::unavailable, "no holder of part {} answers{}", number, last_failure_));
       const auto reader = std::ranges::find_if(part.unasked, [&, calls = part.calls](WorkerId worker) {
@@ -83,7 +83,7 @@ class HedgedPass {
     request.set_task(task_);
     for (const Index part : parts) *request.add_parts() = parts_[part].block;
     const Buffer payload = tree_.address(worker, *request.mutable_shared());
-    const auto reply = crew_.call<wire::Done>(worker, request, payload);
+    const auto reply = peers_.call_unless_lost<wire::Done>(worker, request, payload);
     if (reply) {
       take_(parts, reply->payload);
       for (const Index part : parts) open_.erase(part);
@@ -97,14 +97,14 @@ class HedgedPass {
     }
   }
 
-  Crew& crew_;
+  Peers& peers_;
   const std::span<const PlacedPart> parts_;
   const wire::ReadParts::Task task_;
   const BroadcastTree& tree_;
   const TakeResults& take_;
   std::map<Index, OpenPart> open_;
-  std::vector<bool> busy_ = std::vector<bool>(crew_.size());
-  std::vector<bool> failed_ = std::vector<bool>(crew_.size());
+  std::vector<bool> busy_ = std::vector<bool>(peers_.size());
+  std::vector<bool> failed_ = std::vector<bool>(peers_.size());
   std::string last_failure_;
   Status status_;
   bool news_ = false;
@@ -114,9 +114,9 @@ class HedgedPass {
 
 }  // namespace
 
-void run_hedged_pass(Crew& crew, std::span<const PlacedPart> parts, wire::ReadParts::Task task,
+void run_hedged_pass(Peers& peers, std::span<const PlacedPart> parts, wire::ReadParts::Task task,
                      const BroadcastTree& tree, const TakeResults& take) {
-  HedgedPass(crew, parts, task, tree, take).run();
+  HedgedPass(peers, parts, task, tree, take).run();
 }
 
 }  // namespace farsolve::solve

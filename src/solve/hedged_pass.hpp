@@ -1,7 +1,6 @@
 #pragma once
 
 #include "solve/broadcast.hpp"
-#include "solve/crew.hpp"
 
 namespace farsolve::solve {
 
@@ -17,7 +16,7 @@ using TakeResults = std::function<void(std::span<const Index> parts, const Buffe
 // One pass over the stored matrix. Each part is read by its usual reader. The parts of a reader that is late
 // or lost go to the holders of their other copies, so `take` may see a part twice. Returns only once it has
 // seen every part. Throws Failure.
-void run_hedged_pass(Crew& crew, std::span<const PlacedPart> parts, wire::ReadParts::Task task,
+void run_hedged_pass(Peers& peers, std::span<const PlacedPart> parts, wire::ReadParts::Task task,
                      const BroadcastTree& tree, const TakeResults& take);
 
 }  // namespace farsolve::solve

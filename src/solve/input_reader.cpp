@@ -103,45 +103,50 @@ Buffer InputReader::read_parts(const wire::ReadParts& request, const Buffer& pay
   demand(wire::ReadParts::Task_IsValid(request.task()), "a pass has a known task");
   const matrix::StoredRows rows(services_.store, rows_.shape(), decode(request.parts()),
                                 services_.directory.self().threads);
-  std::map<Index, Buffer> results;  // by part
+  Results results;
   const auto read = [&] {
     const Buffer shared = broadcast_.receive(request.shared(), payload);
-    const Work work = with_entry(rows_.shape().dtype, [&]<class E>(E) {
-      return request.task() == wire::ReadParts::MULTIPLY ? multiplier<E>(shared)
-                                                         : neighbour_finder<E>(shared);
+    results = with_entry(rows_.shape().dtype, [&]<class E>(E) {
+      return request.task() == wire::ReadParts::MULTIPLY
+                 ? multiply<E>(rows, shared, request.shared().stream())
+                 : find_neighbours<E>(rows, shared);
     });
-    rows.for_each_part([&](const matrix::Part& part) { results[part.index] = work(part); });
   };
-  race({read, [&] { broadcast_.await_end_of(request.shared().pass()); }}).value();
+  race({read, [&] { broadcast_.await_end_of(request.shared()); }}).value();
   std::vector<Buffer> in_order;
   for (const wire::StoredBlock& part : request.parts()) in_order.push_back(results.at(part.index()));
   return concatenate(in_order);
 }
 
 template <numeric::Entry E>
-InputReader::Work InputReader::multiplier(const Buffer& x_bytes) const {
+InputReader::Results InputReader::multiply(const matrix::StoredRows& rows, const Buffer& x_bytes,
+                                           Index stream) {
   demand(scaling_.has_value(), "the input is loaded before it is multiplied");
-  const Matrix<E> x(x_bytes, rows_.shape().n, x_bytes.size() / rows_.shape().row_size());
-  return [this, x](const matrix::Part& part) {
-    const numeric::Products<E> products = rows_.multiply<E>(part, *scaling_, x);
-    return concatenate(std::array{products.signed_sum.buffer(), products.absolute_sum.buffer()});
-  };
+  const Matrix<E> x(x_bytes, rows.shape().n, x_bytes.size() / rows.shape().row_size());
+  if (x.cols > numeric::kFewColumns || stream != kCoordinatorsStream)
+    return scan_.multiply(rows.parts(), *scaling_, x);
+  Results results;
+  rows.for_each_part(
+      [&](const matrix::Part& part) { results[part.index] = rows.multiply<E>(part, *scaling_, x); });
+  return results;
 }
 
 template <numeric::Entry E>
-InputReader::Work InputReader::neighbour_finder(const Buffer& encoded_balancing) const {
+InputReader::Results InputReader::find_neighbours(const matrix::StoredRows& rows,
+                                                  const Buffer& encoded_balancing) const {
   using namespace numeric::low_rank;
-  const auto balancing =
-      std::make_shared<const numeric::Scaling>(decode_scaling(encoded_balancing.view(), rows_.shape().n));
-  return [this, balancing,
-          search = std::make_shared<const NeighbourSearch>(*balancing)](const matrix::Part& part) {
-    const Buffer bytes = rows_.read(part);
-    const numeric::RowBlock<E> block = rows_.rows_in<E>(bytes);
-    const Buffer found = Buffer::allocate(block.rows * kNeighbours * Bytes(sizeof(Neighbour)));
+  const numeric::Scaling balancing = decode_scaling(encoded_balancing.view(), rows.shape().n);
+  const NeighbourSearch search(balancing);
+  Results results;
+  rows.for_each_part([&](const matrix::Part& part) {
+    const Buffer bytes = rows.read(part);
+    const numeric::RowBlock<E> block = rows.rows_in<E>(bytes);
+    const Buffer found = results[part.index] =
+        Buffer::allocate(block.rows * kNeighbours * Bytes(sizeof(Neighbour)));
     offload(Lane::compute,
-            [&] { search->find(rows_.shape().first_row(part.index), block, found.as<Neighbour>()); });
-    return found;
-  };
+            [&] { search.find(rows.shape().first_row(part.index), block, found.as<Neighbour>()); });
+  });
+  return results;
 }
 
 // Every branch has sums of the full length. They are fetched a few at a time and added at once, so that a

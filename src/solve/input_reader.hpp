@@ -4,7 +4,7 @@
 #include <map>
 #include <vector>
 
-#include "matrix/stored_rows.hpp"
+#include "matrix/shared_scan.hpp"
 #include "numeric/answer.hpp"
 #include "solve/broadcast.hpp"
 #include "solve/solver.hpp"
@@ -47,11 +47,11 @@ class InputReader {
   Broadcast& broadcast() { return broadcast_; }
 
  private:
-  using Work = std::function<Buffer(const matrix::Part&)>;
+  using Results = std::map<Index, Buffer>;  // by part
   template <numeric::Entry E>
-  Work multiplier(const Buffer& x_bytes) const;
+  Results multiply(const matrix::StoredRows& rows, const Buffer& x_bytes, Index stream);
   template <numeric::Entry E>
-  Work neighbour_finder(const Buffer& encoded_balancing) const;
+  Results find_neighbours(const matrix::StoredRows& rows, const Buffer& encoded_balancing) const;
   template <numeric::Entry E>
   wire::InputRead multiply_adjoint(const wire::InputPass& request, const Buffer& y);
   With<wire::InputRead> pass_on(wire::InputPass request, const std::vector<WorkerId>& branch,
@@ -66,6 +66,7 @@ class InputReader {
   const std::optional<numeric::Scaling>& scaling_;
   const Load load_;
   Broadcast broadcast_{peers_};
+  matrix::SharedScan scan_{rows_, services_.directory.self().threads, services_.directory.self().memory};
   std::map<Index, Buffer> unfetched_sums_;
   Index sums_made_ = 0;
 };

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <algorithm>
+#include <memory>
+#include <set>
 #include <vector>
 
 #include "core/rpc.hpp"
@@ -41,6 +43,20 @@ class Peers {
     return reply;
   }
 
+  // Those that the epoch goes on without.
+  void set_lost(std::set<WorkerId> lost) { lost_ = std::move(lost), lost_changed_->notify(); }
+  bool is_lost(WorkerId worker) const { return lost_.contains(worker); }
+
+  template <class Reply, class Request>
+  Result<With<Reply>> call_unless_lost(WorkerId to, const Request& request, const Buffer& payload = {}) {
+    Result<With<Reply>> reply = error(Code::unavailable, "{} is lost", (*this)[to].name());
+    if (is_lost(to)) return reply;
+    race({[&] { reply = call<Reply>(to, request, payload); },
+          [&] { lost_changed_->wait([&] { return is_lost(to); }); }})
+        .value();
+    return reply;
+  }
+
   template <class Message>
   void tell(WorkerId to, const Message& message, Buffer payload, Priority priority) {
     count(to, message, payload);
@@ -56,6 +72,8 @@ class Peers {
   std::vector<wire::Crewmate> crew_;
   WorkerId self_;
   Bytes wan_bytes_ = 0;
+  std::set<WorkerId> lost_;
+  std::shared_ptr<Signal> lost_changed_ = std::make_shared<Signal>();
 };
 
 }  // namespace farsolve::solve

@@ -52,12 +52,18 @@ RefinementMemory::RefinementMemory(Bytes memory, std::function<Bytes()> factor_b
       factor_bytes_(std::move(factor_bytes)),
       turns_(capacity_) {}
 
+Bytes RefinementMemory::free() const { return std::min(capacity_, memory_ - factor_bytes_() - kOtherMemory); }
+
+Index RefinementMemory::most_rhs(const pb::Job& job, const pb::Attempt& attempt) const {
+  return std::clamp<Index>(free() / memory_per_rhs(job, attempt) - extra_rhs(attempt, false), 1,
+                           kMostInBatch);
+}
+
 RefinementMemory::Grant RefinementMemory::acquire(const pb::Job& job, const pb::Attempt& attempt,
                                                   Index wanted) {
   const Bytes each = memory_per_rhs(job, attempt);
   const Index extra = extra_rhs(attempt, wanted >= job.rhs_count());
-  const Bytes free = std::min(capacity_, memory_ - factor_bytes_() - kOtherMemory);
-  const Bytes room = std::max(free, (1 + extra) * each);
+  const Bytes room = std::max(free(), (1 + extra) * each);
   const Index widest = std::clamp<Index>(kMostBatchBytes / vector_size(job), 1, kMostInBatch);
   const Index most = std::min(widest, room / each - extra);
   // A narrow last batch would cost as many passes as a full one.

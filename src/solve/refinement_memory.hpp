@@ -26,10 +26,14 @@ class RefinementMemory {
   // `factor_bytes` says how much of the worker's `memory` its tiles and slabs need at the moment.
   RefinementMemory(Bytes memory, std::function<Bytes()> factor_bytes);
 
+  // That a batch after the first may have.
+  Index most_rhs(const pb::Job& job, const pb::Attempt& attempt) const;
   // Waits for room for one right-hand side or more, up to `wanted`.
   Grant acquire(const pb::Job& job, const pb::Attempt& attempt, Index wanted);
 
  private:
+  Bytes free() const;
+
   const Bytes memory_, capacity_;
   const std::function<Bytes()> factor_bytes_;
   Semaphore turns_;

@@ -15,37 +15,9 @@ using numeric::Matrix;
 using numeric::Verdict;
 
 constexpr Index kBlocksAtOnce = 4;
+// Side by side, all the later batches take about so many times as long as the first.
+constexpr double kBatchTimesForHelpers = 2;
 constexpr Index kNumbersPerBlock = store::kBlobBlockSize / kNumberBytes;
-
-// Of the numbers from `place` on. The checksums of an array's pieces add up, however it is cut.
-std::uint64_t additive_checksum(std::span<const double> numbers, Index place) {
-  std::uint64_t sum = 0;
-  for (const double number : numbers) {
-    std::uint64_t bits = std::bit_cast<std::uint64_t>(number) + std::uint64_t(place++) * 0x9e3779b97f4a7c15;
-    for (int round = 0; round < 2; ++round) bits = (bits ^ bits >> 32) * 0xd6e8feb86659fd93;
-    sum += bits ^ bits >> 32;
-  }
-  return sum;
-}
-
-// Of a batch that begins at column `first` of an array with `width` columns.
-template <numeric::Entry E>
-std::uint64_t additive_checksum(const Matrix<E>& batch, Index first, Index width) {
-  std::uint64_t sum = 0;
-  for (Index k = 0; k < batch.cols; ++k) {
-    for (Index i = 0; i < batch.rows; ++i) {
-      sum += additive_checksum(numeric::as_reals(std::span(&batch(i, k), 1)),
-                               (i * width + first + k) * numeric::kRealsIn<E>);
-    }
-  }
-  return sum;
-}
-
-// For a real matrix, a complex column is two: its real and its imaginary parts, which lie side by side in a
-// row.
-Index columns_per_load(const pb::Job& job) {
-  return numbers_per_entry(job.dtype()) / numbers_per_entry(job.matrix().dtype());
-}
 
 // The warning goes with the largest forward error.
 Findings worst_of(const Findings& one, const Findings& other) {
@@ -60,13 +32,12 @@ Findings worst_of(const Findings& one, const Findings& other) {
 }  // namespace
 
 RightHandSides::RightHandSides(const Services& services, const pb::Job& job)
-    : memory_(services.refinement_memory),
-      factors_(job.attempts().rbegin()->factors()),
-      count_(job.rhs_count()) {
+    : services_(services), factors_(job.attempts().rbegin()->factors()), count_(job.rhs_count()) {
   const Bytes size = job.rhs().size(), column_size = job.n() * entry_bytes(job.dtype());
   demand(count_ > 0 && columns_per_load(job) > 0 && size % count_ == 0 && size / count_ == column_size &&
              job.rhs().digests_size() == ceil_div(size, store::kBlobBlockSize),
          "b has the job's shape");
+  is_solved_.resize(count_);
   const bool spills = rhs_spill(size, services.directory.self().memory) > 0;
   if (spills) probe("solve.spilled_right_hand_sides");
   rows_ = spills ? spill(size, services) : Buffer::allocate(size);
@@ -88,49 +59,96 @@ void RightHandSides::add_to(pb::Progress& progress) const {
   progress.set_estimated_remaining_s(progress.estimated_remaining_s() + rest.count());
 }
 
+// Later batches rest on what the first has shown of the matrix, so that one goes ahead. If helpers
+// wait for it, it is as narrow as can be.
 template <numeric::Entry E>
 Findings RightHandSides::solve(numeric::RemoteSystem<E> system, const pb::Job& job,
-                               Recollection& recollection) {
-  system.columns_per_load = columns_per_load(job);
-  while (solved_ < count_) {
-    const Instant began = now();
-    const auto grant = memory_.acquire(job, *job.attempts().rbegin(), count_ - solved_);
+                               Recollection& recollection, Helpers* helpers) {
+  // Every worker adds to a product with the transpose, and could not do so for many helpers at once.
+  const Index width = helpers && !job.options().transpose() ? helpers_width(job) : count_;
+  for (bool asked_helpers = false; solved_ < count_ && findings_.verdict == Verdict::solved;) {
     if (solved_ > 0) {
       probe("solve.later_batch");
       system.certificate = {findings_.condition_estimate, findings_.log2_inverse_norm};
     }
-    system.first_load = solved_;
-    system.direction_bytes = grant.direction_bytes;
-    const Findings findings = solve_batch(system, grant.rhs_count);
-    recollection.forget_replies();
-    if (findings.verdict != Verdict::solved) {
-      check_each_block([](Index, const Buffer&) { return true; });  // or damage could fail the job
-      return findings;
+    if (system.certificate && count_ - solved_ > width && !std::exchange(asked_helpers, true)) {
+      refine_on<E>(*helpers, width, *system.certificate, job);
+    } else {
+      refine_next(system, job, !system.certificate && count_ > 2 * width ? 1 : count_, helpers);
+      recollection.forget_replies();
     }
-    time_per_rhs_ = (now() - began) / grant.rhs_count;
   }
+  if (findings_.verdict != Verdict::solved)
+    check_each_block([](Index, const Buffer&) { return true; });  // or damage could fail the job
   return findings_;
 }
 
-template <numeric::Entry E>
-Findings RightHandSides::solve_batch(const numeric::RemoteSystem<E>& system, Index count) {
-  const Index width = system.columns_per_load;
-  const numeric::View<E> transposed =
-      Matrix<E>(rows_, count_ * width, system.n()).row_range(solved_ * width, (solved_ + count) * width);
-  Matrix<E> b;
-  offload(Lane::io, [&] { b = numeric::transposed<E>(transposed); });
-  const numeric::Answer<E> answer = numeric::find_answer(system, b);
-  if (answer.verdict != Verdict::solved) return answer;
+Index RightHandSides::helpers_width(const pb::Job& job) const {
+  return std::clamp<Index>(services_.settings.batch_bytes / (rows_.size() / count_), 1,
+                           services_.refinement_memory.most_rhs(job, *job.attempts().rbegin()));
+}
 
+// Cut at the multiples of `width`, so that every coordinator has the same batches.
+std::deque<LoadRange> RightHandSides::unsolved(Index width) const {
+  std::deque<LoadRange> batches;
+  for (Index load = 0; load < count_; ++load) {
+    if (is_solved_[load]) continue;
+    if (batches.empty() || batches.back().end() < load || load % width == 0) batches.push_back({load});
+    ++batches.back().count;
+  }
+  return batches;
+}
+
+template <numeric::Entry E>
+void RightHandSides::refine_next(numeric::RemoteSystem<E> system, const pb::Job& job, Index most,
+                                 Helpers* helpers) {
+  const Instant began = now();
+  LoadRange loads = unsolved(count_).front();
+  const auto grant = services_.refinement_memory.acquire(job, *job.attempts().rbegin(), loads.count);
+  loads.count = std::min(most, grant.rhs_count);
+  system.direction_bytes = grant.direction_bytes;
+  if (helpers && start_.first != loads) start_ = {loads, helpers->earlier_iterates(loads)};
+  if (helpers) helpers->use_deputy(system, loads, start_.second);
+  take<E>(loads, refine_batch(system, job, loads, columns_of<E>(loads, job)), job);
+  time_per_rhs_ = (now() - began) / loads.count;
+}
+
+template <numeric::Entry E>
+void RightHandSides::refine_on(Helpers& helpers, Index width, const numeric::Certificate& certificate,
+                               const pb::Job& job) {
+  time_per_rhs_ *= std::min(1.0, kBatchTimesForHelpers * double(solved_) / double(count_ - solved_));
+  helpers.refine(
+      unsolved(width), certificate, [&](LoadRange loads) { return columns_of<E>(loads, job); },
+      [&](LoadRange loads, const RefinedBatch& batch) { return take<E>(loads, batch, job); });
+}
+
+template <numeric::Entry E>
+numeric::View<E> RightHandSides::rows_of(LoadRange loads, const pb::Job& job) const {
+  const Index width = columns_per_load(job);
+  return Matrix<E>(rows_, count_ * width, job.n()).row_range(loads.first * width, loads.end() * width);
+}
+
+template <numeric::Entry E>
+Buffer RightHandSides::columns_of(LoadRange loads, const pb::Job& job) const {
+  Matrix<E> b;
+  offload(Lane::io, [&, rows = rows_of<E>(loads, job)] { b = numeric::transposed<E>(rows); });
+  return b.buffer();
+}
+
+// Returns whether all have been solved so far.
+template <numeric::Entry E>
+bool RightHandSides::take(LoadRange loads, const RefinedBatch& batch, const pb::Job& job) {
+  if (findings_.verdict != Verdict::solved) return false;
+  if (batch.findings.verdict != Verdict::solved) return findings_ = batch.findings, false;
+  const numeric::View<E> rows = rows_of<E>(loads, job);
+  const Matrix<E> x(batch.x, rows.cols, rows.rows);
   const Shield shield;  // or a fault could leave x where the next epoch looks for b
-  offload(Lane::io, [&] {
-    numeric::transpose<E>(answer.x, transposed);
-    const Index first = solved_ * width, all = count_ * width;
-    checksum_ += additive_checksum(answer.x, first, all) - additive_checksum(b, first, all);
-  });
-  findings_ = worst_of(findings_, answer);
-  solved_ += count;
-  return answer;
+  offload(Lane::io, [&] { numeric::transpose<E>(x, rows); });
+  checksum_ += batch.checksum_change;
+  std::fill_n(is_solved_.begin() + loads.first, loads.count, true);
+  solved_ += loads.count;
+  if (findings_.verdict == Verdict::solved) findings_ = worst_of(findings_, batch.findings);
+  return findings_.verdict == Verdict::solved;
 }
 
 const Buffer& RightHandSides::x() const {
@@ -169,8 +187,9 @@ void RightHandSides::check_each_block(const std::function<bool(Index, const Buff
   throw Failure(error(Code::corrupt, "the coordinator's copy of b or x was damaged"));
 }
 
-template Findings RightHandSides::solve(numeric::RemoteSystem<double>, const pb::Job&, Recollection&);
+template Findings RightHandSides::solve(numeric::RemoteSystem<double>, const pb::Job&, Recollection&,
+                                        Helpers*);
 template Findings RightHandSides::solve(numeric::RemoteSystem<numeric::Complex>, const pb::Job&,
-                                        Recollection&);
+                                        Recollection&, Helpers*);
 
 }  // namespace farsolve::solve

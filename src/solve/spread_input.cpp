@@ -14,32 +14,54 @@ matrix::Shape matrix_shape(const pb::Job& job) {
   return {job.matrix().bucket(), job.n(), job.matrix().rows_per_part(), job.matrix().dtype()};
 }
 
-void SpreadInput::set_readers(const std::vector<std::vector<wire::StoredBlock>>& parts) {
+void SpreadInput::set_readers(const Crew& crew, const std::vector<std::vector<wire::StoredBlock>>& parts) {
   parts_.assign(shape_.parts(), {});
-  for (WorkerId reader = 0; reader < crew_.size(); ++reader) {
+  for (WorkerId reader = 0; reader < peers_.size(); ++reader) {
     for (const wire::StoredBlock& block : parts[reader]) {
       PlacedPart& part = parts_.at(block.index()) = {block, {reader}};
       for (const std::string& name : block.holders()) {
-        if (const auto holder = crew_.find(name); holder && holder != reader) part.readers.push_back(*holder);
+        if (const auto holder = crew.find(name); holder && holder != reader) part.readers.push_back(*holder);
       }
     }
   }
 }
 
+wire::PlacedParts SpreadInput::readers_sparing(const std::set<WorkerId>& busy) const {
+  wire::PlacedParts all;
+  for (const PlacedPart& part : parts_) {
+    wire::PlacedParts::Part& placed = *all.add_parts();
+    *placed.mutable_block() = part.block;
+    assign(placed.mutable_readers(), part.readers);
+    std::stable_partition(placed.mutable_readers()->begin(), placed.mutable_readers()->end(),
+                          [&](WorkerId reader) { return !busy.contains(reader); });
+  }
+  return all;
+}
+
+void SpreadInput::set_readers(const wire::PlacedParts& parts) {
+  parts_.clear();
+  for (const auto& part : parts.parts()) {
+    demand(part.block().index() == std::ssize(parts_) && all_below(part.readers(), peers_.size()),
+           "parts are listed in order, and read by crewmates");
+    parts_.push_back({part.block(), {part.readers().begin(), part.readers().end()}});
+  }
+  demand(std::ssize(parts_) == shape_.parts(), "every part is listed");
+}
+
 wire::InputPass SpreadInput::request_for(wire::InputPass::Task task) const {
   wire::InputPass request;
-  request.set_epoch(epoch_);
+  request.set_epoch(stream_.epoch);
   request.set_task(task);
-  for (WorkerId worker = 0; worker < crew_.size(); ++worker) request.add_workers(worker);
+  for (WorkerId worker = 0; worker < peers_.size(); ++worker) request.add_workers(worker);
   return request;
 }
 
 With<wire::InputRead> SpreadInput::pass(const wire::InputPass& request, Buffer payload) {
-  return crew_.peers().call<wire::InputRead>(crew_.peers().self(), request, std::move(payload)).value();
+  return peers_.call<wire::InputRead>(peers_.self(), request, std::move(payload)).value();
 }
 
 BroadcastTree SpreadInput::share(Buffer bytes, std::vector<WorkerId> workers) {
-  return {crew_.peers(), epoch_, ++passes_, std::move(bytes), chunk_size_, std::move(workers)};
+  return {peers_, stream_, ++passes_, std::move(bytes), std::move(workers)};
 }
 
 void SpreadInput::read_parts(wire::ReadParts::Task task, Buffer shared, Bytes result_row_size,
@@ -49,11 +71,11 @@ void SpreadInput::read_parts(wire::ReadParts::Task task, Buffer shared, Bytes re
   std::set<WorkerId> readers;
   for (const PlacedPart& part : parts_) {
     const auto reader =
-        std::ranges::find_if(part.readers, [this](WorkerId one) { return !crew_.is_lost(one); });
+        std::ranges::find_if(part.readers, [this](WorkerId one) { return !peers_.is_lost(one); });
     if (reader != part.readers.end()) readers.insert(*reader);
   }
   const BroadcastTree tree = share(std::move(shared), {readers.begin(), readers.end()});
-  run_hedged_pass(crew_, parts_, task, tree, [&](std::span<const Index> parts, Buffer results) {
+  run_hedged_pass(peers_, parts_, task, tree, [&](std::span<const Index> parts, Buffer results) {
     for (const Index part : parts) {
       const Bytes size = shape_.rows_in(part) * result_row_size;
       demand(size <= results.size(), "every part has its result");
@@ -76,7 +98,7 @@ numeric::Products<E> SpreadInput::multiply_adjoint(View<const E> y) {
   const auto done =
       pass(request_for(wire::InputPass::MULTIPLY_ADJOINT), Matrix<E>::copy_of(y).buffer()).message;
   check_all_read(done);
-  return fetch_sums<E>(crew_.peers(), crew_.peers().self(), epoch_, done, y);
+  return fetch_sums<E>(peers_, peers_.self(), stream_.epoch, done, y);
 }
 
 template numeric::Products<double> SpreadInput::multiply_adjoint(View<const double>);
@@ -86,16 +108,12 @@ template <numeric::Entry E>
 numeric::Products<E> SpreadInput::multiply(View<const E> x) {
   const numeric::Products<E> products{{x.rows, x.cols}, {x.rows, x.cols}};
   const auto take = [&](Index part, const Buffer& result) {
-    const double* next = result.as<const double>().data();
     const Index first = shape_.first_row(part), end = shape_.first_row(part + 1);
-    for (const View<double> sums :
-         {as_reals(products.signed_sum.row_range(first, end)), products.absolute_sum.row_range(first, end)}) {
-      numeric::copy<double>({next, sums.rows, x.cols, sums.rows}, sums);
-      next += sums.rows * x.cols;
-    }
+    const numeric::ProductViews<E> sums = matrix::sums_in<E>(result, end - first);
+    numeric::copy<E>(sums.signed_sum, products.signed_sum.row_range(first, end));
+    numeric::copy<double>(sums.absolute_sum, products.absolute_sum.row_range(first, end));
   };
-  read_parts(wire::ReadParts::MULTIPLY, Matrix<E>::copy_of(x).buffer(),
-             x.cols * Bytes(sizeof(E) + sizeof(double)), take);
+  read_parts(wire::ReadParts::MULTIPLY, Matrix<E>::copy_of(x).buffer(), x.cols * matrix::kSumBytes<E>, take);
   return products;
 }
 

@@ -1,21 +1,26 @@
 #pragma once
 
 #include "matrix/stored_rows.hpp"
+#include "solve/crew.hpp"
 #include "solve/hedged_pass.hpp"
 
 namespace farsolve::solve {
 
 matrix::Shape matrix_shape(const pb::Job& job);
 
-// The stored matrix, which lies spread over a crew, as the coordinator uses it. Calls throw Failure.
+// The stored matrix, which lies spread over a crew, as the coordinator or a helper uses it. Calls throw
+// Failure.
 class SpreadInput {
  public:
-  SpreadInput(Crew& crew, Epoch epoch, matrix::Shape shape, Bytes chunk_size)
-      : crew_(crew), epoch_(epoch), shape_(std::move(shape)), chunk_size_(chunk_size) {}
+  SpreadInput(Peers& peers, Stream stream, matrix::Shape shape)
+      : peers_(peers), stream_(stream), shape_(std::move(shape)) {}
 
   const matrix::Shape& shape() const { return shape_; }
   // For each worker, the parts that it has been told to read.
-  void set_readers(const std::vector<std::vector<wire::StoredBlock>>& parts);
+  void set_readers(const Crew& crew, const std::vector<std::vector<wire::StoredBlock>>& parts);
+  // The same for a helper, in which the `busy` read only what no other worker can.
+  wire::PlacedParts readers_sparing(const std::set<WorkerId>& busy) const;
+  void set_readers(const wire::PlacedParts& parts);
   // One pass by all of the crew.
   wire::InputPass request_for(wire::InputPass::Task task) const;
   With<wire::InputRead> pass(const wire::InputPass& request, Buffer payload = {});
@@ -34,10 +39,9 @@ class SpreadInput {
  private:
   void check_all_read(const wire::InputRead& read) const;
 
-  Crew& crew_;
-  const Epoch epoch_;
+  Peers& peers_;
+  const Stream stream_;
   const matrix::Shape shape_;
-  const Bytes chunk_size_;
   std::vector<PlacedPart> parts_;
   Semaphore reading_{1};  // a worker keeps only what was shared last
   Index passes_ = 0;

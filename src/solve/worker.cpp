@@ -62,6 +62,7 @@ class Worker::State {
     serve_control();
     serve_shift();
     serve_low_rank();
+    serve_refinement();
     listen();
     registrations_.push_back(
         services_.store.on_drop([this](const std::string& bucket) { shelf_.give_up_matrix(bucket); }));
@@ -145,6 +146,7 @@ class Worker::State {
   }
   static std::string span_name(const wire::Compress&) { return "compress"; }
   static std::string span_name(const wire::SweepSlab&) { return "triangular solves"; }
+  static std::string span_name(const wire::RefineBatch&) { return "refine a batch"; }
   static std::string span_name(const wire::SavePanel&) { return "save a panel"; }
   static std::string span_name(const wire::GatherSlab&) { return "gather a slab"; }
   static std::string span_name(const wire::Substitute&) { return "triangular solves"; }
@@ -290,6 +292,24 @@ class Worker::State {
         [](Session& session, const auto& request, const Buffer& y) {
           return Done{{}, session.member().sweep(request, y)};
         });
+  }
+
+  void serve_refinement() {
+    using low_rank::Session;
+    serve_in_shift<wire::RefineBatch, wire::RefinedBatch, Session>(
+        [](Session& session, const auto& request, const Buffer& b) {
+          return encode(session.refine(request, b));
+        });
+    serve_in_shift<wire::GetIterates, wire::Done, Session>(
+        [](Session& session, const auto& request, const Buffer&) {
+          return With<wire::Done>{{}, session.iterates(decode(request.loads()))};
+        });
+    registrations_.push_back(services_.rpc.listen<wire::KeepIterates>(
+        [this](const Address&, const wire::KeepIterates& message, Buffer iterates) {
+          const auto post = working_in(message.epoch());
+          if (auto* const session = post ? dynamic_cast<Session*>(post->shift.get()) : nullptr)
+            session->keep_iterates(decode(message.loads()), std::move(iterates));
+        }));
   }
 
   void listen() {

@@ -48,6 +48,8 @@ def test_machines_that_each_upload_their_rows_check_all_rows_of_the_answer(
     assert "'verified': True" in on_every_machine("run", "job", "dam", 900, "--pause-all")
     record = json.loads((scratch / HOSTS[0] / "job.json").read_text())
     assert sorted(machine["host"] for machine in record["machines"]) == HOSTS
+    loads = on_every_machine("loads", "more", "dam", 900, "--matrix-of", "job", "--count", 7)
+    assert "'verified': True" in loads
 
     assert "verified: 8 of 8" in on_every_machine("day", "-n", 600, "--jobs", 8, "--length-s", 5)
     assert "verified: 2 of 2" in on_every_machine("day", "--seed", 2, "--burst", 500, 600, "--calm",

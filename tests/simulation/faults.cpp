@@ -113,6 +113,7 @@ void Faults::run() {
   if (scenario_.weather == Weather::storm && scenario_.wipes_witnesses)
     underway.spawn([this] { wipe_witnesses(); });
   if (scenario_.twins_differ) underway.spawn([this] { make_twins_differ(); });
+  if (scenario_.strikes_helpers) underway.spawn([this] { strike_helpers(); });
   if (scenario_.has_stragglers) {
     Node* victim = await(at<wire::GetTile>(0).kind, dice_.from_to(1, 3), kLongAmbush);
     if (victim) underway.spawn([this, victim, strike = dice_.pick(kinds)] { (this->*strike)(*victim); });

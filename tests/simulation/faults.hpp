@@ -59,6 +59,7 @@ class Faults {
   void lose_voters();
   void cut_all_power(Node& victim);
   void hide_in_move();
+  void strike_helpers();
   void pause_briefly(Node& victim);
   void pause_long(Node& victim);
   void skew_clock(Node& victim);

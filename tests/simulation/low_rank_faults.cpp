@@ -76,6 +76,22 @@ void Faults::make_twins_differ() {
   alters_.reset();
 }
 
+// In the middle of a batch: its helper or its coordinator, or a worker that keeps iterates or sends them.
+void Faults::strike_helpers() {
+  Scope underway;
+  for (Index left = dice_.from_to(1, 3); left > 0; --left) {
+    const auto kind =
+        dice_.happens(0.6) ? Moment::kind_of<wire::RefineBatch>() : Moment::kind_of<wire::KeepIterates>();
+    Node* const victim = await(kind, dice_.from_to(1, 3), 2 * kPatience);
+    if (!victim) break;
+    sleep_for(Seconds(dice_.across(0.05, 3)));
+    const Kind strike =
+        dice_.pick(std::array{&Faults::crash, &Faults::crash, &Faults::pause_long, &Faults::cut_link});
+    underway.spawn([this, victim, strike] { (this->*strike)(*victim); });
+  }
+  underway.join();
+}
+
 Faults::Nodes Faults::nodes_of(const std::set<Index>& crewmates) {
   Nodes nodes;
   for (const Index worker : crewmates) {

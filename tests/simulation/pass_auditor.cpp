@@ -2,12 +2,17 @@
 
 #include "core/parts.hpp"
 #include "numeric/local_system.hpp"
+#include "solve/broadcast.hpp"
 #include "tests/simulation/expect.hpp"
 
 namespace farsolve::simulation {
 namespace {
 
 namespace wire = solve::wire;
+
+std::array<Index, 3> name_of(const wire::Shared& shared) {
+  return {shared.epoch(), shared.stream(), shared.pass()};
+}
 
 // Of the real or the imaginary parts of a column, whatever their signs and powers of two.
 std::uint64_t fingerprint(const double* numbers, Index count, Index stride) {
@@ -37,25 +42,26 @@ void PassAuditor::on_record(const pb::Job& job) {
 
 void PassAuditor::on_moment(const Moment& moment) {
   if (const auto asked = message_in<wire::ReadParts>(moment); asked && !moment.packet->payload.empty())
-    shared_.try_emplace({asked->shared().epoch(), asked->shared().pass()}, moment.packet->payload);
+    shared_.try_emplace(name_of(asked->shared()), moment.packet->payload);
   if (const auto asked = readings_.answered_by(moment);
       asked && asked->message.task() == wire::ReadParts::MULTIPLY) {
     const wire::Shared& shared = asked->message.shared();
-    Product product{shared_.at({shared.epoch(), shared.pass()}), {}, moment.packet->payload};
+    Product product{shared_.at(name_of(shared)), {}, moment.packet->payload};
     for (const wire::StoredBlock& part : asked->message.parts()) product.parts.push_back(part.index());
-    keep(shared.epoch(), moment.to, std::move(product));
+    keep(shared.epoch(), moment.to, shared.stream() != solve::kCoordinatorsStream, std::move(product));
   }
   if (const auto asked = passes_.answered_by(moment);
       asked && asked->message.task() == wire::InputPass::MULTIPLY_ADJOINT) {
     const auto parts = body_of<wire::InputRead>(moment).parts();
-    keep(asked->message.epoch(), moment.to, {asked->payload, {parts.begin(), parts.end()}, std::nullopt});
+    keep(asked->message.epoch(), moment.to, false,
+         {asked->payload, {parts.begin(), parts.end()}, std::nullopt});
   }
 }
 
-void PassAuditor::keep(Epoch epoch, const Address& receiver, Product product) {
+void PassAuditor::keep(Epoch epoch, const Address& receiver, bool is_helper, Product product) {
   const auto& [job_id, coordinator] = epochs_.at(epoch);
   Job& job = jobs_.at(job_id);
-  if (receiver == coordinator && !job.has_ended) job.products.push_back(std::move(product));
+  if ((is_helper || receiver == coordinator) && !job.has_ended) job.products.push_back(std::move(product));
 }
 
 // Sums of the adjoint are added up on their way, so there the list of parts is believed.

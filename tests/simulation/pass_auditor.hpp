@@ -5,8 +5,8 @@
 
 namespace farsolve::simulation {
 
-// Keeps the products with A that reach a job's coordinator until the job has ended, to show that its very x
-// was multiplied by every row.
+// Keeps the products with A that reach a job's coordinator or its helpers until the job has ended, to show
+// that its very x was multiplied by every row.
 class PassAuditor {
  public:
   void on_record(const pb::Job& job);
@@ -25,13 +25,13 @@ class PassAuditor {
     std::vector<Product> products;
   };
 
-  void keep(Epoch epoch, const Address& receiver, Product product);
+  void keep(Epoch epoch, const Address& receiver, bool is_helper, Product product);
   template <numeric::Entry E>
   static std::vector<Index> parts_that_are_right(const System& system, const Product& product);
 
   std::map<std::string, Job> jobs_;
   std::map<Epoch, std::pair<std::string, Address>> epochs_;  // the job, and its coordinator
-  std::map<std::pair<Epoch, Index>, Buffer> shared_;         // by pass, as the coordinator gave it out
+  std::map<std::array<Index, 3>, Buffer> shared_;  // by epoch, stream and pass, as its root gave it out
   Calls<solve::wire::InputPass> passes_;
   Calls<solve::wire::ReadParts> readings_;
 };

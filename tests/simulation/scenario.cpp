@@ -92,12 +92,12 @@ std::vector<Errand> draw_errands(Dice& dice) {
 
 // Of a block of a few pages, every worker gets a whole copy. Only with many loads do b and x need a real
 // code.
-void add_many_loads(Dice dice, std::vector<Errand>& errands) {
+void add_many_loads(Dice dice, std::vector<Errand>& errands, Index least = 40, Index most = 100) {
   std::map<std::shared_ptr<const System>, std::shared_ptr<const System>> loaded;
   for (Errand& errand : errands) {
     auto& system = loaded[errand.system];
     if (!system)
-      system = std::make_shared<System>(errand.system->with_other_loads(dice.from_to(40, 100), dice));
+      system = std::make_shared<System>(errand.system->with_other_loads(dice.from_to(least, most), dice));
     errand.system = system;
   }
 }
@@ -380,6 +380,20 @@ const System& Scenario::system_with_matrix_of(const pb::Job& job) const {
   });
   require(owner != errands.end(), "a job's matrix is some client's");
   return *owner->system;
+}
+
+Scenario Scenario::draw_many_loads(Seed seed, Index workers) {
+  Dice dice(11 * seed);
+  Scenario scenario = draw_low_rank(seed, workers > 0 ? workers : dice.from_to(5, kMostWorkers));
+  scenario.errands = draw_errands(dice);
+  add_many_loads(dice, scenario.errands, 5, 20);
+  if (dice.happens(0.25)) make_complex(dice, scenario.errands, false);
+  use_low_rank(dice, scenario.errands);
+  keep_jobs_admissible(scenario);
+  scenario.settings.batch_bytes = dice.from_to(1, 5) * scenario.errands[0].system->n * kNumberBytes;
+  scenario.ordeal = Ordeal::none;
+  scenario.strikes_helpers = scenario.weather == Weather::storm;
+  return scenario;
 }
 
 std::string Scenario::describe() const {

@@ -67,6 +67,8 @@ struct Scenario {
   static Scenario draw_low_rank(Seed seed, Index workers = 0);
   // The same, with clients that stay, so that jobs start with two copies of their matrix.
   static Scenario draw_deferred_parity(Seed seed, Index workers = 0);
+  // Low-rank jobs with so many right-hand sides that helpers refine them.
+  static Scenario draw_many_loads(Seed seed, Index workers = 0);
   std::string describe() const;
   const System& system_with_matrix_of(const pb::Job& job) const;
 
@@ -90,6 +92,7 @@ struct Scenario {
   bool defers_parity = false;         // see Faults::strike_provisional_job
   bool wipes_team = false;            // see Faults::wipe_team_after_checkpoint
   bool has_tiny_worker = false;       // which has no room for its share of any low-rank factors
+  bool strikes_helpers = false;       // see Faults::strike_helpers
   bool twins_differ = false;          // see Faults::make_twins_differ
 };
 

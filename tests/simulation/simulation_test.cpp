@@ -17,6 +17,7 @@ constexpr Seed kDeferredParitySeeds = 200;
 constexpr Seed kHiddenFaultSeeds = 24;
 constexpr Seed kLoneCoordinatorSeeds = 12;
 constexpr Seed kOrdealSeeds = 60;
+constexpr Seed kManyLoadsSeeds = 60;
 constexpr Seed kLowRankSeeds = 240;
 
 // A campaign that never took one of these paths says nothing about it.
@@ -181,6 +182,20 @@ TEST(Simulation, KeepsEveryPromiseForLowRankJobs) {
     return findings.paths.at("low_rank.restored_panel").seeds.contains(seed);
   };
   EXPECT_GE(std::ranges::count_if(findings.paths.at("fault.team_wiped").seeds, was_restored), 10);
+}
+
+TEST(Simulation, KeepsEveryPromiseWhenHelpersRefineManyLoads) {
+  Campaign campaign = chosen_campaign(kManyLoadsSeeds);
+  campaign.draw = Scenario::draw_many_loads;
+  const Campaign::Findings findings = campaign.run();
+  print_paths(findings);
+  EXPECT_TRUE(findings.failures.empty()) << "replay with FARSOLVE_SEEDS=" << *findings.failures.begin();
+  if (findings.traces.size() < kManyLoadsSeeds || campaign.workers != 0) return;
+  for (const char* path :
+       {"audit.x_met_every_row", "matrix.shared_a_read", "solve.helper_failed", "solve.helper_refined_batch",
+        "solve.reused_factors", "solve.started_from_kept_iterates", "solve.took_over_job"}) {
+    EXPECT_TRUE(findings.paths.contains(path)) << path << " never ran";
+  }
 }
 
 TEST(Simulation, KeepsEveryPromiseForJobsThatStartBeforeTheirAcknowledgement) {

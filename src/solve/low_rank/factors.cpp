@@ -58,8 +58,9 @@ void Factors::describe(wire::FoundFactors& found) const {
   found.set_steps(analysis ? tiling().blocks() : 0);
 }
 
-void Factors::describe(const wire::Fence&, wire::Remains& remains) {
+void Factors::describe(const wire::Fence& fence, wire::Remains& remains) {
   if (!analysis) return;
+  iterates.describe(fence.job_id(), remains);
   wire::LowRankRemains& held = *remains.mutable_low_rank();
   held.set_origin(origin);
   for (const auto& [strip, tiles] : strips) held.add_strips(strip);

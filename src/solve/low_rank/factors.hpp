@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 
+#include "solve/deputy.hpp"
 #include "solve/held_factors.hpp"
 #include "solve/low_rank/wire.hpp"
 
@@ -37,8 +38,9 @@ struct Factors final : HeldFactors {
   std::map<Index, std::vector<PackedTiles>> strips;  // that were compressed here: a tile for each column
   std::unique_ptr<Engine> engine;
   std::map<Index, Panel> panels;  // that were finished here, or belong to a slab of this worker's
-  Bytes expected_bytes = 0;       // at the most, while the strips are gathered
-  bool solved = false;            // with these factors, of which only the slabs remain
+  KeptIterates iterates;
+  Bytes expected_bytes = 0;  // at the most, while the strips are gathered
+  bool solved = false;       // with these factors, of which only the slabs remain
 };
 
 }  // namespace farsolve::solve::low_rank

@@ -28,12 +28,17 @@ Setback lost_checkpoint() {
   return {"checkpoint_lost", "a saved panel could not be read, so it is factored again"};
 }
 
+std::set<WorkerId> slab_holders_of(const Team& team) {
+  std::set<WorkerId> holders;
+  for (const Slab& slab : team.slabs) holders.insert(slab.holders.begin(), slab.holders.end());
+  return holders;
+}
+
 // A step counts as one wide-area round if its multipliers cross between sites.
 void describe_team(const Team& team, const Crew& crew, Index steps, const pb::Traffic& before, pb::Job& job) {
-  std::set<WorkerId> members;
+  std::set<WorkerId> members = slab_holders_of(team);
   for (Index column = team.finished; column < std::ssize(team.holders); ++column)
     members.insert(team.holders[column].begin(), team.holders[column].end());
-  for (const Slab& slab : team.slabs) members.insert(slab.holders.begin(), slab.holders.end());
   members.erase(kNobody);
   job.mutable_progress()->set_workers(std::ssize(members));
   const auto elsewhere = [&](WorkerId worker) {
@@ -118,7 +123,7 @@ EpochRun::Ending Run::work() {
   const Index old_step = ledger_.job().progress().step();
   enter_phase("loading");
   const auto parts = input_.readers();
-  matrix_.set_readers(parts);
+  matrix_.set_readers(crew_, parts);
   if (const auto fault = std::exchange(carried_.fault, std::nullopt)) record_recovery(*fault, old_step);
   std::optional<Ending> ending;
   const Status status = race({[&] { prepare(parts), idle(); }, [&] { ending = solve(); }});
@@ -254,7 +259,7 @@ std::optional<Setback> Run::compress() {
     if (!measured) attempt.set_compressed_bytes(size.bytes());
   }
   team_ = form();
-  factors_.emplace(crew_, ledger_.epoch(), team_->slabs, *carried_.analysis, history_);
+  factors_.emplace(crew_.peers(), ledger_.epoch(), team_->slabs, *carried_.analysis, history_);
   return std::nullopt;
 }
 
@@ -281,8 +286,7 @@ void Run::start_team() {
   assign(plain.mutable_compressors(), compressors_);
   wire::StartTeam with_checkpoint = plain;
   for (const wire::SavedPanel& panel : checkpoint_.panels()) *with_checkpoint.add_checkpoint() = panel.blob();
-  std::set<WorkerId> slab_holders;
-  for (const Slab& slab : team_->slabs) slab_holders.insert(slab.holders.begin(), slab.holders.end());
+  const std::set<WorkerId> slab_holders = slab_holders_of(*team_);
   crew_.each([&](WorkerId worker) {
     const auto started =
         crew_.call<wire::Done>(worker, slab_holders.contains(worker) ? with_checkpoint : plain);
@@ -295,8 +299,12 @@ EpochRun::Ending Run::factor_and_refine() {
                [this] { changed_.wait([this] { return finished(); }); });
   if (auto setback = doomed(ledger_.attempt(), growth_)) return *setback;
   enter_phase("refining");
-  const numeric::Findings answer = with_entry(ledger_.attempt().dtype(), [this]<class E>(E) {
-    return find_answer(factors_->as_remote<E>(), history_.digests().back());
+  wire::RefineBatch common;
+  common.set_epoch(ledger_.epoch());
+  assign(common.mutable_history(), history_.digests());
+  Helpers helpers(services_, crew_, ledger_.job(), matrix_, common, slab_holders_of(*team_));
+  const numeric::Findings answer = with_entry(ledger_.attempt().dtype(), [&]<class E>(E) {
+    return find_answer(factors_->as_remote<E>(), history_.digests().back(), &helpers);
   });
   return conclude(answer, growth_);
 }

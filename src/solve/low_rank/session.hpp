@@ -3,6 +3,7 @@
 #include "solve/epoch_session.hpp"
 #include "solve/low_rank/compressor.hpp"
 #include "solve/low_rank/team_member.hpp"
+#include "solve/spread_input.hpp"
 
 namespace farsolve::solve::low_rank {
 
@@ -20,6 +21,12 @@ class Session final : public EpochSession {
   // Others may be started first, so this waits.
   TeamMember& member();
   wire::SavedPanel save(Index step);
+  // As a helper, and as a deputy.
+  RefinedBatch refine(const wire::RefineBatch& request, const Buffer& b);
+  void keep_iterates(LoadRange loads, Buffer iterates) {
+    factors_->iterates.keep(job_id_, loads, std::move(iterates));
+  }
+  Buffer iterates(LoadRange loads) const { return factors_->iterates.find(job_id_, loads); }
   void note_solved() override { solved_ = true; }
 
  private:
@@ -31,6 +38,8 @@ class Session final : public EpochSession {
   Timeline& timeline_;
   Compressor compressor_;
   std::optional<TeamMember> member_;
+  SpreadInput matrix_;
+  Semaphore refining_{1};
   Signal started_;
   bool solved_ = false;
 };

@@ -12,18 +12,27 @@ using numeric::View;
 
 // The twin is asked too once a sweep has taken this much of its usual time, and this much more.
 constexpr double kLateFactor = 1.5;
-constexpr Seconds kLateMargin{0.1};
+constexpr Seconds kLateMargin{0.1}, kLateMarginInQueue{1};
 
 }  // namespace
 
-SpreadFactors::SpreadFactors(Crew& crew, Epoch epoch, std::vector<Slab> slabs, const Analysis& analysis,
+SpreadFactors::SpreadFactors(Peers& peers, Epoch epoch, std::vector<Slab> slabs, const Analysis& analysis,
                              const History& history)
-    : crew_(crew),
+    : peers_(peers),
       epoch_(epoch),
       slabs_(std::move(slabs)),
       analysis_(analysis),
       history_(history),
-      usual_times_(slabs_.size()) {}
+      usual_times_(slabs_.size()),
+      late_margin_(kLateMargin) {}
+
+void SpreadFactors::share_holders(Index turn) {
+  late_margin_ = kLateMarginInQueue;
+  for (Slab& slab : slabs_) {
+    if (!slab.holders.empty())
+      std::ranges::rotate(slab.holders, slab.holders.begin() + turn % std::ssize(slab.holders));
+  }
+}
 
 template <numeric::Entry E>
 numeric::RemoteSystem<E> SpreadFactors::as_remote() {
@@ -64,9 +73,9 @@ void SpreadFactors::sweep(wire::SweepSlab request, Index slab, View<T> y) {
   const Buffer sent = Matrix<T>::copy_of(rows).buffer();
   const std::vector<WorkerId> holders = slabs_[slab].holders;
   const Buffer swept =
-      first_to_succeed(std::ssize(holders), kLateFactor * usual_times_[slab] + kLateMargin, [&](Index i) {
+      first_to_succeed(std::ssize(holders), kLateFactor * usual_times_[slab] + late_margin_, [&](Index i) {
         const Instant began = now();
-        const Buffer reply = crew_.call<wire::Done>(holders[i], request, sent)->payload;
+        const Buffer reply = peers_.call_unless_lost<wire::Done>(holders[i], request, sent)->payload;
         if (i > 0) probe("low_rank.twin_slab_was_first");
         usual_times_[slab] = usual_times_[slab] > Seconds(0)
                                  ? std::min(now() - began, kLateFactor * usual_times_[slab])

@@ -1,17 +1,20 @@
 #pragma once
 
 #include "numeric/remote_system.hpp"
-#include "solve/crew.hpp"
 #include "solve/low_rank/wire.hpp"
+#include "solve/peers.hpp"
 
 namespace farsolve::solve::low_rank {
 
-// Finished low-rank factors, which lie in slabs on a crew, as the coordinator uses them.
+// Finished low-rank factors, which lie in slabs on a crew, as a worker that refines uses them.
 class SpreadFactors {
  public:
   // The last two must outlive it.
-  SpreadFactors(Crew& crew, Epoch epoch, std::vector<Slab> slabs, const Analysis& analysis,
+  SpreadFactors(Peers& peers, Epoch epoch, std::vector<Slab> slabs, const Analysis& analysis,
                 const History& history);
+
+  // For one of many helpers, whose sweeps queue at the holders. Every other `turn` goes to the twins.
+  void share_holders(Index turn);
 
   // It cannot multiply yet. This must outlive it.
   template <numeric::Entry E>
@@ -24,12 +27,13 @@ class SpreadFactors {
   template <numeric::Scalar T>
   void sweep(wire::SweepSlab request, Index slab, numeric::View<T> y);
 
-  Crew& crew_;
+  Peers& peers_;
   const Epoch epoch_;
   std::vector<Slab> slabs_;  // the holder that answered last is first
   const Analysis& analysis_;
   const History& history_;
   std::vector<Seconds> usual_times_;  // of a slab's sweep
+  Seconds late_margin_;
   Index solves_ = 0;
 };
 

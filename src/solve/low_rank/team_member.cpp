@@ -235,14 +235,15 @@ Buffer TeamMember::sweep(const Slab& slab, const wire::SweepSlab& request, const
   const numeric::Op op = request.adjoint() ? numeric::Op::adjoint : numeric::Op::plain;
   const auto y = numeric::Matrix<T>::copy_of(
       numeric::Matrix<T>(payload, positions.end - positions.first, request.rhs_count()));
-  const auto substitute_by = [&](Index step, Sweep sweep) {
-    const Panel& panel = factors_.panels.at(step);
-    offload(Lane::compute, [&] { substitute<T>(tiling_, panel, op, sweep, y, positions.first); });
-  };
-  for (Index step = slab.first; request.forward() && step < slab.end; ++step)
-    substitute_by(step, Sweep::forward);
-  for (Index step = slab.end - 1; request.backward() && step >= slab.first; --step)
-    substitute_by(step, Sweep::backward);
+  std::vector<const Panel*> panels;
+  for (Index step = slab.first; step < slab.end; ++step) panels.push_back(&factors_.panels.at(step));
+  // In one turn, since a whole refinement waits for it.
+  offload(Lane::compute, [&] {
+    for (auto panel = panels.begin(); request.forward() && panel != panels.end(); ++panel)
+      substitute<T>(tiling_, **panel, op, Sweep::forward, y, positions.first);
+    for (auto panel = panels.rbegin(); request.backward() && panel != panels.rend(); ++panel)
+      substitute<T>(tiling_, **panel, op, Sweep::backward, y, positions.first);
+  });
   return y.buffer();
 }
 

@@ -14,6 +14,7 @@ class TeamMember {
              const wire::StartTeam& plan);
   ~TeamMember();
 
+  const Team& team() const { return team_; }
   With<wire::PanelSize> serve(const wire::GetPanel& request);
   // From wherever it is, without keeping it.
   Panel get_panel(Index step);

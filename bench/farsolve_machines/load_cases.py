@@ -1,0 +1,92 @@
+"""New right-hand sides for a matrix that `run` has solved, and an independent check of every answer."""
+
+import random
+import time
+from contextlib import nullcontext
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from .machine import Machine
+from .meeting import Chair, join
+from .pauses import PAUSE_PERIOD_S, pausing
+
+NPY_MAGIC = b"\x93NUMPY\x01\x00"
+NPY_HEADER_SIZE = 118
+
+
+@dataclass(frozen=True)
+class LoadCases:
+    id: str
+    example: str
+    n: int
+    seed: int
+    matrix_of: str
+    count: int
+    pause_all: bool
+
+    def write(self, file: Path) -> None:
+        """The same on every machine: numbers of random sign between 0.5 and 2. The machines may lack numpy."""
+        numbers = bytearray()
+        dice = random.Random(self.id)
+        for _ in range(self.count):
+            numbers += dice.randbytes(8 * self.n)
+        numbers[6::8] = numbers[6::8].translate(bytes(byte | 0xE0 for byte in range(256)))
+        numbers[7::8] = numbers[7::8].translate(bytes(byte & 0x80 | 0x3F for byte in range(256)))
+        header = repr({"descr": "<f8", "fortran_order": False, "shape": (self.n, self.count)})
+        with open(file, "wb") as out:
+            out.write(NPY_MAGIC + NPY_HEADER_SIZE.to_bytes(2, "little"))
+            out.write(f"{header:<{NPY_HEADER_SIZE - 1}}\n".encode())
+            out.write(numbers)
+
+
+def solve(machine: Machine, cases: LoadCases) -> dict[str, Any] | None:
+    """On every machine. The chair is the client, and returns the record."""
+    b_file, x_file = machine.folder / "loads.b.npy", machine.folder / "loads.x.npy"
+    cases.write(b_file)
+    phase_s = random.Random(f"{cases.id} {machine.host}").uniform(0, PAUSE_PERIOD_S)
+    disturbed = pausing(machine.worker_pid, phase_s) if cases.pause_all else nullcontext()
+
+    def check(checkers: list[str]) -> Any:
+        machine.ask("--via", machine.worker, "result", cases.id, "-o", x_file)
+        return machine.ask("example", cases.example, cases.n, "--seed", cases.seed, "--check", x_file,
+                           "--rhs", b_file, "--share", f"{checkers.index(machine.host)}/{len(checkers)}")
+
+    if machine.host != machine.chair:
+        chair = join(machine.chair, machine.host)
+        chair.receive()
+        with disturbed:
+            checkers = chair.receive()
+        chair.send(check(checkers))
+        return None
+
+    guests = Chair(machine.host, len(machine.workers) - 1)
+    guests.announce("begin")
+    with disturbed:
+        record = _time_as_client(machine, cases, b_file, x_file)
+    print(f"{cases.id}: {record}", flush=True)  # the check takes a while
+    live = machine.live_nodes()
+    checkers = [host for host, worker in machine.workers.items() if worker in live]
+    guests.keep_only(checkers)
+    guests.announce(checkers)
+    machine.ask("timeline", cases.id, "-o", machine.folder / f"{cases.id}.trace.json")
+    return record | {"check": _verdict(guests.gather(check(checkers)), cases.n)}
+
+
+def _time_as_client(machine: Machine, cases: LoadCases, b_file: Path, x_file: Path) -> dict[str, Any]:
+    began_s = time.monotonic()
+    machine.ask("submit", "--matrix-of", cases.matrix_of, b_file, "--id", cases.id)
+    acknowledged_s = time.monotonic() - began_s
+    job = machine.ask("wait", cases.id)
+    answered_s = time.monotonic() - began_s
+    machine.ask("result", cases.id, "-o", x_file)
+    return {"count": cases.count, "acknowledged_s": acknowledged_s, "answered_s": answered_s,
+            "downloaded_s": time.monotonic() - began_s,
+            **{name: job[name] for name in ("seconds", "attempts", "refinement_steps", "recoveries")}}
+
+
+def _verdict(shares: list[dict[str, Any]], n: int) -> dict[str, Any]:
+    """The componentwise error, over all rows and columns, is at least any column's normwise one."""
+    error = max(share["componentwise_error"] for share in shares)
+    all_rows = sum(share["end_row"] - share["first_row"] for share in shares) == n
+    return {"verified": all_rows and error <= shares[0]["bound"], "componentwise_error": error}

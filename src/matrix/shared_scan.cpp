@@ -1,0 +1,113 @@
+#include "matrix/shared_scan.hpp"
+
+#include "core/probe.hpp"
+
+namespace farsolve::matrix {
+namespace {
+
+// With fewer, the time goes on bringing X from memory.
+constexpr Index kRowsPerGroup = 32;
+constexpr Index kMemoryPerScan = 20;
+
+Index parts_per_group(const Shape& shape, Bytes room) {
+  return std::max<Index>(1, std::min(kRowsPerGroup, room / shape.row_size()) / shape.rows_per_part);
+}
+
+}  // namespace
+
+// One group is read while each thread works on another.
+SharedScan::SharedScan(const StoredRows& rows, Index threads, Bytes memory)
+    : rows_(rows),
+      most_groups_(threads + 1),
+      parts_per_group_(parts_per_group(rows.shape(), memory / kMemoryPerScan / most_groups_)) {}
+
+// Until its own product is complete, a caller works for whichever is next.
+template <numeric::Entry E>
+std::map<Index, Buffer> SharedScan::multiply(std::span<const Part> parts, const numeric::Scaling& scaling,
+                                             const numeric::Matrix<E>& x) {
+  const auto own = std::make_shared<Product>(Product{x.buffer()});
+  for (const Part& part : parts) own->unclaimed.emplace(part.index, part);
+  const auto complete = [&, count = own->unclaimed.size()] { return own->results.size() == count; };
+  products_.push_back(own);
+  const std::shared_ptr<void> leave(nullptr, [&](void*) { products_.remove(own); });
+  changed_.notify();
+  for_each_index(most_groups_, most_groups_, [&](Index) {
+    for (;;) {
+      changed_.wait([&] { return complete() || has_work(); });
+      if (complete()) return;
+      const Group group = claim();
+      const std::shared_ptr<void> done(nullptr, [&](void*) { release(group); });
+      work_on<E>(group, scaling);
+    }
+  }).value();
+  return own->results;
+}
+
+bool SharedScan::has_work() const {
+  return groups_ < most_groups_ &&
+         std::ranges::any_of(products_, [](const auto& product) { return !product->unclaimed.empty(); });
+}
+
+// For the product that lacks least. The scan goes round, so a later product takes up what it missed.
+SharedScan::Group SharedScan::claim() {
+  const auto leader = std::ranges::min(products_, {}, [](const auto& product) {
+    return std::pair(product->unclaimed.empty(), product->unclaimed.size());
+  });
+  Group group;
+  while (!leader->unclaimed.empty() && std::ssize(group.parts) < parts_per_group_) {
+    const auto next = leader->unclaimed.lower_bound(next_part_);
+    const Part part = (next == leader->unclaimed.end() ? leader->unclaimed.begin() : next)->second;
+    std::vector<std::shared_ptr<Product>> wanting;
+    std::ranges::copy_if(products_, std::back_inserter(wanting),
+                         [&](const auto& product) { return product->unclaimed.contains(part.index); });
+    if (!group.parts.empty() && wanting != group.products) break;
+    group.products = wanting;
+    group.parts.push_back(part);
+    for (const auto& product : wanting) product->unclaimed.erase(part.index);
+    next_part_ = part.index + 1;
+  }
+  ++groups_;
+  return group;
+}
+
+// If its caller failed or was cancelled, another does the work again.
+void SharedScan::release(const Group& group) {
+  for (const auto& product : group.products) {
+    for (const Part& part : group.parts) {
+      if (!product->results.contains(part.index)) product->unclaimed.emplace(part.index, part);
+    }
+  }
+  --groups_;
+  changed_.notify();
+}
+
+template <numeric::Entry E>
+void SharedScan::work_on(const Group& group, const numeric::Scaling& scaling) {
+  if (group.products.size() > 1) probe("matrix.shared_a_read");
+  const Shape& shape = rows_.shape();
+  std::vector<numeric::View<const E>> xs;
+  for (const auto& product : group.products)
+    xs.push_back(numeric::Matrix<E>(product->x, shape.n, product->x.size() / shape.row_size()));
+  std::vector<Buffer> stored, results;
+  std::vector<numeric::PlacedRows<E>> blocks;
+  std::vector<numeric::ProductViews<E>> sums;
+  for (const Part& part : group.parts) {
+    blocks.push_back({shape.first_row(part.index), rows_.rows_in<E>(stored.emplace_back(rows_.read(part)))});
+    for (const numeric::View<const E>& x : xs) {
+      const Index rows = shape.rows_in(part.index);
+      sums.push_back(sums_in<E>(results.emplace_back(Buffer::allocate(rows * x.cols * kSumBytes<E>)), rows));
+    }
+  }
+  offload(Lane::compute, [&] { numeric::multiply_together<E>(scaling, blocks, xs, sums); });
+  for (auto result = results.begin(); const Part& part : group.parts) {
+    for (const auto& product : group.products) product->results[part.index] = *result++;
+  }
+}
+
+#define INSTANTIATE(E)                                                                                     \
+  template std::map<Index, Buffer> SharedScan::multiply<E>(std::span<const Part>, const numeric::Scaling&, \
+                                                           const numeric::Matrix<E>&);
+using numeric::Complex;
+FARSOLVE_FOR_EACH_ENTRY(INSTANTIATE)
+
+}  // namespace farsolve::matrix

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <list>
+#include <map>
+#include <memory>
+
+#include "matrix/stored_rows.hpp"
+
+namespace farsolve::matrix {
+
+// Products with the same stored rows, which come at any time. Each read of a part serves all that wait for
+// it.
+class SharedScan {
+ public:
+  // The parts of `rows` do not matter. It must outlive this.
+  SharedScan(const StoredRows& rows, Index threads, Bytes memory);
+
+  // By part: its rows of R·A·X, followed by those of R·|A|·|X|. All callers have one scaling. Waits in a
+  // fiber, and throws Failure.
+  template <numeric::Entry E>
+  std::map<Index, Buffer> multiply(std::span<const Part> parts, const numeric::Scaling& scaling,
+                                   const numeric::Matrix<E>& x);
+
+ private:
+  struct Product {
+    Buffer x;
+    std::map<Index, Part> unclaimed;
+    std::map<Index, Buffer> results;
+  };
+  // Each of the parts is wanted by each of the products.
+  struct Group {
+    std::vector<Part> parts;
+    std::vector<std::shared_ptr<Product>> products;
+  };
+
+  bool has_work() const;
+  Group claim();
+  void release(const Group& group);
+  template <numeric::Entry E>
+  void work_on(const Group& group, const numeric::Scaling& scaling);
+
+  const StoredRows& rows_;
+  const Index most_groups_, parts_per_group_;
+  std::list<std::shared_ptr<Product>> products_;
+  Index groups_ = 0;  // under way
+  Index next_part_ = 0;
+  Signal changed_;
+};
+
+}  // namespace farsolve::matrix
