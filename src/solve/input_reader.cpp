@@ -149,6 +149,14 @@ InputReader::Results InputReader::find_neighbours(const matrix::StoredRows& rows
   return results;
 }
 
+matrix::StoredRows InputReader::rows_with(const wire::PlacedParts& orphans) const {
+  std::vector<matrix::Part> parts = rows_.parts();
+  for (const auto& orphan : orphans.parts()) {
+    if (std::ranges::count(orphan.readers(), peers_.self()) > 0) parts.push_back(decode(orphan.block()));
+  }
+  return {services_.store, rows_.shape(), std::move(parts), services_.directory.self().threads};
+}
+
 // Every branch has sums of the full length. They are fetched a few at a time and added at once, so that a
 // worker's memory does not grow with the number of its branches.
 template <numeric::Entry E>
@@ -179,7 +187,7 @@ wire::InputRead InputReader::multiply_adjoint(const wire::InputPass& request, co
   const auto branches = branches_of(request, peers_);
   Semaphore in_flight(kSumBytesInFlight);
   for_each_index(std::ssize(branches) + 1, std::ssize(branches) + 1, [&](Index i) {
-    if (i == std::ssize(branches)) return rows_.for_each_part(add_part);
+    if (i == std::ssize(branches)) return rows_with(request.orphans()).for_each_part(add_part);
     const wire::InputRead done = pass_on(request, branches[i], y_bytes).message;
     const auto permit = in_flight.acquire(y.rows * y.cols * Bytes(sizeof(E) + sizeof(double)));
     const auto others = fetch_sums<E>(peers_, branches[i][0], epoch_, done, y);

@@ -54,6 +54,7 @@ class InputReader {
   Results find_neighbours(const matrix::StoredRows& rows, const Buffer& encoded_balancing) const;
   template <numeric::Entry E>
   wire::InputRead multiply_adjoint(const wire::InputPass& request, const Buffer& y);
+  matrix::StoredRows rows_with(const wire::PlacedParts& orphans) const;
   With<wire::InputRead> pass_on(wire::InputPass request, const std::vector<WorkerId>& branch,
                                 const Buffer& payload);
   With<wire::InputRead> combine(wire::InputPass::Task task,

@@ -46,13 +46,16 @@ class Peers {
   // Those that the epoch goes on without.
   void set_lost(std::set<WorkerId> lost) { lost_ = std::move(lost), lost_changed_->notify(); }
   bool is_lost(WorkerId worker) const { return lost_.contains(worker); }
+  void await_loss_among(const auto& workers) {
+    lost_changed_->wait(
+        [&] { return std::ranges::any_of(workers, [this](WorkerId one) { return is_lost(one); }); });
+  }
 
   template <class Reply, class Request>
   Result<With<Reply>> call_unless_lost(WorkerId to, const Request& request, const Buffer& payload = {}) {
     Result<With<Reply>> reply = error(Code::unavailable, "{} is lost", (*this)[to].name());
     if (is_lost(to)) return reply;
-    race({[&] { reply = call<Reply>(to, request, payload); },
-          [&] { lost_changed_->wait([&] { return is_lost(to); }); }})
+    race({[&] { reply = call<Reply>(to, request, payload); }, [&] { await_loss_among(std::array{to}); }})
         .value();
     return reply;
   }

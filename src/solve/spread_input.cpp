@@ -3,12 +3,16 @@
 #include <set>
 
 #include "core/outside.hpp"
+#include "core/probe.hpp"
 #include "solve/input_reader.hpp"
 
 namespace farsolve::solve {
 
 using numeric::Matrix;
 using numeric::View;
+
+// When a pass fails, the coordinator gets this long to give up the worker that is to blame.
+constexpr Seconds kTimeToGiveUp{1};
 
 matrix::Shape matrix_shape(const pb::Job& job) {
   return {job.matrix().bucket(), job.n(), job.matrix().rows_per_part(), job.matrix().dtype()};
@@ -93,12 +97,41 @@ void SpreadInput::check_all_read(const wire::InputRead& read) const {
          "every part is read once");
 }
 
+wire::InputPass SpreadInput::adjoint_request() const {
+  const auto is_left = [this](WorkerId worker) { return !peers_.is_lost(worker); };
+  wire::InputPass request = request_for(wire::InputPass::MULTIPLY_ADJOINT);
+  auto& workers = *request.mutable_workers();
+  workers.erase(std::stable_partition(workers.begin(), workers.end(), is_left), workers.end());
+  for (const PlacedPart& part : parts_) {
+    const auto reader = std::ranges::find_if(part.readers, is_left);
+    if (reader == part.readers.end())
+      throw Failure(error(Code::unavailable, "no holder of part {} answers", part.block.index()));
+    if (reader == part.readers.begin()) continue;
+    wire::PlacedParts::Part& orphan = *request.mutable_orphans()->add_parts();
+    *orphan.mutable_block() = part.block;
+    orphan.add_readers(*reader);
+  }
+  return request;
+}
+
+// The sums are added up on their way, so a pass that loses a worker begins again without it.
 template <numeric::Entry E>
 numeric::Products<E> SpreadInput::multiply_adjoint(View<const E> y) {
-  const auto done =
-      pass(request_for(wire::InputPass::MULTIPLY_ADJOINT), Matrix<E>::copy_of(y).buffer()).message;
-  check_all_read(done);
-  return fetch_sums<E>(peers_, peers_.self(), stream_.epoch, done, y);
+  for (;; probe("solve.repeated_adjoint_pass")) {
+    const wire::InputPass request = adjoint_request();
+    std::optional<numeric::Products<E>> sums;
+    const auto add_up = [&] {
+      const Status status = capture([&] {
+        const auto done = pass(request, Matrix<E>::copy_of(y).buffer()).message;
+        check_all_read(done);
+        sums = fetch_sums<E>(peers_, peers_.self(), stream_.epoch, done, y);
+      });
+      if (!status) sleep_for(kTimeToGiveUp);
+      status.value();
+    };
+    race({add_up, [&] { peers_.await_loss_among(request.workers()); }}).value();
+    if (sums) return *sums;
+  }
 }
 
 template numeric::Products<double> SpreadInput::multiply_adjoint(View<const double>);

@@ -358,8 +358,7 @@ void Run::on_pulse(WorkerId worker, const wire::Pulse& pulse) {
 
 // A lost worker is one that is late for ever: its twins, and the other copies of its parts, take its place.
 bool Run::carry_on(const Fault& fault) {
-  // Every worker takes part in a product with the transpose.
-  if (!team_ || ledger_.job().options().transpose() || !survives(*team_, crew_.lost())) return false;
+  if (!team_ || !survives(*team_, crew_.lost())) return false;
   // If most are out of reach, the cut is more likely around the coordinator.
   if (2 * std::ssize(crew_.lost()) >= crew_.size()) return false;
   const auto is_lost = [this](WorkerId worker) { return crew_.is_lost(worker); };

@@ -23,7 +23,7 @@ SpreadFactors::SpreadFactors(Peers& peers, Epoch epoch, std::vector<Slab> slabs,
       slabs_(std::move(slabs)),
       analysis_(analysis),
       history_(history),
-      usual_times_(slabs_.size()),
+      usual_times_(2 * slabs_.size()),
       late_margin_(kLateMargin) {}
 
 void SpreadFactors::share_holders(Index turn) {
@@ -72,14 +72,14 @@ void SpreadFactors::sweep(wire::SweepSlab request, Index slab, View<T> y) {
   const View<T> rows = y.row_range(positions.first, positions.end);
   const Buffer sent = Matrix<T>::copy_of(rows).buffer();
   const std::vector<WorkerId> holders = slabs_[slab].holders;
+  // A slab has more of one triangle than of the other.
+  Seconds& usual = usual_times_[2 * slab + (request.forward() != request.adjoint())];
   const Buffer swept =
-      first_to_succeed(std::ssize(holders), kLateFactor * usual_times_[slab] + late_margin_, [&](Index i) {
+      first_to_succeed(std::ssize(holders), kLateFactor * usual + late_margin_, [&](Index i) {
         const Instant began = now();
         const Buffer reply = peers_.call_unless_lost<wire::Done>(holders[i], request, sent)->payload;
         if (i > 0) probe("low_rank.twin_slab_was_first");
-        usual_times_[slab] = usual_times_[slab] > Seconds(0)
-                                 ? std::min(now() - began, kLateFactor * usual_times_[slab])
-                                 : now() - began;
+        usual = usual > Seconds(0) ? std::min(now() - began, kLateFactor * usual) : now() - began;
         std::iter_swap(slabs_[slab].holders.begin(), std::ranges::find(slabs_[slab].holders, holders[i]));
         return reply;
       }).value();

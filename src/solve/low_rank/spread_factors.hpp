@@ -32,7 +32,7 @@ class SpreadFactors {
   std::vector<Slab> slabs_;  // the holder that answered last is first
   const Analysis& analysis_;
   const History& history_;
-  std::vector<Seconds> usual_times_;  // of a slab's sweep
+  std::vector<Seconds> usual_times_;  // of each slab's two sweeps
   Seconds late_margin_;
   Index solves_ = 0;
 };

@@ -61,6 +61,31 @@ TEST(RoughFactors, RefineAllLoadsInTheSamePassesWithOneSolveEachAndTwoMore) {
   EXPECT_EQ(solves, products + 2);
 }
 
+TEST(RoughFactors, GoOnFromEarlierIteratesAndTrustNoneOfThem) {
+  Problem problem("dam", 600);
+  problem.aim_at(gaussian(600, 2, 1));
+  RemoteSystem<double> system = roughly_factored(problem);
+  std::vector<Matrix<double>> iterates;
+  system.before_pass = [&](const auto& latest) { iterates.push_back(latest()); };
+  const Answer<double> cold = find_answer(system, problem.b);
+  ASSERT_EQ(std::ssize(iterates), cold.passes);
+  system.before_pass = {};
+  const auto passes_from = [&](const Matrix<double>& start) {
+    system.start = start;
+    const Answer<double> answer = find_answer(system, problem.b);
+    EXPECT_EQ(answer.verdict, Verdict::solved) << answer.reason;
+    EXPECT_LE(problem.errors_of(answer.x).componentwise, 10 * kEpsilon);
+    return answer.passes;
+  };
+  EXPECT_LT(passes_from(iterates.back()), cold.passes);  // the probe needs its own
+  system.certificate = {cold.condition_estimate, cold.log2_inverse_norm};
+  EXPECT_EQ(passes_from(iterates.back()), 1);
+  EXPECT_LE(passes_from(iterates[2]), cold.passes - 1);
+  const Matrix<double> nonsense = gaussian(600, 2, 7);
+  nonsense(5, 1) = std::nan("");
+  EXPECT_GE(passes_from(nonsense), cold.passes - 1);
+}
+
 TEST(RoughFactors, DoNotLendTheirOwnConditionToTheMatrix) {
   const Problem problem("thin-walled", 600);
   const RemoteSystem<double> system = roughly_factored(problem);

@@ -145,6 +145,30 @@ TEST_P(ScalingOver, MultipliesRowsToWorkingPrecision) {
   }
 }
 
+TEST(Products, HaveTheSameBitsWhateverIsMultipliedBesideThem) {
+  constexpr Index kOrder = 1301;
+  const Matrix<double> stored = gaussian(kOrder, 11, 1), x = gaussian(kOrder, 8, 2);
+  const Scaling scaling{std::vector<int>(kOrder, 3), std::vector<int>(kOrder)};
+  const std::array<PlacedRows<double>, 2> blocks{{{0, rows_of(stored, 0, 6)}, {6, rows_of(stored, 6, 11)}}};
+  const std::array<View<const double>, 2> xs{x.col_range(0, 1), x.col_range(1, 8)};
+  const Products<double> all{{11, 8}, {11, 8}}, alone{{1, 1}, {1, 1}};
+  const auto block = [&](Index top, Index left, Index rows, Index cols) {
+    return ProductViews<double>{all.signed_sum.block(top, left, rows, cols),
+                                all.absolute_sum.block(top, left, rows, cols)};
+  };
+  multiply_together<double>(
+      scaling, blocks, xs,
+      std::array{block(0, 0, 6, 1), block(0, 1, 6, 7), block(6, 0, 5, 1), block(6, 1, 5, 7)});
+  for (Index i = 0; i < 11; ++i) {
+    for (Index k = 0; k < 8; ++k) {
+      multiply_rows(scaling, i, rows_of(stored, i, i + 1), x.col_range(k, k + 1), alone.signed_sum,
+                    alone.absolute_sum);
+      ASSERT_EQ(all.signed_sum(i, k), alone.signed_sum(0, 0));
+      ASSERT_EQ(all.absolute_sum(i, k), alone.absolute_sum(0, 0));
+    }
+  }
+}
+
 TEST(Survey, NamesTheFirstZeroRowZeroColumnAndNonfiniteRow) {
   const auto stored = gaussian(20, 20, 4);
   for (Index k = 0; k < 20; ++k) stored(k, 7) = stored(k, 15) = stored(4, k) = stored(9, k) = 0;
