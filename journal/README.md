@@ -64,6 +64,7 @@ day, and its figures are of that day too. [The documents](../docs/README.md) des
 - 0450 [A transposed system is an adapter, and its sums are fetched](0450-transposed-systems.md)
 - 0250 [Complex systems through the same engine](0250-complex-systems.md)
 - 0461 [A pass goes to each worker directly, and asks the other copy of a late part](0461-a-pass-asks-the-other-copy.md)
+- 0550 [Helpers refine batches side by side, and their products share one read of A](0550-helpers-and-shared-reads.md)
 
 ## Kernels
 
@@ -93,6 +94,7 @@ day, and its figures are of that day too. [The documents](../docs/README.md) des
 - 0411 [A job is blamed for four coordinators lost in one phase, or seven in all](0411-blaming-a-job-for-its-coordinators.md)
 - 0412 [A worker is left out from its second restart, which the roll call notices](0412-a-worker-that-keeps-restarting.md)
 - 0462 [A low-rank epoch goes on without a lost worker](0462-going-on-without-a-worker.md)
+- 0551 [A deputy keeps the iterates, and a transposed job goes on too](0551-a-deputy-keeps-the-iterates.md)
 
 ## Uploads and the store
 

@@ -21,7 +21,13 @@ class Provisional : public testing::Test {
       return capture([&] {
         worker.uploads().create("job", submitted.submission.shape, "", {}, {}, {true}).value();
         worker.uploads().put_rhs_part(submitted.rhs).value();
-        for (const Part& part : submitted.parts) worker.uploads().put_matrix_part(part).value();
+        // The job may be acknowledged as soon as the lost parts are back. A client then goes on to its
+        // commit.
+        for (const Part& part : submitted.parts) {
+          const auto put = worker.uploads().put_matrix_part(part);
+          if (!put && put.error().code == Code::conflict && !job().has_provisional()) break;
+          put.value();
+        }
         return worker.uploads().commit(submitted.submission).value();
       });
     });
