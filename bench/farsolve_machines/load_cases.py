@@ -26,7 +26,7 @@ class LoadCases:
     pause_all: bool
 
     def write(self, file: Path) -> None:
-        """The same on every machine: numbers of random sign between 0.5 and 2. The machines may lack numpy."""
+        """The same on every machine: random signs, and sizes from 0.5 to 2. Machines may lack numpy."""
         numbers = bytearray()
         dice = random.Random(self.id)
         for _ in range(self.count):

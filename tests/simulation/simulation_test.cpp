@@ -96,7 +96,6 @@ constexpr const char* kLowRankPaths[] = {"audit.complex_panel",
                                          "solve.passed_by_a_late_parent",
                                          "node.deputy_failed",
                                          "solve.queued_again_for_dense",
-                                         "solve.repeated_adjoint_pass",
                                          "solve.reused_factors"};
 
 // FARSOLVE_SEEDS is FIRST-LAST, or one seed, whose log is then shown.

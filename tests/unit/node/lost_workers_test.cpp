@@ -67,6 +67,30 @@ TEST_P(LostWorkers, ASilentDeathWhileRefiningEndsNoEpoch) {
   });
 }
 
+TEST_P(LostWorkers, ATransposedJobRepeatsOnlyThePassThatLostAWorker) {
+  system.submission.options.set_transpose(true);
+  cluster.run([&] {
+    const Epoch epoch = start_and_await("refining").epoch();
+    const auto is_multiplying = [&, passes = job().attempts(0).passes()] {
+      return job().attempts(0).passes() > passes;
+    };
+    ASSERT_TRUE(world::eventually(is_multiplying));
+    cluster.world.node(other_worker()).lose_power();
+    EXPECT_EQ(solved().epoch(), epoch);
+    EXPECT_TRUE(ran("solve.repeated_adjoint_pass"));
+  });
+}
+
+TEST_P(LostWorkers, ANewCoordinatorStartsFromTheIteratesOfTheOldOne) {
+  cluster.run([&] {
+    start_and_await("refining");
+    ASSERT_TRUE(world::eventually([&] { return job().attempts(0).passes() >= 3; }));
+    cluster.world.node(std::exchange(witness, other_worker())).crash();
+    EXPECT_EQ(solved().attempts_size(), 1);
+    EXPECT_TRUE(ran("solve.started_from_kept_iterates"));
+  });
+}
+
 TEST_P(LostWorkers, ASiteThatIsCutOffAndHealsIsUsedAgainInTheSameEpoch) {
   cluster.run([&] {
     const Epoch epoch = start_and_await("factoring").epoch();
