@@ -57,7 +57,7 @@ BroadcastTree::BroadcastTree(const Peers& peers, Stream stream, Index pass, Buff
   });
   workers.insert(workers.begin(), root);
   add_subtrees(workers, {}, sources_);
-  // The others fetch the bytes only if they stand in for a reader.
+  // The others are leaves, which fetch the bytes if they are given work.
   for (WorkerId other = 0; other < peers.size(); ++other) {
     if (other != root) sources_.try_emplace(other, std::vector{workers[other % workers.size()], root});
   }

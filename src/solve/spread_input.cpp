@@ -68,17 +68,26 @@ BroadcastTree SpreadInput::share(Buffer bytes, std::vector<WorkerId> workers) {
   return {peers_, stream_, ++passes_, std::move(bytes), std::move(workers)};
 }
 
+// A worker with few parts has been spared for other work, so it does not relay either.
+std::vector<WorkerId> SpreadInput::main_readers() const {
+  std::vector<Index> counts(peers_.size());
+  for (const PlacedPart& part : parts_) {
+    const auto reader =
+        std::ranges::find_if(part.readers, [this](WorkerId one) { return !peers_.is_lost(one); });
+    if (reader != part.readers.end()) ++counts[*reader];
+  }
+  std::vector<WorkerId> readers;
+  for (WorkerId worker = 0; worker < peers_.size(); ++worker) {
+    if (2 * counts[worker] * peers_.size() >= shape_.parts()) readers.push_back(worker);
+  }
+  return readers;
+}
+
 void SpreadInput::read_parts(wire::ReadParts::Task task, Buffer shared, Bytes result_row_size,
                              const std::function<void(Index, const Buffer&)>& take) {
   require(std::ssize(parts_) == shape_.parts(), "the parts have readers");
   const auto turn = reading_.acquire();
-  std::set<WorkerId> readers;
-  for (const PlacedPart& part : parts_) {
-    const auto reader =
-        std::ranges::find_if(part.readers, [this](WorkerId one) { return !peers_.is_lost(one); });
-    if (reader != part.readers.end()) readers.insert(*reader);
-  }
-  const BroadcastTree tree = share(std::move(shared), {readers.begin(), readers.end()});
+  const BroadcastTree tree = share(std::move(shared), main_readers());
   run_hedged_pass(peers_, parts_, task, tree, [&](std::span<const Index> parts, Buffer results) {
     for (const Index part : parts) {
       const Bytes size = shape_.rows_in(part) * result_row_size;

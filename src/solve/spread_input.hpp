@@ -37,6 +37,7 @@ class SpreadInput {
   numeric::Products<E> multiply_adjoint(numeric::View<const E> y);
 
  private:
+  std::vector<WorkerId> main_readers() const;
   wire::InputPass adjoint_request() const;
   void check_all_read(const wire::InputRead& read) const;
 
