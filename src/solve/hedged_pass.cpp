@@ -42,17 +42,28 @@ class HedgedPass {
   struct OpenPart {
     std::vector<WorkerId> unasked;
     Index calls = 0;  // under way
+    bool has_stand_in = false;
   };
+
+  bool is_out(WorkerId worker) const { return peers_.is_lost(worker) || failed_[worker]; }
+
+  // Any worker can get the part from the store: from a holder that has restarted since, or from its parity.
+  WorkerId stand_in_for(Index number, OpenPart& part) const {
+    const bool is_first = !std::exchange(part.has_stand_in, true);
+    for (Index i = 0; is_first && i < peers_.size(); ++i) {
+      if (const WorkerId worker = (number + i) % peers_.size(); !is_out(worker))
+        return probe("solve.read_part_without_holder"), worker;
+    }
+    throw Failure(error(Code::unavailable, "no holder of part {} answers{}", number, last_failure_));
+  }
 
   // To workers that are free: the parts that nobody is working on and, if it is `late`, a few of the others.
   Deal deal(bool late) {
     Deal dealt;
     for (auto& [number, part] : open_) {
       if (part.calls > 0 && !late) continue;
-      std::erase_if(part.unasked,
-                    [this](WorkerId worker) { return peers_.is_lost(worker) || failed_[worker]; });
-      if (part.calls == 0 && part.unasked.empty())
-        throw Failure(error(Code::unavailable, "no holder of part {} answers{}", number, last_failure_));
+      std::erase_if(part.unasked, [this](WorkerId worker) { return is_out(worker); });
+      if (part.calls == 0 && part.unasked.empty()) part.unasked = {stand_in_for(number, part)};
       const auto reader = std::ranges::find_if(part.unasked, [&, calls = part.calls](WorkerId worker) {
         return !busy_[worker] &&
                (calls == 0 || !dealt.contains(worker) || std::ssize(dealt[worker]) < kPartsPerSubstitute);

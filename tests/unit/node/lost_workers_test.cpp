@@ -59,6 +59,24 @@ TEST_P(LostWorkers, ACrashWhileFactoringEndsNoEpoch) {
   });
 }
 
+TEST_P(LostWorkers, PartsWhoseHoldersHaveBothRestartedEndNoEpoch) {
+  cluster.settings.ring_size = 1;
+  cluster.run([&] {
+    const Epoch epoch = start_and_await("factoring").epoch();
+    // The coordinator's neighbour holds a slab, and the columns lie at the first two sites.
+    const auto is_needed = [&](const std::string& name) { return name[0] == witness[0]; };
+    const std::string bucket = job().matrix().bucket();
+    const auto parts = cluster.at(witness, [&](Worker& w) { return w.store().inventory(bucket); }).value();
+    const auto part = std::ranges::find_if(parts, [&](const store::Holding& one) {
+      return std::ranges::none_of(one.holders, is_needed) && std::ranges::max(one.holders) > "c";
+    });
+    ASSERT_NE(part, parts.end());
+    for (const std::string& name : part->holders) cluster.world.node(name).restart();
+    EXPECT_EQ(solved().epoch(), epoch);
+    EXPECT_TRUE(ran("solve.read_part_without_holder"));
+  });
+}
+
 TEST_P(LostWorkers, ASilentDeathWhileRefiningEndsNoEpoch) {
   cluster.run([&] {
     const Epoch epoch = start_and_await("refining").epoch();
