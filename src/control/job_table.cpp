@@ -287,13 +287,24 @@ Result<std::vector<std::string>> JobTable::provisional() {
   });
 }
 
-Status JobTable::touch(const std::string& id) {
+Status JobTable::touch(const std::string& id, Seconds leeway) {
   return capture([&] {
     const std::string key = kUploads.key(id);
-    const Entry listing = etcd_.commit({.reads = {{KeyRange::only(key)}}}).value().single(0);
+    const std::vector<Read> reads{{KeyRange::only(key)}};
+    const Instant began = now();
+    std::erase_if(touches_, [&](const auto& touch) { return began - touch.second.seen_at >= leeway; });
+    if (const auto known = touches_.find(id); known != touches_.end()) {
+      const Revision earlier = known->second.revision;
+      if (const Revision latest = etcd_.peek(reads).value().single(0).modified; latest > earlier)
+        return void(touches_[id] = {latest, began});
+    }
+    const Entry listing = etcd_.commit({.reads = reads}).value().single(0);
     if (listing.modified == 0) return;
     // If the condition fails, somebody else has touched the upload or ended it, which is as good.
-    etcd_.commit({.conditions = {{key, listing.modified}}, .puts = {{key, listing.value}}}).value();
+    const Transaction touch{
+        .conditions = {{key, listing.modified}}, .puts = {{key, listing.value}}, .reads = reads};
+    const Revision touched = etcd_.commit(touch).value().single(0).modified;
+    touches_[id] = {touched, began};
   });
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <functional>
 #include <limits>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -143,8 +144,9 @@ class JobTable {
   // The ids of those that await their acknowledgement, ended or not. Only a hint.
   Result<std::vector<std::string>> provisional();
 
-  // Puts off an upload's expiry by upload_expiry_s. Does nothing to a job past uploading.
-  Status touch(const std::string& id);
+  // Puts off an upload's expiry by upload_expiry_s. Does nothing to a job past uploading, or to one that
+  // others are known to have touched within `leeway`: hundreds of workers may be taking its parts.
+  Status touch(const std::string& id, Seconds leeway = {});
   Result<std::vector<Upload>> uploads();
   Result<Demand> demand();  // never stale
   Result<pb::Charge> usage(const std::string& user);
@@ -160,10 +162,16 @@ class JobTable {
   Status finish_recovery();
 
  private:
+  struct Touch {
+    Revision revision = 0;
+    Instant seen_at;
+  };
+
   KeyValue& etcd_;
   const Users users_;
   const Instant process_start_;
   std::optional<pb::Incarnation> incarnation_;  // from the first epoch that this process begins
+  std::map<std::string, Touch> touches_;        // the latest that this worker knows of, by upload
 };
 
 }  // namespace farsolve::control

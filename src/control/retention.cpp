@@ -75,7 +75,7 @@ Retention judge(const BucketName& bucket, const Outcome& seen, const std::string
 }  // namespace
 
 Result<Retention> retention_of(const std::string& bucket, KeyValue& etcd, const std::string& lineage,
-                               const Settings& settings) {
+                               const Settings& settings, Retention confirm_from) {
   const auto name = parse_bucket_name(bucket);
   if (!name || name->kind == "record") return Retention::keep;
   if (lineage.empty()) return error(Code::unavailable, "This worker has not joined the cluster yet.");
@@ -83,7 +83,7 @@ Result<Retention> retention_of(const std::string& bucket, KeyValue& etcd, const 
     // A hint is enough to keep something, but not to lose it.
     const auto reads = reads_for(*name);
     const Retention hint = judge(*name, etcd.peek(reads).value(), lineage, settings);
-    if (hint == Retention::keep) return hint;
+    if (hint < confirm_from) return hint;
     return judge(*name, etcd.commit({.reads = reads}).value(), lineage, settings);
   });
 }

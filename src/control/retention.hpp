@@ -18,7 +18,8 @@ namespace farsolve::control {
 //   record             kept, since a deleted job's is its tombstone
 //
 // Everything is kept while a rebuilt etcd has not been reconciled with the store.
+// An answer that asks for more than `confirm_from` does is only a hint, which spares the voters a write.
 Result<Retention> retention_of(const std::string& bucket, KeyValue& etcd, const std::string& lineage,
-                               const Settings& settings);
+                               const Settings& settings, Retention confirm_from = Retention::keep_copies);
 
 }  // namespace farsolve::control

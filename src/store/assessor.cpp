@@ -136,7 +136,7 @@ void Assessor::survey_now(const pb::StoreRequired& required) {
   side_by_side(read_manifest,
                [&] { found = survey(peers_, name, {.wait = Peers::Wait::for_failure_timeout}); });
   // The job may have ended since the asker looked.
-  if (retention_(name).value() != Retention::keep) return forget(name);
+  if (retention_(name, Retention::keep_copies).value() != Retention::keep) return forget(name);
   if (!manifest.empty() || !buckets_[name].manifest) buckets_[name].manifest = std::move(manifest);
   note(name, found, began);
 }

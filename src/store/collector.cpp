@@ -107,7 +107,8 @@ void Collector::evict(Shelf::Portion portion, Bytes wanted_free) {
     if (state && can_wait && !is_settled(*state) && verdicts_[bucket].retention == Retention::cache) return;
     if (!state || !is_worth_asking(bucket, *state, portion)) continue;
     if (disk_.space().free >= wanted_free) return;
-    if (ask(bucket, *state) == Retention::cache && shelf_.drop(bucket, portion, state->version)) {
+    if (ask(bucket, *state, Retention::cache) == Retention::cache &&
+        shelf_.drop(bucket, portion, state->version)) {
       probe(portion == Shelf::Portion::spares ? "store.spares_evicted" : "store.bucket_evicted");
     }
   }
@@ -123,9 +124,10 @@ bool Collector::is_worth_asking(const std::string& bucket, const Shelf::BucketSt
   return verdict.retention == Retention::cache || now() - verdict.asked_at >= delay(state);
 }
 
-std::optional<Retention> Collector::ask(const std::string& bucket, const Shelf::BucketState& state) {
+std::optional<Retention> Collector::ask(const std::string& bucket, const Shelf::BucketState& state,
+                                        Retention confirm_from) {
   const bool hinted = std::exchange(verdicts_[bucket].hinted, false);
-  const auto answer = retention_(bucket);
+  const auto answer = retention_(bucket, confirm_from);
   Verdict& verdict = verdicts_[bucket];
   const auto before = std::exchange(verdict.retention, answer ? std::optional(answer.value()) : std::nullopt);
   verdict.version = state.version;

@@ -5,7 +5,8 @@
 
 namespace farsolve::store {
 
-using AskRetention = std::function<Result<Retention>(const std::string& bucket)>;
+// An answer before `confirm_from` may be out of date.
+using AskRetention = std::function<Result<Retention>(const std::string& bucket, Retention confirm_from)>;
 
 // Gives this worker's disk space back. Every worker holds some of every bucket, so each asks about a
 // bucket only rarely, and the first to learn of a change tells the others to ask now.
@@ -29,7 +30,8 @@ class Collector {
   void evict(Shelf::Portion portion, Bytes wanted_free);
   bool is_worth_asking(const std::string& bucket, const Shelf::BucketState& state, Shelf::Portion portion);
   // Drops the bucket if that is the answer. Returns the answer.
-  std::optional<Retention> ask(const std::string& bucket, const Shelf::BucketState& state);
+  std::optional<Retention> ask(const std::string& bucket, const Shelf::BucketState& state,
+                               Retention confirm_from = Retention::drop);
   Seconds interval(const Shelf::BucketState& state);
   Bytes room_asked_for() const;
 

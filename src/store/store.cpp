@@ -259,12 +259,12 @@ Status Store::read_blob(const pb::Blob& blob, Index first, const Buffer& bytes) 
   });
 }
 
-void Store::maintain(std::function<Result<Retention>(const std::string& bucket)> retention) {
+void Store::maintain(AskRetention retention) {
   Parts& parts = *parts_;
   require(parts.mender && !parts.warden, "maintenance starts once, after open()");
-  parts.retention = [&parts, retention](const std::string& bucket) {
+  parts.retention = [&parts, retention](const std::string& bucket, Retention confirm_from) {
     return capture([&] {
-      const Retention answer = retention(bucket).value();
+      const Retention answer = retention(bucket, confirm_from).value();
       const auto listener = parts.drop_listener.lock();
       if (listener && answer == Retention::drop) (*listener)(bucket);
       return answer;
@@ -363,7 +363,7 @@ Result<bool> Store::safe_to_remove(const std::string& name) {
   const Listing listing = list_buckets(parts_->peers, roster->live(), {});
   if (!is_conclusive(std::ssize(listing.answered), *roster)) return false;
   for (const std::string& bucket : listing.buckets) {
-    const auto retention = parts_->retention(bucket);
+    const auto retention = parts_->retention(bucket, Retention::keep_copies);
     const bool only_copies = retention && retention.value() == Retention::keep_copies;
     if (retention && retention.value() != Retention::keep && !only_copies) continue;
     const Survey found = survey(parts_->peers, bucket, {});

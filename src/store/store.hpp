@@ -132,7 +132,8 @@ class Store {
   Status read_blob(const pb::Blob& blob, Index first, const Buffer& bytes);
 
   // Starts collection, repair and scrubbing. `retention` may wait; when it fails, the bucket is kept.
-  void maintain(std::function<Result<Retention>(const std::string& bucket)> retention);
+  void maintain(
+      std::function<Result<Retention>(const std::string& bucket, Retention confirm_from)> retention);
   // For as long as the result lives, `listener` hears of the buckets of which this worker has pieces, and
   // that nobody needs any more. Evictions do not count. It must not wait. There is room for one.
   using DropListener = std::function<void(const std::string& bucket)>;

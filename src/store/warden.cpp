@@ -113,7 +113,7 @@ void Warden::list_wards(const Roster& roster) {
 
 void Warden::inspect(const std::string& bucket, Ward& ward) {
   ward.due.reset();
-  const auto retention = retention_(bucket);
+  const auto retention = retention_(bucket, Retention::keep_copies);
   const bool only_copies = retention && retention.value() == Retention::keep_copies;
   if (retention && retention.value() != Retention::keep && !only_copies) {
     ward = {};

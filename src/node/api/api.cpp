@@ -27,7 +27,7 @@ bool is_audited(const HttpRequest& request, std::string_view pattern, const Resu
   if (!reply && is_refusal(reply.error().code)) return true;
   if (request.caller.name.empty() || pattern.empty() || pattern.ends_with("{part}") ||
       pattern.starts_with("/v1/jobs/{id}/pieces") || pattern.ends_with("/assemble") ||
-      pattern == "/v1/discard")
+      pattern.ends_with("/senders") || pattern == "/v1/discard")
     return false;
   if (request.method != "GET") return true;
   return reply && (pattern.ends_with("/result") || pattern.ends_with("/timeline") || pattern == "/v1/audit");

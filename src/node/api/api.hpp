@@ -101,7 +101,8 @@ class Api {
   FairPool long_polls_{32, 64};
   FairPool surveys_{4, 4};  // that read every job or ask every worker
   FairPool part_memory_{64 * kMiB, 64 * kMiB};
-  UploadLine upload_line_{part_memory_, worker_.services().jobs, worker_.members()};
+  UploadLine upload_line_{part_memory_, worker_.services().jobs, worker_.members(),
+                          touch_leeway(worker_.services().settings)};
   FairPool document_memory_{32 * kMiB, 16 * kMiB};
   FairPool result_memory_{64 * kMiB, 64 * kMiB};
   FairPool timelines_{1, 1};

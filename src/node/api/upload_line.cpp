@@ -72,7 +72,7 @@ void UploadLine::wait_while_line_moves(const std::string& job_id, Upload& upload
     if (now() - began > kLongestWait) return;
     if (now() - upload.seen_at < kTouchInterval) continue;
     upload.seen_at = now();
-    if (now() > began + kGlance) std::ignore = table_.touch(job_id);
+    if (now() > began + kGlance) std::ignore = table_.touch(job_id, touch_leeway_);
   }
   probe("node.upload_line_stuck");
   open_at_ = now() + kSharingTime;

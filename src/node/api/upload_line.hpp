@@ -14,8 +14,8 @@ namespace farsolve::node {
 // only while an older upload's is there to be read instead. docs/queue.md has the rules.
 class UploadLine {
  public:
-  UploadLine(FairPool& pool, control::JobTable& table, const Directory& directory)
-      : pool_(pool), table_(table), directory_(directory) {}
+  UploadLine(FairPool& pool, control::JobTable& table, const Directory& directory, Seconds touch_leeway = {})
+      : pool_(pool), table_(table), directory_(directory), touch_leeway_(touch_leeway) {}
 
   // Waits in a fiber.
   [[nodiscard]] Semaphore::Permit acquire(const std::string& caller, const std::string& job_id, Bytes size);
@@ -38,6 +38,7 @@ class UploadLine {
   FairPool& pool_;
   control::JobTable& table_;
   const Directory& directory_;
+  const Seconds touch_leeway_;
   std::map<std::string, Upload> uploads_;
   const Upload* called_ = nullptr;  // whose part asks the pool next
   bool asking_ = false;

@@ -37,9 +37,15 @@ constexpr Index kLapsesRemembered = 10;
 // On the slow side, so that a job that takes snapshots has been expected to.
 constexpr double kFlopsPerThread = 5e9;
 
-bool was_just_measured(const pb::Job& job) {
-  return job.state() == pb::UPLOADING && job.claim().state() == pb::Claim::WAITING &&
-         std::abs(this_runtime().cluster_time_s() - job.claim().measured_at_s()) < kMeasurementLasts.count();
+bool waits(const pb::Job& job) {
+  return job.state() == pb::UPLOADING && job.claim().state() == pb::Claim::WAITING;
+}
+
+void refuse_if_just_measured(const pb::Job& job) {
+  const Seconds age(std::abs(this_runtime().cluster_time_s() - job.claim().measured_at_s()));
+  if (!waits(job) || age >= kMeasurementLasts) return;
+  throw Failure(
+      {Code::no_space, job.reason().empty() ? "the workers' disks are being measured" : job.reason()});
 }
 
 }  // namespace
@@ -47,6 +53,12 @@ bool was_just_measured(const pb::Job& job) {
 Seconds lapse_after(const Settings& settings) {
   return Seconds(std::max(10.0, settings.upload_expiry_s / 30));
 }
+
+Seconds touch_interval(const Settings& settings) {
+  return std::min(lapse_after(settings), Seconds(settings.upload_expiry_s)) / 4;
+}
+
+Seconds touch_leeway(const Settings& settings) { return 1.5 * touch_interval(settings); }
 
 Claims::Claims(control::JobTable& table, const Directory& directory, store::Store& store,
                const Settings& settings)
@@ -86,9 +98,10 @@ pb::Job Claims::obtain(const pb::Job& job) {
 }
 
 void Claims::check_worth_asking(const pb::Job& job) {
-  if (was_just_measured(job))
-    throw Failure(
-        {Code::no_space, job.reason().empty() ? "the workers' disks are being measured" : job.reason()});
+  refuse_if_just_measured(job);
+  if (!waits(job) || job.reason().empty()) return;
+  take_turn_to_measure(job.id());
+  turns_.insert(job.id());
 }
 
 void Claims::check_growth(const pb::Job& job, const pb::Claim& wanted) {
@@ -165,6 +178,7 @@ Status Claims::find_room(const std::string& id, const pb::Claim& claim, const Li
                  kShortOfSpace, double(disk_needed(claim, {})) / 1e9,
                  counted.granted.size() + counted.waiting_ahead.size());
   };
+  const bool has_turn = turns_.erase(id) > 0;
   if (line.stalled_ahead) return wait(line);
 
   // The directory's figures may be from before the acknowledged jobs were stored.
@@ -179,7 +193,7 @@ Status Claims::find_room(const std::string& id, const pb::Claim& claim, const Li
   }
   if (listed_free / 2 >= disk_needed(claim, line) + acknowledged && !some_are_short) return {};
   if (std::ssize(line.waiting_ahead) >= kWaitersThatMeasure) return wait(line);
-  if (std::ssize(takers(directory_)) > kWorkersThatAllMeasure) take_turn_to_measure(id);
+  if (!has_turn) take_turn_to_measure(id);
 
   Line counted = line;
   store::Room room = measure(id, claim, line);
@@ -204,10 +218,10 @@ Status Claims::find_room(const std::string& id, const pb::Claim& claim, const Li
 }
 
 void Claims::take_turn_to_measure(const std::string& id) {
+  if (std::ssize(takers(directory_)) <= kWorkersThatAllMeasure) return;
   const auto take = [](pb::Job& job) -> Status {
-    check_worth_asking(job);
-    if (job.state() == pb::UPLOADING && job.claim().state() == pb::Claim::WAITING)
-      job.mutable_claim()->set_measured_at_s(this_runtime().cluster_time_s());
+    refuse_if_just_measured(job);
+    if (waits(job)) job.mutable_claim()->set_measured_at_s(this_runtime().cluster_time_s());
     return {};
   };
   table_.update(id, take).value();

@@ -15,6 +15,10 @@ namespace farsolve::node {
 
 // How long a sender may do nothing before it is taken to have gone.
 Seconds lapse_after(const Settings& settings);
+// How often a worker that takes an upload's parts touches it, and how old another's touch may be to do
+// instead.
+Seconds touch_interval(const Settings& settings);
+Seconds touch_leeway(const Settings& settings);
 
 // Gives out disk space to uploads, whole and one after another, so that they cannot each take a share and
 // then wait for the rest. Users take turns. Calls wait in a fiber, and throw Failure.
@@ -28,14 +32,13 @@ class Claims {
  public:
   Claims(control::JobTable& table, const Directory& directory, store::Store& store, const Settings& settings);
 
-  // Of an upload that has not been touched, if another waits.
-  Seconds lapse_after() const { return lapse_after_; }
-
   // Returns the job once its claim is granted, or it is past uploading. Until then fails with no_space,
   // and shows the reason in the job.
   pb::Job obtain(const pb::Job& job);
-  // Fails with no_space if it waits, and another of its senders has only just asked. Never waits.
-  static void check_worth_asking(const pb::Job& job);
+  // Fails with no_space if it has been refused, and it is another of its senders' turn to ask again. `job`
+  // may be a hint. This comes before anything else that needs a quorum, since hundreds of senders may be
+  // waiting.
+  void check_worth_asking(const pb::Job& job);
   // Fails with no_space if a granted upload cannot have another b or shared matrix now. It keeps its grant,
   // and so the parts of A that it has stored.
   void check_growth(const pb::Job& job, const pb::Claim& wanted);
@@ -89,6 +92,7 @@ class Claims {
   std::map<std::string, Standstill> standstills_;    // by the waiting upload
   Semaphore granting_parity_{1};
   std::optional<Instant> none_ahead_since_;  // of the jobs whose parity waits
+  std::set<std::string> turns_;  // the uploads whose turn to measure this worker has taken, and not used
 };
 
 }  // namespace farsolve::node

@@ -149,7 +149,7 @@ Uploads::Uploads(Runtime& runtime, Rpc& rpc, Disk& disk, control::JobTable& tabl
       settings_(settings),
       claims_(table, members, store, settings),
       senders_(rpc, members),
-      touch_interval_(std::min(claims_.lapse_after().count(), settings.upload_expiry_s) / 4),
+      touch_interval_(touch_interval(settings)),
       scope_(runtime),
       assembler_(runtime, rpc, disk, members, table, store,
                  [this](const UploadKey& upload, Index part, const Digest& digest, const Buffer& bytes) {
@@ -167,7 +167,7 @@ Result<UploadPlan> Uploads::create(const std::string& id, const Shape& shape, co
     members_.quorum().check().value();
     const auto earlier = table_.peek(id);
     if (!earlier && earlier.error().code != Code::not_found) earlier.value();
-    earlier ? Claims::check_worth_asking(earlier.value()) : limit_open_uploads(id);
+    earlier ? claims_.check_worth_asking(earlier.value()) : limit_open_uploads(id);
     UploadPlan plan{.job = open(id, shape, matrix_of, user, label, sender), .resumed = earlier.ok()};
     // A rival may have given the upload another shape by now, and the plan is for this one.
     if (pb::Job latest = claims_.obtain(plan.job); latest.state() != pb::UPLOADING) plan.job = latest;
@@ -353,7 +353,7 @@ void Uploads::touch_now_and_then(const std::string& id) {
   std::erase_if(touched_, [&](const auto& touch) { return now() - touch.second > touch_interval_; });
   if (!touched_.emplace(id, now()).second) return;
   scope_.spawn([this, id] {
-    if (!table_.touch(id)) touched_.erase(id);
+    if (!table_.touch(id, touch_leeway(settings_))) touched_.erase(id);
   });
 }
 

@@ -43,8 +43,8 @@ Worker::Worker(Seams seams, NodeConfig config, Bytes memory, solve::Speed speed)
       refinement_memory_(memory, [this] { return solver_->factor_bytes(); }),
       scope_(seams.runtime) {
   store_.open().value();
-  store_.maintain([this](const std::string& bucket) {
-    return control::retention_of(bucket, seams_.etcd, members_.lineage(), config_.settings);
+  store_.maintain([this](const std::string& bucket, Retention confirm_from) {
+    return control::retention_of(bucket, seams_.etcd, members_.lineage(), config_.settings, confirm_from);
   });
   solver_.emplace(services());
   deputies_.emplace(services(), members_);

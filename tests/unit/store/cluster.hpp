@@ -182,7 +182,7 @@ class Cluster {
     Store store(node.runtime(), node.rpc(), node.disk(), view, Settings{});
     store.open().value();
     if (upkeep_ == Upkeep::on)
-      store.maintain([this](const std::string& bucket) { return retention(bucket); });
+      store.maintain([this](const std::string& bucket, Retention) { return retention(bucket); });
     stores_[node.name()] = &store;
     disks_[node.name()] = &node.disk();
     const std::shared_ptr<void> on_exit(nullptr, [&](void*) { stores_[node.name()] = nullptr; });
