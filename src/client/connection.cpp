@@ -18,6 +18,8 @@ using ErrorCode = boost::system::error_code;
 namespace {
 
 constexpr Bytes kMaxReplyBytes = 128 * kMiB;  // unless it goes to a sink
+// So a body that has been written is all but gone, and a slow link has no more streams than we have bodies.
+constexpr int kUnsentInKernel = kMiB;
 
 struct Broken {
   std::string why;
@@ -35,8 +37,11 @@ class Connection::State {
     patience_ = &patience;
     const std::stop_callback on_stop(patience.stop, [this] { asio::post(io_, [] {}); });
     try {
+      Buffer lent = request.lend_body ? request.lend_body() : Buffer();
       if (!socket_.lowest_layer().is_open()) connect();
-      return converse(request);
+      const std::optional<Reply> refusal = send(request, lent.empty() ? request.body : lent.view());
+      lent = {};
+      return refusal ? *refusal : receive(request);
     } catch (const Broken& broken) {
       return error(Code::unavailable, "{}: {}", address_, broken.why);
     }
@@ -51,19 +56,21 @@ class Connection::State {
     if (problem) throw Broken{problem.message()};
     await([&](auto done) { asio::async_connect(socket_.lowest_layer(), found, done); });
     socket_.lowest_layer().set_option(tcp::no_delay(true), problem);
+    setsockopt(socket_.lowest_layer().native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kUnsentInKernel,
+               sizeof kUnsentInKernel);
     await([&](auto done) { socket_.async_handshake_with(address_.substr(0, colon), login_.tls, done); });
   }
 
   // A heavy body stays here until the worker has room for it. In its socket, it would take the memory that
-  // the worker's other connections need.
-  Reply converse(const Request& request) {
+  // the worker's other connections need. Returns the reply if that comes instead.
+  std::optional<Reply> send(const Request& request, std::string_view body) {
     http::request<http::span_body<const char>> message(http::string_to_verb(request.method), request.target,
                                                        11);
     message.set(http::field::host, address_);
     message.set(http::field::content_type, request.content_type);
     if (request.is_heavy()) message.set(http::field::expect, "100-continue");
     if (!login_.token.empty()) message.set(http::field::authorization, "Bearer " + login_.token);
-    message.body() = {request.body.data(), request.body.size()};
+    message.body() = {body.data(), body.size()};
     message.prepare_payload();
     http::request_serializer<http::span_body<const char>> serializer(message);
     if (request.is_heavy()) {
@@ -76,7 +83,7 @@ class Connection::State {
     }
     while (!serializer.is_done())
       await([&](auto done) { http::async_write_some(socket_, serializer, done); });
-    return receive(request);
+    return std::nullopt;
   }
 
   Reply receive(const Request& request) {

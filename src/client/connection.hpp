@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "client/login.hpp"
+#include "core/buffer.hpp"
 #include "core/error.hpp"
 #include "core/units.hpp"
 
@@ -21,8 +22,11 @@ struct Request {
   std::string content_type = "application/json";
   // If set, takes a successful reply's body piece by piece. A repeated request starts again from 0.
   Sink sink = {};
+  // If set, gives each try its body, of `lent_size` bytes. The try lets go of it before it awaits the reply.
+  std::function<Buffer()> lend_body = {};
+  Bytes lent_size = 0;
 
-  bool is_heavy() const { return std::ssize(body) > kMiB; }
+  bool is_heavy() const { return std::ssize(body) + lent_size > kMiB; }
 };
 
 struct Reply {

@@ -26,6 +26,8 @@ constexpr Seconds kOutagePatienceUnderWay{20};
 constexpr Seconds kOutageWorthMentioning{3};
 // For a request that keeps failing although there is a quorum.
 constexpr Seconds kRetryPatience{45};
+// On a congested link a single try of a heavy request can take that long.
+constexpr Index kLeastHeavyRetries = 4;
 // For a worker that is healthy and still does not answer.
 constexpr Seconds kReplyPatience{300};
 
@@ -77,7 +79,8 @@ Result<Json> Failover::call(const Request& request, const Endpoint& preferred) {
     } else {
       outage_since = Instant::max();
     }
-    if (now() - *failing_since > kRetryPatience) return answer;
+    const bool tried_enough = !request.is_heavy() || failures >= kLeastHeavyRetries;
+    if (tried_enough && now() - *failing_since > kRetryPatience) return answer;
     // Trying the workers that answered before, one by one, is slow when many of them are cut off.
     if (failures > 0 || now() - started > kSilenceBeforeHealthCheck) look_again();
     std::this_thread::sleep_for(Seconds(0.05) * std::min<Index>(failures, 10));

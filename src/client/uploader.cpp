@@ -11,16 +11,19 @@ namespace farsolve::client {
 namespace {
 
 constexpr char kNumbers[] = "application/octet-stream";
+// A part needs memory only until it is sent, and then waits longer than that for its copies to be stored.
+constexpr Index kPartsPerBuffer = 3;
 
 // Throws unless every entry is finite.
-std::string_view read_part(const Part& part, std::vector<double>& scratch) {
+Buffer read_part(const Part& part, ScratchPool& pool) {
+  const ScratchPool::Loan scratch = pool.borrow();
   const Index cols = part.source->cols(), width = numbers_per_entry(part.dtype);
   const Index skipped = part.first % cols;  // a part of b may begin and end inside a row
-  scratch.resize(ceil_div(skipped + part.count, cols) * cols * width);
-  part.source->read(part.first / cols - part.first_row, scratch);
-  const auto numbers = std::span(scratch).subspan(skipped * width, part.count * width);
+  scratch->resize(ceil_div(skipped + part.count, cols) * cols * width);
+  part.source->read(part.first / cols - part.first_row, *scratch);
+  const auto numbers = std::span(*scratch).subspan(skipped * width, part.count * width);
   check_finite(part.kind == "rhs" ? "b" : "A", cols, part.first, numbers, part.dtype).value();
-  return bytes_of(numbers);
+  return {{scratch, reinterpret_cast<std::byte*>(numbers.data())}, part.size()};
 }
 
 Buffer record_of(const Part& rows, std::string_view bytes) {
@@ -107,8 +110,9 @@ void Uploader::send(std::vector<Part>& parts, Bytes memory) {
   for (Part& part : parts)
     total += part.size(), largest = std::max(largest, part.size()), order.push_back(&part);
   std::ranges::stable_partition(order, &Part::is_piece);  // they have the longer way to go
-  in_parallel(std::ssize(order), threads_within_memory(largest, memory), [&](Index i) {
-    read_and_send(*order[i]);
+  ScratchPool pool(threads_within_memory(largest, memory));
+  in_parallel(std::ssize(order), threads_within_memory(largest, kPartsPerBuffer * memory), [&](Index i) {
+    read_and_send(*order[i], pool);
     const std::lock_guard lock(observer_mutex_);
     observer_.on_progress(done += order[i]->size(), total);
   });
@@ -119,22 +123,31 @@ bool Uploader::needed(const Part& part) const {
   return !closed_ && (digests == stored_.end() || !digests->second.contains(part.sha256));
 }
 
-void Uploader::read_and_send(Part& part) {
+void Uploader::read_and_send(Part& part, ScratchPool& pool) {
   if (!part.sha256.empty() && !needed(part)) return;
-  thread_local std::vector<double> scratch;
-  const std::string_view bytes = read_part(part, scratch);
-  part.is_piece ? send_pieces(record_of(part, bytes)) : send(part, bytes);
+  Buffer bytes = read_part(part, pool);
+  if (part.is_piece) return send_pieces(record_of(part, bytes.view()));
+  part.sha256 = to_hex(sha256(bytes.view()));
+  const auto lend = [&] { return bytes.empty() ? read_part(part, pool) : std::exchange(bytes, {}); };
+  put(part, {.lend_body = lend, .lent_size = part.size()});
 }
 
 void Uploader::send(Part& part, std::string_view bytes) {
   part.sha256 = to_hex(sha256(bytes));
+  put(part, {.body = bytes});
+}
+
+// `request` comes with only its body.
+void Uploader::put(const Part& part, Request request) {
   if (!needed(part)) return;
   const Endpoint home = part.kind == "rhs" ? Endpoint{} : home_of(part.index);
   const auto detail = part.kind == "rhs" ? fmt::format("rhs_count={}", rhs_count_)
                                          : fmt::format("home_site={}", escape(home.site));
-  const auto target = fmt::format("{}/{}/{}?n={}&dtype={}&{}&sha256={}", path_, part.kind, part.index,
-                                  cut().n, name_of(part.dtype), detail, part.sha256);
-  sent_ += call_while_open({"PUT", target, bytes, kNumbers}, home).has_value();
+  request.method = "PUT";
+  request.content_type = kNumbers;
+  request.target = fmt::format("{}/{}/{}?n={}&dtype={}&{}&sha256={}", path_, part.kind, part.index, cut().n,
+                               name_of(part.dtype), detail, part.sha256);
+  sent_ += call_while_open(request, home).has_value();
 }
 
 void Uploader::send_pieces(const Buffer& all) {

@@ -6,6 +6,7 @@
 #include <optional>
 #include <set>
 
+#include "client/scratch_pool.hpp"
 #include "client/upload.hpp"
 #include "core/matrix_pieces.hpp"
 
@@ -69,7 +70,8 @@ class Uploader {
 
  private:
   bool needed(const Part& part) const;
-  void read_and_send(Part& part);
+  void read_and_send(Part& part, ScratchPool& pool);
+  void put(const Part& part, Request request);
   // Returns nothing if the job takes no more.
   std::optional<Json> call_while_open(const Request& request, const Endpoint& home);
   Result<Json> call_with_room(const Request& request, const Endpoint& preferred = {});

@@ -113,6 +113,7 @@ void SimulatedEtcd::receive(Node& voter, const Address& sender, const control::E
 // To the leader, round a majority, and back. A fault on the way loses the request or only its reply.
 void SimulatedEtcd::propose(Node& voter, const Address& sender, const pb::etcd::Txn& transaction,
                             const Reply& reply) {
+  ++proposals_;
   Node& leader = *leader_;
   std::vector<Seconds> delays;
   for (const Node* follower : voters_) {

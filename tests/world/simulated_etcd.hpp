@@ -34,6 +34,7 @@ class SimulatedEtcd {
   // As while a wiped voter is being replaced: it is down, and a majority of the others will do.
   void remove_member(Node& voter) { voter.crash(), --members_; }
   Index calls() const { return calls_; }
+  Index proposals() const { return proposals_; }  // the calls that go through the log
 
   // For tests that watch from outside: what is committed now, and each put once its transaction is applied.
   using Observer = std::function<void(const Address& writer, const control::Entry& entry)>;
@@ -61,7 +62,7 @@ class SimulatedEtcd {
   std::map<std::string, Instant> last_led_;  // by voter
   std::map<std::string, Instant> applied_to_;
   KeyHistory history_;
-  Index calls_ = 0;
+  Index calls_ = 0, proposals_ = 0;
   Observer observer_;
 };
 

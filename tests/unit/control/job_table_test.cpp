@@ -200,6 +200,27 @@ TEST(JobTable, ExpiryLosesToATouchAndToTheAcknowledgement) {
   });
 }
 
+TEST(JobTable, ATouchIsLeftOutOnlyIfAnotherWorkersIsKnownToBeRecent) {
+  with_table([](JobTable& jobs, KeyValue& etcd) {
+    JobTable others(etcd);
+    jobs.create(job_named("j", pb::UPLOADING)).value();
+    const auto writes_after = [&](Seconds pause) {
+      sleep_for(pause);
+      const Revision before = jobs.uploads()->front().touched;
+      jobs.touch("j", Seconds(10)).value();
+      sleep_for(Seconds(1));
+      return jobs.uploads()->front().touched > before;
+    };
+    EXPECT_TRUE(writes_after(Seconds(1)));
+    EXPECT_TRUE(writes_after(Seconds(1)));
+    others.touch("j").value();
+    EXPECT_FALSE(writes_after(Seconds(1)));
+    EXPECT_TRUE(writes_after(Seconds(1)));
+    others.touch("j").value();
+    EXPECT_TRUE(writes_after(Seconds(10)));
+  });
+}
+
 TEST(JobTable, ListsMoreJobsThanOnePageOldestFirst) {
   with_table([](JobTable& jobs, KeyValue&) {
     for (Index i = 1100; i > 0; --i) jobs.create(job_named(std::to_string(i))).value();

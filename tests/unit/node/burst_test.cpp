@@ -210,5 +210,25 @@ TEST(ManySenders, OfAnUploadThatWaitsForRoomDoNotEachAskEveryWorker) {
   });
 }
 
+TEST(ManySenders, OfAnUploadThatWaitsForRoomSeldomWriteToTheVotersLog) {
+  constexpr Index kPerSite = 16, kSenders = 4 * kPerSite, kRounds = 40;
+  Cluster cluster(1, kPerSite);
+  resize_disks(cluster, kPerSite, 3 * kMiB);
+  const auto create = [&](Index i, const std::string& id) {
+    return cluster.at(fmt::format("{}{}", char('a' + i % 4), 1 + i / 4),
+                      [&](Worker& worker) { return worker.uploads().create(id, {1950}); });
+  };
+  cluster.run([&] {
+    create(0, "granted").value();
+    const Index before = cluster.etcd.proposals();
+    for_each_index(kSenders, kSenders, [&](Index i) {
+      sleep_for(Seconds(2.0 * double(i) / kSenders));
+      for (Index round = 0; round < kRounds; ++round, sleep_for(Seconds(2)))
+        EXPECT_EQ(create(i, "waiting").error().code, Code::no_space);
+    }).value();
+    EXPECT_LT(cluster.etcd.proposals() - before, kSenders * kRounds / 2);
+  });
+}
+
 }  // namespace
 }  // namespace farsolve::node

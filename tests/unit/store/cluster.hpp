@@ -154,6 +154,7 @@ class Cluster {
   std::function<Result<Retention>(const std::string&)> retention = [](const std::string&) {
     return Retention::keep;
   };
+  std::optional<Retention> stale_hint;  // of every bucket, for whoever asks for no confirmation of that
 
   Names uninformed;  // have yet to read the directory
 
@@ -182,7 +183,9 @@ class Cluster {
     Store store(node.runtime(), node.rpc(), node.disk(), view, Settings{});
     store.open().value();
     if (upkeep_ == Upkeep::on)
-      store.maintain([this](const std::string& bucket, Retention) { return retention(bucket); });
+      store.maintain([this](const std::string& bucket, Retention confirm_from) {
+        return stale_hint && *stale_hint < confirm_from ? *stale_hint : retention(bucket);
+      });
     stores_[node.name()] = &store;
     disks_[node.name()] = &node.disk();
     const std::shared_ptr<void> on_exit(nullptr, [&](void*) { stores_[node.name()] = nullptr; });

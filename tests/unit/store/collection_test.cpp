@@ -22,6 +22,18 @@ TEST(Collection, KeepsEverythingWhileTheJobTableCannotBeAsked) {
   });
 }
 
+TEST(Collection, LosesNothingOnAHint) {
+  for (const Retention hint : {Retention::cache, Retention::drop}) {
+    for_seeds_with_upkeep(1, [&](Cluster& cluster) {
+      cluster.stale_hint = hint;
+      cluster.fill("matrix", 8);
+      for (world::Node& node : cluster.world.nodes()) node.drive().set_capacity(node.drive().used());
+      sleep_for(Seconds(100));
+      EXPECT_EQ(cluster.count_protected("matrix"), 8);
+    });
+  }
+}
+
 TEST(Collection, DoesNotActOnAnAnswerThatAPutOrAnInventoryHasOvertaken) {
   for (const bool by_put : {true, false}) {
     for_seeds_with_upkeep(3, [by_put](Cluster& cluster) {
