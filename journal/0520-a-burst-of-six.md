@@ -22,7 +22,7 @@ Then the eight machines with voters. In the first 130 s they were busy for 93 to
 
 | entries of 40,000 | from | now |
 |---|---|---|
-| about 17,000 | Senders that wait for room. They took turns to measure the disks, but only after three other confirmed reads, and all who came meanwhile did those too | The turn comes first |
+| 4 × 4,300 | Senders that wait for room. They took turns to measure the disks, but only after three other confirmed reads, and all who came meanwhile did those too | The turn comes first |
 | 10,400 | The collectors, which had every answer but `keep` confirmed. Deferred parity and caches made those the usual answers | Confirmed only before something is dropped or evicted |
 | 4,400 | Every worker touching every upload whose parts it takes or keeps waiting | Left out if a voter nearby shows that another has just done so |
 

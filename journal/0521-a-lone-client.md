@@ -18,5 +18,6 @@ So 48 parts are under way on 16 buffers. The socket may hold only 1 MiB that is 
 One job from 16 machines of one site took 105 s, where the 1.0 matrices that must leave the site need 87. Three jobs from three sites did worse: 96 to 128 s, where the busiest link needs 88.
 Streams that we looked at sent 20 to 40% of their bytes twice, one had fallen to 2 Mbit/s, and the last hundredth of an upload took 25 s or more. A link then carries hundreds of streams, and with packets of 60,000 bytes even their smallest windows overfill it.
 So some of this belongs to that network. We did not build a limit on the streams, or a second try beside a slow one.
+With 48 parts under way, their uploads took 87 to 128 s, so that does no harm there.
 
 One sender exited with 3 there. A request was given up 45 s after its first failure, and on such a link one more try takes that long. A heavy request is now tried five times at least.
