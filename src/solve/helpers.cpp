@@ -6,8 +6,8 @@
 namespace farsolve::solve {
 namespace {
 
-// Of a worker's memory, for the x of all a job's helpers. Every reader holds them.
-constexpr Index kMemoryPerSharedX = 12;
+// Of a worker's memory, for the x of all a job's helpers, and of all jobs'. Every reader holds them.
+constexpr Index kMemoryPerSharedX = 12, kMemoryPerAllSharedX = 3;
 // So little always fits.
 constexpr Bytes kLeastSharedX = kMiB;
 // Helpers and slabs' holders are spared reading, unless they are more than this part of the crew.
@@ -71,13 +71,19 @@ std::optional<WorkerId> Helpers::take_deputy(std::vector<WorkerId>& free, Worker
   return deputy;
 }
 
-std::vector<Helpers::Pair> Helpers::form_pairs(const std::deque<LoadRange>& batches) const {
-  std::vector<WorkerId> free = candidates();
+Bytes Helpers::room_for_x() const {
   const Bytes memory = std::ranges::min(crew_.members(), {}, &Member::memory).memory;
+  const auto queue = services_.jobs.queue();
+  const Index jobs = queue ? std::ranges::count(queue.value(), true, &control::QueuePlace::running) : 1;
+  return std::max(kLeastSharedX, memory / std::max(kMemoryPerSharedX, kMemoryPerAllSharedX * jobs));
+}
+
+std::vector<Helpers::Pair> Helpers::form_pairs(const std::deque<LoadRange>& batches) const {
+  const Bytes room = room_for_x();
+  std::vector<WorkerId> free = candidates();
   const Bytes batch_size =
       std::ranges::max(batches, {}, &LoadRange::count).count * job_.n() * entry_bytes(job_.dtype());
-  const Index count = std::min({std::ssize(batches), ceil_div(std::ssize(free), 2),
-                                std::max(kLeastSharedX, memory / kMemoryPerSharedX) / batch_size});
+  const Index count = std::min({std::ssize(batches), ceil_div(std::ssize(free), 2), room / batch_size});
   std::vector<Pair> pairs;
   for (const WorkerId helper : std::span(free).first(count)) pairs.push_back({helper});
   free.erase(free.begin(), free.begin() + count);

@@ -33,6 +33,7 @@ class Helpers {
 
   std::vector<WorkerId> candidates() const;
   std::optional<WorkerId> take_deputy(std::vector<WorkerId>& free, WorkerId of) const;
+  Bytes room_for_x() const;
   std::vector<Pair> form_pairs(const std::deque<LoadRange>& batches) const;
   void spare(const std::vector<Pair>& pairs);
   std::optional<RefinedBatch> ask(const Pair& pair, LoadRange loads, const Buffer& b);

@@ -51,8 +51,12 @@ void show_low_rank_time(pb::Job& job) {
   // The booking counts one right-hand side. Once a batch has been timed, the estimate has the others.
   if (job.rhs_count() > 1 && progress.solved_rhs_count() == 0) {
     const Seconds refining(job.timing().refine_s());
-    const Index batches = ceil_div(job.n() * job.rhs_count() * entry_bytes(job.dtype()), kBatchBytes);
-    left += std::max(double(batches - 1) * refining, refinement_left(job, refining) - kUsualRefinement);
+    const Bytes size = job.n() * job.rhs_count() * entry_bytes(job.dtype());
+    // Helpers refine their batches side by side, but not for the transpose.
+    left += job.options().transpose()
+                ? std::max(double(ceil_div(size, kBatchBytes) - 1) * refining,
+                           refinement_left(job, refining) - kUsualRefinement)
+                : std::max(Seconds(double(size) / kRhsBytesPerS) - refining, refining / 4);
   }
   progress.set_time_left_s(left.count());
   // Time that passes without progress, or went into earlier attempts, must not carry the bar on.
