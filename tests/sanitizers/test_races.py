@@ -20,14 +20,24 @@ def suppressions() -> str:
     return (HERE / "races.supp").read_text() + "".join(f"called_from_lib:{name}\n" for name in abseil)
 
 
+def is_within_grpc(report: str) -> bool:
+    """gRPC copies its own strings with our instrumented std::string. A suppression would also hide a race
+    with only one side in gRPC, so this asks for both."""
+    accesses = re.findall(r"^  (?:Previous )?(?:atomic )?(?:read|write) of size.*\n((?: +#.*\n)*)", report,
+                          re.MULTILINE | re.IGNORECASE)
+    return len(accesses) == 2 and all("libgrpc.so" in stack for stack in accesses)
+
+
 @pytest.fixture(autouse=True)
 def no_reports(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[None]:
     """Each process that has something to report writes a file, even if it is killed later."""
     (tmp_path / "supp").write_text(suppressions())
     monkeypatch.setenv("TSAN_OPTIONS", f"log_path={tmp_path}/report suppressions={tmp_path}/supp exitcode=0")
     yield
-    reports = "\n".join(file.read_text() for file in sorted(tmp_path.glob("report.*")))
-    assert not reports, reports
+    written = "\n".join(file.read_text() for file in sorted(tmp_path.glob("report.*")))
+    reports = re.split(r"^(?:=+|ThreadSanitizer: reported \d+ warnings)$", written, flags=re.MULTILINE)
+    ours = "\n".join(report for report in reports if not is_within_grpc(report)).strip()
+    assert not ours, ours
 
 
 @pytest.mark.parametrize("layer", ["core", "net"])

@@ -20,18 +20,25 @@ class _FinalPhase:
 
     def insist(self, verb: str, job_id: str = "", data: Data | None = None, via: str = "") -> Call:
         while True:
-            call = self._recorder.call(verb, job_id, data, via=via, timeout_s=20 if self._in_time() else 3)
+            call = self._call(verb, job_id, data, via)
             if call.exit != 3 or not self._in_time():
                 return call
             time.sleep(0.5)
+
+    def _call(self, verb: str, job_id: str, data: Data | None = None, via: str = "") -> Call:
+        return self._recorder.call(verb, job_id, data, via=via, timeout_s=20 if self._in_time() else 3)
 
     def _in_time(self) -> bool:
         return time.monotonic() < self._deadline
 
     def await_end(self, job_id: str) -> Call:
-        """An upload that its client gave up never ends, and nothing was promised about it."""
-        call = self.insist("status", job_id)
-        return self.insist("wait", job_id) if call.state in ("queued", "running", "paused") else call
+        """An upload that its client gave up never ends, and nothing was promised about it. A job that was
+        never acknowledged can become one again, when its id comes free."""
+        while (call := self.insist("status", job_id)).state in ("queued", "running", "paused"):
+            call = self._call("wait", job_id)
+            if call.exit != 3 or not self._in_time():
+                break
+        return call
 
     def renew_patience(self) -> None:
         self._deadline = time.monotonic() + self._patience_s
