@@ -14,10 +14,20 @@ namespace {
 bool may_risk_another_coordinator(const pb::Job& job, const Directory& directory) {
   if (job.retries() <= 1) return true;
   const auto is_lost = [&](const Member& worker) {
-    return !worker.live &&
-           std::ranges::count(job.recent_coordinators(), worker.name, &pb::Incarnation::worker) > 0;
+    return !worker.live && std::ranges::any_of(job.recent_coordinators(), [&](const pb::Incarnation& lost) {
+      return lost.worker() == worker.name && !lost.came_back();
+    });
   };
   return std::ranges::count_if(directory.workers(), is_lost) <= control::kMostCoordinatorsDown;
+}
+
+// Whatever stops them later is not the job's doing.
+void note_who_came_back(pb::Job& job, const Directory& directory) {
+  for (const Member& worker : directory.workers()) {
+    for (pb::Incarnation& lost : *job.mutable_recent_coordinators()) {
+      if (worker.live && lost.worker() == worker.name) lost.set_came_back(true);
+    }
+  }
 }
 
 // Nothing if the job may run again.
@@ -43,6 +53,7 @@ void review_paused_jobs(const Services& services) {
     if (reason == seen.reason()) continue;
     const auto change = [&](pb::Job& job) -> Status {
       if (!control::is_paused(job) || job.epoch() != seen.epoch()) return {};
+      if (!reason) note_who_came_back(job, services.directory);
       reason ? job.set_reason(*reason) : control::resume(job);
       return {};
     };

@@ -260,6 +260,20 @@ TEST_P(Life, AJobThatKillsItsCoordinatorsIsSetAsideAndRetriedEverMoreRarely) {
   });
 }
 
+TEST_P(Life, CoordinatorsThatCameBackAndDiedOfSomethingElseDoNotHoldAJob) {
+  cluster.run([&] {
+    start();
+    Index killed = 0;
+    kill_each_coordinator_as_it_refines(killed);
+    const auto victims = job().recent_coordinators();
+    for (const pb::Incarnation& victim : victims) cluster.world.node(victim.worker()).restart();
+    ASSERT_TRUE(eventually([&] { return job().state() == pb::RUNNING; }));
+    kill_each_coordinator_as_it_refines(killed);
+    for (const pb::Incarnation& victim : victims) cluster.world.node(victim.worker()).crash();
+    EXPECT_TRUE(gets_solved());
+  });
+}
+
 TEST_P(Life, AJobThatWasSetAsideIsRetriedAlthoughTheClockIsSetBack) {
   cluster.run([&] {
     start();
