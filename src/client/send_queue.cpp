@@ -27,7 +27,7 @@ SendQueue::~SendQueue() {
 
 void SendQueue::await_room(Bytes size) {
   std::unique_lock lock(mutex_);
-  if (state_ == State::failure_reported) state_ = State::sending, work_came_.notify_all();
+  if (state_ == State::failure_reported) state_ = State::sending, ++round_, work_came_.notify_all();
   work_ended_.wait(lock,
                    [&] { return state_ == State::failed || held_ == 0 || held_by_all_ + size <= memory_; });
   if (state_ != State::failed) return;
@@ -51,6 +51,7 @@ void SendQueue::work() {
     if (state_ == State::closing) return;
     Send send = std::move(waiting_.front());
     waiting_.pop_front();
+    const Index round = round_;
     lock.unlock();
     const Status outcome = run_safely(send.run);
     if (outcome) send.run = nullptr;
@@ -59,7 +60,8 @@ void SendQueue::work() {
       held_ -= send.size, held_by_all_ -= send.size, --unfinished_;
     } else {
       waiting_.push_front(std::move(send));
-      if (state_ == State::sending) state_ = State::failed, failure_ = outcome;
+      // The caller may have mended the cause since this one set out.
+      if (state_ == State::sending && round == round_) state_ = State::failed, failure_ = outcome;
     }
     work_ended_.notify_all();
   }

@@ -51,7 +51,8 @@ def pytest_runtest_setup(item: pytest.Function) -> None:
     if (item.get_closest_marker("wan") or "new_trial" in item.fixturenames) and _missing_privileges():
         pytest.skip("emulating the links between sites needs root, network namespaces and TUN devices")
     is_small = len(os.sched_getaffinity(0)) < 4 and not os.environ.get("FARSOLVE_ALL_TESTS")
-    if is_small and "new_cluster" in item.fixturenames and not item.get_closest_marker("essential"):
+    has_own_cluster = "new_cluster" in item.fixturenames or item.get_closest_marker("xdist_group")
+    if is_small and has_own_cluster and not item.get_closest_marker("essential"):
         pytest.skip("on fewer than four cores, the tests that start a cluster of their own take hours; "
                     "set FARSOLVE_ALL_TESTS to run them")
 

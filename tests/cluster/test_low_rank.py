@@ -40,6 +40,7 @@ def random_like(b: Array, *shape: int) -> Array:
 
 
 @pytest.mark.parametrize("name", ["dam", "bridge", "helmholtz"])
+@pytest.mark.essential
 def test_a_model_in_any_order_is_solved_from_factors_a_fraction_of_its_size(
         cluster: Cluster, example: Example, name: str) -> None:
     system, random = example(name, LARGE), np.random.default_rng(1)

@@ -121,7 +121,7 @@ void Acknowledger::see_through(const std::string& id) {
     const Instant began = now();
     if (stage == Stage::solving) {
       probe("node.parity_yielded");
-      failures = 0;
+      failures = 0, loss = {};
       await_next_stage();
     } else if (const Status tried = race({try_to_acknowledge, await_next_stage}); !tried) {
       probe("node.acknowledgement_failed");
