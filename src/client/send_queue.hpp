@@ -45,6 +45,7 @@ class SendQueue {
   Bytes held_ = 0;
   static inline std::atomic<Bytes> held_by_all_ = 0;
   Index unfinished_ = 0;
+  Index round_ = 0;  // how often sending has begun again
   State state_ = State::sending;
   Status failure_;
   std::vector<std::jthread> threads_;

@@ -55,15 +55,18 @@ void Auditor::on_write(const Address& writer, const control::Entry& entry) {
     checkpoints_.clear();
     low_rank_.forget_job_table();
     passes_.forget_job_table();
+    completeness_.forget_job_table();
   }
   check_change(writer, std::exchange(jobs_[job.id()], job), job);
   passes_.on_record(job);
+  completeness_.on_record(job);
   if (job.state() != pb::RUNNING || job.attempts().empty()) return;
   systems_[job.attempts().rbegin()->factors()] = &scenario_.system_with_matrix_of(job);
   check_checkpoint(job);
 }
 
 void Auditor::on_moment(const Moment& moment) {
+  completeness_.on_moment(moment);
   if (!scenario_.low_rank) return;
   low_rank_.on_moment(moment);
   passes_.on_moment(moment);

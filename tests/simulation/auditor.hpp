@@ -6,6 +6,7 @@
 
 #include "solve/factors.hpp"
 #include "tests/simulation/cluster.hpp"
+#include "tests/simulation/completeness_auditor.hpp"
 #include "tests/simulation/low_rank_auditor.hpp"
 #include "tests/simulation/pass_auditor.hpp"
 #include "tests/simulation/replay.hpp"
@@ -46,6 +47,7 @@ class Auditor {
   const Scenario& scenario_;
   LowRankAuditor low_rank_;
   PassAuditor passes_;
+  CompletenessAuditor completeness_;
   Index etcd_rebuilds_ = 0;
   std::map<std::string, pb::Job> jobs_;
   std::map<std::pair<std::string, FactorsId>, History> checkpoints_;  // by job and attempt

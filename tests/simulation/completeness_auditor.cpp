@@ -1,0 +1,54 @@
+#include "tests/simulation/completeness_auditor.hpp"
+
+#include "core/parts.hpp"
+#include "solve/broadcast.hpp"
+#include "tests/simulation/expect.hpp"
+
+namespace farsolve::simulation {
+namespace {
+
+namespace wire = solve::wire;
+
+// Others come from the workers' reports, and may interrupt a pass.
+bool comes_from_refinement(std::string_view outcome) {
+  return outcome == "solved" || outcome == "too_rough" || outcome == "ill_conditioned" ||
+         outcome == "singular";
+}
+
+}  // namespace
+
+void CompletenessAuditor::on_record(const pb::Job& job) {
+  const pb::Job before = std::exchange(jobs_[job.id()], job);
+  if (job.state() == pb::RUNNING) parts_[job.epoch()] = MatrixParts{job.n(), job.matrix().dtype()}.count();
+  const int last = before.attempts_size() - 1;
+  if (last < 0 || last >= job.attempts_size() || before.attempts(last).outcome() != "running") return;
+  const std::string& outcome = job.attempts(last).outcome();
+  const auto pass = latest_.find({before.epoch(), solve::kCoordinatorsStream, before.coordinator()});
+  if (!comes_from_refinement(outcome) || pass == latest_.end()) return;
+  expect(pass->second.unanswered.empty(), "{} was judged {} by a pass that lacks {} parts", job.id(), outcome,
+         pass->second.unanswered.size());
+  probe("audit.verdict_after_complete_pass");
+}
+
+void CompletenessAuditor::on_moment(const Moment& moment) {
+  if (const auto asked = message_in<wire::ReadParts>(moment);
+      asked && asked->task() == wire::ReadParts::MULTIPLY) {
+    const wire::Shared& shared = asked->shared();
+    Pass& pass = latest_[{shared.epoch(), shared.stream(), moment.from}];
+    if (shared.pass() > pass.number) {
+      expect(pass.unanswered.empty(), "{} went on from pass {} of epoch {} without {} parts", moment.from,
+             pass.number, shared.epoch(), pass.unanswered.size());
+      probe("audit.pass");
+      pass.number = shared.pass();
+      for (Index part = 0; part < parts_.at(shared.epoch()); ++part) pass.unanswered.insert(part);
+    }
+  }
+  if (const auto asked = readings_.answered_by(moment)) {
+    const wire::Shared& shared = asked->message.shared();
+    const auto pass = latest_.find({shared.epoch(), shared.stream(), moment.to});
+    if (pass == latest_.end() || pass->second.number != shared.pass()) return;
+    for (const wire::StoredBlock& part : asked->message.parts()) pass->second.unanswered.erase(part.index());
+  }
+}
+
+}  // namespace farsolve::simulation

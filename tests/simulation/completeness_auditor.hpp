@@ -1,0 +1,32 @@
+#pragma once
+
+#include <set>
+
+#include "solve/wire.hpp"
+#include "tests/simulation/calls.hpp"
+
+namespace farsolve::simulation {
+
+// Nobody may act on a product with A before every part has been sent back for it: neither by going on to the
+// next product, nor by judging the attempt. So the probe, the stopping test and the gate see all rows.
+class CompletenessAuditor {
+ public:
+  void on_record(const pb::Job& job);
+  void on_moment(const Moment& moment);
+  void forget_job_table() { latest_.clear(); }
+
+ private:
+  // Its epoch, its number there, and its root.
+  using Stream = std::tuple<Epoch, Index, Address>;
+  struct Pass {
+    Index number = 0;
+    std::set<Index> unanswered;
+  };
+
+  std::map<Epoch, Index> parts_;  // of the job's matrix
+  std::map<Stream, Pass> latest_;
+  std::map<std::string, pb::Job> jobs_;
+  Calls<solve::wire::ReadParts> readings_;
+};
+
+}  // namespace farsolve::simulation
