@@ -106,15 +106,18 @@ void Claims::check_worth_asking(const pb::Job& job) {
 
 void Claims::check_growth(const pb::Job& job, const pb::Claim& wanted) {
   const pb::Claim& held = job.claim();
-  const bool grows = wanted.rhs_size() > held.rhs_size() || wanted.shared_bucket() != held.shared_bucket();
+  pb::Claim deferred = held;
+  deferred.set_parity_deferred(job.rereadable());
+  const bool takes_parity = lacks_room_for_parity(deferred) && !wanted.parity_deferred();
+  const bool grows =
+      takes_parity || wanted.rhs_size() > held.rhs_size() || wanted.shared_bucket() != held.shared_bucket();
   // With a larger matrix it goes back into the line.
   if (!grows || !holds_room(held) || wanted.matrix_size() > held.matrix_size()) return;
   Line line = line_of(job.id());
   line.waiting_ahead.clear();
   line.stalled_ahead = false;
-  pb::Claim claim = wanted;
-  claim.set_parity_deferred(job.rereadable());
-  const Status room = find_room(job.id(), claim, line);
+  line.keeps_room_for_parity = !takes_parity;
+  const Status room = find_room(job.id(), wanted, line);
   if (!room) lapse_idle(line);
   room.value();
 }

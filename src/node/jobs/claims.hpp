@@ -39,8 +39,8 @@ class Claims {
   // may be a hint. This comes before anything else that needs a quorum, since hundreds of senders may be
   // waiting.
   void check_worth_asking(const pb::Job& job);
-  // Fails with no_space if a granted upload cannot have another b or shared matrix now. It keeps its grant,
-  // and so the parts of A that it has stored.
+  // Fails with no_space if a granted upload cannot have another b, another shared matrix, or parity that is
+  // no longer deferred. It keeps its grant, and so the parts of A that it has stored.
   void check_growth(const pb::Job& job, const pb::Claim& wanted);
   // For a provisional job. Fails with no_space until another job has ended.
   void obtain_parity(const pb::Job& job);

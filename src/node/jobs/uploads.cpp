@@ -234,7 +234,9 @@ pb::Job Uploads::open(const std::string& id, Shape shape, const std::string& mat
                        holder.rereadable() == sender.rereadable && holder.senders_stay() == sender.stays;
   if (holder.state() != pb::UPLOADING || is_ours) return holder;
   touch_now_and_then(id);
-  claims_.check_growth(holder, fresh.claim());
+  pb::Claim wanted = fresh.claim();
+  wanted.set_parity_deferred(holder.rereadable() && sender.rereadable);
+  claims_.check_growth(holder, wanted);
   const auto take_over = [&](pb::Job& job) -> Status {
     if (job.state() == pb::UPLOADING) reshape(job, fresh);
     return {};
@@ -431,6 +433,7 @@ pb::Job Uploads::bind(const pb::Job& upload, Submission submission) {
       .value();
   pb::Claim committed = upload.claim();
   committed.set_rhs_size(submission.shape.rhs_size());
+  committed.set_parity_deferred(upload.rereadable() && submission.rereadable);
   claims_.check_growth(upload, committed);
   const auto secured = capture([&] {
     if (!shares && !submission.matrix_parts)

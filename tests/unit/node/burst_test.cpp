@@ -186,6 +186,22 @@ TEST_P(DeferredBurst, JobsThatAllTurnOutDenseGetTheirParityInTurnAndNoDiskFills)
   EXPECT_GT(probe_counts()["node.parity_waits_for_disk"], before["node.parity_waits_for_disk"]);
 }
 
+TEST_P(DeferredBurst, SendersThatCannotStayAfterAllGetRoomForTheirParityInTurn) {
+  make_systems("dam");
+  cluster.run([&] {
+    std::erase_if(systems, [&](const System& system) { return !open(system); });
+    const auto reopen = [&](const System& system) {
+      return cluster.at("a1", [&](Worker& worker) {
+        return worker.uploads().create(system.submission.job_id, system.submission.shape);
+      });
+    };
+    EXPECT_TRUE(reopen(systems[0]));
+    EXPECT_EQ(std::ranges::count_if(systems, [&](const System& each) { return reopen(each).ok(); }), 1);
+    for (System& system : systems) system.submission.rereadable = false;
+    solve_all(systems);
+  });
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, DeferredBurst, testing::Range(1, 3));
 INSTANTIATE_TEST_SUITE_P(Seeds, Burst, testing::Range(1, 3));
 
