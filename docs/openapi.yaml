@@ -162,6 +162,7 @@ paths:
                 user: {type: string, description: "Whose turn for disk space it takes, as in the commit."}
                 rereadable: {type: boolean, default: false, description: This sender can read its rows again until the acknowledgement.}
                 stays: {type: boolean, default: false, description: "This sender will report to `senders` until the acknowledgement. Once one has said so, a commit without digests takes only rows that are reported."}
+                dense: {type: boolean, default: false, description: "The commit will rule out the low-rank method, so a job that fits only compressed is refused now."}
                 label: {$ref: "#/components/schemas/Label"}
       responses:
         "200":
@@ -602,6 +603,7 @@ components:
         input_bytes: {type: integer}
         workers: {type: integer, description: That are live and not draining.}
         fits: {type: boolean, description: Whether the cluster would accept it.}
+        fits_densely: {type: boolean, description: "Otherwise it would fail, unless its matrix compresses."}
         reason: {type: string, description: Why not.}
         queue:
           type: object

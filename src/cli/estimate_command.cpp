@@ -68,8 +68,9 @@ std::string estimate_report(const Json& estimate) {
                      estimate.at("rhs_count") == 1 ? "" : "s", size_in(estimate, "input_bytes"),
                      number_in(estimate, "workers")) +
          line("fits", !estimate.at("fits") ? "NO: " + estimate.at("reason").get<std::string>()
-                      : waits_for_disk     ? "yes, once cached matrices or other jobs have made room on disk"
-                                           : "yes") +
+                      : !estimate.value("fits_densely", true) ? "only if the matrix compresses"
+                      : waits_for_disk ? "yes, once cached matrices or other jobs have made room on disk"
+                                       : "yes") +
          line("memory", fmt::format("{} a worker; {} of {} in all", size_in(memory, "bytes_per_worker"),
                                     size_in(memory, "bytes"), size_in(memory, "total_bytes"))) +
          line("disk", fmt::format("{} a worker; {} in all, with {} free", size_in(disk, "bytes_per_worker"),

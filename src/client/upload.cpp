@@ -61,12 +61,14 @@ Json shape_of(const Submission& submission, Dtype matrix_dtype) {
                 {"rereadable", !is_dense},
                 {"user", submission.user},
                 {"label", submission.label}};
+  if (is_dense) shape["dense"] = true;
   if (!submission.matrix_of.empty()) shape["matrix_of"] = submission.matrix_of;
   return shape;
 }
 
 Json commit_document(const Submission& submission, Dtype matrix_dtype, const std::vector<Part>& parts) {
   Json document = shape_of(submission, matrix_dtype);
+  document.erase("dense");
   document["rereadable"] = true;
   document["rhs_is_vector"] = submission.rhs->is_vector();
   document["method"] = submission.method;

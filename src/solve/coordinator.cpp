@@ -81,6 +81,8 @@ class Coordinator {
     const Input input(std::move(parts).value(), crew);
     std::optional<pb::Attempt> fresh;
     if (!ledger.has_attempt()) fresh = choose_attempt(job, input);
+    if (fresh && fresh->method() == pb::DENSE && job.too_large_for_dense())
+      return end(ledger, pb::FAILED, too_large_reason(job));
     if (job.has_provisional() && job.attempts().empty() && fresh->method() == pb::DENSE)
       return put_parity_first(job);
     if (!book_for((fresh ? *fresh : ledger.attempt()).method(), ledger)) return;

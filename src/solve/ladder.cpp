@@ -210,6 +210,14 @@ std::optional<Setback> flaw_in(const numeric::Scaling& scaling) {
       true};
 }
 
+std::string too_large_reason(const pb::Job& job) {
+  return fmt::format(
+      "the job is too large for this cluster: the workers have too little memory for the dense method, and "
+      "the "
+      "low-rank one did not serve ({}); add workers",
+      job.attempts().empty() ? "a sample of the rows does not compress" : job.attempts().rbegin()->detail());
+}
+
 std::string exhausted_reason(const pb::Job& job) {
   if (only_low_rank(job)) {
     return fmt::format(

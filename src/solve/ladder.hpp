@@ -51,5 +51,6 @@ std::optional<Setback> flaw_in(const numeric::Scaling& scaling);
 std::optional<Setback> doomed(const pb::Attempt& attempt, const lu::Growth& growth);
 
 std::string exhausted_reason(const pb::Job& job);
+std::string too_large_reason(const pb::Job& job);
 
 }  // namespace farsolve::solve

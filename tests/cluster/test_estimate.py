@@ -43,3 +43,19 @@ def test_a_busy_cluster_is_not_measured_and_the_wait_is_told(
     estimate = cluster.ask("estimate", 1000)
     assert estimate["basis"]["rehearsal"] is None
     assert sum(estimate["queue"].values()) == 2 and estimate["seconds"]["queued"] > 0
+
+
+def test_a_job_that_fits_only_compressed_is_solved_if_it_compresses_and_else_fails_plainly(
+        new_cluster: NewCluster, example: Example) -> None:
+    n, cluster = 8500, new_cluster(workers=8, settings={"memory_mb": 425})
+    assert "only if the matrix compresses" in cluster.run("estimate", n).checked().stdout
+    dam, random = example("dam", n), example("random", n)
+    for system, method in (dam, "dense"), (random, "auto"):
+        refusal = cluster.run("submit", system.a, system.b, id="refused", method=method)
+        assert refusal.code == 2 and "too large" in refusal.stderr
+        assert cluster.run("status", "refused").code == 5
+    cluster.ask("upload", random.a, id="rows", n=n)
+    cluster.ask("commit", "rows", random.b)
+    failure = cluster.run("wait", "rows", json=True)
+    assert failure.code == 1 and "does not compress" in failure.json["reason"]
+    assert cluster.solve(dam)["attempts"][-1]["method"] == "low-rank"

@@ -63,7 +63,7 @@ class Uploader:
         is_dense = a is not None and (options["method"] == "dense" or options["precision"] == "fp64")
         committed: Json = {}  # later rounds mean the same rows, whoever else has sent some by then
         for _ in range(MAX_ROUNDS):
-            self._open(shape, rereadable and not is_dense)
+            self._open(shape | {"dense": is_dense}, rereadable and not is_dense)
             if a or b.size > SMALL_RHS:
                 self._learn_what_is_stored()
             parts = itertools.chain(rhs_parts(b, dtype, self._plan["rhs_part_bytes"]),

@@ -107,7 +107,8 @@ Json estimate_document(Worker& worker, const Shape& shape, const std::string& pr
   const std::vector<pb::Job> jobs = services.jobs.list().value();
   const std::vector<QueuePlace> queue = services.jobs.queue().value();
   const solve::Background background = worker.gauge().background(services.jobs);
-  const Status fits = check_capacity(shape, worker.members().workers(), worker.store());
+  const bool may_be_low_rank = solve::may_be_low_rank(job, services.settings);
+  const Status fits = check_capacity(shape, worker.members().workers(), worker.store(), may_be_low_rank);
 
   Json document = {{"n", shape.n},
                    {"rhs_count", shape.rhs_count},
@@ -116,6 +117,7 @@ Json estimate_document(Worker& worker, const Shape& shape, const std::string& pr
                    {"input_bytes", shape.matrix_size() + shape.rhs_size()},
                    {"workers", workers.size()},
                    {"fits", fits.ok()},
+                   {"fits_densely", fits && fits_densely(shape, worker.members().workers())},
                    {"reason", fits ? "" : fits.error().message},
                    {"queue", queue_counts(queue)}};
   document.update(needs_of(shape, precision, workers, worker.store()));

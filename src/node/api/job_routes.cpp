@@ -83,7 +83,8 @@ HttpReply Api::create(const HttpRequest& request) {
     plan = worker_.uploads()
                .create(id, parse_shape(document), matrix_to_reuse(request, document.value("matrix_of", "")),
                        turn_for(request.caller, id, document.value("user", "")), document.value("label", ""),
-                       {document.value("rereadable", false), document.value("stays", false)})
+                       {document.value("rereadable", false), document.value("stays", false),
+                        document.value("dense", false)})
                .value();
   };
   // A call to the voters that began just before this worker gave them up would wait its full time again.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/job_id.hpp"
+#include "solve/cost.hpp"
 #include "solve/refinement_memory.hpp"
 #include "solve/solver.hpp"
 
@@ -43,13 +44,24 @@ Bytes disk_per_worker(const Shape& shape, const std::vector<Member>& workers, co
          rhs_spill(shape.rhs_size(), workers) + shape.matrix_size() / 2 / std::ssize(workers);
 }
 
-Status check_capacity(const Shape& shape, std::vector<Member> workers, const store::Store& store) {
+bool fits_densely(const Shape& shape, std::vector<Member> workers) {
+  std::erase_if(workers, [](const Member& worker) { return worker.draining; });
+  Bytes memory = 0;
+  for (const Member& worker : workers) memory += worker.memory;
+  return workers.empty() || solve::memory_needed(shape.matrix_size(), std::ssize(workers)) <= memory;
+}
+
+Status check_capacity(const Shape& shape, std::vector<Member> workers, const store::Store& store,
+                      bool may_be_low_rank) {
   std::erase_if(workers, [](const Member& worker) { return worker.draining; });
   const Index count = std::ssize(workers);
   if (count == 0) return error(Code::unavailable, "no worker is taking jobs");
   Bytes memory = 0, disk = 0;
   for (const Member& worker : workers) memory += worker.memory, disk += worker.disk_total;
-  const Bytes memory_needed = solve::memory_needed(shape.matrix_size(), count);
+  const Bytes dense = solve::memory_needed(shape.matrix_size(), count);
+  const Bytes compressed =
+      count * solve::memory_of({shape.n, pb::FP32, shape.matrix_dtype, pb::LOW_RANK}, count);
+  const Bytes memory_needed = may_be_low_rank ? std::min(dense, compressed) : dense;
   const Bytes disk_needed = count * disk_per_worker(shape, workers, store);
   if (memory_needed <= memory && disk_needed <= disk) return {};
   const bool b_is_to_blame =

@@ -20,7 +20,10 @@ Bytes rhs_spill(Bytes rhs_size, const std::vector<Member>& workers);
 // For A, b and x in the store, for that spill, and for the multipliers, which are half of the factors.
 Bytes disk_per_worker(const Shape& shape, const std::vector<Member>& workers, const store::Store& store);
 
-// Fails with invalid if the workers could never hold the job, counting those that are down for now.
-Status check_capacity(const Shape& shape, std::vector<Member> workers, const store::Store& store);
+// Fails with invalid if the workers could never hold the job, counting those that are down for now. One that
+// may be compressed is let in on the chance that it is.
+Status check_capacity(const Shape& shape, std::vector<Member> workers, const store::Store& store,
+                      bool may_be_low_rank = false);
+bool fits_densely(const Shape& shape, std::vector<Member> workers);
 
 }  // namespace farsolve::node

@@ -206,7 +206,8 @@ pb::Job Uploads::open(const std::string& id, Shape shape, const std::string& mat
       shape = shape.with_matrix(fresh.matrix().dtype());
       check_shape(shape).value();
     }
-    check_capacity(shape, members_.workers(), store_).value();
+    check_capacity(shape, members_.workers(), store_, !sender.dense && shape.n >= settings_.low_rank_from_n)
+        .value();
     store_.check_enough_live(shape.parts().size(0)).value();
   });
   if (!admitted) {
@@ -428,9 +429,13 @@ pb::Job Uploads::bind(const pb::Job& upload, Submission submission) {
   // Here as well as at the write: a rival may name another matrix now, and this one again by then.
   if (shares && upload.matrix_of() != submission.matrix_of) throw Failure(begun_again(upload.id()));
   check_dtypes(upload, submission).value();
-  check_capacity(shares ? submission.shape.with_matrix(upload.matrix().dtype()) : submission.shape,
-                 members_.workers(), store_)
-      .value();
+  const Shape shape = shares ? submission.shape.with_matrix(upload.matrix().dtype()) : submission.shape;
+  pb::Job outline;
+  outline.set_n(shape.n);
+  *outline.mutable_options() = submission.options;
+  const bool may_be_low_rank = solve::may_be_low_rank(outline, settings_);
+  check_capacity(shape, members_.workers(), store_, may_be_low_rank).value();
+  const bool too_large_for_dense = !fits_densely(shape, members_.workers());
   pb::Claim committed = upload.claim();
   committed.set_rhs_size(submission.shape.rhs_size());
   committed.set_parity_deferred(upload.rereadable() && submission.rereadable);
@@ -459,8 +464,8 @@ pb::Job Uploads::bind(const pb::Job& upload, Submission submission) {
       return begun_again(job.id());
     }
     enqueue(job, submission, input);
-    const bool parity_first =
-        !job.rereadable() || settings_.defer_parity_s == 0 || !solve::may_be_low_rank(job, settings_);
+    job.set_too_large_for_dense(too_large_for_dense);
+    const bool parity_first = !job.rereadable() || settings_.defer_parity_s == 0 || !may_be_low_rank;
     if (job.has_provisional() && parity_first) control::put_parity_first(job);
     return {};
   };

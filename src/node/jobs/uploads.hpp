@@ -29,6 +29,7 @@ struct UploadPlan {
 struct Sender {
   bool rereadable = false;  // it can read its rows again
   bool stays = false;       // until the acknowledgement, while somebody else commits
+  bool dense = false;       // its commit will rule out the low-rank method
 };
 
 struct Part {
