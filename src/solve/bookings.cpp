@@ -20,7 +20,8 @@ constexpr Index kLeastSpread = 16;
 // A job may take this much longer than it must for using fewer workers: a little, or much in a long queue.
 constexpr double kLeastPatience = 1.04;
 constexpr double kMostPatience = 2.5;
-// Two more jobs fill the gaps of one. A fourth would only slow the others.
+// Of each method. Two more jobs fill the gaps of one, and a fourth would only slow the others. But a low-rank
+// job is over long before a dense one would make way for it.
 constexpr Index kMostJobsOnWorker = 3;
 // A job does not wait for one that has this many times its own length still to go. While it computes beside
 // older jobs, they do this many times as much (see ComputeTurns).
@@ -181,7 +182,7 @@ void Bookings::count_loads() {
     for (const Index worker : booking.ring_holders) ++loads_[worker].teams;
     for (const Index worker : booking.workers) {
       Load& load = loads_[worker];
-      ++load.jobs;
+      ++load.jobs, ++load.jobs_by_method[booking.method];
       load.busy += booking.busy;
       load.utilisation += booking.utilisation();
       load.memory += booking.memory;
@@ -250,7 +251,7 @@ void Bookings::fit_in(Booking& booking) const {
         return fmt::format("Waiting for memory: it needs {:.2f} GB on each of {} workers.",
                            booking.memory / 1e9, booking.workers.size());
       });
-    } else if (load.jobs >= kMostJobsOnWorker) {
+    } else if (load.jobs_by_method[booking.method] >= kMostJobsOnWorker) {
       wait_for(first.ends, [&] {
         return fmt::format("Waiting for {} to end.", as_known_to(*booking.place, *first.place));
       });

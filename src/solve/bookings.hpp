@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <functional>
 #include <map>
 #include <span>
@@ -59,6 +60,7 @@ class Bookings {
   // What the running jobs have of one worker.
   struct Load {
     Index jobs = 0;
+    std::array<Index, pb::Method_ARRAYSIZE> jobs_by_method{};
     Index teams = 0;
     Seconds busy{};
     double utilisation = 0;

@@ -18,11 +18,15 @@ constexpr double kShortestSkip = 0.02;
 // A job passes one that waits for room only if it should end in this part of the time that that one's elders
 // have left. On a crowded cluster, jobs take five to ten times their estimates.
 constexpr double kBrief = 0.1;
+// A low-rank job takes no dense job's place on a worker, and little of its memory.
+constexpr double kBriefBesideDense = 0.5;
 
 // Only the jobs that came before a blocked one count, so the passing stops when they end.
 bool is_brief(const Booking& booking, const QueuePlace& blocked, const Bookings& bookings) {
   return std::ranges::any_of(bookings.running(), [&](const Booking& other) {
-    return other.place->queued < blocked.queued && booking.ends <= kBrief * other.ends;
+    const double part =
+        booking.method == pb::LOW_RANK && other.method == pb::DENSE ? kBriefBesideDense : kBrief;
+    return other.place->queued < blocked.queued && booking.ends <= part * other.ends;
   });
 }
 

@@ -318,6 +318,16 @@ TEST_F(FullSize, ThreeJobsFactorSideBySideOnDifferentTeams) {
   EXPECT_EQ(start_next(), "none");
 }
 
+TEST_F(FullSize, ALowRankJobWaitsNeitherForThreeDenseOnesNorBehindAFourth) {
+  for (const char* id : {"1", "2", "3", "4"}) {
+    pb::JobOptions& options = *add(id, 64'000, id).outline.mutable_options();
+    options.set_method(pb::DENSE), options.set_panel_width(64);
+  }
+  for (const char* id : {"1", "2", "3", "none"}) ASSERT_EQ(start_next(), id);
+  add("dam", 100'000, "dam");
+  EXPECT_EQ(start_next(), "dam");
+}
+
 TEST_F(FullSize, TwoJobsRunWithASiteCutOff) {
   for (Member& worker : workers) worker.live = worker.site != "2";
   for (const char* id : {"1", "2"}) add(id, 250'000);
