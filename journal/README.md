@@ -156,6 +156,11 @@ day, and its figures are of that day too. [The documents](../docs/README.md) des
 - 0513 [Rows count only while their sender is there](0513-rows-count-while-their-sender-is-there.md)
 - 0520 [A burst of six, and what the voters paid for it](0520-a-burst-of-six.md)
 - 0521 [A lone client that fills its link](0521-a-lone-client.md)
+- 0530 [Promises under load](0530-promises-under-load.md)
+- 0531 [Room for parity, on demand](0531-room-for-parity-on-demand.md)
+- 0532 [The day at 1 Gbit/s, and the refit](0532-the-day-at-one-gigabit.md)
+- 0533 [Of a thousand workers, 64](0533-a-thousand-workers-choose-64.md)
+- 0534 [Three jobs of each method on a worker](0534-three-of-each-method.md)
 
 ## Large clusters
 
