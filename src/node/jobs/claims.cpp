@@ -133,7 +133,10 @@ bool Claims::may_store_parity(const pb::Job& job) {
   };
   const bool alone = line.granted.empty() && line.acknowledged.size() == 1;
   const bool fits = find_room(job.id(), job.claim(), line).ok() || alone;
-  if (fits || std::ranges::any_of(line.acknowledged, has_parity)) return none_ahead_since_.reset(), fits;
+  if (!fits) lapse_idle(line);
+  const bool some_ahead = std::ranges::any_of(line.acknowledged, has_parity) ||
+                          std::ranges::any_of(line.granted, has_parity, &Upload::claim);
+  if (fits || some_ahead) return none_ahead_since_.reset(), fits;
   none_ahead_since_ = none_ahead_since_.value_or(now());
   if (now() - *none_ahead_since_ < kTimeToEvict) return false;
   none_ahead_since_.reset();
