@@ -285,3 +285,8 @@ Before the queue gave each user [two places](0215-two-places.md); recorded in d2
 
 That burst had 92 GB of disk for 127 GB of stored input. Five uploads took 53 to 113 s, where the first one of n = 32,000 took 41, and
 the last large job ran alone from about 140 s on. The likely bound is their wait for space.
+
+## The low-rank method at 1b13e33
+
+n = 32,000 on 16 workers, seconds to solve: `dam` 8.7, 8.6, 9.2; `bridge` 11.4, 11.2, 10.5; `dam` by the dense method 31.1, 28.9, 30.0, against 33.3, 29.6, 31.8 at 5eb8ff6;
+`random` 34.8, 33.0, 36.5, against 37.1, 31.1, 31.1. At 4829d38, two runs of `random` were still waiting for their parity after 85 s, since [workers aborted](0501-three-orders-of-an-upload.md).

@@ -47,6 +47,9 @@ day, and its figures are of that day too. [The documents](../docs/README.md) des
 - 0472 [The tournament on compressed tiles has one round, inside one node](0472-the-tournament-on-compressed-tiles.md)
 - 0473 [Where the CPU time goes, and a shortcut that cost passes](0473-where-the-low-rank-cpu-time-goes.md)
 - 0474 [16 bits against 32, sketches against gathering, and hmat-oss](0474-16-bits-sketches-and-hmat-oss.md)
+- 0540 [The sample refuses only what it has evidence against](0540-what-the-sample-can-see.md)
+- 0541 [An attempt is given up by its first pivots and by its ranks](0541-giving-up-by-pivots-and-ranks.md)
+- 0542 [What `bridge` costs more than `dam`](0542-what-the-bridge-costs.md)
 
 ## The answer
 
