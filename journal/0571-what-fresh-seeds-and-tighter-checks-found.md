@@ -18,6 +18,7 @@ And of a job's passes it checked only the last, so a partial one could mislead t
 | 22106, 26093 | A minority was wiped, and the job threw its checkpoint away. One of them had restarted 0.1 s before and knew only itself, so "all workers" said that a panel was not in the store | the store's. A worker that lists nobody else asks the voters first |
 | 37255 | A job was set aside for good. Its six victims had come back, and five died later of something else | the retry rule's. It now forgets those that were live at a retry |
 | 40042 | An id came free 44 s after the last request for parts, and not 120: the time ran on while the job ran again | the acknowledger's |
+| 46238 | A load case was told for ever to try again. A part of its matrix was lost, and a worker that was cut off might still have had it | the message's. It now offers to take A again |
 | 26010 | x seemed never to have been multiplied. All voters were lost and all workers restarted, so epoch 1 came twice | the auditor's |
 
 **Wrong guess:** 22106 looked like a fault beyond the promises, since two workers were still listed as down when four were wiped. We nearly widened the excuse; the second seed had no such workers.

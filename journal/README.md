@@ -232,6 +232,7 @@ day, and its figures are of that day too. [The documents](../docs/README.md) des
 - 0486 [What the whole suite found after thirty commits](0486-the-suite-after-thirty-commits.md)
 - 0570 [A job that was solved as its input was lost, and three seeds](0570-a-job-that-was-solved-as-its-input-was-lost.md)
 - 0571 [What fresh seeds and tighter checks found](0571-what-fresh-seeds-and-tighter-checks-found.md)
+- 0572 [The suite's stages run side by side](0572-the-stages-side-by-side.md)
 - 0261 [Documents that run](0261-documents-that-run.md)
 - 0150 [What a second reading of the late changes found](0150-review.md)
 - 0220 [A review of the speed work](0220-review-of-the-speed-work.md)

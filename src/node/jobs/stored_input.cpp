@@ -127,7 +127,7 @@ class InputCheck {
       if (has_parity) probe("node.input_protected_again");
       const auto mended = store_.protect(array.bucket, array.digests, array.redundancy, wan_bytes_);
       if (!mended && mended.error().code != Code::not_found && !is_worth_sending_again(array, mended.error()))
-        throw Failure(mended.error());
+        throw Failure(with_advice(array, mended.error()));
       if (!mended && array.shared) throw Failure(why_unreadable());
       holdings = mended ? mended.value() : store_.inventory(array.bucket, array.redundancy).value();
     }
@@ -142,6 +142,14 @@ class InputCheck {
   bool is_worth_sending_again(const Array& array, const Error& failure) const {
     return failure.code == Code::unavailable && !array.shared &&
            array.redundancy == store::Redundancy::two_copies && store_.census(array.bucket, {});
+  }
+
+  // While one worker is out of reach, nobody can say that a borrowed part is lost, and waiting may not help.
+  Error with_advice(const Array& array, Error failure) const {
+    if (failure.code == Code::unavailable && array.shared && submission_.matrix_of != submission_.job_id &&
+        array.redundancy == store::Redundancy::two_copies)
+      failure.message += "; try again, or submit it again with A.npy";
+    return failure;
   }
 
   static std::vector<Index> unprotected(const Array& array, const std::vector<store::Holding>& holdings) {
