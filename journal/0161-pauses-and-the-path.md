@@ -32,4 +32,4 @@ real machines pay two or three times as much for a byte as the forecast assumed.
   and pairs reach for nothing. On 16 workers every piece could go directly, so it would help the small benchmark and not the real size.
 - *Choosing the next panel among the column blocks whose holders are awake.* Any order of columns is valid, it costs no bytes,
   and a third of the columns qualify at any moment. This is the design to try next. It puts the column into the log, and so changes
-  replay, the placement and the triangular solves together.
+  replay, the placement and the triangular solves together. [Journal 0560](0560-a-layout-for-pauses.md) models it, and gets most of its gain from longer runs.

@@ -32,6 +32,7 @@ day, and its figures are of that day too. [The documents](../docs/README.md) des
 - 0211 [Rows across sites, against panels inside a site](0211-panels-inside-a-site.md)
 - 0160 [Winners are retired ahead of the updates](0160-winners-ahead.md)
 - 0161 [Pauses, and the path of a step](0161-pauses-and-the-path.md)
+- 0560 [A dense attempt is laid out for pauses, if workers have been pausing](0560-a-layout-for-pauses.md)
 - 0162 [Lending tiles to teammates](0162-loans.md)
 - 0336 [The engine's parts](0336-the-engines-parts.md)
 - 0006 [Moving tiles off slow workers](0006-moving-tiles.md)

@@ -24,6 +24,7 @@ struct Options {
   Index panel_width = 1024;
   Index workers = 256;
   Index pausing = 0;
+  bool expect_pauses = false;
   Bytes scalar_bytes = 4;
   double gflops = 200;
   double link_mb = 120;
@@ -81,8 +82,9 @@ class Forecast {
     for (Index worker = 0; worker < options.workers; ++worker)
       seats.push_back({worker * kSites / options.workers});
     Grid grid(seats);
-    const Layout layout = grid.deal(options.n, options.panel_width, kRowsPerPart,
-                                    std::vector<std::vector<SiteId>>(ceil_div(options.n, kRowsPerPart)));
+    const Layout layout =
+        grid.deal(options.n, options.panel_width, kRowsPerPart,
+                  std::vector<std::vector<SiteId>>(ceil_div(options.n, kRowsPerPart)), options.expect_pauses);
     placement_ = grid.place(layout);
     for (Seat& seat : placement_.seats) seat.pace = seat.site == 0 ? options.first_site_pace : 1;
     if (options.first_site_pace < 1) placement_ = rebalance(layout, placement_, 0);
@@ -260,6 +262,7 @@ int main(int count, char** words) {
   app.add_option("-d,--panel-width", options.panel_width);
   app.add_option("--workers", options.workers);
   app.add_option("--pausing", options.pausing, "so many workers pause for 2 s in every 30");
+  app.add_flag("--expect-pauses", options.expect_pauses, "lay the tiles out for pauses");
   app.add_option("--scalar-bytes", options.scalar_bytes);
   app.add_option("--gflops", options.gflops, "of one worker's large products");
   app.add_option("--link-mb", options.link_mb, "a second, each way, for each worker");

@@ -41,6 +41,7 @@ struct Settings {
   Index max_running_jobs = 8;        // at once; 1 gives each job the cluster to itself
   Index one_site_up_to_n = 0;        // jobs up to this order stay in one site even if that is slower
   double least_move_gain = 0.1;      // of a job's time left, for its tiles to move; 1 never moves them
+  double least_paused_share = 0.02;  // of the workers' time, for a dense attempt to be laid out for pauses
   Index own_kernels = 1;             // 0 gives FP64 to OpenBLAS, and does without AVX-512 and AMX
   Index most_vector_bits = 512;      // 256 keeps our kernels to AVX2, where wider ones slow the CPU down
   Index authenticate = 1;            // 0 asks for no tokens, and takes everybody for the first admin

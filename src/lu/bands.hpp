@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "lu/placement.hpp"
@@ -8,6 +9,8 @@
 // waits for every worker, so bands are few. That makes their diagonal blocks too large for one worker, so
 // each is cut into slabs, whose owners lie in one site and wait only for each other.
 namespace farsolve::lu {
+
+enum class Triangle { lower, upper };
 
 // Consecutive steps, and the positions that they eliminate.
 struct Stretch {
@@ -24,9 +27,14 @@ struct Stretch {
 struct Slab {
   Stretch band;
   Stretch columns;
+  // If set, it stops at the square where it crosses the diagonal. So it can be twice as wide, and a triangle
+  // passes through half as many owners.
+  std::optional<Triangle> only;
   WorkerId owner;
 
-  Index elements() const { return band.size() * columns.size(); }
+  bool serves(Triangle triangle) const { return only.value_or(triangle) == triangle; }
+  Stretch rows() const;
+  Index elements() const { return rows().size() * columns.size(); }
   auto operator<=>(const Slab&) const = default;
 };
 
@@ -36,7 +44,7 @@ struct BandPlan {
            Bytes full_bytes = sizeof(double));
 
   std::vector<WorkerId> workers;  // that hold tiles
-  std::vector<Slab> slabs;        // from left to right
+  std::vector<Slab> slabs;        // those that serve a triangle are in order from left to right
 };
 
 }  // namespace farsolve::lu

@@ -16,8 +16,6 @@ using Positions = std::vector<std::int32_t>;
 
 Positions positions_in(const Stretch& stretch);
 
-enum class Triangle { lower, upper };
-
 // The positions of the rows of a shard's tiles, which must be finished. Rows that have yet to win get n.
 class FactorIndex {
  public:

@@ -6,11 +6,13 @@
 
 namespace farsolve::lu {
 
-Layout::Layout(Index n, Index panel_width, Index rows_per_part, std::vector<Index> group_of_part)
+Layout::Layout(Index n, Index panel_width, Index rows_per_part, std::vector<Index> group_of_part,
+               bool expects_pauses)
     : n_(n),
       panel_width_(panel_width),
       rows_per_part_(rows_per_part),
-      group_of_part_(std::move(group_of_part)) {
+      group_of_part_(std::move(group_of_part)),
+      expects_pauses_(expects_pauses) {
   require(n > 0 && panel_width > 0 && rows_per_part > 0, "a layout's sizes are positive");
   require(std::ssize(group_of_part_) == ceil_div(n, rows_per_part), "every part has a row group");
   heights_.resize(std::ranges::max(group_of_part_) + 1);

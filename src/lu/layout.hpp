@@ -19,7 +19,11 @@ struct TileId {
 // How one attempt cuts the matrix into tiles. A row group is a set of whole parts of the stored input.
 class Layout {
  public:
-  Layout(Index n, Index panel_width, Index rows_per_part, std::vector<Index> group_of_part);
+  Layout(Index n, Index panel_width, Index rows_per_part, std::vector<Index> group_of_part,
+         bool expects_pauses = false);
+
+  // Then work and bytes are spent to wait for fewer workers, in the factorisation and the solves alike.
+  bool expects_pauses() const { return expects_pauses_; }
 
   Index n() const { return n_; }
   Index panel_width() const { return panel_width_; }
@@ -59,6 +63,7 @@ class Layout {
   Index panel_width_;
   Index rows_per_part_;
   std::vector<Index> group_of_part_;
+  bool expects_pauses_;
   std::vector<Index> first_place_;
   std::vector<Index> heights_;
 };

@@ -18,6 +18,8 @@ constexpr double kDealingSlack = 2;
 constexpr Index kBlocksForPairs = 7;
 // Fours even the work out less well, and pay only if so many hold a panel that one is usually paused.
 constexpr Index kGroupsForFours = 12;
+// Where workers do pause, each change of the panel's holders costs more than uneven work does (journal/0560).
+constexpr double kLongRun = 8;
 
 Index blocks_together(const Layout& layout, Index team_size) {
   const Index each = layout.steps() / team_size;
@@ -55,6 +57,30 @@ class Turns {
   std::vector<double> owed_;
 };
 
+// Which member of a team holds each column block.
+std::vector<Index> short_runs(const Layout& layout, const std::vector<double>& speeds) {
+  Turns turns(speeds);
+  const Index together = blocks_together(layout, std::ssize(speeds));
+  std::vector<Index> members;
+  for (Index column = 0; column < layout.steps(); ++column)
+    members.push_back(column % together == 0 ? turns.take() : members.back());
+  return members;
+}
+
+// Too few to even the work out by their number, so each run's length follows its holder's speed.
+std::vector<Index> long_runs(const Layout& layout, const std::vector<double>& speeds) {
+  const double rounds = std::max(2.0, std::round(layout.steps() / (kLongRun * speeds.size())));
+  std::vector<double> ends(speeds.size());
+  std::partial_sum(speeds.begin(), speeds.end(), ends.begin());
+  std::vector<Index> members;
+  for (Index column = 0; column < layout.steps(); ++column) {
+    const double into_round = std::fmod((column + 0.5) * rounds / layout.steps(), 1);
+    members.push_back(std::upper_bound(ends.begin(), ends.end() - 1, into_round * ends.back()) -
+                      ends.begin());
+  }
+  return members;
+}
+
 }  // namespace
 
 Grid::Grid(std::vector<Seat> seats, Index groups) : seats_(std::move(seats)) {
@@ -80,7 +106,7 @@ Grid::Grid(std::vector<Seat> seats, Index groups) : seats_(std::move(seats)) {
 }
 
 Layout Grid::deal(Index n, Index panel_width, Index rows_per_part,
-                  std::span<const std::vector<SiteId>> copies) {
+                  std::span<const std::vector<SiteId>> copies, bool expects_pauses) {
   std::vector<double> weights;
   for (const Team& team : teams_) weights.push_back(team.speed);
   Turns turns(weights);
@@ -100,20 +126,16 @@ Layout Grid::deal(Index n, Index panel_width, Index rows_per_part,
     group_of_part.push_back(entry->second);
   }
   teams_ = std::move(used);
-  return {n, panel_width, rows_per_part, std::move(group_of_part)};
+  return {n, panel_width, rows_per_part, std::move(group_of_part), expects_pauses};
 }
 
 Placement Grid::place(const Layout& layout) const {
   Placement placement{.seats = seats_};
   for (const Team& team : teams_) {
-    std::vector<double> weights;
-    for (const WorkerId worker : team.workers) weights.push_back(seats_[worker].speed());
-    Turns turns(weights);
-    const Index together = blocks_together(layout, std::ssize(team.workers));
-    for (Index column = 0; column < layout.steps(); ++column) {
-      placement.holders.push_back(column % together == 0 ? team.workers[turns.take()]
-                                                         : placement.holders.back());
-    }
+    std::vector<double> speeds;
+    for (const WorkerId worker : team.workers) speeds.push_back(seats_[worker].speed());
+    for (const Index member : (layout.expects_pauses() ? long_runs : short_runs)(layout, speeds))
+      placement.holders.push_back(team.workers[member]);
   }
   return placement;
 }

@@ -41,7 +41,8 @@ class Grid {
 
   // Deals parts to row groups evenly along the matrix, each to a site that stores it where that is
   // possible. copies[p] lists the sites that store part p, best first.
-  Layout deal(Index n, Index panel_width, Index rows_per_part, std::span<const std::vector<SiteId>> copies);
+  Layout deal(Index n, Index panel_width, Index rows_per_part, std::span<const std::vector<SiteId>> copies,
+              bool expects_pauses = false);
   Placement place(const Layout& layout) const;
 
  private:

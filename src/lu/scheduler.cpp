@@ -7,18 +7,21 @@ namespace farsolve::lu {
 namespace {
 
 constexpr Index kPanelsAhead = 3;
+// A whole run of panels must be ready before one of its holders pauses.
+constexpr Index kPanelsAheadOfPauses = 8;
+
+}  // namespace
 
 // A tile that lags far must begin to catch up sooner.
-bool near_panel(const Tile& tile) {
-  return tile.id.column - tile.history() < kPanelsAhead + tile.retired / 2;
+bool Scheduler::near_panel(const Tile& tile) const {
+  const Index ahead = bench_.layout.expects_pauses() ? kPanelsAheadOfPauses : kPanelsAhead;
+  return tile.id.column - tile.history() < ahead + tile.retired / 2;
 }
 
-Rank update_rank(const Tile& tile) {
+Rank Scheduler::update_rank(const Tile& tile) const {
   if (near_panel(tile)) return {Rank::next_panels, tile.id.column};
   return {Rank::trailing, tile.step, tile.id.column};
 }
-
-}  // namespace
 
 void Scheduler::start_short_operations() {
   std::map<std::tuple<bool, Index, Index, Index>, Run> alike;

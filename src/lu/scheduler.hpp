@@ -20,6 +20,8 @@ class Scheduler {
   void start_update_if_due();
 
  private:
+  bool near_panel(const Tile& tile) const;
+  Rank update_rank(const Tile& tile) const;
   bool can_retire(const Tile& tile) const;
   void start_retirement(const Run& run);
   bool can_update(const Tile& tile) const;

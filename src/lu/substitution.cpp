@@ -14,12 +14,12 @@ using numeric::subtract_narrow_product;
 using numeric::View;
 
 template <Scalar T>
-Patch<T> patch_of(const Shard& shard, TileId tile, const Stretch& band) {
+Patch<T> patch_of(const Shard& shard, TileId tile, const Stretch& stretch) {
   const FactorIndex index(shard);
   const Positions& positions = index.rows_of(tile);
   Positions rows, places;
   for (Index i = 0; i < std::ssize(positions); ++i) {
-    if (positions[i] < band.first || positions[i] >= band.end) continue;
+    if (positions[i] < stretch.first || positions[i] >= stretch.end) continue;
     rows.push_back(positions[i]);
     places.push_back(i);
   }
@@ -28,11 +28,14 @@ Patch<T> patch_of(const Shard& shard, TileId tile, const Stretch& band) {
 
 template <Scalar T>
 GatheredSlab<T>::GatheredSlab(const Layout& layout, Slab slab, Buffer memory)
-    : layout_(layout), slab_(slab), elements_(std::move(memory), slab.band.size(), slab.columns.size()) {}
+    : layout_(layout),
+      rows_(slab.rows()),
+      columns_(slab.columns),
+      elements_(std::move(memory), rows_.size(), columns_.size()) {}
 
 template <Scalar T>
 View<T> GatheredSlab<T>::block(Index first_row, Index end_row, Index step) const {
-  return elements_.block(first_row - slab_.band.first, layout_.first_col(step) - slab_.columns.first,
+  return elements_.block(first_row - rows_.first, layout_.first_col(step) - columns_.first,
                          end_row - first_row, layout_.width(step));
 }
 
@@ -40,8 +43,8 @@ View<T> GatheredSlab<T>::block(Index first_row, Index end_row, Index step) const
 template <Scalar T>
 void GatheredSlab<T>::add(Index step, const Patch<T>& patch) {
   Positions& rows = arrived_[step];
-  const Index top = slab_.band.first + std::ssize(rows);
-  demand(top + patch.values.rows <= slab_.band.end, "a row is in one patch");
+  const Index top = rows_.first + std::ssize(rows);
+  demand(top + patch.values.rows <= rows_.end, "a row is in one patch");
   numeric::copy<T>(patch.values, block(top, top + patch.values.rows, step));
   rows.insert(rows.end(), patch.rows.begin(), patch.rows.end());
 }
@@ -50,12 +53,12 @@ template <Scalar T>
 Growth GatheredSlab<T>::finish(Index step) {
   if (const auto arrived = arrived_.extract(step)) {
     const Positions& rows = arrived.mapped();
-    const View<T> columns = block(slab_.band.first, slab_.band.end, step);
+    const View<T> columns = block(rows_.first, rows_.end, step);
     demand(std::ssize(rows) == columns.rows, "every row is in a patch");
     std::vector<T> unsorted(columns.rows);
     for (Index j = 0; j < columns.cols; ++j) {
       std::copy_n(columns.column(j), columns.rows, unsorted.begin());
-      for (Index i = 0; i < columns.rows; ++i) columns(rows[i] - slab_.band.first, j) = unsorted[i];
+      for (Index i = 0; i < columns.rows; ++i) columns(rows[i] - rows_.first, j) = unsorted[i];
     }
   }
   const View<const T> a11 = block(layout_.first_col(step), layout_.first_col(step + 1), step);
@@ -67,7 +70,7 @@ Growth GatheredSlab<T>::finish(Index step) {
 template <Scalar T>
 void GatheredSlab<T>::solve(Triangle triangle, Op op, View<T> b) const {
   const bool lower = triangle == Triangle::lower, ascending = lower == (op == Op::plain);
-  const Stretch& square = slab_.columns;
+  const Stretch& square = columns_;
   const auto part_of_b = [&](Index first, Index end) {
     return b.row_range(first - square.first, end - square.first);
   };
@@ -86,7 +89,7 @@ void GatheredSlab<T>::solve(Triangle triangle, Op op, View<T> b) const {
 
 template <Scalar T>
 Matrix<T> GatheredSlab<T>::partial_sums(const Stretch& rows, Op op, View<const T> x) const {
-  const View<T> a = elements_.row_range(rows.first - slab_.band.first, rows.end - slab_.band.first);
+  const View<T> a = elements_.row_range(rows.first - rows_.first, rows.end - rows_.first);
   const auto sums = Matrix<T>::zeros(op == Op::plain ? a.rows : a.cols, x.cols);
   subtract_narrow_product<T>(sums, op, a, x);
   return sums;

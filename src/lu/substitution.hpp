@@ -10,6 +10,14 @@
 // unknowns.
 namespace farsolve::lu {
 
+// op(L·U)⁻¹ solves with one triangle, and then with the other.
+inline Triangle first_triangle(numeric::Op op) {
+  return op == numeric::Op::plain ? Triangle::lower : Triangle::upper;
+}
+inline Triangle second_triangle(numeric::Op op) {
+  return op == numeric::Op::plain ? Triangle::upper : Triangle::lower;
+}
+
 // Some rows, by position.
 template <numeric::Scalar T>
 struct Patch {
@@ -17,9 +25,9 @@ struct Patch {
   numeric::Matrix<T> values;
 };
 
-// The tile's rows in its band. The shard's log must reach the band's end.
+// The tile's rows in a stretch, whose end the shard's log must reach.
 template <numeric::Scalar T>
-Patch<T> patch_of(const Shard& shard, TileId tile, const Stretch& band);
+Patch<T> patch_of(const Shard& shard, TileId tile, const Stretch& stretch);
 
 // A slab, in its owner's memory.
 template <numeric::Scalar T>
@@ -41,7 +49,7 @@ class GatheredSlab {
   numeric::View<T> block(Index first_row, Index end_row, Index step) const;
 
   const Layout& layout_;
-  Slab slab_;
+  Stretch rows_, columns_;
   numeric::Matrix<T> elements_;
   std::map<Index, Positions> arrived_;  // by step: the rows that its columns hold so far, in that order
   std::map<Index, numeric::SquareLu<T>> pivots_;

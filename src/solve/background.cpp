@@ -6,14 +6,10 @@
 namespace farsolve::solve {
 namespace {
 
-// Fitted in journal/0530. So often a job waits for all of its workers, and a dense one also once in so many
-// columns.
-constexpr double kBarriers = 10, kColumnsPerBarrier = 1280;
 // Of a worker's bandwidth, the rate of parts that keeps one of its threads busy.
 constexpr double kSaturatingShare = 0.1;
 
-constexpr Seconds kTick{0.5}, kShortestPause{1};
-constexpr Seconds kPauseWindow{90}, kPartWindow{8}, kShortestWindow{1}, kUploadsRemembered{600};
+constexpr Seconds kPartWindow{8}, kShortestWindow{1}, kUploadsRemembered{600};
 constexpr Index kMostUploads = 16;
 
 control::QueuePlace place_of(const control::Upload& upload) {
@@ -28,39 +24,8 @@ control::QueuePlace place_of(const control::Upload& upload) {
 
 }  // namespace
 
-// A short job passes several barriers within one pause, but each wait is another chance to meet one.
-double Pauses::slowdown(pb::Method method, Index n, Index workers, Seconds healthy) const {
-  if (share == 0) return 1;
-  const double barriers = kBarriers + (method == pb::DENSE ? double(n) / kColumnsPerBarrier : 0);
-  const double none_pauses = std::pow(1 - share, workers);
-  const double chances = std::min(barriers, (1 + healthy / length) / none_pauses);
-  return 1 + share + (1 - none_pauses) * chances * length / healthy;
-}
-
 BackgroundMeter::BackgroundMeter(Runtime& runtime, const Settings& settings)
-    : settings_(settings), began_(runtime.now()), scope_(runtime) {
-  scope_.spawn([this] { watch_for_pauses(); });
-}
-
-// A pause begins half a tick before the timer is due, on average. After a longer silence than the failure
-// timeout, the others have gone on without this worker.
-void BackgroundMeter::watch_for_pauses() {
-  for (;;) {
-    const Instant before = now();
-    sleep_for(kTick);
-    const Seconds pause = now() - before - kTick / 2;
-    if (pause >= kShortestPause && pause < Seconds(settings_.failure_timeout_s))
-      pauses_.emplace_back(now(), pause);
-    while (!pauses_.empty() && now() - pauses_.front().first > kPauseWindow) pauses_.pop_front();
-  }
-}
-
-Pauses BackgroundMeter::pauses() const {
-  if (pauses_.empty()) return {};
-  Seconds sum{};
-  for (const auto& [end, length] : pauses_) sum += length;
-  return {sum / pauses_.size(), sum / std::min<Seconds>(now() - began_, kPauseWindow + sum)};
-}
+    : settings_(settings), pause_meter_(runtime, settings) {}
 
 void BackgroundMeter::note_part(const std::string& job_id, Bytes size) {
   ++parts_noted_;

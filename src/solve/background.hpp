@@ -9,17 +9,10 @@
 #include "core/config.hpp"
 #include "core/fiber.hpp"
 #include "solve/cost.hpp"
+#include "solve/pause_meter.hpp"
 
 // What slows a job besides other jobs. It goes into the times that jobs are promised, and into no decision.
 namespace farsolve::solve {
-
-struct Pauses {
-  // Of a job that takes `healthy` without them, as a factor.
-  double slowdown(pb::Method method, Index n, Index workers, Seconds healthy) const;
-
-  Seconds length{};
-  double share = 0;  // of each worker's time
-};
 
 struct Background {
   struct Upload {
@@ -41,7 +34,7 @@ class BackgroundMeter {
   // A client has sent this worker so much of a matrix.
   void note_part(const std::string& job_id, Bytes size);
   Index parts_noted() const { return parts_noted_; }
-  Pauses pauses() const;
+  Pauses pauses() const { return pause_meter_.pauses(); }
   // Waits in a fiber, if parts are arriving.
   Background read(control::JobTable& table, const Hardware& hardware, Index workers);
 
@@ -51,16 +44,13 @@ class BackgroundMeter {
     Instant at;
   };
 
-  void watch_for_pauses();
   double upload_bytes_per_s() const;
 
   const Settings& settings_;
-  const Instant began_;
-  std::deque<std::pair<Instant, Seconds>> pauses_;  // the recent ones, by their ends
-  std::deque<Received> parts_;                      // likewise
+  std::deque<Received> parts_;  // the recent ones
   std::map<std::string, Received> uploads_;
   Index parts_noted_ = 0;
-  Scope scope_;
+  PauseMeter pause_meter_;
 };
 
 }  // namespace farsolve::solve

@@ -26,18 +26,22 @@ std::span<const std::int32_t> as_span(const Field& field) {
   return {field.data(), std::size_t(field.size())};
 }
 
+Op op_of(const wire::Substitute& request) { return request.adjoint() ? Op::adjoint : Op::plain; }
+
 // One triangle of one solve, with the slabs in the order in which it takes them.
 struct Course {
   Course(const lu::BandPlan& plan, const wire::Substitute& request, Triangle of)
-      : solve(request), triangle(of), op(request.adjoint() ? Op::adjoint : Op::plain) {
-    const bool ascending = (triangle == Triangle::lower) == (op == Op::plain);
-    const Index count = std::ssize(plan.slabs);
-    for (Index turn = 0; turn < count; ++turn) {
-      const Index slab = ascending ? turn : count - 1 - turn;
+      : solve(request), triangle(of), op(op_of(request)) {
+    for (Index turn = 0, count = std::ssize(plan.slabs); turn < count; ++turn) {
+      const Index slab = is_first() ? turn : count - 1 - turn;
+      if (!plan.slabs[slab].serves(triangle)) continue;
       if (bands.empty() || plan.slabs[bands.back()[0]].band != plan.slabs[slab].band) bands.emplace_back();
       bands.back().push_back(slab);
     }
   }
+
+  // Of the solve's two. It goes from left to right, and the second comes back.
+  bool is_first() const { return triangle == lu::first_triangle(op); }
 
   struct Place {
     bool in_first_band;
@@ -102,7 +106,7 @@ class BandSolverOf final : public BandSolver {
            "a patch is of one of this worker's tiles");
     const lu::Tile& tile = factors_.shard.tiles.at(layout_.tile(request.tile()));
     return tile.finished() && !tile.busy &&
-           factors_.shard.log.steps() >= plan_.slabs.at(request.slab()).band.end_step;
+           factors_.shard.log.steps() >= plan_.slabs.at(request.slab()).rows().end_step;
   }
 
   With<wire::Patch> patch(const wire::GetPatch& request) override {
@@ -113,7 +117,7 @@ class BandSolverOf final : public BandSolver {
     copy.tiles[id] = factors_.shard.tiles.at(id);
     With<wire::Patch> reply;
     offload(Lane::compute, [&] {
-      const auto patch = lu::patch_of<T>(copy, id, plan_.slabs.at(request.slab()).band);
+      const auto patch = lu::patch_of<T>(copy, id, plan_.slabs.at(request.slab()).rows());
       assign(reply.message.mutable_rows(), patch.rows);
       reply.payload = patch.values.buffer();
     });
@@ -121,28 +125,25 @@ class BandSolverOf final : public BandSolver {
   }
 
   // op(L·U)⁻¹. The worker's tiles and each of its slabs take part by themselves, as their inputs come.
-  Buffer substitute(const wire::Substitute& request, const Buffer& own_slabs) override {
+  void substitute(const wire::Substitute& request, const Buffer& own_slabs) override {
     check(request);
     demand(factors_.complete(), "a solve follows the factorisation");
-    const Course first(plan_, request, request.adjoint() ? Triangle::upper : Triangle::lower),
-        second(plan_, request, request.adjoint() ? Triangle::lower : Triangle::upper);
+    const Course first(plan_, request, lu::first_triangle(op_of(request))),
+        second(plan_, request, lu::second_triangle(op_of(request)));
     std::vector<std::function<void()>> parts{[&] { sweep(first); }, [&] { sweep(second); }};
-    std::vector<Buffer> solved;
-    for (Index slab = 0, offset = 0; slab < std::ssize(plan_.slabs); ++slab) {
-      if (plan_.slabs[slab].owner != peers_.self()) continue;
-      const Index rows = plan_.slabs[slab].columns.size();
-      const Bytes size = rows * request.rhs_count() * Bytes(sizeof(T));
+    for (Index number = 0, offset = 0; number < std::ssize(plan_.slabs); ++number) {
+      const Slab& slab = plan_.slabs[number];
+      if (slab.owner != peers_.self()) continue;
+      if (slab.serves(second.triangle))
+        parts.push_back([&, number] { host(second, number, unknowns_of(first, number)); });
+      if (!slab.serves(first.triangle)) continue;
+      const Bytes size = slab.columns.size() * request.rhs_count() * Bytes(sizeof(T));
       demand(offset + size <= own_slabs.size(), "a solve comes with its right-hand sides");
-      const Matrix<T> b(own_slabs.slice(offset, size), rows, request.rhs_count());
-      offset += b.buffer().size();
-      parts.push_back([&, slab, b, place = solved.size()] {
-        gathered_.wait([&] { return slabs_.contains(slab); });
-        solved[place] = host(second, slab, host(first, slab, b)).buffer();
-      });
-      solved.emplace_back();
+      const Matrix<T> b(own_slabs.slice(offset, size), slab.columns.size(), request.rhs_count());
+      offset += size;
+      parts.push_back([&, number, b] { host(first, number, b); });
     }
     for_each_index(std::ssize(parts), std::ssize(parts), [&](Index i) { parts[i](); }).value();
-    return concatenate(solved);
   }
 
   Buffer contribute(const wire::Contribute& request, const Buffer& partial_sums) override {
@@ -152,6 +153,7 @@ class BandSolverOf final : public BandSolver {
                all_between(request.needs(), columns.first, columns.end),
            "a contribution is to its slab's rows");
     const Course course(plan_, request.solve(), request.lower() ? Triangle::lower : Triangle::upper);
+    demand(plan_.slabs[request.slab()].serves(course.triangle), "a contribution is to its slab's triangle");
     const auto meeting = attend(course, request.slab());
     const Index origin = columns.first;
     if (request.awaited()) {
@@ -220,7 +222,7 @@ class BandSolverOf final : public BandSolver {
       request.set_tile(layout_.number({i % groups, step}));
       const auto reply = peers_.call<wire::Patch>(placement_.holders[request.tile()], request).value();
       const auto& rows = reply.message.rows();
-      demand(all_between(rows, slab.band.first, slab.band.end), "a patch is of its band's rows");
+      demand(all_between(rows, slab.rows().first, slab.rows().end), "a patch is of its slab's rows");
       const auto permit = one_at_a_time.acquire();
       offload(Lane::compute, [&, last = ++arrived[step] == groups] {
         gathered.add(step, {{rows.begin(), rows.end()}, {reply.payload, rows.size(), layout_.width(step)}});
@@ -260,9 +262,35 @@ class BandSolverOf final : public BandSolver {
     }
   }
 
-  // Returns the slab's unknowns. A slab is columns, so it adds to the later slabs' equations, and its adjoint
-  // needs the earlier slabs' unknowns.
-  Matrix<T> host(const Course& course, Index slab, const Matrix<T>& b) {
+  // The slabs of a triangle that have columns in common with this one.
+  std::vector<Index> overlapping(Index slab, Triangle triangle) const {
+    const lu::Stretch& own = plan_.slabs[slab].columns;
+    std::vector<Index> found;
+    for (Index number = 0; number < std::ssize(plan_.slabs); ++number) {
+      const Slab& other = plan_.slabs[number];
+      if (other.serves(triangle) && other.columns.first < own.end && own.first < other.columns.end)
+        found.push_back(number);
+    }
+    return found;
+  }
+
+  // What the first course leaves for a slab of the second.
+  Matrix<T> unknowns_of(const Course& first, Index slab) {
+    const lu::Stretch& own = plan_.slabs[slab].columns;
+    const auto unknowns = Matrix<T>::zeros(own.size(), first.solve.rhs_count());
+    const std::vector<Index> sources = overlapping(slab, first.triangle);
+    for_each_index(std::ssize(sources), std::ssize(sources), [&](Index i) {
+      Positions shared = lu::positions_in(plan_.slabs[sources[i]].columns);
+      std::erase_if(shared, [&](Index position) { return position < own.first || position >= own.end; });
+      numeric::add_to_rows<T>(unknowns, shared, visit(first, sources[i], std::nullopt, shared), own.first);
+    }).value();
+    return unknowns;
+  }
+
+  // A slab is columns, so it adds to the later slabs' equations, and its adjoint needs the earlier slabs'
+  // unknowns.
+  void host(const Course& course, Index slab, const Matrix<T>& b) {
+    gathered_.wait([&] { return slabs_.contains(slab); });
     const lu::GatheredSlab<T>& gathered = slabs_.at(slab);
     const Course::Place place = course.place_of(slab);
     const auto meeting = attend(course, slab);
@@ -296,7 +324,6 @@ class BandSolverOf final : public BandSolver {
         visit(course, other, Gift{all, product(other, meeting->sums)}, {});
       });
     }
-    return meeting->sums;
   }
 
   // At the slab's owner.
@@ -311,7 +338,10 @@ class BandSolverOf final : public BandSolver {
       entry = std::make_shared<Meeting>();
       entry->sums = Matrix<T>::zeros(plan_.slabs[slab].columns.size(), course.solve.rhs_count());
       entry->awaited = (place.in_first_band ? 0 : workers) + (plain ? neighbours : 0);
-      entry->absent = workers + neighbours + 1;
+      // The unknowns go on to the second course, and from there to the coordinator.
+      const Index heirs =
+          course.is_first() ? std::ssize(overlapping(slab, lu::second_triangle(course.op))) : 1;
+      entry->absent = workers + neighbours + heirs + 1;
     }
     const auto meeting = entry;
     demand(meeting->sums.cols == course.solve.rhs_count(), "a solve has one width");

@@ -22,8 +22,9 @@ class BandSolver {
   virtual bool has_patch(const wire::GetPatch& request) const = 0;
   virtual With<wire::Patch> patch(const wire::GetPatch& request) = 0;
 
-  // All tiles must be finished. It waits for slabs that are still being gathered.
-  virtual Buffer substitute(const wire::Substitute& request, const Buffer& own_slabs) = 0;
+  // All tiles must be finished. It waits for slabs that are still being gathered. The solution is fetched
+  // from the slabs of the second triangle, by contribute().
+  virtual void substitute(const wire::Substitute& request, const Buffer& own_slabs) = 0;
   virtual Buffer contribute(const wire::Contribute& request, const Buffer& partial_sums) = 0;
 };
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/probe.hpp"
 #include "solve/checks.hpp"
 #include "solve/rounding.hpp"
 
@@ -10,6 +11,18 @@ namespace {
 
 constexpr Bytes kPlansInFlight = 96 * kMiB;
 
+bool expects_pauses(const EpochContext& context) {
+  double share = 0;
+  for (const wire::Remains& remains : context.crew.remains())
+    share += remains.paused_share() / context.crew.size();
+  if (share < context.services.settings.least_paused_share) return false;
+  probe("solve.laid_out_for_pauses");
+  JobLog{context.ledger.job().id(), context.ledger.epoch()}.info(
+      "The workers have lately been paused for {:.1f}% of the time, so the tiles are laid out for pauses",
+      100 * share);
+  return true;
+}
+
 }  // namespace
 
 std::unique_ptr<EpochRun> DenseRun::begin(const EpochContext& context,
@@ -17,8 +30,8 @@ std::unique_ptr<EpochRun> DenseRun::begin(const EpochContext& context,
   if (!fresh) return std::make_unique<DenseRun>(context, std::nullopt);
   const pb::Job& job = context.ledger.job();
   lu::Grid grid(paced_seats(job, context.crew, {}), job.row_groups());
-  const lu::Layout layout =
-      grid.deal(job.n(), fresh->panel_width(), job.matrix().rows_per_part(), context.input.sites());
+  const lu::Layout layout = grid.deal(job.n(), fresh->panel_width(), job.matrix().rows_per_part(),
+                                      context.input.sites(), expects_pauses(context));
   context.ledger.start_attempt(*fresh, layout.steps(), encode(layout));
   return std::make_unique<DenseRun>(context, grid.place(layout));
 }

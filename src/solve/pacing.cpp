@@ -16,6 +16,8 @@ constexpr double kPersistence = 3;
 constexpr Seconds kForEver{HUGE_VAL};
 // A move stops everybody for a new epoch, for a step, and for the bytes of the worker that moves most.
 constexpr Seconds kQuickestNewEpoch{1};
+// Where workers pause, setting up is only a third of a new epoch's waits for all of them.
+constexpr double kSetUpsAmongPauses = 3;
 constexpr double kMovedBytesPerS = 200e6;
 // Differences between remembered paces this small are noise.
 constexpr double kPaceNoise = 0.12;
@@ -66,7 +68,7 @@ void Pacer::on_pulse(WorkerId worker, const wire::Pulse& pulse) {
 }
 
 Paces Pacer::wait_for_imbalance(const std::function<Index()>& step, Index earlier_moves, Seconds set_up) {
-  new_epoch_ = std::max(kQuickestNewEpoch, set_up);
+  new_epoch_ = std::max(kQuickestNewEpoch, set_up * (layout_.expects_pauses() ? kSetUpsAmongPauses : 1));
   const Instant began = now();
   Instant since = began;
   for (std::vector<Effort> before = efforts_;;) {

@@ -4,6 +4,7 @@
 
 #include "core/outside.hpp"
 #include "core/probe.hpp"
+#include "lu/substitution.hpp"
 #include "solve/factors.hpp"
 
 namespace farsolve::solve {
@@ -78,27 +79,55 @@ Matrix<E> SpreadSystem::solve(Op op, View<const E> b, std::span<const Index> win
   request.set_adjoint(op == Op::adjoint);
   request.set_rhs_count(b.cols);
 
-  const Matrix<E> x(b.rows, b.cols);
-  for_each_index(std::ssize(bands_.workers), std::ssize(bands_.workers), [&](Index i) {
+  const auto start_at = [&](Index i) {
     const WorkerId worker = bands_.workers[i];
-    // Visits the worker's own elements in the order of the payloads.
-    const auto each_element = [&](auto visit) {
-      for (const lu::Slab& slab : bands_.slabs) {
-        for (Index j = 0; j < b.cols && slab.owner == worker; ++j) {
-          for (Index p = slab.columns.first; p < slab.columns.end; ++p) visit(p, j);
-        }
+    std::vector<Buffer> own_slabs;
+    for (const lu::Slab& slab : bands_.slabs) {
+      if (slab.owner != worker || !slab.serves(lu::first_triangle(op))) continue;
+      const Matrix<T> part(slab.columns.size(), b.cols);
+      for (Index j = 0; j < b.cols; ++j) {
+        for (Index p = 0; p < part.rows; ++p) part(p, j) = T(b(from[slab.columns.first + p], j));
       }
-    };
-    Index count = 0;
-    each_element([&](Index, Index) { ++count; });
-    const Matrix<T> sent(count, 1);
-    each_element([&, next = sent.data](Index p, Index j) mutable { *next++ = T(b(from[p], j)); });
-    const Buffer solved = crew_.peers().call<wire::Done>(worker, request, sent.buffer()).value().payload;
-    demand(solved.size() == sent.buffer().size(), "a worker returns its own slabs");
-    each_element(
-        [&, next = solved.as<const T>().data()](Index p, Index j) mutable { x(to[p], j) = *next++; });
-  }).value();
+      own_slabs.push_back(part.buffer());
+    }
+    const Buffer payload = concatenate(std::exchange(own_slabs, {}));
+    crew_.peers().call<wire::Done>(worker, request, payload).value();
+  };
+  const Matrix<E> x(b.rows, b.cols);
+  const auto fetch_from = [&](Index number) {
+    const lu::Slab& slab = bands_.slabs[number];
+    if (!slab.serves(lu::second_triangle(op))) return;
+    const Matrix<T> part(fetch_unknowns(request, number, lu::second_triangle(op), sizeof(T)),
+                         slab.columns.size(), b.cols);
+    for (Index j = 0; j < b.cols; ++j) {
+      for (Index p = 0; p < part.rows; ++p) x(to[slab.columns.first + p], j) = part(p, j);
+    }
+  };
+  // Only a failure counts of the workers' replies: one of so many has nearly always paused since doing its
+  // part.
+  const auto until_one_fails = [&] {
+    for_each_index(std::ssize(bands_.workers), std::ssize(bands_.workers), start_at).value();
+    Signal().wait([] { return false; });
+  };
+  const auto fetch = [&] {
+    for_each_index(std::ssize(bands_.slabs), std::ssize(bands_.slabs), fetch_from).value();
+  };
+  race({until_one_fails, fetch}).value();
   return x;
+}
+
+Buffer SpreadSystem::fetch_unknowns(const wire::Substitute& solve, Index number, lu::Triangle triangle,
+                                    Bytes scalar_bytes) {
+  const lu::Slab& slab = bands_.slabs[number];
+  wire::Contribute request;
+  *request.mutable_solve() = solve;
+  request.set_lower(triangle == lu::Triangle::lower);
+  request.set_slab(number);
+  assign(request.mutable_needs(), lu::positions_in(slab.columns));
+  const Buffer unknowns = crew_.peers().call<wire::Done>(slab.owner, request).value().payload;
+  demand(unknowns.size() == slab.columns.size() * solve.rhs_count() * scalar_bytes,
+         "an owner returns its slab's unknowns");
+  return unknowns;
 }
 
 }  // namespace farsolve::solve

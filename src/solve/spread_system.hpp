@@ -28,6 +28,8 @@ class SpreadSystem {
   Buffer pass(wire::InputPass::Task task, Buffer payload, const std::vector<Index>& empty_tiles);
   template <numeric::Scalar T, numeric::Entry E>
   numeric::Matrix<E> solve(numeric::Op op, numeric::View<const E> b, std::span<const Index> winners);
+  Buffer fetch_unknowns(const wire::Substitute& solve, Index number, lu::Triangle triangle,
+                        Bytes scalar_bytes);
 
   Crew& crew_;
   SpreadInput& input_;

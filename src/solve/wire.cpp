@@ -14,6 +14,7 @@ wire::Layout encode(const lu::Layout& layout) {
   message.set_panel_width(layout.panel_width());
   message.set_rows_per_part(layout.rows_per_part());
   assign(message.mutable_group_of_part(), layout.group_of_part());
+  message.set_expects_pauses(layout.expects_pauses());
   return message;
 }
 
@@ -22,7 +23,8 @@ lu::Layout decode(const wire::Layout& layout) {
   return {layout.n(),
           layout.panel_width(),
           layout.rows_per_part(),
-          {layout.group_of_part().begin(), layout.group_of_part().end()}};
+          {layout.group_of_part().begin(), layout.group_of_part().end()},
+          layout.expects_pauses()};
 }
 
 wire::Growth encode(const lu::Growth& growth) {

@@ -8,6 +8,7 @@
 #include "solve/handover.hpp"
 #include "solve/link_check.hpp"
 #include "solve/low_rank/session.hpp"
+#include "solve/pause_meter.hpp"
 #include "solve/shift.hpp"
 #include "solve/solver.hpp"
 #include "solve/warm_memory.hpp"
@@ -235,7 +236,8 @@ class Worker::State {
     serve_in_shift<wire::GetPatch, wire::Patch>(
         [](Shift& shift, const auto& request, const Buffer&) { return shift.patch(request); });
     serve_in_shift<wire::Substitute, wire::Done>([](Shift& shift, const auto& request, const Buffer& b) {
-      return Done{{}, shift.bands().substitute(request, b)};
+      shift.bands().substitute(request, b);
+      return Done{};
     });
     serve_in_shift<wire::Contribute, wire::Done>([](Shift& shift, const auto& request, const Buffer& sums) {
       return Done{{}, shift.bands().contribute(request, sums)};
@@ -383,6 +385,7 @@ class Worker::State {
     wire::Remains remains;
     remains.set_incarnation(incarnation_);
     remains.set_bytes_flops_per_s(bytes_flops_per_s_);
+    remains.set_paused_share(pause_meter_.pauses().share);
     const numeric::KernelChoice& kernels = numeric::kernels_in_use();
     remains.set_rounding(kernels.rounding);
     remains.set_can_split(kernels.split);
@@ -451,6 +454,7 @@ class Worker::State {
   LinkTester link_tester_{services_};
   FactorsShelf shelf_;
   WarmMemory warm_{services_.runtime};
+  PauseMeter pause_meter_{services_.runtime, services_.settings};
   ComputeTurns turns_;
   std::map<std::string, std::shared_ptr<Post>> posts_;  // by job
   double bytes_flops_per_s_ = 0;

@@ -262,6 +262,13 @@ Scenario Scenario::draw_complex(Seed seed, Index workers) {
   return scenario;
 }
 
+Scenario Scenario::draw_expecting_pauses(Seed seed, Index workers) {
+  Scenario scenario =
+      Dice(7 * seed).pick(std::array{draw, draw, draw_complex, draw_transposed})(seed, workers);
+  scenario.settings.least_paused_share = 0;
+  return scenario;
+}
+
 Scenario Scenario::draw_transposed(Seed seed, Index workers) {
   Scenario scenario = seed % 3 == 0 ? draw_complex(seed, workers) : draw(seed, workers);
   Dice dice(3 * seed);

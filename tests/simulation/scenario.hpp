@@ -55,6 +55,8 @@ struct Scenario {
   static Scenario draw_complex(Seed seed, Index workers = 0);
   // One of those two, in which most jobs are for the transpose of their matrix.
   static Scenario draw_transposed(Seed seed, Index workers = 0);
+  // One of those three, with every dense attempt laid out for pauses.
+  static Scenario draw_expecting_pauses(Seed seed, Index workers = 0);
   // The same world, with many jobs of a few users close together, half of them free to stay in one site.
   static Scenario draw_burst(Seed seed, Index workers = 0);
   // A world with stragglers, whose only fault falls between the two epochs of a move.

@@ -11,6 +11,7 @@ namespace {
 
 constexpr Seed kUsualSeeds = 1000;
 constexpr Seed kBurstSeeds = 200;
+constexpr Seed kPausesExpectedSeeds = 200;
 constexpr Seed kComplexSeeds = 150;
 constexpr Seed kTransposedSeeds = 60;
 constexpr Seed kDeferredParitySeeds = 200;
@@ -168,6 +169,17 @@ TEST(Simulation, KeepsEveryPromiseForTransposedJobs) {
   if (findings.traces.size() < kTransposedSeeds || campaign.workers != 0) return;
   for (const char* path :
        {"client.checked_transposed_result", "node.id_taken", "solve.reused_factors", "solve.took_over_job"})
+    EXPECT_TRUE(findings.paths.contains(path)) << path << " never ran";
+}
+
+TEST(Simulation, KeepsEveryPromiseInTheLayoutForPauses) {
+  Campaign campaign = chosen_campaign(kPausesExpectedSeeds);
+  campaign.draw = Scenario::draw_expecting_pauses;
+  const Campaign::Findings findings = campaign.run();
+  EXPECT_TRUE(findings.failures.empty()) << "replay with FARSOLVE_SEEDS=" << *findings.failures.begin();
+  if (findings.traces.size() < kPausesExpectedSeeds || campaign.workers != 0) return;
+  for (const char* path : {"client.checked_transposed_result", "solve.laid_out_for_pauses",
+                           "solve.moved_tile", "solve.reused_slab", "solve.took_over_job"})
     EXPECT_TRUE(findings.paths.contains(path)) << path << " never ran";
 }
 

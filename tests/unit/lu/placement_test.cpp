@@ -83,6 +83,16 @@ TEST(Placement, KeepsALostWorkersTilesInItsTeamWhereBytesAreDear) {
   EXPECT_EQ(strangers(20 * kLeastFlopsPerElement), 0);
 }
 
+TEST(Placement, ForPausesChangesHoldersSeldomAndStillFollowsTheSpeeds) {
+  Grid grid({{0, 1, 1}, {0, 1, 0.5}, {0, 2, 1}, {0, 1, 0.5}}, 1);
+  const Layout layout = grid.deal(6400, 100, 100, std::vector<std::vector<SiteId>>(64), true);
+  std::vector<WorkerId> holders = grid.place(layout).holders;
+  for (const auto& [worker, blocks] : {std::pair(0, 16), {1, 8}, {2, 32}, {3, 8}})
+    EXPECT_EQ(std::ranges::count(holders, worker), blocks);
+  holders.erase(std::unique(holders.begin(), holders.end()), holders.end());
+  EXPECT_EQ(holders, (std::vector<WorkerId>{0, 1, 2, 3, 0, 1, 2, 3}));
+}
+
 TEST(Rebalance, LeavesAnEvenClusterAlone) {
   const Dealt dealt(4, 32'000);
   EXPECT_EQ(rebalance(*dealt.layout, dealt.placement, 10).holders, dealt.placement.holders);
