@@ -67,3 +67,17 @@ On one overloaded machine, 64 workers all pausing, `dam` 12,000 with d = 96 and 
 |---|---|---|---|---|
 | usual | 58.8 | 25.8 | 90.2 | 26.1, 24.2, 27.5 |
 | for pauses | 44.5 | 17.3 | 67.4 | 22.6, 23.0, 21.2 |
+
+On 64 separate machines, `dam` 64,000, one after another and one run each. This change was then on top of 2c6bc77, without the helpers and deputies of refinement.
+
+| | loading | factoring | refining | solve | WAN, in matrices |
+|---|---|---|---|---|---|
+| 5eb8ff6, healthy | 5.2 | 71.3 | 5.6 | 82.3 | 0.91 |
+| now, healthy, the same matrix | 5.5 | 71.7 | 5.8 | 83.2 | 0.91 |
+| now, all pausing | 9.6 | 111.9 | 27.7 | **151.6** | 1.00 |
+| before, all pausing, on other machines that took 91.5 s when healthy | 14.8 | 129.0 | 52.6 | 201.3 | 0.91 |
+
+**That is 1.82 times, and misses the aim by 2 s.** The usual layout was not run under pauses on these machines. Quicker machines would give a worse ratio, since a pause is as long for them.
+The healthy time has not grown measurably there. With 16 workers on an overloaded machine, at n = 16,000, five pairs of runs gave medians of 10.3 s for 5eb8ff6 and 10.8 s now, each with a range of 1.2 s or more.
+
+**Left to try**, worth about 1.5 s each by calculation: starting each worker as soon as its own columns are scaled, and starting the first solve without waiting to hear that all have finished.
