@@ -30,4 +30,16 @@ An entry's bits no longer depend on what is multiplied beside it, which sharing 
 **The tree asked everybody.** A worker asked its uncle and grandparent for a chunk 0.35 s after its parent. Eight levels down, the first chunks always take longer than that, so they could come three times.
 It now asks them only *whether* they have it, and for the bytes once they have had it for a while.
 
-**Not built.** Sending x as a correction in 32 bits would halve its bytes, and the gate could still see the exact x. But a worker that stands in for another has not seen the earlier passes.
+**Measured** with `dam` 125,000 on 64 machines, which gives each worker the full size's rows. One run each, and the answers were checked independently.
+
+| seconds | before | now |
+|---|---|---|
+| a hundred load cases, by the client's clock | over 175 | **80**, of which 68 refining, on 9 helpers |
+| refining in the first solve | 16.7 | 16.9 |
+| one load case | 9.7 | 24: its first pass found A out of the page cache and took 9.7, and the others 2.1 each |
+
+Each of the six rounds takes 11 s, and the workers' cores are the limit. By their counters, about 3.7 s go on multiplying, 2 on reading, and the rest on x and on waiting for the slowest.
+They read their rows about 2.4 times a round, where we had guessed little over once. The full size doubles the bytes of x, so **we expect about 110 s there, which would miss the 90**.
+The new product and the quieter tree gained nothing for one load at this size: a pass waits 1.3 to 1.8 s for its slowest reader, while the median takes 0.55.
+
+**Not built.** Only a pass that may stop needs |A|·|x|, which is half of the arithmetic. Sending x as a correction in 32 bits would halve its bytes, and the gate could still see the exact x. But a worker that stands in for another has not seen the earlier passes.

@@ -12,5 +12,7 @@
 The roll call says who has iterates. A helper's deputy is also its successor. The search's past directions are lost, and the pass that was under way is repeated.
 The probe must start from its random vector, so a first batch makes at least the probe's passes again. A coordinator that survives its epoch keeps its old start, since it [replays](../src/solve/recollection.hpp) from there.
 
+With `dam` 125,000 on 64 machines, a load case whose coordinator was killed after 5 s was solved 15.8 s after its first byte. The new coordinator made four passes, where six are usual.
+
 **Products with the transpose** are added up along a tree, so a late part cannot be asked for twice. When a worker is lost, the pass now begins again without it, and the other copies' holders read its parts.
 That was all that made any loss end a transposed job's epoch.

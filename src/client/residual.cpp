@@ -28,15 +28,28 @@ std::vector<std::vector<Entry>> read_columns(const RowSource& array, Index first
   return columns;
 }
 
-template <class Entry, class Wide>
+template <class Wide>
+struct RowSums {
+  Wide product = 0;
+  decltype(numeric::modulus(Wide())) terms = 0, entries = 0;  // their magnitudes
+
+  void add(Wide entry, Wide unknown) {
+    product += entry * unknown;
+    terms += numeric::modulus(entry * unknown);
+    entries += numeric::modulus(entry);
+  }
+};
+
+// `Run` is the precision within runs of a few terms.
+template <class Entry, class Wide, class Run>
 void add_row(const Entry* row, const std::vector<Entry>& x, Entry rhs, Residual& worst, std::mutex& mutex) {
+  constexpr std::size_t kRun = 32;
   Wide residual = rhs;
   long double scale = std::abs(rhs), row_sum = 0;
-  for (std::size_t j = 0; j < x.size(); ++j) {
-    const Wide entry = row[j], term = entry * Wide(x[j]);
-    residual -= term;
-    scale += numeric::modulus(term);
-    row_sum += numeric::modulus(entry);
+  for (std::size_t first = 0; first < x.size(); first += kRun) {
+    RowSums<Run> run;
+    for (std::size_t j = first; j < std::min(first + kRun, x.size()); ++j) run.add(row[j], x[j]);
+    residual -= Wide(run.product), scale += run.terms, row_sum += run.entries;
   }
   const std::lock_guard lock(mutex);
   raise_to(worst.residual_norm, double(numeric::modulus(residual)));
@@ -48,6 +61,7 @@ void add_row(const Entry* row, const std::vector<Entry>& x, Entry rhs, Residual&
 template <class Entry, class Wide>
 Residual residual_of(const RowSource& a, const RowSource& b, const RowSource& answer, RowRange range) {
   const auto x = read_columns<Entry>(answer, 0, a.cols());
+  const auto add = x.size() == 1 ? add_row<Entry, Wide, Wide> : add_row<Entry, Wide, Entry>;
   std::vector<Residual> columns(x.size());
   std::mutex mutex;
   scan_rows(a, range, [&](Index first_row, std::span<const double> numbers) {
@@ -55,7 +69,7 @@ Residual residual_of(const RowSource& a, const RowSource& b, const RowSource& an
     const auto rhs = read_columns<Entry>(b, first_row, std::ssize(numbers) / a.numbers_per_row());
     for (std::size_t k = 0; k < x.size(); ++k) {
       for (std::size_t i = 0; i < rhs[k].size(); ++i)
-        add_row<Entry, Wide>(rows + i * a.cols(), x[k], rhs[k][i], columns[k], mutex);
+        add(rows + i * a.cols(), x[k], rhs[k][i], columns[k], mutex);
     }
   });
   double componentwise_error = 0;

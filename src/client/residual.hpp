@@ -18,7 +18,8 @@ struct Residual {
 };
 
 // By plain loops in extended precision. Each entry of `b` is read after its row of `a`. Of many
-// columns, the componentwise error is the largest, and the norms belong to the largest backward error.
+// columns, the componentwise error is the largest, and the norms belong to the largest backward error. They
+// would take minutes, so their runs of 32 terms are summed in FP64, which may add about 1e-15 to the errors.
 Residual measure_residual(const RowSource& a, const RowSource& b, const RowSource& x, RowRange range);
 
 }  // namespace farsolve::client
