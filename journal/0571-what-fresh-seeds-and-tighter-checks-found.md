@@ -13,6 +13,8 @@ And of a job's passes it checked only the last, so a partial one could mislead t
 
 ## Fresh seeds
 
+About 41,000 runs of all scenarios, from seed 20,001 on and at eight commits, had these six failures. The last 9,000, after the fixes, had none.
+
 | seed | what | whose fault |
 |---|---|---|
 | 22106, 26093 | A minority was wiped, and the job threw its checkpoint away. One of them had restarted 0.1 s before and knew only itself, so "all workers" said that a panel was not in the store | the store's. A worker that lists nobody else asks the voters first |

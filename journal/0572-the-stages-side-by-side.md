@@ -20,7 +20,7 @@ and the simulation 11.2, and the sanitizers 13.5. It has not been timed on an id
 
 The tests that start their own clusters need the processor for about a minute each there, and there are nearly two hundred. So most are skipped, with the reason.
 The cluster tests that remained took 37 minutes on two cores of that busy machine: 615 passed, 155 were skipped, and one failed. Eleven of those minutes went to four files that share a cluster
-of their own, and these are now skipped too. The other stages have not been run on two cores again; they passed in 0357.
+of their own, and these are now skipped too. The unit tests and the simulation passed there in 13.5 minutes. With a cold build, that should make some 75 minutes, but the whole has not been run in one piece.
 
 **The failure was a real race,** in the C library's queue of sends. A `flush` reported the first refusal while other requests were under way. The caller mended the cause, a late refusal arrived, and the next call
 failed with it. A request that set out before the caller went on is now simply sent again.
