@@ -18,6 +18,8 @@ On 8 local workers with disks to scale, six jobs of 12,000 went three at a time,
 **What the tests found.** If no job has parity, the next must be let go whatever the disks say, or a cautious sum could stop everything. At first it went at once, before the last job's matrix had been
 evicted, and the disks filled. It now waits 20 s. And a library's upload opens as one that can be read again, and withdraws that with its first block: it now asks for its parity's room then.
 
+This hung when a site was lost: see [0590](0590-giving-up-room.md).
+
 **Left alone.** A finished matrix is evicted within seconds of a waiting upload's asking. A job that goes dense after a low-rank attempt starts without waiting for its parity's room; its snapshots are in the reserve.
 
 ## Jobs that fit only compressed

@@ -165,6 +165,7 @@ day, and its figures are of that day too. [The documents](../docs/README.md) des
 - 0532 [The day at 1 Gbit/s, and the refit](0532-the-day-at-one-gigabit.md)
 - 0533 [Of a thousand workers, 64](0533-a-thousand-workers-choose-64.md)
 - 0534 [Three jobs of each method on a worker](0534-three-of-each-method.md)
+- 0590 [When the disks shrink under a deferred burst](0590-giving-up-room.md)
 
 ## Large clusters
 

@@ -35,6 +35,15 @@ bool waits_for_parity(const pb::Job& job) {
   return is_paused(job) && job.pause().cause() == pb::Pause::PARITY_FIRST;
 }
 
+void give_up_room(pb::Job& job) {
+  if (!has_ended(job.state())) put_parity_first(job), job.set_reason(kGaveUpRoom);
+  job.clear_takes_parts_again();
+  job.mutable_claim()->set_state(pb::Claim::WAITING);
+  job.mutable_claim()->clear_parity_granted();
+}
+
+bool has_given_up_room(const pb::Job& job) { return awaits_acknowledgement(job) && !holds_room(job.claim()); }
+
 void request_parts(pb::Job& job) {
   if (job.state() != pb::UPLOADING) job.set_takes_parts_again(true);
   job.set_parts_requested_at_s(this_runtime().cluster_time_s());

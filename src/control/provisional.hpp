@@ -18,8 +18,15 @@ bool is_abandoned(const pb::Job& job, const Settings& settings);
 double upload_ended_at_s(const pb::Timing& timing);
 
 inline constexpr char kStoringParity[] = "Its parity is being stored.";
+inline constexpr char kGaveUpRoom[] =
+    "It has given its room on the full disks to earlier jobs; when they have ended, its parts may have to be "
+    "sent again.";
 void put_parity_first(pb::Job& job);
 bool waits_for_parity(const pb::Job& job);
+// For a job that is not running. Until its claim is granted again, its matrix is a cache and it takes no
+// parts.
+void give_up_room(pb::Job& job);
+bool has_given_up_room(const pb::Job& job);
 void request_parts(pb::Job& job);
 void acknowledge(pb::Job& job);
 // Makes it an upload again, which any data can take over and which expires.

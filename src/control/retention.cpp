@@ -45,8 +45,8 @@ Retention of_ended_matrix(const pb::Job& job, const Settings& settings) {
 
 Retention for_owner(const BucketName& bucket, const pb::JobRecord& record, const Settings& settings) {
   const pb::Job& job = record.job();
-  if (bucket.kind == "matrix" && job.state() == pb::UPLOADING && !holds_room(job.claim()))
-    return Retention::cache;
+  const bool lacks_room = job.state() == pb::UPLOADING ? !holds_room(job.claim()) : has_given_up_room(job);
+  if (bucket.kind == "matrix" && lacks_room) return Retention::cache;
   if (record.has_job() && !has_ended(job.state())) return kept(bucket, defers_parity(job, settings));
   const bool is_input = is_matrix(bucket) || bucket.kind == "rhs";
   if (is_input && awaits_acknowledgement(job) && !is_abandoned(job, settings)) return kept(bucket, true);

@@ -53,6 +53,7 @@ void review_paused_jobs(const Services& services) {
     if (reason == seen.reason()) continue;
     const auto change = [&](pb::Job& job) -> Status {
       if (!control::is_paused(job) || job.epoch() != seen.epoch()) return {};
+      if (job.pause().cause() != seen.pause().cause()) return {};
       if (!reason) note_who_came_back(job, services.directory);
       reason ? job.set_reason(*reason) : control::resume(job);
       return {};

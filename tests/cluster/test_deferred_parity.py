@@ -227,3 +227,24 @@ def test_the_plain_order_is_a_setting(new_cluster: NewCluster, example: Example)
     assert cluster.submit(system, id="job", **SLOWLY)["state"] != "solved"
     cluster.wipe(*MINORITY)
     cluster.finish("job", system)
+
+
+def test_a_burst_on_short_disks_outlives_a_site(new_cluster: NewCluster, example: Example) -> None:
+    """The disks that are left hold the five matrices twice, and then nobody's parity."""
+    n = 3000
+    settings = {"disk_mb": round(14.5 * n**2 / 2**20), "defer_parity_from_n": n}
+    cluster = new_cluster(workers=8, settings=settings)
+    systems = {f"job{seed}": example("random", n, seed) for seed in range(5)}
+    senders = [cluster.start("upload", each.a, id=job_id, n=n, stay=True) for job_id, each in systems.items()]
+
+    def all_are_stored() -> bool:
+        replies = [cluster.request("GET", f"/v1/jobs/{job_id}/parts") for job_id in systems]
+        return all(reply.status == 200 and len(reply.json["matrix"]) == -(-n // 64) for reply in replies)
+
+    wait_until(all_are_stored, "five uploads")
+    cluster.kill(*cluster.workers(cluster.sites()[-1]))
+    commits = [cluster.start("commit", job_id, each.b) for job_id, each in systems.items()]
+    for client in commits + senders:
+        client.wait(400).checked()
+    for job_id, system in systems.items():
+        cluster.finish(job_id, system)

@@ -21,15 +21,18 @@ constexpr Seconds kRetryAfter{1}, kLongestTry{3600};
 constexpr Seconds kLongestIsolation{15};
 constexpr Seconds kLongestWaitForHolders{30}, kLookAtAbandonedAfter{600};
 
+// If it has been without room in between, what was checked may have been evicted.
 bool same_binding(const pb::Job& one, const pb::Job& other) {
   return control::awaits_acknowledgement(one) && one.input_digest() == other.input_digest() &&
-         one.provisional().committed_at_s() == other.provisional().committed_at_s();
+         one.provisional().committed_at_s() == other.provisional().committed_at_s() &&
+         !control::has_given_up_room(one) && one.claim().grants() == other.claim().grants();
 }
 
 }  // namespace
 
 pb::Job secure_and_acknowledge(control::JobTable& table, store::Store& store, const Directory& directory,
                                Records& records, const pb::Job& job, Bytes& wan_bytes) {
+  if (control::has_given_up_room(job)) throw Failure({Code::no_space, job.reason()});
   const bool ended = control::has_ended(job.state());
   const auto secure_outcome = [&] {
     if (ended) records.secure(job).value();
@@ -103,32 +106,38 @@ void Acknowledger::see_through(const std::string& id) {
   Bytes wan_bytes = 0;
   Index failures = 0;
   std::string logged;
+  std::optional<Instant> short_since;
   for (Loss loss;;) {
-    const pb::Job job = table_.peek(id).value();
+    pb::Job job = table_.peek(id).value();
     const Stage stage = stage_of(job, first_seen);
     if (stage == Stage::done) return;
-    if (control::is_abandoned(job, settings_)) return sleep_for(kLookAtAbandonedAfter);
+    if (control::is_abandoned(job, settings_) && !control::has_given_up_room(job))
+      return sleep_for(kLookAtAbandonedAfter);
     const auto await_next_stage = [&] {
       for (;; await_change()) {
         if (const auto latest = table_.peek(id); latest && stage_of(latest.value(), first_seen) != stage)
           return;
       }
     };
+    bool has_room = false;
     const auto try_to_acknowledge = [&] {
-      if (stage == Stage::needs_parity) claims_.obtain_parity(job);
+      job = stage == Stage::ended ? claims_.obtain_copies(job) : claims_.obtain_parity(job);
+      has_room = true;
+      if (!control::awaits_acknowledgement(job)) return;
       failures == 0 ? try_here(job, wan_bytes) : try_anywhere(job, wan_bytes);
     };
     const Instant began = now();
     if (stage == Stage::solving) {
       probe("node.parity_yielded");
-      failures = 0, loss = {};
+      failures = 0, loss = {}, short_since = {};
       await_next_stage();
     } else if (const Status tried = race({try_to_acknowledge, await_next_stage}); !tried) {
       probe("node.acknowledgement_failed");
       if (std::exchange(logged, tried.error().message) != tried.error().message)
         JobLog{id}.info("It cannot be acknowledged yet: {}", logged);
       if (++failures == 1) continue;
-      look_for_loss(job, loss);
+      control::has_given_up_room(job) ? void(loss = {}) : look_for_loss(job, loss);
+      look_for_room(job, has_room && tried.error().code == Code::no_space, short_since);
       sleep_for(std::clamp<Seconds>(now() - began, kRetryAfter, 10 * kRetryAfter));
       // Its id stays bound. A client that sends the parts again acknowledges it, so only a holder's return
       // is left to look for.
@@ -179,6 +188,15 @@ bool Acknowledger::hears_most_workers(const pb::Job& job) {
   isolated_since_ = hears ? std::nullopt : std::optional(isolated_since_.value_or(now()));
   if (!hears && now() - *isolated_since_ > kLongestIsolation) isolated_since_.reset(), members_.stand_aside();
   return hears;
+}
+
+// Whatever stops a job, full disks may be behind it: its parts cannot be sent again, or those ahead cannot
+// end.
+void Acknowledger::look_for_room(const pb::Job& job, bool met_full_disk,
+                                 std::optional<Instant>& short_since) {
+  if (!met_full_disk && !claims_.disks_are_full(job)) return short_since.reset();
+  short_since = short_since.value_or(now());
+  claims_.make_way(job, *short_since);
 }
 
 // Unbinding is safe even if the client is only slow: its next commit binds the id again.

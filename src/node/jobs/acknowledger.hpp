@@ -39,6 +39,7 @@ class Acknowledger {
   void try_here(const pb::Job& job, Bytes& wan_bytes);
   void try_anywhere(const pb::Job& job, Bytes wan_bytes);
   bool hears_most_workers(const pb::Job& job);
+  void look_for_room(const pb::Job& job, bool met_full_disk, std::optional<Instant>& short_since);
   void look_for_loss(const pb::Job& job, Loss& loss);
 
   Runtime& runtime_;

@@ -2,10 +2,12 @@
 
 #include <algorithm>
 #include <cmath>
+#include <ranges>
 
 #include "control/provisional.hpp"
 #include "core/buckets.hpp"
 #include "core/job_id.hpp"
+#include "core/log.hpp"
 #include "core/parts.hpp"
 #include "core/probe.hpp"
 #include "node/jobs/admission.hpp"
@@ -30,6 +32,8 @@ constexpr Seconds kMeasurementLasts{1.5};
 constexpr Seconds kTimeToEvict{20};
 // Enough to repair the loss of one worker in eight.
 constexpr Index kInputPerRepairRoom = 8;
+// Disks that cannot take this share of a matrix are full: every grant has left several times as much.
+constexpr Index kInputPerLastRoom = 32;
 // Uploads that store less than this in the time of a lapse stand still: at 500 GB, under 4 MB/s.
 constexpr Index kClaimedPerLeastProgress = 1000;
 // A client may come back to this worker after it has asked others.
@@ -39,6 +43,21 @@ constexpr double kFlopsPerThread = 5e9;
 
 bool waits(const pb::Job& job) {
   return job.state() == pb::UPLOADING && job.claim().state() == pb::Claim::WAITING;
+}
+
+void grant(pb::Claim& claim) {
+  claim.set_state(pb::Claim::GRANTED);
+  claim.set_grants(claim.grants() + 1);
+}
+
+// Only rows whose senders have said that they can read them again are given up.
+bool can_give_way(const pb::Job& job) {
+  return control::awaits_acknowledgement(job) && job.state() != pb::RUNNING && job.rereadable() &&
+         holds_room(job.claim()) && job.claim().matrix_size() > 0;
+}
+
+std::string stall_reason() {
+  return fmt::format("{}; the upload goes on when jobs end or are deleted", kShortOfSpace);
 }
 
 void refuse_if_just_measured(const pb::Job& job) {
@@ -87,14 +106,13 @@ pb::Job Claims::obtain(const pb::Job& job) {
       move(job.id(), job.claim().state(), pb::Claim::WAITING, room.error().message);
     throw Failure(room.error());
   }
-  const auto grant = [&](pb::Job& latest) -> Status {
+  const auto let_in = [&](pb::Job& latest) -> Status {
     if (latest.state() != pb::UPLOADING || holds_room(latest.claim())) return {};
-    latest.mutable_claim()->set_state(pb::Claim::GRANTED);
-    latest.mutable_claim()->set_grants(latest.claim().grants() + 1);
+    grant(*latest.mutable_claim());
     latest.clear_reason();
     return {};
   };
-  return table_.update(job.id(), grant).value();
+  return table_.update(job.id(), let_in).value();
 }
 
 void Claims::check_worth_asking(const pb::Job& job) {
@@ -123,13 +141,18 @@ void Claims::check_growth(const pb::Job& job, const pb::Claim& wanted) {
 }
 
 // No upload was granted unless any one job's parity still fitted. So when the jobs that have theirs have
-// ended and given way, the next goes ahead whatever the disks say, and no wait goes in a circle.
+// ended and given way, the next goes ahead whatever the disks say. If they have shrunk, see make_way().
 bool Claims::may_store_parity(const pb::Job& job) {
   Line line = line_of(job.id());
   line.waiting_ahead.clear();
   line.stalled_ahead = line.keeps_room_for_parity = false;
+  // No claim counts the copies that such a job has to store again, so they come back last, and one by one.
+  const auto goes_first = [](const pb::Claim& other) {
+    return other.parity_deferred() && other.matrix_size() > 0 && holds_room(other);
+  };
+  if (control::has_given_up_room(job) && std::ranges::any_of(line.acknowledged, goes_first)) return false;
   const auto has_parity = [this](const pb::Claim& other) {
-    return other.matrix_size() > 0 && !lacks_room_for_parity(other);
+    return other.matrix_size() > 0 && holds_room(other) && !lacks_room_for_parity(other);
   };
   const bool alone = line.granted.empty() && line.acknowledged.size() == 1;
   const bool fits = find_room(job.id(), job.claim(), line).ok() || alone;
@@ -143,21 +166,101 @@ bool Claims::may_store_parity(const pb::Job& job) {
   return true;
 }
 
-void Claims::obtain_parity(const pb::Job& job) {
-  if (job.claim().parity_granted() || job.claim().matrix_size() == 0) return;
+pb::Job Claims::obtain_parity(const pb::Job& job) {
+  if (job.claim().parity_granted() || job.claim().matrix_size() == 0) return job;
   const Semaphore::Permit so_that_each_grant_sees_the_last = granting_parity_.acquire();
   const bool fits = may_store_parity(job);
-  const std::string wait = fmt::format("Its parity waits for other jobs to end: {}.", kShortOfSpace);
+  const bool comes_back = control::has_given_up_room(job);
+  const std::string wait = comes_back
+                               ? control::kGaveUpRoom
+                               : fmt::format("Its parity waits for other jobs to end: {}.", kShortOfSpace);
   const auto note = [&](pb::Job& latest) -> Status {
     if (!latest.has_provisional() || control::has_ended(latest.state())) return {};
+    if (control::has_given_up_room(latest) != comes_back) return {};
+    if (fits && comes_back) grant(*latest.mutable_claim());
     if (fits) latest.mutable_claim()->set_parity_granted(true);
     if (control::waits_for_parity(latest)) latest.set_reason(fits ? control::kStoringParity : wait);
     return {};
   };
-  if (fits || (control::waits_for_parity(job) && job.reason() != wait)) table_.update(job.id(), note).value();
-  if (fits) return;
+  if (fits) return table_.update(job.id(), note).value();
+  if (control::waits_for_parity(job) && job.reason() != wait) table_.update(job.id(), note).value();
   probe("node.parity_waits_for_disk");
   throw Failure({Code::no_space, wait});
+}
+
+// The line does not list a job that has ended, so it goes by what is free now.
+pb::Job Claims::obtain_copies(const pb::Job& job) {
+  if (!control::has_given_up_room(job)) return job;
+  const Semaphore::Permit so_that_each_has_its_time = granting_parity_.acquire();
+  const Error wait{Code::no_space, control::kGaveUpRoom};
+  if (room_moved_at_ && now() - *room_moved_at_ < kTimeToEvict) throw Failure(wait);
+  const Bytes size = job.claim().matrix_size() + job.claim().matrix_size() / kInputPerRepairRoom;
+  const store::Room room = store_.room({job.matrix().bucket()});
+  if (room.free + room.stored < stored_size(size, Redundancy::two_copies)) {
+    store_.make_room(store_.bytes_per_worker(size, Redundancy::two_copies));
+    throw Failure(wait);
+  }
+  room_moved_at_ = now();
+  const auto let_in = [](pb::Job& latest) -> Status {
+    if (control::has_given_up_room(latest)) grant(*latest.mutable_claim()), control::request_parts(latest);
+    return {};
+  };
+  return table_.update(job.id(), let_in).value();
+}
+
+bool Claims::disks_are_full(const pb::Job& job) {
+  const Line line = line_of(job.id());
+  const auto is_stalled = [](const Upload& upload) { return upload.claim.state() == pb::Claim::STALLED; };
+  if (std::ranges::any_of(line.granted, is_stalled)) return true;
+  const Bytes size =
+      blobs_to_come({}, {.acknowledged = line.acknowledged}) + job.claim().matrix_size() / kInputPerLastRoom;
+  store::Room room = store_.room({});
+  if (store_.blobs_fit(size, room)) return false;
+  // Nothing fits either if too few workers answer, and no room would help with that.
+  for (auto& [worker, free] : room.free_by_worker) free = std::numeric_limits<Bytes>::max();
+  return store_.blobs_fit(size, room);
+}
+
+// Uploads give way before committed jobs do.
+void Claims::make_way(const pb::Job& job, Instant short_since) {
+  store_.make_room(store_.bytes_per_worker(job.claim().matrix_size() + job.claim().shared_size()));
+  const Semaphore::Permit so_that_no_grant_comes_between = granting_parity_.acquire();
+  if (now() - std::max(short_since, room_moved_at_.value_or(short_since)) < kTimeToEvict) return;
+  room_moved_at_ = now();
+  const Line line = line_of(job.id());
+  for (const Upload& upload : line.granted | std::views::reverse) {
+    if (upload.claim.matrix_size() == 0) continue;
+    probe("node.claim_taken_back");
+    return move(upload.id, upload.claim.state(), pb::Claim::WAITING, stall_reason());
+  }
+  const auto last = job_to_give_way(std::ranges::all_of(line.acknowledged, &pb::Claim::parity_deferred));
+  if (!last) return;
+  const auto give_way = [](pb::Job& latest) -> Status {
+    if (can_give_way(latest)) control::give_up_room(latest);
+    return {};
+  };
+  if (!control::has_given_up_room(table_.update(last->id(), give_way).value())) return;
+  probe("node.provisional_job_gave_way");
+  JobLog{last->id()}.warn("{}", control::kGaveUpRoom);
+}
+
+// The one that is furthest from its acknowledgement. Unless an acknowledged job needs the room, the
+// first keeps its own, so one always gets on.
+std::optional<pb::Job> Claims::job_to_give_way(bool spare_first) {
+  std::vector<pb::Job> jobs;
+  const std::vector<std::string> ids = table_.provisional().value();
+  for (const std::string& id : ids) {
+    const pb::Job job = table_.peek(id).value();
+    if (holds_room(job.claim()) && !control::is_abandoned(job, settings_)) jobs.push_back(job);
+  }
+  std::ranges::sort(jobs, {}, [](const pb::Job& job) {
+    const bool ended = control::has_ended(job.state());
+    return std::tuple(ended || !job.claim().parity_granted(), !ended, job.provisional().committed_at_s());
+  });
+  for (const pb::Job& job : jobs | std::views::drop(spare_first ? 1 : 0) | std::views::reverse) {
+    if (can_give_way(job)) return job;
+  }
+  return std::nullopt;
 }
 
 // Earlier uploads count whether or not they have been granted yet, so two grants need not see each other.
@@ -166,6 +269,7 @@ void Claims::obtain_parity(const pb::Job& job) {
 Claims::Line Claims::line_of(const std::string& id) {
   const control::Demand demand = table_.demand().value();
   Line line{.acknowledged = demand.acknowledged};
+  line.stalled_ahead = !std::ranges::all_of(line.acknowledged, holds_room);
   bool ahead = true;
   for (const Upload& upload : demand.uploads) {
     ahead = ahead && upload.id != id;
@@ -370,7 +474,7 @@ void Claims::lapse_idle(const Line& line) {
 Error Claims::stall(const pb::Job& job) {
   probe("node.upload_waits_for_disk");
   store_.make_room(kRoomForParts);
-  const auto reason = fmt::format("{}; the upload goes on when jobs end or are deleted", kShortOfSpace);
+  const std::string reason = stall_reason();
   if (job.claim().state() == pb::Claim::GRANTED)
     move(job.id(), pb::Claim::GRANTED, pb::Claim::STALLED, reason);
   const Line line = line_of(job.id());

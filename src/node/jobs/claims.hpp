@@ -28,6 +28,7 @@ Seconds touch_leeway(const Settings& settings);
 //
 // A matrix whose parity is deferred seldom comes to need it. So it claims room for two copies, all such share
 // room for one's parity, and each asks before it takes any. If all need it, they get it one after another.
+// If the disks have shrunk so that none can, the latest give up their room: nothing is promised to them yet.
 class Claims {
  public:
   Claims(control::JobTable& table, const Directory& directory, store::Store& store, const Settings& settings);
@@ -42,8 +43,14 @@ class Claims {
   // Fails with no_space if a granted upload cannot have another b, another shared matrix, or parity that is
   // no longer deferred. It keeps its grant, and so the parts of A that it has stored.
   void check_growth(const pb::Job& job, const pb::Claim& wanted);
-  // For a provisional job. Fails with no_space until another job has ended.
-  void obtain_parity(const pb::Job& job);
+  // For a provisional job, which it returns as it then is. Fails with no_space until another job has ended.
+  pb::Job obtain_parity(const pb::Job& job);
+  // The same for one that has ended, and so needs only its two copies.
+  pb::Job obtain_copies(const pb::Job& job);
+  // So full that `job`, or those that it waits for, may never get on.
+  bool disks_are_full(const pb::Job& job);
+  // Evicts caches for `job`. Once that has had its time, takes back one claim, and later the next.
+  void make_way(const pb::Job& job, Instant short_since);
   // The disks are full in spite of the grant. Stops the later uploads, and returns what to tell the client.
   Error stall(const pb::Job& job);
   void resume(const pb::Job& job);
@@ -79,6 +86,7 @@ class Claims {
   static Bytes blobs_to_come(const pb::Claim& own, const Line& line);
   bool needs_snapshots(const pb::Claim& claim) const;
   void lapse_idle(const Line& line);
+  std::optional<pb::Job> job_to_give_way(bool spare_first);
   void take_back_after(const std::string& id, const std::string& reason);
   void move(const std::string& id, pb::Claim::State from, pb::Claim::State to, const std::string& reason);
   Bytes stored_size(Bytes size, store::Redundancy redundancy = store::Redundancy::full) const;
@@ -92,6 +100,7 @@ class Claims {
   std::map<std::string, Standstill> standstills_;    // by the waiting upload
   Semaphore granting_parity_{1};
   std::optional<Instant> none_ahead_since_;  // of the jobs whose parity waits
+  std::optional<Instant> room_moved_at_;     // from or to a provisional job
   std::set<std::string> turns_;  // the uploads whose turn to measure this worker has taken, and not used
 };
 

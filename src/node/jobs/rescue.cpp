@@ -18,6 +18,7 @@ bool has_digest(const auto& digests, const store::BlockId& block) {
 }
 
 bool needs_input(const pb::Job& job) {
+  if (control::has_given_up_room(job)) return false;
   return !control::has_ended(job.state()) || control::awaits_acknowledgement(job);
 }
 

@@ -1,4 +1,6 @@
+#include "control/provisional.hpp"
 #include "core/probe.hpp"
+#include "node/jobs/acknowledger.hpp"
 #include "tests/unit/node/cluster.hpp"
 
 namespace farsolve::node {
@@ -202,6 +204,124 @@ TEST_P(DeferredBurst, SendersThatCannotStayAfterAllGetRoomForTheirParityInTurn) 
   });
 }
 
+// Five have been granted room and have sent their two copies. Then the disks shrink.
+class ShrunkenBurst : public DeferredBurst {
+ protected:
+  Status send(const System& system) {
+    return cluster.at("b1", [&](Worker& worker) {
+      return capture([&] {
+        worker.uploads().put_rhs_part(system.rhs).value();
+        for_each_index(std::ssize(system.parts), 8, [&](Index p) {
+          worker.uploads().put_matrix_part(system.parts[p]).value();
+        }).value();
+      });
+    });
+  }
+
+  void send_all_and_lose(const std::vector<std::string>& lost) {
+    systems.pop_back();
+    for (const System& system : systems) open(system).value(), send(system).value();
+    for (const std::string& name : lost) cluster.world.node(name).lose_power();
+  }
+
+  // As a client does. One that has left commits, and sends nothing more.
+  void see_through(const System& system, bool stays = true) {
+    for (bool committed = false;; sleep_for(Seconds(5))) {
+      const pb::Job job = job_of(cluster, system.submission.job_id);
+      if (job.state() == pb::SOLVED && !job.has_provisional()) return;
+      if (committed && !stays && job.state() == pb::UPLOADING) return;
+      if (committed && stays) {
+        EXPECT_NE(job.state(), pb::UPLOADING) << "the id came free under its client";
+      }
+      if (committed && !(stays && job.takes_parts_again())) continue;
+      std::ignore = open(system);
+      cluster.commit("b1", system) ? void(committed = true) : void(send(system));
+    }
+  }
+
+  void see_all_through(bool stay = true) {
+    cluster.world.conditions().work_time = Seconds(0.02);
+    const auto clients = [&] {
+      for_each_index(std::ssize(systems), kJobs, [&](Index i) { see_through(systems[i], stay); }).value();
+    };
+    race({clients, [] { sleep_for(Seconds(1000)), ADD_FAILURE() << "the jobs hang"; }}).value();
+  }
+
+  Index gave_way() const { return probe_counts()["node.provisional_job_gave_way"] - gave_way_before; }
+
+  const Index gave_way_before = probe_counts()["node.provisional_job_gave_way"];
+};
+
+TEST_P(ShrunkenBurst, DenseJobsGiveWayToEachOtherWhenASiteIsLost) {
+  make_systems("random");
+  cluster.run([&] {
+    send_all_and_lose({"d1", "d2"});
+    see_all_through();
+    EXPECT_TRUE(all_are_done());
+  });
+  EXPECT_GT(gave_way(), 0);
+}
+
+TEST_P(ShrunkenBurst, DenseJobsAllEndWhenTheLargestMinorityIsLost) {
+  make_systems("random");
+  cluster.run([&] {
+    send_all_and_lose({"d1", "d2", "c2"});
+    see_all_through();
+    EXPECT_TRUE(all_are_done());
+  });
+}
+
+TEST_P(ShrunkenBurst, JobsThatGaveWayAndHaveNoClientsHoldNobodyUp) {
+  make_systems("random");
+  cluster.run([&] {
+    send_all_and_lose({"d1", "d2"});
+    see_all_through(false);
+    const auto is_solved = [&](const System& each) {
+      return job_of(cluster, each.submission.job_id).state() == pb::SOLVED;
+    };
+    EXPECT_GE(std::ranges::count_if(systems, is_solved), std::ssize(systems) - gave_way());
+  });
+  EXPECT_GT(gave_way(), 0);
+}
+
+TEST_P(ShrunkenBurst, SolvedJobsThatHaveLostPartsAreAcknowledgedInTurnAndKeepTheirResults) {
+  make_systems("dam");
+  cluster.run([&] {
+    send_all_and_lose({});
+    const auto lose_three = [&] {
+      const auto is_running = [&](const System& each) {
+        return job_of(cluster, each.submission.job_id).state() == pb::RUNNING;
+      };
+      while (!std::ranges::any_of(systems, is_running)) sleep_for(Seconds(0.05));
+      sleep_for(Seconds(3.2));  // most are solved by then, and not yet acknowledged
+      for (const char* name : {"a2", "b2", "c2"}) cluster.world.node(name).lose_power();
+    };
+    side_by_side(lose_three, [&] { see_all_through(); });
+    EXPECT_TRUE(all_are_done());
+    for (const System& system : systems) EXPECT_TRUE(cluster.result("a1", system.submission.job_id));
+  });
+}
+
+TEST_P(ShrunkenBurst, ACheckFromBeforeAJobGaveUpItsRoomDoesNotAcknowledgeIt) {
+  make_systems("random");
+  cluster.run([&] {
+    send_all_and_lose({});
+    const std::string id = systems[0].submission.job_id;
+    const pb::Job checked = cluster.commit("b1", systems[0]).value();
+    const auto give_up_room = [](pb::Job& job) -> Status { return control::give_up_room(job), Status(); };
+    const auto acknowledge_late = [&](Worker& worker) {
+      return capture([&] {
+        EXPECT_TRUE(control::has_given_up_room(worker.table().update(id, give_up_room).value()));
+        Bytes sent = 0;
+        return secure_and_acknowledge(worker.table(), worker.store(), worker.members(), worker.records(),
+                                      checked, sent);
+      });
+    };
+    EXPECT_TRUE(cluster.at("a1", acknowledge_late)->has_provisional());
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ShrunkenBurst, testing::Range(1, 3));
 INSTANTIATE_TEST_SUITE_P(Seeds, DeferredBurst, testing::Range(1, 3));
 INSTANTIATE_TEST_SUITE_P(Seeds, Burst, testing::Range(1, 3));
 
