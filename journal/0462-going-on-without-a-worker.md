@@ -14,6 +14,9 @@ We do not make a new twin for the one that is left. That would replay all its co
 - Gathered rows outlive the epoch, and only the missing ones are sent again.
 - The links between workers are tested only after a silence. A refused connection has already shown that they work.
 
+**A part whose two holders were both given up** used to end the epoch too, although one had usually restarted by then. In a burst of six with six crashes, that cost three jobs 6 to 10 s and their passes.
+Now any worker fetches such a part from the store.
+
 **Factors outlive a restart.** The checkpoint is already all of L and U, so a solved job keeps it as a cache, beside its matrix, with an index in its record. A load case takes the panels that are in no worker's memory from there.
 If they were evicted, it factors afresh.
 

@@ -25,7 +25,10 @@ The seeds were 7201 to 7203, one a column. A cell is the solve's seconds, then (
 | the default, which is 16 here | single | 11.1 | 10.0 | 348, 328 |
 
 **The defaults stay, but these runs do not prove that twins pay.** On average twins cost 0.5 s and 0.02 matrices between sites when all is well, and gain 1.0 s when all pause and 0.4 s in a crash.
-Each of those times is less than the spread of the runs. Only the recovery was shorter every time. Their case rests on larger teams and longer chains, where some holder is nearly always paused; that comparison was not made.
+Each of those times is less than the spread of the runs. Only the recovery was shorter every time. Their case rests on larger teams and longer chains, where some holder is nearly always paused.
+
+**On 64 machines they do pay.** At 75a26cb, `dam` 64,000 with all pausing, in turn on the same machines: twins factored in 15.9 and 11.7 s, and single holders in 25.1 both times, where healthy twins take 8 to 9.
+The solves took 45.7 and 38.3 s against 47.0 and 51.1. So twins stay the default at every size.
 
 **A ring of 2 is too small,** by 1.4 to 4 s. A ring of 4 costs 0.9 s and leaves half the workers free, which may be the better use of them in a burst.
 

@@ -158,6 +158,7 @@ day, and its figures are of that day too. [The documents](../docs/README.md) des
 - 0511 [Uploads one after another](0511-uploads-one-after-another.md)
 - 0512 [The day, refitted](0512-the-day-refitted.md)
 - 0513 [Rows count only while their sender is there](0513-rows-count-while-their-sender-is-there.md)
+- 0514 [Large matrices are compressed from sketches](0514-sketches-on-the-cluster.md)
 - 0520 [A burst of six, and what the voters paid for it](0520-a-burst-of-six.md)
 - 0521 [A lone client that fills its link](0521-a-lone-client.md)
 - 0530 [Promises under load](0530-promises-under-load.md)
