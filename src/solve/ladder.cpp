@@ -109,7 +109,7 @@ std::optional<pb::Attempt> low_rank_after(const pb::Job& job, const pb::Attempt&
   if (last.outcome() == "checkpoint_lost") return low_rank_rung(job, last.panel_width(), same);
   const auto tighter =
       std::ranges::find_if(kAccuracies, [&](const auto& each) { return each.tolerance < last.tolerance(); });
-  if (!only_low_rank(job)) {
+  if (may_go_dense(job)) {
     if (last.outcome() != "too_rough" || tighter != kAccuracies.begin() + 1) return std::nullopt;
     return low_rank_rung(job, last.panel_width(), *tighter);
   }
@@ -123,6 +123,8 @@ std::optional<pb::Attempt> low_rank_after(const pb::Job& job, const pb::Attempt&
 }
 
 }  // namespace
+
+bool may_go_dense(const pb::Job& job) { return !only_low_rank(job) && !job.too_large_for_dense(); }
 
 bool is_worth_sampling(const pb::Job& job, const Settings& settings) {
   const pb::JobOptions& options = job.options();

@@ -24,6 +24,8 @@ struct Setback {
 bool is_worth_sampling(const pb::Job& job, const Settings& settings);
 // Of a job that has made no attempt.
 bool may_be_low_rank(const pb::Job& job, const Settings& settings);
+// Otherwise a slow or rough low-rank attempt is still its best hope.
+bool may_go_dense(const pb::Job& job);
 
 // What to try next, unless the ladder is exhausted. `compressible` is what that sample says.
 std::optional<pb::Attempt> next_attempt(const pb::Job& job, bool compressible = false);

@@ -157,22 +157,33 @@ def test_a_matrix_that_compresses_and_does_not_converge_goes_dense_by_itself(
     assert (dense["method"], dense["precision"], dense["outcome"]) == ("dense", "fp32", "solved")
 
 
-@pytest.mark.parametrize("threads, outcome", [(8, "out_of_memory"), (1, "incompressible")])
-def test_factors_that_outgrow_their_memory_or_their_time_make_way_for_the_dense_method(
-        new_cluster: NewCluster, scratch: Path, threads: int, outcome: str) -> None:
+def with_growing_ranks(scratch: Path, rank: int) -> System:
     """Each tile has a low rank of its own, so every step adds to the ranks of all that remain."""
-    tile, blocks, rank, random = 64, 160, 4, np.random.default_rng(1)
+    tile, blocks, random = 64, 160, np.random.default_rng(1)
     left, right = random.standard_normal((2, blocks, blocks, tile, rank))
     tiles = np.einsum("ijpr,ijqr->ipjq", left, right, order="C")
     for i in range(blocks):  # so that the ordering keeps these tiles
         tiles[i, :, i] = 30 * hadamard(tile)
     a = tiles.reshape(blocks * tile, -1)
+    return System.of(scratch, a, np.ones(len(a)))
+
+
+@pytest.mark.parametrize("threads, outcome", [(8, "out_of_memory"), (1, "incompressible")])
+def test_factors_that_outgrow_their_memory_or_their_time_make_way_for_the_dense_method(
+        new_cluster: NewCluster, scratch: Path, threads: int, outcome: str) -> None:
     # About the least memory with which the job is admitted. One worker has room for the compressed A.
     settings = {"memory_mb": 415, "ring_size": 1, "threads": threads}
     cluster = new_cluster(workers=16, rtt_ms=0, settings=settings)
-    job = cluster.solve(System.of(scratch, a, np.ones(len(a))), panel_width=tile)
+    job = cluster.solve(with_growing_ranks(scratch, 4), panel_width=64)
     assert rungs(job) == [("low-rank", "fp32", outcome), ("dense", "fp32", "solved")]
     assert outcome == "out_of_memory" or re.match(r"by step 1?\d,", job["attempts"][0]["detail"])
+
+
+def test_a_job_that_fits_only_compressed_stays_low_rank_however_slow_that_is(new_cluster: NewCluster,
+                                                                             scratch: Path) -> None:
+    cluster = new_cluster(workers=12, rtt_ms=0, settings={"memory_mb": 432, "ring_size": 2, "threads": 1})
+    job = cluster.solve(with_growing_ranks(scratch, 3), panel_width=64)
+    assert rungs(job) == [("low-rank", "fp32", "solved")]
 
 
 def test_a_floating_body_gets_its_verdict_from_the_low_rank_factors(cluster: Cluster,

@@ -253,7 +253,7 @@ std::optional<Setback> Run::compress() {
     if (!request.compressors().empty()) begin_activity("compressing the matrix");
     const wire::Compressed size = ask_to_compress(request);
     const double share = double(size.entries()) / double(tiling().n() * tiling().n());
-    if (share > kMostEntries && !ledger_.job().options().has_method())
+    if (share > kMostEntries && may_go_dense(ledger_.job()))
       return Setback{"incompressible",
                      fmt::format("the compressed matrix has {:.0f}% of its entries", 100 * share)};
     if (!measured) attempt.set_compressed_bytes(size.bytes());
@@ -343,8 +343,7 @@ void Run::on_pulse(WorkerId worker, const wire::Pulse& pulse) {
     history_.record(id_of(report)) ? record(report) : void(disagreement_at_ = report.step());
   }
   const pb::Attempt& attempt = ledger_.attempt();
-  const bool may_go_dense = !ledger_.job().options().has_method() && !attempt.reused_factors();
-  if (may_go_dense && !pulse.panels().empty() && !setback_)
+  if (may_go_dense(ledger_.job()) && !attempt.reused_factors() && !pulse.panels().empty() && !setback_)
     setback_ = poor_prospects(attempt, tiling(), reports_, resources_of(services_.settings, crew_, attempt));
   if (pulse.has_disagreement_at()) disagreement_at_ = pulse.disagreement_at();
   if (pulse.out_of_memory())
