@@ -11,8 +11,8 @@
 #include "control/keys.hpp"
 #include "farsolve/control.pb.h"
 #include "solve/ladder.hpp"
+#include "solve/memory_model.hpp"
 #include "solve/schedule.hpp"
-#include "solve/solver.hpp"
 
 namespace farsolve::bench {
 namespace {

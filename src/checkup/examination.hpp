@@ -7,7 +7,7 @@
 #include "control/membership.hpp"
 #include "control/voter_certificates.hpp"
 #include "farsolve/checkup.pb.h"
-#include "solve/solver.hpp"
+#include "solve/services.hpp"
 
 namespace farsolve::checkup {
 

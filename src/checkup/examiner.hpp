@@ -3,7 +3,7 @@
 #include <vector>
 
 #include "farsolve/checkup.pb.h"
-#include "solve/solver.hpp"
+#include "solve/services.hpp"
 
 namespace farsolve::checkup {
 

@@ -2,7 +2,7 @@
 
 #include "control/key_value.hpp"
 #include "farsolve/checkup.pb.h"
-#include "solve/solver.hpp"
+#include "solve/services.hpp"
 
 namespace farsolve::checkup {
 

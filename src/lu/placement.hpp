@@ -5,25 +5,9 @@
 #include <vector>
 
 #include "lu/layout.hpp"
+#include "lu/seat.hpp"
 
 namespace farsolve::lu {
-
-// Workers and sites are numbered within one epoch.
-using WorkerId = Index;
-using SiteId = Index;
-
-// Receiving one element costs a worker at least as much as this much arithmetic, however fast its link.
-inline constexpr double kLeastFlopsPerElement = 1000;
-
-struct Seat {
-  SiteId site = 0;
-  Index threads = 1;  // zero for a worker that takes no new tiles
-  double pace = 1;    // of each, relative to the other workers'
-  double flops_per_element = kLeastFlopsPerElement;
-  bool booked = false;  // for the job's low-rank team
-
-  double speed() const { return threads * pace; }
-};
 
 // The table from tiles to workers.
 struct Placement {

@@ -5,7 +5,7 @@
 #include "core/outside.hpp"
 #include "core/probe.hpp"
 #include "lu/substitution.hpp"
-#include "solve/ladder.hpp"
+#include "solve/setback.hpp"
 
 namespace farsolve::solve {
 namespace {

@@ -5,9 +5,9 @@
 #include <set>
 
 #include "core/job_id.hpp"
+#include "core/repeated_field.hpp"
 #include "lu/low_rank/team.hpp"
 #include "solve/ladder.hpp"
-#include "solve/wire.hpp"
 
 namespace farsolve::solve {
 namespace {

@@ -1,14 +1,16 @@
 // One job's life: a new epoch for each attempt and after each fault, until it has ended or waits again.
+#include "solve/coordinator.hpp"
+
 #include "control/provisional.hpp"
 #include "core/log.hpp"
 #include "core/probe.hpp"
 #include "solve/dense_run.hpp"
+#include "solve/ladder.hpp"
 #include "solve/low_rank/analyse.hpp"
 #include "solve/low_rank/run.hpp"
 #include "solve/progress_watch.hpp"
 #include "solve/result.hpp"
 #include "solve/rounding.hpp"
-#include "solve/solver.hpp"
 
 namespace farsolve::solve {
 namespace {

@@ -4,10 +4,9 @@
 #include <cmath>
 #include <vector>
 
-#include "solve/factors.hpp"
+#include "core/precision.hpp"
 #include "solve/low_rank/cost.hpp"
-#include "solve/solver.hpp"
-#include "solve/wire.hpp"
+#include "solve/memory_model.hpp"
 
 namespace farsolve::solve {
 namespace {

@@ -9,7 +9,7 @@
 
 #include "solve/patience.hpp"
 #include "solve/peers.hpp"
-#include "solve/solver.hpp"
+#include "solve/services.hpp"
 
 namespace farsolve::solve {
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "solve/median.hpp"
+#include "core/median.hpp"
 #include "solve/peers.hpp"
 
 namespace farsolve::solve {

@@ -6,12 +6,12 @@
 #include "core/log.hpp"
 #include "numeric/low_rank/analysis.hpp"
 #include "solve/input.hpp"
-#include "solve/ladder.hpp"
 #include "solve/ledger.hpp"
 #include "solve/pacing.hpp"
 #include "solve/recollection.hpp"
 #include "solve/recoveries.hpp"
 #include "solve/right_hand_sides.hpp"
+#include "solve/setback.hpp"
 #include "solve/spread_input.hpp"
 
 namespace farsolve::solve {

@@ -6,12 +6,11 @@
 
 #include "core/outside.hpp"
 #include "core/probe.hpp"
+#include "solve/memory_model.hpp"
 
 namespace farsolve::solve {
 namespace {
 
-constexpr Bytes kFixedWorkingMemory = 350 * kMiB;
-constexpr Bytes kTilesPerWindow = 4;  // in bytes of each
 constexpr Bytes kLeastWindow = 160 * kMiB;
 
 // Gives the tiles one stretch of memory, so that neighbours can be updated by one product.
@@ -175,9 +174,6 @@ std::vector<lu::TileId> adopt_plan(Factors& factors, const wire::Prepare& plan, 
   return missing;
 }
 
-// The slabs take about a quarter of a healthy share.
-Bytes working_memory(Bytes tile_bytes) { return kFixedWorkingMemory + tile_bytes / kTilesPerWindow; }
-
 Bytes engine_window(const Factors& factors, Bytes memory, Bytes slabs) {
   const Bytes tiles = factors.bytes();
   const Bytes saved = tiles * kNumberBytes / number_bytes(factors.attempt.precision()) - tiles;
@@ -185,20 +181,6 @@ Bytes engine_window(const Factors& factors, Bytes memory, Bytes slabs) {
   if (spare >= slabs) return kLeastWindow + tiles / 4 + std::min(spare - slabs, saved) / 2;
   const Bytes for_slabs = slabs - std::max<Bytes>(spare, 0);
   return kLeastWindow + std::max<Bytes>(0, tiles / 4 - for_slabs);
-}
-
-Bytes memory_needed(Bytes matrix_size, Index workers) {
-  const Bytes share = ceil_div(matrix_size, workers);
-  return workers * (share + working_memory(share));
-}
-
-Bytes most_running(std::vector<Bytes> sizes, Bytes memory, Index workers) {
-  std::erase(sizes, 0);
-  if (sizes.empty()) return 0;
-  std::ranges::sort(sizes);
-  const Bytes capacity = (memory - workers * kFixedWorkingMemory) / (kTilesPerWindow + 1) * kTilesPerWindow;
-  if (sizes.size() == 1 || sizes[0] + sizes[1] > capacity) return sizes.back();
-  return std::min(std::reduce(sizes.begin(), sizes.end()), std::max(sizes.back(), capacity));
 }
 
 std::vector<Index> column_order(const pb::Attempt& attempt, Index n) {

@@ -7,7 +7,7 @@
 #include "lu/bands.hpp"
 #include "lu/tile.hpp"
 #include "solve/held_factors.hpp"
-#include "solve/solver.hpp"
+#include "solve/services.hpp"
 #include "solve/wire.hpp"
 
 namespace farsolve::solve {
@@ -51,9 +51,6 @@ Buffer allocate_slab(Factors& factors, Bytes size, Bytes earlier, const Services
 
 // Frees all of the warm memory but so much.
 void trim_warm_memory(Factors& factors, Bytes kept = 0);
-
-// What a worker leaves free for messages, the store and its own code.
-Bytes working_memory(Bytes tile_bytes);
 
 // For the pieces that the engine has asked for, beside so many bytes of slabs. A wide window lets a worker go
 // on while others pause. It gets most of the working memory, and what single precision has left free.

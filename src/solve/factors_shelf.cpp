@@ -3,6 +3,7 @@
 #include "core/outside.hpp"
 #include "core/parts.hpp"
 #include "core/probe.hpp"
+#include "solve/memory_model.hpp"
 
 namespace farsolve::solve {
 namespace {

@@ -6,12 +6,15 @@
 
 #include "control/keys.hpp"
 #include "core/log.hpp"
+#include "core/median.hpp"
+#include "core/repeated_field.hpp"
 #include "farsolve/control.pb.h"
-#include "solve/median.hpp"
-#include "solve/wire.hpp"
+#include "farsolve/solve.pb.h"
 
 namespace farsolve::solve {
 namespace {
+
+namespace wire = pb::solving;
 
 // The interval doubles, since a new cluster's first readings find few workers, and those busy starting.
 constexpr Seconds kFirstInterval{0.5}, kLongestInterval{300};

@@ -7,7 +7,7 @@
 #include "matrix/shared_scan.hpp"
 #include "numeric/answer.hpp"
 #include "solve/broadcast.hpp"
-#include "solve/solver.hpp"
+#include "solve/services.hpp"
 
 namespace farsolve::solve {
 

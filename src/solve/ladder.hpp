@@ -5,20 +5,11 @@
 
 #include "core/config.hpp"
 #include "farsolve/job.pb.h"
-#include "lu/tile.hpp"
-#include "numeric/scaling.hpp"
 
 // The retry ladder: low rank, low rank with a tighter tolerance, dense in low precision, FP64, a smaller d,
 // shuffled columns, the smallest d that time allows. Rungs that the last failure shows to be hopeless are
 // skipped. It is a function of the job's record, so it is bounded across restarts too.
 namespace farsolve::solve {
-
-// Why an attempt gave no answer. `outcome` is one of those that pb::Attempt lists.
-struct Setback {
-  std::string outcome;
-  std::string detail;
-  bool final = false;  // no other attempt could do better
-};
 
 // Whether the choice of method is open, and the matrix is large enough for a sample to decide it.
 bool is_worth_sampling(const pb::Job& job, const Settings& settings);
@@ -38,19 +29,6 @@ pb::Attempt first_attempt(const pb::Job& job, pb::Method method);
 
 // Whether the job's options allow it to use factors that an earlier job made.
 bool may_reuse(const pb::Job& job, const pb::Attempt& earlier);
-
-// Whether the workers may multiply in split bf16, with twelve times FP32's error.
-bool may_split_products(const pb::Attempt& attempt, const numeric::Scaling& scaling);
-
-// Whether a step's pivots, of which `largest` is the largest, are all nothing but the attempt's rounding
-// errors. Refinement cannot make up for so many.
-bool pivots_drowned(const pb::Attempt& attempt, const numeric::Scaling& scaling, Index width, double largest);
-
-// What the survey shows to be wrong with the matrix itself.
-std::optional<Setback> flaw_in(const numeric::Scaling& scaling);
-
-// Whether the elements have grown so that the attempt is not worth finishing.
-std::optional<Setback> doomed(const pb::Attempt& attempt, const lu::Growth& growth);
 
 std::string exhausted_reason(const pb::Job& job);
 std::string too_large_reason(const pb::Job& job);

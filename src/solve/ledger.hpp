@@ -1,7 +1,7 @@
 #pragma once
 
 #include "core/outside.hpp"
-#include "solve/solver.hpp"
+#include "solve/services.hpp"
 
 namespace farsolve::solve {
 

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "solve/peers.hpp"
-#include "solve/solver.hpp"
+#include "solve/services.hpp"
 
 // Workers that all answer the coordinator may still not reach each other, as when the link between just two
 // sites is down. Their epochs would fail one after another with nobody to blame.

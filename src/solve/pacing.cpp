@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "core/median.hpp"
 #include "lu/rebalance.hpp"
-#include "solve/median.hpp"
 
 namespace farsolve::solve {
 namespace {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "solve/solver.hpp"
+#include "solve/services.hpp"
 
 namespace farsolve::solve {
 

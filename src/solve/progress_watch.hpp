@@ -4,7 +4,7 @@
 #include <tuple>
 
 #include "core/fiber.hpp"
-#include "solve/solver.hpp"
+#include "solve/services.hpp"
 
 namespace farsolve::solve {
 

@@ -2,7 +2,7 @@
 
 #include "solve/helpers.hpp"
 #include "solve/recollection.hpp"
-#include "solve/solver.hpp"
+#include "solve/services.hpp"
 
 namespace farsolve::solve {
 

@@ -3,7 +3,7 @@
 #include <optional>
 #include <vector>
 
-#include "solve/solver.hpp"
+#include "solve/services.hpp"
 #include "solve/wire.hpp"
 
 namespace farsolve::solve {

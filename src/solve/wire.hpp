@@ -4,6 +4,8 @@
 #include <vector>
 
 #include "core/dtype.hpp"
+#include "core/precision.hpp"
+#include "core/repeated_field.hpp"
 #include "farsolve/solve.pb.h"
 #include "lu/placement.hpp"
 #include "lu/tile.hpp"
@@ -43,11 +45,6 @@ inline wire::Winners winners_since(const lu::PanelLog& log, Index step) {
 // Appends the steps that the log lacks. The caller knows that both are of one history.
 void extend(lu::PanelLog& log, const wire::Winners& winners, const lu::Layout& layout);
 
-template <class Field, class Range>
-void assign(Field* field, const Range& values) {
-  field->Assign(values.begin(), values.end());
-}
-
 // Calls `body` with a value of the type of the attempt's tiles.
 template <class Body>
 auto with_scalar(const pb::Attempt& attempt, Body&& body) {
@@ -60,10 +57,6 @@ auto with_scalar(const pb::Attempt& attempt, Body&& body) {
 template <class Body>
 auto with_entry(Dtype dtype, Body&& body) {
   return dtype == pb::COMPLEX128 ? body(numeric::Complex{}) : body(double{});
-}
-
-inline Bytes number_bytes(pb::Precision precision) {
-  return precision == pb::FP32 ? sizeof(float) : sizeof(double);
 }
 
 inline Bytes scalar_bytes(const pb::Attempt& attempt) {

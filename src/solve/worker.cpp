@@ -1,3 +1,5 @@
+#include "solve/worker.hpp"
+
 #include <map>
 #include <ranges>
 
@@ -8,9 +10,9 @@
 #include "solve/handover.hpp"
 #include "solve/link_check.hpp"
 #include "solve/low_rank/session.hpp"
+#include "solve/memory_model.hpp"
 #include "solve/pause_meter.hpp"
 #include "solve/shift.hpp"
-#include "solve/solver.hpp"
 #include "solve/warm_memory.hpp"
 
 namespace farsolve::solve {

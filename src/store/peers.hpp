@@ -3,6 +3,8 @@
 #include <map>
 #include <memory>
 
+#include "core/config.hpp"
+#include "core/rpc.hpp"
 #include "store/checks.hpp"
 #include "store/piece.hpp"
 #include "store/roster.hpp"

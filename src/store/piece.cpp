@@ -1,5 +1,6 @@
 #include "store/piece.hpp"
 
+#include "core/fiber.hpp"
 #include "store/erasure.hpp"
 
 namespace farsolve::store {

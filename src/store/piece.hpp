@@ -2,8 +2,9 @@
 
 #include <cstdint>
 
+#include "core/buffer.hpp"
 #include "farsolve/store.pb.h"
-#include "store/store.hpp"
+#include "store/block.hpp"
 
 namespace farsolve::store {
 

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "core/disk.hpp"
 #include "store/piece.hpp"
 
 // The store's files. A segment is an append-only row of records, each starting on a page:

@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 
+#include "core/fiber.hpp"
 #include "store/segment.hpp"
 
 namespace farsolve::store {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/rpc.hpp"
 #include "store/shelf.hpp"
 
 namespace farsolve::store {

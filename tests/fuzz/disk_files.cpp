@@ -9,6 +9,7 @@
 #include "control/voter_witness.hpp"
 #include "node/api/audit_log.hpp"
 #include "store/segment.hpp"
+#include "store/store.hpp"
 #include "tests/fuzz/support/tamper.hpp"
 #include "tests/world/world.hpp"
 

@@ -4,6 +4,7 @@
 
 #include <limits>
 
+#include "solve/memory_model.hpp"
 #include "tests/simulation/expect.hpp"
 
 namespace farsolve::simulation {

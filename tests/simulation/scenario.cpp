@@ -5,7 +5,7 @@
 #include <map>
 
 #include "node/jobs/submission.hpp"
-#include "solve/solver.hpp"
+#include "solve/memory_model.hpp"
 
 namespace farsolve::simulation {
 namespace {

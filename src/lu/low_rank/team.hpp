@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "lu/low_rank/engine.hpp"
-#include "lu/placement.hpp"
+#include "lu/seat.hpp"
 
 namespace farsolve::lu::low_rank {
 

@@ -7,6 +7,7 @@
 #include "node/jobs/admission.hpp"
 #include "node/jobs/homes.hpp"
 #include "solve/ladder.hpp"
+#include "solve/memory_model.hpp"
 #include "solve/schedule.hpp"
 
 namespace farsolve::node {

@@ -4,8 +4,8 @@
 
 #include "core/job_id.hpp"
 #include "solve/cost.hpp"
+#include "solve/memory_model.hpp"
 #include "solve/refinement_memory.hpp"
-#include "solve/solver.hpp"
 
 namespace farsolve::node {
 namespace {

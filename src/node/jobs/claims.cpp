@@ -12,7 +12,7 @@
 #include "core/probe.hpp"
 #include "node/jobs/admission.hpp"
 #include "node/jobs/homes.hpp"
-#include "solve/solver.hpp"
+#include "solve/memory_model.hpp"
 
 namespace farsolve::node {
 namespace {

@@ -5,6 +5,7 @@
 #include "core/log.hpp"
 #include "core/probe.hpp"
 #include "farsolve/node.pb.h"
+#include "solve/coordinator.hpp"
 
 namespace farsolve::node {
 namespace {

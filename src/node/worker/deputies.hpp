@@ -6,7 +6,7 @@
 #include <string>
 
 #include "control/dispatcher.hpp"
-#include "solve/solver.hpp"
+#include "solve/services.hpp"
 
 namespace farsolve::node {
 

@@ -18,7 +18,8 @@
 #include "node/worker/overview.hpp"
 #include "solve/effort_meter.hpp"
 #include "solve/refinement_memory.hpp"
-#include "solve/solver.hpp"
+#include "solve/services.hpp"
+#include "solve/worker.hpp"
 #include "store/store.hpp"
 
 namespace farsolve::node {

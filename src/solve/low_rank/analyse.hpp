@@ -3,8 +3,8 @@
 #include <variant>
 
 #include "solve/input.hpp"
-#include "solve/ladder.hpp"
 #include "solve/low_rank/wire.hpp"
+#include "solve/setback.hpp"
 #include "solve/spread_input.hpp"
 
 // What the coordinator finds out about a stored matrix before it is compressed. Both throw Failure.

@@ -5,7 +5,7 @@
 
 #include "core/config.hpp"
 #include "lu/low_rank/team.hpp"
-#include "solve/factors.hpp"
+#include "solve/memory_model.hpp"
 
 namespace farsolve::solve::low_rank {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <map>
 
-#include "solve/ladder.hpp"
 #include "solve/low_rank/wire.hpp"
+#include "solve/setback.hpp"
 
 namespace farsolve::solve::low_rank {
 

@@ -7,6 +7,7 @@
 #include "core/probe.hpp"
 #include "solve/effort_meter.hpp"
 #include "solve/growth_curve.hpp"
+#include "solve/ladder.hpp"
 #include "solve/low_rank/analyse.hpp"
 #include "solve/low_rank/prospects.hpp"
 #include "solve/time_left.hpp"

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "node/jobs/admission.hpp"
+#include "solve/memory_model.hpp"
 #include "tests/unit/node/cluster.hpp"
 
 namespace farsolve::node {

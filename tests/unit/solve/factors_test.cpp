@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "solve/memory_model.hpp"
+
 namespace farsolve::solve {
 namespace {
 

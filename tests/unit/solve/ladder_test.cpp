@@ -5,6 +5,8 @@
 
 #include <random>
 
+#include "solve/setback.hpp"
+
 namespace farsolve::solve {
 namespace {
 

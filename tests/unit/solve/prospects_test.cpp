@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "solve/ladder.hpp"
+
 namespace farsolve::solve::low_rank {
 namespace {
 

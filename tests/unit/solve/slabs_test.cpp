@@ -2,6 +2,7 @@
 
 #include "solve/band_solver.hpp"
 #include "solve/effort_meter.hpp"
+#include "solve/memory_model.hpp"
 #include "solve/refinement_memory.hpp"
 #include "tests/unit/store/cluster.hpp"
 #include "tests/world/simulated_etcd.hpp"

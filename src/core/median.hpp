@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <functional>
 
-namespace farsolve::solve {
+namespace farsolve {
 
 // Of at least one value. Of an even number, the higher of the middle two.
 template <class Values, class Projection = std::identity>
@@ -12,4 +12,4 @@ auto median(Values values, Projection projection = {}) {
   return values[values.size() / 2];
 }
 
-}  // namespace farsolve::solve
+}  // namespace farsolve
