@@ -8,48 +8,56 @@ include(cmake/layers.cmake)
 
 add_subdirectory(proto)
 
-# Each layer may use only those above it.
-add_layer(src/core USES farsolve_proto spdlog::spdlog Boost::context PkgConfig::isal OpenSSL::Crypto
-                        tomlplusplus::tomlplusplus nlohmann_json::nlohmann_json Threads::Threads
-                        PkgConfig::systemd)
-add_layer(src/numeric USES core PkgConfig::openblas PkgConfig::lapacke ${metis})
+# A file may include only its own folder, the FOLDERS before that, and the layers that its own USES.
+add_layer(src/core FOLDERS . api runtime disk
+          USES farsolve_proto spdlog::spdlog Boost::context PkgConfig::isal OpenSSL::Crypto
+               tomlplusplus::tomlplusplus nlohmann_json::nlohmann_json Threads::Threads PkgConfig::systemd)
+add_layer(src/numeric FOLDERS . kernels kernels/simd lu refinement low_rank/compression low_rank/ordering low_rank
+          USES core PkgConfig::openblas PkgConfig::lapacke ${metis})
 # Square roots vectorize only if they need not set errno.
 target_compile_options(numeric PRIVATE -fno-math-errno)
 # What a replay repeats must round alike on every CPU, so the compiler may not fuse operations as it sees fit.
-set_source_files_properties(src/numeric/avx2_kernels.cpp src/numeric/avx512_kernels.cpp src/numeric/elimination.cpp
-                            src/numeric/complex_kernels.cpp src/numeric/low_rank/packing.cpp
-                            PROPERTIES COMPILE_OPTIONS -ffp-contract=off)
-add_layer(src/examples USES numeric)
+set_source_files_properties(
+  src/numeric/kernels/simd/avx2_kernels.cpp src/numeric/kernels/simd/avx512_kernels.cpp
+  src/numeric/kernels/elimination.cpp src/numeric/kernels/complex_kernels.cpp
+  src/numeric/low_rank/compression/packing.cpp
+  PROPERTIES COMPILE_OPTIONS -ffp-contract=off)
+add_layer(src/examples FOLDERS . bem families USES numeric)
 # An example's bits must not depend on whether the CPU can fuse a multiply with an add.
 target_compile_options(examples PRIVATE -ffp-contract=off -fno-math-errno)
 include(cmake/tmglib.cmake)
-add_layer(src/lu USES numeric)
-add_layer(src/tls USES core OpenSSL::SSL)
+add_layer(src/lu FOLDERS . dense/layout dense/exchange dense/tasks dense/stealing dense dense/triangular low_rank
+          USES numeric)
+add_layer(src/net/tls USES core OpenSSL::SSL)
 if(ipsec_mb)
   target_link_libraries(tls PUBLIC ${ipsec_mb})
-  set_source_files_properties(src/tls/vector_gcm.cpp PROPERTIES COMPILE_DEFINITIONS FARSOLVE_HAS_IPSEC_MB)
+  set_source_files_properties(src/net/tls/vector_gcm.cpp PROPERTIES COMPILE_DEFINITIONS FARSOLVE_HAS_IPSEC_MB)
 endif()
 add_layer(src/net USES tls)
-add_layer(src/store USES core)
+add_layer(src/store FOLDERS coding local remote repair . USES core)
 add_layer(src/matrix USES numeric store)
-add_layer(src/control USES net PkgConfig::grpc)
-add_layer(src/solve USES lu matrix control)
-add_layer(src/checkup USES solve)
-add_layer(src/node USES checkup net nlohmann_json::nlohmann_json PkgConfig::prometheus)
+add_layer(src/control FOLDERS etcd voter membership jobs accounts USES net PkgConfig::grpc)
+add_layer(src/scheduler USES lu control)
+add_layer(src/job FOLDERS protocol group passes worker/session worker/dense worker/low_rank worker
+                          coordinator/record coordinator/epoch coordinator/dense coordinator/low_rank coordinator
+          USES scheduler matrix)
+add_layer(src/diagnostics USES job)
+add_layer(src/node FOLDERS jobs uploads worker http api/documents api/logs api .
+          USES diagnostics net nlohmann_json::nlohmann_json PkgConfig::prometheus)
 set_source_files_properties(src/node/process.cpp PROPERTIES COMPILE_DEFINITIONS FARSOLVE_VERSION="${PROJECT_VERSION}")
 include(cmake/embed.cmake)
-add_layer(src/client USES examples tls nlohmann_json::nlohmann_json)
+add_layer(src/client FOLDERS rows formats http . upload USES examples tls nlohmann_json::nlohmann_json
+          ALSO src/hdf5)  # for the protocol that it speaks with that program
 add_layer(lab USES client)
 
 # A program of its own, which farsolve runs.
-file(GLOB hdf5_sources CONFIGURE_DEPENDS src/hdf5/*.cpp)
-add_executable(farsolve-hdf5 ${hdf5_sources})
-target_link_libraries(farsolve-hdf5 PRIVATE core PkgConfig::hdf5)
+add_executable(farsolve-hdf5)
+add_folders(farsolve-hdf5 src/hdf5 USES core PkgConfig::hdf5)
 add_dependencies(client farsolve-hdf5)
 
-file(GLOB cli_sources CONFIGURE_DEPENDS src/cli/*.cpp)
-add_executable(farsolve ${cli_sources})
-target_link_libraries(farsolve PRIVATE node client lab CLI11::CLI11)
+add_executable(farsolve)
+add_folders(farsolve src/cli USES node client lab CLI11::CLI11)
+require_all_sources_in_layers()
 
 if(NOT SANITIZE)
   include(cmake/client_libraries.cmake)

@@ -12,7 +12,7 @@ add_executable(forecast lu/forecast.cpp)
 target_link_libraries(forecast PRIVATE lu)
 
 add_executable(model_bench model/main.cpp model/day.cpp model/sharing.cpp)
-target_link_libraries(model_bench PRIVATE solve)
+target_link_libraries(model_bench PRIVATE scheduler)
 
 # A peer, from Debian's libhmat-oss-dev, which nothing else needs.
 find_library(hmat hmat)

@@ -4,12 +4,14 @@ enable_language(Fortran)
 
 # The C library takes only what it needs of the layers, since a caller has a BLAS and much else of its own.
 file(GLOB c_sources CONFIGURE_DEPENDS clients/c/*.cpp)
-set(from_core buffer digest error matrix_pieces part_assembly parts probe)
+set(from_core api/matrix_pieces api/part_assembly api/parts buffer digest error probe)
 set(from_tls context openssl session vector_gcm)
-set(from_client array_view block_upload connection draft_memory endpoints failover jobs parallel reply row_source
-                send_queue upload uploader)
-foreach(layer core tls client)
-  list(TRANSFORM from_${layer} REPLACE "(.+)" "src/${layer}/\\1.cpp")
+set(from_client http/connection http/endpoints http/failover http/reply jobs rows/array_view
+                rows/parallel rows/row_source upload/block_upload upload/draft_memory upload/send_queue
+                upload/upload upload/uploader)
+foreach(folder core net/tls client)
+  get_filename_component(layer ${folder} NAME)
+  list(TRANSFORM from_${layer} REPLACE "(.+)" "src/${folder}/\\1.cpp")
   list(APPEND c_sources ${from_${layer}})
 endforeach()
 add_library(c_objects OBJECT ${c_sources})

@@ -11,7 +11,7 @@ foreach(path ${web_files})
 endforeach()
 
 file(CONFIGURE OUTPUT web_file_contents.cpp @ONLY CONTENT [[
-#include "node/api/web_files.hpp"
+#include "node/api/documents/web_files.hpp"
 const std::map<std::string_view, std::string_view> farsolve::node::kWebFiles = {
 @web_entries@};
 ]])

@@ -10,7 +10,7 @@
 | **before each product, send the iterates of all loads to one worker at another site** | 2 MB a load, at most once a second, and nothing waits for it |
 
 The roll call says who has iterates. A helper's deputy is also its successor. The search's past directions are lost, and the pass that was under way is repeated.
-The probe must start from its random vector, so a first batch makes at least the probe's passes again. A coordinator that survives its epoch keeps its old start, since it [replays](../src/solve/recollection.hpp) from there.
+The probe must start from its random vector, so a first batch makes at least the probe's passes again. A coordinator that survives its epoch keeps its old start, since it [replays](../src/job/coordinator/epoch/reply_cache.hpp) from there.
 
 With `dam` 125,000 on 64 machines, a load case whose coordinator was killed after 5 s was solved 15.8 s after its first byte. The new coordinator made four passes, where six are usual.
 

@@ -10,11 +10,11 @@
 #include <span>
 #include <sstream>
 
-#include "client/endpoints.hpp"
+#include "client/http/endpoints.hpp"
 #include "core/address.hpp"
-#include "core/token.hpp"
+#include "core/api/token.hpp"
 #include "lab/descriptor.hpp"
-#include "tls/authority.hpp"
+#include "net/tls/authority.hpp"
 
 namespace farsolve::lab {
 namespace {
@@ -67,10 +67,10 @@ void replace_file(const fs::path& file, std::string_view text, mode_t mode = kSe
   rename(draft, file);
 }
 
-tls::Authority authority_in(const fs::path& folder, bool may_found) {
+net::tls::Authority authority_in(const fs::path& folder, bool may_found) {
   const fs::path certificate = folder / "ca.pem", key = folder / "ca.key";
   if (may_found && !exists(certificate)) {
-    const tls::Authority founded;
+    const net::tls::Authority founded;
     replace_file(key, founded.key());
     replace_file(certificate, founded.certificate(), kPublic);
   }
@@ -142,7 +142,7 @@ void Plan::write(const fs::path& folder, std::chrono::days certificate_life) {
 
 void Plan::certify(const fs::path& folder, std::chrono::days life) {
   const bool may_found = std::ranges::all_of(nodes_, [](const auto& node) { return node.tls.ca.empty(); });
-  std::optional<tls::Authority> authority;  // its key is needed only if there is something to sign
+  std::optional<net::tls::Authority> authority;  // its key is needed only if there is something to sign
   for (NodeConfig& node : nodes_) {
     if (!node.tls.ca.empty()) continue;
     if (!authority) authority = authority_in(folder, may_found);

@@ -7,9 +7,9 @@
 #include <set>
 #include <thread>
 
-#include "client/connection.hpp"
-#include "client/endpoints.hpp"
-#include "client/parallel.hpp"
+#include "client/http/connection.hpp"
+#include "client/http/endpoints.hpp"
+#include "client/rows/parallel.hpp"
 #include "lab/keeper.hpp"
 
 namespace farsolve::lab {

@@ -5,10 +5,10 @@ if(SANITIZE STREQUAL fuzz)
   add_subdirectory(fuzz)
 endif()
 
-# tests/unit/<layer>/*.cpp becomes bin/<layer>_test.
+# All of tests/unit/<layer> becomes bin/<layer>_test.
 file(GLOB suites CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR}/unit unit/*)
 foreach(suite ${suites})
-  file(GLOB sources CONFIGURE_DEPENDS unit/${suite}/*.cpp)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS unit/${suite}/*.cpp)
   add_executable(${suite}_test ${sources})
   target_link_libraries(${suite}_test PRIVATE ${suite} examples world GTest::gmock GTest::gtest_main)
   foreach(shard RANGE 3)  # the longest suite takes minutes in one process
@@ -17,8 +17,14 @@ foreach(suite ${suites})
   endforeach()
 endforeach()
 
+# The check that every build makes of the layers, on a file that uses more than it is allowed here.
+add_test(NAME forbidden_include
+         COMMAND ${CMAKE_COMMAND} -DROOT=${PROJECT_SOURCE_DIR} -DFILES=src/store/store.hpp -DALLOWED=src/store
+                 -P ${PROJECT_SOURCE_DIR}/cmake/check_includes.cmake)
+set_tests_properties(forbidden_include PROPERTIES PASS_REGULAR_EXPRESSION "may not include core/")
+
 # Whole clusters of real workers in that world. See docs/testing.md.
-file(GLOB sources CONFIGURE_DEPENDS simulation/*.cpp)
+file(GLOB_RECURSE sources CONFIGURE_DEPENDS simulation/*.cpp)
 add_executable(simulation_test ${sources})
 target_link_libraries(simulation_test PRIVATE node examples world GTest::gtest_main)
 add_test(NAME simulation COMMAND simulation_test --gtest_brief=1)

@@ -7,8 +7,8 @@
 #include <deque>
 
 #include "bench/lu/priced_arithmetic.hpp"
-#include "lu/engine.hpp"
-#include "lu/rebalance.hpp"
+#include "lu/dense/engine.hpp"
+#include "lu/dense/layout/rebalance.hpp"
 
 namespace farsolve::bench {
 namespace {

@@ -4,7 +4,7 @@
 #include <random>
 #include <utility>
 
-#include "lu/arithmetic.hpp"
+#include "lu/dense/tasks/arithmetic.hpp"
 
 namespace farsolve::bench {
 

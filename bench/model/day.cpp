@@ -7,12 +7,12 @@
 #include <set>
 
 #include "bench/model/sharing.hpp"
-#include "control/fair_queue.hpp"
-#include "control/keys.hpp"
+#include "control/etcd/keys.hpp"
+#include "control/jobs/fair_queue.hpp"
 #include "farsolve/control.pb.h"
-#include "solve/ladder.hpp"
-#include "solve/memory_model.hpp"
-#include "solve/schedule.hpp"
+#include "scheduler/ladder.hpp"
+#include "scheduler/memory_model.hpp"
+#include "scheduler/schedule.hpp"
 
 namespace farsolve::bench {
 namespace {
@@ -80,7 +80,7 @@ class Play {
       if (clock_ >= next_look_) {
         next_look_ = clock_ + kTicksBetweenLooks * day_.tick;
         grant_disks();
-        while (const auto admitted = solve::admit(queue(), workers_, settings_, day_.believed))
+        while (const auto admitted = scheduler::admit(queue(), workers_, settings_, day_.believed))
           start(jobs_[std::stoi(admitted->job_id)], admitted->berth);
       }
       advance();
@@ -143,10 +143,11 @@ class Play {
       if (!own || for_parity) others.push_back(Bytes(size));
     }
     const Bytes memory = day_.machines * workers_[0].memory;
-    const Bytes running = solve::most_running(all, memory, day_.machines);
+    const Bytes running = scheduler::most_running(all, memory, day_.machines);
     const Bytes spill = std::max(std::ranges::max(all) / 2, running - memory / 2);
     return kCopiesStored * copies + kParityStored * (parity + unprotected) +
-               (kCopiesStored + kParityStored) * solve::most_running(others, memory, day_.machines) + spill <=
+               (kCopiesStored + kParityStored) * scheduler::most_running(others, memory, day_.machines) +
+               spill <=
            day_.machines * day_.disk_bytes;
   }
 
@@ -218,15 +219,15 @@ class Play {
   Activity solve_of(const Job& job) const {
     std::set<Index> sites;
     for (const Index worker : job.holders) sites.insert(worker % kSites);
-    solve::Hardware hardware = day_.hardware;
+    scheduler::Hardware hardware = day_.hardware;
     hardware.workers = day_.machines, hardware.sites = kSites, hardware.memory = workers_[0].memory;
     pb::Job outline;
     outline.set_n(job.n);
     outline.set_panel_width(job.berth.panel_width);
-    const solve::Team team{std::ssize(job.holders), 1, std::ssize(sites), job.berth.row_groups,
-                           solve::first_attempt(outline, *job.berth.method).panel_width()};
-    const solve::Cost cost =
-        solve::cost_of({job.n, pb::FP32, pb::FLOAT64, *job.berth.method}, team, hardware);
+    const scheduler::Team team{std::ssize(job.holders), 1, std::ssize(sites), job.berth.row_groups,
+                               scheduler::first_attempt(outline, *job.berth.method).panel_width()};
+    const scheduler::Cost cost =
+        scheduler::cost_of({job.n, pb::FP32, pb::FLOAT64, *job.berth.method}, team, hardware);
     const Seconds skipped = job.compresses ? cost.loading + cost.factoring : cost.factoring;
     const double part = job.fate.reused_factors ? 1 - skipped / cost.total() : 1;
     std::vector<Seconds> use = no_use();

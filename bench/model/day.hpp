@@ -5,8 +5,8 @@
 #include <vector>
 
 #include "core/directory.hpp"
-#include "solve/background.hpp"
-#include "solve/cost.hpp"
+#include "scheduler/background.hpp"
+#include "scheduler/cost_model.hpp"
 
 namespace farsolve::bench {
 
@@ -26,12 +26,12 @@ struct Arrival {
 struct Day {
   Index machines;
   double disk_bytes;  // of each
-  solve::Hardware hardware;
-  solve::Hardware believed;  // by the schedule
+  scheduler::Hardware hardware;
+  scheduler::Hardware believed;  // by the schedule
   // Of a matrix, for each worker with its core to itself: until two copies are down, and then its parity.
   double uploaded_bytes_per_s, protected_bytes_per_s;
   double senders_share;  // of an upload's processor time, that falls on the sending site's workers alone
-  solve::Pauses pauses;
+  scheduler::Pauses pauses;
   double slowdown;  // of every solve, by crashes
   Seconds tick;
   std::vector<Arrival> arrivals;

@@ -4,7 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "bench/model/day.hpp"
-#include "solve/bookings.hpp"
+#include "scheduler/reservations.hpp"
 
 namespace farsolve::bench {
 namespace {
@@ -19,58 +19,58 @@ constexpr Seconds kPause{2}, kPausePeriod{30};
 pb::Method method_in(const Json& row) { return row.at("precision") == "low-rank" ? pb::LOW_RANK : pb::DENSE; }
 
 struct Run {
-  Run(const Json& row, solve::Hardware hardware)
+  Run(const Json& row, scheduler::Hardware hardware)
       : problem{row.at("n"), row.at("precision") == "fp64" ? pb::FP64 : pb::FP32, pb::FLOAT64,
                 method_in(row)},
-        team(solve::arrange(problem,
-                            {row.at(problem.method == pb::DENSE ? "workers" : "machines"), 1, row.at("sites"),
-                             row.at("row_groups"), row.at("panel_width")},
-                            hardware)),
+        team(scheduler::arrange(problem,
+                                {row.at(problem.method == pb::DENSE ? "workers" : "machines"), 1,
+                                 row.at("sites"), row.at("row_groups"), row.at("panel_width")},
+                                hardware)),
         machines(row.at("machines")),
         healthy(row.at("conditions") == "healthy") {
     const double load_s = row.at("load_s"), factor_s = row.at("factor_s"), solve_s = row.at("solve_s");
     measured = {Seconds(load_s), Seconds(factor_s), Seconds(solve_s - load_s - factor_s)};
   }
 
-  solve::Problem problem;
-  solve::Team team;
+  scheduler::Problem problem;
+  scheduler::Team team;
   Index machines;
   bool healthy;
-  solve::Cost measured;
+  scheduler::Cost measured;
 };
 
 // Returns each run's fitted seconds. Only the healthy ones are learnt from.
-std::vector<double> fit(solve::Hardware& hardware, const std::vector<Run>& runs) {
+std::vector<double> fit(scheduler::Hardware& hardware, const std::vector<Run>& runs) {
   for (Index round = 0; round < kFittingRounds; ++round) {
     for (const Run& run : runs) {
       hardware.workers = run.machines;
-      if (run.healthy) solve::learn(hardware, run.problem, run.team, run.measured, 1 / (2 + round / 4.0));
+      if (run.healthy) scheduler::learn(hardware, run.problem, run.team, run.measured, 1 / (2 + round / 4.0));
     }
   }
   std::vector<double> fitted;
   for (const Run& run : runs) {
     hardware.workers = run.machines;
-    fitted.push_back(solve::cost_of(run.problem, run.team, hardware).total().count());
+    fitted.push_back(scheduler::cost_of(run.problem, run.team, hardware).total().count());
   }
   return fitted;
 }
 
 // A job that has the cluster to itself.
-Json predict(const Json& point, const solve::Hardware& hardware) {
+Json predict(const Json& point, const scheduler::Hardware& hardware) {
   std::vector<control::QueuePlace> queue(1);
   queue[0].outline.set_n(point.at("n"));
   queue[0].outline.mutable_options()->set_fp64_only(point.at("precision") == "fp64");
   queue[0].outline.mutable_options()->set_method(method_in(point));
   const Settings settings;
-  const solve::Bookings bookings(queue, small_machines(point.at("machines")), settings, hardware);
-  const solve::Booking chosen = bookings.offer(queue[0]);
+  const scheduler::Bookings bookings(queue, small_machines(point.at("machines")), settings, hardware);
+  const scheduler::Booking chosen = bookings.offer(queue[0]);
   return {{"on_all_s", bookings.on_all_workers(queue[0]).ends.count()},
           {"chosen_s", chosen.ends.count()},
           {"chosen_workers", chosen.team.workers}};
 }
 
 // A cluster that is never idle learns no corrections, and goes by the nominal figures.
-Json play_day(const Json& asked, const solve::Hardware& nominal, const solve::Hardware& fitted) {
+Json play_day(const Json& asked, const scheduler::Hardware& nominal, const scheduler::Hardware& fitted) {
   Day day{.machines = asked.at("machines"),
           .disk_bytes = asked.at("disk_bytes"),
           .hardware = fitted,
@@ -82,9 +82,9 @@ Json play_day(const Json& asked, const solve::Hardware& nominal, const solve::Ha
           .slowdown = asked.at("slowdown"),
           .tick = Seconds(asked.at("tick_s").get<double>()),
           .arrivals = {}};
-  for (solve::Hardware* hardware : {&day.hardware, &day.believed}) {
+  for (scheduler::Hardware* hardware : {&day.hardware, &day.believed}) {
     hardware->link_bytes_per_s = asked.at("link_gbit").get<double>() * kBytesPerGigabit;
-    hardware->corrections[solve::Hardware::links] = 1;
+    hardware->corrections[scheduler::Hardware::links] = 1;
   }
   for (const Json& job : asked.at("jobs")) {
     const Json& site = job.at("site");
@@ -103,12 +103,12 @@ Json play_day(const Json& asked, const solve::Hardware& nominal, const solve::Ha
 }
 
 Json answer(const Json& request) {
-  solve::Hardware hardware{.speed = {request.at("fp64_flops_per_s"), request.at("fp32_flops_per_s")},
-                           .worker_bytes_per_s = request.at("worker_bytes_per_s"),
-                           .link_bytes_per_s = request.at("link_gbit").get<double>() * kBytesPerGigabit,
-                           .sites = kSites,
-                           .memory = small_machines(1)[0].memory};
-  const solve::Hardware nominal = hardware;
+  scheduler::Hardware hardware{.speed = {request.at("fp64_flops_per_s"), request.at("fp32_flops_per_s")},
+                               .worker_bytes_per_s = request.at("worker_bytes_per_s"),
+                               .link_bytes_per_s = request.at("link_gbit").get<double>() * kBytesPerGigabit,
+                               .sites = kSites,
+                               .memory = small_machines(1)[0].memory};
+  const scheduler::Hardware nominal = hardware;
   std::vector<Run> runs;
   for (const Json& row : request.at("runs")) runs.emplace_back(row, hardware);
   Json reply;

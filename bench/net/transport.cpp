@@ -8,25 +8,25 @@
 
 #include "bench/stopwatch.hpp"
 #include "core/address.hpp"
-#include "core/rpc.hpp"
+#include "core/runtime/rpc.hpp"
 #include "lab/network_namespace.hpp"
 #include "lab/slot.hpp"
 #include "lab/wan.hpp"
 #include "net/tcp_network.hpp"
-#include "tls/authority.hpp"
+#include "net/tls/authority.hpp"
 
 namespace farsolve::bench {
 namespace {
 
 using Ping = google::protobuf::Int64Value;
 
-const tls::Authority kAuthority;
+const net::tls::Authority kAuthority;
 
 std::unique_ptr<Network> listen(std::string_view transport, EventLoop& loop, const Address& address) {
   const Credentials own = transport == "tls"
                               ? kAuthority.issue("peer", {split_address(address)->host}, std::chrono::days(1))
                               : Credentials();
-  return net::listen_tcp(loop, address, tls::Context::between_nodes(own)).value();
+  return net::listen_tcp(loop, address, net::tls::Context::between_nodes(own)).value();
 }
 
 // Answers each call with the number of one-way messages that it has heard.

@@ -4,8 +4,8 @@
 #include <vector>
 
 #include "core/units.hpp"
-#include "numeric/answer.hpp"
-#include "numeric/low_rank/compression.hpp"
+#include "numeric/low_rank/compression/compression.hpp"
+#include "numeric/refinement/answer.hpp"
 
 namespace farsolve::bench {
 

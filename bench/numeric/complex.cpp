@@ -3,11 +3,11 @@
 
 #include "bench/numeric/commands.hpp"
 #include "bench/numeric/timing.hpp"
-#include "numeric/answer.hpp"
-#include "numeric/blas.hpp"
-#include "numeric/kernel_choice.hpp"
-#include "numeric/narrow_product.hpp"
-#include "numeric/split_product.hpp"
+#include "numeric/kernels/blas.hpp"
+#include "numeric/kernels/kernel_choice.hpp"
+#include "numeric/kernels/narrow_product.hpp"
+#include "numeric/kernels/split_product.hpp"
+#include "numeric/refinement/answer.hpp"
 
 namespace farsolve::bench {
 namespace {

@@ -4,8 +4,8 @@
 
 #include "bench/numeric/commands.hpp"
 #include "examples/example.hpp"
+#include "numeric/low_rank/compression/sample.hpp"
 #include "numeric/low_rank/reference.hpp"
-#include "numeric/low_rank/sample.hpp"
 
 namespace farsolve::bench {
 namespace {

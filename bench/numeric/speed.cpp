@@ -5,9 +5,9 @@
 
 #include "bench/numeric/commands.hpp"
 #include "bench/numeric/timing.hpp"
-#include "numeric/answer.hpp"
-#include "numeric/kernel_choice.hpp"
-#include "numeric/split_product.hpp"
+#include "numeric/kernels/kernel_choice.hpp"
+#include "numeric/kernels/split_product.hpp"
+#include "numeric/refinement/answer.hpp"
 
 namespace farsolve::bench {
 namespace {

@@ -8,8 +8,8 @@
 #include "bench/numeric/commands.hpp"
 #include "examples/bem/collocation.hpp"
 #include "examples/bem/structures.hpp"
-#include "numeric/local_system.hpp"
 #include "numeric/low_rank/reference.hpp"
+#include "numeric/refinement/local_system.hpp"
 
 namespace farsolve::bench {
 namespace {

@@ -10,10 +10,10 @@
 #include <thread>
 
 #include "bench/stopwatch.hpp"
-#include "core/folder_disk.hpp"
+#include "core/disk/folder_disk.hpp"
 #include "core/probe.hpp"
 #include "net/tcp_network.hpp"
-#include "store/erasure.hpp"
+#include "store/coding/erasure.hpp"
 #include "store/store.hpp"
 
 namespace farsolve::store {

@@ -4,7 +4,7 @@
 #include <cstring>
 
 #include "client/jobs.hpp"
-#include "core/label.hpp"
+#include "core/api/label.hpp"
 
 namespace farsolve::c_library {
 namespace {

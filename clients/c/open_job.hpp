@@ -2,7 +2,7 @@
 
 #include <semaphore>
 
-#include "client/block_upload.hpp"
+#include "client/upload/block_upload.hpp"
 
 namespace farsolve::c_library {
 

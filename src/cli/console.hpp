@@ -3,7 +3,7 @@
 #include <string>
 
 #include "cli/commands.hpp"
-#include "client/reply.hpp"
+#include "client/http/reply.hpp"
 
 // What a command prints. With --json, standard output gets exactly one document, however the command ends.
 namespace farsolve::cli {

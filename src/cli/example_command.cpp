@@ -5,8 +5,8 @@
 #include "cli/console.hpp"
 #include "cli/share.hpp"
 #include "client/formats/array_files.hpp"
-#include "client/generated_rows.hpp"
-#include "client/residual.hpp"
+#include "client/rows/generated_rows.hpp"
+#include "client/rows/residual.hpp"
 
 namespace farsolve::cli {
 namespace {

@@ -4,7 +4,7 @@
 
 #include "cli/console.hpp"
 #include "lab/inventory.hpp"
-#include "tls/authority.hpp"
+#include "net/tls/authority.hpp"
 
 namespace farsolve::cli {
 namespace {
@@ -15,7 +15,7 @@ Json describe(const NodeConfig& node, const std::filesystem::path& folder) {
                       {"site", node.site},
                       {"config", lab::node_config_file(folder, node.name)}};
   if (!node.tls.ca.empty()) {
-    const std::time_t expiry = tls::expiry_of(node.tls.certificate).time_since_epoch().count();
+    const std::time_t expiry = net::tls::expiry_of(node.tls.certificate).time_since_epoch().count();
     description["valid_until"] = fmt::format("{:%F}", fmt::gmtime(expiry));
   }
   return description;

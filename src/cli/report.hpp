@@ -2,7 +2,7 @@
 
 #include <string>
 
-#include "client/reply.hpp"
+#include "client/http/reply.hpp"
 
 // The API's documents, for people.
 namespace farsolve::cli {

@@ -4,7 +4,7 @@
 #include <string>
 
 #include "cli/console.hpp"
-#include "client/upload.hpp"
+#include "client/upload/upload.hpp"
 
 namespace farsolve::cli {
 

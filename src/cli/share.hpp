@@ -2,8 +2,8 @@
 
 #include <string>
 
-#include "client/row_source.hpp"
-#include "core/parts.hpp"
+#include "client/rows/row_source.hpp"
+#include "core/api/parts.hpp"
 
 namespace farsolve::cli {
 

@@ -6,12 +6,12 @@
 #include "cli/report.hpp"
 #include "cli/session.hpp"
 #include "cli/share.hpp"
-#include "client/generated_rows.hpp"
 #include "client/jobs.hpp"
-#include "client/piped_upload.hpp"
-#include "core/parts.hpp"
-#include "numeric/low_rank/sample.hpp"
-#include "solve/wire.hpp"
+#include "client/rows/generated_rows.hpp"
+#include "client/upload/piped_upload.hpp"
+#include "core/api/parts.hpp"
+#include "job/protocol/wire.hpp"
+#include "numeric/low_rank/compression/sample.hpp"
 
 namespace farsolve::cli {
 namespace {
@@ -68,7 +68,7 @@ bool looks_dense(const RowSource& a) {
   using numeric::low_rank::kSampleRows;
   const Index n = a.rows();
   if (n != a.cols() || n < Settings().defer_parity_from_n) return false;
-  return solve::with_entry(a.dtype(), [&]<class E>(E) {
+  return job::with_entry(a.dtype(), [&]<class E>(E) {
     std::vector<E> rows(kSampleRows * n);
     return std::ranges::none_of(std::array{Index(0), n / 2}, [&](Index first_row) {
       a.read(first_row, numeric::as_reals(std::span(rows)));

@@ -9,9 +9,9 @@
 
 #include "cli/report.hpp"
 #include "cli/session.hpp"
-#include "client/files.hpp"
 #include "client/jobs.hpp"
-#include "core/token.hpp"
+#include "client/rows/files.hpp"
+#include "core/api/token.hpp"
 
 namespace farsolve::cli {
 namespace {

@@ -6,7 +6,7 @@
 #include <thread>
 
 #include "core/digest.hpp"
-#include "core/outside.hpp"
+#include "core/validation.hpp"
 
 namespace farsolve::client {
 namespace {

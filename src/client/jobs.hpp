@@ -3,8 +3,8 @@
 #include <functional>
 #include <string>
 
-#include "client/failover.hpp"
 #include "client/formats/array_files.hpp"
+#include "client/http/failover.hpp"
 
 // What a client does with a job once it exists. Jobs are documents as in docs/openapi.yaml.
 namespace farsolve::client {

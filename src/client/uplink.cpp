@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "client/parallel.hpp"
+#include "client/rows/parallel.hpp"
 #include "core/digest.hpp"
 
 namespace farsolve::client {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "client/failover.hpp"
+#include "client/http/failover.hpp"
 
 namespace farsolve::client {
 

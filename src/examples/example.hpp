@@ -4,7 +4,7 @@
 #include <span>
 #include <string_view>
 
-#include "core/dtype.hpp"
+#include "core/api/dtype.hpp"
 #include "examples/noise.hpp"
 
 namespace farsolve::examples {

@@ -1,7 +1,7 @@
 #include "matrix/stored_rows.hpp"
 
-#include "core/outside.hpp"
-#include "core/parts.hpp"
+#include "core/api/parts.hpp"
+#include "core/validation.hpp"
 
 namespace farsolve::matrix {
 namespace {

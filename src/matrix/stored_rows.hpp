@@ -4,8 +4,8 @@
 #include <string>
 #include <vector>
 
-#include "core/dtype.hpp"
-#include "numeric/products.hpp"
+#include "core/api/dtype.hpp"
+#include "numeric/refinement/products.hpp"
 #include "store/store.hpp"
 
 // A stored matrix. It knows no job and no epoch.

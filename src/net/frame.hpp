@@ -6,7 +6,7 @@
 #include <span>
 
 #include "core/error.hpp"
-#include "core/network.hpp"
+#include "core/runtime/network.hpp"
 
 // Packets as a stream of bytes. A frame, little-endian:
 //

@@ -5,7 +5,7 @@
 #include <boost/asio/write.hpp>
 
 #include "core/probe.hpp"
-#include "net/complaint.hpp"
+#include "net/rate_limited_log.hpp"
 
 namespace farsolve::net {
 

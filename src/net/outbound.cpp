@@ -8,7 +8,7 @@
 
 #include "core/address.hpp"
 #include "core/probe.hpp"
-#include "net/complaint.hpp"
+#include "net/rate_limited_log.hpp"
 
 namespace farsolve::net {
 namespace {

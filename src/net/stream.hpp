@@ -1,7 +1,7 @@
 #pragma once
 
-#include "core/network.hpp"
-#include "tls/stream.hpp"
+#include "core/runtime/network.hpp"
+#include "net/tls/stream.hpp"
 
 namespace farsolve::net {
 

@@ -6,9 +6,9 @@
 #include <set>
 
 #include "core/probe.hpp"
-#include "net/entrance.hpp"
 #include "net/inbound.hpp"
 #include "net/outbound.hpp"
+#include "net/tls_listener.hpp"
 
 namespace farsolve::net {
 namespace {

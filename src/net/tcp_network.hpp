@@ -3,11 +3,11 @@
 #include <memory>
 
 #include "core/error.hpp"
-#include "core/event_loop.hpp"
-#include "core/network.hpp"
-#include "net/entrance_limits.hpp"
+#include "core/runtime/event_loop.hpp"
+#include "core/runtime/network.hpp"
+#include "net/handshake_limits.hpp"
 #include "net/hello.hpp"
-#include "tls/context.hpp"
+#include "net/tls/context.hpp"
 
 namespace farsolve::net {
 

@@ -5,22 +5,22 @@
 
 #include <csignal>
 
-#include "checkup/examiner.hpp"
-#include "control/etcd_client.hpp"
-#include "control/voter.hpp"
+#include "control/etcd/etcd_client.hpp"
+#include "control/voter/voter.hpp"
 #include "core/data_format.hpp"
-#include "core/event_loop.hpp"
-#include "core/folder_disk.hpp"
-#include "core/log.hpp"
+#include "core/disk/folder_disk.hpp"
 #include "core/memory_limit.hpp"
-#include "core/watchdog.hpp"
+#include "core/runtime/event_loop.hpp"
+#include "core/runtime/log.hpp"
+#include "core/runtime/watchdog.hpp"
+#include "diagnostics/examiner.hpp"
 #include "net/hello.hpp"
 #include "net/tcp_network.hpp"
+#include "net/tls/authority.hpp"
 #include "node/api/api.hpp"
 #include "node/data_folder.hpp"
-#include "numeric/kernel_choice.hpp"
-#include "numeric/split_product.hpp"
-#include "tls/authority.hpp"
+#include "numeric/kernels/kernel_choice.hpp"
+#include "numeric/kernels/split_product.hpp"
 
 namespace farsolve::node {
 namespace {
@@ -35,8 +35,8 @@ void check_certificate(const NodeConfig& config) {
   if (config.tls.ca.empty()) {
     throw Failure(error(Code::invalid, "the node's file has no [tls] table; `farsolve init` writes one"));
   }
-  const auto left =
-      floor<std::chrono::days>(tls::expiry_of(config.tls.certificate) - std::chrono::system_clock::now());
+  const auto left = floor<std::chrono::days>(net::tls::expiry_of(config.tls.certificate) -
+                                             std::chrono::system_clock::now());
   if (left < kNotice)
     spdlog::warn("the certificate has {} days left; see `farsolve init --renew`", left.count());
 }
@@ -63,7 +63,7 @@ Bytes spendable_memory(const Settings& settings) {
 }
 
 // Returns the kernels' speed.
-solve::Speed set_up_kernels(const Settings& settings) {
+scheduler::Speed set_up_kernels(const Settings& settings) {
   const Index bits = settings.own_kernels == 0 ? 0 : settings.most_vector_bits;
   numeric::use_kernels(
       {.own = numeric::widest_kernels(bits), .split = bits >= 512 && numeric::split::available()});
@@ -77,27 +77,27 @@ solve::Speed set_up_kernels(const Settings& settings) {
 }
 
 // What this worker says of itself when it is examined, short of what changes.
-checkup::wire::Facts facts_of(const NodeConfig& config) {
-  checkup::wire::Facts facts;
+diagnostics::wire::Facts facts_of(const NodeConfig& config) {
+  diagnostics::wire::Facts facts;
   facts.set_version(release());
   if (!config.tls.certificate.empty())
     facts.set_certificate_expires_at_s(
-        double(tls::expiry_of(config.tls.certificate).time_since_epoch().count()));
+        double(net::tls::expiry_of(config.tls.certificate).time_since_epoch().count()));
   return facts;
 }
 
 // A worker in the real world. Make and destroy it in a fiber.
 class RealWorker {
  public:
-  RealWorker(EventLoop& loop, const NodeConfig& config, solve::Speed speed)
+  RealWorker(EventLoop& loop, const NodeConfig& config, scheduler::Speed speed)
       : disk_(config.data_dir, config.settings.disk_mb * kMiB),
-        network_(net::listen_tcp(loop, config.address, tls::Context::between_nodes(config.tls)).value()),
+        network_(net::listen_tcp(loop, config.address, net::tls::Context::between_nodes(config.tls)).value()),
         rpc_(loop, *network_),
         etcd_(control::connect_to_etcd(loop, config)),
         worker_({loop, disk_, rpc_, *etcd_}, config, spendable_memory(config.settings), speed),
         examiner_(worker_.services(), facts_of(config)),
         api_(loop, worker_) {
-    server_.emplace(loop, config.api_address, tls::Context::for_api(config.tls),
+    server_.emplace(loop, config.api_address, net::tls::Context::for_api(config.tls),
                     [this](const HttpRequest& request) { return api_.handle(request); });
   }
 
@@ -112,14 +112,14 @@ class RealWorker {
   Rpc rpc_;
   std::unique_ptr<control::KeyValue> etcd_;
   Worker worker_;
-  checkup::Examiner examiner_;
+  diagnostics::Examiner examiner_;
   Api api_;
   std::optional<HttpServer> server_;
 };
 
 void run_worker(const NodeConfig& config) {
   const int stop = stop_descriptor();
-  const solve::Speed speed = set_up_kernels(config.settings);
+  const scheduler::Speed speed = set_up_kernels(config.settings);
   EventLoop loop(config.settings.threads, Seconds(config.settings.hang_timeout_s));
   feed_watchdog(loop);
   std::unique_ptr<RealWorker> worker;

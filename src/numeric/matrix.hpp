@@ -6,7 +6,7 @@
 #include <type_traits>
 
 #include "core/buffer.hpp"
-#include "core/outside.hpp"
+#include "core/validation.hpp"
 
 namespace farsolve::numeric {
 

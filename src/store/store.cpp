@@ -4,12 +4,12 @@
 #include <cstring>
 
 #include "core/probe.hpp"
-#include "store/eraser.hpp"
-#include "store/parity_sender.hpp"
-#include "store/plan.hpp"
-#include "store/scrub.hpp"
-#include "store/shelf_service.hpp"
-#include "store/warden.hpp"
+#include "store/coding/plan.hpp"
+#include "store/remote/eraser.hpp"
+#include "store/remote/local_store_service.hpp"
+#include "store/remote/parity_sender.hpp"
+#include "store/repair/repair_scanner.hpp"
+#include "store/repair/scrub.hpp"
 
 namespace farsolve::store {
 namespace {

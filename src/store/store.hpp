@@ -5,15 +5,15 @@
 #include <string>
 #include <vector>
 
-#include "core/buckets.hpp"
+#include "core/api/buckets.hpp"
 #include "core/config.hpp"
 #include "core/digest.hpp"
 #include "core/directory.hpp"
-#include "core/disk.hpp"
-#include "core/rpc.hpp"
+#include "core/disk/disk.hpp"
+#include "core/runtime/rpc.hpp"
 #include "farsolve/job.pb.h"
 #include "farsolve/store.pb.h"
-#include "store/block.hpp"
+#include "store/coding/block.hpp"
 
 namespace farsolve::store {
 

@@ -1,5 +1,5 @@
 # tests/fuzz/<name>.cpp becomes bin/fuzz_<name>. See docs/sanitizers.md.
-add_layer(tests/fuzz/support USES node examples world GTest::gtest)
+add_layer(tests/fuzz/support USES node examples world GTest::gtest ALSO tests/unit/node src/client/rows)
 
 file(GLOB targets CONFIGURE_DEPENDS *.cpp)
 add_custom_target(fuzzers)

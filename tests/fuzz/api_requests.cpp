@@ -5,7 +5,7 @@
 //   BODY                   $0 to $9 stand for the digests of earlier bodies
 #include <boost/algorithm/string/replace.hpp>
 
-#include "control/account_edits.hpp"
+#include "control/accounts/account_edits.hpp"
 #include "node/api/api.hpp"
 #include "node/http/target.hpp"
 #include "tests/fuzz/support/apart.hpp"

@@ -1,7 +1,7 @@
 // A node's file, a client's file, an inventory and a --set, with the certificates and keys in them.
 #include <unistd.h>
 
-#include "client/endpoints.hpp"
+#include "client/http/endpoints.hpp"
 #include "core/config.hpp"
 #include "lab/inventory.hpp"
 #include "tests/fuzz/support/input.hpp"
@@ -12,7 +12,7 @@ namespace {
 void try_node_file(const std::filesystem::path& file) {
   const auto config = read_node_config(file);
   if (!config) return;
-  std::ignore = capture([&] { tls::Context::between_nodes(config->tls); });
+  std::ignore = capture([&] { net::tls::Context::between_nodes(config->tls); });
   const std::string written = to_toml(config.value());
   require(to_toml(read_node_config(file_with(written)).value()) == written,
           "a node's file survives rewriting");

@@ -4,11 +4,11 @@
 
 #include <nlohmann/json.hpp>
 
-#include "control/roster_memory.hpp"
-#include "control/sealed_file.hpp"
-#include "control/voter_witness.hpp"
-#include "node/api/audit_log.hpp"
-#include "store/segment.hpp"
+#include "control/etcd/sealed_file.hpp"
+#include "control/membership/registry_file.hpp"
+#include "control/voter/voter_witness.hpp"
+#include "node/api/logs/audit_log.hpp"
+#include "store/local/segment.hpp"
 #include "store/store.hpp"
 #include "tests/fuzz/support/tamper.hpp"
 #include "tests/world/world.hpp"

@@ -1,5 +1,5 @@
 // The bytes of a connection between nodes, cut anywhere, and the RPC envelope of the packets in them.
-#include "core/rpc.hpp"
+#include "core/runtime/rpc.hpp"
 #include "farsolve/store.pb.h"
 #include "net/hello.hpp"
 #include "tests/fuzz/support/input.hpp"

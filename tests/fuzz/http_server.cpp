@@ -1,7 +1,7 @@
 // The bytes of a connection to the real HTTP server: request lines, targets, headers, credentials and bodies.
-#include "core/event_loop.hpp"
-#include "core/fiber.hpp"
-#include "core/token.hpp"
+#include "core/api/token.hpp"
+#include "core/runtime/event_loop.hpp"
+#include "core/runtime/fiber.hpp"
 #include "node/http/server.hpp"
 #include "tests/fuzz/support/input.hpp"
 #include "tests/fuzz/support/loopback.hpp"
@@ -19,7 +19,7 @@ node::HttpReply echo(const node::HttpRequest& request) {
 
 struct Server {
   Server() {
-    block_on(loop, [this] { server.emplace(loop, address, tls::Context(), echo); });
+    block_on(loop, [this] { server.emplace(loop, address, net::tls::Context(), echo); });
   }
 
   const Address address = Listener().address();

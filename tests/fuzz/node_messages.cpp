@@ -5,7 +5,7 @@
 namespace farsolve::fuzz {
 namespace {
 
-// See Envelope in core/rpc.cpp.
+// See Envelope in core/runtime/rpc.cpp.
 constexpr std::size_t kSubject = 1, kCall = 9, kBody = 17;
 constexpr char kRequest = 2, kReply = 3;
 

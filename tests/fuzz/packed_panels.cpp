@@ -1,10 +1,10 @@
 // The low-rank method's formats, as they are sent and saved: an analysis, a strip's tiles, and a panel.
 // Whatever is accepted is then computed with.
+#include "job/protocol/low_rank_wire.hpp"
 #include "numeric/low_rank/reference.hpp"
 #include "numeric/low_rank/substitution.hpp"
-#include "solve/low_rank/wire.hpp"
 #include "tests/fuzz/support/tamper.hpp"
-#include "tests/unit/numeric/kernel_matrices.hpp"
+#include "tests/unit/numeric/kernels/kernel_matrices.hpp"
 
 namespace farsolve::fuzz {
 namespace {
@@ -47,10 +47,10 @@ class Factorisation {
 
  private:
   void forge_analysis(Choices& choices) const {
-    std::vector<Buffer> pieces = split_buffers(solve::low_rank::encode_analysis(analysis_), 3);
+    std::vector<Buffer> pieces = split_buffers(job::low_rank::encode_analysis(analysis_), 3);
     Buffer& piece = pieces[choices.below(3)];
     piece = Buffer::copy_of(tampered_message(std::string(piece.view()), choices));
-    const Analysis forged = solve::low_rank::decode_analysis(tiling_->n(), join_buffers(pieces));
+    const Analysis forged = job::low_rank::decode_analysis(tiling_->n(), join_buffers(pieces));
     forged.from_positions<E>(Op::plain, forged.to_positions<E>(Op::plain, gaussian<E>(tiling_->n(), 1, 1)));
   }
 
@@ -72,7 +72,7 @@ class Factorisation {
         *tiling_, Buffer::copy_of(choices.below(8) == 7 ? tampered_bytes(joined, choices) : joined));
     demand(panels[step].step() == step, "a source sends the step that was asked for");
 
-    solve::low_rank::report_of(*tiling_, panels[step]);
+    job::low_rank::report_of(*tiling_, panels[step]);
     const Matrix<T> y = gaussian<T>(tiling_->n(), 2, 1);
     for (const Op op : {Op::plain, Op::adjoint}) {
       for (const Sweep sweep : {Sweep::forward, Sweep::backward})

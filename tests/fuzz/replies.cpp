@@ -6,7 +6,7 @@
 #include "cli/report.hpp"
 #include "client/formats/array_files.hpp"
 #include "client/jobs.hpp"
-#include "client/upload.hpp"
+#include "client/upload/upload.hpp"
 #include "tests/fuzz/support/input.hpp"
 #include "tests/fuzz/support/loopback.hpp"
 

@@ -1,7 +1,7 @@
 // What is inside the store's blocks of jobs' records and of snapshots. They are put anew under the right
 // digest, and then the cluster suffers the fault that makes it read them.
-#include "node/api/access.hpp"
-#include "solve/snapshots.hpp"
+#include "job/worker/dense/snapshots.hpp"
+#include "node/api/documents/access.hpp"
 #include "tests/fuzz/support/apart.hpp"
 #include "tests/fuzz/support/story.hpp"
 #include "tests/fuzz/support/tamper.hpp"
@@ -11,7 +11,7 @@ namespace {
 
 using namespace node;
 
-constexpr Bytes kTrailerSize = 40;  // see Trailer in solve/snapshots.cpp
+constexpr Bytes kTrailerSize = 40;  // see Trailer in job/worker/dense/snapshots.cpp
 constexpr Index kAllAtOnce = 100;
 constexpr Seconds kPatience{20};
 
@@ -57,7 +57,7 @@ Status forge(store::Store& store, const std::string& bucket, Forger forger, Choi
 }
 
 void restore_from_snapshots(Cluster& cluster, Choices& choices) {
-  const std::string bucket = solve::snapshot_bucket("job");
+  const std::string bucket = job::snapshot_bucket("job");
   cluster.at("a1", [&](Worker& worker) { return forge(worker.store(), bucket, forged_snapshot, choices); });
   for (const char* name : {"c1", "d1"}) cluster.world.node(name).restart();
 }

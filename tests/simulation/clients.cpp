@@ -4,7 +4,7 @@
 
 #include <limits>
 
-#include "solve/memory_model.hpp"
+#include "scheduler/memory_model.hpp"
 #include "tests/simulation/expect.hpp"
 
 namespace farsolve::simulation {
@@ -230,7 +230,7 @@ bool Clients::fits_what_is_left(const System& system) const {
   for (const Machine& machine : scenario_.machines) {
     if (!cluster_.drained().contains(machine.name)) ++workers, memory += machine.memory;
   }
-  return solve::memory_needed(system.a.size(), workers) <= memory;
+  return scheduler::memory_needed(system.a.size(), workers) <= memory;
 }
 
 void Clients::withdraw(const Errand& errand) {

@@ -6,7 +6,7 @@
 #include <set>
 #include <string>
 
-#include "tests/simulation/auditor.hpp"
+#include "tests/simulation/auditors/auditor.hpp"
 #include "tests/simulation/cluster.hpp"
 #include "tests/simulation/scenario.hpp"
 

@@ -2,8 +2,8 @@
 
 #include <boost/endian/conversion.hpp>
 
-#include "lu/piece.hpp"
-#include "solve/wire.hpp"
+#include "job/protocol/wire.hpp"
+#include "lu/dense/exchange/piece.hpp"
 #include "tests/simulation/expect.hpp"
 
 namespace farsolve::simulation {
@@ -12,8 +12,8 @@ namespace {
 constexpr Seconds kClientPatience{30};
 
 bool is_decision(std::uint64_t type, const Packet& packet) {
-  if (type != Moment::kind_of<solve::wire::Piece>()) return false;
-  solve::wire::Piece piece;
+  if (type != Moment::kind_of<job::wire::Piece>()) return false;
+  job::wire::Piece piece;
   return piece.ParseFromString(packet.header.substr(kEnvelopeSize)) &&
          lu::Kind(piece.name().kind()) == lu::Kind::decision;
 }

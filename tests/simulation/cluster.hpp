@@ -24,12 +24,11 @@ struct Moment {
   Packet* packet = nullptr;                 // not yet under way
   mutable bool packet_was_altered = false;  // by a fault
 
-  // Of a message type's full name, or of one of the names below.
+  // Of one of the names below, or of a message type.
   static std::uint64_t kind_of(std::string_view name) { return checksum(name); }
   template <class Message>
   static std::uint64_t kind_of() {
-    static const std::uint64_t kind = kind_of(Message::descriptor()->full_name());
-    return kind;
+    return message_kind<Message>();
   }
   static constexpr std::string_view kAcknowledgement = "acknowledgement";
   static constexpr std::string_view kBinding = "binding";  // of a provisional job

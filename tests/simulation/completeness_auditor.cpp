@@ -1,13 +1,13 @@
 #include "tests/simulation/completeness_auditor.hpp"
 
-#include "core/parts.hpp"
-#include "solve/broadcast.hpp"
+#include "core/api/parts.hpp"
+#include "job/passes/broadcast.hpp"
 #include "tests/simulation/expect.hpp"
 
 namespace farsolve::simulation {
 namespace {
 
-namespace wire = solve::wire;
+namespace wire = job::wire;
 
 // Others come from the workers' reports, and may interrupt a pass.
 bool comes_from_refinement(std::string_view outcome) {
@@ -23,7 +23,7 @@ void CompletenessAuditor::on_record(const pb::Job& job) {
   const int last = before.attempts_size() - 1;
   if (last < 0 || last >= job.attempts_size() || before.attempts(last).outcome() != "running") return;
   const std::string& outcome = job.attempts(last).outcome();
-  const auto pass = latest_.find({before.epoch(), solve::kCoordinatorsStream, before.coordinator()});
+  const auto pass = latest_.find({before.epoch(), job::kCoordinatorsStream, before.coordinator()});
   if (!comes_from_refinement(outcome) || pass == latest_.end()) return;
   expect(pass->second.unanswered.empty(), "{} was judged {} by a pass that lacks {} parts", job.id(), outcome,
          pass->second.unanswered.size());

@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "solve/wire.hpp"
+#include "job/protocol/wire.hpp"
 #include "tests/simulation/calls.hpp"
 
 namespace farsolve::simulation {
@@ -26,7 +26,7 @@ class CompletenessAuditor {
   std::map<Epoch, Index> parts_;  // of the job's matrix
   std::map<Stream, Pass> latest_;
   std::map<std::string, pb::Job> jobs_;
-  Calls<solve::wire::ReadParts> readings_;
+  Calls<job::wire::ReadParts> readings_;
 };
 
 }  // namespace farsolve::simulation

@@ -4,13 +4,13 @@
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
-#include "core/log.hpp"
-#include "tests/simulation/acknowledgement_auditor.hpp"
-#include "tests/simulation/auditor.hpp"
+#include "core/runtime/log.hpp"
+#include "tests/simulation/auditors/acknowledgement_auditor.hpp"
+#include "tests/simulation/auditors/auditor.hpp"
+#include "tests/simulation/auditors/loss_auditor.hpp"
 #include "tests/simulation/clients.hpp"
 #include "tests/simulation/expect.hpp"
-#include "tests/simulation/faults.hpp"
-#include "tests/simulation/loss_auditor.hpp"
+#include "tests/simulation/faults/faults.hpp"
 
 namespace farsolve::simulation {
 namespace {

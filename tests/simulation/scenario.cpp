@@ -4,8 +4,8 @@
 #include <array>
 #include <map>
 
-#include "node/jobs/submission.hpp"
-#include "solve/memory_model.hpp"
+#include "node/uploads/submission.hpp"
+#include "scheduler/memory_model.hpp"
 
 namespace farsolve::simulation {
 namespace {
@@ -136,7 +136,7 @@ void make_complex(Dice& dice, std::vector<Errand>& errands, bool only_random) {
 Bytes scarce_memory(const std::vector<Errand>& errands, Index workers) {
   Bytes most = 0;
   for (const Errand& errand : errands)
-    most = std::max(most, solve::memory_needed(errand.system->a.size(), workers));
+    most = std::max(most, scheduler::memory_needed(errand.system->a.size(), workers));
   return ceil_div(most, workers);
 }
 

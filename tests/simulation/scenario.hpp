@@ -44,7 +44,7 @@ enum class Weather {
   storm,
 };
 
-// What befalls a job before the storm. See ordeals.cpp.
+// What befalls a job before the storm. See directed_faults.cpp.
 enum class Ordeal { none, restarting_worker, deadly_job, lost_input };
 
 // All that a seed decides before the run.

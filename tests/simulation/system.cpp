@@ -4,8 +4,8 @@
 
 #include <array>
 
-#include "core/parts.hpp"
-#include "numeric/local_system.hpp"
+#include "core/api/parts.hpp"
+#include "numeric/refinement/local_system.hpp"
 
 namespace farsolve::simulation {
 namespace {

@@ -5,7 +5,7 @@
 #include "core/buffer.hpp"
 #include "core/digest.hpp"
 #include "examples/example.hpp"
-#include "tests/simulation/dice.hpp"
+#include "tests/simulation/random.hpp"
 
 namespace farsolve::simulation {
 

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "core/disk.hpp"
+#include "core/disk/disk.hpp"
 #include "tests/world/timeline.hpp"
 
 namespace farsolve::world {

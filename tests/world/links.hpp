@@ -4,7 +4,7 @@
 #include <set>
 #include <vector>
 
-#include "core/network.hpp"
+#include "core/runtime/network.hpp"
 #include "tests/world/simulated_runtime.hpp"
 
 namespace farsolve::world {

@@ -4,7 +4,7 @@
 #include <functional>
 #include <string>
 
-#include "core/rpc.hpp"
+#include "core/runtime/rpc.hpp"
 #include "tests/world/links.hpp"
 #include "tests/world/simulated_disk.hpp"
 

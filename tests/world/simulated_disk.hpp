@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "core/disk.hpp"
-#include "core/fiber.hpp"
+#include "core/disk/disk.hpp"
+#include "core/runtime/fiber.hpp"
 #include "tests/world/conditions.hpp"
 #include "tests/world/drive.hpp"
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "control/etcd_client.hpp"
+#include "control/etcd/etcd_client.hpp"
 
 namespace farsolve::world {
 namespace {

@@ -6,8 +6,8 @@
 #include <string>
 #include <vector>
 
-#include "control/etcd_transport.hpp"
-#include "control/key_value.hpp"
+#include "control/etcd/etcd_transport.hpp"
+#include "control/etcd/key_value.hpp"
 #include "core/config.hpp"
 #include "tests/world/key_history.hpp"
 #include "tests/world/world.hpp"

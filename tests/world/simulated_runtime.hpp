@@ -3,7 +3,7 @@
 #include <map>
 #include <vector>
 
-#include "core/runtime.hpp"
+#include "core/runtime/runtime.hpp"
 #include "tests/world/conditions.hpp"
 #include "tests/world/timeline.hpp"
 

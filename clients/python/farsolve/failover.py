@@ -1,7 +1,7 @@
 """Gets each request answered by some worker.
 
 A slow worker is told from a silent one by asking for its health on the side, so no request needs a long
-timeout. The times are those of src/client/failover.cpp, which gives their reasons.
+timeout. The times are those of src/client/http/failover.cpp, which gives their reasons.
 """
 
 import itertools

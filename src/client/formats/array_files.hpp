@@ -3,10 +3,10 @@
 #include <memory>
 #include <vector>
 
-#include "client/files.hpp"
 #include "client/formats/array_name.hpp"
 #include "client/formats/scratch.hpp"
-#include "client/row_source.hpp"
+#include "client/rows/files.hpp"
+#include "client/rows/row_source.hpp"
 
 // Vectors and matrices in files of any format that docs/files.md lists, named as on the command line.
 namespace farsolve::client {

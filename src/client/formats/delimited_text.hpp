@@ -1,7 +1,7 @@
 #pragma once
 
-#include "client/files.hpp"
-#include "client/row_source.hpp"
+#include "client/rows/files.hpp"
+#include "client/rows/row_source.hpp"
 
 namespace farsolve::client {
 

@@ -3,7 +3,7 @@
 #include <span>
 #include <string_view>
 
-#include "core/dtype.hpp"
+#include "core/api/dtype.hpp"
 
 namespace farsolve::client {
 

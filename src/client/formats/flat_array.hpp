@@ -2,9 +2,9 @@
 
 #include <vector>
 
-#include "client/files.hpp"
 #include "client/formats/encoding.hpp"
-#include "client/row_source.hpp"
+#include "client/rows/files.hpp"
+#include "client/rows/row_source.hpp"
 
 namespace farsolve::client {
 

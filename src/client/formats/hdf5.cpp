@@ -6,7 +6,7 @@
 #include "client/formats/encoding.hpp"
 #include "client/formats/hdf5_helper.hpp"
 #include "client/formats/stored_array.hpp"
-#include "core/parts.hpp"
+#include "core/api/parts.hpp"
 
 namespace farsolve::client {
 namespace {

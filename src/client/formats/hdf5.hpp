@@ -2,9 +2,9 @@
 
 #include <memory>
 
-#include "client/files.hpp"
 #include "client/formats/array_name.hpp"
-#include "client/row_source.hpp"
+#include "client/rows/files.hpp"
+#include "client/rows/row_source.hpp"
 
 // HDF5 and MATLAB v7.3 files, by way of the program farsolve-hdf5. These throw Failure.
 namespace farsolve::client {

@@ -2,8 +2,8 @@
 
 #include <memory>
 
-#include "client/files.hpp"
-#include "client/row_source.hpp"
+#include "client/rows/files.hpp"
+#include "client/rows/row_source.hpp"
 
 // Matrix Market's array format: text, column after column. These throw Failure.
 namespace farsolve::client {

@@ -4,7 +4,7 @@
 #include <string_view>
 #include <vector>
 
-#include "core/dtype.hpp"
+#include "core/api/dtype.hpp"
 
 namespace farsolve::client {
 

@@ -2,9 +2,9 @@
 
 #include <memory>
 
-#include "client/files.hpp"
 #include "client/formats/array_name.hpp"
-#include "client/row_source.hpp"
+#include "client/rows/files.hpp"
+#include "client/rows/row_source.hpp"
 
 namespace farsolve::client {
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "client/files.hpp"
+#include "client/rows/files.hpp"
 #include "core/buffer.hpp"
 
 namespace farsolve::client {

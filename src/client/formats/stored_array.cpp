@@ -7,7 +7,7 @@
 #include <set>
 
 #include "client/formats/scratch.hpp"
-#include "client/parallel.hpp"
+#include "client/rows/parallel.hpp"
 #include "numeric/matrix.hpp"
 
 namespace farsolve::client {

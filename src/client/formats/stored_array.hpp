@@ -4,7 +4,7 @@
 #include <span>
 #include <string>
 
-#include "client/row_source.hpp"
+#include "client/rows/row_source.hpp"
 
 namespace farsolve::client {
 

@@ -4,9 +4,9 @@
 #include <memory>
 #include <string_view>
 
-#include "core/dtype.hpp"
+#include "core/api/dtype.hpp"
 #include "lu/low_rank/history.hpp"
-#include "numeric/low_rank/compression.hpp"
+#include "numeric/low_rank/compression/compression.hpp"
 
 namespace farsolve::lu::low_rank {
 

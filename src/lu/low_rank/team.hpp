@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "lu/low_rank/engine.hpp"
-#include "lu/seat.hpp"
+#include "lu/worker_slot.hpp"
 
 namespace farsolve::lu::low_rank {
 

@@ -1,7 +1,7 @@
 #include "node/api/api.hpp"
 
-#include "core/http_status.hpp"
-#include "core/token.hpp"
+#include "core/api/http_status.hpp"
+#include "core/api/token.hpp"
 
 namespace farsolve::node {
 namespace {

@@ -2,13 +2,13 @@
 
 #include <string>
 
-#include "node/api/access.hpp"
-#include "node/api/audit_log.hpp"
+#include "node/api/documents/access.hpp"
+#include "node/api/documents/requests.hpp"
+#include "node/api/documents/resource_meter.hpp"
 #include "node/api/fair_pool.hpp"
-#include "node/api/job_logs.hpp"
-#include "node/api/requests.hpp"
-#include "node/api/resource_meter.hpp"
-#include "node/api/upload_line.hpp"
+#include "node/api/logs/audit_log.hpp"
+#include "node/api/logs/job_logs.hpp"
+#include "node/api/upload_queue.hpp"
 #include "node/worker/worker.hpp"
 
 namespace farsolve::node {

@@ -3,9 +3,9 @@
 #include <sstream>
 
 #include "node/api/api.hpp"
-#include "node/api/doctor.hpp"
-#include "node/api/estimate.hpp"
-#include "node/api/stopping.hpp"
+#include "node/api/documents/doctor.hpp"
+#include "node/api/documents/estimate.hpp"
+#include "node/api/documents/stopping.hpp"
 
 namespace farsolve::node {
 namespace {

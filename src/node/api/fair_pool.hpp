@@ -5,7 +5,7 @@
 #include <memory>
 #include <string>
 
-#include "core/fiber.hpp"
+#include "core/runtime/fiber.hpp"
 
 namespace farsolve::node {
 

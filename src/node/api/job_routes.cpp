@@ -2,11 +2,11 @@
 
 #include <ranges>
 
-#include "core/job_id.hpp"
-#include "core/parts.hpp"
+#include "core/api/job_id.hpp"
+#include "core/api/parts.hpp"
+#include "job/protocol/timeline.hpp"
 #include "node/api/api.hpp"
-#include "node/api/trace.hpp"
-#include "solve/timeline.hpp"
+#include "node/api/documents/trace.hpp"
 
 namespace farsolve::node {
 namespace {
@@ -221,7 +221,7 @@ HttpReply Api::timeline(const HttpRequest& request) {
   const Index bins =
       std::min(kMostTimelineBins, parse_number<Index>("bins", parameter(request, "bins", "0")));
   const auto permit = timelines_.acquire(request.caller.name);
-  const auto timelines = solve::collect_timelines(worker_.services(), id);
+  const auto timelines = job::collect_timelines(worker_.services(), id);
   if (timelines.empty()) {
     throw Failure(error(Code::not_found, "no worker has a timeline of job {}; they keep their last few",
                         request.path[2]));

@@ -1,9 +1,9 @@
 // The routes of the dashboard and of Prometheus.
 
 #include "node/api/api.hpp"
-#include "node/api/metrics.hpp"
-#include "node/api/overview_documents.hpp"
-#include "node/api/web_files.hpp"
+#include "node/api/documents/metrics.hpp"
+#include "node/api/documents/overview_documents.hpp"
+#include "node/api/documents/web_files.hpp"
 
 namespace farsolve::node {
 

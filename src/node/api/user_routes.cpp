@@ -1,8 +1,8 @@
 // The routes for users, tokens, sharing and the audit log.
 
-#include "control/account_edits.hpp"
-#include "control/quota.hpp"
-#include "core/token.hpp"
+#include "control/accounts/account_edits.hpp"
+#include "control/jobs/quota.hpp"
+#include "core/api/token.hpp"
 #include "node/api/api.hpp"
 
 namespace farsolve::node {

@@ -10,12 +10,12 @@
 #include <thread>
 
 #include "core/address.hpp"
-#include "core/fiber.hpp"
-#include "core/http_status.hpp"
+#include "core/api/http_status.hpp"
 #include "core/probe.hpp"
-#include "node/http/seats.hpp"
+#include "core/runtime/fiber.hpp"
+#include "net/tls/stream.hpp"
+#include "node/http/connection_table.hpp"
 #include "node/http/target.hpp"
-#include "tls/stream.hpp"
 
 namespace farsolve::node {
 
@@ -105,7 +105,7 @@ std::string bearer_token(boost::beast::string_view authorization) {
   return std::string(authorization.substr(scheme.size()));
 }
 
-std::string peer_of(const tls::Socket& socket) {
+std::string peer_of(const net::tls::Socket& socket) {
   ErrorCode ignored;
   return socket.remote_endpoint(ignored).address().to_string();
 }
@@ -119,14 +119,14 @@ struct Hall {
 
 class Connection {
  public:
-  Connection(Runtime& runtime, tls::Stream& socket, Hall& hall, Seats::Seat seat)
+  Connection(Runtime& runtime, net::tls::Stream& socket, Hall& hall, Seats::Seat seat)
       : socket_(socket),
         waiter_(runtime, socket.lowest_layer()),
         hall_(hall),
         seat_(seat),
         peer_(peer_of(socket.lowest_layer())) {}
 
-  void serve(const tls::Context& tls) {
+  void serve(const net::tls::Context& tls) {
     try {
       transfer(0, [&](auto done) { socket_.async_answer_handshake(tls, done); });
       while (serve_one()) {
@@ -218,8 +218,8 @@ class Connection {
     if (waiter_.wait(kTransferPatience, start, Bytes(rate * kTransferPatience.count()))) throw Disconnected();
   }
 
-  tls::Stream& socket_;
-  Waiter<tls::Socket> waiter_;
+  net::tls::Stream& socket_;
+  Waiter<net::tls::Socket> waiter_;
   Hall& hall_;
   const Seats::Seat seat_;
   const std::string peer_;
@@ -249,7 +249,7 @@ HttpReply error_reply(const Error& error) {
 
 class HttpServer::State {
  public:
-  State(Runtime& runtime, const Address& address, tls::Context tls, Handler handler)
+  State(Runtime& runtime, const Address& address, net::tls::Context tls, Handler handler)
       : runtime_(runtime),
         tls_(std::move(tls)),
         hall_{std::move(handler)},
@@ -264,7 +264,7 @@ class HttpServer::State {
     Waiter waiter(runtime_, acceptor_);
     for (;;) {
       const auto permit = connections_.acquire();
-      const auto socket = std::make_shared<tls::Stream>(io_);
+      const auto socket = std::make_shared<net::tls::Stream>(io_);
       if (waiter.wait(kForever, [&](auto done) { acceptor_.async_accept(socket->lowest_layer(), done); })) {
         sleep_for(Seconds(0.1));  // out of descriptors, most likely
         continue;
@@ -275,7 +275,7 @@ class HttpServer::State {
     }
   }
 
-  void seat(std::shared_ptr<tls::Stream> socket, Semaphore::Permit permit) {
+  void seat(std::shared_ptr<net::tls::Stream> socket, Semaphore::Permit permit) {
     for (const Seats::Seat gone : std::exchange(gone_, {})) fibers_.erase(gone);
     if (hall_.seats.size() == kMaxConnections) {
       probe("node.connection_displaced");
@@ -294,7 +294,7 @@ class HttpServer::State {
   }
 
   Runtime& runtime_;
-  const tls::Context tls_;
+  const net::tls::Context tls_;
   Hall hall_;
   asio::io_context io_;
   tcp::acceptor acceptor_;
@@ -309,7 +309,7 @@ class HttpServer::State {
   Scope scope_;
 };
 
-HttpServer::HttpServer(Runtime& runtime, const Address& address, tls::Context tls, Handler handler)
+HttpServer::HttpServer(Runtime& runtime, const Address& address, net::tls::Context tls, Handler handler)
     : state_(std::make_unique<State>(runtime, address, std::move(tls), std::move(handler))) {}
 
 HttpServer::~HttpServer() = default;

@@ -6,11 +6,11 @@
 #include <string>
 #include <vector>
 
-#include "control/accounts.hpp"
+#include "control/accounts/accounts.hpp"
 #include "core/buffer.hpp"
 #include "core/error.hpp"
-#include "core/runtime.hpp"
-#include "tls/context.hpp"
+#include "core/runtime/runtime.hpp"
+#include "net/tls/context.hpp"
 
 namespace farsolve::node {
 
@@ -52,7 +52,7 @@ class HttpServer {
   using Handler = std::function<HttpReply(const HttpRequest&)>;
 
   // Throws Failure if it cannot listen.
-  HttpServer(Runtime& runtime, const Address& address, tls::Context tls, Handler handler);
+  HttpServer(Runtime& runtime, const Address& address, net::tls::Context tls, Handler handler);
   ~HttpServer();
 
  private:

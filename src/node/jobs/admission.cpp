@@ -2,10 +2,10 @@
 
 #include <algorithm>
 
-#include "core/job_id.hpp"
-#include "solve/cost.hpp"
-#include "solve/memory_model.hpp"
-#include "solve/refinement_memory.hpp"
+#include "core/api/job_id.hpp"
+#include "job/protocol/refinement_memory.hpp"
+#include "scheduler/cost_model.hpp"
+#include "scheduler/memory_model.hpp"
 
 namespace farsolve::node {
 namespace {
@@ -35,7 +35,7 @@ Status check_user(const std::string& user) {
 
 Bytes rhs_spill(Bytes rhs_size, const std::vector<Member>& workers) {
   Bytes most = 0;
-  for (const Member& worker : workers) most = std::max(most, solve::rhs_spill(rhs_size, worker.memory));
+  for (const Member& worker : workers) most = std::max(most, job::rhs_spill(rhs_size, worker.memory));
   return most;
 }
 
@@ -48,7 +48,7 @@ bool fits_densely(const Shape& shape, std::vector<Member> workers) {
   std::erase_if(workers, [](const Member& worker) { return worker.draining; });
   Bytes memory = 0;
   for (const Member& worker : workers) memory += worker.memory;
-  return workers.empty() || solve::memory_needed(shape.matrix_size(), std::ssize(workers)) <= memory;
+  return workers.empty() || scheduler::memory_needed(shape.matrix_size(), std::ssize(workers)) <= memory;
 }
 
 Status check_capacity(const Shape& shape, std::vector<Member> workers, const store::Store& store,
@@ -58,9 +58,9 @@ Status check_capacity(const Shape& shape, std::vector<Member> workers, const sto
   if (count == 0) return error(Code::unavailable, "no worker is taking jobs");
   Bytes memory = 0, disk = 0;
   for (const Member& worker : workers) memory += worker.memory, disk += worker.disk_total;
-  const Bytes dense = solve::memory_needed(shape.matrix_size(), count);
+  const Bytes dense = scheduler::memory_needed(shape.matrix_size(), count);
   const Bytes compressed =
-      count * solve::memory_of({shape.n, pb::FP32, shape.matrix_dtype, pb::LOW_RANK}, count);
+      count * scheduler::memory_of({shape.n, pb::FP32, shape.matrix_dtype, pb::LOW_RANK}, count);
   const Bytes memory_needed = may_be_low_rank ? std::min(dense, compressed) : dense;
   const Bytes disk_needed = count * disk_per_worker(shape, workers, store);
   if (memory_needed <= memory && disk_needed <= disk) return {};

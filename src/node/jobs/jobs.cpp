@@ -26,7 +26,7 @@ JobView paused(pb::Job job, const Error& outage) {
   return {std::move(job), true};
 }
 
-void explain(JobView& view, const solve::Outlook& outlook) {
+void explain(JobView& view, const scheduler::Outlook& outlook) {
   if (view.paused || control::is_paused(view.job)) return;
   if (view.job.state() == pb::QUEUED) {
     view.job.set_reason(outlook.reason.empty() ? "Next to start." : outlook.reason);
@@ -38,7 +38,7 @@ void explain(JobView& view, const solve::Outlook& outlook) {
 }
 
 Jobs::Jobs(control::JobTable& table, control::Membership& members, store::Store& store, Records& records,
-           UnfinishedJobs& unfinished, solve::Gauge& gauge, const Settings& settings)
+           UnfinishedJobs& unfinished, scheduler::Gauge& gauge, const Settings& settings)
     : table_(table),
       members_(members),
       store_(store),
@@ -109,14 +109,15 @@ void Jobs::explain_waits(std::span<JobView> views) {
   if (std::ranges::none_of(views, [](const JobView& view) { return view.job.state() == pb::QUEUED; })) return;
   const auto queue = table_.queue();
   if (!queue) return;
-  const solve::Hardware hardware = gauge_.informed_hardware();
-  const solve::Background background = gauge_.background(table_);
-  const auto outlooks = solve::forecast(queue.value(), members_.workers(), settings_, hardware, background);
+  const scheduler::Hardware hardware = gauge_.informed_hardware();
+  const scheduler::Background background = gauge_.background(table_);
+  const auto outlooks =
+      scheduler::forecast(queue.value(), members_.workers(), settings_, hardware, background);
   for (JobView& view : views) {
     if (view.job.state() != pb::QUEUED) continue;
     // If the queue no longer has it waiting, it has only just started.
     const auto found = outlooks.find(view.job.id());
-    explain(view, found == outlooks.end() ? solve::Outlook() : found->second);
+    explain(view, found == outlooks.end() ? scheduler::Outlook() : found->second);
   }
 }
 

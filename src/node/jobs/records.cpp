@@ -4,11 +4,11 @@
 
 #include <algorithm>
 
-#include "control/provisional.hpp"
-#include "core/buckets.hpp"
+#include "control/jobs/provisional.hpp"
+#include "core/api/buckets.hpp"
 #include "core/data_format.hpp"
-#include "core/outside.hpp"
 #include "core/probe.hpp"
+#include "core/validation.hpp"
 #include "node/jobs/shape.hpp"
 
 namespace farsolve::node {

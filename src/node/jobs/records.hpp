@@ -5,10 +5,10 @@
 #include <string>
 #include <vector>
 
-#include "control/accounts.hpp"
-#include "control/job_table.hpp"
-#include "control/membership.hpp"
-#include "core/fiber.hpp"
+#include "control/accounts/accounts.hpp"
+#include "control/jobs/job_table.hpp"
+#include "control/membership/membership.hpp"
+#include "core/runtime/fiber.hpp"
 #include "node/jobs/unfinished.hpp"
 #include "store/store.hpp"
 

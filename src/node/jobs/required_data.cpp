@@ -1,7 +1,7 @@
 #include "node/jobs/required_data.hpp"
 
-#include "core/parts.hpp"
-#include "node/jobs/job_board.hpp"
+#include "core/api/parts.hpp"
+#include "node/jobs/job_cache.hpp"
 #include "node/jobs/records.hpp"
 
 namespace farsolve::node {

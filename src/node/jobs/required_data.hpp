@@ -5,8 +5,8 @@
 #include <string>
 #include <vector>
 
-#include "control/job_table.hpp"
-#include "control/membership.hpp"
+#include "control/jobs/job_table.hpp"
+#include "control/membership/membership.hpp"
 #include "store/store.hpp"
 
 namespace farsolve::node {

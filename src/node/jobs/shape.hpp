@@ -1,7 +1,7 @@
 #pragma once
 
+#include "core/api/parts.hpp"
 #include "core/error.hpp"
-#include "core/parts.hpp"
 #include "farsolve/job.pb.h"
 
 namespace farsolve::node {

@@ -4,9 +4,9 @@
 #include <optional>
 #include <string>
 
-#include "control/job_table.hpp"
+#include "control/jobs/job_table.hpp"
 #include "core/directory.hpp"
-#include "core/rpc.hpp"
+#include "core/runtime/rpc.hpp"
 
 namespace farsolve::node {
 

@@ -57,7 +57,7 @@ void Overview::read_efforts() {
   const std::string name = one_runs ? jobs_->jobs.front()->job.coordinator() : members_.quorum().coordinator;
   const auto coordinator = std::ranges::find(workers, name, &Member::name);
   if (coordinator == workers.end()) return efforts_.reset();
-  auto efforts = solve::EffortMeter::ask(rpc_, coordinator->address);
+  auto efforts = job::EffortMeter::ask(rpc_, coordinator->address);
   if (!efforts) return efforts_.reset();
   efforts_ = {now(), std::move(efforts).value()};
 }

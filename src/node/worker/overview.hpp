@@ -3,9 +3,9 @@
 #include <functional>
 #include <optional>
 
-#include "node/jobs/job_board.hpp"
+#include "job/coordinator/record/utilisation_meter.hpp"
+#include "node/jobs/job_cache.hpp"
 #include "node/jobs/required_data.hpp"
-#include "solve/effort_meter.hpp"
 
 namespace farsolve::node {
 

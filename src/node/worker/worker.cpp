@@ -1,10 +1,10 @@
 #include "node/worker/worker.hpp"
 
-#include "control/retention.hpp"
-#include "core/log.hpp"
+#include "control/jobs/retention.hpp"
+#include "core/runtime/log.hpp"
 #include "farsolve/node.pb.h"
-#include "solve/paused_jobs.hpp"
-#include "solve/schedule.hpp"
+#include "job/coordinator/record/paused_jobs.hpp"
+#include "scheduler/schedule.hpp"
 
 namespace farsolve::node {
 namespace {
@@ -26,7 +26,7 @@ Member member_of(const NodeConfig& config, Bytes memory) {
 
 }  // namespace
 
-Worker::Worker(Seams seams, NodeConfig config, Bytes memory, solve::Speed speed)
+Worker::Worker(Seams seams, NodeConfig config, Bytes memory, scheduler::Speed speed)
     : seams_(seams),
       config_(std::move(config)),
       table_(
@@ -52,8 +52,8 @@ Worker::Worker(Seams seams, NodeConfig config, Bytes memory, solve::Speed speed)
       seams.runtime, table_, members_, config_.settings,
       [this](const auto& queue) {
         const bool some_wait = !queue.empty() && !queue.back().running;
-        const auto background = some_wait ? gauge_.background(table_) : solve::Background();
-        return solve::admit(queue, members_.workers(), config_.settings, gauge_.hardware(), background);
+        const auto background = some_wait ? gauge_.background(table_) : scheduler::Background();
+        return scheduler::admit(queue, members_.workers(), config_.settings, gauge_.hardware(), background);
       },
       [this](const control::Admission& admission) { return run_job(admission); });
   acknowledger_.emplace(seams.runtime, seams.rpc, table_, members_, store_, records_, config_.settings);
@@ -75,7 +75,7 @@ void Worker::leave() {
   members_.leave();
 }
 
-solve::Services Worker::services() {
+job::Services Worker::services() {
   return {seams_.runtime, seams_.rpc,       seams_.disk, members_,          store_,
           table_,         config_.settings, efforts_,    refinement_memory_};
 }
@@ -108,7 +108,7 @@ void Worker::review_pauses_while_coordinator() {
   for (Seconds took{};;) {
     sleep_for(std::max(kPausedReviewInterval, kRestPerReview * took));
     const Instant began = now();
-    if (members_.is_coordinator()) std::ignore = capture([this] { solve::review_paused_jobs(services()); });
+    if (members_.is_coordinator()) std::ignore = capture([this] { job::review_paused_jobs(services()); });
     took = std::min<Seconds>(now() - began, kLongestReview);
   }
 }

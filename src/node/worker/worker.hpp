@@ -2,24 +2,24 @@
 
 #include <optional>
 
-#include "control/accounts.hpp"
-#include "control/dispatcher.hpp"
-#include "control/job_table.hpp"
-#include "control/membership.hpp"
+#include "control/accounts/accounts.hpp"
+#include "control/jobs/dispatcher.hpp"
+#include "control/jobs/job_table.hpp"
+#include "control/membership/membership.hpp"
 #include "core/config.hpp"
-#include "core/rpc.hpp"
-#include "node/jobs/acknowledger.hpp"
+#include "core/runtime/rpc.hpp"
+#include "job/coordinator/record/utilisation_meter.hpp"
+#include "job/protocol/refinement_memory.hpp"
+#include "job/protocol/services.hpp"
+#include "job/worker/worker.hpp"
 #include "node/jobs/jobs.hpp"
 #include "node/jobs/records.hpp"
 #include "node/jobs/required_data.hpp"
-#include "node/jobs/uploads.hpp"
-#include "node/worker/coordinator_watch.hpp"
-#include "node/worker/deputies.hpp"
+#include "node/uploads/acknowledger.hpp"
+#include "node/uploads/uploads.hpp"
+#include "node/worker/coordinator_monitor.hpp"
+#include "node/worker/delegation.hpp"
 #include "node/worker/overview.hpp"
-#include "solve/effort_meter.hpp"
-#include "solve/refinement_memory.hpp"
-#include "solve/services.hpp"
-#include "solve/worker.hpp"
 #include "store/store.hpp"
 
 namespace farsolve::node {
@@ -36,7 +36,7 @@ struct Seams {
 class Worker {
  public:
   // Joins in the background. `memory` is what it may spend on jobs. Throws Failure if its disk is unreadable.
-  Worker(Seams seams, NodeConfig config, Bytes memory, solve::Speed speed = {});
+  Worker(Seams seams, NodeConfig config, Bytes memory, scheduler::Speed speed = {});
 
   // Hands over the coordinator's role and says that it is down, so that nobody waits for a timeout.
   void leave();
@@ -52,10 +52,10 @@ class Worker {
   control::Accounts& accounts() { return accounts_; }
   control::JobTable& table() { return table_; }
   store::Store& store() { return store_; }
-  solve::Gauge& gauge() { return gauge_; }
-  solve::Worker& solver() { return *solver_; }
-  const solve::Worker& solver() const { return *solver_; }
-  solve::Services services();
+  scheduler::Gauge& gauge() { return gauge_; }
+  job::Worker& solver() { return *solver_; }
+  const job::Worker& solver() const { return *solver_; }
+  job::Services services();
 
  private:
   Status run_job(const control::Admission& admission);
@@ -68,19 +68,19 @@ class Worker {
   control::Membership members_;
   control::Accounts accounts_;
   store::Store store_;
-  solve::Gauge gauge_;
+  scheduler::Gauge gauge_;
   UnfinishedJobs unfinished_;
   Records records_;
   Uploads uploads_;
   Jobs jobs_;
   RequiredData required_data_{table_, members_, store_};
   CoordinatorWatch coordinator_watch_{seams_.runtime, seams_.rpc, members_};
-  solve::EffortMeter efforts_{seams_.rpc};
-  solve::RefinementMemory refinement_memory_;
+  job::EffortMeter efforts_{seams_.rpc};
+  job::RefinementMemory refinement_memory_;
   Overview overview_{seams_.runtime, seams_.rpc,  members_,
                      required_data_, unfinished_, JobBoard(table_, members_, gauge_, config_.settings)};
   Index jobs_begun_ = 0, jobs_ended_ = 0;  // as their coordinator
-  std::optional<solve::Worker> solver_;
+  std::optional<job::Worker> solver_;
   std::optional<Deputies> deputies_;
   Scope scope_;  // outlives the dispatcher, whose jobs start fibers in it as they end
   std::optional<control::Dispatcher> dispatcher_;

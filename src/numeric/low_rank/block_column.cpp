@@ -3,7 +3,7 @@
 #include <map>
 #include <numeric>
 
-#include "numeric/tournament.hpp"
+#include "numeric/lu/tournament.hpp"
 
 namespace farsolve::numeric::low_rank {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <memory>
 
-#include "numeric/low_rank/compression.hpp"
+#include "numeric/low_rank/compression/compression.hpp"
 #include "numeric/low_rank/panel.hpp"
 
 namespace farsolve::numeric::low_rank {

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "numeric/low_rank/packing.hpp"
-#include "numeric/low_rank/tiling.hpp"
+#include "numeric/low_rank/compression/packing.hpp"
+#include "numeric/low_rank/ordering/tiling.hpp"
 
 namespace farsolve::numeric::low_rank {
 

@@ -4,7 +4,7 @@
 #include <map>
 
 #include "numeric/low_rank/block_column.hpp"
-#include "numeric/low_rank/ordering.hpp"
+#include "numeric/low_rank/ordering/ordering.hpp"
 #include "numeric/low_rank/strip.hpp"
 #include "numeric/low_rank/substitution.hpp"
 

@@ -1,9 +1,9 @@
 #pragma once
 
-#include "numeric/low_rank/analysis.hpp"
-#include "numeric/low_rank/compression.hpp"
+#include "numeric/low_rank/compression/compression.hpp"
+#include "numeric/low_rank/ordering/analysis.hpp"
 #include "numeric/low_rank/panel.hpp"
-#include "numeric/remote_system.hpp"
+#include "numeric/refinement/remote_system.hpp"
 
 namespace farsolve::numeric::low_rank {
 

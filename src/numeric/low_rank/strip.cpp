@@ -5,7 +5,7 @@
 #include <numeric>
 #include <random>
 
-#include "numeric/tournament.hpp"
+#include "numeric/lu/tournament.hpp"
 
 namespace farsolve::numeric::low_rank {
 namespace {

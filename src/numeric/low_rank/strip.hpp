@@ -1,9 +1,9 @@
 #pragma once
 
-#include "numeric/low_rank/compression.hpp"
-#include "numeric/low_rank/packing.hpp"
-#include "numeric/low_rank/scaled_rows.hpp"
-#include "numeric/low_rank/tiling.hpp"
+#include "numeric/low_rank/compression/compression.hpp"
+#include "numeric/low_rank/compression/packing.hpp"
+#include "numeric/low_rank/ordering/scaled_rows.hpp"
+#include "numeric/low_rank/ordering/tiling.hpp"
 
 // A *strip* is one block of rows of the permuted S. Its rows are packed where they are stored, one run for
 // each tile, and brought together to be compressed. With `samples`, a run off the diagonal is only a row of

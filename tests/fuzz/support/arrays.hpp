@@ -3,7 +3,7 @@
 #include <memory>
 #include <vector>
 
-#include "client/row_source.hpp"
+#include "client/rows/row_source.hpp"
 #include "core/error.hpp"
 
 namespace farsolve::fuzz {

@@ -2,7 +2,7 @@
 
 #include <random>
 
-#include "solve/snapshots.hpp"
+#include "job/worker/dense/snapshots.hpp"
 #include "tests/fuzz/support/apart.hpp"
 
 namespace farsolve::fuzz {
@@ -116,7 +116,7 @@ void run_until_there_are_snapshots(Cluster& cluster) {
   for (const char* name : {"a1", "b1", "c1", "d1"}) cluster.world.node(name).restart();
   submit(cluster, 16, 2);
   const auto saved = [](node::Worker& worker) {
-    return worker.store().inventory(solve::snapshot_bucket("job"));
+    return worker.store().inventory(job::snapshot_bucket("job"));
   };
   while (std::ssize(cluster.at("a1", saved).value()) < kSnapshots) sleep_for(Seconds(0.1));
 }

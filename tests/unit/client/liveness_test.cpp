@@ -1,4 +1,4 @@
-#include "client/liveness.hpp"
+#include "client/http/liveness.hpp"
 
 #include <gtest/gtest.h>
 

@@ -5,8 +5,8 @@
 
 #include "client/formats/array_files.hpp"
 #include "client/formats/npy_header.hpp"
-#include "client/generated_rows.hpp"
-#include "client/residual.hpp"
+#include "client/rows/generated_rows.hpp"
+#include "client/rows/residual.hpp"
 #include "tests/unit/core/scratch_folder.hpp"
 
 namespace farsolve::client {

@@ -1,4 +1,4 @@
-#include "client/reply.hpp"
+#include "client/http/reply.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "client/send_queue.hpp"
+#include "client/upload/send_queue.hpp"
 
 #include <gtest/gtest.h>
 

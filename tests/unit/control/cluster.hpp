@@ -5,8 +5,8 @@
 #include <algorithm>
 #include <map>
 
-#include "control/dispatcher.hpp"
-#include "control/retention.hpp"
+#include "control/jobs/dispatcher.hpp"
+#include "control/jobs/retention.hpp"
 #include "tests/world/simulated_etcd.hpp"
 
 namespace farsolve::control {

@@ -1,8 +1,8 @@
 #include <gtest/gtest.h>
 
 #include "examples/example.hpp"
-#include "numeric/kernels.hpp"
-#include "numeric/tournament.hpp"
+#include "numeric/kernels/kernels.hpp"
+#include "numeric/lu/tournament.hpp"
 
 namespace farsolve::examples {
 namespace {

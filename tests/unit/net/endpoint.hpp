@@ -2,9 +2,9 @@
 
 #include <vector>
 
-#include "core/fiber.hpp"
+#include "core/runtime/fiber.hpp"
 #include "net/tcp_network.hpp"
-#include "tls/authority.hpp"
+#include "net/tls/authority.hpp"
 
 namespace farsolve::net {
 

@@ -1,6 +1,6 @@
-#include "control/provisional.hpp"
+#include "control/jobs/provisional.hpp"
 #include "core/probe.hpp"
-#include "node/jobs/acknowledger.hpp"
+#include "node/uploads/acknowledger.hpp"
 #include "tests/unit/node/cluster.hpp"
 
 namespace farsolve::node {

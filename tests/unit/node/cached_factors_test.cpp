@@ -1,4 +1,4 @@
-#include "solve/factors.hpp"
+#include "job/worker/dense/factors.hpp"
 #include "tests/unit/node/cluster.hpp"
 
 namespace farsolve::node {
@@ -11,8 +11,8 @@ class CachedFactors : public testing::Test {
   Index tiles_in_memory() {
     Index tiles = 0;
     const auto count = [&](Worker& worker) {
-      worker.solver().inspect([&](const solve::HeldFactors& factors, Epoch) {
-        tiles += std::ssize(dynamic_cast<const solve::Factors&>(factors).shard.tiles);
+      worker.solver().inspect([&](const job::HeldFactors& factors, Epoch) {
+        tiles += std::ssize(dynamic_cast<const job::Factors&>(factors).shard.tiles);
       });
       return Status();
     };

@@ -5,7 +5,7 @@
 
 #include <map>
 
-#include "core/parts.hpp"
+#include "core/api/parts.hpp"
 #include "examples/example.hpp"
 #include "node/worker/worker.hpp"
 #include "tests/world/simulated_etcd.hpp"

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "control/keys.hpp"
+#include "control/etcd/keys.hpp"
 #include "tests/unit/node/cluster.hpp"
 
 namespace farsolve::node {

@@ -1,4 +1,4 @@
-#include "solve/time_left.hpp"
+#include "job/coordinator/record/time_left.hpp"
 #include "tests/unit/node/cluster.hpp"
 
 namespace farsolve::node {
@@ -30,7 +30,7 @@ TEST(Progress, StandsStillWithTheJob) {
     pb::Job job;
     pb::Progress& progress = *job.mutable_progress();
     progress.set_step(1), progress.set_flops_per_s(1), progress.set_estimated_remaining_s(100);
-    solve::ProgressClock clock;
+    job::ProgressClock clock;
     for (Index second = 0; second < 1000; ++second) sleep_for(Seconds(1)), clock.update(job);
     EXPECT_NEAR(progress.time_fraction(), 0.01, 0.005);
   });
@@ -39,10 +39,10 @@ TEST(Progress, StandsStillWithTheJob) {
 TEST(Progress, CountsOnTheRefinementOfManyRightHandSidesAndOfOneThatIsOverdue) {
   pb::Job job;
   job.set_n(4000), job.set_rhs_count(1), job.mutable_progress()->set_workers(8);
-  const Seconds for_one = solve::refinement_left(job, {});
-  EXPECT_GT(solve::refinement_left(job, 100 * for_one), 10 * for_one);
+  const Seconds for_one = job::refinement_left(job, {});
+  EXPECT_GT(job::refinement_left(job, 100 * for_one), 10 * for_one);
   job.set_rhs_count(4000);
-  EXPECT_GT(solve::refinement_left(job, {}), 10 * for_one);
+  EXPECT_GT(job::refinement_left(job, {}), 10 * for_one);
 }
 
 }  // namespace

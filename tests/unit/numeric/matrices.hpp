@@ -3,7 +3,7 @@
 #include <random>
 #include <span>
 
-#include "numeric/kernels.hpp"
+#include "numeric/kernels/kernels.hpp"
 #include "numeric/range.hpp"
 
 namespace farsolve::numeric {

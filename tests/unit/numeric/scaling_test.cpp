@@ -5,7 +5,7 @@
 #include <numeric>
 
 #include "farsolve/numeric.pb.h"
-#include "numeric/products.hpp"
+#include "numeric/refinement/products.hpp"
 #include "tests/unit/numeric/matrices.hpp"
 
 namespace farsolve::numeric {

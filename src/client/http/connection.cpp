@@ -1,0 +1,157 @@
+#include "client/http/connection.hpp"
+
+#include <boost/asio/connect.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/http.hpp>
+#include <optional>
+
+#include "net/tls/stream.hpp"
+
+namespace farsolve::client {
+
+namespace asio = boost::asio;
+namespace http = boost::beast::http;
+using asio::ip::tcp;
+using ErrorCode = boost::system::error_code;
+
+namespace {
+
+constexpr Bytes kMaxReplyBytes = 128 * kMiB;  // unless it goes to a sink
+// So a body that has been written is all but gone, and a slow link has no more streams than we have bodies.
+constexpr int kUnsentInKernel = kMiB;
+
+struct Broken {
+  std::string why;
+};
+
+}  // namespace
+
+class Connection::State {
+ public:
+  State(Address address, Login login) : address_(std::move(address)), login_(std::move(login)) {
+    incoming_.reserve(64 * kKiB);
+  }
+
+  Result<Reply> exchange(const Request& request, const Patience& patience) {
+    patience_ = &patience;
+    const std::stop_callback on_stop(patience.stop, [this] { asio::post(io_, [] {}); });
+    try {
+      Buffer lent = request.lend_body ? request.lend_body() : Buffer();
+      if (!socket_.lowest_layer().is_open()) connect();
+      const std::optional<Reply> refusal = send(request, lent.empty() ? request.body : lent.view());
+      lent = {};
+      return refusal ? *refusal : receive(request);
+    } catch (const Broken& broken) {
+      return error(Code::unavailable, "{}: {}", address_, broken.why);
+    }
+  }
+
+ private:
+  void connect() {
+    const auto colon = address_.rfind(':');
+    ErrorCode problem;
+    const auto found =
+        tcp::resolver(io_).resolve(address_.substr(0, colon), address_.substr(colon + 1), problem);
+    if (problem) throw Broken{problem.message()};
+    await([&](auto done) { asio::async_connect(socket_.lowest_layer(), found, done); });
+    socket_.lowest_layer().set_option(tcp::no_delay(true), problem);
+    setsockopt(socket_.lowest_layer().native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kUnsentInKernel,
+               sizeof kUnsentInKernel);
+    await([&](auto done) { socket_.async_handshake_with(address_.substr(0, colon), login_.tls, done); });
+  }
+
+  // A heavy body stays here until the worker has room for it. In its socket, it would take the memory that
+  // the worker's other connections need. Returns the reply if that comes instead.
+  std::optional<Reply> send(const Request& request, std::string_view body) {
+    http::request<http::span_body<const char>> message(http::string_to_verb(request.method), request.target,
+                                                       11);
+    message.set(http::field::host, address_);
+    message.set(http::field::content_type, request.content_type);
+    if (request.is_heavy()) message.set(http::field::expect, "100-continue");
+    if (!login_.token.empty()) message.set(http::field::authorization, "Bearer " + login_.token);
+    message.body() = {body.data(), body.size()};
+    message.prepare_payload();
+    http::request_serializer<http::span_body<const char>> serializer(message);
+    if (request.is_heavy()) {
+      await([&](auto done) { http::async_write_header(socket_, serializer, done); });
+      if (Reply refusal = receive(request); refusal.status != int(http::status::continue_)) {
+        ErrorCode ignored;
+        socket_.lowest_layer().close(ignored);
+        return refusal;
+      }
+    }
+    while (!serializer.is_done())
+      await([&](auto done) { http::async_write_some(socket_, serializer, done); });
+    return std::nullopt;
+  }
+
+  Reply receive(const Request& request) {
+    http::response_parser<http::string_body> parser;
+    parser.body_limit(std::numeric_limits<Bytes>::max());
+    parser.eager(false);
+    await([&](auto done) { http::async_read_header(socket_, incoming_, parser, done); });
+    Reply reply{int(parser.get().result_int())};
+    if (reply.status == int(http::status::continue_)) return reply;
+    if (!parser.content_length()) throw Broken{"the reply has no length"};
+    const Bytes length = Bytes(*parser.content_length());
+    const bool to_sink = request.sink && reply.status == 200;
+    if (!to_sink && length > kMaxReplyBytes) throw Broken{"the reply is too long"};
+
+    for (Bytes offset = 0; offset < length;) {
+      if (incoming_.size() == 0) read_more();
+      const std::string_view piece(static_cast<const char*>(incoming_.data().data()),
+                                   std::min<Bytes>(incoming_.size(), length - offset));
+      to_sink ? request.sink(offset, piece) : void(reply.body += piece);
+      offset += std::ssize(piece);
+      incoming_.consume(piece.size());
+    }
+    return reply;
+  }
+
+  void read_more() {
+    await([&](auto done) {
+      socket_.async_read_some(incoming_.prepare(256 * kKiB),
+                              [this, done](ErrorCode problem, std::size_t got) {
+                                incoming_.commit(got);
+                                done(problem, got);
+                              });
+    });
+  }
+
+  // Starts one operation and waits for it, as long as patience lasts.
+  template <class Start>
+  void await(Start start) {
+    std::optional<ErrorCode> outcome;
+    start([&outcome](ErrorCode problem, const auto&) { outcome = problem; });
+    io_.restart();
+    const auto silence = std::chrono::duration_cast<std::chrono::microseconds>(patience_->silence);
+    while (!outcome) {
+      if (!patience_->stop.stop_requested() && (io_.run_one_for(silence) || patience_->keep_waiting()))
+        continue;
+      ErrorCode ignored;
+      socket_.lowest_layer().close(ignored);
+      io_.run();
+      throw Broken{"no answer"};
+    }
+    if (*outcome) throw Broken{outcome->message()};
+  }
+
+  Address address_;
+  Login login_;
+  asio::io_context io_{1};
+  net::tls::Stream socket_{io_};
+  boost::beast::flat_buffer incoming_;
+  const Patience* patience_ = nullptr;
+};
+
+Connection::Connection(Address address, Login login)
+    : state_(std::make_unique<State>(std::move(address), std::move(login))) {}
+
+Connection::~Connection() = default;
+
+Result<Reply> Connection::exchange(const Request& request, const Patience& patience) {
+  return state_->exchange(request, patience);
+}
+
+}  // namespace farsolve::client

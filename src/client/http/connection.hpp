@@ -1,0 +1,59 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <stop_token>
+#include <string>
+#include <string_view>
+
+#include "client/http/login.hpp"
+#include "core/buffer.hpp"
+#include "core/error.hpp"
+#include "core/units.hpp"
+
+namespace farsolve::client {
+
+struct Request {
+  using Sink = std::function<void(Bytes offset, std::string_view piece)>;
+
+  std::string method;
+  std::string target;
+  std::string_view body = {};
+  std::string content_type = "application/json";
+  // If set, takes a successful reply's body piece by piece. A repeated request starts again from 0.
+  Sink sink = {};
+  // If set, gives each try its body, of `lent_size` bytes. The try lets go of it before it awaits the reply.
+  std::function<Buffer()> lend_body = {};
+  Bytes lent_size = 0;
+
+  bool is_heavy() const { return std::ssize(body) + lent_size > kMiB; }
+};
+
+struct Reply {
+  int status = 0;
+  std::string body;
+};
+
+// When to stop waiting for a server.
+struct Patience {
+  Seconds silence;
+  // Asked each time that nothing has moved for `silence`.
+  std::function<bool()> keep_waiting = [] { return false; };
+  std::stop_token stop = {};
+};
+
+// One HTTP connection, opened when first used. After an error it is of no further use.
+class Connection {
+ public:
+  Connection(Address address, Login login);
+  ~Connection();
+
+  // Fails with unavailable. What the sink throws passes through.
+  Result<Reply> exchange(const Request& request, const Patience& patience);
+
+ private:
+  class State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace farsolve::client

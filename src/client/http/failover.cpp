@@ -1,0 +1,214 @@
+#include "client/http/failover.hpp"
+
+#include <algorithm>
+#include <condition_variable>
+#include <thread>
+
+#include "core/probe.hpp"
+
+namespace farsolve::client {
+namespace {
+
+// Together they outlast a pause of 2 s.
+constexpr Seconds kSilenceBeforeHealthCheck{1};
+constexpr Seconds kHealthPatience{1.5};
+// A request that takes long is checked on again and again, so some check begins just as a pause does.
+constexpr Seconds kLaterHealthPatience{3};
+// Turning to another worker moves a part twice more, and crowds that worker. So this outlasts a pause that
+// comes on top of a saturated core.
+constexpr Seconds kHeavyHealthPatience{6};
+// A pinned client has nobody to turn to, and a worker whose core is saturated by an upload answers late.
+constexpr Seconds kPinnedHealthPatience{20};
+// A worker counts an outage from its first unanswered heartbeat if most voters are out of reach. Otherwise
+// it starts 4.5 s later, so this outlasts an election. Longer when it would cut short what has begun.
+constexpr Seconds kOutagePatience{6};
+constexpr Seconds kOutagePatienceUnderWay{20};
+constexpr Seconds kOutageWorthMentioning{3};
+// For a request that keeps failing although there is a quorum.
+constexpr Seconds kRetryPatience{45};
+// On a congested link a single try of a heavy request can take that long.
+constexpr Index kLeastHeavyRetries = 4;
+// For a worker that is healthy and still does not answer.
+constexpr Seconds kReplyPatience{300};
+
+// For each failure in a row, a worker is passed over for so long even where it is preferred.
+constexpr Seconds kAvoidance{15};
+constexpr Seconds kSurveyStagger{0.02};
+constexpr std::size_t kSurveySize = 32;
+constexpr std::size_t kMaxIdleConnections = 64;
+
+Instant now() { return std::chrono::steady_clock::now(); }
+
+Result<Json> health_of(const Address& address, const Login& login, Seconds patience,
+                       std::stop_token stop = {}) {
+  const auto reply =
+      Connection(address, login).exchange({"GET", "/v1/health"}, {.silence = patience, .stop = stop});
+  return reply ? decode_health(reply.value()) : reply.error();
+}
+
+}  // namespace
+
+Failover::Worker::Worker(Endpoint where) : endpoint(std::move(where)), liveness(kSilenceBeforeHealthCheck) {}
+
+Failover::Failover(const std::vector<Endpoint>& endpoints, Login login, Reach reach, RetryObserver on_retry)
+    : login_(std::move(login)), reach_(reach), on_retry_(std::move(on_retry)) {
+  for (const Endpoint& endpoint : endpoints) workers_.emplace_back(endpoint);
+}
+
+Result<Json> Failover::call(const Request& request, const Endpoint& preferred) {
+  std::optional<Instant> failing_since;
+  Instant outage_since = Instant::max();
+  for (Index failures = 0;; ++failures) {
+    const Instant started = now();
+    Choice choice{choose_known(preferred)};
+    if (!choice.worker) choice = survey();
+    Result<Json> answer = choice.worker
+                              ? ask(*choice.worker, request)
+                              : error(Code::unavailable, "no worker can be reached; {}", choice.obstacle);
+    if (answer) under_way_ = true;
+    const bool settled = answer || answer.error().code != Code::unavailable;
+    if (on_retry_) on_retry_(settled ? "" : answer.error().message);
+    if (settled) return answer;
+
+    probe("client.failed_over");
+    if (!failing_since) failing_since = now();
+    if (choice.outage) {
+      outage_since = std::min({outage_since, started, now() - *choice.outage});
+      if (on_outage_ && now() - outage_since > kOutageWorthMentioning) on_outage_(answer.error().message);
+      if (now() - outage_since > (under_way_ ? kOutagePatienceUnderWay : kOutagePatience)) return answer;
+    } else {
+      outage_since = Instant::max();
+    }
+    const bool tried_enough = !request.is_heavy() || failures >= kLeastHeavyRetries;
+    if (tried_enough && now() - *failing_since > kRetryPatience) return answer;
+    // Trying the workers that answered before, one by one, is slow when many of them are cut off.
+    if (failures > 0 || now() - started > kSilenceBeforeHealthCheck) look_again();
+    std::this_thread::sleep_for(Seconds(0.05) * std::min<Index>(failures, 10));
+  }
+}
+
+std::shared_ptr<void> Failover::on_outage(std::function<void(const std::string& why)> observer) {
+  on_outage_ = std::move(observer);
+  return {nullptr, [this](void*) { on_outage_ = nullptr; }};
+}
+
+void Failover::look_again() {
+  const std::lock_guard lock(mutex_);
+  for (Worker& worker : workers_) worker.answered = false;
+}
+
+Failover::Worker* Failover::choose_known(const Endpoint& preferred) {
+  const std::lock_guard lock(mutex_);
+  if (reach_ == Reach::any_worker && !preferred.name.empty()) {
+    // An address from the client's own file comes first: the worker's may not be reachable from here.
+    const auto known = std::ranges::find(workers_, preferred.name, [](auto& w) { return w.endpoint.name; });
+    Worker& worker = known != workers_.end() ? *known : workers_.emplace_back(preferred);
+    if (now() >= worker.avoided_until) return &worker;
+  }
+  std::vector<Worker*> near, far;
+  for (Worker& worker : workers_) {
+    if (worker.answered) (worker.endpoint.site == preferred.site ? near : far).push_back(&worker);
+  }
+  const auto& candidates = near.empty() ? far : near;
+  return candidates.empty() ? nullptr : candidates[random_() % candidates.size()];
+}
+
+// Asks workers for their health, one a little after the other, until one has a quorum.
+Failover::Choice Failover::survey() {
+  std::vector<Worker*> candidates;
+  {
+    const std::lock_guard lock(mutex_);
+    for (Worker& worker : workers_) candidates.push_back(&worker);
+    std::ranges::shuffle(candidates, random_);
+    std::ranges::stable_sort(candidates, {}, [&](Worker* worker) { return worker->failures; });
+    candidates.resize(std::min(candidates.size(), kSurveySize));
+  }
+
+  const Instant started = now();
+  std::mutex mutex;
+  std::condition_variable changed;
+  Choice best{nullptr, Seconds(0)};
+  std::size_t finished = 0;
+  const auto check = [&](std::stop_token stop, Worker* worker) {
+    const auto health = health_of(worker->endpoint.address, login_, kHealthPatience, stop);
+    const std::lock_guard lock(mutex);
+    if (health && best.outage) {
+      // As of the survey's start, so that early and late answers compare.
+      const Seconds outage = Seconds(health->value("without_quorum_s", 0.0)) - (now() - started);
+      if (!best.worker || outage < *best.outage) best = {worker, outage};
+      if (health->value("quorum", false)) best = {worker};
+    }
+    if (!health) best.obstacle = health.error().message;
+    ++finished;
+    changed.notify_one();
+  };
+
+  std::vector<std::jthread> checks;
+  std::unique_lock lock(mutex);
+  const auto settled = [&] { return !best.outage || finished == checks.size(); };
+  for (Worker* worker : candidates) {
+    if (!best.outage) break;
+    checks.emplace_back(check, worker);
+    changed.wait_for(lock, kSurveyStagger, settled);
+  }
+  changed.wait(lock, settled);
+  if (best.worker && best.outage) *best.outage += now() - started;
+  outages_seen_ += best.outage.has_value();
+  return best;
+}
+
+Result<Json> Failover::ask(Worker& worker, const Request& request) {
+  const auto reply = exchange(worker, request);
+  Result<Json> answer = reply ? decode(reply.value()) : reply.error();
+  note(worker, answer || answer.error().code != Code::unavailable);
+  return answer;
+}
+
+bool Failover::is_alive(Worker& worker, Seconds patience) {
+  return worker.liveness.is_alive(patience,
+                                  [&] { return health_of(worker.endpoint.address, login_, patience).ok(); });
+}
+
+Result<Reply> Failover::exchange(Worker& worker, const Request& request) {
+  const Address& address = worker.endpoint.address;
+  const Instant started = now();
+  bool gave_up = false;
+  Seconds patience = kHealthPatience;
+  const Seconds least_patience = request.is_heavy() ? kHeavyHealthPatience : Seconds(0);
+  const auto keep_waiting = [&] {
+    if (reach_ != Reach::any_worker && under_way_) patience = kPinnedHealthPatience;
+    gave_up = now() - started > kReplyPatience ||
+              !is_alive(worker, std::max(std::exchange(patience, kLaterHealthPatience), least_patience));
+    return !gave_up;
+  };
+  for (auto connection = take_idle(address);; connection = nullptr) {
+    const bool reused = connection != nullptr;
+    if (!reused) connection = std::make_unique<Connection>(address, login_);
+    auto reply = connection->exchange(request, {kSilenceBeforeHealthCheck, keep_waiting});
+    if (!reply && reused && !gave_up) continue;  // the worker closes idle connections
+    if (reply) {
+      const std::lock_guard lock(mutex_);
+      if (idle_.size() == kMaxIdleConnections) idle_.pop_front();
+      idle_.emplace_back(address, std::move(connection));
+    }
+    return reply;
+  }
+}
+
+std::unique_ptr<Connection> Failover::take_idle(const Address& address) {
+  const std::lock_guard lock(mutex_);
+  const auto found = std::ranges::find(idle_, address, [](auto& idle) { return idle.first; });
+  if (found == idle_.end()) return nullptr;
+  auto connection = std::move(found->second);
+  idle_.erase(found);
+  return connection;
+}
+
+void Failover::note(Worker& worker, bool answered) {
+  const std::lock_guard lock(mutex_);
+  worker.answered = answered;
+  worker.failures = answered ? 0 : worker.failures + 1;
+  worker.avoided_until = now() + kAvoidance * std::min<Index>(worker.failures, 8);
+}
+
+}  // namespace farsolve::client

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <atomic>
+#include <deque>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <random>
+#include <string>
+#include <vector>
+
+#include "client/http/connection.hpp"
+#include "client/http/endpoints.hpp"
+#include "client/http/liveness.hpp"
+#include "client/http/reply.hpp"
+
+namespace farsolve::client {
+
+// Gets each request answered by some worker. A slow worker is told from a silent one by asking for its
+// health on the side, so no request needs a long timeout. Any number of threads may use it.
+class Failover {
+ public:
+  enum class Reach { only_these, any_worker };
+
+  // Hears, from any thread, why a request is being repeated, and an empty reason when one is answered.
+  using RetryObserver = std::function<void(const std::string& why)>;
+
+  Failover(const std::vector<Endpoint>& endpoints, Login login, Reach reach, RetryObserver on_retry = {});
+
+  // Tries `preferred`, then its site, then the rest. Returns the reply's document, or the service's error.
+  // Fails with unavailable once the cluster has been out of reach or without a quorum for some seconds.
+  Result<Json> call(const Request& request, const Endpoint& preferred = {});
+  // Makes the next call look afresh for a worker that has a quorum.
+  void look_again();
+  // While the result lives, a call tells `observer` why it has been kept waiting by an outage for some
+  // seconds, each time that it tries again. For a client with one thread.
+  [[nodiscard]] std::shared_ptr<void> on_outage(std::function<void(const std::string& why)> observer);
+  // How often it has looked and found none.
+  Index outages_seen() const { return outages_seen_; }
+
+ private:
+  struct Worker {
+    explicit Worker(Endpoint where);
+
+    Endpoint endpoint;
+    bool answered = false;  // its latest request
+    Index failures = 0;     // in a row
+    Instant avoided_until;
+    Liveness liveness;
+  };
+  struct Choice {
+    Worker* worker = nullptr;
+    // If no worker has a quorum: for how long, as far as any can tell.
+    std::optional<Seconds> outage = {};
+    std::string obstacle = {};  // met at some worker that did not answer
+  };
+
+  Worker* choose_known(const Endpoint& preferred);
+  Choice survey();
+  Result<Json> ask(Worker& worker, const Request& request);
+  bool is_alive(Worker& worker, Seconds patience);
+  Result<Reply> exchange(Worker& worker, const Request& request);
+  std::unique_ptr<Connection> take_idle(const Address& address);
+  void note(Worker& worker, bool answered);
+
+  const Login login_;
+  const Reach reach_;
+  const RetryObserver on_retry_;
+  std::atomic<bool> under_way_ = false;  // some call has succeeded
+  std::atomic<Index> outages_seen_ = 0;
+  std::function<void(const std::string&)> on_outage_;
+  std::mutex mutex_;
+  std::deque<Worker> workers_;
+  std::deque<std::pair<Address, std::unique_ptr<Connection>>> idle_;
+  std::mt19937 random_{std::random_device()()};
+};
+
+}  // namespace farsolve::client

@@ -1,0 +1,85 @@
+#pragma once
+
+#include <memory_resource>
+
+#include "client/rows/array_view.hpp"
+#include "client/upload/send_queue.hpp"
+#include "client/upload/uploader.hpp"
+
+namespace farsolve::client {
+
+class DraftMemory;
+
+// Uploads a matrix, or one sender's share of it, that is handed over in blocks of any shape and in any order.
+// Blocks that make a whole part here are sent as that part, and the rest as pieces, many to a request.
+// Any number of threads may call it. Calls throw Failure, and are safe to repeat.
+class BlockUpload {
+ public:
+  // Creates the job if need be. `shape` is the document that does so.
+  BlockUpload(Failover& cluster, std::string id, Json shape, UploadObserver observer = {});
+  // Drops what has not been sent.
+  ~BlockUpload() { closing_ = true; }
+
+  const MatrixParts& cut() const { return cut_; }
+
+  // Tells the service that this sender cannot read its rows again, if `shape` said that it can.
+  void declare_not_rereadable();
+  // Copies the block, which is these rows and columns of A. If an entry is not finite, none is taken.
+  void put(const StridedRange& rows, const StridedRange& columns, const ArrayView& block);
+  // Returns once the cluster has all that was put.
+  void flush();
+  // Which parts the cluster has whole. It flushes first.
+  std::vector<bool> stored_parts();
+
+  // Of all parts, if each was sent from here whole. Otherwise none.
+  std::vector<std::string> digests() const;
+  UploadCounts counts() const { return {offered_, uploader_.sent()}; }
+
+ private:
+  struct Draft {
+    MatrixPiece piece;
+    std::pmr::vector<double> numbers;
+
+    Bytes cost() const { return Bytes(sizeof(Draft) + numbers.capacity() * kNumberBytes); }
+    bool extend(const Draft& next);
+  };
+  struct Drafts {
+    std::pmr::vector<Draft> of_part;
+    Index entries = 0;
+  };
+  struct Home {
+    std::map<Index, Drafts> parts;
+    Bytes cost = 0;
+  };
+
+  void take(const MatrixPiece& piece, const ArrayView& entries);
+  void make_room_for_a_draft();
+  void keep(Draft draft);
+  void send_if_whole(Home& home, Index part);
+  void send_part(Index part, Buffer bytes);
+  void send_some_drafts(Home& home);
+  void enqueue(Bytes size, Bytes of_matrix, std::function<void()> send);
+  void send_everything();
+  void open_again();
+
+  Failover& cluster_;
+  const std::string id_;
+  const Json shape_;
+  std::atomic<bool> rereadable_, closing_ = false;
+  const UploadObserver observer_;
+  Uploader uploader_;
+  MatrixParts cut_;
+  std::atomic<Index> offered_ = 0;  // parts and pieces
+
+  std::mutex taking_;  // one block is copied at a time, which bounds the memory
+  const std::shared_ptr<DraftMemory> draft_memory_;
+  std::map<Index, Home> homes_;
+  bool knows_what_is_stored_ = false;
+
+  mutable std::mutex sending_;
+  std::map<Index, std::string> digests_;
+  Bytes done_ = 0;
+  SendQueue queue_;  // last, since its threads use all the rest
+};
+
+}  // namespace farsolve::client

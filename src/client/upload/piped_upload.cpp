@@ -1,0 +1,151 @@
+#include "client/upload/piped_upload.hpp"
+
+#include <cstdio>
+#include <cstring>
+
+#include "client/formats/encoding.hpp"
+#include "client/formats/npy_header.hpp"
+#include "client/upload/block_upload.hpp"
+
+namespace farsolve::client {
+namespace {
+
+constexpr Bytes kReadAtOnce = 4 * kMiB;
+
+// Consecutive rows in the pipe.
+struct Stretch {
+  Encoding encoding;
+  std::optional<Index> rows;  // if it is not known, they go on until the pipe ends
+  bool by_columns = false;
+};
+
+class PipeReader {
+ public:
+  PipeReader(Failover& cluster, const PipedUpload& upload, const UploadObserver& observer)
+      : cluster_(cluster),
+        upload_(upload),
+        observer_(observer),
+        name_(upload.pipe.path == "-" ? "standard input" : upload.pipe.path.string()),
+        next_row_(upload.first_row) {
+    if (upload.pipe.path != "-") opened_.reset(std::fopen(upload.pipe.path.c_str(), "rbe"));
+    if (upload.pipe.path != "-" && !opened_) refuse("cannot be read: {}", std::strerror(errno));
+  }
+
+  UploadCounts run() {
+    if (upload_.pipe.is_raw()) {
+      send(raw_stretch());
+      if (!at_end()) refuse("has more than its shape says");
+    }
+    while (!at_end()) send(npy_stretch());
+    if (!blocks_) refuse("is empty");
+    blocks_->flush();
+    return blocks_->counts();
+  }
+
+ private:
+  template <class... Args>
+  [[noreturn]] void refuse(fmt::format_string<Args...> sentence, Args&&... args) const {
+    throw Failure({Code::invalid, name_ + " " + fmt::format(sentence, std::forward<Args>(args)...)});
+  }
+  template <class T>
+  T checked(Result<T> result) const {
+    if (!result) refuse("{}", result.error().message);
+    return result.value();
+  }
+
+  std::FILE* file() const { return opened_ ? opened_.get() : stdin; }
+  bool at_end() const { return std::ungetc(std::fgetc(file()), file()) == EOF; }
+
+  std::string read_text(Bytes size) const {
+    std::string text(size, '\0');
+    text.resize(std::fread(text.data(), 1, size, file()));
+    return text;
+  }
+
+  Index rows_in(const std::vector<Index>& shape) const {
+    if (shape.empty() || shape.size() > 2 || shape.back() != upload_.n)
+      refuse("has an array of the shape ({}), and n is {}", fmt::join(shape, ", "), upload_.n);
+    return shape.size() == 2 ? shape[0] : 1;
+  }
+
+  Stretch raw_stretch() const {
+    const ArrayName& pipe = upload_.pipe;
+    if (pipe.dtype.empty() || !pipe.by_columns || (*pipe.by_columns && pipe.shape.empty()) || pipe.offset)
+      refuse("needs dtype= and order=C, or order=F with shape=ROWSxCOLUMNS, and takes no offset=");
+    return {checked(Encoding::named(pipe.dtype)),
+            pipe.shape.empty() ? std::nullopt : std::optional(rows_in(pipe.shape)), *pipe.by_columns};
+  }
+
+  Stretch npy_stretch() const {
+    std::string start = read_text(kShortestNpyStart);
+    if (!start.starts_with(kNpyMagic)) {
+      refuse(
+          "has no .npy array at row {}; if it holds raw numbers, say how, as in "
+          "/dev/stdin:dtype=float64,order=C",
+          next_row_);
+    }
+    start += read_text(std::max<Bytes>(0, checked(npy_data_offset(start)) - kShortestNpyStart));
+    const NpyHeader header = checked(parse_npy_header(start));
+    return {checked(Encoding::named(header.dtype)), rows_in(header.shape), header.fortran_order};
+  }
+
+  // A line is a row or a column, as the stretch has them.
+  void send(const Stretch& stretch) {
+    const Index n = upload_.n, most_rows = std::max<Index>(0, n - next_row_),
+                rows = stretch.rows.value_or(most_rows);
+    if (rows > most_rows) refuse("has rows up to {}, past n = {}", next_row_ + rows, n);
+    if (rows == 0) return;
+    const Dtype dtype = stretch.encoding.dtype;
+    expected_ = (next_row_ + rows - upload_.first_row) * n * entry_bytes(dtype);
+    const Index lines = stretch.by_columns ? n : rows, length = stretch.by_columns ? rows : n;
+    const Bytes line_size = length * stretch.encoding.entry_size();
+    std::vector<double> numbers;
+    Index done = 0;
+    for (Index count; done < lines && (stretch.rows || !at_end()); done += count) {
+      count = std::clamp<Index>(kReadAtOnce / line_size, 1, lines - done);
+      numbers.resize(count * length * numbers_per_entry(dtype));
+      const Bytes got = Bytes(std::fread(numbers.data(), 1, count * line_size, file()));
+      if (got % line_size != 0 || (stretch.rows && got < count * line_size))
+        refuse("ends too early, inside {} {}", stretch.by_columns ? "column" : "row",
+               (stretch.by_columns ? 0 : next_row_) + done + got / line_size);
+      count = got / line_size;
+      stretch.encoding.decode(std::span(numbers).first(count * length * numbers_per_entry(dtype)), name_);
+      const ArrayView view{numbers.data(), dtype, count, length, length, 1};
+      stretch.by_columns ? put(next_row_, done, view.transposed()) : put(next_row_ + done, 0, view);
+    }
+    next_row_ += stretch.by_columns ? rows : done;
+    if (!stretch.rows && !at_end()) refuse("has rows past n = {}", n);
+  }
+
+  void put(Index first_row, Index first_column, const ArrayView& block) {
+    if (!blocks_) {
+      const Json shape = {{"n", upload_.n}, {"dtype", name_of(block.dtype)}, {"user", upload_.user}};
+      UploadObserver observer = observer_;
+      observer.on_progress = [this](Bytes done, Bytes) {
+        observer_.on_progress(done, std::max(done, expected_.load()));
+      };
+      blocks_.emplace(cluster_, upload_.id, shape, observer);
+    }
+    if (block.dtype != blocks_->cut().dtype) refuse("has both real and complex arrays");
+    blocks_->put(StridedRange::consecutive(first_row, block.rows),
+                 StridedRange::consecutive(first_column, block.cols), block);
+  }
+
+  Failover& cluster_;
+  const PipedUpload& upload_;
+  const UploadObserver& observer_;
+  const std::string name_;
+  std::unique_ptr<std::FILE, int (*)(std::FILE*)> opened_{nullptr, std::fclose};
+  Index next_row_;
+  std::atomic<Bytes> expected_ = 0;    // as far as the pipe has told
+  std::optional<BlockUpload> blocks_;  // from the first rows on, which tell the dtype
+};
+
+}  // namespace
+
+Result<UploadCounts> upload_piped_rows(Failover& cluster, const PipedUpload& upload,
+                                       const UploadObserver& observer) {
+  return capture([&] { return PipeReader(cluster, upload, observer).run(); });
+}
+
+}  // namespace farsolve::client

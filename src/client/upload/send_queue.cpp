@@ -1,0 +1,70 @@
+#include "client/upload/send_queue.hpp"
+
+namespace farsolve::client {
+namespace {
+
+constexpr Index kMostThreads = 48;
+
+Status run_safely(const std::function<void()>& send) {
+  try {
+    return capture(send);
+  } catch (const std::exception& problem) {  // it would end the caller's process
+    return error(Code::unavailable, "sending failed: {}", problem.what());
+  }
+}
+
+}  // namespace
+
+SendQueue::~SendQueue() {
+  {
+    const std::lock_guard lock(mutex_);
+    state_ = State::closing;
+    work_came_.notify_all();
+  }
+  threads_.clear();
+  held_by_all_ -= held_;
+}
+
+void SendQueue::await_room(Bytes size) {
+  std::unique_lock lock(mutex_);
+  if (state_ == State::failure_reported) state_ = State::sending, ++round_, work_came_.notify_all();
+  work_ended_.wait(lock,
+                   [&] { return state_ == State::failed || held_ == 0 || held_by_all_ + size <= memory_; });
+  if (state_ != State::failed) return;
+  state_ = State::failure_reported;
+  failure_.value();
+}
+
+void SendQueue::add(Bytes size, std::function<void()> send) {
+  const std::lock_guard lock(mutex_);
+  held_ += size, held_by_all_ += size;
+  waiting_.push_back({size, std::move(send)});
+  if (std::ssize(threads_) < std::min(++unfinished_, kMostThreads)) threads_.emplace_back([this] { work(); });
+  work_came_.notify_one();
+}
+
+void SendQueue::work() {
+  std::unique_lock lock(mutex_);
+  for (;;) {
+    work_came_.wait(
+        lock, [&] { return state_ == State::closing || (state_ == State::sending && !waiting_.empty()); });
+    if (state_ == State::closing) return;
+    Send send = std::move(waiting_.front());
+    waiting_.pop_front();
+    const Index round = round_;
+    lock.unlock();
+    const Status outcome = run_safely(send.run);
+    if (outcome) send.run = nullptr;
+    lock.lock();
+    if (outcome) {
+      held_ -= send.size, held_by_all_ -= send.size, --unfinished_;
+    } else {
+      waiting_.push_front(std::move(send));
+      // The caller may have mended the cause since this one set out.
+      if (state_ == State::sending && round == round_) state_ = State::failed, failure_ = outcome;
+    }
+    work_ended_.notify_all();
+  }
+}
+
+}  // namespace farsolve::client

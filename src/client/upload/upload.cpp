@@ -1,0 +1,265 @@
+#include "client/upload/upload.hpp"
+
+#include <thread>
+
+#include "client/jobs.hpp"
+#include "client/rows/complex_rows.hpp"
+#include "client/rows/parallel.hpp"
+#include "client/upload/uploader.hpp"
+#include "core/api/label.hpp"
+#include "core/api/method.hpp"
+#include "core/api/parts.hpp"
+#include "core/probe.hpp"
+
+namespace farsolve::client {
+namespace {
+
+// How often to send again what the cluster lost between a part's upload and the commit.
+constexpr int kMaxRounds = 6;
+// Learning what is stored takes a call to every worker. Smaller shares ask only if they were begun before.
+constexpr Index kMostSharesThatAsk = 32;
+
+constexpr Index kSmallRhs = 1 << 20;  // entries
+constexpr Seconds kShortestPause{0.03}, kSendersPoll{2}, kLongestRest{20};
+
+// A matrix that is shared is taken to be real and to fit b. The service knows better.
+MatrixParts describe_matrix(Failover& cluster, const Submission& submission) {
+  if (const RowSource* a = submission.matrix) {
+    if (a->is_vector())
+      throw Failure(error(Code::invalid, "A must be square, and it is a vector of {}", a->rows()));
+    if (a->rows() == a->cols()) return {a->rows(), a->dtype()};
+    throw Failure(error(Code::invalid, "A must be square, and it is {} x {}", a->rows(), a->cols()));
+  }
+  if (!submission.matrix_of.empty()) return {submission.rhs->rows()};
+  const Json upload = status(cluster, submission.id).value();
+  return {upload.at("n"), matrix_dtype_in(upload)};
+}
+
+// Finds what is wrong with the input before the job exists, short of reading all of A. Returns A's dtype.
+Dtype check_input(Failover& cluster, const Submission& submission) {
+  check_label(submission.label).value();
+  parse_method(submission.method, submission.fp64_only).value();
+  const RowSource& b = *submission.rhs;
+  const auto [n, matrix_dtype] = describe_matrix(cluster, submission);
+  if (b.rows() != n) {
+    throw Failure(error(Code::invalid, "b has the wrong length: it has {} rows, and A has {}", b.rows(), n));
+  }
+  scan_rows(b, {0, n}, [&](Index first_row, std::span<const double> rows) {
+    check_finite("b", b.cols(), first_row * b.cols(), rows, b.dtype()).value();
+  });
+  return matrix_dtype;
+}
+
+Json shape_of(const Submission& submission, Dtype matrix_dtype) {
+  // It will wait for its parity anyway, which is ready sooner if each part gets it as it arrives.
+  const bool is_dense =
+      submission.matrix && (submission.fp64_only || submission.method == "dense" || submission.looks_dense);
+  Json shape = {{"n", submission.rhs->rows()},
+                {"rhs_count", submission.rhs->cols()},
+                {"dtype", name_of(common_dtype(submission.rhs->dtype(), matrix_dtype))},
+                {"matrix_dtype", name_of(matrix_dtype)},
+                {"rereadable", !is_dense},
+                {"user", submission.user},
+                {"label", submission.label}};
+  if (is_dense) shape["dense"] = true;
+  if (!submission.matrix_of.empty()) shape["matrix_of"] = submission.matrix_of;
+  return shape;
+}
+
+Json commit_document(const Submission& submission, Dtype matrix_dtype, const std::vector<Part>& parts) {
+  Json document = shape_of(submission, matrix_dtype);
+  document.erase("dense");
+  document["rereadable"] = true;
+  document["rhs_is_vector"] = submission.rhs->is_vector();
+  document["method"] = submission.method;
+  document["precision"] = submission.fp64_only ? "fp64" : "auto";
+  document["panel_width"] = submission.panel_width;
+  document["transpose"] = submission.transpose;
+  document["conjugate"] = submission.conjugate;
+  for (const Part& part : parts) document[part.kind + "_parts"].push_back(part.sha256);
+  return document;
+}
+
+// Returns the digests of a matrix that was uploaded before. If the job has been committed and nothing says
+// what they should be, there are none, and only b is compared.
+std::vector<std::string> send_and_assemble(Uploader& uploader, const Submission& submission,
+                                           std::vector<Part>& parts) {
+  if (submission.matrix || !submission.matrix_of.empty())
+    return uploader.send(parts, submission.memory), std::vector<std::string>();
+  std::vector<std::string> assembled;
+  in_parallel(2, 2, [&](Index i) {
+    i == 0 ? uploader.send(parts, submission.memory) : void(assembled = uploader.await_assembly());
+  });
+  return submission.matrix_parts.empty() ? assembled : submission.matrix_parts;
+}
+
+Error cancelled_early(const std::string& id) {
+  return error(Code::failed, "job {} was cancelled before it was acknowledged", id);
+}
+
+Error taken_meanwhile(const std::string& id) {
+  return error(Code::conflict,
+               "job {} lost its input before it was acknowledged, and another submission has taken the id; "
+               "choose another",
+               id);
+}
+
+// Fails with corrupt if the job has lost some of its input. No outage is a reason to give up.
+Json await_acknowledgement(Failover& cluster, const Submission& submission, Json job,
+                           const UploadObserver& observer) {
+  const std::string& id = submission.id;
+  // An earlier release acknowledges at the commit, and says nothing of it.
+  if (!job.contains("acknowledged")) return job;
+  const Json input = job.value("input_sha256", Json());
+  for (Seconds pause = kShortestPause; !job.value("acknowledged", false);) {
+    observer.on_provisional(job);
+    if (job.at("state") == "cancelled") throw Failure(cancelled_early(id));
+    const bool takes_parts = job.value("takes_parts", false);
+    if (takes_parts && has_ended(job) && submission.only_needs_result) break;
+    if (takes_parts) throw Failure(error(Code::corrupt, "job {} has lost some of its input", id));
+    if (has_ended(job) || job.at("state") == "paused")
+      std::this_thread::sleep_for(std::exchange(pause, std::min(1.5 * pause, Seconds(0.5))));
+    const auto latest = status(cluster, id, observer.poll_interval);
+    if (latest || latest.error().code != Code::unavailable) job = latest.value();
+    // While this client was away, the input may have been lost, and the id have come free.
+    if (const Json bound = job.value("input_sha256", Json()); !bound.is_null() && bound != input)
+      throw Failure(taken_meanwhile(id));
+  }
+  return job;
+}
+
+void send_missing(Failover& cluster, const std::string& id, const Json& shape, std::vector<Part> parts) {
+  const UploadObserver nobody;
+  Uploader uploader(cluster, id, nobody);
+  uploader.open(shape);
+  uploader.learn_what_is_stored();
+  std::erase_if(parts, [&](const Part& part) { return uploader.closed() || uploader.holds_some(part); });
+  if (!parts.empty()) uploader.send(parts, kUploadMemory);
+}
+
+// A submission that names its own parts can take an id from under the senders of other rows.
+void check_parts(const std::string& id, const Json& acknowledged, const std::vector<Part>& sent) {
+  if (!acknowledged.contains("matrix_parts")) return;
+  const Json& digests = acknowledged.at("matrix_parts");
+  for (const Part& part : sent) {
+    if (!part.sha256.empty() && (part.index >= std::ssize(digests) || digests[part.index] != part.sha256))
+      throw Failure(error(Code::conflict, "job {} was acknowledged with other rows than these", id));
+  }
+}
+
+Json row_ranges(const std::vector<Part>& parts) {
+  Json ranges = Json::array();
+  for (const Part& part : parts) {
+    const Index first = part.first / part.source->cols(), end = first + part.count / part.source->cols();
+    if (ranges.empty() || ranges.back()[1] != first) ranges.push_back({first, end});
+    ranges.back()[1] = end;
+  }
+  return ranges;
+}
+
+// Returns false if the id has come free and is an upload again, which knows nothing of this sender's rows.
+bool stay(Failover& cluster, const std::string& id, const Json& sender, const std::vector<Part>& sent,
+          const std::function<void()>& send_again) {
+  const std::string body = encode(sender);
+  for (double requested_at_s = 0;; std::this_thread::sleep_for(kSendersPoll)) {
+    const auto job = cluster.call({"POST", job_path(id) + "/senders?parts=1", body});
+    if (!job && job.error().code == Code::unavailable) continue;
+    if (job->at("created_at_s") != sender.at("created_at_s")) {
+      if (job->at("state") == "uploading") return false;
+      throw Failure(taken_meanwhile(id));
+    }
+    if (job->at("acknowledged") == true) return check_parts(id, job.value(), sent), true;
+    if (job->at("state") == "cancelled") throw Failure(cancelled_early(id));
+    if (job->at("parts_requested_at_s") == requested_at_s) continue;
+    probe("client.sent_parts_again");
+    const Instant began = std::chrono::steady_clock::now();
+    const Status resent = capture(send_again);
+    // Each round asks every worker, and a commit that waits for slower senders keeps calling for more.
+    std::this_thread::sleep_for(
+        std::min<Seconds>(3 * (std::chrono::steady_clock::now() - began), kLongestRest));
+    if (resent) requested_at_s = job->at("parts_requested_at_s");
+    if (!resent && resent.error().code != Code::unavailable) resent.value();
+  }
+}
+
+}  // namespace
+
+Result<Json> submit(Failover& cluster, const Submission& submission, const UploadObserver& observer) {
+  const auto checked = capture([&] { return check_input(cluster, submission); });
+  if (!checked) return checked.error();
+  Dtype matrix_dtype = checked.value();
+  const ComplexRows complex_rhs(*submission.rhs);
+  Uploader uploader(cluster, submission.id, observer);
+  std::vector<Part> parts;
+  std::vector<std::string> committed;  // later rounds mean the same rows, whoever else has sent some by then
+  for (int round = 1;; ++round) {
+    const Status opened = capture([&] {
+      uploader.open(shape_of(submission, matrix_dtype));
+      // Asking waits for every worker, which takes longer than sending a small b again.
+      if (submission.matrix || submission.rhs->rows() * submission.rhs->cols() > kSmallRhs)
+        uploader.learn_what_is_stored();
+    });
+    if (!opened) return opened.error();
+    if (parts.empty()) {
+      if (!submission.matrix_of.empty()) matrix_dtype = uploader.matrix_dtype();
+      parts = uploader.rhs_parts(matrix_dtype == pb::COMPLEX128 ? complex_rhs : *submission.rhs);
+      if (submission.matrix)
+        std::ranges::copy(uploader.matrix_parts(*submission.matrix, 0), back_inserter(parts));
+    }
+    const auto job = capture([&] {
+      auto assembled = send_and_assemble(uploader, submission, parts);
+      Json document = commit_document(submission, matrix_dtype, parts);
+      if (!committed.empty()) assembled = committed;
+      if (!assembled.empty()) document["matrix_parts"] = assembled;
+      const Json queued = uploader.commit(document).value();
+      committed = assembled;
+      if (submission.transpose && !queued.contains("transpose"))
+        throw Failure(error(Code::invalid, "this cluster cannot solve transposed systems; upgrade it"));
+      return await_acknowledgement(cluster, submission, queued, observer);
+    });
+    // The corrected input will come under another id. Until it expired, this upload would hold disk and
+    // quota.
+    if (!job && job.error().code == Code::invalid && submission.id_is_generated)
+      std::ignore = cluster.call({"DELETE", job_path(submission.id)});
+    const bool expired = !job && job.error().code == Code::not_found && submission.matrix;
+    if (job || (job.error().code != Code::corrupt && !expired)) return job;
+    if (round == kMaxRounds) return Error{Code::unavailable, job.error().message};
+    probe("client.sent_parts_again");
+  }
+}
+
+Result<UploadCounts> upload_rows(Failover& cluster, const RowUpload& upload, const UploadObserver& observer) {
+  const MatrixParts cut{upload.rows->cols(), upload.rows->dtype()};
+  const Index end_row = upload.first_row + upload.rows->rows();
+  if (end_row > cut.n) return error(Code::invalid, "the rows end at {}, past n = {}", end_row, cut.n);
+  return capture([&] {
+    Uploader uploader(cluster, upload.id, observer);
+    const Json shape = {{"n", cut.n},
+                        {"dtype", name_of(cut.dtype)},
+                        {"user", upload.user},
+                        {"rereadable", bool(upload.stay)},
+                        {"stays", bool(upload.stay)}};
+    uploader.open(shape);
+    std::vector<Part> parts = uploader.matrix_parts(*upload.rows, upload.first_row);
+    std::erase_if(parts,
+                  [&](const Part& part) { return !upload.wanted(part.index, uploader.home_of(part.index)); });
+    const bool always_asks = upload.only_missing || kMostSharesThatAsk * std::ssize(parts) >= cut.count();
+    const auto first_whole = std::ranges::find_if(parts, [](const Part& part) { return !part.is_piece; });
+    if (always_asks || first_whole != parts.end())
+      uploader.learn_what_is_stored(always_asks ? std::nullopt : std::optional(first_whole->index));
+    std::vector<Part> all = parts;
+    if (upload.only_missing)
+      std::erase_if(parts, [&](const Part& part) { return uploader.holds_some(part); });
+    if (!uploader.closed()) uploader.send(parts, kUploadMemory);
+    if (uploader.closed()) throw Failure(takes_no_more(upload.id));
+    if (upload.stay) {
+      Failover& workers = upload.stay();
+      const Json sender = {{"created_at_s", uploader.job().at("created_at_s")}, {"rows", row_ranges(all)}};
+      if (!stay(workers, upload.id, sender, parts, [&] { send_missing(workers, upload.id, shape, all); }))
+        return upload_rows(workers, upload, observer).value();
+    }
+    return UploadCounts{std::ssize(parts), uploader.sent()};
+  });
+}
+
+}  // namespace farsolve::client

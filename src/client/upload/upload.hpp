@@ -1,0 +1,71 @@
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "client/http/failover.hpp"
+#include "client/rows/row_source.hpp"
+
+namespace farsolve::client {
+
+// For the parts that are on their way.
+inline constexpr Bytes kUploadMemory = 256 * kMiB;
+
+// Its functions are called from several threads, one at a time.
+struct UploadObserver {
+  std::function<void(const Json& job)> on_created = [](const Json&) {};
+  std::function<void(Bytes done, Bytes total)> on_progress = [](Bytes, Bytes) {};
+  std::function<void(const std::string& reason)> on_waiting = [](const std::string&) {};
+  // Again and again, from the commit until the acknowledgement.
+  std::function<void(const Json& job)> on_provisional = [](const Json&) {};
+  Seconds poll_interval{2};
+};
+
+struct Submission {
+  std::string id;
+  // Without `matrix` or `matrix_of`, the matrix is the one that upload_rows() and BlockUpload have put
+  // together.
+  const RowSource* matrix = nullptr;
+  std::string matrix_of;
+  std::vector<std::string> matrix_parts = {};  // the digests that its parts must then have, if they are known
+  Bytes memory = kUploadMemory;
+  const RowSource* rhs = nullptr;
+  bool fp64_only = false;
+  Index panel_width = 0;
+  std::string user = {};
+  bool id_is_generated = false;
+  bool transpose = false;
+  bool conjugate = false;  // as well
+  std::string label = {};
+  bool only_needs_result = false;  // so once there is one, nothing is sent again for an acknowledgement
+  std::string method = "auto";
+  bool looks_dense = false;  // a sample of the matrix does not compress
+};
+
+// Sends whatever the cluster does not hold yet or loses, and returns the job once it is acknowledged. Fails
+// with incomplete if a matrix that was put together has gaps.
+Result<Json> submit(Failover& cluster, const Submission& submission, const UploadObserver& observer);
+
+// Any run of rows of an n x n matrix.
+struct RowUpload {
+  std::string id;
+  const RowSource* rows = nullptr;  // has n columns
+  Index first_row = 0;              // of the matrix, at which `rows` begins
+  // Which of the parts within `rows` to send.
+  std::function<bool(Index part, const Endpoint& home)> wanted = [](Index, const Endpoint&) { return true; };
+  // Takes any stored part for the right one, without reading the rows to compare.
+  bool only_missing = false;
+  std::string user = {};
+  // If set, it is called once all is sent. The upload then stays until the job is acknowledged, and sends
+  // again what is lost, through the workers that this returns.
+  std::function<Failover&()> stay = {};
+};
+
+struct UploadCounts {
+  Index parts = 0;
+  Index sent = 0;  // the others were there already
+};
+
+Result<UploadCounts> upload_rows(Failover& cluster, const RowUpload& upload, const UploadObserver& observer);
+
+}  // namespace farsolve::client

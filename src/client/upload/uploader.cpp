@@ -1,0 +1,211 @@
+#include "client/upload/uploader.hpp"
+
+#include <thread>
+
+#include "client/jobs.hpp"
+#include "client/rows/files.hpp"
+#include "client/rows/parallel.hpp"
+#include "core/digest.hpp"
+
+namespace farsolve::client {
+namespace {
+
+constexpr char kNumbers[] = "application/octet-stream";
+// A part needs memory only until it is sent, and then waits longer than that for its copies to be stored.
+constexpr Index kPartsPerBuffer = 3;
+
+// Throws unless every entry is finite.
+Buffer read_part(const Part& part, ScratchPool& pool) {
+  const ScratchPool::Loan scratch = pool.borrow();
+  const Index cols = part.source->cols(), width = numbers_per_entry(part.dtype);
+  const Index skipped = part.first % cols;  // a part of b may begin and end inside a row
+  scratch->resize(ceil_div(skipped + part.count, cols) * cols * width);
+  part.source->read(part.first / cols - part.first_row, *scratch);
+  const auto numbers = std::span(*scratch).subspan(skipped * width, part.count * width);
+  check_finite(part.kind == "rhs" ? "b" : "A", cols, part.first, numbers, part.dtype).value();
+  return {{scratch, reinterpret_cast<std::byte*>(numbers.data())}, part.size()};
+}
+
+Buffer record_of(const Part& rows, std::string_view bytes) {
+  const Index n = rows.source->cols();
+  const Buffer record = Buffer::allocate(PieceRecord::kHeaderSize + std::ssize(bytes));
+  std::ranges::copy(bytes, record.as<char>().begin() + PieceRecord::kHeaderSize);
+  return PieceRecord::seal({rows.first / n, rows.count / n, StridedRange::consecutive(0, n)}, record).bytes();
+}
+
+bool is_plan_for(const Json& plan, const Json& shape) {
+  const Json& part_bytes = plan.at("rhs_part_bytes");
+  return plan.at("n") == shape.at("n") && !plan.at("homes").empty() && part_bytes.is_number_integer() &&
+         part_bytes >= kPageSize && part_bytes <= kMaxPartBytes;
+}
+
+}  // namespace
+
+Dtype matrix_dtype_in(const Json& document) {
+  return parse_dtype(document.value("matrix_dtype", name_of(pb::FLOAT64))).value();
+}
+
+Error takes_no_more(const std::string& id) {
+  return error(Code::conflict, "job {} takes no more rows: it has been committed, or has ended", id);
+}
+
+Uploader::Uploader(Failover& cluster, const std::string& id, const UploadObserver& observer)
+    : cluster_(cluster), path_(job_path(id)), observer_(observer) {}
+
+void Uploader::open(const Json& shape) {
+  plan_ = call_with_room({"PUT", path_, encode(shape)}).value();
+  if (!is_plan_for(plan_, shape)) throw Failure(unexpected_reply());
+  observer_.on_created(plan_.at("job"));
+  rhs_count_ = shape.value("rhs_count", Index(1));
+  resumed_ = plan_.at("resumed").get<bool>();
+  closed_ = !plan_.value("takes_parts", plan_.at("job").at("state") == "uploading");
+}
+
+void Uploader::learn_what_is_stored(std::optional<Index> if_begun) {
+  stored_.clear();
+  if (closed_ || !resumed_) return;
+  const std::string query = if_begun ? fmt::format("?if_begun={}", *if_begun) : "";
+  const Json stored =
+      cluster_.call({"GET", path_ + "/parts" + query}, if_begun ? home_of(*if_begun) : Endpoint{}).value();
+  for (const std::string kind : {"matrix", "rhs"}) {
+    for (const Json& part : stored.at(kind)) stored_[{kind, part.at("part")}].insert(part.at("sha256"));
+  }
+}
+
+Index Uploader::home_number(Index part) const {
+  const Json& homes = plan_.at("homes");
+  return homes.at(part % homes.size());
+}
+
+Endpoint Uploader::home_of(Index part) const {
+  const Json& home = plan_.at("endpoints").at(std::size_t(home_number(part)));
+  return {home.at("name"), home.at("site"), home.at("address")};
+}
+
+std::vector<Part> Uploader::matrix_parts(const RowSource& rows, Index first_row) const {
+  const MatrixParts cut{rows.cols(), rows.dtype()};
+  const Index end_row = first_row + rows.rows();
+  std::vector<Part> parts;
+  for (Index p = first_row / cut.rows_per_part(); cut.first_row(p) < end_row; ++p) {
+    const Index first = std::max(first_row, cut.first_row(p));
+    const Index count = std::min(end_row, cut.first_row(p + 1)) - first;
+    parts.push_back(
+        {"matrix", p, cut.dtype, &rows, first_row, first * cut.n, count * cut.n, count < cut.rows(p)});
+  }
+  return parts;
+}
+
+std::vector<Part> Uploader::rhs_parts(const RowSource& rhs) const {
+  const Index each = plan_.at("rhs_part_bytes").get<Bytes>() / entry_bytes(rhs.dtype());
+  const Index all = rhs.rows() * rhs.cols();
+  std::vector<Part> parts;
+  for (Index p = 0; p * each < all; ++p)
+    parts.push_back({"rhs", p, rhs.dtype(), &rhs, 0, p * each, std::min(each, all - p * each)});
+  return parts;
+}
+
+void Uploader::send(std::vector<Part>& parts, Bytes memory) {
+  Bytes total = 0, done = 0, largest = 1;
+  std::vector<Part*> order;
+  for (Part& part : parts)
+    total += part.size(), largest = std::max(largest, part.size()), order.push_back(&part);
+  std::ranges::stable_partition(order, &Part::is_piece);  // they have the longer way to go
+  ScratchPool pool(threads_within_memory(largest, memory));
+  in_parallel(std::ssize(order), threads_within_memory(largest, kPartsPerBuffer * memory), [&](Index i) {
+    read_and_send(*order[i], pool);
+    const std::lock_guard lock(observer_mutex_);
+    observer_.on_progress(done += order[i]->size(), total);
+  });
+}
+
+bool Uploader::needed(const Part& part) const {
+  const auto digests = stored_.find({part.kind, part.index});
+  return !closed_ && (digests == stored_.end() || !digests->second.contains(part.sha256));
+}
+
+void Uploader::read_and_send(Part& part, ScratchPool& pool) {
+  if (!part.sha256.empty() && !needed(part)) return;
+  Buffer bytes = read_part(part, pool);
+  if (part.is_piece) return send_pieces(record_of(part, bytes.view()));
+  part.sha256 = to_hex(sha256(bytes.view()));
+  const auto lend = [&] { return bytes.empty() ? read_part(part, pool) : std::exchange(bytes, {}); };
+  put(part, {.lend_body = lend, .lent_size = part.size()});
+}
+
+void Uploader::send(Part& part, std::string_view bytes) {
+  part.sha256 = to_hex(sha256(bytes));
+  put(part, {.body = bytes});
+}
+
+// `request` comes with only its body.
+void Uploader::put(const Part& part, Request request) {
+  if (!needed(part)) return;
+  const Endpoint home = part.kind == "rhs" ? Endpoint{} : home_of(part.index);
+  const auto detail = part.kind == "rhs" ? fmt::format("rhs_count={}", rhs_count_)
+                                         : fmt::format("home_site={}", escape(home.site));
+  request.method = "PUT";
+  request.content_type = kNumbers;
+  request.target = fmt::format("{}/{}/{}?n={}&dtype={}&{}&sha256={}", path_, part.kind, part.index, cut().n,
+                               name_of(part.dtype), detail, part.sha256);
+  sent_ += call_while_open(request, home).has_value();
+}
+
+void Uploader::send_pieces(const Buffer& all) {
+  std::vector<PieceRecord> records = PieceRecord::split(all, cut());
+  const Endpoint home = home_of(records.front().piece().part(cut()));
+  const std::string query = fmt::format("?n={}&dtype={}", cut().n, name_of(cut().dtype));
+  Index count = std::ssize(records);
+  Buffer body = all;
+  if (resumed_) {
+    std::string headers;
+    for (const PieceRecord& record : records) headers += record.bytes().view().substr(0, record.kHeaderSize);
+    const auto reply = call_while_open({"POST", path_ + "/pieces/missing" + query, headers, kNumbers}, home);
+    if (!reply) return;
+    std::vector<PieceRecord> missing;
+    for (const std::size_t i : reply->at("missing")) {
+      if (i >= records.size() || missing.size() == records.size()) throw Failure(unexpected_reply());
+      missing.push_back(records[i]);
+    }
+    if (std::ssize(missing) < count) count = std::ssize(missing), body = PieceRecord::join(missing);
+  }
+  if (count > 0 && call_while_open({"PUT", path_ + "/pieces" + query, body.view(), kNumbers}, home))
+    sent_ += count;
+}
+
+std::vector<std::string> Uploader::await_assembly() {
+  while (!closed_) {
+    const auto reply = call_with_room({"POST", path_ + "/assemble"});
+    if (!reply && reply.error().code == Code::not_found)
+      break;  // the job or, if old, the route: see the commit
+    if (!reply && reply.error().code == Code::invalid)
+      throw Failure({Code::incomplete, reply.error().message});
+    if (reply->at("parts_left") == 0) return reply->value("matrix_parts", std::vector<std::string>());
+    const std::lock_guard lock(observer_mutex_);
+    observer_.on_waiting("the workers are putting the matrix together");
+  }
+  return {};
+}
+
+Result<Json> Uploader::commit(const Json& submission) {
+  return call_with_room({"POST", path_ + "/commit", encode(submission)});
+}
+
+std::optional<Json> Uploader::call_while_open(const Request& request, const Endpoint& home) {
+  if (closed_) return {};
+  const auto reply = call_with_room(request, home);
+  if (reply || reply.error().code != Code::conflict) return reply.value();
+  closed_ = true;
+  return {};
+}
+
+// Waits for as long as the disks are short.
+Result<Json> Uploader::call_with_room(const Request& request, const Endpoint& preferred) {
+  for (;; std::this_thread::sleep_for(Seconds(2))) {
+    auto reply = cluster_.call(request, preferred);
+    if (reply || reply.error().code != Code::no_space) return reply;
+    const std::lock_guard lock(observer_mutex_);
+    observer_.on_waiting(reply.error().message);
+  }
+}
+
+}  // namespace farsolve::client

@@ -1,0 +1,90 @@
+#pragma once
+
+#include <atomic>
+#include <map>
+#include <mutex>
+#include <optional>
+#include <set>
+
+#include "client/upload/scratch_pool.hpp"
+#include "client/upload/upload.hpp"
+#include "core/api/matrix_pieces.hpp"
+
+namespace farsolve::client {
+
+// Consecutive entries of A or b.
+struct Part {
+  std::string kind;  // matrix or rhs, as in the API's paths
+  Index index;
+  Dtype dtype;
+  const RowSource* source = nullptr;
+  Index first_row = 0;  // of the whole array, at which `source` begins
+  Index first = 0;      // entry of the whole array
+  Index count = 0;
+  bool is_piece = false;    // it is only some of that part's rows
+  std::string sha256 = {};  // once it has been read
+
+  Bytes size() const { return count * entry_bytes(dtype); }
+};
+
+Dtype matrix_dtype_in(const Json& document);
+Error takes_no_more(const std::string& id);
+
+// One job's upload. Its calls throw Failure. Any number of threads may send at once.
+class Uploader {
+ public:
+  Uploader(Failover& cluster, const std::string& id, const UploadObserver& observer);
+
+  // Creates the job if need be.
+  void open(const Json& shape);
+  // From now on, the cluster is asked before it is sent what it may have.
+  void resume() { resumed_ = true; }
+  // With `if_begun`, it learns nothing unless that part of A was sent before. Nobody may be sending.
+  void learn_what_is_stored(std::optional<Index> if_begun = {});
+
+  MatrixParts cut() const { return {plan_.at("n"), matrix_dtype()}; }
+  Dtype matrix_dtype() const { return matrix_dtype_in(plan_); }
+  // Whether somebody has committed the job. Our commit will tell whether with the same data.
+  const Json& job() const { return plan_.at("job"); }  // as open() found it
+  bool closed() const { return closed_; }
+  Index sent() const { return sent_; }
+  bool holds_some(const Part& part) const { return stored_.contains({part.kind, part.index}); }
+  // Equal for the parts of A that have the same home.
+  Index home_number(Index part) const;
+  Endpoint home_of(Index part) const;
+
+  std::vector<Part> matrix_parts(const RowSource& rows, Index first_row) const;
+  std::vector<Part> rhs_parts(const RowSource& rhs) const;
+
+  // Fills in every part's digest, and sends those that are needed.
+  void send(std::vector<Part>& parts, Bytes memory);
+  // The same for one part, whose entries are at hand.
+  void send(Part& part, std::string_view bytes);
+  // Sends those that are needed of piece records that have the same home.
+  void send_pieces(const Buffer& records);
+
+  // Returns the digests of the matrix that was uploaded, or none if the job has been committed. Fails with
+  // incomplete if it has gaps.
+  std::vector<std::string> await_assembly();
+  Result<Json> commit(const Json& submission);
+
+ private:
+  bool needed(const Part& part) const;
+  void read_and_send(Part& part, ScratchPool& pool);
+  void put(const Part& part, Request request);
+  // Returns nothing if the job takes no more.
+  std::optional<Json> call_while_open(const Request& request, const Endpoint& home);
+  Result<Json> call_with_room(const Request& request, const Endpoint& preferred = {});
+
+  Failover& cluster_;
+  const std::string path_;
+  const UploadObserver& observer_;
+  std::mutex observer_mutex_;
+  Json plan_;
+  Index rhs_count_ = 1;
+  std::map<std::pair<std::string, Index>, std::set<std::string>> stored_;
+  std::atomic<bool> resumed_ = false, closed_ = false;
+  std::atomic<Index> sent_ = 0;  // parts and pieces
+};
+
+}  // namespace farsolve::client

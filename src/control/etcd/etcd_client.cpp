@@ -1,0 +1,213 @@
+#include "control/etcd/etcd_client.hpp"
+
+#include <algorithm>
+#include <numeric>
+#include <set>
+
+#include "control/etcd/etcd_wire.hpp"
+#include "core/digest.hpp"
+#include "core/probe.hpp"
+#include "core/runtime/fiber.hpp"
+
+namespace farsolve::control {
+namespace {
+
+constexpr Seconds kPatience{4.5};  // for a whole call: it outlasts most elections
+constexpr Seconds kShunFor{5};     // a voter that failed is asked last
+constexpr Seconds kProbePatience{1};
+constexpr Seconds kPrompt{0.5};
+constexpr Seconds kPromptnessRemembered{10};
+
+// How a call goes from one voter to the next.
+struct RetryPolicy {
+  Seconds hedge_after;                     // of one voter's silence, the next is asked as well
+  std::optional<std::size_t> quick_tries;  // that follow a refusal at once; if not set, one for each voter
+  Seconds retry_after;                     // between the later ones: an election must not be met by a storm
+  bool parts_first_two;                    // by site: with time for only two, they must not fail together
+};
+
+// In a crowd, a hedge is one more write for voters that may be behind already. So only a worker that has
+// just been answered promptly takes silence for a fault, and none goes round all the voters quickly.
+constexpr RetryPolicy kAmongFew{kPrompt, std::nullopt, Seconds(0.2), false};
+constexpr RetryPolicy kInCrowdAfterPromptAnswer{kPrompt, 3, Seconds(1), false};
+constexpr RetryPolicy kInCrowd{kPatience / 2, 3, Seconds(1), true};
+
+bool shows_a_vote(const Result<std::string>& reply) {
+  pb::etcd::StatusReply status;
+  return reply && status.ParseFromString(reply.value()) && !status.learner();
+}
+
+class EtcdClient final : public KeyValue {
+ public:
+  EtcdClient(std::unique_ptr<EtcdTransport> transport, const NodeConfig& config)
+      : transport_(std::move(transport)), voters_(config.voters), shunned_until_(voters_.size()) {
+    require(!voters_.empty(), "a cluster has voters");
+    // The own site first. Each worker has its own order, which spreads the load.
+    const auto rank = [&](std::size_t voter) {
+      return std::pair(voters_[voter].site != config.site, checksum(config.name + voters_[voter].name));
+    };
+    nearest_first_.resize(voters_.size());
+    std::iota(nearest_first_.begin(), nearest_first_.end(), 0);
+    std::ranges::stable_sort(nearest_first_, {}, rank);
+  }
+
+  Result<Outcome> commit(const Transaction& transaction) override {
+    return ask_until_answered(commit_request(transaction), prompt_commit_at_);
+  }
+
+  Result<Outcome> peek(const std::vector<Read>& reads) override {
+    return ask_until_answered(peek_request(reads), prompt_peek_at_);
+  }
+
+  Result<Outcome> peek_without_quorum(const std::vector<Read>& reads) override {
+    const auto inbox = std::make_shared<Inbox>();
+    const EtcdCall call{
+        .method = kTxnMethod, .request = peek_request(reads).SerializeAsString(), .patience = kProbePatience};
+    for (const std::size_t voter : nearest_first_) send(voter, call, inbox);
+    const auto answered = [](const Reply& reply) { return reply.bytes.ok(); };
+    inbox->arrived.wait_for(kProbePatience, [&] {
+      return inbox->replies.size() == voters_.size() || std::ranges::any_of(inbox->replies, answered);
+    });
+    const auto first = std::ranges::find_if(inbox->replies, answered);
+    pb::etcd::TxnReply reply;
+    if (first != inbox->replies.end() && reply.ParseFromString(first->bytes.value()))
+      return outcome_of(reply);
+    return error(Code::unavailable, "No voter answers. Try again later.");
+  }
+
+  // An answer that comes too late for one call counts in the next: a congested link is not a dead voter.
+  std::vector<std::string> reachable_voters() override {
+    const auto inbox = std::make_shared<Inbox>();
+    for (std::size_t voter = 0; voter < voters_.size(); ++voter) {
+      send(voter, {.method = kStatusMethod, .patience = kPatience}, inbox);
+    }
+    inbox->arrived.wait_for(kProbePatience, [&] { return inbox->replies.size() == voters_.size(); });
+    std::erase_if(probes_,
+                  [](const auto& probe) { return now() - probe.first > kPatience + kProbePatience; });
+    probes_.emplace_back(now(), inbox);
+
+    std::set<std::string> names;
+    for (const auto& [sent, answers] : probes_) {
+      for (const auto& [voter, bytes] : std::exchange(answers->replies, {})) {
+        if (shows_a_vote(bytes)) names.insert(voters_[voter].name);
+      }
+    }
+    return {names.begin(), names.end()};
+  }
+
+  bool reaches_sites(Index count) override {
+    const auto inbox = std::make_shared<Inbox>();
+    std::set<std::string> sites;
+    const auto enough = [&] {
+      for (const auto& [voter, bytes] : std::exchange(inbox->replies, {})) {
+        if (shows_a_vote(bytes)) sites.insert(voters_[voter].site);
+      }
+      return std::ssize(sites) >= count;
+    };
+    for (const Instant deadline = now() + kPatience; now() < deadline;) {
+      for (const std::size_t voter : nearest_first_) {
+        if (!sites.contains(voters_[voter].site))
+          send(voter, {.method = kStatusMethod, .patience = kPatience}, inbox);
+      }
+      if (inbox->arrived.wait_for(kProbePatience, enough)) return true;
+    }
+    return false;
+  }
+
+  void set_crowded(bool crowded) override { crowded_ = crowded; }
+
+ private:
+  struct Reply {
+    std::size_t voter;
+    Result<std::string> bytes;
+  };
+  // Shared with the calls in flight, which may outlive the fiber that made them.
+  struct Inbox {
+    std::vector<Reply> replies;
+    Signal arrived;
+  };
+
+  void send(std::size_t voter, EtcdCall call, const std::shared_ptr<Inbox>& inbox) {
+    call.to = voters_[voter].client_address;
+    transport_->start(call, [voter, inbox](Result<std::string> bytes) {
+      inbox->replies.push_back({voter, std::move(bytes)});
+      inbox->arrived.notify();
+    });
+  }
+
+  const RetryPolicy& policy_after(const std::optional<Instant>& prompt_at) const {
+    if (!crowded_) return kAmongFew;
+    return prompt_at && now() - *prompt_at < kPromptnessRemembered ? kInCrowdAfterPromptAnswer : kInCrowd;
+  }
+
+  std::vector<std::size_t> most_promising_first(const RetryPolicy& policy) const {
+    auto order = nearest_first_;
+    std::ranges::stable_sort(order, {},
+                             [&](std::size_t voter) { return std::max(shunned_until_[voter], now()); });
+    if (!policy.parts_first_two) return order;
+    const auto elsewhere = std::ranges::find_if(
+        order, [&](std::size_t voter) { return voters_[voter].site != voters_[order[0]].site; });
+    if (elsewhere != order.end()) std::rotate(order.begin() + 1, elsewhere, elsewhere + 1);
+    return order;
+  }
+
+  // Asks one voter after another without giving up on the earlier ones, and takes the first answer.
+  Result<Outcome> ask_until_answered(const pb::etcd::Txn& request, std::optional<Instant>& prompt_at) {
+    const Instant deadline = now() + kPatience;
+    const auto inbox = std::make_shared<Inbox>();
+    const RetryPolicy& policy = policy_after(prompt_at);
+    const auto order = most_promising_first(policy);
+    EtcdCall call{.method = kTxnMethod, .request = request.SerializeAsString(), .needs_leader = true};
+    std::string complaint = "no voter answers";
+
+    for (std::size_t turn = 0; now() < deadline; ++turn) {
+      const std::size_t asked = order[turn % order.size()];
+      call.patience = std::max<Seconds>(deadline - now(), kProbePatience);
+      const Instant asked_at = now();
+      send(asked, call, inbox);
+      inbox->arrived.wait_for(std::min<Seconds>(policy.hedge_after, deadline - now()),
+                              [&] { return !inbox->replies.empty(); });
+
+      for (const auto& [voter, bytes] : std::exchange(inbox->replies, {})) {
+        pb::etcd::TxnReply reply;
+        if (bytes && reply.ParseFromString(bytes.value())) {
+          shunned_until_[voter] = {};
+          prompt_at = voter == asked && now() - asked_at < kPrompt ? std::optional(now()) : std::nullopt;
+          return outcome_of(reply);
+        }
+        if (bytes) continue;
+        if (bytes.error().code == Code::invalid) return bytes.error();
+        complaint = bytes.error().message;
+      }
+      probe("control.voter_failed_over");
+      shunned_until_[asked] = now() + kShunFor;
+      if (turn + 1 < policy.quick_tries.value_or(voters_.size())) continue;
+      const Seconds rest = asked_at + policy.retry_after - now();
+      if (rest > Seconds(0)) sleep_for(rest);
+    }
+    prompt_at.reset();
+    return error(Code::unavailable,
+                 "The voters have no quorum that this worker can reach ({}). Try again later.", complaint);
+  }
+
+  std::unique_ptr<EtcdTransport> transport_;
+  std::vector<VoterConfig> voters_;
+  std::vector<Instant> shunned_until_;
+  bool crowded_ = false;
+  std::optional<Instant> prompt_commit_at_, prompt_peek_at_;
+  std::vector<std::size_t> nearest_first_;
+  std::vector<std::pair<Instant, std::shared_ptr<Inbox>>> probes_;
+};
+
+}  // namespace
+
+std::unique_ptr<KeyValue> connect_to_etcd(std::unique_ptr<EtcdTransport> transport,
+                                          const NodeConfig& config) {
+  return std::make_unique<EtcdClient>(std::move(transport), config);
+}
+
+std::unique_ptr<KeyValue> connect_to_etcd(Runtime& runtime, const NodeConfig& config) {
+  return connect_to_etcd(make_grpc_transport(runtime, config.tls), config);
+}
+
+}  // namespace farsolve::control

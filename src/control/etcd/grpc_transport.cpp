@@ -1,0 +1,137 @@
+#include <grpc/support/cpu.h>
+#include <grpcpp/generic/generic_stub.h>
+#include <grpcpp/grpcpp.h>
+
+#include <cstdlib>
+#include <map>
+#include <mutex>
+#include <set>
+#include <thread>
+
+#include "control/etcd/etcd_transport.hpp"
+
+// gRPC starts a thread for each core that it counts, up to 32, and has no setting for it. These two take the
+// place of the library's own, since we make only a few calls a second.
+unsigned gpr_cpu_num_cores() { return 1; }
+unsigned gpr_cpu_current_cpu() { return 0; }
+
+namespace farsolve::control {
+namespace {
+
+// Names are looked up as by the rest of the node. gRPC's own resolver asks DNS even for a name in /etc/hosts,
+// and when DNS refuses, it can spin for ever on a socket that it has closed. Set before any thread starts.
+[[maybe_unused]] const int kUsesSystemResolver = setenv("GRPC_DNS_RESOLVER", "native", 1);
+
+std::shared_ptr<grpc::ChannelCredentials> for_grpc(const Credentials& own) {
+  if (own.ca.empty()) return grpc::InsecureChannelCredentials();
+  return grpc::SslCredentials(
+      {.pem_root_certs = own.ca, .pem_private_key = own.key, .pem_cert_chain = own.certificate});
+}
+
+std::shared_ptr<grpc::GenericStub> dial(const Address& address, const Credentials& own) {
+  grpc::ChannelArguments arguments;
+  arguments.SetMaxReceiveMessageSize(256 * kMiB);
+  arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
+  arguments.SetInt(GRPC_ARG_ENABLE_RETRIES, 0);
+  // A fixed window, since measuring one wakes the voter again after every reply.
+  arguments.SetInt(GRPC_ARG_HTTP2_BDP_PROBE, 0);
+  arguments.SetInt(GRPC_ARG_HTTP2_STREAM_LOOKAHEAD_BYTES, 4 * kMiB);
+  arguments.SetInt(GRPC_ARG_USE_LOCAL_SUBCHANNEL_POOL, 1);  // so that dialling again really does
+  arguments.SetInt(GRPC_ARG_SERVICE_CONFIG_DISABLE_RESOLUTION, 1);
+  arguments.SetInt(GRPC_ARG_DNS_MIN_TIME_BETWEEN_RESOLUTIONS_MS, 1000);
+  arguments.SetInt(GRPC_ARG_INITIAL_RECONNECT_BACKOFF_MS, 100);
+  arguments.SetInt(GRPC_ARG_MAX_RECONNECT_BACKOFF_MS, 500);
+  arguments.SetInt(GRPC_ARG_MIN_RECONNECT_BACKOFF_MS, 4000);  // despite its name, the time to connect
+  return std::make_shared<grpc::GenericStub>(
+      grpc::CreateCustomChannel("dns:///" + address, for_grpc(own), arguments));
+}
+
+Result<std::string> reply_of(const grpc::Status& status, const grpc::ByteBuffer& bytes) {
+  if (!status.ok()) {
+    const bool hopeless = status.error_code() == grpc::StatusCode::INVALID_ARGUMENT;
+    return Error{hopeless ? Code::invalid : Code::unavailable, status.error_message()};
+  }
+  std::vector<grpc::Slice> slices;
+  (void)bytes.Dump(&slices);  // fails only if there are none
+  std::string reply;
+  for (const auto& slice : slices) reply.append(reinterpret_cast<const char*>(slice.begin()), slice.size());
+  return reply;
+}
+
+class GrpcTransport final : public EtcdTransport {
+ public:
+  GrpcTransport(Runtime& runtime, Credentials own) : runtime_(runtime), own_(std::move(own)) {}
+
+  ~GrpcTransport() override {
+    {
+      const std::lock_guard lock(mutex_);
+      for (Flight* flight : flights_) flight->context.TryCancel();
+    }
+    completions_.Shutdown();
+    thread_.join();
+  }
+
+  void start(const EtcdCall& call, Done done) override {
+    const std::lock_guard lock(mutex_);
+    auto& stub = stubs_[call.to];
+    if (!stub) stub = dial(call.to, own_);
+
+    auto* flight = new Flight{.to = call.to, .stub = stub, .done = std::move(done)};
+    flights_.insert(flight);
+    const auto patience_ms = std::int64_t(call.patience.count() * 1000);
+    flight->context.set_deadline(
+        gpr_time_add(gpr_now(GPR_CLOCK_MONOTONIC), gpr_time_from_millis(patience_ms, GPR_TIMESPAN)));
+    if (call.needs_leader) flight->context.AddMetadata("hasleader", "true");
+    const grpc::Slice request(call.request);
+    flight->reader =
+        stub->PrepareUnaryCall(&flight->context, call.method, grpc::ByteBuffer(&request, 1), &completions_);
+    flight->reader->StartCall();
+    flight->reader->Finish(&flight->reply, &flight->status, flight);
+  }
+
+ private:
+  struct Flight {
+    Address to;
+    std::shared_ptr<grpc::GenericStub> stub;
+    Done done;
+    grpc::ClientContext context{};
+    std::unique_ptr<grpc::GenericClientAsyncResponseReader> reader{};
+    grpc::ByteBuffer reply{};
+    grpc::Status status{};
+  };
+
+  void complete_calls() {
+    void* tag = nullptr;
+    bool ok = false;
+    while (completions_.Next(&tag, &ok)) {
+      const std::unique_ptr<Flight> flight(static_cast<Flight*>(tag));
+      retire(*flight);
+      runtime_.post(
+          [done = std::move(flight->done), reply = reply_of(flight->status, flight->reply)] { done(reply); });
+    }
+  }
+
+  // After a partition, TCP's back-off can keep a connection silent for minutes. So a silent one is dropped.
+  void retire(Flight& flight) {
+    const std::lock_guard lock(mutex_);
+    flights_.erase(&flight);
+    const bool silent = flight.status.error_code() == grpc::StatusCode::DEADLINE_EXCEEDED;
+    if (silent && stubs_[flight.to] == flight.stub) stubs_.erase(flight.to);
+  }
+
+  Runtime& runtime_;
+  const Credentials own_;
+  std::mutex mutex_;
+  std::map<Address, std::shared_ptr<grpc::GenericStub>> stubs_;
+  std::set<Flight*> flights_;
+  grpc::CompletionQueue completions_;
+  std::thread thread_{[this] { complete_calls(); }};
+};
+
+}  // namespace
+
+std::unique_ptr<EtcdTransport> make_grpc_transport(Runtime& runtime, const Credentials& own) {
+  return std::make_unique<GrpcTransport>(runtime, own);
+}
+
+}  // namespace farsolve::control

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <fmt/format.h>
+
+#include <string>
+
+#include "control/etcd/key_value.hpp"
+#include "core/data_format.hpp"
+#include "core/digest.hpp"
+#include "core/validation.hpp"
+
+// Everything that is in etcd. The values are in proto/farsolve/control.proto and users.proto.
+namespace farsolve::control {
+
+// Keys with one prefix, each named for a job, a user or a worker.
+struct Folder {
+  const char* prefix;
+
+  std::string key(const std::string& name) const { return prefix + name; }
+  std::string name(const Entry& entry) const { return entry.key.substr(std::string_view(prefix).size()); }
+  KeyRange all() const { return KeyRange::under(prefix); }
+};
+
+inline constexpr Folder kJobs{"job/"};                 // JobRecord
+inline constexpr Folder kUploads{"upload/"};           // JobSummary; modified when touched
+inline constexpr Folder kQueue{"queue/"};              // JobSummary; created at the commit
+inline constexpr Folder kProvisional{"provisional/"};  // empty; while a job awaits its acknowledgement
+inline constexpr Folder kServed{"served/"};            // empty; modified when one of the user's jobs starts
+inline constexpr Folder kEnded{"ended/"};           // JobSummary, at its last epoch; each user's latest runs
+inline constexpr Folder kWorkers{"worker/"};        // WorkerRecord
+inline constexpr Folder kBeats{"beat/"};            // pb::Heartbeat
+inline constexpr Folder kCharges{"charge/"};        // Charge, at OWNER/ID
+inline constexpr Folder kAdmitted{"admitted/"};     // empty; modified when a charge of the user rises
+inline constexpr Folder kExpiries{"expiry/"};       // of a voter's certificate: Unix time, in decimal
+inline constexpr char kAccountsKey[] = "accounts";  // Accounts
+inline constexpr char kEpochKey[] = "epoch";        // the highest so far, in decimal
+inline constexpr char kCorrectionsKey[] = "corrections";  // Corrections
+inline constexpr char kRehearsalKey[] = "rehearsal";      // diagnostics.proto's Rehearsal
+
+// Each of a worker's looks reads these.
+inline constexpr Folder kCluster{"cluster/"};
+inline constexpr char kAccountsVersionKey[] = "cluster/accounts";  // their version, in decimal
+inline constexpr char kCoordinatorKey[] = "cluster/coordinator";   // a worker's name
+inline constexpr char kDisksKey[] = "cluster/disks";      // empty; modified with only a disk's figure
+inline constexpr char kLineageKey[] = "cluster/lineage";  // Lineage
+inline constexpr char kRosterKey[] = "cluster/roster";    // empty; modified with kWorkers
+inline constexpr char kSilentVotersKey[] = "cluster/silent-voters";  // SilentVoters
+
+inline std::string log_prefix(const std::string& job_id) { return "log/" + to_hex(job_id) + "/"; }
+inline std::string log_key(const std::string& job_id, Index sequence) {
+  return fmt::format("{}{:016x}", log_prefix(job_id), sequence);
+}
+
+// Throws Failure for what decode() would refuse: nobody could then read the entry, or even replace it.
+template <class Message>
+std::string encode(const Message& message) {
+  const std::string bytes = message.SerializeAsString();
+  if (Message copy; parse_bounded(bytes, copy)) return stamped(bytes);
+  throw Failure(error(Code::invalid, "numbers must be at most {}, and text must be UTF-8", kLargestNumber));
+}
+
+// An absent entry gives an empty message. Throws Failure.
+template <class Message>
+Message decode(const Entry& entry) {
+  Message message;
+  if (!parse_bounded(unstamped(entry.value, entry.key).value(), message)) {
+    throw Failure(error(Code::corrupt, "The entry {} in etcd cannot be read.", entry.key));
+  }
+  return message;
+}
+
+}  // namespace farsolve::control

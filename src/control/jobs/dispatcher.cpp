@@ -1,0 +1,200 @@
+#include "control/jobs/dispatcher.hpp"
+
+#include <algorithm>
+#include <map>
+
+#include "core/probe.hpp"
+#include "core/runtime/log.hpp"
+
+namespace farsolve::control {
+namespace {
+
+// Only the coordinator polls, and only its nearest voter. Unlike a watch, a poll cannot miss anything.
+constexpr Seconds kPoll{0.4};
+// After news of a change, until the voter has surely applied it.
+constexpr Seconds kEagerPoll{0.03};
+constexpr Seconds kEagerFor{0.5};
+constexpr Seconds kPauseAfterOutage{0.2};
+constexpr Seconds kPauseAfterError{5};
+constexpr Seconds kTimeToTidyUp{30};
+constexpr Seconds kPatienceToStop{1};
+constexpr Index kErrorsThatFailAJob = 3;
+
+}  // namespace
+
+Dispatcher::Dispatcher(Runtime& runtime, JobTable& jobs, Membership& membership, const Settings& settings,
+                       Admit admit, RunJob run_job)
+    : runtime_(runtime),
+      jobs_(jobs),
+      membership_(membership),
+      upload_expiry_(settings.upload_expiry_s),
+      admit_(std::move(admit)),
+      run_job_(std::move(run_job)),
+      scope_(runtime) {
+  scope_.spawn([this] {
+    membership_.stand_for_coordinator([this] {
+      race({[this] { serve_queue(); }, [this] { expire_uploads(); }}).value();
+    });
+  });
+  scope_.spawn([this] {
+    for (;; sleep_for(kPauseAfterOutage)) {
+      let_go_.wait([this] { return !survived_.empty(); });
+      if (membership_.quorum().check()) report_survivals();
+    }
+  });
+}
+
+void Dispatcher::stop() {
+  scope_.cancel();
+  scope_.join();
+  std::ignore = race({[this] { report_survivals(); }, [] { sleep_for(kPatienceToStop); }});
+}
+
+// Losing the role or the quorum looks like a crash in a job's record, until this has been written.
+void Dispatcher::report_survivals() {
+  for (const std::string& job_id : std::set(survived_)) {
+    if (survived_.contains(job_id) && jobs_.report_survival(job_id)) survived_.erase(job_id);
+  }
+}
+
+void Dispatcher::expect_change() {
+  eager_until_ = runtime_.now() + kEagerFor;
+  ++news_;
+  told_.notify();
+}
+
+void Dispatcher::await_change() {
+  told_.wait_for(now() < eager_until_ ? kEagerPoll : kPoll,
+                 [this, before = news_] { return news_ > before; });
+}
+
+void Dispatcher::serve_queue() {
+  std::set<std::string> active;
+  std::set<std::string> ended;  // a hint may still list them
+  Scope runs;
+  auto freshness = Freshness::confirmed;  // at first, so as not to overlook a predecessor's running jobs
+  for (;;) {
+    auto queue = jobs_.queue(freshness);
+    std::optional<Admission> next;
+    if (queue && membership_.quorum().check()) {
+      freshness = Freshness::hint;
+      std::erase_if(
+          ended, [&](const auto& id) { return std::ranges::count(queue.value(), id, &QueuePlace::id) == 0; });
+      std::erase_if(queue.value(), [&](const QueuePlace& place) { return ended.contains(place.id); });
+      next = next_to_run(queue.value(), active);
+    }
+    if (!next) {
+      await_change();
+      continue;
+    }
+    active.insert(next->job_id);
+    expect_change();
+    runs.spawn([&, admission = *next] {
+      if (see_through(admission)) ended.insert(admission.job_id);
+      active.erase(admission.job_id);
+      expect_change();
+    });
+  }
+}
+
+std::optional<Admission> Dispatcher::next_to_run(const std::vector<QueuePlace>& queue,
+                                                 const std::set<std::string>& active) const {
+  std::set<std::string> matrices;
+  std::size_t seen_running = 0;
+  for (const QueuePlace& place : queue) {
+    if (!place.running || !active.contains(place.id)) continue;
+    matrices.insert(place.outline.matrix().bucket());
+    ++seen_running;
+  }
+  // While a job is starting or ending, the queue does not say what is free or whose turn it is.
+  if (seen_running < active.size()) return std::nullopt;
+  for (const QueuePlace& place : queue) {
+    // Jobs on one matrix may share their factors. Two are running only if a start took effect after it had
+    // failed.
+    if (place.running && !matrices.contains(place.outline.matrix().bucket())) return Admission{place.id};
+  }
+  return admit_(queue);
+}
+
+bool Dispatcher::see_through(const Admission& admission) {
+  bool ended = false;
+  survived_.erase(admission.job_id);
+  const std::shared_ptr<void> let_go(nullptr, [&](void*) {
+    if (!ended) survived_.insert(admission.job_id), let_go_.notify();
+  });
+  const auto run = [&] { ended = run_until_ended_or_paused(admission); };
+  const Status outcome = race({run, [&] { ended = wait_until_unwanted(admission.job_id); }});
+  return outcome && ended;
+}
+
+bool Dispatcher::run_until_ended_or_paused(const Admission& admission) {
+  const std::string& job_id = admission.job_id;
+  for (Index errors = 0;;) {
+    const Status outcome = run_job_(admission);
+    const auto job = jobs_.get(job_id);
+    if (job ? has_ended(job->state()) : job.error().code == Code::not_found) return true;
+    if (job && (is_paused(job.value()) || waits_for_dense_berth(job.value()))) return false;
+    if (job && job->state() == pb::UPLOADING) return false;  // its id has come free
+
+    probe("control.job_resumed");
+    const Error cause =
+        outcome ? error(Code::failed, "The job stopped without an outcome.") : outcome.error();
+    JobLog{job_id}.warn("Interrupted: {}", cause.message);
+    const bool passing = !job || cause.code == Code::unavailable || cause.code == Code::fenced;
+    if (!passing && ++errors >= kErrorsThatFailAJob && give_up(job.value(), cause)) return true;
+    do {
+      sleep_for(passing ? kPauseAfterOutage : kPauseAfterError);
+    } while (!membership_.quorum().check());
+  }
+}
+
+// So that one hopeless job cannot hold up the queue for ever.
+Status Dispatcher::give_up(const pb::Job& seen, const Error& cause) {
+  probe("control.job_given_up");
+  const auto fail = [&](pb::Job& job) -> Status {
+    const bool others = job.state() == pb::RUNNING && job.coordinator() != membership_.self().name;
+    if (others || job.epoch() != seen.epoch()) return error(Code::fenced, "Another coordinator has the job.");
+    job.set_state(pb::FAILED);
+    job.set_reason(cause.message);
+    return {};
+  };
+  return capture([&] { jobs_.update(seen.id(), fail).value(); });
+}
+
+bool Dispatcher::wait_until_unwanted(const std::string& job_id) {
+  for (;;) {
+    await_change();
+    const Quorum quorum = membership_.quorum();
+    if (quorum.etcd_answers && !quorum.check()) {
+      probe("control.job_paused");
+      return false;
+    }
+    const auto queue = jobs_.queue();
+    if (!queue || std::ranges::count(queue.value(), job_id, &QueuePlace::id) > 0) continue;
+    const auto job = jobs_.get(job_id);
+    if (!job || !has_ended(job->state())) continue;
+    if (job->state() == pb::SOLVED || job->state() == pb::FAILED) sleep_for(kTimeToTidyUp);  // its own doing
+    probe("control.job_stopped");
+    return true;
+  }
+}
+
+// Ages are counted on this worker's own clock, so a new coordinator starts them afresh.
+void Dispatcher::expire_uploads() {
+  std::map<Revision, Instant> first_seen;  // a revision touches one upload only
+  for (;; sleep_for(std::min(upload_expiry_ / 4, Seconds(30)))) {
+    const auto uploads = jobs_.uploads();
+    if (!uploads || !membership_.quorum().check()) {
+      first_seen.clear();  // nobody could touch anything
+      continue;
+    }
+    const auto earlier = std::exchange(first_seen, {});
+    for (const Upload& upload : uploads.value()) {
+      const Instant since = earlier.contains(upload.touched) ? earlier.at(upload.touched) : now();
+      first_seen[upload.touched] = since;
+      if (now() - since >= upload_expiry_ && jobs_.expire(upload)) probe("control.upload_expired");
+    }
+  }
+}
+
+}  // namespace farsolve::control

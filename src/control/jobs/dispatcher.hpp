@@ -1,0 +1,65 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "control/jobs/job_table.hpp"
+#include "control/membership/membership.hpp"
+#include "core/config.hpp"
+#include "core/runtime/fiber.hpp"
+
+namespace farsolve::control {
+
+struct Admission {
+  std::string job_id;
+  Berth berth = {};
+};
+
+// While its worker is the coordinator: runs the jobs that are admitted, and expires abandoned
+// uploads. One in every worker. To stop gracefully, call stop() and then call Membership::leave().
+class Dispatcher {
+ public:
+  // The waiting job that may start beside the running ones, if there is one. Never waits.
+  using Admit = std::function<std::optional<Admission>(const std::vector<QueuePlace>&)>;
+  // Called again for as long as the job has neither ended nor gone back into the queue, and cancelled once
+  // somebody else has ended it. An error other than unavailable or fenced fails the job on its third
+  // occurrence.
+  using RunJob = std::function<Status(const Admission&)>;
+
+  Dispatcher(Runtime& runtime, JobTable& jobs, Membership& membership, const Settings& settings, Admit admit,
+             RunJob run_job);
+
+  // A job has been queued or has ended. Without this hint it is noticed a little later.
+  void expect_change();
+  // Takes a second at most.
+  void stop();
+
+ private:
+  void await_change();
+  void serve_queue();
+  std::optional<Admission> next_to_run(const std::vector<QueuePlace>& queue,
+                                       const std::set<std::string>& active) const;
+  bool see_through(const Admission& admission);                // returns whether the job has ended
+  bool wait_until_unwanted(const std::string& job_id);         // likewise
+  bool run_until_ended_or_paused(const Admission& admission);  // likewise
+  void report_survivals();
+  Status give_up(const pb::Job& seen, const Error& cause);
+  void expire_uploads();
+
+  Runtime& runtime_;
+  JobTable& jobs_;
+  Membership& membership_;
+  Seconds upload_expiry_;
+  Admit admit_;
+  RunJob run_job_;
+  Instant eager_until_;
+  Index news_ = 0;
+  Signal told_;
+  std::set<std::string> survived_;  // unfinished jobs whose records may still name this process
+  Signal let_go_;
+  Scope scope_;
+};
+
+}  // namespace farsolve::control

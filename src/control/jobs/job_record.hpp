@@ -1,0 +1,27 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "control/etcd/key_value.hpp"
+#include "farsolve/job.pb.h"
+
+// The one way in which a job is written to etcd.
+namespace farsolve::control {
+
+struct Draft {
+  std::optional<pb::Job> job;  // as it is; the edit makes it what it should be
+  std::vector<Entry> guards;   // as they are
+  Transaction also;            // writes that go with it
+};
+
+// Reads the job and the `guard_keys`, runs `edit`, and writes the outcome if none of them has changed
+// meanwhile; otherwise starts again. So the edit takes effect at most once, however often it runs. It
+// leaves a job in the draft or throws Failure. Keeps the queue, the uploads, the charges and the log in step,
+// and refuses any change that would break promise 3.
+Result<pb::Job> rewrite_job(KeyValue& etcd, const std::string& id, const std::vector<std::string>& guard_keys,
+                            const std::function<void(Draft&)>& edit);
+
+}  // namespace farsolve::control

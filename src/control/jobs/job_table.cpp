@@ -1,0 +1,365 @@
+#include "control/jobs/job_table.hpp"
+
+#include <algorithm>
+
+#include "control/etcd/keys.hpp"
+#include "control/etcd/lineage.hpp"
+#include "control/jobs/fair_queue.hpp"
+#include "control/jobs/job_record.hpp"
+#include "control/jobs/quota.hpp"
+#include "core/api/job_id.hpp"
+#include "core/probe.hpp"
+#include "core/runtime/fiber.hpp"
+#include "farsolve/control.pb.h"
+
+namespace farsolve::control {
+namespace {
+
+constexpr Index kJobsPerPage = 500;
+constexpr Index kLogEntriesPerPage = 32;
+// A restored record may be older than its job's last epoch, so a rebuilt etcd skips this many.
+constexpr Epoch kEpochsPerLineage = Epoch{1} << 24;
+
+Error no_such_job(const std::string& id) { return error(Code::not_found, "There is no job {}.", id); }
+
+// Until a worker has written the lineage, a rebuilt etcd looks just like a new one.
+bool may_lack_jobs(const Entry& lineage) { return lineage.modified == 0 || awaits_recovery(lineage); }
+
+Result<pb::Job> job_in(const Result<Outcome>& seen, const std::string& id) {
+  return capture([&] {
+    if (seen->single(0).modified == 0) throw Failure(no_such_job(id));
+    return decode<pb::JobRecord>(seen->single(0)).job();
+  });
+}
+
+pb::Job& existing(Draft& draft, const std::string& id) {
+  if (!draft.job) throw Failure(no_such_job(id));
+  return *draft.job;
+}
+
+void fence(const std::optional<pb::Job>& job, const std::string& id, Epoch epoch) {
+  if (job && job->state() == pb::RUNNING && job->epoch() == epoch) return;
+  probe("control.fenced");
+  throw Failure(error(Code::fenced, "Job {} is no longer running in epoch {}.", id, epoch));
+}
+
+void apply_in_epoch(Draft& draft, const std::string& id, Epoch epoch, const JobTable::Change& change) {
+  fence(draft.job, id, epoch);
+  const pb::Job before = *draft.job;
+  if (change) change(*draft.job).value();
+  note_progress(before, *draft.job);
+  if (draft.job->epoch() != epoch)
+    throw Failure(error(Code::invalid, "Only a new epoch changes a job's epoch."));
+}
+
+Epoch epoch_in(const Entry& counter) { return counter.value.empty() ? 0 : std::stoll(counter.value); }
+
+std::vector<Entry> read_in_pages(KeyValue& etcd, KeyRange range, Index page_size) {
+  std::vector<Entry> entries;
+  for (;;) {
+    auto page = std::move(etcd.commit({.reads = {{range, page_size}}}).value().reads.front());
+    std::ranges::move(page, std::back_inserter(entries));
+    if (std::ssize(page) < page_size) return entries;
+    range.begin = KeyRange::only(entries.back().key).end;
+  }
+}
+
+void take_berth(pb::Job& job, const Berth& berth) {
+  job.set_first_epoch(job.epoch());
+  job.mutable_berth()->Assign(berth.workers.begin(), berth.workers.end());
+  job.set_row_groups(berth.row_groups);
+  job.set_flops_per_element(berth.flops_per_element);
+  berth.method ? job.set_booked_for(*berth.method) : job.clear_booked_for();
+  *job.mutable_low_rank_berth() = berth.low_rank;
+  job.set_expected_dense_s(berth.dense_time.count());
+  // The ladder's dense rungs follow from their first.
+  if (std::ranges::count(job.attempts(), pb::DENSE, &pb::Attempt::method) == 0)
+    job.set_panel_width(berth.panel_width);
+}
+
+// These three edit a draft whose guards are the coordinator's key and the epoch's.
+void check_role(const Draft& draft, const std::string& worker) {
+  if (draft.guards[0].value != worker)
+    throw Failure(error(Code::fenced, "{} is no longer the coordinator.", worker));
+}
+
+void raise_epoch(Draft& draft, const Berth& berth) {
+  pb::Job& job = *draft.job;
+  if ((job.state() != pb::QUEUED && job.state() != pb::RUNNING) || is_paused(job))
+    throw Failure(error(Code::fenced, "Job {} is neither queued nor running.", job.id()));
+  if (waits_for_dense_berth(job) && berth.method != pb::DENSE)
+    throw Failure(error(Code::fenced, "Job {} has gone back into the queue.", job.id()));
+  job.set_epoch(std::max(epoch_in(draft.guards[1]), job.epoch()) + 1);
+  draft.also.puts.push_back({kEpochKey, std::to_string(job.epoch())});
+}
+
+void set_running(KeyValue& etcd, Draft& draft, const std::string& coordinator, const Berth& berth) {
+  pb::Job& job = *draft.job;
+  if (job.state() == pb::QUEUED) {
+    draft.also.puts.push_back({kServed.key(job.user()), ""});
+    draft.also.erasures = outdated(etcd.peek({{kEnded.all()}}).value().reads[0]);
+    take_berth(job, berth);
+  }
+  job.set_state(pb::RUNNING);
+  job.set_coordinator(coordinator);
+}
+
+int finality(pb::JobState state) {
+  if (state == pb::DELETED) return 3;
+  if (has_ended(state)) return 2;
+  return state == pb::UPLOADING ? 0 : 1;
+}
+
+}  // namespace
+
+JobTable::JobTable(KeyValue& etcd, Users users, Instant process_start)
+    : etcd_(etcd), users_(std::move(users)), process_start_(process_start) {}
+
+pb::User JobTable::owner(const std::string& id) const { return users_ ? users_(owner_of(id)) : pb::User(); }
+
+Result<pb::Job> JobTable::create(const pb::Job& job) {
+  if (job.id().empty() || (job.state() != pb::UPLOADING && job.state() != pb::QUEUED)) {
+    return error(Code::invalid, "A new job has an id, and is uploading or queued.");
+  }
+  return rewrite_within_quota(etcd_, owner(job.id()), job.id(), {kLineageKey}, [&](Draft& draft) {
+    if (draft.job) return;
+    if (may_lack_jobs(draft.guards[0])) throw Failure(recovery_pending());
+    draft.job = job;
+  });
+}
+
+Result<pb::Job> JobTable::get(const std::string& id) {
+  return capture([&] {
+    const auto seen =
+        etcd_.commit({.reads = {{KeyRange::only(kJobs.key(id))}, {KeyRange::only(kLineageKey)}}}).value();
+    if (seen.single(0).modified != 0) return decode<pb::JobRecord>(seen.single(0)).job();
+    throw Failure(may_lack_jobs(seen.single(1)) ? recovery_pending() : no_such_job(id));
+  });
+}
+
+Result<pb::Job> JobTable::peek(const std::string& id) {
+  return job_in(etcd_.peek({{KeyRange::only(kJobs.key(id))}}), id);
+}
+
+Result<pb::Job> JobTable::peek_without_quorum(const std::string& id) {
+  return job_in(etcd_.peek_without_quorum({{KeyRange::only(kJobs.key(id))}}), id);
+}
+
+Result<Revision> JobTable::read_changes(Revision after, const std::function<void(JobChanges)>& take,
+                                        Freshness freshness) {
+  return capture([&] {
+    Revision complete_to = std::numeric_limits<Revision>::max();
+    for (KeyRange range = kJobs.all();;) {
+      const std::vector<Read> reads{{range, kJobsPerPage, after}};
+      const Outcome page =
+          (freshness == Freshness::hint ? etcd_.peek(reads) : etcd_.commit({.reads = reads})).value();
+      complete_to = std::min(complete_to, page.revision);
+      JobChanges changes;
+      for (const Entry& entry : page.reads[0]) {
+        changes.jobs.push_back(decode<pb::JobRecord>(entry).job());
+        changes.created += entry.created > after;
+      }
+      take(std::move(changes));
+      if (std::ssize(page.reads[0]) < kJobsPerPage) return complete_to;
+      range.begin = KeyRange::only(page.reads[0].back().key).end;
+    }
+  });
+}
+
+Result<std::vector<pb::Job>> JobTable::list() {
+  return capture([&] {
+    auto entries = read_in_pages(etcd_, kJobs.all(), kJobsPerPage);
+    std::ranges::stable_sort(entries, {}, &Entry::created);
+    std::vector<pb::Job> jobs;
+    for (const Entry& entry : entries) jobs.push_back(decode<pb::JobRecord>(entry).job());
+    return jobs;
+  });
+}
+
+Result<pb::Job> JobTable::update(const std::string& id, const Change& change) {
+  return rewrite_within_quota(etcd_, owner(id), id, {kLineageKey}, [&](Draft& draft) {
+    if (!draft.job && may_lack_jobs(draft.guards[0])) throw Failure(recovery_pending());
+    pb::Job& job = existing(draft, id);
+    const auto [old_state, old_epoch] = std::pair(job.state(), job.epoch());
+    change(job).value();
+    const bool advanced =
+        job.state() != old_state && (job.state() == pb::RUNNING || job.state() == pb::SOLVED);
+    if (advanced || job.epoch() != old_epoch) {
+      throw Failure(error(Code::conflict, "Only the coordinator of job {} can run or solve it.", id));
+    }
+  });
+}
+
+Result<pb::Job> JobTable::begin_epoch(const std::string& id, const std::string& coordinator,
+                                      const Berth& berth) {
+  if (!incarnation_) incarnation_.emplace().set_number(this_runtime().random());
+  incarnation_->set_worker(coordinator);
+  incarnation_->set_took_job_at_s(this_runtime().cluster_time_s());
+  incarnation_->set_started_at_s(incarnation_->took_job_at_s() - Seconds(now() - process_start_).count());
+  const auto begun = rewrite_job(etcd_, id, {kCoordinatorKey, kEpochKey}, [&](Draft& draft) {
+    pb::Job& job = existing(draft, id);
+    const bool is_deputy =
+        job.state() == pb::RUNNING && job.run_by_deputy() && job.coordinator() == coordinator;
+    if (!is_deputy) check_role(draft, coordinator);
+    raise_epoch(draft, berth);
+    hand_to(job, *incarnation_);
+    if (is_paused(job)) return;
+    set_running(etcd_, draft, coordinator, berth);
+    job.set_run_by_deputy(draft.guards[0].value != coordinator);
+  });
+  if (!begun || !is_paused(begun.value())) return begun;
+  probe("control.job_set_aside");
+  return Error{Code::fenced, begun->reason()};
+}
+
+Result<pb::Job> JobTable::appoint(const std::string& id, const std::string& role_holder,
+                                  const std::string& deputy, const Berth& berth) {
+  return rewrite_job(etcd_, id, {kCoordinatorKey, kEpochKey}, [&](Draft& draft) {
+    if (existing(draft, id).state() != pb::QUEUED)
+      throw Failure(error(Code::fenced, "Job {} is not queued.", id));
+    check_role(draft, role_holder);
+    raise_epoch(draft, berth);
+    set_running(etcd_, draft, deputy, berth);
+    draft.job->set_run_by_deputy(true);
+  });
+}
+
+Status JobTable::report_survival(const std::string& id) {
+  if (!incarnation_) return {};
+  const auto job = rewrite_job(etcd_, id, {}, [&](Draft& draft) {
+    if (!has_ended(existing(draft, id).state())) note_survival(*draft.job, *incarnation_);
+  });
+  return job || job.error().code == Code::not_found ? Status() : job.error();
+}
+
+Result<pb::Job> JobTable::update_in_epoch(const std::string& id, Epoch epoch, const Change& change) {
+  return rewrite_job(etcd_, id, {}, [&](Draft& draft) { apply_in_epoch(draft, id, epoch, change); });
+}
+
+Result<pb::Job> JobTable::write_log(const std::string& id, Epoch epoch, Index sequence,
+                                    const std::string& entry, const Change& change) {
+  require(sequence >= 0, "a log starts at entry 0");
+  return rewrite_job(etcd_, id, {}, [&](Draft& draft) {
+    apply_in_epoch(draft, id, epoch, change);
+    draft.also.puts = {{log_key(id, sequence), entry}};
+    draft.also.erasures = {{log_key(id, sequence + 1), KeyRange::under(log_prefix(id)).end}};
+  });
+}
+
+Result<std::vector<std::string>> JobTable::read_log(const std::string& id, Epoch epoch) {
+  return capture([&] {
+    std::vector<std::string> log;
+    for (Entry& entry : read_in_pages(etcd_, KeyRange::under(log_prefix(id)), kLogEntriesPerPage)) {
+      log.push_back(std::move(entry.value));
+    }
+    // An epoch never comes back: if it holds now, no other has written between the pages.
+    update_in_epoch(id, epoch, {}).value();
+    return log;
+  });
+}
+
+Result<std::vector<QueuePlace>> JobTable::queue(Freshness freshness) {
+  return capture([&] {
+    const std::vector<Read> reads{{kQueue.all()}, {kUploads.all()}, {kEnded.all()}};
+    auto seen = (freshness == Freshness::hint ? etcd_.peek(reads) : etcd_.commit({.reads = reads})).value();
+    return fair_order(std::move(seen.reads[0]), seen.reads[1], std::move(seen.reads[2]));
+  });
+}
+
+Result<std::vector<pb::Job>> JobTable::paused() {
+  return capture([&] {
+    std::vector<pb::Job> jobs;
+    const Outcome seen = etcd_.peek({{kQueue.all()}}).value();
+    for (const Entry& entry : seen.reads[0]) {
+      if (decode<pb::JobSummary>(entry).paused()) jobs.push_back(peek(kQueue.name(entry)).value());
+    }
+    std::erase_if(jobs, std::not_fn(is_paused));
+    return jobs;
+  });
+}
+
+Result<std::vector<std::string>> JobTable::provisional() {
+  return capture([&] {
+    const Outcome seen = etcd_.peek({{kProvisional.all()}}).value();
+    std::vector<std::string> ids;
+    for (const Entry& entry : seen.reads[0]) ids.push_back(kProvisional.name(entry));
+    return ids;
+  });
+}
+
+Status JobTable::touch(const std::string& id, Seconds leeway) {
+  return capture([&] {
+    const std::string key = kUploads.key(id);
+    const std::vector<Read> reads{{KeyRange::only(key)}};
+    const Instant began = now();
+    std::erase_if(touches_, [&](const auto& touch) { return began - touch.second.seen_at >= leeway; });
+    if (const auto known = touches_.find(id); known != touches_.end()) {
+      const Revision earlier = known->second.revision;
+      if (const Revision latest = etcd_.peek(reads).value().single(0).modified; latest > earlier)
+        return void(touches_[id] = {latest, began});
+    }
+    const Entry listing = etcd_.commit({.reads = reads}).value().single(0);
+    if (listing.modified == 0) return;
+    // If the condition fails, somebody else has touched the upload or ended it, which is as good.
+    const Transaction touch{
+        .conditions = {{key, listing.modified}}, .puts = {{key, listing.value}}, .reads = reads};
+    const Revision touched = etcd_.commit(touch).value().single(0).modified;
+    touches_[id] = {touched, began};
+  });
+}
+
+Result<std::vector<Upload>> JobTable::uploads() {
+  return capture([&] {
+    const Outcome seen = etcd_.peek({{kUploads.all()}}).value();
+    std::vector<Upload> uploads;
+    for (const Entry& entry : seen.reads[0])
+      uploads.push_back({kUploads.name(entry), entry.modified, decode<pb::JobSummary>(entry).claim()});
+    return uploads;
+  });
+}
+
+Result<Demand> JobTable::demand() {
+  return capture([&] {
+    Outcome seen = etcd_.commit({.reads = {{kUploads.all()}, {kQueue.all()}, {kServed.all()}}}).value();
+    Demand demand{.uploads = fair_uploads(std::move(seen.reads[0]), seen.reads[1], seen.reads[2])};
+    for (const Entry& entry : seen.reads[1])
+      demand.acknowledged.push_back(decode<pb::JobSummary>(entry).claim());
+    return demand;
+  });
+}
+
+Result<pb::Charge> JobTable::usage(const std::string& user) {
+  return capture([&] { return usage_of(etcd_, user); });
+}
+
+Status JobTable::expire(const Upload& upload) {
+  require(upload.touched > 0, "only a listed upload expires");
+  // The acknowledgement erases the listing, so it and the expiry cannot both happen.
+  const std::string listing = kUploads.key(upload.id);
+  return capture([&] {
+    etcd_
+        .commit({.conditions = {{listing, upload.touched}},
+                 .erasures = {KeyRange::only(listing), KeyRange::only(kJobs.key(upload.id)),
+                              KeyRange::only(charge_key(upload.id))}})
+        .value();
+  });
+}
+
+Result<pb::Job> JobTable::restore(const pb::Job& job) {
+  return rewrite_job(etcd_, job.id(), {kEpochKey}, [&](Draft& draft) {
+    if (draft.job && finality(draft.job->state()) >= finality(job.state())) return;
+    probe("control.job_restored");
+    draft.job = job;
+    if (job.state() == pb::RUNNING) {
+      draft.job->set_state(pb::QUEUED);
+      draft.job->clear_progress();  // its log went with the old etcd
+      draft.job->clear_coordinator();
+    }
+    const Epoch floor = (job.epoch() / kEpochsPerLineage + 1) * kEpochsPerLineage;
+    draft.also.puts.push_back({kEpochKey, std::to_string(std::max(floor, epoch_in(draft.guards[0])))});
+  });
+}
+
+Status JobTable::finish_recovery() { return declare_reconciled(etcd_); }
+
+}  // namespace farsolve::control

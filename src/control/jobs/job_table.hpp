@@ -1,0 +1,177 @@
+#pragma once
+
+#include <algorithm>
+#include <functional>
+#include <limits>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "control/etcd/key_value.hpp"
+#include "control/jobs/pause.hpp"
+#include "core/error.hpp"
+#include "core/units.hpp"
+#include "farsolve/job.pb.h"
+#include "farsolve/users.pb.h"
+
+namespace farsolve::control {
+
+// Among other users, so many of one user's jobs run or hold a place in the queue.
+inline constexpr Index kPlacesPerUser = 2;
+
+// A queued or running job.
+struct QueuePlace {
+  static constexpr Revision kNotYet = std::numeric_limits<Revision>::max();
+
+  bool has_turn() const { return free_since != kNotYet; }
+  Revision turn() const { return follows ? free_since : std::max(queued, free_since); }
+
+  std::string id;
+  std::string user;
+  bool running = false;
+  Index position = 0;  // how many jobs are ahead of it
+  std::string reason;  // why it waits; empty if it runs
+  Revision queued = 0;
+  // Since then, it and at most one other job of its user have run or stood first in line.
+  Revision free_since = 0;
+  bool lone = false;     // its user has had no other job since it was queued
+  bool follows = false;  // a job on its matrix was solved while it waited, on the outline's berth
+  pb::Job outline = {};  // see JobSummary
+};
+
+// Where and how a job is meant to run.
+struct Berth {
+  std::vector<std::string> workers = {};  // that hold its tiles; none stands for all
+  Index row_groups = 0;
+  Index panel_width = 0;
+  double flops_per_element = 0;           // received
+  std::optional<pb::Method> method = {};  // none if it has room for either
+  pb::LowRankBerth low_rank = {};
+  Seconds dense_time{};  // expected
+};
+
+// A job that is being uploaded.
+struct Upload {
+  std::string id;
+  Revision touched = 0;
+  pb::Claim claim = {};
+};
+
+// What the unfinished jobs ask of the disks.
+struct Demand {
+  std::vector<Upload> uploads;  // in the order of their turns for disk space
+  std::vector<pb::Claim> acknowledged;
+};
+
+struct JobChanges {
+  std::vector<pb::Job> jobs;
+  Index created = 0;  // of those
+};
+
+inline bool waits_for_dense_berth(const pb::Job& job) {
+  return job.state() == pb::QUEUED && job.has_booked_for() && job.booked_for() == pb::DENSE;
+}
+
+inline bool holds_room(const pb::Claim& claim) {
+  return claim.state() == pb::Claim::GRANTED || claim.state() == pb::Claim::STALLED;
+}
+
+enum class Freshness {
+  confirmed,  // through the voters' log
+  hint,       // from one nearby voter
+};
+
+constexpr bool has_ended(pb::JobState state) {
+  return state != pb::UPLOADING && state != pb::QUEUED && state != pb::RUNNING;
+}
+
+// The jobs, in etcd. Every change is one compare-and-write. Calls wait in a fiber, and fail with
+// unavailable without a quorum, in which case a change may or may not have been made.
+class JobTable {
+ public:
+  // May run more than once. An Error, or a thrown Failure, leaves the job as it was.
+  using Change = std::function<Status(pb::Job&)>;
+
+  // Gives a user's quota.
+  using Users = std::function<pb::User(const std::string& name)>;
+
+  // With `users`, create() and update() fail with over_quota rather than take a job's owner past the quota.
+  explicit JobTable(KeyValue& etcd, Users users = {}, Instant process_start = {});
+
+  // Returns the job that holds the id: this one, or an earlier one. Refuses new ids, with unavailable,
+  // while a rebuilt etcd waits to be reconciled.
+  Result<pb::Job> create(const pb::Job& job);
+  // Never stale, and not_found is confirmed by a write.
+  Result<pb::Job> get(const std::string& id);
+  // Only hints, from one voter. The second may be very old.
+  Result<pb::Job> peek(const std::string& id);
+  Result<pb::Job> peek_without_quorum(const std::string& id);
+  // Gives `take` the jobs written since `after`, a page at a time. Returns the revision up to which none is
+  // missing.
+  Result<Revision> read_changes(Revision after, const std::function<void(JobChanges)>& take,
+                                Freshness freshness = Freshness::hint);
+  Result<std::vector<pb::Job>> list();
+  // A job that has ended can only be deleted: that is promise 3. Ending it drops its log. Fails with
+  // conflict for any other change to it, or to an acknowledged job's input. Only an epoch can solve a job.
+  Result<pb::Job> update(const std::string& id, const Change& change);
+
+  // Marks a queued or running job as running under `coordinator`, in an epoch higher than any that any
+  // job has had. Fails with fenced if it has ended or is paused, or if `coordinator` no longer holds that
+  // role. Only a queued job takes on `berth`, and one that waits for a dense berth takes no other. A job
+  // that has outlived too many coordinators is paused instead.
+  Result<pb::Job> begin_epoch(const std::string& id, const std::string& coordinator, const Berth& berth = {});
+  // Starts a queued job likewise, but under `deputy`, who may then begin its epochs until a holder of the
+  // role does. Fails with fenced if the job is not queued.
+  Result<pb::Job> appoint(const std::string& id, const std::string& role_holder, const std::string& deputy,
+                          const Berth& berth);
+  // This process no longer coordinates the job, and is not among those that it has outlived.
+  Status report_survival(const std::string& id);
+
+  // These three fail with fenced unless the job is running in `epoch`.
+  Result<pb::Job> update_in_epoch(const std::string& id, Epoch epoch, const Change& change);
+  // Makes `entry` number `sequence` of the job's log and drops all later ones, together with `change`.
+  Result<pb::Job> write_log(const std::string& id, Epoch epoch, Index sequence, const std::string& entry,
+                            const Change& change);
+  Result<std::vector<std::string>> read_log(const std::string& id, Epoch epoch);
+
+  // The running jobs, then the queued ones in the order of their turns. Its cost does not grow with the
+  // finished jobs.
+  Result<std::vector<QueuePlace>> queue(Freshness freshness = Freshness::hint);
+  // Those that the queue leaves out. Only a hint.
+  Result<std::vector<pb::Job>> paused();
+
+  // The ids of those that await their acknowledgement, ended or not. Only a hint.
+  Result<std::vector<std::string>> provisional();
+
+  // Puts off an upload's expiry by upload_expiry_s. Does nothing to a job past uploading, or to one that
+  // others are known to have touched within `leeway`: hundreds of workers may be taking its parts.
+  Status touch(const std::string& id, Seconds leeway = {});
+  Result<std::vector<Upload>> uploads();
+  Result<Demand> demand();  // never stale
+  Result<pb::Charge> usage(const std::string& user);
+  // Of a job, with the quota. Never waits.
+  pb::User owner(const std::string& id) const;
+  // Frees the id, unless the upload has been touched or acknowledged since it was listed.
+  Status expire(const Upload& upload);
+
+  // Disaster recovery. Enters a record from the store, unless the table has a later one: deleted is later
+  // than ended, and ended than unfinished. Unfinished jobs queue again, in the order of these calls.
+  Result<pb::Job> restore(const pb::Job& job);
+  // Declares every record restored: new ids are accepted and collection resumes.
+  Status finish_recovery();
+
+ private:
+  struct Touch {
+    Revision revision = 0;
+    Instant seen_at;
+  };
+
+  KeyValue& etcd_;
+  const Users users_;
+  const Instant process_start_;
+  std::optional<pb::Incarnation> incarnation_;  // from the first epoch that this process begins
+  std::map<std::string, Touch> touches_;        // the latest that this worker knows of, by upload
+};
+
+}  // namespace farsolve::control

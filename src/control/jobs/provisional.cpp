@@ -1,0 +1,81 @@
+#include "control/jobs/provisional.hpp"
+
+#include "control/jobs/job_table.hpp"
+#include "core/runtime/fiber.hpp"
+
+namespace farsolve::control {
+
+bool defers_parity(const pb::Job& job, const Settings& settings) {
+  if (job.state() != pb::UPLOADING) return job.has_provisional();
+  return job.rereadable() && job.n() >= settings.defer_parity_from_n;
+}
+
+bool is_acknowledged(const pb::Job& job) { return !job.input_digest().empty() && !job.has_provisional(); }
+
+bool awaits_acknowledgement(const pb::Job& job) {
+  return job.has_provisional() && job.state() != pb::CANCELLED;
+}
+
+bool is_abandoned(const pb::Job& job, const Settings& settings) {
+  const double latest_s = std::max(job.timing().ended_at_s(), job.parts_requested_at_s());
+  return has_ended(job.state()) && this_runtime().cluster_time_s() - latest_s > settings.upload_expiry_s;
+}
+
+double upload_ended_at_s(const pb::Timing& timing) {
+  const auto [first, second] = std::minmax({timing.acknowledged_at_s(), timing.started_at_s()});
+  return first > 0 ? first : second;
+}
+
+void put_parity_first(pb::Job& job) {
+  pause(job, pb::Pause::PARITY_FIRST, kStoringParity);
+  job.mutable_timing()->clear_started_at_s();
+}
+
+bool waits_for_parity(const pb::Job& job) {
+  return is_paused(job) && job.pause().cause() == pb::Pause::PARITY_FIRST;
+}
+
+void give_up_room(pb::Job& job) {
+  if (!has_ended(job.state())) put_parity_first(job), job.set_reason(kGaveUpRoom);
+  job.clear_takes_parts_again();
+  job.mutable_claim()->set_state(pb::Claim::WAITING);
+  job.mutable_claim()->clear_parity_granted();
+}
+
+bool has_given_up_room(const pb::Job& job) { return awaits_acknowledgement(job) && !holds_room(job.claim()); }
+
+void request_parts(pb::Job& job) {
+  if (job.state() != pb::UPLOADING) job.set_takes_parts_again(true);
+  job.set_parts_requested_at_s(this_runtime().cluster_time_s());
+}
+
+void acknowledge(pb::Job& job) {
+  job.clear_provisional();
+  job.clear_takes_parts_again();
+  job.mutable_timing()->set_acknowledged_at_s(this_runtime().cluster_time_s());
+  if (waits_for_parity(job) || (is_paused(job) && job.pause().cause() == pb::Pause::MISSING_INPUT))
+    resume(job);
+}
+
+void unbind(pb::Job& job) {
+  pb::Job upload;
+  upload.set_id(job.id());
+  upload.set_user(job.user());
+  upload.set_label(job.label());
+  upload.set_reason("its input was lost before the acknowledgement, and was not sent again; submit it anew");
+  upload.set_n(job.n());
+  upload.set_rhs_count(job.rhs_count());
+  upload.set_dtype(job.dtype());
+  upload.mutable_matrix()->set_dtype(job.matrix().dtype());
+  upload.set_rereadable(job.rereadable());
+  upload.set_sent_in_pieces(job.sent_in_pieces());
+  upload.set_parts_requested_at_s(job.parts_requested_at_s());
+  upload.set_epoch(job.epoch());
+  *upload.mutable_claim() = job.claim();
+  upload.mutable_claim()->set_state(pb::Claim::LAPSED);
+  upload.mutable_claim()->clear_parity_granted();
+  upload.mutable_timing()->set_created_at_s(this_runtime().cluster_time_s());
+  job = upload;
+}
+
+}  // namespace farsolve::control

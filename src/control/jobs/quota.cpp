@@ -1,0 +1,96 @@
+#include "control/jobs/quota.hpp"
+
+#include <algorithm>
+
+#include "control/etcd/keys.hpp"
+#include "control/jobs/job_table.hpp"
+#include "core/api/job_id.hpp"
+#include "core/probe.hpp"
+
+namespace farsolve::control {
+namespace {
+
+std::string in_words(Bytes bytes) {
+  return bytes < 1e9 ? fmt::format("{:.2f} MB", double(bytes) / 1e6)
+                     : fmt::format("{:.2f} GB", double(bytes) / 1e9);
+}
+
+void check_room(const pb::User& owner, const pb::Charge& others, const pb::Charge& rise_to, bool is_new) {
+  const Index most_jobs = owner.max_unfinished_jobs();
+  if (is_new && most_jobs > 0 && others.unfinished_jobs() >= most_jobs) {
+    probe("control.over_quota");
+    throw Failure(error(Code::over_quota,
+                        "{} has {} unfinished jobs, and a quota of {}; wait for one to end, or cancel one",
+                        owner.name(), others.unfinished_jobs(), most_jobs));
+  }
+  const Bytes most_bytes = owner.max_stored_bytes();
+  if (most_bytes == 0 || others.stored_bytes() + rise_to.stored_bytes() <= most_bytes) return;
+  probe("control.over_quota");
+  throw Failure(error(Code::over_quota,
+                      "the job needs {}, and the other jobs of {} take {} of a quota of {}; wait for jobs to "
+                      "end, delete results, or ask an admin for more",
+                      in_words(rise_to.stored_bytes()), owner.name(), in_words(others.stored_bytes()),
+                      in_words(most_bytes)));
+}
+
+}  // namespace
+
+pb::Charge charge_of(const std::optional<pb::Job>& job) {
+  pb::Charge charge;
+  if (!job) return charge;
+  if (has_ended(job->state())) {
+    charge.set_stored_bytes(job->result().size());
+    return charge;
+  }
+  const pb::Claim& claim = job->claim();
+  charge.set_stored_bytes(std::max(claim.matrix_size() + 2 * claim.rhs_size(), claim.earlier_size()));
+  charge.set_unfinished_jobs(1);
+  return charge;
+}
+
+void keep_charge_in_step(const std::optional<pb::Job>& before, const pb::Job& after,
+                         Transaction& transaction) {
+  const std::string was = charge_of(before).SerializeAsString(), is = charge_of(after).SerializeAsString();
+  if (was == is) return;
+  if (is.empty()) {
+    transaction.erasures.push_back(KeyRange::only(charge_key(after.id())));
+  } else {
+    transaction.puts.push_back({charge_key(after.id()), is});
+  }
+}
+
+std::string charge_key(const std::string& job_id) {
+  return kCharges.key(owner_of(job_id) + "/" + own_id(job_id));
+}
+
+pb::Charge usage_of(KeyValue& etcd, const std::string& user, const std::string& except_job) {
+  const Outcome seen = etcd.commit({.reads = {{KeyRange::under(kCharges.key(user + "/"))}}}).value();
+  pb::Charge sum;
+  for (const Entry& entry : seen.reads[0]) {
+    if (entry.key == charge_key(except_job)) continue;
+    const auto charge = decode<pb::Charge>(entry);
+    sum.set_stored_bytes(sum.stored_bytes() + charge.stored_bytes());
+    sum.set_unfinished_jobs(sum.unfinished_jobs() + charge.unfinished_jobs());
+  }
+  return sum;
+}
+
+bool has_quota(const pb::User& user) { return user.max_stored_bytes() > 0 || user.max_unfinished_jobs() > 0; }
+
+Result<pb::Job> rewrite_within_quota(KeyValue& etcd, const pb::User& owner, const std::string& id,
+                                     std::vector<std::string> guard_keys,
+                                     const std::function<void(Draft&)>& edit) {
+  if (!has_quota(owner)) return rewrite_job(etcd, id, guard_keys, edit);
+  guard_keys.push_back(kAdmitted.key(owner.name()));
+  return rewrite_job(etcd, id, guard_keys, [&](Draft& draft) {
+    const bool is_new = !draft.job;
+    const pb::Charge before = charge_of(draft.job);
+    edit(draft);
+    const pb::Charge after = charge_of(draft.job);
+    if (!is_new && after.stored_bytes() <= before.stored_bytes()) return;
+    check_room(owner, usage_of(etcd, owner.name(), id), after, is_new);
+    draft.also.puts.push_back({guard_keys.back(), ""});
+  });
+}
+
+}  // namespace farsolve::control

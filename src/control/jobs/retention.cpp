@@ -1,0 +1,91 @@
+#include "control/jobs/retention.hpp"
+
+#include <algorithm>
+
+#include "control/etcd/keys.hpp"
+#include "control/etcd/lineage.hpp"
+#include "control/jobs/job_table.hpp"
+#include "control/jobs/provisional.hpp"
+#include "core/runtime/fiber.hpp"
+#include "farsolve/control.pb.h"
+
+namespace farsolve::control {
+namespace {
+
+bool is_matrix(const BucketName& bucket) { return bucket.kind == "matrix" || bucket.kind == "manifest"; }
+
+std::vector<Read> reads_for(const BucketName& bucket) {
+  std::vector<Read> reads{{KeyRange::only(kLineageKey)}, {KeyRange::only(kJobs.key(bucket.job_id))}};
+  if (is_matrix(bucket)) reads.insert(reads.end(), {{kUploads.all()}, {kQueue.all()}});
+  return reads;
+}
+
+Retention kept(const BucketName& bucket, bool parity_deferred) {
+  return bucket.kind == "matrix" && parity_deferred ? Retention::keep_copies : Retention::keep;
+}
+
+// The most that any of the jobs which share it needs.
+Retention for_borrowers(const BucketName& bucket, const std::vector<Entry>& listings) {
+  Retention most = Retention::drop;
+  for (const Entry& listing : listings) {
+    const auto summary = decode<pb::JobSummary>(listing);
+    const bool idle = summary.state() == pb::UPLOADING && summary.claim().state() == pb::Claim::LAPSED;
+    if (!idle && std::ranges::count(summary.borrows_from(), bucket.job_id) > 0)
+      most = std::min(most, kept(bucket, summary.claim().parity_deferred()));
+  }
+  return most;
+}
+
+// Clocks of two nodes meet here, but their skew can only change how long a cache lasts.
+Retention of_ended_matrix(const pb::Job& job, const Settings& settings) {
+  if (job.state() == pb::DELETED || job.matrix().manifest().digests().empty()) return Retention::drop;
+  const double age_s = this_runtime().cluster_time_s() - job.timing().ended_at_s();
+  return age_s < settings.cache_retention_s ? Retention::cache : Retention::drop;
+}
+
+Retention for_owner(const BucketName& bucket, const pb::JobRecord& record, const Settings& settings) {
+  const pb::Job& job = record.job();
+  const bool lacks_room = job.state() == pb::UPLOADING ? !holds_room(job.claim()) : has_given_up_room(job);
+  if (bucket.kind == "matrix" && lacks_room) return Retention::cache;
+  if (record.has_job() && !has_ended(job.state())) return kept(bucket, defers_parity(job, settings));
+  const bool is_input = is_matrix(bucket) || bucket.kind == "rhs";
+  if (is_input && awaits_acknowledgement(job) && !is_abandoned(job, settings)) return kept(bucket, true);
+  // Until its ending is on record in the store, a disaster would bring the job back as it was before.
+  if (!job.input_digest().empty() && job.recorded_state() != job.state()) return Retention::keep;
+  if (is_matrix(bucket)) return record.has_job() ? of_ended_matrix(job, settings) : Retention::drop;
+  const bool has_factors = !job.attempts().empty() && job.attempts().rbegin()->has_saved_factors();
+  if (bucket.kind == "panel" && job.state() == pb::SOLVED && has_factors)
+    return of_ended_matrix(job, settings);
+  if (bucket.kind == "rhs" || bucket.kind == "snapshot" || bucket.kind == "panel" ||
+      bucket.kind == "rehearsal")
+    return Retention::drop;
+  if (bucket.kind == "result" && job.state() == pb::DELETED) return Retention::drop;
+  return Retention::keep;
+}
+
+Retention judge(const BucketName& bucket, const Outcome& seen, const std::string& lineage,
+                const Settings& settings) {
+  if (decode<pb::Lineage>(seen.single(0)).id() != lineage || awaits_recovery(seen.single(0)))
+    return Retention::keep;
+  const Retention own = for_owner(bucket, decode<pb::JobRecord>(seen.single(1)), settings);
+  if (!is_matrix(bucket)) return own;
+  return std::min({own, for_borrowers(bucket, seen.reads[2]), for_borrowers(bucket, seen.reads[3])});
+}
+
+}  // namespace
+
+Result<Retention> retention_of(const std::string& bucket, KeyValue& etcd, const std::string& lineage,
+                               const Settings& settings, Retention confirm_from) {
+  const auto name = parse_bucket_name(bucket);
+  if (!name || name->kind == "record") return Retention::keep;
+  if (lineage.empty()) return error(Code::unavailable, "This worker has not joined the cluster yet.");
+  return capture([&] {
+    // A hint is enough to keep something, but not to lose it.
+    const auto reads = reads_for(*name);
+    const Retention hint = judge(*name, etcd.peek(reads).value(), lineage, settings);
+    if (hint < confirm_from) return hint;
+    return judge(*name, etcd.commit({.reads = reads}).value(), lineage, settings);
+  });
+}
+
+}  // namespace farsolve::control

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <string>
+
+#include "control/etcd/key_value.hpp"
+#include "core/api/buckets.hpp"
+#include "core/config.hpp"
+
+namespace farsolve::control {
+
+// The store's policy, from the job table. `lineage` is Membership::lineage(). Waits in a fiber.
+//
+//   rhs, snapshot      kept until the job ends
+//   matrix, manifest   kept while an unfinished job refers to them, then a cache for cache_retention_s
+//                      a matrix needs no parity while all those jobs defer it
+//   result             kept until the job is deleted
+//   rehearsal          belongs to no job, and is dropped once it is left alone
+//   record             kept, since a deleted job's is its tombstone
+//
+// Everything is kept while a rebuilt etcd has not been reconciled with the store.
+// An answer that asks for more than `confirm_from` does is only a hint, which spares the voters a write.
+Result<Retention> retention_of(const std::string& bucket, KeyValue& etcd, const std::string& lineage,
+                               const Settings& settings, Retention confirm_from = Retention::keep_copies);
+
+}  // namespace farsolve::control

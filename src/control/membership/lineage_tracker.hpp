@@ -1,0 +1,46 @@
+#pragma once
+
+#include <string>
+
+#include "control/etcd/lineage.hpp"
+#include "control/membership/registry_file.hpp"
+#include "control/membership/worker_registry.hpp"
+#include "core/config.hpp"
+
+namespace farsolve::control {
+
+// Whether the etcd that this worker talks to is new, the one that it knew, or rebuilt. A rebuilt one is told
+// of the workers that its predecessor listed. Calls that reach etcd wait in a fiber and throw Failure.
+class Ancestry {
+ public:
+  Ancestry(KeyValue& etcd, Disk& disk, Roster& roster, const Settings& settings);
+
+  // The entry at kLineageKey.
+  void observe(const Entry& lineage);
+  // Declares the cluster new, once so many workers have joined that one would have known better.
+  void found_if_certain();
+  // Keeps the roster on disk for a later etcd, for ever.
+  [[noreturn]] void remember_roster(Seconds interval);
+
+  const std::string& lineage() const { return lineage_.id(); }
+  bool recovering() const { return recovering_; }
+  // See Quorum.
+  Index founders_missing() const;
+  // With an empty disk: until when another worker may yet report that etcd was rebuilt.
+  Instant newcomer_until() const { return newcomer_until_; }
+
+ private:
+  void follow(const Entry& seen, bool may_found);
+  Index workers_missing() const;
+
+  Roster& roster_;
+  Lineage lineage_;
+  RosterMemory memory_;
+  const Seconds failure_timeout_;
+  const Index founding_workers_;
+  std::string etcd_id_;  // empty until a worker has founded the lineage
+  bool recovering_ = false;
+  Instant newcomer_until_{};
+};
+
+}  // namespace farsolve::control

@@ -1,0 +1,420 @@
+#include "control/membership/membership.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <set>
+
+#include "control/etcd/keys.hpp"
+#include "control/membership/cluster_clock.hpp"
+#include "control/membership/coordinator_role.hpp"
+#include "control/membership/failure_detector.hpp"
+#include "control/membership/lineage_tracker.hpp"
+#include "control/membership/voter_monitor.hpp"
+#include "core/probe.hpp"
+#include "core/runtime/fiber.hpp"
+
+namespace farsolve::control {
+namespace {
+
+constexpr Index kDeputiesPerSite = 2;
+constexpr double kLooksPerBeat = 256;  // by all other workers together
+constexpr double kJoinsPerBeat = 32;   // by a crowd, once its first tries have failed
+// One failed heartbeat may be a slow election. After this many, somebody else probably has the role.
+constexpr Index kFailuresThatEndDuty = 2;
+constexpr Seconds kPatienceToLeave{1};
+constexpr Seconds kTimeAside{10};
+// One that took longer was held up by a pause of this worker, which says nothing of the voters.
+constexpr Seconds kLongestBeat{5};
+
+Entry entry_at(const std::string& key, const std::vector<Entry>& entries) {
+  const auto found = std::ranges::find(entries, key, &Entry::key);
+  return found == entries.end() ? Entry{} : *found;
+}
+
+bool can_serve(const Member& worker) { return worker.live && !worker.draining; }
+
+// So many workers that their retries alone would keep the voters from ever catching up.
+bool is_crowd(Index workers) { return workers > 160; }
+
+}  // namespace
+
+// Voters share workers' cores, and a write costs them twenty times a read. So while all is well only the
+// coordinator writes heartbeats. The others look at a nearby voter, whose rising revision shows a quorum.
+// Nothing is a lease, so nothing can expire.
+class Membership::State {
+ public:
+  State(Runtime& runtime, Rpc& rpc, KeyValue& etcd, Disk& disk, const NodeConfig& config, Member member)
+      : self(std::move(member)),
+        sites(config.sites()),
+        pace(Seconds(config.settings.failure_timeout_s)),
+        roster(etcd),
+        ancestry(etcd, disk, roster, config.settings),
+        etcd_(etcd),
+        disk_(disk),
+        planned_workers_(config.settings.planned_workers()),
+        clock_(runtime),
+        role_(etcd, self.name, pace),
+        voters_(etcd, config.voters, pace),
+        vigil_(runtime, rpc, etcd, roster, self.name, pace, [this] { return joined && !in_doubt(); }),
+        scope_(runtime) {
+    measure_disk();
+    scope_.spawn([this] { look_for_ever(); });
+    scope_.spawn([this] { vigil_.keep(); });
+    scope_.spawn([this] { watch_voters(); });
+    scope_.spawn([this] { remember_roster(); });
+  }
+
+  Quorum quorum() const {
+    Quorum quorum{.etcd_answers = joined && failures_ == 0,
+                  .needed_sites = std::ssize(sites) / 2 + 1,
+                  .coordinator = role_.holder(),
+                  .recovering = ancestry.recovering(),
+                  .founders_missing = ancestry.founders_missing(),
+                  .refusal = refusal_};
+    quorum.voters = voters_.statuses(quorum.etcd_answers || in_crowd());
+    std::set<std::string> live_sites;
+    for (const VoterStatus& voter : quorum.voters) {
+      if (voter.live) live_sites.insert(voter.site);
+    }
+    quorum.live_sites = std::ssize(live_sites);
+    if (failures_ > 0 &&
+        2 * std::ranges::count(quorum.voters, true, &VoterStatus::live) <= std::ssize(quorum.voters))
+      quorum.cut_off_since = unanswered_since_;
+    return quorum;
+  }
+
+  void stand_for_coordinator(const std::function<void()>& duty) {
+    const auto candidacy = std::make_shared<bool>();
+    candidacy_ = candidacy;
+    for (;;) {
+      changed.wait([&] { return on_duty(); });
+      const Status outcome = race({duty, [&] { changed.wait([&] { return !on_duty(); }); }});
+      if (!outcome) spdlog::error("The coordinator stumbled: {}", outcome.error().message);
+      if (on_duty()) sleep_for(pace.beat);
+    }
+  }
+
+  Status confirm_sites() {
+    const Index needed = quorum().needed_sites;
+    if (etcd_.reaches_sites(needed)) return {};
+    probe("control.sites_unconfirmed");
+    return error(Code::unavailable,
+                 "This worker cannot reach voters at {} sites. Work resumes by itself when it can.", needed);
+  }
+
+  Roll roll() {
+    const Entry seen = etcd_.commit({.reads = {{KeyRange::only(kLineageKey)}}}).value().single(0);
+    if (seen.modified == 0) throw Failure(error(Code::unavailable, "No worker has joined these voters yet."));
+    roster.read_all();
+    return {roster.workers(), has_predecessor(seen)};
+  }
+
+  void refresh_roster() {
+    if (!joined) throw Failure(error(Code::unavailable, "This worker has not joined the cluster yet."));
+    roster.refresh(etcd_.commit({.reads = {{KeyRange::only(kRosterKey)}}}).value().single(0).modified, 0);
+  }
+
+  void leave() {
+    scope_.cancel();
+    scope_.join();
+    joined = false;
+    changed.notify();
+    const auto say_goodbye = [&] {
+      role_.act(false);
+      roster.edit(self.name, [](pb::WorkerRecord& record) { record.set_down(true); });
+    };
+    std::ignore =
+        race({say_goodbye, [] { sleep_for(kPatienceToLeave); }});  // otherwise its silence will tell
+  }
+
+  bool wait_until_informed() {
+    const auto in_touch = [&] { return joined && failures_ == 0; };
+    changed.wait([&] { return !in_touch() || now() - informed_at_ < kLongestBeat + slow_look_interval(); });
+    return in_touch();
+  }
+
+  Member self;
+  const std::vector<std::string> sites;
+  const Pace pace;
+  Roster roster;
+  Ancestry ancestry;
+  bool joined = false;
+  Instant aside_until{};
+  std::string crashed;  // a coordinator, as reported since the last look
+  Index accounts_version = 0;
+  Signal changed;
+
+ private:
+  // Falls silent in a cluster whose records are too new, so that the others take over its duties.
+  void look_for_ever() {
+    while (!refusal_) {
+      const Instant began = now();
+      etcd_.set_crowded(is_crowd(size()));
+      if (must_beat() || began >= next_look_) look_and_count_failures();
+      // Uneven, so that the looks spread out. The coordinator's is the shorter, so each of them finds news.
+      const double jitter = 0.1 * this_runtime().random_fraction();
+      const Seconds interval = pace.beat * (role_.mine() ? 0.5 - jitter : 0.5 + jitter);
+      changed.wait_for(std::max<Seconds>(began + interval - now(), pace.beat / 20),
+                       [&] { return !crashed.empty() && !holds_back(); });
+    }
+  }
+
+  void look_and_count_failures() {
+    const Instant began = now();
+    look_began_ = began;
+    const Status outcome = capture([&] { look(); });
+    look_began_.reset();
+    if (!outcome && failures_ == 0) {
+      unanswered_since_ = std::max<Instant>(began, now() - kLongestBeat);
+      probe("control.quorum_lost");
+      spdlog::warn("{}: {}", self.name, outcome.error().message);
+    }
+    if (!outcome) ++failures_;
+    next_look_ = began + (is_deputy() ? Seconds(0) : slow_look_interval());
+    if (holds_back()) {
+      probe("control.held_back_in_crowd");
+      next_look_ = now() + this_runtime().random_fraction() * pace.beat * size() /
+                               (joined ? kLooksPerBeat : kJoinsPerBeat);
+    }
+    changed.notify();
+  }
+
+  Seconds slow_look_interval() const { return pace.beat * std::ssize(roster.workers()) / kLooksPerBeat; }
+  Index size() const { return std::max(planned_workers_, std::ssize(roster.workers())); }
+  // The coordinator and the deputies are few, and carry on as in a small cluster.
+  bool in_crowd() const { return is_crowd(size()) && !role_.mine() && !(joined && is_deputy()); }
+  // Whether this worker writes nothing, and only looks now and then, until the voters have caught up.
+  bool holds_back() const { return failures_ > 0 && in_crowd(); }
+
+  bool must_beat() const {
+    if (holds_back()) return false;
+    // A newcomer's watcher needs some time to learn of it.
+    const bool unseen =
+        !vigil_.is_watched() && now() - beaten_at_ > pace.beat && now() - joined_at_ > first_contact(size());
+    return !joined || failures_ > 0 || role_.mine() || !crashed.empty() || clock_.in_doubt() || unseen;
+  }
+
+  // A few workers look often however large the cluster is, so that one soon succeeds a silent coordinator.
+  bool is_deputy() const {
+    const auto goes_before = [&](const Member& worker) {
+      return worker.live && worker.site == self.site && worker.name < self.name;
+    };
+    return std::ranges::count_if(roster.workers(), goes_before) < kDeputiesPerSite;
+  }
+
+  void look() {
+    const Instant asked_at = now();
+    const bool urgent = must_beat() || !joined;
+    const std::string reported = std::exchange(crashed, {});
+    const std::vector<Read> reads{{KeyRange::only(kBeats.key(role_.holder()))}, {kCluster.all()}};
+    Outcome seen = urgent ? Outcome() : etcd_.peek(reads).value();
+    const bool hint = seen.revision > seen_to_;
+    if (!hint) seen = write_heartbeat(reads);
+    seen_to_ = seen.revision;
+
+    const auto& cluster = seen.reads[1];
+    check_format(entry_at(kLineageKey, cluster));
+    if (!role_.mine()) clock_.follow(seen.single(0), asked_at, hint);
+    role_.observe(entry_at(kCoordinatorKey, cluster), seen.single(0));
+    voters_.observe(entry_at(kSilentVotersKey, cluster));
+    ancestry.observe(entry_at(kLineageKey, cluster));
+    accounts_version = std::atoll(entry_at(kAccountsVersionKey, cluster).value.c_str());
+    informed_at_ = asked_at;
+    failures_ = 0;
+    changed.notify();
+
+    roster.refresh(entry_at(kRosterKey, cluster).modified, entry_at(kDisksKey, cluster).modified);
+    if (!joined && role_.inherited()) leave_inherited_role();
+    stay_listed();
+    seen_to_ = std::max(seen_to_, role_.act(wants_role(), reported));
+  }
+
+  // A worker that restarts faster than it is deposed would interrupt every job each time.
+  void leave_inherited_role() {
+    const auto is_successor = [&](const Member& worker) {
+      return can_serve(worker) && worker.name != self.name;
+    };
+    if (std::ranges::none_of(roster.workers(), is_successor)) return;
+    probe("control.inherited_role_left");
+    aside_until = now() + kTimeAside;
+  }
+
+  void stay_listed() {
+    measure_disk();
+    roster.announce(self);
+    ancestry.found_if_certain();
+    const Member* listed = roster.find(self.name);
+    self.draining = listed && listed->draining;
+    if (!joined) joined_at_ = now();
+    joined = joined || (listed && listed->live);
+  }
+
+  // The lineage's stamp stands for all of etcd: a later format may keep things under other keys.
+  void check_format(const Entry& lineage_entry) {
+    const auto known = unstamped(lineage_entry.value, "The cluster's etcd");
+    if (known) return;
+    refusal_ = known.error();
+    joined = false;
+    throw Failure(*refusal_);
+  }
+
+  // Each beat names the one before, so that a worker that can send but not hear falls silent too.
+  Outcome write_heartbeat(std::vector<Read> reads) {
+    beaten_at_ = now();
+    const std::string key = kBeats.key(self.name);
+    const std::size_t own = reads.size();
+    reads.push_back({KeyRange::only(key)});
+    const auto write = [&] {
+      Outcome seen =
+          etcd_.commit({.conditions = {{key, last_beat_}}, .puts = {{key, clock_.stamp()}}, .reads = reads})
+              .value();
+      last_beat_ = seen.single(own).modified;
+      return seen;
+    };
+    const Outcome seen = write();
+    if (seen.held || joined) return seen;
+    clock_.inherit(seen.single(own));  // this process's predecessor had left one
+    return write();
+  }
+
+  // Apart from the heartbeat, which a slow disk must not delay.
+  void remember_roster() {
+    changed.wait([&] { return joined; });
+    ancestry.remember_roster(pace.beat);
+  }
+
+  void measure_disk() {
+    const Disk::Space space = disk_.space();
+    self.disk_total = space.total;
+    self.disk_free = space.free;
+  }
+
+  bool on_duty() const {
+    return joined && role_.mine() && failures_ < kFailuresThatEndDuty && now() >= aside_until;
+  }
+
+  bool wants_role() const {
+    if (now() < aside_until) return false;
+    return !candidacy_.expired() && (!self.draining || std::ranges::none_of(roster.workers(), can_serve));
+  }
+
+  bool in_doubt() const { return failures_ > 0 || (look_began_ && now() - *look_began_ > 2 * pace.beat); }
+
+  // Probing as soon as a look is overdue tells, by the time it fails, whether this is an election.
+  void watch_voters() {
+    for (;;) {
+      if (!changed.wait_for(pace.beat, [&] { return (in_doubt() && !in_crowd()) || role_.mine(); })) continue;
+      const Instant began = now();
+      if (in_doubt()) {
+        voters_.probe_alone();
+      } else {
+        std::ignore = capture([&] { voters_.probe_and_publish(); });  // the heartbeat reports a failure
+      }
+      sleep_for(std::max<Seconds>(began + pace.beat - now(), Seconds(0)));
+    }
+  }
+
+  KeyValue& etcd_;
+  Disk& disk_;
+  const Index planned_workers_;
+  ClusterClock clock_;
+  CoordinatorRole role_;
+  VoterWatch voters_;
+  Vigil vigil_;
+  std::weak_ptr<void> candidacy_;
+  Revision last_beat_ = 0;
+  Revision seen_to_ = 0;
+  Instant beaten_at_;
+  Instant joined_at_;
+  Instant next_look_;
+  Instant informed_at_;                // the start of the latest look that succeeded
+  Index failures_ = 0;                 // of looks, in a row
+  std::optional<Instant> look_began_;  // while one is under way
+  Instant unanswered_since_;           // the start of the first that failed
+  std::optional<Error> refusal_;
+  Scope scope_;
+};
+
+Membership::Membership(Runtime& runtime, Rpc& rpc, KeyValue& etcd, Disk& disk, const NodeConfig& config,
+                       Member self)
+    : state_(std::make_unique<State>(runtime, rpc, etcd, disk, config, std::move(self))) {}
+
+Membership::~Membership() = default;
+
+const Member& Membership::self() const { return state_->self; }
+const std::vector<std::string>& Membership::sites() const { return state_->sites; }
+const std::string& Membership::lineage() const { return state_->ancestry.lineage(); }
+bool Membership::is_coordinator() const {
+  const Quorum latest = quorum();
+  return latest.coordinator == self().name && latest.check();
+}
+
+Quorum Membership::quorum() const { return state_->quorum(); }
+Index Membership::accounts_version() const { return state_->accounts_version; }
+
+std::vector<Member> Membership::workers() const {
+  std::vector<Member> workers = state_->roster.workers();
+  const auto place = std::ranges::lower_bound(workers, self().name, {}, &Member::name);
+  if (place != workers.end() && place->name == self().name) {
+    *place = self();
+  } else {
+    workers.insert(place, self());
+  }
+  return workers;
+}
+
+Status Membership::refresh() const {
+  return capture([&] { state_->refresh_roster(); });
+}
+
+bool Membership::wait_until_informed() { return state_->wait_until_informed(); }
+
+bool Membership::wait_while_newcomer() {
+  constexpr Seconds kGlance{0.2};
+  const Seconds left = state_->ancestry.newcomer_until() - now();
+  if (left <= Seconds(0)) return false;
+  sleep_for(std::min(left, kGlance));
+  return true;
+}
+
+Status Membership::confirm_sites() { return state_->confirm_sites(); }
+
+Result<Roll> Membership::roll() {
+  return capture([&] { return state_->roll(); });
+}
+
+Status Membership::set_draining(const std::string& worker, bool draining) {
+  return capture(
+      [&] { state_->roster.edit(worker, [&](pb::WorkerRecord& record) { record.set_draining(draining); }); });
+}
+
+Status Membership::remove(const std::string& worker) {
+  return capture([&] {
+    state_->roster.edit(worker, [&](pb::WorkerRecord& record) {
+      if (!record.down())
+        throw Failure(error(Code::conflict, "Worker {} is live. Drain it and stop it first.", worker));
+      record.set_removed(true);
+      record.set_draining(false);
+    });
+  });
+}
+
+void Membership::report_crash(const std::string& coordinator) {
+  state_->crashed = coordinator;
+  state_->changed.notify();
+}
+
+void Membership::leave() { state_->leave(); }
+
+void Membership::stand_aside() {
+  probe("control.coordinator_stood_aside");
+  spdlog::warn("{} leaves the coordinator's role to others", self().name);
+  state_->aside_until = now() + kTimeAside;
+}
+
+void Membership::stand_for_coordinator(const std::function<void()>& duty) {
+  state_->stand_for_coordinator(duty);
+}
+
+}  // namespace farsolve::control

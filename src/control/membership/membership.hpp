@@ -1,0 +1,75 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "control/etcd/key_value.hpp"
+#include "control/membership/quorum.hpp"
+#include "core/config.hpp"
+#include "core/directory.hpp"
+#include "core/disk/disk.hpp"
+#include "core/runtime/rpc.hpp"
+
+namespace farsolve::control {
+
+// The roster as a quorum of the voters has it.
+struct Roll {
+  std::vector<Member> workers;
+  bool rebuilt = false;  // a worker has reported that it knew an earlier etcd
+};
+
+// This worker's place in the cluster: its signs of life, its view of the others, and the coordinator's role.
+class Membership final : public Directory {
+ public:
+  // Joins in the background, and again whenever it has been given up. Fills in `self`'s disk figures.
+  Membership(Runtime& runtime, Rpc& rpc, KeyValue& etcd, Disk& disk, const NodeConfig& config, Member self);
+  ~Membership() override;
+
+  const Member& self() const override;
+  std::vector<Member> workers() const override;
+  const std::vector<std::string>& sites() const override;
+  Status refresh() const override;
+  Quorum quorum() const;        // never waits
+  bool is_coordinator() const;  // as far as it knows, and with a quorum
+
+  // Of the users' accounts in etcd, as of the latest look.
+  Index accounts_version() const;
+
+  // These wait in a fiber.
+  // Returns true once the latest look at etcd is at most a few seconds old, and false if looks fail.
+  bool wait_until_informed();
+  // A worker with an empty disk cannot tell a rebuilt etcd from a new one. This gives the others a failure
+  // timeout, from when it joined, to say which it is. Waits for a little of that, so that the caller can look
+  // again, and returns whether any was left.
+  bool wait_while_newcomer();
+  // quorum() is seconds old, and while voters are being replaced, half of the sites can be a majority of the
+  // rest. This fails with unavailable unless a majority of the sites answer now.
+  Status confirm_sites();
+  // Also brings workers() up to date.
+  Result<Roll> roll();
+  // Draining outlasts a restart.
+  Status set_draining(const std::string& worker, bool draining);
+  // Forgets a worker that is down; fails with conflict while it is live. If it returns, it joins anew.
+  Status remove(const std::string& worker);
+  // For a graceful stop: gives up the role and shows this worker as down at once. Takes a second at most.
+  void leave();
+
+  // Competes for the coordinator's role, for ever. Runs `duty` whenever this worker holds it, and cancels
+  // it when the role is lost.
+  void stand_for_coordinator(const std::function<void()>& duty);
+  // Lets this worker take the role from `coordinator` now, unless that one beats meanwhile. Never waits.
+  void report_crash(const std::string& coordinator);
+  // Gives the role up, and stays out of the competition for long enough that another takes it.
+  void stand_aside();
+
+  // Names the etcd cluster that accounts for everything on this worker's disk. Empty until it has joined.
+  const std::string& lineage() const;
+
+ private:
+  class State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace farsolve::control

@@ -1,0 +1,26 @@
+#include "control/membership/quorum.hpp"
+
+#include "control/etcd/lineage.hpp"
+
+namespace farsolve::control {
+
+Status Quorum::check() const {
+  if (refusal) return *refusal;
+  if (!etcd_answers) {
+    return error(Code::unavailable,
+                 "This worker cannot reach a majority of the voters. Work resumes by itself when it can.");
+  }
+  if (!held()) {
+    return error(Code::unavailable,
+                 "Only {} sites have a live voter, and {} must. Work resumes by itself when they do.",
+                 live_sites, needed_sites);
+  }
+  if (founders_missing > 0) {
+    return error(Code::unavailable,
+                 "The voters are new. Start {} more workers, so that it is clear whether the cluster is too.",
+                 founders_missing);
+  }
+  return recovering ? Status(recovery_pending()) : Status();
+}
+
+}  // namespace farsolve::control

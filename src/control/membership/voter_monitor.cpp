@@ -1,0 +1,58 @@
+#include "control/membership/voter_monitor.hpp"
+
+#include "control/etcd/keys.hpp"
+#include "core/probe.hpp"
+#include "core/runtime/fiber.hpp"
+#include "farsolve/control.pb.h"
+
+namespace farsolve::control {
+
+VoterWatch::VoterWatch(KeyValue& etcd, std::vector<VoterConfig> voters, Pace pace)
+    : etcd_(etcd), voters_(std::move(voters)), pace_(pace) {
+  for (const VoterConfig& voter : voters_) unreached_.insert(voter.name);
+}
+
+std::vector<VoterStatus> VoterWatch::statuses(bool etcd_answers) const {
+  const auto& dead = etcd_answers ? silent_ : unreached_;
+  std::vector<VoterStatus> statuses;
+  for (const VoterConfig& voter : voters_)
+    statuses.push_back({voter.name, voter.site, !dead.contains(voter.name)});
+  return statuses;
+}
+
+void VoterWatch::observe(const Entry& published) {
+  const auto silent = decode<pb::SilentVoters>(published);
+  published_ = published;
+  silent_ = {silent.names().begin(), silent.names().end()};
+}
+
+void VoterWatch::probe_and_publish() {
+  const auto missing = unreached_ = unreachable();
+  std::erase_if(missed_, [&](const auto& voter) { return !missing.contains(voter.first); });
+  pb::SilentVoters silent;
+  for (const std::string& name : missing) {
+    missed_[name].observe(0, now(), pace_);
+    if (silent_.contains(name) || missed_[name].length() >= pace_.depose_after) silent.add_names(name);
+  }
+  if (silent.SerializeAsString() == published_.value) return;
+
+  probe("control.voters_changed");
+  const Transaction transaction{.conditions = {{kSilentVotersKey, published_.modified}},
+                                .puts = {{kSilentVotersKey, silent.SerializeAsString()}},
+                                .reads = {{KeyRange::only(kSilentVotersKey)}}};
+  observe(etcd_.commit(transaction).value().single(0));
+}
+
+void VoterWatch::probe_alone() {
+  missed_.clear();
+  unreached_ = unreachable();
+}
+
+std::set<std::string> VoterWatch::unreachable() {
+  std::set<std::string> names;
+  for (const VoterConfig& voter : voters_) names.insert(voter.name);
+  for (const std::string& name : etcd_.reachable_voters()) names.erase(name);
+  return names;
+}
+
+}  // namespace farsolve::control

@@ -1,0 +1,164 @@
+#include "control/membership/worker_registry.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <ranges>
+#include <set>
+
+#include "control/etcd/keys.hpp"
+#include "core/probe.hpp"
+#include "core/runtime/fiber.hpp"
+
+namespace farsolve::control {
+namespace {
+
+// Disk figures spread more slowly in a larger cluster, so that etcd serves this many reads and writes of them
+// a second at most.
+constexpr double kRefreshesPerSecond = 16;
+constexpr double kDiskFiguresPerSecond = 8;
+
+Member member_of(const std::string& name, const pb::WorkerRecord& record) {
+  return {.name = name,
+          .site = record.site(),
+          .address = record.address(),
+          .api_address = record.api_address(),
+          .threads = record.threads(),
+          .memory = record.memory(),
+          .disk_total = record.disk_total(),
+          .disk_free = record.disk_free(),
+          .live = !record.down(),
+          .draining = record.draining()};
+}
+
+bool differ_notably(Bytes a, Bytes b) { return std::abs(a - b) > std::max(a, b) / 50; }
+
+const Transaction::Put kTellEveryone{kRosterKey, ""};
+
+}  // namespace
+
+pb::WorkerRecord record_of(const Member& member) {
+  pb::WorkerRecord record;
+  record.set_site(member.site);
+  record.set_address(member.address);
+  record.set_api_address(member.api_address);
+  record.set_threads(member.threads);
+  record.set_memory(member.memory);
+  record.set_disk_total(member.disk_total);
+  return record;
+}
+
+const Member* Roster::find(const std::string& name) const {
+  const auto found = std::ranges::lower_bound(workers_, name, {}, &Member::name);
+  return found != workers_.end() && found->name == name ? &*found : nullptr;
+}
+
+void Roster::refresh(Revision members, Revision disks) {
+  if (members <= complete_to_ && (disks <= complete_to_ || now() < next_refresh_)) return;
+  const std::vector<Read> reads{{.range = kWorkers.all(), .modified_after = complete_to_}};
+  Outcome seen = etcd_.peek(reads).value();
+  if (seen.revision < members) seen = etcd_.commit({.reads = reads}).value();
+  absorb(seen.reads[0]);
+  complete_to_ = std::max(complete_to_, seen.revision);
+  next_refresh_ = now() + Seconds(std::max(1.5, double(rows_.size()) / kRefreshesPerSecond));
+}
+
+void Roster::forget() {
+  rows_.clear();
+  complete_to_ = 0;
+  next_refresh_ = {};
+}
+
+void Roster::read_all() { absorb(etcd_.commit({.reads = {{kWorkers.all()}}}).value().reads[0]); }
+
+void Roster::restore(const pb::RememberedWorkers& workers) {
+  for (;;) {
+    const Outcome seen = etcd_.commit({.reads = {{kWorkers.all()}}}).value();
+    std::set<std::string> listed;
+    for (const Entry& entry : seen.reads[0]) listed.insert(kWorkers.name(entry));
+    Transaction transaction{.puts = {kTellEveryone}};
+    for (int i = 0; i < workers.names_size() && std::ssize(transaction.conditions) < kMarksAtOnce; ++i) {
+      if (listed.contains(workers.names(i))) continue;
+      transaction.conditions.push_back({kWorkers.key(workers.names(i)), 0});
+      transaction.puts.push_back({kWorkers.key(workers.names(i)), workers.records(i).SerializeAsString()});
+    }
+    if (transaction.conditions.empty()) return;
+    if (etcd_.commit(transaction).value().held) probe("control.roster_restored");
+  }
+}
+
+void Roster::announce(const Member& self) {
+  const Row listed = rows_.contains(self.name) ? rows_.at(self.name) : Row{};
+  Row row{record_of(self), listed.modified};
+  row.record.set_draining(listed.record.draining());
+  row.record.set_disk_free(listed.record.disk_free());
+  const bool news = row.record.SerializeAsString() != listed.record.SerializeAsString();
+  if (!news && (now() < next_disk_figure_ || !differ_notably(self.disk_free, listed.record.disk_free())))
+    return;
+  next_disk_figure_ = now() + Seconds(double(rows_.size()) / kDiskFiguresPerSecond);
+
+  if (listed.record.down()) probe("control.worker_rejoined");
+  row.record.set_disk_free(self.disk_free);
+  write(self.name, row, {.puts = {news ? kTellEveryone : Transaction::Put{kDisksKey, ""}}});
+}
+
+void Roster::edit(const std::string& name, const std::function<void(pb::WorkerRecord&)>& change) {
+  absorb(etcd_.commit({.reads = {{KeyRange::only(kWorkers.key(name))}}}).value().reads[0]);
+  if (!find(name)) throw Failure(error(Code::not_found, "There is no worker {}.", name));
+  for (;;) {
+    Row row = rows_[name];
+    change(row.record);
+    if (row.record.SerializeAsString() == rows_[name].record.SerializeAsString()) return;
+    if (write(name, row, {.puts = {kTellEveryone}})) return;
+  }
+}
+
+void Roster::mark_down(const std::map<std::string, Revision>& silent) {
+  std::vector<Read> reads;
+  for (const auto& [name, beat] : silent) reads.push_back({KeyRange::only(kWorkers.key(name))});
+  const auto absorb_all = [this](const Outcome& outcome) {
+    std::vector<Entry> entries;
+    for (const auto& read : outcome.reads) entries.insert(entries.end(), read.begin(), read.end());
+    absorb(entries);
+    return outcome.held;
+  };
+  absorb_all(etcd_.peek(reads).value());  // their disk figures may have changed
+
+  Transaction transaction{.puts = {kTellEveryone}, .reads = reads};
+  for (const auto& [name, beat] : silent) {
+    if (!rows_.contains(name) || rows_.at(name).record.down()) continue;
+    Row row = rows_.at(name);
+    row.record.set_down(true);
+    transaction.conditions.push_back({kBeats.key(name), beat});
+    transaction.conditions.push_back({kWorkers.key(name), row.modified});
+    transaction.puts.push_back({kWorkers.key(name), row.record.SerializeAsString()});
+  }
+  if (transaction.conditions.empty() || !absorb_all(etcd_.commit(transaction).value())) return;
+  probe("control.worker_marked_down");
+  spdlog::warn("Marked down as silent: {}", fmt::join(std::views::keys(silent), ", "));
+}
+
+bool Roster::write(const std::string& name, const Row& row, Transaction transaction) {
+  const std::string key = kWorkers.key(name);
+  transaction.conditions.push_back({key, row.modified});
+  transaction.puts.push_back({key, row.record.SerializeAsString()});
+  transaction.reads = {{KeyRange::only(key)}};
+  const Outcome outcome = etcd_.commit(transaction).value();
+  absorb(outcome.reads[0]);
+  return outcome.held;
+}
+
+void Roster::absorb(const std::vector<Entry>& entries) {
+  if (entries.empty()) return;
+  for (const Entry& entry : entries) {
+    Row& row = rows_[kWorkers.name(entry)];
+    if (entry.modified > row.modified) row = {decode<pb::WorkerRecord>(entry), entry.modified};
+  }
+  ++version_;
+  workers_.clear();
+  for (const auto& [name, row] : rows_) {
+    if (row.modified != 0 && !row.record.removed()) workers_.push_back(member_of(name, row.record));
+  }
+}
+
+}  // namespace farsolve::control

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "control/voter/etcd_proxy.hpp"
+#include "core/config.hpp"
+
+namespace farsolve::control {
+
+std::string peer_url(const VoterConfig& voter, const Credentials& own);
+
+// How etcd starts if its folder holds no log. If it does, the log decides.
+struct EtcdLaunch {
+  VoterConfig self;
+  std::filesystem::path folder;      // absolute
+  std::filesystem::path run_folder;  // for its sockets and a copy of the key, while it runs
+  std::vector<VoterConfig> members;
+  bool joining = false;  // a running cluster, which has added this member
+  Credentials credentials = {};
+};
+
+// A child process that runs etcd, and the doors to it. It stays in our process group, and dies with the
+// thread that started it.
+class EtcdProcess {
+ public:
+  // Beside our own executable, else on PATH.
+  static Result<std::filesystem::path> locate();
+
+  EtcdProcess(EventLoop& loop, const EtcdLaunch& launch);  // throws Failure
+  EtcdProcess(const EtcdProcess&) = delete;
+  ~EtcdProcess();  // kills it
+
+  pid_t id() const { return id_; }
+  bool running();
+  // Lets a leader hand over first. Waits in a fiber.
+  void stop();
+
+ private:
+  const std::shared_ptr<const std::filesystem::path> run_folder_;  // removed with it
+  const EtcdDoor client_door_, peer_door_;
+  pid_t id_ = 0;
+  bool reaped_ = false;
+};
+
+}  // namespace farsolve::control

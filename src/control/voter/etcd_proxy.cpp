@@ -1,0 +1,100 @@
+#include "control/voter/etcd_proxy.hpp"
+
+#include <dirent.h>
+
+#include "core/disk/posix_file.hpp"
+#include "net/tls_listener.hpp"
+// After net/tls_listener.hpp, which supplies what Asio forgets to include.
+#include <boost/asio/local/stream_protocol.hpp>
+#include <boost/asio/write.hpp>
+
+namespace farsolve::control {
+namespace {
+
+namespace asio = boost::asio;
+using Local = asio::local::stream_protocol;
+using net::ErrorCode;
+
+// A caller that has vanished is noticed after both have passed.
+constexpr Seconds kProbeAfter{30}, kSilenceLimit{60};
+
+// Copies both ways, until either end closes.
+class Relay : public std::enable_shared_from_this<Relay> {
+ public:
+  explicit Relay(net::Stream caller) : caller_(std::move(caller)), etcd_(caller_.get_executor()) {}
+
+  void start(const Local::endpoint& socket) {
+    net::probe_when_idle(caller_, kProbeAfter);
+    net::watch_for_silence(caller_, kSilenceLimit);
+    etcd_.async_connect(socket, [this, self = shared_from_this()](ErrorCode problem) {
+      if (problem) return close();
+      copy(caller_, etcd_, inward_);
+      copy(etcd_, caller_, outward_);
+    });
+  }
+
+  void close() {
+    ErrorCode ignored;
+    caller_.lowest_layer().close(ignored);
+    etcd_.close(ignored);
+  }
+
+ private:
+  using Tray = std::array<char, 16 * kKiB>;
+
+  template <class From, class To>
+  void copy(From& from, To& to, Tray& tray) {
+    from.async_read_some(
+        asio::buffer(tray), [&, self = shared_from_this()](ErrorCode problem, std::size_t size) {
+          if (problem) return close();
+          asio::async_write(to, asio::buffer(tray, size), [&, self](ErrorCode unsent, std::size_t) {
+            unsent ? close() : copy(from, to, tray);
+          });
+        });
+  }
+
+  net::Stream caller_;
+  Local::socket etcd_;
+  Tray inward_, outward_;
+};
+
+}  // namespace
+
+class EtcdDoor::State {
+ public:
+  State(EventLoop& loop, const Address& address, net::tls::Context tls, const std::filesystem::path& socket)
+      : folder_(opendir(socket.parent_path().c_str()), closedir),
+        entrance_(loop, address, std::move(tls), {},
+                  [this](net::Stream caller) { admit(std::move(caller)); }) {
+    if (!folder_) throw_file_error(errno, "open", socket.parent_path());
+    // A socket's whole path may be too long for its address.
+    socket_.path(fmt::format("/proc/self/fd/{}/{}", dirfd(folder_.get()), socket.filename().string()));
+  }
+
+  ~State() {
+    for (const auto& each : relays_) {
+      if (const auto relay = each.lock()) relay->close();
+    }
+  }
+
+ private:
+  void admit(net::Stream caller) {
+    std::erase_if(relays_, [](const auto& relay) { return relay.expired(); });
+    const auto relay = std::make_shared<Relay>(std::move(caller));
+    relays_.push_back(relay);
+    relay->start(socket_);
+  }
+
+  const std::unique_ptr<DIR, int (*)(DIR*)> folder_;
+  Local::endpoint socket_;
+  std::vector<std::weak_ptr<Relay>> relays_;
+  net::Entrance entrance_;
+};
+
+EtcdDoor::EtcdDoor(EventLoop& loop, const Address& address, net::tls::Context tls,
+                   const std::filesystem::path& socket)
+    : state_(std::make_unique<State>(loop, address, std::move(tls), socket)) {}
+
+EtcdDoor::~EtcdDoor() = default;
+
+}  // namespace farsolve::control

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "core/runtime/event_loop.hpp"
+#include "net/tls/context.hpp"
+
+namespace farsolve::control {
+
+// Stands at one of etcd's ports, and passes the connections of nodes on to a local socket where etcd really
+// listens. etcd's own ports would wait for any number of strangers, for ever. Lives on the loop.
+class EtcdDoor {
+ public:
+  // The socket need not exist yet, but its folder must. Throws Failure.
+  EtcdDoor(EventLoop& loop, const Address& address, net::tls::Context tls,
+           const std::filesystem::path& socket);
+  ~EtcdDoor();  // and the connections through it
+
+ private:
+  class State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace farsolve::control

@@ -1,0 +1,177 @@
+#include "control/voter/voter_supervisor.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "core/probe.hpp"
+
+namespace farsolve::control {
+namespace {
+
+constexpr char kEtcdFolder[] = "etcd";
+constexpr Seconds kRetry{0.1};
+constexpr Seconds kTick{0.5};
+constexpr Seconds kComplainEvery{10};
+constexpr Seconds kEarlyExit{30};
+constexpr Index kEarlyExitsThatCondemn = 3;
+// etcd has room for one learner. One that has not even started in this time, or has not caught up in
+// the longer one, is taken for dead; if it is not, it simply asks again.
+constexpr Seconds kLearnerStarts{20};
+constexpr Seconds kLearnerCatchesUp{120};
+
+std::vector<VoterWitness::Peer> peers_of(const NodeConfig& config) {
+  std::vector<VoterWitness::Peer> peers;
+  for (const VoterConfig& voter : config.voters) peers.push_back({voter.name, supervisor_address(voter)});
+  return peers;
+}
+
+}  // namespace
+
+Result<VoterConfig> own_voter(const NodeConfig& config) {
+  const auto found = std::ranges::find(config.voters, config.name, &VoterConfig::name);
+  if (found == config.voters.end())
+    return error(Code::invalid, "{} is not among the [[voters]].", config.name);
+  return *found;
+}
+
+VoterSupervisor::VoterSupervisor(EventLoop& loop, const NodeConfig& config, Rpc& rpc, Disk& disk,
+                                 EtcdTransport& transport)
+    : loop_(loop),
+      config_(config),
+      self_(own_voter(config).value()),
+      disk_(disk),
+      members_(transport, config),
+      witness_(rpc, disk, config.name, peers_of(config), has_etcd_log()) {}
+
+void VoterSupervisor::run() {
+  Instant next_complaint = now() + kComplainEvery / 4;
+  for (;; sleep_for(kRetry)) {
+    const Status outcome = capture([&] { take_turn(); });
+    etcd_.reset();
+    if (outcome || now() < next_complaint) continue;
+    spdlog::warn("{} does not vote yet: {}", self_.name, outcome.error().message);
+    next_complaint = now() + kComplainEvery;
+  }
+}
+
+void VoterSupervisor::stop() {
+  if (etcd_) etcd_->stop();
+}
+
+void VoterSupervisor::take_turn() {
+  switch (witness_.before_starting(has_etcd_log())) {
+    case VoterWitness::Verdict::wait:
+      throw Failure(error(Code::unavailable,
+                          "Too few voters can vouch for this disk. A new cluster needs all of them, and a "
+                          "restart a majority. If half are lost for good, see docs/control.md."));
+    case VoterWitness::Verdict::vote:
+      launch(config_.voters, false);
+      break;
+    case VoterWitness::Verdict::replace:
+      replace();
+      break;
+  }
+  watch_etcd();
+}
+
+void VoterSupervisor::watch_etcd() {
+  const Instant started = now();
+  while (etcd_->running()) {
+    const Instant next = now() + kTick;
+    if (!witness_.while_running(has_etcd_log())) return;
+    sleep_for(std::max<Seconds>(next - now(), Seconds(0)));
+  }
+  probe("control.etcd_exited");
+  spdlog::warn("{}: etcd has exited", self_.name);
+  early_exits_ = now() - started < kEarlyExit ? early_exits_ + 1 : 0;
+  if (early_exits_ >= kEarlyExitsThatCondemn) give_up_on_disk();
+}
+
+// etcd keeps exiting when its data is damaged, or is older than the leader remembers. But it might also
+// be something that all voters share, so a disk is given up only while the others carry on without it.
+void VoterSupervisor::give_up_on_disk() {
+  sleep_for(kTick * double(std::min<Index>(early_exits_, 10)));
+  const auto other_vote = [&](const pb::etcd::Member& member) {
+    return !member.learner() && !is(member, self_);
+  };
+  if (std::ranges::count_if(members_.list(), other_vote) <= std::ssize(config_.voters) / 2) return;
+  leave_cluster();
+  probe("control.voter_damaged");
+  witness_.condemn().value();
+  early_exits_ = 0;
+}
+
+// Each step may fail or be cut short: the disk stays condemned until the last, so all is done again.
+void VoterSupervisor::replace() {
+  witness_.condemn().value();
+  leave_cluster();
+  disk_.remove(kEtcdFolder).value();  // not before, in case it is the last copy
+  const auto added = become_learner();
+
+  std::vector<VoterConfig> members;
+  std::ranges::copy_if(config_.voters, std::back_inserter(members), [&](const VoterConfig& voter) {
+    return std::ranges::any_of(added.members(), [&](const auto& member) { return is(member, voter); });
+  });
+  launch(members, true);
+  win_vote(added.member().id());
+  witness_.readmit().value();
+  probe("control.voter_replaced");
+  spdlog::info("{} has caught up and votes again", self_.name);
+}
+
+void VoterSupervisor::leave_cluster() {
+  for (const auto& member : members_.list()) {
+    if (is(member, self_)) members_.remove(member.id());
+  }
+}
+
+pb::etcd::AddMemberReply VoterSupervisor::become_learner() {
+  std::uint64_t in_the_way = 0;
+  Instant since;
+  for (;; sleep_for(kTick)) {
+    const auto members = members_.list();
+    const auto learner = std::ranges::find(members, true, &pb::etcd::Member::learner);
+    if (learner == members.end()) return members_.add_learner(peer_url(self_, config_.tls));
+    if (std::exchange(in_the_way, learner->id()) != learner->id()) since = now();
+    if (is(*learner, self_) ||
+        now() - since > (learner->name().empty() ? kLearnerStarts : kLearnerCatchesUp)) {
+      probe("control.learner_evicted");
+      members_.remove(learner->id());
+    }
+  }
+}
+
+void VoterSupervisor::win_vote(std::uint64_t id) {
+  for (;; sleep_for(kTick)) {
+    if (!etcd_->running()) throw Failure(error(Code::unavailable, "etcd exited while it was catching up."));
+    const auto members = capture([&] { return members_.list(); });
+    if (!members) continue;
+    const auto me = std::ranges::find(members.value(), id, &pb::etcd::Member::id);
+    if (me == members->end())
+      throw Failure(error(Code::unavailable, "It was removed while it was catching up."));
+    // A member gets its name once it has applied the log up to its own start.
+    if (!me->learner() || (!me->name().empty() && capture([&] { members_.promote(id); }))) return;
+  }
+}
+
+void VoterSupervisor::launch(std::vector<VoterConfig> members, bool joining) {
+  const std::filesystem::path folder = absolute(config_.data_dir / kEtcdFolder).lexically_normal();
+  etcd_.emplace(loop_, EtcdLaunch{.self = self_,
+                                  .folder = folder,
+                                  .run_folder = folder.parent_path() += ".run",
+                                  .members = std::move(members),
+                                  .joining = joining,
+                                  .credentials = config_.tls});
+}
+
+bool VoterSupervisor::is(const pb::etcd::Member& member, const VoterConfig& voter) const {
+  return std::ranges::count(member.peer_urls(), peer_url(voter, config_.tls)) > 0;
+}
+
+// etcd renames this folder into place once it is whole.
+bool VoterSupervisor::has_etcd_log() {
+  return !disk_.list(fmt::format("{}/member/wal", kEtcdFolder)).value().empty();
+}
+
+}  // namespace farsolve::control

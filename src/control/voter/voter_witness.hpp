@@ -1,0 +1,65 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "core/config.hpp"
+#include "core/disk/disk.hpp"
+#include "core/runtime/rpc.hpp"
+#include "farsolve/voter.pb.h"
+
+namespace farsolve::control {
+
+// Where a voter's supervisor listens: on its peer address, 1,000 ports up.
+Address supervisor_address(const VoterConfig& voter);
+
+// Decides whether a voter's disk may vote. The disk cannot tell that it is old or was emptied, and etcd
+// answers nothing without a quorum, so the supervisors bear witness for each other: while its etcd runs,
+// each saves a rising tick and then tells the others. A disk is rolled back if they know a later tick.
+// Calls wait in a fiber, one at a time.
+class VoterWitness {
+ public:
+  enum class Verdict {
+    wait,     // too few of the others answer
+    vote,     // start etcd on this disk
+    replace,  // leave the cluster and join it anew
+  };
+  struct Peer {
+    std::string name;
+    Address address;
+  };
+
+  // Throws Failure if the disk belongs to another list of voters.
+  VoterWitness(Rpc& rpc, Disk& disk, const std::string& self, std::vector<Peer> voters, bool has_etcd_log);
+
+  // Asks the others. Its vote has been announced to them with a fresh tick.
+  Verdict before_starting(bool has_etcd_log);
+  // Ticks, and returns false if the disk turns out to be old after all.
+  bool while_running(bool has_etcd_log);
+  Status condemn();
+  // The new etcd member has caught up and been given its vote.
+  Status readmit();
+
+ private:
+  using Census = std::vector<pb::VoterState>;  // of the others that answered
+
+  Census exchange();
+  void learn_from(const pb::VoterState& other);
+  void find_cluster(const Census& census);
+  void join_cluster_of(const pb::VoterState& other, pb::VoterState::Standing standing);
+  Index witnesses_of(const pb::VoterState& state, const Census& census) const;
+  bool rolled_back() const { return my_tick_elsewhere_ > state_.ticks(me_); }
+  Status tick(Index to, pb::VoterState::Standing standing);
+  Status save(const pb::VoterState& state);
+
+  Rpc& rpc_;
+  Disk& disk_;
+  std::vector<Peer> voters_;  // sorted by address
+  int me_ = 0;
+  Index majority_ = 0;
+  pb::VoterState state_;
+  Index my_tick_elsewhere_ = 0;
+  Rpc::Registration service_;
+};
+
+}  // namespace farsolve::control

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "core/disk/disk.hpp"
+
+namespace farsolve {
+
+class DiskLedger;
+
+// The real Disk: a folder of the local file system, worked on by the calling fiber's io lane.
+// Once a file's sync has failed it keeps failing, until the file is removed or replaced.
+class FolderDisk final : public Disk {
+ public:
+  // Makes the folder if need be, and throws Failure if it cannot. A quota of 0 is the whole file system.
+  explicit FolderDisk(const std::filesystem::path& root, Bytes quota = 0);
+  ~FolderDisk() override;
+
+  Status write(const std::string& path, Bytes offset, std::vector<Buffer> pieces, Reuse reuse) override;
+  Status sync(const std::string& path) override;
+  Result<Buffer> read(const std::string& path, Bytes offset, Bytes size) override;
+  Status scan(const std::string& path, Bytes offset, Bytes size, Bytes stride,
+              const Scanner& scanner) override;
+  Status rename(const std::string& from, const std::string& to) override;
+  Status remove(const std::string& path) override;
+  Result<std::vector<Entry>> list(const std::string& folder) override;
+  Space space() override;  // never waits
+  Result<Buffer> spill_area(Bytes size) override;
+
+ private:
+  std::filesystem::path locate(const std::string& path) const;
+  void sync_data(const std::filesystem::path& file);
+  void sync_name(const std::filesystem::path& file);
+
+  const std::filesystem::path root_;
+  const std::shared_ptr<DiskLedger> ledger_;
+};
+
+}  // namespace farsolve

@@ -1,0 +1,55 @@
+#include "core/runtime/hang_detector.hpp"
+
+#include <pthread.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "core/probe.hpp"
+
+namespace farsolve {
+namespace {
+
+constexpr double kLeastShareOfCore = 0.005;
+constexpr double kTimeoutsOfRunning = 10;
+
+Seconds read(clockid_t clock) {
+  timespec time{};
+  clock_gettime(clock, &time);
+  return Seconds(double(time.tv_sec) + 1e-9 * double(time.tv_nsec));
+}
+
+}  // namespace
+
+void HangWatch::run(const std::function<void()>& work) {
+  Work record{};
+  pthread_getcpuclockid(pthread_self(), &record.cpu_clock);
+  std::unique_lock lock(mutex_);
+  const auto listed = running_.insert(running_.end(), record);
+  lock.unlock();
+  work();
+  lock.lock();
+  running_.erase(listed);
+  ended_.notify_one();
+}
+
+void HangWatch::hold_while_work_hangs() {
+  std::unique_lock lock(mutex_);
+  for (Work& work : running_) {
+    const Seconds before = std::exchange(work.cpu, read(work.cpu_clock));
+    work.blocked =
+        work.cpu - before < kLeastShareOfCore * interval() ? work.blocked + interval() : Seconds(0);
+    work.age += interval();
+  }
+  const auto hangs = [this](const Work& work) {
+    return work.blocked >= timeout_ || work.age >= kTimeoutsOfRunning * timeout_;
+  };
+  if (std::ranges::none_of(running_, hangs)) return;
+  probe("core.work_hung");
+  spdlog::error("A call to the disk or a kernel hangs. This node stands still until it returns.");
+  ended_.wait(lock, [&] { return std::ranges::none_of(running_, hangs); });
+  spdlog::warn("The call that hung has returned");
+}
+
+}  // namespace farsolve

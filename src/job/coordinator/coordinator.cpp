@@ -1,0 +1,284 @@
+// One job's life: a new epoch for each attempt and after each fault, until it has ended or waits again.
+#include "job/coordinator/coordinator.hpp"
+
+#include "control/jobs/provisional.hpp"
+#include "core/probe.hpp"
+#include "core/runtime/log.hpp"
+#include "job/coordinator/dense/dense_run.hpp"
+#include "job/coordinator/epoch/result.hpp"
+#include "job/coordinator/low_rank/analyse.hpp"
+#include "job/coordinator/low_rank/run.hpp"
+#include "job/coordinator/record/stall_detector.hpp"
+#include "job/group/rounding.hpp"
+#include "scheduler/ladder.hpp"
+
+namespace farsolve::job {
+namespace {
+
+constexpr Seconds kFindFactorsPatience{2.5};
+constexpr Seconds kLongestBackoff{5};
+// By then the directory would have listed the others as down, if they were.
+constexpr Seconds kLongestIsolation{15};
+
+class Coordinator {
+ public:
+  Coordinator(const Services& services, std::string job_id, const control::Berth& berth,
+              std::function<void()> stand_aside)
+      : services_(services),
+        job_id_(std::move(job_id)),
+        berth_(berth),
+        stand_aside_(std::move(stand_aside)) {}
+
+  void run() {
+    for (Index failures = 0;;) {
+      Ledger ledger(services_, job_id_, berth_);
+      if (!std::exchange(begun_, true)) take_over(ledger.job());
+      const Instant began = carried_.epoch_began = now();
+      const Status status = race({[&] { run_epoch(ledger); }, [&] { progress_.watch(ledger.job()); }});
+      if (status && ledger.job().state() != pb::RUNNING) return;
+      if (status) continue;
+
+      JobLog{job_id_, ledger.epoch()}.warn("The epoch ended: {}", status.error().message);
+      if (!carried_.fault) carried_.fault = {status.error().message, now(), {}};
+      if (isolated_since_ && now() - *isolated_since_ > kLongestIsolation) stand_aside_();
+      if (progress_.pause_if_hopeless(ledger.job(), status.error(), isolated_since_.has_value())) return;
+      failures = now() - began > kLongestBackoff ? 0 : failures + 1;
+      if (failures > 2) sleep_for(std::min(kLongestBackoff, Seconds(0.1 * failures)));
+    }
+  }
+
+ private:
+  void take_over(const pb::Job& job) {
+    carried_.job_started = now();
+    if (job.attempts().empty()) return;
+    probe("solve.took_over_job");
+    // The record is saved all the time, so the clock says when the fault was.
+    const pb::Timing& timing = job.timing();
+    const Seconds gap(
+        std::max(0.0, services_.runtime.cluster_time_s() - timing.started_at_s() - timing.solve_s()));
+    carried_.job_started -= Seconds(timing.solve_s()) + gap;
+    // A longer gap is an outage, in which the job is paused and loses no work.
+    const Seconds unnoticed = std::min(gap, Seconds(services_.settings.failure_timeout_s));
+    const bool was_paused = job.first_epoch() == job.epoch();
+    if (was_paused && job.attempts().rbegin()->outcome() != "running") return;  // between two attempts
+    carried_.fault = {was_paused ? "the job was paused" : "the job lost its coordinator or its quorum",
+                      now() - gap, unnoticed, false};
+  }
+
+  void run_epoch(Ledger& ledger) {
+    pb::Job& job = ledger.job();
+    if (job.attempts().empty())
+      job.mutable_timing()->set_started_at_s(services_.runtime.cluster_time_s() - elapsed_s());
+    if (carried_.fault) job.set_reason("recovering: " + carried_.fault->cause);
+    if (job.attempts().empty() && !job.matrix_of().empty()) adopt_earlier_factors(ledger);
+    if (job.state() != pb::RUNNING) return;
+
+    if (!ledger.has_attempt() && !scheduler::next_attempt(job))
+      return end(ledger, pb::FAILED, scheduler::exhausted_reason(job));
+    // Each of the two waits for whoever is paused, so they wait together.
+    std::optional<Crew> mustered;
+    Result<std::vector<wire::StoredBlock>> parts = std::vector<wire::StoredBlock>();
+    side_by_side([&] { mustered.emplace(muster(ledger)); },
+                 [&] { parts = capture([&] { return locate_parts(services_, job, carried_.shunned); }); });
+    Crew& crew = *mustered;
+    const Input input(std::move(parts).value(), crew);
+    std::optional<pb::Attempt> fresh;
+    if (!ledger.has_attempt()) fresh = choose_attempt(job, input);
+    if (fresh && fresh->method() == pb::DENSE && job.too_large_for_dense())
+      return end(ledger, pb::FAILED, scheduler::too_large_reason(job));
+    if (job.has_provisional() && job.attempts().empty() && fresh->method() == pb::DENSE)
+      return put_parity_first(job);
+    if (!book_for((fresh ? *fresh : ledger.attempt()).method(), ledger)) return;
+    crew.confine_to({job.berth().begin(), job.berth().end()});
+    if (fresh) fresh->set_rounding(commonest_rounding(crew));
+    keep_to_rounding(crew, fresh ? *fresh : ledger.attempt(),
+                     job.berth().empty() ? crew.size() : job.berth_size());
+    crew.release_bystanders(input.keepers());
+    last_crew_ = crew.names();
+    const EpochContext context{services_, ledger, crew, input, carried_};
+    const bool dense = (fresh ? *fresh : ledger.attempt()).method() == pb::DENSE;
+    const auto run = dense ? DenseRun::begin(context, fresh) : low_rank::Run::begin(context, fresh);
+    JobLog{job_id_, ledger.epoch()}.info(
+        "Attempt {}, {} workers, from step {} of {}: {} with panel width {}{}", job.attempts_size(),
+        crew.size(), run->first_step(), job.progress().steps(),
+        dense ? pb::Precision_Name(ledger.attempt().precision())
+              : fmt::format("low rank at tolerance {:g}", ledger.attempt().tolerance()),
+        ledger.attempt().panel_width(),
+        ledger.attempt().reused_factors() ? ", and an earlier job's factors" : "");
+    std::visit([&](const auto& ending) { conclude(ledger, ending); }, run->run());
+  }
+
+  pb::Attempt choose_attempt(const pb::Job& job, const Input& input) const {
+    const bool sampled = scheduler::first_method(job, services_.settings) == pb::LOW_RANK &&
+                         scheduler::is_worth_sampling(job, services_.settings);
+    const bool compressible = sampled && low_rank::looks_compressible(services_, input, matrix_shape(job));
+    if (sampled && !compressible)
+      JobLog{job_id_, job.epoch()}.info("A sample of the rows does not compress, so the method is dense");
+    pb::Attempt attempt = scheduler::next_attempt(job, compressible).value();
+    attempt.set_outcome("running");
+    attempt.set_factors(services_.runtime.random());
+    return attempt;
+  }
+
+  // Returns whether the job has room for the method. If not, it has given up what it had and is back in the
+  // queue, at its old place: so no job holds room while it waits for more.
+  static bool book_for(pb::Method method, Ledger& ledger) {
+    pb::Job& job = ledger.job();
+    const bool fits = method == pb::LOW_RANK || job.booked_for() == pb::DENSE;
+    if (!job.has_booked_for() && method == pb::LOW_RANK)
+      *job.mutable_berth() = job.low_rank_berth().workers();
+    job.set_booked_for(method);
+    if (fits) return true;
+    probe("solve.queued_again_for_dense");
+    JobLog{job.id(), ledger.epoch()}.info("Back in the queue, to be booked for the dense method");
+    job.set_state(pb::QUEUED);
+    job.clear_reason();
+    if (!ledger.has_attempt()) job.clear_progress();
+    ledger.save();
+    return false;
+  }
+
+  // A dense solve is too long to go without parity, and would be slowed by it.
+  void put_parity_first(pb::Job& job) const {
+    probe("solve.dense_job_waits_for_parity");
+    const auto step_back = [](pb::Job& stored) -> Status {
+      if (!stored.has_provisional()) return {};
+      control::put_parity_first(stored);
+      stored.set_booked_for(pb::DENSE);
+      return {};
+    };
+    job = services_.jobs.update_in_epoch(job.id(), job.epoch(), step_back).value();
+  }
+
+  Crew muster(Ledger& ledger) {
+    const Instant began = now();
+    Crew crew = Crew::muster(services_, fence_for(ledger), carried_.shunned, carried_.patience);
+    // An epoch that ended to move tiles may have hidden a fault that was about to be noticed.
+    for (const std::string& name : last_crew_) {
+      if (ledger.has_attempt() && !carried_.fault && !crew.find(name))
+        carried_.fault = {name + " stopped answering", began, now() - began};
+    }
+    refuse_minority(crew);
+    const bool test_links = carried_.fault && carried_.fault->links_may_be_broken;
+    return test_links ? crew.without_broken_links() : std::move(crew);
+  }
+
+  // Nobody joins a running epoch, so a few workers would replay the others' tiles and then do all the work.
+  // If most are out of reach, the cut is more likely around the coordinator: it heals, or another takes over.
+  void refuse_minority(const Crew& crew) {
+    const Index live = std::ranges::count(services_.directory.workers(), true, &Member::live);
+    if (2 * crew.size() >= live) return isolated_since_.reset();
+    probe("solve.refused_minority_crew");
+    if (!isolated_since_) isolated_since_ = now();
+    carried_.shunned.absent.clear();
+    throw Failure(error(Code::unavailable, "only {} of {} live workers are within reach", crew.size(), live));
+  }
+
+  static wire::Fence fence_for(Ledger& ledger) {
+    wire::Fence fence;
+    fence.set_epoch(ledger.epoch());
+    fence.set_job_id(ledger.job().id());
+    assign(fence.mutable_running_jobs(), ledger.running_jobs());
+    if (!ledger.has_attempt()) return fence;
+    fence.set_factors(ledger.attempt().factors());
+    if (ledger.attempt().method() == pb::DENSE) DenseRun::describe_checkpoint(ledger, fence);
+    return fence;
+  }
+
+  // Reuse is a recovery in which most tiles turn out to be finished.
+  void adopt_earlier_factors(Ledger& ledger) {
+    wire::FindFactors request;
+    request.set_matrix(matrix_key(ledger.job()));
+    std::map<std::uint64_t, wire::FoundFactors> found;
+    const auto workers = services_.directory.workers();
+    for_each_index(std::ssize(workers), std::ssize(workers), [&](Index i) {
+      if (!workers[i].live) return;
+      const auto reply =
+          services_.rpc.call<wire::FoundFactors>(workers[i].address, request, kFindFactorsPatience);
+      if (!reply || !reply->message.has_attempt()) return;
+      const auto [entry, first] = found.try_emplace(reply->message.attempt().factors(), reply->message);
+      if (!first) entry->second.set_tiles(entry->second.tiles() + reply->message.tiles());
+    }).value();
+    add_saved_factors(ledger.job(), found);
+
+    for (auto& [id, factors] : found) {
+      factors.mutable_attempt()->set_reused_factors(true);
+      factors.mutable_attempt()->clear_passes();
+      const auto adopt = factors.attempt().method() == pb::DENSE ? DenseRun::adopt : low_rank::Run::adopt;
+      if (!scheduler::may_reuse(ledger.job(), factors.attempt())) continue;
+      if (factors.attempt().method() == pb::DENSE && ledger.job().booked_for() == pb::LOW_RANK)
+        return void(book_for(pb::DENSE, ledger));
+      if (adopt(ledger, factors)) return probe("solve.reused_factors");
+    }
+  }
+
+  void add_saved_factors(const pb::Job& job, std::map<std::uint64_t, wire::FoundFactors>& found) const {
+    const auto owner = services_.jobs.get(job.matrix_of());
+    if (!owner || owner->state() != pb::SOLVED || matrix_key(owner.value()) != matrix_key(job)) return;
+    if (owner->attempts().empty() || !owner->attempts().rbegin()->has_saved_factors()) return;
+    wire::FoundFactors& factors = found[owner->attempts().rbegin()->factors()];
+    *factors.mutable_attempt() = *owner->attempts().rbegin();
+    factors.mutable_attempt()->set_outcome("running");
+    factors.mutable_attempt()->clear_passes();
+    factors.set_steps(owner->progress().steps());
+  }
+
+  void conclude(Ledger& ledger, const Paces& paces) {
+    probe("solve.rebalanced");
+    carried_.paces = paces;
+    ++carried_.moves;
+    ledger.save();
+  }
+
+  void conclude(Ledger& ledger, const Setback& setback) {
+    probe("solve.attempt_" + setback.outcome);
+    JobLog{job_id_, ledger.epoch()}.warn("The attempt was given up: {}", setback.detail);
+    ledger.attempt().set_outcome(setback.outcome);
+    ledger.attempt().set_detail(setback.detail);
+    // Factors that have lain in memory since another job do not get the last word.
+    if (setback.final && !ledger.attempt().reused_factors()) return end(ledger, pb::FAILED, setback.detail);
+    ledger.save();
+  }
+
+  // x is in the store, at two sites, before the one write that makes it the job's result.
+  void conclude(Ledger& ledger, Solution) {
+    store_result(services_, ledger, *carried_.rhs);
+    ledger.attempt().set_outcome("solved");
+    ledger.job().mutable_progress()->set_fraction(1);
+    end(ledger, pb::SOLVED, "");
+  }
+
+  void end(Ledger& ledger, pb::JobState state, const std::string& reason) {
+    pb::Job& job = ledger.job();
+    job.set_state(state);
+    job.set_reason(reason);
+    job.mutable_progress()->clear_phase();
+    job.mutable_progress()->clear_estimated_remaining_s();
+    job.mutable_timing()->set_solve_s(elapsed_s());
+    job.mutable_timing()->set_ended_at_s(services_.runtime.cluster_time_s());
+    ledger.save();
+    JobLog{job_id_, ledger.epoch()}.info("{} after {:.1f} s {}", pb::JobState_Name(state), elapsed_s(),
+                                         reason);
+  }
+
+  double elapsed_s() const { return (now() - carried_.job_started).count(); }
+
+  const Services& services_;
+  const std::string job_id_;
+  const control::Berth berth_;
+  const std::function<void()> stand_aside_;
+  Carried carried_{.patience = Patience(services_.settings)};
+  ProgressWatch progress_{services_};
+  std::optional<Instant> isolated_since_;  // from most live workers
+  std::vector<std::string> last_crew_;
+  bool begun_ = false;
+};
+
+}  // namespace
+
+Status coordinate(Services services, const std::string& job_id, const control::Berth& berth,
+                  std::function<void()> stand_aside) {
+  return capture([&] { Coordinator(services, job_id, berth, std::move(stand_aside)).run(); });
+}
+
+}  // namespace farsolve::job

@@ -1,0 +1,29 @@
+#include "job/coordinator/dense/dense_log.hpp"
+
+#include "job/protocol/wire.hpp"
+
+namespace farsolve::job {
+namespace {
+
+constexpr Index kMostWinnersInEntry = 32'768;
+
+}  // namespace
+
+DenseLog::DenseLog(Ledger& ledger)
+    : ledger_(ledger), layout_(decode(ledger.entry<wire::Layout>(0))), checkpoint_(layout_) {
+  for (Index i = 1; i < ledger.entries(); ++i) extend(checkpoint_, ledger.entry<wire::Winners>(i), layout_);
+}
+
+Status DenseLog::commit(const lu::PanelLog& log) {
+  const Index first = checkpoint_.steps();
+  require(log.starts_with(first, checkpoint_.fingerprint(first)), "a checkpoint extends the one before it");
+  const Index end = std::min(log.steps(), first + kMostWinnersInEntry / layout_.panel_width());
+  if (end == first) return capture([this] { ledger_.save(); });
+
+  const wire::Winners entry = winners_between(log, first, end);
+  if (const Status written = ledger_.append(entry, end); !written) return written;
+  extend(checkpoint_, entry, layout_);
+  return {};
+}
+
+}  // namespace farsolve::job

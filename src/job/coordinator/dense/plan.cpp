@@ -1,0 +1,77 @@
+#include "job/coordinator/dense/plan.hpp"
+
+#include <algorithm>
+#include <map>
+
+#include "core/probe.hpp"
+#include "job/protocol/checks.hpp"
+#include "job/worker/dense/snapshots.hpp"
+#include "lu/dense/layout/rebalance.hpp"
+
+namespace farsolve::job {
+namespace {
+
+lu::PanelLog longest_history(const Crew& crew, const lu::Layout& layout, lu::PanelLog log) {
+  const auto longest = std::ranges::max_element(
+      crew.remains(), {}, [](const wire::Remains& remains) { return remains.later().rows_size(); });
+  if (!longest->later().rows().empty()) probe("solve.adopted_steps_past_checkpoint");
+  extend(log, longest->later(), layout);
+  return log;
+}
+
+// By tile number.
+std::map<Index, wire::StoredBlock> newest_snapshots(const Services& services, const pb::Job& job,
+                                                    const Crew& crew, const lu::Layout& layout) {
+  std::map<Index, wire::StoredBlock> newest;
+  const auto holdings = services.store.inventory(snapshot_bucket(job.id()), crew.mustered());
+  if (!holdings) return newest;
+  // They are sorted by index, and so by step.
+  for (const store::Holding& holding : holdings.value()) {
+    const auto name = SnapshotName::of(holding.id.index, layout);
+    if (name.attempt == job.attempts_size()) newest[name.tile] = encode(holding);
+  }
+  return newest;
+}
+
+void move_tiles(Plan& plan, const Crew& crew, const lu::Layout& layout) {
+  const lu::Placement before =
+      std::exchange(plan.placement, lu::rebalance(layout, plan.placement, plan.log.steps()));
+  plan.handovers.resize(crew.size());
+  for (WorkerId worker = 0; worker < crew.size(); ++worker) {
+    for (const wire::TileState& tile : crew.remains()[worker].tiles()) {
+      const WorkerId taker = plan.placement.holders[tile.number()];
+      if (before.holders[tile.number()] != worker || taker == worker) continue;
+      wire::Handover& handover = plan.handovers[taker].emplace_back();
+      *handover.mutable_tile() = tile;
+      handover.set_from(worker);
+    }
+  }
+}
+
+}  // namespace
+
+Plan plan_recovery(const Services& services, const pb::Job& job, const Crew& crew, const lu::Layout& layout,
+                   const lu::PanelLog& checkpoint, const Paces& paces) {
+  Plan plan{longest_history(crew, layout, checkpoint)};
+  const auto snapshots = newest_snapshots(services, job, crew, layout);
+
+  std::vector<lu::Remnant> remnants(layout.tiles());
+  for (const auto& [tile, block] : snapshots)
+    remnants[tile].step = SnapshotName::of(block.index(), layout).step;
+  for (WorkerId worker = 0; worker < crew.size(); ++worker) {
+    for (const wire::TileState& tile : crew.remains()[worker].tiles()) {
+      check(tile, layout);
+      if (!plan.log.starts_with(history_of(tile), tile.fingerprint())) continue;
+      // A worker that was once given up may be back with an older copy.
+      lu::Remnant& best = remnants[tile.number()];
+      if (best.holder ? tile.step() > best.step : tile.step() >= best.step) best = {worker, tile.step()};
+    }
+  }
+  plan.placement = lu::replace_lost(layout, paced_seats(job, crew, paces), remnants, plan.log.steps());
+  if (!paces.empty()) move_tiles(plan, crew, layout);
+  plan.snapshots.resize(crew.size());
+  for (const auto& [tile, block] : snapshots) plan.snapshots[plan.placement.holders[tile]].push_back(block);
+  return plan;
+}
+
+}  // namespace farsolve::job

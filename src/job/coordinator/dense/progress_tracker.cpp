@@ -1,0 +1,147 @@
+#include "job/coordinator/dense/progress_tracker.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <set>
+
+#include "core/runtime/log.hpp"
+#include "job/coordinator/record/growth_curve.hpp"
+#include "job/coordinator/record/utilisation_meter.hpp"
+#include "scheduler/cost_model.hpp"
+
+namespace farsolve::job {
+namespace {
+
+constexpr Index kStepsToJudgeRate = 3;
+// Of the budget for lost work, what is planned for. The rest covers the lag of polls and snapshots.
+constexpr double kPlannedLoss = 0.85;
+
+// What a step is taken to cost however little arithmetic it has.
+Seconds step_time(Index workers, bool across_sites) {
+  constexpr Seconds kAcrossSites{0.09}, kAlone{0.002}, kPerMerge{0.004};
+  return across_sites ? kAcrossSites : kAlone + kPerMerge * std::log2(workers);
+}
+
+}  // namespace
+
+Tracker::Tracker(const Services& services, Ledger& ledger, const DenseLog& committed, Crew& crew,
+                 const Plan& plan, Recoveries& recoveries)
+    : services_(services),
+      ledger_(ledger),
+      committed_(committed),
+      crew_(crew),
+      log_(plan.log),
+      recoveries_(recoveries),
+      traffic_before_(ledger.job().traffic()),
+      steps_before_(log_.steps()),
+      pulses_(crew.size()) {
+  const lu::Layout& layout = committed.layout();
+  for (Index number = 0; number < layout.tiles(); ++number) total_flops_ += layout.flops(layout.tile(number));
+  const std::set<WorkerId> holders(plan.placement.holders.begin(), plan.placement.holders.end());
+  holders_ = std::ssize(holders);
+  for (const WorkerId holder : holders)
+    across_sites_ |= crew.members()[holder].site != crew.members()[*holders.begin()].site;
+}
+
+wire::Poll Tracker::next_poll(WorkerId worker) const {
+  wire::Poll poll;
+  poll.set_epoch(ledger_.epoch());
+  poll.set_seen_finished(pulses_[worker].finished());
+  poll.set_known_steps(log_.steps());
+  poll.set_checkpoint_step(committed_.checkpoint().steps());
+  poll.set_unsaved_flops_limit(unsaved_flops_limit());
+  poll.set_is_local(worker == crew_.peers().self());
+  return poll;
+}
+
+// A fault costs the time to notice it, and the unsaved arithmetic of the workers that it takes.
+double Tracker::unsaved_flops_limit() const {
+  const Settings& settings = services_.settings;
+  const double seconds =
+      std::max(settings.max_lost_work_s - settings.failure_timeout_s, settings.max_lost_work_s / 4);
+  return kPlannedLoss * seconds * ledger_.job().progress().flops_per_s() / crew_.worst_loss();
+}
+
+void Tracker::on_pulse(WorkerId worker, const wire::Pulse& pulse) {
+  extend(log_, pulse.later(), committed_.layout());
+  growth_.include(decode(pulse.growth()));
+  note_growth(*ledger_.attempt().mutable_growth_curve(), log_.steps(), committed_.layout().steps(), growth_);
+  services_.efforts.on_pulse(ledger_.attempt().factors(), ledger_.epoch(), crew_.size(),
+                             crew_.members()[worker], pulse);
+  pulses_[worker] = pulse;
+  changed_.notify();
+}
+
+void Tracker::start_factoring(bool from_the_start) {
+  const pb::Progress& progress = ledger_.job().progress();
+  measuring_ = from_the_start || ledger_.job().recoveries().empty() || progress.flops_per_s() == 0;
+  if (from_the_start) rate_origin_ = {now(), 0};
+}
+
+// The healthy rate is the best average so far. If stalls and waits for snapshots lowered it, that would lower
+// the limit on unsaved arithmetic, and so cause more waits, until every step was saved. But a job that waits
+// for round trips does less in each step than in the one before, and that is no stall.
+void Tracker::measure_rate(double flops) {
+  if (!measuring_) return;
+  if (!rate_origin_ && std::ranges::all_of(pulses_, &wire::Pulse::has_growth)) rate_origin_ = {now(), flops};
+  if (!rate_origin_ || now() <= rate_origin_->first) return;
+  if (log_.steps() < steps_before_ + kStepsToJudgeRate && !finished()) return;
+  pb::Progress& progress = *ledger_.job().mutable_progress();
+  const double done = flops - rate_origin_->second;
+  const Seconds elapsed = now() - rate_origin_->first;
+  const Seconds synchronizations = step_time(holders_, across_sites_) * (log_.steps() - steps_before_);
+  const double best = std::max(progress.flops_per_s(), done / elapsed.count());
+  // An epoch that took over a job has seen too little of it to lower its rate.
+  progress.set_flops_per_s(
+      steps_before_ > 0 ? best : std::min(best, done / std::min(elapsed, synchronizations).count()));
+}
+
+bool Tracker::finished() const { return std::ranges::all_of(pulses_, &wire::Pulse::finished); }
+
+void Tracker::record_recovery(const Fault& fault, const std::vector<wire::TileState>& restarted) {
+  const lu::Layout& layout = committed_.layout();
+  pb::Job& job = ledger_.job();
+  const Index old_step = std::max(job.progress().step(), log_.steps());
+  pb::Recovery& recovery = recoveries_.add(job, fault, old_step, log_.steps());
+  double redone = 0;
+  for (const wire::TileState& tile : restarted) {
+    const lu::TileId id = layout.tile(tile.number());
+    redone += layout.flops(id, old_step) - layout.flops(id, tile.step());
+    recovery.set_restored_tiles(recovery.restored_tiles() + (history_of(tile) > 0));
+  }
+  const double rate = job.progress().flops_per_s();
+  recovery.set_replayed_tiles(std::ssize(restarted));
+  recovery.set_lost_work_s(recovery.lost_work_s() + (rate > 0 ? redone / rate : 0));
+  JobLog{job.id(), ledger_.epoch()}.info(
+      "Resuming from step {} after a fault ({}): {} tiles are replayed, and {:.1f} s of work is lost",
+      log_.steps(), fault.cause, restarted.size(), recovery.lost_work_s());
+}
+
+void Tracker::update_record() {
+  pb::Job& job = ledger_.job();
+  double flops = 0;
+  Bytes wan_bytes = crew_.peers().wan_bytes();
+  for (const wire::Pulse& pulse : pulses_) {
+    flops += pulse.flops();
+    wan_bytes += pulse.wan_bytes();
+  }
+  job.mutable_traffic()->set_solve_wan_bytes(traffic_before_.solve_wan_bytes() + wan_bytes);
+  if (across_sites_)
+    job.mutable_traffic()->set_wan_rounds(traffic_before_.wan_rounds() + log_.steps() - steps_before_);
+
+  pb::Progress& progress = *job.mutable_progress();
+  measure_rate(flops);
+  progress.set_step(log_.steps());
+  progress.set_workers(holders_);
+  progress.set_flops(flops);
+  progress.set_fraction(flops / total_flops_);
+  const double arithmetic = progress.flops_per_s() > 0 ? (total_flops_ - flops) / progress.flops_per_s() : 0;
+  const Seconds synchronizations = step_time(holders_, across_sites_) * (progress.steps() - log_.steps());
+  progress.set_estimated_remaining_s(
+      (std::max(Seconds(arithmetic), synchronizations) + scheduler::kUsualRefinement).count());
+  ledger_.attempt().set_growth(growth_.max_u);
+  note_growth(*ledger_.attempt().mutable_growth_curve(), log_.steps(), progress.steps(), growth_);
+  recoveries_.update(job, log_.steps(), finished());
+}
+
+}  // namespace farsolve::job

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <vector>
+
+#include "job/coordinator/dense/dense_log.hpp"
+#include "job/coordinator/dense/plan.hpp"
+#include "job/coordinator/record/recoveries.hpp"
+#include "job/group/worker_group.hpp"
+
+namespace farsolve::job {
+
+// Follows one epoch through the workers' pulses, and keeps the job's record up to date with them.
+class Tracker {
+ public:
+  Tracker(const Services& services, Ledger& ledger, const DenseLog& committed, Crew& crew, const Plan& plan,
+          Recoveries& recoveries);
+
+  wire::Poll next_poll(WorkerId worker) const;
+  void on_pulse(WorkerId worker, const wire::Pulse& pulse);
+
+  // The job's healthy rate is measured from here, unless the epoch has tiles to replay.
+  void start_factoring(bool from_the_start);
+  void include(const lu::Growth& growth) { growth_.include(growth); }
+  void wait(const std::function<bool()>& condition) { changed_.wait(condition); }
+  bool finished() const;
+  const lu::PanelLog& log() const { return log_; }
+  const lu::Growth& growth() const { return growth_; }
+
+  // Prices what the fault cost, given the steps at which the tiles that nobody had start again.
+  void record_recovery(const Fault& fault, const std::vector<wire::TileState>& restarted);
+  void update_record();
+
+ private:
+  double unsaved_flops_limit() const;
+  void measure_rate(double flops);
+
+  const Services& services_;
+  Ledger& ledger_;
+  const DenseLog& committed_;
+  Crew& crew_;
+  lu::PanelLog log_;
+  Recoveries& recoveries_;
+  const pb::Traffic traffic_before_;
+  const Index steps_before_;
+  double total_flops_ = 0;
+  Index holders_ = 0;
+  bool across_sites_ = false;
+
+  std::vector<wire::Pulse> pulses_;
+  lu::Growth growth_;
+  bool measuring_ = false;
+  std::optional<std::pair<Instant, double>> rate_origin_;
+  Signal changed_;
+};
+
+}  // namespace farsolve::job

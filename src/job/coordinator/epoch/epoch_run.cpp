@@ -1,0 +1,142 @@
+#include "job/coordinator/epoch/epoch_run.hpp"
+
+#include <algorithm>
+
+#include "numeric/refinement/transposed_system.hpp"
+
+namespace farsolve::job {
+namespace {
+
+using numeric::Verdict;
+
+constexpr Seconds kCheckpointInterval{0.4};
+// When a call fails, the watch gets this long to name the worker that is to blame.
+constexpr Seconds kTimeToBlame{0.5};
+
+Setback setback_of(const numeric::Findings& answer) {
+  if (answer.verdict == Verdict::singular) return {"singular", answer.reason, true};
+  if (answer.verdict == Verdict::ill_conditioned) return {"ill_conditioned", answer.reason};
+  if (answer.verdict == Verdict::too_rough) return {"too_rough", answer.reason};
+  return {"inaccurate", answer.reason, answer.verdict == Verdict::unrepresentable};
+}
+
+// Of the job whose matrix this one shares, if that one was solved. The transpose has other norms.
+std::optional<numeric::Certificate> certificate_from(const Services& services, const pb::Job& job) {
+  const auto owner = services.jobs.get(job.matrix_of());
+  if (!owner || owner->state() != pb::SOLVED || matrix_key(owner.value()) != matrix_key(job))
+    return std::nullopt;
+  if (owner->options().transpose() != job.options().transpose()) return std::nullopt;
+  if (!owner->accuracy().has_log2_inverse_norm()) return std::nullopt;
+  return numeric::Certificate{owner->accuracy().condition_estimate(), owner->accuracy().log2_inverse_norm()};
+}
+
+}  // namespace
+
+EpochRun::EpochRun(const EpochContext& context)
+    : services_(context.services),
+      ledger_(context.ledger),
+      crew_(context.crew),
+      input_(context.input),
+      carried_(context.carried),
+      matrix_(crew_.peers(), {ledger_.epoch(), kCoordinatorsStream, services_.settings.chunk_bytes},
+              matrix_shape(ledger_.job())),
+      clock_(now()) {
+  if (carried_.rhs && !carried_.rhs->serves(ledger_.attempt())) carried_.rhs.reset();
+}
+
+EpochRun::~EpochRun() { crew_.dismiss(keep_tiles_, solved_); }
+
+EpochRun::Ending EpochRun::run() {
+  std::optional<Ending> ending;
+  const auto do_work = [&] {
+    const Status status = capture([&] { ending = work(); });
+    if (!status) sleep_for(kTimeToBlame);
+    status.value();
+  };
+  const auto watch = [&] {
+    const Fault fault =
+        crew_.watch({[this](WorkerId worker) { return next_poll(worker); },
+                     [this](WorkerId worker, const wire::Pulse& pulse) { on_pulse(worker, pulse); },
+                     [this](const Fault& loss) { return carry_on(loss); }});
+    if (!carried_.fault) carried_.fault = fault;
+    throw Failure({Code::unavailable, fault.cause});
+  };
+  race({do_work, watch, [this] { keep_record(); }}).value();
+  update_record();
+  keep_tiles_ = !std::holds_alternative<Setback>(*ending);
+  solved_ = std::holds_alternative<Solution>(*ending);
+  if (solved_) complete_checkpoint();
+  return std::move(*ending);
+}
+
+// Nothing on the path of a step waits for this. Only being fenced ends it: etcd may be electing a leader.
+void EpochRun::keep_record() {
+  for (;;) {
+    sleep_for(kCheckpointInterval);
+    update_record();
+    const Status committed = commit();
+    if (!committed && committed.error().code != Code::unavailable) committed.value();
+  }
+}
+
+void EpochRun::update_record() {
+  update_progress();
+  pb::Timing& timing = *ledger_.job().mutable_timing();
+  const double elapsed = (now() - std::exchange(clock_, now())).count();
+  const std::string& phase = ledger_.job().progress().phase();
+  if (phase == "loading") timing.set_load_s(timing.load_s() + elapsed);
+  if (phase == "factoring") timing.set_factor_s(timing.factor_s() + elapsed);
+  if (phase == "refining") timing.set_refine_s(timing.refine_s() + elapsed);
+  timing.set_solve_s((now() - carried_.job_started).count());
+}
+
+void EpochRun::enter_phase(const char* phase) {
+  update_record();
+  ledger_.job().mutable_progress()->set_phase(phase);
+  ledger_.job().mutable_progress()->clear_activity();
+  log().info("Now {}", phase);
+}
+
+void EpochRun::count_pass() { ledger_.attempt().set_passes(ledger_.attempt().passes() + 1); }
+
+void EpochRun::fetch_right_hand_sides() {
+  if (ledger_.attempt().reused_factors()) certificate_ = certificate_from(services_, ledger_.job());
+  if (!carried_.rhs) carried_.rhs.emplace(services_, ledger_.job());
+}
+
+template <numeric::Entry E>
+numeric::Findings EpochRun::find_answer(numeric::RemoteSystem<E> remote, std::uint64_t history,
+                                        Helpers* helpers) {
+  const pb::Job& job = ledger_.job();
+  remote.multiply = [this](numeric::View<const E> x) { return count_pass(), matrix_.multiply(x); };
+  run_in_fibers(remote);
+  carried_.recollection.keep_to(ledger_.attempt().factors(), history);
+  carried_.recollection.assist(remote);
+  if (job.options().transpose()) {
+    using numeric::Transposition;
+    const auto multiply = [this](numeric::View<const E> y) {
+      return count_pass(), matrix_.multiply_adjoint(y);
+    };
+    remote = numeric::transposed_system<E>(
+        remote, job.options().conjugate() ? Transposition::conjugate : Transposition::plain,
+        carried_.recollection.assisted<E>("multiply adjoint", multiply));
+  }
+  remote.certificate = certificate_;
+  return carried_.rhs->solve(remote, job, carried_.recollection, helpers);
+}
+
+template numeric::Findings EpochRun::find_answer(numeric::RemoteSystem<double>, std::uint64_t, Helpers*);
+template numeric::Findings EpochRun::find_answer(numeric::RemoteSystem<numeric::Complex>, std::uint64_t,
+                                                 Helpers*);
+
+EpochRun::Ending EpochRun::conclude(const numeric::Findings& answer, const lu::Growth& growth) {
+  ledger_.attempt().set_passes(answer.passes);
+  pb::Accuracy& accuracy = *ledger_.job().mutable_accuracy();
+  describe(answer, accuracy);
+  accuracy.set_growth(growth.max_u);
+  accuracy.set_max_multiplier(growth.max_multiplier);
+  if (answer.verdict != Verdict::solved) return setback_of(answer);
+  return Solution{};
+}
+
+}  // namespace farsolve::job

@@ -1,0 +1,101 @@
+#pragma once
+
+#include <optional>
+#include <variant>
+
+#include "core/runtime/log.hpp"
+#include "job/coordinator/epoch/load_balancer.hpp"
+#include "job/coordinator/epoch/reply_cache.hpp"
+#include "job/coordinator/epoch/right_hand_sides.hpp"
+#include "job/coordinator/record/job_journal.hpp"
+#include "job/coordinator/record/recoveries.hpp"
+#include "job/passes/distributed_matrix.hpp"
+#include "job/passes/input.hpp"
+#include "job/protocol/attempt_failure.hpp"
+#include "numeric/low_rank/ordering/analysis.hpp"
+
+namespace farsolve::job {
+
+// What a coordinator carries from one epoch of a job to the next. Losing it costs only time.
+struct Carried {
+  Patience patience;
+  Instant job_started;
+  Instant epoch_began;
+  Shunned shunned;
+  std::optional<Fault> fault;  // not yet in the job's record
+  Recoveries recoveries;
+  Paces paces;  // that the next epoch is to balance
+  Index moves = 0;
+  std::optional<numeric::Scaling> scaling;
+  std::optional<numeric::low_rank::Analysis> analysis;
+  Index analysis_width = 0;
+  Recollection recollection;
+  std::optional<RightHandSides> rhs;
+};
+
+// Carried::rhs holds a verified x.
+struct Solution {};
+
+// What a job's life gives to an epoch.
+struct EpochContext {
+  const Services& services;
+  Ledger& ledger;
+  Crew& crew;
+  const Input& input;
+  Carried& carried;
+};
+
+// The seam between a job's life and its method of factorising. Takes an attempt from what its workers and its
+// log have of it to an answer or a setback, unless a fault comes first.
+class EpochRun {
+ public:
+  using Ending = std::variant<Solution, Setback, Paces>;  // the last: move tiles, and go on
+
+  virtual ~EpochRun();
+  virtual Index first_step() const = 0;
+  // Throws a Failure if the epoch cannot go on.
+  Ending run();
+
+ protected:
+  explicit EpochRun(const EpochContext& context);
+
+  // Load, factor and refine. Beside it, the workers are polled, and the record is updated and committed.
+  virtual Ending work() = 0;
+  virtual wire::Poll next_poll(WorkerId worker) const = 0;
+  virtual void on_pulse(WorkerId worker, const wire::Pulse& pulse) = 0;
+  // See Watcher.
+  virtual bool carry_on(const Fault&) { return false; }
+  virtual void update_progress() = 0;
+  // Saves the record, and moves the checkpoint on. Safe to repeat after a failure.
+  virtual Status commit() = 0;
+  // Once the job is solved.
+  virtual void complete_checkpoint() {}
+
+  JobLog log() const { return {ledger_.job().id(), ledger_.epoch()}; }
+  void enter_phase(const char* phase);
+  void fetch_right_hand_sides();
+  // After that. `factors` need only be able to solve. `history` names their pivots.
+  template <numeric::Entry E>
+  numeric::Findings find_answer(numeric::RemoteSystem<E> factors, std::uint64_t history,
+                                Helpers* helpers = nullptr);
+  Ending conclude(const numeric::Findings& answer, const lu::Growth& growth);
+
+  const Services& services_;
+  Ledger& ledger_;
+  Crew& crew_;
+  const Input& input_;
+  Carried& carried_;
+  SpreadInput matrix_;
+
+ private:
+  void keep_record();
+  void update_record();
+  void count_pass();  // for those who watch: the answer brings the final count
+
+  std::optional<numeric::Certificate> certificate_;
+  Instant clock_;  // up to when the phases' times are counted
+  bool keep_tiles_ = true;
+  bool solved_ = false;
+};
+
+}  // namespace farsolve::job

@@ -1,0 +1,137 @@
+#include "job/coordinator/epoch/load_balancer.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+#include "core/median.hpp"
+#include "lu/dense/layout/rebalance.hpp"
+
+namespace farsolve::job {
+namespace {
+
+constexpr Seconds kShortestLook{1};
+constexpr double kLookPartOfEpoch = 0.1;
+// Paces wander, so an imbalance is expected to last only this many times as long as it already has.
+constexpr double kPersistence = 3;
+constexpr Seconds kForEver{HUGE_VAL};
+// A move stops everybody for a new epoch, for a step, and for the bytes of the worker that moves most.
+constexpr Seconds kQuickestNewEpoch{1};
+// Where workers pause, setting up is only a third of a new epoch's waits for all of them.
+constexpr double kSetUpsAmongPauses = 3;
+constexpr double kMovedBytesPerS = 200e6;
+// Differences between remembered paces this small are noise.
+constexpr double kPaceNoise = 0.12;
+
+// Parts of a look that a worker spends in products.
+constexpr double kLeastBusy = 0.05;
+constexpr double kSaturated = 0.55;
+// The most that a worker is trusted to beat the median by, unless it is saturated.
+constexpr double kFastest = 1.15;
+
+// Zero stands for unknown.
+double median_of_known(std::vector<double> values) {
+  std::erase(values, 0);
+  return values.empty() ? 0 : median(std::move(values));
+}
+
+}  // namespace
+
+std::vector<lu::Seat> paced_seats(const pb::Job& job, const Crew& crew, const Paces& paces) {
+  std::vector<double> remembered;
+  for (const wire::Remains& remains : crew.remains()) remembered.push_back(remains.bytes_flops_per_s());
+  const double usual = median_of_known(remembered);
+
+  std::vector<lu::Seat> seats = crew.seats();
+  for (WorkerId worker = 0; worker < crew.size(); ++worker) {
+    seats[worker].flops_per_element = std::max(lu::kLeastFlopsPerElement, job.flops_per_element());
+    if (const auto measured = paces.find(crew.members()[worker].name); measured != paces.end()) {
+      seats[worker].pace = measured->second;
+    } else if (remembered[worker] > 0 && std::abs(remembered[worker] / usual - 1) > kPaceNoise) {
+      seats[worker].pace = std::clamp(remembered[worker] / usual, 0.5, kFastest);
+    }
+  }
+  return seats;
+}
+
+Pacer::Pacer(const Crew& crew, const lu::Layout& layout, lu::Placement placement, Bytes scalar_bytes,
+             double least_gain, JobLog log)
+    : crew_(crew),
+      layout_(layout),
+      placement_(std::move(placement)),
+      scalar_bytes_(scalar_bytes),
+      least_gain_(least_gain),
+      log_(log),
+      efforts_(crew.size()) {}
+
+void Pacer::on_pulse(WorkerId worker, const wire::Pulse& pulse) {
+  efforts_[worker] = {pulse.timed_flops(), pulse.timed_s()};
+}
+
+Paces Pacer::wait_for_imbalance(const std::function<Index()>& step, Index earlier_moves, Seconds set_up) {
+  new_epoch_ = std::max(kQuickestNewEpoch, set_up * (layout_.expects_pauses() ? kSetUpsAmongPauses : 1));
+  const Instant began = now();
+  Instant since = began;
+  for (std::vector<Effort> before = efforts_;;) {
+    sleep_for(std::max(kShortestLook, kLookPartOfEpoch * (now() - began)));
+    const Seconds lasted = now() - since;
+    const auto steady = prospect(before, lasted, step());
+    if (!pays(steady, kForEver)) {
+      before = efforts_;
+      since = now();
+    }
+    if (!pays(steady, kPersistence * lasted / std::exp2(earlier_moves))) continue;
+    log_.info("Moving tiles at step {} should cut the time left from {:.1f} to {:.1f} s", step(),
+              steady->staying_s, steady->moved_s + steady->cost_s);
+    Paces paces;
+    for (WorkerId worker = 0; worker < crew_.size(); ++worker)
+      paces[crew_.members()[worker].name] = placement_.seats[worker].pace;
+    return paces;
+  }
+}
+
+// Slowness counts only if it keeps the worker busy: one that has time to spare only seems slow,
+// because its transfers come in the same bursts as its arithmetic.
+std::optional<double> Pacer::measure_paces(const std::vector<Effort>& before, Seconds elapsed) {
+  std::vector<double> rates(crew_.size());
+  std::vector<bool> saturated(crew_.size());
+  for (WorkerId worker = 0; worker < crew_.size(); ++worker) {
+    const double seconds = efforts_[worker].seconds - before[worker].seconds;
+    const double busy = seconds / (elapsed.count() * crew_.members()[worker].threads);
+    if (busy > kLeastBusy) rates[worker] = (efforts_[worker].flops - before[worker].flops) / seconds;
+    saturated[worker] = busy > kSaturated;
+  }
+  if (2 * std::ranges::count(rates, 0) >= crew_.size()) return std::nullopt;
+  const double usual = median_of_known(rates);
+  for (WorkerId worker = 0; worker < crew_.size(); ++worker) {
+    const double pace = rates[worker] / usual;
+    placement_.seats[worker].pace = saturated[worker] ? pace : std::clamp(pace, 1.0, kFastest);
+  }
+  return usual;
+}
+
+std::optional<Pacer::Prospect> Pacer::prospect(const std::vector<Effort>& before, Seconds elapsed,
+                                               Index step) {
+  const auto usual = measure_paces(before, elapsed);
+  if (!usual || step >= layout_.steps()) return std::nullopt;
+  const lu::Placement moved = lu::rebalance(layout_, placement_, step);
+  std::vector<double> bytes(crew_.size());
+  for (Index number = 0; number < layout_.tiles(); ++number) {
+    if (moved.holders[number] == placement_.holders[number]) continue;
+    for (const WorkerId end : {moved.holders[number], placement_.holders[number]}) {
+      bytes[end] += layout_.elements(layout_.tile(number)) * scalar_bytes_;
+    }
+  }
+  const double staying_s = lu::time_to_finish(layout_, placement_, step) / *usual;
+  return Prospect{
+      staying_s, lu::time_to_finish(layout_, moved, step) / *usual,
+      new_epoch_.count() + staying_s / (layout_.steps() - step) + std::ranges::max(bytes) / kMovedBytesPerS};
+}
+
+bool Pacer::pays(const std::optional<Prospect>& prospect, Seconds imbalance_lasts) const {
+  if (!prospect) return false;
+  const double horizon_s = std::min(prospect->staying_s, imbalance_lasts.count());
+  return horizon_s * prospect->moved_s / prospect->staying_s + prospect->cost_s <=
+         (1 - least_gain_) * horizon_s;
+}
+
+}  // namespace farsolve::job

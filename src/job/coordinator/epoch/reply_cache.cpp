@@ -1,0 +1,73 @@
+#include "job/coordinator/epoch/reply_cache.hpp"
+
+#include "core/probe.hpp"
+#include "core/runtime/fiber.hpp"
+
+namespace farsolve::job {
+namespace {
+
+using numeric::Complex;
+using numeric::Matrix;
+using numeric::View;
+
+// The whole search for one right-hand side at n = 250,000. Of a longer one, the beginning is kept.
+constexpr Bytes kMostBytes = 96 * kMiB;
+
+}  // namespace
+
+void Recollection::keep_to(std::uint64_t factors, std::uint64_t history) {
+  if (subject_ == std::pair(factors, history)) return;
+  forget_replies();
+  subject_ = {factors, history};
+}
+
+void Recollection::forget_replies() {
+  replies_.clear();
+  bytes_ = 0;
+}
+
+template <numeric::Entry E>
+Recollection::Reply Recollection::recall(std::string_view call, View<const E> argument,
+                                         const std::function<Reply()>& ask) {
+  if (argument.rows * argument.cols * Bytes(sizeof(E)) > kMostBytes) return ask();
+  std::string question(call);
+  offload(Lane::io, [&] { question += sha256(Matrix<E>::copy_of(argument).buffer().view()); });
+  if (const auto known = replies_.find(question); known != replies_.end()) {
+    probe("solve.recalled_reply");
+    return known->second;
+  }
+  const Reply reply = ask();
+  Bytes size = 0;
+  for (const Buffer& part : reply) size += part.size();
+  if (bytes_ + size <= kMostBytes && replies_.emplace(question, reply).second) bytes_ += size;
+  return reply;
+}
+
+// The search only reads what it is given, so replies are shared and not copied.
+template <numeric::Entry E>
+void Recollection::assist(numeric::RemoteSystem<E>& system) {
+  system.solve = [this, solve = system.solve](numeric::Op op, View<const E> b) {
+    const Reply x = recall<E>(op == numeric::Op::plain ? "solve" : "adjoint", b,
+                              [&] { return Reply{solve(op, b).buffer()}; });
+    return Matrix<E>(x[0], b.rows, b.cols);
+  };
+  system.multiply = assisted<E>("multiply", system.multiply);
+}
+
+template <numeric::Entry E>
+Recollection::Multiply<E> Recollection::assisted(std::string_view call, Multiply<E> multiply) {
+  return [this, call = std::string(call), multiply](View<const E> x) {
+    const Reply sums = recall<E>(call, x, [&] {
+      const numeric::Products<E> products = multiply(x);
+      return Reply{products.signed_sum.buffer(), products.absolute_sum.buffer()};
+    });
+    return numeric::Products<E>{{sums[0], x.rows, x.cols}, {sums[1], x.rows, x.cols}};
+  };
+}
+
+#define INSTANTIATE(E)                                           \
+  template void Recollection::assist(numeric::RemoteSystem<E>&); \
+  template Recollection::Multiply<E> Recollection::assisted<E>(std::string_view, Multiply<E>);
+FARSOLVE_FOR_EACH_ENTRY(INSTANTIATE)
+
+}  // namespace farsolve::job

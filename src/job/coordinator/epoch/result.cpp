@@ -1,0 +1,55 @@
+#include "job/coordinator/epoch/result.hpp"
+
+#include "core/probe.hpp"
+
+namespace farsolve::job {
+namespace {
+
+constexpr Seconds kShortestWait{1}, kLongestWait{15};
+
+void wait_and_say_why(Ledger& ledger, Seconds time, const std::string& reason) {
+  pb::Progress& progress = *ledger.job().mutable_progress();
+  progress.set_result_waits(progress.result_waits() + 1);
+  ledger.job().set_reason(reason);
+  ledger.save();
+  sleep_for(time);
+}
+
+Result<pb::Blob> put_when_enough_are_live(store::Store& store, Ledger& ledger, const Buffer& x) {
+  for (;;) {
+    const Status enough = store.check_enough_live(std::min(x.size(), store::kBlobBlockSize));
+    if (enough) break;
+    probe("solve.result_waits_for_workers");
+    wait_and_say_why(ledger, kShortestWait,
+                     "the answer waits until it can be stored safely: " + enough.error().message);
+  }
+  pb::Blob blob;
+  const Status stored = store.for_whole_cluster(
+      [&] { blob = store.put_blob(bucket_name("result", ledger.job().id()), x).value(); });
+  if (!stored) return stored.error();
+  return blob;
+}
+
+}  // namespace
+
+void store_result(const Services& services, Ledger& ledger, RightHandSides& solved) {
+  pb::Job& job = ledger.job();
+  const Buffer& x = solved.x();
+  auto blob = put_when_enough_are_live(services.store, ledger, x);
+  for (Seconds wait = kShortestWait; !blob && blob.error().code == Code::no_space;) {
+    probe("solve.result_waits_for_disk");
+    // A whole copy of a block goes to one worker, however little the others get.
+    services.store.make_room(services.store.bytes_per_worker(x.size()) + store::kBlobBlockSize);
+    wait_and_say_why(
+        ledger, std::exchange(wait, std::min(2 * wait, kLongestWait)),
+        fmt::format("x is verified, but the workers' disks have no room for its {:.1f} MB; it is stored when "
+                    "other jobs are deleted",
+                    double(x.size()) / 1e6));
+    blob = put_when_enough_are_live(services.store, ledger, x);
+  }
+  const Digest digest = solved.confirm(blob.value());
+  *job.mutable_result() = blob.value();
+  job.set_result_sha256(digest);
+}
+
+}  // namespace farsolve::job

@@ -1,0 +1,13 @@
+#pragma once
+
+#include "job/coordinator/epoch/right_hand_sides.hpp"
+#include "job/coordinator/record/job_journal.hpp"
+
+namespace farsolve::job {
+
+// Puts x into the store and notes it in the ledger's job, which the caller then ends. While the disks are
+// full or too few workers are live, solving again would not help: it waits, and the job says so. Throws
+// Failure for any other trouble.
+void store_result(const Services& services, Ledger& ledger, RightHandSides& solved);
+
+}  // namespace farsolve::job

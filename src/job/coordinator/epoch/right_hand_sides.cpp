@@ -1,0 +1,195 @@
+#include "job/coordinator/epoch/right_hand_sides.hpp"
+
+#include <cstring>
+
+#include "core/probe.hpp"
+#include "core/validation.hpp"
+#include "job/protocol/refinement_memory.hpp"
+#include "job/worker/dense/factors.hpp"
+
+namespace farsolve::job {
+namespace {
+
+using numeric::Findings;
+using numeric::Matrix;
+using numeric::Verdict;
+
+constexpr Index kBlocksAtOnce = 4;
+// Side by side, all the later batches take about so many times as long as the first.
+constexpr double kBatchTimesForHelpers = 2;
+constexpr Index kNumbersPerBlock = store::kBlobBlockSize / kNumberBytes;
+
+// The warning goes with the largest forward error.
+Findings worst_of(const Findings& one, const Findings& other) {
+  Findings worst = one.forward_error_estimate > other.forward_error_estimate ? one : other;
+  for (const auto error : {&Findings::backward_error, &Findings::componentwise_error})
+    worst.*error = std::max(one.*error, other.*error);
+  worst.refinement_steps = std::max(one.refinement_steps, other.refinement_steps);
+  worst.passes = one.passes + other.passes;
+  return worst;
+}
+
+}  // namespace
+
+RightHandSides::RightHandSides(const Services& services, const pb::Job& job)
+    : services_(services), factors_(job.attempts().rbegin()->factors()), count_(job.rhs_count()) {
+  const Bytes size = job.rhs().size(), column_size = job.n() * entry_bytes(job.dtype());
+  demand(count_ > 0 && columns_per_load(job) > 0 && size % count_ == 0 && size / count_ == column_size &&
+             job.rhs().digests_size() == ceil_div(size, store::kBlobBlockSize),
+         "b has the job's shape");
+  is_solved_.resize(count_);
+  const bool spills = rhs_spill(size, services.directory.self().memory) > 0;
+  if (spills) probe("solve.spilled_right_hand_sides");
+  rows_ = spills ? spill(size, services) : Buffer::allocate(size);
+  for_each_index(job.rhs().digests_size(), kBlocksAtOnce, [&](Index i) {
+    const Buffer read = Buffer::allocate(block(i).size());
+    services.store.read_blob(job.rhs(), i, read).value();
+    std::uint64_t sum = 0;
+    offload(Lane::io, [&] {
+      sum = additive_checksum(read.as<const double>(), i * kNumbersPerBlock);
+      std::memcpy(block(i).data(), read.data(), read.size());
+    });
+    checksum_ += sum;
+  }).value();
+}
+
+void RightHandSides::add_to(pb::Progress& progress) const {
+  const Seconds rest = time_per_rhs_ * (count_ - solved_);
+  progress.set_solved_rhs_count(solved_);
+  progress.set_estimated_remaining_s(progress.estimated_remaining_s() + rest.count());
+}
+
+// Later batches rest on what the first has shown of the matrix, so that one goes ahead. If helpers
+// wait for it, it is as narrow as can be.
+template <numeric::Entry E>
+Findings RightHandSides::solve(numeric::RemoteSystem<E> system, const pb::Job& job,
+                               Recollection& recollection, Helpers* helpers) {
+  // Every worker adds to a product with the transpose, and could not do so for many helpers at once.
+  const Index width = helpers && !job.options().transpose() ? helpers_width(job) : count_;
+  for (bool asked_helpers = false; solved_ < count_ && findings_.verdict == Verdict::solved;) {
+    if (solved_ > 0) {
+      probe("solve.later_batch");
+      system.certificate = {findings_.condition_estimate, findings_.log2_inverse_norm};
+    }
+    if (system.certificate && count_ - solved_ > width && !std::exchange(asked_helpers, true)) {
+      refine_on<E>(*helpers, width, *system.certificate, job);
+    } else {
+      refine_next(system, job, !system.certificate && count_ > 2 * width ? 1 : count_, helpers);
+      recollection.forget_replies();
+    }
+  }
+  if (findings_.verdict != Verdict::solved)
+    check_each_block([](Index, const Buffer&) { return true; });  // or damage could fail the job
+  return findings_;
+}
+
+Index RightHandSides::helpers_width(const pb::Job& job) const {
+  return std::clamp<Index>(services_.settings.batch_bytes / (rows_.size() / count_), 1,
+                           services_.refinement_memory.most_rhs(job, *job.attempts().rbegin()));
+}
+
+// Cut at the multiples of `width`, so that every coordinator has the same batches.
+std::deque<LoadRange> RightHandSides::unsolved(Index width) const {
+  std::deque<LoadRange> batches;
+  for (Index load = 0; load < count_; ++load) {
+    if (is_solved_[load]) continue;
+    if (batches.empty() || batches.back().end() < load || load % width == 0) batches.push_back({load});
+    ++batches.back().count;
+  }
+  return batches;
+}
+
+template <numeric::Entry E>
+void RightHandSides::refine_next(numeric::RemoteSystem<E> system, const pb::Job& job, Index most,
+                                 Helpers* helpers) {
+  const Instant began = now();
+  LoadRange loads = unsolved(count_).front();
+  const auto grant = services_.refinement_memory.acquire(job, *job.attempts().rbegin(), loads.count);
+  loads.count = std::min(most, grant.rhs_count);
+  system.direction_bytes = grant.direction_bytes;
+  if (helpers && start_.first != loads) start_ = {loads, helpers->earlier_iterates(loads)};
+  if (helpers) helpers->use_deputy(system, loads, start_.second);
+  take<E>(loads, refine_batch(system, job, loads, columns_of<E>(loads, job)), job);
+  time_per_rhs_ = (now() - began) / loads.count;
+}
+
+template <numeric::Entry E>
+void RightHandSides::refine_on(Helpers& helpers, Index width, const numeric::Certificate& certificate,
+                               const pb::Job& job) {
+  time_per_rhs_ *= std::min(1.0, kBatchTimesForHelpers * double(solved_) / double(count_ - solved_));
+  helpers.refine(
+      unsolved(width), certificate, [&](LoadRange loads) { return columns_of<E>(loads, job); },
+      [&](LoadRange loads, const RefinedBatch& batch) { return take<E>(loads, batch, job); });
+}
+
+template <numeric::Entry E>
+numeric::View<E> RightHandSides::rows_of(LoadRange loads, const pb::Job& job) const {
+  const Index width = columns_per_load(job);
+  return Matrix<E>(rows_, count_ * width, job.n()).row_range(loads.first * width, loads.end() * width);
+}
+
+template <numeric::Entry E>
+Buffer RightHandSides::columns_of(LoadRange loads, const pb::Job& job) const {
+  Matrix<E> b;
+  offload(Lane::io, [&, rows = rows_of<E>(loads, job)] { b = numeric::transposed<E>(rows); });
+  return b.buffer();
+}
+
+// Returns whether all have been solved so far.
+template <numeric::Entry E>
+bool RightHandSides::take(LoadRange loads, const RefinedBatch& batch, const pb::Job& job) {
+  if (findings_.verdict != Verdict::solved) return false;
+  if (batch.findings.verdict != Verdict::solved) return findings_ = batch.findings, false;
+  const numeric::View<E> rows = rows_of<E>(loads, job);
+  const Matrix<E> x(batch.x, rows.cols, rows.rows);
+  const Shield shield;  // or a fault could leave x where the next epoch looks for b
+  offload(Lane::io, [&] { numeric::transpose<E>(x, rows); });
+  checksum_ += batch.checksum_change;
+  std::fill_n(is_solved_.begin() + loads.first, loads.count, true);
+  solved_ += loads.count;
+  if (findings_.verdict == Verdict::solved) findings_ = worst_of(findings_, batch.findings);
+  return findings_.verdict == Verdict::solved;
+}
+
+const Buffer& RightHandSides::x() const {
+  require(solved_ == count_, "only a whole x is given out");
+  return rows_;
+}
+
+Digest RightHandSides::confirm(const pb::Blob& stored) {
+  RunningDigest digest;
+  check_each_block([&](Index i, const Buffer& copy) {
+    digest.add(copy.view());
+    return sha256(copy.view()) == stored.digests(int(i));
+  });
+  return digest.finish();
+}
+
+Buffer RightHandSides::block(Index i) const {
+  const Bytes offset = i * store::kBlobBlockSize;
+  return rows_.slice(offset, std::min(store::kBlobBlockSize, rows_.size() - offset));
+}
+
+// A block at a time, since a long call on the disk counts as a hang.
+void RightHandSides::check_each_block(const std::function<bool(Index, const Buffer&)>& accept) {
+  std::uint64_t sum = 0;
+  bool accepted = true;
+  for (Index i = 0; i < ceil_div(rows_.size(), store::kBlobBlockSize); ++i) {
+    offload(Lane::io, [&] {
+      const Buffer copy = Buffer::copy_of(block(i).view());
+      sum += additive_checksum(copy.as<const double>(), i * kNumbersPerBlock);
+      accepted &= accept(i, copy);
+    });
+  }
+  if (accepted && sum == checksum_) return;
+  probe("solve.right_hand_sides_damaged");
+  damaged_ = true;
+  throw Failure(error(Code::corrupt, "the coordinator's copy of b or x was damaged"));
+}
+
+template Findings RightHandSides::solve(numeric::RemoteSystem<double>, const pb::Job&, Recollection&,
+                                        Helpers*);
+template Findings RightHandSides::solve(numeric::RemoteSystem<numeric::Complex>, const pb::Job&,
+                                        Recollection&, Helpers*);
+
+}  // namespace farsolve::job

@@ -1,0 +1,62 @@
+#pragma once
+
+#include "job/coordinator/epoch/helpers.hpp"
+#include "job/coordinator/epoch/reply_cache.hpp"
+#include "job/protocol/services.hpp"
+
+namespace farsolve::job {
+
+// A job's b, which turns into x in place, a batch of columns at a time. A large one is paged to disk.
+// It outlives epochs, so a fault costs only the batches under way. The gate cannot see damage to b before it
+// or to x after it, so a checksum follows both.
+class RightHandSides {
+ public:
+  // Reads b from the store, for the job's latest attempt. Throws Failure.
+  RightHandSides(const Services& services, const pb::Job& job);
+
+  bool serves(const pb::Attempt& attempt) const { return attempt.factors() == factors_ && !damaged_; }
+  // Says how many are solved, and adds the time of the others to a fresh estimate for the factorisation.
+  void add_to(pb::Progress& progress) const;
+
+  // Goes on with the unsolved batches, and clears `recollection` after each of its own. Returns the worst
+  // findings of all, or those of one that failed. `helpers` may be null.
+  template <numeric::Entry E>
+  numeric::Findings solve(numeric::RemoteSystem<E> system, const pb::Job& job, Recollection& recollection,
+                          Helpers* helpers);
+  // Row after row, as the store keeps it. Only once all are solved.
+  const Buffer& x() const;
+  // The digest of x. Throws Failure, and serves no more, unless what was stored is the x that passed the gate
+  // for the job's own b.
+  Digest confirm(const pb::Blob& stored);
+
+ private:
+  Buffer block(Index i) const;
+  void check_each_block(const std::function<bool(Index, const Buffer&)>& accept);
+  Index helpers_width(const pb::Job& job) const;
+  std::deque<LoadRange> unsolved(Index width) const;
+  template <numeric::Entry E>
+  void refine_next(numeric::RemoteSystem<E> system, const pb::Job& job, Index most, Helpers* helpers);
+  template <numeric::Entry E>
+  void refine_on(Helpers& helpers, Index width, const numeric::Certificate& certificate, const pb::Job& job);
+  template <numeric::Entry E>
+  numeric::View<E> rows_of(LoadRange loads, const pb::Job& job) const;
+  template <numeric::Entry E>
+  Buffer columns_of(LoadRange loads, const pb::Job& job) const;
+  template <numeric::Entry E>
+  bool take(LoadRange loads, const RefinedBatch& batch, const pb::Job& job);
+
+  const Services& services_;
+  const std::uint64_t factors_;
+  const Index count_;
+  Buffer rows_;
+  std::uint64_t checksum_ = 0;  // that rows_ should have
+  bool damaged_ = false;
+  std::vector<bool> is_solved_;  // these columns hold x, and the rest b
+  Index solved_ = 0;
+  // Of the coordinator's own batch. A later epoch starts there too, so that it asks the same questions.
+  std::pair<LoadRange, Buffer> start_;
+  numeric::Findings findings_{.verdict = numeric::Verdict::solved};
+  Seconds time_per_rhs_{};  // in the latest batch
+};
+
+}  // namespace farsolve::job

@@ -1,0 +1,60 @@
+#include "job/coordinator/low_rank/analyse.hpp"
+
+#include "numeric/low_rank/compression/sample.hpp"
+#include "numeric/low_rank/ordering/ordering.hpp"
+
+namespace farsolve::job::low_rank {
+namespace {
+
+std::vector<Neighbour> find_neighbours(SpreadInput& matrix, const numeric::Scaling& scaling) {
+  const matrix::Shape& shape = matrix.shape();
+  std::vector<Neighbour> neighbours(shape.n * kNeighbours);
+  const auto is_entry = [&](const Neighbour& one) {
+    return is_below(one.column, shape.n) && one.magnitude >= 0;
+  };
+  matrix.read_parts(wire::ReadParts::FIND_NEIGHBOURS, encode(scaling), kNeighbours * Bytes(sizeof(Neighbour)),
+                    [&](Index part, const Buffer& result) {
+                      const auto found = result.as<const Neighbour>();
+                      demand(std::ranges::all_of(found, is_entry), "a neighbour is an entry of the matrix");
+                      std::ranges::copy(found, &neighbours[shape.first_row(part) * kNeighbours]);
+                    });
+  return neighbours;
+}
+
+}  // namespace
+
+bool looks_compressible(const Services& services, const Input& input, const matrix::Shape& shape) {
+  const std::vector<matrix::Part> parts = input.sample(ceil_div(kSampleRows, shape.rows_per_part));
+  const matrix::StoredRows rows(services.store, shape, parts, std::ssize(parts));
+  std::vector<Buffer> pieces(parts.size());
+  rows.for_each_part(
+      [&](const matrix::Part& part) { pieces[part.index - parts[0].index] = rows.read(part); });
+  bool promising = false;
+  offload(Lane::compute, [&] {
+    const Buffer sample = concatenate(pieces);
+    promising = with_entry(shape.dtype, [&]<class E>(E) {
+      return numeric::low_rank::looks_compressible(rows.rows_in<E>(sample));
+    });
+  });
+  return promising;
+}
+
+std::variant<Analysis, Setback> analyse(SpreadInput& matrix, Index width) {
+  const Index n = matrix.shape().n;
+  const auto surveys =
+      split_buffers(matrix.pass(matrix.request_for(wire::InputPass::SURVEY_TWICE)).payload, 2);
+  Analysis analysis;
+  numeric::Scaling for_search;
+  offload(Lane::compute, [&] {
+    analysis.scaling = numeric::Survey::decode(n, surveys[0]).scaling();
+    const auto by_sums = numeric::Survey::decode(n, surveys[1]);
+    analysis.balancing = by_sums.scaling();
+    for_search = scaling_for_search(by_sums);
+  });
+  if (auto setback = flaw_in(analysis.scaling)) return *setback;
+  const std::vector<Neighbour> neighbours = find_neighbours(matrix, for_search);
+  offload(Lane::compute, [&] { analysis.tiling = choose_tiling(neighbours, width); });
+  return analysis;
+}
+
+}  // namespace farsolve::job::low_rank

@@ -1,0 +1,128 @@
+#include "job/coordinator/low_rank/checkpoint.hpp"
+
+#include "job/worker/low_rank/session.hpp"
+
+namespace farsolve::job::low_rank {
+namespace {
+
+constexpr Index kSavesAtOnce = 16;
+constexpr Seconds kRetryInterval{1};
+
+// Those that hold neither a column nor a slab, if there are enough of them.
+std::vector<WorkerId> savers_in(const Crew& crew, const Team& team) {
+  std::vector<bool> busy(crew.size());
+  for (Index column = team.finished; column < std::ssize(team.holders); ++column) {
+    for (const WorkerId holder : team.holders[column]) {
+      if (holder != kNobody) busy[holder] = true;
+    }
+  }
+  for (const Slab& slab : team.slabs) {
+    for (const WorkerId holder : slab.holders) busy[holder] = true;
+  }
+  std::vector<WorkerId> idle;
+  for (WorkerId worker = 0; worker < crew.size(); ++worker) {
+    if (!busy[worker]) idle.push_back(worker);
+  }
+  return std::ssize(idle) >= kSavesAtOnce / 2 ? idle : std::vector<WorkerId>();
+}
+
+// Without idle workers, one of the panel's own holders saves it.
+WorkerId saver_of(Index step, std::vector<WorkerId> savers, const Team& team, const Crew& crew) {
+  const auto is_absent = [&](WorkerId worker) { return worker == kNobody || crew.is_lost(worker); };
+  std::erase_if(savers, is_absent);
+  if (savers.empty()) savers = team.holders[step];
+  std::erase_if(savers, is_absent);
+  return savers.empty() ? crew.self() : savers[step % savers.size()];
+}
+
+}  // namespace
+
+Checkpoint::Checkpoint(const Services& services, Ledger& ledger, Crew& crew)
+    : services_(services), ledger_(ledger), crew_(crew) {
+  if (ledger.attempt().reused_factors() && ledger.attempt().has_saved_factors()) {
+    // They are only a cache, and the workers may still have them in memory.
+    const auto bytes = services.store.get_blob(ledger.attempt().saved_factors());
+    wire::LowRankEntry all;
+    if (bytes && all.ParseFromArray(bytes->data(), int(bytes->size()))) add(all);
+    if (analysis_) return;
+  }
+  for (Index i = 1; i < ledger.entries(); ++i) add(ledger.entry<wire::LowRankEntry>(i));
+}
+
+void Checkpoint::add(const wire::LowRankEntry& entry) {
+  if (entry.has_analysis()) analysis_ = entry.analysis(), origin_ = entry.origin();
+  for (const wire::SavedPanel& panel : entry.panels()) {
+    demand(analysis_ && panel.report().step() == steps(), "the log has no gaps");
+    panels_.push_back(panel);
+  }
+}
+
+// The job goes on without a checkpoint while the store cannot take one.
+template <class Put>
+auto Checkpoint::until_saved(const Put& put) {
+  for (;; sleep_for(kRetryInterval)) {
+    const auto saved = capture(put);
+    failing_ = !saved;
+    if (saved) return saved.value();
+  }
+}
+
+void Checkpoint::save_all(const Buffer& analysis, const Team& team, const History& history, Signal& grown) {
+  const auto save_analysis = [&] {
+    if (analysis_) return;
+    const pb::Blob blob =
+        until_saved([&] { return save_blob(services_.store, ledger_.job().id(), analysis, crew_.peers()); });
+    *unlogged_analysis_.mutable_analysis() = blob;
+    unlogged_analysis_.set_origin(history.origin());
+  };
+  const std::vector<WorkerId> idle = savers_in(crew_, team);
+  const auto save_panel = [&](Index step) {
+    grown.wait([&] { return history.steps() > step; });
+    known_since_[step] = now();
+    wire::SavePanel request;
+    request.set_epoch(ledger_.epoch());
+    request.set_step(step);
+    const auto saved = until_saved(
+        [&] { return crew_.call<wire::SavedPanel>(saver_of(step, idle, team, crew_), request)->message; });
+    if (!history.contains(id_of(saved.report())) || saved.report().step() != step)
+      throw Failure(error(Code::conflict, "other pivots were saved for step {}", step));
+    unlogged_[step] = saved;
+  };
+  const Index first = steps();
+  side_by_side(save_analysis, [&] {
+    for_each_index(std::ssize(team.holders) - first, kSavesAtOnce, [&](Index i) {
+      save_panel(first + i);
+    }).value();
+  });
+  if (!ledger_.attempt().has_saved_factors()) save_index();
+}
+
+void Checkpoint::save_index() {
+  wire::LowRankEntry all = unlogged_analysis_;
+  if (analysis_) *all.mutable_analysis() = *analysis_, all.set_origin(origin_);
+  assign(all.mutable_panels(), panels_);
+  for (const auto& [step, panel] : unlogged_) *all.add_panels() = panel;
+  const Buffer bytes = Buffer::copy_of(all.SerializeAsString());
+  const pb::Blob blob =
+      until_saved([&] { return save_blob(services_.store, ledger_.job().id(), bytes, crew_.peers()); });
+  *ledger_.attempt().mutable_saved_factors() = blob;
+}
+
+Status Checkpoint::commit() {
+  wire::LowRankEntry entry = analysis_ ? wire::LowRankEntry() : unlogged_analysis_;
+  for (Index step = steps(); (analysis_ || entry.has_analysis()) && unlogged_.contains(step); ++step)
+    *entry.add_panels() = unlogged_.at(step);
+  if (!entry.has_analysis() && entry.panels().empty()) return capture([this] { ledger_.save(); });
+
+  if (const Status logged = ledger_.append(entry, steps() + entry.panels_size()); !logged) return logged;
+  add(entry);
+  unlogged_.erase(unlogged_.begin(), unlogged_.lower_bound(steps()));
+  known_since_.erase(known_since_.begin(), known_since_.lower_bound(steps()));
+  return {};
+}
+
+Seconds Checkpoint::lag() const {
+  return failing_ || known_since_.empty() ? Seconds(0) : now() - known_since_.begin()->second;
+}
+
+}  // namespace farsolve::job::low_rank

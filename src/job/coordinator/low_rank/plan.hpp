@@ -1,0 +1,38 @@
+#pragma once
+
+#include "job/coordinator/low_rank/checkpoint.hpp"
+
+namespace farsolve::job::low_rank {
+
+// What is left of an attempt when an epoch begins: one history, and what each worker has of it.
+struct Survivals {
+  History history{0};                      // its origin is 0 if nobody has an analysis
+  std::vector<wire::PanelReport> reports;  // by step
+  std::vector<Holdings> holdings;          // by worker
+  std::map<Index, WorkerId> compressors;   // by strip
+  std::map<Index, std::pair<WorkerId, wire::GatheredRows>> gatherers;  // by strip: who has most of its rows
+  std::vector<WorkerId> with_analysis;
+};
+
+// Takes the longest history that extends the checkpoint, and whose panels some worker has.
+Survivals find_survivals(const Crew& crew, const Checkpoint& checkpoint);
+
+// Gives each strip a worker, and says which strips and rows they lack.
+void deal_strips(const Crew& crew, const Survivals& survivals, const Tiling& tiling, wire::Compress& request);
+
+// With those marked that the queue has booked for the job's team.
+std::vector<lu::Seat> seats_for_team(const Crew& crew, const pb::Job& job);
+
+TeamSize team_size(const Settings& settings, const Crew& crew, const pb::Attempt& attempt);
+
+// Whether some holder has yet to load a column from A.
+bool needs_strips(const Team& team, const Survivals& survivals);
+
+// Of the work on columns up to `step`, the part that must be done again, and how many columns that is.
+struct Loss {
+  double share = 0;
+  Index columns = 0;
+};
+Loss loss_of(const Survivals& survivals, Index step, Index columns);
+
+}  // namespace farsolve::job::low_rank

@@ -1,0 +1,78 @@
+#include "job/coordinator/record/job_journal.hpp"
+
+namespace farsolve::job {
+Ledger::Ledger(const Services& services, const std::string& job_id, const control::Berth& berth)
+    : services_(services),
+      job_(services.jobs.begin_epoch(job_id, services.directory.self().name, berth).value()) {
+  if (job_.attempts().empty() || attempt().outcome() != "running") return;
+  entries_ = services.jobs.read_log(job_id, epoch()).value();
+  // A record that was restored from the store has no log.
+  if (entries_.empty()) job_.mutable_attempts()->RemoveLast();
+}
+
+std::vector<std::string> Ledger::running_jobs() const {
+  // A hint that shows this epoch shows all the earlier ones.
+  auto queue = services_.jobs.queue();
+  const auto shows_this_epoch = [this](const control::QueuePlace& place) {
+    return place.outline.epoch() == epoch();
+  };
+  if (!queue || std::ranges::none_of(queue.value(), shows_this_epoch))
+    queue = services_.jobs.queue(control::Freshness::confirmed);
+  std::vector<std::string> ids;
+  for (const control::QueuePlace& place : queue.value()) {
+    if (place.running) ids.push_back(place.id);
+  }
+  return ids;
+}
+
+void Ledger::start_attempt(const pb::Attempt& attempt, Index steps,
+                           const google::protobuf::Message& first_entry, const std::string& activity) {
+  *job_.add_attempts() = attempt;
+  pb::Progress& progress = *job_.mutable_progress();
+  progress.Clear();
+  progress.set_phase("loading");
+  progress.set_activity(activity);
+  progress.set_steps(steps);
+  entries_.clear();
+  append(first_entry, 0).value();
+}
+
+// A commit that failed or was cut short may have been written, so the stored checkpoint can be ahead of ours.
+void Ledger::save() {
+  const auto change = [this](pb::Job& stored) {
+    return copy_into(stored, stored.progress().checkpoint_step());
+  };
+  services_.jobs.update_in_epoch(job_.id(), epoch(), change).value();
+}
+
+Status Ledger::append(const google::protobuf::Message& entry, Index checkpoint_step) {
+  const std::string bytes = entry.SerializeAsString();
+  const auto change = [&](pb::Job& stored) { return copy_into(stored, checkpoint_step); };
+  const auto written = services_.jobs.write_log(job_.id(), epoch(), entries(), bytes, change);
+  if (!written) return written.error();
+  entries_.push_back(bytes);
+  return {};
+}
+
+Status Ledger::copy_into(pb::Job& stored, Index checkpoint_step) const {
+  stored.set_state(job_.state());
+  stored.set_reason(job_.reason());
+  if (job_.state() == pb::QUEUED) stored.clear_coordinator();
+  if (job_.has_booked_for()) stored.set_booked_for(job_.booked_for());
+  *stored.mutable_berth() = job_.berth();
+  *stored.mutable_progress() = job_.progress();
+  stored.mutable_progress()->set_checkpoint_step(checkpoint_step);
+  *stored.mutable_attempts() = job_.attempts();
+  *stored.mutable_recoveries() = job_.recoveries();
+  const double acknowledged_at_s =
+      stored.timing().acknowledged_at_s();  // may be later than the epoch's start
+  *stored.mutable_timing() = job_.timing();
+  stored.mutable_timing()->set_acknowledged_at_s(acknowledged_at_s);
+  *stored.mutable_traffic() = job_.traffic();
+  if (job_.has_accuracy()) *stored.mutable_accuracy() = job_.accuracy();
+  if (job_.has_result()) *stored.mutable_result() = job_.result();
+  stored.set_result_sha256(job_.result_sha256());
+  return {};
+}
+
+}  // namespace farsolve::job

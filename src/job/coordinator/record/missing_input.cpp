@@ -1,0 +1,65 @@
+#include "job/coordinator/record/missing_input.hpp"
+
+#include <fmt/ranges.h>
+
+#include <set>
+
+#include "core/api/parts.hpp"
+#include "core/runtime/fiber.hpp"
+
+namespace farsolve::job {
+namespace {
+
+constexpr std::size_t kMostNames = 20;
+
+std::vector<Index> unreadable(store::Store& store, const std::string& bucket, const auto& digests) {
+  std::set<store::BlockId> readable;
+  for (const store::Holding& holding : store.inventory(bucket).value()) readable.insert(holding.id);
+  std::vector<Index> blocks;
+  for (Index i = 0; i < std::ssize(digests); ++i) {
+    if (!readable.contains({bucket, i, digests[i]})) blocks.push_back(i);
+  }
+  return blocks;
+}
+
+std::string names_of_the_down(const Directory& directory) {
+  std::vector<std::string> names;
+  for (const Member& worker : directory.workers()) {
+    if (!worker.live) names.push_back(worker.name);
+  }
+  const std::size_t all = names.size();
+  if (all > kMostNames) names.resize(kMostNames), names.push_back(fmt::format("... ({} in all)", all));
+  return fmt::format("{}", fmt::join(names, ", "));
+}
+
+}  // namespace
+
+MissingInput find_missing_input(store::Store& store, const pb::Job& job) {
+  MissingInput missing;
+  const auto check_matrix = [&] {
+    const auto manifest = store.get_blob(job.matrix().manifest());
+    missing.manifest = !manifest;
+    if (manifest)
+      missing.matrix_parts = unreadable(store, job.matrix().bucket(), digests_in(manifest->view()));
+  };
+  side_by_side(check_matrix,
+               [&] { missing.rhs_parts = unreadable(store, job.rhs().bucket(), job.rhs().digests()); });
+  return missing;
+}
+
+std::string reason_for(const MissingInput& missing, const pb::Job& job, const Directory& directory) {
+  std::vector<std::string> needs;
+  if (missing.manifest) needs.push_back("all parts of A");
+  if (!missing.matrix_parts.empty()) {
+    needs.push_back(fmt::format("parts {0} of A (part p is the {1} rows from row {1}p on)",
+                                as_ranges(missing.matrix_parts), job.matrix().rows_per_part()));
+  }
+  if (!missing.rhs_parts.empty()) needs.push_back(fmt::format("parts {} of b", as_ranges(missing.rhs_parts)));
+  const std::string down = names_of_the_down(directory);
+  return fmt::format(
+      "It needs {}, which the live workers cannot read. {} the same A and b again under its id.",
+      fmt::join(needs, " and "),
+      down.empty() ? "Submit" : fmt::format("Bring back the workers that are down ({}), or submit", down));
+}
+
+}  // namespace farsolve::job

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "core/directory.hpp"
+#include "store/store.hpp"
+
+namespace farsolve::job {
+
+// What the workers that answer cannot read of an acknowledged job's input.
+struct MissingInput {
+  bool manifest = false;  // without which the parts of A are not known
+  std::vector<Index> matrix_parts;
+  std::vector<Index> rhs_parts;
+
+  bool any() const { return manifest || !matrix_parts.empty() || !rhs_parts.empty(); }
+};
+
+// Asks every worker. Throws Failure.
+MissingInput find_missing_input(store::Store& store, const pb::Job& job);
+
+// The reason of a job that is paused for it: what is missing, and how to bring it back.
+std::string reason_for(const MissingInput& missing, const pb::Job& job, const Directory& directory);
+
+}  // namespace farsolve::job

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "core/directory.hpp"
+#include "core/runtime/rpc.hpp"
+#include "farsolve/solve.pb.h"
+#include "farsolve/utilisation.pb.h"
+
+namespace farsolve::job {
+
+// How busy and how fast each worker has been of late, for people to see. It reads the pulses that a
+// coordinator gets anyway, and no decision rests on it. One in every worker.
+class EffortMeter {
+ public:
+  explicit EffortMeter(Rpc& rpc);
+
+  // Never waits. `attempt` tells apart the jobs that share a worker, and the precisions of one job.
+  void on_pulse(std::uint64_t attempt, Epoch epoch, Index crew_size, const Member& worker,
+                const pb::solving::Pulse& pulse);
+  // Of the workers that have had a job of this coordinator in the last seconds.
+  pb::Efforts efforts();
+
+  // The same, from the coordinator. Waits in a fiber.
+  static Result<pb::Efforts> ask(Rpc& rpc, const Address& coordinator);
+
+ private:
+  // One worker in one attempt.
+  struct Trace {
+    Epoch epoch = 0;
+    Instant heard_at;
+    double total_flops = 0, total_s = 0;  // in that epoch
+    // Sums that fade.
+    double flops = 0, computing_s = 0, available_s = 0;
+    Seconds pause{};
+    Instant paused_at;
+  };
+  struct Attempt {
+    Instant heard_at;
+    Instant deaf_until;  // the end of a silence of all workers, which was the coordinator's own pause
+    std::map<std::string, Trace> traces;
+  };
+
+  static std::optional<double> usual_rate(const Attempt& attempt);
+  void forget_the_silent();
+
+  std::map<std::uint64_t, Attempt> attempts_;
+  Rpc::Registration service_;
+};
+
+}  // namespace farsolve::job

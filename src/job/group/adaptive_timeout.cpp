@@ -1,0 +1,43 @@
+#include "job/group/adaptive_timeout.hpp"
+
+#include <algorithm>
+
+#include "core/directory.hpp"
+#include "job/protocol/peers.hpp"
+
+namespace farsolve::job {
+namespace {
+
+// A job waits for this many times the longest silence that ended, or a failure timeout for so many workers.
+constexpr double kMargin = 3;
+constexpr double kWorkersPerTimeout = 80;
+// But for no more failure timeouts than this, and no greater part of the budget for lost work.
+constexpr double kMostTimeouts = 3;
+constexpr double kPartOfBudget = 0.05;
+// What a worker that computes too gets through: connections in a failure timeout, and pulses in a second.
+constexpr Index kContactsPerTimeout = 256;
+constexpr double kPulsesPerSecond = 500;
+
+}  // namespace
+
+void Patience::survived(Seconds silence) { longest_silence_ = std::max(longest_silence_, silence); }
+
+Seconds Patience::for_contact(Index workers) const {
+  return Seconds(settings_.failure_timeout_s) * (1 + workers / kContactsPerTimeout) + first_contact(workers) +
+         forbearance(workers);
+}
+
+Seconds Patience::for_pulse(Index workers) const {
+  return Seconds(settings_.failure_timeout_s) + forbearance(workers) + poll_interval(workers) -
+         kLeastPollInterval + Seconds(workers / kPulsesPerSecond);
+}
+
+// What is added to the failure timeout.
+Seconds Patience::forbearance(Index workers) const {
+  const Seconds timeout(settings_.failure_timeout_s);
+  const Seconds wanted = std::max(kMargin * longest_silence_, timeout * workers / kWorkersPerTimeout);
+  const Seconds most = std::min(kMostTimeouts * timeout, Seconds(kPartOfBudget * settings_.max_lost_work_s));
+  return std::max(Seconds(0), std::min(wanted, most) - timeout);
+}
+
+}  // namespace farsolve::job

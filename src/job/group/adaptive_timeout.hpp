@@ -1,0 +1,30 @@
+#pragma once
+
+#include "core/config.hpp"
+
+namespace farsolve::job {
+
+// How long a job waits for a silent worker. Giving up a live one stops every other, so a job that has seen
+// workers come back from long silences waits for longer ones, and so does a large crew. A refused connection
+// still ends the wait at once.
+class Patience {
+ public:
+  explicit Patience(const Settings& settings, Seconds longest_silence = {})
+      : settings_(settings), longest_silence_(longest_silence) {}
+
+  void survived(Seconds silence);
+  Seconds longest_silence() const { return longest_silence_; }
+
+  // For a peer's first answer, when all of `workers` open connections at once.
+  Seconds for_contact(Index workers) const;
+  // For the next pulse of one of `workers`.
+  Seconds for_pulse(Index workers) const;
+
+ private:
+  Seconds forbearance(Index workers) const;
+
+  const Settings& settings_;
+  Seconds longest_silence_;
+};
+
+}  // namespace farsolve::job

@@ -1,0 +1,159 @@
+#include "job/passes/broadcast.hpp"
+
+#include <cstring>
+
+#include "core/probe.hpp"
+#include "core/validation.hpp"
+#include "job/passes/hedged_request.hpp"
+
+namespace farsolve::job {
+namespace {
+
+constexpr Bytes kLargestSize = 4 * kGiB, kSmallestChunk = 64;
+// The root sends the bytes to all workers itself, unless that takes more than this.
+constexpr Index kMostDirectChunks = 4;
+// Enough to fill a link between sites.
+constexpr Index kChunksInFlight = 8;
+// A parent is passed by once another source has had the chunk for so long. That is well above the time that a
+// chunk takes from one level to the next, and well below a pause. Helpers' streams queue behind each other.
+constexpr Seconds kLateParent{0.25}, kLateParentOfHelper{0.8};
+// Before that, nobody else is even asked.
+constexpr Seconds kSlowParent{0.1};
+
+constexpr std::uint32_t kGoldenRatio = 0x9e3779b9;
+
+using Tree = std::map<WorkerId, std::vector<WorkerId>>;
+
+// The first of `workers` is their head. Its children ask it, then its sibling, and then its parent.
+void add_subtrees(std::span<const WorkerId> workers, const std::vector<WorkerId>& substitutes, Tree& tree) {
+  const auto left = workers.subspan(1, workers.size() / 2), right = workers.subspan(1 + workers.size() / 2);
+  for (const auto& [own, other] : {std::pair(left, right), std::pair(right, left)}) {
+    if (own.empty()) continue;
+    tree[own[0]] = {workers[0]};
+    tree[own[0]].insert(tree[own[0]].end(), substitutes.begin(), substitutes.end());
+    add_subtrees(own, other.empty() ? std::vector{workers[0]} : std::vector{other[0], workers[0]}, tree);
+  }
+}
+
+Failure superseded(Index pass) { return Failure(error(Code::unavailable, "pass {} is over", pass)); }
+
+}  // namespace
+
+BroadcastTree::BroadcastTree(const Peers& peers, Stream stream, Index pass, Buffer bytes,
+                             std::vector<WorkerId> workers)
+    : bytes_(std::move(bytes)) {
+  common_.set_epoch(stream.epoch);
+  common_.set_stream(stream.number);
+  common_.set_pass(pass);
+  common_.set_size(bytes_.size());
+  common_.set_chunk_size(stream.chunk_size);
+  if (bytes_.size() * std::ssize(workers) <= kMostDirectChunks * stream.chunk_size) return;
+  // Sorted by site, most subtrees lie within one. Each stream has other relays.
+  const WorkerId root = peers.self();
+  std::erase(workers, root);
+  std::ranges::stable_sort(workers, {}, [&](WorkerId worker) {
+    return std::tuple(peers[worker].site() != peers[root].site(), peers[worker].site(),
+                      std::uint32_t(worker * stream.number) * kGoldenRatio);
+  });
+  workers.insert(workers.begin(), root);
+  add_subtrees(workers, {}, sources_);
+  // The others are leaves, which fetch the bytes if they are given work.
+  for (WorkerId other = 0; other < peers.size(); ++other) {
+    if (other != root) sources_.try_emplace(other, std::vector{workers[other % workers.size()], root});
+  }
+}
+
+Buffer BroadcastTree::address(WorkerId worker, wire::Shared& shared) const {
+  shared = common_;
+  if (!sources_.contains(worker)) return bytes_;
+  assign(shared.mutable_sources(), sources_.at(worker));
+  return {};
+}
+
+std::shared_ptr<Broadcast::Vector>& Broadcast::latest_of(Index stream) {
+  demand(is_below(stream, peers_.size() + 1), "a stream is a crewmate's");
+  return latest_.try_emplace(stream, std::make_shared<Vector>()).first->second;
+}
+
+Buffer Broadcast::receive(const wire::Shared& request, const Buffer& payload) {
+  std::shared_ptr<Vector>& latest = latest_of(request.stream());
+  if (request.pass() < latest->pass) throw superseded(request.pass());
+  demand(request.pass() > 0 && request.chunk_size() >= kSmallestChunk &&
+             request.chunk_size() < kLargestSize && is_below(request.size(), kLargestSize) &&
+             (payload.empty() || payload.size() == request.size()),
+         "shared bytes come whole or not at all");
+  if (request.pass() > latest->pass) {
+    *(latest = std::make_shared<Vector>()) = {
+        request.pass(), payload.empty() ? Buffer::allocate(request.size()) : payload,
+        std::vector<bool>(ceil_div(request.size(), request.chunk_size()), !payload.empty()),
+        request.chunk_size()};
+    changed_.notify();
+  }
+  const std::shared_ptr<Vector> x = latest;
+  demand(x->bytes.size() == request.size(), "a pass shares one thing");
+  fetch(request, *x);
+  return x->bytes;
+}
+
+void Broadcast::fetch(const wire::Shared& request, Vector& x) {
+  demand(all_below(request.sources(), peers_.size()), "chunks come from crewmates");
+  std::vector<WorkerId> sources(request.sources().begin(), request.sources().end());
+  for_each_index(std::ssize(x.has_chunk), kChunksInFlight, [&](Index number) {
+    if (x.has_chunk[number]) return;
+    wire::GetChunk wanted;
+    wanted.set_epoch(request.epoch());
+    wanted.set_stream(request.stream());
+    wanted.set_pass(request.pass());
+    wanted.set_number(number);
+    const Buffer bytes = fetch_chunk(wanted, sources);
+    const Buffer place = x.chunk(number);
+    demand(bytes.size() == place.size(), "a chunk comes whole");
+    if (!x.has_chunk[number]) std::memcpy(place.data(), bytes.data(), bytes.size());
+    x.has_chunk[number] = true;
+    changed_.notify();
+  }).value();
+}
+
+// Deep in the tree every source is late at first. To ask them all for the bytes would triple the traffic.
+Buffer Broadcast::fetch_chunk(wire::GetChunk wanted, std::vector<WorkerId>& sources) {
+  wire::GetChunk question = wanted;
+  question.set_only_wait(true);
+  const Seconds patience = wanted.stream() == kCoordinatorsStream ? kLateParent : kLateParentOfHelper;
+  Index failures = 0;
+  return first_to_succeed(std::ssize(sources), kSlowParent,
+                          [&, order = sources](Index i) {
+                            if (const Index ahead = i - failures; ahead > 0) {
+                              const auto has_it = peers_.call<wire::Done>(order[i], question);
+                              failures += !has_it;
+                              has_it.value();
+                              sleep_for(patience * ahead);
+                            }
+                            const auto reply = peers_.call<wire::Done>(order[i], wanted);
+                            failures += !reply;
+                            if (reply && i > 0) {
+                              probe("solve.passed_by_a_late_parent");
+                              std::iter_swap(sources.begin(), std::ranges::find(sources, order[i]));
+                            }
+                            return reply->payload;
+                          })
+      .value();
+}
+
+Buffer Broadcast::chunk(const wire::GetChunk& request) {
+  const std::shared_ptr<Vector>& latest = latest_of(request.stream());
+  changed_.wait([&] { return latest->pass >= request.pass(); });
+  const std::shared_ptr<Vector> x = latest;
+  if (x->pass > request.pass()) throw superseded(request.pass());
+  demand(is_below(request.number(), std::ssize(x->has_chunk)), "a chunk is in what is shared");
+  changed_.wait([&] { return x->has_chunk[request.number()] || latest != x; });
+  if (latest != x) throw superseded(request.pass());
+  return request.only_wait() ? Buffer() : x->chunk(request.number());
+}
+
+void Broadcast::await_end_of(const wire::Shared& request) {
+  const std::shared_ptr<Vector>& latest = latest_of(request.stream());
+  changed_.wait([&] { return latest->pass > request.pass(); });
+  throw superseded(request.pass());
+}
+
+}  // namespace farsolve::job

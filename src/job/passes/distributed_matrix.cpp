@@ -1,0 +1,165 @@
+#include "job/passes/distributed_matrix.hpp"
+
+#include <set>
+
+#include "core/probe.hpp"
+#include "core/validation.hpp"
+#include "job/passes/input_reader.hpp"
+
+namespace farsolve::job {
+
+using numeric::Matrix;
+using numeric::View;
+
+// When a pass fails, the coordinator gets this long to give up the worker that is to blame.
+constexpr Seconds kTimeToGiveUp{1};
+
+matrix::Shape matrix_shape(const pb::Job& job) {
+  return {job.matrix().bucket(), job.n(), job.matrix().rows_per_part(), job.matrix().dtype()};
+}
+
+void SpreadInput::set_readers(const Crew& crew, const std::vector<std::vector<wire::StoredBlock>>& parts) {
+  parts_.assign(shape_.parts(), {});
+  for (WorkerId reader = 0; reader < peers_.size(); ++reader) {
+    for (const wire::StoredBlock& block : parts[reader]) {
+      PlacedPart& part = parts_.at(block.index()) = {block, {reader}};
+      for (const std::string& name : block.holders()) {
+        if (const auto holder = crew.find(name); holder && holder != reader) part.readers.push_back(*holder);
+      }
+    }
+  }
+}
+
+wire::PlacedParts SpreadInput::readers_sparing(const std::set<WorkerId>& busy) const {
+  wire::PlacedParts all;
+  for (const PlacedPart& part : parts_) {
+    wire::PlacedParts::Part& placed = *all.add_parts();
+    *placed.mutable_block() = part.block;
+    assign(placed.mutable_readers(), part.readers);
+    std::stable_partition(placed.mutable_readers()->begin(), placed.mutable_readers()->end(),
+                          [&](WorkerId reader) { return !busy.contains(reader); });
+  }
+  return all;
+}
+
+void SpreadInput::set_readers(const wire::PlacedParts& parts) {
+  parts_.clear();
+  for (const auto& part : parts.parts()) {
+    demand(part.block().index() == std::ssize(parts_) && all_below(part.readers(), peers_.size()),
+           "parts are listed in order, and read by crewmates");
+    parts_.push_back({part.block(), {part.readers().begin(), part.readers().end()}});
+  }
+  demand(std::ssize(parts_) == shape_.parts(), "every part is listed");
+}
+
+wire::InputPass SpreadInput::request_for(wire::InputPass::Task task) const {
+  wire::InputPass request;
+  request.set_epoch(stream_.epoch);
+  request.set_task(task);
+  for (WorkerId worker = 0; worker < peers_.size(); ++worker) request.add_workers(worker);
+  return request;
+}
+
+With<wire::InputRead> SpreadInput::pass(const wire::InputPass& request, Buffer payload) {
+  return peers_.call<wire::InputRead>(peers_.self(), request, std::move(payload)).value();
+}
+
+BroadcastTree SpreadInput::share(Buffer bytes, std::vector<WorkerId> workers) {
+  return {peers_, stream_, ++passes_, std::move(bytes), std::move(workers)};
+}
+
+// A worker with few parts has been spared for other work, so it does not relay either.
+std::vector<WorkerId> SpreadInput::main_readers() const {
+  std::vector<Index> counts(peers_.size());
+  for (const PlacedPart& part : parts_) {
+    const auto reader =
+        std::ranges::find_if(part.readers, [this](WorkerId one) { return !peers_.is_lost(one); });
+    if (reader != part.readers.end()) ++counts[*reader];
+  }
+  std::vector<WorkerId> readers;
+  for (WorkerId worker = 0; worker < peers_.size(); ++worker) {
+    if (2 * counts[worker] * peers_.size() >= shape_.parts()) readers.push_back(worker);
+  }
+  return readers;
+}
+
+void SpreadInput::read_parts(wire::ReadParts::Task task, Buffer shared, Bytes result_row_size,
+                             const std::function<void(Index, const Buffer&)>& take) {
+  require(std::ssize(parts_) == shape_.parts(), "the parts have readers");
+  const auto turn = reading_.acquire();
+  const BroadcastTree tree = share(std::move(shared), main_readers());
+  run_hedged_pass(peers_, parts_, task, tree, [&](std::span<const Index> parts, Buffer results) {
+    for (const Index part : parts) {
+      const Bytes size = shape_.rows_in(part) * result_row_size;
+      demand(size <= results.size(), "every part has its result");
+      take(part, results.slice(0, size));
+      results = results.slice(size, results.size() - size);
+    }
+  });
+}
+
+void SpreadInput::check_all_read(const wire::InputRead& read) const {
+  const auto& parts = read.parts();
+  const Index count = shape_.parts();
+  demand(parts.size() == count && all_below(parts, count) &&
+             std::ssize(std::set(parts.begin(), parts.end())) == count,
+         "every part is read once");
+}
+
+wire::InputPass SpreadInput::adjoint_request() const {
+  const auto is_left = [this](WorkerId worker) { return !peers_.is_lost(worker); };
+  wire::InputPass request = request_for(wire::InputPass::MULTIPLY_ADJOINT);
+  auto& workers = *request.mutable_workers();
+  workers.erase(std::stable_partition(workers.begin(), workers.end(), is_left), workers.end());
+  for (const PlacedPart& part : parts_) {
+    const auto reader = std::ranges::find_if(part.readers, is_left);
+    if (reader == part.readers.end())
+      throw Failure(error(Code::unavailable, "no holder of part {} answers", part.block.index()));
+    if (reader == part.readers.begin()) continue;
+    wire::PlacedParts::Part& orphan = *request.mutable_orphans()->add_parts();
+    *orphan.mutable_block() = part.block;
+    orphan.add_readers(*reader);
+  }
+  return request;
+}
+
+// The sums are added up on their way, so a pass that loses a worker begins again without it.
+template <numeric::Entry E>
+numeric::Products<E> SpreadInput::multiply_adjoint(View<const E> y) {
+  for (;; probe("solve.repeated_adjoint_pass")) {
+    const wire::InputPass request = adjoint_request();
+    std::optional<numeric::Products<E>> sums;
+    const auto add_up = [&] {
+      const Status status = capture([&] {
+        const auto done = pass(request, Matrix<E>::copy_of(y).buffer()).message;
+        check_all_read(done);
+        sums = fetch_sums<E>(peers_, peers_.self(), stream_.epoch, done, y);
+      });
+      if (!status) sleep_for(kTimeToGiveUp);
+      status.value();
+    };
+    race({add_up, [&] { peers_.await_loss_among(request.workers()); }}).value();
+    if (sums) return *sums;
+  }
+}
+
+template numeric::Products<double> SpreadInput::multiply_adjoint(View<const double>);
+template numeric::Products<numeric::Complex> SpreadInput::multiply_adjoint(View<const numeric::Complex>);
+
+template <numeric::Entry E>
+numeric::Products<E> SpreadInput::multiply(View<const E> x) {
+  const numeric::Products<E> products{{x.rows, x.cols}, {x.rows, x.cols}};
+  const auto take = [&](Index part, const Buffer& result) {
+    const Index first = shape_.first_row(part), end = shape_.first_row(part + 1);
+    const numeric::ProductViews<E> sums = matrix::sums_in<E>(result, end - first);
+    numeric::copy<E>(sums.signed_sum, products.signed_sum.row_range(first, end));
+    numeric::copy<double>(sums.absolute_sum, products.absolute_sum.row_range(first, end));
+  };
+  read_parts(wire::ReadParts::MULTIPLY, Matrix<E>::copy_of(x).buffer(), x.cols * matrix::kSumBytes<E>, take);
+  return products;
+}
+
+template numeric::Products<double> SpreadInput::multiply(View<const double>);
+template numeric::Products<numeric::Complex> SpreadInput::multiply(View<const numeric::Complex>);
+
+}  // namespace farsolve::job

@@ -1,0 +1,52 @@
+#pragma once
+
+#include "job/group/worker_group.hpp"
+#include "job/passes/hedged_pass.hpp"
+#include "matrix/stored_rows.hpp"
+
+namespace farsolve::job {
+
+matrix::Shape matrix_shape(const pb::Job& job);
+
+// The stored matrix, which lies spread over a crew, as the coordinator or a helper uses it. Calls throw
+// Failure.
+class SpreadInput {
+ public:
+  SpreadInput(Peers& peers, Stream stream, matrix::Shape shape)
+      : peers_(peers), stream_(stream), shape_(std::move(shape)) {}
+
+  const matrix::Shape& shape() const { return shape_; }
+  // For each worker, the parts that it has been told to read.
+  void set_readers(const Crew& crew, const std::vector<std::vector<wire::StoredBlock>>& parts);
+  // The same for a helper, in which the `busy` read only what no other worker can.
+  wire::PlacedParts readers_sparing(const std::set<WorkerId>& busy) const;
+  void set_readers(const wire::PlacedParts& parts);
+  // One pass by all of the crew.
+  wire::InputPass request_for(wire::InputPass::Task task) const;
+  With<wire::InputRead> pass(const wire::InputPass& request, Buffer payload = {});
+  // `take` is given each part's result, which has so many bytes for each row. It may see a part twice.
+  void read_parts(wire::ReadParts::Task task, Buffer shared, Bytes result_row_size,
+                  const std::function<void(Index part, const Buffer& result)>& take);
+  // Ends the sharing of whatever was shared before.
+  BroadcastTree share(Buffer bytes, std::vector<WorkerId> workers);
+
+  // See numeric::RemoteSystem, and numeric::MultiplyAdjoint. Both have seen every row.
+  template <numeric::Entry E>
+  numeric::Products<E> multiply(numeric::View<const E> x);
+  template <numeric::Entry E>
+  numeric::Products<E> multiply_adjoint(numeric::View<const E> y);
+
+ private:
+  std::vector<WorkerId> main_readers() const;
+  wire::InputPass adjoint_request() const;
+  void check_all_read(const wire::InputRead& read) const;
+
+  Peers& peers_;
+  const Stream stream_;
+  const matrix::Shape shape_;
+  std::vector<PlacedPart> parts_;
+  Semaphore reading_{1};  // a worker keeps only what was shared last
+  Index passes_ = 0;
+};
+
+}  // namespace farsolve::job

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <set>
+#include <string>
+#include <vector>
+
+#include "job/group/worker_group.hpp"
+#include "lu/dense/layout/placement.hpp"
+
+namespace farsolve::job {
+
+// The parts of a job's matrix, with those of their holders that a roll call would ask. Throws Failure.
+std::vector<wire::StoredBlock> locate_parts(const Services& services, const pb::Job& job,
+                                            const Shunned& shunned);
+
+// Where the parts of a job's matrix are, among a crew.
+class Input {
+ public:
+  Input(std::vector<wire::StoredBlock> parts, const Crew& crew) : crew_(crew), parts_(std::move(parts)) {}
+
+  // Workers that have a copy of every part between them, as near to the tiles as can be.
+  std::set<WorkerId> keepers() const;
+  // For each part, the sites that store it, the home copy's first.
+  std::vector<std::vector<lu::SiteId>> sites() const;
+  // For each worker, the parts that it is to read: those on its own disk, for tiles in its own site, if it
+  // can be.
+  std::vector<std::vector<wire::StoredBlock>> readers(const lu::Layout& layout,
+                                                      const lu::Placement& placement) const;
+  // The same for a method whose tiles are not near their rows: the home copies, if it can be.
+  std::vector<std::vector<wire::StoredBlock>> readers() const;
+  // So many consecutive parts from the middle of the matrix, beginning with one of this worker's if it can.
+  std::vector<matrix::Part> sample(Index count) const;
+
+ private:
+  // Evenly over so many workers. `is_near` says which holders of a part are best.
+  std::vector<std::vector<wire::StoredBlock>> deal(
+      Index workers, const std::function<bool(const wire::StoredBlock&, WorkerId)>& is_near) const;
+  std::vector<WorkerId> holders_of(const wire::StoredBlock& part) const;
+
+  const Crew& crew_;
+  std::vector<wire::StoredBlock> parts_;
+};
+
+// The digest that names a job's matrix, whichever job stored it.
+std::string matrix_key(const pb::Job& job);
+
+}  // namespace farsolve::job

@@ -1,0 +1,213 @@
+#include "job/passes/input_reader.hpp"
+
+#include <cmath>
+#include <deque>
+#include <map>
+
+#include "core/validation.hpp"
+#include "numeric/kernels/kernels.hpp"
+#include "numeric/low_rank/ordering/neighbours.hpp"
+#include "numeric/low_rank/panel.hpp"
+#include "numeric/refinement/adjoint_products.hpp"
+
+namespace farsolve::job {
+namespace {
+
+using numeric::Matrix;
+using numeric::Survey;
+
+constexpr Bytes kSumBytesInFlight = 64 * kMiB;
+constexpr Index kLongestDirectList = 8;
+
+// Any worker on the way may be paused, so the tree has only two levels: √W branches, each within a site.
+std::vector<std::vector<WorkerId>> branches_of(const wire::InputPass& request, const Peers& peers) {
+  std::map<Index, std::vector<WorkerId>> sites;
+  for (const WorkerId worker : request.workers()) {
+    if (worker != peers.self()) sites[peers[worker].site()].push_back(worker);
+  }
+  const Index longest = std::max<Index>(kLongestDirectList, std::ceil(std::sqrt(peers.size())));
+  std::vector<std::vector<WorkerId>> branches;
+  for (const auto& [site, workers] : sites) {
+    const Index size = std::ssize(workers), first = std::ssize(branches);
+    const bool direct = site == peers[peers.self()].site() && size <= longest;
+    const Index count = direct ? size : ceil_div(size, longest);
+    branches.resize(first + count);
+    for (Index i = 0; i < size; ++i) branches[first + i % count].push_back(workers[i]);
+  }
+  return branches;
+}
+
+Buffer merge_surveys(Index n, const std::vector<Buffer>& encoded) {
+  Survey all(n);
+  for (const Buffer& one : encoded) all.add(Survey::decode(n, one));
+  return all.encode();
+}
+
+}  // namespace
+
+InputReader::InputReader(const Services& services, Peers& peers, Epoch epoch, matrix::StoredRows rows,
+                         const std::optional<numeric::Scaling>& scaling, Load load)
+    : services_(services),
+      peers_(peers),
+      epoch_(epoch),
+      rows_(std::move(rows)),
+      scaling_(scaling),
+      load_(std::move(load)) {}
+
+With<wire::InputRead> InputReader::pass(const wire::InputPass& request, const Buffer& payload) {
+  demand(wire::InputPass::Task_IsValid(request.task()), "a pass has a known task");
+  demand(all_below(request.workers(), peers_.size()), "a pass goes to crewmates");
+  if (request.task() == wire::InputPass::MULTIPLY_ADJOINT) {
+    return {
+        with_entry(rows_.shape().dtype, [&]<class E>(E) { return multiply_adjoint<E>(request, payload); })};
+  }
+  const auto branches = branches_of(request, peers_);
+  const Index count = std::ssize(branches) + 1;
+  std::vector<With<wire::InputRead>> results(count);
+  for_each_index(count, count, [&](Index i) {
+    results[i] = i == std::ssize(branches) ? load_(request, payload) : pass_on(request, branches[i], payload);
+  }).value();
+  return combine(request.task(), results);
+}
+
+With<wire::InputRead> InputReader::pass_on(wire::InputPass request, const std::vector<WorkerId>& branch,
+                                           const Buffer& payload) {
+  assign(request.mutable_workers(), branch);
+  return peers_.call<wire::InputRead>(branch[0], request, payload).value();
+}
+
+With<wire::InputRead> InputReader::combine(wire::InputPass::Task task,
+                                           const std::vector<With<wire::InputRead>>& results) const {
+  if (results.size() == 1) return results[0];
+  With<wire::InputRead> combined;
+  std::vector<Buffer> payloads;
+  for (const auto& result : results) {
+    combined.message.mutable_parts()->MergeFrom(result.message.parts());
+    payloads.push_back(result.payload);
+  }
+  offload(Lane::compute, [&, n = rows_.shape().n] {
+    if (task == wire::InputPass::SURVEY) return void(combined.payload = merge_surveys(n, payloads));
+    if (task != wire::InputPass::SURVEY_TWICE) return;
+    std::array<std::vector<Buffer>, 2> halves;
+    for (const Buffer& payload : payloads) {
+      const std::vector<Buffer> both = numeric::low_rank::split_buffers(payload, 2);
+      halves[0].push_back(both[0]), halves[1].push_back(both[1]);
+    }
+    combined.payload =
+        numeric::low_rank::join_buffers(std::array{merge_surveys(n, halves[0]), merge_surveys(n, halves[1])});
+  });
+  return combined;
+}
+
+Buffer InputReader::read_parts(const wire::ReadParts& request, const Buffer& payload) {
+  demand(wire::ReadParts::Task_IsValid(request.task()), "a pass has a known task");
+  const matrix::StoredRows rows(services_.store, rows_.shape(), decode(request.parts()),
+                                services_.directory.self().threads);
+  Results results;
+  const auto read = [&] {
+    const Buffer shared = broadcast_.receive(request.shared(), payload);
+    results = with_entry(rows_.shape().dtype, [&]<class E>(E) {
+      return request.task() == wire::ReadParts::MULTIPLY
+                 ? multiply<E>(rows, shared, request.shared().stream())
+                 : find_neighbours<E>(rows, shared);
+    });
+  };
+  race({read, [&] { broadcast_.await_end_of(request.shared()); }}).value();
+  std::vector<Buffer> in_order;
+  for (const wire::StoredBlock& part : request.parts()) in_order.push_back(results.at(part.index()));
+  return concatenate(in_order);
+}
+
+template <numeric::Entry E>
+InputReader::Results InputReader::multiply(const matrix::StoredRows& rows, const Buffer& x_bytes,
+                                           Index stream) {
+  demand(scaling_.has_value(), "the input is loaded before it is multiplied");
+  const Matrix<E> x(x_bytes, rows.shape().n, x_bytes.size() / rows.shape().row_size());
+  if (x.cols > numeric::kFewColumns || stream != kCoordinatorsStream)
+    return scan_.multiply(rows.parts(), *scaling_, x);
+  Results results;
+  rows.for_each_part(
+      [&](const matrix::Part& part) { results[part.index] = rows.multiply<E>(part, *scaling_, x); });
+  return results;
+}
+
+template <numeric::Entry E>
+InputReader::Results InputReader::find_neighbours(const matrix::StoredRows& rows,
+                                                  const Buffer& encoded_balancing) const {
+  using namespace numeric::low_rank;
+  const numeric::Scaling balancing = decode_scaling(encoded_balancing.view(), rows.shape().n);
+  const NeighbourSearch search(balancing);
+  Results results;
+  rows.for_each_part([&](const matrix::Part& part) {
+    const Buffer bytes = rows.read(part);
+    const numeric::RowBlock<E> block = rows.rows_in<E>(bytes);
+    const Buffer found = results[part.index] =
+        Buffer::allocate(block.rows * kNeighbours * Bytes(sizeof(Neighbour)));
+    offload(Lane::compute,
+            [&] { search.find(rows.shape().first_row(part.index), block, found.as<Neighbour>()); });
+  });
+  return results;
+}
+
+matrix::StoredRows InputReader::rows_with(const wire::PlacedParts& orphans) const {
+  std::vector<matrix::Part> parts = rows_.parts();
+  for (const auto& orphan : orphans.parts()) {
+    if (std::ranges::count(orphan.readers(), peers_.self()) > 0) parts.push_back(decode(orphan.block()));
+  }
+  return {services_.store, rows_.shape(), std::move(parts), services_.directory.self().threads};
+}
+
+// Every branch has sums of the full length. They are fetched a few at a time and added at once, so that a
+// worker's memory does not grow with the number of its branches.
+template <numeric::Entry E>
+wire::InputRead InputReader::multiply_adjoint(const wire::InputPass& request, const Buffer& y_bytes) {
+  demand(scaling_.has_value(), "the input is loaded before it is multiplied");
+  const numeric::Scaling scaling = *scaling_;
+  const Matrix<E> y(y_bytes, rows_.shape().n, y_bytes.size() / rows_.shape().row_size());
+  using Sums = numeric::AdjointProducts<E>;
+  std::optional<Sums> sums;
+  offload(Lane::compute, [&] { sums.emplace(scaling, y); });
+  std::deque<Semaphore> strips;  // one for each thread
+  while (std::ssize(strips) < services_.directory.self().threads) strips.emplace_back(1);
+  const auto in_each_strip =
+      [&, count = std::ssize(strips)](const std::function<void(typename Sums::Strip)>& add) {
+        for_each_index(count, count, [&](Index i) {
+          const auto permit = strips[i].acquire();
+          offload(Lane::compute, [&] { add({y.rows * i / count, y.rows * (i + 1) / count}); });
+        }).value();
+      };
+
+  wire::InputRead result;
+  const auto add_part = [&](const matrix::Part& part) {
+    const Buffer bytes = rows_.read(part);
+    const Index first_row = rows_.shape().first_row(part.index);
+    in_each_strip([&](auto strip) { sums->add_rows(strip, first_row, rows_.rows_in<E>(bytes)); });
+    result.add_parts(part.index);
+  };
+  const auto branches = branches_of(request, peers_);
+  Semaphore in_flight(kSumBytesInFlight);
+  for_each_index(std::ssize(branches) + 1, std::ssize(branches) + 1, [&](Index i) {
+    if (i == std::ssize(branches)) return rows_with(request.orphans()).for_each_part(add_part);
+    const wire::InputRead done = pass_on(request, branches[i], y_bytes).message;
+    const auto permit = in_flight.acquire(y.rows * y.cols * Bytes(sizeof(E) + sizeof(double)));
+    const auto others = fetch_sums<E>(peers_, branches[i][0], epoch_, done, y);
+    in_each_strip([&](auto strip) { sums->add_sums(strip, others); });
+    result.mutable_parts()->MergeFrom(done.parts());
+  }).value();
+
+  Buffer packed;
+  offload(Lane::compute, [&] {
+    packed = concatenate(std::vector{sums->sums().signed_sum.buffer(), sums->sums().absolute_sum.buffer()});
+  });
+  result.set_sums_number(++sums_made_);
+  unfetched_sums_[result.sums_number()] = packed;
+  return result;
+}
+
+Buffer InputReader::release_sums(const wire::FetchSums& request) {
+  const auto entry = unfetched_sums_.extract(request.number());
+  demand(!entry.empty(), "sums are fetched once");
+  return entry.mapped();
+}
+
+}  // namespace farsolve::job

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <vector>
+
+#include "job/passes/broadcast.hpp"
+#include "job/protocol/services.hpp"
+#include "matrix/shared_scan.hpp"
+#include "numeric/refinement/answer.hpp"
+
+namespace farsolve::job {
+
+// What a worker holds for its caller after a pass that multiplied the adjoint with `y`.
+template <numeric::Entry E>
+numeric::Products<E> fetch_sums(Peers& peers, WorkerId worker, Epoch epoch, const wire::InputRead& done,
+                                numeric::In<E> y) {
+  wire::FetchSums request;
+  request.set_epoch(epoch);
+  request.set_number(done.sums_number());
+  const Buffer sums = peers.call<wire::Done>(worker, request).value().payload;
+  const Bytes signed_size = y.rows * y.cols * Bytes(sizeof(E)),
+              absolute_size = y.rows * y.cols * kNumberBytes;
+  demand(sums.size() == signed_size + absolute_size, "the sums have the shape of y");
+  return {{sums.slice(0, signed_size), y.rows, y.cols},
+          {sums.slice(signed_size, absolute_size), y.rows, y.cols}};
+}
+
+// A worker goes on reading while this much of its rows waits for others that are slow or paused.
+inline constexpr Bytes kRowBytesInFlight = 48 * kMiB;
+
+// A worker's part in the passes over the stored input: it reads the parts that lie on its own disk.
+// A pass whose results must be added up spreads and returns along a tree.
+class InputReader {
+ public:
+  // This worker's share of a pass along the tree: what the method of factorising makes of the rows.
+  using Load = std::function<With<wire::InputRead>(const wire::InputPass&, const Buffer& payload)>;
+
+  // `scaling` must outlive it, and be set by a pass before the first product.
+  InputReader(const Services& services, Peers& peers, Epoch epoch, matrix::StoredRows rows,
+              const std::optional<numeric::Scaling>& scaling, Load load);
+
+  const matrix::StoredRows& rows() const { return rows_; }
+  With<wire::InputRead> pass(const wire::InputPass& request, const Buffer& payload);
+  Buffer release_sums(const wire::FetchSums& request);
+  Buffer read_parts(const wire::ReadParts& request, const Buffer& payload);
+  Broadcast& broadcast() { return broadcast_; }
+
+ private:
+  using Results = std::map<Index, Buffer>;  // by part
+  template <numeric::Entry E>
+  Results multiply(const matrix::StoredRows& rows, const Buffer& x_bytes, Index stream);
+  template <numeric::Entry E>
+  Results find_neighbours(const matrix::StoredRows& rows, const Buffer& encoded_balancing) const;
+  template <numeric::Entry E>
+  wire::InputRead multiply_adjoint(const wire::InputPass& request, const Buffer& y);
+  matrix::StoredRows rows_with(const wire::PlacedParts& orphans) const;
+  With<wire::InputRead> pass_on(wire::InputPass request, const std::vector<WorkerId>& branch,
+                                const Buffer& payload);
+  With<wire::InputRead> combine(wire::InputPass::Task task,
+                                const std::vector<With<wire::InputRead>>& results) const;
+
+  const Services& services_;
+  Peers& peers_;
+  const Epoch epoch_;
+  const matrix::StoredRows rows_;
+  const std::optional<numeric::Scaling>& scaling_;
+  const Load load_;
+  Broadcast broadcast_{peers_};
+  matrix::SharedScan scan_{rows_, services_.directory.self().threads, services_.directory.self().memory};
+  std::map<Index, Buffer> unfetched_sums_;
+  Index sums_made_ = 0;
+};
+
+}  // namespace farsolve::job

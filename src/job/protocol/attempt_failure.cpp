@@ -1,0 +1,63 @@
+#include "job/protocol/attempt_failure.hpp"
+
+#include "numeric/refinement/answer.hpp"
+
+namespace farsolve::job {
+namespace {
+
+// The entries of the scaled matrix are at most 2. Refinement repairs growth up to about these figures.
+constexpr double kMostGrowthFp64 = 1e10;
+constexpr double kMostGrowthFp32 = 1e5;
+
+// FP32 pivots stop falling at a floor of rounding errors, and refinement needs them well above it
+// (journal/0172).
+constexpr double kNoisePerNorm = 1.2e-6;
+constexpr Index kManyPivots = 64;
+
+// Below this, a step of refinement costs more than split products save.
+constexpr Index kLeastSplitOrder = 6000;
+// Of the scaled entries' mean magnitude in the heaviest column: about 1 if random, under 0.04 for boundary
+// elements. Elements grow in such full matrices, and their refinement has no digit to spare (journal/0101).
+constexpr double kMostSplitDensity = 0.05;
+
+}  // namespace
+
+bool may_split_products(const pb::Attempt& attempt, const numeric::Scaling& scaling) {
+  const Index n = std::ssize(scaling.row_exponents);
+  return attempt.precision() == pb::FP32 && n >= kLeastSplitOrder &&
+         scaling.norm1 <= kMostSplitDensity * double(n);
+}
+
+bool pivots_drowned(const pb::Attempt& attempt, const numeric::Scaling& scaling, Index width,
+                    double largest) {
+  return attempt.precision() == pb::FP32 && width >= kManyPivots && largest < kNoisePerNorm * scaling.norm1;
+}
+
+std::optional<Setback> flaw_in(const numeric::Scaling& scaling) {
+  if (scaling.nonfinite_row >= 0) {
+    return Setback{"inaccurate", fmt::format("row {} of the matrix is not finite", scaling.nonfinite_row),
+                   true};
+  }
+  if (scaling.zero_row < 0 && scaling.zero_col < 0) return std::nullopt;
+  const bool row = scaling.zero_row >= 0;
+  return Setback{
+      "singular",
+      fmt::format("the matrix is singular: {} {} (counting from 0) is all zeros. Look for {}",
+                  row ? "row" : "column", row ? scaling.zero_row : scaling.zero_col,
+                  row ? "an equation that was never assembled" : "an unknown that no equation uses"),
+      true};
+}
+
+std::optional<Setback> doomed(const pb::Attempt& attempt, const lu::Growth& growth) {
+  const bool low = attempt.precision() == pb::FP32;
+  const double limit = low ? kMostGrowthFp32 : kMostGrowthFp64;
+  if (growth.max_u > limit || growth.max_multiplier > limit) {
+    return Setback{"growth", fmt::format("elements grew during elimination: max|U| = {:.2g}, max|L| = {:.2g}",
+                                         growth.max_u, growth.max_multiplier)};
+  }
+  if (!growth.zero_pivot) return std::nullopt;
+  if (low) return Setback{"ill_conditioned", "pivots vanish in single precision"};
+  return Setback{"singular", numeric::singular_reason("elimination met an exactly zero pivot"), true};
+}
+
+}  // namespace farsolve::job

@@ -1,0 +1,103 @@
+#include "job/protocol/batch.hpp"
+
+namespace farsolve::job {
+namespace {
+
+using numeric::Matrix;
+using numeric::Verdict;
+
+// Of a batch that begins at column `first` of an array with `width` columns.
+template <numeric::Entry E>
+std::uint64_t checksum_of_columns(const Matrix<E>& batch, Index first, Index width) {
+  std::uint64_t sum = 0;
+  for (Index k = 0; k < batch.cols; ++k) {
+    for (Index i = 0; i < batch.rows; ++i) {
+      sum += additive_checksum(numeric::as_reals(std::span(&batch(i, k), 1)),
+                               (i * width + first + k) * numeric::kRealsIn<E>);
+    }
+  }
+  return sum;
+}
+
+}  // namespace
+
+wire::LoadRange encode(LoadRange loads) {
+  wire::LoadRange message;
+  message.set_first(loads.first);
+  message.set_count(loads.count);
+  return message;
+}
+
+void describe(const numeric::Findings& findings, pb::Accuracy& accuracy) {
+  accuracy.set_backward_error(findings.backward_error);
+  accuracy.set_componentwise_error(findings.componentwise_error);
+  accuracy.set_forward_error_estimate(findings.forward_error_estimate);
+  accuracy.set_condition_estimate(findings.condition_estimate);
+  accuracy.set_refinement_steps(findings.refinement_steps);
+  accuracy.set_log2_inverse_norm(findings.log2_inverse_norm);
+  accuracy.set_warning(findings.warning);
+}
+
+With<wire::RefinedBatch> encode(const RefinedBatch& batch) {
+  wire::RefinedBatch message;
+  message.set_verdict(int(batch.findings.verdict));
+  message.set_reason(batch.findings.reason);
+  describe(batch.findings, *message.mutable_accuracy());
+  message.set_passes(batch.findings.passes);
+  message.set_checksum_change(batch.checksum_change);
+  return {message, batch.x};
+}
+
+RefinedBatch decode(const With<wire::RefinedBatch>& batch) {
+  const pb::Accuracy& accuracy = batch.message.accuracy();
+  demand(is_below(batch.message.verdict(), int(Verdict::too_rough) + 1), "a batch has a known verdict");
+  return {{.verdict = Verdict(batch.message.verdict()),
+           .reason = batch.message.reason(),
+           .warning = accuracy.warning(),
+           .backward_error = accuracy.backward_error(),
+           .componentwise_error = accuracy.componentwise_error(),
+           .forward_error_estimate = accuracy.forward_error_estimate(),
+           .condition_estimate = accuracy.condition_estimate(),
+           .log2_inverse_norm = accuracy.log2_inverse_norm(),
+           .refinement_steps = accuracy.refinement_steps(),
+           .passes = batch.message.passes()},
+          batch.payload,
+          batch.message.checksum_change()};
+}
+
+std::uint64_t additive_checksum(std::span<const double> numbers, Index place) {
+  std::uint64_t sum = 0;
+  for (const double number : numbers) {
+    std::uint64_t bits = std::bit_cast<std::uint64_t>(number) + std::uint64_t(place++) * 0x9e3779b97f4a7c15;
+    for (int round = 0; round < 2; ++round) bits = (bits ^ bits >> 32) * 0xd6e8feb86659fd93;
+    sum += bits ^ bits >> 32;
+  }
+  return sum;
+}
+
+Index columns_per_load(const pb::Job& job) {
+  return numbers_per_entry(job.dtype()) / numbers_per_entry(job.matrix().dtype());
+}
+
+template <numeric::Entry E>
+RefinedBatch refine_batch(numeric::RemoteSystem<E> system, const pb::Job& job, LoadRange loads,
+                          const Buffer& b) {
+  const Index width = system.columns_per_load = columns_per_load(job);
+  system.first_load = loads.first;
+  const Matrix<E> columns(b, system.n(), loads.count * width);
+  const numeric::Answer<E> answer = numeric::find_answer(system, columns);
+  RefinedBatch batch{answer, answer.x.buffer()};
+  if (answer.verdict != Verdict::solved) return batch;
+  offload(Lane::io, [&, first = loads.first * width, all = job.rhs_count() * width] {
+    batch.checksum_change =
+        checksum_of_columns(answer.x, first, all) - checksum_of_columns(columns, first, all);
+  });
+  return batch;
+}
+
+#define INSTANTIATE(E) \
+  template RefinedBatch refine_batch(numeric::RemoteSystem<E>, const pb::Job&, LoadRange, const Buffer&);
+using numeric::Complex;
+FARSOLVE_FOR_EACH_ENTRY(INSTANTIATE)
+
+}  // namespace farsolve::job

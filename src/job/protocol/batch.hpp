@@ -1,0 +1,50 @@
+#pragma once
+
+#include "core/runtime/fiber.hpp"
+#include "job/protocol/wire.hpp"
+#include "numeric/refinement/answer.hpp"
+
+// Some of a job's right-hand sides, which one worker refines together.
+namespace farsolve::job {
+
+struct LoadRange {
+  Index first = 0;
+  Index count = 0;
+
+  Index end() const { return first + count; }
+  auto operator<=>(const LoadRange&) const = default;
+};
+
+wire::LoadRange encode(LoadRange loads);
+inline LoadRange decode(const wire::LoadRange& loads) { return {loads.first(), loads.count()}; }
+
+struct RefinedBatch {
+  numeric::Findings findings;
+  Buffer x;  // column after column, if it is solved
+  // Of the job's b, when the b that the gate saw is replaced by the x that passed it.
+  std::uint64_t checksum_change = 0;
+};
+
+With<wire::RefinedBatch> encode(const RefinedBatch& batch);
+RefinedBatch decode(const With<wire::RefinedBatch>& batch);
+void describe(const numeric::Findings& findings, pb::Accuracy& accuracy);
+
+// Of the numbers from `place` on. The checksums of an array's pieces add up, however it is cut.
+std::uint64_t additive_checksum(std::span<const double> numbers, Index place);
+
+// For a real matrix, a complex column is two: its real and its imaginary parts, which lie side by side in a
+// row.
+Index columns_per_load(const pb::Job& job);
+
+template <numeric::Entry E>
+void run_in_fibers(numeric::RemoteSystem<E>& system) {
+  system.both = side_by_side;
+  system.compute = [](const std::function<void()>& work) { offload(Lane::compute, work); };
+}
+
+// `b` is column after column. Throws Failure.
+template <numeric::Entry E>
+RefinedBatch refine_batch(numeric::RemoteSystem<E> system, const pb::Job& job, LoadRange loads,
+                          const Buffer& b);
+
+}  // namespace farsolve::job

@@ -1,0 +1,85 @@
+#include "job/protocol/low_rank_wire.hpp"
+
+#include "numeric/low_rank/substitution.hpp"
+
+namespace farsolve::job::low_rank {
+
+Buffer encode_analysis(const Analysis& analysis) {
+  return join_buffers(
+      std::array{encode(analysis.scaling), encode(analysis.balancing), analysis.tiling.encode()});
+}
+
+Analysis decode_analysis(Index n, const Buffer& bytes) {
+  const std::vector<Buffer> pieces = split_buffers(bytes, 3);
+  return {decode_scaling(pieces[0].view(), n), decode_scaling(pieces[1].view(), n),
+          Tiling::decode(n, pieces[2])};
+}
+
+wire::StartTeam encode_team(const Team& team) {
+  wire::StartTeam message;
+  for (const auto& holders : team.holders) assign(message.add_holders()->mutable_workers(), holders);
+  message.set_finished(team.finished);
+  for (const Slab& slab : team.slabs) {
+    wire::StartTeam::Slab& encoded = *message.add_slabs();
+    encoded.set_first(slab.first);
+    encoded.set_end(slab.end);
+    assign(encoded.mutable_holders(), slab.holders);
+  }
+  return message;
+}
+
+Team decode_team(const wire::StartTeam& message, Index columns, Index workers) {
+  demand(message.holders_size() == columns && is_below(message.finished(), columns + 1),
+         "a team has every column");
+  Team team{{}, message.finished(), {}};
+  for (const auto& holders : message.holders()) {
+    const bool finished = std::ssize(team.holders) < team.finished;
+    demand(all_between(holders.workers(), finished ? 0 : kNobody, workers) &&
+               (finished || holders.workers_size() == message.holders(columns - 1).workers_size()),
+           "a column has a holder in the crew, or none, for each replica");
+    team.holders.emplace_back(holders.workers().begin(), holders.workers().end());
+  }
+  Index end = 0;
+  for (const auto& slab : message.slabs()) {
+    demand(slab.first() == std::exchange(end, slab.end()) && slab.first() < end &&
+               all_below(slab.holders(), workers),
+           "slabs follow one another, and lie in the crew");
+    team.slabs.push_back({slab.first(), slab.end(), {slab.holders().begin(), slab.holders().end()}});
+  }
+  demand(end == columns, "slabs cover the columns");
+  return team;
+}
+
+wire::PanelReport report_of(const Tiling& tiling, const Panel& panel) {
+  const Pivots& pivots = panel.lower.pivots();
+  wire::PanelReport report;
+  report.set_step(pivots.step);
+  report.set_digest(panel.lower.digest());
+  report.set_previous(pivots.previous_digest);
+  report.set_size(panel.size());
+  *report.mutable_growth() = encode(lu::Growth{pivots.max_u, pivots.max_multiplier, pivots.zero_pivot});
+  report.set_usual_pivot(pivots.usual_pivot);
+  const Index dense = tiling.width(pivots.step) * (tiling.n() - tiling.starts[pivots.step + 1]);
+  if (dense > 0) report.set_density(double(panel.lower.tiles().entries()) / double(dense));
+  const auto rank_of = [&](Index i) {
+    if (i == pivots.step) return tiling.width(i);
+    return i < pivots.step ? panel.upper.shape(i).rank : panel.lower.tiles().shape(i - pivots.step).rank;
+  };
+  const Index blocks = tiling.blocks(), cells = cells_for(blocks);
+  for (Index cell = 0; cell < cells; ++cell) {
+    const Index first = ceil_div(cell * blocks, cells), end = ceil_div((cell + 1) * blocks, cells);
+    Index sum = 0;
+    for (Index i = first; i < end; ++i) sum += rank_of(i);
+    report.add_ranks(std::uint32_t(ceil_div(sum, end - first)));
+  }
+  return report;
+}
+
+Positions positions_for(const Tiling& tiling, const Slab& slab, const wire::SweepSlab& request) {
+  if (request.forward() && request.backward()) return {0, tiling.n()};
+  const bool lower = uses_lower(request.adjoint() ? numeric::Op::adjoint : numeric::Op::plain,
+                                request.forward() ? Sweep::forward : Sweep::backward);
+  return lower ? Positions{tiling.starts[slab.first], tiling.n()} : Positions{0, tiling.starts[slab.end]};
+}
+
+}  // namespace farsolve::job::low_rank

@@ -1,0 +1,38 @@
+#pragma once
+
+#include "job/protocol/wire.hpp"
+#include "lu/low_rank/team.hpp"
+#include "numeric/low_rank/ordering/analysis.hpp"
+
+// The low-rank method on a cluster. run.cpp is its coordinator's side, and session.cpp a worker's.
+namespace farsolve::job::low_rank {
+
+using namespace numeric::low_rank;
+using namespace lu::low_rank;
+
+// Decoding throws Failure.
+Buffer encode_analysis(const Analysis& analysis);
+Analysis decode_analysis(Index n, const Buffer& bytes);
+
+wire::StartTeam encode_team(const Team& team);
+Team decode_team(const wire::StartTeam& message, Index columns, Index workers);
+
+// The side of a RankMap.
+inline Index cells_for(Index blocks) { return std::min<Index>(blocks, 32); }
+wire::PanelReport report_of(const Tiling& tiling, const Panel& panel);
+inline PanelId id_of(const wire::PanelReport& report) {
+  return {report.step(), report.digest(), report.previous()};
+}
+
+inline Accuracy accuracy_of(const pb::Attempt& attempt) {
+  return {.tolerance = attempt.tolerance(), .bits = attempt.bits(), .samples = attempt.samples()};
+}
+
+// The positions that a slab's sweeps need.
+struct Positions {
+  Index first;
+  Index end;
+};
+Positions positions_for(const Tiling& tiling, const Slab& slab, const wire::SweepSlab& request);
+
+}  // namespace farsolve::job::low_rank

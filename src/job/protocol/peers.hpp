@@ -1,0 +1,82 @@
+#pragma once
+
+#include <algorithm>
+#include <memory>
+#include <set>
+#include <vector>
+
+#include "core/runtime/rpc.hpp"
+#include "job/protocol/wire.hpp"
+#include "lu/dense/layout/placement.hpp"
+
+namespace farsolve::job {
+
+using lu::WorkerId;
+
+// For calls that take as long as their work does. The coordinator notices a dead worker long before.
+inline constexpr Seconds kUntilDone{3600};
+
+// How long a worker holds a poll. The coordinator computes too, so it takes 200 answers a second if it can.
+inline constexpr Seconds kLeastPollInterval{0.25};
+inline Seconds poll_interval(Index crew) {
+  return std::clamp(Seconds(crew / 200.0), kLeastPollInterval, Seconds(4));
+}
+
+// The workers of one epoch, as one of them sees the others. Counts the bytes that cross between sites.
+class Peers {
+ public:
+  Peers(Rpc& rpc, std::vector<wire::Crewmate> crew, WorkerId self)
+      : rpc_(&rpc), crew_(std::move(crew)), self_(self) {}
+
+  Index size() const { return std::ssize(crew_); }
+  WorkerId self() const { return self_; }
+  const wire::Crewmate& operator[](WorkerId worker) const { return crew_.at(worker); }
+  const std::vector<wire::Crewmate>& all() const { return crew_; }
+  Bytes wan_bytes() const { return wan_bytes_; }
+  void count_wan_bytes(Bytes bytes) { wan_bytes_ += bytes; }
+
+  template <class Reply, class Request>
+  Result<With<Reply>> call(WorkerId to, const Request& request, Buffer payload = {}) {
+    count(to, request, payload);
+    auto reply = rpc_->call<Reply>((*this)[to].address(), request, kUntilDone, std::move(payload));
+    if (reply) count(to, reply->message, reply->payload);
+    return reply;
+  }
+
+  // Those that the epoch goes on without.
+  void set_lost(std::set<WorkerId> lost) { lost_ = std::move(lost), lost_changed_->notify(); }
+  bool is_lost(WorkerId worker) const { return lost_.contains(worker); }
+  void await_loss_among(const auto& workers) {
+    lost_changed_->wait(
+        [&] { return std::ranges::any_of(workers, [this](WorkerId one) { return is_lost(one); }); });
+  }
+
+  template <class Reply, class Request>
+  Result<With<Reply>> call_unless_lost(WorkerId to, const Request& request, const Buffer& payload = {}) {
+    Result<With<Reply>> reply = error(Code::unavailable, "{} is lost", (*this)[to].name());
+    if (is_lost(to)) return reply;
+    race({[&] { reply = call<Reply>(to, request, payload); }, [&] { await_loss_among(std::array{to}); }})
+        .value();
+    return reply;
+  }
+
+  template <class Message>
+  void tell(WorkerId to, const Message& message, Buffer payload, Priority priority) {
+    count(to, message, payload);
+    rpc_->tell((*this)[to].address(), message, std::move(payload), priority);
+  }
+
+ private:
+  void count(WorkerId other, const google::protobuf::Message& message, const Buffer& payload) {
+    if ((*this)[other].site() != (*this)[self_].site()) wan_bytes_ += message.ByteSizeLong() + payload.size();
+  }
+
+  Rpc* rpc_;
+  std::vector<wire::Crewmate> crew_;
+  WorkerId self_;
+  Bytes wan_bytes_ = 0;
+  std::set<WorkerId> lost_;
+  std::shared_ptr<Signal> lost_changed_ = std::make_shared<Signal>();
+};
+
+}  // namespace farsolve::job

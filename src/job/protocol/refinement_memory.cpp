@@ -1,0 +1,81 @@
+#include "job/protocol/refinement_memory.hpp"
+
+#include <algorithm>
+
+#include "core/api/dtype.hpp"
+#include "numeric/refinement/remote_system.hpp"
+
+namespace farsolve::job {
+namespace {
+
+// c, y, the best y, the residual and the correction, and their copies on the way to and from the workers.
+constexpr Index kWorkingVectors = 16;
+constexpr Bytes kBytesPerHistory = 4 * kKiB;  // of the steps' errors, however short the vectors are
+
+// Parts of a worker's memory: for all batches together, and for one job's b.
+constexpr Index kMemoryPerCapacity = 6, kMemoryPerResidentRhs = 64;
+// Beside factors and batches: the process, the store, and the replies that are kept for the next epoch.
+constexpr Bytes kOtherMemory = 256 * kMiB;
+// Every other worker holds about five copies of a batch, in its working memory.
+constexpr Bytes kMostBatchBytes = 32 * kMiB;
+// Short right-hand sides gain nothing from a wider batch, and their histories would take all the room.
+constexpr Index kMostInBatch = 16'384;
+// A batch below this part of the capacity does not wait for others, which may take minutes.
+constexpr Index kCapacityPerSmallBatch = 32;
+
+// The least that refinement keeps for each right-hand side. Each is two vectors.
+Index past_directions(const pb::Attempt& attempt) {
+  return attempt.method() == pb::LOW_RANK ? 12 : attempt.precision() == pb::FP64 ? 0 : 4;
+}
+
+// The probe and the condition estimate take as much as this many right-hand sides. Low-rank factors serve
+// only a matrix that the first batch has certified, so later ones need neither.
+Index extra_rhs(const pb::Attempt& attempt, bool first_batch) {
+  return attempt.method() != pb::LOW_RANK ? 2 : first_batch ? 3 : 0;
+}
+
+Bytes vector_size(const pb::Job& job) { return job.n() * entry_bytes(job.dtype()); }
+
+}  // namespace
+
+Bytes memory_per_rhs(const pb::Job& job, const pb::Attempt& attempt) {
+  return (kWorkingVectors + 2 * past_directions(attempt)) * vector_size(job) + kBytesPerHistory;
+}
+
+Bytes rhs_spill(Bytes rhs_size, Bytes memory) {
+  return rhs_size > memory / kMemoryPerResidentRhs ? rhs_size : 0;
+}
+
+RefinementMemory::RefinementMemory(Bytes memory, std::function<Bytes()> factor_bytes)
+    : memory_(memory),
+      capacity_(std::max<Bytes>(1, memory / kMemoryPerCapacity)),
+      factor_bytes_(std::move(factor_bytes)),
+      turns_(capacity_) {}
+
+Bytes RefinementMemory::free() const { return std::min(capacity_, memory_ - factor_bytes_() - kOtherMemory); }
+
+Index RefinementMemory::most_rhs(const pb::Job& job, const pb::Attempt& attempt) const {
+  return std::clamp<Index>(free() / memory_per_rhs(job, attempt) - extra_rhs(attempt, false), 1,
+                           kMostInBatch);
+}
+
+RefinementMemory::Grant RefinementMemory::acquire(const pb::Job& job, const pb::Attempt& attempt,
+                                                  Index wanted) {
+  const Bytes each = memory_per_rhs(job, attempt);
+  const Index extra = extra_rhs(attempt, wanted >= job.rhs_count());
+  const Bytes room = std::max(free(), (1 + extra) * each);
+  const Index widest = std::clamp<Index>(kMostBatchBytes / vector_size(job), 1, kMostInBatch);
+  const Index most = std::min(widest, room / each - extra);
+  // A narrow last batch would cost as many passes as a full one.
+  const Index count = ceil_div(wanted, ceil_div(wanted, most));
+
+  // The directions may have some room beyond what is planned, which nobody is charged for.
+  const Bytes vectors = (count + extra) * vector_size(job);
+  const Bytes ample = std::max(numeric::kMostDirectionBytes, 2 * past_directions(attempt) * vectors);
+  Grant grant{.rhs_count = count, .direction_bytes = std::min(ample, room - kWorkingVectors * vectors)};
+  const double share = double((count + extra) * each) / double(room);
+  if (share * kCapacityPerSmallBatch > 1) grant.permit = turns_.acquire(Bytes(share * double(capacity_)));
+  return grant;
+}
+
+}  // namespace farsolve::job

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <functional>
+
+#include "core/runtime/fiber.hpp"
+#include "farsolve/job.pb.h"
+
+// What refinement takes of a coordinator's memory, however many right-hand sides and jobs it has.
+namespace farsolve::job {
+
+// For one right-hand side of a batch. The width of every batch follows from it.
+Bytes memory_per_rhs(const pb::Job& job, const pb::Attempt& attempt);
+
+// What b and x take of the disk of a coordinator with so much memory. Small ones take none.
+Bytes rhs_spill(Bytes rhs_size, Bytes memory);
+
+// One in every worker. The batches of all the jobs that it coordinates take turns in it.
+class RefinementMemory {
+ public:
+  struct Grant {
+    Index rhs_count;
+    Bytes direction_bytes;  // for the past directions of them all
+    Semaphore::Permit permit;
+  };
+
+  // `factor_bytes` says how much of the worker's `memory` its tiles and slabs need at the moment.
+  RefinementMemory(Bytes memory, std::function<Bytes()> factor_bytes);
+
+  // That a batch after the first may have.
+  Index most_rhs(const pb::Job& job, const pb::Attempt& attempt) const;
+  // Waits for room for one right-hand side or more, up to `wanted`.
+  Grant acquire(const pb::Job& job, const pb::Attempt& attempt, Index wanted);
+
+ private:
+  Bytes free() const;
+
+  const Bytes memory_, capacity_;
+  const std::function<Bytes()> factor_bytes_;
+  Semaphore turns_;
+};
+
+}  // namespace farsolve::job

@@ -1,0 +1,28 @@
+#pragma once
+
+#include "control/jobs/job_table.hpp"
+#include "core/config.hpp"
+#include "core/directory.hpp"
+#include "core/disk/disk.hpp"
+#include "core/runtime/rpc.hpp"
+#include "store/store.hpp"
+
+namespace farsolve::job {
+
+class EffortMeter;
+class RefinementMemory;
+
+// The parts of a worker that solving uses.
+struct Services {
+  Runtime& runtime;
+  Rpc& rpc;
+  Disk& disk;
+  const Directory& directory;
+  store::Store& store;
+  control::JobTable& jobs;
+  const Settings& settings;
+  EffortMeter& efforts;
+  RefinementMemory& refinement_memory;
+};
+
+}  // namespace farsolve::job

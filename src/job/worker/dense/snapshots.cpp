@@ -1,0 +1,185 @@
+#include "job/worker/dense/snapshots.hpp"
+
+#include <cstring>
+
+#include "core/probe.hpp"
+#include "core/runtime/log.hpp"
+
+namespace farsolve::job {
+namespace {
+
+constexpr Index kMostAttempts = 16;
+constexpr Index kStatesOfStep = lu::Tile::kMostRetired + 1;
+constexpr Index kBlocksInFlight = 2;
+// Saving starts at this part of the limit, and the arithmetic waits for it only at the limit itself.
+constexpr double kEagerness = 0.7;
+// Waiting lowers the job's rate, and the limit with it. If the store is too slow for the budget, that has
+// no end, so the budget gives way once the worker has waited for all of it and for this part of the epoch.
+constexpr double kMostWaiting = 0.75;
+constexpr Seconds kPauseAfterFailure{5};
+
+// Follows the tile's elements in its block.
+struct Trailer {
+  std::uint64_t factors;
+  std::uint64_t fingerprint;
+  double max_u;
+  double max_multiplier;
+  std::int64_t zero_pivot;
+};
+
+bool restore(const Services& services, Factors& factors, const store::BlockId& id,
+             const wire::StoredBlock& block) {
+  const auto bytes = services.store.get(id, {block.holders().begin(), block.holders().end()});
+  Trailer trailer;
+  if (!bytes || bytes->size() < Bytes(sizeof trailer)) return false;
+  const Buffer elements = bytes->slice(0, bytes->size() - Bytes(sizeof trailer));
+  std::memcpy(&trailer, bytes->data() + elements.size(), sizeof trailer);
+  if (trailer.factors != factors.attempt.factors()) return false;
+
+  const auto name = SnapshotName::of(id.index, factors.shard.layout);
+  wire::TileState state;
+  state.set_number(name.tile);
+  state.set_step(name.step);
+  state.set_retired(name.retired);
+  state.set_fingerprint(trailer.fingerprint);
+  return fill_tile(factors.shard, state, elements,
+                   {trailer.max_u, trailer.max_multiplier, trailer.zero_pivot != 0});
+}
+
+}  // namespace
+
+Index SnapshotName::index(const lu::Layout& layout) const {
+  return ((step * kStatesOfStep + retired) * layout.tiles() + tile) * kMostAttempts + attempt % kMostAttempts;
+}
+
+SnapshotName SnapshotName::of(Index index, const lu::Layout& layout) {
+  const Index rest = index / kMostAttempts, state = rest / layout.tiles();
+  return {index % kMostAttempts, rest % layout.tiles(), state / kStatesOfStep, state % kStatesOfStep};
+}
+
+wire::Prepared restore_tiles(const Services& services, Factors& factors, const wire::Prepare& plan,
+                             std::span<const lu::TileId> missing, SavedTiles& saved) {
+  const lu::Layout& layout = factors.shard.layout;
+  for_each_index(plan.snapshots_size(), kBlocksInFlight, [&](Index i) {
+    const wire::StoredBlock& block = plan.snapshots(i);
+    const store::BlockId id{snapshot_bucket(plan.job_id()), block.index(), block.digest()};
+    const lu::TileId tile = layout.tile(SnapshotName::of(block.index(), layout).tile);
+    const bool needed = std::ranges::binary_search(missing, tile);
+    if (!needed || restore(services, factors, id, block)) saved[tile] = id;
+  }).value();
+
+  wire::Prepared prepared;
+  for (const lu::TileId id : missing) {
+    if (saved.contains(id)) {
+      probe("solve.restored_tile_from_snapshot");
+      *prepared.add_restored() = state_of(factors.shard.tiles.at(id), factors.shard);
+    } else {
+      prepared.add_empty(layout.number(id));
+    }
+  }
+  return prepared;
+}
+
+Snapshotter::Snapshotter(const Services& services, Peers& peers, Factors& factors, const wire::Prepare& plan,
+                         EngineDriver& driver, SavedTiles saved)
+    : services_(services),
+      peers_(peers),
+      factors_(factors),
+      plan_(plan),
+      driver_(driver),
+      saved_(std::move(saved)) {}
+
+void Snapshotter::on_poll(const wire::Poll& poll) {
+  limit_ = poll.unsaved_flops_limit();
+  checkpoint_step_ = std::max(checkpoint_step_, poll.checkpoint_step());
+  polled_.notify();
+  review();
+}
+
+double Snapshotter::saved_flops(lu::TileId tile) const {
+  const auto entry = saved_.find(tile);
+  const lu::Layout& layout = factors_.shard.layout;
+  return entry == saved_.end() ? 0 : layout.flops(tile, SnapshotName::of(entry->second.index, layout).step);
+}
+
+void Snapshotter::review() {
+  const lu::Layout& layout = factors_.shard.layout;
+  double unsaved = 0, unsaved_at_end = 0;
+  for (const auto& [id, tile] : factors_.shard.tiles) {
+    unsaved += layout.flops(id, tile.step) - saved_flops(id);
+    unsaved_at_end += layout.flops(id) - saved_flops(id);
+  }
+  // Tiles can be recomputed, so a store that is full or failing must not stop the job.
+  const bool needed = limit_ > 0 && unsaved_at_end > limit_ && now() >= store_failing_until_;
+  while (needed && unsaved > kEagerness * limit_ && std::ssize(saving_) < kBlocksInFlight) {
+    lu::Tile* tile = most_worth_saving();
+    if (!tile) break;
+    saving_.insert(tile->id);
+    scope_.spawn([this, tile] {
+      if (const Status saved = save(*tile); !saved) {
+        JobLog{plan_.job_id(), plan_.epoch()}.warn("A snapshot was not saved: {}", saved.error().message);
+        store_failing_until_ = now() + kPauseAfterFailure;
+      }
+      saving_.erase(tile->id);
+      review();
+    });
+  }
+  hold_arithmetic(needed && unsaved > limit_ && !saving_.empty());
+}
+
+void Snapshotter::hold_arithmetic(bool wanted) {
+  if (held_since_) waited_ += now() - *held_since_;
+  const Seconds most = Seconds(services_.settings.max_lost_work_s) + kMostWaiting * (now() - began_);
+  const bool held = wanted && waited_ <= most;
+  if (wanted) probe(held ? "solve.waited_for_snapshot" : "solve.snapshots_fell_behind");
+  held_since_ = held ? std::optional(now()) : std::nullopt;
+  driver_.hold(held);
+}
+
+lu::Tile* Snapshotter::most_worth_saving() {
+  lu::Tile* best = nullptr;
+  double most = 0;
+  for (auto& [id, tile] : factors_.shard.tiles) {
+    const double gain = factors_.shard.layout.flops(id, tile.step) - saved_flops(id);
+    if (gain <= most || tile.busy || saving_.contains(id)) continue;
+    best = &tile;
+    most = gain;
+  }
+  return best;
+}
+
+Status Snapshotter::save(lu::Tile& tile) {
+  if (tile.busy) return {};
+  const SnapshotName name{plan_.attempt_number(), factors_.shard.layout.number(tile.id), tile.step,
+                          tile.retired};
+  const Trailer trailer{factors_.attempt.factors(), factors_.shard.log.fingerprint(tile.history()),
+                        tile.growth.max_u, tile.growth.max_multiplier, tile.growth.zero_pivot};
+  const Buffer bytes = Buffer::allocate(tile.elements.size() + Bytes(sizeof trailer));
+  std::memcpy(bytes.data() + tile.elements.size(), &trailer, sizeof trailer);
+  {
+    const Shield so_that_the_tile_is_released;
+    tile.busy = true;
+    offload(Lane::io, [&] { std::memcpy(bytes.data(), tile.elements.data(), tile.elements.size()); });
+    tile.busy = false;
+    driver_.wake();
+  }
+  store::BlockId id{snapshot_bucket(plan_.job_id()), name.index(factors_.shard.layout)};
+  offload(Lane::io, [&] { id.digest = sha256(bytes.view()); });
+
+  // Only committed steps are sure to be part of every later history.
+  polled_.wait([&] { return checkpoint_step_ >= name.step + name.retired; });
+  // Parity is sized by the list of workers, which one that has just started may not have read.
+  if (!knows_all_workers_) {
+    if (const Status read = services_.directory.refresh(); !read) return read;
+    knows_all_workers_ = true;
+  }
+  const auto receipt = services_.store.put(id, bytes);
+  if (!receipt) return receipt.error();
+  probe("solve.saved_snapshot");
+  peers_.count_wan_bytes(receipt->wan_bytes);
+  const store::BlockId superseded = std::exchange(saved_[tile.id], id);
+  if (!superseded.bucket.empty() && superseded != id) services_.store.erase(superseded);
+  return {};
+}
+
+}  // namespace farsolve::job

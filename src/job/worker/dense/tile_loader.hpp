@@ -1,0 +1,31 @@
+#pragma once
+
+#include "job/passes/input_reader.hpp"
+#include "job/worker/dense/factors.hpp"
+
+namespace farsolve::job {
+
+// Fills the dense method's tiles: it scales the rows that this worker reads, and deals them to their holders.
+class TileLoader {
+ public:
+  TileLoader(const Services& services, Peers& peers, const matrix::StoredRows& rows, Factors& factors,
+             const wire::Prepare& plan);
+
+  // See InputReader::Load.
+  With<wire::InputRead> load(const wire::InputPass& request, const Buffer& payload);
+  void receive(const wire::PartRows& rows, const Buffer& elements);
+
+ private:
+  // With a survey, it takes the rows' exponents from that.
+  void deal(const wire::InputPass& request, numeric::Survey* survey);
+  void scale_columns(const wire::InputPass& request);
+
+  const Services& services_;
+  Peers& peers_;
+  const matrix::StoredRows& rows_;
+  Factors& factors_;
+  const lu::Layout& layout_;
+  const wire::Prepare& plan_;
+};
+
+}  // namespace farsolve::job

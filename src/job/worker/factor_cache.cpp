@@ -1,0 +1,128 @@
+#include "job/worker/factor_cache.hpp"
+
+#include "core/api/parts.hpp"
+#include "core/probe.hpp"
+#include "core/validation.hpp"
+#include "scheduler/memory_model.hpp"
+
+namespace farsolve::job {
+namespace {
+
+// Earlier jobs' factors stay as long as they raise a worker's peak memory by no more than this. Slabs of
+// low-rank factors lie on few workers, and stay whenever they fit.
+constexpr Bytes kCacheAllowance = 96 * kMiB;
+
+Bytes own_tile_bytes(const lu::Layout& layout, const wire::Prepare& plan) {
+  Index elements = 0;
+  for (Index number = 0; number < plan.holders_size(); ++number) {
+    if (plan.holders(number) == plan.self()) elements += layout.elements(layout.tile(number));
+  }
+  return elements * scalar_bytes(plan.attempt());
+}
+
+}  // namespace
+
+wire::FoundFactors FactorsShelf::find_finished(const std::string& matrix) const {
+  wire::FoundFactors found;
+  for (const auto& [id, factors] : factors_) {
+    if (factors->matrix != matrix || !factors->complete()) continue;
+    *found.mutable_attempt() = factors->attempt;
+    factors->describe(found);
+  }
+  return found;
+}
+
+template <class Kind, class Plan>
+std::shared_ptr<Kind> FactorsShelf::take(const Plan& plan, const std::set<FactorsId>& running, Bytes memory,
+                                         const std::function<std::shared_ptr<Kind>()>& make,
+                                         const std::function<Bytes(const Kind&)>& size_of) {
+  const FactorsId id = plan.attempt().factors();
+  if (in_use(id)) {
+    probe("solve.refused_factors_in_use");
+    throw Failure(error(Code::fenced, "another job is using the factors of job {}", plan.job_id()));
+  }
+  if (!factors_.contains(id)) factors_.emplace(id, make());
+  const auto factors = std::dynamic_pointer_cast<Kind>(factors_.at(id));
+  demand(factors && factors->attempt.precision() == plan.attempt().precision() &&
+             factors->attempt.dtype() == plan.attempt().dtype(),
+         "an attempt keeps its method and its precision");
+  make_room(*factors, size_of(*factors), running, memory);
+  factors->matrix_bucket = plan.matrix_bucket();
+  factors->wanted = true;
+  factors->in_use = true;
+  return {factors.get(), [factors](Kind*) { factors->in_use = false; }};
+}
+
+std::shared_ptr<Factors> FactorsShelf::take(const wire::Prepare& plan, const std::set<FactorsId>& running,
+                                            Bytes memory) {
+  const auto make = [&] {
+    return std::make_shared<Factors>(plan.attempt(), plan.matrix(), decode(plan.layout()));
+  };
+  return take<Factors>(plan, running, memory, make, [&](const Factors& factors) {
+    demand(encode(factors.shard.layout).SerializeAsString() == plan.layout().SerializeAsString(),
+           "an attempt keeps its layout");
+    return own_tile_bytes(factors.shard.layout, plan);
+  });
+}
+
+// The most that it needs is for its share of the rows, while they wait to be compressed.
+std::shared_ptr<low_rank::Factors> FactorsShelf::take(const wire::PrepareLowRank& plan,
+                                                      const std::set<FactorsId>& running, Bytes memory) {
+  demand(is_below(plan.n(), kMaxOrder + 1) && plan.crew_size() > 0, "a plan has a matrix and a crew");
+  const auto make = [&] {
+    const auto factors = std::make_shared<low_rank::Factors>(plan.attempt(), plan.matrix());
+    factors->expected_bytes = plan.n() * plan.n() * numbers_per_entry(plan.attempt().dtype()) /
+                              plan.crew_size() * std::clamp<Index>(plan.attempt().bits() / 8, 0, 4);
+    return factors;
+  };
+  return take<low_rank::Factors>(plan, running, memory, make, &low_rank::Factors::memory_while_factoring);
+}
+
+// Drops ended attempts' tiles: unfinished ones, older factors of this matrix, then the least recently used.
+void FactorsShelf::make_room(HeldFactors& current, Bytes needed, const std::set<FactorsId>& running,
+                             Bytes memory) {
+  std::vector<const HeldFactors*> idle;
+  current.others_bytes = 0;
+  for (const auto& [id, factors] : factors_) {
+    if (factors.get() == &current) continue;
+    if (running.contains(id) || in_use(id)) {
+      probe("solve.jobs_shared_a_worker");
+      current.others_bytes += factors->memory_while_factoring();
+    } else {
+      idle.push_back(factors.get());
+    }
+  }
+  std::ranges::stable_sort(idle, std::greater{}, &HeldFactors::last_used);
+  Bytes total = needed + current.others_bytes, largest = total;
+  for (const HeldFactors* other : idle) {
+    const Bytes size = other->memory_at_rest();
+    const Bytes with_it = total + size, larger = std::max(largest, size);
+    const bool cheap = with_it <= larger + kCacheAllowance || other->attempt.method() == pb::LOW_RANK;
+    const bool fits = cheap && with_it + scheduler::working_memory(needed) <= memory;
+    if (fits && other->complete() && other->matrix != current.matrix) {
+      total = with_it;
+      largest = larger;
+    } else {
+      factors_.erase(other->attempt.factors());
+    }
+  }
+}
+
+void FactorsShelf::drop_if_idle(FactorsId id) {
+  if (!in_use(id)) factors_.erase(id);
+}
+
+void FactorsShelf::give_up_matrix(const std::string& bucket) {
+  for (const auto& [id, factors] : factors_) {
+    if (factors->matrix_bucket == bucket) factors->wanted = false;
+  }
+}
+
+void FactorsShelf::drop_unwanted(Instant oldest) {
+  std::erase_if(factors_, [&](const auto& entry) {
+    const HeldFactors& factors = *entry.second;
+    return !factors.in_use && (!factors.wanted || factors.last_used < oldest);
+  });
+}
+
+}  // namespace farsolve::job

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <set>
+
+#include "job/worker/dense/factors.hpp"
+#include "job/worker/low_rank/factors.hpp"
+
+namespace farsolve::job {
+
+using FactorsId = std::uint64_t;
+
+// All the tiles in a worker's memory: the running jobs', and the finished factors that there is room for.
+class FactorsShelf {
+ public:
+  const std::map<FactorsId, std::shared_ptr<HeldFactors>>& all() const { return factors_; }
+  wire::FoundFactors find_finished(const std::string& matrix) const;
+
+  // The factors of the plan's attempt, with room made for their tiles. Those of `running` jobs stay.
+  // They are in use for as long as the result lives, and until then this throws fenced for them.
+  std::shared_ptr<Factors> take(const wire::Prepare& plan, const std::set<FactorsId>& running, Bytes memory);
+  std::shared_ptr<low_rank::Factors> take(const wire::PrepareLowRank& plan,
+                                          const std::set<FactorsId>& running, Bytes memory);
+  void drop_if_idle(FactorsId id);
+  void give_up_matrix(const std::string& bucket);
+  // Of those that are not in use: the ones whose matrix was given up, and those last used before `oldest`.
+  void drop_unwanted(Instant oldest);
+
+ private:
+  // `make` is called if the attempt is new here, and `size_of` says how much memory its factors will need.
+  template <class Kind, class Plan>
+  std::shared_ptr<Kind> take(const Plan& plan, const std::set<FactorsId>& running, Bytes memory,
+                             const std::function<std::shared_ptr<Kind>()>& make,
+                             const std::function<Bytes(const Kind&)>& size_of);
+  bool in_use(FactorsId id) const { return factors_.contains(id) && factors_.at(id)->in_use; }
+  void make_room(HeldFactors& current, Bytes needed, const std::set<FactorsId>& running, Bytes memory);
+
+  std::map<FactorsId, std::shared_ptr<HeldFactors>> factors_;
+};
+
+}  // namespace farsolve::job

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "job/protocol/iterate_backup.hpp"
+#include "job/protocol/low_rank_wire.hpp"
+#include "job/worker/session/held_factors.hpp"
+
+namespace farsolve::job::low_rank {
+
+struct Gathering {
+  std::vector<Buffer> rows;  // packed, or empty until they come
+  Index missing;
+};
+
+// What a worker has of one low-rank attempt.
+struct Factors final : HeldFactors {
+  using HeldFactors::HeldFactors;
+
+  // Drops all that is not of this history, and the columns that it has finished.
+  void keep_to(const History& history);
+  // Drops everything, unless the analysis is the one that it has.
+  void adopt(Buffer encoded, Analysis decoded, PanelDigest digest, Bytes memory);
+  const Tiling& tiling() const;  // throws Failure before there is an analysis
+
+  bool complete() const override { return solved; }
+  Bytes memory_at_rest() const override;
+  Bytes memory_while_factoring() const override { return std::max(expected_bytes, memory_at_rest()); }
+  Bytes memory_while_refining() const override { return memory_at_rest(); }
+  void describe(wire::FoundFactors& found) const override;
+  void describe(const wire::Fence& fence, wire::Remains& remains) override;
+
+  Buffer encoded_analysis;
+  std::shared_ptr<const Analysis> analysis;
+  PanelDigest origin = 0;
+  std::map<Index, Gathering> gathering;              // by strip, until it is compressed
+  std::map<Index, std::vector<PackedTiles>> strips;  // that were compressed here: a tile for each column
+  std::unique_ptr<Engine> engine;
+  std::map<Index, Panel> panels;  // that were finished here, or belong to a slab of this worker's
+  KeptIterates iterates;
+  Bytes expected_bytes = 0;  // at the most, while the strips are gathered
+  bool solved = false;       // with these factors, of which only the slabs remain
+};
+
+}  // namespace farsolve::job::low_rank

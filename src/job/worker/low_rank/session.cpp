@@ -1,0 +1,127 @@
+#include "job/worker/low_rank/session.hpp"
+
+#include "core/probe.hpp"
+#include "job/protocol/refinement_memory.hpp"
+#include "job/worker/low_rank/distributed_factors.hpp"
+
+namespace farsolve::job::low_rank {
+
+Session::Session(const Services& services, std::shared_ptr<Factors> factors, const wire::PrepareLowRank& plan,
+                 Timeline& timeline)
+    : EpochSession(services, {plan.job_id(), plan.epoch()},
+                   {services.rpc, {plan.crew().begin(), plan.crew().end()}, plan.self()}, *factors,
+                   {plan.matrix_bucket(), plan.n(), plan.rows_per_part(), plan.attempt().dtype()},
+                   decode(plan.parts())),
+      job_id_(plan.job_id()),
+      factors_(std::move(factors)),
+      timeline_(timeline),
+      compressor_(services, peers_, plan.epoch(), input().rows(), *factors_),
+      matrix_(peers_, {plan.epoch(), plan.self() + 1, services.settings.chunk_bytes},
+              input().rows().shape()) {
+  demand(is_below(plan.self(), plan.crew_size()), "a worker is in its own crew");
+  demand(plan.attempt().bits() == 16 || plan.attempt().bits() == 32, "numbers are packed in 16 or 32 bits");
+  demand(is_below(plan.attempt().samples(), kSketchSamples + 1), "a sketch has few samples");
+  demand(!factors_->analysis || factors_->tiling().n() == plan.n(), "an attempt keeps its matrix");
+  factors_->keep_to(History(plan.origin(), {plan.history().data(), std::size_t(plan.history_size())}));
+}
+
+Session::~Session() {
+  end_requests();
+  if (!solved_ || !member_) return;
+  const Shield shield;
+  member_->keep_only_slabs();
+  factors_->strips.clear();
+  factors_->iterates.clear();
+  factors_->solved = true;
+}
+
+void Session::start(const wire::StartTeam& plan) {
+  demand(!member_, "a team starts once in an epoch");
+  factors_->attempt.set_compressed_bytes(plan.compressed_bytes());
+  factors_->expected_bytes = 0;
+  factors_->gathering.clear();
+  member_.emplace(services_, peers_, *factors_, timeline_, plan);
+  started_.notify();
+}
+
+TeamMember& Session::member() {
+  started_.wait([this] { return member_.has_value(); });
+  return *member_;
+}
+
+wire::SavedPanel Session::save(Index step) {
+  const Panel panel = member().get_panel(step);
+  Buffer bytes;
+  offload(Lane::io, [&] { bytes = panel.encode(); });
+  wire::SavedPanel saved;
+  *saved.mutable_report() = report_of(factors_->tiling(), panel);
+  *saved.mutable_blob() = save_blob(services_.store, job_id_, bytes, peers_);
+  probe("low_rank.saved_panel");
+  return saved;
+}
+
+RefinedBatch Session::refine(const wire::RefineBatch& request, const Buffer& b) {
+  const pb::Job& job = request.job();
+  const LoadRange loads = decode(request.loads());
+  const std::vector<Slab>& slabs = member().team().slabs;
+  wire::PlacedParts parts;
+  demand(job.n() == factors_->tiling().n() && job.matrix().dtype() == factors_->attempt.dtype() &&
+             columns_per_load(job) > 0 && loads.count > 0 && is_below(loads.first, job.rhs_count()) &&
+             b.size() / (job.n() * entry_bytes(job.dtype())) == loads.count && job.rhs_count() < kGiB &&
+             request.history_size() == slabs.back().end && parse_bounded(request.parts(), parts),
+         "a batch belongs to the attempt");
+  demand(is_below(request.deputy(), peers_.size()) && all_below(request.earlier_deputies(), peers_.size()),
+         "deputies are crewmates");
+  const auto turn = refining_.acquire();
+  const auto grant = services_.refinement_memory.acquire(job, factors_->attempt, loads.count);
+  if (grant.rhs_count < loads.count) throw Failure(error(Code::unavailable, "it is short of memory"));
+  matrix_.set_readers(parts);
+  const History history(factors_->origin, {request.history().data(), std::size_t(request.history_size())});
+  SpreadFactors factors(peers_, epoch(), slabs, *factors_->analysis, history);
+  factors.share_holders(loads.first / loads.count);
+  const std::vector<WorkerId> earlier(request.earlier_deputies().begin(), request.earlier_deputies().end());
+  const Buffer start = fetch_iterates(peers_, epoch(), loads, earlier);
+  const Deputy deputy{peers_, epoch(), request.has_deputy() ? std::optional(request.deputy()) : std::nullopt};
+  return with_entry(factors_->attempt.dtype(), [&]<class E>(E) {
+    numeric::RemoteSystem<E> system = factors.as_remote<E>();
+    system.multiply = [this](numeric::View<const E> x) { return matrix_.multiply(x); };
+    system.certificate = {request.condition(), request.log2_inverse_norm()};
+    system.direction_bytes = grant.direction_bytes;
+    run_in_fibers(system);
+    use_deputy(system, job, loads, start, deputy, services_.settings);
+    return refine_batch(system, job, loads, b);
+  });
+}
+
+With<wire::InputRead> Session::load(const wire::InputPass& request, const Buffer&) {
+  demand(request.task() == wire::InputPass::SURVEY_TWICE, "a pass fits the attempt's method");
+  return {{}, compressor_.survey()};
+}
+
+wire::Compressed Session::compress(const wire::Compress& request, const Buffer& payload) {
+  if (request.shared().size() > 0) compressor_.adopt(input().broadcast().receive(request.shared(), payload));
+  return compressor_.compress(request);
+}
+
+wire::Pulse Session::report(const wire::Poll& request, Seconds interval) {
+  wire::Pulse pulse;
+  peers_.set_lost({request.lost().begin(), request.lost().end()});
+  // A large crew is polled seconds apart, and a short factorisation would end within that.
+  const Instant due = now() + interval;
+  if (started_.wait_for(interval, [this] { return member_.has_value(); }))
+    member_->report(request, std::max<Seconds>(due - now(), {}), pulse);
+  return pulse;
+}
+
+pb::Blob save_blob(store::Store& store, const std::string& job_id, const Buffer& bytes, Peers& peers) {
+  pb::Blob blob;
+  Bytes wan_bytes = 0;
+  store
+      .for_whole_cluster(
+          [&] { blob = store.put_blob(bucket_name("panel", job_id), bytes, &wan_bytes).value(); })
+      .value();
+  peers.count_wan_bytes(wan_bytes);
+  return blob;
+}
+
+}  // namespace farsolve::job::low_rank

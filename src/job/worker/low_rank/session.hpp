@@ -1,0 +1,50 @@
+#pragma once
+
+#include "job/passes/distributed_matrix.hpp"
+#include "job/worker/low_rank/compressor.hpp"
+#include "job/worker/low_rank/team_member.hpp"
+#include "job/worker/session/epoch_session.hpp"
+
+namespace farsolve::job::low_rank {
+
+// A worker's session in an epoch of a low-rank attempt.
+class Session final : public EpochSession {
+ public:
+  Session(const Services& services, std::shared_ptr<Factors> factors, const wire::PrepareLowRank& plan,
+          Timeline& timeline);
+  ~Session() override;
+
+  Compressor& compressor() { return compressor_; }
+  const Buffer& analysis() const { return factors_->encoded_analysis; }
+  wire::Compressed compress(const wire::Compress& request, const Buffer& payload);
+  void start(const wire::StartTeam& plan);
+  // Others may be started first, so this waits.
+  TeamMember& member();
+  wire::SavedPanel save(Index step);
+  // As a helper, and as a deputy.
+  RefinedBatch refine(const wire::RefineBatch& request, const Buffer& b);
+  void keep_iterates(LoadRange loads, Buffer iterates) {
+    factors_->iterates.keep(job_id_, loads, std::move(iterates));
+  }
+  Buffer iterates(LoadRange loads) const { return factors_->iterates.find(job_id_, loads); }
+  void note_solved() override { solved_ = true; }
+
+ private:
+  With<wire::InputRead> load(const wire::InputPass& request, const Buffer& payload) override;
+  wire::Pulse report(const wire::Poll& request, Seconds interval) override;
+
+  const std::string job_id_;
+  const std::shared_ptr<Factors> factors_;
+  Timeline& timeline_;
+  Compressor compressor_;
+  std::optional<TeamMember> member_;
+  SpreadInput matrix_;
+  Semaphore refining_{1};
+  Signal started_;
+  bool solved_ = false;
+};
+
+// Puts a part of a checkpoint into the store, fully protected. Throws Failure.
+pb::Blob save_blob(store::Store& store, const std::string& job_id, const Buffer& bytes, Peers& peers);
+
+}  // namespace farsolve::job::low_rank

@@ -1,0 +1,275 @@
+#include "job/worker/low_rank/team_member.hpp"
+
+#include "core/probe.hpp"
+#include "numeric/low_rank/substitution.hpp"
+
+namespace farsolve::job::low_rank {
+namespace {
+
+// The epoch ends when no source is left, so a call that fails is simply made again until then.
+constexpr Seconds kRetryInterval{0.2};
+constexpr Index kPanelsInFlight = 4;
+// Of a worker's memory, for the factors of all its jobs.
+constexpr double kMostMemory = 0.75;
+
+}  // namespace
+
+TeamMember::TeamMember(const Services& services, Peers& peers, Factors& factors, Timeline& timeline,
+                       const wire::StartTeam& plan)
+    : services_(services),
+      peers_(peers),
+      factors_(factors),
+      timeline_(timeline),
+      plan_(plan),
+      team_(decode_team(plan, tiling_.blocks(), peers.size())) {
+  check_holdings();
+  for (const wire::Crewmate& crewmate : peers.all()) seats_.push_back({.site = crewmate.site()});
+  const auto replica_of = [&](Index column) {
+    const auto& twins = team_.holders[column];
+    const auto place = std::ranges::find(twins, peers.self());
+    return column < team_.finished || place == twins.end() ? std::nullopt
+                                                           : std::optional(place - twins.begin());
+  };
+  engine_.keep_only([&](const ColumnState& column) { return replica_of(column.number).has_value(); });
+  std::vector<Index> fresh;
+  for (Index column = 0; column < tiling_.blocks(); ++column) {
+    if (const auto replica = replica_of(column); replica && engine_.take_column(column, *replica))
+      fresh.push_back(column);
+  }
+  has_tiles_ = fresh.empty();
+  if (!has_tiles_) spawn([this, fresh] { fetch_tiles(fresh); });
+  spawn([this] { fetch_multipliers(); });
+  for (Index thread = 0; thread < services.directory.self().threads; ++thread) spawn([this] { compute(); });
+  for (const Slab& slab : team_.slabs) {
+    if (holds(slab)) spawn([this, &slab] { fill(slab); });
+  }
+}
+
+TeamMember::~TeamMember() = default;
+
+// It may have restarted, or made room for another job, since it said what it had. Others would wait for ever.
+void TeamMember::check_holdings() const {
+  for (Index i = 0; i < tiling_.blocks(); ++i) {
+    const bool owes_strip = i < plan_.compressors_size() && plan_.compressors(i) == peers_.self();
+    const bool owes_panel = i < team_.finished && std::ranges::count(team_.holders[i], peers_.self()) > 0;
+    if ((owes_strip && !factors_.strips.contains(i)) || (owes_panel && !factors_.panels.contains(i)))
+      throw Failure(error(Code::unavailable, "{} has lost its tiles", peers_[peers_.self()].name()));
+  }
+}
+
+void TeamMember::spawn(std::function<void()> body) {
+  scope_.spawn([this, body = std::move(body)] {
+    if (const Status status = capture(body); !status && status_) status_ = status;
+    changed_.notify();
+  });
+}
+
+void TeamMember::fetch_tiles(const std::vector<Index>& columns) {
+  demand(plan_.compressors_size() == tiling_.blocks() && all_below(plan_.compressors(), peers_.size()),
+         "a new column's tiles are with crewmates");
+  std::vector<wire::GetStripTiles> requests(peers_.size());
+  for (Index strip = 0; strip < tiling_.blocks(); ++strip)
+    requests[plan_.compressors(strip)].add_strips(strip);
+  std::vector<std::map<Index, PackedTiles>> tiles(columns.size());  // of each column, by strip
+  for_each_index(peers_.size(), peers_.size(), [&](WorkerId compressor) {
+    wire::GetStripTiles& request = requests[compressor];
+    if (request.strips().empty()) return;
+    request.set_epoch(plan_.epoch());
+    assign(request.mutable_columns(), columns);
+    auto reply = peers_.call<wire::Done>(compressor, request);
+    for (; !reply; reply = peers_.call<wire::Done>(compressor, request)) sleep_for(kRetryInterval);
+    const auto pieces = split_buffers(reply->payload, request.strips_size() * std::ssize(columns));
+    for (std::size_t i = 0; i < pieces.size(); ++i)
+      tiles[i % columns.size()].emplace(request.strips(int(i / columns.size())), pieces[i]);
+  }).value();
+  for (std::size_t j = 0; j < columns.size(); ++j) {
+    std::vector<PackedTiles> column;
+    for (auto& [strip, tile] : tiles[j]) column.push_back(std::move(tile));
+    engine_.supply(columns[j], std::move(column));
+  }
+  has_tiles_ = true;
+}
+
+void TeamMember::fetch_multipliers() {
+  for (std::optional<Index> step;;) {
+    changed_.wait([&] { return step || (step = engine_.next_wanted()); });
+    spawn([this, step = *std::exchange(step, std::nullopt)] {
+      if (will_have_panel(step) && step < team_.finished) {
+        changed_.wait([&] { return factors_.panels.contains(step); });
+        return engine_.receive(factors_.panels.at(step).lower);
+      }
+      Multipliers multipliers(tiling_,
+                              fetch(step, false, sources_of_multipliers(team_, step, peers_.self())));
+      demand(multipliers.pivots().step == step, "a source sends the step that was asked for");
+      engine_.receive(std::move(multipliers));
+    });
+  }
+}
+
+void TeamMember::compute() {
+  for (;;) {
+    std::optional<Task> task;
+    // Between two tasks the columns are at rest, so the next epoch can go on from there.
+    throw_if_cancelled();
+    while (!(task = engine_.next_task(factor_below_)))
+      changed_.wait([first = true]() mutable { return !std::exchange(first, false); });
+    const Shield shield;
+    const Instant began = now();
+    const double start_s = timeline_.clock_s();
+    const Status worked = capture([&] { offload(Lane::compute, task->work); });
+    computed_ += now() - began;
+    timeline_.add(wire::Span::COMPUTE, task->name, task->step, start_s);
+    if (auto panel = task->done()) {
+      reports_.push_back(report_of(tiling_, *panel));
+      keep(std::move(*panel));
+    }
+    worked.value();
+    changed_.notify();
+  }
+}
+
+void TeamMember::keep(Panel panel) {
+  const Index step = panel.step();
+  factors_.panels.emplace(step, std::move(panel));
+  changed_.notify();
+}
+
+void TeamMember::fill(const Slab& slab) {
+  for_each_index(slab.end - slab.first, kPanelsInFlight, [&](Index i) {
+    keep(get_panel(slab.first + i));
+  }).value();
+}
+
+Panel TeamMember::get_panel(Index step) {
+  demand(is_below(step, tiling_.blocks()), "a panel is in the matrix");
+  const bool own = std::ranges::count(team_.holders[step], peers_.self()) > 0;
+  const auto sources = sources_of_panel(team_, seats_, step, peers_.self());
+  std::optional<Buffer> bytes;
+  const auto await_own = [&] { changed_.wait([&] { return factors_.panels.contains(step); }); };
+  own ? await_own()
+      : race({await_own, [&] { bytes = sources.empty() ? restore(step) : fetch(step, true, sources); }})
+            .value();
+  if (!bytes) return await_own(), factors_.panels.at(step);
+  std::optional<Panel> panel;
+  offload(Lane::io, [&] { panel = Panel::decode(tiling_, *bytes); });
+  demand(panel->step() == step, "a source sends the step that was asked for");
+  return std::move(*panel);
+}
+
+Buffer TeamMember::fetch(Index step, bool whole, const std::vector<Source>& sources) {
+  wire::GetPanel request;
+  request.set_epoch(plan_.epoch());
+  request.set_step(step);
+  request.set_whole(whole);
+  for (;; sleep_for(kRetryInterval)) {
+    const Result<Buffer> bytes = fetcher_.fetch(request, sources);
+    if (!bytes) continue;
+    timeline_.count_transfer(0, bytes->size());
+    return bytes.value();
+  }
+}
+
+std::optional<Buffer> TeamMember::restore(Index step) {
+  demand(step < plan_.checkpoint_size(), "a panel that nobody has is in the checkpoint");
+  for (;; sleep_for(kRetryInterval)) {
+    const auto bytes = services_.store.get_blob(plan_.checkpoint(step));
+    if (bytes) return probe("low_rank.restored_panel"), bytes.value();
+    if (bytes.error().code == Code::unavailable) continue;
+    checkpoint_lost_ = true;
+    return std::nullopt;
+  }
+}
+
+bool TeamMember::holds(const Slab& slab) const { return std::ranges::count(slab.holders, peers_.self()) > 0; }
+
+bool TeamMember::will_have_panel(Index step) const {
+  return holds(team_.slab_of(step)) || std::ranges::count(team_.holders[step], peers_.self()) > 0;
+}
+
+With<wire::PanelSize> TeamMember::serve(const wire::GetPanel& request) {
+  const Index step = request.step();
+  demand(is_below(step, tiling_.blocks()), "a panel is in the matrix");
+  const auto relayed = [&] { return request.whole() ? nullptr : engine_.multipliers(step); };
+  changed_.wait([&] {
+    const bool expected = will_have_panel(step) || (!request.whole() && engine_.will_have_multipliers(step));
+    return relayed() || factors_.panels.contains(step) || !expected;
+  });
+  if (!relayed() && !factors_.panels.contains(step))
+    throw Failure(error(Code::not_found, "{} does not keep step {}", peers_[peers_.self()].name(), step));
+
+  With<wire::PanelSize> reply;
+  if (request.whole()) {
+    const Panel panel = factors_.panels.at(step);
+    reply.message.set_size(panel.size());
+    if (!request.only_size()) offload(Lane::io, [&] { reply.payload = panel.encode(); });
+  } else {
+    const Buffer& bytes = relayed() ? relayed()->bytes() : factors_.panels.at(step).lower.bytes();
+    reply.message.set_size(bytes.size());
+    if (!request.only_size()) reply.payload = bytes;
+  }
+  timeline_.count_transfer(reply.payload.size(), 0);
+  return reply;
+}
+
+Buffer TeamMember::sweep(const wire::SweepSlab& request, const Buffer& payload) {
+  demand(is_below(request.slab(), std::ssize(team_.slabs)) && holds(team_.slabs[request.slab()]),
+         "a sweep goes to the slab's holder");
+  demand(request.rhs_count() > 0, "a sweep has right-hand sides");
+  const Slab& slab = team_.slabs[request.slab()];
+  // Each digest covers the one before it, so the last vouches for the whole slab.
+  PanelDigest expected = request.digest();
+  for (Index step = slab.end - 1; step >= slab.first; --step) {
+    changed_.wait([&] { return factors_.panels.contains(step); });
+    const PanelId id = PanelId::of(factors_.panels.at(step).lower);
+    if (id.digest != std::exchange(expected, id.previous))
+      throw Failure(
+          error(Code::conflict, "{} has other pivots for step {}", peers_[peers_.self()].name(), step));
+  }
+  return with_entry(factors_.attempt.dtype(),
+                    [&]<class E>(E) { return sweep<numeric::LowPrecision<E>>(slab, request, payload); });
+}
+
+template <numeric::Scalar T>
+Buffer TeamMember::sweep(const Slab& slab, const wire::SweepSlab& request, const Buffer& payload) {
+  const Positions positions = positions_for(tiling_, slab, request);
+  const numeric::Op op = request.adjoint() ? numeric::Op::adjoint : numeric::Op::plain;
+  const auto y = numeric::Matrix<T>::copy_of(
+      numeric::Matrix<T>(payload, positions.end - positions.first, request.rhs_count()));
+  std::vector<const Panel*> panels;
+  for (Index step = slab.first; step < slab.end; ++step) panels.push_back(&factors_.panels.at(step));
+  // In one turn, since a whole refinement waits for it.
+  offload(Lane::compute, [&] {
+    for (auto panel = panels.begin(); request.forward() && panel != panels.end(); ++panel)
+      substitute<T>(tiling_, **panel, op, Sweep::forward, y, positions.first);
+    for (auto panel = panels.rbegin(); request.backward() && panel != panels.rend(); ++panel)
+      substitute<T>(tiling_, **panel, op, Sweep::backward, y, positions.first);
+  });
+  return y.buffer();
+}
+
+void TeamMember::report(const wire::Poll& request, Seconds interval, wire::Pulse& pulse) {
+  const Index limit = request.has_factor_below() ? request.factor_below() : tiling_.blocks();
+  if (std::exchange(factor_below_, limit) != limit) changed_.notify();
+  fetcher_.avoid({request.lost().begin(), request.lost().end()});
+  const Index known = std::clamp<Index>(request.known_panels(), 0, std::ssize(reports_));
+  // The coordinator waits for the last panels, and for all before them.
+  changed_.wait_for(interval,
+                    [&] { return !status_ || (known < std::ssize(reports_) && engine_.columns().empty()); });
+  status_.value();
+  for (const wire::PanelReport& report : std::span(reports_).subspan(known)) *pulse.add_panels() = report;
+  if (const auto step = engine_.disagreement()) pulse.set_disagreement_at(*step);
+  pulse.set_out_of_memory(double(factors_.memory_at_rest() + factors_.others_bytes) >
+                          kMostMemory * double(services_.directory.self().memory));
+  pulse.set_has_tiles(has_tiles_);
+  pulse.set_checkpoint_lost(checkpoint_lost_);
+  pulse.set_timed_s(computed_.count());
+}
+
+void TeamMember::keep_only_slabs() {
+  scope_.cancel();
+  scope_.join();
+  engine_.keep_only([](const ColumnState&) { return false; });
+  std::erase_if(factors_.panels, [this](const auto& entry) { return !holds(team_.slab_of(entry.first)); });
+}
+
+}  // namespace farsolve::job::low_rank

@@ -1,0 +1,61 @@
+#pragma once
+
+#include "job/protocol/timeline.hpp"
+#include "job/worker/low_rank/factors.hpp"
+#include "job/worker/low_rank/panel_fetcher.hpp"
+
+namespace farsolve::job::low_rank {
+
+// Does the I/O for a worker's engine and slabs in one epoch: it fetches what they lack, runs their
+// arithmetic, and serves panels to the others. Calls wait in a fiber, and throw Failure.
+class TeamMember {
+ public:
+  TeamMember(const Services& services, Peers& peers, Factors& factors, Timeline& timeline,
+             const wire::StartTeam& plan);
+  ~TeamMember();
+
+  const Team& team() const { return team_; }
+  With<wire::PanelSize> serve(const wire::GetPanel& request);
+  // From wherever it is, without keeping it.
+  Panel get_panel(Index step);
+  Buffer sweep(const wire::SweepSlab& request, const Buffer& payload);
+  void report(const wire::Poll& request, Seconds interval, wire::Pulse& pulse);
+  // Drops all that later load cases do not need.
+  void keep_only_slabs();
+
+ private:
+  void check_holdings() const;
+  void spawn(std::function<void()> body);
+  void fetch_tiles(const std::vector<Index>& columns);
+  void fetch_multipliers();
+  void compute();
+  void fill(const Slab& slab);
+  void keep(Panel panel);
+  Buffer fetch(Index step, bool whole, const std::vector<Source>& sources);
+  std::optional<Buffer> restore(Index step);
+  bool holds(const Slab& slab) const;
+  bool will_have_panel(Index step) const;
+  template <numeric::Scalar T>
+  Buffer sweep(const Slab& slab, const wire::SweepSlab& request, const Buffer& payload);
+
+  const Services& services_;
+  Peers& peers_;
+  Factors& factors_;
+  Timeline& timeline_;
+  const wire::StartTeam plan_;
+  const Tiling& tiling_ = factors_.tiling();
+  Engine& engine_ = *factors_.engine;
+  const Team team_;
+  std::vector<lu::Seat> seats_;
+  PanelFetcher fetcher_{peers_};
+  std::vector<wire::PanelReport> reports_;  // of the panels that were finished here in this epoch
+  Seconds computed_{};
+  Index factor_below_ = tiling_.blocks();
+  bool has_tiles_ = false;
+  bool checkpoint_lost_ = false;
+  Status status_;
+  Signal changed_;
+  Scope scope_{services_.runtime};
+};
+
+}  // namespace farsolve::job::low_rank

@@ -1,0 +1,68 @@
+#include "job/worker/session/epoch_session.hpp"
+
+namespace farsolve::job {
+namespace {
+
+// A crewmate is unreachable once losses have come for this long, none further apart than the second figure.
+constexpr Seconds kTroubleToComplain{6};
+constexpr Seconds kTroubleForgotten{25};
+
+}  // namespace
+
+EpochSession::EpochSession(const Services& services, JobLog log, Peers peers, HeldFactors& factors,
+                           matrix::Shape shape, std::vector<matrix::Part> parts)
+    : services_(services),
+      log_(std::move(log)),
+      peers_(std::move(peers)),
+      factors_(factors),
+      input_(services, peers_, epoch(),
+             {services.store, std::move(shape), std::move(parts), services.directory.self().threads},
+             factors.scaling,
+             [this](const auto& request, const Buffer& payload) { return load(request, payload); }) {}
+
+void EpochSession::end_requests() {
+  const Shield shield;
+  ending_ = true;
+  changed_.notify();
+  changed_.wait([this] { return handlers_ == 0; });
+  factors_.last_used = now();
+}
+
+void EpochSession::run(const std::function<void()>& handler) {
+  ++handlers_;
+  const std::shared_ptr<void> leave(nullptr, [this](void*) {
+    --handlers_;
+    if (ending_) changed_.notify();
+  });
+  const auto until_fenced = [this] {
+    changed_.wait([this] { return ending_; });
+    throw Failure(error(Code::fenced, "epoch {} has ended", epoch()));
+  };
+  race({handler, until_fenced}).value();
+}
+
+wire::Pulse EpochSession::poll(const wire::Poll& request) {
+  // The coordinator's own worker keeps the job's record fresh.
+  const Seconds interval = request.is_local() ? kLeastPollInterval : poll_interval(peers_.size());
+  auto reported = capture([&] { return report(request, interval); });
+  if (!reported) log_.write(spdlog::level::err, "The epoch cannot go on here: " + reported.error().message);
+  wire::Pulse& pulse = reported.value();
+  pulse.set_wan_bytes(peers_.wan_bytes());
+  for (const auto& [peer, trouble] : troubles_) {
+    if (trouble.last - trouble.first > kTroubleToComplain) pulse.add_unreachable(peer);
+  }
+  return pulse;
+}
+
+void EpochSession::on_loss(const Address& address) {
+  for (WorkerId peer = 0; peer < peers_.size(); ++peer) {
+    if (peers_[peer].address() != address) continue;
+    on_loss(peer);
+    const Instant at = services_.runtime.now();
+    Trouble& trouble = troubles_.try_emplace(peer, Trouble{at, at}).first->second;
+    if (at - trouble.last > kTroubleForgotten) trouble.first = at;
+    trouble.last = at;
+  }
+}
+
+}  // namespace farsolve::job

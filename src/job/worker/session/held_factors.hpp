@@ -1,0 +1,37 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "farsolve/solve.pb.h"
+#include "numeric/scaling.hpp"
+
+namespace farsolve::job {
+
+// What a worker has of one attempt, by either method. It outlives epochs, and a solved job's stays for new
+// load cases.
+struct HeldFactors {
+  HeldFactors(pb::Attempt of, std::string matrix_key)
+      : attempt(std::move(of)), matrix(std::move(matrix_key)) {}
+  virtual ~HeldFactors() = default;
+
+  virtual bool complete() const = 0;
+  // The worker's memory that it takes as it lies, while a job factors with it, and while one refines.
+  virtual Bytes memory_at_rest() const = 0;
+  virtual Bytes memory_while_factoring() const = 0;
+  virtual Bytes memory_while_refining() const = 0;
+  // For a coordinator: of a job that looks for finished factors, and of a new epoch of this attempt.
+  virtual void describe(pb::solving::FoundFactors& found) const = 0;
+  virtual void describe(const pb::solving::Fence& fence, pb::solving::Remains& remains) = 0;
+
+  pb::Attempt attempt;
+  std::string matrix;
+  std::string matrix_bucket;
+  std::optional<numeric::Scaling> scaling;
+  Bytes others_bytes = 0;  // of the worker's memory, in use by other running jobs
+  bool in_use = false;     // by a session
+  bool wanted = true;      // until the store drops the matrix
+  Instant last_used;
+};
+
+}  // namespace farsolve::job

@@ -1,0 +1,27 @@
+#pragma once
+
+#include "core/buffer.hpp"
+#include "core/runtime/fiber.hpp"
+
+namespace farsolve::job {
+
+// Memory for the tiles of a job that is still being uploaded. In a virtual machine, touching fresh pages can
+// take longer than all the rest of loading (journal/0171), and an upload leaves the cores time for it.
+class WarmMemory {
+ public:
+  explicit WarmMemory(Runtime& runtime) : runtime_(runtime), scope_(runtime) {}
+
+  // Sets `size` bytes aside, unless some are already, and touches the first `touched` in the background.
+  // They are freed a while after the last call.
+  void prepare(Bytes size, Bytes touched);
+  // What was set aside, if anything.
+  Buffer take();
+
+ private:
+  Runtime& runtime_;
+  Buffer memory_;
+  Instant wanted_until_;
+  Scope scope_;
+};
+
+}  // namespace farsolve::job

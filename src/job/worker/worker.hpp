@@ -1,0 +1,36 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "job/protocol/services.hpp"
+
+namespace farsolve::job {
+
+struct HeldFactors;
+
+// Holds tiles and reads the stored input for whichever worker coordinates. One in every worker.
+class Worker {
+ public:
+  explicit Worker(Services services);
+  ~Worker();
+
+  // A hint that a matrix of this size is being uploaded. Never waits.
+  void expect(Bytes matrix_size);
+
+  // The memory that its tiles take, with their slabs, even those that are not gathered yet. Never waits.
+  Bytes factor_bytes() const;
+
+  // Drops the tiles of a job that was paused in `epoch`, unless it has run since. Never waits.
+  void release(const std::string& job_id, Epoch epoch);
+
+  // Shows the tiles of each attempt, with the epoch that is working on them, or zero. Never waits.
+  void inspect(const std::function<void(const HeldFactors&, Epoch)>& visit) const;
+
+ private:
+  class State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace farsolve::job

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+
+#include "core/runtime/event_loop.hpp"
+#include "net/handshake_limits.hpp"
+#include "net/stream.hpp"
+
+namespace farsolve::net {
+
+// A port that lets in only those who prove that they belong to the cluster. When too many are waiting, the
+// host that has the most loses its oldest, so strangers crowd out only each other. Lives on the loop.
+class Entrance {
+ public:
+  using OnAdmitted = std::function<void(Stream stream)>;
+
+  // Listens at `address` if that names one of this machine's IP addresses, and otherwise on that port of all
+  // of them; port 0 picks a free one. Throws Failure.
+  Entrance(EventLoop& loop, const Address& address, tls::Context tls, EntranceLimits limits,
+           OnAdmitted on_admitted);
+  Entrance(const Entrance&) = delete;
+  ~Entrance();
+
+  const Address& address() const { return address_; }
+
+ private:
+  using Ticket = std::uint64_t;  // in order of arrival
+  using Host = asio::ip::address;
+  struct Visitor {
+    std::shared_ptr<Stream> stream;
+    Runtime::Timer deadline;
+  };
+
+  void accept();
+  void greet(Socket socket, const Host& host);
+  void make_room();
+  void turn_away(Host host, Ticket ticket, std::string_view why);
+  std::shared_ptr<Stream> take(const Host& host, Ticket ticket);
+
+  EventLoop& loop_;
+  const tls::Context tls_;
+  const EntranceLimits limits_;
+  const OnAdmitted on_admitted_;
+  Acceptor acceptor_;
+  Address address_;
+  std::map<Host, std::map<Ticket, Visitor>> waiting_;
+  Index waiting_count_ = 0;
+  Ticket next_ticket_ = 0;
+  const std::shared_ptr<void> alive_ = std::make_shared<char>();
+};
+
+}  // namespace farsolve::net

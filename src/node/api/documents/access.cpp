@@ -1,0 +1,76 @@
+#include "node/api/documents/access.hpp"
+
+#include <algorithm>
+
+#include "control/accounts/account_edits.hpp"
+#include "core/api/job_id.hpp"
+#include "node/jobs/admission.hpp"
+
+namespace farsolve::node {
+namespace {
+
+std::string resolve(const Caller& caller, const std::string& name) {
+  const std::string owner = name.find('/') == name.npos ? caller.name : owner_of(name);
+  control::check_user_name(owner).value();
+  if (own_id(name).find('/') != name.npos)
+    throw Failure(error(Code::invalid, "a job is named as ID, or as OWNER/ID"));
+  const std::string id = scoped_id(owner, own_id(name));
+  check_job_id(id).value();
+  return id;
+}
+
+}  // namespace
+
+bool may_manage(const Caller& caller, const std::string& job_id) {
+  return caller.admin || owner_of(job_id) == caller.name;
+}
+
+bool may_read(const Caller& caller, const pb::Job& job) {
+  const auto names_caller = [&](const std::string& reader) {
+    return reader == caller.name || reader == control::kEveryone;
+  };
+  return may_manage(caller, job.id()) || std::ranges::any_of(job.shared_with(), names_caller);
+}
+
+std::string job_to_manage(const Caller& caller, const std::string& name) {
+  const std::string id = resolve(caller, name);
+  if (may_manage(caller, id)) return id;
+  throw Failure(
+      error(Code::denied, "only {} or an admin may do that with the jobs of {}", owner_of(id), owner_of(id)));
+}
+
+std::string job_to_read(const Caller& caller, const std::string& name, Jobs& jobs) {
+  const std::string id = resolve(caller, name);
+  if (may_manage(caller, id)) return id;
+  const auto job = jobs.confirmed(id);
+  if ((job || job.error().code != Code::not_found) && may_read(caller, job.value())) return id;
+  throw Failure(error(Code::denied, "there is no job {} that is shared with {}", name, caller.name));
+}
+
+std::string turn_for(const Caller& caller, const std::string& job_id, const std::string& asked) {
+  if (asked.empty()) return owner_of(job_id);
+  if (asked == caller.name || caller.admin) return asked;
+  throw Failure(error(Code::denied, "only an admin may give a job another user's turn in the queue"));
+}
+
+std::string name_for(const Caller& caller, const std::string& job_id) {
+  return owner_of(job_id) == caller.name ? own_id(job_id) : owner_of(job_id) + "/" + own_id(job_id);
+}
+
+Json job_document(const JobView& view, const Caller& caller) {
+  const pb::Job& job = view.job;
+  Json document = job_document(view);
+  document["id"] = name_for(caller, job.id());
+  document["owner"] = owner_of(job.id());
+  if (may_manage(caller, job.id())) {
+    document["shared_with"] = job.shared_with();
+    if (!job.matrix_of().empty()) document["matrix_of"] = name_for(caller, job.matrix_of());
+  } else {
+    document["shared_with"] = Json::array({caller.name});
+    document["matrix_of"] = nullptr;
+    if (job.state() == pb::QUEUED && !view.is_paused()) document["reason"] = "Waiting in the queue.";
+  }
+  return document;
+}
+
+}  // namespace farsolve::node

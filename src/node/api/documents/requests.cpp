@@ -1,0 +1,109 @@
+#include "node/api/documents/requests.hpp"
+
+#include "core/api/method.hpp"
+
+namespace farsolve::node {
+namespace {
+
+constexpr int kMaxDocumentDepth = 8;
+constexpr Index kMaxDocumentValues = kMaxDocumentBytes / 64;  // digests
+constexpr Index kMaxDocumentKeysAndBrackets = 256;            // which take quadratic time
+constexpr Index kMaxTokenLength = 4 * kKiB;
+
+// The parser keeps all since the latest string or number began, and an error copies that many times over.
+void limit_tokens(std::string_view json) {
+  bool quoted = false, escaped = false, after_digit = false;
+  for (Index length = 0; const unsigned char c : json) {
+    const bool digit = std::isdigit(c);
+    if (!quoted && (c == '"' || c == '{' || c == '[' || (digit && !after_digit))) length = 0;
+    if (++length > kMaxTokenLength) throw Failure(error(Code::invalid, "the body has too long an entry"));
+    if (c == '"' && !escaped) quoted = !quoted;
+    escaped = c == '\\' && !escaped, after_digit = digit;
+  }
+}
+
+Index integer_in(const Json& document, const char* key, std::optional<Index> otherwise = {}) {
+  if (!document.contains(key) && otherwise) return *otherwise;
+  if (document.contains(key) && document[key].is_number_integer()) return document[key];
+  throw Failure(error(Code::invalid, "{} must be an integer", key));
+}
+
+std::vector<Digest> parse_digests(const Json& list) {
+  std::vector<Digest> digests;
+  for (const std::string& hex : list.get<std::vector<std::string>>()) digests.push_back(parse_digest(hex));
+  return digests;
+}
+
+}  // namespace
+
+HttpReply reply_with(const Json& document) {
+  return {200, "application/json",
+          Buffer::copy_of(document.dump(-1, ' ', false, Json::error_handler_t::replace))};
+}
+
+std::string parameter(const HttpRequest& request, const std::string& name, const std::string& otherwise) {
+  return request.query.contains(name) ? request.query.at(name) : otherwise;
+}
+
+Shape shape_in_query(const HttpRequest& request, const std::string& dtype) {
+  return {parse_number<Index>("n", parameter(request, "n")),
+          parse_number<Index>("rhs_count", parameter(request, "rhs_count", "1")), parse_dtype(dtype).value()};
+}
+
+void limit_body(const HttpRequest& request, Bytes most) {
+  if (request.content_length <= most) return;
+  throw Failure(error(Code::invalid, "the body has {} bytes, and may have {}", request.content_length, most));
+}
+
+Json parse_document(std::string_view text) {
+  limit_tokens(text);
+  Index values = 0, others = 0;
+  Json document = Json::parse(text, [&](int depth, Json::parse_event_t event, Json&) {
+    ++(event == Json::parse_event_t::value ? values : others);
+    if (values > kMaxDocumentValues || others > kMaxDocumentKeysAndBrackets)
+      throw Failure(error(Code::invalid, "the body has too many entries"));
+    if (depth > kMaxDocumentDepth) throw Failure(error(Code::invalid, "the body is nested too deeply"));
+    return true;
+  });
+  if (!document.is_object()) throw Failure(error(Code::invalid, "the body must be a JSON object"));
+  return document;
+}
+
+Digest parse_digest(const std::string& hex) {
+  const auto digest = from_hex(hex);
+  if (digest && digest->size() == 32) return digest.value();
+  throw Failure(error(Code::invalid, "a SHA-256 is 64 hexadecimal digits"));
+}
+
+bool is_fp64_only(const std::string& precision) {
+  if (precision == "auto" || precision == "fp64") return precision == "fp64";
+  throw Failure(error(Code::invalid, "precision is auto or fp64"));
+}
+
+Shape parse_shape(const Json& document) {
+  const std::string dtype = document.value("dtype", name_of(pb::FLOAT64));
+  return {integer_in(document, "n"), integer_in(document, "rhs_count", 1), parse_dtype(dtype).value(),
+          parse_dtype(document.value("matrix_dtype", dtype)).value()};
+}
+
+Submission parse_submission(const std::string& job_id, const Json& document) {
+  Submission submission{.job_id = job_id,
+                        .shape = parse_shape(document),
+                        .rhs_is_vector = document.value("rhs_is_vector", false),
+                        .matrix_of = document.value("matrix_of", ""),
+                        .rhs_parts = parse_digests(document.at("rhs_parts"))};
+  if (document.contains("matrix_parts")) submission.matrix_parts = parse_digests(document["matrix_parts"]);
+  submission.user = document.value("user", "");
+  submission.rereadable = document.value("rereadable", false);
+  submission.label = document.value("label", "");
+  submission.options.set_transpose(document.value("transpose", false));
+  submission.options.set_conjugate(document.value("conjugate", false));
+  submission.options.set_fp64_only(is_fp64_only(document.value("precision", "auto")));
+  if (const auto method =
+          parse_method(document.value("method", "auto"), submission.options.fp64_only()).value())
+    submission.options.set_method(*method);
+  submission.options.set_panel_width(std::min(kMaxOrder, integer_in(document, "panel_width", 0)));
+  return submission;
+}
+
+}  // namespace farsolve::node

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <charconv>
+#include <string>
+
+#include "node/api/documents/documents.hpp"
+#include "node/http/server.hpp"
+
+// Reading what a client has sent. What is malformed is thrown as Failure or as Json::exception.
+namespace farsolve::node {
+
+inline constexpr Bytes kMaxDocumentBytes = 16 * kMiB;
+
+HttpReply reply_with(const Json& document = Json::object());
+
+std::string parameter(const HttpRequest& request, const std::string& name, const std::string& otherwise = {});
+Shape shape_in_query(const HttpRequest& request, const std::string& dtype);
+void limit_body(const HttpRequest& request, Bytes most);
+
+// A JSON object, at a cost in proportion to its length whatever it holds. It may run on any thread.
+Json parse_document(std::string_view text);
+Digest parse_digest(const std::string& hex);
+bool is_fp64_only(const std::string& precision);
+Shape parse_shape(const Json& document);
+Submission parse_submission(const std::string& job_id, const Json& document);
+
+template <class Number>
+Number parse_number(std::string_view name, std::string_view text) {
+  Number number{};
+  const auto [end, problem] = std::from_chars(text.begin(), text.end(), number);
+  if (problem == std::errc() && end == text.end() && number >= 0) return number;
+  throw Failure(error(Code::invalid, "{} must be a number that is not negative", name));
+}
+
+}  // namespace farsolve::node

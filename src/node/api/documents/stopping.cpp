@@ -1,0 +1,95 @@
+#include "node/api/documents/stopping.hpp"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "farsolve/store.pb.h"
+
+namespace farsolve::node {
+namespace {
+
+using Names = std::set<std::string>;
+
+constexpr Index kPingsAtOnce = 64;
+constexpr Seconds kPingPatience{2};
+constexpr std::size_t kMostNamed = 8;
+
+void check_names(const Names& names, const control::Roll& roll, const control::Quorum& quorum) {
+  if (names.empty()) throw Failure(error(Code::invalid, "name the nodes that are to stop"));
+  for (const std::string& name : names) {
+    if (std::ranges::count(roll.workers, name, &Member::name) == 0 &&
+        std::ranges::count(quorum.voters, name, &control::VoterStatus::name) == 0)
+      throw Failure(error(Code::not_found, "there is no node {}; see `farsolve cluster`", name));
+  }
+}
+
+// A worker answers once it has read its disk, and a voter once it has caught up with the log.
+std::vector<std::string> absent_nodes(const Names& stopping, const control::Roll& roll, Worker& worker) {
+  std::vector<std::string> absent;
+  const Seconds patience = kPingPatience + first_contact(std::ssize(roll.workers));
+  for_each_index(std::ssize(roll.workers), kPingsAtOnce, [&](Index i) {
+    const Member& other = roll.workers[i];
+    if (stopping.contains(other.name) || absent.size() >= kMostNamed) return;
+    if (!other.live || !worker.services().rpc.call<pb::StoreDone>(other.address, pb::StorePing(), patience))
+      absent.push_back(other.name);
+  }).value();
+  const std::vector<std::string> voting = worker.etcd().reachable_voters();
+  for (const control::VoterStatus& voter : worker.members().quorum().voters) {
+    if (!stopping.contains(voter.name) && (!voter.live || std::ranges::count(voting, voter.name) == 0))
+      absent.push_back(voter.name);
+  }
+  std::ranges::sort(absent);
+  return absent;
+}
+
+bool keeps_quorum(const Names& stopping, const control::Quorum& quorum) {
+  Names voters, sites;
+  for (const control::VoterStatus& voter : quorum.voters) {
+    if (!stopping.contains(voter.name)) voters.insert(voter.name), sites.insert(voter.site);
+  }
+  return 2 * voters.size() > quorum.voters.size() && std::ssize(sites) >= quorum.needed_sites;
+}
+
+std::string objection_of_store(Index stopping, const store::Protection& protection) {
+  if (!protection.complete) return "the store is still counting its blocks";
+  if (protection.unreadable > 0) return fmt::format("{} blocks cannot be read", protection.unreadable);
+  if (stopping > 1 && protection.unacknowledged_jobs > 0)
+    return "a job that is not acknowledged yet can spare only 1 worker";
+  // One worker of a tiny cluster must be able to restart, although nothing covers for it.
+  if (stopping <= protection.tolerance || (stopping == 1 && protection.wanted_tolerance == 0)) return {};
+  return fmt::format("some blocks can spare only {} workers", protection.tolerance);
+}
+
+// Restarts that follow each other too closely would have a job replay tiles for as long as they go on.
+std::string objection_of_jobs(control::JobTable& table) {
+  for (const control::QueuePlace& place : table.queue(control::Freshness::confirmed).value()) {
+    if (!place.running) continue;
+    const pb::Job job = table.get(place.id).value();
+    const bool catching_up =
+        !job.recoveries().empty() && job.progress().step() <= job.recoveries().rbegin()->resumed_from_step();
+    if (job.state() == pb::RUNNING && (catching_up || !job.reason().empty()))
+      return fmt::format("job {} is still recovering", place.id);
+  }
+  return {};
+}
+
+}  // namespace
+
+std::string objection_to_stopping(const Names& names, Worker& worker) {
+  const control::Quorum quorum = worker.members().quorum();
+  quorum.check().value();
+  const control::Roll roll = worker.members().roll().value();
+  check_names(names, roll, quorum);
+  if (!keeps_quorum(names, quorum)) return "the other voters would not be a quorum";
+  if (const auto absent = absent_nodes(names, roll, worker); !absent.empty())
+    return fmt::format("no word from {}", fmt::join(absent, ", "));
+
+  const Index workers = std::ranges::count_if(
+      roll.workers, [&](const Member& member) { return member.live && names.contains(member.name); });
+  if (workers == 0) return {};
+  const std::string objection = objection_of_store(workers, worker.required_data().protection());
+  return objection.empty() ? objection_of_jobs(worker.services().jobs) : objection;
+}
+
+}  // namespace farsolve::node

@@ -1,0 +1,63 @@
+#include "node/api/logs/audit_log.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "core/probe.hpp"
+
+namespace farsolve::node {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+// Of one ring between two flushes. Further events are only counted.
+constexpr std::size_t kMostChanges = 500, kMostOthers = 50;
+constexpr std::size_t kMaxTextLength = 300;
+
+std::string ring_of(const AuditLog::Event& event) {
+  return event.user.empty() ? ClusterLog::kStrangers : event.user + (event.changes ? "+changes" : "+others");
+}
+
+// Safe to show on a terminal, whatever a client sent.
+std::string printable(std::string text) {
+  text.resize(std::min(text.size(), kMaxTextLength));
+  std::ranges::replace_if(
+      text, [](char c) { return c < ' ' || c > '~'; }, '?');
+  return text;
+}
+
+}  // namespace
+
+AuditLog::AuditLog(ClusterLog& log) : log_(log), source_(log.add_source([this] { return drain(); })) {}
+
+void AuditLog::note(Event event) {
+  event.request = printable(event.request);
+  event.detail = printable(event.detail);
+  if (event.changes)
+    spdlog::info("{} from {}: {}: {}", event.user, event.address, event.request, event.outcome);
+  auto& tallies = pending_[ring_of(event)];
+  if (!tallies.contains(event) && tallies.size() >= (event.changes ? kMostChanges : kMostOthers)) {
+    probe("node.audit_overflowed");
+    event = {.user = event.user, .request = "(too many to list)", .outcome = event.outcome};
+  }
+  ++tallies.try_emplace(event, Tally{this_runtime().cluster_time_s()}).first->second.count;
+  log_.wake();
+}
+
+ClusterLog::Batch AuditLog::drain() {
+  ClusterLog::Batch batch;
+  for (const auto& [ring, tallies] : std::exchange(pending_, {})) {
+    for (const auto& [event, tally] : tallies) {
+      const Json entry = {
+          {"time_s", tally.first_s},  {"user", event.user},       {"token_id", event.token_id},
+          {"address", event.address}, {"request", event.request}, {"detail", event.detail},
+          {"outcome", event.outcome}, {"count", tally.count},     {"worker", log_.worker()}};
+      batch[ring] += "\n" + entry.dump();
+    }
+  }
+  return batch;
+}
+
+}  // namespace farsolve::node

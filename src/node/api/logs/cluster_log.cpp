@@ -1,0 +1,175 @@
+#include "node/api/logs/cluster_log.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+#include <sstream>
+
+namespace farsolve::node {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+// A ring is two files. When the newer is full, it replaces the older.
+constexpr char kFolder[] = "audit";
+constexpr char kOlder[] = ".older";
+constexpr Bytes kFileSize = 512 * kKiB;
+constexpr Seconds kFlushInterval{0.5};
+constexpr Seconds kPatienceWithWorker{5};
+constexpr Index kRingsAtOnce = 16;
+// Any worker may have much of the audit log. Most have only a few lines about a job, so all are asked at
+// once, and a site that has just been cut off costs one wait.
+constexpr Index kWorkersAtOnce = 16;
+constexpr Seconds kPatienceAboutJob{2.5};
+
+std::string path_of(const std::string& file) { return fmt::format("{}/{}", kFolder, file); }
+
+bool is_wanted(const std::string& file, const pb::ReadAudit& query) {
+  if ((file.find(ClusterLog::kJobs) != file.npos) == query.job().empty()) return false;
+  if (file.find(ClusterLog::kDetails) != file.npos && !query.with_details()) return false;
+  if (!query.user().empty()) return file.starts_with(query.user() + "+");
+  return !query.without_strangers() || file.find('+') != file.npos;
+}
+
+// The latest entries that a query asks for. An entry and its copy count as one.
+class Selection {
+ public:
+  explicit Selection(const pb::ReadAudit& query)
+      : query_(query), mark_(query.job().empty() ? "" : "\"job\":" + Json(query.job()).dump()) {}
+
+  // Skips what a crash has torn.
+  void add(std::string_view lines) {
+    std::istringstream text{std::string(lines)};
+    for (std::string line; std::getline(text, line);) {
+      // The parser would overlook zeros after an entry, which a crash leaves, and a byte order mark before
+      // it.
+      line.erase(std::min(line.find('\0'), line.size()));
+      if (!line.starts_with('{') || line.find(mark_) == line.npos) continue;
+      const Json entry = Json::parse(line, nullptr, false);
+      if (!entry.contains("time_s") || !entry["time_s"].is_number()) continue;
+      const double time_s = entry["time_s"];
+      if (time_s >= query_.since_s() && time_s <= query_.until_s()) entries_.emplace(time_s, line);
+      if (std::ssize(entries_) > query_.limit()) entries_.erase(entries_.begin());
+    }
+  }
+
+  std::vector<std::string> lines() const {
+    std::vector<std::string> lines;
+    for (const auto& [time_s, line] : entries_) lines.push_back(line);
+    return lines;
+  }
+
+ private:
+  const pb::ReadAudit& query_;
+  const std::string mark_;  // that the job's entries have
+  std::set<std::pair<double, std::string>> entries_;
+};
+
+}  // namespace
+
+ClusterLog::ClusterLog(Runtime& runtime, Rpc& rpc, Disk& disk, const Directory& directory)
+    : rpc_(rpc), disk_(disk), directory_(directory), scope_(runtime) {
+  const std::vector<Disk::Entry> files = disk.list(kFolder).value();
+  for (const Disk::Entry& file : files) sizes_[file.name] = file.size;
+  services_ = {rpc.serve<pb::KeepAudit, pb::AuditKept>([this](const pb::KeepAudit& copy, Buffer) {
+                 if (copy.ring().find('/') == std::string::npos) append(copy.ring(), copy.lines());
+                 return With<pb::AuditKept>{};
+               }),
+               rpc.serve<pb::ReadAudit, pb::AuditLines>([this](const pb::ReadAudit& query, Buffer) {
+                 return With<pb::AuditLines>{{}, Buffer::copy_of(read_own(query))};
+               })};
+  scope_.spawn([this] {
+    for (;; flush()) {
+      woken_.wait([&] { return has_news_; });
+      sleep_for(kFlushInterval);
+    }
+  });
+}
+
+std::shared_ptr<void> ClusterLog::add_source(std::function<Batch()> drain) {
+  const auto source = std::make_shared<std::function<Batch()>>(std::move(drain));
+  sources_.push_back(source);
+  return source;
+}
+
+void ClusterLog::wake() {
+  has_news_ = true;
+  woken_.notify();
+}
+
+void ClusterLog::flush() {
+  const auto turn = flushing_.acquire();
+  has_news_ = false;
+  std::vector<std::pair<std::string, std::string>> rings;
+  for (const auto& source : sources_) {
+    if (const auto drain = source.lock()) std::ranges::copy((*drain)(), std::back_inserter(rings));
+  }
+  for_each_index(std::ssize(rings), kRingsAtOnce, [&](Index i) {
+    const auto& [ring, lines] = rings[i];
+    if (const Status written = capture([&] { append(ring, lines); }); !written)
+      spdlog::warn("The log {} cannot be written: {}", ring, written.error().message);
+    if (!ring.ends_with(kDetails)) send_copy(ring, lines);
+  }).value();
+}
+
+void ClusterLog::append(const std::string& ring, const std::string& lines) {
+  const auto turn = files_.acquire();
+  if (sizes_[ring] >= kFileSize) {
+    const Status moved = disk_.rename(path_of(ring), path_of(ring + kOlder));
+    if (!moved && moved.error().code != Code::not_found) moved.value();
+    if (moved) sizes_[ring + kOlder] = sizes_[ring];
+    sizes_[ring] = 0;
+  }
+  disk_.write(path_of(ring), sizes_[ring], {Buffer::copy_of(lines)}, Reuse::soon).value();
+  sizes_[ring] += std::ssize(lines);
+  disk_.sync(path_of(ring)).value();
+}
+
+// In the background, so that a silent keeper holds up no reader. Its patience bounds how many are under way.
+void ClusterLog::send_copy(const std::string& ring, const std::string& lines) {
+  const Member& self = directory_.self();
+  std::vector<Member> keepers = directory_.workers();
+  std::erase_if(keepers, [&](const Member& worker) { return !worker.live || worker.site == self.site; });
+  if (keepers.empty()) return;
+  pb::KeepAudit copy;
+  copy.set_ring(ring);
+  copy.set_lines(lines);
+  scope_.spawn([this, copy, keeper = keepers[checksum(self.name) % keepers.size()].address] {
+    std::ignore = rpc_.call<pb::AuditKept>(keeper, copy, kPatienceWithWorker);
+  });
+}
+
+std::string ClusterLog::read_own(const pb::ReadAudit& query) {
+  flush();
+  const auto turn = files_.acquire();
+  Selection selection(query);
+  for (const auto& [file, size] : sizes_) {
+    if (size == 0 || !is_wanted(file, query)) continue;
+    const auto lines = disk_.read(path_of(file), 0, size);
+    if (!lines && lines.error().code == Code::not_found) continue;  // an operator has taken it away
+    offload(Lane::io, [&] { selection.add(lines->view()); });
+  }
+  return fmt::format("{}", fmt::join(selection.lines(), "\n"));
+}
+
+ClusterLog::Extract ClusterLog::read(const pb::ReadAudit& query) {
+  const std::vector<Member> workers = directory_.workers();
+  Extract extract;
+  Selection selection(query);
+  Semaphore merging{1};
+  const bool of_job = !query.job().empty();
+  const Seconds patience =
+      of_job ? kPatienceAboutJob + first_contact(std::ssize(workers)) : kPatienceWithWorker;
+  for_each_index(std::ssize(workers), of_job ? std::ssize(workers) : kWorkersAtOnce, [&](Index i) {
+    const auto reply = workers[i].live ? rpc_.call<pb::AuditLines>(workers[i].address, query, patience)
+                                       : error(Code::unavailable, "it is down");
+    if (!reply) return void(extract.silent_workers.insert(workers[i].name));
+    const auto turn = merging.acquire();
+    offload(Lane::io, [&] { selection.add(reply->payload.view()); });
+  }).value();
+  extract.entries = selection.lines();
+  return extract;
+}
+
+}  // namespace farsolve::node

@@ -1,0 +1,277 @@
+#include "node/uploads/assembler.hpp"
+
+#include "core/probe.hpp"
+#include "core/validation.hpp"
+#include "node/uploads/homes.hpp"
+#include "node/uploads/part_gathering.hpp"
+#include "node/uploads/rescue.hpp"
+
+namespace farsolve::node {
+namespace {
+
+// As much as the parts that arrive whole may take.
+constexpr Bytes kAssemblyMemory = 64 * kMiB, kLeastPartCost = 256 * kKiB;
+constexpr Seconds kHoldPatience{30}, kLongestPoll{2};
+// A piece's home, its backup, and those who stand in for them.
+constexpr Index kCandidates = 5;
+constexpr Index kHomesAtOnce = 16;
+constexpr Seconds kLeastCollectionInterval{5};
+constexpr double kCollectionsPerSecond = 20;  // for one upload, by all workers together
+
+// The home of a part, and the workers after it. Neighbours are at different sites if they can be.
+std::vector<Member> line_from(Index home, const std::vector<Member>& workers, std::vector<Index> homes) {
+  std::ranges::rotate(homes, std::ranges::find(homes, home));
+  std::vector<Member> line;
+  for (const Index next : homes) {
+    if (std::ssize(line) < kCandidates && std::ranges::count(line, workers[next].name, &Member::name) == 0)
+      line.push_back(workers[next]);
+  }
+  return line;
+}
+
+// The places in a line at which its home's parts take turns to have their backup, so that all the links from
+// its site carry the same.
+std::vector<Index> backup_places(const std::vector<Member>& line) {
+  std::vector<Index> places;
+  for (Index place = 1; place < std::ssize(line); ++place) {
+    if (line[place].site != line[0].site) places.push_back(place);
+  }
+  if (places.empty()) places.push_back(std::min<Index>(1, std::ssize(line) - 1));
+  return places;
+}
+
+std::vector<PieceRecord> headers_in(const Buffer& payload, const UploadKey& upload) {
+  return PieceRecord::split(payload, upload.parts, PieceRecord::Form::header_only);
+}
+
+}  // namespace
+
+Assembler::Assembler(Runtime& runtime, Rpc& rpc, Disk& disk, const Directory& directory,
+                     control::JobTable& table, store::Store& store, StorePart store_part)
+    : rpc_(rpc),
+      disk_(disk),
+      directory_(directory),
+      table_(table),
+      store_(store),
+      store_part_(std::move(store_part)),
+      staged_(runtime, disk),
+      memory_(kAssemblyMemory),
+      fetch_memory_(kAssemblyMemory),
+      scope_(runtime) {
+  serve();
+  scope_.spawn([this] {
+    for (;;) {
+      const Seconds fair_share(double(directory_.workers().size()) / kCollectionsPerSecond);
+      sleep_for(std::max(kLeastCollectionInterval, fair_share));
+      for (const UploadKey& upload : staged_.uploads()) collect(upload);
+    }
+  });
+}
+
+void Assembler::distribute(const UploadKey& upload, const std::vector<PieceRecord>& records) {
+  const std::vector<Member> workers = takers(directory_);
+  const std::vector<Index> homes = deal_homes(directory_.workers());
+  std::map<Index, std::vector<PieceRecord>> by_home;
+  for (const PieceRecord& record : records)
+    by_home[homes[record.piece().part(upload.parts) % homes.size()]].push_back(record);
+  const Index round = std::ssize(directory_.workers());
+  std::vector<std::pair<std::vector<PieceRecord>, std::vector<Member>>> groups;
+  for (const auto& [home, of_home] : by_home) {
+    const std::vector<Member> line = line_from(home, workers, homes);
+    const std::vector<Index> places = backup_places(line);
+    std::map<Index, std::vector<PieceRecord>> by_backup;
+    for (const PieceRecord& record : of_home)
+      by_backup[places[record.piece().part(upload.parts) / round % places.size()]].push_back(record);
+    for (auto& [backup, some] : by_backup) {
+      std::vector<Member>& own = groups.emplace_back(std::move(some), line).second;
+      if (backup > 1) std::swap(own[1], own[backup]);
+    }
+  }
+  for_each_index(std::ssize(groups), kHomesAtOnce, [&](Index i) {
+    place(upload, groups[i].first, groups[i].second);
+  }).value();
+}
+
+// The backup comes first, so that it has the pieces by the time that the home tells it to let go of them.
+// If the home fails, the backup takes its place: it has the part's earlier pieces too.
+void Assembler::place(const UploadKey& upload, const std::vector<PieceRecord>& records,
+                      std::vector<Member> line) {
+  pb::HoldPieces as_backup, as_home;
+  as_backup.set_upload(upload.name());
+  as_home.set_upload(upload.name());
+  as_home.set_assembles(true);
+  if (line.size() == 1) return hold_at(line[0].name, as_home, records).value();
+  for (;;) {
+    as_home.set_backup(line[1].name);
+    const Status backed_up = hold_at(line[1].name, as_backup, records);
+    const Status held = backed_up ? hold_at(line[0].name, as_home, records) : backed_up;
+    if (held || held.error().code == Code::invalid || line.size() == 2) return held.value();
+    probe("node.pieces_went_elsewhere");
+    line.erase(line.begin() + (backed_up ? 0 : 1));
+  }
+}
+
+Status Assembler::hold_at(const std::string& worker, const pb::HoldPieces& request,
+                          const std::vector<PieceRecord>& records) {
+  return capture([&] {
+    if (worker == directory_.self().name) return hold(request, records);
+    Buffer payload;
+    offload(Lane::io, [&] { payload = PieceRecord::join(records); });
+    call_while_live<pb::PiecesHeld>(rpc_, directory_, worker, request, kHoldPatience, payload).value();
+  });
+}
+
+void Assembler::hold(const pb::HoldPieces& request, const std::vector<PieceRecord>& records) {
+  const UploadKey upload = UploadKey::parse(request.upload());
+  staged_.add(upload, records);
+  if (!request.assembles()) return;
+  std::set<Index> parts;
+  for (const PieceRecord& record : records) parts.insert(record.piece().part(upload.parts));
+  for (const Index part : parts) {
+    Progress& progress = progress_[upload.name()][part];
+    if (!request.backup().empty()) progress.backups.insert(request.backup());
+    if (progress.state == Progress::assembling) progress.state = Progress::assembling_and_more_came;
+    if (progress.state == Progress::waiting) assemble_in_background(upload, part);
+  }
+}
+
+// If it fails the pieces stay, and the commit tries again.
+void Assembler::assemble_in_background(const UploadKey& upload, Index part) {
+  if (staged_.entries_of(upload, part) < upload.parts.rows(part) * upload.parts.n) return;
+  progress_[upload.name()][part].state = Progress::assembling;
+  scope_.spawn([this, upload, part] {
+    pb::AssemblePart request;
+    request.set_upload(upload.name());
+    request.set_part(part);
+    const auto outcome = capture([&] { return assemble(request); });
+    const bool contested = outcome && !outcome->conflicts().empty();
+    const auto before = std::exchange(progress_[upload.name()][part].state,
+                                      contested ? Progress::contested : Progress::waiting);
+    if (!contested && before == Progress::assembling_and_more_came) assemble_in_background(upload, part);
+    changed_.notify();
+  });
+}
+
+pb::PartAssembled Assembler::assemble(const pb::AssemblePart& request) {
+  const UploadKey upload = UploadKey::parse(request.upload());
+  const Index part = request.part();
+  demand(is_below(part, upload.parts.count()), "a part to assemble is one of the matrix's");
+  const auto permit = memory_.acquire(std::max(upload.parts.size(part), kLeastPartCost));
+  const GatheredPart gathered = gather_part({rpc_, directory_, store_, staged_}, request);
+  const Digest& digest = gathered.outcome.digest();
+  if (digest.empty()) return gathered.outcome;
+
+  if (std::ranges::count(request.stored(), digest, &pb::AssemblePart::Stored::digest) == 0)
+    store_part_(upload, part, digest, gathered.bytes);
+  probe(request.holders().empty() ? "node.part_assembled" : "node.part_gathered");
+  std::set<std::string> holders = progress_[upload.name()][part].backups;
+  holders.insert(request.holders().begin(), request.holders().end());
+  release(upload, gathered.headers, holders);
+  return gathered.outcome;
+}
+
+// A holder that does not hear of it keeps its pieces, and the commit finds that they agree with the part.
+void Assembler::release(const UploadKey& upload, const std::vector<PieceRecord>& headers,
+                        const std::set<std::string>& holders) {
+  staged_.absorb(upload, headers);
+  pb::ReleasePieces message;
+  message.set_upload(upload.name());
+  for (const Member& worker : directory_.workers()) {
+    if (holders.contains(worker.name) && worker.name != directory_.self().name)
+      rpc_.tell(worker.address, message, PieceRecord::join(headers), Priority::urgent);
+  }
+}
+
+Index Assembler::busy_parts(const std::string& upload) const {
+  if (!progress_.contains(upload)) return 0;
+  return std::ranges::count_if(progress_.at(upload), [](const auto& entry) {
+    return entry.second.state != Progress::waiting && entry.second.state != Progress::contested;
+  });
+}
+
+pb::Leftovers Assembler::leftovers(const UploadKey& upload) {
+  pb::Leftovers reply;
+  const std::map<Index, Index> staged = staged_.entries_by_part(upload);
+  const std::string name = upload.name();
+  reply.set_busy_parts(busy_parts(name));
+  if (reply.busy_parts() > 0) {
+    changed_.wait_for(kLongestPoll, [&] { return busy_parts(name) == 0; });
+    return reply;
+  }
+  for (const auto& [part, entries] : staged) {
+    pb::Leftovers::Part& leftover = *reply.add_parts();
+    leftover.set_part(part);
+    leftover.set_entries(entries);
+  }
+  return reply;
+}
+
+pb::Arrivals Assembler::arrivals(const UploadKey& upload) {
+  std::map<Index, Index> staged = staged_.entries_by_part(upload);
+  const std::vector<Member> workers = takers(directory_);
+  const std::vector<Index> homes = deal_homes(directory_.workers());
+  const std::string bucket = bucket_name("matrix", upload.job_id);
+  pb::Arrivals reply;
+  for (Index slot = 0; slot < std::ssize(homes); ++slot) {
+    if (workers[homes[slot]].name != directory_.self().name) continue;
+    for (Index part = slot; part < upload.parts.count(); part += std::ssize(homes)) {
+      const Index due = upload.parts.rows(part) * upload.parts.n;
+      reply.set_due(reply.due() + due);
+      reply.set_arrived(reply.arrived() +
+                        (store_.has_piece_of(bucket, part) ? due : std::min(due, staged[part])));
+    }
+  }
+  return reply;
+}
+
+void Assembler::serve() {
+  const auto key_in = [](const auto& message) { return UploadKey::parse(message.upload()); };
+  const auto in_fiber = [this](auto handler) {
+    return [this, handler](const Address&, const auto& message, Buffer payload) {
+      scope_.spawn([=] { handler(message, payload); });
+    };
+  };
+  services_ = {
+      rpc_.serve<pb::HoldPieces, pb::PiecesHeld>([=, this](const auto& request, Buffer payload) {
+        hold(request, PieceRecord::split(payload, key_in(request).parts));
+        return With{pb::PiecesHeld()};
+      }),
+      rpc_.serve<pb::ListPieces, pb::Pieces>([=, this](const auto& request, Buffer) {
+        return With<pb::Pieces>{{}, PieceRecord::join(staged_.list(key_in(request), request.part()))};
+      }),
+      rpc_.serve<pb::FetchPieces, pb::Pieces>([=, this](const auto& request, Buffer payload) {
+        const auto permit = fetch_memory_.acquire(kMaxPartBytes);
+        return With<pb::Pieces>{{},
+                                read_records(staged_, key_in(request), headers_in(payload, key_in(request)))};
+      }),
+      rpc_.serve<pb::AssemblePart, pb::PartAssembled>(
+          [this](const auto& request, Buffer) { return With{assemble(request)}; }),
+      rpc_.serve<pb::AskLeftovers, pb::Leftovers>(
+          [=, this](const auto& request, Buffer) { return With{leftovers(key_in(request))}; }),
+      rpc_.serve<pb::AskArrivals, pb::Arrivals>(
+          [=, this](const auto& request, Buffer) { return With{arrivals(key_in(request))}; }),
+      rpc_.listen<pb::ReleasePieces>(in_fiber([=, this](const pb::ReleasePieces& message, Buffer payload) {
+        staged_.forget(key_in(message), headers_in(payload, key_in(message)));
+      })),
+      rpc_.listen<pb::PartsMissing>(in_fiber([=, this](const pb::PartsMissing& message, Buffer) {
+        const UploadKey upload = key_in(message);
+        for (const Index part : message.parts()) staged_.forget_absorbed(upload, part);
+      }))};
+}
+
+// Like its parts, the pieces of an upload that has lost its claim are kept only while there is room.
+void Assembler::collect(const UploadKey& upload) {
+  const auto is_needed = [&](const Result<pb::Job>& job) {
+    if (!job) return job.error().code != Code::not_found;
+    const Disk::Space space = disk_.space();
+    return takes_parts(job.value()) && (control::holds_room(job->claim()) || space.free > space.total / 2);
+  };
+  // A hint is enough to keep something, but not to lose it.
+  if (is_needed(table_.peek(upload.job_id)) || is_needed(table_.get(upload.job_id))) return;
+  if (busy_parts(upload.name()) > 0) return;
+  probe("node.pieces_collected");
+  staged_.drop(upload);
+  progress_.erase(upload.name());
+}
+
+}  // namespace farsolve::node

@@ -1,0 +1,86 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "control/jobs/job_table.hpp"
+#include "core/directory.hpp"
+#include "core/runtime/rpc.hpp"
+#include "farsolve/assembly.pb.h"
+#include "node/uploads/staged_pieces.hpp"
+#include "store/store.hpp"
+
+namespace farsolve::node {
+
+// A call that may take long, but ends soon after the worker is found to be down.
+template <class Reply, class Request>
+Result<With<Reply>> call_while_live(Rpc& rpc, const Directory& directory, const std::string& worker,
+                                    const Request& request, Seconds patience, Buffer payload = {}) {
+  const auto address = [&] {
+    for (const Member& member : directory.workers()) {
+      if (member.name == worker && member.live) return member.address;
+    }
+    throw Failure(error(Code::unavailable, "worker {} is down", worker));
+  };
+  With<Reply> reply;
+  const Status outcome =
+      race({[&] { reply = rpc.call<Reply>(address(), request, patience, payload).value(); },
+            [&] {
+              for (;;) sleep_for(Seconds(0.5)), address();
+            }});
+  if (!outcome) return outcome.error();
+  return reply;
+}
+
+// One worker's share in making parts of pieces. A piece waits on the disk of its part's home, and on that of
+// a backup. The home stores the part as soon as it has all of it. Calls wait in a fiber, and throw Failure.
+class Assembler {
+ public:
+  // Puts a part into the store, as if a client had sent it.
+  using StorePart = std::function<void(const UploadKey&, Index part, const Digest&, const Buffer&)>;
+
+  Assembler(Runtime& runtime, Rpc& rpc, Disk& disk, const Directory& directory, control::JobTable& table,
+            store::Store& store, StorePart store_part);
+
+  // Returns once two workers have each record on disk. The records are intact.
+  void distribute(const UploadKey& upload, const std::vector<PieceRecord>& records);
+  bool knows(const UploadKey& upload, const PieceRecord& header) { return staged_.knows(upload, header); }
+
+ private:
+  // What the home remembers of a part beside its pieces.
+  struct Progress {
+    enum { waiting, assembling, assembling_and_more_came, contested } state = waiting;
+    std::set<std::string> backups;
+  };
+  using Parts = std::map<Index, Progress>;
+
+  void place(const UploadKey& upload, const std::vector<PieceRecord>& records, std::vector<Member> line);
+  Status hold_at(const std::string& worker, const pb::HoldPieces& request,
+                 const std::vector<PieceRecord>& records);
+  void hold(const pb::HoldPieces& request, const std::vector<PieceRecord>& records);
+  void assemble_in_background(const UploadKey& upload, Index part);
+  pb::PartAssembled assemble(const pb::AssemblePart& request);
+  void release(const UploadKey& upload, const std::vector<PieceRecord>& headers,
+               const std::set<std::string>& holders);
+  Index busy_parts(const std::string& upload) const;
+  pb::Leftovers leftovers(const UploadKey& upload);
+  pb::Arrivals arrivals(const UploadKey& upload);
+  void serve();
+  void collect(const UploadKey& upload);
+
+  Rpc& rpc_;
+  Disk& disk_;
+  const Directory& directory_;
+  control::JobTable& table_;
+  store::Store& store_;
+  const StorePart store_part_;
+  StagedPieces staged_;
+  std::map<std::string, Parts> progress_;  // by upload
+  Semaphore memory_;                       // for the parts that are being assembled
+  Semaphore fetch_memory_;
+  Signal changed_;
+  std::vector<Rpc::Registration> services_;
+  Scope scope_;
+};
+
+}  // namespace farsolve::node

@@ -1,0 +1,22 @@
+#pragma once
+
+#include "node/uploads/assembler.hpp"
+
+// Asking all workers how far the matrix of an upload has got. Calls wait in a fiber, and throw Failure.
+namespace farsolve::node {
+
+struct Completion {
+  Index parts_left = 0;              // about so many are still being assembled
+  std::vector<Digest> digests = {};  // of all parts, once none is left
+};
+
+// Has the parts assembled whose pieces lie on several workers, and checks that all which was sent makes one
+// matrix. Fails with invalid for a gap and with conflict for an overlap that differs, naming the rows and
+// columns. After the deadline it begins nothing more.
+Completion complete_matrix(Rpc& rpc, const Directory& directory, store::Store& store, const pb::Job& upload,
+                           const MatrixParts& parts, Instant deadline = Instant::max());
+
+// The share of the matrix that has arrived, by the workers that answer at once.
+double arrived_fraction(Rpc& rpc, const Directory& directory, const UploadKey& upload);
+
+}  // namespace farsolve::node

@@ -1,0 +1,149 @@
+#include "node/uploads/part_gathering.hpp"
+
+#include "core/api/part_assembly.hpp"
+#include "core/validation.hpp"
+
+namespace farsolve::node {
+namespace {
+
+constexpr Seconds kFetchPatience{60};
+
+void write_regions(const std::vector<Region>& regions,
+                   google::protobuf::RepeatedPtrField<pb::PartAssembled::Region>& messages) {
+  for (const Region& region : regions) {
+    pb::PartAssembled::Region& message = *messages.Add();
+    message.set_first_row(region.first_row);
+    message.set_end_row(region.end_row);
+    message.set_columns(region.columns);
+  }
+}
+
+class Gathering {
+ public:
+  Gathering(const PartSources& sources, const pb::AssemblePart& request)
+      : sources_(sources), request_(request), upload_(UploadKey::parse(request.upload())) {
+    own_ = sources_.staged.list(upload_, request.part());
+    pb::ListPieces question;
+    question.set_upload(request.upload());
+    question.set_part(request.part());
+    for (const std::string& holder : request.holders())
+      elsewhere_[holder] = ask(holder, question, {}, PieceRecord::Form::header_only);
+  }
+
+  // As the headers tell, so that a part with gaps is not read.
+  std::vector<Region> gaps() const {
+    if (!request_.stored().empty()) return {};
+    std::vector<Region> found;
+    offload(Lane::io, [&] {
+      PartAssembly outline(upload_.parts, request_.part(), PartAssembly::Of::geometry);
+      for (const PieceRecord& header : own_) outline.add(header.piece());
+      for (const auto& [holder, headers] : elsewhere_) {
+        for (const PieceRecord& header : headers) outline.add(header.piece());
+      }
+      found = outline.gaps();
+    });
+    return found;
+  }
+
+  GatheredPart read() {
+    offload(Lane::io, [&] { assembly_.emplace(upload_.parts, request_.part()); });
+    for (const PieceRecord& header : own_)
+      sources_.staged.read(upload_, header, [&](const PieceRecord& record) { add(record); });
+    for (const auto& [holder, headers] : elsewhere_) fetch_the_rest(holder, headers);
+    for (const auto& stored : request_.stored()) add_stored(stored);
+
+    GatheredPart part{.bytes = assembly_->bytes(), .headers = std::move(added_)};
+    offload(Lane::io, [&] {
+      write_regions(assembly_->gaps(), *part.outcome.mutable_gaps());
+      write_regions(assembly_->conflicts(), *part.outcome.mutable_conflicts());
+      if (part.outcome.gaps().empty() && part.outcome.conflicts().empty())
+        part.outcome.set_digest(sha256(part.bytes.view()));
+    });
+    return part;
+  }
+
+ private:
+  template <class Question>
+  std::vector<PieceRecord> ask(const std::string& holder, const Question& question, Buffer payload,
+                               PieceRecord::Form form) const {
+    const auto reply = call_while_live<pb::Pieces>(sources_.rpc, sources_.directory, holder, question,
+                                                   kFetchPatience, payload);
+    std::vector<PieceRecord> records = PieceRecord::split(reply->payload, upload_.parts, form);
+    for (const PieceRecord& record : records)
+      demand(record.piece().part(upload_.parts) == request_.part(),
+             "pieces are of the part that was asked for");
+    return records;
+  }
+
+  void add(const PieceRecord& record) {
+    assembly_->add(record.piece(), record.numbers());
+    added_.push_back(record.copy_of_header());
+    digests_.emplace(record.digest());
+  }
+
+  void fetch_the_rest(const std::string& holder, std::vector<PieceRecord> headers) {
+    pb::FetchPieces question;
+    question.set_upload(request_.upload());
+    std::erase_if(headers, [&](const PieceRecord& header) { return digests_.contains(header.digest()); });
+    while (!headers.empty()) {
+      std::vector<PieceRecord> some;
+      for (Bytes size = 0; !headers.empty(); some.push_back(headers.back()), headers.pop_back()) {
+        size += PieceRecord::size_of(headers.back().piece(), upload_.parts.dtype);
+        if (size > kMaxPiecesBytes) break;
+      }
+      const auto records = ask(holder, question, PieceRecord::join(some), PieceRecord::Form::whole);
+      offload(Lane::io, [&] {
+        for (const PieceRecord& record : records) {
+          if (record.is_intact()) add(record);
+        }
+      });
+    }
+  }
+
+  // A block of another size is left from an upload with another shape.
+  void add_stored(const pb::AssemblePart::Stored& stored) {
+    const auto bytes =
+        sources_.store.get({bucket_name("matrix", upload_.job_id), request_.part(), stored.digest()},
+                           {stored.holders().begin(), stored.holders().end()});
+    if (!bytes) throw Failure({Code::unavailable, bytes.error().message});
+    if (bytes->size() != upload_.parts.size(request_.part())) return;
+    offload(Lane::io, [&] {
+      assembly_->add(MatrixPiece::whole(upload_.parts, request_.part()), bytes->as<const double>());
+    });
+  }
+
+  const PartSources& sources_;
+  const pb::AssemblePart& request_;
+  const UploadKey upload_;
+  std::vector<PieceRecord> own_;
+  std::map<std::string, std::vector<PieceRecord>> elsewhere_;  // by holder
+  std::optional<PartAssembly> assembly_;
+  std::vector<PieceRecord> added_;
+  std::set<Digest, std::less<>> digests_;  // of those
+};
+
+}  // namespace
+
+GatheredPart gather_part(const PartSources& sources, const pb::AssemblePart& request) {
+  Gathering gathering(sources, request);
+  GatheredPart unfinished;
+  write_regions(gathering.gaps(), *unfinished.outcome.mutable_gaps());
+  return unfinished.outcome.gaps().empty() ? gathering.read() : unfinished;
+}
+
+Buffer read_records(StagedPieces& staged, const UploadKey& upload, const std::vector<PieceRecord>& headers) {
+  Bytes most = 0, size = 0;
+  for (const PieceRecord& header : headers) most += PieceRecord::size_of(header.piece(), upload.parts.dtype);
+  demand(most <= kMaxPiecesBytes, "pieces are fetched a few at a time");
+  const Buffer records = Buffer::allocate(most);
+  for (const PieceRecord& header : headers) {
+    staged.read(upload, header, [&](const PieceRecord& record) {
+      if (record.bytes().size() > most - size) return;  // the header that was asked for is not the piece's
+      std::copy_n(record.bytes().data(), record.bytes().size(), records.data() + size);
+      size += record.bytes().size();
+    });
+  }
+  return records.slice(0, size);
+}
+
+}  // namespace farsolve::node

@@ -1,0 +1,80 @@
+#include "node/uploads/rescue.hpp"
+
+#include <algorithm>
+
+#include "control/jobs/provisional.hpp"
+#include "core/api/job_id.hpp"
+#include "core/api/parts.hpp"
+#include "core/probe.hpp"
+#include "core/validation.hpp"
+#include "job/coordinator/record/missing_input.hpp"
+#include "node/uploads/stored_input.hpp"
+
+namespace farsolve::node {
+namespace {
+
+bool has_digest(const auto& digests, const store::BlockId& block) {
+  return is_below(block.index, std::ssize(digests)) && digests[block.index] == block.digest;
+}
+
+bool needs_input(const pb::Job& job) {
+  if (control::has_given_up_room(job)) return false;
+  return !control::has_ended(job.state()) || control::awaits_acknowledgement(job);
+}
+
+// To a worker that is cut off, or whose peers are mostly down, every input seems to be missing.
+bool hears_most_workers(store::Store& store, const Directory& directory, const pb::Job& job) {
+  std::vector<std::string> live;
+  for (const Member& worker : directory.workers()) {
+    if (worker.live) live.push_back(worker.name);
+  }
+  return 2 * live.size() > directory.workers().size() && store.census(job.rhs().bucket(), live);
+}
+
+}  // namespace
+
+bool takes_parts(const pb::Job& job) {
+  return job.state() == pb::UPLOADING || (job.takes_parts_again() && needs_input(job));
+}
+
+std::string bucket_for(const pb::Job& job, const std::string& kind) {
+  return kind == "matrix" && job.state() != pb::UPLOADING ? job.matrix().bucket()
+                                                          : bucket_name(kind, job.id());
+}
+
+pb::Job reopen_if_input_is_missing(control::JobTable& table, store::Store& store, const Directory& directory,
+                                   const pb::Job& job) {
+  if (takes_parts(job) || !needs_input(job)) return job;
+  if (!job::find_missing_input(store, job).any() || !hears_most_workers(store, directory, job)) return job;
+  const auto reopen = [](pb::Job& latest) -> Status {
+    if (needs_input(latest)) control::request_parts(latest);
+    return {};
+  };
+  return table.update(job.id(), reopen).value();
+}
+
+bool may_be_input_of(store::Store& store, const pb::Job& job, const store::BlockId& block) {
+  if (block.bucket == job.rhs().bucket()) return has_digest(job.rhs().digests(), block);
+  if (const auto manifest = store.get_blob(job.matrix().manifest()))
+    return has_digest(digests_in(manifest->view()), block);
+  // Only the commit can tell. Until then, nobody fills another user's bucket.
+  const auto bucket = parse_bucket_name(block.bucket);
+  return bucket && owner_of(bucket->job_id) == owner_of(job.id());
+}
+
+pb::Job rescue(control::JobTable& table, store::Store& store, const Directory& directory, const pb::Job& job,
+               const Submission& submission) {
+  const auto redundancy = job.has_provisional() ? store::Redundancy::two_copies : store::Redundancy::full;
+  secure_again(store, directory, job, submission.matrix_parts, redundancy).value();
+  probe("node.input_sent_again");
+  const auto close = [&](pb::Job& latest) -> Status {
+    if (!needs_input(latest) || latest.input_digest() != job.input_digest()) return {};
+    latest.clear_takes_parts_again();
+    if (control::is_paused(latest) && latest.pause().cause() == pb::Pause::MISSING_INPUT)
+      control::resume(latest);
+    return {};
+  };
+  return table.update(job.id(), close).value();
+}
+
+}  // namespace farsolve::node

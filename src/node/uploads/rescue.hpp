@@ -1,0 +1,30 @@
+#pragma once
+
+#include <string>
+
+#include "control/jobs/job_table.hpp"
+#include "core/directory.hpp"
+#include "node/uploads/submission.hpp"
+#include "store/store.hpp"
+
+// A committed job whose input is missing takes the same parts again. Calls wait in a fiber, and throw
+// Failure.
+namespace farsolve::node {
+
+bool takes_parts(const pb::Job& job);
+
+// Where the parts of "matrix" or "rhs" go. An acknowledged job's matrix may be another job's.
+std::string bucket_for(const pb::Job& job, const std::string& kind);
+
+// Returns the job, which takes parts if they are missing, although its coordinator may not know that yet.
+pb::Job reopen_if_input_is_missing(control::JobTable& table, store::Store& store, const Directory& directory,
+                                   const pb::Job& job);
+
+// False if the block is known to be none of the job's.
+bool may_be_input_of(store::Store& store, const pb::Job& job, const store::BlockId& block);
+
+// For a submission of the job's own data. Protects the input as its commit did, and ends the pause.
+pb::Job rescue(control::JobTable& table, store::Store& store, const Directory& directory, const pb::Job& job,
+               const Submission& submission);
+
+}  // namespace farsolve::node

@@ -1,0 +1,244 @@
+#include "node/uploads/staged_pieces.hpp"
+
+#include <charconv>
+#include <cstring>
+
+#include "core/digest.hpp"
+#include "core/probe.hpp"
+#include "node/jobs/admission.hpp"
+
+namespace farsolve::node {
+namespace {
+
+// A file in it is named for its upload, and a random number.
+const std::string kFolder = "pieces";
+// As in the store, the last of a disk is for recording the ends of jobs.
+constexpr Bytes kMostSpared = 256 * kMiB, kDiskPerSpared = 64;
+
+std::string_view take_last_field(std::string_view& name) {
+  const std::size_t dot = name.rfind('.');
+  if (dot == name.npos) return std::exchange(name, {});
+  return std::exchange(name, name.substr(0, dot)).substr(dot + 1);
+}
+
+}  // namespace
+
+std::string UploadKey::name() const {
+  return fmt::format("{}.{}.{}", to_hex(job_id), parts.n, name_of(parts.dtype));
+}
+
+UploadKey UploadKey::parse(std::string_view name) {
+  Shape shape;
+  shape.dtype = shape.matrix_dtype = parse_dtype(take_last_field(name)).value();
+  const std::string_view n = take_last_field(name);
+  std::from_chars(n.begin(), n.end(), shape.n);
+  check_shape(shape).value();
+  const std::string id = from_hex(name).value();
+  check_job_id(id).value();
+  return {id, shape.parts()};
+}
+
+StagedPieces::StagedPieces(Runtime& runtime, Disk& disk) : disk_(disk), scope_(runtime) {
+  scope_.spawn([this] {
+    if (const auto files = disk_.list(kFolder)) {
+      for (const Disk::Entry& file : files.value()) std::ignore = capture([&] { load(file); });
+    }
+    loaded_ = true;
+    changed_.notify();
+    for (;;) {
+      changed_.wait([&] { return !unused_files_.empty(); });
+      for (const std::string& path : std::exchange(unused_files_, {})) std::ignore = disk_.remove(path);
+    }
+  });
+}
+
+// A file that was being written when the worker died is removed whole: nobody was told that it is here.
+void StagedPieces::load(const Disk::Entry& entry) {
+  const File file = own_file(kFolder + "/" + entry.name);
+  std::string_view name = entry.name;
+  take_last_field(name);
+  const UploadKey upload = UploadKey::parse(name);
+  if (entry.size > kMaxPiecesBytes) return;
+  const Buffer bytes = disk_.read(*file, 0, entry.size).value();
+  std::vector<PieceRecord> records;
+  offload(Lane::io, [&] {
+    records = PieceRecord::split(bytes, upload.parts);
+    if (!std::ranges::all_of(records, &PieceRecord::is_intact)) records.clear();
+  });
+  probe(records.empty() ? "node.pieces_damaged" : "node.pieces_reloaded");
+  enter(upload, records, file);
+}
+
+StagedPieces::File StagedPieces::own_file(std::string path) {
+  return {new std::string(std::move(path)), [this](const std::string* unused) {
+            unused_files_.push_back(*unused);
+            changed_.notify();
+            delete unused;
+          }};
+}
+
+void StagedPieces::add(const UploadKey& upload, const std::vector<PieceRecord>& records) {
+  std::vector<PieceRecord> fresh;
+  std::vector<Buffer> bytes;
+  for (const PieceRecord& record : records) {
+    if (!knows(upload, record)) fresh.push_back(record), bytes.push_back(record.bytes());
+  }
+  if (fresh.empty()) return;
+  check_room(upload, fresh);
+  const File file = own_file(fmt::format("{}/{}.{:x}", kFolder, upload.name(), this_runtime().random()));
+  Status written = disk_.write(*file, 0, std::move(bytes), Reuse::soon);
+  if (written) written = disk_.sync(*file);
+  if (!written && written.error().code != Code::no_space)
+    throw Failure({Code::unavailable, written.error().message});
+  written.value();
+  enter(upload, fresh, file);
+}
+
+void StagedPieces::check_room(const UploadKey& upload, const std::vector<PieceRecord>& records) {
+  Bytes size = 0;
+  std::map<Index, Index> arriving;
+  for (const PieceRecord& record : records) {
+    size += record.bytes().size();
+    arriving[record.piece().part(upload.parts)] += record.piece().entries();
+  }
+  for (const auto& [part, entries] : arriving) {
+    if (entries_of(upload, part) + entries <= kMostCopies * upload.parts.rows(part) * upload.parts.n)
+      continue;
+    throw Failure(error(Code::invalid,
+                        "rows {}-{} of A have been sent {} times over, in different pieces; use another id",
+                        upload.parts.first_row(part), upload.parts.first_row(part + 1) - 1, kMostCopies));
+  }
+  Index own = std::ssize(records), all = own;
+  for (const auto& [name, other] : uploads_) all += other.pieces;
+  if (const auto found = uploads_.find(upload.name()); found != uploads_.end()) own += found->second.pieces;
+  if (own > kMostOfOneUpload) {
+    throw Failure(error(Code::invalid,
+                        "a worker takes {} pieces of one matrix; hand it over in larger blocks",
+                        kMostOfOneUpload));
+  }
+  const Disk::Space space = disk_.space();
+  if (all > kMostOfAll || space.free - size < std::min(kMostSpared, space.total / kDiskPerSpared))
+    throw Failure(error(Code::no_space, "a worker has no room for more pieces"));
+}
+
+// `records` are the whole file.
+void StagedPieces::enter(const UploadKey& upload, const std::vector<PieceRecord>& records, const File& file) {
+  std::vector<std::uint64_t> checksums;
+  offload(Lane::io, [&] {
+    for (const PieceRecord& record : records) checksums.push_back(checksum(record.bytes().view()));
+  });
+  Upload& staged = uploads_[upload.name()];
+  Bytes offset = 0;
+  for (std::size_t i = 0; i < records.size(); offset += records[i++].bytes().size()) {
+    const MatrixPiece& piece = records[i].piece();
+    Part& part = staged.parts[piece.part(upload.parts)];
+    if (!part.slots.try_emplace(key_of(records[i]), Slot{piece, file, offset, checksums[i]}).second) continue;
+    part.entries += piece.entries();
+    ++staged.pieces;
+  }
+}
+
+bool StagedPieces::knows(const UploadKey& upload, const PieceRecord& record) { return find(upload, record); }
+
+std::vector<PieceRecord> StagedPieces::list(const UploadKey& upload, Index index) {
+  const Part* part = find(upload, index);
+  if (!part) return {};
+  std::string headers;
+  for (const auto& [key, slot] : part->slots) {
+    if (!slot.file) continue;
+    headers.append(key.data(), key.size())
+        .append(reinterpret_cast<const char*>(&slot.piece), sizeof slot.piece);
+  }
+  return PieceRecord::split(Buffer::copy_of(headers), upload.parts, PieceRecord::Form::header_only);
+}
+
+void StagedPieces::read(const UploadKey& upload, const PieceRecord& header,
+                        const std::function<void(PieceRecord)>& use) {
+  const Slot* found = find(upload, header);
+  if (!found || !found->file) return;
+  const Slot slot = *found;
+  const Bytes size = PieceRecord::size_of(slot.piece, upload.parts.dtype);
+  bool intact = false;
+  std::ignore = disk_.scan(*slot.file, slot.offset, size, size, [&](Bytes, const Buffer& bytes) {
+    intact = checksum(bytes.view()) == slot.checksum;
+    if (intact) use(PieceRecord::split(bytes, upload.parts).front());
+  });
+  if (intact) return;
+  probe("node.pieces_damaged");
+  forget(upload, {header});
+}
+
+Index StagedPieces::entries_of(const UploadKey& upload, Index index) {
+  const Part* part = find(upload, index);
+  return part ? part->entries : 0;
+}
+
+std::map<Index, Index> StagedPieces::entries_by_part(const UploadKey& upload) {
+  await_loading();
+  std::map<Index, Index> entries;
+  const auto staged = uploads_.find(upload.name());
+  if (staged == uploads_.end()) return entries;
+  for (const auto& [index, part] : staged->second.parts) {
+    if (part.entries > 0) entries[index] = part.entries;
+  }
+  return entries;
+}
+
+std::vector<UploadKey> StagedPieces::uploads() {
+  await_loading();
+  std::vector<UploadKey> keys;
+  for (const auto& [name, upload] : uploads_) keys.push_back(UploadKey::parse(name));
+  return keys;
+}
+
+void StagedPieces::absorb(const UploadKey& upload, const std::vector<PieceRecord>& headers) {
+  for (const PieceRecord& header : headers) {
+    Slot* slot = find(upload, header);
+    if (!slot || !std::exchange(slot->file, nullptr)) continue;
+    find(upload, header.piece().part(upload.parts))->entries -= slot->piece.entries();
+  }
+}
+
+void StagedPieces::forget(const UploadKey& upload, const std::vector<PieceRecord>& headers) {
+  absorb(upload, headers);
+  for (const PieceRecord& header : headers) {
+    if (Part* part = find(upload, header.piece().part(upload.parts)))
+      uploads_.at(upload.name()).pieces -= Index(part->slots.erase(key_of(header)));
+  }
+}
+
+void StagedPieces::forget_absorbed(const UploadKey& upload, Index index) {
+  Part* part = find(upload, index);
+  if (!part) return;
+  uploads_.at(upload.name()).pieces -=
+      Index(std::erase_if(part->slots, [](const auto& entry) { return !entry.second.file; }));
+}
+
+void StagedPieces::drop(const UploadKey& upload) { uploads_.erase(upload.name()); }
+
+StagedPieces::Key StagedPieces::key_of(const PieceRecord& record) {
+  Key key;
+  std::ranges::copy(record.digest(), key.begin());
+  return key;
+}
+
+StagedPieces::Part* StagedPieces::find(const UploadKey& upload, Index index) {
+  await_loading();
+  const auto staged = uploads_.find(upload.name());
+  if (staged == uploads_.end()) return nullptr;
+  const auto part = staged->second.parts.find(index);
+  return part == staged->second.parts.end() ? nullptr : &part->second;
+}
+
+StagedPieces::Slot* StagedPieces::find(const UploadKey& upload, const PieceRecord& record) {
+  Part* part = find(upload, record.piece().part(upload.parts));
+  if (!part) return nullptr;
+  const auto slot = part->slots.find(key_of(record));
+  return slot == part->slots.end() ? nullptr : &slot->second;
+}
+
+void StagedPieces::await_loading() {
+  if (!loaded_) changed_.wait([&] { return loaded_; });
+}
+
+}  // namespace farsolve::node

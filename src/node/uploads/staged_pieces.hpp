@@ -1,0 +1,92 @@
+#pragma once
+
+#include <array>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "core/api/matrix_pieces.hpp"
+#include "core/disk/disk.hpp"
+#include "core/runtime/fiber.hpp"
+
+namespace farsolve::node {
+
+// Whose pieces they are. Those of an abandoned upload with another shape stay apart.
+struct UploadKey {
+  std::string job_id;
+  MatrixParts parts;
+
+  std::string name() const;
+  // Throws Failure unless it is the name of a possible upload.
+  static UploadKey parse(std::string_view name);
+};
+
+// The pieces that wait on this worker's disk for the rest of their parts. Those that arrive together share a
+// file, which goes with the last of them. Calls wait in a fiber, and throw Failure.
+class StagedPieces {
+ public:
+  // These bound the memory for listing them, which is about 150 bytes each.
+  static constexpr Index kMostOfOneUpload = Index(1) << 20, kMostOfAll = 3 * kMostOfOneUpload / 2;
+  // Overlapping pieces of one part may take so many times its size.
+  static constexpr Index kMostCopies = 8;
+
+  // Reads what an earlier process left, in the background. Calls that need it wait.
+  StagedPieces(Runtime& runtime, Disk& disk);
+
+  // Returns once they are durable. The records are intact.
+  void add(const UploadKey& upload, const std::vector<PieceRecord>& records);
+  // Whether it is here, or was until its part was stored. Only the header is needed.
+  bool knows(const UploadKey& upload, const PieceRecord& record);
+  // The headers of a part's pieces.
+  std::vector<PieceRecord> list(const UploadKey& upload, Index part);
+  // Shows the record to `use`, off the loop. If it is gone or damaged, it is forgotten instead.
+  void read(const UploadKey& upload, const PieceRecord& header, const std::function<void(PieceRecord)>& use);
+  // How many entries are here of a part, and of each. Overlaps count twice.
+  Index entries_of(const UploadKey& upload, Index part);
+  std::map<Index, Index> entries_by_part(const UploadKey& upload);
+  std::vector<UploadKey> uploads();
+
+  // They are in a stored part now. Their space is freed, and they stay known.
+  void absorb(const UploadKey& upload, const std::vector<PieceRecord>& headers);
+  // Their space is freed, and they are no longer known.
+  void forget(const UploadKey& upload, const std::vector<PieceRecord>& headers);
+  void forget_absorbed(const UploadKey& upload, Index part);
+  void drop(const UploadKey& upload);
+
+ private:
+  using File = std::shared_ptr<const std::string>;  // its path; the last owner has it removed
+  using Key = std::array<char, PieceRecord::kDigestSize>;
+  struct Slot {
+    MatrixPiece piece;
+    File file;  // none once it is absorbed
+    Bytes offset;
+    std::uint64_t checksum;
+  };
+  struct Part {
+    std::map<Key, Slot> slots;
+    Index entries = 0;  // in files
+  };
+  struct Upload {
+    std::map<Index, Part> parts;
+    Index pieces = 0;
+  };
+
+  static Key key_of(const PieceRecord& record);
+  void load(const Disk::Entry& entry);
+  File own_file(std::string path);
+  void check_room(const UploadKey& upload, const std::vector<PieceRecord>& records);
+  void enter(const UploadKey& upload, const std::vector<PieceRecord>& records, const File& file);
+  // These wait until the disk has been read, and return null if there is none.
+  Part* find(const UploadKey& upload, Index part);
+  Slot* find(const UploadKey& upload, const PieceRecord& record);
+  void await_loading();
+
+  Disk& disk_;
+  std::vector<std::string> unused_files_;
+  Signal changed_;
+  bool loaded_ = false;
+  std::map<std::string, Upload> uploads_;
+  Scope scope_;
+};
+
+}  // namespace farsolve::node

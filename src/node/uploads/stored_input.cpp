@@ -1,0 +1,260 @@
+#include "node/uploads/stored_input.hpp"
+
+#include <algorithm>
+
+#include "core/api/buckets.hpp"
+#include "core/api/parts.hpp"
+#include "core/probe.hpp"
+#include "core/validation.hpp"
+
+namespace farsolve::node {
+namespace {
+
+// A block that has lost its whole copies is of unknown size until it has been protected again.
+bool may_be_part(const store::Holding& holding, const std::vector<Bytes>& sizes) {
+  return is_below(holding.id.index, std::ssize(sizes)) &&
+         (holding.holders.empty() || holding.size == sizes[holding.id.index]);
+}
+
+std::vector<Bytes> sizes_of(const MatrixParts& parts) {
+  std::vector<Bytes> sizes;
+  for (Index p = 0; p < parts.count(); ++p) sizes.push_back(parts.size(p));
+  return sizes;
+}
+
+// Blocks 0, 1, ... of a bucket.
+struct Array {
+  std::string name;
+  std::string bucket;
+  std::vector<Bytes> sizes;
+  std::vector<Digest> digests;
+  bool shared = false;  // it belongs to another job
+  store::Redundancy redundancy = store::Redundancy::full;
+
+  bool names(const store::Holding& holding) const {
+    return may_be_part(holding, sizes) && holding.id.digest == digests[holding.id.index];
+  }
+};
+
+Array array_of(const std::string& name, const pb::Blob& blob, bool shared) {
+  return {name,
+          blob.bucket(),
+          blob_block_sizes(blob.size()),
+          {blob.digests().begin(), blob.digests().end()},
+          shared};
+}
+
+class InputCheck {
+ public:
+  InputCheck(store::Store& store, const Directory& directory, const Submission& submission,
+             store::Redundancy of_matrix, Bytes* wan_bytes = nullptr)
+      : store_(store),
+        submission_(submission),
+        parts_(submission.shape.parts()),
+        of_matrix_(of_matrix),
+        wan_bytes_(wan_bytes) {
+    for (const Member& worker : directory.workers()) {
+      site_of_[worker.name] = worker.site;
+      if (!worker.live) down_.push_back(worker.name);
+    }
+  }
+
+  void secure_own_matrix() {
+    const Array a{"A",
+                  bucket_name("matrix", submission_.job_id),
+                  sizes_of(parts_),
+                  *submission_.matrix_parts,
+                  false,
+                  of_matrix_};
+    input_.matrix.set_bucket(a.bucket);
+    input_.matrix.set_dtype(parts_.dtype);
+    input_.matrix.set_rows_per_part(parts_.rows_per_part());
+    const auto store_manifest = [&] {
+      const Buffer manifest = Buffer::copy_of(manifest_bytes(a.digests));
+      *input_.matrix.mutable_manifest() =
+          store_.put_blob(bucket_name("manifest", submission_.job_id), manifest).value();
+    };
+    side_by_side([&] { secure(a); }, store_manifest);
+  }
+
+  void secure_shared_matrix(const pb::StoredMatrix& shared) {
+    shared_bucket_ = shared.bucket();
+    const auto secure_parts = [&] {
+      const auto manifest = store_.get_blob(shared.manifest());
+      if (!manifest && manifest.error().code == Code::not_found) throw Failure(why_unreadable());
+      secure({"A", shared.bucket(), sizes_of({parts_.n, shared.dtype()}), digests_in(manifest->view()), true,
+              of_matrix_});
+    };
+    side_by_side([&] { secure(array_of("the manifest", shared.manifest(), true)); }, secure_parts);
+    input_.matrix = shared;
+  }
+
+  void secure_matrix_again(const pb::StoredMatrix& stored) {
+    const pb::Blob& listing = stored.manifest();
+    const auto manifest = submission_.matrix_parts
+                              ? Buffer::copy_of(manifest_bytes(*submission_.matrix_parts))
+                              : store_.get_blob(listing);
+    const auto secure_all = [&] {
+      secure({"A", stored.bucket(), sizes_of({parts_.n, stored.dtype()}), digests_in(manifest->view()), false,
+              of_matrix_});
+      store_.put_blob(listing.bucket(), manifest.value()).value();
+    };
+    const Status secured = capture(secure_all);
+    if (secured || submission_.matrix_parts || secured.error().code == Code::unavailable)
+      return secured.value();
+    // Its client has sent no matrix, so it cannot send the parts again either.
+    throw Failure(error(Code::invalid, "job {} needs its matrix again: {}; submit it with A.npy",
+                        submission_.job_id, secured.error().message));
+  }
+
+  void secure_rhs() {
+    input_.rhs.set_bucket(bucket_name("rhs", submission_.job_id));
+    input_.rhs.set_size(submission_.shape.rhs_size());
+    for (const Digest& digest : submission_.rhs_parts) input_.rhs.add_digests(digest);
+    secure(array_of("b", input_.rhs, false));
+  }
+
+  const StoredInput& input() const { return input_; }
+
+ private:
+  void secure(const Array& array) {
+    // An inventory need not wait for a pausing worker, but only parity can make up for one.
+    const bool has_parity = of_matrix_ == store::Redundancy::full && !wan_bytes_;
+    std::vector<store::Holding> holdings;
+    if (has_parity) holdings = store_.inventory(array.bucket).value();
+    if (!unprotected(array, holdings).empty()) {
+      // A worker has failed since the parts arrived, or they have been only a cache for a while.
+      if (has_parity) probe("node.input_protected_again");
+      const auto mended = store_.protect(array.bucket, array.digests, array.redundancy, wan_bytes_);
+      if (!mended && mended.error().code != Code::not_found && !is_worth_sending_again(array, mended.error()))
+        throw Failure(with_advice(array, mended.error()));
+      if (!mended && array.shared) throw Failure(why_unreadable());
+      holdings = mended ? mended.value() : store_.inventory(array.bucket, array.redundancy).value();
+    }
+    if (const auto wanting = unprotected(array, holdings); !wanting.empty()) {
+      throw Failure(error(array.shared ? Code::unavailable : Code::corrupt,
+                          "parts {} of {} are not safely stored", as_ranges(wanting), array.name));
+    }
+    for (const store::Holding& holding : holdings) account_for(array, holding);
+  }
+
+  // Two holders can be out of reach for good and still be listed as live.
+  bool is_worth_sending_again(const Array& array, const Error& failure) const {
+    return failure.code == Code::unavailable && !array.shared &&
+           array.redundancy == store::Redundancy::two_copies && store_.census(array.bucket, {});
+  }
+
+  // While one worker is out of reach, nobody can say that a borrowed part is lost, and waiting may not help.
+  Error with_advice(const Array& array, Error failure) const {
+    if (failure.code == Code::unavailable && array.shared && submission_.matrix_of != submission_.job_id &&
+        array.redundancy == store::Redundancy::two_copies)
+      failure.message += "; try again, or submit it again with A.npy";
+    return failure;
+  }
+
+  static std::vector<Index> unprotected(const Array& array, const std::vector<store::Holding>& holdings) {
+    std::vector<bool> safe(array.sizes.size());
+    for (const store::Holding& holding : holdings) {
+      if (holding.has(array.redundancy) && array.names(holding)) safe[holding.id.index] = true;
+    }
+    std::vector<Index> parts;
+    for (Index p = 0; p < std::ssize(safe); ++p) {
+      if (!safe[p]) parts.push_back(p);
+    }
+    return parts;
+  }
+
+  void account_for(const Array& array, const store::Holding& holding) {
+    if (!array.names(holding)) {
+      if (!array.shared) input_.strays.push_back(holding.id);
+      return;
+    }
+    input_.has_parity &= holding.protected_fully;
+    if (!array.shared) input_.wan_bytes += holding.wan_bytes;
+    for (const std::string& holder : holding.holders) {
+      if (site_of_.contains(holder)) input_.sites.insert(site_of_.at(holder));
+    }
+  }
+
+  // When disks are half full, a cache keeps only its home copies, so every worker that is down takes some
+  // parts along. They are out of reach, and not gone.
+  Error why_unreadable() const {
+    const bool all_gone = parts_.count() > std::ssize(down_) && store_.inventory(shared_bucket_)->empty();
+    if (!down_.empty() && !all_gone) {
+      probe("node.shared_matrix_out_of_reach");
+      return error(
+          Code::unavailable,
+          "parts of the matrix of job {} are on none of the live workers, and {} are down, {} among them; "
+          "try again when they are back, or submit it again with A.npy",
+          submission_.matrix_of, down_.size(), down_.front());
+    }
+    if (submission_.matrix_of == submission_.job_id)
+      return error(Code::not_found, "both copies of some parts of A are lost; submit the same A and b again");
+    probe("node.shared_matrix_evicted");
+    return error(Code::not_found,
+                 "the matrix of job {} has been evicted from the store; submit it again with A.npy",
+                 submission_.matrix_of);
+  }
+
+  store::Store& store_;
+  const Submission& submission_;
+  const MatrixParts parts_;
+  const store::Redundancy of_matrix_;
+  Bytes* const wan_bytes_;  // only if parity has been deferred
+  std::map<std::string, std::string> site_of_;
+  std::vector<std::string> down_;
+  std::string shared_bucket_;
+  StoredInput input_;
+};
+
+}  // namespace
+
+std::vector<std::vector<store::Holding>> stored_versions(store::Store& store, const std::string& job_id,
+                                                         const MatrixParts& parts,
+                                                         store::Redundancy expected) {
+  const std::vector<Bytes> sizes = sizes_of(parts);
+  std::vector<std::vector<store::Holding>> versions(sizes.size());
+  for (store::Holding& holding : store.inventory(bucket_name("matrix", job_id), expected).value()) {
+    if (may_be_part(holding, sizes)) versions[holding.id.index].push_back(std::move(holding));
+  }
+  return versions;
+}
+
+Result<StoredInput> secure_input(store::Store& store, const Directory& directory,
+                                 const Submission& submission, const pb::StoredMatrix& shared,
+                                 store::Redundancy redundancy) {
+  if (!submission.matrix_of.empty())
+    store.reconsider(shared.bucket()), store.reconsider(shared.manifest().bucket());
+  StoredInput input;
+  const Status secured = store.for_whole_cluster([&] {
+    store.check_enough_live(submission.shape.parts().size(0)).value();
+    InputCheck check(store, directory, submission, redundancy);
+    const auto secure_matrix = [&] {
+      submission.matrix_of.empty() ? check.secure_own_matrix() : check.secure_shared_matrix(shared);
+    };
+    side_by_side([&] { check.secure_rhs(); }, secure_matrix);
+    input = check.input();
+  });
+  if (!secured) return secured.error();
+  return input;
+}
+
+Status secure_again(store::Store& store, const Directory& directory, const pb::Job& job,
+                    const std::optional<std::vector<Digest>>& matrix_parts, store::Redundancy redundancy,
+                    Bytes* wan_bytes) {
+  const Submission submission{.job_id = job.id(),
+                              .shape = shape_of(job),
+                              .matrix_parts = matrix_parts,
+                              .matrix_of = job.matrix_of().empty() ? job.id() : job.matrix_of(),
+                              .rhs_parts = {job.rhs().digests().begin(), job.rhs().digests().end()}};
+  return store.for_whole_cluster([&] {
+    InputCheck check(store, directory, submission, redundancy, wan_bytes);
+    const auto secure_matrix = [&] {
+      job.has_provisional() && !matrix_parts ? check.secure_shared_matrix(job.matrix())
+                                             : check.secure_matrix_again(job.matrix());
+    };
+    side_by_side([&] { check.secure_rhs(); }, secure_matrix);
+  });
+}
+
+}  // namespace farsolve::node

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <set>
+#include <string>
+#include <vector>
+
+#include "core/directory.hpp"
+#include "node/uploads/submission.hpp"
+#include "store/store.hpp"
+
+// Promise 1: the check that stands between a commit and its acknowledgement.
+namespace farsolve::node {
+
+struct StoredInput {
+  pb::StoredMatrix matrix;
+  pb::Blob rhs;
+  std::set<std::string> sites;  // with whole copies of some of it
+  Bytes wan_bytes = 0;
+  bool has_parity = true;              // all of it
+  std::vector<store::BlockId> strays;  // parts of other uploads to the same id
+};
+
+// What is stored of each part of a job's own matrix: one block for each digest.
+std::vector<std::vector<store::Holding>> stored_versions(store::Store& store, const std::string& job_id,
+                                                         const MatrixParts& parts,
+                                                         store::Redundancy expected);
+
+// Returns once A has that redundancy, and its manifest and b are fully protected. `shared` is the matrix that
+// the submission's matrix_of refers to; without one, it has matrix_parts.
+Result<StoredInput> secure_input(store::Store& store, const Directory& directory,
+                                 const Submission& submission, const pb::StoredMatrix& shared,
+                                 store::Redundancy redundancy);
+
+// The same for a job that has been committed. With `matrix_parts`, its client can send them again.
+Status secure_again(store::Store& store, const Directory& directory, const pb::Job& job,
+                    const std::optional<std::vector<Digest>>& matrix_parts, store::Redundancy redundancy,
+                    Bytes* wan_bytes = nullptr);
+
+}  // namespace farsolve::node

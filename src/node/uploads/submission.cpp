@@ -1,0 +1,61 @@
+#include "node/uploads/submission.hpp"
+
+#include "core/api/buckets.hpp"
+#include "core/api/label.hpp"
+#include "node/jobs/admission.hpp"
+
+namespace farsolve::node {
+
+Status check_submission(const Submission& submission) {
+  if (const Status shape = check_shape(submission.shape); !shape) return shape;
+  if (submission.rhs_is_vector && submission.shape.rhs_count != 1)
+    return error(Code::invalid, "a vector is one right-hand side");
+  if (submission.options.panel_width() < 0) return error(Code::invalid, "panel_width cannot be negative");
+  if (submission.options.conjugate() && !submission.options.transpose())
+    return error(Code::invalid, "conjugate needs transpose");
+  if (const Status label = check_label(submission.label); !label) return label;
+  if (const Status user = check_user(submission.user); !user) return user;
+  if (submission.matrix_parts && !submission.matrix_of.empty())
+    return error(Code::invalid, "give matrix_parts or matrix_of, not both");
+  const Index matrix_parts = submission.shape.parts().count();
+  if (submission.matrix_parts && std::ssize(*submission.matrix_parts) != matrix_parts) {
+    return error(Code::invalid, "matrix_parts must have {} digests, and it has {}", matrix_parts,
+                 submission.matrix_parts->size());
+  }
+  const std::size_t rhs_parts = blob_block_sizes(submission.shape.rhs_size()).size();
+  if (submission.rhs_parts.size() != rhs_parts) {
+    return error(Code::invalid, "rhs_parts must have {} digests, and it has {}", rhs_parts,
+                 submission.rhs_parts.size());
+  }
+  return {};
+}
+
+std::vector<Bytes> blob_block_sizes(Bytes size) {
+  std::vector<Bytes> sizes;
+  for (; size > 0; size -= store::kBlobBlockSize) sizes.push_back(std::min(size, store::kBlobBlockSize));
+  return sizes;
+}
+
+std::string manifest_bytes(const std::vector<Digest>& parts) { return fmt::to_string(fmt::join(parts, "")); }
+
+pb::Blob manifest_of(const std::string& job_id, const std::vector<Digest>& parts) {
+  const std::string bytes = manifest_bytes(parts);
+  pb::Blob blob;
+  blob.set_bucket(bucket_name("manifest", job_id));
+  blob.set_size(std::ssize(bytes));
+  for (Bytes at = 0; at < blob.size(); at += store::kBlobBlockSize) {
+    blob.add_digests(sha256(std::string_view(bytes).substr(at, store::kBlobBlockSize)));
+  }
+  return blob;
+}
+
+// The manifest implies the matrix's dtype: complex parts are longer, or there are more of them.
+Digest input_digest(const Submission& submission, const pb::Blob& manifest) {
+  const pb::JobOptions& options = submission.options;
+  const char* const transposition = options.conjugate() ? "H " : options.transpose() ? "T " : "";
+  return sha256(fmt::format("{}{} {} {} {} {}{}", transposition, name_of(submission.shape.dtype),
+                            submission.shape.n, submission.shape.rhs_count, submission.rhs_is_vector,
+                            fmt::join(manifest.digests(), ""), fmt::join(submission.rhs_parts, "")));
+}
+
+}  // namespace farsolve::node

@@ -1,0 +1,482 @@
+#include "node/uploads/uploads.hpp"
+
+#include "control/jobs/provisional.hpp"
+#include "control/jobs/quota.hpp"
+#include "core/api/buckets.hpp"
+#include "core/api/job_id.hpp"
+#include "core/api/label.hpp"
+#include "core/api/parts.hpp"
+#include "core/probe.hpp"
+#include "node/jobs/admission.hpp"
+#include "node/uploads/acknowledger.hpp"
+#include "node/uploads/homes.hpp"
+#include "node/uploads/stored_input.hpp"
+#include "scheduler/ladder.hpp"
+
+namespace farsolve::node {
+namespace {
+
+// See check_hoard().
+constexpr Index kCountsPerCharge = 2;
+constexpr Index kMostPerCharge = 3;
+// However small, a part takes pages of disk and a place in memory. Only a small job's are under this size.
+constexpr Bytes kLeastPartSize = 64 * kKiB;
+constexpr Index kMostSmallParts = 100;
+
+void refuse_if_spent(const pb::Job& job) {
+  const bool in_use =
+      job.state() == pb::UPLOADING || control::is_acknowledged(job) || control::awaits_acknowledgement(job);
+  if (job.state() != pb::DELETED && in_use) return;
+  throw Failure(error(Code::conflict,
+                      "the id {} belongs to a job that was {}, and is never used again; choose another",
+                      job.id(), job.state() == pb::DELETED ? "deleted" : "cancelled"));
+}
+
+Error taken(const std::string& id) {
+  probe("node.id_taken");
+  return error(Code::conflict, "the id {} is taken by a job with different data; choose another", id);
+}
+
+Error begun_again(const std::string& id) {
+  probe("node.upload_begun_again");
+  return error(Code::unavailable, "the upload of job {} was begun again during the commit", id);
+}
+
+// `first` is the number of the part's first entry, in an array of `cols` columns.
+void check_part(const Part& part, Bytes expected_size, std::string_view array, Index cols, Index first,
+                Dtype dtype) {
+  if (part.bytes.size() != expected_size) {
+    throw Failure(error(Code::invalid, "part {} of {} must have {} bytes, and it has {}", part.index, array,
+                        expected_size, part.bytes.size()));
+  }
+  offload(Lane::io, [&] {
+    if (sha256(part.bytes.view()) != part.digest) {
+      throw Failure(error(Code::corrupt, "part {} of {} does not have the digest given; send it again",
+                          part.index, array));
+    }
+    check_finite(array, cols, first, part.bytes.as<const double>(), dtype).value();
+  });
+}
+
+void set_shape(pb::Job& job, const Shape& shape) {
+  job.set_n(shape.n);
+  job.set_rhs_count(shape.rhs_count);
+  job.set_dtype(shape.dtype);
+}
+
+pb::Claim claim_for(const pb::Job& fresh) {
+  const Shape shape = shape_of(fresh);
+  pb::Claim claim;
+  claim.set_state(pb::Claim::WAITING);
+  claim.set_matrix_dtype(shape.matrix_dtype);
+  claim.set_rhs_size(shape.rhs_size());
+  claim.set_shared_bucket(fresh.matrix().bucket());
+  fresh.matrix_of().empty() ? claim.set_matrix_size(shape.matrix_size())
+                            : claim.set_shared_size(shape.matrix_size());
+  return claim;
+}
+
+// Makes an upload the one that `fresh` describes. The parts that it has stay.
+void reshape(pb::Job& job, const pb::Job& fresh) {
+  set_shape(job, shape_of(fresh));
+  job.set_matrix_of(fresh.matrix_of());
+  if (!fresh.label().empty()) job.set_label(fresh.label());
+  job.set_rereadable(job.rereadable() && fresh.rereadable());
+  job.set_senders_stay(job.senders_stay() || fresh.senders_stay());
+  *job.mutable_matrix() = fresh.matrix();
+  pb::Claim& claim = *job.mutable_claim();
+  const Bytes charged = control::charge_of(job).stored_bytes();
+  if (charged > control::charge_of(fresh).stored_bytes()) claim.set_earlier_size(charged);
+  if (fresh.claim().matrix_size() > claim.matrix_size()) claim.set_state(pb::Claim::WAITING);
+  claim.set_matrix_size(fresh.claim().matrix_size());
+  claim.set_matrix_dtype(fresh.claim().matrix_dtype());
+  claim.set_rhs_size(fresh.claim().rhs_size());
+  claim.set_shared_bucket(fresh.claim().shared_bucket());
+  claim.set_shared_size(fresh.claim().shared_size());
+}
+
+void enqueue(pb::Job& job, const Submission& submission, const StoredInput& input) {
+  job.set_state(pb::QUEUED);
+  job.clear_reason();
+  job.clear_progress();
+  job.mutable_claim()->set_matrix_size(submission.matrix_of.empty() ? submission.shape.matrix_size() : 0);
+  job.mutable_claim()->set_rhs_size(submission.shape.rhs_size());
+  job.mutable_claim()->clear_earlier_size();
+  job.mutable_claim()->clear_shared_bucket();
+  if (input.has_parity) job.mutable_claim()->clear_shared_size();
+  job.set_user(submission.user);
+  if (!submission.label.empty()) job.set_label(submission.label);
+  set_shape(job, submission.shape);
+  job.set_rhs_is_vector(submission.rhs_is_vector);
+  job.set_matrix_of(submission.matrix_of);
+  job.set_input_digest(input_digest(submission, input.matrix.manifest()));
+  *job.mutable_options() = submission.options;
+  *job.mutable_matrix() = input.matrix;
+  *job.mutable_rhs() = input.rhs;
+  job.mutable_stored_at_sites()->Assign(input.sites.begin(), input.sites.end());
+  job.mutable_traffic()->set_upload_wan_bytes(input.wan_bytes);
+  if (input.has_parity) return control::acknowledge(job);
+  job.mutable_provisional()->set_committed_at_s(this_runtime().cluster_time_s());
+}
+
+// Where no digests say which parts are meant, parts of the other dtype could pass for them by their size.
+Status check_dtypes(const pb::Job& upload, const Submission& submission) {
+  const Dtype stored = upload.matrix().dtype();
+  if (!submission.matrix_of.empty())
+    return check_shape({submission.shape.n, submission.shape.rhs_count, submission.shape.dtype, stored});
+  if (submission.matrix_parts || submission.shape.matrix_dtype == stored) return {};
+  return error(Code::invalid, "the matrix of job {} was uploaded as {}; commit it with that matrix_dtype",
+               upload.id(), name_of(stored));
+}
+
+void check_index(const Part& part, Index count) {
+  if (part.index >= 0 && part.index < count) return;
+  throw Failure(
+      error(Code::invalid, "there is no part {}: they are numbered 0 to {}", part.index, count - 1));
+}
+
+}  // namespace
+
+Uploads::Uploads(Runtime& runtime, Rpc& rpc, Disk& disk, control::JobTable& table,
+                 control::Membership& members, store::Store& store, Records& records,
+                 scheduler::BackgroundMeter& meter, const Settings& settings)
+    : rpc_(rpc),
+      table_(table),
+      members_(members),
+      store_(store),
+      records_(records),
+      meter_(meter),
+      settings_(settings),
+      claims_(table, members, store, settings),
+      senders_(rpc, members),
+      touch_interval_(touch_interval(settings)),
+      scope_(runtime),
+      assembler_(runtime, rpc, disk, members, table, store,
+                 [this](const UploadKey& upload, Index part, const Digest& digest, const Buffer& bytes) {
+                   store_matrix_part(
+                       {upload.job_id, {upload.parts.n, 1, upload.parts.dtype}, part, digest, bytes}, {});
+                 }) {}
+
+Result<UploadPlan> Uploads::create(const std::string& id, const Shape& shape, const std::string& matrix_of,
+                                   const std::string& user, const std::string& label, Sender sender) {
+  return capture([&] {
+    check_job_id(id).value();
+    check_label(label).value();
+    check_user(user).value();
+    check_shape(shape).value();
+    members_.quorum().check().value();
+    const auto earlier = table_.peek(id);
+    if (!earlier && earlier.error().code != Code::not_found) earlier.value();
+    earlier ? claims_.check_worth_asking(earlier.value()) : limit_open_uploads(id);
+    UploadPlan plan{.job = open(id, shape, matrix_of, user, label, sender), .resumed = earlier.ok()};
+    // A rival may have given the upload another shape by now, and the plan is for this one.
+    if (pb::Job latest = claims_.obtain(plan.job); latest.state() != pb::UPLOADING) plan.job = latest;
+    if (plan.job.state() == pb::UPLOADING) plan.job.clear_reason();
+    records_.secure(plan.job).value();
+    refuse_if_spent(plan.job);
+    if (plan.job.n() != shape.n) throw Failure(taken(id));
+    plan.job = reopen_if_input_is_missing(table_, store_, members_, plan.job);
+    plan.endpoints = takers(members_);
+    plan.homes = deal_homes(members_.workers());
+    return plan;
+  });
+}
+
+// Every upload that asks for room reads the list of all. A hint will do, since a few too many harm nothing.
+void Uploads::limit_open_uploads(const std::string& id) {
+  const pb::User owner = table_.owner(id);
+  if (owner.admin() || owner.max_unfinished_jobs() > 0) return;
+  const auto owner_of_upload = [](const control::Upload& upload) { return owner_of(upload.id); };
+  if (std::ranges::count(table_.uploads().value(), owner_of(id), owner_of_upload) < kMostOpenUploads) return;
+  probe("node.too_many_uploads");
+  throw Failure(
+      error(Code::over_quota,
+            "{} has {} uploads open; finish or cancel some, or ask an admin for a higher --max-jobs",
+            owner_of(id), kMostOpenUploads));
+}
+
+// Returns the job that holds the id. If that is still an upload, it now has this shape.
+pb::Job Uploads::open(const std::string& id, Shape shape, const std::string& matrix_of,
+                      const std::string& user, const std::string& label, Sender sender) {
+  pb::Job fresh;
+  const Status admitted = capture([&] {
+    // Naming the shared matrix in the job table is what keeps it from being evicted.
+    if (!matrix_of.empty()) {
+      *fresh.mutable_matrix() = matrix_to_share(matrix_of, shape);
+      shape = shape.with_matrix(fresh.matrix().dtype());
+      check_shape(shape).value();
+    }
+    check_capacity(shape, members_.workers(), store_, !sender.dense && shape.n >= settings_.low_rank_from_n)
+        .value();
+    store_.check_enough_live(shape.parts().size(0)).value();
+  });
+  if (!admitted) {
+    // What was acknowledged stays so, even if it would be refused today.
+    const auto earlier = table_.get(id);
+    if (earlier ? earlier->state() != pb::UPLOADING : earlier.error().code != Code::not_found)
+      return earlier.value();
+    admitted.value();
+  }
+  fresh.set_id(id);
+  fresh.set_user(user);
+  fresh.set_label(label);
+  fresh.set_rereadable(sender.rereadable);
+  fresh.set_senders_stay(sender.stays);
+  set_shape(fresh, shape);
+  if (shape.matrix_dtype != fresh.matrix().dtype()) fresh.mutable_matrix()->set_dtype(shape.matrix_dtype);
+  fresh.set_matrix_of(matrix_of);
+  *fresh.mutable_claim() = claim_for(fresh);
+  fresh.mutable_timing()->set_created_at_s(this_runtime().cluster_time_s());
+
+  const pb::Job holder = table_.create(fresh).value();
+  // The workers share one clock, so a rival's upload may bear the same time.
+  const bool is_ours = holder.timing().created_at_s() == fresh.timing().created_at_s() &&
+                       shape_of(holder) == shape && holder.matrix_of() == matrix_of &&
+                       holder.rereadable() == sender.rereadable && holder.senders_stay() == sender.stays;
+  if (holder.state() != pb::UPLOADING || is_ours) return holder;
+  touch_now_and_then(id);
+  pb::Claim wanted = fresh.claim();
+  wanted.set_parity_deferred(holder.rereadable() && sender.rereadable);
+  claims_.check_growth(holder, wanted);
+  const auto take_over = [&](pb::Job& job) -> Status {
+    if (job.state() == pb::UPLOADING) reshape(job, fresh);
+    return {};
+  };
+  return table_.update(id, take_over).value();
+}
+
+pb::StoredMatrix Uploads::matrix_to_share(const std::string& owner, const Shape& shape) {
+  const pb::Job job = table_.get(owner).value();
+  if (job.state() == pb::DELETED)
+    throw Failure(error(Code::not_found, "job {} was deleted, with its matrix", owner));
+  if (job.input_digest().empty()) {
+    throw Failure(error(Code::invalid, "job {} has no matrix to share: its upload was not finished", owner));
+  }
+  // Its id could still be bound to other data, whose commit would erase these parts.
+  if (job.has_provisional() && !control::has_ended(job.state()))
+    throw Failure(error(Code::unavailable, "job {} can share its matrix once it is acknowledged", owner));
+  if (job.n() != shape.n) {
+    throw Failure(error(Code::invalid, "b has the wrong length: it has {} rows, and the matrix of {} has {}",
+                        shape.n, owner, job.n()));
+  }
+  return job.matrix();
+}
+
+Status Uploads::put_matrix_part(const Part& part, const std::string& home_site, bool* parity_deferred) {
+  return capture([&] {
+    check_shape(part.shape).value();
+    const MatrixParts parts = part.shape.parts();
+    check_index(part, parts.count());
+    check_part(part, parts.size(part.index), "A", parts.n, parts.first_row(part.index) * parts.n,
+               parts.dtype);
+    const store::Redundancy redundancy = store_matrix_part(part, home_site);
+    if (parity_deferred) *parity_deferred = redundancy != store::Redundancy::full;
+  });
+}
+
+store::Redundancy Uploads::store_matrix_part(const Part& part, const std::string& home_site) {
+  const std::vector<Member> workers = takers(members_);
+  const std::vector<Index> homes = deal_homes(members_.workers());
+  const Member& home = workers[homes[part.index % homes.size()]];
+  const auto redundancy = put_part(part, "matrix", home_site.empty() ? home.site : home_site, home.name);
+  meter_.note_part(part.job_id, part.bytes.size());
+  return redundancy;
+}
+
+Status Uploads::put_rhs_part(const Part& part) {
+  return capture([&] {
+    check_shape(part.shape).value();
+    const std::vector<Bytes> sizes = blob_block_sizes(part.shape.rhs_size());
+    check_index(part, std::ssize(sizes));
+    check_part(part, sizes[part.index], "b", part.shape.rhs_count,
+               part.index * store::kBlobBlockSize / entry_bytes(part.shape.dtype), part.shape.dtype);
+    put_part(part, "rhs", {}, {});
+  });
+}
+
+// Returns the job once it may store more.
+pb::Job Uploads::admit_part(const std::string& id) {
+  members_.quorum().check().value();
+  // A hint will do to accept a part, since one too many harms nothing.
+  auto job = table_.peek(id);
+  if (!job || job->state() != pb::UPLOADING || !control::holds_room(job->claim())) job = table_.get(id);
+  if (!takes_parts(job.value())) throw Failure(error(Code::conflict, "job {} takes no more parts", id));
+  if (job->state() != pb::UPLOADING) return job.value();
+  touch_now_and_then(id);
+  return claims_.obtain(job.value());
+}
+
+store::Redundancy Uploads::redundancy_for(const pb::Job& job, const std::string& kind) const {
+  return kind == "matrix" && control::defers_parity(job, settings_) ? store::Redundancy::two_copies
+                                                                    : store::Redundancy::full;
+}
+
+store::Redundancy Uploads::put_part(const Part& part, const std::string& kind, const std::string& home_site,
+                                    const std::string& home_worker) {
+  const pb::Job job = admit_part(part.job_id);
+  const store::BlockId block{bucket_for(job, kind), part.index, part.digest};
+  if (job.state() != pb::UPLOADING && !may_be_input_of(store_, job, block)) throw Failure(taken(part.job_id));
+
+  const store::Redundancy redundancy = redundancy_for(job, kind);
+  const auto receipt = store_.put(block, part.bytes, home_site, home_worker, redundancy);
+  if (!receipt && receipt.error().code == Code::no_space) throw Failure(claims_.stall(job));
+  if (!receipt) throw Failure({Code::unavailable, receipt.error().message});
+  check_hoard(job, part.bytes.size());
+  claims_.resume(job);
+  return redundancy;
+}
+
+// Parts with other digests or shapes lie side by side, so an upload can store more than it was charged for.
+// Counting asks every worker, so it is done at random, a few times for each charge's worth of parts.
+void Uploads::check_hoard(const pb::Job& job, Bytes part_size) {
+  const Bytes charged = control::charge_of(job).stored_bytes();
+  if (table_.owner(job.id()).max_stored_bytes() == 0 || charged == 0) return;
+  const Bytes least_weight = charged / (kMostSmallParts + charged / kLeastPartSize);
+  const Bytes weight = std::max(part_size, least_weight);
+  if (Bytes(this_runtime().random() % charged) >= kCountsPerCharge * weight) return;
+  Bytes stored = 0;
+  for (const auto kind : {"matrix", "rhs"}) {
+    const auto holdings = store_.inventory(bucket_name(kind, job.id()));
+    if (!holdings) return;
+    for (const store::Holding& holding : holdings.value()) stored += std::max(holding.size, least_weight);
+  }
+  if (stored <= kMostPerCharge * charged) return;
+  probe("node.hoard_cancelled");
+  const std::string reason =
+      fmt::format("the upload stored more than {} times what it counts against the quota, and was cancelled",
+                  kMostPerCharge);
+  const auto cancel = [&](pb::Job& latest) -> Status {
+    if (latest.state() == pb::UPLOADING) latest.set_state(pb::CANCELLED), latest.set_reason(reason);
+    return {};
+  };
+  if (table_.update(job.id(), cancel)->state() == pb::CANCELLED) throw Failure({Code::over_quota, reason});
+}
+
+void Uploads::touch_now_and_then(const std::string& id) {
+  std::erase_if(touched_, [&](const auto& touch) { return now() - touch.second > touch_interval_; });
+  if (!touched_.emplace(id, now()).second) return;
+  scope_.spawn([this, id] {
+    if (!table_.touch(id, touch_leeway(settings_))) touched_.erase(id);
+  });
+}
+
+Result<StoredParts> Uploads::stored_parts(const std::string& id, std::optional<Index> if_begun) {
+  if (if_begun && !store_.has_piece_of(bucket_name("matrix", id), *if_begun)) return StoredParts{};
+  return capture([&] {
+    members_.quorum().check().value();
+    const pb::Job job = table_.get(id).value();
+    const auto safe_parts = [&](const std::string& kind) {
+      std::vector<store::BlockId> parts;
+      const store::Redundancy redundancy = redundancy_for(job, kind);
+      for (const store::Holding& holding : store_.inventory(bucket_for(job, kind), redundancy).value()) {
+        if (holding.has(redundancy)) parts.push_back(holding.id);
+      }
+      return parts;
+    };
+    return StoredParts{safe_parts("matrix"), safe_parts("rhs")};
+  });
+}
+
+Result<pb::Job> Uploads::commit(const Submission& submission) {
+  return capture([&] {
+    const std::string& id = submission.job_id;
+    check_submission(submission).value();
+    members_.quorum().check().value();
+    pb::Job job = table_.get(id).value();
+    if (job.state() == pb::UPLOADING && !submission.matrix_of.empty())
+      job = open(id, submission.shape, submission.matrix_of, submission.user, submission.label,
+                 {job.rereadable()});
+    if (job.state() == pb::UPLOADING) {
+      touch_now_and_then(id);
+      job = claims_.obtain(job);
+    }
+    if (job.state() == pb::UPLOADING) job = bind(job, submission);
+    records_.secure(job).value();
+    refuse_if_spent(job);
+
+    const bool shares_another = !submission.matrix_of.empty() && submission.matrix_of != job.matrix_of();
+    const pb::Blob manifest = submission.matrix_parts ? manifest_of(id, *submission.matrix_parts)
+                              : shares_another
+                                  ? matrix_to_share(submission.matrix_of, submission.shape).manifest()
+                                  : job.matrix().manifest();
+    if (job.input_digest() != input_digest(submission, manifest)) throw Failure(taken(id));
+    return commit_again(job, submission);
+  });
+}
+
+// Whatever a job that has this very input still needs of it.
+pb::Job Uploads::commit_again(pb::Job job, const Submission& submission) {
+  const Digest input = job.input_digest();
+  const bool is_due = !submission.rereadable || control::has_ended(job.state());
+  if (!takes_parts(job) && !(is_due && job.has_provisional())) return job;
+  if (takes_parts(job)) job = rescue(table_, store_, members_, job, submission);
+  if (Bytes sent = 0; is_due && control::awaits_acknowledgement(job)) {
+    const auto secured =
+        capture([&] { return secure_and_acknowledge(table_, store_, members_, records_, job, sent); });
+    if (!secured && takes_parts(reopen_if_input_is_missing(table_, store_, members_, job)))
+      throw Failure({Code::corrupt, secured.error().message});
+    job = secured.value();
+  }
+  records_.secure(job).value();
+  refuse_if_spent(job);
+  if (job.input_digest() != input || (is_due && job.has_provisional())) throw Failure(begun_again(job.id()));
+  return job;
+}
+
+// Returns the job that holds the id now, which may be a rival's.
+pb::Job Uploads::bind(const pb::Job& upload, Submission submission) {
+  const bool shares = !submission.matrix_of.empty();
+  // Here as well as at the write: a rival may name another matrix now, and this one again by then.
+  if (shares && upload.matrix_of() != submission.matrix_of) throw Failure(begun_again(upload.id()));
+  check_dtypes(upload, submission).value();
+  const Shape shape = shares ? submission.shape.with_matrix(upload.matrix().dtype()) : submission.shape;
+  pb::Job outline;
+  outline.set_n(shape.n);
+  *outline.mutable_options() = submission.options;
+  const bool may_be_low_rank = scheduler::may_be_low_rank(outline, settings_);
+  check_capacity(shape, members_.workers(), store_, may_be_low_rank).value();
+  const bool too_large_for_dense = !fits_densely(shape, members_.workers());
+  pb::Claim committed = upload.claim();
+  committed.set_rhs_size(submission.shape.rhs_size());
+  committed.set_parity_deferred(upload.rereadable() && submission.rereadable);
+  claims_.check_growth(upload, committed);
+  const auto secured = capture([&] {
+    if (!shares && !submission.matrix_parts)
+      submission.matrix_parts = complete(upload, submission.shape.parts()).digests;
+    const auto redundancy =
+        submission.rereadable ? redundancy_for(upload, "matrix") : store::Redundancy::full;
+    return secure_input(store_, members_, submission, upload.matrix(), redundancy).value();
+  });
+  if (!secured) {
+    // A rival's commit drops the parts that it does not name.
+    const pb::Job latest = table_.get(upload.id()).value();
+    if (latest.state() != pb::UPLOADING) return latest;
+    if (secured.error().code == Code::no_space) throw Failure(claims_.stall(latest));
+  }
+  const StoredInput& input = secured.value();
+
+  const auto queue = [&](pb::Job& job) -> Status {
+    if (job.state() != pb::UPLOADING) return {};
+    // If it expired, lost its claim or let go of the shared matrix in between, what was checked may be gone.
+    if (job.timing().created_at_s() != upload.timing().created_at_s() || !control::holds_room(job.claim()) ||
+        job.claim().grants() != upload.claim().grants() ||
+        (shares && job.matrix_of() != submission.matrix_of)) {
+      return begun_again(job.id());
+    }
+    enqueue(job, submission, input);
+    job.set_too_large_for_dense(too_large_for_dense);
+    const bool parity_first = !job.rereadable() || settings_.defer_parity_s == 0 || !may_be_low_rank;
+    if (job.has_provisional() && parity_first) control::put_parity_first(job);
+    return {};
+  };
+  const pb::Job job = table_.update(upload.id(), queue).value();
+  if (job.has_provisional()) records_.announce(job);
+  if (job.input_digest() == input_digest(submission, input.matrix.manifest()) && !input.strays.empty()) {
+    scope_.spawn([this, strays = input.strays] {
+      for (const store::BlockId& stray : strays) store_.erase(stray);
+    });
+  }
+  return job;
+}
+
+}  // namespace farsolve::node

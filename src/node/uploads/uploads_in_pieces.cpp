@@ -1,0 +1,125 @@
+// What Uploads does for a matrix that comes in pieces, or from several senders.
+
+#include "control/jobs/provisional.hpp"
+#include "node/uploads/rescue.hpp"
+#include "node/uploads/uploads.hpp"
+
+namespace farsolve::node {
+namespace {
+
+// So that a reply comes well within a client's patience.
+constexpr Seconds kLongestAssembly{10};
+// How many workers may be asked about one upload's progress in a second.
+constexpr double kArrivalQuestionsPerSecond = 256;
+
+Error without_sender(const std::vector<Index>& rows) {
+  return error(
+      Code::invalid,
+      "rows {} of A (counting from 0) have no sender that stays, and may be left from another upload; "
+      "once one sender stays all must, so upload them again with --stay, or use another id",
+      as_ranges(rows));
+}
+
+}  // namespace
+
+// The commit looks for pieces only if the job says that there may be some.
+pb::Job Uploads::admit_pieces(const UploadKey& upload) {
+  check_shape({upload.parts.n, 1, upload.parts.dtype}).value();
+  const auto fits = [&](const pb::Job& job) {
+    return job.n() == upload.parts.n && job.matrix().dtype() == upload.parts.dtype && job.matrix_of().empty();
+  };
+  const pb::Job job = admit_part(upload.job_id);
+  if (job.sent_in_pieces() && fits(job)) return job;
+  const auto mark = [&](pb::Job& latest) -> Status {
+    if (!takes_parts(latest)) return error(Code::conflict, "job {} takes no more parts", latest.id());
+    if (!fits(latest)) {
+      return error(
+          Code::invalid,
+          "these entries are of a {} matrix with n = {}, and job {} was last opened for another ({}, "
+          "n = {}); every process must give the same, and opening it again keeps what was sent",
+          name_of(upload.parts.dtype), upload.parts.n, latest.id(), name_of(latest.matrix().dtype()),
+          latest.n());
+    }
+    latest.set_sent_in_pieces(true);
+    return {};
+  };
+  return table_.update(upload.job_id, mark).value();
+}
+
+Status Uploads::put_pieces(const UploadKey& upload, const Buffer& body) {
+  return capture([&] {
+    const pb::Job job = admit_pieces(upload);
+    std::vector<PieceRecord> records;
+    offload(Lane::io, [&] {
+      records = PieceRecord::split(body, upload.parts);
+      for (const PieceRecord& record : records) {
+        if (!record.is_intact())
+          throw Failure(error(Code::corrupt, "a piece does not have the digest given; send it again"));
+        check_finite(record.piece(), record.numbers(), upload.parts.dtype).value();
+      }
+    });
+    const Status held = capture([&] { assembler_.distribute(upload, records); });
+    if (!held && held.error().code == Code::no_space) throw Failure(claims_.stall(job));
+    held.value();
+    claims_.resume(job);
+  });
+}
+
+Result<std::vector<Index>> Uploads::missing_pieces(const UploadKey& upload, const Buffer& headers) {
+  return capture([&] {
+    admit_pieces(upload);
+    const auto records = PieceRecord::split(headers, upload.parts, PieceRecord::Form::header_only);
+    std::vector<Index> missing;
+    for (Index i = 0; i < std::ssize(records); ++i) {
+      if (!assembler_.knows(upload, records[i])) missing.push_back(i);
+    }
+    return missing;
+  });
+}
+
+Completion Uploads::complete(const pb::Job& job, const MatrixParts& parts, Instant deadline) {
+  // This comes first, so that the parts which are then found include all that those senders have sent.
+  const bool needs_senders = job.senders_stay() && job.state() == pb::UPLOADING;
+  const auto abandoned =
+      needs_senders ? senders_.rows_without_sender(job.id(), parts.n) : std::vector<Index>();
+  const auto completion =
+      capture([&] { return complete_matrix(rpc_, members_, store_, job, parts, deadline); });
+  if (!completion && completion.error().code == Code::invalid && job.rereadable()) {
+    std::ignore = table_.update(job.id(), [](pb::Job& latest) -> Status {
+      if (takes_parts(latest)) control::request_parts(latest);
+      return {};
+    });
+  }
+  if (completion->parts_left == 0 && !abandoned.empty()) throw Failure(without_sender(abandoned));
+  if (job.rereadable() && !job.senders_stay() && table_.get(job.id())->senders_stay())
+    throw Failure(error(Code::unavailable, "the senders of job {} began during the commit", job.id()));
+  return completion.value();
+}
+
+Result<Completion> Uploads::assemble(const std::string& id) {
+  return capture([&] {
+    members_.quorum().check().value();
+    const pb::Job job = table_.get(id).value();
+    if (!takes_parts(job) || !job.matrix_of().empty()) return Completion();
+    touch_now_and_then(id);
+    const auto completion =
+        capture([&] { return complete(job, shape_of(job).parts(), now() + kLongestAssembly); });
+    // A rival's commit ends the assembly, and drops the parts that it does not name.
+    if (!completion && !takes_parts(table_.get(id).value())) return Completion();
+    return completion.value();
+  });
+}
+
+double Uploads::fraction_uploaded(const pb::Job& job) {
+  if (!job.matrix_of().empty() || !check_shape(shape_of(job))) return 0;
+  const Seconds lifetime(double(members_.workers().size()) / kArrivalQuestionsPerSecond);
+  std::erase_if(fractions_, [&](const auto& entry) { return now() - entry.second.asked_at > Seconds(60); });
+  if (!fractions_.contains(job.id()) || now() - fractions_[job.id()].asked_at > lifetime) {
+    fractions_[job.id()].asked_at = now();
+    const double fraction = arrived_fraction(rpc_, members_, {job.id(), shape_of(job).parts()});
+    fractions_[job.id()].fraction = fraction;
+  }
+  return fractions_[job.id()].fraction;
+}
+
+}  // namespace farsolve::node

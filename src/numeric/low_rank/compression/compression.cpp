@@ -1,0 +1,230 @@
+// An adaptive randomised range finder, and then an interpolative decomposition of the projected tile: Halko,
+// Martinsson and Tropp, "Finding structure with randomness", SIAM Review 53 (2011), sections 4.4 and 5.2.
+#include "numeric/low_rank/compression/compression.hpp"
+
+#include <numeric>
+#include <random>
+
+#include "numeric/kernels/complex_kernels.hpp"
+#include "numeric/vectorize.hpp"
+
+namespace farsolve::numeric::low_rank {
+namespace {
+
+constexpr Index kFewestSamples = 16, kMostSamples = 64;  // in one round
+// So many samples of a round must be left over to vouch for the others.
+constexpr Index kOversampling = 4;
+// The least norm falls once a diagonal tile's inverse is larger than this, but by no more than that.
+constexpr double kHarmlessInverse = 50, kLowestShare = 0.01;
+// The errors of more tiles in a row than this may together be no larger than those of so many (journal/0470).
+constexpr double kFewBlocks = 64;
+// Of the entries of a dense tile. Nearer to 1, the ranks would cost more arithmetic than they save.
+constexpr double kWorthCompressing = 0.75;
+// Of the error allowed: what the range finder may miss, and the size of a sample that adds nothing.
+constexpr double kRangeShare = 0.7, kNegligibleShare = 0.1;
+
+// Entries of variance 1, the same on every machine.
+template <Scalar T>
+const Matrix<T>& test_matrix() {
+  static const Matrix<T> omega = [] {
+    std::mt19937_64 random(1);
+    const Matrix<T> entries(kWidestTile, kWidestTile / 2 + kMostSamples);
+    for (T& entry : entries.buffer().template as<T>())
+      entry = float(std::sqrt(3.0) * 0x1p-63 * double(std::int64_t(random())));
+    return entries;
+  }();
+  return omega;
+}
+
+template <Scalar To, Scalar From>
+FARSOLVE_VECTORIZED Matrix<To> converted(const Matrix<From>& a) {
+  const Matrix<To> result(a.rows, a.cols);
+  std::copy_n(as_reals<From>(a).data, a.rows * a.cols * kRealsIn<From>, as_reals<To>(result).data);
+  return result;
+}
+
+// The Cholesky factorisation of a Gram matrix of vectors, with the largest remaining vector first. It
+// reveals their rank like a pivoted QR. Squaring costs half the digits, so it works in double precision.
+template <Entry E>
+class PivotedCholesky {
+ public:
+  explicit PivotedCholesky(Matrix<E> gram)
+      : gram_(std::move(gram)), factor_(gram_.rows, gram_.rows), weights_(gram_.rows, 1) {
+    squares_.reserve(gram_.rows), pivots_.reserve(gram_.rows);
+    for (Index i = 0; i < gram_.rows; ++i) squares_.push_back(std::real(gram_(i, i)));
+  }
+
+  const std::vector<Index>& pivots() const { return pivots_; }
+  Index rank() const { return std::ssize(pivots_); }
+  // The sum of the squared distances of the vectors from the span of the pivots.
+  double residual() const { return std::accumulate(squares_.begin(), squares_.end(), 0.0); }
+
+  // Takes one more pivot. The residual must be positive.
+  void step() {
+    const Index pivot = std::ranges::max_element(squares_) - squares_.begin(), size = gram_.rows;
+    E* const column = factor_.column(rank());
+    std::copy_n(gram_.column(pivot), size, column);
+    for (Index k = 0; k < rank(); ++k) weights_(k, 0) = conjugate(factor_(pivot, k));
+    subtract_weighted(factor_.col_range(rank(), rank() + 1), factor_.col_range(0, rank()));
+    const double root = std::sqrt(squares_[pivot]), inverse = 1 / root;
+    for (Index i = 0; i < size; ++i) {
+      column[i] = squares_[i] > 0 ? column[i] * inverse : E{};
+      squares_[i] = std::max(0.0, squares_[i] - std::norm(column[i]));
+    }
+    column[pivot] = root;
+    squares_[pivot] = 0;
+    pivots_.push_back(pivot);
+  }
+
+  // B·C⁻¹, where C is the lower triangular matrix that the pivots' rows of the factor make.
+  Matrix<E> divided(Matrix<E> b) const {
+    for (Index j = rank() - 1; j >= 0; --j) {
+      for (Index k = j + 1; k < rank(); ++k) weights_(k - j - 1, 0) = factor_(pivots_[k], j);
+      subtract_weighted(b.col_range(j, j + 1), b.col_range(j + 1, rank()));
+      const double inverse = 1 / std::real(factor_(pivots_[j], j));
+      for (Index i = 0; i < b.rows; ++i) b(i, j) *= inverse;
+    }
+    return b;
+  }
+
+  // Row i holds the weights with which the pivots come nearest to vector i.
+  Matrix<E> interpolation() const { return divided(Matrix<E>::copy_of(factor_.col_range(0, rank()))); }
+
+  // W, such that the columns of Y·W are orthonormal if the Gram matrix was YᴴY.
+  Matrix<E> orthonormalising() const {
+    const auto identity = Matrix<E>::zeros(rank(), rank());
+    for (Index k = 0; k < rank(); ++k) identity(k, k) = 1;
+    const auto weights = Matrix<E>::zeros(gram_.rows, rank());
+    add_to_rows<E>(weights, pivots_, adjoint<E>(divided(identity)));
+    return weights;
+  }
+
+ private:
+  void subtract_weighted(View<E> column, In<E> others) const {
+    const View<const E> weights = weights_.row_range(0, others.cols);
+    if constexpr (std::floating_point<E>) {
+      multiply<E>(column, Accumulation::subtract, others, weights);
+    } else {
+      subtract_columns<double>(column, others, weights);
+    }
+  }
+
+  const Matrix<E> gram_, factor_, weights_;
+  std::vector<double> squares_;
+  std::vector<Index> pivots_;
+};
+
+// An orthonormal basis Q, and Qᴴ.
+template <Scalar T>
+struct Basis {
+  Matrix<T> q, q_adjoint;
+
+  Index size() const { return q.cols; }
+
+  // Y −= Q·QᴴY
+  void project_out(View<T> y) const {
+    if (size() > 0) multiply<T>(y, Accumulation::subtract, q, product<T>(q_adjoint, y));
+  }
+
+  void append(const Matrix<T>& more) {
+    if (size() == 0) return void(*this = {more, adjoint<T>(more)});
+    const Basis wider{{q.rows, size() + more.cols}, {size() + more.cols, q.rows}};
+    copy<T>(q, wider.q.col_range(0, size()));
+    copy<T>(more, wider.q.col_range(size(), wider.size()));
+    copy<T>(q_adjoint, wider.q_adjoint.row_range(0, size()));
+    copy<T>(adjoint<T>(more), wider.q_adjoint.row_range(size(), wider.size()));
+    *this = wider;
+  }
+};
+
+template <Scalar T>
+struct Range {
+  Basis<T> basis;
+  double allowed = 0;  // the square of the error that the tile may have
+};
+
+// Q such that ‖A − Q·QᴴA‖ is within the tolerance, unless that takes more than `most` columns. For a random
+// ω, the mean of ‖B·ω‖² is ‖B‖² in the Frobenius norm: so the samples also measure A, and what Q misses.
+template <Scalar T, Entry E = EntryOf<T>>
+std::optional<Range<T>> find_range(const Tile<T>& a, Accuracy accuracy, Index most) {
+  Range<T> range{{{a.rows(), 0}, {0, a.rows()}}};
+  for (Index used = 0; used <= most;) {
+    const Index samples =
+        std::clamp(used / 2 / kFewestSamples * kFewestSamples, kFewestSamples, kMostSamples);
+    const Matrix<T> partial = product<T>(a.right, test_matrix<T>().block(0, used, a.cols(), samples));
+    const Matrix<T> y = a.is_dense() ? partial : product<T>(*a.left, partial);  // Y = A·Ω
+    range.basis.project_out(y);
+    const Matrix<E> exact = converted<E>(y);
+    PivotedCholesky<E> gram(product<E>(adjoint<E>(exact), exact));
+    if (!std::isfinite(gram.residual())) return std::nullopt;
+    if (used == 0)
+      range.allowed = std::norm(accuracy.allowed_error(std::sqrt(gram.residual() / double(samples))));
+    used += samples;
+
+    bool enough = false;
+    for (Index unused = samples; unused > 0; --unused) {
+      const double missed = gram.residual() / double(unused);
+      const bool negligible = missed <= kNegligibleShare * kNegligibleShare * range.allowed;
+      enough |= unused >= kOversampling && missed <= kRangeShare * kRangeShare * range.allowed;
+      if (negligible) break;
+      gram.step();
+    }
+    const Matrix<T> more = converted<T>(product<E>(exact, gram.orthonormalising()));
+    range.basis.project_out(more);  // again, since normalising magnifies what rounding left
+    range.basis.append(more);
+    if (enough) return range;
+  }
+  return std::nullopt;
+}
+
+// An estimate of the spectral radius of A⁻¹, by a few steps of the power method.
+template <Scalar T>
+double size_of_inverse(View<const T> a) {
+  const SquareLu<T> lu(a);
+  const Matrix<T> x = transposed<T>(test_matrix<T>().block(0, 0, a.rows, 1));
+  double before = 0, after = 0;
+  for (int step = 0; step < 3; ++step) {
+    lu.solve_from_right(x);
+    before = std::exchange(after, 0);
+    for (const double number : x.buffer().template as<float>()) after += number * number;
+  }
+  return std::sqrt(after / before);
+}
+
+}  // namespace
+
+template <Scalar T>
+Accuracy accuracy_beside(View<const T> diagonal, Index blocks, Accuracy accuracy) {
+  require(diagonal.rows <= kWidestTile, "a tile is no wider than the test matrix");
+  const double share = kHarmlessInverse / size_of_inverse(diagonal);
+  accuracy.least_norm *= share >= kLowestShare ? std::min(share, 1.0) : kLowestShare;
+  accuracy.least_norm *= std::min(kFewBlocks / double(blocks), 1.0);
+  return accuracy;
+}
+
+template <Scalar T>
+Tile<T> compress(const Tile<T>& a, Accuracy accuracy) {
+  using E = EntryOf<T>;
+  require(a.cols() <= kWidestTile, "a tile is no wider than the test matrix");
+  if (a.rank() == 0) return a;
+  const auto most = Index(kWorthCompressing * double(a.rows() * a.cols()) / double(a.rows() + a.cols()));
+  const auto range = find_range(a, accuracy, std::min(most, kWidestTile / 2));
+  if (!range) return {{}, expand(a)};
+
+  // A ≈ Q·B, where B = QᴴA. Then B ≈ W·B[pivots, :].
+  const Basis<T>& basis = range->basis;
+  const Matrix<T> b =
+      product<T>(a.is_dense() ? basis.q_adjoint : product<T>(basis.q_adjoint, *a.left), a.right);
+  const Matrix<E> exact = converted<E>(b);
+  PivotedCholesky<E> gram(product<E>(exact, adjoint<E>(exact)));
+  while (gram.residual() > range->allowed) gram.step();
+  if (gram.rank() > most) return {{}, expand(a)};
+  return {product<T>(basis.q, converted<T>(gram.interpolation())), gather_rows<T>(b, gram.pivots())};
+}
+
+#define INSTANTIATE(T)                                                  \
+  template Accuracy accuracy_beside<T>(View<const T>, Index, Accuracy); \
+  template Tile<T> compress<T>(const Tile<T>&, Accuracy);
+FARSOLVE_FOR_EACH_SINGLE(INSTANTIATE)
+
+}  // namespace farsolve::numeric::low_rank

@@ -1,0 +1,41 @@
+#pragma once
+
+#include "numeric/low_rank/compression/tile.hpp"
+
+namespace farsolve::numeric::low_rank {
+
+// The widest tile that can be compressed.
+inline constexpr Index kWidestTile = 1280;
+// Of each row of a tile, in its sketch. A tile whose rank is over two thirds of that travels whole. The
+// samples beyond the rank vouch for it, so a narrow tile does not get fewer.
+inline constexpr Index kSketchSamples = 48;
+
+// How rough the factors may be.
+struct Accuracy {
+  double tolerance = 3e-4;  // of each tile, relative, in the Frobenius norm
+  Index bits = 16;          // of each number that is sent or kept: 16 or 32
+  // A fainter tile is treated as if it had this norm. The matrix's largest entries are about 1, and the
+  // digits of a faint tile matter less than those of a heavy one.
+  double least_norm = 1;
+  // Unless zero, a tile of A is compressed from so many samples of each row, and from its skeleton rows.
+  Index samples = 0;
+
+  double allowed_error(double norm) const { return tolerance * std::max(norm, least_norm); }
+};
+
+// For the tiles in the rows or columns of this diagonal tile. Faint tiles matter more if there are many
+// `blocks`, since their errors add up, and if its inverse magnifies errors greatly, as a resonant antenna's
+// does.
+template <Scalar T>
+Accuracy accuracy_beside(View<const T> diagonal, Index blocks, Accuracy accuracy);
+
+// A tile within about the allowed error of A, or A expanded if no such tile is worth having. The result may
+// be A's own matrix. A zero row stays zero.
+template <Scalar T>
+Tile<T> compress(const Tile<T>& a, Accuracy accuracy);
+template <Scalar T>
+Tile<T> compress(const Tile<T>& a, double tolerance) {
+  return compress(a, Accuracy{.tolerance = tolerance});
+}
+
+}  // namespace farsolve::numeric::low_rank

@@ -1,0 +1,35 @@
+#pragma once
+
+#include "numeric/refinement/products.hpp"
+
+namespace farsolve::numeric {
+
+// Sᴴ·Y and |S|ᵀ·|Y| from the stored rows: what an answer to the transposed system is verified by. Every row
+// of A adds to every row of these, so they are summed block by block. Shares no code with the factorisation.
+template <Entry E>
+class AdjointProducts {
+ public:
+  // Some of the products' rows, which are columns of A. Calls for separate strips may run at the same time.
+  struct Strip {
+    Index first;
+    Index end;
+  };
+
+  // `scaling` and `y` must outlive this.
+  AdjointProducts(const Scaling& scaling, View<const E> y);
+
+  void add_rows(Strip strip, Index first_row, RowBlock<E> block);
+  // The sums over other rows of A.
+  void add_sums(Strip strip, const Products<E>& others);
+  const Products<E>& sums() const { return sums_; }
+
+ private:
+  void settle(Index first, Index end);
+
+  const Scaling& scaling_;
+  View<const E> y_;
+  Products<E> sums_;
+  Matrix<E> carry_;  // what the signed sums could not hold, so that their error does not grow with n
+};
+
+}  // namespace farsolve::numeric

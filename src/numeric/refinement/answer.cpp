@@ -1,0 +1,331 @@
+// The verdict on a set of factors: first on the matrix, then on each right-hand side.
+#include "numeric/refinement/answer.hpp"
+
+#include "core/probe.hpp"
+#include "numeric/refinement/condition.hpp"
+#include "numeric/refinement/null_vector.hpp"
+#include "numeric/refinement/refinement.hpp"
+#include "numeric/refinement/rough_factors.hpp"
+
+namespace farsolve::numeric {
+namespace {
+
+// LAPACK's threshold: the inverse of FP64's unit round-off.
+constexpr double kSingularCondition = 2 / kEpsilon;
+// From here on, a small backward error is not taken to mean that x has a digit: its error is measured.
+constexpr double kDoubtfulCondition = 1e11;
+constexpr double kNoDigitError = 0.1;
+constexpr double kWarningError = 1e-6;
+
+// As small as sound FP64 factors get it. Lesser ones must reach the tolerable error, or make way.
+constexpr Goal kLoadGoal{&Errors::unguarded, 3 * kEpsilon, 8 * kEpsilon};
+// If uᵀS = 0 for a unit vector u, no y brings ‖c − Sy‖₂ under |uᵀc|. For the probe's random c, the
+// chance that this is under the target is about the target.
+constexpr Goal kProbeGoal{&Errors::residual, 1e-7, 1e-7};
+// Low-precision factors that are far off in k directions leave a residual of about √k·‖c‖ or more, and GCR
+// takes a step for each.
+constexpr double kHopelessResidual = 100;
+
+std::string followed_by(std::string text, std::string_view sentence) {
+  return sentence.empty() ? text : fmt::format("{} {}", text, sentence);
+}
+
+std::string condition_as_evidence(double condition) {
+  return fmt::format("its condition number after scaling is at least {:.0e}", condition);
+}
+
+// A right-hand side that has nothing to do with the matrix, so that a singular system cannot satisfy it.
+template <Entry E>
+Refinement<E> make_probe(const RemoteSystem<E>& system) {
+  const Index n = system.n();
+  Goal goal = kProbeGoal;
+  if (system.low_precision()) goal.hopeless = kHopelessResidual * std::sqrt(n * kRealsIn<E> / 3.0);
+  return {{.c = random_vector<E>(n), .y = Vector<E>(n)}, goal};
+}
+
+template <Entry E>
+class Search {
+ public:
+  Search(const RemoteSystem<E>& system, View<const E> b) : system_(system), gate_(system), b_(b) {}
+
+  Answer<E> run() {
+    system_.compute([&] { list_loads(); });
+    const bool certified =
+        system_.certificate && system_.low_precision() && system_.certificate->condition < kDoubtfulCondition;
+    if (certified) {
+      answer_.condition_estimate = system_.certificate->condition;
+      inverse_.unscaled = std::exp2(Wide(system_.certificate->log2_inverse_norm));
+    }
+    if (solved() && !(certified && loads_.empty())) solve_batch(loads_, !certified);
+    answer_.log2_inverse_norm = double(std::log2(inverse_.unscaled));
+    if (solved()) warn_of_few_digits();
+    return answer_;
+  }
+
+  Matrix<E> iterates() {
+    Matrix<E> y;
+    system_.compute([&] {
+      y = Matrix<E>::zeros(b_.rows, b_.cols);
+      for (std::size_t k = 0; k < loads_.size(); ++k)
+        std::ranges::copy(batch_[k].trial().y, y.column(loads_[k]));
+    });
+    return y;
+  }
+
+ private:
+  bool solved() const { return answer_.verdict == Verdict::solved; }
+  std::span<E> x(Index k) const { return std::span(answer_.x.column(k), b_.rows); }
+
+  void refuse(Verdict verdict, std::string reason) {
+    answer_.verdict = verdict;
+    answer_.reason = std::move(reason);
+    answer_.x = {};
+  }
+
+  // The columns of b that are not zero; the others' x stays zero.
+  void list_loads() {
+    answer_.x = Matrix<E>::zeros(b_.rows, b_.cols);
+    for (Index k = 0; k < b_.cols; ++k) {
+      const double largest = max_abs(as_reals(b_.col_range(k, k + 1)));
+      if (largest == kInfinity) {
+        return refuse(Verdict::unrepresentable,
+                      fmt::format("Right-hand side {} holds a NaN or an infinity. Check the loads.",
+                                  system_.load_of(k)));
+      }
+      if (largest > 0) loads_.push_back(k);
+    }
+  }
+
+  void solve_batch(std::span<const Index> columns, bool first) {
+    std::vector<Refinement<E>>& batch = batch_;
+    system_.compute([&] {
+      for (const Index k : columns) {
+        batch.emplace_back(gate_.scale(std::span(b_.column(k), b_.rows)), kLoadGoal);
+        const View<const E> start = system_.start;
+        if (start.cols > 0 && max_abs<E>(start.col_range(k, k + 1)) < kInfinity)
+          batch.back().start_from(std::span(start.column(k), start.rows));
+      }
+    });
+    if (!first) {
+      Refinement<E>::refine(system_, gate_, batch);
+    } else if (system_.rough) {
+      refine_and_judge_by_rough_factors(batch);
+    } else {
+      refine_and_judge_by_dense_factors(batch);
+    }
+    for (const Refinement<E>& refinement : batch) {
+      answer_.refinement_steps = std::max(answer_.refinement_steps, std::ssize(refinement.steps()) - 1);
+    }
+    for (std::size_t k = 0; solved() && k < columns.size(); ++k) judge_load(columns[k], batch[k]);
+    if (solved() && answer_.condition_estimate >= kDoubtfulCondition) judge_digits(columns, batch);
+    if (solved()) deliver(columns, batch);
+  }
+
+  void refine_and_judge_by_rough_factors(std::vector<Refinement<E>>& batch) {
+    const RoughFindings findings = refine_with_rough_factors(system_, gate_, batch);
+    inverse_ = findings.inverse, motion_ = findings.motion;
+    const double condition = answer_.condition_estimate = system_.scaling.norm1 * inverse_.scaled;
+    if (findings.verdict != Verdict::solved) return refuse(findings.verdict, findings.reason);
+    // A correction by rough factors would not measure the error.
+    if (condition >= kDoubtfulCondition) refuse_as_singular(condition_as_evidence(condition));
+  }
+
+  void refine_and_judge_by_dense_factors(std::vector<Refinement<E>>& batch) {
+    system_.compute([&] { batch.push_back(make_probe(system_)); });
+    system_.both([&] { Refinement<E>::refine(system_, gate_, batch); },
+                 [&] { inverse_ = estimate_inverse_norms(system_); });
+    system_.compute([&] { motion_ = describe_motion<E>(batch.back().trial().y); });
+    judge_matrix(batch.back());
+  }
+
+  void judge_matrix(const Refinement<E>& probe_case) {
+    const RefinementStep &first = probe_case.steps().front(), &best = probe_case.best();
+    const bool converged = probe_case.tolerable();
+    // The estimates are of the factors' inverse. Refinement shows how much larger the matrix's is.
+    if (converged && best.size > first.size) {
+      inverse_.scaled *= best.size / first.size;
+      inverse_.unscaled *= best.size / first.size;
+    }
+    const double condition = answer_.condition_estimate = system_.scaling.norm1 * inverse_.scaled;
+
+    // Only factors of a matrix within round-off of S say anything about S. And a random right-hand side
+    // is all but sure to feel a huge inverse, so an estimate that it does not bear out is damage.
+    const double error = first.errors.scaled_normwise;
+    const double roundoff = std::max(system_.factor_roundoff, kEpsilon / 2);
+    sound_ = error <= 4 * double(b_.rows + 4) * roundoff && inverse_.scaled <= 1e6 * first.size;
+    if (condition < kSingularCondition) {
+      if (converged || (sound_ && !system_.low_precision() && settles(probe_case))) return;
+      // Rounding cannot stall refinement unless condition × error is near 1.
+      sound_ &= condition * error >= 0.01;
+    }
+    refuse_matrix(condition, error);
+  }
+
+  void refuse_matrix(double condition, double factor_error) {
+    if (sound_ || (system_.low_precision() && factor_error == kInfinity)) {
+      refuse_as_singular(condition_as_evidence(condition));
+    } else if (factor_error == kInfinity) {
+      refuse(Verdict::inaccurate,
+             "Solving with the factors overflowed. If every attempt ends so, the matrix is "
+             "singular: check the model for missing supports and duplicated elements.");
+    } else {
+      refuse(Verdict::inaccurate,
+             fmt::format("The factors do not reproduce the matrix (backward error {:.1e}): "
+                         "their elements grew too much, or they were damaged.",
+                         factor_error));
+    }
+  }
+
+  void refuse_as_singular(std::string_view evidence) {
+    if (!system_.low_precision()) return refuse(Verdict::singular, singular_reason(evidence, motion_));
+    if (system_.rough) return refuse(Verdict::ill_conditioned, suspicion(evidence, motion_));
+    refuse(
+        Verdict::ill_conditioned,
+        fmt::format("Low-precision factors cannot tell this matrix from a singular one ({}). It needs FP64.",
+                    evidence));
+  }
+
+  // A singular matrix's factors are nonsingular by their rounding errors alone, which can put the
+  // estimate just under the threshold. Then each correction is as large as the solution.
+  static bool settles(const Refinement<E>& probe_case) {
+    const std::vector<RefinementStep>& steps = probe_case.steps();
+    return std::all_of(steps.begin() + 1, steps.end(),
+                       [&](const RefinementStep& step) { return step.correction <= steps[0].size / 4; });
+  }
+
+  void judge_load(Index column, const Refinement<E>& load) {
+    const Errors& errors = load.best().errors;
+    const bool best_possible = sound_ && !system_.low_precision();
+    if (gate_.backward_stable(errors) && (best_possible || load.tolerable())) {
+      if (gate_.passes(errors)) return;
+      return refuse_as_singular(
+          fmt::format("in FP64, x leaves a residual of about {:.1f}% of right-hand side {}",
+                      100 * errors.relative_residual, system_.load_of(column)));
+    }
+    refuse(system_.rough ? Verdict::too_rough : Verdict::inaccurate,
+           fmt::format("Refinement of right-hand side {} stopped at a backward error of {:.1e} ({:.1e} "
+                       "componentwise), which is not accurate enough.",
+                       system_.load_of(column), errors.normwise, errors.unguarded));
+  }
+
+  // The correction that one more step would make is the error of y, since the probe has settled.
+  void judge_digits(std::span<const Index> columns, std::span<Refinement<E>> batch) {
+    if (columns.empty()) return;
+    std::vector<Trial<E>*> trials;
+    for (Refinement<E>& load : batch.first(columns.size())) trials.push_back(&load.trial());
+    const Matrix<E> residuals(b_.rows, std::ssize(trials));
+    for (Index k = 0; const Measurement<E>& measurement : gate_.measure(trials))
+      std::ranges::copy(measurement.residual, residuals.column(k++));
+    const Matrix<E> corrections = system_.solve(Op::plain, residuals);
+    for (Index k = 0; k < residuals.cols; ++k) {
+      const double error = max_abs<E>(corrections.col_range(k, k + 1)) /
+                           max_abs<E>({trials[k]->y.data(), b_.rows, 1, b_.rows});
+      if (error < kNoDigitError) continue;
+      return refuse_as_singular(
+          fmt::format("no digit of x for right-hand side {} survives rounding", system_.load_of(columns[k])));
+    }
+  }
+
+  // Unscaling is exact unless x leaves FP64's range. Then the rounded x must pass the gate itself.
+  void deliver(std::span<const Index> columns, std::span<Refinement<E>> batch) {
+    std::vector<Trial<E>*> rounded;
+    system_.compute([&] {
+      for (std::size_t k = 0; k < columns.size(); ++k) {
+        if (gate_.unscale(batch[k].trial(), x(columns[k]))) {
+          report(batch[k].best().errors);
+        } else {
+          rounded.push_back(&batch[k].trial());
+        }
+      }
+    });
+    if (rounded.empty()) return;
+    probe("numeric.x_left_range");
+    for (const Measurement<E>& measurement : gate_.measure(rounded)) {
+      if (!gate_.passes(measurement.errors)) {
+        return refuse(Verdict::unrepresentable,
+                      "The solution is too large or too small for FP64 (about 1e-308 to "
+                      "1e308). Choose other units for the unknowns or the loads.");
+      }
+      report(measurement.errors);
+    }
+    system_.compute([&] {
+      for (std::size_t k = 0; k < columns.size(); ++k) gate_.unscale(batch[k].trial(), x(columns[k]));
+    });
+  }
+
+  void report(const Errors& errors) {
+    const Wide forward =
+        std::min<Wide>(inverse_.unscaled * errors.perturbation, std::numeric_limits<double>::max());
+    answer_.backward_error = std::max(answer_.backward_error, errors.normwise);
+    answer_.componentwise_error = std::max(answer_.componentwise_error, errors.componentwise);
+    answer_.forward_error_estimate = std::max(answer_.forward_error_estimate, double(forward));
+  }
+
+  void warn_of_few_digits() {
+    const double error = answer_.forward_error_estimate, condition = answer_.condition_estimate;
+    if (error <= kWarningError) return;
+    const int digits = int(-std::log10(error));
+    const std::string trust =
+        digits < 1 ? "Possibly no digit" : fmt::format("Only about {} of the 16 digits", digits);
+    const bool ill_conditioned = condition * kEpsilon * 1000 >= error;
+    const std::string cause =
+        ill_conditioned
+            ? fmt::format(
+                  "the matrix is ill-conditioned (about {:.0e} after scaling). Look for weak supports, very "
+                  "thin parts and nearly coincident elements",
+                  condition)
+            : "some unknowns barely affect the equations, beside the others. Check their units and how they "
+              "are held";
+    answer_.warning = fmt::format(
+        "{} of x's largest entries can be trusted, although x fits the equations: {}.", trust, cause);
+    if (ill_conditioned) answer_.warning = followed_by(answer_.warning, motion_);
+  }
+
+  const RemoteSystem<E>& system_;
+  const Gate<E> gate_;
+  View<const E> b_;
+  std::vector<Index> loads_;
+  std::vector<Refinement<E>> batch_;  // theirs first
+  InverseNorms inverse_;
+  std::string motion_;  // of the probe's solution, in which the weakest directions stand out
+  bool sound_ = false;  // the factors are as good as their precision allows
+  Answer<E> answer_{{.verdict = Verdict::solved}};
+};
+
+}  // namespace
+
+template <Entry E>
+Answer<E> find_answer(const RemoteSystem<E>& system, In<E> b) {
+  require(b.rows == system.n() && b.rows > 0, "b has a row for each equation");
+  require(system.start.cols == 0 || (system.start.rows == b.rows && system.start.cols == b.cols),
+          "a start has the shape of b");
+  Index passes = 0;
+  RemoteSystem<E> counted = system;
+  Search<E> search(counted, b);
+  counted.multiply = [&](View<const E> x) {
+    if (system.before_pass) system.before_pass([&] { return search.iterates(); });
+    return ++passes, system.multiply(x);
+  };
+  Answer<E> answer = search.run();
+  answer.passes = passes;
+  return answer;
+}
+
+#define INSTANTIATE(E) template Answer<E> find_answer<E>(const RemoteSystem<E>&, In<E>);
+FARSOLVE_FOR_EACH_ENTRY(INSTANTIATE)
+
+std::string singular_reason(std::string_view evidence, std::string_view motion) {
+  const std::string finding = fmt::format(
+      "The model seems free to move: its matrix is singular to working precision ({}).", evidence);
+  return followed_by(followed_by(finding, motion),
+                     "Check it for missing supports, for duplicated or coincident elements, and for boundary "
+                     "conditions that fix no reference value.");
+}
+
+std::string suspicion(std::string_view evidence, std::string_view motion) {
+  return followed_by(
+      fmt::format("The model may be free to move ({}). A dense solve in FP64 must decide.", evidence),
+      motion);
+}
+
+}  // namespace farsolve::numeric

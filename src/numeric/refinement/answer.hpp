@@ -1,0 +1,56 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "numeric/refinement/remote_system.hpp"
+
+namespace farsolve::numeric {
+
+enum class Verdict {
+  solved,
+  inaccurate,       // these factors cannot reach the gate; others may, but only dense ones
+  ill_conditioned,  // these factors cannot tell this matrix from a singular one; dense FP64 ones can
+  singular,
+  unrepresentable,  // x overflows or underflows FP64; no other attempt can help
+  too_rough,        // rough factors fell short, and a tenfold tighter tolerance may do
+};
+
+// All of an answer but x.
+struct Findings {
+  Verdict verdict;
+  std::string reason;  // unless solved: what happened and what to do about it
+  std::string warning;
+  double backward_error = 0;
+  double componentwise_error = 0;
+  double forward_error_estimate = 0;
+  double condition_estimate = 0;
+  double log2_inverse_norm = 0;
+  Index refinement_steps = 0;
+  Index passes = 0;  // products with the stored A
+};
+
+template <Entry E>
+struct Answer : Findings {
+  Matrix<E> x;  // only if solved
+};
+
+// Solves, refines, estimates the condition and applies the gate to the very x that it returns.
+// All columns of b are refined together, so the caller must keep to a batch that fits its memory.
+//
+// If `system.rough`, the gate and the accuracy are the same, and:
+// - Each pass is one plain solve and one product, for a batch of right-hand sides and three more columns.
+//   Beside the first pass, by `system.both`, run one more plain solve and the only adjoint one.
+// - The condition and the forward error come from refined solves, and may be handed on as a Certificate.
+// - `singular` is proven by a product with the stored A, and final. With `ill_conditioned`, the reason
+//   states the suspicion, for the job's status.
+template <Entry E>
+Answer<E> find_answer(const RemoteSystem<E>& system, In<E> b);
+
+// What to tell the engineer about a singular matrix, given a clause that says how it showed, and perhaps
+// a sentence from describe_motion().
+std::string singular_reason(std::string_view evidence, std::string_view motion = "");
+// The same, while it is only suspected.
+std::string suspicion(std::string_view evidence, std::string_view motion);
+
+}  // namespace farsolve::numeric

@@ -1,0 +1,132 @@
+// One round of Higham and Tisseur's block form of Hager's estimator (SIAM J. Matrix Anal. Appl. 21, 2000).
+// Columns are cheap and solves are not, so it is wider and shorter than LAPACK's.
+#include "numeric/refinement/condition.hpp"
+
+#include <numeric>
+#include <random>
+
+namespace farsolve::numeric {
+namespace {
+
+constexpr Index kWidth = 4;
+
+// Ones, and then random signs.
+template <Entry E>
+Matrix<E> starting_signs(Index n, Index width) {
+  std::mt19937_64 random(1);
+  const Matrix<E> signs(n, width);
+  for (Index k = 0; k < width; ++k) {
+    for (Index i = 0; i < n; ++i) signs(i, k) = k == 0 || random() % 2 == 0 ? 1 : -1;
+  }
+  return signs;
+}
+
+double sign(double x) { return x < 0 ? -1 : 1; }
+Complex sign(Complex z) { return z == 0.0 ? 1 : z / modulus(z); }
+
+template <Entry E>
+double column_sum(In<E> a, Index k) {
+  double sum = 0;
+  for (Index i = 0; i < a.rows; ++i) sum += modulus(a(i, k));
+  return worst(0.0, sum);
+}
+
+// The a.cols rows that hold the largest entries of diag(2^exponents)·A, or of A if there are no exponents.
+template <Entry E>
+std::vector<Index> heaviest_rows(In<E> a, std::span<const int> exponents) {
+  std::vector<Wide> weight(a.rows);
+  for (Index i = 0; i < a.rows; ++i) {
+    for (Index k = 0; k < a.cols; ++k) weight[i] = worst<Wide>(weight[i], modulus(a(i, k)));
+    if (!exponents.empty()) weight[i] *= wide_power_of_two(exponents[i]);
+  }
+  std::vector<Index> rows(a.rows);
+  std::iota(rows.begin(), rows.end(), 0);
+  std::ranges::partial_sort(rows, rows.begin() + a.cols, std::greater(), [&](Index i) { return weight[i]; });
+  rows.resize(a.cols);
+  return rows;
+}
+
+template <Entry E>
+struct HeavyLines {
+  InverseNorms norms;
+  std::vector<Index> columns;  // of S⁻¹, the likeliest first
+  Matrix<E> row;               // of C·S⁻¹, as a conjugated row of S⁻¹
+};
+
+template <Entry E>
+HeavyLines<E> find_heavy_lines(const RemoteSystem<E>& system) {
+  const Index n = system.n(), width = std::min(kWidth, n);
+  const std::vector<int>& col_exponents = system.scaling.col_exponents;
+  HeavyLines<E> found;
+  InverseNorms& norms = found.norms;
+  Matrix<E> b, x;
+  std::vector<Index> rows;
+
+  // Where S⁻¹·signs is large, S⁻¹ has a heavy row. Its signs are the direction in which the 1-norm grows.
+  system.compute([&] { b = starting_signs<E>(n, width); });
+  x = system.solve(Op::plain, b);
+  system.compute([&] {
+    rows = heaviest_rows<E>(x, col_exponents);
+    b = Matrix<E>::zeros(n, 2 * width);
+    for (Index k = 0; k < width; ++k) {
+      norms.scaled = std::max(norms.scaled, column_sum<E>(x, k) / double(n));
+      for (Index i = 0; i < n; ++i) b(i, k) = sign(x(i, k));
+      b(rows[k], width + k) = 1;
+    }
+  });
+
+  // This fetches those rows, conjugated, and points at the heavy columns.
+  x = system.solve(Op::adjoint, b);
+  system.compute([&] {
+    found.columns = heaviest_rows<E>(x.col_range(0, width), {});
+    norms.scaled = std::max(norms.scaled, max_abs<E>(x));
+    for (Index k = 0; k < width; ++k) {
+      const Wide row_sum = column_sum<E>(x, width + k) * wide_power_of_two(col_exponents[rows[k]]);
+      if (row_sum < norms.unscaled) continue;
+      norms.unscaled = row_sum;
+      found.row = Matrix<E>::copy_of(x.col_range(width + k, width + k + 1));
+    }
+  });
+  return found;
+}
+
+}  // namespace
+
+template <Entry E>
+InverseNorms estimate_inverse_norms(const RemoteSystem<E>& system) {
+  auto [norms, columns, row] = find_heavy_lines(system);
+  const auto units = Matrix<E>::zeros(system.n(), std::ssize(columns));
+  for (Index k = 0; k < units.cols; ++k) units(columns[k], k) = 1;
+  const Matrix<E> x = system.solve(Op::plain, units);
+  for (Index k = 0; k < x.cols; ++k) norms.scaled = std::max(norms.scaled, column_sum<E>(x, k));
+  return norms;
+}
+
+template <Entry E>
+Matrix<E> most_magnified_loads(const RemoteSystem<E>& system) {
+  const HeavyLines<E> found = find_heavy_lines(system);
+  const auto loads = Matrix<E>::zeros(system.n(), 2);
+  loads(found.columns.front(), 0) = 1;
+  for (Index i = 0; i < loads.rows; ++i) loads(i, 1) = sign(found.row(i, 0));
+  return loads;
+}
+
+template <Entry E>
+InverseNorms inverse_norms_from(const Scaling& scaling, std::span<const E> column,
+                                std::span<const E> row_sums) {
+  InverseNorms norms;
+  for (std::size_t j = 0; j < column.size(); ++j) {
+    norms.scaled += modulus(column[j]);
+    norms.unscaled =
+        std::max(norms.unscaled, modulus(row_sums[j]) * wide_power_of_two(scaling.col_exponents[j]));
+  }
+  return norms;
+}
+
+#define INSTANTIATE(E)                                                  \
+  template InverseNorms estimate_inverse_norms(const RemoteSystem<E>&); \
+  template Matrix<E> most_magnified_loads(const RemoteSystem<E>&);      \
+  template InverseNorms inverse_norms_from(const Scaling&, std::span<const E>, std::span<const E>);
+FARSOLVE_FOR_EACH_ENTRY(INSTANTIATE)
+
+}  // namespace farsolve::numeric

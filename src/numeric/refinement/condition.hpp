@@ -1,0 +1,27 @@
+#pragma once
+
+#include "numeric/refinement/remote_system.hpp"
+
+namespace farsolve::numeric {
+
+// Lower bounds, nearly always within a factor of three, for the matrix whose solves they come from.
+// They are infinite if a solve gave an infinity or a NaN.
+struct InverseNorms {
+  double scaled = 0;  // ‖S⁻¹‖₁
+  Wide unscaled = 0;  // ‖C·S⁻¹‖∞: how far a residual can move x
+};
+
+// Takes three solves, one after the other.
+template <Entry E>
+InverseNorms estimate_inverse_norms(const RemoteSystem<E>& system);
+
+// The first two of those solves find two right-hand sides, the columns of the result: the unit vector that
+// picks the heaviest column of S⁻¹, and the signs that add up the heaviest row of C·S⁻¹. Rough factors do.
+template <Entry E>
+Matrix<E> most_magnified_loads(const RemoteSystem<E>& system);
+// From the solutions for those two.
+template <Entry E>
+InverseNorms inverse_norms_from(const Scaling& scaling, std::span<const E> column,
+                                std::span<const E> row_sums);
+
+}  // namespace farsolve::numeric

@@ -1,0 +1,88 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "numeric/refinement/remote_system.hpp"
+
+namespace farsolve::numeric {
+
+template <Entry E>
+using Vector = std::vector<E>;
+
+// One right-hand side in scaled form, S·y = c, where c = R·b / unit and x = C·y·unit.
+// The unit is a power of two that keeps c near 1, whatever the magnitudes of A and b.
+template <Entry E>
+struct Trial {
+  Vector<E> c;
+  Wide unit = 1;
+  Vector<E> y;
+};
+
+// How far a trial is from solving the stored system. A NaN anywhere makes all of these infinite.
+// For complex entries, |·| is the modulus.
+struct Errors {
+  // ‖b − Ax‖∞ / (‖A‖∞‖x‖∞ + ‖b‖∞)
+  double normwise = kInfinity;
+  // max |b − Ax|ᵢ / (|A||x| + |b|)ᵢ, where 0/0 is 0
+  double unguarded = kInfinity;
+  // The same, but if that fails the gate, with a guard for rows that hold nothing but rounding noise.
+  double componentwise = kInfinity;
+  // ‖c − Sy‖₁ / (‖S‖₁‖y‖₁ + ‖c‖₁)
+  double scaled_normwise = kInfinity;
+  // ‖c − Sy‖₂
+  double residual = kInfinity;
+  // ‖c − Sy‖ / ‖c‖ in the ∞-norm or the 2-norm, whichever is worse, with what rounding may add to it.
+  double relative_residual = kInfinity;
+  // ‖y‖∞, which is the error of y if c = 0
+  double size = kInfinity;
+  // ‖c − Sy‖₂ / ‖y‖₂. If c = 0, the least singular value of S is at most this.
+  double stiffness = kInfinity;
+  // Times ‖C·S⁻¹‖∞, it estimates ‖δx‖∞ / ‖x‖∞.
+  Wide perturbation = kInfinity;
+};
+
+template <Entry E>
+struct Measurement {
+  Vector<E> residual;           // c − S·y
+  std::vector<bool> satisfied;  // the rows whose residual is only the rounding of their terms
+  bool needs_zeros = false;     // in some row without a load, the terms do not cancel at all
+  Errors errors;
+};
+
+// Measures trials against the stored input, without the factors.
+template <Entry E>
+class Gate {
+ public:
+  explicit Gate(const RemoteSystem<E>& system);
+
+  // A complex load's normwise error can be √2 times the larger of its two parts'.
+  double bound() const { return 100 * double(n_) * kEpsilon / std::sqrt(system_.columns_per_load); }
+  bool backward_stable(const Errors& errors) const {
+    return errors.normwise <= bound() && errors.componentwise <= bound();
+  }
+  // A huge x has a tiny backward error however large its residual is. The promise is 1%, and scaling by
+  // powers of two may hide a factor of two.
+  bool passes(const Errors& errors) const {
+    return backward_stable(errors) && errors.relative_residual <= 0.005 / std::sqrt(system_.columns_per_load);
+  }
+
+  // With y = 0. `b` must be finite and not all zero.
+  Trial<E> scale(std::span<const E> b) const;
+  // Writes x, and makes y correspond to it. Returns false if that changed y: x overflowed or underflowed.
+  bool unscale(Trial<E>& trial, std::span<E> x) const;
+
+  // One pass over the input for all the trials. Where C·y spans more than FP64's range, y is rounded first.
+  std::vector<Measurement<E>> measure(std::span<Trial<E>* const> trials) const;
+
+ private:
+  Wide fit_into_range(Trial<E>& trial, std::span<E> x) const;
+  bool round_through(Vector<E>& y, Wide unit, std::span<E> x) const;
+  Measurement<E> compare(const Trial<E>& trial, const E* product, const double* magnitude, Wide unit) const;
+
+  const RemoteSystem<E>& system_;
+  Index n_;
+  std::vector<Wide> row_scale_, row_unscale_, col_scale_, col_unscale_;
+};
+
+}  // namespace farsolve::numeric

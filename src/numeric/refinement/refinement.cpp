@@ -1,0 +1,266 @@
+#include "numeric/refinement/refinement.hpp"
+
+#include <numeric>
+#include <random>
+#include <utility>
+
+namespace farsolve::numeric {
+namespace {
+
+constexpr Index kMaxSteps = 40;
+// Above this, a further step may decide whether the gate is passed, however small the backward error is.
+constexpr double kAmpleResidual = 1e-3;
+
+// The steps over which progress is judged. GCR stands still while it finds the few directions in which
+// the factors are far off, and the larger n is, the more steps a new factorisation is worth.
+template <Entry E>
+Index patience_for(const RemoteSystem<E>& system) {
+  return system.low_precision() ? std::clamp<Index>(system.n() / 6000, 4, system.rough ? 6 : 12) : 1;
+}
+
+// aᴴ·b
+template <Entry E>
+E dot(const Vector<E>& a, const Vector<E>& b) {
+  return std::transform_reduce(a.begin(), a.end(), b.begin(), E(0), std::plus(),
+                               [](E u, E v) { return conjugate(u) * v; });
+}
+
+template <Entry E>
+double norm1(const Vector<E>& a) {
+  return std::transform_reduce(a.begin(), a.end(), 0.0, std::plus(), [](E v) { return modulus(v); });
+}
+
+template <Entry E>
+double largest(const Vector<E>& a) {
+  return max_abs<E>({a.data(), std::ssize(a), 1, std::ssize(a)});
+}
+
+template <Entry E>
+void add_multiple(Vector<E>& y, std::type_identity_t<E> factor, const Vector<E>& x) {
+  for (std::size_t i = 0; i < x.size(); ++i) y[i] += factor * x[i];
+}
+
+}  // namespace
+
+template <Entry E>
+Vector<E> random_vector(Index n) {
+  std::mt19937_64 random(2);
+  Vector<E> result(n);
+  for (double& entry : as_reals(std::span(result))) entry = double(std::int64_t(random())) * 0x1p-63;
+  return result;
+}
+
+template <Entry E>
+Refinement<E>::Refinement(Trial<E> trial, Goal goal)
+    : trial_(std::move(trial)), goal_(goal), residual_(trial_.c) {}
+
+template <Entry E>
+void Refinement<E>::start_from(std::span<const E> y) {
+  trial_.y.assign(y.begin(), y.end());
+  std::ranges::fill(residual_, E(0));
+}
+
+template <Entry E>
+void Refinement<E>::deflate(View<const E> columns) {
+  for (Index k = 0; k < columns.cols; ++k) {
+    Vector<E> column(columns.column(k), columns.column(k) + columns.rows);
+    const double whole = std::real(dot(column, column));
+    for (const Vector<E>& unit : deflated_) add_multiple(column, -dot(unit, column), unit);
+    const double fresh = std::real(dot(column, column));
+    if (!(fresh > 1e-8 * whole)) continue;
+    for (E& entry : column) entry /= std::sqrt(fresh);
+    deflated_.push_back(std::move(column));
+  }
+}
+
+template <Entry E>
+void Refinement<E>::refine(const RemoteSystem<E>& system, const Gate<E>& gate, std::span<Refinement> batch,
+                           Index most_steps) {
+  for (Index steps = 0; steps < most_steps; ++steps) {
+    const std::vector<Refinement*> active = still_active(system, batch);
+    if (active.empty()) return;
+    step(system, gate, active);
+  }
+}
+
+template <Entry E>
+auto Refinement<E>::still_active(const RemoteSystem<E>& system, std::span<Refinement> batch)
+    -> std::vector<Refinement*> {
+  const auto fell_short = [](const Refinement& each) { return each.stopped_ && !each.tolerable(); };
+  const bool doomed = system.low_precision() && std::ranges::any_of(batch, fell_short);
+  std::vector<Refinement*> active;
+  for (Refinement& each : batch) {
+    if (doomed && !each.stopped_) each.settle_on_best();
+    if (!each.stopped_) active.push_back(&each);
+  }
+  return active;
+}
+
+template <Entry E>
+void Refinement<E>::step(const RemoteSystem<E>& system, const Gate<E>& gate,
+                         std::span<Refinement* const> active) {
+  const Matrix<E> residuals(system.n(), std::ssize(active));
+  system.compute([&] {
+    for (Index k = 0; k < residuals.cols; ++k) active[k]->write_residual(residuals.column(k));
+  });
+  const Matrix<E> corrections = system.solve(Op::plain, residuals);  // δy = F⁻¹·r
+  require(corrections.rows == residuals.rows && corrections.cols == residuals.cols,
+          "a solve keeps the shape");
+  std::vector<Trial<E>*> trials;
+  system.compute([&] {
+    for (Index k = 0; k < residuals.cols; ++k) {
+      active[k]->correct(corrections.column(k));  // y += δy
+      trials.push_back(&active[k]->trial_);
+    }
+  });
+  std::vector<Measurement<E>> measurements = gate.measure(trials);  // r = c − S·y
+  system.compute([&] {
+    const Index depth = system.low_precision() ? system.direction_bytes / (2 * residuals.buffer().size()) : 0;
+    const bool paced = std::ranges::any_of(active, &Refinement::is_homogeneous);
+    for (Index k = 0; k < residuals.cols; ++k) {
+      active[k]->record(measurements[k], gate);
+      if (active[k]->finished(paced && !active[k]->is_homogeneous() ? kMaxSteps : patience_for(system))) {
+        active[k]->settle_on_best();
+      } else {
+        active[k]->accelerate(std::move(measurements[k]), depth);
+      }
+    }
+  });
+}
+
+// Scaled to about 1, since residuals soon fall out of FP32's range.
+template <Entry E>
+void Refinement<E>::write_residual(E* out) {
+  const Index n = std::ssize(residual_);
+  residual_unit_ = power_of_two(std::clamp(std::ilogb(largest(residual_)), -1022, 1022));
+  for (Index i = 0; i < n; ++i) out[i] = residual_[i] / residual_unit_;
+}
+
+template <Entry E>
+void Refinement<E>::correct(const E* correction) {
+  correction_.assign(correction, correction + residual_.size());
+  for (E& entry : correction_) entry *= residual_unit_;
+  if (needs_zeros_ && !noise_.empty()) round_to_zeros();
+  add_multiple(trial_.y, 1, correction_);
+}
+
+// An equation such as yᵢ = 0 has no digit right until yᵢ is exactly zero. So what would be left of an
+// entry is dropped if it is within the correction's own error. If it was needed, the next step restores it.
+// Only while such an equation is left: with a large condition, that error exceeds true entries at every step.
+template <Entry E>
+void Refinement<E>::round_to_zeros() {
+  const double error = largest(correction_) / 100;
+  for (std::size_t j = 0; j < correction_.size(); ++j) {
+    if (modulus(trial_.y[j] + correction_[j]) < error) correction_[j] = -trial_.y[j];
+  }
+}
+
+template <Entry E>
+void Refinement<E>::record(const Measurement<E>& measurement, const Gate<E>& gate) {
+  // Among iterates that need the gate's guard, the guarded error decides. Among those that do not
+  // vanish although c does, the nearest to a null vector is best.
+  const auto rank = [&](const Errors& errors) {
+    if (is_load() && errors.unguarded > gate.bound()) return std::pair(kInfinity, errors.componentwise);
+    if (is_homogeneous() && errors.size > goal_.tolerable) return std::pair(kInfinity, errors.stiffness);
+    return std::pair(errors.*goal_.measure, 0.0);
+  };
+  steps_.push_back({measurement.errors, norm1(correction_), norm1(trial_.y)});
+  if (steps_.size() == 1 || rank(measurement.errors) < rank(best().errors)) {
+    best_ = steps_.size() - 1;
+    best_y_ = trial_.y;
+  }
+}
+
+template <Entry E>
+void Refinement<E>::accelerate(Measurement<E> measurement, Index depth) {
+  Direction latest{std::move(correction_), std::move(residual_)};
+  residual_ = std::move(measurement.residual);
+  for (const Vector<E>& unit : deflated_) add_multiple(residual_, -dot(unit, residual_), unit);
+  const bool minds_noise = !noise_.empty() || !about_to_arrive();
+  add_multiple(latest.image, 1, std::exchange(noise_, {}));
+  add_multiple(latest.image, -1, residual_);  // S·δy = r before − r after
+  needs_zeros_ = measurement.needs_zeros;
+  if (is_load() && !tolerable() && minds_noise) set_noise_aside(measurement.satisfied);
+  if (depth == 0 || steps_.size() == 1) return;
+
+  const double whole = std::real(dot(latest.image, latest.image));
+  while (std::ssize(directions_) >= depth) directions_.pop_front();
+  for (const Direction& earlier : directions_) {
+    const E overlap = dot(earlier.image, latest.image);
+    add_multiple(latest.image, -overlap, earlier.image);
+    add_multiple(latest.dy, -overlap, earlier.dy);
+  }
+  // If next to nothing of it is new, that remainder is rounding noise.
+  if (const double fresh = std::real(dot(latest.image, latest.image)); fresh > 1e-12 * whole) {
+    const double factor = 1 / std::sqrt(fresh);
+    for (E& entry : latest.image) entry *= factor;
+    for (E& entry : latest.dy) entry *= factor;
+    directions_.push_back(std::move(latest));
+  }
+  for (const Direction& direction : directions_) {
+    const E share = dot(direction.image, residual_);
+    add_multiple(residual_, -share, direction.image);
+    add_multiple(trial_.y, share, direction.dy);
+  }
+}
+
+// Whether a step that gains as much as the last one would reach the target.
+template <Entry E>
+bool Refinement<E>::about_to_arrive() const {
+  if (steps_.size() < 2) return false;
+  const double last = steps_.back().errors.*goal_.measure, before = steps_.end()[-2].errors.*goal_.measure;
+  return last * last <= goal_.target * before;
+}
+
+// Correcting the rounding noise of large rows would spill the factors' errors into small ones for ever,
+// such as a row that a penalty of 1e20 holds near zero. But rows that are left alone may end just above the
+// target, which costs a pass: so it does not begin with what looks like the last step.
+template <Entry E>
+void Refinement<E>::set_noise_aside(const std::vector<bool>& satisfied) {
+  const auto worst_row = std::ranges::max_element(residual_, {}, [](E entry) { return modulus(entry); });
+  if (!satisfied[worst_row - residual_.begin()]) return;
+  noise_.resize(residual_.size());
+  for (std::size_t i = 0; i < noise_.size(); ++i) {
+    if (satisfied[i]) std::swap(noise_[i], residual_[i]);
+  }
+}
+
+template <Entry E>
+void Refinement<E>::settle_on_best() {
+  stopped_ = true;
+  trial_.y = std::move(best_y_);
+  directions_.clear();
+}
+
+// Whether the last `span` steps halved the measure once each, on average.
+template <Entry E>
+bool Refinement<E>::gaining(double Errors::*measure, Index span) const {
+  const Index count = std::ssize(steps_);
+  if (count <= span) return true;
+  double before = kInfinity, after = kInfinity;
+  for (Index k = 0; k < count; ++k) {
+    double& least = k < count - span ? before : after;
+    least = std::min(least, steps_[k].errors.*measure);
+  }
+  return after < std::ldexp(before, -int(span));
+}
+
+template <Entry E>
+bool Refinement<E>::finished(Index patience) const {
+  const Errors& errors = best().errors;
+  const bool ample = !is_load() || errors.relative_residual <= kAmpleResidual;
+  if (errors.*goal_.measure <= goal_.target && ample) return true;
+  if (errors.stiffness <= goal_.null_stiffness) return true;
+  if (errors.stiffness <= goal_.soft_stiffness && !gaining(&Errors::stiffness, 1)) return true;
+  if (tolerable() && !gaining(goal_.measure, 1)) return true;
+  if (std::ssize(steps_) == kMaxSteps || steps_.back().errors.residual == kInfinity) return true;
+  if (steps_.back().errors.*goal_.measure > goal_.hopeless) return true;
+  return !gaining(goal_.measure, patience) && !gaining(&Errors::residual, patience);
+}
+
+#define INSTANTIATE(E)          \
+  template class Refinement<E>; \
+  template Vector<E> random_vector<E>(Index);
+FARSOLVE_FOR_EACH_ENTRY(INSTANTIATE)
+
+}  // namespace farsolve::numeric

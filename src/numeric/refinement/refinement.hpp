@@ -1,0 +1,94 @@
+#pragma once
+
+#include <deque>
+
+#include "numeric/refinement/gate.hpp"
+
+namespace farsolve::numeric {
+
+struct Goal {
+  double Errors::*measure;
+  double target;                // stop here
+  double tolerable;             // stop here unless the last step gained
+  double hopeless = kInfinity;  // stop above this
+  // For c = 0, where a y that does not vanish nears a null vector:
+  double null_stiffness = -1;  // stop here
+  double soft_stiffness = -1;  // stop here unless the last step gained
+};
+
+// Always the same, with parts between −1 and 1.
+template <Entry E>
+Vector<E> random_vector(Index n);
+
+struct RefinementStep {
+  Errors errors;
+  double correction;  // ‖δy‖₁
+  double size;        // ‖y‖₁ afterwards
+};
+
+// Iterative refinement of one right-hand side: y ← y + F⁻¹·(c − S·y), where F is what the factors
+// multiply out to. With low-precision factors, each step starts from the combination of earlier ones
+// with the least residual. That is GCR, the equal of GMRES and of Anderson mixing. It costs no further
+// solve or product, and every step measures the true residual of an iterate, so none is spent on checking.
+template <Entry E>
+class Refinement {
+ public:
+  // The trial's y must be zero, unless its c is.
+  Refinement(Trial<E> trial, Goal goal);
+  // In place of zero, before the first step, which then only measures it.
+  void start_from(std::span<const E> y);
+  void set_goal(Goal goal) { goal_ = goal; }
+  // Leaves the residual's part along the dominant directions of these columns uncorrected.
+  void deflate(View<const E> columns);
+
+  // The iterate that measured best, once it has stopped.
+  Trial<E>& trial() { return trial_; }
+  const RefinementStep& best() const { return steps_.at(best_); }
+  const std::vector<RefinementStep>& steps() const { return steps_; }
+  bool tolerable() const { return !steps_.empty() && best().errors.*goal_.measure <= goal_.tolerable; }
+
+  // Takes all of them as far as they will go, with one solve and one product a step between them.
+  // Low-precision factors are of no use if one falls short, so then all stop. While one with c = 0 goes
+  // on, it alone is given up for being slow: it can show why, and its passes are paid for anyway.
+  // After `most_steps`, another call carries on, and its batch may have grown.
+  static void refine(const RemoteSystem<E>& system, const Gate<E>& gate, std::span<Refinement> batch,
+                     Index most_steps = kAll);
+
+ private:
+  // S·dy = image, and the images are orthonormal.
+  struct Direction {
+    Vector<E> dy, image;
+  };
+
+  static void step(const RemoteSystem<E>& system, const Gate<E>& gate, std::span<Refinement* const> active);
+  static std::vector<Refinement*> still_active(const RemoteSystem<E>& system, std::span<Refinement> batch);
+
+  bool is_load() const { return goal_.measure == &Errors::unguarded; }
+  bool is_homogeneous() const { return goal_.measure == &Errors::size; }
+  void write_residual(E* out);
+  void correct(const E* correction);
+  void round_to_zeros();
+  void record(const Measurement<E>& measurement, const Gate<E>& gate);
+  void accelerate(Measurement<E> measurement, Index depth);
+  bool about_to_arrive() const;
+  void set_noise_aside(const std::vector<bool>& satisfied);
+  void settle_on_best();
+  bool finished(Index patience) const;
+  bool gaining(double Errors::*measure, Index span) const;
+
+  Trial<E> trial_;
+  Goal goal_;
+  Vector<E> residual_;  // of trial_.y, before the next correction
+  Vector<E> noise_;     // a further part of that residual, which is not worth correcting; or empty
+  double residual_unit_ = 1;
+  Vector<E> correction_;
+  std::deque<Direction> directions_;
+  std::vector<Vector<E>> deflated_;  // orthonormal
+  std::vector<RefinementStep> steps_;
+  std::size_t best_ = 0;
+  Vector<E> best_y_;
+  bool needs_zeros_ = false;
+  bool stopped_ = false;
+};
+
+}  // namespace farsolve::numeric

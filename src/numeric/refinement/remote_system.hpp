@@ -1,0 +1,55 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "numeric/kernels/kernels.hpp"
+#include "numeric/refinement/products.hpp"
+
+namespace farsolve::numeric {
+
+inline constexpr Bytes kMostDirectionBytes = 256 * kMiB;
+
+// What an accepted answer has shown of the matrix itself: it is not singular, and its inverse is so large.
+struct Certificate {
+  double condition = 0;
+  double log2_inverse_norm = 0;  // of C·S⁻¹, which may be out of FP64's range
+};
+
+// A system whose matrix and factors lie elsewhere. Its calls are slow, cost little more for many
+// columns than for one, and may throw.
+template <Entry E>
+struct RemoteSystem {
+  Scaling scaling;
+  double factor_roundoff;  // of the precision that S was factored in
+  // op(S)⁻¹·B through the factors. The caller keeps each column of B within FP32's range.
+  std::function<Matrix<E>(Op, View<const E> b)> solve;
+  // All n rows, from the stored input.
+  std::function<Products<E>(View<const E> x)> multiply;
+  // Runs both, perhaps overlapping their waits. Each may call solve and multiply.
+  std::function<void(std::function<void()>, std::function<void()>)> both =
+      [](const auto& first, const auto& second) { first(), second(); };
+  // Runs arithmetic that may take a large part of a second and makes none of the calls above.
+  std::function<void(std::function<void()>)> compute = [](const std::function<void()>& work) { work(); };
+  // From an earlier answer with these low-precision factors. It spares the probe and the condition estimate.
+  std::optional<Certificate> certificate = {};
+  // Two, if each right-hand side is complex and given to a real matrix as its real and its imaginary part.
+  Index columns_per_load = 1;
+  // The factors are low-rank ones, good to a few digits. See find_answer().
+  bool rough = false;
+  // The number by which the user knows the first right-hand side, if they are one batch of many.
+  Index first_load = 0;
+  // For the past directions of all right-hand sides together.
+  Bytes direction_bytes = kMostDirectionBytes;
+  // Is shown the iterates of all right-hand sides before each product. A later search for the same b may
+  // `start` from them. That saves it passes, and nothing else: the probe starts afresh, and the gate is the
+  // same.
+  std::function<void(const std::function<Matrix<E>()>& iterates)> before_pass = {};
+  Matrix<E> start = {};
+
+  Index n() const { return std::ssize(scaling.row_exponents); }
+  Index load_of(Index column) const { return first_load + column / columns_per_load; }
+  bool low_precision() const { return rough || factor_roundoff > kEpsilon; }
+};
+
+}  // namespace farsolve::numeric

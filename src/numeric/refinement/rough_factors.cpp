@@ -1,0 +1,107 @@
+// Rough factors are those of a matrix far from S, so only products with S itself say anything about it.
+#include "numeric/refinement/rough_factors.hpp"
+
+#include "numeric/refinement/null_vector.hpp"
+
+namespace farsolve::numeric {
+namespace {
+
+// The probe is S·y = S·y₀ for a random y₀. We refine its error, which solves S·e = 0 from e = y₀. So the
+// first pass forms S·y₀, and if e does not vanish, every pass measures S·e to the last bit.
+constexpr Goal kProbeGoal{&Errors::size, 1e-6, 1e-6};
+constexpr Goal kEstimateGoal{&Errors::relative_residual, 1e-4, 1e-4};
+
+// A softness is ‖S·e‖₂ / ‖e‖₂ over the same for y₀, so the condition of S is at least its inverse.
+constexpr double kRoundingNoise = 32 * kEpsilon;
+constexpr double kWorthPolishing = 1e-9;
+constexpr double kBeyondFp32 = 1e-6;
+// Factors that leave more of the probe than this are wrong in too many directions for one digit to help.
+constexpr double kHopelessError = 0.9;
+// The rigid motions of two bodies.
+constexpr Index kMostNullVectors = 12;
+
+Goal probe_goal(double typical_stiffness) {
+  Goal goal = kProbeGoal;
+  goal.null_stiffness = kRoundingNoise * typical_stiffness;
+  goal.soft_stiffness = kWorthPolishing * typical_stiffness;
+  return goal;
+}
+
+// Those of the factors, for their least singular values, by one step of inverse iteration on a block.
+template <Entry E>
+Matrix<E> weakest_left_vectors(const RemoteSystem<E>& system) {
+  const Index n = system.n(), width = std::min(kMostNullVectors, n);
+  const Vector<E> start = random_vector<E>(n * width);
+  return system.solve(Op::adjoint, system.solve(Op::plain, {start.data(), n, width, n}));
+}
+
+// Noise in the entries leaves S·e a part along the left null vectors. The factors turn that part into a
+// multiple of e, so refinement stalls about √n times above it. Deflation takes it the rest of the way.
+template <Entry E>
+double polished_stiffness(const RemoteSystem<E>& system, const Gate<E>& gate, const Trial<E>& probe,
+                          double typical) {
+  const Matrix<E> weakest = weakest_left_vectors(system);
+  Refinement<E> candidate(probe, probe_goal(typical));
+  system.compute([&] { candidate.deflate(weakest); });
+  Refinement<E>::refine(system, gate, {&candidate, 1});
+  return candidate.best().errors.stiffness;
+}
+
+template <Entry E>
+RoughFindings judge_lost_probe(const RemoteSystem<E>& system, const Gate<E>& gate, Refinement<E>& probe) {
+  const std::vector<RefinementStep>& steps = probe.steps();
+  const double typical = steps[0].errors.stiffness;
+  double softness = probe.best().errors.stiffness / typical;
+  if (!(softness <= kBeyondFp32)) {
+    const double error = std::ranges::min(steps, {}, &RefinementStep::size).size / steps[0].size;
+    return {error <= kHopelessError ? Verdict::too_rough : Verdict::inaccurate,
+            fmt::format("Refinement with the low-rank factors did not recover a known solution, by pass {}.",
+                        steps.size())};
+  }
+  if (softness > kRoundingNoise && softness <= kWorthPolishing)
+    softness = std::min(softness, polished_stiffness(system, gate, probe.trial(), typical) / typical);
+  std::string motion;
+  system.compute([&] { motion = describe_motion<E>(probe.trial().y); });
+  const std::string evidence =
+      fmt::format("it resists one motion with only {:.0e} of its stiffness", softness);
+  const InverseNorms inverse{.scaled = 1 / (std::max(softness, kEpsilon / 2) * system.scaling.norm1)};
+  if (softness <= kRoundingNoise) return {Verdict::singular, singular_reason(evidence, motion), inverse};
+  return {Verdict::ill_conditioned, suspicion(evidence, motion), inverse};
+}
+
+}  // namespace
+
+template <Entry E>
+RoughFindings refine_with_rough_factors(const RemoteSystem<E>& system, const Gate<E>& gate,
+                                        std::vector<Refinement<E>>& batch) {
+  const Index n = system.n(), probe = std::ssize(batch);
+  Matrix<E> magnified;
+  system.compute(
+      [&] { batch.emplace_back(Trial<E>{.c = Vector<E>(n), .y = random_vector<E>(n)}, kProbeGoal); });
+  system.both([&] { Refinement<E>::refine(system, gate, batch, 1); },
+              [&] { magnified = most_magnified_loads(system); });
+  batch[probe].set_goal(probe_goal(batch[probe].steps()[0].errors.stiffness));
+  for (Index k = 0; k < magnified.cols; ++k) {
+    const E* const c = magnified.column(k);
+    batch.emplace_back(Trial<E>{.c = Vector<E>(c, c + n), .y = Vector<E>(n)}, kEstimateGoal);
+  }
+  Refinement<E>::refine(system, gate, batch);
+
+  if (!batch[probe].tolerable()) return judge_lost_probe(system, gate, batch[probe]);
+  if (!std::ranges::all_of(batch, &Refinement<E>::tolerable))
+    return {Verdict::too_rough, "Refinement with the low-rank factors stalled short of full accuracy."};
+  RoughFindings findings;
+  system.compute([&] {
+    const Vector<E>& column = batch[probe + 1].trial().y;
+    findings.inverse = inverse_norms_from<E>(system.scaling, column, batch[probe + 2].trial().y);
+    findings.motion = describe_motion<E>(column);
+  });
+  return findings;
+}
+
+#define INSTANTIATE(E)                                                                     \
+  template RoughFindings refine_with_rough_factors(const RemoteSystem<E>&, const Gate<E>&, \
+                                                   std::vector<Refinement<E>>&);
+FARSOLVE_FOR_EACH_ENTRY(INSTANTIATE)
+
+}  // namespace farsolve::numeric

@@ -1,0 +1,23 @@
+#pragma once
+
+#include "numeric/refinement/answer.hpp"
+#include "numeric/refinement/condition.hpp"
+#include "numeric/refinement/refinement.hpp"
+
+namespace farsolve::numeric {
+
+// What refinement with rough factors has shown of the matrix.
+struct RoughFindings {
+  Verdict verdict = Verdict::solved;  // that is, nothing speaks against it
+  std::string reason;
+  InverseNorms inverse;  // lower bounds that owe nothing to the factors' accuracy
+  std::string motion;    // from describe_motion()
+};
+
+// Refines the batch. In the same passes it refines three more columns, which it appends: a probe whose
+// solution is known, and the two right-hand sides that the factors magnify most.
+template <Entry E>
+RoughFindings refine_with_rough_factors(const RemoteSystem<E>& system, const Gate<E>& gate,
+                                        std::vector<Refinement<E>>& batch);
+
+}  // namespace farsolve::numeric

@@ -1,0 +1,89 @@
+#pragma once
+
+#include <array>
+#include <limits>
+
+#include "core/api/dtype.hpp"
+#include "farsolve/job.pb.h"
+
+// How long a healthy attempt takes. It chooses a job's workers, grid and d, and estimates starts; no answer
+// depends on it. docs/queue.md has the equations.
+namespace farsolve::scheduler {
+
+// Of one thread's matrix products, in flops a second.
+struct Speed {
+  double fp64 = 50e9;
+  double fp32 = 100e9;
+};
+
+// What is known of a cluster. The defaults stand until something has been measured.
+struct Hardware {
+  // Each correction multiplies one kind of time. They are learnt from finished jobs.
+  // The last three are the phases of the low-rank method.
+  enum Term { arithmetic, transfers, links, steps, loading, refining, compressing, ring, passes, kTerms };
+
+  Speed speed = {};
+  double worker_bytes_per_s = 250e6;  // each way
+  double link_bytes_per_s = 250e6;    // from one site to another
+  Seconds round_trip{0.032};          // between sites
+  Index workers = 1;                  // that store the input
+  Index sites = 1;
+  Bytes memory = std::numeric_limits<Bytes>::max();  // of a worker
+  std::array<double, kTerms> corrections{1, 1, 1, 1, 1, 1, 1, 1, 1};
+};
+
+struct Problem {
+  Index n = 1;
+  pb::Precision precision = pb::FP64;
+  Dtype dtype = pb::FLOAT64;  // of the matrix
+  pb::Method method = pb::DENSE;
+};
+
+// The workers that hold the tiles or compress them, and how the matrix is cut among them.
+struct Team {
+  Index workers = 1;
+  double threads = 1;  // of each
+  Index sites = 1;
+  Index groups = 0;       // of rows; zero is left to arrange()
+  Index panel_width = 0;  // likewise
+};
+
+struct Cost {
+  Seconds total() const { return loading + factoring + refining; }
+
+  Seconds loading;
+  Seconds factoring;
+  Seconds refining;
+  Seconds busy{};  // of the total, on each holder's threads. Another job can use the rest.
+};
+
+// What a running job allows for one batch of refinement, in its estimate of the time that it has left.
+inline constexpr Seconds kUsualRefinement{3};
+
+// Over the stored input, usually.
+constexpr double refinement_passes(pb::Precision precision) { return precision == pb::FP64 ? 3 : 5; }
+
+// Activities overlap, but not perfectly: two of equal length take 1.26 times as long as one.
+Seconds overlapped(std::initializer_list<Seconds> activities);
+
+Cost cost_of(const Problem& problem, const Team& team, const Hardware& hardware);
+
+// The size of a solved job's Team, in a cluster of so many workers. Zero if its record does not tell.
+Index holders_of(const pb::Job& job, Index workers);
+
+// On its busiest worker, with room for whichever rung of the same method follows.
+Bytes memory_of(const Problem& problem, Index workers);
+
+// The arithmetic that a worker could have done instead of receiving one element and passing it on.
+double flops_per_element(const Hardware& hardware, Dtype dtype);
+
+// The healthy time that a dense job would give to be rid of its steps, in any of which a worker may pause.
+Seconds pause_allowance(Index n, Index groups, Index panel_width);
+
+// Fills in the fastest grid and panel width whose panels fit a worker's memory.
+Team arrange(const Problem& problem, Team team, const Hardware& hardware);
+
+// Moves the corrections by the least that would explain `weight` of the error in each phase.
+void learn(Hardware& hardware, const Problem& problem, const Team& team, const Cost& measured, double weight);
+
+}  // namespace farsolve::scheduler

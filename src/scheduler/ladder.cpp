@@ -1,0 +1,182 @@
+#include "scheduler/ladder.hpp"
+
+#include <algorithm>
+#include <vector>
+
+#include "numeric/low_rank/compression/compression.hpp"
+
+namespace farsolve::scheduler {
+namespace {
+
+constexpr Index kUsualPanel = 256;
+// A wider panel would make tiles too large to send and to save.
+constexpr Index kWidestPanel = 1024;
+// Each step costs a wide-area synchronization, so an attempt takes at most this many.
+constexpr Index kMostSteps = 1500;
+// Up to this order a job holds little memory, and may ask for any width: even 1 takes only minutes.
+constexpr Index kLargestOrderOfAnyWidth = 4096;
+
+// Narrower tiles have a shorter chain of dependent work, and more overhead (journal/0470).
+constexpr Index kUsualTile = 512, kFewestBlocks = 8, kNarrowestUsualTile = 32;
+// The work on tiles grows with the cube of their number, so a very large matrix gets wider ones.
+constexpr Index kMostUsualBlocks = 240, kMostBlocks = 600;
+// Tiles narrower than this pivot no better, and each is still a task and a message.
+constexpr Index kNarrowestRetry = 8;
+// A job that names a narrower panel means the dense method.
+constexpr Index kNarrowestCompressed = 64;
+// Where only the low-rank method is allowed, the last leaves the tiles as exact as FP32 can have them.
+constexpr std::array<numeric::low_rank::Accuracy, 3> kAccuracies{{{}, {3e-5, 32}, {0, 32}}};
+
+Index first_panel_width(const pb::Job& job) {
+  const Index asked = job.options().panel_width();
+  const Index chosen = job.panel_width() > 0 ? job.panel_width() : kUsualPanel;
+  const Index narrowest = job.n() > kLargestOrderOfAnyWidth ? ceil_div(job.n(), kMostSteps) : 1;
+  return std::min({asked > 0 ? std::max(asked, narrowest) : chosen, kWidestPanel, job.n()});
+}
+
+pb::Attempt rung(pb::Precision precision, Index panel_width, bool shuffled) {
+  pb::Attempt attempt;
+  attempt.set_precision(precision);
+  attempt.set_panel_width(panel_width);
+  attempt.set_shuffled_columns(shuffled);
+  return attempt;
+}
+
+std::vector<pb::Attempt> rungs_of(const pb::Job& job) {
+  const Index first = first_panel_width(job);
+  const Index smallest = std::min(first, ceil_div(job.n(), kMostSteps));
+  const Index smaller = std::max(smallest, first / 4);
+  std::vector<pb::Attempt> rungs;
+  if (!job.options().fp64_only()) rungs.push_back(rung(pb::FP32, first, false));
+  rungs.push_back(rung(pb::FP64, first, false));
+  if (smaller < first) rungs.push_back(rung(pb::FP64, smaller, false));
+  rungs.push_back(rung(pb::FP64, smaller, true));
+  rungs.push_back(rung(pb::FP64, smallest, true));
+  return rungs;
+}
+
+Index narrowest_tile(const pb::Job& job) { return std::min(ceil_div(job.n(), kMostBlocks), kWidestPanel); }
+
+Index first_tile(const pb::Job& job) {
+  const Index asked = job.options().panel_width();
+  const Index usual = std::max(std::clamp(ceil_div(job.n(), kFewestBlocks), kNarrowestUsualTile, kUsualTile),
+                               ceil_div(job.n(), kMostUsualBlocks));
+  return std::min({std::max(asked > 0 ? asked : usual, narrowest_tile(job)), kWidestPanel, job.n()});
+}
+
+pb::Attempt low_rank_rung(const pb::Job& job, Index tile, numeric::low_rank::Accuracy accuracy) {
+  pb::Attempt attempt = rung(pb::FP32, tile, false);
+  attempt.set_method(pb::LOW_RANK);
+  attempt.set_tolerance(accuracy.tolerance);
+  attempt.set_bits(accuracy.bits);
+  attempt.set_dtype(job.matrix().dtype());
+  return attempt;
+}
+
+// The job's own attempts by one method.
+std::vector<const pb::Attempt*> climbed(const pb::Job& job, pb::Method method) {
+  std::vector<const pb::Attempt*> attempts;
+  for (const pb::Attempt& attempt : job.attempts()) {
+    if (attempt.method() == method && !attempt.reused_factors()) attempts.push_back(&attempt);
+  }
+  return attempts;
+}
+
+bool only_low_rank(const pb::Job& job) {
+  return job.options().has_method() && job.options().method() == pb::LOW_RANK;
+}
+
+// Growth calls for narrower tiles, and anything else for more digits. Where the dense method is allowed, it
+// is the better remedy for all but factors that were only a little too rough.
+std::optional<pb::Attempt> low_rank_after(const pb::Job& job, const pb::Attempt& last) {
+  const numeric::low_rank::Accuracy same{last.tolerance(), last.bits()};
+  if (last.outcome() == "checkpoint_lost") return low_rank_rung(job, last.panel_width(), same);
+  const auto tighter =
+      std::ranges::find_if(kAccuracies, [&](const auto& each) { return each.tolerance < last.tolerance(); });
+  if (may_go_dense(job)) {
+    if (last.outcome() != "too_rough" || tighter != kAccuracies.begin() + 1) return std::nullopt;
+    return low_rank_rung(job, last.panel_width(), *tighter);
+  }
+  if (last.outcome() == "out_of_memory") return std::nullopt;
+  const Index narrower = std::max({last.panel_width() / 4, narrowest_tile(job), kNarrowestRetry});
+  const bool may_narrow = narrower < last.panel_width() && last.panel_width() * 16 > first_tile(job);
+  if (may_narrow && last.outcome() == "growth") return low_rank_rung(job, narrower, same);
+  if (tighter != kAccuracies.end()) return low_rank_rung(job, last.panel_width(), *tighter);
+  if (may_narrow && last.panel_width() == first_tile(job)) return low_rank_rung(job, narrower, same);
+  return std::nullopt;
+}
+
+}  // namespace
+
+bool may_go_dense(const pb::Job& job) { return !only_low_rank(job) && !job.too_large_for_dense(); }
+
+bool is_worth_sampling(const pb::Job& job, const Settings& settings) {
+  const pb::JobOptions& options = job.options();
+  const bool narrow = options.panel_width() > 0 &&
+                      options.panel_width() < std::min(kNarrowestCompressed, settings.low_rank_from_n);
+  return !options.has_method() && !options.fp64_only() && !narrow && job.n() >= settings.low_rank_from_n &&
+         climbed(job, pb::LOW_RANK).empty() && climbed(job, pb::DENSE).empty();
+}
+
+bool may_be_low_rank(const pb::Job& job, const Settings& settings) {
+  return only_low_rank(job) || is_worth_sampling(job, settings);
+}
+
+std::optional<pb::Attempt> next_attempt(const pb::Job& job, bool compressible) {
+  const auto low_rank = climbed(job, pb::LOW_RANK), dense = climbed(job, pb::DENSE);
+  if (low_rank.empty() && (compressible || only_low_rank(job)))
+    return low_rank_rung(job, first_tile(job), kAccuracies[0]);
+  if (!low_rank.empty() && dense.empty()) {
+    const auto again = low_rank_after(job, *low_rank.back());
+    if (again || only_low_rank(job)) return again;
+  }
+  auto rungs = rungs_of(job);
+  // Single precision could not tell the matrix from a singular one either.
+  const bool suspect = !low_rank.empty() && low_rank.back()->outcome() == "ill_conditioned";
+  const Index next = std::ssize(dense) + (suspect && rungs[0].precision() == pb::FP32);
+  if (next >= std::ssize(rungs)) return std::nullopt;
+  rungs[next].set_dtype(job.matrix().dtype());
+  return rungs[next];
+}
+
+pb::Method first_method(const pb::Job& job, const Settings& settings) {
+  if (job.has_booked_for()) return job.booked_for();
+  return only_low_rank(job) || is_worth_sampling(job, settings) ? pb::LOW_RANK : pb::DENSE;
+}
+
+pb::Attempt first_attempt(const pb::Job& job, pb::Method method) {
+  if (method == pb::LOW_RANK) return low_rank_rung(job, first_tile(job), kAccuracies[0]);
+  pb::Attempt attempt = rungs_of(job).front();
+  attempt.set_dtype(job.matrix().dtype());
+  return attempt;
+}
+
+bool may_reuse(const pb::Job& job, const pb::Attempt& earlier) {
+  if (job.options().fp64_only() && earlier.precision() != pb::FP64) return false;
+  if (job.options().has_method() && job.options().method() != earlier.method()) return false;
+  const Index width = earlier.method() == pb::LOW_RANK ? first_tile(job) : first_panel_width(job);
+  return job.options().panel_width() == 0 || width == earlier.panel_width();
+}
+
+std::string too_large_reason(const pb::Job& job) {
+  return fmt::format(
+      "the job is too large for this cluster: the workers have too little memory for the dense method, and "
+      "the "
+      "low-rank one did not serve ({}); add workers",
+      job.attempts().empty() ? "a sample of the rows does not compress" : job.attempts().rbegin()->detail());
+}
+
+std::string exhausted_reason(const pb::Job& job) {
+  if (only_low_rank(job)) {
+    return fmt::format(
+        "low-rank factors gave no answer that passed the accuracy gate in {} attempts: allow the dense "
+        "method. The last: {}",
+        job.attempts_size(), job.attempts().rbegin()->detail());
+  }
+  return fmt::format(
+      "no answer passed the accuracy gate in {} attempts, down to panel width {} with shuffled columns. The "
+      "last: {}",
+      job.attempts_size(), job.attempts().rbegin()->panel_width(), job.attempts().rbegin()->detail());
+}
+
+}  // namespace farsolve::scheduler

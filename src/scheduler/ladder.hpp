@@ -1,0 +1,36 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "core/config.hpp"
+#include "farsolve/job.pb.h"
+
+// The retry ladder: low rank, low rank with a tighter tolerance, dense in low precision, FP64, a smaller d,
+// shuffled columns, the smallest d that time allows. Rungs that the last failure shows to be hopeless are
+// skipped. It is a function of the job's record, so it is bounded across restarts too.
+namespace farsolve::scheduler {
+
+// Whether the choice of method is open, and the matrix is large enough for a sample to decide it.
+bool is_worth_sampling(const pb::Job& job, const Settings& settings);
+// Of a job that has made no attempt.
+bool may_be_low_rank(const pb::Job& job, const Settings& settings);
+// Otherwise a slow or rough low-rank attempt is still its best hope.
+bool may_go_dense(const pb::Job& job);
+
+// What to try next, unless the ladder is exhausted. `compressible` is what that sample says.
+std::optional<pb::Attempt> next_attempt(const pb::Job& job, bool compressible = false);
+
+// What a job is booked for while it waits: low rank, unless that is ruled out or has been given up.
+pb::Method first_method(const pb::Job& job, const Settings& settings);
+
+// The attempt that the job would start with by this method.
+pb::Attempt first_attempt(const pb::Job& job, pb::Method method);
+
+// Whether the job's options allow it to use factors that an earlier job made.
+bool may_reuse(const pb::Job& job, const pb::Attempt& earlier);
+
+std::string exhausted_reason(const pb::Job& job);
+std::string too_large_reason(const pb::Job& job);
+
+}  // namespace farsolve::scheduler

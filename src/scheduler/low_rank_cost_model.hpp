@@ -1,0 +1,14 @@
+#pragma once
+
+#include "scheduler/cost_model.hpp"
+
+// The cost model's low-rank half, for a matrix that compresses as `dam` does. docs/queue.md has the
+// equations.
+namespace farsolve::scheduler::low_rank {
+
+inline constexpr Index kUsualPasses = 6;
+
+Cost cost_of(const Problem& problem, const Team& team, const Hardware& hardware);
+Bytes memory_of(const Problem& problem, Index workers);
+
+}  // namespace farsolve::scheduler::low_rank

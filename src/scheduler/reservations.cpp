@@ -1,0 +1,410 @@
+#include "scheduler/reservations.hpp"
+
+#include <algorithm>
+#include <numeric>
+#include <set>
+
+#include "core/api/job_id.hpp"
+#include "core/repeated_field.hpp"
+#include "lu/low_rank/team.hpp"
+#include "scheduler/ladder.hpp"
+
+namespace farsolve::scheduler {
+namespace {
+
+using control::QueuePlace;
+
+// From this order up, a job that has the cluster to itself gets every site, and this many workers or more.
+constexpr Index kSpreadWhenAlone = 4000;
+constexpr Index kLeastSpread = 16;
+// A job may take this much longer than it must for using fewer workers: a little, or much in a long queue.
+constexpr double kLeastPatience = 1.04;
+constexpr double kMostPatience = 2.5;
+// Of each method. Two more jobs fill the gaps of one, and a fourth would only slow the others. But a low-rank
+// job is over long before a dense one would make way for it.
+constexpr Index kMostJobsOnWorker = 3;
+// A job does not wait for one that has this many times its own length still to go. While it computes beside
+// older jobs, they do this many times as much (see ComputeTurns).
+constexpr double kMuchLonger = 4;
+// From this part of all memory up, the workers that a job spares are often too few for the next one.
+constexpr double kLargeShare = 1.0 / 8;
+// Of the queue, for the backlog.
+constexpr Index kMostCounted = 32;
+
+// Keeps those that pass, unless none does.
+void prefer(std::vector<Booking>& bookings, const auto& passes) {
+  if (std::ranges::any_of(bookings, passes)) std::erase_if(bookings, std::not_fn(passes));
+}
+
+bool is_large(const pb::Job& job, const std::vector<Member>& workers) {
+  Bytes memory = 0;
+  for (const Member& worker : workers) memory += worker.memory;
+  return job.n() * job.n() * entry_bytes(job.matrix().dtype()) > kLargeShare * memory;
+}
+
+// Users do not learn each other's ids.
+std::string as_known_to(const control::QueuePlace& waiting, const control::QueuePlace& other) {
+  return owner_of(waiting.id) == owner_of(other.id) ? "job " + own_id(other.id) : "another user's job";
+}
+
+}  // namespace
+
+// A dense job has most of its arithmetic early.
+double Booking::utilisation() const {
+  return method == pb::LOW_RANK ? cost.busy / cost.total() : ends > Seconds(0) ? busy / ends : 0;
+}
+
+Bookings::Bookings(std::span<const QueuePlace> queue, std::vector<Member> workers, const Settings& settings,
+                   const Hardware& hardware)
+    : settings_(settings),
+      alone_(queue.size() == 1 || settings.max_running_jobs == 1),
+      hardware_(hardware),
+      workers_(std::move(workers)) {
+  std::erase_if(workers_, [](const Member& worker) { return !worker.live || worker.draining; });
+  // The list is only a hint, so jobs still start, one at a time, and find out who is there.
+  if (workers_.empty()) workers_.emplace_back();
+  std::map<std::string, Index> numbers;
+  for (Index i = 0; i < std::ssize(workers_); ++i) {
+    site_of_.push_back(numbers.try_emplace(workers_[i].site, std::ssize(numbers)).first->second);
+    sites_.resize(numbers.size());
+    sites_[site_of_[i]].push_back(i);
+  }
+  hardware_.workers = std::ssize(workers_);
+  hardware_.sites = std::ssize(sites_);
+  hardware_.memory = workers_.front().memory;
+  for (Index i = 0; i < std::ssize(queue) && (queue[i].running || i < kMostCounted); ++i) {
+    if (!queue[i].has_turn()) break;
+    const Booking booking = queue[i].running ? book_running(queue[i]) : on_all_workers(queue[i]);
+    backlog_ += booking.busy * booking.workers.size() / workers_.size();
+    if (queue[i].running) running_.push_back(booking);
+  }
+  count_loads();
+}
+
+// A running job that has yet to choose holds room for the dense method.
+pb::Method Bookings::method_of(const QueuePlace& place) const {
+  return place.running ? place.outline.booked_for() : first_method(place.outline, settings_);
+}
+
+Booking Bookings::book(const QueuePlace& place, pb::Method method, std::vector<Index> workers) const {
+  const pb::Job& job = place.outline;
+  Index threads = 0, most_threads = 1;
+  std::vector<bool> used(sites_.size());
+  for (const Index worker : workers) {
+    threads += workers_[worker].threads;
+    most_threads = std::max(most_threads, workers_[worker].threads);
+    used[site_of_[worker]] = true;
+  }
+  const pb::Attempt attempt = first_attempt(job, method);
+  const Problem problem{job.n(), attempt.precision(), attempt.dtype(), method};
+  const bool has_width = place.running || job.options().panel_width() > 0 || method == pb::LOW_RANK;
+  const Team team = arrange(problem,
+                            {.workers = std::ssize(workers),
+                             .threads = double(threads) / workers.size(),
+                             .sites = std::ranges::count(used, true),
+                             .panel_width = has_width ? attempt.panel_width() : 0},
+                            hardware_);
+  Cost cost = cost_of(problem, team, hardware_);
+  if (place.follows && method == pb::LOW_RANK)
+    cost = {.loading = {},
+            .factoring = {},
+            .refining = cost.refining,
+            .busy = cost.busy * (cost.refining / cost.total())};
+  return {.place = &place,
+          .workers = std::move(workers),
+          .method = method,
+          .team = team,
+          .cost = cost,
+          .memory = memory_of(problem, std::max<Index>(1, threads / most_threads)),
+          .busy = cost.busy,
+          .idle = cost.total() - cost.busy,
+          .ends = cost.total()};
+}
+
+Booking Bookings::on_all_workers(const QueuePlace& place, pb::Method method) const {
+  std::vector<Index> all(workers_.size());
+  std::iota(all.begin(), all.end(), 0);
+  return book(place, method, std::move(all));
+}
+
+std::vector<Index> Bookings::numbers_of(const google::protobuf::RepeatedPtrField<std::string>& names) const {
+  const std::set<std::string_view> wanted(names.begin(), names.end());
+  std::vector<Index> numbers;
+  for (Index i = 0; i < std::ssize(workers_); ++i) {
+    if (wanted.contains(workers_[i].name)) numbers.push_back(i);
+  }
+  return numbers;
+}
+
+// None stands for all.
+std::vector<std::string> Bookings::names_of(const std::vector<Index>& workers) const {
+  std::vector<std::string> names;
+  for (const Index worker : workers) names.push_back(workers_[worker].name);
+  return workers.size() == workers_.size() ? std::vector<std::string>() : names;
+}
+
+Booking Bookings::on_its_berth(const QueuePlace& place, pb::Method method) const {
+  std::vector<Index> left = numbers_of(place.outline.berth());
+  // As in Crew::confine_to().
+  return 2 * std::ssize(left) > place.outline.berth_size() ? book(place, method, std::move(left))
+                                                           : on_all_workers(place, method);
+}
+
+Booking Bookings::book_running(const QueuePlace& place) const {
+  Booking booking = on_its_berth(place, method_of(place));
+  const pb::Progress& progress = place.outline.progress();
+  if (booking.method == pb::LOW_RANK) {
+    booking.ring_holders = numbers_of(place.outline.low_rank_berth().team());
+    if (progress.estimated_remaining_s() > 0) booking.ends = Seconds(progress.estimated_remaining_s());
+    booking.busy = std::clamp(booking.busy * (1 - progress.fraction()), Seconds(0), booking.ends);
+    booking.idle = booking.ends - booking.busy;
+    return booking;
+  }
+  if (progress.step() == 0 || progress.steps() == 0) return booking;
+  booking.busy *= std::max(0.0, 1 - progress.fraction());
+  const Seconds modelled = booking.busy + booking.idle * (1 - double(progress.step()) / progress.steps());
+  const Seconds estimated(progress.estimated_remaining_s());
+  booking.ends = std::max(modelled, estimated);
+  if (progress.step() >= progress.steps()) {
+    booking.busy = std::max(Seconds(0), estimated - kUsualRefinement);  // for batches of right-hand sides
+  } else if (estimated - kUsualRefinement > modelled) {
+    // Its work takes longer than it was booked for, as much as its waiting does.
+    booking.overrun = (estimated - kUsualRefinement) / modelled;
+    booking.busy *= booking.overrun;
+  }
+  booking.idle = booking.ends - booking.busy;
+  return booking;
+}
+
+void Bookings::count_loads() {
+  loads_.assign(workers_.size(), {});
+  for (const Booking& booking : running_) {
+    for (const Index worker : booking.ring_holders) ++loads_[worker].teams;
+    for (const Index worker : booking.workers) {
+      Load& load = loads_[worker];
+      ++load.jobs, ++load.jobs_by_method[booking.method];
+      load.busy += booking.busy;
+      load.utilisation += booking.utilisation();
+      load.memory += booking.memory;
+      if (!load.first_to_end || booking.ends < load.first_to_end->ends) load.first_to_end = &booking;
+      if (!load.last_to_end || booking.ends > load.last_to_end->ends) load.last_to_end = &booking;
+    }
+  }
+  for (auto& site : sites_) {
+    std::ranges::sort(site, {}, [&](Index i) {
+      return std::tuple(loads_[i].busy, loads_[i].jobs, loads_[i].memory - workers_[i].memory, i);
+    });
+  }
+}
+
+// 1, 2, 4, ... or all workers from each of some sites: any one site, or the least loaded few.
+std::vector<Booking> Bookings::candidates(const QueuePlace& place, pb::Method method) const {
+  std::vector<Booking> bookings{on_all_workers(place, method)};
+  if (place.outline.options().panel_width() > 0) return bookings;
+  const auto holds = [&](const Booking& booking) {
+    return std::ranges::all_of(booking.workers,
+                               [&](Index i) { return booking.memory <= workers_[i].memory; });
+  };
+  const auto consider = [&](const std::vector<Index>& workers) {
+    Booking booking = book(place, method, workers);
+    if (workers.size() < workers_.size() && holds(booking)) bookings.push_back(std::move(booking));
+  };
+  if (place.follows) {  // where the factors are, so that no tile has to move
+    Booking booking = on_its_berth(place, method);
+    if (holds(booking)) return {std::move(booking)};
+  }
+  const std::size_t largest = std::ranges::max(sites_, {}, &std::vector<Index>::size).size();
+  for (std::size_t count = 1; count < 2 * largest; count *= 2) {
+    std::vector<std::vector<Index>> picks;
+    for (const auto& site : sites_)
+      picks.emplace_back(site.begin(), site.begin() + std::min(count, site.size()));
+    std::ranges::stable_sort(picks, {}, [&](const auto& pick) { return loads_[pick.back()].busy; });
+    std::vector<Index> together;
+    for (const auto& pick : picks) {
+      consider(pick);
+      together.insert(together.end(), pick.begin(), pick.end());
+      if (together.size() > pick.size()) consider(together);
+    }
+  }
+  return bookings;
+}
+
+// A worker takes another job once those that it has will leave it idle for half of their time. A low-rank
+// job needs each only in spells, and waits for nothing but room.
+void Bookings::fit_in(Booking& booking) const {
+  const Seconds length = booking.ends;
+  Seconds busy{};
+  Index company = 0;
+  const auto wait_for = [&](Seconds time, const auto& reason) {
+    if (time <= booking.starts && !booking.reason.empty()) return;
+    booking.starts = time;
+    booking.reason = reason();
+  };
+  for (const Index worker : booking.workers) {
+    const Load& load = loads_[worker];
+    if (load.jobs == 0) continue;
+    const Booking &first = *load.first_to_end, &last = *load.last_to_end;
+    busy = std::max(busy, load.busy);
+    company = std::max(company, load.jobs);
+    if (load.memory + booking.memory > workers_[worker].memory) {
+      wait_for(first.ends, [&] {
+        return fmt::format("Waiting for memory: it needs {:.2f} GB on each of {} workers.",
+                           booking.memory / 1e9, booking.workers.size());
+      });
+    } else if (load.jobs_by_method[booking.method] >= kMostJobsOnWorker) {
+      wait_for(first.ends, [&] {
+        return fmt::format("Waiting for {} to end.", as_known_to(*booking.place, *first.place));
+      });
+    } else if (booking.method == pb::DENSE && !booking.place->follows && 2 * load.busy > last.ends &&
+               last.ends < kMuchLonger * length * last.overrun) {
+      wait_for(2 * load.busy - last.ends, [&] {
+        return fmt::format("Waiting for {} to near its end.", as_known_to(*booking.place, *last.place));
+      });
+    }
+  }
+  // Dense jobs take turns by their age, and a low-rank one gets an equal share.
+  const double others_share = booking.method == pb::DENSE ? kMuchLonger : double(company);
+  booking.ends += booking.starts + std::clamp(busy - booking.starts, Seconds(0), others_share * booking.busy);
+}
+
+// Fewer workers waste less. A job may use so few that it ends with the queue's backlog, since no choice
+// would make the slowest job faster than that.
+Booking Bookings::choose(std::vector<Booking> candidates) const {
+  // More workers meet more pauses. Among other jobs, the backlog already makes a job spare them.
+  const auto end_of = [this](const Booking& booking) {
+    const Index n = booking.place->outline.n();
+    if (!alone_ || booking.method != pb::DENSE || n < kSpreadWhenAlone) return booking.ends;
+    return booking.ends + pause_allowance(n, booking.team.groups, booking.team.panel_width);
+  };
+  const Seconds soonest = end_of(*std::ranges::min_element(candidates, {}, end_of));
+  const bool large = is_large(candidates.front().place->outline, workers_);
+  // Every worker reads its rows of such a matrix in every pass, so none is set free by sparing it.
+  const double least_patience = large && candidates.front().method == pb::LOW_RANK ? 1 : kLeastPatience;
+  const Seconds deadline =
+      std::clamp(alone_ || large ? Seconds(0) : backlog_, least_patience * soonest, kMostPatience * soonest);
+  prefer(candidates, [&](const Booking& booking) { return end_of(booking) <= deadline; });
+  prefer(candidates, [](const Booking& booking) { return booking.reason.empty(); });
+  return *std::ranges::min_element(candidates, {}, [](const Booking& booking) {
+    return std::pair((booking.busy + booking.idle) * booking.workers.size(), booking.ends);
+  });
+}
+
+Booking Bookings::offer(const QueuePlace& place, pb::Method method) const {
+  const pb::Job& job = place.outline;
+  const auto after = [&](const Booking& other, std::string reason) {
+    return Booking{.place = &place, .workers = {}, .starts = other.ends, .reason = std::move(reason)};
+  };
+  for (const Booking& other : running_) {
+    if (other.place->outline.matrix().bucket() == job.matrix().bucket())
+      return after(
+          other, fmt::format("Waiting for {}, whose factors it may use.", as_known_to(place, *other.place)));
+  }
+  if (std::ssize(running_) >= settings_.max_running_jobs) {
+    return after(*std::ranges::min_element(running_, {}, &Booking::ends),
+                 fmt::format("Waiting for a running job to end: max_running_jobs is {}.", running_.size()));
+  }
+  std::vector<Booking> bookings = candidates(place, method);
+  if (job.n() <= settings_.one_site_up_to_n)
+    prefer(bookings, [](const Booking& booking) { return booking.team.sites == 1; });
+  if (method == pb::LOW_RANK)  // so that twins are at different sites
+    prefer(bookings, [](const Booking& booking) { return booking.team.sites > 1; });
+  if (alone_ && job.n() >= kSpreadWhenAlone) {
+    prefer(bookings, [&](const Booking& booking) {
+      return booking.team.sites == hardware_.sites &&
+             booking.team.workers >= std::min(kLeastSpread, hardware_.workers);
+    });
+  }
+  for (Booking& booking : bookings) fit_in(booking);
+  Booking chosen = choose(std::move(bookings));
+  if (method == pb::LOW_RANK && !place.follows) chosen.ring_holders = ring_holders_for(chosen);
+  return chosen;
+}
+
+// Two rings, each in one site if it can be, of the workers that are in the fewest teams.
+std::vector<Index> Bookings::ring_holders_for(const Booking& booking) const {
+  const Index ring = std::min(lu::low_rank::kUsualRing, std::ssize(booking.workers) / 2);
+  std::vector<std::vector<Index>> sites(sites_.size());
+  for (const Index worker : booking.workers) sites[site_of_[worker]].push_back(worker);
+  const auto teams = [this](Index worker) { return loads_[worker].teams; };
+  for (std::vector<Index>& site : sites) {
+    std::ranges::stable_sort(site, {}, teams);
+    site.resize(std::min(ring, std::ssize(site)));
+  }
+  std::ranges::stable_sort(sites, {}, [&](const std::vector<Index>& site) {
+    return std::transform_reduce(site.begin(), site.end(), 0.0, std::plus(), teams) /
+           std::max<double>(1, site.size());
+  });
+  std::vector<Index> holders;
+  for (const std::vector<Index>& site : sites) holders.insert(holders.end(), site.begin(), site.end());
+  holders.resize(std::min(2 * ring, std::ssize(holders)));
+  return holders;
+}
+
+// If nothing runs, a job gets room for either method, and so goes dense without coming back for more.
+control::Berth Bookings::berth_of(const Booking& booking, const Slowdown& slowdown_of) const {
+  const double slowdown = slowdown_of(booking);
+  const QueuePlace& place = *booking.place;
+  control::Berth berth{.workers = names_of(booking.workers),
+                       .row_groups = booking.team.groups,
+                       .panel_width = booking.team.panel_width,
+                       .flops_per_element = flops_per_element(hardware_, place.outline.matrix().dtype()),
+                       .method = booking.method};
+  if (booking.method == pb::DENSE) {
+    berth.dense_time = slowdown * booking.cost.total();
+    return berth;
+  }
+  if (running_.empty() && !place.outline.has_booked_for()) {
+    berth = berth_of(offer(place, pb::DENSE), slowdown_of);
+    berth.method.reset();
+  }
+  berth.low_rank = low_rank_berth_of(booking, slowdown);
+  return berth;
+}
+
+pb::LowRankBerth Bookings::low_rank_berth_of(const Booking& booking, double slowdown) const {
+  pb::LowRankBerth berth;
+  assign(berth.mutable_workers(), names_of(booking.workers));
+  assign(berth.mutable_team(), names_of(booking.ring_holders));
+  berth.mutable_expected()->set_slowdown(slowdown);
+  berth.mutable_expected()->set_load_s(slowdown * booking.cost.loading.count());
+  berth.mutable_expected()->set_factor_s(slowdown * booking.cost.factoring.count());
+  berth.mutable_expected()->set_refine_s(slowdown * booking.cost.refining.count());
+  return berth;
+}
+
+Seconds Bookings::last_end() const {
+  Seconds last{};
+  for (const Booking& booking : running_) last = std::max(last, booking.ends);
+  return last;
+}
+
+void Bookings::add(Booking booking) {
+  running_.push_back(std::move(booking));
+  count_loads();
+}
+
+void Bookings::let_pass(Seconds time) {
+  backlog_ = std::max(Seconds(0), backlog_ - time);
+  for (Booking& booking : running_) {
+    booking.ends -= time;
+    booking.busy = std::clamp(booking.ends - booking.idle, Seconds(0), booking.busy);
+  }
+  std::erase_if(running_, [](const Booking& booking) { return !(booking.ends > Seconds(0)); });
+  count_loads();
+}
+
+// Whenever a job wants a thread, it shares it with all else that does. A job that really runs was told of
+// its company when it started.
+void Bookings::share_threads(double upload_utilisation) {
+  for (Booking& booking : running_) {
+    if (booking.place->running) continue;
+    double most = 0;
+    for (const Index worker : booking.workers) most = std::max(most, loads_[worker].utilisation);
+    const double crowding = 1 + upload_utilisation + most - booking.utilisation();
+    const double change = crowding / std::exchange(booking.crowding, crowding);
+    booking.ends *= change, booking.busy *= change, booking.idle *= change;
+  }
+  count_loads();
+}
+
+}  // namespace farsolve::scheduler

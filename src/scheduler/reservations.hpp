@@ -1,0 +1,97 @@
+#pragma once
+
+#include <array>
+#include <functional>
+#include <map>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "control/jobs/job_table.hpp"
+#include "core/config.hpp"
+#include "core/directory.hpp"
+#include "scheduler/cost_model.hpp"
+
+namespace farsolve::scheduler {
+
+// What one job takes of the cluster. Times are from now.
+struct Booking {
+  double utilisation() const;  // of its workers' threads, if it had them to itself
+
+  const control::QueuePlace* place;
+  std::vector<Index> workers;  // none if no room would let it start
+  pb::Method method = pb::DENSE;
+  Team team = {};
+  std::vector<Index> ring_holders = {};  // of `workers`, if the method is low rank
+  Cost cost = {};                        // with the cluster to itself
+  Bytes memory = 0;                      // on each
+  Seconds busy{};                        // what is left of its work, on each
+  Seconds idle{};                        // and of its waiting
+  double overrun = 1;   // how many times slower than the cost model it runs, and a job beside it would
+  double crowding = 1;  // in a forecast: by so much the company that it has now stretches its times
+  Seconds starts{};
+  Seconds ends{};
+  std::string reason = {};  // why it does not start now; empty if it can
+};
+
+// The cluster as the running jobs have it booked. The queue must outlive it.
+class Bookings {
+ public:
+  Bookings(std::span<const control::QueuePlace> queue, std::vector<Member> workers, const Settings& settings,
+           const Hardware& hardware);
+
+  // The best place for a waiting job, now or later. It is now if nothing runs.
+  Booking offer(const control::QueuePlace& place) const { return offer(place, method_of(place)); }
+  Booking offer(const control::QueuePlace& place, pb::Method method) const;
+  Booking on_all_workers(const control::QueuePlace& place) const {
+    return on_all_workers(place, method_of(place));
+  }
+  using Slowdown = std::function<double(const Booking&)>;
+  control::Berth berth_of(const Booking& booking, const Slowdown& slowdown_of) const;
+  Seconds last_end() const;
+  const std::vector<Booking>& running() const { return running_; }
+
+  // For forecasts.
+  void add(Booking booking);
+  void let_pass(Seconds time);
+  void share_threads(double upload_utilisation);
+
+ private:
+  // What the running jobs have of one worker.
+  struct Load {
+    Index jobs = 0;
+    std::array<Index, pb::Method_ARRAYSIZE> jobs_by_method{};
+    Index teams = 0;
+    Seconds busy{};
+    double utilisation = 0;
+    Bytes memory = 0;
+    const Booking* first_to_end = nullptr;
+    const Booking* last_to_end = nullptr;
+  };
+
+  pb::Method method_of(const control::QueuePlace& place) const;
+  Booking book(const control::QueuePlace& place, pb::Method method, std::vector<Index> workers) const;
+  Booking on_all_workers(const control::QueuePlace& place, pb::Method method) const;
+  Booking on_its_berth(const control::QueuePlace& place, pb::Method method) const;
+  std::vector<Index> numbers_of(const google::protobuf::RepeatedPtrField<std::string>& names) const;
+  std::vector<std::string> names_of(const std::vector<Index>& workers) const;
+  std::vector<Index> ring_holders_for(const Booking& booking) const;
+  pb::LowRankBerth low_rank_berth_of(const Booking& booking, double slowdown) const;
+  Booking book_running(const control::QueuePlace& place) const;
+  void count_loads();
+  std::vector<Booking> candidates(const control::QueuePlace& place, pb::Method method) const;
+  void fit_in(Booking& booking) const;
+  Booking choose(std::vector<Booking> candidates) const;
+
+  const Settings& settings_;
+  const bool alone_;  // there is only one job, or only one may run
+  Hardware hardware_;
+  std::vector<Member> workers_;
+  std::vector<Index> site_of_;
+  std::vector<std::vector<Index>> sites_;  // each one's workers, the least loaded first
+  std::vector<Booking> running_;
+  std::vector<Load> loads_;
+  Seconds backlog_{};  // the work of the jobs that have their turn, if all workers shared it
+};
+
+}  // namespace farsolve::scheduler

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "core/api/buckets.hpp"
+#include "core/digest.hpp"
+#include "core/units.hpp"
+
+namespace farsolve::store {
+
+// A blob is cut into blocks of this size; its last may be shorter.
+inline constexpr Bytes kBlobBlockSize = 8 * kMiB;
+
+// A bucket is a set of blocks that are kept and dropped together. Blocks with one index and different
+// digests coexist, so racing writers cannot spoil each other's data.
+struct BlockId {
+  std::string bucket;  // of [a-z0-9.-]
+  Index index = 0;
+  Digest digest;
+
+  auto operator<=>(const BlockId&) const = default;
+};
+
+enum class Redundancy {
+  two_copies,  // at two sites
+  full,        // and parity that outlives any minority of the workers, live or not
+};
+
+struct Receipt {
+  std::vector<std::string> sites;  // that hold a whole copy
+  Bytes wan_bytes = 0;
+  Index tolerance = 0;  // any this many workers may be lost
+};
+
+struct Holding {
+  bool has(Redundancy wanted) const { return wanted == Redundancy::full ? protected_fully : has_its_copies; }
+
+  BlockId id;
+  // The names of the workers with a whole copy, the home copy's first. Empty if only parity is left.
+  std::vector<std::string> holders;
+  bool protected_fully = false;  // as put() leaves it
+  Bytes wan_bytes = 0;           // what its put() sent between sites
+  Index tolerance = 0;           // any this many workers may be lost
+  Bytes size = 0;                // known only if there are holders
+  bool has_its_copies = false;
+};
+
+// What one worker's disk holds.
+struct Usage {
+  Bytes stored = 0;
+  Bytes evictable = 0;  // of that, in buckets last known to be a cache
+  Index buckets = 0;
+  Index pieces = 0;  // whole copies and fragments
+};
+
+// Sums over the workers that take new blocks.
+struct Room {
+  Bytes free = 0;
+  Bytes stored = 0;  // of the buckets that were asked about
+  std::map<std::string, Bytes> free_by_worker;
+};
+
+// The state of the blocks that must exist, as of their latest survey.
+struct Protection {
+  Index blocks = 0;  // that can be read
+  Index under_protected = 0;
+  Index unreadable = 0;           // too few pieces answer, or none: lost, or out of reach
+  Index tolerance = 0;            // of the weakest block; the wanted one if none must exist
+  Index wanted_tolerance = 0;     // a minority of all the workers, up to the code's width
+  bool complete = false;          // every block has been looked at since the workers last changed
+  Index unacknowledged_jobs = 0;  // that may have started: their input is not among the blocks
+};
+
+}  // namespace farsolve::store

@@ -1,0 +1,94 @@
+#include "store/coding/block_health.hpp"
+
+#include <algorithm>
+
+namespace farsolve::store {
+
+void Placement::add(const std::string& worker, Shape shape, const Label& label) {
+  if (shape.whole()) {
+    copies[worker] = {label.home, label.wan_bytes, label.size};
+  } else {
+    fragments[worker].insert(shape);
+  }
+}
+
+Cover::Cover(const Placement& placement, const Roster& roster) {
+  for (const auto& [name, copy] : placement.copies) {
+    if (const Member* worker = roster.find(name)) add_copy(*worker, copy);
+  }
+  for (const auto& [name, shapes] : placement.fragments) {
+    const Member* worker = roster.find(name);
+    if (!worker || placement.copies.contains(name)) continue;
+    for (const Shape shape : shapes) add_fragment(*worker, shape);
+  }
+}
+
+void Cover::add_copy(const Member& worker, Placement::Copy copy) {
+  holders_.insert(copy.home ? holders_.begin() : holders_.end(), &worker);
+  wan_bytes_ = std::max(wan_bytes_, copy.wan_bytes);
+  block_size_ = copy.size;
+  has_home_ |= copy.home;
+}
+
+bool Cover::add_fragment(const Member& worker, Shape shape) {
+  auto code = std::ranges::find(codes_, shape.needed, &Code::needed);
+  if (code == codes_.end()) code = codes_.insert(code, Code{shape.needed});
+  code->present.set(shape.number);
+  if (worker.draining || code->last_counted == &worker || code->counted[shape.number]) return false;
+  code->counted.set(shape.number);
+  code->last_counted = &worker;
+  return true;
+}
+
+bool Cover::is_readable() const {
+  return !holders_.empty() || std::ranges::any_of(codes_, [](const Code& code) {
+    return int(code.present.count()) >= code.needed;
+  });
+}
+
+Index Cover::staying_copies() const { return std::ranges::count(holders_, false, &Member::draining); }
+
+Index Cover::tolerance() const {
+  Index to_spare = -1;
+  for (const Code& code : codes_) to_spare = std::max(to_spare, Index(code.counted.count()) - code.needed);
+  return staying_copies() + to_spare;
+}
+
+bool Cover::has_its_copies(const Roster& roster) const {
+  if (!roster.spans_sites()) return staying_copies() >= std::min(roster.wanted_copies(), roster.width());
+  std::set<std::string_view> sites;
+  for (const Member* holder : holders_) {
+    if (!holder->draining) sites.insert(holder->site);
+  }
+  return sites.size() >= 2;
+}
+
+bool Cover::is_protected(const Roster& roster, Purpose purpose) const {
+  return tolerance() >= roster.tolerance_for(purpose) && has_its_copies(roster);
+}
+
+bool Cover::needs_repair(const Roster& roster, Purpose purpose) const {
+  if (!is_protected(roster, purpose)) return true;
+  if (purpose == Purpose::copies) return false;
+  const Index wanted = roster.tolerance_for(purpose);
+  if (tolerance() >= wanted + ceil_div(roster.slack(), 2)) return false;
+  // Slack is worth filling a code's holes for, but not a whole new code.
+  return std::ranges::none_of(codes_, [&](const Code& code) {
+    const Index holders = staying_copies() + Index(code.counted.count());
+    return holders >= roster.width() && holders - code.needed >= wanted;
+  });
+}
+
+std::vector<std::string> Cover::holders() const {
+  std::vector<std::string> names;
+  for (const Member* holder : holders_) names.push_back(holder->name);
+  return names;
+}
+
+std::vector<std::string> Cover::sites() const {
+  std::set<std::string> sites;
+  for (const Member* holder : holders_) sites.insert(holder->site);
+  return {sites.begin(), sites.end()};
+}
+
+}  // namespace farsolve::store

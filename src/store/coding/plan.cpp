@@ -1,0 +1,263 @@
+#include "store/coding/plan.hpp"
+
+#include <algorithm>
+
+namespace farsolve::store {
+namespace {
+
+using Workers = std::vector<const Member*>;
+
+// A record takes a page anyway, so smaller fragments would save nothing.
+constexpr Bytes kSmallFragment = 4 * kKiB;
+// Fragments that come to no more than this are cheap, whatever multiple of their block they are.
+constexpr Bytes kCheapParity = 4 * kMiB;
+// A block's fragments are all in memory at once.
+constexpr Bytes kMostParity = 512 * kMiB;
+
+// Fractions of 2^64. Multiples of an irrational fall evenly whatever the indices' stride, and
+// `index % workers` does not: a site sees only every fourth index.
+constexpr std::uint64_t kGoldenRatio = 0x9e3779b97f4a7c15;
+constexpr std::uint64_t kRootOfTwo = 0x6a09e667f3bcc909;
+constexpr std::uint64_t kRootOfThree = 0xbb67ae8584caa73b;
+
+Index pick(const BlockId& block, std::uint64_t irrational, Index count) {
+  const std::uint64_t fraction = checksum(block.bucket) + std::uint64_t(block.index) * irrational;
+  return Index((fraction >> 32) * std::uint64_t(count) >> 32);
+}
+
+Workers select(const Workers& workers, const std::function<bool(const Member&)>& wanted) {
+  Workers selected;
+  std::ranges::copy_if(workers, std::back_inserter(selected), [&](const Member* w) { return wanted(*w); });
+  return selected;
+}
+
+// An unusable worker's blocks are dealt evenly to the others, whose own blocks stay where they are.
+const Member* choose(const PlanRequest& request, const Workers& candidates, std::uint64_t irrational) {
+  const Workers usable = select(candidates, request.usable);
+  if (usable.empty()) return nullptr;
+  const Member* first = candidates[pick(request.block, irrational, std::ssize(candidates))];
+  return request.usable(*first) ? first : usable[pick(request.block, kRootOfThree, std::ssize(usable))];
+}
+
+// With any majority surviving, `needed` can be at most width − tolerance.
+int ideal_needed(Bytes size, Index width, const Roster& roster, Purpose purpose) {
+  const Index most = std::max<Index>(1, width - roster.tolerance_for(purpose));
+  const Index with_slack = std::max(most - roster.slack(), std::min(most, ceil_div(width, kMostExpansion)));
+  return int(std::clamp<Index>(ceil_div(size, kSmallFragment), 1, with_slack));
+}
+
+Bytes parity_bytes(Bytes size, Index width, Index needed) {
+  return std::max<Index>(0, width - 2) * fragment_size(size, int(needed));
+}
+
+// The ring, in the order in which a block's pieces are dealt. If it is wider than a code, the stretch around
+// the home worker goes first, so that a worker that uploads talks to the same few hundred for all its blocks.
+Workers dealing_order(const PlanRequest& request, const Roster& roster) {
+  Workers order = roster.ring();
+  if (order.empty()) return order;
+  const Index size = std::ssize(order);
+  const Index home = std::ranges::find(order, request.home_worker, &Member::name) - order.begin();
+  const Index start = size > kCodeWidth && home < size ? (home + size - kCodeWidth / 2) % size
+                                                       : pick(request.block, kRootOfThree, size);
+  std::ranges::rotate(order, order.begin() + start);
+  return order;
+}
+
+class Planner {
+ public:
+  Planner(const PlanRequest& request, const Placement& held, const Roster& roster)
+      : request_(request),
+        held_(held),
+        roster_(roster),
+        tolerance_(roster.tolerance_for(request.purpose)),
+        order_(dealing_order(request, roster)),
+        usable_(select(roster.ring(), request.usable)) {
+    holders_ = select(usable_, [&](const Member& worker) { return held.copies.contains(worker.name); });
+  }
+
+  std::optional<std::vector<Assignment>> run() {
+    if (!add_copies() || !add_fragments()) return std::nullopt;
+    return assignments_;
+  }
+
+ private:
+  bool holds_copy(const Member& worker) const { return std::ranges::count(holders_, &worker) > 0; }
+
+  Workers within_code(const Workers& workers) const {
+    if (std::ssize(order_) <= kCodeWidth) return workers;
+    const std::set<const Member*> near(order_.begin(), order_.begin() + kCodeWidth);
+    return select(workers, [&](const Member& worker) { return near.contains(&worker); });
+  }
+
+  bool has_copies() const {
+    if (!roster_.spans_sites())
+      return std::ssize(holders_) >= std::min(roster_.wanted_copies(), roster_.width());
+    return std::ranges::any_of(holders_, [&](const Member* w) { return w->site != holders_.front()->site; });
+  }
+
+  bool add_copies() {
+    bool has_home =
+        std::ranges::any_of(holders_, [&](const Member* w) { return held_.copies.at(w->name).home; });
+    while (holders_.empty() || !has_copies()) {
+      const Workers candidates = select(roster_.ring(), [&](const Member& worker) {
+        return !holds_copy(worker) &&
+               (holders_.empty() || !roster_.spans_sites() || worker.site != holders_.front()->site);
+      });
+      const Workers at_home =
+          select(candidates, [&](const Member& w) { return w.site == request_.home_site; });
+      const Workers preferred = select(
+          at_home, [&](const Member& w) { return w.name == request_.home_worker && request_.usable(w); });
+      const Member* worker =
+          has_home ? nullptr : choose(request_, preferred.empty() ? at_home : preferred, kGoldenRatio);
+      if (!worker && has_home) worker = choose(request_, within_code(candidates), kRootOfTwo);
+      if (!worker) worker = choose(request_, candidates, has_home ? kRootOfTwo : kGoldenRatio);
+      if (!worker) return false;
+      assignments_.push_back({worker, Shape{}, !std::exchange(has_home, true)});
+      holders_.push_back(worker);
+    }
+    return true;
+  }
+
+  // A put waits for live workers that are silent or full, rather than store a very fat code on the others.
+  bool is_affordable(int needed, Index width) const {
+    const Bytes parity = parity_bytes(request_.size, width, needed);
+    if (needed * kMostExpansion >= width) return true;
+    if (parity <= kCheapParity && 2 * width > roster_.width()) return true;
+    const bool few_are_live = roster_.tolerance_for(Purpose::repair) < tolerance_;
+    return few_are_live && parity <= kMostParity;
+  }
+
+  // Completes whichever code costs least: one that workers already hold, or a new one.
+  bool add_fragments() {
+    if (request_.purpose == Purpose::copies || std::ssize(holders_) > tolerance_ + roster_.slack())
+      return true;
+    const Index width = std::min<Index>(std::ssize(usable_), kCodeWidth);
+    const Index most_needed = width - tolerance_;
+    if (most_needed < 1) return false;
+    const int ideal = ideal_needed(request_.size, width, roster_, request_.purpose);
+    std::set<int> codes;
+    if (is_affordable(ideal, width)) codes.insert(ideal);
+    for (const auto& [name, shapes] : held_.fragments) {
+      for (const Shape shape : shapes) {
+        if (shape.needed <= most_needed) codes.insert(shape.needed);
+      }
+    }
+
+    std::optional<std::vector<Assignment>> best;
+    Bytes least = 0;
+    for (const int needed : codes) {
+      auto missing = missing_fragments(needed, width);
+      const Bytes cost = std::ssize(missing) * fragment_size(request_.size, needed);
+      if (best && cost >= least) continue;
+      best = std::move(missing);
+      least = cost;
+    }
+    if (best) assignments_.insert(assignments_.end(), best->begin(), best->end());
+    return best.has_value();
+  }
+
+  std::vector<Assignment> missing_fragments(int needed, Index width) const {
+    Cover cover;
+    std::bitset<kCodeWidth> taken;
+    std::set<std::string_view> counted;
+    for (const auto& [name, shapes] : held_.fragments) {
+      const Member* worker = roster_.find(name);
+      if (!worker || !worker->live || !request_.usable(*worker) || holds_copy(*worker)) continue;
+      for (const Shape shape : shapes) {
+        if (shape.needed != needed || !cover.add_fragment(*worker, shape)) continue;
+        taken.set(shape.number);
+        counted.insert(name);
+      }
+    }
+    // Small fragments go to everyone: it costs little, and outvotes many more.
+    const bool small = fragment_size(request_.size, needed) <= kSmallFragment;
+    const Index wanted = small ? width : std::min(width, needed + tolerance_ + roster_.slack());
+    const Index lacking = wanted - std::ssize(holders_) - std::ssize(counted);
+
+    std::vector<Assignment> missing;
+    for (const Member* worker : order_) {
+      if (std::ssize(missing) >= lacking) break;
+      if (!request_.usable(*worker) || holds_copy(*worker) || counted.contains(worker->name)) continue;
+      int number = roster_.usual_number(*worker);
+      while (taken[number]) number = (number + 1) % kCodeWidth;
+      taken.set(number);
+      missing.push_back({worker, {needed, number}});
+    }
+    return missing;
+  }
+
+  const PlanRequest& request_;
+  const Placement& held_;
+  const Roster& roster_;
+  const Index tolerance_;
+  const Workers order_;
+  const Workers usable_;
+  Workers holders_;  // of whole copies
+  std::vector<Assignment> assignments_;
+};
+
+}  // namespace
+
+std::optional<std::vector<Assignment>> plan(const PlanRequest& request, const Placement& held,
+                                            const Roster& roster) {
+  return Planner(request, held, roster).run();
+}
+
+Status check_enough_live(Bytes size, const Roster& roster) {
+  const Index tolerance = roster.wanted_tolerance(), live = std::ssize(roster.ring());
+  Index least = tolerance + 1;
+  while (least < kCodeWidth && parity_bytes(size, least, least - tolerance) > kMostParity) ++least;
+  if (live < least) {
+    return error(
+        Code::unavailable,
+        "only {} of the {} workers are live and take data, and it takes {} to store it so that any {} "
+        "may be lost; start the others, or remove those that are gone for good",
+        live, roster.workers().size(), least, tolerance);
+  }
+  const auto is_elsewhere = [&](const Member* worker) { return worker->site != roster.ring().front()->site; };
+  if (!roster.spans_sites() || std::ranges::any_of(roster.ring(), is_elsewhere)) return {};
+  return error(Code::unavailable, "only site {} has live workers that take data, and it must be at two sites",
+               roster.ring().front()->site);
+}
+
+double parity_ratio(Bytes size, const Roster& roster, Purpose purpose) {
+  if (roster.tolerance_for(purpose) < 2 || roster.width() <= 2) return 0;
+  return double(roster.width() - 2) / ideal_needed(size, roster.width(), roster, purpose);
+}
+
+Bytes planned_bytes_per_worker(Bytes size, const Roster& roster, bool with_parity) {
+  const Index workers = std::ssize(roster.ring());
+  if (workers <= 2) return size;
+  std::map<std::string, Index> workers_in;
+  for (const Member* worker : roster.ring()) ++workers_in[worker->site];
+
+  const double parity = with_parity ? parity_ratio(kGiB, roster) / double(workers) : 0;
+  double copies = 0;
+  for (const auto& [site, count] : workers_in) {
+    double share = (workers_in.size() == 1 ? 2.0 : 1.0) / double(count);
+    for (const auto& [home, home_count] : workers_in) {
+      if (home != site) share += 1.0 / double(workers - home_count);
+    }
+    copies = std::max(copies, share / double(workers_in.size()));
+  }
+  constexpr double kHeadersAndUnevenness = 1.05;
+  return Bytes(double(size) * (copies + parity) * kHeadersAndUnevenness);
+}
+
+bool fits_on_roomiest(Bytes size, Bytes block_size, const std::map<std::string, Bytes>& free,
+                      const Roster& roster) {
+  // Each round passes over those that the last one's share was too much for, so the share only grows.
+  for (Bytes share = 0;;) {
+    const auto has_room = [&](const Member& worker) {
+      return free.contains(worker.name) && free.at(worker.name) >= share;
+    };
+    if (!plan({.size = std::min(size, block_size), .usable = has_room}, {}, roster)) return false;
+    std::vector<Member> workers = roster.workers();
+    for (Member& worker : workers) worker.live = worker.live && has_room(worker);
+    const Bytes needed = planned_bytes_per_worker(size, Roster(std::move(workers)));
+    if (needed <= share) return true;
+    share = needed;
+  }
+}
+
+}  // namespace farsolve::store

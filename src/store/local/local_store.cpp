@@ -1,0 +1,314 @@
+#include "store/local/local_store.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "core/probe.hpp"
+
+namespace farsolve::store {
+namespace {
+
+// Space comes back a segment at a time, and an index is rewritten whole.
+constexpr Bytes kSegmentSize = 128 * kMiB;
+constexpr Index kSegmentRecords = 2048;
+constexpr Bytes kGroupSize = 32 * kMiB;
+constexpr std::size_t kGroupRecords = 256;
+constexpr Bytes kSmallBlock = 64 * kKiB;
+constexpr Bytes kReserve = 256 * kMiB;
+constexpr Seconds kTidyDelay{1};
+constexpr Index kSegmentsOpenedAtOnce = 4;
+
+Shelf::Key key_of(const BlockId& id, Shape shape) { return {id.index, id.digest, shape}; }
+
+bool belongs_to(const Shelf::Key& key, const BlockId& id) {
+  return key.index == id.index && key.digest == id.digest;
+}
+
+}  // namespace
+
+Shelf::Shelf(Runtime& runtime, Disk& disk) : runtime_(runtime), disk_(disk), scope_(runtime) {}
+
+Status Shelf::open() {
+  return capture([&] {
+    struct Sizes {
+      Bytes data = 0;
+      Bytes index = 0;
+    };
+    std::map<SegmentName, Sizes> found;
+    for (const Disk::Entry& file : disk_.list(kStoreFolder).value()) {
+      const auto name = SegmentName::parse(file.name);
+      if (name) (file.name.ends_with(".index") ? found[*name].index : found[*name].data) = file.size;
+    }
+    if (!found.empty()) last_sequence_ = found.rbegin()->first.sequence;
+
+    const std::vector<std::pair<SegmentName, Sizes>> segments(found.begin(), found.end());
+    for_each_index(std::ssize(segments), kSegmentsOpenedAtOnce, [&](Index i) {
+      const auto& [name, sizes] = segments[i];
+      const auto contents = read_segment(disk_, name, sizes.data, sizes.index);
+      if (contents) return load(name, sizes.data, contents.value());
+      // The file stays, since the next start may be able to read it. Repair replaces its pieces.
+      probe("store.segment_unreadable");
+      spdlog::warn("cannot read {}: {}", name.data_path(), contents.error().message);
+    }).value();
+
+    scope_.spawn([this] {
+      while (true) {
+        became_untidy_.wait([&] { return !untidy_.empty(); });
+        sleep_for(kTidyDelay);
+        tidy();
+      }
+    });
+  });
+}
+
+void Shelf::load(const SegmentName& name, Bytes size, const SegmentContents& contents) {
+  const auto segment = std::make_shared<Segment>(Segment{.name = name, .size = size});
+  for (const Record& record : contents.records) {
+    if (segment->bucket.empty()) segment->bucket = record.piece.block.bucket;
+    if (segment->bucket.empty() || segment->bucket != record.piece.block.bucket) continue;
+    // A piece is written again only if its first record was damaged.
+    const Slot* other = find(record.piece.block, record.piece.shape);
+    if (!other || other->segment->name <= name) insert(record, segment);
+  }
+  if (contents.index_is_stale || segment->records == 0) mark_untidy(segment);
+}
+
+Status Shelf::write(const LoadedPiece& loaded) {
+  const Piece& piece = loaded.piece;
+  const std::string& name = piece.block.bucket;
+  pin(name);
+  if (read(piece.block, piece.shape) && find(piece.block, piece.shape)) {
+    pin(name);
+    return {};
+  }
+  if (!has_room_for(piece.label)) {
+    probe("store.disk_full");
+    return error(Code::no_space, "this worker's disk is full");
+  }
+  Bucket& bucket = buckets_[name];
+  touch(bucket);
+  Appender& appender = bucket.appenders[piece.label.home];
+  const auto write = std::make_shared<Write>(Write{loaded});
+  appender.queue.push_back(write);
+  if (!std::exchange(appender.running, true)) scope_.spawn([this, name, &appender] { run(name, appender); });
+  written_.wait([&] { return write->outcome.has_value(); });
+  return *write->outcome;
+}
+
+// Large blocks leave a reserve, so that the small ones that record a job's end still fit.
+Bytes Shelf::room() const {
+  const Disk::Space space = disk_.space();
+  return std::max<Bytes>(0, space.free - std::min(space.total / 64, kReserve));
+}
+
+bool Shelf::has_room_for(const Label& label) const {
+  return label.block_size <= kSmallBlock || label.size <= room();
+}
+
+void Shelf::run(const std::string& bucket, Appender& appender) {
+  while (!appender.queue.empty()) {
+    std::vector<std::shared_ptr<Write>> group;
+    for (Bytes size = 0; !appender.queue.empty() && size < kGroupSize && group.size() < kGroupRecords;) {
+      size += appender.queue.front()->loaded.bytes.size();
+      group.push_back(std::move(appender.queue.front()));
+      appender.queue.pop_front();
+    }
+    const Status outcome = append(bucket, appender, group);
+    for (const auto& write : group) write->outcome = outcome;
+    written_.notify();
+  }
+  appender.running = false;
+}
+
+Status Shelf::append(const std::string& bucket, Appender& appender,
+                     const std::vector<std::shared_ptr<Write>>& group) {
+  auto segment = std::exchange(appender.segment, nullptr);
+  // A segment without records may already be on its way out.
+  if (!segment || segment->records == 0 || segment->records >= kSegmentRecords ||
+      segment->size >= kSegmentSize) {
+    segment = std::make_shared<Segment>(Segment{{++last_sequence_, runtime_.random()}, bucket});
+  }
+  Extent extent{.end = segment->size};
+  for (const auto& write : group) extent.append(segment->name, write->loaded);
+
+  const std::string path = segment->name.data_path();
+  const Reuse reuse = group.front()->loaded.piece.label.home ? Reuse::soon : Reuse::rarely;
+  segment->appending = true;
+  Status outcome = disk_.write(path, segment->size, std::move(extent.buffers), reuse);
+  if (outcome) outcome = disk_.sync(path);
+  segment->appending = false;
+  mark_untidy(segment);
+  if (!outcome) {
+    // Nobody knows what the file's tail holds now, so nothing more is appended to it.
+    probe("store.write_failed");
+    return outcome;
+  }
+  segment->size = extent.end;
+  for (const Record& record : extent.records) insert(record, segment);
+  appender.segment = segment;
+  return {};
+}
+
+Result<LoadedPiece> Shelf::read(const BlockId& id, Shape shape) {
+  const Slot* found = find(id, shape);
+  if (!found) return error(Code::not_found, "this worker does not hold that piece of {}", describe(id));
+  const Slot slot = *found;
+  const auto bytes = disk_.read(slot.segment->name.data_path(), slot.offset, slot.label.size);
+  if (bytes && is_intact(slot.label, bytes.value()))
+    return LoadedPiece{{id, shape, slot.label}, bytes.value()};
+  // Other failures may pass, and this could be the last copy.
+  if (!bytes && bytes.error().code != Code::corrupt && bytes.error().code != Code::not_found) {
+    return bytes.error();
+  }
+  found = find(id, shape);
+  if (found && found->segment == slot.segment && found->offset == slot.offset) {
+    probe("store.damaged_piece_forgotten");
+    spdlog::warn("a piece of {} in {} is damaged", describe(id), slot.segment->name.data_path());
+    Bucket& bucket = buckets_.at(id.bucket);
+    forget(bucket, bucket.slots.find(key_of(id, shape)));
+    damaged_.insert(id.bucket);
+  }
+  return error(Code::corrupt, "this worker's piece of {} is damaged", describe(id));
+}
+
+bool Shelf::scan(const BlockId& id, Bytes stride, const Scanner& scanner) {
+  const Slot* found = find(id, Shape{});
+  if (!found) return false;
+  const Slot slot = *found;
+  std::uint64_t sum = 0;
+  const Status scanned = disk_.scan(slot.segment->name.data_path(), slot.offset, slot.label.size, stride,
+                                    [&](Bytes offset, const Buffer& stretch) {
+                                      sum = checksum(stretch.view(), sum);
+                                      scanner(offset, stretch);
+                                    });
+  if (scanned && sum == slot.label.checksum) return true;
+  probe("store.scan_failed");
+  return false;
+}
+
+void Shelf::erase(const BlockId& id) {
+  for (const Piece& piece : pieces_of(id)) {
+    Bucket& bucket = buckets_.at(id.bucket);
+    forget(bucket, bucket.slots.find(key_of(id, piece.shape)));
+  }
+}
+
+void Shelf::pin(const std::string& bucket) {
+  if (const auto found = buckets_.find(bucket); found != buckets_.end()) touch(found->second);
+}
+
+bool Shelf::drop(const std::string& name, Portion portion, Index version) {
+  const auto found = buckets_.find(name);
+  if (found == buckets_.end()) return true;
+  Bucket& bucket = found->second;
+  if (bucket.state.version != version || bucket.is_being_written()) {
+    probe("store.drop_overtaken");
+    return false;
+  }
+  for (auto slot = bucket.slots.begin(); slot != bucket.slots.end();) {
+    const bool stays = portion == Portion::spares && slot->second.label.home;
+    slot = stays ? std::next(slot) : forget(bucket, slot);
+  }
+  if (bucket.slots.empty()) buckets_.erase(found);
+  tidy();
+  return true;
+}
+
+std::vector<std::string> Shelf::buckets() const {
+  std::vector<std::string> names;
+  for (const auto& [name, bucket] : buckets_) names.push_back(name);
+  return names;
+}
+
+std::optional<Shelf::BucketState> Shelf::state(const std::string& bucket) const {
+  const auto found = buckets_.find(bucket);
+  return found == buckets_.end() ? std::nullopt : std::optional(found->second.state);
+}
+
+std::vector<Piece> Shelf::pieces_of(const BlockId& id) const {
+  std::vector<Piece> pieces;
+  const auto bucket = buckets_.find(id.bucket);
+  if (bucket == buckets_.end()) return pieces;
+  const Slots& slots = bucket->second.slots;
+  for (auto at = slots.lower_bound(key_of(id, {})); at != slots.end() && belongs_to(at->first, id); ++at) {
+    pieces.push_back({id, at->first.shape, at->second.label});
+  }
+  return pieces;
+}
+
+void Shelf::for_each(const std::string& bucket,
+                     const std::function<void(const Key&, const Label&)>& visit) const {
+  const auto found = buckets_.find(bucket);
+  if (found == buckets_.end()) return;
+  for (const auto& [key, slot] : found->second.slots) visit(key, slot.label);
+}
+
+std::optional<Shelf::Key> Shelf::key_after(const std::string& bucket, const std::optional<Key>& key) const {
+  const auto found = buckets_.find(bucket);
+  if (found == buckets_.end()) return std::nullopt;
+  const Slots& slots = found->second.slots;
+  const auto next = key ? slots.upper_bound(*key) : slots.begin();
+  return next == slots.end() ? std::nullopt : std::optional(next->first);
+}
+
+void Shelf::insert(const Record& record, const std::shared_ptr<Segment>& segment) {
+  const auto& [id, shape, label] = record.piece;
+  Bucket& bucket = buckets_[id.bucket];
+  const Key key = key_of(id, shape);
+  if (const auto old = bucket.slots.find(key); old != bucket.slots.end()) forget(bucket, old);
+  bucket.slots.emplace(key, Slot{label, segment, record.offset});
+  ++segment->records;
+  ++bucket.state.pieces;
+  bucket.state.bytes += label.size;
+  if (!label.home) bucket.state.spare_bytes += label.size;
+  bucket.state.newest_segment = std::max(bucket.state.newest_segment, segment->name.sequence);
+  touch(bucket);
+}
+
+Shelf::Slots::iterator Shelf::forget(Bucket& bucket, Slots::iterator slot) {
+  const auto& [label, segment, offset] = slot->second;
+  --segment->records;
+  --bucket.state.pieces;
+  bucket.state.bytes -= label.size;
+  if (!label.home) bucket.state.spare_bytes -= label.size;
+  mark_untidy(segment);
+  return bucket.slots.erase(slot);
+}
+
+const Shelf::Slot* Shelf::find(const BlockId& id, Shape shape) const {
+  const auto bucket = buckets_.find(id.bucket);
+  if (bucket == buckets_.end()) return nullptr;
+  const auto slot = bucket->second.slots.find(key_of(id, shape));
+  return slot == bucket->second.slots.end() ? nullptr : &slot->second;
+}
+
+void Shelf::touch(Bucket& bucket) {
+  bucket.state.version = ++last_version_;
+  bucket.state.touched_at = runtime_.now();
+}
+
+void Shelf::mark_untidy(const std::shared_ptr<Segment>& segment) {
+  if (untidy_.emplace(segment->name, segment).second) became_untidy_.notify();
+}
+
+void Shelf::tidy() {
+  const auto turn = tidying_.acquire();
+  for (const auto& [name, segment] : std::exchange(untidy_, {})) tidy(*segment);
+}
+
+// A failure here leaves a stale file, which the next open() copes with.
+void Shelf::tidy(Segment& segment) {
+  if (segment.records == 0) {
+    if (!segment.appending && disk_.remove(segment.name.data_path())) {
+      std::ignore = disk_.remove(segment.name.index_path());
+    }
+    return;
+  }
+  std::vector<Record> records;
+  for (const auto& [key, slot] : buckets_.at(segment.bucket).slots) {
+    if (slot.segment.get() != &segment) continue;
+    records.push_back({{{segment.bucket, key.index, key.digest}, key.shape, slot.label}, slot.offset});
+  }
+  std::ignore = write_index(disk_, segment.name, segment.size, records);
+}
+
+}  // namespace farsolve::store

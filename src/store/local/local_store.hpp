@@ -1,0 +1,119 @@
+#pragma once
+
+#include <array>
+#include <deque>
+#include <map>
+#include <set>
+
+#include "core/runtime/fiber.hpp"
+#include "store/local/segment.hpp"
+
+namespace farsolve::store {
+
+// The pieces on this worker's disk. It lists a piece only once that is durable.
+class Shelf {
+ public:
+  struct BucketState {
+    Bytes bytes = 0;
+    Bytes spare_bytes = 0;  // in second copies and fragments, which lie in segments of their own
+    Index pieces = 0;
+    Index newest_segment = 0;
+    // Changes with every write and pin, so that a decision to drop can be seen to be out of date.
+    Index version = 0;
+    Instant touched_at{};
+  };
+  struct Key {
+    Index index = 0;
+    Digest digest;
+    Shape shape;
+
+    auto operator<=>(const Key&) const = default;
+  };
+  enum class Portion { spares, everything };
+
+  Shelf(Runtime& runtime, Disk& disk);
+
+  Status open();
+
+  // Returns once the piece is fsynced. Writes that arrive together share one fsync.
+  Status write(const LoadedPiece& loaded);
+  // Checks the bytes. A damaged piece is forgotten, and its bucket noted for take_damaged().
+  Result<LoadedPiece> read(const BlockId& id, Shape shape);
+  // Returns whether a whole copy is here, and what the scanner was shown of it was intact.
+  bool scan(const BlockId& id, Bytes stride, const Scanner& scanner);
+  void erase(const BlockId& id);
+
+  void pin(const std::string& bucket);
+  // Does nothing, and returns false, if the bucket is being written or is no longer at `version`.
+  bool drop(const std::string& bucket, Portion portion, Index version);
+
+  Bytes room() const;  // for large blocks
+  std::vector<std::string> buckets() const;
+  std::optional<BucketState> state(const std::string& bucket) const;
+  std::vector<Piece> pieces_of(const BlockId& id) const;
+  // In the order of the keys. `visit` must not wait.
+  void for_each(const std::string& bucket, const std::function<void(const Key&, const Label&)>& visit) const;
+  std::optional<Key> key_after(const std::string& bucket, const std::optional<Key>& key) const;
+  std::set<std::string> take_damaged() { return std::exchange(damaged_, {}); }
+
+ private:
+  struct Segment {
+    SegmentName name;
+    std::string bucket;
+    Bytes size = 0;
+    Index records = 0;  // not yet forgotten
+    bool appending = false;
+  };
+  struct Slot {
+    Label label;
+    std::shared_ptr<Segment> segment;
+    Bytes offset = 0;
+  };
+  struct Write {
+    LoadedPiece loaded;
+    std::optional<Status> outcome;
+  };
+  // A bucket has one for its home copies and one for its spares.
+  struct Appender {
+    std::deque<std::shared_ptr<Write>> queue;
+    std::shared_ptr<Segment> segment;
+    bool running = false;
+  };
+  using Slots = std::map<Key, Slot>;
+  struct Bucket {
+    BucketState state;
+    Slots slots;
+    std::array<Appender, 2> appenders;
+
+    bool is_being_written() const { return appenders[0].running || appenders[1].running; }
+  };
+
+  void load(const SegmentName& name, Bytes size, const SegmentContents& contents);
+  bool has_room_for(const Label& label) const;
+  void run(const std::string& bucket, Appender& appender);
+  Status append(const std::string& bucket, Appender& appender,
+                const std::vector<std::shared_ptr<Write>>& group);
+  void insert(const Record& record, const std::shared_ptr<Segment>& segment);
+  Slots::iterator forget(Bucket& bucket, Slots::iterator slot);
+  const Slot* find(const BlockId& id, Shape shape) const;
+  void touch(Bucket& bucket);
+
+  // Files follow memory a moment later: indexes are rewritten, and segments without records removed.
+  void mark_untidy(const std::shared_ptr<Segment>& segment);
+  void tidy();
+  void tidy(Segment& segment);
+
+  Runtime& runtime_;
+  Disk& disk_;
+  std::map<std::string, Bucket> buckets_;
+  std::map<SegmentName, std::shared_ptr<Segment>> untidy_;
+  std::set<std::string> damaged_;
+  Index last_sequence_ = 0;
+  Index last_version_ = 0;
+  Signal written_;
+  Signal became_untidy_;
+  Semaphore tidying_{1};
+  Scope scope_;
+};
+
+}  // namespace farsolve::store

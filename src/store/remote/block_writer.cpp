@@ -1,0 +1,311 @@
+#include "store/remote/block_writer.hpp"
+
+#include <algorithm>
+#include <list>
+
+#include "core/probe.hpp"
+#include "store/coding/plan.hpp"
+
+namespace farsolve::store {
+namespace {
+
+// Three of the largest blocks. A put waits for the slowest of many workers, so fewer leave the link idle.
+// More only queue up in the network, where they delay the pings.
+constexpr Bytes kMemoryInFlight = 176 * kMiB;
+// A block in flight takes about this many times its size here and on its receivers, or more in a fat code...
+constexpr double kExpansion = 3;
+// ...and this much for each call.
+constexpr Bytes kMemoryPerCall = 32 * kKiB;
+constexpr Seconds kWritePatience{60};
+constexpr Seconds kLongestSpread{120};
+constexpr Seconds kRetryAfter{1};
+constexpr Seconds kRecodeAfter{0.9};
+constexpr Index kNearlyFull = 16;  // one part in this many is free
+constexpr Bytes kWorthADetour = 16 * kKiB;
+// In a wider code, so many neighbours would turn to one holder that it could not keep up.
+constexpr int kMostNeededForDetours = 16;
+
+// One block's way out. It plans again whenever a worker drops out, building on what has arrived.
+class Delivery {
+ public:
+  Delivery(Peers& peers, Fetcher& fetcher, Consignment consignment)
+      : peers_(peers), fetcher_(fetcher), block_(std::move(consignment)), roster_(peers.confirmed_roster()) {
+    if (!block_.checksum) block_.checksum = checksum_of(block_.bytes);
+  }
+
+  Result<Spreader::Outcome> protect() {
+    const Instant start = now();
+    Instant hopeful_at = start;
+    while (true) {
+      pieces_to_await_ = 0;
+      if (!has_looked_around_ && space_is_short()) {
+        adopt_earlier_pieces();
+        if (is_protected()) return outcome();
+      }
+      const bool feasible = send_what_is_missing();
+      if (changed_.wait_for(kGlance, [&] { return is_protected(); })) return outcome();
+      if (watch_transfers() || feasible) hopeful_at = now();
+      // A pause is not a death, and the directory needs a moment to list a real one.
+      if (now() - hopeful_at > peers_.failure_timeout() || now() - start > kLongestSpread) return failure();
+      if (!feasible) roster_ = peers_.confirmed_roster();
+    }
+  }
+
+  void wait_for_stragglers() {
+    const auto is_done = [&] { return transfers_.empty(); };
+    while (!changed_.wait_for(kGlance, is_done)) {
+      if (!watch_transfers() || std::ranges::all_of(transfers_, &Transfer::late)) break;
+    }
+    if (!is_done()) probe("store.holder_outvoted");
+  }
+
+ private:
+  struct Transfer {
+    Member worker;
+    LoadedPiece loaded;
+    Instant start;
+    Address neighbour;  // from which the worker gets the bytes, if not from here
+    bool late = false;
+  };
+  struct Refusal {
+    Error error;
+    Instant at;
+  };
+
+  // A piece adds one to the tolerance at most, so a wide code need not be counted at every arrival.
+  bool is_protected() {
+    if (pieces_to_await_ > 0) return false;
+    const Cover cover(block_.held, *roster_);
+    pieces_to_await_ = roster_->tolerance_for(block_.purpose) - cover.tolerance();
+    return cover.is_protected(*roster_, block_.purpose);
+  }
+
+  Spreader::Outcome outcome() const {
+    const Cover cover(block_.held, *roster_);
+    return {{cover.sites(), wan_bytes_, cover.tolerance()}, sent_};
+  }
+
+  const std::string* full_worker() const {
+    for (const auto& [worker, refusal] : refusals_) {
+      if (refusal.error.code == Code::no_space) return &worker;
+    }
+    return nullptr;
+  }
+
+  bool space_is_short() const {
+    const auto is_nearly_full = [](const Member* worker) {
+      return worker->disk_free < worker->disk_total / kNearlyFull;
+    };
+    return block_.bytes.size() >= kWorthADetour &&
+           (full_worker() || std::ranges::any_of(roster_->ring(), is_nearly_full));
+  }
+
+  // Other disks are full at each try, so a put that began afresh every time would fill the rest with
+  // further copies and codes of one block.
+  void adopt_earlier_pieces() {
+    probe("store.built_on_earlier_put");
+    has_looked_around_ = true;
+    const Placement found = fetcher_.locate(block_.id, Fetcher::Until::all_answer).placement;
+    block_.held.copies.insert(found.copies.begin(), found.copies.end());
+    for (const auto& [worker, shapes] : found.fragments)
+      block_.held.fragments[worker].insert(shapes.begin(), shapes.end());
+  }
+
+  Error failure() const {
+    if (const Status enough = check_enough_live(block_.bytes.size(), *roster_); !enough)
+      return enough.error();
+    if (const std::string* worker = full_worker()) {
+      return error(Code::no_space, "too few workers have room for {}; {} is full", describe(block_.id),
+                   *worker);
+    }
+    return error(Code::unavailable, "too few workers or sites answer to store {} safely",
+                 describe(block_.id));
+  }
+
+  // A broken connection is worth another try; a disk that failed is not.
+  bool has_refused(const Member& worker) const {
+    const auto found = refusals_.find(worker.name);
+    if (found == refusals_.end()) return false;
+    return found->second.error.code != Code::unavailable || now() - found->second.at < kRetryAfter;
+  }
+
+  // Returns whether the workers at hand suffice.
+  bool send_what_is_missing() {
+    Placement expected = block_.held;
+    for (const Transfer& transfer : transfers_) {
+      expected.add(transfer.worker.name, transfer.loaded.piece.shape, transfer.loaded.piece.label);
+    }
+    for (const bool shun_slow : {true, false}) {
+      const auto usable = [&](const Member& worker) {
+        return !peers_.is_silent(worker) && !has_refused(worker) && !(shun_slow && peers_.is_slow(worker));
+      };
+      auto assignments =
+          plan({block_.id, block_.bytes.size(), block_.home_site, usable, block_.home_worker, block_.purpose},
+               expected, *roster_);
+      if (!assignments) continue;
+      if (hesitates_to_recode(*assignments)) {
+        std::erase_if(*assignments, [](const Assignment& assignment) { return !assignment.shape.whole(); });
+      }
+      if (sent_ > 0 && !assignments->empty()) probe("store.holder_substituted");
+      send(*assignments);
+      return true;
+    }
+    return false;
+  }
+
+  // A second code costs as much as the first, and those who seem silent are often only busy.
+  bool hesitates_to_recode(const std::vector<Assignment>& assignments) {
+    const int needed = assignments.empty() ? 0 : assignments.back().shape.needed;
+    if (needed == 0 || needed_ == 0 || needed == needed_ || transfers_.empty()) {
+      recode_wanted_since_.reset();
+      return false;
+    }
+    if (!recode_wanted_since_) recode_wanted_since_ = now();
+    return now() - *recode_wanted_since_ < kRecodeAfter + 2 * peers_.usual_transfer();
+  }
+
+  void send(const std::vector<Assignment>& assignments) {
+    count_bytes(assignments);  // first, since the copies' labels carry the total
+    const Bytes size = block_.bytes.size();
+    std::vector<Assignment> fragments;
+    for (const Assignment& assignment : assignments) {
+      if (assignment.shape.whole()) {
+        const Label label{size, *block_.checksum, size, assignment.home, wan_bytes_};
+        start(*assignment.worker, {{block_.id, assignment.shape, label}, block_.bytes});
+      } else {
+        fragments.push_back(assignment);
+      }
+    }
+    if (fragments.empty()) return;
+    needed_ = fragments.front().shape.needed;
+    std::vector<Shape> shapes;
+    for (const Assignment& fragment : fragments) shapes.push_back(fragment.shape);
+    std::vector<LoadedPiece> pieces;
+    offload(Lane::io, [&] { pieces = fragments_of(block_.id, block_.bytes, shapes); });
+    for (std::size_t i = 0; i < pieces.size(); ++i)
+      start(*fragments[i].worker, std::move(pieces[i]), neighbour_of(fragments[i], assignments));
+  }
+
+  void count_bytes(const std::vector<Assignment>& assignments) {
+    const Bytes size = block_.bytes.size();
+    for (const Assignment& assignment : assignments) {
+      const Bytes bytes = assignment.shape.whole() ? size : fragment_size(size, assignment.shape.needed);
+      sent_ += bytes;
+      if (assignment.worker->site != peers_.self().site && neighbour_of(assignment, assignments).empty())
+        wan_bytes_ += bytes;
+    }
+  }
+
+  // The first `needed` fragments are plain stretches of the block. Those for a site that gets a whole copy
+  // are cut from that, and so cross between the sites once.
+  Address neighbour_of(const Assignment& fragment, const std::vector<Assignment>& assignments) const {
+    const auto [needed, number] = fragment.shape;
+    if (number >= needed || fragment.worker->site == peers_.self().site) return {};
+    if (needed > kMostNeededForDetours || fragment_size(block_.bytes.size(), needed) < kWorthADetour)
+      return {};
+    const auto copy = std::ranges::find_if(assignments, [&](const Assignment& other) {
+      return other.shape.whole() && other.worker->site == fragment.worker->site;
+    });
+    return copy == assignments.end() ? Address() : copy->worker->address;
+  }
+
+  void start(const Member& worker, LoadedPiece loaded, const Address& neighbour = {}) {
+    const auto transfer = transfers_.insert(transfers_.end(), {worker, std::move(loaded), now(), neighbour});
+    scope_.spawn([this, transfer] {
+      const Piece& piece = transfer->loaded.piece;
+      if (const Status written = write(*transfer)) {
+        block_.held.add(transfer->worker.name, piece.shape, piece.label);
+        --pieces_to_await_;
+        peers_.note_transfer(now() - transfer->start);
+      } else {
+        refusals_.insert_or_assign(transfer->worker.name, Refusal{written.error(), now()});
+        // For the ping that it sends, so that the next plan knows.
+        if (written.error().code == Code::unavailable) peers_.has_fallen_silent(transfer->worker);
+      }
+      transfers_.erase(transfer);
+      changed_.notify();
+    });
+  }
+
+  Status write(Transfer& transfer) {
+    pb::StoreWrite request;
+    *request.mutable_piece() = to_message(transfer.loaded.piece);
+    request.set_neighbour(transfer.neighbour);
+    request.set_neighbour_patience_s(peers_.slow_after().count() / 2);
+    for (Seconds pause = kGlance; pause < kWritePatience; pause *= 1.5) {
+      const Buffer bytes = request.neighbour().empty() ? transfer.loaded.bytes : Buffer();
+      const auto reply = peers_.call<pb::StoreWritten>(transfer.worker, request, kWritePatience, bytes);
+      if (!reply) return reply.error();
+      if (reply->message.needs_bytes()) {
+        probe("store.neighbour_did_not_deliver");
+        request.clear_neighbour();
+        wan_bytes_ += transfer.loaded.bytes.size();
+        transfer.start = now();  // the delay was not this worker's
+        continue;
+      }
+      if (!reply->message.busy()) return {};
+      sleep_for(pause);
+    }
+    return error(Code::unavailable, "worker {} is too busy", transfer.worker.name);
+  }
+
+  // Returns whether any transfer may yet succeed.
+  bool watch_transfers() {
+    // When most are late, it is the load and not the workers, and substitutes would add to it.
+    const bool stragglers = std::ssize(transfers_) <= std::max<Index>(1, roster_->width() / 4);
+    bool hopeful = false;
+    for (Transfer& transfer : transfers_) {
+      if (peers_.has_fallen_silent(transfer.worker)) continue;
+      hopeful = true;
+      if (stragglers && now() - transfer.start > peers_.slow_after() && !std::exchange(transfer.late, true)) {
+        peers_.note_slow(transfer.worker);
+      }
+    }
+    return hopeful;
+  }
+
+  Peers& peers_;
+  Fetcher& fetcher_;
+  Consignment block_;
+  std::shared_ptr<const Roster> roster_;
+  std::list<Transfer> transfers_;
+  std::map<std::string, Refusal> refusals_;
+  int needed_ = 0;  // by the code that was sent last
+  std::optional<Instant> recode_wanted_since_;
+  Index pieces_to_await_ = 0;
+  bool has_looked_around_ = false;
+  Bytes sent_ = 0;
+  Bytes wan_bytes_ = 0;
+  Signal changed_;
+  Scope scope_;
+};
+
+}  // namespace
+
+Spreader::Spreader(Runtime& runtime, Peers& peers, Fetcher& fetcher)
+    : peers_(peers), fetcher_(fetcher), memory_(kMemoryInFlight), scope_(runtime) {}
+
+Result<Spreader::Outcome> Spreader::spread(Consignment consignment) {
+  const auto roster = peers_.roster();
+  const Bytes size = consignment.bytes.size();
+  const double expansion = std::max(kExpansion, parity_ratio(size, *roster, consignment.purpose));
+  const Bytes memory = consignment.purpose == Purpose::copies
+                           ? size + 2 * kMemoryPerCall
+                           : Bytes(expansion * double(size)) + kMemoryPerCall * roster->width();
+  struct Underway {
+    Semaphore::Permit permit;
+    std::optional<Delivery> delivery;
+  };
+  auto underway = std::make_shared<Underway>();
+  underway->permit = memory_.acquire(memory);
+  const auto outcome = underway->delivery.emplace(peers_, fetcher_, std::move(consignment)).protect();
+  if (outcome) {
+    scope_.spawn([underway]() mutable {
+      const auto last_owner = std::move(underway);
+      last_owner->delivery->wait_for_stragglers();
+    });
+  }
+  return outcome;
+}
+
+}  // namespace farsolve::store

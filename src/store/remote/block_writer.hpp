@@ -1,0 +1,40 @@
+#pragma once
+
+#include "store/coding/block_health.hpp"
+#include "store/remote/fetch.hpp"
+#include "store/remote/peers.hpp"
+
+namespace farsolve::store {
+
+// A block in hand, and what is already stored of it.
+struct Consignment {
+  BlockId id;
+  Buffer bytes;
+  std::optional<std::uint64_t> checksum;
+  std::string home_site;
+  Placement held;
+  std::string home_worker = {};
+  Purpose purpose = Purpose::put;
+};
+
+// Sends out pieces until a block is fully protected: both put and repair. It only ever adds.
+class Spreader {
+ public:
+  struct Outcome {
+    Receipt receipt;
+    Bytes sent = 0;
+  };
+
+  Spreader(Runtime& runtime, Peers& peers, Fetcher& fetcher);
+
+  // Returns as soon as the block is protected. The writes that are its slack go on in the background.
+  Result<Outcome> spread(Consignment consignment);
+
+ private:
+  Peers& peers_;
+  Fetcher& fetcher_;
+  Semaphore memory_;
+  Scope scope_;
+};
+
+}  // namespace farsolve::store

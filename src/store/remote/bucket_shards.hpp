@@ -1,0 +1,21 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "store/coding/cluster_map.hpp"
+
+namespace farsolve::store {
+
+// Who looks after which bucket. The first few live workers share the buckets between them, so the cost does
+// not grow with the square of the cluster. They need not agree: repair only adds.
+
+std::vector<Member> wardens(const Roster& roster);
+// Which of `shards` wardens looks after a bucket.
+Index shard_of(const std::string& bucket, Index shards);
+bool guards(const std::string& worker, const std::string& bucket, const std::vector<Member>& wardens);
+
+// A large cluster is left in peace while workers are joining it, but for no longer than this.
+inline constexpr Seconds kLongestSettling{60};
+
+}  // namespace farsolve::store

@@ -1,0 +1,238 @@
+#include "store/remote/inventory.hpp"
+
+#include <algorithm>
+#include <cstring>
+
+#include "core/probe.hpp"
+#include "core/validation.hpp"
+
+namespace farsolve::store {
+namespace {
+
+using Series = pb::StoreReport::Series;
+using Reports = std::map<std::string, pb::StoreReport>;
+
+std::uint64_t fingerprint(Index index, const Digest& digest) {
+  return checksum(digest, std::uint64_t(index));
+}
+
+struct SeriesBuilder {
+  Series series;
+  Index end = 0;
+
+  void add(const Shelf::Key& key, bool with_digest) {
+    if (series.runs().empty() || key.index != end) {
+      series.add_runs(key.index - end);
+      series.add_runs(0);
+    }
+    ++*series.mutable_runs()->rbegin();
+    end = key.index + 1;
+    if (with_digest) {
+      series.add_digests(key.digest);
+    } else {
+      series.set_fingerprint(series.fingerprint() + fingerprint(key.index, key.digest));
+    }
+  }
+};
+
+template <class Visit>
+void for_each_run(const Series& series, Visit visit) {
+  Index end = 0;
+  for (int i = 0; i + 1 < series.runs_size(); i += 2) {
+    const Index first = end + series.runs(i);
+    end = first + series.runs(i + 1);
+    visit(first, end);
+  }
+}
+
+template <class Visit>
+void for_each_digest(const Series& series, Visit visit) {
+  int position = 0;
+  for_each_run(series, [&](Index first, Index end) {
+    for (Index index = first; index < end && position < series.digests_size(); ++index) {
+      visit(index, series.digests(position++));
+    }
+  });
+}
+
+// Adds up reports, filling in the digests that they leave out.
+class Tally {
+ public:
+  explicit Tally(std::string bucket) : bucket_(std::move(bucket)) {}
+
+  // Later reports overrule earlier ones about which digest an index most likely has.
+  void learn(const Reports& reports) {
+    for (const auto& [worker, report] : reports) {
+      for (const auto& copy : report.copies()) likely_[copy.index()] = copy.digest();
+      for (const Series& series : report.series()) {
+        for_each_digest(series, [&](Index index, const Digest& digest) { likely_[index] = digest; });
+      }
+    }
+  }
+
+  // Counts the reports whose fingerprints bear out the likely digests, and leaves the others.
+  void count_confirmed(Reports& reports, const Roster& roster) {
+    guesses_.clear();
+    for (const auto& [index, digest] : likely_) guesses_.push_back({index, fingerprint(index, digest)});
+    std::erase_if(reports, [&](const auto& entry) {
+      const auto& [worker, report] = entry;
+      if (!std::ranges::all_of(report.series(), [&](const Series& series) { return confirms(series); })) {
+        return false;
+      }
+      count(*roster.find(worker), report);
+      return true;
+    });
+  }
+
+  std::map<BlockId, Cover> take_covers() { return std::move(covers_); }
+
+ private:
+  struct Guess {
+    Index index = 0;
+    std::uint64_t fingerprint = 0;
+    Cover* cover = nullptr;
+  };
+
+  std::span<Guess> guesses(Index first, Index end) {
+    return {std::ranges::lower_bound(guesses_, first, {}, &Guess::index),
+            std::ranges::lower_bound(guesses_, end, {}, &Guess::index)};
+  }
+
+  bool confirms(const Series& series) {
+    if (!series.digests().empty()) return true;
+    std::uint64_t sum = 0;
+    for_each_run(series, [&](Index first, Index end) {
+      for (const Guess& guess : guesses(first, end)) sum += guess.fingerprint;
+    });
+    return sum == series.fingerprint();
+  }
+
+  void count(const Member& worker, const pb::StoreReport& report) {
+    for (const auto& copy : report.copies()) {
+      covers_[{bucket_, copy.index(), copy.digest()}].add_copy(worker,
+                                                               {copy.home(), copy.wan_bytes(), copy.size()});
+    }
+    for (const Series& series : report.series()) {
+      const Shape shape{series.needed(), series.number()};
+      if (!series.digests().empty()) {
+        for_each_digest(series, [&](Index index, const Digest& digest) {
+          covers_[{bucket_, index, digest}].add_fragment(worker, shape);
+        });
+        continue;
+      }
+      for_each_run(series, [&](Index first, Index end) {
+        for (Guess& guess : guesses(first, end)) {
+          if (!guess.cover) guess.cover = &covers_[{bucket_, guess.index, likely_.at(guess.index)}];
+          guess.cover->add_fragment(worker, shape);
+        }
+      });
+    }
+  }
+
+  std::string bucket_;
+  std::map<Index, Digest> likely_;
+  std::vector<Guess> guesses_;
+  std::map<BlockId, Cover> covers_;
+};
+
+std::vector<Member> workers_to_ask(const Roster& roster, const SurveyOptions& options) {
+  if (!options.workers) return roster.live();
+  std::vector<Member> workers;
+  for (const std::string& name : *options.workers) {
+    if (const Member* worker = roster.find(name)) workers.push_back(*worker);
+  }
+  return workers;
+}
+
+}  // namespace
+
+pb::StoreReport report(const Shelf& shelf, const std::string& bucket, Index digest_limit) {
+  // The surveyor cannot guess which of an index's several digests is meant.
+  std::set<Index> contested;
+  const Shelf::Key* previous = nullptr;
+  Index pieces = 0;
+  shelf.for_each(bucket, [&](const Shelf::Key& key, const Label&) {
+    if (previous && previous->index == key.index && previous->digest != key.digest)
+      contested.insert(key.index);
+    previous = &key;
+    ++pieces;
+  });
+
+  pb::StoreReport result;
+  std::map<std::pair<Shape, bool>, SeriesBuilder> builders;
+  const Shelf::Key* last_copy = nullptr;
+  shelf.for_each(bucket, [&](const Shelf::Key& key, const Label& label) {
+    if (key.shape.whole()) {
+      auto& copy = *result.add_copies();
+      copy.set_index(key.index);
+      copy.set_digest(key.digest);
+      copy.set_home(label.home);
+      copy.set_size(label.size);
+      copy.set_wan_bytes(label.wan_bytes);
+      last_copy = &key;
+    } else if (!last_copy || last_copy->index != key.index || last_copy->digest != key.digest) {
+      const bool with_digest = pieces <= digest_limit || contested.contains(key.index);
+      builders[{key.shape, with_digest}].add(key, with_digest);
+    }
+  });
+  for (auto& [kind, builder] : builders) {
+    builder.series.set_needed(kind.first.needed);
+    builder.series.set_number(kind.first.number);
+    *result.add_series() = std::move(builder.series);
+  }
+  return result;
+}
+
+Survey survey(Peers& peers, const std::string& bucket, const SurveyOptions& options) {
+  Survey result{options.workers ? peers.roster() : peers.confirmed_roster()};
+  const Roster& roster = *result.roster;
+  const std::vector<Member> workers = workers_to_ask(roster, options);
+  pb::StoreSurvey request;
+  request.set_bucket(bucket);
+  request.set_pin(options.pin);
+  request.set_digest_limit(options.digest_budget / std::max<Index>(1, std::ssize(workers)));
+  Reports open = peers.ask<pb::StoreReport>(workers, request, options.wait);
+  for (const auto& [worker, report] : open) result.answered.insert(worker);
+
+  Tally tally(bucket);
+  offload(Lane::io, [&] {
+    tally.learn(open);
+    tally.count_confirmed(open, roster);
+  });
+  request.set_digest_limit(kLargestNumber);
+  constexpr std::size_t kMostAtOnce = 32;
+  for (std::size_t count = 2; !open.empty(); count = std::min(2 * count, kMostAtOnce)) {
+    probe("store.survey_asked_for_digests");
+    std::vector<Member> some;
+    while (!open.empty() && some.size() < count)
+      some.push_back(*roster.find(open.extract(open.begin()).key()));
+    Reports detailed = peers.ask<pb::StoreReport>(some, request, options.wait);
+    for (const Member& worker : some) {
+      if (!detailed.contains(worker.name)) result.answered.erase(worker.name);
+    }
+    offload(Lane::io, [&] {
+      tally.learn(detailed);
+      open.merge(detailed);
+      tally.count_confirmed(open, roster);
+    });
+  }
+  result.covers = tally.take_covers();
+  return result;
+}
+
+bool is_conclusive(Index answers, const Roster& roster) {
+  const auto& workers = roster.workers();
+  return answers >= std::ranges::count(workers, true, &Member::live) && 2 * answers > std::ssize(workers);
+}
+
+Listing list_buckets(Peers& peers, const std::vector<Member>& workers, const pb::StoreList& request) {
+  Listing listing;
+  for (const auto& [worker, reply] :
+       peers.ask<pb::StoreBuckets>(workers, request, Peers::Wait::for_failure_timeout)) {
+    listing.buckets.insert(reply.buckets().begin(), reply.buckets().end());
+    listing.answered.insert(worker);
+  }
+  return listing;
+}
+
+}  // namespace farsolve::store

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <set>
+
+#include "store/coding/block_health.hpp"
+#include "store/local/local_store.hpp"
+#include "store/remote/peers.hpp"
+
+// Finding out what the cluster holds of a bucket. With many workers and blocks, the fragments' digests
+// would come to hundreds of megabytes, so workers send runs of indices and one fingerprint, which the
+// surveyor checks against the digests that came with the whole copies. Only if it does not match, as
+// when both copies of a block are gone, does it ask a few workers for their digests.
+namespace farsolve::store {
+
+struct Survey {
+  std::shared_ptr<const Roster> roster;  // that the covers point into
+  std::map<BlockId, Cover> covers;
+  std::set<std::string> answered;
+};
+
+struct SurveyOptions {
+  std::optional<std::vector<std::string>> workers;  // in place of the live ones
+  Peers::Wait wait = Peers::Wait::unless_silent;
+  bool pin = false;
+  Index digest_budget = 50'000;  // over all workers, in the first round
+};
+
+Survey survey(Peers& peers, const std::string& bucket, const SurveyOptions& options);
+
+// One worker's answer.
+pb::StoreReport report(const Shelf& shelf, const std::string& bucket, Index digest_limit);
+
+// Whether so many workers answered that what they lack is gone, and not just out of reach.
+bool is_conclusive(Index answers, const Roster& roster);
+
+// The buckets on any of `workers` that match the request.
+struct Listing {
+  std::set<std::string> buckets;
+  std::set<std::string> answered;
+};
+Listing list_buckets(Peers& peers, const std::vector<Member>& workers, const pb::StoreList& request);
+
+}  // namespace farsolve::store

@@ -1,0 +1,141 @@
+#include "store/remote/parity_sender.hpp"
+
+#include <algorithm>
+
+#include "core/probe.hpp"
+#include "core/validation.hpp"
+#include "store/remote/local_store_service.hpp"
+
+namespace farsolve::store {
+namespace {
+
+constexpr Bytes kBatchSize = 64 * kMiB;
+// While one batch waits for its slowest peer, the next is sent.
+constexpr Index kBatchesAtOnce = 2;
+// More would only queue up in the network, where it delays the pings.
+constexpr Bytes kMostInFlight = 64 * kMiB;
+// Encoding for fewer at a time would be bound by reading the blocks.
+constexpr Index kPeersEncodedTogether = 12;
+constexpr Seconds kOrderPatience{300}, kWritePatience{60};
+
+}  // namespace
+
+ParitySender::ParitySender(Rpc& rpc, Peers& peers, Shelf& shelf)
+    : peers_(peers), shelf_(shelf), in_flight_(kMostInFlight) {
+  service_ = serve<pb::StoreSendParity>(rpc, [this](const auto& order) { return send(order); });
+}
+
+void ParitySender::order(const std::vector<BlockId>& blocks, const Survey& survey, Bytes& wan_bytes) {
+  std::map<std::string, std::vector<pb::StoreSendParity>> batches;
+  for (const BlockId& id : blocks) {
+    const Cover& cover = survey.covers.at(id);
+    const std::vector<std::string> holders = cover.holders();
+    auto& of_holder = batches[holders.front()];
+    const int count = of_holder.empty() ? kMostFragmentsAtOnce : of_holder.back().blocks_size();
+    if (count == kMostFragmentsAtOnce || (count + 1) * cover.block_size() > kBatchSize)
+      of_holder.emplace_back();
+    pb::StoreSendParity::Block& block = *of_holder.back().add_blocks();
+    *block.mutable_id() = to_message(id);
+    block.mutable_holders()->Assign(holders.begin(), holders.end());
+  }
+  Scope holders;
+  for (const auto& [name, orders] : batches) {
+    holders.spawn([&, &orders = orders, holder = survey.roster->find(name)] {
+      std::ignore = for_each_index(std::ssize(orders), kBatchesAtOnce, [&](Index i) {
+        const Bytes sent =
+            peers_.call_until_lost<pb::StoreSent>(*holder, orders[i], kOrderPatience)->wan_bytes();
+        wan_bytes += sent;
+      });
+    });
+  }
+  holders.join();
+}
+
+pb::StoreSent ParitySender::send(const pb::StoreSendParity& order) {
+  demand(order.blocks_size() <= kMostFragmentsAtOnce, "a batch has few blocks");
+  auto turn = encoding_.acquire();
+  const auto roster = peers_.roster();
+  std::vector<Block> blocks = read_and_plan(order, *roster);
+  // Each begins with its own neighbours, so that they do not all send to the same few at once.
+  std::vector<const Member*> ring = roster->ring();
+  std::ranges::rotate(ring, std::ranges::find(ring, peers_.self().name, &Member::name));
+
+  pb::StoreSent sent;
+  Scope deliveries;
+  for (Index first = 0; first < std::ssize(ring); first += kPeersEncodedTogether) {
+    const auto some =
+        std::span(ring).subspan(first, std::min(kPeersEncodedTogether, std::ssize(ring) - first));
+    std::vector<Parcel> parcels;
+    offload(Lane::io, [&] { parcels = encode_for(some, blocks); });
+    for (std::size_t i = 0; i < some.size(); ++i) {
+      const Bytes size = parcels[i].bytes.size();
+      if (size == 0) continue;
+      if (some[i]->site != peers_.self().site) sent.set_wan_bytes(sent.wan_bytes() + size);
+      auto permit = in_flight_.acquire(size);
+      deliveries.spawn([this, worker = some[i], parcel = std::move(parcels[i]), permit]() mutable {
+        const auto held = std::move(permit);
+        deliver(*worker, std::exchange(parcel, {}));
+      });
+    }
+  }
+  blocks.clear();
+  turn.reset();
+  deliveries.join();
+  probe("store.parity_sent_in_batch");
+  return sent;
+}
+
+// A worker that is silent may only be pausing, and gets its fragments like the others.
+std::vector<ParitySender::Block> ParitySender::read_and_plan(const pb::StoreSendParity& order,
+                                                             const Roster& roster) {
+  std::vector<Block> blocks;
+  for (const pb::StoreSendParity::Block& wanted : order.blocks()) {
+    const BlockId id = from_message(wanted.id());
+    const auto copy = shelf_.read(id, Shape{});
+    if (!copy) continue;
+    Placement held;
+    for (const std::string& holder : wanted.holders()) held.copies[holder] = {};
+    const auto anyone = [](const Member&) { return true; };
+    const auto assignments = plan({id, copy->bytes.size(), {}, anyone, peers_.self().name}, held, roster);
+    if (!assignments) continue;
+    Block& block = blocks.emplace_back(Block{id, copy->bytes, {}});
+    for (const Assignment& assignment : *assignments) {
+      if (!assignment.shape.whole()) block.fragments[assignment.worker] = assignment.shape;
+    }
+  }
+  return blocks;
+}
+
+std::vector<ParitySender::Parcel> ParitySender::encode_for(std::span<const Member* const> workers,
+                                                           const std::vector<Block>& blocks) {
+  std::vector<Parcel> parcels(workers.size());
+  std::vector<std::vector<Buffer>> contents(workers.size());
+  for (const Block& block : blocks) {
+    std::vector<std::size_t> receivers;
+    std::vector<Shape> shapes;
+    for (std::size_t i = 0; i < workers.size(); ++i) {
+      if (block.fragments.contains(workers[i]))
+        receivers.push_back(i), shapes.push_back(block.fragments.at(workers[i]));
+    }
+    for (auto receiver = receivers.begin();
+         const auto& [piece, bytes] : fragments_of(block.id, block.bytes, shapes)) {
+      *parcels[*receiver].request.add_pieces() = to_message(piece);
+      contents[*receiver++].push_back(bytes);
+    }
+  }
+  for (std::size_t i = 0; i < workers.size(); ++i) {
+    if (!contents[i].empty()) parcels[i].bytes = concatenate(contents[i]);
+  }
+  return parcels;
+}
+
+void ParitySender::deliver(const Member& worker, const Parcel& parcel) {
+  for (Seconds pause = kGlance; pause < kWritePatience; pause *= 1.5) {
+    const auto reply =
+        peers_.call_until_lost<pb::StoreWritten>(worker, parcel.request, kWritePatience, parcel.bytes);
+    if (!reply || !reply->busy()) return;
+    sleep_for(pause);
+  }
+}
+
+}  // namespace farsolve::store

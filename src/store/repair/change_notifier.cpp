@@ -1,0 +1,74 @@
+#include "store/repair/change_notifier.hpp"
+
+#include <algorithm>
+
+#include "store/remote/bucket_shards.hpp"
+
+namespace farsolve::store {
+namespace {
+
+constexpr Seconds kTick{1};
+// A bucket that is being written is looked at when that has stopped for this long.
+constexpr Seconds kQuiet{3};
+
+}  // namespace
+
+Lookout::Lookout(Runtime& runtime, Peers& peers, Shelf& shelf, HasSettled has_settled)
+    : peers_(peers), shelf_(shelf), has_settled_(std::move(has_settled)), scope_(runtime) {
+  for (const std::string& bucket : shelf.buckets()) pieces_told_[bucket] = shelf.state(bucket)->pieces;
+  scope_.spawn([this] { watch(); });
+}
+
+void Lookout::watch() {
+  // Until the directory has been read there is nobody to tell.
+  const Instant began = now();
+  while (peers_.roster()->workers().size() == 1 && now() - began < kLongestSettling) sleep_for(kTick / 10);
+  // We may have come back with an old or empty disk, too quickly for anyone to notice.
+  raise({});
+  has_reported_start_ = true;
+  for (;;) {
+    sleep_for(kTick);
+    const std::set<std::string> changed = take_changes();
+    if (changed.empty()) continue;
+    pb::StoreAlert alert;
+    alert.mutable_buckets()->Assign(changed.begin(), changed.end());
+    raise(alert);
+  }
+}
+
+void Lookout::raise(const pb::StoreAlert& alert) {
+  const bool concerns_all = alert.buckets().empty();
+  for (std::set<std::string> told;; sleep_for(kTick)) {
+    const auto roster = peers_.roster();
+    if (concerns_all && !has_settled_(*roster)) continue;
+    const std::vector<Member> all = wardens(*roster);
+    std::vector<Member> untold;
+    std::ranges::copy_if(all, std::back_inserter(untold), [&](const Member& warden) {
+      const auto is_its_ward = [&](const std::string& bucket) { return guards(warden.name, bucket, all); };
+      return !told.contains(warden.name) &&
+             (concerns_all || std::ranges::any_of(alert.buckets(), is_its_ward));
+    });
+    const auto replies = peers_.ask<pb::StoreDone>(untold, alert, Peers::Wait::unless_silent);
+    for (const auto& [warden, reply] : replies) told.insert(warden);
+    if (replies.size() == untold.size()) return;
+  }
+}
+
+std::set<std::string> Lookout::take_changes() {
+  std::set<std::string> changed = shelf_.take_damaged();
+  for (const std::string& bucket : shelf_.buckets()) {
+    const Shelf::BucketState state = *shelf_.state(bucket);
+    Index& told = pieces_told_[bucket];
+    if (told == state.pieces || now() - state.touched_at < kQuiet) continue;
+    told = state.pieces;
+    changed.insert(bucket);
+  }
+  std::erase_if(pieces_told_, [&](const auto& entry) {
+    if (shelf_.state(entry.first)) return false;
+    changed.insert(entry.first);
+    return true;
+  });
+  return changed;
+}
+
+}  // namespace farsolve::store

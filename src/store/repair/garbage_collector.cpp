@@ -1,0 +1,154 @@
+#include "store/repair/garbage_collector.hpp"
+
+#include <algorithm>
+
+#include "core/probe.hpp"
+
+namespace farsolve::store {
+namespace {
+
+constexpr Seconds kTick{1};
+// Gives a writer the time to record what it has put.
+constexpr Seconds kGrace{5};
+constexpr Seconds kRoomIsHeld{30};
+constexpr Bytes kLargeBucket = kMiB;
+// How long the cluster as a whole may take to notice a change.
+constexpr Seconds kLeastDelay{3};
+constexpr Seconds kLongestDelay{600};
+constexpr Seconds kLongestInterval{6 * 3600};
+constexpr double kRoutineAsksPerSecond = 100;  // by the whole cluster
+
+bool is_settled(const Shelf::BucketState& state) { return now() - state.touched_at >= kGrace; }
+
+// The longer a bucket has been left alone, the less likely a change, and a small one's is less urgent too.
+Seconds delay(const Shelf::BucketState& state) {
+  const double share_of_age = state.bytes >= kLargeBucket ? 0.02 : 0.1;
+  return std::clamp(share_of_age * (now() - state.touched_at), kLeastDelay, kLongestDelay);
+}
+
+}  // namespace
+
+Collector::Collector(Runtime& runtime, Rpc& rpc, Peers& peers, Disk& disk, Shelf& shelf,
+                     AskRetention retention)
+    : runtime_(runtime),
+      peers_(peers),
+      disk_(disk),
+      shelf_(shelf),
+      retention_(std::move(retention)),
+      scope_(runtime) {
+  listeners_.push_back(rpc.listen<pb::StoreReconsider>([this](const Address&, const auto& hint, Buffer) {
+    if (shelf_.state(hint.bucket())) verdicts_[hint.bucket()].hinted = true;
+  }));
+  listeners_.push_back(rpc.listen<pb::StoreMakeRoom>([this](const Address&, const auto& request, Buffer) {
+    if (request.free() < room_asked_for()) return;
+    room_ = request.free();
+    room_until_ = runtime_.now() + kRoomIsHeld;
+  }));
+  scope_.spawn([this] {
+    for (;; sleep_for(kTick)) {
+      collect();
+      const Bytes total = disk_.space().total;
+      evict(Shelf::Portion::spares, std::max(room_asked_for(), std::min(total / 2, 16 * kGiB)));
+      evict(Shelf::Portion::everything, std::max(room_asked_for(), std::min(total / 8, 4 * kGiB)));
+    }
+  });
+}
+
+Bytes Collector::room_asked_for() const { return runtime_.now() < room_until_ ? room_ : 0; }
+
+Bytes Collector::evictable() const {
+  Bytes sum = 0;
+  for (const auto& [bucket, verdict] : verdicts_) {
+    const auto state = shelf_.state(bucket);
+    if (state && verdict.retention == Retention::cache) sum += state->bytes;
+  }
+  return sum;
+}
+
+void Collector::collect() {
+  std::erase_if(verdicts_, [&](const auto& entry) { return !shelf_.state(entry.first); });
+  std::vector<std::pair<Bytes, std::string>> due;
+  for (const std::string& bucket : shelf_.buckets()) {
+    const auto state = shelf_.state(bucket);
+    if (!state || !is_settled(*state)) continue;
+    const Verdict& verdict = verdicts_[bucket];
+    if (verdict.hinted) {
+      ask(bucket, *state);
+    } else if (verdict.due <= now() || verdict.version != state->version) {
+      due.emplace_back(state->bytes, bucket);
+    }
+  }
+  if (due.empty()) return;
+
+  workers_ = std::max<Index>(1, std::ssize(peers_.roster()->ring()));
+  std::ranges::sort(due, std::greater());
+  next_routine_ask_ = std::max(next_routine_ask_, now() - kTick);
+  for (const auto& [bytes, bucket] : due) {
+    if (next_routine_ask_ > now()) break;
+    next_routine_ask_ += Seconds(double(workers_) / kRoutineAsksPerSecond);
+    if (const auto state = shelf_.state(bucket); state && is_settled(*state)) ask(bucket, *state);
+  }
+}
+
+void Collector::evict(Shelf::Portion portion, Bytes wanted_free) {
+  if (disk_.space().free >= wanted_free) {
+    short_since_.erase(portion);
+    return;
+  }
+  const bool can_wait = now() - short_since_.try_emplace(portion, now()).first->second < kGrace + kTick;
+  std::vector<std::pair<Index, std::string>> oldest_first;
+  for (const std::string& bucket : shelf_.buckets()) {
+    oldest_first.emplace_back(shelf_.state(bucket)->newest_segment, bucket);
+  }
+  std::ranges::sort(oldest_first);
+  for (const auto& [age, bucket] : oldest_first) {
+    const auto state = shelf_.state(bucket);
+    // An old cache that was just looked at is waited for, briefly, rather than a newer one evicted.
+    if (state && can_wait && !is_settled(*state) && verdicts_[bucket].retention == Retention::cache) return;
+    if (!state || !is_worth_asking(bucket, *state, portion)) continue;
+    if (disk_.space().free >= wanted_free) return;
+    if (ask(bucket, *state, Retention::cache) == Retention::cache &&
+        shelf_.drop(bucket, portion, state->version)) {
+      probe(portion == Shelf::Portion::spares ? "store.spares_evicted" : "store.bucket_evicted");
+    }
+  }
+}
+
+bool Collector::is_worth_asking(const std::string& bucket, const Shelf::BucketState& state,
+                                Shelf::Portion portion) {
+  if (!is_settled(state)) return false;
+  const Verdict& verdict = verdicts_[bucket];
+  // A half-full disk is an everyday state, in which the routine asks must do.
+  if (portion == Shelf::Portion::spares)
+    return state.spare_bytes > 0 && verdict.retention == Retention::cache;
+  return verdict.retention == Retention::cache || now() - verdict.asked_at >= delay(state);
+}
+
+std::optional<Retention> Collector::ask(const std::string& bucket, const Shelf::BucketState& state,
+                                        Retention confirm_from) {
+  const bool hinted = std::exchange(verdicts_[bucket].hinted, false);
+  const auto answer = retention_(bucket, confirm_from);
+  Verdict& verdict = verdicts_[bucket];
+  const auto before = std::exchange(verdict.retention, answer ? std::optional(answer.value()) : std::nullopt);
+  verdict.version = state.version;
+  verdict.asked_at = now();
+  verdict.due = now() + interval(state);
+  if (!answer) return std::nullopt;
+
+  if (!hinted && before && before != verdict.retention) {
+    pb::StoreReconsider hint;
+    hint.set_bucket(bucket);
+    peers_.tell_everyone(hint);
+  }
+  if (answer.value() == Retention::drop && shelf_.drop(bucket, Shelf::Portion::everything, state.version)) {
+    probe("store.bucket_dropped");
+  }
+  return answer.value();
+}
+
+// Uniform on (0, 2·mean), so that workers who asked together do not do so again.
+Seconds Collector::interval(const Shelf::BucketState& state) {
+  return 2 * runtime_.random_fraction() * std::min(delay(state) * double(workers_), kLongestInterval);
+}
+
+}  // namespace farsolve::store

@@ -1,0 +1,53 @@
+#pragma once
+
+#include "store/local/local_store.hpp"
+#include "store/remote/peers.hpp"
+
+namespace farsolve::store {
+
+// An answer before `confirm_from` may be out of date.
+using AskRetention = std::function<Result<Retention>(const std::string& bucket, Retention confirm_from)>;
+
+// Gives this worker's disk space back. Every worker holds some of every bucket, so each asks about a
+// bucket only rarely, and the first to learn of a change tells the others to ask now.
+// Nothing is dropped on a hint or on a remembered answer: only on a fresh one, with no write since.
+class Collector {
+ public:
+  Collector(Runtime& runtime, Rpc& rpc, Peers& peers, Disk& disk, Shelf& shelf, AskRetention retention);
+
+  Bytes evictable() const;
+
+ private:
+  struct Verdict {
+    std::optional<Retention> retention;
+    Index version = 0;  // of the bucket when it was given
+    Instant asked_at{};
+    Instant due{};
+    bool hinted = false;
+  };
+
+  void collect();
+  void evict(Shelf::Portion portion, Bytes wanted_free);
+  bool is_worth_asking(const std::string& bucket, const Shelf::BucketState& state, Shelf::Portion portion);
+  // Drops the bucket if that is the answer. Returns the answer.
+  std::optional<Retention> ask(const std::string& bucket, const Shelf::BucketState& state,
+                               Retention confirm_from = Retention::drop);
+  Seconds interval(const Shelf::BucketState& state);
+  Bytes room_asked_for() const;
+
+  Runtime& runtime_;
+  Peers& peers_;
+  Disk& disk_;
+  Shelf& shelf_;
+  AskRetention retention_;
+  std::map<std::string, Verdict> verdicts_;
+  std::map<Shelf::Portion, Instant> short_since_;
+  Index workers_ = 1;
+  Instant next_routine_ask_{};
+  Bytes room_ = 0;
+  Instant room_until_{};
+  std::vector<Rpc::Registration> listeners_;
+  Scope scope_;
+};
+
+}  // namespace farsolve::store

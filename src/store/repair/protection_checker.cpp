@@ -1,0 +1,164 @@
+#include "store/repair/protection_checker.hpp"
+
+#include <algorithm>
+
+#include "core/api/parts.hpp"
+#include "core/probe.hpp"
+
+namespace farsolve::store {
+namespace {
+
+constexpr Seconds kPatience{1};
+// A bucket of which no piece answers is on nobody's list, so repair does not look at it again.
+constexpr Seconds kLookAgainAfter{30};
+// A cut can come and go without any worker being listed as down.
+constexpr Seconds kSilenceIsBelieved{2};
+constexpr std::size_t kMostUnderway = 128;
+
+bool is_wanting(const pb::StoreProtection& protection) {
+  return protection.unreadable() + protection.under_protected() > 0;
+}
+
+void count_block(pb::StoreProtection& sum, Index tolerance, bool is_protected) {
+  if (!sum.has_tolerance() || tolerance < sum.tolerance()) sum.set_tolerance(tolerance);
+  sum.set_blocks(sum.blocks() + 1);
+  sum.set_under_protected(sum.under_protected() + !is_protected);
+}
+
+}  // namespace
+
+void add_to(pb::StoreProtection& sum, const pb::StoreProtection& part) {
+  sum.set_blocks(sum.blocks() + part.blocks());
+  sum.set_under_protected(sum.under_protected() + part.under_protected());
+  sum.set_unreadable(sum.unreadable() + part.unreadable());
+  sum.set_complete(sum.complete() && part.complete());
+  sum.set_wanted_tolerance(std::max(sum.wanted_tolerance(), part.wanted_tolerance()));
+  if (part.has_tolerance() && (!sum.has_tolerance() || part.tolerance() < sum.tolerance())) {
+    sum.set_tolerance(part.tolerance());
+  }
+}
+
+Assessor::Assessor(Runtime& runtime, Peers& peers, AskRetention retention, ReadBlob read_blob)
+    : peers_(peers), retention_(std::move(retention)), read_blob_(std::move(read_blob)), scope_(runtime) {}
+
+pb::StoreProtection Assessor::assess(const pb::StoreAskProtection& ask) {
+  std::uint64_t membership = peers_.roster()->membership_hash();
+  bool awaits_survey = false;
+  for (const pb::StoreRequired& required : ask.required()) {
+    Bucket& bucket = buckets_[required.bucket()];
+    const std::string latest = required.SerializeAsString();
+    if (std::exchange(bucket.required, latest) != latest) bucket.required_since = now();
+    const pb::StoreProtection known = verdict(required, membership);
+    awaits_survey |= !known.complete();
+    if (!known.complete() || (known.unreadable() > 0 && now() - bucket.finding->began > kLookAgainAfter))
+      survey_soon(required);
+  }
+  if (awaits_survey) surveyed_.wait_for(kPatience, [&] { return underway_.empty(); });
+
+  membership = peers_.roster()->membership_hash();
+  pb::StoreProtection sum;
+  sum.set_complete(true);
+  for (const pb::StoreRequired& required : ask.required()) add_to(sum, verdict(required, membership));
+  return sum;
+}
+
+pb::StoreProtection Assessor::assess_all_found() const {
+  const std::uint64_t membership = peers_.roster()->membership_hash();
+  pb::StoreProtection sum;
+  sum.set_complete(true);
+  for (const auto& [name, bucket] : buckets_) {
+    if (!bucket.finding) continue;
+    if (bucket.finding->membership != membership || bucket.finding->began < doubted_at_)
+      sum.set_complete(false);
+    sum.set_wanted_tolerance(bucket.finding->wanted_tolerance);
+    for (const Block& block : bucket.finding->readable) count_block(sum, block.tolerance, block.is_protected);
+  }
+  return sum;
+}
+
+pb::StoreProtection Assessor::verdict(const pb::StoreRequired& required, std::uint64_t membership) const {
+  const auto known = buckets_.find(required.bucket());
+  if (known == buckets_.end() || !known->second.finding) return {};
+  const Bucket& bucket = known->second;
+  const Finding& finding = *bucket.finding;
+  pb::StoreProtection result = compare(required, bucket);
+  // What an earlier survey missed may not have been put yet.
+  if (is_wanting(result) && finding.began < bucket.required_since) return {};
+  const bool may_have_healed =
+      is_wanting(result) && !finding.all_answered && now() - finding.ended > kSilenceIsBelieved;
+  result.set_complete(finding.membership == membership && finding.began >= doubted_at_ && !may_have_healed &&
+                      (bucket.manifest || !required.has_manifest()));
+  return result;
+}
+
+pb::StoreProtection Assessor::compare(const pb::StoreRequired& required, const Bucket& bucket) {
+  const auto is_meant = [&](Index place, std::uint64_t digest) {
+    if (place < required.digests_size()) return digest == checksum(required.digests(int(place)));
+    return !bucket.manifest || place >= std::ssize(*bucket.manifest) || digest == (*bucket.manifest)[place];
+  };
+  std::vector<const Block*> best;  // of each index
+  for (const Block& block : bucket.finding->readable) {
+    const Index place = block.index - required.first();
+    if (place < 0 || place >= required.count() || !is_meant(place, block.digest)) continue;
+    if (best.empty() || best.back()->index != block.index) best.push_back(&block);
+    if (block.tolerance > best.back()->tolerance) best.back() = &block;
+  }
+  pb::StoreProtection result;
+  result.set_wanted_tolerance(bucket.finding->wanted_tolerance);
+  for (const Block* block : best) count_block(result, block->tolerance, block->is_protected);
+  result.set_unreadable(std::max<Index>(0, required.count() - result.blocks()));
+  if (result.unreadable() > 0) result.set_tolerance(0);
+  return result;
+}
+
+void Assessor::survey_soon(const pb::StoreRequired& required) {
+  if (underway_.size() >= kMostUnderway || !underway_.insert(required.bucket()).second) return;
+  scope_.spawn([this, required] {
+    const auto turn = turns_.acquire();
+    std::ignore = capture([&] { survey_now(required); });  // the next question tries again
+    underway_.erase(required.bucket());
+    surveyed_.notify();
+  });
+}
+
+void Assessor::survey_now(const pb::StoreRequired& required) {
+  probe("store.surveyed_on_demand");
+  const std::string& name = required.bucket();
+  const Instant began = now();
+  std::vector<std::uint64_t> manifest;
+  const auto read_manifest = [&] {
+    if (!required.has_manifest()) return;
+    const auto bytes = read_blob_(required.manifest());
+    if (!bytes) return;
+    for (const Digest& digest : digests_in(bytes->view())) manifest.push_back(checksum(digest));
+  };
+  Survey found;
+  side_by_side(read_manifest,
+               [&] { found = survey(peers_, name, {.wait = Peers::Wait::for_failure_timeout}); });
+  // The job may have ended since the asker looked.
+  if (retention_(name, Retention::keep_copies).value() != Retention::keep) return forget(name);
+  if (!manifest.empty() || !buckets_[name].manifest) buckets_[name].manifest = std::move(manifest);
+  note(name, found, began);
+}
+
+void Assessor::note(const std::string& bucket, const Survey& found, Instant began) {
+  std::optional<Finding>& finding = buckets_[bucket].finding;
+  if (finding && finding->began > began) return;
+  finding = Finding{began,
+                    now(),
+                    found.answered.size() >= found.roster->live().size(),
+                    found.roster->membership_hash(),
+                    found.roster->wanted_tolerance(),
+                    {}};
+  for (const auto& [id, cover] : found.covers) {
+    if (!cover.is_readable()) continue;
+    finding->readable.push_back({id.index, checksum(id.digest), std::max<Index>(0, cover.tolerance()),
+                                 cover.is_protected(*found.roster)});
+  }
+}
+
+void Assessor::forget_all_but(const std::set<std::string>& buckets) {
+  std::erase_if(buckets_, [&](const auto& entry) { return !buckets.contains(entry.first); });
+}
+
+}  // namespace farsolve::store

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+
+#include "store/remote/inventory.hpp"
+#include "store/repair/garbage_collector.hpp"
+
+namespace farsolve::store {
+
+// Compares the blocks that must exist with what surveys have found. The disks alone cannot tell: they hold
+// the remains of interrupted puts, and nothing of a block that is lost.
+class Assessor {
+ public:
+  using ReadBlob = std::function<Result<Buffer>(const pb::Blob&)>;
+
+  Assessor(Runtime& runtime, Peers& peers, AskRetention retention, ReadBlob read_blob);
+
+  // Surveys the buckets of which nothing current is known, and waits a little for that.
+  pb::StoreProtection assess(const pb::StoreAskProtection& ask);
+  // Of whatever was readable, for an asker of an earlier release, which names no blocks.
+  pb::StoreProtection assess_all_found() const;
+
+  void note(const std::string& bucket, const Survey& found, Instant began);
+  // No survey that began before now is current.
+  void doubt_all() { doubted_at_ = now(); }
+  void forget(const std::string& bucket) { buckets_.erase(bucket); }
+  void forget_all_but(const std::set<std::string>& buckets);
+
+ private:
+  struct Block {
+    Index index;
+    std::uint64_t digest;  // its checksum
+    Index tolerance;
+    bool is_protected;
+  };
+  struct Finding {
+    Instant began;
+    Instant ended;
+    bool all_answered;  // of the live workers
+    std::uint64_t membership;
+    Index wanted_tolerance;
+    std::vector<Block> readable;  // sorted by index
+  };
+  struct Bucket {
+    std::optional<Finding> finding;
+    std::string required;  // as it was last asked about
+    Instant required_since;
+    std::optional<std::vector<std::uint64_t>> manifest;  // empty if it could not be read
+  };
+
+  static pb::StoreProtection compare(const pb::StoreRequired& required, const Bucket& bucket);
+  // Not complete unless it is current.
+  pb::StoreProtection verdict(const pb::StoreRequired& required, std::uint64_t membership) const;
+  void survey_soon(const pb::StoreRequired& required);
+  void survey_now(const pb::StoreRequired& required);
+
+  Peers& peers_;
+  const AskRetention retention_;
+  const ReadBlob read_blob_;
+  std::map<std::string, Bucket> buckets_;
+  Instant doubted_at_;
+  std::set<std::string> underway_;
+  Semaphore turns_{8};
+  Signal surveyed_;
+  Scope scope_;
+};
+
+void add_to(pb::StoreProtection& sum, const pb::StoreProtection& part);
+
+}  // namespace farsolve::store

@@ -1,0 +1,28 @@
+#include "store/repair/scrub.hpp"
+
+namespace farsolve::store {
+namespace {
+
+// A full 32 GiB disk takes under five hours.
+constexpr double kBytesPerSecond = 2.0 * kMiB;
+constexpr Seconds kLeastPerPiece{0.05};
+constexpr Seconds kRestBetweenPasses{300};
+
+}  // namespace
+
+void scrub(Shelf& shelf, const UpkeepPace& pace) {
+  while (true) {
+    sleep_for(kRestBetweenPasses);
+    for (const std::string& bucket : shelf.buckets()) {
+      for (auto key = shelf.key_after(bucket, std::nullopt); key; key = shelf.key_after(bucket, key)) {
+        const Bytes size = [&] {
+          const auto loaded = shelf.read({bucket, key->index, key->digest}, key->shape);
+          return loaded ? loaded->bytes.size() : 0;
+        }();
+        sleep_for(pace.slowdown() * (kLeastPerPiece + Seconds(double(size) / kBytesPerSecond)));
+      }
+    }
+  }
+}
+
+}  // namespace farsolve::store

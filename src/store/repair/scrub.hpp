@@ -1,0 +1,11 @@
+#pragma once
+
+#include "store/local/local_store.hpp"
+#include "store/repair/maintenance_throttle.hpp"
+
+namespace farsolve::store {
+
+// Reads every piece, slowly and for ever, so that damage is found while it can still be repaired.
+[[noreturn]] void scrub(Shelf& shelf, const UpkeepPace& pace);
+
+}  // namespace farsolve::store

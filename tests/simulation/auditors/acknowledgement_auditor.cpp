@@ -1,0 +1,86 @@
+#include "tests/simulation/auditors/acknowledgement_auditor.hpp"
+
+#include <ranges>
+
+#include "control/etcd/keys.hpp"
+#include "core/api/parts.hpp"
+#include "farsolve/control.pb.h"
+#include "tests/simulation/expect.hpp"
+
+namespace farsolve::simulation {
+
+void AcknowledgementAuditor::on_write(const Address& writer, const control::Entry& entry) {
+  if (!entry.key.starts_with(control::kJobs.prefix)) return;
+  const pb::Job job = control::decode<pb::JobRecord>(entry).job();
+  const pb::Job before = std::exchange(jobs_[job.id()], job);
+  // A record that comes back after the loss of the voters has its old time.
+  const bool is_new = job.timing().acknowledged_at_s() > 0 && before.timing().acknowledged_at_s() == 0;
+  if (control::has_ended(job.state()) && before.has_provisional()) note_copies(job);
+  if (is_new && !before.id().empty()) check(job);
+  if (!job.has_provisional()) return;
+  if (!before.has_provisional()) cluster_.announce({Moment::kind_of(Moment::kBinding), writer, writer});
+  if (job.state() == pb::SOLVED && before.state() != pb::SOLVED)
+    cluster_.announce({Moment::kind_of(Moment::kEarlyResult), writer, writer});
+}
+
+void AcknowledgementAuditor::watch_copies() {
+  for (;; sleep_for(Seconds(0.02))) {
+    for (const auto& [id, job] : jobs_) {
+      if (control::has_ended(job.state()) && control::awaits_acknowledgement(job)) note_copies(job);
+    }
+  }
+}
+
+void AcknowledgementAuditor::note_copies(const pb::Job& job) {
+  for (Index part = 0; job.n() > 0 && part < MatrixParts{job.n(), job.matrix().dtype()}.count(); ++part) {
+    std::set<std::string>& sites = sites_[job.id()][part];
+    for (const world::Node* machine : cluster_.workers()) {
+      node::Worker* worker = sites.size() < 2 ? cluster_.process(*machine) : nullptr;
+      if (worker && worker->store().has_piece_of(job.matrix().bucket(), part)) sites.insert(machine->site());
+    }
+  }
+}
+
+void AcknowledgementAuditor::check(const pb::Job& job) const {
+  const Index minority = (std::ssize(cluster_.workers()) - std::ssize(cluster_.drained()) - 1) / 2;
+  const auto expect_parity = [&](const std::string& bucket, Index blocks) {
+    for (Index block = 0; block < blocks; ++block) {
+      const Index holders = std::ssize(possible_holders(bucket, block));
+      expect(holders > minority, "{} was acknowledged while only {} workers had block {} of {}", job.id(),
+             holders, block, bucket);
+    }
+  };
+  const Index parts = MatrixParts{job.n(), job.matrix().dtype()}.count();
+  expect_parity(job.rhs().bucket(), job.rhs().digests_size());
+  // A job that has only just ended may be acknowledged for the parity that was found before.
+  const auto has_parity = [&](Index part) {
+    return std::ssize(possible_holders(job.matrix().bucket(), part)) > minority;
+  };
+  const bool by_outcome =
+      control::has_ended(job.state()) && !std::ranges::all_of(std::views::iota(Index(0), parts), has_parity);
+  probe(by_outcome ? "audit.acknowledged_outcome" : "audit.acknowledged_input");
+  if (!by_outcome) return expect_parity(job.matrix().bucket(), parts);
+
+  expect_parity(job.result().bucket(), job.result().digests_size());
+  std::set<std::string> all_sites;
+  for (const world::Node* worker : cluster_.workers()) {
+    if (!cluster_.drained().contains(worker->name())) all_sites.insert(worker->site());
+  }
+  for (Index part = 0; part < parts; ++part) {
+    const std::set<std::string>& sites = sites_.at(job.id()).at(part);
+    expect(sites.size() >= std::min<std::size_t>(2, all_sites.size()),
+           "{} was acknowledged with part {} at one site or none", job.id(), part);
+  }
+}
+
+Allowance::Nodes AcknowledgementAuditor::possible_holders(const std::string& bucket, Index block) const {
+  Allowance::Nodes holders = cluster_.workers();
+  std::erase_if(holders, [&](const world::Node* machine) {
+    node::Worker* worker = cluster_.process(*machine);
+    return worker && !allowance_.damaged().contains(machine->name()) &&
+           !worker->store().has_piece_of(bucket, block);
+  });
+  return holders;
+}
+
+}  // namespace farsolve::simulation

@@ -1,0 +1,128 @@
+#include "tests/simulation/auditors/low_rank_auditor.hpp"
+
+#include "control/etcd/keys.hpp"
+#include "numeric/low_rank/substitution.hpp"
+#include "tests/simulation/expect.hpp"
+
+namespace farsolve::simulation {
+namespace {
+
+namespace wire = job::wire;
+using namespace job::low_rank;
+
+template <numeric::Scalar T>
+Buffer sweep(const Tiling& tiling, const std::vector<const Panel*>& slab,
+             const With<wire::SweepSlab>& asked) {
+  const wire::SweepSlab& request = asked.message;
+  const Positions positions = positions_for(tiling, {slab.front()->step(), slab.back()->step() + 1}, request);
+  const auto y = numeric::Matrix<T>::copy_of(
+      numeric::Matrix<T>(asked.payload, positions.end - positions.first, request.rhs_count()));
+  const numeric::Op op = request.adjoint() ? numeric::Op::adjoint : numeric::Op::plain;
+  for (auto panel = slab.begin(); request.forward() && panel != slab.end(); ++panel)
+    substitute<T>(tiling, **panel, op, Sweep::forward, y, positions.first);
+  for (auto panel = slab.rbegin(); request.backward() && panel != slab.rend(); ++panel)
+    substitute<T>(tiling, **panel, op, Sweep::backward, y, positions.first);
+  return y.buffer();
+}
+
+}  // namespace
+
+void LowRankAuditor::on_record(const pb::Job& job, const System& system,
+                               std::span<const control::Entry> log) {
+  const pb::Attempt& attempt = *job.attempts().rbegin();
+  epochs_[job.epoch()] = &attempts_.try_emplace(attempt.factors(), Attempt{system, attempt}).first->second;
+  const std::vector<PanelDigest> chain = chain_in(job, log);
+  const Index steps = std::max<Index>(0, std::ssize(chain) - 1);
+  expect(job.progress().checkpoint_step() == steps, "{} reports checkpoint {}, and its log has {} panels",
+         job.id(), job.progress().checkpoint_step(), steps);
+
+  Checkpoint& earlier = checkpoints_[{job.id(), attempt.factors()}];
+  expect(std::ranges::mismatch(earlier.chain, chain).in1 == earlier.chain.end(),
+         "the checkpoint of {} in epoch {} does not extend the one before", job.id(), job.epoch());
+  if (std::ssize(earlier.chain) > 1 && job.recoveries_size() > earlier.recoveries) {
+    expect(job.recoveries().rbegin()->resumed_from_step() >= std::ssize(earlier.chain) - 1,
+           "{} resumed before its checkpoint", job.id());
+    probe("audit.resumed_from_low_rank_checkpoint");
+  }
+  earlier = {chain, job.recoveries_size()};
+  if (steps > 0) check_one_history(job.epoch(), chain.back(), "the checkpoint");
+}
+
+void LowRankAuditor::forget_job_table() { checkpoints_.clear(), relied_on_.clear(); }
+
+std::vector<PanelDigest> LowRankAuditor::chain_in(const pb::Job& job, std::span<const control::Entry> log) {
+  std::vector<PanelDigest> chain;
+  for (const control::Entry& stored : log) {
+    const auto entry = control::decode<wire::LowRankEntry>(stored);
+    expect(!entry.has_analysis() || chain.empty(), "the log of {} has two analyses", job.id());
+    if (entry.has_analysis()) chain.push_back(entry.origin());
+    for (const wire::SavedPanel& panel : entry.panels()) {
+      const PanelId id = id_of(panel.report());
+      expect(id.step == std::ssize(chain) - 1 && id.previous == chain.back(),
+             "the log of {} is not one chain at step {}", job.id(), id.step);
+      replay_of(job.epoch()).check(id, "the checkpoint");
+      chain.push_back(id.digest);
+    }
+  }
+  return chain;
+}
+
+LowRankReplay& LowRankAuditor::replay_of(Epoch epoch) {
+  expect(epochs_.contains(epoch), "epoch {} has panels, and is in no job's record", epoch);
+  Attempt& attempt = *epochs_.at(epoch);
+  if (!attempt.replay) attempt.replay.emplace(attempt.system, attempt.record);
+  return *attempt.replay;
+}
+
+// Twins may part, but all that an epoch saves or solves with lies on one chain.
+void LowRankAuditor::check_one_history(Epoch epoch, PanelDigest digest, std::string_view whose) {
+  if (!relied_on_[epoch].insert(digest).second) return;
+  for (const PanelDigest other : relied_on_[epoch])
+    expect(!replay_of(epoch).conflict(digest, other), "epoch {} has two histories: see {}", epoch, whose);
+}
+
+void LowRankAuditor::on_moment(const Moment& moment) {
+  if (const auto asked = tile_calls_.answered_by(moment); asked && moment.packet_was_altered)
+    replay_of(asked->message.epoch()).excuse(asked->message.columns(0));
+  if (const auto asked = panel_calls_.answered_by(moment); asked && !asked->message.only_size())
+    check_panel(moment, asked->message);
+  if (const auto asked = polls_.answered_by(moment)) {
+    const auto pulse = body_of<wire::Pulse>(moment);
+    for (const wire::PanelReport& report : pulse.panels())
+      replay_of(asked->message.epoch()).check(id_of(report), moment.from);
+  }
+  if (const auto request = message_in<wire::SweepSlab>(moment)) {
+    slab_ends_[{request->epoch(), request->slab()}] = request->digest();
+    check_one_history(request->epoch(), request->digest(), "a sweep");
+  }
+  if (const auto asked = sweeps_.answered_by(moment)) check_sweep(moment, *asked);
+}
+
+void LowRankAuditor::check_panel(const Moment& reply, const wire::GetPanel& request) {
+  LowRankReplay& replay = replay_of(request.epoch());
+  const Buffer& bytes = reply.packet->payload;
+  if (request.whole()) {
+    const Panel panel = Panel::decode(replay.tiling(), bytes);
+    reply.packet_was_altered ? replay.admit(panel) : replay.check(panel, reply.from);
+  } else {
+    const Multipliers multipliers(replay.tiling(), bytes);
+    reply.packet_was_altered ? replay.admit(multipliers) : replay.check(multipliers, reply.from);
+  }
+}
+
+// Whichever twin answers, it has used the panels of the history that it was asked for, to the bit.
+void LowRankAuditor::check_sweep(const Moment& reply, const With<wire::SweepSlab>& asked) {
+  const wire::SweepSlab& request = asked.message;
+  const LowRankReplay& replay = replay_of(request.epoch());
+  const auto slab = replay.between(slab_ends_[{request.epoch(), request.slab() - 1}], request.digest());
+  if (slab.empty()) return probe("audit.sweep_not_judged");
+  const bool is_complex = epochs_.at(request.epoch())->record.dtype() == pb::COMPLEX128;
+  const Buffer expected =
+      (is_complex ? sweep<std::complex<float>> : sweep<float>)(replay.tiling(), slab, asked);
+  expect(reply.packet->payload.view() == expected.view(),
+         "{} swept slab {} with other panels than those of epoch {}", reply.from, request.slab(),
+         request.epoch());
+  probe(request.slab() > 0 ? "audit.sweep_of_later_slab" : "audit.sweep");
+}
+
+}  // namespace farsolve::simulation

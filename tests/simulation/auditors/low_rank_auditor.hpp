@@ -1,0 +1,48 @@
+#pragma once
+
+#include "tests/simulation/auditors/low_rank_replay.hpp"
+#include "tests/simulation/calls.hpp"
+
+namespace farsolve::simulation {
+
+// Judges low-rank attempts by the job table and by what is sent: their logs, every panel that is reported or
+// passed on, and every sweep of a triangular solve.
+class LowRankAuditor {
+ public:
+  // For each write of a running job whose attempt is a low-rank one.
+  void on_record(const pb::Job& job, const System& system, std::span<const control::Entry> log);
+  // Epochs may then be numbered afresh.
+  void forget_job_table();
+  void on_moment(const Moment& moment);
+
+ private:
+  using PanelDigest = job::low_rank::PanelDigest;
+
+  struct Attempt {
+    const System& system;
+    const pb::Attempt record;
+    std::optional<LowRankReplay> replay = {};  // many attempts end before their first panel
+  };
+  struct Checkpoint {
+    std::vector<PanelDigest> chain;  // the origin, and then each step's digest
+    Index recoveries = 0;
+  };
+
+  LowRankReplay& replay_of(Epoch epoch);
+  std::vector<PanelDigest> chain_in(const pb::Job& job, std::span<const control::Entry> log);
+  void check_one_history(Epoch epoch, PanelDigest digest, std::string_view whose);
+  void check_panel(const Moment& reply, const job::wire::GetPanel& request);
+  void check_sweep(const Moment& reply, const With<job::wire::SweepSlab>& request);
+
+  std::map<std::uint64_t, Attempt> attempts_;  // by their factors' id
+  std::map<Epoch, Attempt*> epochs_;
+  std::map<std::pair<std::string, std::uint64_t>, Checkpoint> checkpoints_;  // by job and attempt
+  std::map<Epoch, std::set<PanelDigest>> relied_on_;  // by the checkpoint and the sweeps
+  std::map<std::pair<Epoch, Index>, PanelDigest> slab_ends_;
+  Calls<job::wire::GetStripTiles> tile_calls_;
+  Calls<job::wire::GetPanel> panel_calls_;
+  Calls<job::wire::Poll> polls_;
+  Calls<job::wire::SweepSlab> sweeps_;
+};
+
+}  // namespace farsolve::simulation

@@ -1,0 +1,115 @@
+#include "tests/simulation/auditors/low_rank_replay.hpp"
+
+#include "numeric/low_rank/block_column.hpp"
+#include "numeric/low_rank/reference.hpp"
+#include "tests/simulation/expect.hpp"
+
+namespace farsolve::simulation {
+
+using namespace numeric::low_rank;
+
+LowRankReplay::LowRankReplay(const System& system, const pb::Attempt& attempt)
+    : dtype_(attempt.dtype()), accuracy_(job::low_rank::accuracy_of(attempt)) {
+  job::with_entry(dtype_, [&]<class E>(E) {
+    const auto a = LocalMatrix<E>::of({system.a.as<const E>().data(), system.n, system.n});
+    const Analysis analysis = analyse(a, attempt.panel_width());
+    tiling_ = std::make_shared<Tiling>(analysis.tiling);
+    columns_ = compress_all(a, analysis, accuracy_);
+  });
+  origin_ = origin_of(*tiling_);
+}
+
+double LowRankReplay::share_of_entries() const {
+  Index entries = 0;
+  for (const auto& column : columns_) {
+    for (const PackedTiles& tile : column) entries += tile.entries();
+  }
+  return double(entries) / double(tiling_->n() * tiling_->n());
+}
+
+void LowRankReplay::admit(const Multipliers& multipliers) {
+  multipliers_.emplace(multipliers.digest(), multipliers);
+}
+
+// If L is still that of a known history, the change is in U, and the sweeps cannot be recomputed.
+void LowRankReplay::admit(const Panel& panel) {
+  if (multipliers_.contains(panel.lower.digest())) excuse(panel.step());
+  admit(panel.lower);
+}
+
+void LowRankReplay::check(const PanelId& panel, std::string_view whose) {
+  if (multipliers_.contains(panel.digest)) return;
+  waiting_.try_emplace(panel.digest, panel, whose);
+  const auto is_judged = [this](const auto& entry) { return judge(entry.second.first, entry.second.second); };
+  while (std::erase_if(waiting_, is_judged) > 0) continue;
+}
+
+void LowRankReplay::check(const Multipliers& multipliers, std::string_view whose) {
+  excused_.contains(multipliers.pivots().step) ? admit(multipliers) : check(PanelId::of(multipliers), whose);
+}
+
+void LowRankReplay::check(const Panel& panel, std::string_view whose) {
+  check(panel.lower, whose);
+  const auto known = panels_.find(panel.lower.digest());
+  if (known == panels_.end() || excused_.contains(panel.step())) return;
+  expect(panel.encode().view() == known->second.encode().view(), "panel {} of {} has a wrong U", panel.step(),
+         whose);
+}
+
+bool LowRankReplay::judge(const PanelId& id, std::string_view whose) {
+  const auto chain = chain_to(id.previous);
+  if (!chain) return false;
+  const Panel panel =
+      dtype_ == pb::COMPLEX128 ? panel_after<std::complex<float>>(*chain) : panel_after<float>(*chain);
+  if (panel.lower.digest() != id.digest) {
+    expect(excused_.contains(id.step), "panel {} of {} does not follow from the history that it names",
+           id.step, whose);
+    return true;
+  }
+  const auto same_step = [&](const auto& entry) { return entry.second.step() == id.step; };
+  if (std::ranges::any_of(panels_, same_step)) probe("audit.panel_of_second_history");
+  probe(dtype_ == pb::COMPLEX128 ? "audit.complex_panel" : "audit.panel");
+  admit(panel.lower);
+  panels_.emplace(id.digest, panel);
+  return true;
+}
+
+template <numeric::Scalar T>
+Panel LowRankReplay::panel_after(const std::vector<const Multipliers*>& chain) const {
+  std::vector<Tile<T>> tiles;
+  for (const PackedTiles& packed : columns_.at(chain.size())) tiles.push_back(packed.unpack<T>(0));
+  BlockColumn<T> column(tiling_, std::ssize(chain), std::move(tiles), accuracy_, origin_);
+  for (const Multipliers* step : chain) {
+    column.apply(std::make_shared<const Step<T>>(*step));
+    while (column.must_recompress()) column.recompress();
+  }
+  return column.finish(column.factor());
+}
+
+std::optional<std::vector<const Multipliers*>> LowRankReplay::chain_to(PanelDigest last) const {
+  std::vector<const Multipliers*> chain;
+  for (; last != origin_; last = chain.back()->pivots().previous_digest) {
+    if (!multipliers_.contains(last)) return std::nullopt;
+    chain.push_back(&multipliers_.at(last));
+  }
+  std::ranges::reverse(chain);
+  return chain;
+}
+
+std::vector<const Panel*> LowRankReplay::between(PanelDigest before, PanelDigest last) const {
+  std::vector<const Panel*> chain;
+  for (; last != before && last != origin_; last = chain.front()->lower.pivots().previous_digest) {
+    if (!panels_.contains(last) || excused_.contains(panels_.at(last).step())) return {};
+    chain.insert(chain.begin(), &panels_.at(last));
+  }
+  return chain;
+}
+
+bool LowRankReplay::conflict(PanelDigest one, PanelDigest other) const {
+  const auto ones = chain_to(one), others = chain_to(other);
+  if (!ones || !others) return false;
+  const auto [in_one, in_other] = std::ranges::mismatch(*ones, *others);
+  return in_one != ones->end() && in_other != others->end();
+}
+
+}  // namespace farsolve::simulation

@@ -1,0 +1,108 @@
+#include "tests/simulation/auditors/pass_auditor.hpp"
+
+#include "core/api/parts.hpp"
+#include "job/passes/broadcast.hpp"
+#include "numeric/refinement/local_system.hpp"
+#include "tests/simulation/expect.hpp"
+
+namespace farsolve::simulation {
+namespace {
+
+namespace wire = job::wire;
+
+std::array<Index, 3> name_of(const wire::Shared& shared) {
+  return {shared.epoch(), shared.stream(), shared.pass()};
+}
+
+// Of the real or the imaginary parts of a column, whatever their signs and powers of two.
+std::uint64_t fingerprint(const double* numbers, Index count, Index stride) {
+  std::vector<double> mantissas;
+  for (int i = 0, exponent; i < count; ++i)
+    mantissas.push_back(std::abs(std::frexp(numbers[i * stride], &exponent)));
+  return checksum({reinterpret_cast<const char*>(mantissas.data()), mantissas.size() * sizeof(double)});
+}
+
+std::vector<std::uint64_t> fingerprints_of_columns(const System& system, const Buffer& x) {
+  const auto numbers = x.as<const double>();
+  const Index width = numbers_per_entry(system.matrix_dtype);
+  std::vector<std::uint64_t> fingerprints;
+  for (Index first = 0; first < std::ssize(numbers); first += system.n * width) {
+    for (Index k = 0; k < width; ++k)
+      fingerprints.push_back(fingerprint(&numbers[first + k], system.n, width));
+  }
+  return fingerprints;
+}
+
+}  // namespace
+
+void PassAuditor::on_record(const pb::Job& job) {
+  jobs_[job.id()].has_ended = control::has_ended(job.state());
+  if (job.state() == pb::RUNNING) epochs_[job.epoch()] = {job.id(), job.coordinator()};
+}
+
+void PassAuditor::on_moment(const Moment& moment) {
+  if (const auto asked = message_in<wire::ReadParts>(moment); asked && !moment.packet->payload.empty())
+    shared_.try_emplace(name_of(asked->shared()), moment.packet->payload);
+  if (const auto asked = readings_.answered_by(moment);
+      asked && asked->message.task() == wire::ReadParts::MULTIPLY) {
+    const wire::Shared& shared = asked->message.shared();
+    Product product{shared_.at(name_of(shared)), {}, moment.packet->payload};
+    for (const wire::StoredBlock& part : asked->message.parts()) product.parts.push_back(part.index());
+    keep(shared.epoch(), moment.to, shared.stream() != job::kCoordinatorsStream, std::move(product));
+  }
+  if (const auto asked = passes_.answered_by(moment);
+      asked && asked->message.task() == wire::InputPass::MULTIPLY_ADJOINT) {
+    const auto parts = body_of<wire::InputRead>(moment).parts();
+    keep(asked->message.epoch(), moment.to, false,
+         {asked->payload, {parts.begin(), parts.end()}, std::nullopt});
+  }
+}
+
+void PassAuditor::keep(Epoch epoch, const Address& receiver, bool is_helper, Product product) {
+  const auto& [job_id, coordinator] = epochs_.at(epoch);
+  Job& job = jobs_.at(job_id);
+  if ((is_helper || receiver == coordinator) && !job.has_ended) job.products.push_back(std::move(product));
+}
+
+// Sums of the adjoint are added up on their way, so there the list of parts is believed.
+template <numeric::Entry E>
+std::vector<Index> PassAuditor::parts_that_are_right(const System& system, const Product& product) {
+  std::vector<Index> listed = product.parts;
+  if (!product.sums) return listed;
+  const MatrixParts parts{system.n, system.matrix_dtype};
+  const numeric::Scaling scaling =
+      numeric::scaling_of<E>({system.a.as<const E>().data(), system.n, system.n});
+  const numeric::Matrix<E> x(product.x, system.n, product.x.size() / parts.row_size());
+  std::string_view sums = product.sums->view();
+  std::erase_if(listed, [&](Index part) {
+    const numeric::Products<E> own{{parts.rows(part), x.cols}, {parts.rows(part), x.cols}};
+    const numeric::RowBlock<E> rows{system.part(part).as<const E>().data(), parts.rows(part), system.n};
+    numeric::multiply_rows<E>(scaling, parts.first_row(part), rows, x, own.signed_sum, own.absolute_sum);
+    const Buffer expected = concatenate(std::vector{own.signed_sum.buffer(), own.absolute_sum.buffer()});
+    return !std::exchange(sums, sums.substr(expected.size())).starts_with(expected.view());
+  });
+  return listed;
+}
+
+void PassAuditor::check_result(const std::string& job_id, const System& system, const Buffer& x) const {
+  const Index width = system.rhs_count * numbers_per_entry(system.dtype);
+  std::map<std::uint64_t, std::set<Index>> parts_seen;
+  for (Index k = 0; k < width; ++k) parts_seen[fingerprint(x.as<const double>().data() + k, system.n, width)];
+  const double zero = 0;
+  parts_seen.erase(fingerprint(&zero, system.n, 0));  // its product is known
+  for (const Product& product : jobs_.at(job_id).products) {
+    auto columns = fingerprints_of_columns(system, product.x);
+    std::erase_if(columns, [&](std::uint64_t column) { return !parts_seen.contains(column); });
+    if (columns.empty()) continue;
+    const auto parts = job::with_entry(system.matrix_dtype,
+                                       [&]<class E>(E) { return parts_that_are_right<E>(system, product); });
+    for (const std::uint64_t column : columns) parts_seen[column].insert(parts.begin(), parts.end());
+  }
+  for (const auto& [column, parts] : parts_seen) {
+    expect(parts.size() == system.part_digests.size(), "the x of {} was multiplied by {} of {} parts", job_id,
+           parts.size(), system.part_digests.size());
+  }
+  probe("audit.x_met_every_row");
+}
+
+}  // namespace farsolve::simulation

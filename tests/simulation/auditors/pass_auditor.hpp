@@ -1,0 +1,39 @@
+#pragma once
+
+#include "job/protocol/wire.hpp"
+#include "tests/simulation/calls.hpp"
+
+namespace farsolve::simulation {
+
+// Keeps the products with A that reach a job's coordinator or its helpers until the job has ended, to show
+// that its very x was multiplied by every row.
+class PassAuditor {
+ public:
+  void on_record(const pb::Job& job);
+  void on_moment(const Moment& moment);
+  void forget_job_table() { shared_.clear(); }
+  void check_result(const std::string& job_id, const System& system, const Buffer& x) const;
+
+ private:
+  struct Product {
+    Buffer x;
+    std::vector<Index> parts;
+    std::optional<Buffer> sums;  // not for the adjoint
+  };
+  struct Job {
+    bool has_ended = false;
+    std::vector<Product> products;
+  };
+
+  void keep(Epoch epoch, const Address& receiver, bool is_helper, Product product);
+  template <numeric::Entry E>
+  static std::vector<Index> parts_that_are_right(const System& system, const Product& product);
+
+  std::map<std::string, Job> jobs_;
+  std::map<Epoch, std::pair<std::string, Address>> epochs_;  // the job, and its coordinator
+  std::map<std::array<Index, 3>, Buffer> shared_;  // by epoch, stream and pass, as its root gave it out
+  Calls<job::wire::InputPass> passes_;
+  Calls<job::wire::ReadParts> readings_;
+};
+
+}  // namespace farsolve::simulation

@@ -1,0 +1,151 @@
+#pragma once
+
+#include <list>
+#include <map>
+#include <optional>
+
+#include "job/protocol/wire.hpp"
+#include "tests/simulation/calls.hpp"
+#include "tests/simulation/faults/fault_budget.hpp"
+
+namespace farsolve::simulation {
+
+// The weather of one run. Each fault waits for a moment of a job's life, and strikes a node that takes part
+// in it. Faults overlap, so that some land in the recovery from others.
+class Faults {
+ public:
+  Faults(Cluster& cluster, const Scenario& scenario, Allowance& allowance);
+
+  // Returns when every fault has struck, and all but the lasting ones are over.
+  void run();
+  void on_moment(const Moment& moment);
+
+ private:
+  using Loss = Allowance::Loss;
+  using Node = world::Node;
+  using Nodes = std::vector<Node*>;
+  using Names = world::World::Names;
+  struct Ambush {
+    std::uint64_t kind;
+    Index moments_left;
+    Node* victim = nullptr;
+  };
+  struct Cut {
+    Names from;
+    Names to;
+    bool both_ways;
+  };
+  enum class Altered { tiles, multipliers, panel, upper };
+  using Cuts = std::list<Cut>;
+  using Kind = void (Faults::*)(Node& victim);
+
+  // One of the two nodes in the last of so many moments, or null if it does not come soon.
+  Node* await(std::uint64_t kind, Index moments, Seconds patience = Seconds(8));
+  Node& lie_in_wait();
+  Node* coordinator();
+  // The kinds of the messages with which an epoch of the scenario's method begins.
+  std::uint64_t preparation() const;
+  std::uint64_t start() const;
+  void note(std::string_view fault, std::string_view victims, bool lasting = false);
+  static std::string names_of(const Nodes& nodes);
+  Seconds a_while();
+  Nodes with_others(Node& victim, Index most);
+  std::string another_site(const std::string& than);
+
+  // Nodes.
+  void crash(Node& victim);
+  void crash_several(Node& victim);
+  void crash_voter(Node& victim);
+  void lose_voters();
+  void cut_all_power(Node& victim);
+  void hide_in_move();
+  void strike_helpers();
+  void pause_briefly(Node& victim);
+  void pause_long(Node& victim);
+  void skew_clock(Node& victim);
+  void drain(Node& victim);
+  void stop(const Nodes& nodes, std::string_view fault);
+  void keep_down(const Nodes& nodes, bool lasting);
+  void restart(Node& node);
+  void keep_paused(Node& node, Seconds time);
+  void slow_down(double factor);
+
+  // Disks.
+  void wipe(Node& victim);
+  void wipe_all(const Nodes& nodes);
+  void wipe_witnesses();
+  void roll_back(Node& victim);
+  void corrupt(Node& victim);
+  void fill_disks(Node& victim);
+
+  // Low-rank teams.
+  void follow_team(const Moment& moment);
+  void alter_numbers(const Moment& moment);
+  void make_twins_differ();
+  void lose_twins_of_column(Node& victim);
+  void lose_twins_of_slab(Node& victim);
+  void wipe_team(Node& victim);
+  void wipe_team_after_checkpoint();
+  void crash_coordinator(Node& victim);
+  void delay_product(Node&);
+  void restart_at_once(Node& victim);
+  void crash_and_restart(Node& node);
+  std::optional<pb::Job> running_job();
+  Nodes nodes_of(const std::set<Index>& crewmates);
+
+  // Provisional jobs.
+  void strike_provisional_job();
+  void wipe_both_copies(Node&);
+  void crash_after_early_result(Node&);
+  void wipe_after_early_result(Node& committer);
+
+  // Ordeals.
+  void inflict_ordeal();
+  void keep_restarting(Node& victim);
+  void kill_coordinators();
+  void wipe_all_workers();
+
+  // The network.
+  void cut_site(Node& victim);
+  void remove_if_too_many(const std::string& site);
+  void cut_worker(Node& victim);
+  void cut_from_workers(Node& victim, bool lasting);
+  void isolate_coordinator();
+  void cut_link(Node& victim);
+  void split_in_halves(Node& victim);
+  void flap(Node& victim);
+  void fork_history();
+  void haunt_next_epoch();
+  void reset_connections(Node& victim);
+  void delay_packets(Node& victim);
+  void cut_off(std::string_view what, const std::string& name, bool lasting);
+  // Without a time, for good. An empty side stands for everyone else.
+  void cut(const Names& from, const Names& to, bool both_ways, std::optional<Seconds> time);
+  void apply(const Cut& cut);
+  Cuts::iterator sever(const Cut& cut);
+  void mend(Cuts::iterator severed);
+
+  static constexpr double kChanceOfLasting = 0.3;
+  static const std::vector<Kind> kKinds, kLowRankKinds;
+
+  Cluster& cluster_;
+  world::World& world_;
+  const Scenario& scenario_;
+  Allowance& allowance_;
+  Dice dice_;
+  std::vector<Ambush*> ambushes_;
+  std::function<void(const Moment&)> at_once_;  // runs before the packet is under way
+  Signal sprung_;
+  // How many faults hold each node in that state.
+  std::map<std::string, Index> down_;
+  std::map<std::string, Index> paused_;
+  std::map<std::string, Index> full_;
+  Cuts cuts_;
+  std::map<Epoch, google::protobuf::RepeatedPtrField<job::wire::Crewmate>> crews_;
+  std::optional<job::wire::StartTeam> team_;  // the latest
+  Calls<job::wire::GetStripTiles> tile_calls_;
+  Calls<job::wire::GetPanel> panel_calls_;
+  std::optional<Altered> alters_;  // in the next reply that has such numbers
+};
+
+}  // namespace farsolve::simulation

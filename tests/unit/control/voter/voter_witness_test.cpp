@@ -1,0 +1,153 @@
+#include "control/voter/voter_witness.hpp"
+
+#include <gtest/gtest.h>
+
+#include "tests/world/world.hpp"
+
+namespace farsolve::control {
+namespace {
+
+using Verdict = VoterWitness::Verdict;
+
+// Eight supervisors. A file stands for etcd's log; a voter that is told to replace itself goes no further.
+class Witnesses : public testing::Test {
+ protected:
+  Witnesses() {
+    for (int i = 0; i < 8; ++i)
+      peers.push_back(
+          {std::to_string(i), world.add_node(std::to_string(i), std::to_string(i / 2) + "s").address()});
+  }
+
+  world::Node& voter(int i) { return world.node(std::to_string(i)); }
+
+  void boot(int i) {
+    voter(i).boot([this, i] {
+      const auto has_log = [&] { return voter(i).drive().files().contains("log"); };
+      VoterWitness witness(voter(i).rpc(), voter(i).disk(), voter(i).name(), peers, has_log());
+      while ((verdicts[i] = witness.before_starting(has_log())) != Verdict::vote) {
+        if (verdicts[i] == Verdict::replace && may_rejoin && witness.readmit()) break;
+        sleep_for(Seconds(0.1));
+      }
+      verdicts[i] = Verdict::vote;
+      voter(i).disk().write("log", 0, {Buffer::copy_of("log")}, Reuse::soon).value();
+      voter(i).disk().sync("log").value();
+      while (witness.while_running(true)) sleep_for(Seconds(0.5));
+      verdicts[i] = Verdict::replace;
+      world::sleep_forever();
+    });
+  }
+
+  void restart(std::initializer_list<int> voters) {
+    for (const int i : voters) {
+      voter(i).restart();
+      verdicts[i] = Verdict::wait;
+    }
+  }
+
+  // After a long while, a letter for each voter.
+  std::string verdicts_later() {
+    sleep_for(Seconds(20));
+    std::string letters;
+    for (int i = 0; i < 8; ++i) letters += voter(i).up() ? "wvr"[int(verdicts[i])] : '-';
+    return letters;
+  }
+
+  void with_cluster(const std::function<void()>& body) {
+    world.run([&] {
+      for (int i = 0; i < 8; ++i) boot(i);
+      ASSERT_EQ(verdicts_later(), "vvvvvvvv");
+      body();
+    });
+  }
+
+  std::vector<VoterWitness::Peer> peers;
+  std::array<Verdict, 8> verdicts{};
+  bool may_rejoin = false;
+  world::World world;
+};
+
+TEST_F(Witnesses, ANewClusterWaitsForEveryVoter) {
+  world.run([&] {
+    for (int i = 0; i < 7; ++i) boot(i);
+    EXPECT_EQ(verdicts_later().substr(0, 7), "wwwwwww");
+    boot(7);
+    EXPECT_EQ(verdicts_later(), "vvvvvvvv");
+  });
+}
+
+TEST_F(Witnesses, AMajorityRestartsAfterPowerIsLostEverywhere) {
+  with_cluster([&] {
+    for (int round = 0; round < 20; ++round) {
+      sleep_for(Seconds(world.timeline().fraction()));
+      for (int i = 0; i < 8; ++i) voter(i).lose_power();
+      restart({1, 2, 3, 5});
+      ASSERT_EQ(verdicts_later(), "-www-w--");
+      restart({7});
+      ASSERT_EQ(verdicts_later(), "-vvv-v-v");
+    }
+  });
+}
+
+TEST_F(Witnesses, ThreeWipedVotersAreReplaced) {
+  with_cluster([&] {
+    for (const int i : {0, 1, 6}) voter(i).wipe();
+    restart({0, 1, 6});
+    EXPECT_EQ(verdicts_later(), "rrvvvvrv");
+    may_rejoin = true;
+    EXPECT_EQ(verdicts_later(), "vvvvvvvv");
+    restart({0, 1, 6});
+    may_rejoin = false;
+    EXPECT_EQ(verdicts_later(), "vvvvvvvv");
+  });
+}
+
+TEST_F(Witnesses, AWipedMajorityNeverFoundsASecondCluster) {
+  with_cluster([&] {
+    world.partition({"7"});
+    for (int i = 0; i < 7; ++i) voter(i).wipe();
+    restart({0, 1, 2, 3, 4, 5, 6});
+    EXPECT_EQ(verdicts_later(), "wwwwwwwv");
+    world.heal();
+    EXPECT_EQ(verdicts_later(), "wwwwwwwv");
+  });
+}
+
+TEST_F(Witnesses, RolledBackDisksAreFoundOutEvenAfterPowerIsLostEverywhere) {
+  with_cluster([&] {
+    std::vector<world::Drive::Snapshot> old;
+    for (int i = 0; i < 3; ++i) old.push_back(voter(i).drive().snapshot());
+    sleep_for(Seconds(1.5));
+    for (int i = 0; i < 8; ++i) voter(i).lose_power();
+    for (int i = 0; i < 3; ++i) voter(i).drive().roll_back(old[i]);
+    restart({0, 1, 2});
+    EXPECT_EQ(verdicts_later(), "www-----");
+    restart({3, 4, 5, 6, 7});
+    EXPECT_EQ(verdicts_later(), "rrrvvvvv");
+  });
+}
+
+TEST_F(Witnesses, ALostLogOrADamagedStateCondemnsTheDisk) {
+  with_cluster([&] {
+    for (const int i : {2, 4}) voter(i).crash();
+    voter(2).drive().remove("log").value();
+    voter(4).drive().flip_bit("voter-state", 200);
+    restart({2, 4});
+    EXPECT_EQ(verdicts_later(), "vvrvrvvv");
+  });
+}
+
+TEST_F(Witnesses, ADiskOfTheClusterBeforeADisasterDoesNotVoteInTheNext) {
+  with_cluster([&] {
+    const auto old = voter(5).drive().snapshot();
+    for (int i = 0; i < 8; ++i) voter(i).wipe();
+    restart({0, 1, 2, 3, 4, 5, 6, 7});
+    ASSERT_EQ(verdicts_later(), "vvvvvvvv");
+    voter(5).crash();
+    voter(5).drive().roll_back(old);
+    restart({5});
+    EXPECT_EQ(verdicts_later(), "vvvvvrvv");
+  });
+}
+
+}  // namespace
+}  // namespace farsolve::control

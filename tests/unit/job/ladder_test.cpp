@@ -1,0 +1,221 @@
+#include "scheduler/ladder.hpp"
+
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "job/protocol/attempt_failure.hpp"
+
+namespace farsolve::job {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+pb::Job job_of(Index n, Index panel_width = 0, bool fp64_only = false) {
+  pb::Job job;
+  job.set_n(n);
+  job.mutable_options()->set_panel_width(panel_width);
+  job.mutable_options()->set_fp64_only(fp64_only);
+  return job;
+}
+
+pb::Attempt attempt_of(pb::Precision precision, Index panel_width) {
+  pb::Attempt attempt;
+  attempt.set_precision(precision);
+  attempt.set_panel_width(panel_width);
+  return attempt;
+}
+
+// The rungs that are left, if each fails.
+std::vector<std::string> climb(pb::Job job) {
+  std::vector<std::string> rungs;
+  for (auto next = scheduler::next_attempt(job); next && rungs.size() < 100;
+       next = scheduler::next_attempt(job)) {
+    rungs.push_back(fmt::format("{} {}{}", pb::Precision_Name(next->precision()), next->panel_width(),
+                                next->shuffled_columns() ? " shuffled" : ""));
+    *job.add_attempts() = *next;
+  }
+  return rungs;
+}
+
+pb::Job only_low_rank(pb::Job job) {
+  job.mutable_options()->set_method(pb::LOW_RANK);
+  return job;
+}
+
+// The first rungs of a compressible matrix, whose attempts end with these outcomes.
+std::vector<std::string> climb(pb::Job job, const std::vector<std::string>& outcomes) {
+  std::vector<std::string> rungs;
+  for (auto next = scheduler::next_attempt(job, true); next; next = scheduler::next_attempt(job)) {
+    rungs.push_back(next->method() == pb::LOW_RANK
+                        ? fmt::format("{} {}", next->tolerance(), next->panel_width())
+                        : pb::Precision_Name(next->precision()));
+    if (rungs.size() > outcomes.size()) break;
+    next->set_outcome(outcomes[rungs.size() - 1]);
+    *job.add_attempts() = *next;
+  }
+  return rungs;
+}
+
+TEST(Ladder, EndsInPartialPivotingOnShuffledColumns) {
+  EXPECT_THAT(climb(job_of(1000)),
+              ElementsAre("FP32 256", "FP64 256", "FP64 64", "FP64 64 shuffled", "FP64 1 shuffled"));
+}
+
+TEST(Ladder, GivesALargeJobNoMoreStepsThanTimeAllows) {
+  EXPECT_THAT(climb(job_of(250'000, 1024, true)),
+              ElementsAre("FP64 1024", "FP64 256", "FP64 256 shuffled", "FP64 167 shuffled"));
+}
+
+TEST(Ladder, WidensAPanelThatWouldTakeHours) {
+  EXPECT_THAT(climb(job_of(250'000, 1)),
+              ElementsAre("FP32 167", "FP64 167", "FP64 167 shuffled", "FP64 167 shuffled"));
+  EXPECT_EQ(climb(job_of(4097, 1))[0], "FP32 3");
+  EXPECT_EQ(climb(job_of(4096, 1))[0], "FP32 1");
+  EXPECT_EQ(climb(job_of(48'000, 32))[0], "FP32 32");
+}
+
+TEST(Ladder, TriesASecondShuffleWhenThePanelCannotNarrow) {
+  EXPECT_THAT(climb(job_of(600, 1, true)), ElementsAre("FP64 1", "FP64 1 shuffled", "FP64 1 shuffled"));
+}
+
+TEST(Ladder, IsShortAndKeepsEveryPanelBetweenOneAndTheCap) {
+  for (const Index n : {1, 2, 3, 255, 1025, 1501, 48'000, 2'000'000}) {
+    for (const Index asked : {0, 1, 3, 1024, 1025, 1 << 30}) {
+      pb::Job job = job_of(n, asked);
+      const Index widened = n > 4096 ? ceil_div(n, Index(1500)) : 0;
+      Index widest = std::min<Index>({n, 1024, asked > 0 ? std::max(asked, widened) : 1024});
+      while (const auto next = scheduler::next_attempt(job)) {
+        ASSERT_LT(job.attempts_size(), 5);
+        EXPECT_GE(next->panel_width(), 1);
+        EXPECT_LE(next->panel_width(), widest) << n << " " << asked;
+        widest = next->panel_width();
+        *job.add_attempts() = *next;
+      }
+    }
+  }
+}
+
+TEST(Ladder, DoesNotCountReusedFactorsAsARung) {
+  pb::Job job = job_of(1000);
+  job.add_attempts()->set_reused_factors(true);
+  EXPECT_EQ(climb(job), climb(job_of(1000)));
+}
+
+TEST(Ladder, ReusesOnlyFactorsThatFitTheOptions) {
+  EXPECT_TRUE(scheduler::may_reuse(job_of(1000), attempt_of(pb::FP32, 64)));
+  EXPECT_TRUE(scheduler::may_reuse(job_of(1000, 64, true), attempt_of(pb::FP64, 64)));
+  EXPECT_FALSE(scheduler::may_reuse(job_of(1000, 0, true), attempt_of(pb::FP32, 256)));
+  EXPECT_FALSE(scheduler::may_reuse(job_of(1000, 32), attempt_of(pb::FP64, 64)));
+}
+
+TEST(Ladder, AbandonsAnAttemptOnGrowthThatItsPrecisionCannotBear) {
+  const pb::Attempt low = attempt_of(pb::FP32, 64), high = attempt_of(pb::FP64, 64);
+  lu::Growth growth;
+  growth.max_u = 250;
+  EXPECT_FALSE(doomed(low, growth));
+  growth.max_multiplier = 1e7;
+  EXPECT_EQ(doomed(low, growth).value().outcome, "growth");
+  EXPECT_FALSE(doomed(high, growth));
+  growth.max_u = HUGE_VAL;
+  EXPECT_FALSE(doomed(high, growth).value().final);
+}
+
+TEST(Ladder, CallsAMatrixSingularOnlyForAZeroPivotInFp64WithoutGrowth) {
+  lu::Growth growth;
+  growth.zero_pivot = true;
+  EXPECT_FALSE(doomed(attempt_of(pb::FP32, 64), growth).value().final);
+  EXPECT_TRUE(doomed(attempt_of(pb::FP64, 64), growth).value().final);
+  growth.max_u = 1e30;
+  EXPECT_FALSE(doomed(attempt_of(pb::FP64, 64), growth).value().final);
+}
+
+TEST(Ladder, ExplainsItsExhaustionWithTheLastSetback) {
+  pb::Job job = job_of(1000);
+  while (const auto next = scheduler::next_attempt(job)) *job.add_attempts() = *next;
+  job.mutable_attempts()->rbegin()->set_detail("elements grew");
+  EXPECT_THAT(scheduler::exhausted_reason(job), HasSubstr("in 5 attempts, down to panel width 1"));
+  EXPECT_THAT(scheduler::exhausted_reason(job), HasSubstr("elements grew"));
+}
+
+TEST(LowRankLadder, TriesOneMoreDigitAndThenGoesDense) {
+  EXPECT_THAT(climb(job_of(50'000, 512), {"too_rough", "too_rough", "inaccurate"}),
+              ElementsAre("0.0003 512", "3e-05 512", "FP32", "FP64"));
+}
+
+TEST(LowRankLadder, GoesDenseAtOnceWhenMoreDigitsWouldNotHelp) {
+  for (const char* outcome : {"incompressible", "out_of_memory", "growth", "inaccurate"})
+    EXPECT_THAT(climb(job_of(50'000, 512), {outcome}), ElementsAre("0.0003 512", "FP32")) << outcome;
+}
+
+TEST(LowRankLadder, SkipsSinglePrecisionForASuspectMatrix) {
+  EXPECT_THAT(climb(job_of(50'000, 512), {"ill_conditioned", "inaccurate"}),
+              ElementsAre("0.0003 512", "FP64", "FP64"));
+}
+
+TEST(LowRankLadder, GivesOnlyAVeryLargeMatrixWiderTiles) {
+  EXPECT_EQ(scheduler::next_attempt(job_of(120'000), true)->panel_width(), 512);
+  EXPECT_EQ(scheduler::next_attempt(job_of(250'000), true)->panel_width(), 1024);
+}
+
+TEST(LowRankLadder, RepeatsTheRungWhoseCheckpointWasLost) {
+  EXPECT_THAT(climb(job_of(50'000, 512), {"too_rough", "checkpoint_lost"}),
+              ElementsAre("0.0003 512", "3e-05 512", "3e-05 512"));
+}
+
+TEST(LowRankLadder, AnswersGrowthWithNarrowerTilesIfDenseIsForbidden) {
+  EXPECT_THAT(climb(only_low_rank(job_of(4000, 256)), {"growth", "growth", "growth"}),
+              ElementsAre("0.0003 256", "0.0003 64", "0.0003 16", "3e-05 16"));
+}
+
+TEST(LowRankLadder, NeverNarrowsItsTilesToAFewColumns) {
+  EXPECT_THAT(climb(only_low_rank(job_of(140, 20)), {"growth", "growth"}),
+              ElementsAre("0.0003 20", "0.0003 8", "3e-05 8"));
+}
+
+TEST(LowRankLadder, EndsSoonAndNeverGoesDenseIfThatIsForbidden) {
+  const std::array outcomes{"too_rough", "growth", "inaccurate", "ill_conditioned", "out_of_memory"};
+  std::mt19937 random(1);
+  for (const Index n : {1, 2, 33, 601, 4000, 250'000, 2'000'000}) {
+    for (const Index asked : {0, 1, 3, 512, 1 << 30}) {
+      for (Index trial = 0; trial < 100; ++trial) {
+        pb::Job job = only_low_rank(job_of(n, asked));
+        while (auto next = scheduler::next_attempt(job)) {
+          ASSERT_LT(job.attempts_size(), 5);
+          ASSERT_EQ(next->method(), pb::LOW_RANK);
+          ASSERT_TRUE(1 <= next->panel_width() && next->panel_width() <= std::min<Index>(n, 1024));
+          next->set_outcome(outcomes[random() % outcomes.size()]);
+          *job.add_attempts() = *next;
+        }
+        EXPECT_THAT(scheduler::exhausted_reason(job), HasSubstr("allow the dense method"));
+      }
+    }
+  }
+}
+
+TEST(LowRankLadder, SamplesOnlyALargeJobThatLeavesTheMethodOpenAndHasNotBegun) {
+  const Settings settings;
+  EXPECT_TRUE(scheduler::is_worth_sampling(job_of(settings.low_rank_from_n), settings));
+  EXPECT_FALSE(scheduler::is_worth_sampling(job_of(settings.low_rank_from_n - 1), settings));
+  EXPECT_FALSE(scheduler::is_worth_sampling(job_of(50'000, 0, true), settings));
+  EXPECT_FALSE(scheduler::is_worth_sampling(job_of(50'000, 32), settings));
+  EXPECT_FALSE(scheduler::is_worth_sampling(only_low_rank(job_of(50'000)), settings));
+  pb::Job begun = job_of(50'000);
+  begun.add_attempts();
+  EXPECT_FALSE(scheduler::is_worth_sampling(begun, settings));
+}
+
+TEST(LowRankLadder, ReusesFactorsOnlyOfAMethodThatTheJobAllows) {
+  const pb::Attempt low_rank = scheduler::next_attempt(job_of(50'000), true).value();
+  pb::Job dense = job_of(50'000);
+  dense.mutable_options()->set_method(pb::DENSE);
+  EXPECT_TRUE(scheduler::may_reuse(job_of(50'000), low_rank));
+  EXPECT_FALSE(scheduler::may_reuse(dense, low_rank));
+  EXPECT_FALSE(scheduler::may_reuse(job_of(50'000, 0, true), low_rank));
+  EXPECT_FALSE(scheduler::may_reuse(only_low_rank(job_of(50'000)), attempt_of(pb::FP32, 256)));
+}
+
+}  // namespace
+}  // namespace farsolve::job

@@ -1,0 +1,78 @@
+#include "job/protocol/refinement_memory.hpp"
+
+#include <gtest/gtest.h>
+
+#include "tests/world/world.hpp"
+
+namespace farsolve::job {
+namespace {
+
+// What a worker may spend of a machine of 4 GiB.
+constexpr Bytes kMemory = 3400 * kMiB;
+
+class Batches : public testing::Test {
+ protected:
+  Batches() { job.set_n(250'000), attempt.set_precision(pb::FP32); }
+
+  pb::Job job;
+  pb::Attempt attempt;
+  Bytes factors = 0;
+  RefinementMemory memory{kMemory, [this] { return factors; }};
+  world::World world{1};
+};
+
+TEST_F(Batches, AHundredLoadCasesOfTheLargestJobFitBesideItsFactors) {
+  world.run([&] {
+    const Bytes share = job.n() * job.n() * 8 / 256;
+    for (const auto& [precision, bytes] : {std::pair(pb::FP32, share), {pb::FP64, share + share / 4}}) {
+      attempt.set_precision(precision), factors = bytes;
+      const Index count = memory.acquire(job, attempt, 100).rhs_count;
+      EXPECT_GE(count, 10);
+      EXPECT_LT(factors + count * memory_per_rhs(job, attempt), kMemory - 350 * kMiB);
+    }
+    EXPECT_EQ(rhs_spill(job.n() * 100 * 8, kMemory), job.n() * 100 * 8);
+  });
+}
+
+TEST_F(Batches, LowRankFactorsGetTwelveDirectionsForEachLoadAndForTheFirstBatchsThreeProbes) {
+  attempt.set_method(pb::LOW_RANK), job.set_rhs_count(100);
+  world.run([&] {
+    for (const auto& [wanted, probes] : {std::pair(100, 3), {90, 0}}) {
+      const auto grant = memory.acquire(job, attempt, wanted);
+      const Index columns = grant.rhs_count + probes;
+      EXPECT_GE(columns, 7);
+      EXPECT_GE(grant.direction_bytes, columns * 12 * 2 * job.n() * 8);
+      EXPECT_LE(columns * memory_per_rhs(job, attempt), kMemory / 6);
+    }
+  });
+}
+
+TEST_F(Batches, AWorkerWithNothingToSpareStillSolvesOneAtATime) {
+  factors = kMemory;
+  world.run([&] { EXPECT_EQ(memory.acquire(job, attempt, 100).rhs_count, 1); });
+}
+
+TEST_F(Batches, WideOnesOfSeveralJobsTakeTurnsAndASmallOneWaitsForNone) {
+  world.run([&] {
+    Index at_once = 0, most_at_once = 0;
+    const auto wide = [&](Index) {
+      const auto grant = memory.acquire(job, attempt, 100);
+      most_at_once = std::max(most_at_once, ++at_once);
+      sleep_for(Seconds(60));
+      --at_once;
+    };
+    const auto small = [&] {
+      sleep_for(Seconds(1));
+      pb::Job other;
+      other.set_n(8000);
+      const Instant asked = now();
+      std::ignore = memory.acquire(other, attempt, 1);
+      EXPECT_EQ(now(), asked);
+    };
+    side_by_side([&] { for_each_index(4, 4, wide).value(); }, small);
+    EXPECT_EQ(most_at_once, 1);
+  });
+}
+
+}  // namespace
+}  // namespace farsolve::job

@@ -1,0 +1,70 @@
+#include <gtest/gtest.h>
+
+#include "node/api/fair_pool.hpp"
+#include "node/http/connection_table.hpp"
+#include "tests/world/world.hpp"
+
+namespace farsolve::node {
+namespace {
+
+// Null if it would have to wait.
+Semaphore::Permit at_once(FairPool& pool, const std::string& user, Index amount) {
+  Semaphore::Permit permit;
+  race({[&] { permit = pool.acquire(user, amount); }, [] { sleep_for(Seconds(1)); }}).value();
+  return permit;
+}
+
+TEST(FairPool, ServesOneRequestOfEveryUserWhileAnotherHoldsEverything) {
+  world::World().run([] {
+    FairPool pool(10, 8);
+    const auto all = pool.acquire("ann", 50);
+    EXPECT_FALSE(at_once(pool, "ann", 1));
+    const auto bobs = at_once(pool, "bob", 4), cats = at_once(pool, "cat", 4);
+    EXPECT_TRUE(bobs && cats);
+    EXPECT_FALSE(at_once(pool, "bob", 1));
+    EXPECT_FALSE(at_once(pool, "dan", 1));
+  });
+}
+
+TEST(FairPool, ALargeRequestPassesTheLongLineOfAnotherUser) {
+  world::World().run([] {
+    FairPool pool(10, 0);
+    Scope greedy;
+    for (int i = 0; i < 1000; ++i) {
+      greedy.spawn([&] {
+        const auto permit = pool.acquire("ann", 3);
+        sleep_for(Seconds(0.5));
+      });
+    }
+    sleep_for(Seconds(5));
+    EXPECT_TRUE(at_once(pool, "bob", 50));
+  });
+}
+
+TEST(Seats, AFloodFromManyAddressesDisplacesNoUser) {
+  Seats seats;
+  for (int i = 0; i < 5; ++i) seats.identify(seats.take("office"), "ann");
+  const Seats::Seat oldest = seats.take("first");
+  for (int i = 0; i < 10; ++i) seats.take(std::to_string(i));
+  EXPECT_EQ(seats.most_dispensable(), oldest);
+}
+
+TEST(Seats, AFloodFromOneAddressDisplacesNobodyWhoIsStillConnectingFromAnother) {
+  Seats seats;
+  seats.take("office");
+  const Seats::Seat oldest = seats.take("flood");
+  seats.take("flood");
+  EXPECT_EQ(seats.most_dispensable(), oldest);
+}
+
+TEST(Seats, AGreedyUserLosesTheirOwnStalestConnection) {
+  Seats seats;
+  seats.take("office");
+  seats.identify(seats.take("office"), "bob");
+  const Seats::Seat busy = seats.take("office"), stale = seats.take("office");
+  for (const Seats::Seat seat : {busy, stale, busy}) seats.identify(seat, "ann");
+  EXPECT_EQ(seats.most_dispensable(), stale);
+}
+
+}  // namespace
+}  // namespace farsolve::node

@@ -1,0 +1,191 @@
+#include <gmock/gmock.h>
+
+#include "control/accounts/account_edits.hpp"
+#include "core/api/token.hpp"
+#include "node/api/logs/audit_log.hpp"
+#include "tests/unit/node/cluster.hpp"
+
+namespace farsolve::node {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr Seconds kUntilAllIsQuiet{20};
+constexpr Seconds kLongestRevocation{5.1};
+
+std::string token_of(const std::string& name) { return "fs_" + to_hex(sha256(name)); }
+
+class Users : public testing::TestWithParam<int> {
+ protected:
+  Status change(const std::function<void(pb::Accounts&)>& edit) {
+    return cluster.at("a1", [&](Worker& worker) { return worker.accounts().change(edit); });
+  }
+
+  void add(const std::string& name, Index max_jobs = 0) {
+    pb::Token token;
+    token.set_sha256(sha256(token_of(name)));
+    change([&](pb::Accounts& accounts) {
+      control::enrol(accounts, name).set_max_unfinished_jobs(max_jobs);
+      control::add_token(accounts, name, token);
+      control::set_admin(accounts, name, true);
+    }).value();
+  }
+
+  Status remove(const std::string& name) {
+    return change([&](pb::Accounts& accounts) { control::remove_user(accounts, name); });
+  }
+
+  // Nothing if the token is accepted.
+  std::optional<Code> refusal(const std::string& via, const std::string& name) {
+    const auto caller =
+        cluster.once_at(via, [&](Worker& worker) { return worker.accounts().authenticate(token_of(name)); });
+    return caller ? std::nullopt : std::optional(caller.error().code);
+  }
+
+  void recover() {
+    cluster.at("a1", [&](Worker& worker) { return worker.records().recover({{"d2"}}); }).value();
+    sleep_for(kUntilAllIsQuiet);
+  }
+
+  Cluster cluster{std::uint64_t(GetParam())};
+};
+
+TEST_P(Users, AWorkerThatMissedAChangeLearnsItBeforeItAnswers) {
+  cluster.run([&] {
+    add("ann"), add("bob");
+    cluster.world.node("d2").pause();
+    add("cat");
+    remove("bob").value();
+    sleep_for(kLongestRevocation);
+    cluster.world.node("d2").resume();
+    EXPECT_EQ(refusal("d2", "bob"), Code::unauthenticated);
+    EXPECT_EQ(refusal("d2", "cat"), std::nullopt);
+  });
+}
+
+TEST_P(Users, WithoutAQuorumAGoodTokenIsNeverCalledUnknown) {
+  cluster.run([&] {
+    add("ann");
+    cluster.world.partition({"d"});
+    add("bob");
+    cluster.world.node("d1").restart();
+    cluster.world.node("d2").wipe();
+    cluster.world.node("d2").restart();
+    sleep_for(kUntilAllIsQuiet);
+    EXPECT_EQ(refusal("d1", "ann"), std::nullopt);
+    EXPECT_EQ(refusal("d1", "bob"), Code::unavailable);
+    EXPECT_EQ(refusal("d2", "ann"), Code::unavailable);
+  });
+}
+
+TEST_P(Users, AnOldDiskCannotUndoARevocationAfterTheVotersAreLost) {
+  cluster.run([&] {
+    add("ann"), add("bob");
+    cluster.world.node("d2").crash();
+    remove("bob").value();
+    cluster.world.node("a1").wipe();
+    cluster.etcd.rebuild();
+    cluster.world.node("a1").restart();
+    sleep_for(kUntilAllIsQuiet);
+    EXPECT_EQ(refusal("a1", "ann"), std::nullopt);
+    recover();
+    cluster.world.node("d2").restart();
+    sleep_for(kUntilAllIsQuiet);
+    for (const auto via : {"a1", "c1", "d2"}) {
+      EXPECT_EQ(refusal(via, "ann"), std::nullopt);
+      EXPECT_EQ(refusal(via, "bob"), Code::unauthenticated);
+    }
+  });
+}
+
+TEST_P(Users, ARevocationIsNotConfirmedWhileOnlyAMinorityOfAllWorkersHaveIt) {
+  cluster.run([&] {
+    add("ann"), add("bob");
+    for (const auto name : {"a2", "b2", "c2", "d1", "d2"}) cluster.world.node(name).crash();
+    sleep_for(kUntilAllIsQuiet);
+    const auto revoke = [](Worker& worker) {
+      return worker.accounts().change([](pb::Accounts& accounts) { control::remove_user(accounts, "bob"); });
+    };
+    const Status revoked = cluster.once_at("a1", revoke);
+    ASSERT_FALSE(revoked);
+    EXPECT_THAT(revoked.error().message, HasSubstr("only 3 of the 8 workers"));
+    EXPECT_EQ(refusal("b1", "bob"), Code::unauthenticated);
+    cluster.world.node("d2").restart();
+    add("cat");
+  });
+}
+
+TEST_P(Users, TheLastAdminWithATokenStays) {
+  cluster.run([&] {
+    add("ann");
+    EXPECT_THAT(remove("ann").error().message, HasSubstr("no admin"));
+    EXPECT_EQ(refusal("b1", "ann"), std::nullopt);
+  });
+}
+
+TEST_P(Users, RacingWorkersAdmitExactlyTheQuotaThroughAnElection) {
+  cluster.run([&] {
+    add("ann", 5);
+    Index admitted = 0;
+    for_each_index(25, 25, [&](Index i) {
+      if (i == 24) return sleep_for(Seconds(0.1 * GetParam())), cluster.etcd.leader().crash();
+      const auto plan =
+          cluster.at(fmt::format("{}{}", char('a' + i % 4), i % 8 / 4 + 1),
+                     [&](Worker& worker) { return worker.uploads().create(fmt::format("ann/{}", i), {10}); });
+      plan ? void(++admitted) : [&] { EXPECT_EQ(plan.error().code, Code::over_quota); }();
+    }).value();
+    EXPECT_EQ(admitted, 5);
+    EXPECT_EQ(cluster.at("a1", [](Worker& worker) { return worker.table().usage("ann"); })->unfinished_jobs(),
+              5);
+  });
+}
+
+TEST(Uploads, ThatAreOpenAtOnceAreBoundedEvenWithoutAQuota) {
+  Cluster cluster(1, 1);
+  const auto open = [&](const std::string& id) {
+    return cluster.at("a1", [&](Worker& worker) { return worker.uploads().create(id, {10}); });
+  };
+  cluster.run([&] {
+    for (Index i = 0; i < Uploads::kMostOpenUploads; ++i) open(fmt::format("ann/{}", i)).value();
+    const auto listed = [](Worker& worker) { return worker.table().uploads(); };
+    ASSERT_TRUE(world::eventually(
+        [&] { return std::ssize(cluster.at("a1", listed).value()) == Uploads::kMostOpenUploads; }));
+    const auto refused = open("ann/more");
+    EXPECT_TRUE(!refused && refused.error().code == Code::over_quota);
+    EXPECT_TRUE(open("ann/0"));
+    EXPECT_TRUE(open("bob/0"));
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, Users, testing::Range(1, 6));
+
+TEST(AuditLog, StaysBoundedAndNobodyPushesOutTheEntriesOfAnother) {
+  Cluster cluster(1, 1);
+  cluster.run([&] {
+    const auto flood = [&](Worker& worker) -> Status {
+      const job::Services services = worker.services();
+      ClusterLog kept(services.runtime, services.rpc, services.disk, worker.members());
+      AuditLog log(kept);
+      log.note({.user = "ann", .request = "DELETE /v1/jobs/precious", .changes = true});
+      for (Index i = 0; i < 30'000; ++i) {
+        const std::string request = fmt::format("{:x>300}", i);
+        log.note({.request = request});
+        log.note({.user = "ann", .request = request});
+        log.note({.user = "bob", .request = request, .changes = true});
+        if (i % 200 == 0) sleep_for(Seconds(1));
+      }
+      pb::ReadAudit query;
+      query.set_until_s(1e18), query.set_limit(10'000), query.set_user("ann");
+      EXPECT_THAT(kept.read(query).entries.at(0), HasSubstr("precious"));
+      Bytes size = 0;
+      const auto files = services.disk.list("audit");
+      for (const Disk::Entry& file : files.value()) size += file.size;
+      EXPECT_LT(size, 4 * kMiB);
+      return {};
+    };
+    cluster.at("a1", flood).value();
+  });
+}
+
+}  // namespace
+}  // namespace farsolve::node

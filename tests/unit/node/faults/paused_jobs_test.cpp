@@ -1,0 +1,406 @@
+#include <gmock/gmock.h>
+
+#include "control/etcd/keys.hpp"
+#include "core/probe.hpp"
+#include "farsolve/control.pb.h"
+#include "job/protocol/wire.hpp"
+#include "job/worker/dense/factors.hpp"
+#include "lu/dense/exchange/piece.hpp"
+#include "tests/unit/node/cluster.hpp"
+
+namespace farsolve::node {
+namespace {
+
+using testing::AllOf;
+using testing::HasSubstr;
+using world::eventually;
+
+// Sixteen workers, and a job that is slow enough to be struck while it runs.
+class Life : public testing::TestWithParam<int> {
+ protected:
+  explicit Life(Index n = 96) : system("job", n, 1) { system.submission.options.set_panel_width(n / 24); }
+
+  // Straight from etcd, so that it does not matter which workers are up.
+  pb::Job job(const std::string& id = "job") {
+    const auto entries = cluster.etcd.entries(control::KeyRange::only(control::kJobs.key(id)));
+    return control::decode<pb::JobRecord>(entries.at(0)).job();
+  }
+  std::string coordinator() {
+    const auto role = cluster.etcd.entries(control::KeyRange::only(control::kCoordinatorKey));
+    return role.empty() ? "" : role[0].value;
+  }
+  bool gets_paused() {
+    return eventually([&] { return control::is_paused(job()); }, Seconds(300));
+  }
+  bool gets_solved(const std::string& id = "job", Seconds patience = Seconds(300)) {
+    return eventually([&] { return job(id).state() == pb::SOLVED; }, patience);
+  }
+
+  void start() {
+    cluster.upload("a1", system).value();
+    cluster.world.conditions().work_time = Seconds(0.05);
+    cluster.commit("a1", system).value();
+    ASSERT_TRUE(eventually([&] { return job().progress().checkpoint_step() >= 2; }));
+  }
+
+  // More than any promise covers.
+  std::vector<world::Node*> most_workers() {
+    std::vector<world::Node*> nodes;
+    for (const char* name : {"a2", "a3", "a4", "b2", "b3", "b4", "c2", "c3", "c4", "d2", "d3", "d4"})
+      nodes.push_back(&cluster.world.node(name));
+    return nodes;
+  }
+  void lose_disks(const std::vector<world::Node*>& nodes) {
+    for (world::Node* node : nodes) node->wipe(), node->restart();
+  }
+
+  Index workers_with_tiles() {
+    Index count = 0;
+    for (const char site : {'a', 'b', 'c', 'd'}) {
+      for (int i = 1; i <= 4; ++i) {
+        std::ignore = cluster.once_at(fmt::format("{}{}", site, i), [&](Worker& worker) {
+          worker.solver().inspect([&](const job::HeldFactors&, Epoch) { ++count; });
+          return Status();
+        });
+      }
+    }
+    return count;
+  }
+
+  void solve_another() {
+    const System other("other", 32, 2);
+    cluster.upload(coordinator(), other).value();
+    cluster.commit(coordinator(), other).value();
+    EXPECT_TRUE(gets_solved("other", Seconds(40)));
+  }
+
+  // As a job that exhausts its coordinator's memory would. Returns once it is paused.
+  void kill_each_coordinator_as_it_refines(Index& killed) {
+    const auto is_deadly = [&] {
+      const pb::Job seen = job();
+      return seen.progress().phase() == "refining" && cluster.world.node(seen.coordinator()).up() &&
+             seen.timing().started_at_s() + seen.timing().solve_s() >
+                 seen.recent_coordinators().rbegin()->took_job_at_s();
+    };
+    while (eventually([&] { return control::is_paused(job()) || is_deadly(); }) &&
+           !control::is_paused(job())) {
+      cluster.world.node(job().coordinator()).crash();
+      ASSERT_LT(++killed, 8);
+    }
+  }
+
+  Cluster cluster{std::uint64_t(GetParam()), 4};
+  System system;
+};
+
+// Any one worker could rebuild a smaller system's parts.
+class LostInput : public Life {
+ protected:
+  static constexpr Index kOrder = 384;
+  LostInput() : Life(kOrder) {}
+};
+
+TEST_P(LostInput, AJobWhoseInputIsGoneWaitsAsideUntilTheSameDataIsSentAgain) {
+  cluster.settings.max_running_jobs = 1;
+  cluster.run([&] {
+    start();
+    lose_disks(most_workers());
+    ASSERT_TRUE(gets_paused());
+    EXPECT_THAT(job().reason(), AllOf(HasSubstr("It needs parts "), HasSubstr("Submit the same A and b")));
+    EXPECT_TRUE(eventually([&] { return workers_with_tiles() == 0; }, Seconds(5)));
+    solve_another();
+
+    const System different("job", kOrder, 2);
+    EXPECT_EQ(cluster.upload("b1", different).error().code, Code::conflict);
+    EXPECT_EQ(cluster.commit("b1", different).error().code, Code::conflict);
+    EXPECT_EQ(cluster.commit("b1", system).error().code, Code::corrupt) << "nothing has been sent yet";
+    ASSERT_TRUE(control::is_paused(job()));
+
+    const Index checkpoint = job().progress().checkpoint_step();
+    cluster.upload("b1", system).value();
+    cluster.commit("b1", system).value();
+    ASSERT_TRUE(gets_solved());
+    EXPECT_EQ(job().attempts_size(), 1);
+    EXPECT_GE(job().recoveries().rbegin()->resumed_from_step(), checkpoint);
+  });
+}
+
+TEST_P(LostInput, AJobThatEveryDiskHasLostTakesItsDataAgainBeforeItIsPaused) {
+  cluster.run([&] {
+    start();
+    lose_disks(most_workers());
+    for (const char* name : {"a1", "b1", "c1", "d1"}) lose_disks({&cluster.world.node(name)});
+    ASSERT_TRUE(eventually([&] { return cluster.formed(); }));
+    ASSERT_EQ(job().state(), pb::RUNNING);
+    cluster.upload("b1", system).value();
+    cluster.commit("b1", system).value();
+    EXPECT_TRUE(gets_solved());
+  });
+}
+
+TEST_P(LostInput, AJobNamesTheWorkersThatItNeedsAndGoesOnWhenTheyReturn) {
+  cluster.run([&] {
+    start();
+    for (world::Node* node : most_workers()) node->crash();
+    ASSERT_TRUE(gets_paused());
+    EXPECT_THAT(job().reason(), HasSubstr("(a2, a3, a4, b2, b3, b4, c2, c3, c4, d2, d3, d4)"));
+    for (world::Node* node : most_workers()) node->restart();
+    EXPECT_TRUE(gets_solved());
+  });
+}
+
+TEST_P(LostInput, ALoadCaseTakesTheMatrixThatItBorrowedAgain) {
+  cluster.run([&] {
+    const System owner("owner", kOrder, 1);
+    cluster.upload("a1", owner).value();
+    cluster.commit("a1", owner).value();
+    ASSERT_TRUE(gets_solved("owner"));
+    System borrower = system;
+    borrower.parts.clear();
+    borrower.submission.matrix_parts.reset();
+    borrower.submission.matrix_of = "owner";
+    std::swap(system, borrower);
+    start();
+    lose_disks(most_workers());
+    ASSERT_TRUE(gets_paused());
+    EXPECT_THAT(cluster.commit("b1", system).error().message, HasSubstr("submit it with A.npy"));
+
+    std::swap(system, borrower);
+    cluster.upload("b1", system).value();
+    cluster.commit("b1", system).value();
+    EXPECT_TRUE(gets_solved());
+  });
+}
+
+TEST_P(LostInput, AJobThatEndedWhilePausedIsNotRescued) {
+  cluster.run([&] {
+    start();
+    lose_disks(most_workers());
+    ASSERT_TRUE(gets_paused());
+    cluster.at("a1", [](Worker& worker) { return worker.jobs().cancel("job"); }).value();
+    EXPECT_EQ(cluster.upload("b1", system).error().code, Code::conflict);
+    EXPECT_EQ(cluster.commit("b1", system)->state(), pb::CANCELLED);
+  });
+}
+
+// The workers answer every poll, and the rows that they wait for never come.
+class Stall : public Life {
+ protected:
+  void lose_pieces_while(std::function<bool()> condition) {
+    cluster.world.links().set_filter([condition](const Address&, const Address&, Packet& packet) {
+      constexpr std::size_t kEnvelopeSize = 17;
+      job::wire::Piece piece;
+      if (packet.payload.empty() || !piece.ParseFromString(packet.header.substr(kEnvelopeSize)) ||
+          lu::Kind(piece.name().kind()) != lu::Kind::share || !condition())
+        return true;
+      piece.set_epoch(0);  // a packet that vanished would be noticed
+      packet.header = packet.header.substr(0, kEnvelopeSize) + piece.SerializeAsString();
+      return true;
+    });
+  }
+};
+
+TEST_P(Stall, AJobThatStandsStillIsRestartedFromItsCheckpoint) {
+  cluster.settings.stall_timeout_s = 20;
+  cluster.run([&] {
+    start();
+    lose_pieces_while([&, epoch = job().epoch()] { return job().epoch() == epoch; });
+    ASSERT_TRUE(gets_solved());
+    EXPECT_EQ(job().stalls(), 1);
+    ASSERT_EQ(job().recoveries_size(), 1);
+    EXPECT_THAT(job().recoveries(0).cause(), HasSubstr("no progress for 20 s"));
+    EXPECT_GE(job().recoveries(0).resumed_from_step(), 2);
+  });
+}
+
+TEST_P(Stall, AJobThatRestartsDoNotHelpIsSetAsideAndTriedLater) {
+  cluster.settings.stall_timeout_s = 10;
+  cluster.run([&] {
+    start();
+    lose_pieces_while([] { return true; });
+    ASSERT_TRUE(gets_paused());
+    EXPECT_EQ(job().pause().cause(), pb::Pause::REPEATED_FAILURE);
+    cluster.world.links().set_filter({});
+    EXPECT_TRUE(gets_solved());
+  });
+}
+
+TEST_P(Life, AJobThatGetsOnIsNoStallHoweverLongItTakes) {
+  cluster.settings.stall_timeout_s = 5;
+  cluster.run([&] {
+    start();
+    ASSERT_TRUE(gets_solved());
+    EXPECT_GT(job().timing().solve_s(), 2 * cluster.settings.stall_timeout_s);
+    EXPECT_EQ(job().stalls(), 0);
+  });
+}
+
+TEST_P(Life, AJobThatKillsItsCoordinatorsIsSetAsideAndRetriedEverMoreRarely) {
+  cluster.settings.max_running_jobs = 1;
+  cluster.run([&] {
+    start();
+    Index killed = 0;
+    kill_each_coordinator_as_it_refines(killed);
+    EXPECT_EQ(killed, 4);
+    EXPECT_THAT(job().reason(), HasSubstr("its last 4 coordinators"));
+    EXPECT_TRUE(eventually([&] { return workers_with_tiles() == 0; }, Seconds(5)));
+    const auto wait_for_retry = [&] {
+      const Instant paused_at = now();
+      EXPECT_TRUE(eventually([&] { return job().state() == pb::RUNNING; }));
+      return (now() - paused_at).count();
+    };
+    side_by_side([&] { solve_another(); }, [&] { EXPECT_GE(wait_for_retry(), 55); });
+
+    kill_each_coordinator_as_it_refines(killed);
+    EXPECT_EQ(killed, 5);
+    EXPECT_GE(job().pause().retry_at_s() - this_runtime().cluster_time_s(), 115);
+    EXPECT_FALSE(eventually([&] { return job().state() == pb::RUNNING; }, Seconds(200))) << "five are down";
+    cluster.world.node(job().recent_coordinators(0).worker()).restart();
+    EXPECT_TRUE(gets_solved());
+  });
+}
+
+TEST_P(Life, CoordinatorsThatCameBackAndDiedOfSomethingElseDoNotHoldAJob) {
+  cluster.run([&] {
+    start();
+    Index killed = 0;
+    kill_each_coordinator_as_it_refines(killed);
+    const auto victims = job().recent_coordinators();
+    for (const pb::Incarnation& victim : victims) cluster.world.node(victim.worker()).restart();
+    ASSERT_TRUE(eventually([&] { return job().state() == pb::RUNNING; }));
+    kill_each_coordinator_as_it_refines(killed);
+    for (const pb::Incarnation& victim : victims) cluster.world.node(victim.worker()).crash();
+    EXPECT_TRUE(gets_solved());
+  });
+}
+
+TEST_P(Life, AJobThatWasSetAsideIsRetriedAlthoughTheClockIsSetBack) {
+  cluster.run([&] {
+    start();
+    Index killed = 0;
+    kill_each_coordinator_as_it_refines(killed);
+    ASSERT_TRUE(job().has_pause());
+    for (world::Node& node : cluster.world.nodes()) node.skew_clock(Seconds(-86'400), 1);
+    EXPECT_TRUE(gets_solved());
+  });
+}
+
+TEST_P(Life, AJobThatGetsOnOutlivesAnyNumberOfCoordinators) {
+  system = System("job", 192, 1);
+  system.submission.options.set_panel_width(2);
+  cluster.run([&] {
+    const Index set_aside = probe_counts()["control.job_set_aside"];
+    start();
+    for (int crashes = 0; crashes < 7; ++crashes) {
+      const pb::Job before = job();
+      ASSERT_EQ(before.state(), pb::RUNNING);
+      cluster.world.node(before.coordinator()).crash();
+      ASSERT_TRUE(eventually([&] {
+        return job().epoch() > before.epoch() &&
+               job().progress().checkpoint_step() > before.progress().checkpoint_step() + 1;
+      }));
+    }
+    EXPECT_TRUE(gets_solved());
+    EXPECT_EQ(probe_counts()["control.job_set_aside"], set_aside);
+  });
+}
+
+TEST_P(Life, ACoordinatorThatSavedNothingWasNotLostInItsPredecessorsPhase) {
+  cluster.run([&] {
+    start();
+    for (int crashes = 1; crashes <= 5; ++crashes) {
+      const Epoch epoch = job().epoch();
+      cluster.world.node(job().coordinator()).crash();
+      ASSERT_TRUE(eventually([&] { return job().epoch() > epoch; }));
+      ASSERT_EQ(control::is_paused(job()), crashes == 5);
+    }
+    EXPECT_TRUE(gets_solved()) << "the first retry is made although five are down";
+  });
+}
+
+TEST_P(Stall, CoordinatorsThatSurviveAJobAreNotHeldAgainstIt) {
+  cluster.run([&] {
+    const Index set_aside = probe_counts()["control.job_set_aside"];
+    start();
+    lose_pieces_while([] { return true; });
+    for (int pauses = 0; pauses < 8; ++pauses) {
+      world::Node& holder = cluster.world.node(job().coordinator());
+      holder.pause();
+      ASSERT_TRUE(eventually([&] { return job().coordinator() != holder.name(); }));
+      holder.resume();
+      ASSERT_TRUE(eventually([&] { return job().recent_coordinators_size() == 1; }));
+    }
+    EXPECT_EQ(probe_counts()["control.job_set_aside"], set_aside);
+  });
+}
+
+TEST_P(Stall, OnlyTheTenthOutageInARowIsHeldAgainstAJob) {
+  cluster.run([&] {
+    start();
+    lose_pieces_while([] { return true; });
+    for (int cuts = 1; cuts <= 10; ++cuts) {
+      const Epoch epoch = job().epoch();
+      for (world::Node& node : cluster.world.nodes()) node.lose_power();
+      sleep_for(Seconds(1));
+      for (world::Node& node : cluster.world.nodes()) node.restart();
+      ASSERT_TRUE(eventually([&] { return job().epoch() > epoch; }));
+      ASSERT_EQ(control::is_paused(job()), cuts == 10);
+    }
+  });
+}
+
+TEST(Blame, AWorkerThatKeepsTakingOverFromItselfCountsAsOutages) {
+  world::World world(1);
+  world.run([] {
+    pb::Job job;
+    job.set_state(pb::RUNNING);
+    job.set_coordinator("a1");
+    for (int crashes = 0; crashes <= 10; ++crashes) {
+      pb::Incarnation process;
+      process.set_worker("a1");
+      process.set_number(crashes);
+      process.set_started_at_s(10 * crashes);
+      process.set_took_job_at_s(10 * crashes + 1);
+      control::hand_to(job, process);
+      ASSERT_EQ(control::is_paused(job), crashes == 10);
+    }
+  });
+}
+
+class Restarts : public Life {
+ protected:
+  // At once, so that no connection is refused for long.
+  void expect_solved_while_restarting(const std::string& name) {
+    const Index set_aside = probe_counts()["control.job_set_aside"];
+    Scope restarts;
+    restarts.spawn([&] {
+      for (;; sleep_for(Seconds(2 + 2 * this_runtime().random_fraction())))
+        cluster.world.node(name).restart();
+    });
+    EXPECT_TRUE(gets_solved()) << job().recoveries_size() << " recoveries";
+    EXPECT_LE(job().recoveries_size(), 4);
+    EXPECT_EQ(probe_counts()["control.job_set_aside"], set_aside);
+  }
+};
+
+TEST_P(Restarts, AWorkerThatKeepsRestartingIsLeftOut) {
+  cluster.run([&] {
+    start();
+    expect_solved_while_restarting(coordinator() == "b2" ? "c2" : "b2");
+  });
+}
+
+TEST_P(Restarts, ACoordinatorThatKeepsRestartingLosesItsRole) {
+  cluster.run([&] {
+    start();
+    expect_solved_while_restarting(coordinator());
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, LostInput, testing::Range(1, 3));
+INSTANTIATE_TEST_SUITE_P(Seeds, Life, testing::Range(1, 3));
+INSTANTIATE_TEST_SUITE_P(Seeds, Stall, testing::Range(1, 3));
+INSTANTIATE_TEST_SUITE_P(Seeds, Restarts, testing::Range(1, 3));
+
+}  // namespace
+}  // namespace farsolve::node

@@ -1,0 +1,165 @@
+#include <gmock/gmock.h>
+
+#include "node/jobs/admission.hpp"
+#include "scheduler/memory_model.hpp"
+#include "tests/unit/node/cluster.hpp"
+
+namespace farsolve::node {
+namespace {
+
+using Names = std::vector<std::string>;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+constexpr Seconds kUntilAllIsQuiet{20};
+
+class LostVoters : public testing::TestWithParam<int> {
+ protected:
+  void each(const Names& names, const std::function<void(world::Node&)>& action) {
+    for (const std::string& name : names) action(cluster.world.node(name));
+  }
+
+  void solve() {
+    cluster.upload("a1", system).value();
+    cluster.commit("a1", system).value();
+    cluster.result("a1", "job").value();
+    sleep_for(kUntilAllIsQuiet);
+  }
+
+  void lose_the_voters() {
+    cluster.etcd.rebuild();
+    sleep_for(kUntilAllIsQuiet);
+  }
+
+  Result<Names> recover(const Waiver& waiver = {}) {
+    return cluster.once_at("a1", [&](Worker& worker) { return worker.records().recover(waiver); });
+  }
+
+  void expect_to_wait_for(const std::string& names, const Waiver& waiver = {}) {
+    const auto outcome = recover(waiver);
+    ASSERT_FALSE(outcome);
+    EXPECT_EQ(outcome.error().code, Code::unavailable);
+    EXPECT_THAT(outcome.error().message, HasSubstr(names));
+    EXPECT_EQ(cluster.result("a1", "job").error().code, Code::unavailable);
+  }
+
+  Cluster cluster{std::uint64_t(GetParam())};
+  const System system{"job", 24, 1};
+};
+
+TEST_P(LostVoters, RecoveryWaitsForEveryWorkerThatIsNotGivenUp) {
+  cluster.run([&] {
+    solve();
+    each({"c1", "c2", "d1", "d2"}, &world::Node::crash);
+    lose_the_voters();
+    expect_to_wait_for("c1, c2, d1, d2");
+    each({"c1"}, &world::Node::restart);
+    sleep_for(kUntilAllIsQuiet);
+    expect_to_wait_for("c2, d1, d2");
+    expect_to_wait_for("c2", {{"d1", "d2"}, true});
+    EXPECT_THAT(recover({{"c2", "d1", "d2"}}).value(), ElementsAre("job"));
+    EXPECT_TRUE(cluster.result("a1", "job"));
+  });
+}
+
+TEST_P(LostVoters, TheRosterOutlivesARestartOfEveryWorker) {
+  cluster.run([&] {
+    solve();
+    each({"a1", "a2", "b1", "b2", "c1", "c2", "d1", "d2"}, &world::Node::crash);
+    cluster.etcd.rebuild();
+    each({"a1", "b1", "c1"}, &world::Node::restart);
+    sleep_for(kUntilAllIsQuiet);
+    expect_to_wait_for("a2, b2, c2, d1, d2");
+  });
+}
+
+TEST_P(LostVoters, RecoveryFailsIfAWorkerThatShowsAsLiveDoesNotAnswer) {
+  cluster.run([&] {
+    solve();
+    lose_the_voters();
+    each({"d2"}, &world::Node::crash);
+    expect_to_wait_for("d2 does not answer", {.other_sites = true});
+  });
+}
+
+TEST_P(LostVoters, WorkersThatHaveNotRejoinedStillCountTowardsTheCapacity) {
+  cluster.run([&] {
+    solve();
+    each({"c2", "d1", "d2"}, &world::Node::crash);
+    lose_the_voters();
+    recover({{"c2", "d1", "d2"}}).value();
+    const Shape needs_all_eight{22'000};
+    ASSERT_GT(scheduler::memory_needed(needs_all_eight.matrix_size(), 5), 5 * kGiB);
+    const Status fits = cluster.at("b1", [&](Worker& worker) {
+      return check_capacity(needs_all_eight, worker.members().workers(), worker.store());
+    });
+    EXPECT_TRUE(fits) << fits.error().message;
+  });
+}
+
+TEST_P(LostVoters, AWipedWorkerThatJoinsFirstDoesNotDenyAJob) {
+  cluster.run([&] {
+    solve();
+    const Names intact{"a2", "b1", "b2", "c1", "c2", "d1", "d2"};
+    each(intact, &world::Node::crash);
+    each({"a1"}, &world::Node::wipe);
+    cluster.etcd.rebuild();
+    each({"a1"}, &world::Node::restart);
+    cluster.at("a1", [](Worker& worker) { return worker.members().quorum().check(); }).value();
+    EXPECT_EQ(recover().error().code, Code::invalid);
+    Scope latecomers;
+    latecomers.spawn([&] {
+      sleep_for(Seconds(1));
+      each(intact, &world::Node::restart);
+    });
+    const auto status = [](Worker& worker) { return worker.jobs().status("job", Seconds(0)); };
+    EXPECT_EQ(cluster.once_at("a1", status).error().code, Code::unavailable);
+    latecomers.join();
+  });
+}
+
+TEST_P(LostVoters, WipedWorkersNeitherDenyNorTakeAnIdHoweverLongTheyAreAlone) {
+  cluster.settings.founding_workers = 5;
+  cluster.run([&] {
+    solve();
+    const std::string answer = cluster.result("a1", "job").value();
+    const Names wiped{"a1", "b1", "c1"}, intact{"a2", "b2", "c2", "d1", "d2"};
+    each(intact, &world::Node::crash);
+    each(wiped, &world::Node::wipe);
+    cluster.etcd.rebuild();
+    each(wiped, &world::Node::restart);
+    EXPECT_THAT(cluster.result("a1", "job").error().message, HasSubstr("Start 2 more workers"));
+    EXPECT_EQ(cluster.upload("b1", System("job", 24, 2)).error().code, Code::unavailable);
+
+    each(intact, &world::Node::restart);
+    EXPECT_THAT(cluster.result("a1", "job").error().message, HasSubstr("farsolve recover"));
+    EXPECT_THAT(recover().value(), ElementsAre("job"));
+    EXPECT_EQ(cluster.result("a1", "job").value(), answer);
+  });
+}
+
+TEST_P(LostVoters, RecoveryRefusesARosterOfTooFewSitesUnlessItIsForced) {
+  cluster.run([&] {
+    solve();
+    const Names known{"a1", "a2", "b1", "b2"};
+    each(known, [](world::Node& node) {
+      node.run([&] { node.disk().remove("control/roster").value(); });
+      node.crash();
+    });
+    each({"c1", "c2", "d1", "d2"}, &world::Node::crash);
+    cluster.etcd.rebuild();
+    each(known, &world::Node::restart);
+    sleep_for(kUntilAllIsQuiet);
+    const auto refusal = recover();
+    EXPECT_EQ(refusal.error().code, Code::invalid);
+    EXPECT_THAT(refusal.error().message, HasSubstr("only 2 of 4 sites"));
+    EXPECT_EQ(cluster.result("a1", "job").error().code, Code::unavailable);
+    EXPECT_THAT(recover({.other_sites = true}).value(), ElementsAre("job"));
+    EXPECT_TRUE(cluster.result("a1", "job"));
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, LostVoters, testing::Range(1, 6));
+
+}  // namespace
+}  // namespace farsolve::node

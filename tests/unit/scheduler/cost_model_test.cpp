@@ -1,0 +1,68 @@
+#include "scheduler/cost_model.hpp"
+
+#include <gtest/gtest.h>
+
+namespace farsolve::scheduler {
+namespace {
+
+Hardware small_machines(Index count) {
+  return {.speed = {54e9, 220e9}, .worker_bytes_per_s = 120e6, .workers = count, .sites = 4};
+}
+
+Team arranged(Index n, const Hardware& hardware) {
+  return arrange({n, pb::FP32}, {.workers = hardware.workers, .sites = hardware.sites}, hardware);
+}
+
+TEST(Cost, DistantSitesGetWiderPanels) {
+  Hardware near = small_machines(16), far = near;
+  near.round_trip = Seconds(0.001);
+  far.round_trip = Seconds(0.25);
+  EXPECT_LT(arranged(12'000, near).panel_width, arranged(12'000, far).panel_width);
+}
+
+TEST(Cost, TheFullSizeGetsASquareGridAndTheWidestPanel) {
+  const Hardware hardware = small_machines(256);
+  for (const Index n : {150'000, 250'000}) {
+    EXPECT_EQ(arranged(n, hardware).groups, 16);
+    EXPECT_EQ(arranged(n, hardware).panel_width, 1024);
+  }
+}
+
+TEST(Cost, PanelsFitTheWorkersMemoryAtAnyDistance) {
+  Hardware hardware = small_machines(16);
+  hardware.round_trip = Seconds(3);
+  EXPECT_EQ(arranged(32'000, hardware).panel_width, 512);
+}
+
+TEST(Cost, AComplexMatrixTakesFourTimesTheArithmeticAndTwiceTheTransfers) {
+  const auto ratio = [](const Hardware& hardware) {
+    const Team team{.workers = 16, .sites = 4, .groups = 4, .panel_width = 1024};
+    return cost_of({100'000, pb::FP32, pb::COMPLEX128}, team, hardware).factoring /
+           cost_of({100'000, pb::FP32}, team, hardware).factoring;
+  };
+  EXPECT_NEAR(ratio({.speed = {1e8, 2e8}, .workers = 16, .sites = 4}), 4, 0.05);
+  EXPECT_NEAR(ratio({.worker_bytes_per_s = 1e4, .workers = 16, .sites = 4}), 2, 0.05);
+}
+
+TEST(Cost, ThePanelWidthThatWasAskedForStays) {
+  EXPECT_EQ(arrange({64'000}, {.workers = 64, .sites = 4, .panel_width = 7}, small_machines(64)).panel_width,
+            7);
+}
+
+TEST(Cost, AFewJobsTeachItToPredictAnotherOnSlowLinks) {
+  Hardware truth = small_machines(64), believed = truth;
+  truth.link_bytes_per_s = 25e6;
+  const auto error_at = [&](Index n) {
+    const Team team = arranged(n, believed);
+    return cost_of({n, pb::FP32}, team, believed).total() / cost_of({n, pb::FP32}, team, truth).total();
+  };
+  ASSERT_LT(error_at(56'000), 0.7);
+  for (const Index n : {64'000, 32'000, 48'000, 24'000, 64'000, 40'000}) {
+    const Team team = arranged(n, believed);
+    learn(believed, {n, pb::FP32}, team, cost_of({n, pb::FP32}, team, truth), 0.4);
+  }
+  EXPECT_NEAR(error_at(56'000), 1, 0.2);
+}
+
+}  // namespace
+}  // namespace farsolve::scheduler

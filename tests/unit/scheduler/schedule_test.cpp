@@ -1,0 +1,420 @@
+#include "scheduler/schedule.hpp"
+
+#include <gmock/gmock.h>
+
+#include <ranges>
+
+namespace farsolve::scheduler {
+namespace {
+
+using control::QueuePlace;
+using testing::HasSubstr;
+
+// Sixteen workers a0 .. d3 of 4 GiB, which solve densely. Jobs are added in the queue's order.
+class Schedule : public testing::Test {
+ protected:
+  Schedule() {
+    settings.low_rank_from_n = std::numeric_limits<Index>::max();
+    for (const std::string site : {"a", "b", "c", "d"}) {
+      for (int i = 0; i < 4; ++i)
+        workers.push_back({.name = site + std::to_string(i), .site = site, .memory = 4 * kGiB});
+    }
+  }
+
+  QueuePlace& add(const std::string& id, Index n, const std::string& user = "ann") {
+    QueuePlace& place =
+        queue.emplace_back(QueuePlace{.id = id, .user = user, .reason = "In line.", .queued = ++revision});
+    place.outline.set_n(n);
+    place.outline.set_rhs_count(1);
+    place.outline.mutable_matrix()->set_bucket(id);
+    return place;
+  }
+
+  // Starts the job that is admitted, and returns its id.
+  std::string start_next() {
+    const auto admitted = admit(queue, workers, settings, hardware);
+    if (!admitted) return "none";
+    berth = admitted->berth.workers;
+    QueuePlace& place = *std::ranges::find(queue, admitted->job_id, &QueuePlace::id);
+    place.running = true;
+    place.outline.mutable_berth()->Assign(berth.begin(), berth.end());
+    if (admitted->berth.method) place.outline.set_booked_for(*admitted->berth.method);
+    *place.outline.mutable_low_rank_berth() = admitted->berth.low_rank;
+    std::ranges::stable_partition(queue, &QueuePlace::running);
+    return admitted->job_id;
+  }
+
+  void bring_to_step(QueuePlace& place, Index percent) {
+    pb::Progress& progress = *place.outline.mutable_progress();
+    progress.set_steps(100);
+    progress.set_step(percent);
+    progress.set_fraction(1 - std::pow(1 - percent / 100.0, 3));
+  }
+
+  Outlook outlook(const std::string& id) const { return forecast(queue, workers, settings, hardware).at(id); }
+
+  std::vector<Member> workers;
+  Settings settings;
+  Hardware hardware;
+  std::vector<QueuePlace> queue;
+  control::Revision revision = 0;
+  std::vector<std::string> berth;  // of the latest start
+};
+
+TEST_F(Schedule, ALoneJobGetsOneWorkerOneSiteOrAllByItsSize) {
+  for (const auto& [n, count] : std::map<Index, Index>{{100, 1}, {3999, 4}, {4000, 0}, {50'000, 0}}) {
+    queue.clear();
+    add("job", n);
+    ASSERT_EQ(start_next(), "job");
+    EXPECT_EQ(std::ssize(berth), count) << n;
+  }
+}
+
+TEST_F(Schedule, APanelWidthAsksForAllSites) {
+  add("job", 100).outline.mutable_options()->set_panel_width(8);
+  ASSERT_EQ(start_next(), "job");
+  EXPECT_TRUE(berth.empty());
+}
+
+TEST_F(Schedule, SmallJobsTakeOneSiteEach) {
+  for (const char* id : {"1", "2", "3", "4", "5"})
+    add(id, 8000).outline.mutable_options()->set_fp64_only(true);
+  for (const char site : {'a', 'b', 'c', 'd'}) {
+    ASSERT_NE(start_next(), "none");
+    EXPECT_THAT(berth,
+                testing::AllOf(testing::SizeIs(4), testing::Each(testing::StartsWith(std::string(1, site)))));
+  }
+  EXPECT_EQ(start_next(), "none");
+  EXPECT_THAT(outlook("5").reason, HasSubstr("job 1"));
+}
+
+TEST_F(Schedule, AWaitIsNotExplainedByTheIdOfAnotherUsersJob) {
+  for (const char* id : {"ann/secret", "bob/mine"})
+    add(id, 48'000).outline.mutable_options()->set_panel_width(256);
+  ASSERT_EQ(start_next(), "ann/secret");
+  bring_to_step(queue[0], 10);
+  EXPECT_THAT(outlook("bob/mine").reason, HasSubstr("Waiting for another user's job to"));
+}
+
+TEST_F(Schedule, TheNextJobOnTheSameWorkersStartsInTheTail) {
+  for (const char* id : {"1", "2", "3"}) add(id, 48'000).outline.mutable_options()->set_panel_width(256);
+  ASSERT_EQ(start_next(), "1");
+  bring_to_step(queue[0], 10);
+  EXPECT_EQ(start_next(), "none");
+  EXPECT_THAT(outlook("2").reason, HasSubstr("job 1"));
+  EXPECT_GT(outlook("2").start, Seconds(0));
+  EXPECT_GT(outlook("3").start, outlook("2").start);
+  bring_to_step(queue[0], 80);
+  EXPECT_EQ(outlook("2").start, Seconds(0));
+  ASSERT_EQ(start_next(), "2");
+  EXPECT_EQ(start_next(), "none");
+}
+
+TEST_F(Schedule, AJobThatOverrunsItsBookingIsAsBusyAsOneThatKeepsToIt) {
+  for (const char* id : {"1", "2"}) add(id, 48'000).outline.mutable_options()->set_panel_width(256);
+  ASSERT_EQ(start_next(), "1");
+  bring_to_step(queue[0], 10);
+  const Seconds booked = outlook("1").finish;
+  for (const double overrun : {1, 3, 20}) {
+    queue[0].outline.mutable_progress()->set_estimated_remaining_s(overrun * booked.count());
+    ASSERT_EQ(start_next(), "none") << overrun;
+  }
+  bring_to_step(queue[0], 80);
+  queue[0].outline.mutable_progress()->set_estimated_remaining_s(booked.count() / 2);
+  EXPECT_EQ(start_next(), "2");
+}
+
+TEST_F(Schedule, AJobWithBatchesOfRightHandSidesToGoIsNotIdle) {
+  for (const char* id : {"1", "2"}) add(id, 48'000).outline.mutable_options()->set_panel_width(256);
+  ASSERT_EQ(start_next(), "1");
+  bring_to_step(queue[0], 100);
+  queue[0].outline.mutable_progress()->set_estimated_remaining_s(100);
+  EXPECT_EQ(start_next(), "none");
+  queue[0].outline.mutable_progress()->set_estimated_remaining_s(3);
+  EXPECT_EQ(start_next(), "2");
+}
+
+TEST_F(Schedule, AWorkerHoldsThreeJobsAtMostHoweverIdleTheyLeaveIt) {
+  for (const char* id : {"1", "2", "3", "4"}) add(id, 4000).outline.mutable_options()->set_panel_width(1);
+  for (const char* id : {"1", "2", "3", "none"}) EXPECT_EQ(start_next(), id);
+}
+
+TEST_F(Schedule, ALongQueueGivesEachJobFewerWorkers) {
+  for (const char* id : {"1", "2", "3", "4", "5", "6"}) add(id, 32'000);
+  for (const char* id : {"1", "2"}) {
+    ASSERT_EQ(start_next(), id);
+    EXPECT_THAT(berth, testing::SizeIs(testing::AllOf(testing::Gt(0), testing::Le(8))));
+  }
+}
+
+TEST_F(Schedule, ALargeJobSparesNoWorkersForALongQueue) {
+  for (const char* id : {"1", "2", "3", "4", "5", "6"}) add(id, 48'000);
+  ASSERT_EQ(start_next(), "1");
+  EXPECT_TRUE(berth.empty()) << berth.size();
+}
+
+TEST_F(Schedule, AThousandWorkersAreAllUsedOnlyByAJobThatGainsOrInsists) {
+  workers.clear();
+  for (int i = 0; i < 1000; ++i)
+    workers.push_back({.name = std::to_string(i), .site = std::to_string(i % 4), .memory = 3 * kGiB});
+  hardware = {.speed = {54e9, 220e9}, .worker_bytes_per_s = 120e6};
+  const auto holders = [&](Index n, Index panel_width) {
+    queue.clear();
+    add("job", n).outline.mutable_options()->set_panel_width(panel_width);
+    start_next();
+    return berth.empty() ? 1000 : std::ssize(berth);
+  };
+  EXPECT_THAT(holders(64'000, 0), testing::AllOf(testing::Ge(64), testing::Le(256)));
+  EXPECT_EQ(holders(64'000, 512), 1000);
+  EXPECT_EQ(holders(450'000, 0), 1000);
+}
+
+TEST_F(Schedule, AJobGetsEnoughWorkersForItsFallbackToFp64) {
+  for (Member& worker : workers) worker.memory = 400 * kMiB;
+  for (const char* id : {"1", "2", "3", "4", "5"}) add(id, 6000);
+  ASSERT_EQ(start_next(), "1");
+  EXPECT_TRUE(berth.empty() || berth.size() >= 8) << berth.size();
+}
+
+TEST_F(Schedule, JobsThatFitTogetherOnlyInFp32DoNotOverlap) {
+  for (const char* id : {"1", "2"}) add(id, 60'000);
+  ASSERT_EQ(start_next(), "1");
+  bring_to_step(queue[0], 99);
+  EXPECT_EQ(start_next(), "none");
+  EXPECT_THAT(outlook("2").reason, HasSubstr("memory"));
+  queue.erase(queue.begin());
+  EXPECT_EQ(start_next(), "2");
+}
+
+TEST_F(Schedule, JobsThatWouldFitTogetherIfTheyWereRealDoNotOverlap) {
+  for (const auto& [dtype, second] : {std::pair(pb::FLOAT64, "2"), {pb::COMPLEX128, "none"}}) {
+    queue.clear();
+    for (const char* id : {"1", "2"}) add(id, 42'000).outline.mutable_matrix()->set_dtype(dtype);
+    ASSERT_EQ(start_next(), "1");
+    bring_to_step(queue[0], 99);
+    EXPECT_EQ(start_next(), second);
+  }
+}
+
+TEST_F(Schedule, AJobStartsOnAnIdleClusterThatHasShrunkBelowItsNeeds) {
+  add("job", 200'000);
+  for (Member& worker : workers) worker.live = false;
+  EXPECT_EQ(start_next(), "job");
+}
+
+TEST_F(Schedule, AUserWhoHasHadTwoTurnsPassesOnlyItsOwnJobs) {
+  for (const auto& [user, second] : std::map<std::string, std::string>{{"ann", "small2"}, {"bob", "none"}}) {
+    queue.clear();
+    add("running", 60'000);
+    ASSERT_EQ(start_next(), "running");
+    add("blocked", 60'000, user);
+    add("small1", 2000);
+    add("small2", 2000).free_since = ++revision;
+    EXPECT_EQ(start_next(), "small1");
+    EXPECT_EQ(start_next(), second);
+  }
+}
+
+TEST_F(Schedule, OneSmallJobAfterAnotherPassesABlockedOne) {
+  add("running", 60'000);
+  ASSERT_EQ(start_next(), "running");
+  add("blocked", 60'000);
+  QueuePlace& small = add("small", 2000, "bob");
+  small.free_since = ++revision, small.lone = true;
+  EXPECT_EQ(start_next(), "small");
+}
+
+TEST_F(Schedule, ThePassingStopsWhenTheOlderJobsHaveEnded) {
+  add("running", 60'000);
+  ASSERT_EQ(start_next(), "running");
+  add("blocked", 60'000);
+  queue[0].queued = ++revision;
+  add("small", 2000, "bob");
+  EXPECT_EQ(start_next(), "none");
+}
+
+TEST_F(Schedule, ALoadCaseGoesWhereItsFactorsAre) {
+  QueuePlace& place = add("loads", 2000);
+  place.follows = true;
+  for (const char* name : {"b1", "c2", "d3"}) place.outline.add_berth(name);
+  ASSERT_EQ(start_next(), "loads");
+  EXPECT_THAT(berth, testing::ElementsAre("b1", "c2", "d3"));
+}
+
+TEST_F(Schedule, NoJobPassesOneThatItWouldHoldUp) {
+  add("running", 60'000);
+  ASSERT_EQ(start_next(), "running");
+  bring_to_step(queue[0], 95);
+  add("blocked", 60'000);
+  add("small", 8000);
+  EXPECT_EQ(start_next(), "none");
+}
+
+TEST_F(Schedule, JobsOnOneMatrixTakeTurns) {
+  add("owner", 100);
+  add("loads", 100).outline.mutable_matrix()->set_bucket("owner");
+  ASSERT_EQ(start_next(), "owner");
+  EXPECT_EQ(start_next(), "none");
+  EXPECT_THAT(outlook("loads").reason, HasSubstr("owner"));
+}
+
+TEST_F(Schedule, AJobThatWaitsForItsMatrixLeavesIdleWorkersToOthers) {
+  add("owner", 100);
+  add("loads", 100, "bob").outline.mutable_matrix()->set_bucket("owner");
+  add("long", 30'000, "cat");
+  ASSERT_EQ(start_next(), "owner");
+  EXPECT_EQ(start_next(), "long");
+}
+
+TEST_F(Schedule, EveryJobOfALongQueueHasAReasonAndALaterStart) {
+  for (int i = 0; i < 200; ++i) add(std::to_string(i), 1000 + 7919 * i % 60'000);
+  const auto outlooks = forecast(queue, workers, settings, hardware);
+  for (int i = 1; i < 200; ++i) {
+    EXPECT_NE(outlooks.at(std::to_string(i)).reason, "");
+    EXPECT_GT(outlooks.at(std::to_string(i)).finish, outlooks.at(std::to_string(i)).start);
+    EXPECT_GE(outlooks.at(std::to_string(i)).start, outlooks.at(std::to_string(i - 1)).start);
+  }
+}
+
+// 256 machines of one core and 4 GiB, and the usual ladder.
+class FullSize : public Schedule {
+ protected:
+  FullSize() {
+    settings = {};
+    hardware = {.speed = {69e9, 138e9}, .worker_bytes_per_s = 120e6, .link_bytes_per_s = 1250e6};
+    workers.clear();
+    for (int i = 0; i < 256; ++i)
+      workers.push_back(
+          {.name = std::to_string(i), .site = std::to_string(i % 4), .memory = 4 * kGiB * 5 / 6});
+  }
+
+  pb::Job& job(const std::string& id) { return std::ranges::find(queue, id, &QueuePlace::id)->outline; }
+
+  // As the coordinator does with a matrix that compresses.
+  void start_low_rank(const std::string& id) {
+    ASSERT_EQ(start_next(), id);
+    job(id).set_booked_for(pb::LOW_RANK);
+    *job(id).mutable_berth() = job(id).low_rank_berth().workers();
+  }
+
+  void send_back_for_dense(const std::string& id) {
+    job(id).set_booked_for(pb::DENSE);
+    std::ranges::find(queue, id, &QueuePlace::id)->running = false;
+    std::ranges::sort(queue, {},
+                      [](const QueuePlace& place) { return std::pair(!place.running, place.queued); });
+  }
+};
+
+TEST_F(FullSize, ThreeJobsFactorSideBySideOnDifferentTeams) {
+  std::map<std::string, Index> teams;
+  for (const char* id : {"1", "2", "3", "4"}) add(id, 250'000, id);
+  for (const char* id : {"1", "2", "3"}) {
+    start_low_rank(id);
+    EXPECT_EQ(job(id).low_rank_berth().team_size(), 64);
+    EXPECT_TRUE(job(id).berth().empty()) << job(id).berth_size();
+    for (const std::string& name : job(id).low_rank_berth().team()) ++teams[name];
+    EXPECT_EQ(std::ranges::count(teams | std::views::values, 1), std::ssize(teams)) << id;
+  }
+  EXPECT_EQ(start_next(), "none");
+}
+
+TEST_F(FullSize, ALowRankJobWaitsNeitherForThreeDenseOnesNorBehindAFourth) {
+  for (const char* id : {"1", "2", "3", "4"}) {
+    pb::JobOptions& options = *add(id, 64'000, id).outline.mutable_options();
+    options.set_method(pb::DENSE), options.set_panel_width(64);
+  }
+  for (const char* id : {"1", "2", "3", "none"}) ASSERT_EQ(start_next(), id);
+  add("dam", 100'000, "dam");
+  EXPECT_EQ(start_next(), "dam");
+}
+
+TEST_F(FullSize, TwoJobsRunWithASiteCutOff) {
+  for (Member& worker : workers) worker.live = worker.site != "2";
+  for (const char* id : {"1", "2"}) add(id, 250'000);
+  for (const char* id : {"1", "2"}) start_low_rank(id);
+}
+
+TEST_F(FullSize, OnAnIdleClusterAJobHasRoomForEitherMethodUntilItHasChosen) {
+  for (const char* id : {"1", "2"}) add(id, 250'000);
+  ASSERT_EQ(start_next(), "1");
+  EXPECT_FALSE(job("1").has_booked_for());
+  EXPECT_EQ(start_next(), "none");
+}
+
+TEST_F(FullSize, JobsThatAllGoDenseRunInTheirOldOrderAndNoNewcomerPassesThem) {
+  for (const char* id : {"1", "2", "3", "new"}) add(id, 250'000, id);
+  for (const char* id : {"1", "2", "3"}) start_low_rank(id);
+  for (const char* id : {"3", "1"}) {
+    send_back_for_dense(id);
+    EXPECT_EQ(start_next(), "none");
+    EXPECT_THAT(outlook(id).reason, HasSubstr("memory"));
+  }
+  send_back_for_dense("2");
+  for (const char* id : {"1", "2", "3"}) {
+    ASSERT_EQ(start_next(), id);
+    EXPECT_EQ(start_next(), "none");
+    queue.erase(queue.begin());
+  }
+  EXPECT_EQ(start_next(), "new");
+}
+
+TEST_F(FullSize, AWaitingJobIsPromisedItsMethodsTimeAndMoreOfItInCompany) {
+  add("1", 250'000);
+  const Seconds alone = outlook("1").finish;
+  add("2", 250'000);
+  EXPECT_GT(outlook("2").finish, 1.2 * alone);
+  EXPECT_LT(outlook("2").finish, 2 * alone);
+  job("1").mutable_options()->set_method(pb::DENSE);
+  EXPECT_GT(outlook("1").finish, 2 * alone);
+}
+
+TEST_F(FullSize, AJobIsPromisedMoreTimeForThePausesTheUploadsAndTheJobsBehindIt) {
+  add("first", 200'000);
+  Background background;
+  const auto promise = [&] {
+    const pb::ExpectedTime time =
+        admit(queue, workers, settings, hardware, background)->berth.low_rank.expected();
+    const Seconds promised(time.load_s() + time.factor_s() + time.refine_s());
+    EXPECT_NEAR(promised / forecast(queue, workers, settings, hardware, background).at("first").finish, 1,
+                1e-6);
+    return promised;
+  };
+  const Seconds alone = promise();
+  background.pauses = {Seconds(2), 2.0 / 30};
+  const Seconds pausing = promise();
+  EXPECT_GT(pausing, alone + Seconds(15));
+
+  QueuePlace upload = queue[0];
+  upload.id = "upload", upload.outline.mutable_matrix()->set_bucket("upload");
+  background.uploads = {{upload, Seconds(5000)}};
+  background.upload_utilisation = 0.02;  // one client on a slow link
+  EXPECT_LT(promise(), 1.05 * pausing);
+  background.upload_utilisation = 1;
+  EXPECT_NEAR(promise() / pausing, 2, 0.01);
+
+  background.uploads.clear();
+  add("second", 200'000);
+  EXPECT_GT(promise(), 1.2 * pausing);
+}
+
+TEST_F(FullSize, ADenseJobOf64000GetsTheSameGridOfAThousandWorkersAsOf64) {
+  add("job", 64'000).outline.mutable_options()->set_method(pb::DENSE);
+  for (const double speed : {138e9, 220e9}) {
+    for (const double bandwidth : {120e6, 190e6}) {
+      hardware = {.speed = {speed / 2, speed}, .worker_bytes_per_s = bandwidth};
+      const auto berth_among = [&](Index count) {
+        workers.clear();
+        for (Index i = 0; i < count; ++i)
+          workers.push_back({.name = std::to_string(i), .site = std::to_string(i % 4), .memory = kGiB});
+        return admit(queue, workers, settings, hardware)->berth;
+      };
+      const control::Berth few = berth_among(64), many = berth_among(1000);
+      EXPECT_TRUE(few.workers.empty());
+      EXPECT_EQ(many.workers.size(), 64);
+      EXPECT_EQ(std::pair(many.row_groups, many.panel_width), std::pair(few.row_groups, few.panel_width));
+    }
+  }
+}
+
+}  // namespace
+}  // namespace farsolve::scheduler

@@ -1,0 +1,145 @@
+#include "store/local/local_store.hpp"
+
+#include "core/data_format.hpp"
+#include "tests/unit/store/cluster.hpp"
+
+namespace farsolve::store {
+namespace {
+
+LoadedPiece piece(Index index, Bytes size, bool home = false) {
+  const Buffer bytes = Buffer::copy_of(std::string(size, char('a' + index % 26)));
+  return {{{"matrix", index, sha256(bytes.view())}, {}, {size, checksum(bytes.view()), size, home}}, bytes};
+}
+
+// One machine, whose shelf a test opens again and again.
+struct Machine {
+  explicit Machine(std::uint64_t seed = 1) : world(seed), node(world.add_node("a", "east")) {}
+
+  Status with_shelf(const std::function<void(Shelf&)>& body) {
+    node.restart();
+    return node.try_run([&] {
+      Shelf shelf(node.runtime(), node.disk());
+      shelf.open().value();
+      body(shelf);
+    });
+  }
+
+  std::string file_ending(std::string_view suffix) {
+    for (const auto& [path, file] : node.drive().files()) {
+      if (path.ends_with(suffix)) return path;
+    }
+    return {};
+  }
+
+  world::World world;
+  world::Node& node;
+};
+
+TEST(Shelf, LeavesASegmentOfALaterFormatAsItIs) {
+  Machine machine;
+  machine.world.run([&] {
+    const SegmentName name{1, 0};
+    const std::string record = stamped("what a later release writes", kDataFormat + 1);
+    const auto bytes_of = [](std::uint64_t word) { return std::string(reinterpret_cast<char*>(&word), 8); };
+    const std::string frame = bytes_of(record.size()) + record, file = bytes_of(checksum(frame)) + frame;
+    machine.node.drive().write(name.data_path(), 0, {Buffer::copy_of(file)}, Reuse::soon).value();
+
+    const Probe refused("core.refused_newer_format");
+    machine.with_shelf([](Shelf& shelf) { shelf.write(piece(1, 10)).value(), sleep_for(Seconds(10)); })
+        .value();
+    EXPECT_EQ(refused.count(), 1);
+    EXPECT_EQ(machine.node.drive().files().at(name.data_path()).bytes, file);
+  });
+}
+
+TEST(Shelf, KeepsEveryConfirmedPieceAndListsNoTornOneWheneverPowerIsLost) {
+  const Probe torn("store.torn_record_skipped");
+  for (std::uint64_t seed = 1; seed <= seeds(40); ++seed) {
+    Machine machine(seed);
+    const auto nth = [](Index i) { return piece(i, 1 + i * 7919 % 20'000, i % 3 == 0); };
+    std::set<Index> confirmed;
+    machine.world.run([&] {
+      for (Index life = 0; life < 3; ++life) {
+        Scope faults;
+        faults.spawn([&] {
+          sleep_for(Seconds(0.2 * machine.world.timeline().fraction()));
+          machine.node.lose_power();
+        });
+        (void)machine.with_shelf([&](Shelf& shelf) {
+          for_each_index(1000, 8, [&](Index i) {
+            if (shelf.write(nth(1000 * life + i))) confirmed.insert(1000 * life + i);
+          }).value();
+        });
+      }
+      machine
+          .with_shelf([&](Shelf& shelf) {
+            for (const Index i : confirmed)
+              EXPECT_TRUE(shelf.read(nth(i).piece.block, {})) << "seed " << seed;
+            for (auto key = shelf.key_after("matrix", {}); key; key = shelf.key_after("matrix", key)) {
+              EXPECT_TRUE(shelf.read({"matrix", key->index, key->digest}, {})) << "seed " << seed;
+            }
+          })
+          .value();
+    });
+  }
+  EXPECT_GT(torn.count(), 0);
+}
+
+TEST(Shelf, LosesOnlyTheDamagedRecordsWhenItsIndexIsDamagedToo) {
+  Machine machine;
+  machine.world.run([&] {
+    machine
+        .with_shelf([&](Shelf& shelf) {
+          for (Index i = 0; i < 10; ++i) shelf.write(piece(i, 6000)).value();
+          sleep_for(Seconds(2));
+        })
+        .value();
+    constexpr Index kRecordBits = 8 * 2 * kPageSize;
+    world::Drive& drive = machine.node.drive();
+    drive.flip_bit(machine.file_ending(".index"), 500);
+    drive.flip_bit(machine.file_ending(".segment"), 3 * kRecordBits + 70);      // in a header
+    drive.flip_bit(machine.file_ending(".segment"), 6 * kRecordBits + 20'000);  // in a piece
+    machine
+        .with_shelf([&](Shelf& shelf) {
+          for (Index i = 0; i < 10; ++i)
+            EXPECT_EQ(shelf.read(piece(i, 6000).piece.block, {}).ok(), i != 3 && i != 6);
+        })
+        .value();
+  });
+}
+
+TEST(Shelf, SharesFilesAndFsyncsAndOpensWithoutReadingTheRecords) {
+  Machine machine;
+  machine.world.run([&] {
+    machine
+        .with_shelf([&](Shelf& shelf) {
+          const Instant start = now();
+          for_each_index(5000, 100, [&](Index i) { shelf.write(piece(i, 100)).value(); }).value();
+          EXPECT_LT(now() - start, 500 * machine.world.conditions().sync_time);
+          sleep_for(Seconds(2));
+        })
+        .value();
+    EXPECT_LT(machine.node.drive().files().size(), 10);
+    const Probe scanned("store.segment_scanned");
+    machine.with_shelf([&](Shelf& shelf) { EXPECT_EQ(shelf.state("matrix")->pieces, 5000); }).value();
+    EXPECT_EQ(scanned.count(), 0);
+  });
+}
+
+TEST(Shelf, WritesAPieceAgainIfItsRecordHasRotted) {
+  Machine machine;
+  machine.world.run([&] {
+    machine
+        .with_shelf([&](Shelf& shelf) {
+          shelf.write(piece(0, 6000)).value();
+          machine.node.drive().flip_bit(machine.file_ending(".segment"), 20'000);
+          shelf.write(piece(0, 6000)).value();
+        })
+        .value();
+    machine.with_shelf([&](Shelf& shelf) { EXPECT_TRUE(shelf.read(piece(0, 6000).piece.block, {})); })
+        .value();
+  });
+}
+
+}  // namespace
+}  // namespace farsolve::store
