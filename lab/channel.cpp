@@ -9,7 +9,7 @@
 namespace farsolve::lab {
 namespace {
 
-constexpr timeval kPatienceWithCallers{.tv_sec = 5};
+constexpr timeval kTimeoutWithCallers{.tv_sec = 5};
 
 // A socket's path holds 107 bytes, so it goes through the open folder instead of the folder's name.
 class SocketName {
@@ -79,7 +79,7 @@ void Listener::answer(const std::function<Json(const Json&)>& handle) const {
   const Descriptor caller(accept4(socket_.get(), nullptr, nullptr, SOCK_CLOEXEC));
   if (caller.get() < 0) return;
   for (int option : {SO_RCVTIMEO, SO_SNDTIMEO}) {
-    setsockopt(caller.get(), SOL_SOCKET, option, &kPatienceWithCallers, sizeof kPatienceWithCallers);
+    setsockopt(caller.get(), SOL_SOCKET, option, &kTimeoutWithCallers, sizeof kTimeoutWithCallers);
   }
   const Json reply = reply_to(caller, handle);
   std::ignore = capture([&] { send_document(caller, reply); });  // a caller that has left needs no reply

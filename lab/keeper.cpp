@@ -21,7 +21,7 @@ namespace {
 using Clock = std::chrono::steady_clock;
 
 constexpr int kLookAroundMs = 50;
-constexpr Seconds kPatienceForUp{30};
+constexpr Seconds kTimeoutForUp{30};
 
 Descriptor catch_stop_signals() {
   sigset_t signals;
@@ -110,7 +110,7 @@ class Keeper {
 
   const std::filesystem::path folder_;
   const Descriptor stop_signals_ = catch_stop_signals();
-  Instant give_up_at_ = Clock::now() + kPatienceForUp;  // if there is no cluster by then
+  Instant give_up_at_ = Clock::now() + kTimeoutForUp;  // if there is no cluster by then
   Descriptor lock_, owner_;
   const Listener listener_;
   std::optional<Cluster> cluster_;

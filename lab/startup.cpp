@@ -19,7 +19,7 @@ namespace fs = std::filesystem;
 using Clock = std::chrono::steady_clock;
 
 constexpr Seconds kPollInterval{0.02};
-constexpr Seconds kPatienceWithWorker{5};
+constexpr Seconds kTimeoutWithWorker{5};
 constexpr Index kWorkersAtOnce = 16;
 
 std::string end_of_log(const fs::path& folder, const std::string& process) {
@@ -66,7 +66,7 @@ Json start_keeper(const fs::path& folder, const ClusterSpec& spec) {
 // Whether the worker sees a quorum, and all of `nodes` alive.
 Status check_view(const Json& worker, const client::Login& login, const Json& nodes) {
   const Result<client::Reply> reply = client::Connection(worker.at("api_address"), login)
-                                          .exchange({"GET", "/v1/cluster"}, {kPatienceWithWorker});
+                                          .exchange({"GET", "/v1/cluster"}, {kTimeoutWithWorker});
   if (!reply) return reply.error();
   if (reply->status != 200) return error(Code::unavailable, "it answers {}", reply->body);
   const Json view = Json::parse(reply->body);
@@ -115,8 +115,8 @@ void await_readiness(const fs::path& folder, Instant deadline) {
 
 }  // namespace
 
-Json bring_up(const fs::path& folder, const ClusterSpec& spec, Seconds patience) {
-  const Instant deadline = Clock::now() + patience;
+Json bring_up(const fs::path& folder, const ClusterSpec& spec, Seconds timeout) {
+  const Instant deadline = Clock::now() + timeout;
   if (spec.workers_per_site.size() > kMaxSites) {
     throw Failure(error(Code::invalid, "a local cluster has at most {} sites", kMaxSites));
   }

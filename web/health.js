@@ -39,7 +39,7 @@ function workersTile(cluster) {
 }
 
 function protectionTile({protection, quorum}) {
-  if (!protection || !quorum) return tile("Protection", "unknown", "Unknown", "the store cannot be surveyed from here");
+  if (!protection || !quorum) return tile("Protection", "unknown", "Unknown", "the store cannot be checked from here");
   const {blocks, unreadable, under_protected: inRepair, tolerance, wanted_tolerance: wanted} = protection;
   if (unreadable > 0) return tile("Protection", "bad", `${count(unreadable)} unreadable`, `and ${plural(blocks, "readable block")}`);
   const early = protection.unacknowledged_jobs > 0 ? `, but for ${plural(protection.unacknowledged_jobs, "unacknowledged job")}` : "";

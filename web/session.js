@@ -1,7 +1,7 @@
 // The token, and the requests that carry it. There is no cookie, so no other site can act for the user.
 
-const PATIENCE_MS = 5000, RETRY_MS = 1000;
-export const PATIENCE_WITH_ALL_WORKERS_MS = 30000;
+const TIMEOUT_MS = 5000, RETRY_MS = 1000;
+export const TIMEOUT_WITH_ALL_WORKERS_MS = 30000;
 
 export class Refusal extends Error {
   constructor(status, message) {
@@ -32,8 +32,8 @@ async function send(path, options) {
   return reply;
 }
 
-export async function request(path, method = "GET", patienceMs = PATIENCE_MS) {
-  return (await send(path, {method, signal: AbortSignal.timeout(patienceMs)})).json();
+export async function request(path, method = "GET", timeoutMs = TIMEOUT_MS) {
+  return (await send(path, {method, signal: AbortSignal.timeout(timeoutMs)})).json();
 }
 
 // Browsers drop their requests whenever a network comes or goes, and nothing else would repeat this one.

@@ -13,7 +13,7 @@ from pathlib import Path
 from farsolve_lab import Cluster, Json, System
 
 from . import peers
-from .case import PATIENCE_S, Case
+from .case import TIMEOUT_S, Case
 from .measurement import PHASES
 from .table import Table
 
@@ -48,8 +48,8 @@ def _play(case: Case, cluster: Cluster, systems: Sequence[System], clients: int)
     origin = time.monotonic()
 
     def run(command: str, *words: object, **options: object) -> Json:
-        running = cluster.start(command, *words, json=True, timeout=PATIENCE_S, **options)
-        job: Json = running.wait(PATIENCE_S).checked().json
+        running = cluster.start(command, *words, json=True, timeout=TIMEOUT_S, **options)
+        job: Json = running.wait(TIMEOUT_S).checked().json
         return job
 
     def fetch(number: int, began_s: float) -> Outcome:

@@ -12,7 +12,7 @@ from farsolve_lab import Cluster, System
 
 ROOT = Path(__file__).parents[2]
 JOB = "bench"
-PATIENCE_S = 3600
+TIMEOUT_S = 3600
 
 
 @dataclass(frozen=True)

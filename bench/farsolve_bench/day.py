@@ -8,8 +8,8 @@ from typing import Any
 
 from farsolve_lab import Cluster, Node
 from farsolve_machines.day import report
-from farsolve_machines.day.chair import Desk
-from farsolve_machines.day.guest import Guest
+from farsolve_machines.day.leader import DayLeader
+from farsolve_machines.day.participant import Participant
 from farsolve_machines.day.schedule import Day
 from farsolve_machines.machine import Machine
 
@@ -18,7 +18,7 @@ from .table import Table
 
 
 class LocalMachine(Machine):
-    """One worker of a local cluster. Its host is a loopback address, for meeting the others."""
+    """One worker of a local cluster. Its host is a loopback address, for the rendezvous with the others."""
 
     def __init__(self, cluster: Cluster, workers: list[Node], number: int, folder: Path) -> None:
         hosts = [f"127.{1 + os.getpid() % 250}.{1 + i // 250}.{1 + i % 250}" for i in range(len(workers))]
@@ -50,9 +50,9 @@ def _play(case: Case, day: Day) -> report.Record:
     with case.cluster() as cluster, case.folder() as folder, ThreadPoolExecutor(case.workers) as threads:
         workers = cluster.nodes("worker")
         machines = [LocalMachine(cluster, workers, number, folder) for number in range(len(workers))]
-        guests = threads.map(lambda machine: Guest(machine, day).play(), machines)
-        record = Desk(machines[0], day).play()
-        list(guests)
+        participants = threads.map(lambda machine: Participant(machine, day).play(), machines)
+        record = DayLeader(machines[0], day).play()
+        list(participants)
     return record
 
 

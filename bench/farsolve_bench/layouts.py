@@ -6,7 +6,7 @@ import sys
 
 from farsolve_lab import Running, program
 
-from .case import PATIENCE_S, Case
+from .case import TIMEOUT_S, Case
 from .table import Table
 
 LAYOUTS = {"parts": "rows in whole parts", "rows": "n/P rows", "columns": "n/P columns",
@@ -24,7 +24,7 @@ def benchmark(case: Case, repeats: int, grid: list[int]) -> list[Table]:
         for repeat in range(repeats):
             for layout in order:
                 reply = Running(PROGRAM, f"{layout}{repeat}", case.n, layout, *grid, config=cluster.config)
-                took, held = reply.wait(PATIENCE_S).checked().stdout.split()
+                took, held = reply.wait(TIMEOUT_S).checked().stdout.split()
                 print(f"{layout}: {took} s", file=sys.stderr)
                 seconds[layout].append(float(took))
                 megabytes[layout] = max(megabytes[layout], int(held))

@@ -12,7 +12,7 @@ from farsolve_lab import Cluster, Json, System
 from farsolve_lab.command import Running
 from farsolve_lab.processes import peak_resident_bytes
 
-from .case import JOB, PATIENCE_S, Case
+from .case import JOB, TIMEOUT_S, Case
 from .disturbances import Disturbance
 
 MB = 1e6
@@ -71,7 +71,7 @@ def _upload(case: Case, cluster: Cluster, system: System, result: Measurement) -
     """Returns the client once the job has been acknowledged or has begun."""
     before = cluster.wan_bytes()
     client = cluster.start("submit", system.a, system.b, id=JOB, method=case.method, precision=case.precision,
-                           panel_width=case.panel_width, timeout=PATIENCE_S)
+                           panel_width=case.panel_width, timeout=TIMEOUT_S)
     while not client.done and not cluster.has_begun(JOB):
         result.client_peak_bytes = max(result.client_peak_bytes, peak_resident_bytes(client.process.pid))
         time.sleep(0.03)
@@ -94,7 +94,7 @@ def _poll_to_the_end(cluster: Cluster, result: Measurement) -> None:
         result.polls.append((time.monotonic(), job))
         return job["state"] in ENDED
 
-    cluster.watch(JOB, record, PATIENCE_S, POLL_S)
+    cluster.watch(JOB, record, TIMEOUT_S, POLL_S)
 
 
 def measure(case: Case, system: System, disturbance: Disturbance | None = None,

@@ -10,7 +10,7 @@ from pathlib import Path
 
 from farsolve_lab import Cluster, Running
 
-from .case import PATIENCE_S, ROOT, Case
+from .case import TIMEOUT_S, ROOT, Case
 
 BLOCK = 256
 
@@ -44,7 +44,7 @@ def grid(ranks: int, ranks_per_site: int) -> tuple[int, int]:
 def _run_on(case: Case, cluster: Cluster, ranks: range, command: Sequence[object], folder: Path) -> str:
     """Runs an MPI program with consecutive ranks in each site, and returns what it printed."""
     info = cluster.info()
-    launch = ["timeout", str(PATIENCE_S), "mpiexec.mpich"]
+    launch = ["timeout", str(TIMEOUT_S), "mpiexec.mpich"]
     for rank in ranks:
         pin = ["taskset", "-c", str(info["worker_cores"][rank])] if case.pin else []
         site = info["sites"][rank * case.sites // case.workers]

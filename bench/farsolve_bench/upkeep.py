@@ -10,7 +10,7 @@ from dataclasses import dataclass, replace
 from farsolve_lab import Cluster, Json, wait_until
 from farsolve_lab.processes import Usage, connections, process_group, usage
 
-from .case import JOB, PATIENCE_S, Case
+from .case import JOB, TIMEOUT_S, Case
 from .measurement import ENDED, MB, POLL_S
 from .table import Table
 
@@ -75,9 +75,9 @@ def _costs(cluster: Cluster, meanwhile: Callable[[], object]) -> dict[str, str]:
 def _finish(cluster: Cluster, kill: bool) -> Json:
     if kill:
         job = cluster.watch(JOB, lambda job: job["step"] > job["steps"] / 4 or job["state"] in ENDED,
-                            PATIENCE_S, POLL_S)
+                            TIMEOUT_S, POLL_S)
         cluster.kill(next(name for name in cluster.workers() if name != job["coordinator"]))
-    return cluster.ask("wait", JOB, timeout=PATIENCE_S)
+    return cluster.ask("wait", JOB, timeout=TIMEOUT_S)
 
 
 def _visit(case: Case, costs: Table, jobs: Table, window_s: float, rest_s: float, kill: bool) -> None:
@@ -91,8 +91,8 @@ def _visit(case: Case, costs: Table, jobs: Table, window_s: float, rest_s: float
             time.sleep(rest_s)
             observe("idle", lambda: time.sleep(window_s))
             client = cluster.start("submit", system.a, system.b, id=JOB, method=case.method,
-                                   precision=case.precision, panel_width=case.panel_width, timeout=PATIENCE_S)
-            wait_until(lambda: client.done or cluster.has_begun(JOB), "the job", PATIENCE_S)
+                                   precision=case.precision, panel_width=case.panel_width, timeout=TIMEOUT_S)
+            wait_until(lambda: client.done or cluster.has_begun(JOB), "the job", TIMEOUT_S)
             observe("in a job", lambda: _finish(cluster, kill))
             client.wait().checked()
             job = cluster.finish(JOB, system)

@@ -12,8 +12,8 @@ from farsolve_bench.table import Table
 
 from . import load_cases, report
 from .day import report as day_report
-from .day.chair import Desk
-from .day.guest import Guest
+from .day.leader import DayLeader
+from .day.participant import Participant
 from .day.schedule import Day
 from .lone_client import send_alone
 from .machine import Machine
@@ -57,10 +57,10 @@ def parse() -> argparse.Namespace:
 
 
 def play_day(machine: Machine, day: Day) -> None:
-    if machine.host != machine.chair:
-        return Guest(machine, day).play()
-    threading.Thread(target=lambda: Guest(machine, day).play(), daemon=True).start()
-    record = Desk(machine, day).play()
+    if machine.host != machine.leader:
+        return Participant(machine, day).play()
+    threading.Thread(target=lambda: Participant(machine, day).play(), daemon=True).start()
+    record = DayLeader(machine, day).play()
     (machine.folder / f"day{day.seed}.json").write_text(json.dumps(record))
     print(Table("Each job, in seconds.", day_report.job_rows(record)))
     print("\n".join(f"{name}: {value}" for name, value in day_report.summary(record).items()))
@@ -83,7 +83,7 @@ def main() -> None:
         return machine.plan(options.inventory, options.settings)
     if options.command == "start":
         machine.start(options.plan)
-        while machine.host == machine.chair and len(machine.live_nodes()) < len(machine.nodes):
+        while machine.host == machine.leader and len(machine.live_nodes()) < len(machine.nodes):
             time.sleep(1)
         return
     if options.command == "day":
@@ -95,7 +95,7 @@ def main() -> None:
         print(json.dumps(outcome))
         raise SystemExit(0 if outcome["verified"] else 1)
     job = Job(**{field.name: getattr(options, field.name) for field in dataclasses.fields(Job)})
-    if machine.host != machine.chair:
+    if machine.host != machine.leader:
         return take_part(machine, job)
     record = lead(machine, job)
     print(report.describe(record, machine.folder / f"{job.id}.trace.json"))

@@ -8,7 +8,7 @@ from pathlib import Path
 from typing import Any
 
 from .machine import Machine
-from .meeting import Chair, join
+from .rendezvous import Leader, join
 from .pauses import PAUSE_PERIOD_S, pausing
 
 NPY_MAGIC = b"\x93NUMPY\x01\x00"
@@ -41,7 +41,7 @@ class LoadCases:
 
 
 def solve(machine: Machine, cases: LoadCases) -> dict[str, Any] | None:
-    """On every machine. The chair is the client, and returns the record."""
+    """On every machine. The leader is the client, and returns the record."""
     b_file, x_file = machine.folder / "loads.b.npy", machine.folder / "loads.x.npy"
     cases.write(b_file)
     phase_s = random.Random(f"{cases.id} {machine.host}").uniform(0, PAUSE_PERIOD_S)
@@ -52,25 +52,25 @@ def solve(machine: Machine, cases: LoadCases) -> dict[str, Any] | None:
         return machine.ask("example", cases.example, cases.n, "--seed", cases.seed, "--check", x_file,
                            "--rhs", b_file, "--share", f"{checkers.index(machine.host)}/{len(checkers)}")
 
-    if machine.host != machine.chair:
-        chair = join(machine.chair, machine.host)
-        chair.receive()
+    if machine.host != machine.leader:
+        leader = join(machine.leader, machine.host)
+        leader.receive()
         with disturbed:
-            checkers = chair.receive()
-        chair.send(check(checkers))
+            checkers = leader.receive()
+        leader.send(check(checkers))
         return None
 
-    guests = Chair(machine.host, len(machine.workers) - 1)
-    guests.announce("begin")
+    participants = Leader(machine.host, len(machine.workers) - 1)
+    participants.announce("begin")
     with disturbed:
         record = _time_as_client(machine, cases, b_file, x_file)
     print(f"{cases.id}: {record}", flush=True)  # the check takes a while
     live = machine.live_nodes()
     checkers = [host for host, worker in machine.workers.items() if worker in live]
-    guests.keep_only(checkers)
-    guests.announce(checkers)
+    participants.keep_only(checkers)
+    participants.announce(checkers)
     machine.ask("timeline", cases.id, "-o", machine.folder / f"{cases.id}.trace.json")
-    return record | {"check": _verdict(guests.gather(check(checkers)), cases.n)}
+    return record | {"check": _verdict(participants.gather(check(checkers)), cases.n)}
 
 
 def _time_as_client(machine: Machine, cases: LoadCases, b_file: Path, x_file: Path) -> dict[str, Any]:

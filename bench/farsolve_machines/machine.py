@@ -17,7 +17,7 @@ from typing import Any
 
 TRIES = 20
 UNAVAILABLE = 3
-PATIENCE_S = 10
+TIMEOUT_S = 10
 
 
 class Machine:
@@ -51,7 +51,7 @@ class Machine:
     def fetch_job(self, job_id: str) -> Any:
         """From this machine's worker, by HTTP: a process for each poll would slow that worker."""
         opener, origin = self._api
-        return json.load(opener.open(f"{origin}/v1/jobs/{job_id}", timeout=PATIENCE_S))
+        return json.load(opener.open(f"{origin}/v1/jobs/{job_id}", timeout=TIMEOUT_S))
 
     def is_uploading(self, job_id: str) -> bool:
         """Or may be. The status of an upload would ask every worker."""
@@ -112,7 +112,7 @@ class Machine:
         return {node["name"]: node["host"] for node in self.nodes if node["name"].startswith("worker")}
 
     @property
-    def chair(self) -> str:
+    def leader(self) -> str:
         """The host that commits, polls and reports: one without a voter, if there is any."""
         voters = {node["host"] for node in self.nodes if node["name"].startswith("voter")}
         return min(self.workers, key=voters.__contains__)

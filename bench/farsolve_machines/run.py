@@ -11,7 +11,7 @@ from pathlib import Path
 from typing import Any
 
 from .machine import Machine
-from .meeting import Chair, join
+from .rendezvous import Leader, join
 from .pauses import PAUSE_PERIOD_S, at_half_speed, pausing, pausing_at_random
 from .usage import Meter
 from .watch import POLL_PERIOD_S, stalls, watch
@@ -76,34 +76,34 @@ class Share:
 
 
 def take_part(machine: Machine, job: Job) -> None:
-    share, chair = Share(machine, job), join(machine.chair, machine.host)
-    chair.receive()
+    share, leader = Share(machine, job), join(machine.leader, machine.host)
+    leader.receive()
     with share.disturbed():
-        chair.send(share.upload())
-        chair.receive()
+        leader.send(share.upload())
+        leader.receive()
         share.end_of("upload")
-        checkers = chair.receive()
+        checkers = leader.receive()
         share.end_of("solve")
     if checkers:
-        chair.send(share.check(checkers))
+        leader.send(share.check(checkers))
 
 
 def lead(machine: Machine, job: Job) -> dict[str, Any]:
     """Returns the run's record. Machines whose workers are lost during the solve take no further part."""
-    share, guests = Share(machine, job), Chair(machine.host, len(machine.workers) - 1)
+    share, participants = Share(machine, job), Leader(machine.host, len(machine.workers) - 1)
     estimate = machine.ask("estimate", job.n, "--method", job.method, "--precision", job.precision,
                            "--uploaders", len(machine.workers))
     began_s = time.time()
-    guests.announce("begin")
+    participants.announce("begin")
     polls_file = machine.folder / f"{job.id}.polls"
     with share.disturbed(), open(polls_file, "w") as polls, ThreadPoolExecutor() as pool:
-        acknowledged_at_s = pool.submit(_commit, share, guests.gather(share.upload()))
+        acknowledged_at_s = pool.submit(_commit, share, participants.gather(share.upload()))
         sent_s = time.time() - began_s
         while not acknowledged_at_s.done() and machine.is_uploading(job.id):
             time.sleep(POLL_PERIOD_S)
         if acknowledged_at_s.done():
             acknowledged_at_s.result()
-        guests.announce("committed")
+        participants.announce("committed")
         share.end_of("upload")
         document, sightings = watch(machine, job.id, began_s, polls)
         share.end_of("solve")
@@ -118,10 +118,10 @@ def lead(machine: Machine, job: Job) -> dict[str, Any]:
     live = machine.live_nodes()
     survivors = [host for host, worker in machine.workers.items() if worker in live]
     checkers = survivors if document["state"] == "solved" else []
-    guests.keep_only(survivors)
-    guests.announce(checkers)
+    participants.keep_only(survivors)
+    participants.announce(checkers)
     if checkers:
-        record["machines"] = guests.gather(share.check(checkers))
+        record["machines"] = participants.gather(share.check(checkers))
     record["protection"] = machine.ask("cluster")["protection"]
     record_file.write_text(json.dumps(record))
     machine.ask("timeline", job.id, "-o", machine.folder / f"{job.id}.trace.json")

@@ -78,15 +78,16 @@ class Forecast {
  public:
   explicit Forecast(const Options& options)
       : options_(options), arithmetic_(options.scalar_bytes, options.gflops * 1e9) {
-    std::vector<Seat> seats;
+    std::vector<WorkerSlot> worker_slots;
     for (Index worker = 0; worker < options.workers; ++worker)
-      seats.push_back({worker * kSites / options.workers});
-    Grid grid(seats);
+      worker_slots.push_back({worker * kSites / options.workers});
+    Grid grid(worker_slots);
     const Layout layout =
         grid.deal(options.n, options.panel_width, kRowsPerPart,
                   std::vector<std::vector<SiteId>>(ceil_div(options.n, kRowsPerPart)), options.expect_pauses);
     placement_ = grid.place(layout);
-    for (Seat& seat : placement_.seats) seat.pace = seat.site == 0 ? options.first_site_pace : 1;
+    for (WorkerSlot& worker_slot : placement_.worker_slots)
+      worker_slot.pace = worker_slot.site == 0 ? options.first_site_pace : 1;
     if (options.first_site_pace < 1) placement_ = rebalance(layout, placement_, 0);
     std::mt19937_64 random(options.seed);
     std::uniform_real_distribution<double> phase(0, kPausePeriodS);
@@ -142,16 +143,17 @@ class Forecast {
     while (seen.steps() < options_.lost_at_step) happen();
     const PanelLog log = stop_epoch();
     const Layout layout = machines_[0].shard.layout;
-    std::vector<Seat> seats = placement_.seats;
-    std::vector<Remnant> remnants(layout.tiles());
+    std::vector<WorkerSlot> worker_slots = placement_.worker_slots;
+    std::vector<TileCopy> tile_copies(layout.tiles());
     for (WorkerId worker = 0; worker < options_.workers; ++worker) {
       Machine& machine = machines_[worker];
-      if (worker < options_.lost_workers) machine.shard.tiles.clear(), seats[worker].threads = 0;
-      for (const auto& [id, tile] : machine.shard.tiles) remnants[layout.number(id)] = {worker, tile.step};
-      seats[worker].flops_per_element = options_.gflops * options_.scalar_bytes * options_.cpu_s_per_gb;
+      if (worker < options_.lost_workers) machine.shard.tiles.clear(), worker_slots[worker].threads = 0;
+      for (const auto& [id, tile] : machine.shard.tiles) tile_copies[layout.number(id)] = {worker, tile.step};
+      worker_slots[worker].flops_per_element =
+          options_.gflops * options_.scalar_bytes * options_.cpu_s_per_gb;
       machine.sent = 0;
     }
-    placement_ = replace_lost(layout, seats, remnants, log.steps());
+    placement_ = replace_lost(layout, worker_slots, tile_copies, log.steps());
     const double fault_s = now_;
     begin_epoch(log);
     while (seen.steps() <= log.steps() + 1) happen();
@@ -208,7 +210,7 @@ class Forecast {
     task->work();
     // Each worker's speed wanders, as it does on a shared host.
     const double seconds =
-        arithmetic_.take_seconds() / placement_.seats[worker].pace *
+        arithmetic_.take_seconds() / placement_.worker_slots[worker].pace *
         (1 + options_.unevenness * std::sin(now_ / options_.wander_s + machine.speed_phase));
     machine.finish_task = task->done;
     machine.arithmetic_s += seconds;
@@ -227,8 +229,9 @@ class Forecast {
   void send(WorkerId from, WorkerId to, Bytes size, bool urgent, std::function<void(Engine&)> deliver) {
     const double seconds = size / (options_.link_mb * 1e6);
     const double sent = machines_[from].awake_at(machines_[from].out.carry(now_, seconds, urgent));
-    const double hop =
-        placement_.seats[from].site == placement_.seats[to].site ? kHopInsideSiteS : kHopBetweenSitesS;
+    const double hop = placement_.worker_slots[from].site == placement_.worker_slots[to].site
+                           ? kHopInsideSiteS
+                           : kHopBetweenSitesS;
     at(sent - seconds + hop, to, [=, this] {
       at(machines_[to].in.carry(now_, seconds, urgent), to, [=, this] {
         for (const WorkerId end : {from, to}) {

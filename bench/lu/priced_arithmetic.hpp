@@ -53,13 +53,13 @@ class PricedArithmetic final : public lu::Arithmetic {
     return hollow(size);
   }
 
-  std::unique_ptr<Divider> divider(const Buffer&, Index width) const override {
+  std::unique_ptr<Trsm> prepare_trsm(const Buffer&, Index width) const override {
     seconds_ += 2.0 / 3 * width * width * width / (kPanelEfficiency * rate_);
-    return std::make_unique<PricedDivider>(*this);
+    return std::make_unique<PricedTrsm>(*this);
   }
 
   Buffer select(const lu::Multipliers&, lu::Rows) const override { return {}; }
-  void update(lu::Rows rows, const Buffer&, const Buffer& a12, numeric::Multiplication) const override {
+  void gemm(lu::Rows rows, const Buffer&, const Buffer& a12, numeric::Multiplication) const override {
     const double depth = double(a12.size()) / (rows.width * scalar_);
     seconds_ += 2 * depth * (rows.count() + kPackingRows) * (rows.width + kPackingRows) / rate_;
   }
@@ -70,9 +70,9 @@ class PricedArithmetic final : public lu::Arithmetic {
   static constexpr double kCacheMissS = 10e-9;
   static constexpr double kPackingRows = 16;  // packing a factor costs as much as this many more rows
 
-  struct PricedDivider final : Divider {
-    explicit PricedDivider(const PricedArithmetic& of) : owner(of) {}
-    lu::Growth divide(lu::Rows rows) const override {
+  struct PricedTrsm final : Trsm {
+    explicit PricedTrsm(const PricedArithmetic& of) : owner(of) {}
+    lu::Growth trsm(lu::Rows rows) const override {
       owner.seconds_ += 2.0 * rows.count() * rows.width * rows.width / (kEfficiency * owner.rate_);
       return {};
     }

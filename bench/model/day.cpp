@@ -36,7 +36,7 @@ struct Job : Arrival {
   control::Revision listed = 0, created = 0;  // in its folder of etcd, and as an upload
   bool parity_granted = false;
   Fate fate = {};
-  control::Berth berth = {};
+  control::Allocation allocation = {};
   std::vector<Index> holders = {};
   Activity work = {}, parity = {};
 };
@@ -48,11 +48,11 @@ control::Entry listing(const Job& job, const control::Folder& folder, pb::JobSta
   pb::Job& outline = *summary.mutable_outline();
   outline.set_n(job.n);
   outline.set_rhs_count(1);
-  outline.set_panel_width(job.berth.panel_width);
+  outline.set_panel_width(job.allocation.panel_width);
   outline.mutable_matrix()->set_bucket(std::to_string(job.matrix));
-  outline.mutable_berth()->Assign(job.berth.workers.begin(), job.berth.workers.end());
-  if (job.berth.method) outline.set_booked_for(*job.berth.method);
-  *outline.mutable_low_rank_berth() = job.berth.low_rank;
+  outline.mutable_allocation()->Assign(job.allocation.workers.begin(), job.allocation.workers.end());
+  if (job.allocation.method) outline.set_reserved_for(*job.allocation.method);
+  *outline.mutable_low_rank_allocation() = job.allocation.low_rank;
   if (state == pb::RUNNING) {
     pb::Progress& progress = *outline.mutable_progress();
     progress.set_steps(job.n);
@@ -81,7 +81,7 @@ class Play {
         next_look_ = clock_ + kTicksBetweenLooks * day_.tick;
         grant_disks();
         while (const auto admitted = scheduler::admit(queue(), workers_, settings_, day_.believed))
-          start(jobs_[std::stoi(admitted->job_id)], admitted->berth);
+          start(jobs_[std::stoi(admitted->job_id)], admitted->allocation);
       }
       advance();
     }
@@ -198,17 +198,18 @@ class Play {
   }
 
   // As the coordinator does, once it has seen a sample.
-  void start(Job& job, const control::Berth& berth) {
-    job.berth = berth;
-    job.berth.method = job.compresses ? pb::LOW_RANK : pb::DENSE;
+  void start(Job& job, const control::Allocation& allocation) {
+    job.allocation = allocation;
+    job.allocation.method = job.compresses ? pb::LOW_RANK : pb::DENSE;
     served_[job.user] = ++revision_;
     if (!job.compresses && job.parity.done < 1) return void(job.stage = Stage::unprotected);
-    if (!job.compresses && berth.method == pb::LOW_RANK) return;
+    if (!job.compresses && allocation.method == pb::LOW_RANK) return;
     if (job.compresses)
-      job.berth.workers.assign(berth.low_rank.workers().begin(), berth.low_rank.workers().end());
-    job.holders.resize(job.berth.workers.empty() ? day_.machines : 0);
+      job.allocation.workers.assign(allocation.low_rank.workers().begin(),
+                                    allocation.low_rank.workers().end());
+    job.holders.resize(job.allocation.workers.empty() ? day_.machines : 0);
     std::iota(job.holders.begin(), job.holders.end(), 0);
-    for (const std::string& name : job.berth.workers) job.holders.push_back(std::stoi(name));
+    for (const std::string& name : job.allocation.workers) job.holders.push_back(std::stoi(name));
     job.stage = Stage::running;
     job.fate.started = clock_;
     job.fate.reused_factors = finds_factors(job);
@@ -223,11 +224,11 @@ class Play {
     hardware.workers = day_.machines, hardware.sites = kSites, hardware.memory = workers_[0].memory;
     pb::Job outline;
     outline.set_n(job.n);
-    outline.set_panel_width(job.berth.panel_width);
-    const scheduler::Team team{std::ssize(job.holders), 1, std::ssize(sites), job.berth.row_groups,
-                               scheduler::first_attempt(outline, *job.berth.method).panel_width()};
+    outline.set_panel_width(job.allocation.panel_width);
+    const scheduler::Team team{std::ssize(job.holders), 1, std::ssize(sites), job.allocation.row_groups,
+                               scheduler::first_attempt(outline, *job.allocation.method).panel_width()};
     const scheduler::Cost cost =
-        scheduler::cost_of({job.n, pb::FP32, pb::FLOAT64, *job.berth.method}, team, hardware);
+        scheduler::cost_of({job.n, pb::FP32, pb::FLOAT64, *job.allocation.method}, team, hardware);
     const Seconds skipped = job.compresses ? cost.loading + cost.factoring : cost.factoring;
     const double part = job.fate.reused_factors ? 1 - skipped / cost.total() : 1;
     std::vector<Seconds> use = no_use();
@@ -235,7 +236,7 @@ class Play {
     const double compressed = job.n >= settings_.sketch_from_n ? kSolvedFromSketches : kSolvedCompressed;
     use_links(use, part * (job.compresses ? compressed : kSolvedDensely) * job.bytes());
     const Seconds healthy = part * cost.total();
-    const double pauses = day_.pauses.slowdown(*job.berth.method, job.n, team.workers, healthy);
+    const double pauses = day_.pauses.slowdown(*job.allocation.method, job.n, team.workers, healthy);
     return Activity(use, healthy * pauses * day_.slowdown);
   }
 

@@ -62,9 +62,9 @@ Json predict(const Json& point, const scheduler::Hardware& hardware) {
   queue[0].outline.mutable_options()->set_fp64_only(point.at("precision") == "fp64");
   queue[0].outline.mutable_options()->set_method(method_in(point));
   const Settings settings;
-  const scheduler::Bookings bookings(queue, small_machines(point.at("machines")), settings, hardware);
-  const scheduler::Booking chosen = bookings.offer(queue[0]);
-  return {{"on_all_s", bookings.on_all_workers(queue[0]).ends.count()},
+  const scheduler::Reservations reservations(queue, small_machines(point.at("machines")), settings, hardware);
+  const scheduler::Reservation chosen = reservations.offer(queue[0]);
+  return {{"on_all_s", reservations.on_all_workers(queue[0]).ends.count()},
           {"chosen_s", chosen.ends.count()},
           {"chosen_workers", chosen.team.workers}};
 }

@@ -51,8 +51,8 @@ class Peer {
   }
 
   void run(const std::function<void()>& body) { block_on(loop_, body); }
-  Result<With<Ping>> call(const Peer& to, Buffer payload = {}, Seconds patience = Seconds(60)) {
-    return rpc_->call<Ping>(to.network_->address(), Ping(), patience, std::move(payload));
+  Result<With<Ping>> call(const Peer& to, Buffer payload = {}, Seconds timeout = Seconds(60)) {
+    return rpc_->call<Ping>(to.network_->address(), Ping(), timeout, std::move(payload));
   }
   void tell(const Peer& to) { rpc_->tell(to.network_->address(), Ping(), {}, Priority::urgent); }
 

@@ -38,7 +38,7 @@ void print_growth(const Cases& cases, const std::string& family, const System& s
   const SquareLu<T> partial(s);
   const double partial_error = backward_error(s, [&](View<T> x) { partial.solve(Op::plain, x); });
   for (const Index d : cases.widths) {
-    const ReferenceLu<T> lu(s, d, Dealing::cyclic(s.rows, cases.run, cases.groups, 4));
+    const ReferenceLu<T> lu(s, d, RowDistribution::cyclic(s.rows, cases.run, cases.groups, 4));
     const Growth& growth = lu.growth();
     fmt::print("{},fp{},{},{},{},{:.3g},{:.3g},{:.3g},{:.3g},{:.3g},{:.3g},{:.3g}\n", family, 8 * sizeof(T),
                s.rows, d, cases.groups, std::max(growth.winners, growth.diagonal_u) / largest,
@@ -53,7 +53,7 @@ void print_answers(const Cases& cases, const std::string& family, const System& 
   const Index n = system.b.rows;
   for (const Index d : cases.widths) {
     const Answer<double> answer = find_answer(
-        local_system<T>(system.rows(), d, Dealing::cyclic(n, cases.run, cases.groups, 4)), system.b);
+        local_system<T>(system.rows(), d, RowDistribution::cyclic(n, cases.run, cases.groups, 4)), system.b);
     fmt::print("{},fp{},{},{},{},{},{:.2g},{:.2g},{:.2g},{:.2g}\n", family, 8 * sizeof(T), n, d,
                name_of(answer.verdict), answer.passes, answer.backward_error, answer.componentwise_error,
                answer.condition_estimate, answer.forward_error_estimate);

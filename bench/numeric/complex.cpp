@@ -51,9 +51,9 @@ void time_passes() {
   const Scaling scaling{.row_exponents = std::vector<int>(n), .col_exponents = std::vector<int>(n)};
   std::vector<Index> columns(n);
   std::iota(columns.begin(), columns.end(), 0);
-  Survey survey(n);
+  Equilibration equilibration(n);
   const Matrix<LowPrecision<E>> slice(kBlockRows, n);
-  pass("survey", [&](Index i, RowBlock<E> block) { survey.add(i, block); });
+  pass("equilibration", [&](Index i, RowBlock<E> block) { equilibration.add(i, block); });
   pass("scaled_columns",
        [&](Index i, RowBlock<E> block) { scaled_columns(scaling, i, block, columns, slice); });
   for (const Index count : {1, 2, 8}) {

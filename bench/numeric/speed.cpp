@@ -81,13 +81,13 @@ void time_passes(Index block_rows) {
   const Scaling scaling{.row_exponents = std::vector<int>(n), .col_exponents = std::vector<int>(n)};
   std::vector<Index> columns(n);
   std::iota(columns.begin(), columns.end(), 0);
-  Survey survey(n);
+  Equilibration equilibration(n);
   const Matrix<float> fp32(2000, n);
   const Matrix<double> fp64(2000, n);
 
   pass("max_abs", bytes, kRows,
        [&](Index i, RowBlock<double>) { max_abs<double>(stored.col_range(i, i + block_rows)); });
-  pass("survey", bytes, kRows, [&](Index i, RowBlock<double> block) { survey.add(i, block); });
+  pass("equilibration", bytes, kRows, [&](Index i, RowBlock<double> block) { equilibration.add(i, block); });
   pass("scaled_columns fp32", bytes, kRows, [&](Index i, RowBlock<double> block) {
     scaled_columns(scaling, i, block, columns, fp32.block(i % 1920, 0, block_rows, n));
   });

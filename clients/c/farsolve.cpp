@@ -144,8 +144,8 @@ ArrayView view_of(const farsolve_array& array) {
             view.rows, view.cols, view.row_stride, view.col_stride));
 }
 
-Json solved(OpenJob& job, std::optional<Seconds> patience) {
-  const Json ended = job.wait(patience);
+Json solved(OpenJob& job, std::optional<Seconds> timeout) {
+  const Json ended = job.wait(timeout);
   if (ended.at("state") == "solved") return ended;
   const std::string why =
       fmt::format("job {} {}: {}", job.id(), ended.at("state") == "failed" ? "failed" : "was cancelled",

@@ -176,10 +176,10 @@ void OpenJob::commit(const ArrayView& b) {
 
 Json OpenJob::status() { return client::status(cluster_, id_).value(); }
 
-Json OpenJob::wait(std::optional<Seconds> patience) {
-  const Instant deadline = patience ? Instant(std::chrono::steady_clock::now()) + *patience : Instant::max();
+Json OpenJob::wait(std::optional<Seconds> timeout) {
+  const Instant deadline = timeout ? Instant(std::chrono::steady_clock::now()) + *timeout : Instant::max();
   const auto refuse_own_upload = [&](const Json& job) {
-    if (takes_blocks_ && job.at("state") == "uploading" && !patience)
+    if (takes_blocks_ && job.at("state") == "uploading" && !timeout)
       refuse("job {} has not been committed; to wait for another process's commit, use farsolve_attach", id_);
   };
   return client::wait_until_ended(cluster_, id_, kPollInterval, refuse_own_upload, deadline).value();

@@ -36,7 +36,7 @@ class OpenJob {
 
   Json status();
   // Returns the job once it has ended.
-  Json wait(std::optional<Seconds> patience);
+  Json wait(std::optional<Seconds> timeout);
   void download(const Json& solved, const ArrayView& x);
   // POST /cancel, say.
   void end(const std::string& method, const std::string& path);

@@ -315,10 +315,10 @@ contains
     type(farsolve_job), intent(in) :: job
     real(c_double), intent(in), optional :: seconds
     integer, intent(out), optional :: info
-    real(c_double) :: patience
-    patience = -1
-    if (present(seconds)) patience = seconds
-    call report(c_wait(job%handle, patience), info)
+    real(c_double) :: timeout
+    timeout = -1
+    if (present(seconds)) timeout = seconds
+    call report(c_wait(job%handle, timeout), info)
   end subroutine
 
   subroutine result_real(job, x, info)

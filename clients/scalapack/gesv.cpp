@@ -59,7 +59,7 @@ class Grid {
 };
 
 // Consecutive local rows, or columns, that are dealt in whole tiles from `first` of the submatrix on.
-struct Stretch {
+struct StepRange {
   int64_t first, local, count;
 };
 
@@ -79,7 +79,7 @@ struct Share {
   int64_t end_local() const { return held_below(begin + count); }
 
   // The submatrix may begin inside a tile.
-  std::array<Stretch, 2> stretches() const {
+  std::array<StepRange, 2> stretches() const {
     const int64_t first = first_local(), whole = std::min(end_local(), (first + tile - 1) / tile * tile);
     return {{{index_of(first), first, whole - first}, {index_of(whole), whole, end_local() - whole}}};
   }
@@ -211,8 +211,8 @@ class CollectiveSolve {
   }
 
   int put_a() const {
-    for (const Stretch& rows : a_.row_share(grid_).stretches()) {
-      for (const Stretch& cols : a_.col_share(grid_).stretches()) {
+    for (const StepRange& rows : a_.row_share(grid_).stretches()) {
+      for (const StepRange& cols : a_.col_share(grid_).stretches()) {
         const int code = farsolve_put_cyclic(job_, rows.first, cols.first, a_.layout.tile_rows,
                                              a_.layout.tile_cols, grid_.rows, grid_.cols,
                                              farsolve_col_major(a_.type, a_.at(rows.local, cols.local),

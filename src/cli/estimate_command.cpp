@@ -43,11 +43,11 @@ std::string upload_summary(const Json& upload) {
 }
 
 std::string basis_summary(const Json& basis) {
-  const Json& rehearsal = basis.at("rehearsal");
+  const Json& calibration = basis.at("rehearsal");
   return fmt::format("{}, and {} recent jobs",
-                     rehearsal.is_null()
+                     calibration.is_null()
                          ? "assumed speeds, since the cluster could not be measured"
-                         : "a measurement of the cluster " + time_in(rehearsal, "age_s") + " ago",
+                         : "a measurement of the cluster " + time_in(calibration, "age_s") + " ago",
                      number_in(basis, "jobs"));
 }
 

@@ -9,7 +9,7 @@
 namespace farsolve::cli {
 namespace {
 
-constexpr Seconds kPatienceForUp{180};
+constexpr Seconds kTimeoutForUp{180};
 
 struct Options {
   std::string folder;
@@ -188,8 +188,8 @@ class LocalCommand {
   }
 
   void up() const {
-    const Seconds patience = invocation_.timeout_s > 0 ? Seconds(invocation_.timeout_s) : kPatienceForUp;
-    const Json description = lab::bring_up(options_.folder, spec_of(options_), patience);
+    const Seconds timeout = invocation_.timeout_s > 0 ? Seconds(invocation_.timeout_s) : kTimeoutForUp;
+    const Json description = lab::bring_up(options_.folder, spec_of(options_), timeout);
     for (const auto& [what, why] : description.at("not_emulated").items()) {
       fmt::print(stderr, "farsolve: could not emulate {}: {}\n", what, why.get<std::string>());
     }

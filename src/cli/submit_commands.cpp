@@ -43,7 +43,7 @@ struct Options {
 };
 
 // For senders that have stayed to close a gap, or to get on with it.
-constexpr Seconds kPatienceWithSenders{60}, kTimeToSend{3};
+constexpr Seconds kTimeoutWithSenders{60}, kTimeToSend{3};
 
 [[noreturn]] void misuse(const std::string& message) { throw Failure({Code::invalid, message}); }
 
@@ -57,7 +57,7 @@ Result<Json> submit_with_senders(client::Failover& cluster, const client::Submis
       return job;
     const Instant now = std::chrono::steady_clock::now();
     if (std::exchange(missing, job.error().message) != job.error().message) changed_at = now;
-    if (now - changed_at > kPatienceWithSenders) return job;
+    if (now - changed_at > kTimeoutWithSenders) return job;
     bar.say("waiting for the senders of the rows that are missing");
   }
 }

@@ -23,7 +23,7 @@ struct Member {
 };
 
 // On the network of a very large cluster, the first packet to a peer can take seconds. Whoever waits for a
-// peer that it has not talked to of late adds this to its patience.
+// peer that it has not talked to of late adds this to its timeout.
 inline Seconds first_contact(Index workers) {
   return Seconds(std::clamp(double(workers - 256) / 100, 0.0, 8.0));
 }

@@ -44,7 +44,7 @@ bool parse_bounded(std::string_view bytes, Message& message) {
   return message.ParseFromArray(bytes.data(), int(bytes.size())) && is_bounded(message);
 }
 
-void demand(bool holds, std::string_view claim) {
+void validate(bool holds, std::string_view claim) {
   if (holds) return;
   probe("core.refused_malformed");
   throw Failure(error(Code::corrupt, "a message or record is malformed: it should hold that {}", claim));

@@ -20,7 +20,7 @@ inline constexpr Index kLargestNumber = Index(1) << 54;
 [[nodiscard]] bool parse_bounded(std::string_view bytes, google::protobuf::Message& message);
 
 // Like require(), but the fault is somebody else's: throws Failure, with corrupt.
-void demand(bool holds, std::string_view claim);
+void validate(bool holds, std::string_view claim);
 
 inline bool is_below(Index index, Index end) { return 0 <= index && index < end; }
 

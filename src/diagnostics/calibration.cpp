@@ -11,11 +11,11 @@ namespace farsolve::diagnostics {
 namespace {
 
 constexpr Seconds kStillUpload{3};  // for so long, it stores nothing
-constexpr double kGoodForS = 600, kLongestRehearsalS = 40;
-// Of the workers, that may come or go before a rehearsal is out of date.
+constexpr double kGoodForS = 600, kLongestCalibrationS = 40;
+// Of the workers, that may come or go before a calibration is out of date.
 constexpr double kMostChange = 0.1;
 constexpr Index kMostPerSite = 64, kPeersInSite = 3;
-constexpr Seconds kPatience{12};
+constexpr Seconds kTimeout{12};
 constexpr double kKernelS = 0.2, kTransferS = 1;
 constexpr Bytes kMostTransferred = 512 * kMiB, kBlockBytes = 8 * kMiB, kWarmingBytes = 256 * kKiB;
 constexpr Index kBlocks = 4;
@@ -40,9 +40,9 @@ std::vector<std::vector<Member>> sample_sites(const std::vector<Member>& workers
   return sites;
 }
 
-class Director {
+class Calibrator {
  public:
-  explicit Director(job::Services services)
+  explicit Calibrator(job::Services services)
       : services_(services), sites_(sample_sites(services.directory.workers(), kMostPerSite)) {
     for (Index site = 0; site < std::ssize(sites_); ++site) {
       for (Index i = 0; i < std::ssize(sites_[site]); ++i) {
@@ -52,13 +52,13 @@ class Director {
     }
   }
 
-  wire::Rehearsal rehearse() {
-    wire::Rehearsal result;
+  wire::Calibration calibrate() {
+    wire::Calibration result;
     result.set_round_trip_s(round_trip_s());
     *result.mutable_kernels() = kernel_rates();
-    result.set_worker_bytes_per_s(quantile(transfer_rates(&Director::near_peers), kSlow));
+    result.set_worker_bytes_per_s(quantile(transfer_rates(&Calibrator::near_peers), kSlow));
     if (const double sites = double(sites_.size()); sites > 1) {
-      const double each = quantile(transfer_rates(&Director::far_peers), 0.5);
+      const double each = quantile(transfer_rates(&Calibrator::far_peers), 0.5);
       result.set_link_bytes_per_s(each * double(sample_.size()) / (sites * (sites - 1)));
     }
     result.set_stored_bytes_per_s(storing_rate());
@@ -75,7 +75,7 @@ class Director {
   std::vector<Reply> ask_all(const auto& request) {
     std::vector<Reply> replies;
     for_each_index(std::ssize(sample_), std::ssize(sample_), [&](Index i) {
-      const auto reply = services_.rpc.call<Reply>(sample_[i].address, request(i), kPatience);
+      const auto reply = services_.rpc.call<Reply>(sample_[i].address, request(i), kTimeout);
       if (reply) replies.push_back(reply->message);
     }).value();
     if (2 * replies.size() > sample_.size()) return replies;
@@ -136,7 +136,7 @@ class Director {
     return rates;
   }
 
-  std::vector<double> transfer_rates(Addresses (Director::*peers)(Place) const) {
+  std::vector<double> transfer_rates(Addresses (Calibrator::*peers)(Place) const) {
     return rates([&](Index i) {
       wire::TimeTransfers request;
       *request.mutable_addresses() = (this->*peers)(places_[i]);
@@ -180,43 +180,43 @@ Bytes stored_by(const std::vector<control::Upload>& uploads, store::Store& store
 }  // namespace
 
 bool is_idle(const job::Services& services) {
-  const control::Demand before = services.jobs.demand().value();
+  const control::DiskDemand before = services.jobs.disk_demand().value();
   if (!before.acknowledged.empty()) return false;
   if (std::ranges::none_of(before.uploads, control::holds_room, &control::Upload::claim)) return true;
   // An abandoned upload holds its room until it expires.
   const Bytes stored = stored_by(before.uploads, services.store);
   sleep_for(kStillUpload);
-  const control::Demand after = services.jobs.demand().value();
+  const control::DiskDemand after = services.jobs.disk_demand().value();
   return after.acknowledged.empty() && stored_by(after.uploads, services.store) <= stored;
 }
 
-wire::Rehearsal latest_rehearsal(job::Services services, control::KeyValue& etcd) {
-  using control::kRehearsalKey;
+wire::Calibration latest_calibration(job::Services services, control::KeyValue& etcd) {
+  using control::kCalibrationKey;
   for (;; sleep_for(Seconds(0.5))) {
     const control::Entry entry =
-        etcd.commit({.reads = {{control::KeyRange::only(kRehearsalKey)}}})->single(0);
-    auto last = control::decode<wire::Rehearsal>(entry);
+        etcd.commit({.reads = {{control::KeyRange::only(kCalibrationKey)}}})->single(0);
+    auto last = control::decode<wire::Calibration>(entry);
     const double time_s = services.runtime.cluster_time_s();
     const Index workers = std::ranges::count(services.directory.workers(), true, &Member::live);
     const bool fresh = std::abs(time_s - last.measured_at_s()) < kGoodForS &&
                        std::abs(workers - last.workers()) <= kMostChange * double(workers);
     if (fresh || !is_idle(services)) return last;
     // Two at once would each see half of the cluster's speed.
-    if (std::abs(time_s - last.claimed_at_s()) < kLongestRehearsalS) continue;
+    if (std::abs(time_s - last.claimed_at_s()) < kLongestCalibrationS) continue;
     last.set_claimed_at_s(time_s);
-    const control::Transaction claim{.conditions = {{kRehearsalKey, entry.modified}},
-                                     .puts = {{kRehearsalKey, last.SerializeAsString()}}};
+    const control::Transaction claim{.conditions = {{kCalibrationKey, entry.modified}},
+                                     .puts = {{kCalibrationKey, last.SerializeAsString()}}};
     if (!etcd.commit(claim)->held) continue;
 
-    if (const auto held = capture([&] { return Director(services).rehearse(); })) {
+    if (const auto held = capture([&] { return Calibrator(services).calibrate(); })) {
       last = held.value();
       last.set_measured_at_s(services.runtime.cluster_time_s());
       last.set_workers(workers);
     } else {
-      probe("checkup.rehearsal_failed");
+      probe("diagnostics.calibration_failed");
     }
     last.clear_claimed_at_s();
-    etcd.commit({.puts = {{kRehearsalKey, last.SerializeAsString()}}}).value();
+    etcd.commit({.puts = {{kCalibrationKey, last.SerializeAsString()}}}).value();
     return last;
   }
 }

@@ -10,8 +10,8 @@ namespace farsolve::diagnostics {
 bool is_idle(const job::Services& services);
 
 // What the workers can do when all of them compute, send or store at once, as in a job. A reading of one idle
-// worker says little about that. If the last rehearsal is out of date and the cluster is idle, holds a new
+// worker says little about that. If the last calibration is out of date and the cluster is idle, holds a new
 // one, which takes about five seconds. Waits in a fiber, and throws Failure.
-wire::Rehearsal latest_rehearsal(job::Services services, control::KeyValue& etcd);
+wire::Calibration latest_calibration(job::Services services, control::KeyValue& etcd);
 
 }  // namespace farsolve::diagnostics

@@ -8,7 +8,7 @@ namespace farsolve::diagnostics {
 namespace {
 
 constexpr Index kAtOnce = 64;
-constexpr Seconds kQuick{3}, kPatience{15};
+constexpr Seconds kQuick{3}, kTimeout{15};
 constexpr double kKernelS = 0.1, kNeighbourS = 0.3, kLinkS = 1.5;
 constexpr Bytes kDiskBytes = 16 * kMiB, kNeighbourBytes = 64 * kMiB, kLinkBytes = 256 * kMiB;
 constexpr Index kNeighbours = 2, kSendersPerLink = 4;
@@ -46,16 +46,16 @@ class Doctor {
 
   template <class Reply>
   Result<With<Reply>> ask(const WorkerReadings& worker, const auto& request) {
-    return rpc_.call<Reply>(worker.member.address, request, kPatience);
+    return rpc_.call<Reply>(worker.member.address, request, kTimeout);
   }
 
   // The second call, which need not connect, reads the clock.
   void ask_facts(WorkerReadings& worker) {
-    const Seconds patience = kQuick + first_contact(std::ssize(found_.workers));
+    const Seconds timeout = kQuick + first_contact(std::ssize(found_.workers));
     const Address& address = worker.member.address;
-    if (!worker.member.live || !rpc_.call<wire::Pong>(address, wire::Ping(), patience)) return;
+    if (!worker.member.live || !rpc_.call<wire::Pong>(address, wire::Ping(), timeout)) return;
     const double before_s = this_runtime().unix_time_s();
-    const auto reply = rpc_.call<wire::Facts>(address, wire::GetFacts(), patience);
+    const auto reply = rpc_.call<wire::Facts>(address, wire::GetFacts(), timeout);
     if (!reply) return;
     worker.facts = reply->message;
     worker.clock_doubt_s = (this_runtime().unix_time_s() - before_s) / 2;

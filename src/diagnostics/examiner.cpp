@@ -13,7 +13,7 @@ namespace {
 
 constexpr double kLongestS = 3;
 constexpr Index kMostAddresses = 32, kMostBlocks = 8;
-constexpr Seconds kPatience{5};
+constexpr Seconds kTimeout{5};
 constexpr Index kPings = 4;
 // Messages grow for as long as they arrive within this time.
 constexpr Seconds kPrompt{0.3};
@@ -121,7 +121,7 @@ wire::RoundTrips Examiner::time_round_trips(const wire::TimeRoundTrips& request)
   for_each_index(request.addresses_size(), kMostAddresses, [&](Index i) {
     for (Index ping = 0; ping < kPings; ++ping) {
       const Instant began = now();
-      if (!services_.rpc.call<wire::Pong>(request.addresses(i), wire::Ping(), kPatience)) return;
+      if (!services_.rpc.call<wire::Pong>(request.addresses(i), wire::Ping(), kTimeout)) return;
       const double took_s = (now() - began).count();
       reply.set_seconds(i, ping == 0 ? took_s : std::min(reply.seconds(i), took_s));
     }
@@ -143,7 +143,7 @@ wire::Moved Examiner::time_transfers(const wire::TimeTransfers& request) {
     Bytes size = kFirstMessage;
     do {
       const Instant start = now();
-      services_.rpc.call<wire::Pong>(to, wire::Ping(), kPatience, payload.slice(0, size)).value();
+      services_.rpc.call<wire::Pong>(to, wire::Ping(), kTimeout, payload.slice(0, size)).value();
       sent += size;
       if (now() - began < length / 3 && sent < request.most_bytes() / 3)
         counted_from = now(), uncounted = sent;

@@ -12,11 +12,11 @@
 namespace farsolve::diagnostics {
 namespace {
 
-// Of what a worker sends while it also receives, as in a rehearsal. The cost model takes the rate one way. In
-// a dense job the bytes come in bursts, between products.
+// Of what a worker sends while it also receives, as in a calibration. The cost model takes the rate one way.
+// In a dense job the bytes come in bursts, between products.
 constexpr double kOneWayBandwidth = 1.5, kUsableBandwidth = 0.55;
-// The cost model takes a kernel's peak, and a rehearsal times it on real tiles.
-constexpr double kPeakOverRehearsed = 1.1;
+// The cost model takes a kernel's peak, and a calibration times it on real tiles.
+constexpr double kPeakOverCalibrated = 1.1;
 // Of an upload's time with its parity, what its two copies take.
 constexpr double kCopiesShare = 0.42;
 constexpr double kRoundTripsToUpload = 20, kRoundTripsToStart = 12;
@@ -65,8 +65,8 @@ std::vector<pb::Job> precedents_among(std::span<const pb::Job> jobs) {
 
 }  // namespace
 
-Predictor::Predictor(const wire::Rehearsal& rehearsal, std::vector<Member> workers, const Settings& settings,
-                     std::span<const pb::Job> jobs)
+Predictor::Predictor(const wire::Calibration& calibration, std::vector<Member> workers,
+                     const Settings& settings, std::span<const pb::Job> jobs)
     : workers_(std::move(workers)), settings_(settings), precedents_(precedents_among(jobs)) {
   std::set<std::string> sites;
   for (const Member& worker : workers_) {
@@ -76,21 +76,21 @@ Predictor::Predictor(const wire::Rehearsal& rehearsal, std::vector<Member> worke
   hardware_.workers = std::ssize(workers_);
   hardware_.sites = std::ssize(sites);
   if (!workers_.empty()) hardware_.memory = workers_.front().memory;
-  if (rehearsal.measured_at_s() == 0) return;
-  hardware_.speed = {kPeakOverRehearsed * rehearsal.kernels().fp64(),
-                     kPeakOverRehearsed * rehearsal.kernels().fp32()};
-  hardware_.worker_bytes_per_s = kOneWayBandwidth * rehearsal.worker_bytes_per_s();
+  if (calibration.measured_at_s() == 0) return;
+  hardware_.speed = {kPeakOverCalibrated * calibration.kernels().fp64(),
+                     kPeakOverCalibrated * calibration.kernels().fp32()};
+  hardware_.worker_bytes_per_s = kOneWayBandwidth * calibration.worker_bytes_per_s();
   hardware_.corrections[scheduler::Hardware::transfers] = kOneWayBandwidth / kUsableBandwidth;
-  if (rehearsal.link_bytes_per_s() > 0) hardware_.link_bytes_per_s = rehearsal.link_bytes_per_s();
-  hardware_.round_trip = Seconds(rehearsal.round_trip_s());
-  split_speedup_ = rehearsal.kernels().split() / rehearsal.kernels().fp32();
-  stored_bytes_per_s_ = rehearsal.stored_bytes_per_s();
+  if (calibration.link_bytes_per_s() > 0) hardware_.link_bytes_per_s = calibration.link_bytes_per_s();
+  hardware_.round_trip = Seconds(calibration.round_trip_s());
+  split_speedup_ = calibration.kernels().split() / calibration.kernels().fp32();
+  stored_bytes_per_s_ = calibration.stored_bytes_per_s();
 }
 
 Predictor::Run Predictor::run(const pb::Job& job) const {
   const std::vector<control::QueuePlace> queue{{.id = {}, .user = {}, .reason = {}, .outline = job}};
   const scheduler::Team team =
-      scheduler::Bookings(queue, workers_, settings_, hardware_).offer(queue[0]).team;
+      scheduler::Reservations(queue, workers_, settings_, hardware_).offer(queue[0]).team;
   pb::Attempt attempt = scheduler::first_attempt(job, scheduler::first_method(job, settings_));
   // As for boundary elements.
   attempt.set_split_products(attempt.method() == pb::DENSE && attempt.precision() == pb::FP32);

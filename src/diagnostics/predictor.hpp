@@ -10,7 +10,7 @@
 
 namespace farsolve::diagnostics {
 
-// How long a job would take alone on a healthy cluster: the cost model, at the rates of a rehearsal, and
+// How long a job would take alone on a healthy cluster: the cost model, at the rates of a calibration, and
 // corrected by how wrong that is for the cluster's recent jobs. docs/sizing.md has the equations.
 class Predictor {
  public:
@@ -21,7 +21,7 @@ class Predictor {
     Seconds load_cases{};  // as many again, on its factors
   };
 
-  Predictor(const wire::Rehearsal& rehearsal, std::vector<Member> workers, const Settings& settings,
+  Predictor(const wire::Calibration& calibration, std::vector<Member> workers, const Settings& settings,
             std::span<const pb::Job> jobs);
 
   // Of `job`, these need only the shape and the options. If it may be compressed, it is taken to compress.

@@ -13,8 +13,8 @@ constexpr Index kRowsPerTile = 4;  // of the product's kernel
 
 StoredRows::StoredRows(store::Store& store, Shape shape, std::vector<Part> parts, Index threads)
     : store_(store), shape_(std::move(shape)), parts_(std::move(parts)), threads_(threads) {
-  demand(is_below(shape_.n - 1, kMaxOrder) && shape_.rows_per_part > 0, "a matrix has rows");
-  for (const Part& part : parts_) demand(is_below(part.index, shape_.parts()), "a part is in the matrix");
+  validate(is_below(shape_.n - 1, kMaxOrder) && shape_.rows_per_part > 0, "a matrix has rows");
+  for (const Part& part : parts_) validate(is_below(part.index, shape_.parts()), "a part is in the matrix");
 }
 
 void StoredRows::for_each_part(const std::function<void(const Part&)>& visit) const {
@@ -23,7 +23,7 @@ void StoredRows::for_each_part(const std::function<void(const Part&)>& visit) co
 
 Buffer StoredRows::read(const Part& part) const {
   const Buffer bytes = store_.get(id_of(part), part.holders).value();
-  demand(bytes.size() == shape_.rows_in(part.index) * shape_.row_size(), "a stored part has all its rows");
+  validate(bytes.size() == shape_.rows_in(part.index) * shape_.row_size(), "a stored part has all its rows");
   return bytes;
 }
 
@@ -38,13 +38,13 @@ Buffer StoredRows::multiply(const Part& part, const numeric::Scaling& scaling, n
   const Scanner multiply_stretch = [&](Bytes offset, const Buffer& stretch) {
     const Index first = offset / row_bytes;
     end = first + rows_in<E>(stretch).rows;
-    demand(end <= rows, "a stored part has only its rows");
+    validate(end <= rows, "a stored part has only its rows");
     numeric::multiply_rows<E>(scaling, shape_.first_row(part.index) + first, rows_in<E>(stretch), x,
                               sums.signed_sum.row_range(first, end), sums.absolute_sum.row_range(first, end));
   };
   const Bytes stride = row_bytes * round_up(ceil_div(kCachedBytes, row_bytes), kRowsPerTile);
   store_.scan(id_of(part), part.holders, stride, multiply_stretch).value();
-  demand(end == rows, "every row is multiplied");
+  validate(end == rows, "every row is multiplied");
   return product;
 }
 

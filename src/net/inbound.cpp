@@ -54,7 +54,7 @@ void Inbound::greet(const Frame& hello) {
     return;
   }
   probe("net.refused_version");
-  complain(loop_.now(), "refused " + sender.error().message);
+  warn_rate_limited(loop_.now(), "refused " + sender.error().message);
   answer_ = Answer::incompatible;
 }
 
@@ -62,7 +62,7 @@ void Inbound::drop(std::string_view why) {
   probe("net.dropped_damaged_connection");
   const std::string sentence =
       fmt::format("dropped a connection from {}: {}", peer_.value_or("a stranger"), why);
-  peer_ ? spdlog::warn("{}", sentence) : complain(loop_.now(), sentence);
+  peer_ ? spdlog::warn("{}", sentence) : warn_rate_limited(loop_.now(), sentence);
   end(true);
 }
 

@@ -77,7 +77,7 @@ void Outbound::shake_hands() {
   watch_for_silence(stream_, options_.silence_limit);
   if (probed_) probe_when_idle(stream_, options_.silence_limit / 2);
   tune_for_sending(stream_, priority_);
-  timer_ = loop_.after(options_.entrance.handshake,
+  timer_ = loop_.after(options_.handshakes.handshake,
                        guarded([this] { give_up("it did not finish the handshake"); }));
   stream_.async_handshake_with(split_address(peer_)->host, tls_,
                                guarded([this](ErrorCode problem, std::size_t) {
@@ -97,9 +97,9 @@ void Outbound::begin_sending() {
 
 void Outbound::hear_answer() {
   if (answer_ == Answer::incompatible) {
-    complain(loop_.now(),
-             fmt::format("{} refuses version {} of the protocol; its log says which node to upgrade", peer_,
-                         options_.version.current));
+    warn_rate_limited(loop_.now(),
+                      fmt::format("{} refuses version {} of the protocol; its log says which node to upgrade",
+                                  peer_, options_.version.current));
     return give_up("its version is incompatible");
   }
   if (answer_ != Answer::all_arrived || !leaving_) return give_up("it is not a farsolve node");
@@ -138,7 +138,7 @@ void Outbound::write() {
 
 void Outbound::fail(const ErrorCode& problem) {
   if (tls::is_objection(problem))
-    complain(loop_.now(), fmt::format("cannot talk to {}: {}", peer_, problem.message()));
+    warn_rate_limited(loop_.now(), fmt::format("cannot talk to {}: {}", peer_, problem.message()));
   give_up(problem.message());
 }
 

@@ -6,7 +6,7 @@
 
 namespace farsolve::net {
 
-void complain(Instant now, const std::string& sentence) {
+void warn_rate_limited(Instant now, const std::string& sentence) {
   constexpr Seconds kMemory{60};
   constexpr std::size_t kMostRemembered = 64;
   thread_local std::map<std::string, Instant> said;

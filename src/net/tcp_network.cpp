@@ -23,8 +23,9 @@ class TcpNetwork final : public Network {
       : loop_(loop),
         tls_(std::move(tls)),
         options_(options),
-        entrance_(loop, address, tls_, options.entrance, [this](Stream stream) { adopt(std::move(stream)); }),
-        address_(entrance_.address()) {
+        tls_listener_(loop, address, tls_, options.handshakes,
+                      [this](Stream stream) { adopt(std::move(stream)); }),
+        address_(tls_listener_.address()) {
     sweep();
   }
 
@@ -139,7 +140,7 @@ class TcpNetwork final : public Network {
   EventLoop& loop_;
   const tls::Context tls_;
   const TcpOptions options_;
-  Entrance entrance_;
+  TlsListener tls_listener_;
   const Address address_;
   Receiver receiver_;
   Id next_id_ = 0;

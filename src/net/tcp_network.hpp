@@ -22,12 +22,12 @@ struct TcpOptions {
   Seconds connect_limit{6};  // for each of two tries
   Seconds idle_limit{30};    // so that a worker soon drops the connections of an upload or a job
   Bytes queue_limit = kGiB;  // for each peer and priority
-  EntranceLimits entrance = {};
+  HandshakeLimits handshakes = {};
   ProtocolVersion version = {};
 };
 
 // The real Network. Each node opens its own connection to a peer, one for each priority, when it first
-// has something to send. It listens at `address` as an Entrance does. Make, use and destroy it on the loop.
+// has something to send. It listens at `address` as a TlsListener does. Make, use and destroy it on the loop.
 Result<std::unique_ptr<Network>> listen_tcp(EventLoop& loop, const Address& address, tls::Context tls,
                                             TcpOptions options = {});
 

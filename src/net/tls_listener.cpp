@@ -37,8 +37,8 @@ Acceptor bound_acceptor(EventLoop& loop, const Address& address) try {
 
 }  // namespace
 
-Entrance::Entrance(EventLoop& loop, const Address& address, tls::Context tls, EntranceLimits limits,
-                   OnAdmitted on_admitted)
+TlsListener::TlsListener(EventLoop& loop, const Address& address, tls::Context tls, HandshakeLimits limits,
+                         OnAdmitted on_admitted)
     : loop_(loop),
       tls_(std::move(tls)),
       limits_(limits),
@@ -49,17 +49,17 @@ Entrance::Entrance(EventLoop& loop, const Address& address, tls::Context tls, En
   accept();
 }
 
-Entrance::~Entrance() {
-  for (const auto& [host, visitors] : waiting_) {
-    for (const auto& [ticket, visitor] : visitors) {
-      loop_.cancel(visitor.deadline);
-      reset(*visitor.stream);
+TlsListener::~TlsListener() {
+  for (const auto& [host, pendings] : waiting_) {
+    for (const auto& [ticket, pending] : pendings) {
+      loop_.cancel(pending.deadline);
+      reset(*pending.stream);
     }
   }
 }
 
 // One in each turn of the loop, so that a flood of connections leaves room for those already let in.
-void Entrance::accept() {
+void TlsListener::accept() {
   acceptor_.async_accept(while_alive(alive_, [this](ErrorCode problem, Socket socket) {
     if (problem) {
       probe("net.could_not_accept");
@@ -72,12 +72,12 @@ void Entrance::accept() {
   }));
 }
 
-void Entrance::greet(Socket socket, const Host& host) {
+void TlsListener::greet(Socket socket, const Host& host) {
   if (waiting_count_ >= limits_.most_waiting) make_room();
   const Ticket ticket = next_ticket_++;
   const auto stream = std::make_shared<Stream>(std::move(socket));
   const auto expire = [=, this] { turn_away(host, ticket, "it did not finish its handshake in time"); };
-  waiting_[host].emplace(ticket, Visitor{stream, loop_.after(limits_.handshake, expire)});
+  waiting_[host].emplace(ticket, PendingConnection{stream, loop_.after(limits_.handshake, expire)});
   ++waiting_count_;
   send_at_once(*stream);
   stream->async_answer_handshake(tls_, while_alive(alive_, [=, this](ErrorCode problem, std::size_t) {
@@ -89,28 +89,28 @@ void Entrance::greet(Socket socket, const Host& host) {
                                  }));
 }
 
-void Entrance::make_room() {
-  const auto& [host, visitors] = *std::ranges::min_element(waiting_, {}, [](const auto& entry) {
+void TlsListener::make_room() {
+  const auto& [host, pendings] = *std::ranges::min_element(waiting_, {}, [](const auto& entry) {
     return std::pair(-std::ssize(entry.second), entry.second.begin()->first);
   });
-  turn_away(host, visitors.begin()->first, "too many are waiting for a handshake");
+  turn_away(host, pendings.begin()->first, "too many are waiting for a handshake");
 }
 
-void Entrance::turn_away(Host host, Ticket ticket, std::string_view why) {
+void TlsListener::turn_away(Host host, Ticket ticket, std::string_view why) {
   probe("net.turned_away");
-  complain(loop_.now(),
-           fmt::format("refused a connection from {} to {}: {}", host.to_string(), address_, why));
+  warn_rate_limited(loop_.now(),
+                    fmt::format("refused a connection from {} to {}: {}", host.to_string(), address_, why));
   ErrorCode ignored;
   take(host, ticket)->lowest_layer().close(ignored);
 }
 
-std::shared_ptr<Stream> Entrance::take(const Host& host, Ticket ticket) {
-  auto& visitors = waiting_.at(host);
-  const Visitor visitor = visitors.extract(ticket).mapped();
-  if (visitors.empty()) waiting_.erase(host);
+std::shared_ptr<Stream> TlsListener::take(const Host& host, Ticket ticket) {
+  auto& pendings = waiting_.at(host);
+  const PendingConnection pending = pendings.extract(ticket).mapped();
+  if (pendings.empty()) waiting_.erase(host);
   --waiting_count_;
-  loop_.cancel(visitor.deadline);
-  return visitor.stream;
+  loop_.cancel(pending.deadline);
+  return pending.stream;
 }
 
 }  // namespace farsolve::net

@@ -12,23 +12,23 @@ namespace farsolve::net {
 
 // A port that lets in only those who prove that they belong to the cluster. When too many are waiting, the
 // host that has the most loses its oldest, so strangers crowd out only each other. Lives on the loop.
-class Entrance {
+class TlsListener {
  public:
   using OnAdmitted = std::function<void(Stream stream)>;
 
   // Listens at `address` if that names one of this machine's IP addresses, and otherwise on that port of all
   // of them; port 0 picks a free one. Throws Failure.
-  Entrance(EventLoop& loop, const Address& address, tls::Context tls, EntranceLimits limits,
-           OnAdmitted on_admitted);
-  Entrance(const Entrance&) = delete;
-  ~Entrance();
+  TlsListener(EventLoop& loop, const Address& address, tls::Context tls, HandshakeLimits limits,
+              OnAdmitted on_admitted);
+  TlsListener(const TlsListener&) = delete;
+  ~TlsListener();
 
   const Address& address() const { return address_; }
 
  private:
   using Ticket = std::uint64_t;  // in order of arrival
   using Host = asio::ip::address;
-  struct Visitor {
+  struct PendingConnection {
     std::shared_ptr<Stream> stream;
     Runtime::Timer deadline;
   };
@@ -41,11 +41,11 @@ class Entrance {
 
   EventLoop& loop_;
   const tls::Context tls_;
-  const EntranceLimits limits_;
+  const HandshakeLimits limits_;
   const OnAdmitted on_admitted_;
   Acceptor acceptor_;
   Address address_;
-  std::map<Host, std::map<Ticket, Visitor>> waiting_;
+  std::map<Host, std::map<Ticket, PendingConnection>> waiting_;
   Index waiting_count_ = 0;
   Ticket next_ticket_ = 0;
   const std::shared_ptr<void> alive_ = std::make_shared<char>();

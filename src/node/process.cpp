@@ -26,7 +26,7 @@ namespace farsolve::node {
 namespace {
 
 // After which a stop is as good as a crash, which the cluster survives too.
-constexpr unsigned kStopPatienceS = 5;
+constexpr unsigned kStopTimeoutS = 5;
 
 void check_certificate(const NodeConfig& config) {
   constexpr std::chrono::days kNotice{60};
@@ -46,7 +46,7 @@ int stop_descriptor() {
   static int ends[2];
   require(::pipe2(ends, O_CLOEXEC) == 0, "a new process can make a pipe");
   const auto on_signal = [](int) {
-    ::alarm(kStopPatienceS);
+    ::alarm(kStopTimeoutS);
     std::ignore = ::write(ends[1], "", 1);
   };
   std::signal(SIGTERM, on_signal);

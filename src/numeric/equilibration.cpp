@@ -1,4 +1,4 @@
-// The Survey of scaling.hpp.
+// The Equilibration of scaling.hpp.
 #include <climits>
 #include <numeric>
 
@@ -72,10 +72,11 @@ int exponent_of(Wide magnitude) { return magnitude == 0 ? 0 : std::ilogb(magnitu
 
 }  // namespace
 
-Survey::Survey(Index n, RowNorm row_norm) : n_(n), row_norm_(row_norm), col_max_(n), col_sum_(n) {}
+Equilibration::Equilibration(Index n, RowNorm row_norm)
+    : n_(n), row_norm_(row_norm), col_max_(n), col_sum_(n) {}
 
 template <Entry E>
-std::vector<int> Survey::add(Index first_row, RowBlock<E> block) {
+std::vector<int> Equilibration::add(Index first_row, RowBlock<E> block) {
   require(block.n == n_ && first_row >= 0 && first_row + block.rows <= n_, "the rows are in the matrix");
   std::vector<int> exponents;
   for (Index i = 0; i < block.rows; ++i) {
@@ -85,11 +86,11 @@ std::vector<int> Survey::add(Index first_row, RowBlock<E> block) {
   return exponents;
 }
 
-template std::vector<int> Survey::add(Index, RowBlock<double>);
-template std::vector<int> Survey::add(Index, RowBlock<Complex>);
+template std::vector<int> Equilibration::add(Index, RowBlock<double>);
+template std::vector<int> Equilibration::add(Index, RowBlock<Complex>);
 
 template <Entry E>
-void Survey::add_row(Index index, std::span<const E> row) {
+void Equilibration::add_row(Index index, std::span<const E> row) {
   const auto [largest, smallest] = extremes(as_reals(row));
   if (largest == 0 || !std::isfinite(largest)) {
     Index& first = largest == 0 ? zero_row_ : nonfinite_row_;
@@ -115,7 +116,7 @@ void Survey::add_row(Index index, std::span<const E> row) {
   norm_inf_ = std::max(norm_inf_, sum / scale);
 }
 
-void Survey::add_to_column(Index j, Column more) {
+void Equilibration::add_to_column(Index j, Column more) {
   if (more.max >= kFaint) {
     col_max_[j] = std::max(col_max_[j], double(more.max));
     col_sum_[j] += double(more.sum);
@@ -125,13 +126,13 @@ void Survey::add_to_column(Index j, Column more) {
   }
 }
 
-Survey::Column Survey::column(Index j) const {
+Equilibration::Column Equilibration::column(Index j) const {
   const Column faint = faint_.empty() ? Column{} : faint_[j];
   return {std::max<Wide>(col_max_[j], faint.max), col_sum_[j] + faint.sum};
 }
 
-void Survey::add(const Survey& other) {
-  require(other.n_ == n_, "the surveys are of one matrix");
+void Equilibration::add(const Equilibration& other) {
+  require(other.n_ == n_, "the equilibrations are of one matrix");
   rows_.insert(rows_.end(), other.rows_.begin(), other.rows_.end());
   for (Index j = 0; j < n_; ++j) add_to_column(j, other.column(j));
   norm_inf_ = std::max(norm_inf_, other.norm_inf_);
@@ -139,7 +140,7 @@ void Survey::add(const Survey& other) {
   nonfinite_row_ = first_of(nonfinite_row_, other.nonfinite_row_);
 }
 
-Scaling Survey::scaling() const {
+Scaling Equilibration::scaling() const {
   Scaling result{.row_exponents = std::vector<int>(n_, INT_MIN),
                  .col_exponents = std::vector<int>(n_),
                  .norm_inf_exponent = exponent_of(norm_inf_),
@@ -147,7 +148,7 @@ Scaling Survey::scaling() const {
                  .nonfinite_row = nonfinite_row_};
   result.norm_inf = double(norm_inf_ * wide_power_of_two(-result.norm_inf_exponent));
   for (const Row& row : rows_) result.row_exponents[row.index] = row.exponent;
-  demand(std::ranges::count(result.row_exponents, INT_MIN) == 0, "every row has been surveyed");
+  validate(std::ranges::count(result.row_exponents, INT_MIN) == 0, "every row has been added");
   for (Index j = 0; j < n_; ++j) {
     const Wide max = column(j).max;
     if (max == 0) result.zero_col = first_of(result.zero_col, j);
@@ -157,7 +158,7 @@ Scaling Survey::scaling() const {
   return result;
 }
 
-std::vector<double> Survey::column_norms() const {
+std::vector<double> Equilibration::column_norms() const {
   std::vector<double> norms;
   for (Index j = 0; j < n_; ++j) {
     const auto [max, sum] = column(j);
@@ -166,8 +167,8 @@ std::vector<double> Survey::column_norms() const {
   return norms;
 }
 
-Buffer Survey::encode() const {
-  pb::Survey message;
+Buffer Equilibration::encode() const {
+  pb::Equilibration message;
   for (const Row& row : rows_) {
     message.add_rows(row.index);
     message.add_row_exponents(row.exponent);
@@ -185,27 +186,27 @@ Buffer Survey::encode() const {
   return Buffer::copy_of(message.SerializeAsString());
 }
 
-Survey Survey::decode(Index n, const Buffer& bytes) {
-  pb::Survey message;
+Equilibration Equilibration::decode(Index n, const Buffer& bytes) {
+  pb::Equilibration message;
   const bool whole =
       message.ParseFromArray(bytes.data(), int(bytes.size())) &&
       message.rows_size() == message.row_exponents_size() && message.col_exponents_size() == n &&
       message.col_sums_size() == n && std::ranges::all_of(message.row_exponents(), is_exponent) &&
       std::ranges::all_of(message.col_exponents(), is_exponent) && is_exponent(message.norm_inf_exponent()) &&
       std::isfinite(message.norm_inf()) && all_below(message.rows(), n);
-  if (!whole) throw Failure(error(Code::corrupt, "A survey of the matrix's rows arrived damaged."));
+  if (!whole) throw Failure(error(Code::corrupt, "An equilibration of the matrix's rows arrived damaged."));
 
-  Survey survey(n);
+  Equilibration equilibration(n);
   for (int k = 0; k < message.rows_size(); ++k)
-    survey.rows_.push_back({message.rows(k), message.row_exponents(k)});
+    equilibration.rows_.push_back({message.rows(k), message.row_exponents(k)});
   for (int j = 0; j < n; ++j) {
     const Wide unit = wide_power_of_two(message.col_exponents(j));
-    if (message.col_sums(j) > 0) survey.add_to_column(j, {unit, unit * message.col_sums(j)});
+    if (message.col_sums(j) > 0) equilibration.add_to_column(j, {unit, unit * message.col_sums(j)});
   }
-  survey.norm_inf_ = message.norm_inf() * wide_power_of_two(message.norm_inf_exponent());
-  survey.zero_row_ = message.zero_row();
-  survey.nonfinite_row_ = message.nonfinite_row();
-  return survey;
+  equilibration.norm_inf_ = message.norm_inf() * wide_power_of_two(message.norm_inf_exponent());
+  equilibration.zero_row_ = message.zero_row();
+  equilibration.nonfinite_row_ = message.nonfinite_row();
+  return equilibration;
 }
 
 }  // namespace farsolve::numeric

@@ -58,8 +58,8 @@ class Matrix : public View<T> {
   Matrix(Buffer buffer, Index rows, Index cols)
       : View<T>{reinterpret_cast<T*>(buffer.data()), rows, cols, rows}, buffer_(std::move(buffer)) {
     // The buffer, or the shape, may have come in a message.
-    demand(rows >= 0 && cols >= 0 && (rows == 0 || cols <= buffer_.size() / Index(sizeof(T)) / rows),
-           "a matrix has all its elements");
+    validate(rows >= 0 && cols >= 0 && (rows == 0 || cols <= buffer_.size() / Index(sizeof(T)) / rows),
+             "a matrix has all its elements");
   }
 
   static Matrix zeros(Index rows, Index cols) {

@@ -36,14 +36,14 @@ struct Scaling {
 // large entry, so a boundary-element matrix keeps its dominant diagonal.
 enum class RowNorm { largest, sum };
 
-// What one pass over some of A's rows learns. Surveys of all rows together give the Scaling.
-class Survey {
+// What one pass over some of A's rows learns. Equilibrations of all rows together give the Scaling.
+class Equilibration {
  public:
-  explicit Survey(Index n, RowNorm row_norm = RowNorm::largest);
+  explicit Equilibration(Index n, RowNorm row_norm = RowNorm::largest);
   // Returns the rows' exponents.
   template <Entry E>
   std::vector<int> add(Index first_row, RowBlock<E> block);
-  void add(const Survey& other);
+  void add(const Equilibration& other);
   // Throws Failure unless every row has been added.
   Scaling scaling() const;
   // The 1-norm of each column of S.
@@ -51,8 +51,8 @@ class Survey {
 
   // About five bytes for each column, and for each row that was added.
   Buffer encode() const;
-  // Throws Failure if the bytes are not a survey of an n x n matrix.
-  static Survey decode(Index n, const Buffer& bytes);
+  // Throws Failure if the bytes are not an equilibration of an n x n matrix.
+  static Equilibration decode(Index n, const Buffer& bytes);
 
  private:
   struct Row {

@@ -21,7 +21,7 @@ constexpr Seconds kFirstInterval{0.5}, kLongestInterval{300};
 // Load only ever makes a reading worse, so the best of this many counts.
 constexpr Index kReadingsKept = 6;
 constexpr Index kAskedPerSite = 2;
-constexpr Seconds kPatience{3};
+constexpr Seconds kTimeout{3};
 // Messages to a neighbour grow until one takes this long. The first has to connect, and any may meet a pause.
 constexpr Bytes kSmallestMessage = 256 * kKiB, kLargestMessage = 4 * kMiB;
 constexpr Seconds kLongEnough{0.25};
@@ -44,8 +44,8 @@ bool is_a_lesson(const pb::Job& job, bool was_alone) {
 
 }  // namespace
 
-Gauge::Gauge(Runtime& runtime, Rpc& rpc, const Directory& directory, control::KeyValue& etcd,
-             const Settings& settings, Speed speed)
+ClusterProfiler::ClusterProfiler(Runtime& runtime, Rpc& rpc, const Directory& directory,
+                                 control::KeyValue& etcd, const Settings& settings, Speed speed)
     : runtime_(runtime),
       rpc_(rpc),
       directory_(directory),
@@ -62,7 +62,7 @@ Gauge::Gauge(Runtime& runtime, Rpc& rpc, const Directory& directory, control::Ke
   });
 }
 
-Hardware Gauge::hardware() {
+Hardware ClusterProfiler::hardware() {
   if (scope_.size() == 0 && runtime_.now() >= due_) {
     due_ = runtime_.now() + interval_;
     interval_ = std::min(2 * interval_, kLongestInterval);
@@ -74,17 +74,17 @@ Hardware Gauge::hardware() {
   return hardware_;
 }
 
-Hardware Gauge::informed_hardware() {
+Hardware ClusterProfiler::informed_hardware() {
   if (!informed_) std::ignore = capture([this] { read_corrections(); });
   return hardware();
 }
 
-Background Gauge::background(control::JobTable& table) {
+Background ClusterProfiler::background(control::JobTable& table) {
   const Index live = std::ranges::count(directory_.workers(), true, &Member::live);
   return meter_.read(table, hardware_, std::max<Index>(1, live));
 }
 
-void Gauge::measure() {
+void ClusterProfiler::measure() {
   std::vector<Member> asked;
   std::map<std::string, Index> per_site;
   for (const Member& worker : directory_.workers()) {
@@ -113,22 +113,23 @@ void Gauge::measure() {
   if (neighbour) note_bandwidth(bandwidth_to(*neighbour));
 }
 
-void Gauge::note_bandwidth(double bytes_per_s) {
+void ClusterProfiler::note_bandwidth(double bytes_per_s) {
   best_bytes_per_s_ = std::max(best_bytes_per_s_, bytes_per_s);
   if (best_bytes_per_s_ > 0) hardware_.worker_bytes_per_s = best_bytes_per_s_;
 }
 
-std::optional<Seconds> Gauge::time_call(const Member& worker, Bytes size, std::vector<Speed>& speeds) {
+std::optional<Seconds> ClusterProfiler::time_call(const Member& worker, Bytes size,
+                                                  std::vector<Speed>& speeds) {
   const Buffer payload = Buffer::allocate(size);
   std::fill_n(payload.data(), size, std::byte{});
   const Instant began = now();
-  const auto reply = rpc_.call<wire::Speed>(worker.address, wire::GetSpeed(), kPatience, payload);
+  const auto reply = rpc_.call<wire::Speed>(worker.address, wire::GetSpeed(), kTimeout, payload);
   if (!reply) return std::nullopt;
   speeds.push_back({reply->message.fp64(), reply->message.fp32()});
   return std::max<Seconds>(now() - began, Seconds(1e-6));
 }
 
-double Gauge::bandwidth_to(const Member& neighbour) {
+double ClusterProfiler::bandwidth_to(const Member& neighbour) {
   std::vector<Speed> unused;
   double best = 0;
   for (Bytes size = kSmallestMessage; size <= kLargestMessage; size *= 2) {
@@ -139,7 +140,7 @@ double Gauge::bandwidth_to(const Member& neighbour) {
   return best;
 }
 
-Gauge::Stored Gauge::read_corrections() {
+ClusterProfiler::Stored ClusterProfiler::read_corrections() {
   const control::Entry entry = etcd_.peek({{control::KeyRange::only(control::kCorrectionsKey)}})->single(0);
   const auto stored = control::decode<pb::Corrections>(entry);
   if (stored.factors_size() <= Hardware::kTerms)
@@ -149,7 +150,7 @@ Gauge::Stored Gauge::read_corrections() {
   return {entry.modified, stored.worker_bytes_per_s()};
 }
 
-void Gauge::write_corrections(control::Revision seen) {
+void ClusterProfiler::write_corrections(control::Revision seen) {
   pb::Corrections stored;
   assign(stored.mutable_factors(), hardware_.corrections);
   stored.set_worker_bytes_per_s(best_bytes_per_s_);
@@ -159,12 +160,12 @@ void Gauge::write_corrections(control::Revision seen) {
       .value();
 }
 
-void Gauge::share_bandwidth() {
+void ClusterProfiler::share_bandwidth() {
   const Stored stored = read_corrections();
   if (best_bytes_per_s_ > kGainWorthStoring * stored.worker_bytes_per_s) write_corrections(stored.revision);
 }
 
-void Gauge::learn_from(const pb::Job& job, bool was_alone) {
+void ClusterProfiler::learn_from(const pb::Job& job, bool was_alone) {
   if (!is_a_lesson(job, was_alone)) return;
   const pb::Timing& timing = job.timing();
   const control::Revision seen = read_corrections().revision;
@@ -176,7 +177,7 @@ void Gauge::learn_from(const pb::Job& job, bool was_alone) {
     ++workers;
     threads += worker.threads;
     sites.insert(worker.site);
-    if (job.berth().empty() || std::ranges::count(job.berth(), worker.name) > 0)
+    if (job.allocation().empty() || std::ranges::count(job.allocation(), worker.name) > 0)
       own_sites.insert(worker.site);
   }
   const pb::Attempt& attempt = job.attempts(0);
@@ -190,7 +191,7 @@ void Gauge::learn_from(const pb::Job& job, bool was_alone) {
                   attempt.panel_width()};
   const Seconds healthy = cost_of(problem, team, hardware).total();
   const double slowdown = problem.method == pb::LOW_RANK
-                              ? std::max(1.0, job.low_rank_berth().expected().slowdown())
+                              ? std::max(1.0, job.low_rank_allocation().expected().slowdown())
                               : meter_.pauses().slowdown(problem.method, job.n(), holders, healthy);
   JobLog{job.id()}.info("The model expected {:.1f} s, at {:.0f} MB/s a worker and {:.0f} ms",
                         slowdown * healthy.count(), hardware.worker_bytes_per_s / 1e6,

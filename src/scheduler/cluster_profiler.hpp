@@ -14,11 +14,11 @@ namespace farsolve::scheduler {
 
 // Measures the cluster for the cost model. One in every worker, and silent in those that are never asked.
 // It sends no bulk between sites: the links' bandwidth is among what finished jobs teach it.
-class Gauge {
+class ClusterProfiler {
  public:
   // `speed` is this worker's own.
-  Gauge(Runtime& runtime, Rpc& rpc, const Directory& directory, control::KeyValue& etcd,
-        const Settings& settings, Speed speed);
+  ClusterProfiler(Runtime& runtime, Rpc& rpc, const Directory& directory, control::KeyValue& etcd,
+                  const Settings& settings, Speed speed);
 
   // What is known now, without the numbers of workers and sites. If that is old, measures in the background.
   Hardware hardware();

@@ -19,7 +19,7 @@ constexpr double kHopsPerStep = 3;          // proposals, the decision, the winn
 constexpr double kHopsPerSolve = 16;        // two for each band, down and up
 constexpr Seconds kHandoff{0.0015};         // until a busy worker turns to a message
 constexpr Seconds kStall{0.004};            // of a step, for each holder of its panel: any may be pausing
-constexpr double kSurveyedBytesPerS = 500e6, kMultipliedBytesPerS = 3e9;  // by one reader
+constexpr double kEquilibratedBytesPerS = 500e6, kMultipliedBytesPerS = 3e9;  // by one reader
 constexpr double kRoundTripsToStart = 12, kRoundTripsToPublish = 10;
 
 constexpr std::array<Index, 5> kPanelWidths{256, 384, 512, 768, 1024};
@@ -52,7 +52,7 @@ class Model {
   Cost cost() const {
     const Seconds working = arithmetic(own_flops()) / team_.threads + transfer_cpu(received());
     const Seconds factoring = overlapped({working, transfer(received()), over_links(), critical_path()});
-    const Seconds reading = input_pass(kSurveyedBytesPerS) + passes() * input_pass(kMultipliedBytesPerS);
+    const Seconds reading = input_pass(kEquilibratedBytesPerS) + passes() * input_pass(kMultipliedBytesPerS);
     Cost cost{loading() * correction(Hardware::loading), factoring,
               refining() * correction(Hardware::refining)};
     cost.busy = std::min(cost.total(), working + transfer_cpu(tile_elements()) + reading);
@@ -104,7 +104,7 @@ class Model {
     const double all = hardware_.sites, own = team_.sites, others = all - own;
     const Seconds fetching =
         others >= 2 ? link(n_ * n_ * (others - 1) / (all * (all - 1) * own)) : Seconds(0);
-    return kRoundTripsToStart * hardware_.round_trip + input_pass(kSurveyedBytesPerS) +
+    return kRoundTripsToStart * hardware_.round_trip + input_pass(kEquilibratedBytesPerS) +
            overlapped({transfer(tile_elements()), fetching});
   }
 
@@ -157,7 +157,8 @@ Cost cost_of(const Problem& problem, const Team& team, const Hardware& hardware)
 }
 
 Index holders_of(const pb::Job& job, Index workers) {
-  if (job.attempts(0).method() == pb::LOW_RANK) return job.berth().empty() ? workers : job.berth_size();
+  if (job.attempts(0).method() == pb::LOW_RANK)
+    return job.allocation().empty() ? workers : job.allocation_size();
   return job.row_groups() > 0 && job.progress().workers() >= job.row_groups() ? job.progress().workers() : 0;
 }
 

@@ -140,7 +140,7 @@ std::optional<pb::Attempt> next_attempt(const pb::Job& job, bool compressible) {
 }
 
 pb::Method first_method(const pb::Job& job, const Settings& settings) {
-  if (job.has_booked_for()) return job.booked_for();
+  if (job.has_reserved_for()) return job.reserved_for();
   return only_low_rank(job) || is_worth_sampling(job, settings) ? pb::LOW_RANK : pb::DENSE;
 }
 

@@ -21,7 +21,7 @@ bool may_go_dense(const pb::Job& job);
 // What to try next, unless the ladder is exhausted. `compressible` is what that sample says.
 std::optional<pb::Attempt> next_attempt(const pb::Job& job, bool compressible = false);
 
-// What a job is booked for while it waits: low rank, unless that is ruled out or has been given up.
+// What a job reserves room for while it waits: low rank, unless that is ruled out or has been given up.
 pb::Method first_method(const pb::Job& job, const Settings& settings);
 
 // The attempt that the job would start with by this method.

@@ -17,7 +17,7 @@ constexpr double kUpdateFlops = 10e12, kUpdateGrowth = 1.9;
 constexpr double kChainFlops = 2e9;  // of a step
 constexpr double kOrderingFlopsPerRow = 2.2e6, kCompressingFlopsPerEntry = 3000;
 constexpr double kScannedBytesPerS = 1.6e9, kDiskBytesPerS = 780e6, kSweptBytesPerS = 2e9;
-constexpr double kSurveys = 2, kPackedNumberBytes = 2;
+constexpr double kEquilibrations = 2, kPackedNumberBytes = 2;
 // Of what whole rows would take.
 constexpr double kSketchedBytes = 0.19, kSketchedFlops = 0.7;
 // A worker sends as much as it receives, on the same core.
@@ -50,7 +50,7 @@ class Model {
                   (sketched_ ? kSketchedBytes : 1)) {}
 
   Cost cost() const {
-    const Seconds reading = kSurveys * input_pass(),
+    const Seconds reading = kEquilibrations * input_pass(),
                   gathering = (sketched_ ? 2 : 1) * input_pass() + compressing();
     const Seconds loading = kRoundTripsToStart * hardware_.round_trip + reading + ordering() +
                             std::max(gathering, over_links(gathered_));

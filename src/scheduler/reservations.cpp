@@ -18,13 +18,13 @@ using control::QueuePlace;
 constexpr Index kSpreadWhenAlone = 4000;
 constexpr Index kLeastSpread = 16;
 // A job may take this much longer than it must for using fewer workers: a little, or much in a long queue.
-constexpr double kLeastPatience = 1.04;
-constexpr double kMostPatience = 2.5;
+constexpr double kLeastTimeout = 1.04;
+constexpr double kMostTimeout = 2.5;
 // Of each method. Two more jobs fill the gaps of one, and a fourth would only slow the others. But a low-rank
 // job is over long before a dense one would make way for it.
 constexpr Index kMostJobsOnWorker = 3;
 // A job does not wait for one that has this many times its own length still to go. While it computes beside
-// older jobs, they do this many times as much (see ComputeTurns).
+// older jobs, they do this many times as much (see ThreadScheduler).
 constexpr double kMuchLonger = 4;
 // From this part of all memory up, the workers that a job spares are often too few for the next one.
 constexpr double kLargeShare = 1.0 / 8;
@@ -32,8 +32,8 @@ constexpr double kLargeShare = 1.0 / 8;
 constexpr Index kMostCounted = 32;
 
 // Keeps those that pass, unless none does.
-void prefer(std::vector<Booking>& bookings, const auto& passes) {
-  if (std::ranges::any_of(bookings, passes)) std::erase_if(bookings, std::not_fn(passes));
+void prefer(std::vector<Reservation>& reservations, const auto& passes) {
+  if (std::ranges::any_of(reservations, passes)) std::erase_if(reservations, std::not_fn(passes));
 }
 
 bool is_large(const pb::Job& job, const std::vector<Member>& workers) {
@@ -50,12 +50,12 @@ std::string as_known_to(const control::QueuePlace& waiting, const control::Queue
 }  // namespace
 
 // A dense job has most of its arithmetic early.
-double Booking::utilisation() const {
+double Reservation::utilisation() const {
   return method == pb::LOW_RANK ? cost.busy / cost.total() : ends > Seconds(0) ? busy / ends : 0;
 }
 
-Bookings::Bookings(std::span<const QueuePlace> queue, std::vector<Member> workers, const Settings& settings,
-                   const Hardware& hardware)
+Reservations::Reservations(std::span<const QueuePlace> queue, std::vector<Member> workers,
+                           const Settings& settings, const Hardware& hardware)
     : settings_(settings),
       alone_(queue.size() == 1 || settings.max_running_jobs == 1),
       hardware_(hardware),
@@ -74,19 +74,20 @@ Bookings::Bookings(std::span<const QueuePlace> queue, std::vector<Member> worker
   hardware_.memory = workers_.front().memory;
   for (Index i = 0; i < std::ssize(queue) && (queue[i].running || i < kMostCounted); ++i) {
     if (!queue[i].has_turn()) break;
-    const Booking booking = queue[i].running ? book_running(queue[i]) : on_all_workers(queue[i]);
-    backlog_ += booking.busy * booking.workers.size() / workers_.size();
-    if (queue[i].running) running_.push_back(booking);
+    const Reservation reservation = queue[i].running ? reserve_running(queue[i]) : on_all_workers(queue[i]);
+    backlog_ += reservation.busy * reservation.workers.size() / workers_.size();
+    if (queue[i].running) running_.push_back(reservation);
   }
   count_loads();
 }
 
 // A running job that has yet to choose holds room for the dense method.
-pb::Method Bookings::method_of(const QueuePlace& place) const {
-  return place.running ? place.outline.booked_for() : first_method(place.outline, settings_);
+pb::Method Reservations::method_of(const QueuePlace& place) const {
+  return place.running ? place.outline.reserved_for() : first_method(place.outline, settings_);
 }
 
-Booking Bookings::book(const QueuePlace& place, pb::Method method, std::vector<Index> workers) const {
+Reservation Reservations::reserve(const QueuePlace& place, pb::Method method,
+                                  std::vector<Index> workers) const {
   const pb::Job& job = place.outline;
   Index threads = 0, most_threads = 1;
   std::vector<bool> used(sites_.size());
@@ -121,13 +122,14 @@ Booking Bookings::book(const QueuePlace& place, pb::Method method, std::vector<I
           .ends = cost.total()};
 }
 
-Booking Bookings::on_all_workers(const QueuePlace& place, pb::Method method) const {
+Reservation Reservations::on_all_workers(const QueuePlace& place, pb::Method method) const {
   std::vector<Index> all(workers_.size());
   std::iota(all.begin(), all.end(), 0);
-  return book(place, method, std::move(all));
+  return reserve(place, method, std::move(all));
 }
 
-std::vector<Index> Bookings::numbers_of(const google::protobuf::RepeatedPtrField<std::string>& names) const {
+std::vector<Index> Reservations::numbers_of(
+    const google::protobuf::RepeatedPtrField<std::string>& names) const {
   const std::set<std::string_view> wanted(names.begin(), names.end());
   std::vector<Index> numbers;
   for (Index i = 0; i < std::ssize(workers_); ++i) {
@@ -137,57 +139,58 @@ std::vector<Index> Bookings::numbers_of(const google::protobuf::RepeatedPtrField
 }
 
 // None stands for all.
-std::vector<std::string> Bookings::names_of(const std::vector<Index>& workers) const {
+std::vector<std::string> Reservations::names_of(const std::vector<Index>& workers) const {
   std::vector<std::string> names;
   for (const Index worker : workers) names.push_back(workers_[worker].name);
   return workers.size() == workers_.size() ? std::vector<std::string>() : names;
 }
 
-Booking Bookings::on_its_berth(const QueuePlace& place, pb::Method method) const {
-  std::vector<Index> left = numbers_of(place.outline.berth());
-  // As in Crew::confine_to().
-  return 2 * std::ssize(left) > place.outline.berth_size() ? book(place, method, std::move(left))
-                                                           : on_all_workers(place, method);
+Reservation Reservations::on_its_allocation(const QueuePlace& place, pb::Method method) const {
+  std::vector<Index> left = numbers_of(place.outline.allocation());
+  // As in WorkerGroup::confine_to().
+  return 2 * std::ssize(left) > place.outline.allocation_size() ? reserve(place, method, std::move(left))
+                                                                : on_all_workers(place, method);
 }
 
-Booking Bookings::book_running(const QueuePlace& place) const {
-  Booking booking = on_its_berth(place, method_of(place));
+Reservation Reservations::reserve_running(const QueuePlace& place) const {
+  Reservation reservation = on_its_allocation(place, method_of(place));
   const pb::Progress& progress = place.outline.progress();
-  if (booking.method == pb::LOW_RANK) {
-    booking.ring_holders = numbers_of(place.outline.low_rank_berth().team());
-    if (progress.estimated_remaining_s() > 0) booking.ends = Seconds(progress.estimated_remaining_s());
-    booking.busy = std::clamp(booking.busy * (1 - progress.fraction()), Seconds(0), booking.ends);
-    booking.idle = booking.ends - booking.busy;
-    return booking;
+  if (reservation.method == pb::LOW_RANK) {
+    reservation.ring_holders = numbers_of(place.outline.low_rank_allocation().team());
+    if (progress.estimated_remaining_s() > 0) reservation.ends = Seconds(progress.estimated_remaining_s());
+    reservation.busy = std::clamp(reservation.busy * (1 - progress.fraction()), Seconds(0), reservation.ends);
+    reservation.idle = reservation.ends - reservation.busy;
+    return reservation;
   }
-  if (progress.step() == 0 || progress.steps() == 0) return booking;
-  booking.busy *= std::max(0.0, 1 - progress.fraction());
-  const Seconds modelled = booking.busy + booking.idle * (1 - double(progress.step()) / progress.steps());
+  if (progress.step() == 0 || progress.steps() == 0) return reservation;
+  reservation.busy *= std::max(0.0, 1 - progress.fraction());
+  const Seconds modelled =
+      reservation.busy + reservation.idle * (1 - double(progress.step()) / progress.steps());
   const Seconds estimated(progress.estimated_remaining_s());
-  booking.ends = std::max(modelled, estimated);
+  reservation.ends = std::max(modelled, estimated);
   if (progress.step() >= progress.steps()) {
-    booking.busy = std::max(Seconds(0), estimated - kUsualRefinement);  // for batches of right-hand sides
+    reservation.busy = std::max(Seconds(0), estimated - kUsualRefinement);  // for batches of right-hand sides
   } else if (estimated - kUsualRefinement > modelled) {
-    // Its work takes longer than it was booked for, as much as its waiting does.
-    booking.overrun = (estimated - kUsualRefinement) / modelled;
-    booking.busy *= booking.overrun;
+    // Its work takes longer than its reservation says, as much as its waiting does.
+    reservation.overrun = (estimated - kUsualRefinement) / modelled;
+    reservation.busy *= reservation.overrun;
   }
-  booking.idle = booking.ends - booking.busy;
-  return booking;
+  reservation.idle = reservation.ends - reservation.busy;
+  return reservation;
 }
 
-void Bookings::count_loads() {
+void Reservations::count_loads() {
   loads_.assign(workers_.size(), {});
-  for (const Booking& booking : running_) {
-    for (const Index worker : booking.ring_holders) ++loads_[worker].teams;
-    for (const Index worker : booking.workers) {
+  for (const Reservation& reservation : running_) {
+    for (const Index worker : reservation.ring_holders) ++loads_[worker].teams;
+    for (const Index worker : reservation.workers) {
       Load& load = loads_[worker];
-      ++load.jobs, ++load.jobs_by_method[booking.method];
-      load.busy += booking.busy;
-      load.utilisation += booking.utilisation();
-      load.memory += booking.memory;
-      if (!load.first_to_end || booking.ends < load.first_to_end->ends) load.first_to_end = &booking;
-      if (!load.last_to_end || booking.ends > load.last_to_end->ends) load.last_to_end = &booking;
+      ++load.jobs, ++load.jobs_by_method[reservation.method];
+      load.busy += reservation.busy;
+      load.utilisation += reservation.utilisation();
+      load.memory += reservation.memory;
+      if (!load.first_to_end || reservation.ends < load.first_to_end->ends) load.first_to_end = &reservation;
+      if (!load.last_to_end || reservation.ends > load.last_to_end->ends) load.last_to_end = &reservation;
     }
   }
   for (auto& site : sites_) {
@@ -198,20 +201,21 @@ void Bookings::count_loads() {
 }
 
 // 1, 2, 4, ... or all workers from each of some sites: any one site, or the least loaded few.
-std::vector<Booking> Bookings::candidates(const QueuePlace& place, pb::Method method) const {
-  std::vector<Booking> bookings{on_all_workers(place, method)};
-  if (place.outline.options().panel_width() > 0) return bookings;
-  const auto holds = [&](const Booking& booking) {
-    return std::ranges::all_of(booking.workers,
-                               [&](Index i) { return booking.memory <= workers_[i].memory; });
+std::vector<Reservation> Reservations::candidates(const QueuePlace& place, pb::Method method) const {
+  std::vector<Reservation> reservations{on_all_workers(place, method)};
+  if (place.outline.options().panel_width() > 0) return reservations;
+  const auto holds = [&](const Reservation& reservation) {
+    return std::ranges::all_of(reservation.workers,
+                               [&](Index i) { return reservation.memory <= workers_[i].memory; });
   };
   const auto consider = [&](const std::vector<Index>& workers) {
-    Booking booking = book(place, method, workers);
-    if (workers.size() < workers_.size() && holds(booking)) bookings.push_back(std::move(booking));
+    Reservation reservation = reserve(place, method, workers);
+    if (workers.size() < workers_.size() && holds(reservation))
+      reservations.push_back(std::move(reservation));
   };
   if (place.follows) {  // where the factors are, so that no tile has to move
-    Booking booking = on_its_berth(place, method);
-    if (holds(booking)) return {std::move(booking)};
+    Reservation reservation = on_its_allocation(place, method);
+    if (holds(reservation)) return {std::move(reservation)};
   }
   const std::size_t largest = std::ranges::max(sites_, {}, &std::vector<Index>::size).size();
   for (std::size_t count = 1; count < 2 * largest; count *= 2) {
@@ -226,105 +230,106 @@ std::vector<Booking> Bookings::candidates(const QueuePlace& place, pb::Method me
       if (together.size() > pick.size()) consider(together);
     }
   }
-  return bookings;
+  return reservations;
 }
 
 // A worker takes another job once those that it has will leave it idle for half of their time. A low-rank
 // job needs each only in spells, and waits for nothing but room.
-void Bookings::fit_in(Booking& booking) const {
-  const Seconds length = booking.ends;
+void Reservations::fit_in(Reservation& reservation) const {
+  const Seconds length = reservation.ends;
   Seconds busy{};
   Index company = 0;
   const auto wait_for = [&](Seconds time, const auto& reason) {
-    if (time <= booking.starts && !booking.reason.empty()) return;
-    booking.starts = time;
-    booking.reason = reason();
+    if (time <= reservation.starts && !reservation.reason.empty()) return;
+    reservation.starts = time;
+    reservation.reason = reason();
   };
-  for (const Index worker : booking.workers) {
+  for (const Index worker : reservation.workers) {
     const Load& load = loads_[worker];
     if (load.jobs == 0) continue;
-    const Booking &first = *load.first_to_end, &last = *load.last_to_end;
+    const Reservation &first = *load.first_to_end, &last = *load.last_to_end;
     busy = std::max(busy, load.busy);
     company = std::max(company, load.jobs);
-    if (load.memory + booking.memory > workers_[worker].memory) {
+    if (load.memory + reservation.memory > workers_[worker].memory) {
       wait_for(first.ends, [&] {
         return fmt::format("Waiting for memory: it needs {:.2f} GB on each of {} workers.",
-                           booking.memory / 1e9, booking.workers.size());
+                           reservation.memory / 1e9, reservation.workers.size());
       });
-    } else if (load.jobs_by_method[booking.method] >= kMostJobsOnWorker) {
+    } else if (load.jobs_by_method[reservation.method] >= kMostJobsOnWorker) {
       wait_for(first.ends, [&] {
-        return fmt::format("Waiting for {} to end.", as_known_to(*booking.place, *first.place));
+        return fmt::format("Waiting for {} to end.", as_known_to(*reservation.place, *first.place));
       });
-    } else if (booking.method == pb::DENSE && !booking.place->follows && 2 * load.busy > last.ends &&
+    } else if (reservation.method == pb::DENSE && !reservation.place->follows && 2 * load.busy > last.ends &&
                last.ends < kMuchLonger * length * last.overrun) {
       wait_for(2 * load.busy - last.ends, [&] {
-        return fmt::format("Waiting for {} to near its end.", as_known_to(*booking.place, *last.place));
+        return fmt::format("Waiting for {} to near its end.", as_known_to(*reservation.place, *last.place));
       });
     }
   }
   // Dense jobs take turns by their age, and a low-rank one gets an equal share.
-  const double others_share = booking.method == pb::DENSE ? kMuchLonger : double(company);
-  booking.ends += booking.starts + std::clamp(busy - booking.starts, Seconds(0), others_share * booking.busy);
+  const double others_share = reservation.method == pb::DENSE ? kMuchLonger : double(company);
+  reservation.ends +=
+      reservation.starts + std::clamp(busy - reservation.starts, Seconds(0), others_share * reservation.busy);
 }
 
 // Fewer workers waste less. A job may use so few that it ends with the queue's backlog, since no choice
 // would make the slowest job faster than that.
-Booking Bookings::choose(std::vector<Booking> candidates) const {
+Reservation Reservations::choose(std::vector<Reservation> candidates) const {
   // More workers meet more pauses. Among other jobs, the backlog already makes a job spare them.
-  const auto end_of = [this](const Booking& booking) {
-    const Index n = booking.place->outline.n();
-    if (!alone_ || booking.method != pb::DENSE || n < kSpreadWhenAlone) return booking.ends;
-    return booking.ends + pause_allowance(n, booking.team.groups, booking.team.panel_width);
+  const auto end_of = [this](const Reservation& reservation) {
+    const Index n = reservation.place->outline.n();
+    if (!alone_ || reservation.method != pb::DENSE || n < kSpreadWhenAlone) return reservation.ends;
+    return reservation.ends + pause_allowance(n, reservation.team.groups, reservation.team.panel_width);
   };
   const Seconds soonest = end_of(*std::ranges::min_element(candidates, {}, end_of));
   const bool large = is_large(candidates.front().place->outline, workers_);
   // Every worker reads its rows of such a matrix in every pass, so none is set free by sparing it.
-  const double least_patience = large && candidates.front().method == pb::LOW_RANK ? 1 : kLeastPatience;
+  const double least_timeout = large && candidates.front().method == pb::LOW_RANK ? 1 : kLeastTimeout;
   const Seconds deadline =
-      std::clamp(alone_ || large ? Seconds(0) : backlog_, least_patience * soonest, kMostPatience * soonest);
-  prefer(candidates, [&](const Booking& booking) { return end_of(booking) <= deadline; });
-  prefer(candidates, [](const Booking& booking) { return booking.reason.empty(); });
-  return *std::ranges::min_element(candidates, {}, [](const Booking& booking) {
-    return std::pair((booking.busy + booking.idle) * booking.workers.size(), booking.ends);
+      std::clamp(alone_ || large ? Seconds(0) : backlog_, least_timeout * soonest, kMostTimeout * soonest);
+  prefer(candidates, [&](const Reservation& reservation) { return end_of(reservation) <= deadline; });
+  prefer(candidates, [](const Reservation& reservation) { return reservation.reason.empty(); });
+  return *std::ranges::min_element(candidates, {}, [](const Reservation& reservation) {
+    return std::pair((reservation.busy + reservation.idle) * reservation.workers.size(), reservation.ends);
   });
 }
 
-Booking Bookings::offer(const QueuePlace& place, pb::Method method) const {
+Reservation Reservations::offer(const QueuePlace& place, pb::Method method) const {
   const pb::Job& job = place.outline;
-  const auto after = [&](const Booking& other, std::string reason) {
-    return Booking{.place = &place, .workers = {}, .starts = other.ends, .reason = std::move(reason)};
+  const auto after = [&](const Reservation& other, std::string reason) {
+    return Reservation{.place = &place, .workers = {}, .starts = other.ends, .reason = std::move(reason)};
   };
-  for (const Booking& other : running_) {
+  for (const Reservation& other : running_) {
     if (other.place->outline.matrix().bucket() == job.matrix().bucket())
       return after(
           other, fmt::format("Waiting for {}, whose factors it may use.", as_known_to(place, *other.place)));
   }
   if (std::ssize(running_) >= settings_.max_running_jobs) {
-    return after(*std::ranges::min_element(running_, {}, &Booking::ends),
+    return after(*std::ranges::min_element(running_, {}, &Reservation::ends),
                  fmt::format("Waiting for a running job to end: max_running_jobs is {}.", running_.size()));
   }
-  std::vector<Booking> bookings = candidates(place, method);
+  std::vector<Reservation> reservations = candidates(place, method);
   if (job.n() <= settings_.one_site_up_to_n)
-    prefer(bookings, [](const Booking& booking) { return booking.team.sites == 1; });
+    prefer(reservations, [](const Reservation& reservation) { return reservation.team.sites == 1; });
   if (method == pb::LOW_RANK)  // so that twins are at different sites
-    prefer(bookings, [](const Booking& booking) { return booking.team.sites > 1; });
+    prefer(reservations, [](const Reservation& reservation) { return reservation.team.sites > 1; });
   if (alone_ && job.n() >= kSpreadWhenAlone) {
-    prefer(bookings, [&](const Booking& booking) {
-      return booking.team.sites == hardware_.sites &&
-             booking.team.workers >= std::min(kLeastSpread, hardware_.workers);
+    prefer(reservations, [&](const Reservation& reservation) {
+      return reservation.team.sites == hardware_.sites &&
+             reservation.team.workers >= std::min(kLeastSpread, hardware_.workers);
     });
   }
-  for (Booking& booking : bookings) fit_in(booking);
-  Booking chosen = choose(std::move(bookings));
+  for (Reservation& reservation : reservations) fit_in(reservation);
+  Reservation chosen = choose(std::move(reservations));
   if (method == pb::LOW_RANK && !place.follows) chosen.ring_holders = ring_holders_for(chosen);
   return chosen;
 }
 
 // Two rings, each in one site if it can be, of the workers that are in the fewest teams.
-std::vector<Index> Bookings::ring_holders_for(const Booking& booking) const {
-  const Index ring = std::min(lu::low_rank::kUsualRing, std::ssize(booking.workers) / 2);
+std::vector<Index> Reservations::ring_holders_for(const Reservation& reservation) const {
+  const Index ring = std::min(lu::low_rank::kUsualRing, std::ssize(reservation.workers) / 2);
   std::vector<std::vector<Index>> sites(sites_.size());
-  for (const Index worker : booking.workers) sites[site_of_[worker]].push_back(worker);
+  for (const Index worker : reservation.workers) sites[site_of_[worker]].push_back(worker);
   const auto teams = [this](Index worker) { return loads_[worker].teams; };
   for (std::vector<Index>& site : sites) {
     std::ranges::stable_sort(site, {}, teams);
@@ -341,68 +346,71 @@ std::vector<Index> Bookings::ring_holders_for(const Booking& booking) const {
 }
 
 // If nothing runs, a job gets room for either method, and so goes dense without coming back for more.
-control::Berth Bookings::berth_of(const Booking& booking, const Slowdown& slowdown_of) const {
-  const double slowdown = slowdown_of(booking);
-  const QueuePlace& place = *booking.place;
-  control::Berth berth{.workers = names_of(booking.workers),
-                       .row_groups = booking.team.groups,
-                       .panel_width = booking.team.panel_width,
-                       .flops_per_element = flops_per_element(hardware_, place.outline.matrix().dtype()),
-                       .method = booking.method};
-  if (booking.method == pb::DENSE) {
-    berth.dense_time = slowdown * booking.cost.total();
-    return berth;
+control::Allocation Reservations::allocation_of(const Reservation& reservation,
+                                                const Slowdown& slowdown_of) const {
+  const double slowdown = slowdown_of(reservation);
+  const QueuePlace& place = *reservation.place;
+  control::Allocation allocation{
+      .workers = names_of(reservation.workers),
+      .row_groups = reservation.team.groups,
+      .panel_width = reservation.team.panel_width,
+      .flops_per_element = flops_per_element(hardware_, place.outline.matrix().dtype()),
+      .method = reservation.method};
+  if (reservation.method == pb::DENSE) {
+    allocation.dense_time = slowdown * reservation.cost.total();
+    return allocation;
   }
-  if (running_.empty() && !place.outline.has_booked_for()) {
-    berth = berth_of(offer(place, pb::DENSE), slowdown_of);
-    berth.method.reset();
+  if (running_.empty() && !place.outline.has_reserved_for()) {
+    allocation = allocation_of(offer(place, pb::DENSE), slowdown_of);
+    allocation.method.reset();
   }
-  berth.low_rank = low_rank_berth_of(booking, slowdown);
-  return berth;
+  allocation.low_rank = low_rank_allocation_of(reservation, slowdown);
+  return allocation;
 }
 
-pb::LowRankBerth Bookings::low_rank_berth_of(const Booking& booking, double slowdown) const {
-  pb::LowRankBerth berth;
-  assign(berth.mutable_workers(), names_of(booking.workers));
-  assign(berth.mutable_team(), names_of(booking.ring_holders));
-  berth.mutable_expected()->set_slowdown(slowdown);
-  berth.mutable_expected()->set_load_s(slowdown * booking.cost.loading.count());
-  berth.mutable_expected()->set_factor_s(slowdown * booking.cost.factoring.count());
-  berth.mutable_expected()->set_refine_s(slowdown * booking.cost.refining.count());
-  return berth;
+pb::LowRankAllocation Reservations::low_rank_allocation_of(const Reservation& reservation,
+                                                           double slowdown) const {
+  pb::LowRankAllocation allocation;
+  assign(allocation.mutable_workers(), names_of(reservation.workers));
+  assign(allocation.mutable_team(), names_of(reservation.ring_holders));
+  allocation.mutable_expected()->set_slowdown(slowdown);
+  allocation.mutable_expected()->set_load_s(slowdown * reservation.cost.loading.count());
+  allocation.mutable_expected()->set_factor_s(slowdown * reservation.cost.factoring.count());
+  allocation.mutable_expected()->set_refine_s(slowdown * reservation.cost.refining.count());
+  return allocation;
 }
 
-Seconds Bookings::last_end() const {
+Seconds Reservations::last_end() const {
   Seconds last{};
-  for (const Booking& booking : running_) last = std::max(last, booking.ends);
+  for (const Reservation& reservation : running_) last = std::max(last, reservation.ends);
   return last;
 }
 
-void Bookings::add(Booking booking) {
-  running_.push_back(std::move(booking));
+void Reservations::add(Reservation reservation) {
+  running_.push_back(std::move(reservation));
   count_loads();
 }
 
-void Bookings::let_pass(Seconds time) {
+void Reservations::let_pass(Seconds time) {
   backlog_ = std::max(Seconds(0), backlog_ - time);
-  for (Booking& booking : running_) {
-    booking.ends -= time;
-    booking.busy = std::clamp(booking.ends - booking.idle, Seconds(0), booking.busy);
+  for (Reservation& reservation : running_) {
+    reservation.ends -= time;
+    reservation.busy = std::clamp(reservation.ends - reservation.idle, Seconds(0), reservation.busy);
   }
-  std::erase_if(running_, [](const Booking& booking) { return !(booking.ends > Seconds(0)); });
+  std::erase_if(running_, [](const Reservation& reservation) { return !(reservation.ends > Seconds(0)); });
   count_loads();
 }
 
 // Whenever a job wants a thread, it shares it with all else that does. A job that really runs was told of
 // its company when it started.
-void Bookings::share_threads(double upload_utilisation) {
-  for (Booking& booking : running_) {
-    if (booking.place->running) continue;
+void Reservations::share_threads(double upload_utilisation) {
+  for (Reservation& reservation : running_) {
+    if (reservation.place->running) continue;
     double most = 0;
-    for (const Index worker : booking.workers) most = std::max(most, loads_[worker].utilisation);
-    const double crowding = 1 + upload_utilisation + most - booking.utilisation();
-    const double change = crowding / std::exchange(booking.crowding, crowding);
-    booking.ends *= change, booking.busy *= change, booking.idle *= change;
+    for (const Index worker : reservation.workers) most = std::max(most, loads_[worker].utilisation);
+    const double crowding = 1 + upload_utilisation + most - reservation.utilisation();
+    const double change = crowding / std::exchange(reservation.crowding, crowding);
+    reservation.ends *= change, reservation.busy *= change, reservation.idle *= change;
   }
   count_loads();
 }

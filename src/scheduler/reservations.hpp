@@ -15,7 +15,7 @@
 namespace farsolve::scheduler {
 
 // What one job takes of the cluster. Times are from now.
-struct Booking {
+struct Reservation {
   double utilisation() const;  // of its workers' threads, if it had them to itself
 
   const control::QueuePlace* place;
@@ -34,25 +34,25 @@ struct Booking {
   std::string reason = {};  // why it does not start now; empty if it can
 };
 
-// The cluster as the running jobs have it booked. The queue must outlive it.
-class Bookings {
+// The cluster as the running jobs have it reserved. The queue must outlive it.
+class Reservations {
  public:
-  Bookings(std::span<const control::QueuePlace> queue, std::vector<Member> workers, const Settings& settings,
-           const Hardware& hardware);
+  Reservations(std::span<const control::QueuePlace> queue, std::vector<Member> workers,
+               const Settings& settings, const Hardware& hardware);
 
   // The best place for a waiting job, now or later. It is now if nothing runs.
-  Booking offer(const control::QueuePlace& place) const { return offer(place, method_of(place)); }
-  Booking offer(const control::QueuePlace& place, pb::Method method) const;
-  Booking on_all_workers(const control::QueuePlace& place) const {
+  Reservation offer(const control::QueuePlace& place) const { return offer(place, method_of(place)); }
+  Reservation offer(const control::QueuePlace& place, pb::Method method) const;
+  Reservation on_all_workers(const control::QueuePlace& place) const {
     return on_all_workers(place, method_of(place));
   }
-  using Slowdown = std::function<double(const Booking&)>;
-  control::Berth berth_of(const Booking& booking, const Slowdown& slowdown_of) const;
+  using Slowdown = std::function<double(const Reservation&)>;
+  control::Allocation allocation_of(const Reservation& reservation, const Slowdown& slowdown_of) const;
   Seconds last_end() const;
-  const std::vector<Booking>& running() const { return running_; }
+  const std::vector<Reservation>& running() const { return running_; }
 
   // For forecasts.
-  void add(Booking booking);
+  void add(Reservation reservation);
   void let_pass(Seconds time);
   void share_threads(double upload_utilisation);
 
@@ -65,23 +65,23 @@ class Bookings {
     Seconds busy{};
     double utilisation = 0;
     Bytes memory = 0;
-    const Booking* first_to_end = nullptr;
-    const Booking* last_to_end = nullptr;
+    const Reservation* first_to_end = nullptr;
+    const Reservation* last_to_end = nullptr;
   };
 
   pb::Method method_of(const control::QueuePlace& place) const;
-  Booking book(const control::QueuePlace& place, pb::Method method, std::vector<Index> workers) const;
-  Booking on_all_workers(const control::QueuePlace& place, pb::Method method) const;
-  Booking on_its_berth(const control::QueuePlace& place, pb::Method method) const;
+  Reservation reserve(const control::QueuePlace& place, pb::Method method, std::vector<Index> workers) const;
+  Reservation on_all_workers(const control::QueuePlace& place, pb::Method method) const;
+  Reservation on_its_allocation(const control::QueuePlace& place, pb::Method method) const;
   std::vector<Index> numbers_of(const google::protobuf::RepeatedPtrField<std::string>& names) const;
   std::vector<std::string> names_of(const std::vector<Index>& workers) const;
-  std::vector<Index> ring_holders_for(const Booking& booking) const;
-  pb::LowRankBerth low_rank_berth_of(const Booking& booking, double slowdown) const;
-  Booking book_running(const control::QueuePlace& place) const;
+  std::vector<Index> ring_holders_for(const Reservation& reservation) const;
+  pb::LowRankAllocation low_rank_allocation_of(const Reservation& reservation, double slowdown) const;
+  Reservation reserve_running(const control::QueuePlace& place) const;
   void count_loads();
-  std::vector<Booking> candidates(const control::QueuePlace& place, pb::Method method) const;
-  void fit_in(Booking& booking) const;
-  Booking choose(std::vector<Booking> candidates) const;
+  std::vector<Reservation> candidates(const control::QueuePlace& place, pb::Method method) const;
+  void fit_in(Reservation& reservation) const;
+  Reservation choose(std::vector<Reservation> candidates) const;
 
   const Settings& settings_;
   const bool alone_;  // there is only one job, or only one may run
@@ -89,7 +89,7 @@ class Bookings {
   std::vector<Member> workers_;
   std::vector<Index> site_of_;
   std::vector<std::vector<Index>> sites_;  // each one's workers, the least loaded first
-  std::vector<Booking> running_;
+  std::vector<Reservation> running_;
   std::vector<Load> loads_;
   Seconds backlog_{};  // the work of the jobs that have their turn, if all workers shared it
 };

@@ -11,7 +11,7 @@
 #include "scheduler/cost_model.hpp"
 
 // Which job starts when, and on which workers; docs/queue.md has the rules. It is a function of the queue,
-// the workers and the hardware alone, so a new coordinator needs no handover and any worker can explain a
+// the workers and the hardware alone, so a new coordinator needs no hand-over and any worker can explain a
 // wait.
 namespace farsolve::scheduler {
 
@@ -20,7 +20,7 @@ std::optional<control::Admission> admit(std::span<const control::QueuePlace> que
                                         std::vector<Member> workers, const Settings& settings,
                                         const Hardware& hardware, const Background& background = {});
 
-struct Outlook {
+struct JobForecast {
   std::string reason;
   Seconds start{};  // from now
   Seconds finish{};
@@ -28,8 +28,8 @@ struct Outlook {
 };
 
 // For each job and each upload of the background, by its id.
-std::map<std::string, Outlook> forecast(std::span<const control::QueuePlace> queue,
-                                        std::vector<Member> workers, const Settings& settings,
-                                        const Hardware& hardware, const Background& background = {});
+std::map<std::string, JobForecast> forecast(std::span<const control::QueuePlace> queue,
+                                            std::vector<Member> workers, const Settings& settings,
+                                            const Hardware& hardware, const Background& background = {});
 
 }  // namespace farsolve::scheduler

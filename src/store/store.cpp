@@ -19,26 +19,26 @@ constexpr std::size_t kLongestBucketName = 1024;
 constexpr std::size_t kDigestSize = 32;
 constexpr int kProtectRounds = 4;
 
-std::vector<Holding> holdings(const Survey& found) {
+std::vector<Holding> holdings(const Inventory& found) {
   std::vector<Holding> result;
   offload(Lane::io, [&] {
-    for (const auto& [id, cover] : found.covers) {
-      if (!cover.is_readable()) continue;
-      result.push_back({id, cover.holders(), cover.is_protected(*found.roster), cover.wan_bytes(),
-                        std::max<Index>(0, cover.tolerance()), cover.block_size(),
-                        cover.has_its_copies(*found.roster)});
+    for (const auto& [id, health] : found.block_health) {
+      if (!health.is_readable()) continue;
+      result.push_back({id, health.holders(), health.is_protected(*found.cluster_map), health.wan_bytes(),
+                        std::max<Index>(0, health.tolerance()), health.block_size(),
+                        health.has_its_copies(*found.cluster_map)});
     }
   });
   return result;
 }
 
 // A majority alone can miss a block: some of it may have lost their disks, or been down at the put.
-Status check_heard(const std::set<std::string>& answered, const Roster& roster,
+Status check_heard(const std::set<std::string>& answered, const ClusterMap& cluster_map,
                    const std::vector<std::string>& witnesses) {
   for (const std::string& witness : witnesses) {
     if (!answered.contains(witness)) return error(Code::unavailable, "worker {} does not answer", witness);
   }
-  const Index answers = std::ssize(answered), live = std::ssize(roster.live());
+  const Index answers = std::ssize(answered), live = std::ssize(cluster_map.live());
   if (2 * answers > live) return {};
   return error(Code::unavailable, "only {} of the {} live workers answer; try again", answers, live);
 }
@@ -48,19 +48,19 @@ Purpose purpose_of(Redundancy redundancy) {
 }
 
 // Of blocks 0, 1, ... with these digests. Fails if one cannot be read.
-Result<std::vector<BlockId>> unprotected(const Survey& found, const std::string& bucket,
+Result<std::vector<BlockId>> unprotected(const Inventory& found, const std::string& bucket,
                                          const std::vector<Digest>& digests, Redundancy redundancy) {
   std::vector<BlockId> blocks;
   for (Index i = 0; i < std::ssize(digests); ++i) {
     const BlockId id{bucket, i, digests[i]};
-    const auto cover = found.covers.find(id);
-    if (cover == found.covers.end() || !cover->second.is_readable()) {
-      if (is_conclusive(std::ssize(found.answered), *found.roster)) {
+    const auto health = found.block_health.find(id);
+    if (health == found.block_health.end() || !health->second.is_readable()) {
+      if (is_conclusive(std::ssize(found.answered), *found.cluster_map)) {
         return error(Code::not_found, "{} is no longer in the store", describe(id));
       }
       return error(Code::unavailable, "too few of the workers that hold {} answer", describe(id));
     }
-    if (!cover->second.is_protected(*found.roster, purpose_of(redundancy))) blocks.push_back(id);
+    if (!health->second.is_protected(*found.cluster_map, purpose_of(redundancy))) blocks.push_back(id);
   }
   return blocks;
 }
@@ -77,20 +77,20 @@ struct Store::Parts {
   Rpc& rpc;
   Disk& disk;
   Peers peers;
-  Shelf shelf{runtime, disk};
-  Fetcher fetcher{peers, shelf};
-  Spreader spreader{runtime, peers, fetcher};
+  LocalStore local_store{runtime, disk};
+  Fetcher fetcher{peers, local_store};
+  BlockWriter block_writer{runtime, peers, fetcher};
   Eraser eraser{runtime, peers};
-  UpkeepPace pace;
+  MaintenanceThrottle pace;
   std::weak_ptr<DropListener> drop_listener;
   // From open() on.
-  std::optional<ShelfService> service;
-  std::optional<Mender> mender;
+  std::optional<LocalStoreService> service;
+  std::optional<Repairer> repairer;
   std::optional<ParitySender> parity_sender;
   // From maintain() on.
   AskRetention retention;
-  std::optional<Collector> collector;
-  std::optional<Warden> warden;
+  std::optional<GarbageCollector> collector;
+  std::optional<RepairScanner> repair_scanner;
   Scope scrubbing{runtime};
 };
 
@@ -101,22 +101,22 @@ Store::~Store() = default;
 
 Status Store::open() {
   Parts& parts = *parts_;
-  if (const Status opened = parts.shelf.open(); !opened) return opened;
-  parts.service.emplace(parts.rpc, parts.shelf);
-  parts.mender.emplace(parts.rpc, parts.peers, parts.fetcher, parts.spreader, parts.pace);
-  parts.parity_sender.emplace(parts.rpc, parts.peers, parts.shelf);
+  if (const Status opened = parts.local_store.open(); !opened) return opened;
+  parts.service.emplace(parts.rpc, parts.local_store);
+  parts.repairer.emplace(parts.rpc, parts.peers, parts.fetcher, parts.block_writer, parts.pace);
+  parts.parity_sender.emplace(parts.rpc, parts.peers, parts.local_store);
   return {};
 }
 
 Status Store::check_enough_live(Bytes block_size) {
-  return store::check_enough_live(block_size, *parts_->peers.confirmed_roster());
+  return store::check_enough_live(block_size, *parts_->peers.confirmed_cluster_map());
 }
 
 Status Store::for_whole_cluster(const std::function<void()>& body) {
   return capture([&] {
     for (;; probe("store.cluster_was_larger")) {
       const Index assumed = wanted_tolerance();
-      side_by_side([&] { parts_->peers.refresh_roster().value(); }, body);
+      side_by_side([&] { parts_->peers.refresh_cluster_map().value(); }, body);
       if (wanted_tolerance() <= assumed) return;
     }
   });
@@ -129,11 +129,11 @@ Result<Receipt> Store::put(const BlockId& id, Buffer bytes, const std::string& h
   }
   parts_->eraser.revoke(id);
   const std::string home = home_site.empty() ? parts_->peers.self().site : home_site;
-  const auto outcome = parts_->spreader.spread({.id = id,
-                                                .bytes = std::move(bytes),
-                                                .home_site = home,
-                                                .home_worker = home_worker,
-                                                .purpose = purpose_of(redundancy)});
+  const auto outcome = parts_->block_writer.spread({.id = id,
+                                                    .bytes = std::move(bytes),
+                                                    .home_site = home,
+                                                    .home_worker = home_worker,
+                                                    .purpose = purpose_of(redundancy)});
   if (!outcome) return outcome.error();
   return outcome->receipt;
 }
@@ -146,7 +146,7 @@ Result<Buffer> Store::get(const BlockId& id, const std::vector<std::string>& hol
 
 Status Store::scan(const BlockId& id, const std::vector<std::string>& holders, Bytes stride,
                    const Scanner& scanner) {
-  if (parts_->shelf.scan(id, stride, scanner)) return {};
+  if (parts_->local_store.scan(id, stride, scanner)) return {};
   const auto bytes = get(id, holders);
   if (!bytes) return bytes.error();
   offload(Lane::io, [&] { scanner(0, bytes.value()); });
@@ -154,65 +154,66 @@ Status Store::scan(const BlockId& id, const std::vector<std::string>& holders, B
 }
 
 bool Store::has_piece_of(const std::string& bucket, Index index) const {
-  const auto next = parts_->shelf.key_after(bucket, Shelf::Key{index});
+  const auto next = parts_->local_store.key_after(bucket, LocalStore::Key{index});
   return next && next->index == index;
 }
 
 bool Store::has_whole_copy(const BlockId& id) const {
-  return std::ranges::any_of(parts_->shelf.pieces_of(id), &Shape::whole, &Piece::shape);
+  return std::ranges::any_of(parts_->local_store.pieces_of(id), &Shape::whole, &Piece::shape);
 }
 
 Result<std::vector<Holding>> Store::inventory(const std::string& bucket, Redundancy expected) {
   if (expected == Redundancy::full) {
-    const Survey found = survey(parts_->peers, bucket, {.pin = true});
+    const Inventory found = take_inventory(parts_->peers, bucket, {.pin = true});
     std::vector<Holding> listed = holdings(found);
-    const bool all_answered = found.answered.size() >= found.roster->live().size();
+    const bool all_answered = found.answered.size() >= found.cluster_map->live().size();
     if (all_answered || std::ranges::all_of(listed, &Holding::protected_fully)) return listed;
     // Of many workers, more can be pausing at any moment than a code has slack.
     probe("store.inventory_waited_for_the_silent");
   }
-  return holdings(survey(parts_->peers, bucket, {.wait = Peers::Wait::for_failure_timeout, .pin = true}));
+  return holdings(
+      take_inventory(parts_->peers, bucket, {.wait = Peers::Wait::for_failure_timeout, .pin = true}));
 }
 
 Result<std::vector<Holding>> Store::inventory(const std::string& bucket,
                                               const std::vector<std::string>& workers) {
-  return holdings(survey(parts_->peers, bucket,
-                         {.workers = workers, .wait = Peers::Wait::for_failure_timeout, .pin = true}));
+  return holdings(take_inventory(
+      parts_->peers, bucket, {.workers = workers, .wait = Peers::Wait::for_failure_timeout, .pin = true}));
 }
 
-Result<std::vector<Holding>> Store::census(const std::string& bucket,
-                                           const std::vector<std::string>& witnesses) {
-  Survey found = survey(parts_->peers, bucket, {.pin = true});
-  if (holdings(found).empty() || !check_heard(found.answered, *found.roster, witnesses))
-    found = survey(parts_->peers, bucket, {.wait = Peers::Wait::for_failure_timeout, .pin = true});
-  if (const Status heard = check_heard(found.answered, *found.roster, witnesses); !heard)
+Result<std::vector<Holding>> Store::quorum_inventory(const std::string& bucket,
+                                                     const std::vector<std::string>& witnesses) {
+  Inventory found = take_inventory(parts_->peers, bucket, {.pin = true});
+  if (holdings(found).empty() || !check_heard(found.answered, *found.cluster_map, witnesses))
+    found = take_inventory(parts_->peers, bucket, {.wait = Peers::Wait::for_failure_timeout, .pin = true});
+  if (const Status heard = check_heard(found.answered, *found.cluster_map, witnesses); !heard)
     return heard.error();
   return holdings(found);
 }
 
 Result<std::vector<Holding>> Store::protect(const std::string& bucket, const std::vector<Digest>& digests,
                                             Redundancy redundancy, Bytes* wan_bytes) {
-  require(parts_->mender.has_value(), "the store is open");
+  require(parts_->repairer.has_value(), "the store is open");
   Bytes uncounted = 0;
   Bytes& sent = wan_bytes ? *wan_bytes : uncounted;
-  Status mended;
+  Status repaired;
   for (int round = 0; round < kProtectRounds; ++round) {
-    const Survey found =
-        survey(parts_->peers, bucket, {.wait = Peers::Wait::for_failure_timeout, .pin = true});
+    const Inventory found =
+        take_inventory(parts_->peers, bucket, {.wait = Peers::Wait::for_failure_timeout, .pin = true});
     const auto wanting = unprotected(found, bucket, digests, redundancy);
     if (!wanting) return wanting.error();
     if (wanting->empty()) return holdings(found);
-    if (!mended && round > 1) return mended.error();
+    if (!repaired && round > 1) return repaired.error();
     std::vector<BlockId> bare, damaged;
     for (const BlockId& id : wanting.value()) {
-      const Cover& cover = found.covers.at(id);
-      (round == 0 && cover.has_its_copies(*found.roster) && !cover.has_fragments() ? bare : damaged)
+      const BlockHealth& health = found.block_health.at(id);
+      (round == 0 && health.has_its_copies(*found.cluster_map) && !health.has_fragments() ? bare : damaged)
           .push_back(id);
     }
     side_by_side([&] { parts_->parity_sender->order(bare, found, sent); },
                  [&] {
-                   mended =
-                       parts_->mender->mend_all(damaged, found, Mender::Pace::full_speed, redundancy, sent);
+                   repaired = parts_->repairer->repair_all(damaged, found, Repairer::Pace::full_speed,
+                                                           redundancy, sent);
                  });
   }
   return error(Code::unavailable, "workers kept failing while {} was being protected", bucket);
@@ -222,7 +223,7 @@ void Store::erase(const BlockId& id) { parts_->eraser.erase(id); }
 
 Result<pb::Blob> Store::put_blob(const std::string& bucket, Buffer bytes, Bytes* wan_bytes) {
   std::vector<Digest> digests(ceil_div(bytes.size(), kBlobBlockSize));
-  const std::vector<Member> homes = parts_->peers.roster()->live();
+  const std::vector<Member> homes = parts_->peers.cluster_map()->live();
   const Status stored = for_each_index(std::ssize(digests), kBlobBlocksAtOnce, [&](Index i) {
     const Bytes offset = i * kBlobBlockSize;
     const Buffer block = bytes.slice(offset, std::min(kBlobBlockSize, bytes.size() - offset));
@@ -261,7 +262,7 @@ Status Store::read_blob(const pb::Blob& blob, Index first, const Buffer& bytes) 
 
 void Store::maintain(AskRetention retention) {
   Parts& parts = *parts_;
-  require(parts.mender && !parts.warden, "maintenance starts once, after open()");
+  require(parts.repairer && !parts.repair_scanner, "maintenance starts once, after open()");
   parts.retention = [&parts, retention](const std::string& bucket, Retention confirm_from) {
     return capture([&] {
       const Retention answer = retention(bucket, confirm_from).value();
@@ -270,10 +271,11 @@ void Store::maintain(AskRetention retention) {
       return answer;
     });
   };
-  parts.collector.emplace(parts.runtime, parts.rpc, parts.peers, parts.disk, parts.shelf, parts.retention);
-  parts.warden.emplace(parts.runtime, parts.rpc, parts.peers, parts.shelf, *parts.mender, parts.retention,
-                       [this](const pb::Blob& blob) { return get_blob(blob); });
-  parts.scrubbing.spawn([&parts] { scrub(parts.shelf, parts.pace); });
+  parts.collector.emplace(parts.runtime, parts.rpc, parts.peers, parts.disk, parts.local_store,
+                          parts.retention);
+  parts.repair_scanner.emplace(parts.runtime, parts.rpc, parts.peers, parts.local_store, *parts.repairer,
+                               parts.retention, [this](const pb::Blob& blob) { return get_blob(blob); });
+  parts.scrubbing.spawn([&parts] { scrub(parts.local_store, parts.pace); });
 }
 
 std::shared_ptr<void> Store::on_drop(DropListener listener) {
@@ -300,7 +302,7 @@ void Store::make_room(Bytes free_per_worker) {
 Room Store::room(const std::vector<std::string>& buckets) {
   pb::StoreAskRoom request;
   request.mutable_buckets()->Assign(buckets.begin(), buckets.end());
-  std::vector<Member> workers = parts_->peers.roster()->live();
+  std::vector<Member> workers = parts_->peers.cluster_map()->live();
   std::erase_if(workers, [](const Member& worker) { return worker.draining; });
   Room sum;
   for (const auto& [name, room] :
@@ -313,33 +315,34 @@ Room Store::room(const std::vector<std::string>& buckets) {
 }
 
 bool Store::blobs_fit(Bytes size, const Room& room) const {
-  return fits_on_roomiest(size, kBlobBlockSize, room.free_by_worker, *parts_->peers.roster());
+  return fits_on_roomiest(size, kBlobBlockSize, room.free_by_worker, *parts_->peers.cluster_map());
 }
 
 Result<std::vector<std::string>> Store::buckets(const std::string& prefix,
                                                 const std::vector<std::string>& witnesses) {
   pb::StoreList request;
   request.set_prefix(prefix);
-  const auto roster = parts_->peers.roster();
-  const Listing listing = list_buckets(parts_->peers, roster->workers(), request);
-  if (const Status heard = check_heard(listing.answered, *roster, witnesses); !heard) return heard.error();
+  const auto cluster_map = parts_->peers.cluster_map();
+  const Listing listing = list_buckets(parts_->peers, cluster_map->workers(), request);
+  if (const Status heard = check_heard(listing.answered, *cluster_map, witnesses); !heard)
+    return heard.error();
   return std::vector(listing.buckets.begin(), listing.buckets.end());
 }
 
 Bytes Store::bytes_per_worker(Bytes size, Redundancy redundancy) const {
-  return planned_bytes_per_worker(size, *parts_->peers.roster(), redundancy == Redundancy::full);
+  return planned_bytes_per_worker(size, *parts_->peers.cluster_map(), redundancy == Redundancy::full);
 }
 
 Bytes Store::bytes_per_worker_with_all_live(Bytes size) const {
-  std::vector<Member> workers = parts_->peers.roster()->workers();
+  std::vector<Member> workers = parts_->peers.cluster_map()->workers();
   for (Member& worker : workers) worker.live = true;
-  return planned_bytes_per_worker(size, Roster(std::move(workers)));
+  return planned_bytes_per_worker(size, ClusterMap(std::move(workers)));
 }
 
 Usage Store::usage() const {
   Usage usage{.evictable = parts_->collector ? parts_->collector->evictable() : 0};
-  for (const std::string& bucket : parts_->shelf.buckets()) {
-    const Shelf::BucketState state = *parts_->shelf.state(bucket);
+  for (const std::string& bucket : parts_->local_store.buckets()) {
+    const LocalStore::BucketState state = *parts_->local_store.state(bucket);
     usage.stored += state.bytes;
     usage.pieces += state.pieces;
     usage.buckets += state.pieces > 0;
@@ -347,30 +350,30 @@ Usage Store::usage() const {
   return usage;
 }
 
-Index Store::wanted_tolerance() const { return parts_->peers.roster()->wanted_tolerance(); }
+Index Store::wanted_tolerance() const { return parts_->peers.cluster_map()->wanted_tolerance(); }
 
 Protection Store::protection(const std::vector<pb::StoreRequired>& required) {
-  return ask_wardens(parts_->peers, required);
+  return ask_repair_scanners(parts_->peers, required);
 }
 
 Result<bool> Store::safe_to_remove(const std::string& name) {
-  require(parts_->warden.has_value(), "maintenance has started");
-  const auto roster = parts_->peers.roster();
-  const Member* worker = roster->find(name);
+  require(parts_->repair_scanner.has_value(), "maintenance has started");
+  const auto cluster_map = parts_->peers.cluster_map();
+  const Member* worker = cluster_map->find(name);
   if (!worker) return error(Code::not_found, "there is no worker {}", name);
   if (!worker->draining) return false;
   // Asking everyone makes the answer hold for a worker that is already down, too.
-  const Listing listing = list_buckets(parts_->peers, roster->live(), {});
-  if (!is_conclusive(std::ssize(listing.answered), *roster)) return false;
+  const Listing listing = list_buckets(parts_->peers, cluster_map->live(), {});
+  if (!is_conclusive(std::ssize(listing.answered), *cluster_map)) return false;
   for (const std::string& bucket : listing.buckets) {
     const auto retention = parts_->retention(bucket, Retention::keep_copies);
     const bool only_copies = retention && retention.value() == Retention::keep_copies;
     if (retention && retention.value() != Retention::keep && !only_copies) continue;
-    const Survey found = survey(parts_->peers, bucket, {});
-    if (!is_conclusive(std::ssize(found.answered), *found.roster)) return false;
-    for (const auto& [id, cover] : found.covers) {
-      if (cover.is_readable() &&
-          !cover.is_protected(*found.roster, only_copies ? Purpose::copies : Purpose::put))
+    const Inventory found = take_inventory(parts_->peers, bucket, {});
+    if (!is_conclusive(std::ssize(found.answered), *found.cluster_map)) return false;
+    for (const auto& [id, health] : found.block_health) {
+      if (health.is_readable() &&
+          !health.is_protected(*found.cluster_map, only_copies ? Purpose::copies : Purpose::put))
         return false;
     }
   }

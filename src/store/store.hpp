@@ -17,7 +17,7 @@
 
 namespace farsolve::store {
 
-// One worker's part of the store of immutable blocks, and its door to the rest. Calls wait in a fiber.
+// One worker's part of the store of immutable blocks, and its way to the rest. Calls wait in a fiber.
 class Store {
  public:
   Store(Runtime& runtime, Rpc& rpc, Disk& disk, const Directory& directory, const Settings& settings);
@@ -53,7 +53,8 @@ class Store {
   Result<std::vector<Holding>> inventory(const std::string& bucket, const std::vector<std::string>& workers);
   // The same, for when a missed block would be lost: fails unless all `witnesses`, and most live workers,
   // answer.
-  Result<std::vector<Holding>> census(const std::string& bucket, const std::vector<std::string>& witnesses);
+  Result<std::vector<Holding>> quorum_inventory(const std::string& bucket,
+                                                const std::vector<std::string>& witnesses);
   // Gives blocks 0, 1, ... with these digests that redundancy, at full speed, and returns an inventory that
   // shows it. Fails with not_found if one is gone. Keep the bucket first, or it may be evicted again. Adds
   // what it sends between sites to `wan_bytes`, as it goes.

@@ -15,7 +15,7 @@ from common import Example, NewCluster
 from farsolve_lab import Cluster, Node, System, wait_until
 
 VIA = "worker3"
-SEATS = 2048
+MOST_CONNECTIONS = 2048
 MIB = 1 << 20
 
 
@@ -96,7 +96,7 @@ def attack(cluster: Cluster, example: Example, many_descriptors: None) -> Iterat
 def test_a_flood_of_silent_connections_displaces_only_itself(attack: Attack) -> None:
     kept = attack.send("GET /v1/me", token=attack.honest.token)
     assert kept.recv(4096).startswith(b"HTTP/1.1 200")
-    flood = [attack.silent() for _ in range(SEATS + 500)]
+    flood = [attack.silent() for _ in range(MOST_CONNECTIONS + 500)]
 
     def renew() -> None:
         flood.append(attack.silent())
@@ -143,7 +143,7 @@ def test_slow_readers_hold_up_no_other_user(attack: Attack, scratch: Path) -> No
 def test_one_user_s_long_polls_on_every_seat_hold_up_no_other_user(attack: Attack) -> None:
     attack.greedy.request("PUT", "/v1/jobs/open", {"n": 1})
     displaced_before = attack.displaced()
-    polls = [attack.send("GET /v1/jobs/open?wait_s=30") for _ in range(SEATS + 50)]
+    polls = [attack.send("GET /v1/jobs/open?wait_s=30") for _ in range(MOST_CONNECTIONS + 50)]
     attack.is_survived()
     assert is_closed(polls[0]) and attack.displaced() > displaced_before
     attack.close()

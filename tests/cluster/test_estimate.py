@@ -19,7 +19,7 @@ def test_a_new_cluster_is_measured_once_and_then_learns_from_its_jobs(
     first, second = (command.wait().checked().json for command in together)
     assert len({each["basis"]["rehearsal"]["fp64_flops_per_s"] for each in (first, second)}) == 1
     assert first["fits"] and first["seconds"]["queued"] == 0 and first["basis"]["jobs"] == 0
-    wait_until(lambda: stored_bytes(cluster) == 0, "the rehearsal's blocks to be collected")
+    wait_until(lambda: stored_bytes(cluster) == 0, "the calibration's blocks to be collected")
 
     cluster.solve(example("random", 2000), precision="fp64")
     assert 0.7 < first["disk"]["bytes"] / stored_bytes(cluster) < 1.5

@@ -49,8 +49,8 @@ def test_nodes_feed_the_watchdog_until_their_loop_stands_still(
         systemd.bind(str(scratch / "notify"))
         watchdog = {"NOTIFY_SOCKET": scratch / "notify", "WATCHDOG_USEC": 400_000}
 
-        def is_fed(patience_s: float) -> bool:
-            systemd.settimeout(patience_s)
+        def is_fed(timeout_s: float) -> bool:
+            systemd.settimeout(timeout_s)
             try:
                 return systemd.recv(100) == b"WATCHDOG=1"
             except TimeoutError:

@@ -67,8 +67,8 @@ def test_a_light_user_goes_before_a_sweep_and_every_wait_is_explained(new_cluste
 
 
 @pytest.mark.wan
-def test_among_others_a_job_is_booked_for_low_rank_and_again_if_it_goes_dense(new_cluster: NewCluster,
-                                                                              example: Example) -> None:
+def test_among_others_a_job_reserves_room_for_low_rank_and_again_if_it_goes_dense(new_cluster: NewCluster,
+                                                                                  example: Example) -> None:
     cluster = new_cluster()
     start_endless(cluster, example, "long")
     systems = {name: example(name, 4000) for name in ("dam", "random")}
@@ -77,7 +77,7 @@ def test_among_others_a_job_is_booked_for_low_rank_and_again_if_it_goes_dense(ne
     dam, random = (cluster.finish(name, system) for name, system in systems.items())
     assert [each["method"] for job in (dam, random) for each in job["attempts"]] == ["low-rank", "dense"]
     assert dam["recoveries"] == random["recoveries"] == []
-    assert "booked for the dense method" in cluster.run("logs", "random").checked().stdout
+    assert "reserve room for the dense method" in cluster.run("logs", "random").checked().stdout
 
 
 def test_load_cases_that_come_together_take_turns_with_the_factors(new_cluster: NewCluster,

@@ -18,7 +18,7 @@ namespace {
 using namespace node;
 
 constexpr Index kMostRequests = 10;
-constexpr Seconds kPatience{1};  // for each request, and for what the last one has begun
+constexpr Seconds kTimeout{1};  // for each request, and for what the last one has begun
 
 std::string token_of(const std::string& user) {
   return user == "admin" || user == "alice" ? "fs_" + to_hex(sha256(user)) : user;
@@ -57,7 +57,7 @@ void send(Api& api, std::string_view text, std::vector<std::string>& digests) {
   HttpRequest request{.method = method, .token = token_of(user), .content_length = std::ssize(body)};
   request.read_body = [&] { return Buffer::copy_of(body); };
   const auto handle = [&] { parse_target(target, request), api.handle(request); };
-  if (const Status outcome = race({handle, [] { sleep_for(kPatience); }}); !outcome)
+  if (const Status outcome = race({handle, [] { sleep_for(kTimeout); }}); !outcome)
     error_reply(outcome.error());
 }
 
@@ -69,7 +69,7 @@ Status send_all(Worker& worker, std::string_view input) {
     send(api, input.substr(0, end), digests);
     input.remove_prefix(std::min(end + 2, input.size()));
   }
-  if (!worker.services().jobs.queue().value().empty()) sleep_for(kPatience);
+  if (!worker.services().jobs.queue().value().empty()) sleep_for(kTimeout);
   return {};
 }
 

@@ -88,7 +88,7 @@ void use_sealed_files(world::Node& node, Choices& choices) {
   witness.before_starting(true);
   witness.while_running(true);
   std::ignore = witness.readmit();
-  control::RosterMemory(node.disk()).recall();
+  control::RegistryFile(node.disk()).recall();
 }
 
 // Its files are plain text. The API sends the entries on as they are, between the brackets of an array.

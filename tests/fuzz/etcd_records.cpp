@@ -7,14 +7,14 @@
 namespace farsolve::fuzz {
 namespace {
 
-void rewrite_victims(node::Cluster& cluster, Ambush& ambush) {
+void rewrite_victims(node::Cluster& cluster, Trigger& trigger) {
   world::Node& rot = cluster.world.add_node("rot", "a");
   std::deque<control::Transaction> pending;
   Signal chosen;
   cluster.etcd.on_write([&](const Address& writer, const control::Entry& entry) {
     const std::string folder = entry.key.substr(0, entry.key.find('/'));
     Choices* choices =
-        writer == rot.address() ? nullptr : ambush.sees(folder == "cluster" ? entry.key : folder);
+        writer == rot.address() ? nullptr : trigger.sees(folder == "cluster" ? entry.key : folder);
     if (!choices) return;
     pending.push_back({.puts = {{entry.key, tampered_message(entry.value, *choices)}}});
     chosen.notify();

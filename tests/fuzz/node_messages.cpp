@@ -11,14 +11,14 @@ constexpr char kRequest = 2, kReply = 3;
 
 class Wiretap {
  public:
-  explicit Wiretap(Ambush& ambush) : ambush_(ambush) {}
+  explicit Wiretap(Trigger& trigger) : trigger_(trigger) {}
 
   bool operator()(const Address&, const Address&, Packet& packet) {
     const std::string kind = kind_of(packet.header);
-    if (Choices* choices = ambush_.sees(kind))
+    if (Choices* choices = trigger_.sees(kind))
       packet.header =
           packet.header.substr(0, kBody) + tampered_message(packet.header.substr(kBody), *choices);
-    if (Choices* choices = packet.payload.empty() ? nullptr : ambush_.sees(kind + " payload")) {
+    if (Choices* choices = packet.payload.empty() ? nullptr : trigger_.sees(kind + " payload")) {
       const std::string old(packet.payload.view());
       packet.payload = Buffer::copy_of(choices->below(4) == 3 ? tampered_message(old, *choices)
                                                               : tampered_bytes(old, *choices));
@@ -34,15 +34,15 @@ class Wiretap {
     return header[0] == kReply ? kReply + requests_[call] : header.substr(0, kCall);
   }
 
-  Ambush& ambush_;
+  Trigger& trigger_;
   std::map<std::string, std::string> requests_;
 };
 
 }  // namespace
 
 void try_input(std::string_view input) {
-  meddle_in_a_story(input, [](node::Cluster& cluster, Ambush& ambush) {
-    cluster.world.links().set_filter(Wiretap(ambush));
+  meddle_in_a_story(input, [](node::Cluster& cluster, Trigger& trigger) {
+    cluster.world.links().set_filter(Wiretap(trigger));
   });
 }
 

@@ -70,7 +70,7 @@ class Factorisation {
     const std::string joined(join_buffers(pieces).view());
     panels[step] = Panel::decode(
         *tiling_, Buffer::copy_of(choices.below(8) == 7 ? tampered_bytes(joined, choices) : joined));
-    demand(panels[step].step() == step, "a source sends the step that was asked for");
+    validate(panels[step].step() == step, "a source sends the step that was asked for");
 
     job::low_rank::report_of(*tiling_, panels[step]);
     const Matrix<T> y = gaussian<T>(tiling_->n(), 2, 1);

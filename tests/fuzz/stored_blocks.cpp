@@ -13,7 +13,7 @@ using namespace node;
 
 constexpr Bytes kTrailerSize = 40;  // see Trailer in job/worker/dense/snapshots.cpp
 constexpr Index kAllAtOnce = 100;
-constexpr Seconds kPatience{20};
+constexpr Seconds kTimeout{20};
 
 using Forger = std::string (*)(const std::string& bytes, Choices&);
 
@@ -92,7 +92,7 @@ void try_input(std::string_view input) {
     for (const char* id : {"solved", "job"}) std::ignore = cluster.result("a1", id);
   };
   run_apart(OnBrokenInvariant::pass, [&] {
-    cluster.world.run([&] { std::ignore = race({carry_on, [] { sleep_for(kPatience); }}); });
+    cluster.world.run([&] { std::ignore = race({carry_on, [] { sleep_for(kTimeout); }}); });
   });
 }
 

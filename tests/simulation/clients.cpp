@@ -14,22 +14,23 @@ constexpr Seconds kRetryPause{0.3};
 constexpr Seconds kLongPoll{3};
 constexpr Index kPartsAtOnce = 16;
 constexpr Index kLastLooks = 2;
-constexpr Index kManyLoads = 30;
+constexpr Index kManyRhs = 30;
 constexpr double kMostEntriesIfCompressible = 0.6;
 
-node::Shape shape_of(const Errand& errand) {
-  return {errand.system->n, errand.system->rhs_count, errand.system->dtype, errand.system->matrix_dtype};
+node::Shape shape_of(const ClientTask& client_task) {
+  return {client_task.system->n, client_task.system->rhs_count, client_task.system->dtype,
+          client_task.system->matrix_dtype};
 }
 
-node::Submission submission_of(const Errand& errand) {
-  node::Submission submission{.job_id = errand.id,
-                              .shape = shape_of(errand),
-                              .options = errand.options,
-                              .matrix_of = errand.matrix_of,
-                              .rhs_parts = {sha256(errand.system->b.view())},
-                              .user = errand.user,
-                              .rereadable = errand.stays};
-  if (errand.matrix_of.empty()) submission.matrix_parts = errand.system->part_digests;
+node::Submission submission_of(const ClientTask& client_task) {
+  node::Submission submission{.job_id = client_task.id,
+                              .shape = shape_of(client_task),
+                              .options = client_task.options,
+                              .matrix_of = client_task.matrix_of,
+                              .rhs_parts = {sha256(client_task.system->b.view())},
+                              .user = client_task.user,
+                              .rereadable = client_task.stays};
+  if (client_task.matrix_of.empty()) submission.matrix_parts = client_task.system->part_digests;
   return submission;
 }
 
@@ -43,13 +44,13 @@ bool advises_sending_matrix(const Error& refusal) { return refusal.message.ends_
 }  // namespace
 
 Clients::Clients(Cluster& cluster, const Scenario& scenario, const Auditor& auditor)
-    : cluster_(cluster), scenario_(scenario), auditor_(auditor), dice_(scenario.client_seed) {}
+    : cluster_(cluster), scenario_(scenario), auditor_(auditor), rng_(scenario.client_seed) {}
 
 // Repeats the request, at any worker, for as long as the reply says that this is safe and may help.
 template <class Request>
 auto Clients::insist(const std::string& id, Request request) {
   for (;; sleep_for(kRetryPause)) {
-    auto reply = cluster_.ask(*dice_.pick(cluster_.workers()), request);
+    auto reply = cluster_.ask(*rng_.pick(cluster_.workers()), request);
     if (reply || (reply.error().code != Code::unavailable && reply.error().code != Code::no_space))
       return reply;
     if (scenario_.defers_parity && advises_sending_matrix(reply.error())) return reply;
@@ -59,12 +60,12 @@ auto Clients::insist(const std::string& id, Request request) {
 }
 
 void Clients::run() {
-  const auto& errands = scenario_.errands;
-  for (const Errand& errand : errands) running_.insert(&errand);
-  const Status outcome = for_each_index(std::ssize(errands), std::ssize(errands), [&](Index i) {
-    sleep_for(errands[i].starts_after);
-    side_by_side([&] { run_errand(errands[i]); }, [&] { withdraw(errands[i]); });
-    running_.erase(&errands[i]);
+  const auto& client_tasks = scenario_.client_tasks;
+  for (const ClientTask& client_task : client_tasks) running_.insert(&client_task);
+  const Status outcome = for_each_index(std::ssize(client_tasks), std::ssize(client_tasks), [&](Index i) {
+    sleep_for(client_tasks[i].starts_after);
+    side_by_side([&] { run_client_task(client_tasks[i]); }, [&] { withdraw(client_tasks[i]); });
+    running_.erase(&client_tasks[i]);
   });
   expect(outcome.ok(), "a client was told: {}", outcome ? "" : outcome.error().message);
 }
@@ -81,100 +82,104 @@ std::string Clients::unfinished() const {
   return text;
 }
 
-void Clients::run_errand(const Errand& errand) {
-  const auto owner_is_undecided = [&](const Errand* other) {
-    return other->id == errand.matrix_of && !known_[other->id].acknowledged;
+void Clients::run_client_task(const ClientTask& client_task) {
+  const auto owner_is_undecided = [&](const ClientTask* other) {
+    return other->id == client_task.matrix_of && !known_[other->id].acknowledged;
   };
   while (std::ranges::any_of(running_, owner_is_undecided)) sleep_for(kRetryPause);
 
   for (;;) {
     const Index rebuilds = cluster_.etcd_rebuilds();
-    Result<pb::Job> job = submit(errand);
-    if (job && job->has_provisional() && errand.heir) return leave_to_itself(errand);
-    if (job && job->has_provisional()) job = await_acknowledgement(errand, job.value());
+    Result<pb::Job> job = submit(client_task);
+    if (job && job->has_provisional() && client_task.successor) return leave_to_itself(client_task);
+    if (job && job->has_provisional()) job = await_acknowledgement(client_task, job.value());
     // Without parity, the loss of two workers is enough to take a finished job's matrix.
-    if (!job && scenario_.defers_parity && scenario_.weather == Weather::storm && !errand.matrix_of.empty() &&
-        advises_sending_matrix(job.error())) {
+    if (!job && scenario_.defers_parity && scenario_.fault_level == FaultLevel::storm &&
+        !client_task.matrix_of.empty() && advises_sending_matrix(job.error())) {
       probe("client.sent_shared_matrix_itself");
-      later_errands_.emplace_back(errand).matrix_of.clear();
-      return run_errand(later_errands_.back());
+      later_client_tasks_.emplace_back(client_task).matrix_of.clear();
+      return run_client_task(later_client_tasks_.back());
     }
     if (job) {
-      note_acknowledgement(errand, job.value());
-      return follow(errand.id);
+      note_acknowledgement(client_task, job.value());
+      return follow(client_task.id);
     }
     // Parts must be sent again, or the unfinished upload went with the job table.
     const Code code = job.error().code;
     if (code != Code::corrupt && (code != Code::not_found || rebuilds == cluster_.etcd_rebuilds()))
-      return check_refusal(errand, job.error());
+      return check_refusal(client_task, job.error());
   }
 }
 
-Result<pb::Job> Clients::submit(const Errand& errand) {
+Result<pb::Job> Clients::submit(const ClientTask& client_task) {
   return capture([&] {
-    insist(errand.id, [&errand](node::Worker& worker) {
-      return worker.uploads().create(errand.id, shape_of(errand), errand.matrix_of, {}, {}, {errand.stays});
+    insist(client_task.id, [&client_task](node::Worker& worker) {
+      return worker.uploads().create(client_task.id, shape_of(client_task), client_task.matrix_of, {}, {},
+                                     {client_task.stays});
     }).value();
-    send_parts(errand);
-    const auto commit = [&errand, &cluster = cluster_](node::Worker& worker) {
-      const auto job = worker.uploads().commit(submission_of(errand));
+    send_parts(client_task);
+    const auto commit = [&client_task, &cluster = cluster_](node::Worker& worker) {
+      const auto job = worker.uploads().commit(submission_of(client_task));
       const std::string& name = worker.members().self().name;
       if (job && !job->has_provisional())
-        cluster.announce({Moment::kind_of(Moment::kAcknowledgement), name, name});
+        cluster.announce({Event::kind_of(Event::kAcknowledgement), name, name});
       return job;
     };
-    return insist(errand.id, commit).value();
+    return insist(client_task.id, commit).value();
   });
 }
 
 // Fails with corrupt if the submission must be repeated.
-Result<pb::Job> Clients::await_acknowledgement(const Errand& errand, pb::Job job) {
+Result<pb::Job> Clients::await_acknowledgement(const ClientTask& client_task, pb::Job job) {
   const Digest input = job.input_digest();
-  const Error repeat = error(Code::corrupt, "{} must be submitted again", errand.id);
+  const Error repeat = error(Code::corrupt, "{} must be submitted again", client_task.id);
   for (;; sleep_for(kRetryPause)) {
-    const auto view = insist(
-        errand.id, [id = errand.id](node::Worker& worker) { return worker.jobs().status(id, kLongPoll); });
+    const auto view = insist(client_task.id, [id = client_task.id](node::Worker& worker) {
+      return worker.jobs().status(id, kLongPoll);
+    });
     // It may have gone with the job table, or have been withdrawn: the next commit tells.
     if (!view || view->job.input_digest() != input) return repeat;
     job = view->job;
-    known_[errand.id].last_heard = "provisional: " + job.reason();
+    known_[client_task.id].last_heard = "provisional: " + job.reason();
     if (view->is_acknowledged()) break;
     if (job.state() == pb::CANCELLED || node::takes_parts(job))
       return probe("client.submitted_again"), repeat;
   }
   const std::string& anyone = cluster_.workers().front()->name();
-  cluster_.announce({Moment::kind_of(Moment::kAcknowledgement), anyone, anyone});
+  cluster_.announce({Event::kind_of(Event::kAcknowledgement), anyone, anyone});
   return job;
 }
 
 // Somebody else watches what becomes of the job: it is acknowledged, or ends, or its id comes free.
-void Clients::leave_to_itself(const Errand& errand) {
+void Clients::leave_to_itself(const ClientTask& client_task) {
   probe("client.died_before_acknowledgement");
   for (;; sleep_for(kRetryPause)) {
-    const auto view = insist(
-        errand.id, [id = errand.id](node::Worker& worker) { return worker.jobs().status(id, kLongPoll); });
-    expect(view || cluster_.etcd_rebuilds() > 0, "the provisional {} has vanished", errand.id);
+    const auto view = insist(client_task.id, [id = client_task.id](node::Worker& worker) {
+      return worker.jobs().status(id, kLongPoll);
+    });
+    expect(view || cluster_.etcd_rebuilds() > 0, "the provisional {} has vanished", client_task.id);
     if (!view || view->job.state() == pb::UPLOADING) break;
-    known_[errand.id].last_heard = "left to itself: " + view->job.reason();
+    known_[client_task.id].last_heard = "left to itself: " + view->job.reason();
     if (!view->is_acknowledged() && !control::has_ended(view->job.state())) continue;
-    note_acknowledgement(errand, view->job);
-    return follow(errand.id);
+    note_acknowledgement(client_task, view->job);
+    return follow(client_task.id);
   }
   probe("client.took_over_free_id");
-  Errand& heir = later_errands_.emplace_back(errand);
-  heir.system = std::exchange(heir.heir, nullptr);
-  heir.matrix_of.clear();
-  run_errand(heir);
+  ClientTask& successor = later_client_tasks_.emplace_back(client_task);
+  successor.system = std::exchange(successor.successor, nullptr);
+  successor.matrix_of.clear();
+  run_client_task(successor);
 }
 
-void Clients::send_parts(const Errand& errand) {
-  const System& system = *errand.system;
-  const Index matrix_parts = errand.matrix_of.empty() ? std::ssize(system.part_digests) : 0;
+void Clients::send_parts(const ClientTask& client_task) {
+  const System& system = *client_task.system;
+  const Index matrix_parts = client_task.matrix_of.empty() ? std::ssize(system.part_digests) : 0;
   const Status sent = for_each_index(matrix_parts + 1, kPartsAtOnce, [&](Index index) {
     const bool is_rhs = index == matrix_parts;
     const Buffer bytes = is_rhs ? system.b : system.part(index);
-    const node::Part part{errand.id, shape_of(errand), is_rhs ? 0 : index, sha256(bytes.view()), bytes};
-    insist(errand.id, [=](node::Worker& worker) {
+    const node::Part part{client_task.id, shape_of(client_task), is_rhs ? 0 : index, sha256(bytes.view()),
+                          bytes};
+    insist(client_task.id, [=](node::Worker& worker) {
       return is_rhs ? worker.uploads().put_rhs_part(part) : worker.uploads().put_matrix_part(part);
     }).value();
   });
@@ -182,43 +187,44 @@ void Clients::send_parts(const Errand& errand) {
   if (!sent && sent.error().code != Code::conflict) sent.value();
 }
 
-void Clients::note_acknowledgement(const Errand& errand, const pb::Job& job) {
-  spdlog::info("client: {} is acknowledged", errand.id);
+void Clients::note_acknowledgement(const ClientTask& client_task, const pb::Job& job) {
+  spdlog::info("client: {} is acknowledged", client_task.id);
   probe("client.acknowledged");
-  Known& known = known_[errand.id];
-  if (!known.acknowledged) known.acknowledged = &errand;
-  expect(same_data(*known.acknowledged->system, *errand.system), "{} was acknowledged for two systems",
-         errand.id);
+  Known& known = known_[client_task.id];
+  if (!known.acknowledged) known.acknowledged = &client_task;
+  expect(same_data(*known.acknowledged->system, *client_task.system), "{} was acknowledged for two systems",
+         client_task.id);
   std::set<std::string> sites;
   for (const Machine& machine : scenario_.machines) sites.insert(machine.site);
-  expect(job.stored_at_sites_size() >= 2 || sites.size() == 1, "{} was acknowledged at one site", errand.id);
+  expect(job.stored_at_sites_size() >= 2 || sites.size() == 1, "{} was acknowledged at one site",
+         client_task.id);
 }
 
-void Clients::check_refusal(const Errand& errand, const Error& refusal) {
-  spdlog::info("client: {} is refused: {}", errand.id, refusal.message);
+void Clients::check_refusal(const ClientTask& client_task, const Error& refusal) {
+  spdlog::info("client: {} is refused: {}", client_task.id, refusal.message);
   probe("client.refused");
   const auto withdrawn = [&](const std::string& id) {
     return known_[id].may_be_cancelled || known_[id].may_be_deleted;
   };
-  const bool has_rival = std::ranges::any_of(scenario_.errands, [&](const Errand& other) {
-    return other.id == errand.id && !same_data(*other.system, *errand.system);
+  const bool has_rival = std::ranges::any_of(scenario_.client_tasks, [&](const ClientTask& other) {
+    return other.id == client_task.id && !same_data(*other.system, *client_task.system);
   });
-  if (refusal.code == Code::conflict && (has_rival || withdrawn(errand.id))) return;
+  if (refusal.code == Code::conflict && (has_rival || withdrawn(client_task.id))) return;
   const auto says = [&](Code code, std::string_view words) {
     return refusal.code == code && refusal.message.find(words) != std::string::npos;
   };
-  if (says(Code::invalid, "too large for this cluster") && !fits_what_is_left(*errand.system)) {
+  if (says(Code::invalid, "too large for this cluster") && !fits_what_is_left(*client_task.system)) {
     probe("client.refused_as_too_large");
-    known_[errand.id].too_large = true;
+    known_[client_task.id].too_large = true;
     return;
   }
   // An ended job's matrix is only a cache.
-  const bool evictable = refusal.code == Code::not_found && scenario_.weather == Weather::storm;
-  const Known& owner = known_[errand.matrix_of];
+  const bool evictable = refusal.code == Code::not_found && scenario_.fault_level == FaultLevel::storm;
+  const Known& owner = known_[client_task.matrix_of];
   const bool never_stored = owner.too_large && !owner.acknowledged &&
                             (refusal.code == Code::not_found || says(Code::invalid, "no matrix to share"));
-  const bool has_no_owner = withdrawn(errand.matrix_of) || never_stored;
-  expect(!errand.matrix_of.empty() && (has_no_owner || evictable), "{} was refused: {}", errand.id,
+  const bool has_no_owner = withdrawn(client_task.matrix_of) || never_stored;
+  expect(!client_task.matrix_of.empty() && (has_no_owner || evictable), "{} was refused: {}", client_task.id,
          refusal.message);
 }
 
@@ -233,17 +239,17 @@ bool Clients::fits_what_is_left(const System& system) const {
   return scheduler::memory_needed(system.a.size(), workers) <= memory;
 }
 
-void Clients::withdraw(const Errand& errand) {
-  if (errand.withdrawal == Errand::Withdrawal::none) return;
-  sleep_for(errand.withdraws_after);
-  Known& known = known_[errand.id];
-  const bool erases = errand.withdrawal == Errand::Withdrawal::erase;
+void Clients::withdraw(const ClientTask& client_task) {
+  if (client_task.withdrawal == ClientTask::Withdrawal::none) return;
+  sleep_for(client_task.withdraws_after);
+  Known& known = known_[client_task.id];
+  const bool erases = client_task.withdrawal == ClientTask::Withdrawal::erase;
   (erases ? known.may_be_deleted : known.may_be_cancelled) = true;
   const bool existed = known.acknowledged;
-  spdlog::info("client: {} {}", erases ? "deletes" : "cancels", errand.id);
-  const Status done = insist(errand.id, [&errand, erases](node::Worker& worker) {
-    if (erases) return worker.jobs().erase(errand.id);
-    return capture([&] { worker.jobs().cancel(errand.id).value(); });
+  spdlog::info("client: {} {}", erases ? "deletes" : "cancels", client_task.id);
+  const Status done = insist(client_task.id, [&client_task, erases](node::Worker& worker) {
+    if (erases) return worker.jobs().erase(client_task.id);
+    return capture([&] { worker.jobs().cancel(client_task.id).value(); });
   });
   if (!done && !existed && done.error().code == Code::not_found) return;
   done.value();
@@ -271,7 +277,8 @@ void Clients::follow(const std::string& id) {
       continue;
     }
     expect(!before.deleted, "the deleted {} is back", id);
-    if (scenario_.ordeal == Ordeal::lost_input && job.has_pause()) std::ignore = submit(*known.acknowledged);
+    if (scenario_.directed_fault == DirectedFault::lost_input && job.has_pause())
+      std::ignore = submit(*known.acknowledged);
     expect(before.ending.value_or(job.state()) == job.state(), "{} had ended, and is now otherwise", id);
     if (control::has_ended(job.state())) return check_ending(job);
   }
@@ -282,7 +289,7 @@ void Clients::check_ending(const pb::Job& job) {
   const System& system = *known.acknowledged->system;
   const std::string& id = job.id();
   if (!known.ending && job.state() == pb::SOLVED)
-    cluster_.announce({Moment::kind_of(Moment::kPublication), job.coordinator(), job.coordinator()});
+    cluster_.announce({Event::kind_of(Event::kPublication), job.coordinator(), job.coordinator()});
   if (!known.ending) probe("client.saw_" + pb::JobState_Name(job.state()));
   expect(std::exchange(known.ending, job.state()).value_or(job.state()) == job.state(), "{} ended twice", id);
   expect(job.state() != pb::CANCELLED || known.may_be_cancelled, "nobody cancelled {}", id);
@@ -291,7 +298,7 @@ void Clients::check_ending(const pb::Job& job) {
          job.reason());
   check_attempts(job, system);
   if (!job.recoveries().empty()) {
-    expect(scenario_.weather == Weather::storm, "{} recovered from no fault: {}", id,
+    expect(scenario_.fault_level == FaultLevel::storm, "{} recovered from no fault: {}", id,
            job.recoveries(0).cause());
   }
   if (scenario_.hides_fault_in_move) {
@@ -343,7 +350,7 @@ void Clients::fetch_result(const std::string& id) {
   probe("client.checked_result");
   const System& system = *known.acknowledged->system;
   if (system.dtype != system.matrix_dtype) probe("client.checked_complex_load_on_real_matrix");
-  if (system.rhs_count > kManyLoads) probe("client.checked_many_loads");
+  if (system.rhs_count > kManyRhs) probe("client.checked_many_rhs");
   if (system.transpose) probe("client.checked_transposed_result");
   expect(system.family.nature != examples::Nature::singular, "the singular {} has a result", id);
   const auto [error, residual] = system.errors_of(x.value());

@@ -12,13 +12,13 @@
 
 namespace farsolve::simulation {
 
-// Runs the errands through workers chosen at random, and holds every reply against the promises and
+// Runs the client tasks through workers chosen at random, and holds every reply against the promises and
 // against all the replies before it.
 class Clients {
  public:
   Clients(Cluster& cluster, const Scenario& scenario, const Auditor& auditor);
 
-  // Returns when every errand is over, and every acknowledged job has been seen to end.
+  // Returns when every client task is over, and every acknowledged job has been seen to end.
   void run();
   // Fetches every job and result once more, through other workers.
   void look_again();
@@ -27,7 +27,7 @@ class Clients {
  private:
   // What all clients together know of an id.
   struct Known {
-    const Errand* acknowledged = nullptr;
+    const ClientTask* acknowledged = nullptr;
     bool may_be_cancelled = false;
     bool may_be_deleted = false;
     bool deleted = false;
@@ -39,15 +39,15 @@ class Clients {
 
   template <class Request>
   auto insist(const std::string& id, Request request);
-  void run_errand(const Errand& errand);
-  Result<pb::Job> submit(const Errand& errand);
-  Result<pb::Job> await_acknowledgement(const Errand& errand, pb::Job job);
-  void leave_to_itself(const Errand& errand);
-  void send_parts(const Errand& errand);
-  void note_acknowledgement(const Errand& errand, const pb::Job& job);
-  void check_refusal(const Errand& errand, const Error& refusal);
+  void run_client_task(const ClientTask& client_task);
+  Result<pb::Job> submit(const ClientTask& client_task);
+  Result<pb::Job> await_acknowledgement(const ClientTask& client_task, pb::Job job);
+  void leave_to_itself(const ClientTask& client_task);
+  void send_parts(const ClientTask& client_task);
+  void note_acknowledgement(const ClientTask& client_task, const pb::Job& job);
+  void check_refusal(const ClientTask& client_task, const Error& refusal);
   bool fits_what_is_left(const System& system) const;
-  void withdraw(const Errand& errand);
+  void withdraw(const ClientTask& client_task);
   void follow(const std::string& id);
   void check_ending(const pb::Job& job);
   void check_attempts(const pb::Job& job, const System& system) const;
@@ -56,10 +56,10 @@ class Clients {
   Cluster& cluster_;
   const Scenario& scenario_;
   const Auditor& auditor_;
-  Dice dice_;
+  Random rng_;
   std::map<std::string, Known> known_;
-  std::set<const Errand*> running_;
-  std::list<Errand> later_errands_;
+  std::set<const ClientTask*> running_;
+  std::list<ClientTask> later_client_tasks_;
 };
 
 }  // namespace farsolve::simulation

@@ -9,10 +9,10 @@
 namespace farsolve::simulation {
 namespace {
 
-constexpr Seconds kClientPatience{30};
+constexpr Seconds kClientTimeout{30};
 
 bool is_decision(std::uint64_t type, const Packet& packet) {
-  if (type != Moment::kind_of<job::wire::Piece>()) return false;
+  if (type != Event::kind_of<job::wire::Piece>()) return false;
   job::wire::Piece piece;
   return piece.ParseFromString(packet.header.substr(kEnvelopeSize)) &&
          lu::Kind(piece.name().kind()) == lu::Kind::decision;
@@ -78,11 +78,11 @@ void Cluster::run_request(const world::Node& machine, std::function<void(node::W
   });
   const Process& at = processes_.at(machine.name());
   at.requests->spawn([worker = at.worker, body, notice = std::move(end_notice)] { body(*worker); });
-  call->changed.wait_for(kClientPatience, [&] { return call->ended; });
+  call->changed.wait_for(kClientTimeout, [&] { return call->ended; });
 }
 
-void Cluster::announce(const Moment& moment) const {
-  if (listener_) listener_(moment);
+void Cluster::announce(const Event& event) const {
+  if (listener_) listener_(event);
 }
 
 void Cluster::observe(const Address& from, const Address& to, Packet& packet) {
@@ -92,7 +92,7 @@ void Cluster::observe(const Address& from, const Address& to, Packet& packet) {
   const std::uint64_t type = boost::endian::load_little_u64(header + 1);
   announce({type, from, to, &packet});
   if (is_decision(type, packet) && world_.node(from).site() != world_.node(to).site())
-    announce({Moment::kind_of(Moment::kDecisionLeavesSite), from, from});
+    announce({Event::kind_of(Event::kDecisionLeavesSite), from, from});
 }
 
 }  // namespace farsolve::simulation

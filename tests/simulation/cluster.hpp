@@ -17,7 +17,7 @@ namespace farsolve::simulation {
 inline constexpr std::size_t kEnvelopeSize = 17;
 
 // Something that happens, at which a fault can be aimed: mostly, a message of some type is sent.
-struct Moment {
+struct Event {
   std::uint64_t kind;
   const std::string& from;
   const std::string& to;
@@ -59,8 +59,8 @@ class Cluster {
   template <class Request>
   auto ask(const world::Node& machine, Request request) -> decltype(request(std::declval<node::Worker&>()));
 
-  void announce(const Moment& moment) const;
-  void on_moment(std::function<void(const Moment&)> listener) { listener_ = std::move(listener); }
+  void announce(const Event& event) const;
+  void on_event(std::function<void(const Event&)> listener) { listener_ = std::move(listener); }
   // Sums up every packet so far, with its time.
   std::uint64_t trace() const { return trace_; }
 
@@ -72,11 +72,11 @@ class Cluster {
 
   void run_worker(world::Node& machine, const Machine& spec, Settings settings);
   void observe(const Address& from, const Address& to, Packet& packet);
-  // Returns when `body` has ended or died with its process, or when the client's patience has run out.
+  // Returns when `body` has ended or died with its process, or when the client has timed out.
   void run_request(const world::Node& machine, std::function<void(node::Worker&)> body);
 
   std::map<std::string, Process> processes_;
-  std::function<void(const Moment&)> listener_;
+  std::function<void(const Event&)> listener_;
   std::uint64_t trace_ = 0;
   Index etcd_rebuilds_ = 0;
   std::set<std::string> drained_;

@@ -30,22 +30,22 @@ void CompletenessAuditor::on_record(const pb::Job& job) {
   probe("audit.verdict_after_complete_pass");
 }
 
-void CompletenessAuditor::on_moment(const Moment& moment) {
-  if (const auto asked = message_in<wire::ReadParts>(moment);
+void CompletenessAuditor::on_event(const Event& event) {
+  if (const auto asked = message_in<wire::ReadParts>(event);
       asked && asked->task() == wire::ReadParts::MULTIPLY) {
     const wire::Shared& shared = asked->shared();
-    Pass& pass = latest_[{shared.epoch(), shared.stream(), moment.from}];
+    Pass& pass = latest_[{shared.epoch(), shared.stream(), event.from}];
     if (shared.pass() > pass.number) {
-      expect(pass.unanswered.empty(), "{} went on from pass {} of epoch {} without {} parts", moment.from,
+      expect(pass.unanswered.empty(), "{} went on from pass {} of epoch {} without {} parts", event.from,
              pass.number, shared.epoch(), pass.unanswered.size());
       probe("audit.pass");
       pass.number = shared.pass();
       for (Index part = 0; part < parts_.at(shared.epoch()); ++part) pass.unanswered.insert(part);
     }
   }
-  if (const auto asked = readings_.answered_by(moment)) {
+  if (const auto asked = readings_.answered_by(event)) {
     const wire::Shared& shared = asked->message.shared();
-    const auto pass = latest_.find({shared.epoch(), shared.stream(), moment.to});
+    const auto pass = latest_.find({shared.epoch(), shared.stream(), event.to});
     if (pass == latest_.end() || pass->second.number != shared.pass()) return;
     for (const wire::StoredBlock& part : asked->message.parts()) pass->second.unanswered.erase(part.index());
   }

@@ -12,7 +12,7 @@ namespace farsolve::simulation {
 class CompletenessAuditor {
  public:
   void on_record(const pb::Job& job);
-  void on_moment(const Moment& moment);
+  void on_event(const Event& event);
   void forget_job_table() { latest_.clear(); }
 
  private:

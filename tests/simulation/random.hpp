@@ -12,9 +12,9 @@ namespace farsolve::simulation {
 using Seed = std::uint64_t;
 
 // Seeded choices. Not <random>'s distributions, whose results differ between standard libraries.
-class Dice {
+class Random {
  public:
-  explicit Dice(Seed seed) : bits_(seed) {}
+  explicit Random(Seed seed) : bits_(seed) {}
 
   Seed seed() { return bits_(); }
   Index below(Index end) { return Index(bits_() % std::uint64_t(end)); }

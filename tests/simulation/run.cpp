@@ -62,7 +62,7 @@ void expect_all_clear(Cluster& cluster) {
   }
 }
 
-void play(Cluster& cluster, const Scenario& scenario, Faults& faults, const Allowance& allowance,
+void play(Cluster& cluster, const Scenario& scenario, Faults& faults, const FaultBudget& fault_budget,
           const Auditor& auditor) {
   expect(world::eventually([&] { return cluster.all_know_each_other(); }, kTimeToJoin),
          "the workers did not find each other");
@@ -72,12 +72,12 @@ void play(Cluster& cluster, const Scenario& scenario, Faults& faults, const Allo
     expect(false, "the clients still wait, {} s after the last fault:{}", kTimeToFinish.count(),
            clients.unfinished());
   };
-  Scope errands;
-  errands.spawn([&] { clients.run(); });
+  Scope client_tasks;
+  client_tasks.spawn([&] { clients.run(); });
   faults.run();
   spdlog::info("the passing faults are over");
   const Instant calm_since = now();
-  race({[&] { errands.join(); }, keep_time}).value();
+  race({[&] { client_tasks.join(); }, keep_time}).value();
   for (const int seconds : {60, 120, 240}) {
     if (now() - calm_since > Seconds(seconds)) probe(fmt::format("client.waited_over_{}_s_of_calm", seconds));
   }
@@ -85,7 +85,7 @@ void play(Cluster& cluster, const Scenario& scenario, Faults& faults, const Allo
   race({[&] { clients.look_again(); }, keep_time}).value();
   // The job went on in the end, but only because its time for making no progress ran out.
   expect(!scenario.low_rank || !probe_counts().contains("solve.job_stalled"), "a job stalled");
-  if (allowance.nothing_is_gone()) expect_all_clear(cluster);
+  if (fault_budget.nothing_is_gone()) expect_all_clear(cluster);
 }
 
 }  // namespace
@@ -96,23 +96,23 @@ std::uint64_t run(const Scenario& scenario, bool with_log) {
   spdlog::info("{}", scenario.describe());
 
   Auditor auditor(cluster, scenario);
-  Allowance allowance(cluster);
-  Faults faults(cluster, scenario, allowance);
-  cluster.on_moment([&](const Moment& moment) { faults.on_moment(moment), auditor.on_moment(moment); });
-  AcknowledgementAuditor acknowledgements(cluster, allowance);
-  LossAuditor losses(cluster, scenario, allowance);
+  FaultBudget fault_budget(cluster);
+  Faults faults(cluster, scenario, fault_budget);
+  cluster.on_event([&](const Event& event) { faults.on_event(event), auditor.on_event(event); });
+  AcknowledgementAuditor acknowledgements(cluster, fault_budget);
+  LossAuditor losses(cluster, scenario, fault_budget);
   cluster.etcd().on_write([&](const Address& writer, const control::Entry& entry) {
     auditor.on_write(writer, entry);
     losses.on_write(writer, entry);
     if (scenario.defers_parity) acknowledgements.on_write(writer, entry);
   });
   cluster.world().run([&] {
-    race({[&] { play(cluster, scenario, faults, allowance, auditor); }, [&] { auditor.watch_workers(); },
+    race({[&] { play(cluster, scenario, faults, fault_budget, auditor); }, [&] { auditor.watch_workers(); },
           [&] { acknowledgements.watch_copies(); }, [&] { losses.watch(); }})
         .value();
     cluster.world().shut_down();
   });
-  cluster.on_moment({});
+  cluster.on_event({});
   cluster.etcd().on_write({});
   return cluster.trace();
 }

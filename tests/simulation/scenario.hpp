@@ -22,7 +22,7 @@ struct Machine {
 };
 
 // What one client does. Two of them may use the same id.
-struct Errand {
+struct ClientTask {
   enum class Withdrawal { none, cancel, erase };
 
   std::string id;
@@ -35,23 +35,23 @@ struct Errand {
   Seconds withdraws_after{0};  // from its start
   bool stays = false;          // and can send its rows again until the acknowledgement
   // Its client dies once the job is provisional. If the id comes free, this other system takes it.
-  std::shared_ptr<const System> heir = {};
+  std::shared_ptr<const System> successor = {};
 };
 
-enum class Weather {
+enum class FaultLevel {
   calm,
   brief_pauses,  // of 2 s, which must cause no recovery
   storm,
 };
 
 // What befalls a job before the storm. See directed_faults.cpp.
-enum class Ordeal { none, restarting_worker, deadly_job, lost_input };
+enum class DirectedFault { none, restarting_worker, deadly_job, lost_input };
 
 // All that a seed decides before the run.
 struct Scenario {
   // Without `workers`, the seed chooses up to 16.
   static Scenario draw(Seed seed, Index workers = 0);
-  // Likewise, but most matrices are complex, and the real ones have real or complex loads.
+  // Likewise, but most matrices are complex, and the real ones have real or complex right-hand sides.
   static Scenario draw_complex(Seed seed, Index workers = 0);
   // One of those two, in which most jobs are for the transpose of their matrix.
   static Scenario draw_transposed(Seed seed, Index workers = 0);
@@ -63,14 +63,14 @@ struct Scenario {
   static Scenario draw_hidden_fault(Seed seed, Index workers = 0);
   // A job that is far too long for one worker, whose coordinator is cut off from the others.
   static Scenario draw_lone_coordinator(Seed seed, Index workers = 0);
-  // One job, with one of the ordeals.
-  static Scenario draw_ordeal(Seed seed, Index workers = 0);
+  // One job, with one of the directed faults.
+  static Scenario draw_directed_fault(Seed seed, Index workers = 0);
   // Any of those worlds, with jobs that use the low-rank method or may choose it, on teams of all sizes.
   static Scenario draw_low_rank(Seed seed, Index workers = 0);
   // The same, with clients that stay, so that jobs start with two copies of their matrix.
   static Scenario draw_deferred_parity(Seed seed, Index workers = 0);
   // Low-rank jobs with so many right-hand sides that helpers refine them.
-  static Scenario draw_many_loads(Seed seed, Index workers = 0);
+  static Scenario draw_many_rhs(Seed seed, Index workers = 0);
   std::string describe() const;
   const System& system_with_matrix_of(const pb::Job& job) const;
 
@@ -80,9 +80,9 @@ struct Scenario {
   std::vector<Machine> machines;
   Settings settings;
   world::Conditions conditions;
-  std::vector<Errand> errands;
-  Weather weather;
-  Ordeal ordeal = Ordeal::none;
+  std::vector<ClientTask> client_tasks;
+  FaultLevel fault_level;
+  DirectedFault directed_fault = DirectedFault::none;
   bool forks_history = false;         // see Faults::fork_history
   bool haunts_next_epoch = false;     // see Faults::haunt_next_epoch
   bool has_stragglers = false;        // so slow that their tiles are moved

@@ -17,8 +17,8 @@ constexpr Seed kTransposedSeeds = 60;
 constexpr Seed kDeferredParitySeeds = 200;
 constexpr Seed kHiddenFaultSeeds = 24;
 constexpr Seed kLoneCoordinatorSeeds = 12;
-constexpr Seed kOrdealSeeds = 60;
-constexpr Seed kManyLoadsSeeds = 60;
+constexpr Seed kDirectedFaultSeeds = 60;
+constexpr Seed kManyRhsSeeds = 60;
 constexpr Seed kLowRankSeeds = 240;
 
 // A campaign that never took one of these paths says nothing about it.
@@ -37,7 +37,7 @@ constexpr const char* kImportantPaths[] = {"audit.all_clear",
                                            "control.found_own_write",
                                            "control.job_paused",
                                            "control.worker_rejoined",
-                                           "lu.lent_tile",
+                                           "lu.stolen_tile",
                                            "node.id_taken",
                                            "node.input_protected_again",
                                            "node.recovered_from_records",
@@ -69,7 +69,7 @@ constexpr const char* kLowRankPaths[] = {"audit.complex_panel",
                                          "audit.verdict_after_complete_pass",
                                          "audit.x_met_every_row",
                                          "client.checked_complex_load_on_real_matrix",
-                                         "client.checked_many_loads",
+                                         "client.checked_many_rhs",
                                          "client.checked_transposed_result",
                                          "client.saw_low_rank_end_singular_as_LOW_RANK",
                                          "client.saw_low_rank_end_solved_as_DENSE",
@@ -96,7 +96,7 @@ constexpr const char* kLowRankPaths[] = {"audit.complex_panel",
                                          "low_rank.twins_disagreed",
                                          "solve.asked_other_copy_of_late_part",
                                          "solve.passed_by_a_late_parent",
-                                         "node.deputy_failed",
+                                         "node.delegate_failed",
                                          "solve.queued_again_for_dense",
                                          "solve.reused_factors"};
 
@@ -140,7 +140,7 @@ TEST(Simulation, KeepsEveryPromiseInABurstOfJobs) {
   const Campaign::Findings findings = campaign.run();
   EXPECT_TRUE(findings.failures.empty()) << "replay with FARSOLVE_SEEDS=" << *findings.failures.begin();
   if (findings.traces.size() < kBurstSeeds || campaign.workers != 0) return;
-  for (const char* path : {"solve.jobs_shared_a_worker", "solve.left_berth", "solve.reused_factors",
+  for (const char* path : {"solve.jobs_shared_a_worker", "solve.left_allocation", "solve.reused_factors",
                            "solve.stopped_ended_job"}) {
     EXPECT_TRUE(findings.paths.contains(path)) << path << " never ran";
   }
@@ -154,7 +154,7 @@ TEST(Simulation, KeepsEveryPromiseForComplexJobs) {
   if (findings.traces.size() < kComplexSeeds || campaign.workers != 0) return;
   for (const char* path :
        {"audit.complex_tile", "client.checked_complex_load_on_real_matrix", "client.saw_FAILED",
-        "lu.lent_tile", "node.id_taken", "node.recovered_from_records", "solve.attempt_ill_conditioned",
+        "lu.stolen_tile", "node.id_taken", "node.recovered_from_records", "solve.attempt_ill_conditioned",
         "solve.moved_tile", "solve.restored_tile_from_snapshot", "solve.reused_factors",
         "solve.spilled_tiles", "solve.took_over_job"}) {
     EXPECT_TRUE(findings.paths.contains(path)) << path << " never ran";
@@ -197,13 +197,13 @@ TEST(Simulation, KeepsEveryPromiseForLowRankJobs) {
   EXPECT_GE(std::ranges::count_if(findings.paths.at("fault.team_wiped").seeds, was_restored), 10);
 }
 
-TEST(Simulation, KeepsEveryPromiseWhenHelpersRefineManyLoads) {
-  Campaign campaign = chosen_campaign(kManyLoadsSeeds);
-  campaign.draw = Scenario::draw_many_loads;
+TEST(Simulation, KeepsEveryPromiseWhenHelpersRefineManyRhs) {
+  Campaign campaign = chosen_campaign(kManyRhsSeeds);
+  campaign.draw = Scenario::draw_many_rhs;
   const Campaign::Findings findings = campaign.run();
   print_paths(findings);
   EXPECT_TRUE(findings.failures.empty()) << "replay with FARSOLVE_SEEDS=" << *findings.failures.begin();
-  if (findings.traces.size() < kManyLoadsSeeds || campaign.workers != 0) return;
+  if (findings.traces.size() < kManyRhsSeeds || campaign.workers != 0) return;
   for (const char* path :
        {"audit.x_met_every_row", "matrix.shared_a_read", "solve.helper_failed", "solve.helper_refined_batch",
         "solve.reused_factors", "solve.started_from_kept_iterates", "solve.took_over_job"}) {
@@ -241,15 +241,15 @@ TEST(Simulation, ACoordinatorThatIsCutOffDoesNotGoOnAlone) {
   const Campaign::Findings findings = campaign.run();
   EXPECT_TRUE(findings.failures.empty()) << "replay with FARSOLVE_SEEDS=" << *findings.failures.begin();
   if (findings.traces.size() < kLoneCoordinatorSeeds) return;
-  EXPECT_TRUE(findings.paths.contains("solve.refused_minority_crew"));
+  EXPECT_TRUE(findings.paths.contains("solve.refused_minority_group"));
 }
 
 TEST(Simulation, AJobThatIsPausedOrLeavesAWorkerOutIsSolvedInTheEnd) {
-  Campaign campaign = chosen_campaign(kOrdealSeeds);
-  campaign.draw = Scenario::draw_ordeal;
+  Campaign campaign = chosen_campaign(kDirectedFaultSeeds);
+  campaign.draw = Scenario::draw_directed_fault;
   const Campaign::Findings findings = campaign.run();
   EXPECT_TRUE(findings.failures.empty()) << "replay with FARSOLVE_SEEDS=" << *findings.failures.begin();
-  if (findings.traces.size() < kOrdealSeeds || campaign.workers != 0) return;
+  if (findings.traces.size() < kDirectedFaultSeeds || campaign.workers != 0) return;
   for (const char* path :
        {"control.inherited_role_left", "control.job_set_aside", "node.input_sent_again",
         "solve.left_out_restarting_worker", "solve.paused_for_input", "solve.resumed_paused_job"}) {

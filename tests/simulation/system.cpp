@@ -49,8 +49,8 @@ std::complex<long double> entry_of(const Buffer& array, Dtype dtype, Index k) {
 
 }  // namespace
 
-System::System(const examples::Family& of, Index order, Index loads, Dice& dice) : family(of), n(order) {
-  const auto example = examples::make_example(family.name, n, dice.seed()).value();
+System::System(const examples::Family& of, Index order, Index columns, Random& rng) : family(of), n(order) {
+  const auto example = examples::make_example(family.name, n, rng.seed()).value();
   dtype = matrix_dtype = example->dtype();
   a = Buffer::allocate(n * n * entry_bytes(dtype));
   b = Buffer::allocate(n * entry_bytes(dtype));
@@ -61,33 +61,33 @@ System::System(const examples::Family& of, Index order, Index loads, Dice& dice)
     scaled = matrix.buffer(), condition = condition_of(matrix);
   };
   dtype == pb::COMPLEX128 ? keep(equilibrated<Complex>(a, n)) : keep(equilibrated<double>(a, n));
-  if (loads > 1) *this = with_other_loads(loads, dice);
+  if (columns > 1) *this = with_other_rhs(columns, rng);
 }
 
 // Each equation's load keeps its order of magnitude, so that x stays within range.
-System System::with_other_loads(Index count, Dice& dice) const {
+System System::with_other_rhs(Index count, Random& rng) const {
   const Index width = numbers_per_entry(dtype);
   System other = *this;
   other.rhs_count = count;
   other.b = Buffer::allocate(n * count * entry_bytes(dtype));
   for (Index i = 0; i < n * count * width; ++i) {
     const Index row = i / (count * width);
-    other.b.as<double>()[i] = b.as<double>()[row * rhs_count * width + i % width] * dice.between(0.5, 1);
+    other.b.as<double>()[i] = b.as<double>()[row * rhs_count * width + i % width] * rng.between(0.5, 1);
   }
   return other;
 }
 
-System System::with_complex_loads(Dice& dice) const {
+System System::with_complex_rhs(Random& rng) const {
   if (dtype == pb::COMPLEX128) return *this;
-  System other = with_other_loads(2 * rhs_count, dice);
+  System other = with_other_rhs(2 * rhs_count, rng);
   other.rhs_count = rhs_count;
   other.dtype = pb::COMPLEX128;
   return other;
 }
 
 // b = Aᵀ·R·u for a random u, so that x stays within range.
-System System::transposed(bool and_conjugated, Dice& dice) const {
-  System other = with_other_loads(rhs_count, dice);
+System System::transposed(bool and_conjugated, Random& rng) const {
+  System other = with_other_rhs(rhs_count, rng);
   other.transpose = true, other.conjugate = and_conjugated;
   const Index width = rhs_count * numbers_per_entry(dtype);
   std::vector<long double> sums(n * width);
@@ -95,7 +95,7 @@ System System::transposed(bool and_conjugated, Dice& dice) const {
     long double largest = std::numeric_limits<double>::min();
     for (Index j = 0; j < n; ++j) largest = std::max(largest, std::abs(entry_of(a, matrix_dtype, i * n + j)));
     for (Index k = 0; k < width; ++k) {
-      const long double weight = dice.between(-1, 1) / largest;
+      const long double weight = rng.between(-1, 1) / largest;
       for (Index j = 0; j < n; ++j)
         sums[j * width + k] += entry_of(a, matrix_dtype, i * n + j).real() * weight;
     }

@@ -11,13 +11,13 @@ namespace farsolve::simulation {
 
 // A·X = B in memory, and what the cluster must make of it.
 struct System {
-  System(const examples::Family& family, Index n, Index rhs_count, Dice& dice);
-  System with_other_loads(Index rhs_count, Dice& dice) const;
+  System(const examples::Family& family, Index n, Index rhs_count, Random& rng);
+  System with_other_rhs(Index rhs_count, Random& rng) const;
   // Leaves the matrix as it is.
-  System with_complex_loads(Dice& dice) const;
+  System with_complex_rhs(Random& rng) const;
 
-  // The same stored matrix, with loads that suit its transpose.
-  System transposed(bool and_conjugated, Dice& dice) const;
+  // The same stored matrix, with right-hand sides that suit its transpose.
+  System transposed(bool and_conjugated, Random& rng) const;
 
   Buffer part(Index index) const;
   // Promise 2's measures for the worst right-hand side, in extended precision.

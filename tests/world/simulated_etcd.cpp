@@ -31,7 +31,7 @@ class SimulatedEtcd::Transport final : public control::EtcdTransport {
       if (*pending && !alive.expired()) std::exchange(*pending, nullptr)(std::move(reply));
     };
     const auto timer = worker_.runtime().after(
-        call.patience, [finish] { finish(error(Code::unavailable, "no reply in time")); });
+        call.timeout, [finish] { finish(error(Code::unavailable, "no reply in time")); });
 
     const auto reply = [&etcd = etcd_, &worker = worker_, voter = call.to, finish,
                         timer](Result<std::string> bytes) {

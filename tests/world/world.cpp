@@ -76,8 +76,8 @@ std::string World::step_until(const std::function<bool()>& done, Seconds limit) 
   return "";
 }
 
-bool eventually(const std::function<bool()>& condition, Seconds patience) {
-  for (const Instant deadline = now() + patience; !condition(); sleep_for(Seconds(0.005))) {
+bool eventually(const std::function<bool()>& condition, Seconds timeout) {
+  for (const Instant deadline = now() + timeout; !condition(); sleep_for(Seconds(0.005))) {
     if (now() >= deadline) return false;
   }
   return true;

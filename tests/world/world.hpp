@@ -58,6 +58,6 @@ class World {
 };
 
 // From a fiber: checks `condition` every few virtual milliseconds. Returns whether it came true in time.
-bool eventually(const std::function<bool()>& condition, Seconds patience = Seconds(600));
+bool eventually(const std::function<bool()>& condition, Seconds timeout = Seconds(600));
 
 }  // namespace farsolve::world

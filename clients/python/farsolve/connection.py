@@ -41,7 +41,7 @@ class Reply:
 
 
 @dataclass(frozen=True)
-class Patience:
+class WaitPolicy:
     deadline: Deadline
     longest_silence_s: float
     keep_waiting: Callable[[], bool]
@@ -60,30 +60,30 @@ class Patience:
 
 
 class _Incoming(io.RawIOBase):
-    def __init__(self, connected: socket.socket, patience: Patience) -> None:
+    def __init__(self, connected: socket.socket, policy: WaitPolicy) -> None:
         self._socket = connected
-        self._patience = patience
+        self._policy = policy
 
     def readable(self) -> bool:
         return True
 
     def readinto(self, buffer: Any) -> int:
-        return self._patience.await_(self._socket.recv_into, buffer)
+        return self._policy.await_(self._socket.recv_into, buffer)
 
 
 class _PatientSocket:
     """What http.client needs of a socket, for one exchange. With a plain one it gives up at a timeout."""
 
-    def __init__(self, connected: socket.socket, patience: Patience) -> None:
+    def __init__(self, connected: socket.socket, policy: WaitPolicy) -> None:
         self._socket = connected
-        self._patience = patience
-        self._incoming = io.BufferedReader(_Incoming(connected, patience))
-        connected.settimeout(patience.silence_s)
+        self._policy = policy
+        self._incoming = io.BufferedReader(_Incoming(connected, policy))
+        connected.settimeout(policy.silence_s)
 
     def sendall(self, data: bytes | memoryview) -> None:
         rest = memoryview(data)
         while rest:
-            rest = rest[self._patience.await_(self._socket.send, rest[:SEND_BYTES]):]
+            rest = rest[self._policy.await_(self._socket.send, rest[:SEND_BYTES]):]
 
     def is_told_to_continue(self) -> bool:
         return self._incoming.peek().startswith(b"HTTP/1.1 100")
@@ -110,10 +110,10 @@ class Connection:
         self._config = config
         self._socket: socket.socket | None = None
 
-    def exchange(self, request: Request, patience: Patience) -> Reply:
+    def exchange(self, request: Request, policy: WaitPolicy) -> Reply:
         """Closes the connection unless it returns."""
         try:
-            return self._exchange(request, patience)
+            return self._exchange(request, policy)
         except BaseException as problem:
             self.close()
             if isinstance(problem, OSError | http.client.HTTPException | Broken):
@@ -125,9 +125,9 @@ class Connection:
             self._socket.close()
         self._socket = None
 
-    def _exchange(self, request: Request, patience: Patience) -> Reply:
+    def _exchange(self, request: Request, policy: WaitPolicy) -> Reply:
         protocol = http.client.HTTPConnection(self.address)
-        protocol.sock = wire = _PatientSocket(self._socket or self._connect(protocol, patience), patience)
+        protocol.sock = wire = _PatientSocket(self._socket or self._connect(protocol, policy), policy)
         headers = {"Content-Type": request.content_type, "Content-Length": str(len(request.body))}
         if self._config.token:
             headers["Authorization"] = f"Bearer {self._config.token}"
@@ -143,11 +143,11 @@ class Connection:
             self.close()
         return reply
 
-    def _connect(self, where: http.client.HTTPConnection, patience: Patience) -> socket.socket:
-        self._socket = patience.await_(socket.create_connection, (where.host, where.port), patience.silence_s)
+    def _connect(self, where: http.client.HTTPConnection, policy: WaitPolicy) -> socket.socket:
+        self._socket = policy.await_(socket.create_connection, (where.host, where.port), policy.silence_s)
         self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         if self._config.tls:
             self._socket = secured = self._config.tls.wrap_socket(
                 self._socket, server_hostname=where.host, do_handshake_on_connect=False)
-            patience.await_(secured.do_handshake)
+            policy.await_(secured.do_handshake)
         return self._socket

@@ -18,24 +18,24 @@ from time import monotonic
 from typing import Any
 
 from .config import Config, Endpoint
-from .connection import Broken, Connection, Patience, Reply, Request
+from .connection import Broken, Connection, WaitPolicy, Reply, Request
 from .deadline import Deadline
 from .errors import BY_HTTP_STATUS, Error, Unavailable
 
 Json = dict[str, Any]
 
 SILENCE_BEFORE_HEALTH_CHECK_S = 1.0
-HEALTH_PATIENCE_S = 1.5
-LATER_HEALTH_PATIENCE_S = 3.0
-HEAVY_HEALTH_PATIENCE_S = 6.0
-PINNED_HEALTH_PATIENCE_S = 20.0
-OUTAGE_PATIENCE_S = 6.0
-OUTAGE_PATIENCE_UNDER_WAY_S = 20.0
-RETRY_PATIENCE_S = 45.0
-REPLY_PATIENCE_S = 300.0
+HEALTH_TIMEOUT_S = 1.5
+LATER_HEALTH_TIMEOUT_S = 3.0
+HEAVY_HEALTH_TIMEOUT_S = 6.0
+PINNED_HEALTH_TIMEOUT_S = 20.0
+OUTAGE_TIMEOUT_S = 6.0
+OUTAGE_TIMEOUT_UNDER_WAY_S = 20.0
+RETRY_TIMEOUT_S = 45.0
+REPLY_TIMEOUT_S = 300.0
 AVOIDANCE_S = 15.0
-SURVEY_STAGGER_S = 0.02
-SURVEY_SIZE = 32
+DISCOVERY_STAGGER_S = 0.02
+DISCOVERY_SIZE = 32
 MAX_IDLE_CONNECTIONS = 64
 
 _dice = random.Random()  # the global one is the user's, who may have seeded it
@@ -112,7 +112,7 @@ class Failover:
         while True:
             deadline.check()
             started = monotonic()
-            choice = self._choose_known(preferred) or self._survey(deadline)
+            choice = self._choose_known(preferred) or self._discovery(deadline)
             try:
                 return self._ask(choice.worker, request, deadline)
             except _Elsewhere as problem:
@@ -120,8 +120,8 @@ class Failover:
                 failing_since = min(failing_since, monotonic())
                 in_outage = choice.quorum_lost_at < math.inf
                 outage_since = min(outage_since, started, choice.quorum_lost_at) if in_outage else math.inf
-                patience_s = OUTAGE_PATIENCE_UNDER_WAY_S if self._under_way else OUTAGE_PATIENCE_S
-                if monotonic() > min(outage_since + patience_s, failing_since + RETRY_PATIENCE_S):
+                timeout_s = OUTAGE_TIMEOUT_UNDER_WAY_S if self._under_way else OUTAGE_TIMEOUT_S
+                if monotonic() > min(outage_since + timeout_s, failing_since + RETRY_TIMEOUT_S):
                     raise Unavailable(str(problem)) from None
             # Trying the workers that answered before, one by one, is slow when many of them are cut off.
             if failures > 0 or monotonic() - started > SILENCE_BEFORE_HEALTH_CHECK_S:
@@ -146,30 +146,30 @@ class Failover:
         near = [worker for worker in answering if preferred and worker.endpoint.site == preferred.site]
         return _Choice(_dice.choice(near or answering)) if answering else None
 
-    def _survey(self, deadline: Deadline) -> _Choice:
+    def _discovery(self, deadline: Deadline) -> _Choice:
         """Asks workers for their health, one a little after the other, until one has a quorum."""
         with self._lock:
             waiting = sorted(self._workers.values(), key=lambda worker: (worker.failures, _dice.random()))
-        del waiting[SURVEY_SIZE:]
+        del waiting[DISCOVERY_SIZE:]
         best = _Choice(None, monotonic())
         checks: set[Future[_Choice | None]] = set()
-        pool = ThreadPoolExecutor(SURVEY_SIZE)
+        pool = ThreadPoolExecutor(DISCOVERY_SIZE)
         while (waiting or checks) and best.quorum_lost_at < math.inf:
             if waiting:
-                checks.add(pool.submit(self._health, waiting.pop(0), deadline, HEALTH_PATIENCE_S))
-            done, checks = wait(checks, SURVEY_STAGGER_S if waiting else None, FIRST_COMPLETED)
+                checks.add(pool.submit(self._health, waiting.pop(0), deadline, HEALTH_TIMEOUT_S))
+            done, checks = wait(checks, DISCOVERY_STAGGER_S if waiting else None, FIRST_COMPLETED)
             for choice in filter(None, (check.result() for check in done)):
                 if not best.worker or choice.quorum_lost_at > best.quorum_lost_at:
                     best = choice
         pool.shutdown(wait=False)
         return best
 
-    def _health(self, worker: _Worker, deadline: Deadline, patience_s: float) -> _Choice | None:
-        end = monotonic() + patience_s
-        patience = Patience(deadline, HEALTH_PATIENCE_S, lambda: monotonic() < end)
+    def _health(self, worker: _Worker, deadline: Deadline, timeout_s: float) -> _Choice | None:
+        end = monotonic() + timeout_s
+        timeout = WaitPolicy(deadline, HEALTH_TIMEOUT_S, lambda: monotonic() < end)
         connection = Connection(worker.endpoint.address, self._config)
         try:
-            health = _document(connection.exchange(Request("GET", "/v1/health"), patience).body)
+            health = _document(connection.exchange(Request("GET", "/v1/health"), timeout).body)
         except (Broken, Unavailable) as problem:
             self._last_trouble = str(problem)
             return None
@@ -196,39 +196,39 @@ class Failover:
         self._under_way = True
         return reply.body
 
-    def _is_alive(self, worker: _Worker, deadline: Deadline, patience_s: float) -> bool:
+    def _is_alive(self, worker: _Worker, deadline: Deadline, timeout_s: float) -> bool:
         """Many requests may wait at one worker, and one good check in a second does for them all."""
         if monotonic() - worker.seen_alive_at > SILENCE_BEFORE_HEALTH_CHECK_S:
-            if not self._health(worker, deadline, patience_s):
+            if not self._health(worker, deadline, timeout_s):
                 return False
             worker.seen_alive_at = monotonic()
         return True
 
     def _exchange(self, worker: _Worker, request: Request, deadline: Deadline) -> Reply:
-        end = monotonic() + REPLY_PATIENCE_S
-        least_s = HEAVY_HEALTH_PATIENCE_S if request.heavy else 0
+        end = monotonic() + REPLY_TIMEOUT_S
+        least_s = HEAVY_HEALTH_TIMEOUT_S if request.heavy else 0
         if self._pinned and self._under_way:
-            least_s = PINNED_HEALTH_PATIENCE_S
-        patiences_s = itertools.chain([HEALTH_PATIENCE_S], itertools.repeat(LATER_HEALTH_PATIENCE_S))
+            least_s = PINNED_HEALTH_TIMEOUT_S
+        timeouts_s = itertools.chain([HEALTH_TIMEOUT_S], itertools.repeat(LATER_HEALTH_TIMEOUT_S))
         gave_up = False
 
         def keep_waiting() -> bool:
             nonlocal gave_up
-            patience_s = max(next(patiences_s), least_s)
-            gave_up = monotonic() > end or not self._is_alive(worker, deadline, patience_s)
+            timeout_s = max(next(timeouts_s), least_s)
+            gave_up = monotonic() > end or not self._is_alive(worker, deadline, timeout_s)
             return not gave_up
 
-        patience = Patience(deadline, SILENCE_BEFORE_HEALTH_CHECK_S, keep_waiting)
+        timeout = WaitPolicy(deadline, SILENCE_BEFORE_HEALTH_CHECK_S, keep_waiting)
         if idle := self._take_idle(worker.endpoint.address):
             try:
-                return self._exchange_and_keep(idle, request, patience)
+                return self._exchange_and_keep(idle, request, timeout)
             except Broken:
                 if gave_up:  # otherwise the worker may only have closed an idle connection
                     raise
-        return self._exchange_and_keep(Connection(worker.endpoint.address, self._config), request, patience)
+        return self._exchange_and_keep(Connection(worker.endpoint.address, self._config), request, timeout)
 
-    def _exchange_and_keep(self, connection: Connection, request: Request, patience: Patience) -> Reply:
-        reply = connection.exchange(request, patience)
+    def _exchange_and_keep(self, connection: Connection, request: Request, timeout: WaitPolicy) -> Reply:
+        reply = connection.exchange(request, timeout)
         with self._lock:
             self._idle.append(connection)
             if len(self._idle) > MAX_IDLE_CONNECTIONS:

@@ -28,7 +28,7 @@ WAIT_FOR_SPACE_S = 2.0
 REDRAW_S = 0.5
 SHORTEST_PAUSE_S = 0.03
 SENDERS_POLL_S = 2.0
-PATIENCE_WITH_SENDERS_S = 60.0  # that have stayed: to close a gap, or to get on with it
+TIMEOUT_WITH_SENDERS_S = 60.0  # that have stayed: to close a gap, or to get on with it
 SMALL_RHS = 1 << 20  # entries; asking waits for every worker, which takes longer than sending them again
 NUMBERS = "application/octet-stream"
 # Learning what is stored takes a call to every worker. Smaller shares ask only if they were begun before.
@@ -171,7 +171,7 @@ class Uploader:
             except InvalidInput as problem:
                 if str(problem) != gaps:
                     gaps, changed_at = str(problem), time.monotonic()
-                overdue = time.monotonic() - changed_at > PATIENCE_WITH_SENDERS_S
+                overdue = time.monotonic() - changed_at > TIMEOUT_WITH_SENDERS_S
                 if overdue or not self._plan.get("rereadable"):
                     raise
             self._bar.show("waiting", 0, "for the senders of the rows that are missing")

@@ -33,9 +33,9 @@ class Connection::State {
     incoming_.reserve(64 * kKiB);
   }
 
-  Result<Reply> exchange(const Request& request, const Patience& patience) {
-    patience_ = &patience;
-    const std::stop_callback on_stop(patience.stop, [this] { asio::post(io_, [] {}); });
+  Result<Reply> exchange(const Request& request, const WaitPolicy& policy) {
+    policy_ = &policy;
+    const std::stop_callback on_stop(policy.stop, [this] { asio::post(io_, [] {}); });
     try {
       Buffer lent = request.lend_body ? request.lend_body() : Buffer();
       if (!socket_.lowest_layer().is_open()) connect();
@@ -119,16 +119,15 @@ class Connection::State {
     });
   }
 
-  // Starts one operation and waits for it, as long as patience lasts.
+  // Starts one operation and waits for it, as long as the policy allows.
   template <class Start>
   void await(Start start) {
     std::optional<ErrorCode> outcome;
     start([&outcome](ErrorCode problem, const auto&) { outcome = problem; });
     io_.restart();
-    const auto silence = std::chrono::duration_cast<std::chrono::microseconds>(patience_->silence);
+    const auto silence = std::chrono::duration_cast<std::chrono::microseconds>(policy_->silence);
     while (!outcome) {
-      if (!patience_->stop.stop_requested() && (io_.run_one_for(silence) || patience_->keep_waiting()))
-        continue;
+      if (!policy_->stop.stop_requested() && (io_.run_one_for(silence) || policy_->keep_waiting())) continue;
       ErrorCode ignored;
       socket_.lowest_layer().close(ignored);
       io_.run();
@@ -142,7 +141,7 @@ class Connection::State {
   asio::io_context io_{1};
   net::tls::Stream socket_{io_};
   boost::beast::flat_buffer incoming_;
-  const Patience* patience_ = nullptr;
+  const WaitPolicy* policy_ = nullptr;
 };
 
 Connection::Connection(Address address, Login login)
@@ -150,8 +149,8 @@ Connection::Connection(Address address, Login login)
 
 Connection::~Connection() = default;
 
-Result<Reply> Connection::exchange(const Request& request, const Patience& patience) {
-  return state_->exchange(request, patience);
+Result<Reply> Connection::exchange(const Request& request, const WaitPolicy& policy) {
+  return state_->exchange(request, policy);
 }
 
 }  // namespace farsolve::client

@@ -35,7 +35,7 @@ struct Reply {
 };
 
 // When to stop waiting for a server.
-struct Patience {
+struct WaitPolicy {
   Seconds silence;
   // Asked each time that nothing has moved for `silence`.
   std::function<bool()> keep_waiting = [] { return false; };
@@ -49,7 +49,7 @@ class Connection {
   ~Connection();
 
   // Fails with unavailable. What the sink throws passes through.
-  Result<Reply> exchange(const Request& request, const Patience& patience);
+  Result<Reply> exchange(const Request& request, const WaitPolicy& policy);
 
  private:
   class State;

@@ -11,38 +11,38 @@ namespace {
 
 // Together they outlast a pause of 2 s.
 constexpr Seconds kSilenceBeforeHealthCheck{1};
-constexpr Seconds kHealthPatience{1.5};
+constexpr Seconds kHealthTimeout{1.5};
 // A request that takes long is checked on again and again, so some check begins just as a pause does.
-constexpr Seconds kLaterHealthPatience{3};
+constexpr Seconds kLaterHealthTimeout{3};
 // Turning to another worker moves a part twice more, and crowds that worker. So this outlasts a pause that
 // comes on top of a saturated core.
-constexpr Seconds kHeavyHealthPatience{6};
+constexpr Seconds kHeavyHealthTimeout{6};
 // A pinned client has nobody to turn to, and a worker whose core is saturated by an upload answers late.
-constexpr Seconds kPinnedHealthPatience{20};
+constexpr Seconds kPinnedHealthTimeout{20};
 // A worker counts an outage from its first unanswered heartbeat if most voters are out of reach. Otherwise
 // it starts 4.5 s later, so this outlasts an election. Longer when it would cut short what has begun.
-constexpr Seconds kOutagePatience{6};
-constexpr Seconds kOutagePatienceUnderWay{20};
+constexpr Seconds kOutageTimeout{6};
+constexpr Seconds kOutageTimeoutUnderWay{20};
 constexpr Seconds kOutageWorthMentioning{3};
 // For a request that keeps failing although there is a quorum.
-constexpr Seconds kRetryPatience{45};
+constexpr Seconds kRetryTimeout{45};
 // On a congested link a single try of a heavy request can take that long.
 constexpr Index kLeastHeavyRetries = 4;
 // For a worker that is healthy and still does not answer.
-constexpr Seconds kReplyPatience{300};
+constexpr Seconds kReplyTimeout{300};
 
 // For each failure in a row, a worker is passed over for so long even where it is preferred.
 constexpr Seconds kAvoidance{15};
-constexpr Seconds kSurveyStagger{0.02};
-constexpr std::size_t kSurveySize = 32;
+constexpr Seconds kDiscoveryStagger{0.02};
+constexpr std::size_t kDiscoverySize = 32;
 constexpr std::size_t kMaxIdleConnections = 64;
 
 Instant now() { return std::chrono::steady_clock::now(); }
 
-Result<Json> health_of(const Address& address, const Login& login, Seconds patience,
+Result<Json> health_of(const Address& address, const Login& login, Seconds timeout,
                        std::stop_token stop = {}) {
   const auto reply =
-      Connection(address, login).exchange({"GET", "/v1/health"}, {.silence = patience, .stop = stop});
+      Connection(address, login).exchange({"GET", "/v1/health"}, {.silence = timeout, .stop = stop});
   return reply ? decode_health(reply.value()) : reply.error();
 }
 
@@ -61,7 +61,7 @@ Result<Json> Failover::call(const Request& request, const Endpoint& preferred) {
   for (Index failures = 0;; ++failures) {
     const Instant started = now();
     Choice choice{choose_known(preferred)};
-    if (!choice.worker) choice = survey();
+    if (!choice.worker) choice = discover();
     Result<Json> answer = choice.worker
                               ? ask(*choice.worker, request)
                               : error(Code::unavailable, "no worker can be reached; {}", choice.obstacle);
@@ -75,12 +75,12 @@ Result<Json> Failover::call(const Request& request, const Endpoint& preferred) {
     if (choice.outage) {
       outage_since = std::min({outage_since, started, now() - *choice.outage});
       if (on_outage_ && now() - outage_since > kOutageWorthMentioning) on_outage_(answer.error().message);
-      if (now() - outage_since > (under_way_ ? kOutagePatienceUnderWay : kOutagePatience)) return answer;
+      if (now() - outage_since > (under_way_ ? kOutageTimeoutUnderWay : kOutageTimeout)) return answer;
     } else {
       outage_since = Instant::max();
     }
     const bool tried_enough = !request.is_heavy() || failures >= kLeastHeavyRetries;
-    if (tried_enough && now() - *failing_since > kRetryPatience) return answer;
+    if (tried_enough && now() - *failing_since > kRetryTimeout) return answer;
     // Trying the workers that answered before, one by one, is slow when many of them are cut off.
     if (failures > 0 || now() - started > kSilenceBeforeHealthCheck) look_again();
     std::this_thread::sleep_for(Seconds(0.05) * std::min<Index>(failures, 10));
@@ -114,14 +114,14 @@ Failover::Worker* Failover::choose_known(const Endpoint& preferred) {
 }
 
 // Asks workers for their health, one a little after the other, until one has a quorum.
-Failover::Choice Failover::survey() {
+Failover::Choice Failover::discover() {
   std::vector<Worker*> candidates;
   {
     const std::lock_guard lock(mutex_);
     for (Worker& worker : workers_) candidates.push_back(&worker);
     std::ranges::shuffle(candidates, random_);
     std::ranges::stable_sort(candidates, {}, [&](Worker* worker) { return worker->failures; });
-    candidates.resize(std::min(candidates.size(), kSurveySize));
+    candidates.resize(std::min(candidates.size(), kDiscoverySize));
   }
 
   const Instant started = now();
@@ -130,10 +130,10 @@ Failover::Choice Failover::survey() {
   Choice best{nullptr, Seconds(0)};
   std::size_t finished = 0;
   const auto check = [&](std::stop_token stop, Worker* worker) {
-    const auto health = health_of(worker->endpoint.address, login_, kHealthPatience, stop);
+    const auto health = health_of(worker->endpoint.address, login_, kHealthTimeout, stop);
     const std::lock_guard lock(mutex);
     if (health && best.outage) {
-      // As of the survey's start, so that early and late answers compare.
+      // As of the discovery's start, so that early and late answers compare.
       const Seconds outage = Seconds(health->value("without_quorum_s", 0.0)) - (now() - started);
       if (!best.worker || outage < *best.outage) best = {worker, outage};
       if (health->value("quorum", false)) best = {worker};
@@ -149,7 +149,7 @@ Failover::Choice Failover::survey() {
   for (Worker* worker : candidates) {
     if (!best.outage) break;
     checks.emplace_back(check, worker);
-    changed.wait_for(lock, kSurveyStagger, settled);
+    changed.wait_for(lock, kDiscoveryStagger, settled);
   }
   changed.wait(lock, settled);
   if (best.worker && best.outage) *best.outage += now() - started;
@@ -164,21 +164,21 @@ Result<Json> Failover::ask(Worker& worker, const Request& request) {
   return answer;
 }
 
-bool Failover::is_alive(Worker& worker, Seconds patience) {
-  return worker.liveness.is_alive(patience,
-                                  [&] { return health_of(worker.endpoint.address, login_, patience).ok(); });
+bool Failover::is_alive(Worker& worker, Seconds timeout) {
+  return worker.liveness.is_alive(timeout,
+                                  [&] { return health_of(worker.endpoint.address, login_, timeout).ok(); });
 }
 
 Result<Reply> Failover::exchange(Worker& worker, const Request& request) {
   const Address& address = worker.endpoint.address;
   const Instant started = now();
   bool gave_up = false;
-  Seconds patience = kHealthPatience;
-  const Seconds least_patience = request.is_heavy() ? kHeavyHealthPatience : Seconds(0);
+  Seconds timeout = kHealthTimeout;
+  const Seconds least_timeout = request.is_heavy() ? kHeavyHealthTimeout : Seconds(0);
   const auto keep_waiting = [&] {
-    if (reach_ != Reach::any_worker && under_way_) patience = kPinnedHealthPatience;
-    gave_up = now() - started > kReplyPatience ||
-              !is_alive(worker, std::max(std::exchange(patience, kLaterHealthPatience), least_patience));
+    if (reach_ != Reach::any_worker && under_way_) timeout = kPinnedHealthTimeout;
+    gave_up = now() - started > kReplyTimeout ||
+              !is_alive(worker, std::max(std::exchange(timeout, kLaterHealthTimeout), least_timeout));
     return !gave_up;
   };
   for (auto connection = take_idle(address);; connection = nullptr) {

@@ -57,9 +57,9 @@ class Failover {
   };
 
   Worker* choose_known(const Endpoint& preferred);
-  Choice survey();
+  Choice discover();
   Result<Json> ask(Worker& worker, const Request& request);
-  bool is_alive(Worker& worker, Seconds patience);
+  bool is_alive(Worker& worker, Seconds timeout);
   Result<Reply> exchange(Worker& worker, const Request& request);
   std::unique_ptr<Connection> take_idle(const Address& address);
   void note(Worker& worker, bool answered);

@@ -12,12 +12,12 @@ class Liveness {
  public:
   explicit Liveness(Seconds good_for) : good_for_(good_for) {}
 
-  // `answers` checks with that patience. A failed check does not speak for a caller who has more.
-  bool is_alive(Seconds patience, const std::function<bool()>& answers) {
+  // `answers` checks with that timeout. A failed check does not speak for a caller who has more.
+  bool is_alive(Seconds timeout, const std::function<bool()>& answers) {
     const std::lock_guard lock(mutex_);
-    if (std::chrono::steady_clock::now() >= stale_at_ || (!alive_ && patience > patience_)) {
+    if (std::chrono::steady_clock::now() >= stale_at_ || (!alive_ && timeout > timeout_)) {
       alive_ = answers();
-      patience_ = patience;
+      timeout_ = timeout;
       stale_at_ = std::chrono::steady_clock::now() + good_for_;
     }
     return alive_;
@@ -28,7 +28,7 @@ class Liveness {
   std::mutex mutex_;
   // Of the latest check.
   bool alive_ = true;
-  Seconds patience_{};
+  Seconds timeout_{};
   Instant stale_at_;
 };
 

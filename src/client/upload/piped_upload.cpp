@@ -13,7 +13,7 @@ namespace {
 constexpr Bytes kReadAtOnce = 4 * kMiB;
 
 // Consecutive rows in the pipe.
-struct Stretch {
+struct StepRange {
   Encoding encoding;
   std::optional<Index> rows;  // if it is not known, they go on until the pipe ends
   bool by_columns = false;
@@ -68,7 +68,7 @@ class PipeReader {
     return shape.size() == 2 ? shape[0] : 1;
   }
 
-  Stretch raw_stretch() const {
+  StepRange raw_stretch() const {
     const ArrayName& pipe = upload_.pipe;
     if (pipe.dtype.empty() || !pipe.by_columns || (*pipe.by_columns && pipe.shape.empty()) || pipe.offset)
       refuse("needs dtype= and order=C, or order=F with shape=ROWSxCOLUMNS, and takes no offset=");
@@ -76,7 +76,7 @@ class PipeReader {
             pipe.shape.empty() ? std::nullopt : std::optional(rows_in(pipe.shape)), *pipe.by_columns};
   }
 
-  Stretch npy_stretch() const {
+  StepRange npy_stretch() const {
     std::string start = read_text(kShortestNpyStart);
     if (!start.starts_with(kNpyMagic)) {
       refuse(
@@ -90,7 +90,7 @@ class PipeReader {
   }
 
   // A line is a row or a column, as the stretch has them.
-  void send(const Stretch& stretch) {
+  void send(const StepRange& stretch) {
     const Index n = upload_.n, most_rows = std::max<Index>(0, n - next_row_),
                 rows = stretch.rows.value_or(most_rows);
     if (rows > most_rows) refuse("has rows up to {}, past n = {}", next_row_ + rows, n);

@@ -13,7 +13,7 @@ namespace {
 
 constexpr char kFile[] = "control/accounts";
 constexpr Seconds kFollowInterval{1};
-constexpr Seconds kPatienceWithWorker{3};
+constexpr Seconds kTimeoutWithWorker{3};
 constexpr Index kWorkersAtOnce = 64;
 // By all workers together, so that strangers' guesses cannot load the voters.
 constexpr double kReadingsPerSecond = 128;
@@ -125,7 +125,7 @@ Status Accounts::recover(const std::vector<std::string>& witnesses) {
     std::vector<Member> workers = members_.workers();
     std::erase_if(workers, [&](const Member& one) { return std::ranges::count(witnesses, one.name) == 0; });
     for_each_index(std::ssize(workers), kWorkersAtOnce, [&](Index i) {
-      const auto copy = rpc_.call<pb::Accounts>(workers[i].address, pb::ShowAccounts(), kPatienceWithWorker);
+      const auto copy = rpc_.call<pb::Accounts>(workers[i].address, pb::ShowAccounts(), kTimeoutWithWorker);
       if (!copy) throw Failure(error(Code::unavailable, "{} does not answer", workers[i].name));
       adopt(copy->message);
     }).value();
@@ -200,7 +200,7 @@ void Accounts::spread() {
   *news.mutable_accounts() = accounts_;
   Index saved = 0;
   for_each_index(std::ssize(workers), kWorkersAtOnce, [&](Index i) {
-    if (rpc_.call<pb::AccountsSaved>(workers[i].address, news, kPatienceWithWorker)) ++saved;
+    if (rpc_.call<pb::AccountsSaved>(workers[i].address, news, kTimeoutWithWorker)) ++saved;
   }).value();
   if (saved < needed) {
     throw Failure(error(Code::unavailable,

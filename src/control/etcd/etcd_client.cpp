@@ -12,9 +12,9 @@
 namespace farsolve::control {
 namespace {
 
-constexpr Seconds kPatience{4.5};  // for a whole call: it outlasts most elections
-constexpr Seconds kShunFor{5};     // a voter that failed is asked last
-constexpr Seconds kProbePatience{1};
+constexpr Seconds kTimeout{4.5};  // for a whole call: it outlasts most elections
+constexpr Seconds kAvoidFor{5};   // a voter that failed is asked last
+constexpr Seconds kProbeTimeout{1};
 constexpr Seconds kPrompt{0.5};
 constexpr Seconds kPromptnessRemembered{10};
 
@@ -30,7 +30,7 @@ struct RetryPolicy {
 // just been answered promptly takes silence for a fault, and none goes round all the voters quickly.
 constexpr RetryPolicy kAmongFew{kPrompt, std::nullopt, Seconds(0.2), false};
 constexpr RetryPolicy kInCrowdAfterPromptAnswer{kPrompt, 3, Seconds(1), false};
-constexpr RetryPolicy kInCrowd{kPatience / 2, 3, Seconds(1), true};
+constexpr RetryPolicy kInCrowd{kTimeout / 2, 3, Seconds(1), true};
 
 bool shows_a_vote(const Result<std::string>& reply) {
   pb::etcd::StatusReply status;
@@ -40,7 +40,7 @@ bool shows_a_vote(const Result<std::string>& reply) {
 class EtcdClient final : public KeyValue {
  public:
   EtcdClient(std::unique_ptr<EtcdTransport> transport, const NodeConfig& config)
-      : transport_(std::move(transport)), voters_(config.voters), shunned_until_(voters_.size()) {
+      : transport_(std::move(transport)), voters_(config.voters), avoided_until_(voters_.size()) {
     require(!voters_.empty(), "a cluster has voters");
     // The own site first. Each worker has its own order, which spreads the load.
     const auto rank = [&](std::size_t voter) {
@@ -62,10 +62,10 @@ class EtcdClient final : public KeyValue {
   Result<Outcome> peek_without_quorum(const std::vector<Read>& reads) override {
     const auto inbox = std::make_shared<Inbox>();
     const EtcdCall call{
-        .method = kTxnMethod, .request = peek_request(reads).SerializeAsString(), .patience = kProbePatience};
+        .method = kTxnMethod, .request = peek_request(reads).SerializeAsString(), .timeout = kProbeTimeout};
     for (const std::size_t voter : nearest_first_) send(voter, call, inbox);
     const auto answered = [](const Reply& reply) { return reply.bytes.ok(); };
-    inbox->arrived.wait_for(kProbePatience, [&] {
+    inbox->arrived.wait_for(kProbeTimeout, [&] {
       return inbox->replies.size() == voters_.size() || std::ranges::any_of(inbox->replies, answered);
     });
     const auto first = std::ranges::find_if(inbox->replies, answered);
@@ -79,11 +79,10 @@ class EtcdClient final : public KeyValue {
   std::vector<std::string> reachable_voters() override {
     const auto inbox = std::make_shared<Inbox>();
     for (std::size_t voter = 0; voter < voters_.size(); ++voter) {
-      send(voter, {.method = kStatusMethod, .patience = kPatience}, inbox);
+      send(voter, {.method = kStatusMethod, .timeout = kTimeout}, inbox);
     }
-    inbox->arrived.wait_for(kProbePatience, [&] { return inbox->replies.size() == voters_.size(); });
-    std::erase_if(probes_,
-                  [](const auto& probe) { return now() - probe.first > kPatience + kProbePatience; });
+    inbox->arrived.wait_for(kProbeTimeout, [&] { return inbox->replies.size() == voters_.size(); });
+    std::erase_if(probes_, [](const auto& probe) { return now() - probe.first > kTimeout + kProbeTimeout; });
     probes_.emplace_back(now(), inbox);
 
     std::set<std::string> names;
@@ -104,12 +103,12 @@ class EtcdClient final : public KeyValue {
       }
       return std::ssize(sites) >= count;
     };
-    for (const Instant deadline = now() + kPatience; now() < deadline;) {
+    for (const Instant deadline = now() + kTimeout; now() < deadline;) {
       for (const std::size_t voter : nearest_first_) {
         if (!sites.contains(voters_[voter].site))
-          send(voter, {.method = kStatusMethod, .patience = kPatience}, inbox);
+          send(voter, {.method = kStatusMethod, .timeout = kTimeout}, inbox);
       }
-      if (inbox->arrived.wait_for(kProbePatience, enough)) return true;
+      if (inbox->arrived.wait_for(kProbeTimeout, enough)) return true;
     }
     return false;
   }
@@ -143,7 +142,7 @@ class EtcdClient final : public KeyValue {
   std::vector<std::size_t> most_promising_first(const RetryPolicy& policy) const {
     auto order = nearest_first_;
     std::ranges::stable_sort(order, {},
-                             [&](std::size_t voter) { return std::max(shunned_until_[voter], now()); });
+                             [&](std::size_t voter) { return std::max(avoided_until_[voter], now()); });
     if (!policy.parts_first_two) return order;
     const auto elsewhere = std::ranges::find_if(
         order, [&](std::size_t voter) { return voters_[voter].site != voters_[order[0]].site; });
@@ -153,7 +152,7 @@ class EtcdClient final : public KeyValue {
 
   // Asks one voter after another without giving up on the earlier ones, and takes the first answer.
   Result<Outcome> ask_until_answered(const pb::etcd::Txn& request, std::optional<Instant>& prompt_at) {
-    const Instant deadline = now() + kPatience;
+    const Instant deadline = now() + kTimeout;
     const auto inbox = std::make_shared<Inbox>();
     const RetryPolicy& policy = policy_after(prompt_at);
     const auto order = most_promising_first(policy);
@@ -162,7 +161,7 @@ class EtcdClient final : public KeyValue {
 
     for (std::size_t turn = 0; now() < deadline; ++turn) {
       const std::size_t asked = order[turn % order.size()];
-      call.patience = std::max<Seconds>(deadline - now(), kProbePatience);
+      call.timeout = std::max<Seconds>(deadline - now(), kProbeTimeout);
       const Instant asked_at = now();
       send(asked, call, inbox);
       inbox->arrived.wait_for(std::min<Seconds>(policy.hedge_after, deadline - now()),
@@ -171,7 +170,7 @@ class EtcdClient final : public KeyValue {
       for (const auto& [voter, bytes] : std::exchange(inbox->replies, {})) {
         pb::etcd::TxnReply reply;
         if (bytes && reply.ParseFromString(bytes.value())) {
-          shunned_until_[voter] = {};
+          avoided_until_[voter] = {};
           prompt_at = voter == asked && now() - asked_at < kPrompt ? std::optional(now()) : std::nullopt;
           return outcome_of(reply);
         }
@@ -180,7 +179,7 @@ class EtcdClient final : public KeyValue {
         complaint = bytes.error().message;
       }
       probe("control.voter_failed_over");
-      shunned_until_[asked] = now() + kShunFor;
+      avoided_until_[asked] = now() + kAvoidFor;
       if (turn + 1 < policy.quick_tries.value_or(voters_.size())) continue;
       const Seconds rest = asked_at + policy.retry_after - now();
       if (rest > Seconds(0)) sleep_for(rest);
@@ -192,7 +191,7 @@ class EtcdClient final : public KeyValue {
 
   std::unique_ptr<EtcdTransport> transport_;
   std::vector<VoterConfig> voters_;
-  std::vector<Instant> shunned_until_;
+  std::vector<Instant> avoided_until_;
   bool crowded_ = false;
   std::optional<Instant> prompt_commit_at_, prompt_peek_at_;
   std::vector<std::size_t> nearest_first_;

@@ -15,7 +15,7 @@ struct EtcdCall {
   Address to;
   std::string method;
   std::string request;
-  Seconds patience;
+  Seconds timeout;
   bool needs_leader = false;  // so that a voter that is cut off refuses at once
 };
 

@@ -65,7 +65,7 @@ class GrpcTransport final : public EtcdTransport {
   ~GrpcTransport() override {
     {
       const std::lock_guard lock(mutex_);
-      for (Flight* flight : flights_) flight->context.TryCancel();
+      for (PendingCall* pending : pending_calls_) pending->context.TryCancel();
     }
     completions_.Shutdown();
     thread_.join();
@@ -76,21 +76,21 @@ class GrpcTransport final : public EtcdTransport {
     auto& stub = stubs_[call.to];
     if (!stub) stub = dial(call.to, own_);
 
-    auto* flight = new Flight{.to = call.to, .stub = stub, .done = std::move(done)};
-    flights_.insert(flight);
-    const auto patience_ms = std::int64_t(call.patience.count() * 1000);
-    flight->context.set_deadline(
-        gpr_time_add(gpr_now(GPR_CLOCK_MONOTONIC), gpr_time_from_millis(patience_ms, GPR_TIMESPAN)));
-    if (call.needs_leader) flight->context.AddMetadata("hasleader", "true");
+    auto* pending = new PendingCall{.to = call.to, .stub = stub, .done = std::move(done)};
+    pending_calls_.insert(pending);
+    const auto timeout_ms = std::int64_t(call.timeout.count() * 1000);
+    pending->context.set_deadline(
+        gpr_time_add(gpr_now(GPR_CLOCK_MONOTONIC), gpr_time_from_millis(timeout_ms, GPR_TIMESPAN)));
+    if (call.needs_leader) pending->context.AddMetadata("hasleader", "true");
     const grpc::Slice request(call.request);
-    flight->reader =
-        stub->PrepareUnaryCall(&flight->context, call.method, grpc::ByteBuffer(&request, 1), &completions_);
-    flight->reader->StartCall();
-    flight->reader->Finish(&flight->reply, &flight->status, flight);
+    pending->reader =
+        stub->PrepareUnaryCall(&pending->context, call.method, grpc::ByteBuffer(&request, 1), &completions_);
+    pending->reader->StartCall();
+    pending->reader->Finish(&pending->reply, &pending->status, pending);
   }
 
  private:
-  struct Flight {
+  struct PendingCall {
     Address to;
     std::shared_ptr<grpc::GenericStub> stub;
     Done done;
@@ -104,26 +104,27 @@ class GrpcTransport final : public EtcdTransport {
     void* tag = nullptr;
     bool ok = false;
     while (completions_.Next(&tag, &ok)) {
-      const std::unique_ptr<Flight> flight(static_cast<Flight*>(tag));
-      retire(*flight);
-      runtime_.post(
-          [done = std::move(flight->done), reply = reply_of(flight->status, flight->reply)] { done(reply); });
+      const std::unique_ptr<PendingCall> pending(static_cast<PendingCall*>(tag));
+      retire(*pending);
+      runtime_.post([done = std::move(pending->done), reply = reply_of(pending->status, pending->reply)] {
+        done(reply);
+      });
     }
   }
 
   // After a partition, TCP's back-off can keep a connection silent for minutes. So a silent one is dropped.
-  void retire(Flight& flight) {
+  void retire(PendingCall& pending) {
     const std::lock_guard lock(mutex_);
-    flights_.erase(&flight);
-    const bool silent = flight.status.error_code() == grpc::StatusCode::DEADLINE_EXCEEDED;
-    if (silent && stubs_[flight.to] == flight.stub) stubs_.erase(flight.to);
+    pending_calls_.erase(&pending);
+    const bool silent = pending.status.error_code() == grpc::StatusCode::DEADLINE_EXCEEDED;
+    if (silent && stubs_[pending.to] == pending.stub) stubs_.erase(pending.to);
   }
 
   Runtime& runtime_;
   const Credentials own_;
   std::mutex mutex_;
   std::map<Address, std::shared_ptr<grpc::GenericStub>> stubs_;
-  std::set<Flight*> flights_;
+  std::set<PendingCall*> pending_calls_;
   grpc::CompletionQueue completions_;
   std::thread thread_{[this] { complete_calls(); }};
 };

@@ -35,7 +35,7 @@ inline constexpr Folder kExpiries{"expiry/"};       // of a voter's certificate:
 inline constexpr char kAccountsKey[] = "accounts";  // Accounts
 inline constexpr char kEpochKey[] = "epoch";        // the highest so far, in decimal
 inline constexpr char kCorrectionsKey[] = "corrections";  // Corrections
-inline constexpr char kRehearsalKey[] = "rehearsal";      // diagnostics.proto's Rehearsal
+inline constexpr char kCalibrationKey[] = "rehearsal";    // diagnostics.proto's Calibration
 
 // Each of a worker's looks reads these.
 inline constexpr Folder kCluster{"cluster/"};
@@ -43,7 +43,7 @@ inline constexpr char kAccountsVersionKey[] = "cluster/accounts";  // their vers
 inline constexpr char kCoordinatorKey[] = "cluster/coordinator";   // a worker's name
 inline constexpr char kDisksKey[] = "cluster/disks";      // empty; modified with only a disk's figure
 inline constexpr char kLineageKey[] = "cluster/lineage";  // Lineage
-inline constexpr char kRosterKey[] = "cluster/roster";    // empty; modified with kWorkers
+inline constexpr char kRegistryKey[] = "cluster/roster";  // empty; modified with kWorkers
 inline constexpr char kSilentVotersKey[] = "cluster/silent-voters";  // SilentVoters
 
 inline std::string log_prefix(const std::string& job_id) { return "log/" + to_hex(job_id) + "/"; }

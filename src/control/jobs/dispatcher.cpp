@@ -17,7 +17,7 @@ constexpr Seconds kEagerFor{0.5};
 constexpr Seconds kPauseAfterOutage{0.2};
 constexpr Seconds kPauseAfterError{5};
 constexpr Seconds kTimeToTidyUp{30};
-constexpr Seconds kPatienceToStop{1};
+constexpr Seconds kTimeoutToStop{1};
 constexpr Index kErrorsThatFailAJob = 3;
 
 }  // namespace
@@ -47,7 +47,7 @@ Dispatcher::Dispatcher(Runtime& runtime, JobTable& jobs, Membership& membership,
 void Dispatcher::stop() {
   scope_.cancel();
   scope_.join();
-  std::ignore = race({[this] { report_survivals(); }, [] { sleep_for(kPatienceToStop); }});
+  std::ignore = race({[this] { report_survivals(); }, [] { sleep_for(kTimeoutToStop); }});
 }
 
 // Losing the role or the quorum looks like a crash in a job's record, until this has been written.
@@ -133,7 +133,7 @@ bool Dispatcher::run_until_ended_or_paused(const Admission& admission) {
     const Status outcome = run_job_(admission);
     const auto job = jobs_.get(job_id);
     if (job ? has_ended(job->state()) : job.error().code == Code::not_found) return true;
-    if (job && (is_paused(job.value()) || waits_for_dense_berth(job.value()))) return false;
+    if (job && (is_paused(job.value()) || waits_for_dense_allocation(job.value()))) return false;
     if (job && job->state() == pb::UPLOADING) return false;  // its id has come free
 
     probe("control.job_resumed");

@@ -14,7 +14,7 @@ namespace farsolve::control {
 
 struct Admission {
   std::string job_id;
-  Berth berth = {};
+  Allocation allocation = {};
 };
 
 // While its worker is the coordinator: runs the jobs that are admitted, and expires abandoned

@@ -39,9 +39,9 @@ std::string reason_for(const QueuePlace& place) {
 }
 
 void follow(pb::Job& outline, const pb::Job& solved) {
-  *outline.mutable_berth() = solved.berth();
-  if (!outline.has_booked_for() && !outline.options().has_method() && solved.booked_for() == pb::DENSE)
-    outline.set_booked_for(pb::DENSE);
+  *outline.mutable_allocation() = solved.allocation();
+  if (!outline.has_reserved_for() && !outline.options().has_method() && solved.reserved_for() == pb::DENSE)
+    outline.set_reserved_for(pb::DENSE);
 }
 
 QueuePlace place_of(const Entry& entry) {

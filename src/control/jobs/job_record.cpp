@@ -64,10 +64,10 @@ pb::Job outline_of(const pb::Job& job) {
   outline.mutable_matrix()->set_bucket(job.matrix().bucket());
   outline.mutable_matrix()->set_dtype(job.matrix().dtype());
   *outline.mutable_options() = job.options();
-  *outline.mutable_berth() = job.berth();
+  *outline.mutable_allocation() = job.allocation();
   outline.set_panel_width(job.panel_width());
-  if (job.has_booked_for()) outline.set_booked_for(job.booked_for());
-  *outline.mutable_low_rank_berth()->mutable_team() = job.low_rank_berth().team();
+  if (job.has_reserved_for()) outline.set_reserved_for(job.reserved_for());
+  *outline.mutable_low_rank_allocation()->mutable_team() = job.low_rank_allocation().team();
   *outline.mutable_progress() = job.progress();
   return outline;
 }
@@ -97,8 +97,8 @@ Transaction::Put end_of_run(const pb::Job& job) {
   summary.set_user(job.user());
   summary.set_state(job.state());
   summary.mutable_outline()->mutable_matrix()->set_bucket(job.matrix().bucket());
-  *summary.mutable_outline()->mutable_berth() = job.berth();
-  summary.mutable_outline()->set_booked_for(job.booked_for());
+  *summary.mutable_outline()->mutable_allocation() = job.allocation();
+  summary.mutable_outline()->set_reserved_for(job.reserved_for());
   return {kEnded.key(std::to_string(job.epoch())), summary.SerializeAsString()};
 }
 

@@ -64,17 +64,17 @@ std::vector<Entry> read_in_pages(KeyValue& etcd, KeyRange range, Index page_size
   }
 }
 
-void take_berth(pb::Job& job, const Berth& berth) {
+void take_allocation(pb::Job& job, const Allocation& allocation) {
   job.set_first_epoch(job.epoch());
-  job.mutable_berth()->Assign(berth.workers.begin(), berth.workers.end());
-  job.set_row_groups(berth.row_groups);
-  job.set_flops_per_element(berth.flops_per_element);
-  berth.method ? job.set_booked_for(*berth.method) : job.clear_booked_for();
-  *job.mutable_low_rank_berth() = berth.low_rank;
-  job.set_expected_dense_s(berth.dense_time.count());
+  job.mutable_allocation()->Assign(allocation.workers.begin(), allocation.workers.end());
+  job.set_row_groups(allocation.row_groups);
+  job.set_flops_per_element(allocation.flops_per_element);
+  allocation.method ? job.set_reserved_for(*allocation.method) : job.clear_reserved_for();
+  *job.mutable_low_rank_allocation() = allocation.low_rank;
+  job.set_expected_dense_s(allocation.dense_time.count());
   // The ladder's dense rungs follow from their first.
   if (std::ranges::count(job.attempts(), pb::DENSE, &pb::Attempt::method) == 0)
-    job.set_panel_width(berth.panel_width);
+    job.set_panel_width(allocation.panel_width);
 }
 
 // These three edit a draft whose guards are the coordinator's key and the epoch's.
@@ -83,22 +83,22 @@ void check_role(const Draft& draft, const std::string& worker) {
     throw Failure(error(Code::fenced, "{} is no longer the coordinator.", worker));
 }
 
-void raise_epoch(Draft& draft, const Berth& berth) {
+void raise_epoch(Draft& draft, const Allocation& allocation) {
   pb::Job& job = *draft.job;
   if ((job.state() != pb::QUEUED && job.state() != pb::RUNNING) || is_paused(job))
     throw Failure(error(Code::fenced, "Job {} is neither queued nor running.", job.id()));
-  if (waits_for_dense_berth(job) && berth.method != pb::DENSE)
+  if (waits_for_dense_allocation(job) && allocation.method != pb::DENSE)
     throw Failure(error(Code::fenced, "Job {} has gone back into the queue.", job.id()));
   job.set_epoch(std::max(epoch_in(draft.guards[1]), job.epoch()) + 1);
   draft.also.puts.push_back({kEpochKey, std::to_string(job.epoch())});
 }
 
-void set_running(KeyValue& etcd, Draft& draft, const std::string& coordinator, const Berth& berth) {
+void set_running(KeyValue& etcd, Draft& draft, const std::string& coordinator, const Allocation& allocation) {
   pb::Job& job = *draft.job;
   if (job.state() == pb::QUEUED) {
     draft.also.puts.push_back({kServed.key(job.user()), ""});
     draft.also.erasures = outdated(etcd.peek({{kEnded.all()}}).value().reads[0]);
-    take_berth(job, berth);
+    take_allocation(job, allocation);
   }
   job.set_state(pb::RUNNING);
   job.set_coordinator(coordinator);
@@ -191,21 +191,21 @@ Result<pb::Job> JobTable::update(const std::string& id, const Change& change) {
 }
 
 Result<pb::Job> JobTable::begin_epoch(const std::string& id, const std::string& coordinator,
-                                      const Berth& berth) {
+                                      const Allocation& allocation) {
   if (!incarnation_) incarnation_.emplace().set_number(this_runtime().random());
   incarnation_->set_worker(coordinator);
   incarnation_->set_took_job_at_s(this_runtime().cluster_time_s());
   incarnation_->set_started_at_s(incarnation_->took_job_at_s() - Seconds(now() - process_start_).count());
   const auto begun = rewrite_job(etcd_, id, {kCoordinatorKey, kEpochKey}, [&](Draft& draft) {
     pb::Job& job = existing(draft, id);
-    const bool is_deputy =
-        job.state() == pb::RUNNING && job.run_by_deputy() && job.coordinator() == coordinator;
-    if (!is_deputy) check_role(draft, coordinator);
-    raise_epoch(draft, berth);
+    const bool is_delegate =
+        job.state() == pb::RUNNING && job.run_by_delegate() && job.coordinator() == coordinator;
+    if (!is_delegate) check_role(draft, coordinator);
+    raise_epoch(draft, allocation);
     hand_to(job, *incarnation_);
     if (is_paused(job)) return;
-    set_running(etcd_, draft, coordinator, berth);
-    job.set_run_by_deputy(draft.guards[0].value != coordinator);
+    set_running(etcd_, draft, coordinator, allocation);
+    job.set_run_by_delegate(draft.guards[0].value != coordinator);
   });
   if (!begun || !is_paused(begun.value())) return begun;
   probe("control.job_set_aside");
@@ -213,14 +213,14 @@ Result<pb::Job> JobTable::begin_epoch(const std::string& id, const std::string& 
 }
 
 Result<pb::Job> JobTable::appoint(const std::string& id, const std::string& role_holder,
-                                  const std::string& deputy, const Berth& berth) {
+                                  const std::string& delegate, const Allocation& allocation) {
   return rewrite_job(etcd_, id, {kCoordinatorKey, kEpochKey}, [&](Draft& draft) {
     if (existing(draft, id).state() != pb::QUEUED)
       throw Failure(error(Code::fenced, "Job {} is not queued.", id));
     check_role(draft, role_holder);
-    raise_epoch(draft, berth);
-    set_running(etcd_, draft, deputy, berth);
-    draft.job->set_run_by_deputy(true);
+    raise_epoch(draft, allocation);
+    set_running(etcd_, draft, delegate, allocation);
+    draft.job->set_run_by_delegate(true);
   });
 }
 
@@ -318,13 +318,13 @@ Result<std::vector<Upload>> JobTable::uploads() {
   });
 }
 
-Result<Demand> JobTable::demand() {
+Result<DiskDemand> JobTable::disk_demand() {
   return capture([&] {
     Outcome seen = etcd_.commit({.reads = {{kUploads.all()}, {kQueue.all()}, {kServed.all()}}}).value();
-    Demand demand{.uploads = fair_uploads(std::move(seen.reads[0]), seen.reads[1], seen.reads[2])};
+    DiskDemand disk_demand{.uploads = fair_uploads(std::move(seen.reads[0]), seen.reads[1], seen.reads[2])};
     for (const Entry& entry : seen.reads[1])
-      demand.acknowledged.push_back(decode<pb::JobSummary>(entry).claim());
-    return demand;
+      disk_demand.acknowledged.push_back(decode<pb::JobSummary>(entry).claim());
+    return disk_demand;
   });
 }
 

@@ -36,18 +36,18 @@ struct QueuePlace {
   // Since then, it and at most one other job of its user have run or stood first in line.
   Revision free_since = 0;
   bool lone = false;     // its user has had no other job since it was queued
-  bool follows = false;  // a job on its matrix was solved while it waited, on the outline's berth
+  bool follows = false;  // a job on its matrix was solved while it waited, on the outline's allocation
   pb::Job outline = {};  // see JobSummary
 };
 
 // Where and how a job is meant to run.
-struct Berth {
+struct Allocation {
   std::vector<std::string> workers = {};  // that hold its tiles; none stands for all
   Index row_groups = 0;
   Index panel_width = 0;
   double flops_per_element = 0;           // received
   std::optional<pb::Method> method = {};  // none if it has room for either
-  pb::LowRankBerth low_rank = {};
+  pb::LowRankAllocation low_rank = {};
   Seconds dense_time{};  // expected
 };
 
@@ -59,7 +59,7 @@ struct Upload {
 };
 
 // What the unfinished jobs ask of the disks.
-struct Demand {
+struct DiskDemand {
   std::vector<Upload> uploads;  // in the order of their turns for disk space
   std::vector<pb::Claim> acknowledged;
 };
@@ -69,8 +69,8 @@ struct JobChanges {
   Index created = 0;  // of those
 };
 
-inline bool waits_for_dense_berth(const pb::Job& job) {
-  return job.state() == pb::QUEUED && job.has_booked_for() && job.booked_for() == pb::DENSE;
+inline bool waits_for_dense_allocation(const pb::Job& job) {
+  return job.state() == pb::QUEUED && job.has_reserved_for() && job.reserved_for() == pb::DENSE;
 }
 
 inline bool holds_room(const pb::Claim& claim) {
@@ -118,13 +118,14 @@ class JobTable {
 
   // Marks a queued or running job as running under `coordinator`, in an epoch higher than any that any
   // job has had. Fails with fenced if it has ended or is paused, or if `coordinator` no longer holds that
-  // role. Only a queued job takes on `berth`, and one that waits for a dense berth takes no other. A job
-  // that has outlived too many coordinators is paused instead.
-  Result<pb::Job> begin_epoch(const std::string& id, const std::string& coordinator, const Berth& berth = {});
-  // Starts a queued job likewise, but under `deputy`, who may then begin its epochs until a holder of the
+  // role. Only a queued job takes on `allocation`, and one that waits for a dense allocation takes no other.
+  // A job that has outlived too many coordinators is paused instead.
+  Result<pb::Job> begin_epoch(const std::string& id, const std::string& coordinator,
+                              const Allocation& allocation = {});
+  // Starts a queued job likewise, but under `delegate`, who may then begin its epochs until a holder of the
   // role does. Fails with fenced if the job is not queued.
-  Result<pb::Job> appoint(const std::string& id, const std::string& role_holder, const std::string& deputy,
-                          const Berth& berth);
+  Result<pb::Job> appoint(const std::string& id, const std::string& role_holder, const std::string& delegate,
+                          const Allocation& allocation);
   // This process no longer coordinates the job, and is not among those that it has outlived.
   Status report_survival(const std::string& id);
 
@@ -148,7 +149,7 @@ class JobTable {
   // others are known to have touched within `leeway`: hundreds of workers may be taking its parts.
   Status touch(const std::string& id, Seconds leeway = {});
   Result<std::vector<Upload>> uploads();
-  Result<Demand> demand();  // never stale
+  Result<DiskDemand> disk_demand();  // never stale
   Result<pb::Charge> usage(const std::string& user);
   // Of a job, with the quota. Never waits.
   pb::User owner(const std::string& id) const;

@@ -14,7 +14,7 @@ namespace farsolve::control {
 //   matrix, manifest   kept while an unfinished job refers to them, then a cache for cache_retention_s
 //                      a matrix needs no parity while all those jobs defer it
 //   result             kept until the job is deleted
-//   rehearsal          belongs to no job, and is dropped once it is left alone
+//   calibration          belongs to no job, and is dropped once it is left alone
 //   record             kept, since a deleted job's is its tombstone
 //
 // Everything is kept while a rebuilt etcd has not been reconciled with the store.

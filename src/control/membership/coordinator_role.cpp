@@ -10,7 +10,7 @@ namespace farsolve::control {
 
 void CoordinatorRole::observe(const Entry& role, const Entry& holders_beat) {
   if (role.modified == role_.modified) {
-    silence_.observe(holders_beat.modified, now(), pace_);
+    silence_.observe(holders_beat.modified, now(), timing_);
   } else {
     silence_ = {};
   }
@@ -22,7 +22,7 @@ Revision CoordinatorRole::act(bool wanted, const std::string& crashed) {
   if (!wanted) return change({.erasures = {KeyRange::only(kCoordinatorKey)}});
   sought_ = true;
   if (holder().empty()) return change({.puts = {{kCoordinatorKey, self_}}});
-  if (neglect() < pace_.depose_after && holder() != crashed) return 0;
+  if (neglect() < timing_.depose_after && holder() != crashed) return 0;
 
   const std::string silent = holder();
   const Revision tried =

@@ -11,8 +11,8 @@ namespace farsolve::control {
 // heartbeat keeps it. Who holds it matters only for progress: epochs keep two coordinators apart.
 class CoordinatorRole {
  public:
-  CoordinatorRole(KeyValue& etcd, std::string self, Pace pace)
-      : etcd_(etcd), self_(std::move(self)), pace_(pace) {}
+  CoordinatorRole(KeyValue& etcd, std::string self, HeartbeatTiming timing)
+      : etcd_(etcd), self_(std::move(self)), timing_(timing) {}
 
   const std::string& holder() const { return role_.value; }
   bool mine() const { return holder() == self_; }
@@ -32,7 +32,7 @@ class CoordinatorRole {
 
   KeyValue& etcd_;
   std::string self_;
-  Pace pace_;
+  HeartbeatTiming timing_;
   Entry role_;
   Silence silence_;
   bool sought_ = false;

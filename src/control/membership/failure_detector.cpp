@@ -7,83 +7,86 @@
 namespace farsolve::control {
 namespace {
 
-// A dead ward no longer watches its own, so each silent ward brings in this many.
-constexpr Index kWardsPerSilentOne = 4;
-constexpr Index kMostWards = Roster::kMarksAtOnce;
+// A dead target no longer watches its own, so each silent target brings in this many.
+constexpr Index kTargetsPerSilentOne = 4;
+constexpr Index kMostTargets = WorkerRegistry::kMarksAtOnce;
 
-// The ring mixes the sites, and a newcomer changes only one worker's ward. A CRC alone keeps patterns.
+// The ring mixes the sites, and a newcomer changes only one worker's target. A CRC alone keeps patterns.
 std::uint64_t place_of(const std::string& name) { return checksum(name) * 0x9e3779b97f4a7c15; }
 
 }  // namespace
 
-Vigil::Vigil(Runtime& runtime, Rpc& rpc, KeyValue& etcd, Roster& roster, std::string self, Pace pace,
-             std::function<bool()> in_touch)
+FailureDetector::FailureDetector(Runtime& runtime, Rpc& rpc, KeyValue& etcd, WorkerRegistry& registry,
+                                 std::string self, HeartbeatTiming timing, std::function<bool()> in_touch)
     : runtime_(runtime),
       rpc_(rpc),
       etcd_(etcd),
-      roster_(roster),
+      registry_(registry),
       self_(std::move(self)),
-      pace_(pace),
+      timing_(timing),
       in_touch_(std::move(in_touch)),
       watched_at_(runtime.now()),
-      hails_(runtime) {
-  service_ = rpc.serve<pb::Hail, pb::Hailed>([this](const pb::Hail& hail, Buffer) {
-    if (hail.watching()) watched_at_ = now();
+      pings_(runtime) {
+  service_ = rpc.serve<pb::RingPing, pb::RingPong>([this](const pb::RingPing& ping, Buffer) {
+    if (ping.watching()) watched_at_ = now();
     if (!in_touch_()) throw Failure(error(Code::unavailable, "{} cannot reach the voters", self_));
-    return With<pb::Hailed>{};
+    return With<pb::RingPong>{};
   });
 }
 
-bool Vigil::is_watched() const { return runtime_.now() - watched_at_ < pace_.unwatched_after; }
+bool FailureDetector::is_watched() const { return runtime_.now() - watched_at_ < timing_.unwatched_after; }
 
-void Vigil::keep() {
-  for (std::vector<std::string> wards;;) {
+void FailureDetector::keep() {
+  for (std::vector<std::string> targets;;) {
     const Instant began = now();
     const auto answered = std::exchange(answered_, {});
-    const auto first_heard = std::ranges::find_if(wards, [&](auto& ward) { return answered.contains(ward); });
-    if (!wards.empty() && first_heard == wards.begin()) acquaintance_ = wards.front();
-    // Those behind a ward that answers are its business.
-    const std::set<std::string> unheard(wards.begin(), first_heard);
+    const auto first_heard =
+        std::ranges::find_if(targets, [&](auto& target) { return answered.contains(target); });
+    if (!targets.empty() && first_heard == targets.begin()) acquaintance_ = targets.front();
+    // Those behind a target that answers are its business.
+    const std::set<std::string> unheard(targets.begin(), first_heard);
 
-    wards = choose_wards(std::ssize(unheard));
-    for (const std::string& ward : wards) hail(ward, ward == wards.front() && !unheard.contains(ward));
-    judge({wards.begin(), std::ranges::find_if(wards, [&](auto& ward) { return !unheard.contains(ward); })});
-    sleep_for(std::max<Seconds>(began + pace_.beat / 2 - now(), pace_.beat / 4));
+    targets = choose_targets(std::ssize(unheard));
+    for (const std::string& target : targets)
+      ping(target, target == targets.front() && !unheard.contains(target));
+    judge({targets.begin(),
+           std::ranges::find_if(targets, [&](auto& target) { return !unheard.contains(target); })});
+    sleep_for(std::max<Seconds>(began + timing_.beat / 2 - now(), timing_.beat / 4));
   }
 }
 
-std::vector<std::string> Vigil::choose_wards(Index silent) {
-  if (std::exchange(roster_version_, roster_.version()) != roster_.version()) {
+std::vector<std::string> FailureDetector::choose_targets(Index silent) {
+  if (std::exchange(registry_version_, registry_.version()) != registry_.version()) {
     const std::uint64_t own = place_of(self_);
     std::vector<std::pair<std::uint64_t, std::string_view>> ring;
-    for (const Member& worker : roster_.workers()) {
+    for (const Member& worker : registry_.workers()) {
       if (worker.live && worker.name != self_) ring.emplace_back(place_of(worker.name) - own, worker.name);
     }
     std::ranges::sort(ring);
     successors_.clear();
-    for (Index i = 0; i < std::min(kMostWards, std::ssize(ring)); ++i)
+    for (Index i = 0; i < std::min(kMostTargets, std::ssize(ring)); ++i)
       successors_.emplace_back(ring[i].second);
   }
-  const Member* self = roster_.find(self_);
+  const Member* self = registry_.find(self_);
   if (!self || !self->live || !in_touch_()) return {};
-  const Index wanted = std::max<Index>(1, kWardsPerSilentOne * silent);
+  const Index wanted = std::max<Index>(1, kTargetsPerSilentOne * silent);
   return {successors_.begin(), successors_.begin() + std::min(wanted, std::ssize(successors_))};
 }
 
-void Vigil::hail(const std::string& ward, bool watching) {
-  pb::Hail hail;
-  hail.set_watching(watching);
-  hails_.spawn([this, hail, ward, address = roster_.find(ward)->address] {
-    if (rpc_.call<pb::Hailed>(address, hail, pace_.down_after)) answered_.insert(ward);
+void FailureDetector::ping(const std::string& target, bool watching) {
+  pb::RingPing ping;
+  ping.set_watching(watching);
+  pings_.spawn([this, ping, target, address = registry_.find(target)->address] {
+    if (rpc_.call<pb::RingPong>(address, ping, timing_.down_after)) answered_.insert(target);
   });
 }
 
-// `silent` are the first wards, so each one's watcher is silent too, and it would be writing if it lived.
-void Vigil::judge(const std::vector<std::string>& silent) {
+// `silent` are the first targets, so each one's watcher is silent too, and it would be writing if it lived.
+void FailureDetector::judge(const std::vector<std::string>& silent) {
   std::erase_if(silences_, [&](const auto& entry) { return std::ranges::count(silent, entry.first) == 0; });
   if (silent.empty()) return;
   std::vector<Read> reads;
-  for (const std::string& ward : silent) reads.push_back({KeyRange::only(kBeats.key(ward))});
+  for (const std::string& target : silent) reads.push_back({KeyRange::only(kBeats.key(target))});
   const auto seen = etcd_.peek(reads);
   // While etcd takes no writes, nobody has the chance of a heartbeat.
   if (!seen || std::exchange(last_look_, seen->revision) == seen->revision) return;
@@ -91,13 +94,13 @@ void Vigil::judge(const std::vector<std::string>& silent) {
   std::map<std::string, Revision> down;
   for (std::size_t i = 0; i < silent.size(); ++i) {
     Silence& silence = silences_[silent[i]];
-    silence.observe(seen->single(i).modified, now(), pace_);
+    silence.observe(seen->single(i).modified, now(), timing_);
     const Seconds grace =
-        silent[i] == acquaintance_ ? Seconds(0) : first_contact(std::ssize(roster_.workers()));
-    if (down.size() == i && silence.length() >= pace_.down_after + grace)
+        silent[i] == acquaintance_ ? Seconds(0) : first_contact(std::ssize(registry_.workers()));
+    if (down.size() == i && silence.length() >= timing_.down_after + grace)
       down[silent[i]] = silence.revision();
   }
-  if (!down.empty()) std::ignore = capture([&] { roster_.mark_down(down); });  // the next round tries again
+  if (!down.empty()) std::ignore = capture([&] { registry_.mark_down(down); });  // the next round tries again
 }
 
 }  // namespace farsolve::control

@@ -13,40 +13,40 @@
 namespace farsolve::control {
 
 // Finds the workers that are down, at no cost to the voters while none is. The live workers form a ring, and
-// each hails the next, its ward. A worker that nobody hails writes heartbeats to etcd instead, so a broken
+// each pings the next, its target. A worker that nobody pings writes heartbeats to etcd instead, so a broken
 // link marks nobody down: only a worker that is silent in both ways.
-class Vigil {
+class FailureDetector {
  public:
-  // `in_touch` says whether this worker reaches the voters. If not, it answers no hails.
-  Vigil(Runtime& runtime, Rpc& rpc, KeyValue& etcd, Roster& roster, std::string self, Pace pace,
-        std::function<bool()> in_touch);
+  // `in_touch` says whether this worker reaches the voters. If not, it answers no pings.
+  FailureDetector(Runtime& runtime, Rpc& rpc, KeyValue& etcd, WorkerRegistry& registry, std::string self,
+                  HeartbeatTiming timing, std::function<bool()> in_touch);
 
   // Whether the worker before it has lately been hearing this one. If not, it must write heartbeats.
   bool is_watched() const;
-  // Hails the wards and marks the silent ones down, for ever.
+  // Pings the targets and marks the silent ones down, for ever.
   void keep();
 
  private:
-  std::vector<std::string> choose_wards(Index silent);
-  void hail(const std::string& ward, bool watching);
+  std::vector<std::string> choose_targets(Index silent);
+  void ping(const std::string& target, bool watching);
   void judge(const std::vector<std::string>& silent);
 
   Runtime& runtime_;
   Rpc& rpc_;
   KeyValue& etcd_;
-  Roster& roster_;
+  WorkerRegistry& registry_;
   const std::string self_;
-  const Pace pace_;
+  const HeartbeatTiming timing_;
   const std::function<bool()> in_touch_;
   Instant watched_at_;
   std::vector<std::string> successors_;  // the nearest few
-  Index roster_version_ = -1;            // that they are from
+  Index registry_version_ = -1;          // that they are from
   std::set<std::string> answered_;       // since the last round
-  std::string acquaintance_;             // the first ward, when that last answered
+  std::string acquaintance_;             // the first target, when that last answered
   std::map<std::string, Silence> silences_;
   Revision last_look_ = 0;
   Rpc::Registration service_;
-  Scope hails_;
+  Scope pings_;
 };
 
 }  // namespace farsolve::control

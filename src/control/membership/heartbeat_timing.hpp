@@ -7,8 +7,8 @@
 namespace farsolve::control {
 
 // The rhythm of heartbeats, from the failure timeout.
-struct Pace {
-  explicit Pace(Seconds failure_timeout)
+struct HeartbeatTiming {
+  explicit HeartbeatTiming(Seconds failure_timeout)
       : beat(std::min(Seconds(1), failure_timeout / 3.5)),
         depose_after(failure_timeout),
         unwatched_after(3 * beat),
@@ -16,7 +16,7 @@ struct Pace {
 
   Seconds beat;             // the coordinator's is half of it
   Seconds depose_after;     // of the coordinator's silence
-  Seconds unwatched_after;  // without a hail: longer than a pause, and soon enough not to be marked down
+  Seconds unwatched_after;  // without a ping: longer than a pause, and soon enough not to be marked down
   Seconds down_after;       // of any worker's silence
 };
 

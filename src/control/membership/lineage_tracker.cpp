@@ -7,46 +7,46 @@
 
 namespace farsolve::control {
 
-Ancestry::Ancestry(KeyValue& etcd, Disk& disk, Roster& roster, const Settings& settings)
-    : roster_(roster),
+LineageTracker::LineageTracker(KeyValue& etcd, Disk& disk, WorkerRegistry& registry, const Settings& settings)
+    : registry_(registry),
       lineage_(etcd, disk),
       memory_(disk),
       failure_timeout_(settings.failure_timeout_s),
       founding_workers_(settings.founding_workers) {}
 
-void Ancestry::observe(const Entry& lineage) { follow(lineage, founding_workers_ <= 1); }
+void LineageTracker::observe(const Entry& lineage) { follow(lineage, founding_workers_ <= 1); }
 
-void Ancestry::found_if_certain() {
+void LineageTracker::found_if_certain() {
   if (etcd_id_.empty() && workers_missing() <= 0) follow({}, true);
 }
 
-Index Ancestry::founders_missing() const {
+Index LineageTracker::founders_missing() const {
   return etcd_id_.empty() ? std::max<Index>(1, workers_missing()) : 0;
 }
 
 // Most workers have their disks, and one of those would have reported an earlier etcd before it joined.
-Index Ancestry::workers_missing() const {
-  return founding_workers_ - std::ranges::count(roster_.workers(), true, &Member::live);
+Index LineageTracker::workers_missing() const {
+  return founding_workers_ - std::ranges::count(registry_.workers(), true, &Member::live);
 }
 
-void Ancestry::follow(const Entry& seen, bool may_found) {
+void LineageTracker::follow(const Entry& seen, bool may_found) {
   const std::string remembered = lineage_.remembered();
   if (remembered.empty()) newcomer_until_ = now() + failure_timeout_;
   // First, so that whoever sees that etcd awaits recovery also sees whom to wait for.
   const bool restores = !remembered.empty() && !accounts_for(seen, remembered) &&
                         (etcd_id_.empty() || etcd_id_ != decode<pb::Lineage>(seen).id());
-  if (restores) roster_.restore(memory_.recall());
+  if (restores) registry_.restore(memory_.recall());
   const Entry settled = lineage_.settle(seen, may_found);
   recovering_ = awaits_recovery(settled);
   const std::string etcd_id = decode<pb::Lineage>(settled).id();
-  if (std::exchange(etcd_id_, etcd_id) != etcd_id || etcd_id.empty()) roster_.forget();
-  if (restores) roster_.read_all();
+  if (std::exchange(etcd_id_, etcd_id) != etcd_id || etcd_id.empty()) registry_.forget();
+  if (restores) registry_.read_all();
 }
 
-void Ancestry::remember_roster(Seconds interval) {
+void LineageTracker::remember_registry(Seconds interval) {
   for (Index kept = -1;; sleep_for(interval)) {
-    const Index version = roster_.version();
-    if (kept != version && memory_.keep(roster_.workers())) kept = version;
+    const Index version = registry_.version();
+    if (kept != version && memory_.keep(registry_.workers())) kept = version;
   }
 }
 

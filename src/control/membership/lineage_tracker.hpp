@@ -11,16 +11,16 @@ namespace farsolve::control {
 
 // Whether the etcd that this worker talks to is new, the one that it knew, or rebuilt. A rebuilt one is told
 // of the workers that its predecessor listed. Calls that reach etcd wait in a fiber and throw Failure.
-class Ancestry {
+class LineageTracker {
  public:
-  Ancestry(KeyValue& etcd, Disk& disk, Roster& roster, const Settings& settings);
+  LineageTracker(KeyValue& etcd, Disk& disk, WorkerRegistry& registry, const Settings& settings);
 
   // The entry at kLineageKey.
   void observe(const Entry& lineage);
   // Declares the cluster new, once so many workers have joined that one would have known better.
   void found_if_certain();
-  // Keeps the roster on disk for a later etcd, for ever.
-  [[noreturn]] void remember_roster(Seconds interval);
+  // Keeps the registry on disk for a later etcd, for ever.
+  [[noreturn]] void remember_registry(Seconds interval);
 
   const std::string& lineage() const { return lineage_.id(); }
   bool recovering() const { return recovering_; }
@@ -33,9 +33,9 @@ class Ancestry {
   void follow(const Entry& seen, bool may_found);
   Index workers_missing() const;
 
-  Roster& roster_;
+  WorkerRegistry& registry_;
   Lineage lineage_;
-  RosterMemory memory_;
+  RegistryFile memory_;
   const Seconds failure_timeout_;
   const Index founding_workers_;
   std::string etcd_id_;  // empty until a worker has founded the lineage

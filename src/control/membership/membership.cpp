@@ -17,12 +17,12 @@
 namespace farsolve::control {
 namespace {
 
-constexpr Index kDeputiesPerSite = 2;
+constexpr Index kDelegatesPerSite = 2;
 constexpr double kLooksPerBeat = 256;  // by all other workers together
 constexpr double kJoinsPerBeat = 32;   // by a crowd, once its first tries have failed
 // One failed heartbeat may be a slow election. After this many, somebody else probably has the role.
 constexpr Index kFailuresThatEndDuty = 2;
-constexpr Seconds kPatienceToLeave{1};
+constexpr Seconds kTimeoutToLeave{1};
 constexpr Seconds kTimeAside{10};
 // One that took longer was held up by a pause of this worker, which says nothing of the voters.
 constexpr Seconds kLongestBeat{5};
@@ -47,30 +47,31 @@ class Membership::State {
   State(Runtime& runtime, Rpc& rpc, KeyValue& etcd, Disk& disk, const NodeConfig& config, Member member)
       : self(std::move(member)),
         sites(config.sites()),
-        pace(Seconds(config.settings.failure_timeout_s)),
-        roster(etcd),
-        ancestry(etcd, disk, roster, config.settings),
+        timing(Seconds(config.settings.failure_timeout_s)),
+        registry(etcd),
+        lineage_tracker(etcd, disk, registry, config.settings),
         etcd_(etcd),
         disk_(disk),
         planned_workers_(config.settings.planned_workers()),
         clock_(runtime),
-        role_(etcd, self.name, pace),
-        voters_(etcd, config.voters, pace),
-        vigil_(runtime, rpc, etcd, roster, self.name, pace, [this] { return joined && !in_doubt(); }),
+        role_(etcd, self.name, timing),
+        voters_(etcd, config.voters, timing),
+        failure_detector_(runtime, rpc, etcd, registry, self.name, timing,
+                          [this] { return joined && !in_doubt(); }),
         scope_(runtime) {
     measure_disk();
     scope_.spawn([this] { look_for_ever(); });
-    scope_.spawn([this] { vigil_.keep(); });
+    scope_.spawn([this] { failure_detector_.keep(); });
     scope_.spawn([this] { watch_voters(); });
-    scope_.spawn([this] { remember_roster(); });
+    scope_.spawn([this] { remember_registry(); });
   }
 
   Quorum quorum() const {
     Quorum quorum{.etcd_answers = joined && failures_ == 0,
                   .needed_sites = std::ssize(sites) / 2 + 1,
                   .coordinator = role_.holder(),
-                  .recovering = ancestry.recovering(),
-                  .founders_missing = ancestry.founders_missing(),
+                  .recovering = lineage_tracker.recovering(),
+                  .founders_missing = lineage_tracker.founders_missing(),
                   .refusal = refusal_};
     quorum.voters = voters_.statuses(quorum.etcd_answers || in_crowd());
     std::set<std::string> live_sites;
@@ -91,7 +92,7 @@ class Membership::State {
       changed.wait([&] { return on_duty(); });
       const Status outcome = race({duty, [&] { changed.wait([&] { return !on_duty(); }); }});
       if (!outcome) spdlog::error("The coordinator stumbled: {}", outcome.error().message);
-      if (on_duty()) sleep_for(pace.beat);
+      if (on_duty()) sleep_for(timing.beat);
     }
   }
 
@@ -103,16 +104,16 @@ class Membership::State {
                  "This worker cannot reach voters at {} sites. Work resumes by itself when it can.", needed);
   }
 
-  Roll roll() {
+  MemberSnapshot member_snapshot() {
     const Entry seen = etcd_.commit({.reads = {{KeyRange::only(kLineageKey)}}}).value().single(0);
     if (seen.modified == 0) throw Failure(error(Code::unavailable, "No worker has joined these voters yet."));
-    roster.read_all();
-    return {roster.workers(), has_predecessor(seen)};
+    registry.read_all();
+    return {registry.workers(), has_predecessor(seen)};
   }
 
-  void refresh_roster() {
+  void refresh_registry() {
     if (!joined) throw Failure(error(Code::unavailable, "This worker has not joined the cluster yet."));
-    roster.refresh(etcd_.commit({.reads = {{KeyRange::only(kRosterKey)}}}).value().single(0).modified, 0);
+    registry.refresh(etcd_.commit({.reads = {{KeyRange::only(kRegistryKey)}}}).value().single(0).modified, 0);
   }
 
   void leave() {
@@ -122,10 +123,9 @@ class Membership::State {
     changed.notify();
     const auto say_goodbye = [&] {
       role_.act(false);
-      roster.edit(self.name, [](pb::WorkerRecord& record) { record.set_down(true); });
+      registry.edit(self.name, [](pb::WorkerRecord& record) { record.set_down(true); });
     };
-    std::ignore =
-        race({say_goodbye, [] { sleep_for(kPatienceToLeave); }});  // otherwise its silence will tell
+    std::ignore = race({say_goodbye, [] { sleep_for(kTimeoutToLeave); }});  // otherwise its silence will tell
   }
 
   bool wait_until_informed() {
@@ -136,9 +136,9 @@ class Membership::State {
 
   Member self;
   const std::vector<std::string> sites;
-  const Pace pace;
-  Roster roster;
-  Ancestry ancestry;
+  const HeartbeatTiming timing;
+  WorkerRegistry registry;
+  LineageTracker lineage_tracker;
   bool joined = false;
   Instant aside_until{};
   std::string crashed;  // a coordinator, as reported since the last look
@@ -154,8 +154,8 @@ class Membership::State {
       if (must_beat() || began >= next_look_) look_and_count_failures();
       // Uneven, so that the looks spread out. The coordinator's is the shorter, so each of them finds news.
       const double jitter = 0.1 * this_runtime().random_fraction();
-      const Seconds interval = pace.beat * (role_.mine() ? 0.5 - jitter : 0.5 + jitter);
-      changed.wait_for(std::max<Seconds>(began + interval - now(), pace.beat / 20),
+      const Seconds interval = timing.beat * (role_.mine() ? 0.5 - jitter : 0.5 + jitter);
+      changed.wait_for(std::max<Seconds>(began + interval - now(), timing.beat / 20),
                        [&] { return !crashed.empty() && !holds_back(); });
     }
   }
@@ -171,36 +171,36 @@ class Membership::State {
       spdlog::warn("{}: {}", self.name, outcome.error().message);
     }
     if (!outcome) ++failures_;
-    next_look_ = began + (is_deputy() ? Seconds(0) : slow_look_interval());
+    next_look_ = began + (is_delegate() ? Seconds(0) : slow_look_interval());
     if (holds_back()) {
       probe("control.held_back_in_crowd");
-      next_look_ = now() + this_runtime().random_fraction() * pace.beat * size() /
+      next_look_ = now() + this_runtime().random_fraction() * timing.beat * size() /
                                (joined ? kLooksPerBeat : kJoinsPerBeat);
     }
     changed.notify();
   }
 
-  Seconds slow_look_interval() const { return pace.beat * std::ssize(roster.workers()) / kLooksPerBeat; }
-  Index size() const { return std::max(planned_workers_, std::ssize(roster.workers())); }
-  // The coordinator and the deputies are few, and carry on as in a small cluster.
-  bool in_crowd() const { return is_crowd(size()) && !role_.mine() && !(joined && is_deputy()); }
+  Seconds slow_look_interval() const { return timing.beat * std::ssize(registry.workers()) / kLooksPerBeat; }
+  Index size() const { return std::max(planned_workers_, std::ssize(registry.workers())); }
+  // The coordinator and the delegates are few, and carry on as in a small cluster.
+  bool in_crowd() const { return is_crowd(size()) && !role_.mine() && !(joined && is_delegate()); }
   // Whether this worker writes nothing, and only looks now and then, until the voters have caught up.
   bool holds_back() const { return failures_ > 0 && in_crowd(); }
 
   bool must_beat() const {
     if (holds_back()) return false;
     // A newcomer's watcher needs some time to learn of it.
-    const bool unseen =
-        !vigil_.is_watched() && now() - beaten_at_ > pace.beat && now() - joined_at_ > first_contact(size());
+    const bool unseen = !failure_detector_.is_watched() && now() - beaten_at_ > timing.beat &&
+                        now() - joined_at_ > first_contact(size());
     return !joined || failures_ > 0 || role_.mine() || !crashed.empty() || clock_.in_doubt() || unseen;
   }
 
   // A few workers look often however large the cluster is, so that one soon succeeds a silent coordinator.
-  bool is_deputy() const {
+  bool is_delegate() const {
     const auto goes_before = [&](const Member& worker) {
       return worker.live && worker.site == self.site && worker.name < self.name;
     };
-    return std::ranges::count_if(roster.workers(), goes_before) < kDeputiesPerSite;
+    return std::ranges::count_if(registry.workers(), goes_before) < kDelegatesPerSite;
   }
 
   void look() {
@@ -218,13 +218,13 @@ class Membership::State {
     if (!role_.mine()) clock_.follow(seen.single(0), asked_at, hint);
     role_.observe(entry_at(kCoordinatorKey, cluster), seen.single(0));
     voters_.observe(entry_at(kSilentVotersKey, cluster));
-    ancestry.observe(entry_at(kLineageKey, cluster));
+    lineage_tracker.observe(entry_at(kLineageKey, cluster));
     accounts_version = std::atoll(entry_at(kAccountsVersionKey, cluster).value.c_str());
     informed_at_ = asked_at;
     failures_ = 0;
     changed.notify();
 
-    roster.refresh(entry_at(kRosterKey, cluster).modified, entry_at(kDisksKey, cluster).modified);
+    registry.refresh(entry_at(kRegistryKey, cluster).modified, entry_at(kDisksKey, cluster).modified);
     if (!joined && role_.inherited()) leave_inherited_role();
     stay_listed();
     seen_to_ = std::max(seen_to_, role_.act(wants_role(), reported));
@@ -235,16 +235,16 @@ class Membership::State {
     const auto is_successor = [&](const Member& worker) {
       return can_serve(worker) && worker.name != self.name;
     };
-    if (std::ranges::none_of(roster.workers(), is_successor)) return;
+    if (std::ranges::none_of(registry.workers(), is_successor)) return;
     probe("control.inherited_role_left");
     aside_until = now() + kTimeAside;
   }
 
   void stay_listed() {
     measure_disk();
-    roster.announce(self);
-    ancestry.found_if_certain();
-    const Member* listed = roster.find(self.name);
+    registry.announce(self);
+    lineage_tracker.found_if_certain();
+    const Member* listed = registry.find(self.name);
     self.draining = listed && listed->draining;
     if (!joined) joined_at_ = now();
     joined = joined || (listed && listed->live);
@@ -279,9 +279,9 @@ class Membership::State {
   }
 
   // Apart from the heartbeat, which a slow disk must not delay.
-  void remember_roster() {
+  void remember_registry() {
     changed.wait([&] { return joined; });
-    ancestry.remember_roster(pace.beat);
+    lineage_tracker.remember_registry(timing.beat);
   }
 
   void measure_disk() {
@@ -296,22 +296,23 @@ class Membership::State {
 
   bool wants_role() const {
     if (now() < aside_until) return false;
-    return !candidacy_.expired() && (!self.draining || std::ranges::none_of(roster.workers(), can_serve));
+    return !candidacy_.expired() && (!self.draining || std::ranges::none_of(registry.workers(), can_serve));
   }
 
-  bool in_doubt() const { return failures_ > 0 || (look_began_ && now() - *look_began_ > 2 * pace.beat); }
+  bool in_doubt() const { return failures_ > 0 || (look_began_ && now() - *look_began_ > 2 * timing.beat); }
 
   // Probing as soon as a look is overdue tells, by the time it fails, whether this is an election.
   void watch_voters() {
     for (;;) {
-      if (!changed.wait_for(pace.beat, [&] { return (in_doubt() && !in_crowd()) || role_.mine(); })) continue;
+      if (!changed.wait_for(timing.beat, [&] { return (in_doubt() && !in_crowd()) || role_.mine(); }))
+        continue;
       const Instant began = now();
       if (in_doubt()) {
         voters_.probe_alone();
       } else {
         std::ignore = capture([&] { voters_.probe_and_publish(); });  // the heartbeat reports a failure
       }
-      sleep_for(std::max<Seconds>(began + pace.beat - now(), Seconds(0)));
+      sleep_for(std::max<Seconds>(began + timing.beat - now(), Seconds(0)));
     }
   }
 
@@ -320,8 +321,8 @@ class Membership::State {
   const Index planned_workers_;
   ClusterClock clock_;
   CoordinatorRole role_;
-  VoterWatch voters_;
-  Vigil vigil_;
+  VoterMonitor voters_;
+  FailureDetector failure_detector_;
   std::weak_ptr<void> candidacy_;
   Revision last_beat_ = 0;
   Revision seen_to_ = 0;
@@ -344,7 +345,7 @@ Membership::~Membership() = default;
 
 const Member& Membership::self() const { return state_->self; }
 const std::vector<std::string>& Membership::sites() const { return state_->sites; }
-const std::string& Membership::lineage() const { return state_->ancestry.lineage(); }
+const std::string& Membership::lineage() const { return state_->lineage_tracker.lineage(); }
 bool Membership::is_coordinator() const {
   const Quorum latest = quorum();
   return latest.coordinator == self().name && latest.check();
@@ -354,7 +355,7 @@ Quorum Membership::quorum() const { return state_->quorum(); }
 Index Membership::accounts_version() const { return state_->accounts_version; }
 
 std::vector<Member> Membership::workers() const {
-  std::vector<Member> workers = state_->roster.workers();
+  std::vector<Member> workers = state_->registry.workers();
   const auto place = std::ranges::lower_bound(workers, self().name, {}, &Member::name);
   if (place != workers.end() && place->name == self().name) {
     *place = self();
@@ -365,14 +366,14 @@ std::vector<Member> Membership::workers() const {
 }
 
 Status Membership::refresh() const {
-  return capture([&] { state_->refresh_roster(); });
+  return capture([&] { state_->refresh_registry(); });
 }
 
 bool Membership::wait_until_informed() { return state_->wait_until_informed(); }
 
 bool Membership::wait_while_newcomer() {
   constexpr Seconds kGlance{0.2};
-  const Seconds left = state_->ancestry.newcomer_until() - now();
+  const Seconds left = state_->lineage_tracker.newcomer_until() - now();
   if (left <= Seconds(0)) return false;
   sleep_for(std::min(left, kGlance));
   return true;
@@ -380,18 +381,19 @@ bool Membership::wait_while_newcomer() {
 
 Status Membership::confirm_sites() { return state_->confirm_sites(); }
 
-Result<Roll> Membership::roll() {
-  return capture([&] { return state_->roll(); });
+Result<MemberSnapshot> Membership::member_snapshot() {
+  return capture([&] { return state_->member_snapshot(); });
 }
 
 Status Membership::set_draining(const std::string& worker, bool draining) {
-  return capture(
-      [&] { state_->roster.edit(worker, [&](pb::WorkerRecord& record) { record.set_draining(draining); }); });
+  return capture([&] {
+    state_->registry.edit(worker, [&](pb::WorkerRecord& record) { record.set_draining(draining); });
+  });
 }
 
 Status Membership::remove(const std::string& worker) {
   return capture([&] {
-    state_->roster.edit(worker, [&](pb::WorkerRecord& record) {
+    state_->registry.edit(worker, [&](pb::WorkerRecord& record) {
       if (!record.down())
         throw Failure(error(Code::conflict, "Worker {} is live. Drain it and stop it first.", worker));
       record.set_removed(true);

@@ -14,8 +14,8 @@
 
 namespace farsolve::control {
 
-// The roster as a quorum of the voters has it.
-struct Roll {
+// The registry as a quorum of the voters has it.
+struct MemberSnapshot {
   std::vector<Member> workers;
   bool rebuilt = false;  // a worker has reported that it knew an earlier etcd
 };
@@ -48,7 +48,7 @@ class Membership final : public Directory {
   // rest. This fails with unavailable unless a majority of the sites answer now.
   Status confirm_sites();
   // Also brings workers() up to date.
-  Result<Roll> roll();
+  Result<MemberSnapshot> member_snapshot();
   // Draining outlasts a restart.
   Status set_draining(const std::string& worker, bool draining);
   // Forgets a worker that is down; fails with conflict while it is live. If it returns, it joins anew.

@@ -11,7 +11,7 @@ constexpr char kFile[] = "control/roster";
 
 }  // namespace
 
-pb::RememberedWorkers RosterMemory::recall() {
+pb::RememberedWorkers RegistryFile::recall() {
   if (latest_) return *latest_;
   pb::RememberedWorkers workers;
   const auto loaded = load_sealed(disk_, kFile);
@@ -20,7 +20,7 @@ pb::RememberedWorkers RosterMemory::recall() {
   return workers;
 }
 
-bool RosterMemory::keep(const std::vector<Member>& workers) {
+bool RegistryFile::keep(const std::vector<Member>& workers) {
   if (!latest_) recall();  // throws rather than let a later release's file be overwritten
   latest_.emplace();
   for (const Member& worker : workers) {

@@ -9,11 +9,11 @@
 
 namespace farsolve::control {
 
-// The roster, kept on a worker's disk. A rebuilt etcd hears only from the workers that can reach it, and
+// The registry, kept on a worker's disk. A rebuilt etcd hears only from the workers that can reach it, and
 // learns from this who else there is. Calls wait in a fiber.
-class RosterMemory {
+class RegistryFile {
  public:
-  explicit RosterMemory(Disk& disk) : disk_(disk) {}
+  explicit RegistryFile(Disk& disk) : disk_(disk) {}
 
   // Each is listed as down. Empty if the file is missing or damaged.
   pb::RememberedWorkers recall();

@@ -12,9 +12,9 @@ namespace farsolve::control {
 // then the key's writer may not have had its chance.
 class Silence {
  public:
-  void observe(Revision revision, Instant at, const Pace& pace) {
+  void observe(Revision revision, Instant at, const HeartbeatTiming& timing) {
     length_ =
-        revision == revision_ ? length_ + std::min<Seconds>(at - last_look_, 1.25 * pace.beat) : Seconds(0);
+        revision == revision_ ? length_ + std::min<Seconds>(at - last_look_, 1.25 * timing.beat) : Seconds(0);
     revision_ = revision;
     last_look_ = at;
   }

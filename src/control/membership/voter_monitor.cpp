@@ -7,12 +7,12 @@
 
 namespace farsolve::control {
 
-VoterWatch::VoterWatch(KeyValue& etcd, std::vector<VoterConfig> voters, Pace pace)
-    : etcd_(etcd), voters_(std::move(voters)), pace_(pace) {
+VoterMonitor::VoterMonitor(KeyValue& etcd, std::vector<VoterConfig> voters, HeartbeatTiming timing)
+    : etcd_(etcd), voters_(std::move(voters)), timing_(timing) {
   for (const VoterConfig& voter : voters_) unreached_.insert(voter.name);
 }
 
-std::vector<VoterStatus> VoterWatch::statuses(bool etcd_answers) const {
+std::vector<VoterStatus> VoterMonitor::statuses(bool etcd_answers) const {
   const auto& dead = etcd_answers ? silent_ : unreached_;
   std::vector<VoterStatus> statuses;
   for (const VoterConfig& voter : voters_)
@@ -20,19 +20,19 @@ std::vector<VoterStatus> VoterWatch::statuses(bool etcd_answers) const {
   return statuses;
 }
 
-void VoterWatch::observe(const Entry& published) {
+void VoterMonitor::observe(const Entry& published) {
   const auto silent = decode<pb::SilentVoters>(published);
   published_ = published;
   silent_ = {silent.names().begin(), silent.names().end()};
 }
 
-void VoterWatch::probe_and_publish() {
+void VoterMonitor::probe_and_publish() {
   const auto missing = unreached_ = unreachable();
   std::erase_if(missed_, [&](const auto& voter) { return !missing.contains(voter.first); });
   pb::SilentVoters silent;
   for (const std::string& name : missing) {
-    missed_[name].observe(0, now(), pace_);
-    if (silent_.contains(name) || missed_[name].length() >= pace_.depose_after) silent.add_names(name);
+    missed_[name].observe(0, now(), timing_);
+    if (silent_.contains(name) || missed_[name].length() >= timing_.depose_after) silent.add_names(name);
   }
   if (silent.SerializeAsString() == published_.value) return;
 
@@ -43,12 +43,12 @@ void VoterWatch::probe_and_publish() {
   observe(etcd_.commit(transaction).value().single(0));
 }
 
-void VoterWatch::probe_alone() {
+void VoterMonitor::probe_alone() {
   missed_.clear();
   unreached_ = unreachable();
 }
 
-std::set<std::string> VoterWatch::unreachable() {
+std::set<std::string> VoterMonitor::unreachable() {
   std::set<std::string> names;
   for (const VoterConfig& voter : voters_) names.insert(voter.name);
   for (const std::string& name : etcd_.reachable_voters()) names.erase(name);

@@ -14,9 +14,9 @@ namespace farsolve::control {
 
 // Which voters are live. The coordinator probes them and writes down what it finds, so that the other
 // workers need no connection to each. A worker that etcd does not answer looks for itself.
-class VoterWatch {
+class VoterMonitor {
  public:
-  VoterWatch(KeyValue& etcd, std::vector<VoterConfig> voters, Pace pace);
+  VoterMonitor(KeyValue& etcd, std::vector<VoterConfig> voters, HeartbeatTiming timing);
 
   std::vector<VoterStatus> statuses(bool etcd_answers) const;
 
@@ -31,7 +31,7 @@ class VoterWatch {
 
   KeyValue& etcd_;
   std::vector<VoterConfig> voters_;
-  Pace pace_;
+  HeartbeatTiming timing_;
   Entry published_;
   std::set<std::string> silent_;           // as published
   std::set<std::string> unreached_;        // by probe_alone()

@@ -33,7 +33,7 @@ Member member_of(const std::string& name, const pb::WorkerRecord& record) {
 
 bool differ_notably(Bytes a, Bytes b) { return std::abs(a - b) > std::max(a, b) / 50; }
 
-const Transaction::Put kTellEveryone{kRosterKey, ""};
+const Transaction::Put kTellEveryone{kRegistryKey, ""};
 
 }  // namespace
 
@@ -48,12 +48,12 @@ pb::WorkerRecord record_of(const Member& member) {
   return record;
 }
 
-const Member* Roster::find(const std::string& name) const {
+const Member* WorkerRegistry::find(const std::string& name) const {
   const auto found = std::ranges::lower_bound(workers_, name, {}, &Member::name);
   return found != workers_.end() && found->name == name ? &*found : nullptr;
 }
 
-void Roster::refresh(Revision members, Revision disks) {
+void WorkerRegistry::refresh(Revision members, Revision disks) {
   if (members <= complete_to_ && (disks <= complete_to_ || now() < next_refresh_)) return;
   const std::vector<Read> reads{{.range = kWorkers.all(), .modified_after = complete_to_}};
   Outcome seen = etcd_.peek(reads).value();
@@ -63,15 +63,15 @@ void Roster::refresh(Revision members, Revision disks) {
   next_refresh_ = now() + Seconds(std::max(1.5, double(rows_.size()) / kRefreshesPerSecond));
 }
 
-void Roster::forget() {
+void WorkerRegistry::forget() {
   rows_.clear();
   complete_to_ = 0;
   next_refresh_ = {};
 }
 
-void Roster::read_all() { absorb(etcd_.commit({.reads = {{kWorkers.all()}}}).value().reads[0]); }
+void WorkerRegistry::read_all() { absorb(etcd_.commit({.reads = {{kWorkers.all()}}}).value().reads[0]); }
 
-void Roster::restore(const pb::RememberedWorkers& workers) {
+void WorkerRegistry::restore(const pb::RememberedWorkers& workers) {
   for (;;) {
     const Outcome seen = etcd_.commit({.reads = {{kWorkers.all()}}}).value();
     std::set<std::string> listed;
@@ -83,11 +83,11 @@ void Roster::restore(const pb::RememberedWorkers& workers) {
       transaction.puts.push_back({kWorkers.key(workers.names(i)), workers.records(i).SerializeAsString()});
     }
     if (transaction.conditions.empty()) return;
-    if (etcd_.commit(transaction).value().held) probe("control.roster_restored");
+    if (etcd_.commit(transaction).value().held) probe("control.registry_restored");
   }
 }
 
-void Roster::announce(const Member& self) {
+void WorkerRegistry::announce(const Member& self) {
   const Row listed = rows_.contains(self.name) ? rows_.at(self.name) : Row{};
   Row row{record_of(self), listed.modified};
   row.record.set_draining(listed.record.draining());
@@ -102,7 +102,7 @@ void Roster::announce(const Member& self) {
   write(self.name, row, {.puts = {news ? kTellEveryone : Transaction::Put{kDisksKey, ""}}});
 }
 
-void Roster::edit(const std::string& name, const std::function<void(pb::WorkerRecord&)>& change) {
+void WorkerRegistry::edit(const std::string& name, const std::function<void(pb::WorkerRecord&)>& change) {
   absorb(etcd_.commit({.reads = {{KeyRange::only(kWorkers.key(name))}}}).value().reads[0]);
   if (!find(name)) throw Failure(error(Code::not_found, "There is no worker {}.", name));
   for (;;) {
@@ -113,7 +113,7 @@ void Roster::edit(const std::string& name, const std::function<void(pb::WorkerRe
   }
 }
 
-void Roster::mark_down(const std::map<std::string, Revision>& silent) {
+void WorkerRegistry::mark_down(const std::map<std::string, Revision>& silent) {
   std::vector<Read> reads;
   for (const auto& [name, beat] : silent) reads.push_back({KeyRange::only(kWorkers.key(name))});
   const auto absorb_all = [this](const Outcome& outcome) {
@@ -138,7 +138,7 @@ void Roster::mark_down(const std::map<std::string, Revision>& silent) {
   spdlog::warn("Marked down as silent: {}", fmt::join(std::views::keys(silent), ", "));
 }
 
-bool Roster::write(const std::string& name, const Row& row, Transaction transaction) {
+bool WorkerRegistry::write(const std::string& name, const Row& row, Transaction transaction) {
   const std::string key = kWorkers.key(name);
   transaction.conditions.push_back({key, row.modified});
   transaction.puts.push_back({key, row.record.SerializeAsString()});
@@ -148,7 +148,7 @@ bool Roster::write(const std::string& name, const Row& row, Transaction transact
   return outcome.held;
 }
 
-void Roster::absorb(const std::vector<Entry>& entries) {
+void WorkerRegistry::absorb(const std::vector<Entry>& entries) {
   if (entries.empty()) return;
   for (const Entry& entry : entries) {
     Row& row = rows_[kWorkers.name(entry)];

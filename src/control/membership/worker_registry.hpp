@@ -16,11 +16,11 @@ pb::WorkerRecord record_of(const Member& member);
 
 // One worker's copy of the workers' records, and the changes made to them. Calls that reach etcd wait in
 // a fiber and throw Failure.
-class Roster {
+class WorkerRegistry {
  public:
   static constexpr Index kMarksAtOnce = 32;  // a transaction holds 128 operations
 
-  explicit Roster(KeyValue& etcd) : etcd_(etcd) {}
+  explicit WorkerRegistry(KeyValue& etcd) : etcd_(etcd) {}
 
   // Sorted by name, without the removed ones.
   const std::vector<Member>& workers() const { return workers_; }
@@ -28,7 +28,7 @@ class Roster {
   // Rises whenever workers() may have changed.
   Index version() const { return version_; }
 
-  // Reads the records that changed, given the revisions of kRosterKey and kDisksKey. Disk figures can wait.
+  // Reads the records that changed, given the revisions of kRegistryKey and kDisksKey. Disk figures can wait.
   void refresh(Revision members, Revision disks);
   // Reads every record, with a quorum.
   void read_all();

@@ -8,8 +8,8 @@ namespace farsolve::control {
 namespace {
 
 // Longer than a connection may take: a call that times out drops its own, and the next starts afresh.
-constexpr Seconds kProbePatience{4.5};
-constexpr Seconds kPatience{2};  // of two changes at once, etcd drops one without a word
+constexpr Seconds kProbeTimeout{4.5};
+constexpr Seconds kTimeout{2};  // of two changes at once, etcd drops one without a word
 
 template <class Message>
 Message parse(const std::string& bytes) {
@@ -51,7 +51,7 @@ std::string EtcdMembers::call(const std::string& method, const google::protobuf:
   return call_one({.to = leader(),
                    .method = "/etcdserverpb.Cluster/" + method,
                    .request = request.SerializeAsString(),
-                   .patience = kPatience,
+                   .timeout = kTimeout,
                    .needs_leader = true})
       .value();
 }
@@ -64,7 +64,7 @@ Address EtcdMembers::leader() {
   Scope probes;
   for (const Address& voter : others_) {
     probes.spawn([&] {
-      const auto reply = call_one({.to = voter, .method = kStatusMethod, .patience = kProbePatience});
+      const auto reply = call_one({.to = voter, .method = kStatusMethod, .timeout = kProbeTimeout});
       pb::etcd::StatusReply status;
       if (reply && status.ParseFromString(reply.value()) && status.leader() == status.header().member_id())
         found = voter;

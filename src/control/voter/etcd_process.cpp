@@ -79,7 +79,7 @@ std::vector<std::string> command_line(const EtcdLaunch& launch) {
       "--log-level=error",
   };
   if (own.ca.empty()) return words;
-  // With which it calls at other voters' doors.
+  // With which it calls at other voters' proxies.
   words.insert(words.end(), {"--peer-trusted-ca-file", kCaFile, "--peer-cert-file", kIdentityFile,
                              "--peer-key-file", kIdentityFile});
   return words;
@@ -135,10 +135,10 @@ Result<std::filesystem::path> EtcdProcess::locate() {
 
 EtcdProcess::EtcdProcess(EventLoop& loop, const EtcdLaunch& launch)
     : run_folder_(make_run_folder(launch)),
-      client_door_(loop, launch.self.client_address, net::tls::Context::for_etcd(launch.credentials),
-                   *run_folder_ / kClientSocket),
-      peer_door_(loop, launch.self.peer_address, net::tls::Context::for_etcd(launch.credentials),
-                 *run_folder_ / kPeerSocket) {
+      client_proxy_(loop, launch.self.client_address, net::tls::Context::for_etcd(launch.credentials),
+                    *run_folder_ / kClientSocket),
+      peer_proxy_(loop, launch.self.peer_address, net::tls::Context::for_etcd(launch.credentials),
+                  *run_folder_ / kPeerSocket) {
   auto arguments = command_line(launch);
   auto variables = environment();
   const auto argument_pointers = pointers_to(arguments);

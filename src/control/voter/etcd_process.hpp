@@ -23,7 +23,7 @@ struct EtcdLaunch {
   Credentials credentials = {};
 };
 
-// A child process that runs etcd, and the doors to it. It stays in our process group, and dies with the
+// A child process that runs etcd, and the proxies to it. It stays in our process group, and dies with the
 // thread that started it.
 class EtcdProcess {
  public:
@@ -41,7 +41,7 @@ class EtcdProcess {
 
  private:
   const std::shared_ptr<const std::filesystem::path> run_folder_;  // removed with it
-  const EtcdDoor client_door_, peer_door_;
+  const EtcdProxy client_proxy_, peer_proxy_;
   pid_t id_ = 0;
   bool reaped_ = false;
 };

@@ -60,12 +60,12 @@ class Relay : public std::enable_shared_from_this<Relay> {
 
 }  // namespace
 
-class EtcdDoor::State {
+class EtcdProxy::State {
  public:
   State(EventLoop& loop, const Address& address, net::tls::Context tls, const std::filesystem::path& socket)
       : folder_(opendir(socket.parent_path().c_str()), closedir),
-        entrance_(loop, address, std::move(tls), {},
-                  [this](net::Stream caller) { admit(std::move(caller)); }) {
+        tls_listener_(loop, address, std::move(tls), {},
+                      [this](net::Stream caller) { admit(std::move(caller)); }) {
     if (!folder_) throw_file_error(errno, "open", socket.parent_path());
     // A socket's whole path may be too long for its address.
     socket_.path(fmt::format("/proc/self/fd/{}/{}", dirfd(folder_.get()), socket.filename().string()));
@@ -88,13 +88,13 @@ class EtcdDoor::State {
   const std::unique_ptr<DIR, int (*)(DIR*)> folder_;
   Local::endpoint socket_;
   std::vector<std::weak_ptr<Relay>> relays_;
-  net::Entrance entrance_;
+  net::TlsListener tls_listener_;
 };
 
-EtcdDoor::EtcdDoor(EventLoop& loop, const Address& address, net::tls::Context tls,
-                   const std::filesystem::path& socket)
+EtcdProxy::EtcdProxy(EventLoop& loop, const Address& address, net::tls::Context tls,
+                     const std::filesystem::path& socket)
     : state_(std::make_unique<State>(loop, address, std::move(tls), socket)) {}
 
-EtcdDoor::~EtcdDoor() = default;
+EtcdProxy::~EtcdProxy() = default;
 
 }  // namespace farsolve::control

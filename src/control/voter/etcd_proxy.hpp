@@ -10,12 +10,12 @@ namespace farsolve::control {
 
 // Stands at one of etcd's ports, and passes the connections of nodes on to a local socket where etcd really
 // listens. etcd's own ports would wait for any number of strangers, for ever. Lives on the loop.
-class EtcdDoor {
+class EtcdProxy {
  public:
   // The socket need not exist yet, but its folder must. Throws Failure.
-  EtcdDoor(EventLoop& loop, const Address& address, net::tls::Context tls,
-           const std::filesystem::path& socket);
-  ~EtcdDoor();  // and the connections through it
+  EtcdProxy(EventLoop& loop, const Address& address, net::tls::Context tls,
+            const std::filesystem::path& socket);
+  ~EtcdProxy();  // and the connections through it
 
  private:
   class State;

@@ -17,7 +17,7 @@ using State = pb::VoterState;
 
 constexpr char kFile[] = "voter-state";
 constexpr int kSupervisorPortOffset = 1000;
-constexpr Seconds kPatience{0.5};
+constexpr Seconds kTimeout{0.5};
 // A replaced voter leaps ahead, past any tick of its predecessor that only an absent voter knows.
 constexpr Index kLeap = 1'000'000;
 
@@ -111,7 +111,7 @@ VoterWitness::Census VoterWitness::exchange() {
   Census census;
   const auto ask = [&](Index voter) {
     if (voter == me_) return;
-    const auto reply = rpc_.call<State>(voters_[voter].address, state_, kPatience);
+    const auto reply = rpc_.call<State>(voters_[voter].address, state_, kTimeout);
     if (!reply || reply->message.voter_list() != state_.voter_list()) return;
     learn_from(reply->message);
     census.push_back(reply->message);

@@ -13,19 +13,19 @@ bool at_or_under(std::string_view path, std::string_view root) {
 
 }  // namespace
 
-DiskLedger::DiskLedger(const Path& root, Bytes quota) : quota_(quota) {
+DiskAccounting::DiskAccounting(const Path& root, Bytes quota) : quota_(quota) {
   if (quota == 0) return;
   for (const auto& entry : std::filesystem::recursive_directory_iterator(root)) {
     if (entry.is_regular_file()) used_ += records_[entry.path()].size = Bytes(entry.file_size());
   }
 }
 
-Bytes DiskLedger::used() const {
+Bytes DiskAccounting::used() const {
   const std::lock_guard lock(mutex_);
   return used_;
 }
 
-void DiskLedger::charge(Bytes size) {
+void DiskAccounting::charge(Bytes size) {
   if (quota_ > 0 && size > quota_ - used_) {
     throw Failure(
         error(Code::no_space, "this node has used its {} MiB of disk; raise disk_mb", quota_ / kMiB));
@@ -33,7 +33,7 @@ void DiskLedger::charge(Bytes size) {
   used_ += size;
 }
 
-void DiskLedger::grow(const Path& file, Bytes size) {
+void DiskAccounting::grow(const Path& file, Bytes size) {
   const std::lock_guard lock(mutex_);
   const auto found = records_.find(file);
   const Bytes growth = size - (found == records_.end() ? 0 : found->second.size);
@@ -42,17 +42,17 @@ void DiskLedger::grow(const Path& file, Bytes size) {
   records_[file].size = size;
 }
 
-void DiskLedger::reserve(Bytes size) {
+void DiskAccounting::reserve(Bytes size) {
   const std::lock_guard lock(mutex_);
   charge(size);
 }
 
-void DiskLedger::release(Bytes size) {
+void DiskAccounting::release(Bytes size) {
   const std::lock_guard lock(mutex_);
   used_ -= size;
 }
 
-void DiskLedger::move(const Path& from, const Path& to) {
+void DiskAccounting::move(const Path& from, const Path& to) {
   let_go(to);
   const std::lock_guard lock(mutex_);
   const auto moved = records_.extract(from);
@@ -60,7 +60,7 @@ void DiskLedger::move(const Path& from, const Path& to) {
   records_[to] = {moved ? moved.mapped().size : 0};
 }
 
-void DiskLedger::forget(const Path& file_or_folder) {
+void DiskAccounting::forget(const Path& file_or_folder) {
   let_go(file_or_folder);
   const std::string& root = file_or_folder.native();
   const std::lock_guard lock(mutex_);
@@ -70,19 +70,19 @@ void DiskLedger::forget(const Path& file_or_folder) {
   }
 }
 
-std::shared_ptr<DiskLedger::Syncs> DiskLedger::syncs(const Path& file) {
+std::shared_ptr<DiskAccounting::Syncs> DiskAccounting::syncs(const Path& file) {
   const std::lock_guard lock(mutex_);
   return records_[file].syncs;
 }
 
-void DiskLedger::hold(const Path& file, std::shared_ptr<PosixFile> open) {
+void DiskAccounting::hold(const Path& file, std::shared_ptr<PosixFile> open) {
   const std::lock_guard lock(mutex_);
   if (std::ranges::any_of(held_, [&](const auto& held) { return held.first == file.native(); })) return;
   held_.emplace_back(file, std::move(open));
   if (held_.size() > kMostHeld) held_.pop_front();
 }
 
-void DiskLedger::let_go(const Path& file_or_folder) {
+void DiskAccounting::let_go(const Path& file_or_folder) {
   // Closed after the lock is released: the last close of a removed file frees its blocks, which is slow.
   std::vector<std::shared_ptr<PosixFile>> closing;
   const std::lock_guard lock(mutex_);

@@ -12,7 +12,7 @@
 namespace farsolve {
 
 // What a FolderDisk remembers of its files: the room they take, and how their syncs went. Thread-safe.
-class DiskLedger {
+class DiskAccounting {
  public:
   using Path = std::filesystem::path;
 
@@ -25,7 +25,7 @@ class DiskLedger {
   };
 
   // Counts what is already under `root`. A quota of 0 is none.
-  DiskLedger(const Path& root, Bytes quota);
+  DiskAccounting(const Path& root, Bytes quota);
 
   Bytes quota() const { return quota_; }
   Bytes used() const;

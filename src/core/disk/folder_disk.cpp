@@ -47,7 +47,7 @@ fs::path durable_folder(const fs::path& path) {
 
 FolderDisk::FolderDisk(const fs::path& root, Bytes quota)
     : root_(throwing_failures([&] { return durable_folder(root); })),
-      ledger_(throwing_failures([&] { return std::make_shared<DiskLedger>(root_, quota); })) {}
+      accounting_(throwing_failures([&] { return std::make_shared<DiskAccounting>(root_, quota); })) {}
 
 FolderDisk::~FolderDisk() = default;
 
@@ -68,20 +68,20 @@ Status FolderDisk::write(const std::string& path, Bytes offset, std::vector<Buff
     const bool whole_pages = reuse == Reuse::rarely && offset % kPageSize == 0;
     Bytes size = 0;
     for (const Buffer& piece : pieces) size += piece.size();
-    if (size > 0) ledger_->grow(file, offset + (whole_pages ? round_up(size, kPageSize) : size));
+    if (size > 0) accounting_->grow(file, offset + (whole_pages ? round_up(size, kPageSize) : size));
 
     fs::create_directories(file.parent_path());
     const auto open = std::make_shared<PosixFile>(file, O_WRONLY | O_CREAT);
-    if (open->size() == 0) ledger_->syncs(file)->name_is_durable = false;
+    if (open->size() == 0) accounting_->syncs(file)->name_is_durable = false;
     whole_pages ? open->write_pages(offset, pieces) : open->write(offset, pieces);
-    ledger_->hold(file, open);
+    accounting_->hold(file, open);
   });
 }
 
 void FolderDisk::sync_data(const fs::path& file) {
   PosixFile open(file, O_WRONLY);
-  ledger_->let_go(file);
-  const auto syncs = ledger_->syncs(file);
+  accounting_->let_go(file);
+  const auto syncs = accounting_->syncs(file);
   const std::lock_guard turn(syncs->turn);
   if (!syncs->failure) {
     const Status status = capture([&] { open.sync_data(); });
@@ -93,7 +93,7 @@ void FolderDisk::sync_data(const fs::path& file) {
 }
 
 void FolderDisk::sync_name(const fs::path& file) {
-  const auto syncs = ledger_->syncs(file);
+  const auto syncs = accounting_->syncs(file);
   if (syncs->name_is_durable) return;
   for (fs::path folder = file; folder != root_;) sync_folder(folder = folder.parent_path());
   syncs->name_is_durable = true;
@@ -131,7 +131,7 @@ Status FolderDisk::rename(const std::string& from, const std::string& to) {
     sync_data(source);
     fs::create_directories(target.parent_path());
     fs::rename(source, target);
-    ledger_->move(source, target);
+    accounting_->move(source, target);
     sync_name(target);
     if (source.parent_path() != target.parent_path()) sync_folder(source.parent_path());
   });
@@ -147,7 +147,7 @@ Status FolderDisk::remove(const std::string& path) {
       fs::remove_all(target, problem);
     } while (problem == std::errc::no_such_file_or_directory && fs::exists(target));
     if (problem && fs::exists(target)) throw_file_error(problem.value(), "remove", target);
-    ledger_->forget(target);
+    accounting_->forget(target);
     const Status synced = capture([&] { sync_folder(target.parent_path()); });
     if (!synced && synced.error().code != Code::not_found) synced.value();
   });
@@ -180,18 +180,18 @@ Disk::Space FolderDisk::space() {
     return Bytes(std::min<std::uintmax_t>(size, kLargestNumber));
   };
   const Space whole{bounded(system.capacity), bounded(system.available)};
-  const Bytes quota = ledger_->quota();
+  const Bytes quota = accounting_->quota();
   if (quota == 0) return whole;
-  return {std::min(quota, whole.total), std::clamp<Bytes>(quota - ledger_->used(), 0, whole.free)};
+  return {std::min(quota, whole.total), std::clamp<Bytes>(quota - accounting_->used(), 0, whole.free)};
 }
 
 Result<Buffer> FolderDisk::spill_area(Bytes size) {
   if (size == 0) return Buffer();
   const fs::path file = root_ / fmt::format("spill.{:x}", this_runtime().random());
   return on_io_lane([&] {
-    ledger_->reserve(size);
-    const std::shared_ptr<void> reservation(nullptr,
-                                            [ledger = ledger_, size](void*) { ledger->release(size); });
+    accounting_->reserve(size);
+    const std::shared_ptr<void> reservation(
+        nullptr, [accounting = accounting_, size](void*) { accounting->release(size); });
     PosixFile open(file, O_RDWR | O_CREAT | O_EXCL);
     fs::remove(file);
     const auto owner =

@@ -7,7 +7,7 @@
 
 namespace farsolve {
 
-class DiskLedger;
+class DiskAccounting;
 
 // The real Disk: a folder of the local file system, worked on by the calling fiber's io lane.
 // Once a file's sync has failed it keeps failing, until the file is removed or replaced.
@@ -34,7 +34,7 @@ class FolderDisk final : public Disk {
   void sync_name(const std::filesystem::path& file);
 
   const std::filesystem::path root_;
-  const std::shared_ptr<DiskLedger> ledger_;
+  const std::shared_ptr<DiskAccounting> accounting_;
 };
 
 }  // namespace farsolve

@@ -45,7 +45,7 @@ struct EventLoop::State {
   std::unordered_map<Timer, Alarm> alarms;
   Timer next_timer = 1;
   std::mt19937_64 chance = seeded_by_the_system();
-  HangWatch hang_watch;
+  HangDetector hang_watch;
   asio::thread_pool compute;
   asio::thread_pool io{kIoThreads};
   std::thread thread{[this] { context.run(); }};

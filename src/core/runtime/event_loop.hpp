@@ -14,7 +14,7 @@ namespace farsolve {
 // or block_on().
 class EventLoop final : public Runtime {
  public:
-  // See HangWatch for `hang_timeout`.
+  // See HangDetector for `hang_timeout`.
   explicit EventLoop(Index compute_threads = 1, Seconds hang_timeout = Seconds(3600));
   // Not from the loop. Waits for work that has begun and drops the rest, so end all fibers first.
   ~EventLoop() override;

@@ -199,10 +199,10 @@ void Signal::wait(const std::function<bool()>& condition) {
   }
 }
 
-bool Signal::wait_for(Seconds patience, const std::function<bool()>& condition) {
+bool Signal::wait_for(Seconds timeout, const std::function<bool()>& condition) {
   throw_if_cancelled();
   if (condition()) return true;
-  const Alarm alarm(patience);
+  const Alarm alarm(timeout);
   bool met = false;
   wait([&] { return (met = condition()) || alarm.rang(); });
   return met;

@@ -54,7 +54,7 @@ class Signal {
   void notify();
   void wait(const std::function<bool()>& condition);
   // Returns whether the condition came true in time.
-  bool wait_for(Seconds patience, const std::function<bool()>& condition);
+  bool wait_for(Seconds timeout, const std::function<bool()>& condition);
 
  private:
   struct State;

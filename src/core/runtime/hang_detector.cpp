@@ -22,7 +22,7 @@ Seconds read(clockid_t clock) {
 
 }  // namespace
 
-void HangWatch::run(const std::function<void()>& work) {
+void HangDetector::run(const std::function<void()>& work) {
   Work record{};
   pthread_getcpuclockid(pthread_self(), &record.cpu_clock);
   std::unique_lock lock(mutex_);
@@ -34,7 +34,7 @@ void HangWatch::run(const std::function<void()>& work) {
   ended_.notify_one();
 }
 
-void HangWatch::hold_while_work_hangs() {
+void HangDetector::hold_while_work_hangs() {
   std::unique_lock lock(mutex_);
   for (Work& work : running_) {
     const Seconds before = std::exchange(work.cpu, read(work.cpu_clock));

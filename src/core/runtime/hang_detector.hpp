@@ -12,10 +12,10 @@ namespace farsolve {
 
 // A node whose disk or kernel hangs would go on answering, and its peers would wait for it for ever. This
 // makes the whole node stand still instead, which they know how to deal with, until the work ends.
-class HangWatch {
+class HangDetector {
  public:
   // Work hangs once it has been blocked for `timeout`, or has been running for ten times as long.
-  explicit HangWatch(Seconds timeout) : timeout_(timeout) {}
+  explicit HangDetector(Seconds timeout) : timeout_(timeout) {}
 
   // On a lane's thread.
   void run(const std::function<void()>& work);

@@ -11,6 +11,11 @@ namespace {
 // Of the requests, and the whole packages, that have been renamed. Without its line here, nodes of an earlier
 // release would not know one. Replies need none, since they do not say what they are.
 constexpr std::pair<std::string_view, std::string_view> kFirstNames[] = {
+    {"farsolve.pb.AskUtilisations", "farsolve.pb.AskEfforts"},
+    {"farsolve.pb.RingPing", "farsolve.pb.Hail"},
+    {"farsolve.pb.StoreInventory", "farsolve.pb.StoreSurvey"},
+    {"farsolve.pb.StoreRepair", "farsolve.pb.StoreMend"},
+    {"farsolve.pb.solving.EndEpoch", "farsolve.pb.solving.Dismiss"},
     {"farsolve.diagnostics.", "farsolve.checkup."},
 };
 

@@ -173,8 +173,8 @@ struct Rpc::State {
     loss_listeners.call(peer);
   }
 
-  // A caller's due. If it is dropped unpaid, because the service ended, the caller hears so at once.
-  struct Debt {
+  // What a caller waits for. If it is dropped unsent, because the service ended, the caller hears so at once.
+  struct PendingReply {
     State& state;
     const Address caller;
     const std::uint64_t call;
@@ -188,29 +188,30 @@ struct Rpc::State {
     void refuse_as(std::string_view excuse) {
       if (state.network) refuse(error(Code::unavailable, "{} {}", state.network->address(), excuse));
     }
-    ~Debt() {
+    ~PendingReply() {
       if (!paid) refuse_as("stopped serving the request");
     }
   };
 
   void accept(const Address& from, const Envelope& envelope, Packet request) {
-    const std::shared_ptr<Debt> debt(new Debt{*this, from, envelope.call});
+    const std::shared_ptr<PendingReply> pending_reply(new PendingReply{*this, from, envelope.call});
     const auto found = services.find(envelope.subject);
-    if (found == services.end()) return debt->refuse_as("does not serve this request now");
+    if (found == services.end()) return pending_reply->refuse_as("does not serve this request now");
     Service& service = *found->second;
     if (service.handlers.size() >= kMostHandlersOfAType) {
       probe("rpc.refused_overload");
-      return debt->refuse_as("is overloaded");
+      return pending_reply->refuse_as("is overloaded");
     }
-    service.handlers.spawn([&service, debt, request = std::move(request)]() mutable {
+    service.handlers.spawn([&service, pending_reply, request = std::move(request)]() mutable {
       try {
         With<std::string> reply = service.server(body_of(request), std::move(request.payload));
-        debt->pay({Envelope{Kind::reply, 0, debt->call}.around(reply.message), std::move(reply.payload)});
+        pending_reply->pay(
+            {Envelope{Kind::reply, 0, pending_reply->call}.around(reply.message), std::move(reply.payload)});
       } catch (const Failure& failure) {
-        debt->refuse(failure.error);
+        pending_reply->refuse(failure.error);
       } catch (const std::exception& problem) {
         spdlog::error("a request's handler threw: {}", problem.what());
-        debt->refuse({Code::failed, problem.what()});
+        pending_reply->refuse({Code::failed, problem.what()});
       }
     });
   }
@@ -260,7 +261,7 @@ Rpc::Registration Rpc::on_loss(std::function<void(const Address& peer)> handler)
 }
 
 Result<Buffer> Rpc::exchange(const Address& to, TypeId type, const AnyMessage& request, Buffer payload,
-                             Seconds patience, AnyMessage& reply) {
+                             Seconds timeout, AnyMessage& reply) {
   throw_if_cancelled();
   const std::uint64_t id = state_->next_call++;
   State::Call call{to};
@@ -269,10 +270,10 @@ Result<Buffer> Rpc::exchange(const Address& to, TypeId type, const AnyMessage& r
   state_->send(to, {Envelope{Kind::request, type, id}.around(request), std::move(payload)});
 
   const auto settled = [&] { return call.outcome.has_value(); };
-  for (Seconds waited{0}; !call.settled.wait_for(std::min(patience - waited, kRemindAfter), settled);) {
+  for (Seconds waited{0}; !call.settled.wait_for(std::min(timeout - waited, kRemindAfter), settled);) {
     waited += kRemindAfter;
-    if (waited >= patience)
-      return error(Code::unavailable, "{} did not answer within {:.3g} s", call.to, patience.count());
+    if (waited >= timeout)
+      return error(Code::unavailable, "{} did not answer within {:.3g} s", call.to, timeout.count());
     state_->send(call.to, {Envelope{Kind::reminder, std::uint64_t(waited.count()), id}.encode(0)});
   }
   if (!call.outcome->ok()) return call.outcome->error();

@@ -39,10 +39,10 @@ class Rpc {
   template <class Request, class Reply>
   [[nodiscard]] Registration serve(std::function<With<Reply>(const Request&, Buffer payload)> handler);
 
-  // Fails with unavailable when `patience` runs out, or when the network reports a loss at either end; the
+  // Fails with unavailable when `timeout` runs out, or when the network reports a loss at either end; the
   // handler may or may not have run. Requests and replies over 64 KiB travel as bulk.
   template <class Reply, class Request>
-  Result<With<Reply>> call(const Address& to, const Request& request, Seconds patience, Buffer payload = {});
+  Result<With<Reply>> call(const Address& to, const Request& request, Seconds timeout, Buffer payload = {});
 
   // The handler runs on the loop, outside any fiber. Messages may be lost. A type may have many listeners.
   template <class Message>
@@ -66,7 +66,7 @@ class Rpc {
   Registration add_server(TypeId type, Server server);
   Registration add_listener(TypeId type, Listener listener);
   Result<Buffer> exchange(const Address& to, TypeId type, const AnyMessage& request, Buffer payload,
-                          Seconds patience, AnyMessage& reply);
+                          Seconds timeout, AnyMessage& reply);
   void send_one_way(const Address& to, TypeId type, const AnyMessage& message, Buffer payload,
                     Priority priority);
 
@@ -87,10 +87,9 @@ Rpc::Registration Rpc::serve(std::function<With<Reply>(const Request&, Buffer pa
 }
 
 template <class Reply, class Request>
-Result<With<Reply>> Rpc::call(const Address& to, const Request& request, Seconds patience, Buffer payload) {
+Result<With<Reply>> Rpc::call(const Address& to, const Request& request, Seconds timeout, Buffer payload) {
   Reply reply;
-  Result<Buffer> outcome =
-      exchange(to, message_kind<Request>(), request, std::move(payload), patience, reply);
+  Result<Buffer> outcome = exchange(to, message_kind<Request>(), request, std::move(payload), timeout, reply);
   if (!outcome) return outcome.error();
   return With<Reply>{std::move(reply), std::move(outcome).value()};
 }

@@ -15,33 +15,34 @@
 namespace farsolve::job {
 namespace {
 
-constexpr Seconds kFindFactorsPatience{2.5};
+constexpr Seconds kFindFactorsTimeout{2.5};
 constexpr Seconds kLongestBackoff{5};
 // By then the directory would have listed the others as down, if they were.
 constexpr Seconds kLongestIsolation{15};
 
 class Coordinator {
  public:
-  Coordinator(const Services& services, std::string job_id, const control::Berth& berth,
+  Coordinator(const Services& services, std::string job_id, const control::Allocation& allocation,
               std::function<void()> stand_aside)
       : services_(services),
         job_id_(std::move(job_id)),
-        berth_(berth),
+        allocation_(allocation),
         stand_aside_(std::move(stand_aside)) {}
 
   void run() {
     for (Index failures = 0;;) {
-      Ledger ledger(services_, job_id_, berth_);
-      if (!std::exchange(begun_, true)) take_over(ledger.job());
+      JobJournal job_journal(services_, job_id_, allocation_);
+      if (!std::exchange(begun_, true)) take_over(job_journal.job());
       const Instant began = carried_.epoch_began = now();
-      const Status status = race({[&] { run_epoch(ledger); }, [&] { progress_.watch(ledger.job()); }});
-      if (status && ledger.job().state() != pb::RUNNING) return;
+      const Status status =
+          race({[&] { run_epoch(job_journal); }, [&] { progress_.watch(job_journal.job()); }});
+      if (status && job_journal.job().state() != pb::RUNNING) return;
       if (status) continue;
 
-      JobLog{job_id_, ledger.epoch()}.warn("The epoch ended: {}", status.error().message);
+      JobLog{job_id_, job_journal.epoch()}.warn("The epoch ended: {}", status.error().message);
       if (!carried_.fault) carried_.fault = {status.error().message, now(), {}};
       if (isolated_since_ && now() - *isolated_since_ > kLongestIsolation) stand_aside_();
-      if (progress_.pause_if_hopeless(ledger.job(), status.error(), isolated_since_.has_value())) return;
+      if (progress_.pause_if_hopeless(job_journal.job(), status.error(), isolated_since_.has_value())) return;
       failures = now() - began > kLongestBackoff ? 0 : failures + 1;
       if (failures > 2) sleep_for(std::min(kLongestBackoff, Seconds(0.1 * failures)));
     }
@@ -65,47 +66,47 @@ class Coordinator {
                       now() - gap, unnoticed, false};
   }
 
-  void run_epoch(Ledger& ledger) {
-    pb::Job& job = ledger.job();
+  void run_epoch(JobJournal& job_journal) {
+    pb::Job& job = job_journal.job();
     if (job.attempts().empty())
       job.mutable_timing()->set_started_at_s(services_.runtime.cluster_time_s() - elapsed_s());
     if (carried_.fault) job.set_reason("recovering: " + carried_.fault->cause);
-    if (job.attempts().empty() && !job.matrix_of().empty()) adopt_earlier_factors(ledger);
+    if (job.attempts().empty() && !job.matrix_of().empty()) adopt_earlier_factors(job_journal);
     if (job.state() != pb::RUNNING) return;
 
-    if (!ledger.has_attempt() && !scheduler::next_attempt(job))
-      return end(ledger, pb::FAILED, scheduler::exhausted_reason(job));
+    if (!job_journal.has_attempt() && !scheduler::next_attempt(job))
+      return end(job_journal, pb::FAILED, scheduler::exhausted_reason(job));
     // Each of the two waits for whoever is paused, so they wait together.
-    std::optional<Crew> mustered;
+    std::optional<WorkerGroup> responders;
     Result<std::vector<wire::StoredBlock>> parts = std::vector<wire::StoredBlock>();
-    side_by_side([&] { mustered.emplace(muster(ledger)); },
-                 [&] { parts = capture([&] { return locate_parts(services_, job, carried_.shunned); }); });
-    Crew& crew = *mustered;
-    const Input input(std::move(parts).value(), crew);
+    side_by_side([&] { responders.emplace(form(job_journal)); },
+                 [&] { parts = capture([&] { return locate_parts(services_, job, carried_.exclusions); }); });
+    WorkerGroup& worker_group = *responders;
+    const Input input(std::move(parts).value(), worker_group);
     std::optional<pb::Attempt> fresh;
-    if (!ledger.has_attempt()) fresh = choose_attempt(job, input);
+    if (!job_journal.has_attempt()) fresh = choose_attempt(job, input);
     if (fresh && fresh->method() == pb::DENSE && job.too_large_for_dense())
-      return end(ledger, pb::FAILED, scheduler::too_large_reason(job));
+      return end(job_journal, pb::FAILED, scheduler::too_large_reason(job));
     if (job.has_provisional() && job.attempts().empty() && fresh->method() == pb::DENSE)
       return put_parity_first(job);
-    if (!book_for((fresh ? *fresh : ledger.attempt()).method(), ledger)) return;
-    crew.confine_to({job.berth().begin(), job.berth().end()});
-    if (fresh) fresh->set_rounding(commonest_rounding(crew));
-    keep_to_rounding(crew, fresh ? *fresh : ledger.attempt(),
-                     job.berth().empty() ? crew.size() : job.berth_size());
-    crew.release_bystanders(input.keepers());
-    last_crew_ = crew.names();
-    const EpochContext context{services_, ledger, crew, input, carried_};
-    const bool dense = (fresh ? *fresh : ledger.attempt()).method() == pb::DENSE;
+    if (!reserve_for((fresh ? *fresh : job_journal.attempt()).method(), job_journal)) return;
+    worker_group.confine_to({job.allocation().begin(), job.allocation().end()});
+    if (fresh) fresh->set_rounding(commonest_rounding(worker_group));
+    keep_to_rounding(worker_group, fresh ? *fresh : job_journal.attempt(),
+                     job.allocation().empty() ? worker_group.size() : job.allocation_size());
+    worker_group.release_bystanders(input.keepers());
+    last_group_ = worker_group.names();
+    const EpochContext context{services_, job_journal, worker_group, input, carried_};
+    const bool dense = (fresh ? *fresh : job_journal.attempt()).method() == pb::DENSE;
     const auto run = dense ? DenseRun::begin(context, fresh) : low_rank::Run::begin(context, fresh);
-    JobLog{job_id_, ledger.epoch()}.info(
+    JobLog{job_id_, job_journal.epoch()}.info(
         "Attempt {}, {} workers, from step {} of {}: {} with panel width {}{}", job.attempts_size(),
-        crew.size(), run->first_step(), job.progress().steps(),
-        dense ? pb::Precision_Name(ledger.attempt().precision())
-              : fmt::format("low rank at tolerance {:g}", ledger.attempt().tolerance()),
-        ledger.attempt().panel_width(),
-        ledger.attempt().reused_factors() ? ", and an earlier job's factors" : "");
-    std::visit([&](const auto& ending) { conclude(ledger, ending); }, run->run());
+        worker_group.size(), run->first_step(), job.progress().steps(),
+        dense ? pb::Precision_Name(job_journal.attempt().precision())
+              : fmt::format("low rank at tolerance {:g}", job_journal.attempt().tolerance()),
+        job_journal.attempt().panel_width(),
+        job_journal.attempt().reused_factors() ? ", and an earlier job's factors" : "");
+    std::visit([&](const auto& ending) { conclude(job_journal, ending); }, run->run());
   }
 
   pb::Attempt choose_attempt(const pb::Job& job, const Input& input) const {
@@ -122,19 +123,19 @@ class Coordinator {
 
   // Returns whether the job has room for the method. If not, it has given up what it had and is back in the
   // queue, at its old place: so no job holds room while it waits for more.
-  static bool book_for(pb::Method method, Ledger& ledger) {
-    pb::Job& job = ledger.job();
-    const bool fits = method == pb::LOW_RANK || job.booked_for() == pb::DENSE;
-    if (!job.has_booked_for() && method == pb::LOW_RANK)
-      *job.mutable_berth() = job.low_rank_berth().workers();
-    job.set_booked_for(method);
+  static bool reserve_for(pb::Method method, JobJournal& job_journal) {
+    pb::Job& job = job_journal.job();
+    const bool fits = method == pb::LOW_RANK || job.reserved_for() == pb::DENSE;
+    if (!job.has_reserved_for() && method == pb::LOW_RANK)
+      *job.mutable_allocation() = job.low_rank_allocation().workers();
+    job.set_reserved_for(method);
     if (fits) return true;
     probe("solve.queued_again_for_dense");
-    JobLog{job.id(), ledger.epoch()}.info("Back in the queue, to be booked for the dense method");
+    JobLog{job.id(), job_journal.epoch()}.info("Back in the queue, to reserve room for the dense method");
     job.set_state(pb::QUEUED);
     job.clear_reason();
-    if (!ledger.has_attempt()) job.clear_progress();
-    ledger.save();
+    if (!job_journal.has_attempt()) job.clear_progress();
+    job_journal.save();
     return false;
   }
 
@@ -144,71 +145,73 @@ class Coordinator {
     const auto step_back = [](pb::Job& stored) -> Status {
       if (!stored.has_provisional()) return {};
       control::put_parity_first(stored);
-      stored.set_booked_for(pb::DENSE);
+      stored.set_reserved_for(pb::DENSE);
       return {};
     };
     job = services_.jobs.update_in_epoch(job.id(), job.epoch(), step_back).value();
   }
 
-  Crew muster(Ledger& ledger) {
+  WorkerGroup form(JobJournal& job_journal) {
     const Instant began = now();
-    Crew crew = Crew::muster(services_, fence_for(ledger), carried_.shunned, carried_.patience);
+    WorkerGroup worker_group =
+        WorkerGroup::form(services_, fence_for(job_journal), carried_.exclusions, carried_.adaptive_timeout);
     // An epoch that ended to move tiles may have hidden a fault that was about to be noticed.
-    for (const std::string& name : last_crew_) {
-      if (ledger.has_attempt() && !carried_.fault && !crew.find(name))
+    for (const std::string& name : last_group_) {
+      if (job_journal.has_attempt() && !carried_.fault && !worker_group.find(name))
         carried_.fault = {name + " stopped answering", began, now() - began};
     }
-    refuse_minority(crew);
+    refuse_minority(worker_group);
     const bool test_links = carried_.fault && carried_.fault->links_may_be_broken;
-    return test_links ? crew.without_broken_links() : std::move(crew);
+    return test_links ? worker_group.without_broken_links() : std::move(worker_group);
   }
 
   // Nobody joins a running epoch, so a few workers would replay the others' tiles and then do all the work.
   // If most are out of reach, the cut is more likely around the coordinator: it heals, or another takes over.
-  void refuse_minority(const Crew& crew) {
+  void refuse_minority(const WorkerGroup& worker_group) {
     const Index live = std::ranges::count(services_.directory.workers(), true, &Member::live);
-    if (2 * crew.size() >= live) return isolated_since_.reset();
-    probe("solve.refused_minority_crew");
+    if (2 * worker_group.size() >= live) return isolated_since_.reset();
+    probe("solve.refused_minority_group");
     if (!isolated_since_) isolated_since_ = now();
-    carried_.shunned.absent.clear();
-    throw Failure(error(Code::unavailable, "only {} of {} live workers are within reach", crew.size(), live));
+    carried_.exclusions.absent.clear();
+    throw Failure(
+        error(Code::unavailable, "only {} of {} live workers are within reach", worker_group.size(), live));
   }
 
-  static wire::Fence fence_for(Ledger& ledger) {
+  static wire::Fence fence_for(JobJournal& job_journal) {
     wire::Fence fence;
-    fence.set_epoch(ledger.epoch());
-    fence.set_job_id(ledger.job().id());
-    assign(fence.mutable_running_jobs(), ledger.running_jobs());
-    if (!ledger.has_attempt()) return fence;
-    fence.set_factors(ledger.attempt().factors());
-    if (ledger.attempt().method() == pb::DENSE) DenseRun::describe_checkpoint(ledger, fence);
+    fence.set_epoch(job_journal.epoch());
+    fence.set_job_id(job_journal.job().id());
+    assign(fence.mutable_running_jobs(), job_journal.running_jobs());
+    if (!job_journal.has_attempt()) return fence;
+    fence.set_factors(job_journal.attempt().factors());
+    if (job_journal.attempt().method() == pb::DENSE) DenseRun::describe_checkpoint(job_journal, fence);
     return fence;
   }
 
   // Reuse is a recovery in which most tiles turn out to be finished.
-  void adopt_earlier_factors(Ledger& ledger) {
+  void adopt_earlier_factors(JobJournal& job_journal) {
     wire::FindFactors request;
-    request.set_matrix(matrix_key(ledger.job()));
+    request.set_matrix(matrix_key(job_journal.job()));
     std::map<std::uint64_t, wire::FoundFactors> found;
     const auto workers = services_.directory.workers();
     for_each_index(std::ssize(workers), std::ssize(workers), [&](Index i) {
       if (!workers[i].live) return;
       const auto reply =
-          services_.rpc.call<wire::FoundFactors>(workers[i].address, request, kFindFactorsPatience);
+          services_.rpc.call<wire::FoundFactors>(workers[i].address, request, kFindFactorsTimeout);
       if (!reply || !reply->message.has_attempt()) return;
       const auto [entry, first] = found.try_emplace(reply->message.attempt().factors(), reply->message);
       if (!first) entry->second.set_tiles(entry->second.tiles() + reply->message.tiles());
     }).value();
-    add_saved_factors(ledger.job(), found);
+    add_saved_factors(job_journal.job(), found);
 
     for (auto& [id, factors] : found) {
       factors.mutable_attempt()->set_reused_factors(true);
       factors.mutable_attempt()->clear_passes();
       const auto adopt = factors.attempt().method() == pb::DENSE ? DenseRun::adopt : low_rank::Run::adopt;
-      if (!scheduler::may_reuse(ledger.job(), factors.attempt())) continue;
-      if (factors.attempt().method() == pb::DENSE && ledger.job().booked_for() == pb::LOW_RANK)
-        return void(book_for(pb::DENSE, ledger));
-      if (adopt(ledger, factors)) return probe("solve.reused_factors");
+      if (!scheduler::may_reuse(job_journal.job(), factors.attempt())) continue;
+      if (factors.attempt().method() == pb::DENSE && job_journal.job().reserved_for() == pb::LOW_RANK)
+        return void(reserve_for(pb::DENSE, job_journal));
+      if (adopt(job_journal, factors)) return probe("solve.reused_factors");
     }
   }
 
@@ -223,62 +226,63 @@ class Coordinator {
     factors.set_steps(owner->progress().steps());
   }
 
-  void conclude(Ledger& ledger, const Paces& paces) {
+  void conclude(JobJournal& job_journal, const Paces& paces) {
     probe("solve.rebalanced");
     carried_.paces = paces;
     ++carried_.moves;
-    ledger.save();
+    job_journal.save();
   }
 
-  void conclude(Ledger& ledger, const Setback& setback) {
-    probe("solve.attempt_" + setback.outcome);
-    JobLog{job_id_, ledger.epoch()}.warn("The attempt was given up: {}", setback.detail);
-    ledger.attempt().set_outcome(setback.outcome);
-    ledger.attempt().set_detail(setback.detail);
+  void conclude(JobJournal& job_journal, const AttemptFailure& attempt_failure) {
+    probe("solve.attempt_" + attempt_failure.outcome);
+    JobLog{job_id_, job_journal.epoch()}.warn("The attempt was given up: {}", attempt_failure.detail);
+    job_journal.attempt().set_outcome(attempt_failure.outcome);
+    job_journal.attempt().set_detail(attempt_failure.detail);
     // Factors that have lain in memory since another job do not get the last word.
-    if (setback.final && !ledger.attempt().reused_factors()) return end(ledger, pb::FAILED, setback.detail);
-    ledger.save();
+    if (attempt_failure.final && !job_journal.attempt().reused_factors())
+      return end(job_journal, pb::FAILED, attempt_failure.detail);
+    job_journal.save();
   }
 
   // x is in the store, at two sites, before the one write that makes it the job's result.
-  void conclude(Ledger& ledger, Solution) {
-    store_result(services_, ledger, *carried_.rhs);
-    ledger.attempt().set_outcome("solved");
-    ledger.job().mutable_progress()->set_fraction(1);
-    end(ledger, pb::SOLVED, "");
+  void conclude(JobJournal& job_journal, Solution) {
+    store_result(services_, job_journal, *carried_.rhs);
+    job_journal.attempt().set_outcome("solved");
+    job_journal.job().mutable_progress()->set_fraction(1);
+    end(job_journal, pb::SOLVED, "");
   }
 
-  void end(Ledger& ledger, pb::JobState state, const std::string& reason) {
-    pb::Job& job = ledger.job();
+  void end(JobJournal& job_journal, pb::JobState state, const std::string& reason) {
+    pb::Job& job = job_journal.job();
     job.set_state(state);
     job.set_reason(reason);
     job.mutable_progress()->clear_phase();
     job.mutable_progress()->clear_estimated_remaining_s();
     job.mutable_timing()->set_solve_s(elapsed_s());
     job.mutable_timing()->set_ended_at_s(services_.runtime.cluster_time_s());
-    ledger.save();
-    JobLog{job_id_, ledger.epoch()}.info("{} after {:.1f} s {}", pb::JobState_Name(state), elapsed_s(),
-                                         reason);
+    job_journal.save();
+    JobLog{job_id_, job_journal.epoch()}.info("{} after {:.1f} s {}", pb::JobState_Name(state), elapsed_s(),
+                                              reason);
   }
 
   double elapsed_s() const { return (now() - carried_.job_started).count(); }
 
   const Services& services_;
   const std::string job_id_;
-  const control::Berth berth_;
+  const control::Allocation allocation_;
   const std::function<void()> stand_aside_;
-  Carried carried_{.patience = Patience(services_.settings)};
-  ProgressWatch progress_{services_};
+  Carried carried_{.adaptive_timeout = AdaptiveTimeout(services_.settings)};
+  StallDetector progress_{services_};
   std::optional<Instant> isolated_since_;  // from most live workers
-  std::vector<std::string> last_crew_;
+  std::vector<std::string> last_group_;
   bool begun_ = false;
 };
 
 }  // namespace
 
-Status coordinate(Services services, const std::string& job_id, const control::Berth& berth,
+Status coordinate(Services services, const std::string& job_id, const control::Allocation& allocation,
                   std::function<void()> stand_aside) {
-  return capture([&] { Coordinator(services, job_id, berth, std::move(stand_aside)).run(); });
+  return capture([&] { Coordinator(services, job_id, allocation, std::move(stand_aside)).run(); });
 }
 
 }  // namespace farsolve::job

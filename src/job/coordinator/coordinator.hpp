@@ -11,7 +11,7 @@ namespace farsolve::job {
 // coordinator took over or the job was cancelled, and with unavailable if the quorum went; calling it again,
 // here or on another worker, resumes the job. Calls `stand_aside` if it keeps failing while most live
 // workers are out of its reach: another coordinator may do better.
-Status coordinate(Services services, const std::string& job_id, const control::Berth& berth,
+Status coordinate(Services services, const std::string& job_id, const control::Allocation& allocation,
                   std::function<void()> stand_aside);
 
 }  // namespace farsolve::job

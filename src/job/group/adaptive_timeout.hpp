@@ -5,11 +5,11 @@
 namespace farsolve::job {
 
 // How long a job waits for a silent worker. Giving up a live one stops every other, so a job that has seen
-// workers come back from long silences waits for longer ones, and so does a large crew. A refused connection
-// still ends the wait at once.
-class Patience {
+// workers come back from long silences waits for longer ones, and so does a large worker group. A refused
+// connection still ends the wait at once.
+class AdaptiveTimeout {
  public:
-  explicit Patience(const Settings& settings, Seconds longest_silence = {})
+  explicit AdaptiveTimeout(const Settings& settings, Seconds longest_silence = {})
       : settings_(settings), longest_silence_(longest_silence) {}
 
   void survived(Seconds silence);
@@ -17,11 +17,11 @@ class Patience {
 
   // For a peer's first answer, when all of `workers` open connections at once.
   Seconds for_contact(Index workers) const;
-  // For the next pulse of one of `workers`.
-  Seconds for_pulse(Index workers) const;
+  // For the next poll reply of one of `workers`.
+  Seconds for_poll_reply(Index workers) const;
 
  private:
-  Seconds forbearance(Index workers) const;
+  Seconds grace_period(Index workers) const;
 
   const Settings& settings_;
   Seconds longest_silence_;

@@ -12,15 +12,15 @@ constexpr Seconds kGlance{0.2};
 
 }  // namespace
 
-Answers call_roll(const Services& services, const wire::Fence& fence, const std::vector<Member>& asked,
-                  Seconds patience) {
+Answers fence_workers(const Services& services, const wire::Fence& fence, const std::vector<Member>& asked,
+                      Seconds timeout) {
   Answers answers(asked.size());
   std::set<std::string> awaited;
   for (const Member& worker : asked) awaited.insert(worker.name);
-  const Instant deadline = now() + patience;
+  const Instant deadline = now() + timeout;
   const auto ask = [&](Index i) {
     for (Index tries = 0; !answers[i] && tries < kFailedCallsForDeath && now() < deadline; ++tries) {
-      const auto reply = services.rpc.call<wire::Remains>(asked[i].address, fence, deadline - now());
+      const auto reply = services.rpc.call<wire::SurvivingState>(asked[i].address, fence, deadline - now());
       if (reply) answers[i] = reply->message;
       if (!reply && reply.error().code == Code::fenced) throw Failure(reply.error());
     }

@@ -18,7 +18,7 @@ class LinkTester {
 
  private:
   wire::Links test(const wire::TestLinks& request);
-  bool answers(const Address& peer, Seconds patience);
+  bool answers(const Address& peer, Seconds timeout);
 
   const Services& services_;
   std::map<Address, Instant> lost_at_;
@@ -26,6 +26,6 @@ class LinkTester {
 };
 
 // Few workers, and never the coordinator, without which every tested link works. `links` is by worker.
-std::set<WorkerId> workers_to_leave_out(const Peers& crew, const std::vector<wire::Links>& links);
+std::set<WorkerId> workers_to_leave_out(const Peers& worker_group, const std::vector<wire::Links>& links);
 
 }  // namespace farsolve::job

@@ -7,14 +7,14 @@
 namespace farsolve::job {
 
 // The one with most threads among the workers that take tiles.
-std::uint64_t commonest_rounding(const Crew& crew);
+std::uint64_t commonest_rounding(const WorkerGroup& worker_group);
 
 // Whether all the workers that take tiles can split their products, and most are faster for it.
-bool should_split_products(const Crew& crew);
+bool should_split_products(const WorkerGroup& worker_group);
 
 // Bars the workers that round otherwise. If that leaves under a quarter of those that the job was planned
 // for, which is no covered fault, the attempt takes on the others' ways, and the gate judges what comes of
 // it.
-void keep_to_rounding(Crew& crew, pb::Attempt& attempt, Index planned);
+void keep_to_rounding(WorkerGroup& worker_group, pb::Attempt& attempt, Index planned);
 
 }  // namespace farsolve::job

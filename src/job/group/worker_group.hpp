@@ -22,33 +22,34 @@ struct Fault {
 };
 
 // Workers that the next epochs do not count on, and until when.
-struct Shunned {
+struct Exclusions {
   std::map<std::string, Instant> absent;   // left out without asking
   std::map<std::string, Instant> crowded;  // they keep their tiles, and get no more
-  // Of each worker, the processes that have answered a roll call.
+  // Of each worker, the processes that have answered a fence.
   std::map<std::string, std::set<std::uint64_t>> incarnations;
 };
 
-// Those that seem live, and are not shunned.
-std::vector<Member> workers_to_ask(const Directory& directory, const Shunned& shunned);
+// Those that seem live, and are not excluded.
+std::vector<Member> workers_to_ask(const Directory& directory, const Exclusions& exclusions);
 
-struct Watcher {
+struct PollCallbacks {
   std::function<wire::Poll(WorkerId)> next_poll;
-  std::function<void(WorkerId, const wire::Pulse&)> on_pulse;
+  std::function<void(WorkerId, const wire::PollReply&)> on_poll_reply;
   // Whether the epoch goes on without the lost workers, which now include those of this fault.
   std::function<bool(const Fault&)> carry_on;
 };
 
 // The workers of one epoch, as its coordinator sees them.
-class Crew {
+class WorkerGroup {
  public:
-  // Fences the workers that seem live. Those that answer in time are the crew.
-  static Crew muster(const Services& services, const wire::Fence& fence, Shunned& shunned,
-                     Patience& patience);
-  // After a fault. Shuns those that other workers cannot reach, and returns the crew of the rest.
-  Crew without_broken_links();
-  // The others only read the input and keep the tiles that they have, unless too few of the berth are left.
-  void confine_to(const std::vector<std::string>& berth);
+  // Fences the workers that seem live. Those that answer in time form the group.
+  static WorkerGroup form(const Services& services, const wire::Fence& fence, Exclusions& exclusions,
+                          AdaptiveTimeout& adaptive_timeout);
+  // After a fault. Excludes those that other workers cannot reach, and returns the group of the rest.
+  WorkerGroup without_broken_links();
+  // The others only read the input and keep the tiles that they have, unless too few of the allocation's
+  // workers are left.
+  void confine_to(const std::vector<std::string>& allocation);
   // It gets no tiles, even if all the others are draining.
   void bar(WorkerId worker);
   // Lets go of those that get no tiles, have none and are not `readers`, so that their faults end no epoch.
@@ -58,11 +59,11 @@ class Crew {
   WorkerId self() const { return peers_.self(); }
   Peers& peers() { return peers_; }
   const std::vector<Member>& members() const { return members_; }
-  const std::vector<wire::Remains>& remains() const { return remains_; }
+  const std::vector<wire::SurvivingState>& surviving() const { return surviving_; }
   std::vector<std::string> names() const;
   // Of all that answered, the bystanders too. The store's pieces are on any of them.
-  const std::vector<std::string>& mustered() const { return mustered_; }
-  std::vector<lu::Seat> seats() const;
+  const std::vector<std::string>& responders() const { return responders_; }
+  std::vector<lu::WorkerSlot> worker_slots() const;
   std::optional<WorkerId> find(const std::string& name) const;
   // The most workers that one covered fault takes: a minority, or a site.
   Index worst_loss() const;
@@ -72,7 +73,7 @@ class Crew {
 
   // Polls the workers until one of them is lost, and the epoch cannot go on without it. A worker that is
   // still preparing counts as heard.
-  Fault watch(const Watcher& watcher);
+  Fault watch(const PollCallbacks& callbacks);
   bool is_lost(WorkerId worker) const { return lost_.contains(worker); }
   const std::set<WorkerId>& lost() const { return lost_; }
   // As Peers::call, but it fails once the worker is lost.
@@ -84,30 +85,32 @@ class Crew {
 
   // The worker had neither memory nor disk for the tiles that it was given.
   void relieve(WorkerId worker);
-  void dismiss(bool keep_tiles, bool solved);
+  void end_epoch(bool keep_tiles, bool solved);
 
  private:
-  Crew(const Services& services, Epoch epoch, Shunned& shunned, Patience& patience,
-       std::vector<Member> members, std::vector<wire::Remains> remains);
-  std::optional<Fault> poll(WorkerId worker, const Watcher& watcher, Seconds& silence);
-  bool take_back(WorkerId worker, const Result<With<wire::Pulse>>& pulse);
-  Fault crash_of(WorkerId worker, std::string_view what, Seconds unnoticed, Seconds shun);
-  std::optional<Fault> give_up_unreachable(WorkerId accuser, const wire::Pulse& pulse);
+  WorkerGroup(const Services& services, Epoch epoch, Exclusions& exclusions,
+              AdaptiveTimeout& adaptive_timeout, std::vector<Member> members,
+              std::vector<wire::SurvivingState> surviving);
+  std::optional<Fault> poll(WorkerId worker, const PollCallbacks& callbacks, Seconds& silence);
+  bool take_back(WorkerId worker, const Result<With<wire::PollReply>>& poll_reply);
+  Fault crash_of(WorkerId worker, std::string_view what, Seconds unnoticed, Seconds exclude_for);
+  std::optional<Fault> give_up_unreachable(WorkerId accuser, const wire::PollReply& poll_reply);
   std::optional<Fault> give_up_silent(const std::vector<Seconds>& silence);
   Seconds until_listed_as_down() const;
-  Fault give_up(const std::vector<WorkerId>& workers, std::string_view what, Seconds unnoticed, Seconds shun);
+  Fault give_up(const std::vector<WorkerId>& workers, std::string_view what, Seconds unnoticed,
+                Seconds exclude_for);
 
   const Services& services_;
   Epoch epoch_;
-  Shunned& shunned_;
-  Patience& patience_;
+  Exclusions& exclusions_;
+  AdaptiveTimeout& adaptive_timeout_;
   std::vector<Member> members_;
-  std::vector<wire::Remains> remains_;
+  std::vector<wire::SurvivingState> surviving_;
   std::vector<bool> prepared_;
   std::set<std::string> barred_;
   std::set<WorkerId> lost_;
   std::set<WorkerId> may_return_;  // of those
-  const std::vector<std::string> mustered_ = names();
+  const std::vector<std::string> responders_ = names();
   Peers peers_;
 };
 

@@ -71,17 +71,17 @@ Buffer BroadcastTree::address(WorkerId worker, wire::Shared& shared) const {
 }
 
 std::shared_ptr<Broadcast::Vector>& Broadcast::latest_of(Index stream) {
-  demand(is_below(stream, peers_.size() + 1), "a stream is a crewmate's");
+  validate(is_below(stream, peers_.size() + 1), "a stream is a peer's");
   return latest_.try_emplace(stream, std::make_shared<Vector>()).first->second;
 }
 
 Buffer Broadcast::receive(const wire::Shared& request, const Buffer& payload) {
   std::shared_ptr<Vector>& latest = latest_of(request.stream());
   if (request.pass() < latest->pass) throw superseded(request.pass());
-  demand(request.pass() > 0 && request.chunk_size() >= kSmallestChunk &&
-             request.chunk_size() < kLargestSize && is_below(request.size(), kLargestSize) &&
-             (payload.empty() || payload.size() == request.size()),
-         "shared bytes come whole or not at all");
+  validate(request.pass() > 0 && request.chunk_size() >= kSmallestChunk &&
+               request.chunk_size() < kLargestSize && is_below(request.size(), kLargestSize) &&
+               (payload.empty() || payload.size() == request.size()),
+           "shared bytes come whole or not at all");
   if (request.pass() > latest->pass) {
     *(latest = std::make_shared<Vector>()) = {
         request.pass(), payload.empty() ? Buffer::allocate(request.size()) : payload,
@@ -90,13 +90,13 @@ Buffer Broadcast::receive(const wire::Shared& request, const Buffer& payload) {
     changed_.notify();
   }
   const std::shared_ptr<Vector> x = latest;
-  demand(x->bytes.size() == request.size(), "a pass shares one thing");
+  validate(x->bytes.size() == request.size(), "a pass shares one thing");
   fetch(request, *x);
   return x->bytes;
 }
 
 void Broadcast::fetch(const wire::Shared& request, Vector& x) {
-  demand(all_below(request.sources(), peers_.size()), "chunks come from crewmates");
+  validate(all_below(request.sources(), peers_.size()), "chunks come from peers");
   std::vector<WorkerId> sources(request.sources().begin(), request.sources().end());
   for_each_index(std::ssize(x.has_chunk), kChunksInFlight, [&](Index number) {
     if (x.has_chunk[number]) return;
@@ -107,7 +107,7 @@ void Broadcast::fetch(const wire::Shared& request, Vector& x) {
     wanted.set_number(number);
     const Buffer bytes = fetch_chunk(wanted, sources);
     const Buffer place = x.chunk(number);
-    demand(bytes.size() == place.size(), "a chunk comes whole");
+    validate(bytes.size() == place.size(), "a chunk comes whole");
     if (!x.has_chunk[number]) std::memcpy(place.data(), bytes.data(), bytes.size());
     x.has_chunk[number] = true;
     changed_.notify();
@@ -118,24 +118,24 @@ void Broadcast::fetch(const wire::Shared& request, Vector& x) {
 Buffer Broadcast::fetch_chunk(wire::GetChunk wanted, std::vector<WorkerId>& sources) {
   wire::GetChunk question = wanted;
   question.set_only_wait(true);
-  const Seconds patience = wanted.stream() == kCoordinatorsStream ? kLateParent : kLateParentOfHelper;
+  const Seconds timeout = wanted.stream() == kCoordinatorsStream ? kLateParent : kLateParentOfHelper;
   Index failures = 0;
-  return first_to_succeed(std::ssize(sources), kSlowParent,
-                          [&, order = sources](Index i) {
-                            if (const Index ahead = i - failures; ahead > 0) {
-                              const auto has_it = peers_.call<wire::Done>(order[i], question);
-                              failures += !has_it;
-                              has_it.value();
-                              sleep_for(patience * ahead);
-                            }
-                            const auto reply = peers_.call<wire::Done>(order[i], wanted);
-                            failures += !reply;
-                            if (reply && i > 0) {
-                              probe("solve.passed_by_a_late_parent");
-                              std::iter_swap(sources.begin(), std::ranges::find(sources, order[i]));
-                            }
-                            return reply->payload;
-                          })
+  return hedged_request(std::ssize(sources), kSlowParent,
+                        [&, order = sources](Index i) {
+                          if (const Index ahead = i - failures; ahead > 0) {
+                            const auto has_it = peers_.call<wire::Done>(order[i], question);
+                            failures += !has_it;
+                            has_it.value();
+                            sleep_for(timeout * ahead);
+                          }
+                          const auto reply = peers_.call<wire::Done>(order[i], wanted);
+                          failures += !reply;
+                          if (reply && i > 0) {
+                            probe("solve.passed_by_a_late_parent");
+                            std::iter_swap(sources.begin(), std::ranges::find(sources, order[i]));
+                          }
+                          return reply->payload;
+                        })
       .value();
 }
 
@@ -144,7 +144,7 @@ Buffer Broadcast::chunk(const wire::GetChunk& request) {
   changed_.wait([&] { return latest->pass >= request.pass(); });
   const std::shared_ptr<Vector> x = latest;
   if (x->pass > request.pass()) throw superseded(request.pass());
-  demand(is_below(request.number(), std::ssize(x->has_chunk)), "a chunk is in what is shared");
+  validate(is_below(request.number(), std::ssize(x->has_chunk)), "a chunk is in what is shared");
   changed_.wait([&] { return x->has_chunk[request.number()] || latest != x; });
   if (latest != x) throw superseded(request.pass());
   return request.only_wait() ? Buffer() : x->chunk(request.number());

@@ -18,19 +18,21 @@ matrix::Shape matrix_shape(const pb::Job& job) {
   return {job.matrix().bucket(), job.n(), job.matrix().rows_per_part(), job.matrix().dtype()};
 }
 
-void SpreadInput::set_readers(const Crew& crew, const std::vector<std::vector<wire::StoredBlock>>& parts) {
+void DistributedMatrix::set_readers(const WorkerGroup& worker_group,
+                                    const std::vector<std::vector<wire::StoredBlock>>& parts) {
   parts_.assign(shape_.parts(), {});
   for (WorkerId reader = 0; reader < peers_.size(); ++reader) {
     for (const wire::StoredBlock& block : parts[reader]) {
       PlacedPart& part = parts_.at(block.index()) = {block, {reader}};
       for (const std::string& name : block.holders()) {
-        if (const auto holder = crew.find(name); holder && holder != reader) part.readers.push_back(*holder);
+        if (const auto holder = worker_group.find(name); holder && holder != reader)
+          part.readers.push_back(*holder);
       }
     }
   }
 }
 
-wire::PlacedParts SpreadInput::readers_sparing(const std::set<WorkerId>& busy) const {
+wire::PlacedParts DistributedMatrix::readers_sparing(const std::set<WorkerId>& busy) const {
   wire::PlacedParts all;
   for (const PlacedPart& part : parts_) {
     wire::PlacedParts::Part& placed = *all.add_parts();
@@ -42,17 +44,17 @@ wire::PlacedParts SpreadInput::readers_sparing(const std::set<WorkerId>& busy) c
   return all;
 }
 
-void SpreadInput::set_readers(const wire::PlacedParts& parts) {
+void DistributedMatrix::set_readers(const wire::PlacedParts& parts) {
   parts_.clear();
   for (const auto& part : parts.parts()) {
-    demand(part.block().index() == std::ssize(parts_) && all_below(part.readers(), peers_.size()),
-           "parts are listed in order, and read by crewmates");
+    validate(part.block().index() == std::ssize(parts_) && all_below(part.readers(), peers_.size()),
+             "parts are listed in order, and read by peers");
     parts_.push_back({part.block(), {part.readers().begin(), part.readers().end()}});
   }
-  demand(std::ssize(parts_) == shape_.parts(), "every part is listed");
+  validate(std::ssize(parts_) == shape_.parts(), "every part is listed");
 }
 
-wire::InputPass SpreadInput::request_for(wire::InputPass::Task task) const {
+wire::InputPass DistributedMatrix::request_for(wire::InputPass::Task task) const {
   wire::InputPass request;
   request.set_epoch(stream_.epoch);
   request.set_task(task);
@@ -60,16 +62,16 @@ wire::InputPass SpreadInput::request_for(wire::InputPass::Task task) const {
   return request;
 }
 
-With<wire::InputRead> SpreadInput::pass(const wire::InputPass& request, Buffer payload) {
+With<wire::InputRead> DistributedMatrix::pass(const wire::InputPass& request, Buffer payload) {
   return peers_.call<wire::InputRead>(peers_.self(), request, std::move(payload)).value();
 }
 
-BroadcastTree SpreadInput::share(Buffer bytes, std::vector<WorkerId> workers) {
+BroadcastTree DistributedMatrix::share(Buffer bytes, std::vector<WorkerId> workers) {
   return {peers_, stream_, ++passes_, std::move(bytes), std::move(workers)};
 }
 
 // A worker with few parts has been spared for other work, so it does not relay either.
-std::vector<WorkerId> SpreadInput::main_readers() const {
+std::vector<WorkerId> DistributedMatrix::main_readers() const {
   std::vector<Index> counts(peers_.size());
   for (const PlacedPart& part : parts_) {
     const auto reader =
@@ -83,30 +85,30 @@ std::vector<WorkerId> SpreadInput::main_readers() const {
   return readers;
 }
 
-void SpreadInput::read_parts(wire::ReadParts::Task task, Buffer shared, Bytes result_row_size,
-                             const std::function<void(Index, const Buffer&)>& take) {
+void DistributedMatrix::read_parts(wire::ReadParts::Task task, Buffer shared, Bytes result_row_size,
+                                   const std::function<void(Index, const Buffer&)>& take) {
   require(std::ssize(parts_) == shape_.parts(), "the parts have readers");
   const auto turn = reading_.acquire();
   const BroadcastTree tree = share(std::move(shared), main_readers());
   run_hedged_pass(peers_, parts_, task, tree, [&](std::span<const Index> parts, Buffer results) {
     for (const Index part : parts) {
       const Bytes size = shape_.rows_in(part) * result_row_size;
-      demand(size <= results.size(), "every part has its result");
+      validate(size <= results.size(), "every part has its result");
       take(part, results.slice(0, size));
       results = results.slice(size, results.size() - size);
     }
   });
 }
 
-void SpreadInput::check_all_read(const wire::InputRead& read) const {
+void DistributedMatrix::check_all_read(const wire::InputRead& read) const {
   const auto& parts = read.parts();
   const Index count = shape_.parts();
-  demand(parts.size() == count && all_below(parts, count) &&
-             std::ssize(std::set(parts.begin(), parts.end())) == count,
-         "every part is read once");
+  validate(parts.size() == count && all_below(parts, count) &&
+               std::ssize(std::set(parts.begin(), parts.end())) == count,
+           "every part is read once");
 }
 
-wire::InputPass SpreadInput::adjoint_request() const {
+wire::InputPass DistributedMatrix::adjoint_request() const {
   const auto is_left = [this](WorkerId worker) { return !peers_.is_lost(worker); };
   wire::InputPass request = request_for(wire::InputPass::MULTIPLY_ADJOINT);
   auto& workers = *request.mutable_workers();
@@ -125,7 +127,7 @@ wire::InputPass SpreadInput::adjoint_request() const {
 
 // The sums are added up on their way, so a pass that loses a worker begins again without it.
 template <numeric::Entry E>
-numeric::Products<E> SpreadInput::multiply_adjoint(View<const E> y) {
+numeric::Products<E> DistributedMatrix::multiply_adjoint(View<const E> y) {
   for (;; probe("solve.repeated_adjoint_pass")) {
     const wire::InputPass request = adjoint_request();
     std::optional<numeric::Products<E>> sums;
@@ -143,11 +145,12 @@ numeric::Products<E> SpreadInput::multiply_adjoint(View<const E> y) {
   }
 }
 
-template numeric::Products<double> SpreadInput::multiply_adjoint(View<const double>);
-template numeric::Products<numeric::Complex> SpreadInput::multiply_adjoint(View<const numeric::Complex>);
+template numeric::Products<double> DistributedMatrix::multiply_adjoint(View<const double>);
+template numeric::Products<numeric::Complex> DistributedMatrix::multiply_adjoint(
+    View<const numeric::Complex>);
 
 template <numeric::Entry E>
-numeric::Products<E> SpreadInput::multiply(View<const E> x) {
+numeric::Products<E> DistributedMatrix::multiply(View<const E> x) {
   const numeric::Products<E> products{{x.rows, x.cols}, {x.rows, x.cols}};
   const auto take = [&](Index part, const Buffer& result) {
     const Index first = shape_.first_row(part), end = shape_.first_row(part + 1);
@@ -159,7 +162,7 @@ numeric::Products<E> SpreadInput::multiply(View<const E> x) {
   return products;
 }
 
-template numeric::Products<double> SpreadInput::multiply(View<const double>);
-template numeric::Products<numeric::Complex> SpreadInput::multiply(View<const numeric::Complex>);
+template numeric::Products<double> DistributedMatrix::multiply(View<const double>);
+template numeric::Products<numeric::Complex> DistributedMatrix::multiply(View<const numeric::Complex>);
 
 }  // namespace farsolve::job

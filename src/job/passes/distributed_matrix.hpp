@@ -8,20 +8,20 @@ namespace farsolve::job {
 
 matrix::Shape matrix_shape(const pb::Job& job);
 
-// The stored matrix, which lies spread over a crew, as the coordinator or a helper uses it. Calls throw
-// Failure.
-class SpreadInput {
+// The stored matrix, which lies spread over a worker group, as the coordinator or a helper uses it. Calls
+// throw Failure.
+class DistributedMatrix {
  public:
-  SpreadInput(Peers& peers, Stream stream, matrix::Shape shape)
+  DistributedMatrix(Peers& peers, Stream stream, matrix::Shape shape)
       : peers_(peers), stream_(stream), shape_(std::move(shape)) {}
 
   const matrix::Shape& shape() const { return shape_; }
   // For each worker, the parts that it has been told to read.
-  void set_readers(const Crew& crew, const std::vector<std::vector<wire::StoredBlock>>& parts);
+  void set_readers(const WorkerGroup& worker_group, const std::vector<std::vector<wire::StoredBlock>>& parts);
   // The same for a helper, in which the `busy` read only what no other worker can.
   wire::PlacedParts readers_sparing(const std::set<WorkerId>& busy) const;
   void set_readers(const wire::PlacedParts& parts);
-  // One pass by all of the crew.
+  // One pass by the whole group.
   wire::InputPass request_for(wire::InputPass::Task task) const;
   With<wire::InputRead> pass(const wire::InputPass& request, Buffer payload = {});
   // `take` is given each part's result, which has so many bytes for each row. It may see a part twice.

@@ -2,7 +2,7 @@
 
 namespace farsolve::job {
 
-Result<Buffer> first_to_succeed(Index count, Seconds stagger, const std::function<Buffer(Index)>& body) {
+Result<Buffer> hedged_request(Index count, Seconds stagger, const std::function<Buffer(Index)>& body) {
   Result<Buffer> outcome = error(Code::not_found, "no worker has it");
   Index running = 0;
   Signal ended;

@@ -18,7 +18,7 @@ std::vector<lu::SiteId> sites_of_groups(const lu::Layout& layout, const lu::Plac
   for (Index group = 0; group < layout.groups(); ++group) {
     std::map<lu::SiteId, Index> tiles;
     for (Index column = 0; column < layout.steps(); ++column)
-      ++tiles[placement.seats[placement.holders[layout.number({group, column})]].site];
+      ++tiles[placement.worker_slots[placement.holders[layout.number({group, column})]].site];
     sites.push_back(
         std::ranges::max_element(tiles, {}, [](const auto& entry) { return entry.second; })->first);
   }
@@ -28,9 +28,9 @@ std::vector<lu::SiteId> sites_of_groups(const lu::Layout& layout, const lu::Plac
 }  // namespace
 
 std::vector<wire::StoredBlock> locate_parts(const Services& services, const pb::Job& job,
-                                            const Shunned& shunned) {
+                                            const Exclusions& exclusions) {
   std::vector<std::string> asked;
-  for (const Member& worker : workers_to_ask(services.directory, shunned)) asked.push_back(worker.name);
+  for (const Member& worker : workers_to_ask(services.directory, exclusions)) asked.push_back(worker.name);
   std::vector<wire::StoredBlock> parts;
   Buffer manifest;
   std::vector<store::Holding> holdings;
@@ -42,8 +42,8 @@ std::vector<wire::StoredBlock> locate_parts(const Services& services, const pb::
     block.set_digest(digest);
   }
   const Index rows_per_part = job.matrix().rows_per_part();
-  demand(rows_per_part > 0 && std::ssize(parts) == ceil_div(job.n(), rows_per_part),
-         "the manifest lists the matrix's parts");
+  validate(rows_per_part > 0 && std::ssize(parts) == ceil_div(job.n(), rows_per_part),
+           "the manifest lists the matrix's parts");
   for (const store::Holding& holding : holdings) {
     const Index part = holding.id.index;
     if (is_below(part, std::ssize(parts)) && parts[part].digest() == holding.id.digest)
@@ -55,34 +55,34 @@ std::vector<wire::StoredBlock> locate_parts(const Services& services, const pb::
 std::vector<WorkerId> Input::holders_of(const wire::StoredBlock& part) const {
   std::vector<WorkerId> holders;
   for (const std::string& holder : part.holders()) {
-    if (const auto worker = crew_.find(holder)) holders.push_back(*worker);
+    if (const auto worker = worker_group_.find(holder)) holders.push_back(*worker);
   }
   return holders;
 }
 
 std::set<WorkerId> Input::keepers() const {
-  const auto seats = crew_.seats();
+  const auto worker_slots = worker_group_.worker_slots();
   std::set<lu::SiteId> working_sites;
-  for (const lu::Seat& seat : seats) {
-    if (seat.threads > 0) working_sites.insert(seat.site);
+  for (const lu::WorkerSlot& worker_slot : worker_slots) {
+    if (worker_slot.threads > 0) working_sites.insert(worker_slot.site);
   }
   std::set<WorkerId> keepers;
   for (const wire::StoredBlock& part : parts_) {
     const std::vector<WorkerId> holders = holders_of(part);
     if (holders.empty()) continue;
     keepers.insert(std::ranges::max(holders, {}, [&](WorkerId worker) {
-      return std::pair(seats[worker].threads > 0, working_sites.contains(seats[worker].site));
+      return std::pair(worker_slots[worker].threads > 0, working_sites.contains(worker_slots[worker].site));
     }));
   }
   return keepers;
 }
 
 std::vector<std::vector<lu::SiteId>> Input::sites() const {
-  const auto seats = crew_.seats();
+  const auto worker_slots = worker_group_.worker_slots();
   std::vector<std::vector<lu::SiteId>> sites;
   for (const wire::StoredBlock& part : parts_) {
     auto& of_part = sites.emplace_back();
-    for (const WorkerId worker : holders_of(part)) of_part.push_back(seats[worker].site);
+    for (const WorkerId worker : holders_of(part)) of_part.push_back(worker_slots[worker].site);
   }
   return sites;
 }
@@ -92,13 +92,13 @@ std::vector<std::vector<wire::StoredBlock>> Input::readers(const lu::Layout& lay
   const std::set<WorkerId> holders(placement.holders.begin(), placement.holders.end());
   const std::vector<lu::SiteId> sites = sites_of_groups(layout, placement);
   return deal(std::ssize(holders), [&](const wire::StoredBlock& part, WorkerId worker) {
-    return placement.seats[worker].site == sites[layout.group_of_part()[part.index()]];
+    return placement.worker_slots[worker].site == sites[layout.group_of_part()[part.index()]];
   });
 }
 
 std::vector<std::vector<wire::StoredBlock>> Input::readers() const {
-  return deal(crew_.size(), [&](const wire::StoredBlock& part, WorkerId worker) {
-    return !part.holders().empty() && part.holders(0) == crew_.members()[worker].name;
+  return deal(worker_group_.size(), [&](const wire::StoredBlock& part, WorkerId worker) {
+    return !part.holders().empty() && part.holders(0) == worker_group_.members()[worker].name;
   });
 }
 
@@ -106,7 +106,8 @@ std::vector<matrix::Part> Input::sample(Index count) const {
   count = std::min(count, std::ssize(parts_));
   const Index last_first = std::ssize(parts_) - count;
   Index first = last_first / 2;
-  while (first < last_first && std::ranges::count(holders_of(parts_[first]), crew_.self()) == 0) ++first;
+  while (first < last_first && std::ranges::count(holders_of(parts_[first]), worker_group_.self()) == 0)
+    ++first;
   if (first == last_first) first = last_first / 2;
   std::vector<matrix::Part> parts;
   for (const wire::StoredBlock& part : std::span(parts_).subspan(first, count)) parts.push_back(decode(part));
@@ -115,11 +116,12 @@ std::vector<matrix::Part> Input::sample(Index count) const {
 
 std::vector<std::vector<wire::StoredBlock>> Input::deal(
     Index workers, const std::function<bool(const wire::StoredBlock&, WorkerId)>& is_near) const {
-  std::vector<std::vector<wire::StoredBlock>> readers(crew_.size());
+  std::vector<std::vector<wire::StoredBlock>> readers(worker_group_.size());
   for (const wire::StoredBlock& part : parts_) {
     std::vector<WorkerId> candidates = holders_of(part);
     const bool only_parity = candidates.empty();
-    for (WorkerId worker = 0; only_parity && worker < crew_.size(); ++worker) candidates.push_back(worker);
+    for (WorkerId worker = 0; only_parity && worker < worker_group_.size(); ++worker)
+      candidates.push_back(worker);
 
     const double due = 1 + kReadingSlack * (part.index() + 1) / workers;
     const WorkerId reader = std::ranges::min(candidates, {}, [&](WorkerId worker) {

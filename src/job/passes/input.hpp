@@ -9,14 +9,15 @@
 
 namespace farsolve::job {
 
-// The parts of a job's matrix, with those of their holders that a roll call would ask. Throws Failure.
+// The parts of a job's matrix, with those of their holders that a new epoch would ask. Throws Failure.
 std::vector<wire::StoredBlock> locate_parts(const Services& services, const pb::Job& job,
-                                            const Shunned& shunned);
+                                            const Exclusions& exclusions);
 
-// Where the parts of a job's matrix are, among a crew.
+// Where the parts of a job's matrix are, among a worker group.
 class Input {
  public:
-  Input(std::vector<wire::StoredBlock> parts, const Crew& crew) : crew_(crew), parts_(std::move(parts)) {}
+  Input(std::vector<wire::StoredBlock> parts, const WorkerGroup& worker_group)
+      : worker_group_(worker_group), parts_(std::move(parts)) {}
 
   // Workers that have a copy of every part between them, as near to the tiles as can be.
   std::set<WorkerId> keepers() const;
@@ -37,7 +38,7 @@ class Input {
       Index workers, const std::function<bool(const wire::StoredBlock&, WorkerId)>& is_near) const;
   std::vector<WorkerId> holders_of(const wire::StoredBlock& part) const;
 
-  const Crew& crew_;
+  const WorkerGroup& worker_group_;
   std::vector<wire::StoredBlock> parts_;
 };
 

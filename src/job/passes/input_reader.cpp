@@ -13,8 +13,8 @@
 namespace farsolve::job {
 namespace {
 
+using numeric::Equilibration;
 using numeric::Matrix;
-using numeric::Survey;
 
 constexpr Bytes kSumBytesInFlight = 64 * kMiB;
 constexpr Index kLongestDirectList = 8;
@@ -37,9 +37,9 @@ std::vector<std::vector<WorkerId>> branches_of(const wire::InputPass& request, c
   return branches;
 }
 
-Buffer merge_surveys(Index n, const std::vector<Buffer>& encoded) {
-  Survey all(n);
-  for (const Buffer& one : encoded) all.add(Survey::decode(n, one));
+Buffer merge_equilibrations(Index n, const std::vector<Buffer>& encoded) {
+  Equilibration all(n);
+  for (const Buffer& one : encoded) all.add(Equilibration::decode(n, one));
   return all.encode();
 }
 
@@ -55,8 +55,8 @@ InputReader::InputReader(const Services& services, Peers& peers, Epoch epoch, ma
       load_(std::move(load)) {}
 
 With<wire::InputRead> InputReader::pass(const wire::InputPass& request, const Buffer& payload) {
-  demand(wire::InputPass::Task_IsValid(request.task()), "a pass has a known task");
-  demand(all_below(request.workers(), peers_.size()), "a pass goes to crewmates");
+  validate(wire::InputPass::Task_IsValid(request.task()), "a pass has a known task");
+  validate(all_below(request.workers(), peers_.size()), "a pass goes to peers");
   if (request.task() == wire::InputPass::MULTIPLY_ADJOINT) {
     return {
         with_entry(rows_.shape().dtype, [&]<class E>(E) { return multiply_adjoint<E>(request, payload); })};
@@ -86,21 +86,22 @@ With<wire::InputRead> InputReader::combine(wire::InputPass::Task task,
     payloads.push_back(result.payload);
   }
   offload(Lane::compute, [&, n = rows_.shape().n] {
-    if (task == wire::InputPass::SURVEY) return void(combined.payload = merge_surveys(n, payloads));
-    if (task != wire::InputPass::SURVEY_TWICE) return;
+    if (task == wire::InputPass::EQUILIBRATE)
+      return void(combined.payload = merge_equilibrations(n, payloads));
+    if (task != wire::InputPass::EQUILIBRATE_TWICE) return;
     std::array<std::vector<Buffer>, 2> halves;
     for (const Buffer& payload : payloads) {
       const std::vector<Buffer> both = numeric::low_rank::split_buffers(payload, 2);
       halves[0].push_back(both[0]), halves[1].push_back(both[1]);
     }
-    combined.payload =
-        numeric::low_rank::join_buffers(std::array{merge_surveys(n, halves[0]), merge_surveys(n, halves[1])});
+    combined.payload = numeric::low_rank::join_buffers(
+        std::array{merge_equilibrations(n, halves[0]), merge_equilibrations(n, halves[1])});
   });
   return combined;
 }
 
 Buffer InputReader::read_parts(const wire::ReadParts& request, const Buffer& payload) {
-  demand(wire::ReadParts::Task_IsValid(request.task()), "a pass has a known task");
+  validate(wire::ReadParts::Task_IsValid(request.task()), "a pass has a known task");
   const matrix::StoredRows rows(services_.store, rows_.shape(), decode(request.parts()),
                                 services_.directory.self().threads);
   Results results;
@@ -121,7 +122,7 @@ Buffer InputReader::read_parts(const wire::ReadParts& request, const Buffer& pay
 template <numeric::Entry E>
 InputReader::Results InputReader::multiply(const matrix::StoredRows& rows, const Buffer& x_bytes,
                                            Index stream) {
-  demand(scaling_.has_value(), "the input is loaded before it is multiplied");
+  validate(scaling_.has_value(), "the input is loaded before it is multiplied");
   const Matrix<E> x(x_bytes, rows.shape().n, x_bytes.size() / rows.shape().row_size());
   if (x.cols > numeric::kFewColumns || stream != kCoordinatorsStream)
     return scan_.multiply(rows.parts(), *scaling_, x);
@@ -161,7 +162,7 @@ matrix::StoredRows InputReader::rows_with(const wire::PlacedParts& orphans) cons
 // worker's memory does not grow with the number of its branches.
 template <numeric::Entry E>
 wire::InputRead InputReader::multiply_adjoint(const wire::InputPass& request, const Buffer& y_bytes) {
-  demand(scaling_.has_value(), "the input is loaded before it is multiplied");
+  validate(scaling_.has_value(), "the input is loaded before it is multiplied");
   const numeric::Scaling scaling = *scaling_;
   const Matrix<E> y(y_bytes, rows_.shape().n, y_bytes.size() / rows_.shape().row_size());
   using Sums = numeric::AdjointProducts<E>;
@@ -206,7 +207,7 @@ wire::InputRead InputReader::multiply_adjoint(const wire::InputPass& request, co
 
 Buffer InputReader::release_sums(const wire::FetchSums& request) {
   const auto entry = unfetched_sums_.extract(request.number());
-  demand(!entry.empty(), "sums are fetched once");
+  validate(!entry.empty(), "sums are fetched once");
   return entry.mapped();
 }
 

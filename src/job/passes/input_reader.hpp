@@ -21,7 +21,7 @@ numeric::Products<E> fetch_sums(Peers& peers, WorkerId worker, Epoch epoch, cons
   const Buffer sums = peers.call<wire::Done>(worker, request).value().payload;
   const Bytes signed_size = y.rows * y.cols * Bytes(sizeof(E)),
               absolute_size = y.rows * y.cols * kNumberBytes;
-  demand(sums.size() == signed_size + absolute_size, "the sums have the shape of y");
+  validate(sums.size() == signed_size + absolute_size, "the sums have the shape of y");
   return {{sums.slice(0, signed_size), y.rows, y.cols},
           {sums.slice(signed_size, absolute_size), y.rows, y.cols}};
 }

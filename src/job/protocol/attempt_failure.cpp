@@ -33,14 +33,14 @@ bool pivots_drowned(const pb::Attempt& attempt, const numeric::Scaling& scaling,
   return attempt.precision() == pb::FP32 && width >= kManyPivots && largest < kNoisePerNorm * scaling.norm1;
 }
 
-std::optional<Setback> flaw_in(const numeric::Scaling& scaling) {
+std::optional<AttemptFailure> flaw_in(const numeric::Scaling& scaling) {
   if (scaling.nonfinite_row >= 0) {
-    return Setback{"inaccurate", fmt::format("row {} of the matrix is not finite", scaling.nonfinite_row),
-                   true};
+    return AttemptFailure{"inaccurate",
+                          fmt::format("row {} of the matrix is not finite", scaling.nonfinite_row), true};
   }
   if (scaling.zero_row < 0 && scaling.zero_col < 0) return std::nullopt;
   const bool row = scaling.zero_row >= 0;
-  return Setback{
+  return AttemptFailure{
       "singular",
       fmt::format("the matrix is singular: {} {} (counting from 0) is all zeros. Look for {}",
                   row ? "row" : "column", row ? scaling.zero_row : scaling.zero_col,
@@ -48,16 +48,17 @@ std::optional<Setback> flaw_in(const numeric::Scaling& scaling) {
       true};
 }
 
-std::optional<Setback> doomed(const pb::Attempt& attempt, const lu::Growth& growth) {
+std::optional<AttemptFailure> doomed(const pb::Attempt& attempt, const lu::Growth& growth) {
   const bool low = attempt.precision() == pb::FP32;
   const double limit = low ? kMostGrowthFp32 : kMostGrowthFp64;
   if (growth.max_u > limit || growth.max_multiplier > limit) {
-    return Setback{"growth", fmt::format("elements grew during elimination: max|U| = {:.2g}, max|L| = {:.2g}",
-                                         growth.max_u, growth.max_multiplier)};
+    return AttemptFailure{"growth",
+                          fmt::format("elements grew during elimination: max|U| = {:.2g}, max|L| = {:.2g}",
+                                      growth.max_u, growth.max_multiplier)};
   }
   if (!growth.zero_pivot) return std::nullopt;
-  if (low) return Setback{"ill_conditioned", "pivots vanish in single precision"};
-  return Setback{"singular", numeric::singular_reason("elimination met an exactly zero pivot"), true};
+  if (low) return AttemptFailure{"ill_conditioned", "pivots vanish in single precision"};
+  return AttemptFailure{"singular", numeric::singular_reason("elimination met an exactly zero pivot"), true};
 }
 
 }  // namespace farsolve::job

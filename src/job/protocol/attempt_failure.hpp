@@ -11,7 +11,7 @@
 namespace farsolve::job {
 
 // Why an attempt gave no answer. `outcome` is one of those that pb::Attempt lists.
-struct Setback {
+struct AttemptFailure {
   std::string outcome;
   std::string detail;
   bool final = false;  // no other attempt could do better
@@ -24,10 +24,10 @@ bool may_split_products(const pb::Attempt& attempt, const numeric::Scaling& scal
 // errors. Refinement cannot make up for so many.
 bool pivots_drowned(const pb::Attempt& attempt, const numeric::Scaling& scaling, Index width, double largest);
 
-// What the survey shows to be wrong with the matrix itself.
-std::optional<Setback> flaw_in(const numeric::Scaling& scaling);
+// What the equilibration shows to be wrong with the matrix itself.
+std::optional<AttemptFailure> flaw_in(const numeric::Scaling& scaling);
 
 // Whether the elements have grown so that the attempt is not worth finishing.
-std::optional<Setback> doomed(const pb::Attempt& attempt, const lu::Growth& growth);
+std::optional<AttemptFailure> doomed(const pb::Attempt& attempt, const lu::Growth& growth);
 
 }  // namespace farsolve::job

@@ -21,10 +21,10 @@ std::uint64_t checksum_of_columns(const Matrix<E>& batch, Index first, Index wid
 
 }  // namespace
 
-wire::LoadRange encode(LoadRange loads) {
-  wire::LoadRange message;
-  message.set_first(loads.first);
-  message.set_count(loads.count);
+wire::RhsRange encode(RhsRange rhs_range) {
+  wire::RhsRange message;
+  message.set_first(rhs_range.first);
+  message.set_count(rhs_range.count);
   return message;
 }
 
@@ -50,7 +50,7 @@ With<wire::RefinedBatch> encode(const RefinedBatch& batch) {
 
 RefinedBatch decode(const With<wire::RefinedBatch>& batch) {
   const pb::Accuracy& accuracy = batch.message.accuracy();
-  demand(is_below(batch.message.verdict(), int(Verdict::too_rough) + 1), "a batch has a known verdict");
+  validate(is_below(batch.message.verdict(), int(Verdict::too_rough) + 1), "a batch has a known verdict");
   return {{.verdict = Verdict(batch.message.verdict()),
            .reason = batch.message.reason(),
            .warning = accuracy.warning(),
@@ -75,20 +75,20 @@ std::uint64_t additive_checksum(std::span<const double> numbers, Index place) {
   return sum;
 }
 
-Index columns_per_load(const pb::Job& job) {
+Index columns_per_rhs(const pb::Job& job) {
   return numbers_per_entry(job.dtype()) / numbers_per_entry(job.matrix().dtype());
 }
 
 template <numeric::Entry E>
-RefinedBatch refine_batch(numeric::RemoteSystem<E> system, const pb::Job& job, LoadRange loads,
+RefinedBatch refine_batch(numeric::RemoteSystem<E> system, const pb::Job& job, RhsRange rhs_range,
                           const Buffer& b) {
-  const Index width = system.columns_per_load = columns_per_load(job);
-  system.first_load = loads.first;
-  const Matrix<E> columns(b, system.n(), loads.count * width);
+  const Index width = system.columns_per_rhs = columns_per_rhs(job);
+  system.first_rhs = rhs_range.first;
+  const Matrix<E> columns(b, system.n(), rhs_range.count * width);
   const numeric::Answer<E> answer = numeric::find_answer(system, columns);
   RefinedBatch batch{answer, answer.x.buffer()};
   if (answer.verdict != Verdict::solved) return batch;
-  offload(Lane::io, [&, first = loads.first * width, all = job.rhs_count() * width] {
+  offload(Lane::io, [&, first = rhs_range.first * width, all = job.rhs_count() * width] {
     batch.checksum_change =
         checksum_of_columns(answer.x, first, all) - checksum_of_columns(columns, first, all);
   });
@@ -96,7 +96,7 @@ RefinedBatch refine_batch(numeric::RemoteSystem<E> system, const pb::Job& job, L
 }
 
 #define INSTANTIATE(E) \
-  template RefinedBatch refine_batch(numeric::RemoteSystem<E>, const pb::Job&, LoadRange, const Buffer&);
+  template RefinedBatch refine_batch(numeric::RemoteSystem<E>, const pb::Job&, RhsRange, const Buffer&);
 using numeric::Complex;
 FARSOLVE_FOR_EACH_ENTRY(INSTANTIATE)
 

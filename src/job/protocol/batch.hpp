@@ -7,16 +7,16 @@
 // Some of a job's right-hand sides, which one worker refines together.
 namespace farsolve::job {
 
-struct LoadRange {
+struct RhsRange {
   Index first = 0;
   Index count = 0;
 
   Index end() const { return first + count; }
-  auto operator<=>(const LoadRange&) const = default;
+  auto operator<=>(const RhsRange&) const = default;
 };
 
-wire::LoadRange encode(LoadRange loads);
-inline LoadRange decode(const wire::LoadRange& loads) { return {loads.first(), loads.count()}; }
+wire::RhsRange encode(RhsRange rhs_range);
+inline RhsRange decode(const wire::RhsRange& rhs_range) { return {rhs_range.first(), rhs_range.count()}; }
 
 struct RefinedBatch {
   numeric::Findings findings;
@@ -34,7 +34,7 @@ std::uint64_t additive_checksum(std::span<const double> numbers, Index place);
 
 // For a real matrix, a complex column is two: its real and its imaginary parts, which lie side by side in a
 // row.
-Index columns_per_load(const pb::Job& job);
+Index columns_per_rhs(const pb::Job& job);
 
 template <numeric::Entry E>
 void run_in_fibers(numeric::RemoteSystem<E>& system) {
@@ -44,7 +44,7 @@ void run_in_fibers(numeric::RemoteSystem<E>& system) {
 
 // `b` is column after column. Throws Failure.
 template <numeric::Entry E>
-RefinedBatch refine_batch(numeric::RemoteSystem<E> system, const pb::Job& job, LoadRange loads,
+RefinedBatch refine_batch(numeric::RemoteSystem<E> system, const pb::Job& job, RhsRange rhs_range,
                           const Buffer& b);
 
 }  // namespace farsolve::job

@@ -6,41 +6,41 @@
 #include "job/protocol/batch.hpp"
 #include "job/protocol/peers.hpp"
 
-// A worker that refines a batch sends its iterates to a deputy. Whoever takes the batch over starts from
+// A worker that refines a batch sends its iterates to a backup. Whoever takes the batch over starts from
 // them. They are only a guess, so nothing waits for them to arrive, and nothing vouches for them.
 namespace farsolve::job {
 
-// The deputy's side.
+// The backup's side.
 class KeptIterates {
  public:
-  void keep(const std::string& job_id, LoadRange loads, Buffer iterates);
+  void keep(const std::string& job_id, RhsRange rhs_range, Buffer iterates);
   // Empty if it has none.
-  Buffer find(const std::string& job_id, LoadRange loads) const;
-  void describe(const std::string& job_id, wire::Remains& remains) const;
+  Buffer find(const std::string& job_id, RhsRange rhs_range) const;
+  void describe(const std::string& job_id, wire::SurvivingState& surviving) const;
   void clear() { entries_.clear(); }
 
  private:
   struct Entry {
     std::string job_id;
-    LoadRange loads;
+    RhsRange rhs_range;
     Buffer iterates;
   };
 
   std::deque<Entry> entries_;  // the latest first
 };
 
-// Of the first of the `deputies` that has them and answers soon, or else empty.
-Buffer fetch_iterates(Peers& peers, Epoch epoch, LoadRange loads, std::span<const WorkerId> deputies);
+// Of the first of the `backups` that has them and answers soon, or else empty.
+Buffer fetch_iterates(Peers& peers, Epoch epoch, RhsRange rhs_range, std::span<const WorkerId> backups);
 
-struct Deputy {
+struct IterateBackup {
   Peers& peers;
   Epoch epoch;
   std::optional<WorkerId> worker;
 };
 
-// Makes the system start from `start`, if that fits the loads, and send its iterates to the deputy.
+// Makes the system start from `start`, if that fits the batch, and send its iterates to the backup.
 template <numeric::Entry E>
-void use_deputy(numeric::RemoteSystem<E>& system, const pb::Job& job, LoadRange loads, const Buffer& start,
-                const Deputy& deputy, const Settings& settings);
+void use_backup(numeric::RemoteSystem<E>& system, const pb::Job& job, RhsRange rhs_range, const Buffer& start,
+                const IterateBackup& backup, const Settings& settings);
 
 }  // namespace farsolve::job

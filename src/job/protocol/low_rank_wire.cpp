@@ -29,24 +29,24 @@ wire::StartTeam encode_team(const Team& team) {
 }
 
 Team decode_team(const wire::StartTeam& message, Index columns, Index workers) {
-  demand(message.holders_size() == columns && is_below(message.finished(), columns + 1),
-         "a team has every column");
+  validate(message.holders_size() == columns && is_below(message.finished(), columns + 1),
+           "a team has every column");
   Team team{{}, message.finished(), {}};
   for (const auto& holders : message.holders()) {
     const bool finished = std::ssize(team.holders) < team.finished;
-    demand(all_between(holders.workers(), finished ? 0 : kNobody, workers) &&
-               (finished || holders.workers_size() == message.holders(columns - 1).workers_size()),
-           "a column has a holder in the crew, or none, for each replica");
+    validate(all_between(holders.workers(), finished ? 0 : kNobody, workers) &&
+                 (finished || holders.workers_size() == message.holders(columns - 1).workers_size()),
+             "a column has a holder in the worker group, or none, for each replica");
     team.holders.emplace_back(holders.workers().begin(), holders.workers().end());
   }
   Index end = 0;
   for (const auto& slab : message.slabs()) {
-    demand(slab.first() == std::exchange(end, slab.end()) && slab.first() < end &&
-               all_below(slab.holders(), workers),
-           "slabs follow one another, and lie in the crew");
+    validate(slab.first() == std::exchange(end, slab.end()) && slab.first() < end &&
+                 all_below(slab.holders(), workers),
+             "slabs follow one another, and lie in the worker group");
     team.slabs.push_back({slab.first(), slab.end(), {slab.holders().begin(), slab.holders().end()}});
   }
-  demand(end == columns, "slabs cover the columns");
+  validate(end == columns, "slabs cover the columns");
   return team;
 }
 

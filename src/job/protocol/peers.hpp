@@ -18,20 +18,20 @@ inline constexpr Seconds kUntilDone{3600};
 
 // How long a worker holds a poll. The coordinator computes too, so it takes 200 answers a second if it can.
 inline constexpr Seconds kLeastPollInterval{0.25};
-inline Seconds poll_interval(Index crew) {
-  return std::clamp(Seconds(crew / 200.0), kLeastPollInterval, Seconds(4));
+inline Seconds poll_interval(Index worker_group) {
+  return std::clamp(Seconds(worker_group / 200.0), kLeastPollInterval, Seconds(4));
 }
 
 // The workers of one epoch, as one of them sees the others. Counts the bytes that cross between sites.
 class Peers {
  public:
-  Peers(Rpc& rpc, std::vector<wire::Crewmate> crew, WorkerId self)
-      : rpc_(&rpc), crew_(std::move(crew)), self_(self) {}
+  Peers(Rpc& rpc, std::vector<wire::GroupMember> worker_group, WorkerId self)
+      : rpc_(&rpc), worker_group_(std::move(worker_group)), self_(self) {}
 
-  Index size() const { return std::ssize(crew_); }
+  Index size() const { return std::ssize(worker_group_); }
   WorkerId self() const { return self_; }
-  const wire::Crewmate& operator[](WorkerId worker) const { return crew_.at(worker); }
-  const std::vector<wire::Crewmate>& all() const { return crew_; }
+  const wire::GroupMember& operator[](WorkerId worker) const { return worker_group_.at(worker); }
+  const std::vector<wire::GroupMember>& all() const { return worker_group_; }
   Bytes wan_bytes() const { return wan_bytes_; }
   void count_wan_bytes(Bytes bytes) { wan_bytes_ += bytes; }
 
@@ -72,7 +72,7 @@ class Peers {
   }
 
   Rpc* rpc_;
-  std::vector<wire::Crewmate> crew_;
+  std::vector<wire::GroupMember> worker_group_;
   WorkerId self_;
   Bytes wan_bytes_ = 0;
   std::set<WorkerId> lost_;

@@ -9,7 +9,7 @@
 
 namespace farsolve::job {
 
-class EffortMeter;
+class UtilisationMeter;
 class RefinementMemory;
 
 // The parts of a worker that solving uses.
@@ -21,7 +21,7 @@ struct Services {
   store::Store& store;
   control::JobTable& jobs;
   const Settings& settings;
-  EffortMeter& efforts;
+  UtilisationMeter& utilisations;
   RefinementMemory& refinement_memory;
 };
 

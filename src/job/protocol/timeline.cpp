@@ -7,7 +7,7 @@ constexpr Index kMostEntries = 30'000;
 constexpr double kNoGapS = 1e-3;
 constexpr double kTransferIntervalS = 0.05;
 constexpr Index kMostWorkers = 32;
-constexpr Seconds kPatience{5};
+constexpr Seconds kTimeout{5};
 
 }  // namespace
 
@@ -48,7 +48,7 @@ std::vector<wire::Timeline> collect_timelines(const Services& services, const st
   std::vector<wire::Timeline> timelines(sample);
   for_each_index(sample, sample, [&](Index i) {
     const Member& worker = workers[i * std::ssize(workers) / sample];
-    auto reply = services.rpc.call<wire::Timeline>(worker.address, request, kPatience);
+    auto reply = services.rpc.call<wire::Timeline>(worker.address, request, kTimeout);
     if (reply) timelines[i] = std::move(reply->message);
     timelines[i].set_worker(fmt::format("{} ({})", worker.name, worker.site));
   }).value();

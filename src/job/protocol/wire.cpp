@@ -68,7 +68,7 @@ numeric::Scaling decode_scaling(std::string_view bytes, Index n) {
 lu::Placement decode_placement(const wire::Prepare& plan) {
   lu::Placement placement{.holders = {plan.holders().begin(), plan.holders().end()},
                           .first_steps = {plan.first_steps().begin(), plan.first_steps().end()}};
-  for (const auto& crewmate : plan.crew()) placement.seats.push_back({.site = crewmate.site()});
+  for (const auto& peer : plan.worker_group()) placement.worker_slots.push_back({.site = peer.site()});
   return placement;
 }
 
@@ -108,11 +108,11 @@ wire::Winners winners_between(const lu::PanelLog& log, Index first_step, Index e
 
 void extend(lu::PanelLog& log, const wire::Winners& winners, const lu::Layout& layout) {
   if (winners.rows().empty()) return;
-  demand(is_below(winners.first_step(), log.steps() + 1), "the log has no gaps");
+  validate(is_below(winners.first_step(), log.steps() + 1), "the log has no gaps");
   const Index end = layout.first_col(winners.first_step()) + winners.rows_size();
-  demand(end <= layout.n() && (end == layout.n() || end % layout.panel_width() == 0) &&
-             all_below(winners.rows(), layout.n()),
-         "the log grows by whole steps of the matrix's rows");
+  validate(end <= layout.n() && (end == layout.n() || end % layout.panel_width() == 0) &&
+               all_below(winners.rows(), layout.n()),
+           "the log grows by whole steps of the matrix's rows");
   const Index known = layout.first_col(log.steps()) - layout.first_col(winners.first_step());
   const std::span<const Index> rows(winners.rows().data(), winners.rows().size());
   if (known < std::ssize(rows)) log.extend(rows.subspan(known));

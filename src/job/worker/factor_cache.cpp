@@ -22,7 +22,7 @@ Bytes own_tile_bytes(const lu::Layout& layout, const wire::Prepare& plan) {
 
 }  // namespace
 
-wire::FoundFactors FactorsShelf::find_finished(const std::string& matrix) const {
+wire::FoundFactors FactorCache::find_finished(const std::string& matrix) const {
   wire::FoundFactors found;
   for (const auto& [id, factors] : factors_) {
     if (factors->matrix != matrix || !factors->complete()) continue;
@@ -33,9 +33,9 @@ wire::FoundFactors FactorsShelf::find_finished(const std::string& matrix) const 
 }
 
 template <class Kind, class Plan>
-std::shared_ptr<Kind> FactorsShelf::take(const Plan& plan, const std::set<FactorsId>& running, Bytes memory,
-                                         const std::function<std::shared_ptr<Kind>()>& make,
-                                         const std::function<Bytes(const Kind&)>& size_of) {
+std::shared_ptr<Kind> FactorCache::take(const Plan& plan, const std::set<FactorsId>& running, Bytes memory,
+                                        const std::function<std::shared_ptr<Kind>()>& make,
+                                        const std::function<Bytes(const Kind&)>& size_of) {
   const FactorsId id = plan.attempt().factors();
   if (in_use(id)) {
     probe("solve.refused_factors_in_use");
@@ -43,9 +43,9 @@ std::shared_ptr<Kind> FactorsShelf::take(const Plan& plan, const std::set<Factor
   }
   if (!factors_.contains(id)) factors_.emplace(id, make());
   const auto factors = std::dynamic_pointer_cast<Kind>(factors_.at(id));
-  demand(factors && factors->attempt.precision() == plan.attempt().precision() &&
-             factors->attempt.dtype() == plan.attempt().dtype(),
-         "an attempt keeps its method and its precision");
+  validate(factors && factors->attempt.precision() == plan.attempt().precision() &&
+               factors->attempt.dtype() == plan.attempt().dtype(),
+           "an attempt keeps its method and its precision");
   make_room(*factors, size_of(*factors), running, memory);
   factors->matrix_bucket = plan.matrix_bucket();
   factors->wanted = true;
@@ -53,34 +53,35 @@ std::shared_ptr<Kind> FactorsShelf::take(const Plan& plan, const std::set<Factor
   return {factors.get(), [factors](Kind*) { factors->in_use = false; }};
 }
 
-std::shared_ptr<Factors> FactorsShelf::take(const wire::Prepare& plan, const std::set<FactorsId>& running,
-                                            Bytes memory) {
+std::shared_ptr<Factors> FactorCache::take(const wire::Prepare& plan, const std::set<FactorsId>& running,
+                                           Bytes memory) {
   const auto make = [&] {
     return std::make_shared<Factors>(plan.attempt(), plan.matrix(), decode(plan.layout()));
   };
   return take<Factors>(plan, running, memory, make, [&](const Factors& factors) {
-    demand(encode(factors.shard.layout).SerializeAsString() == plan.layout().SerializeAsString(),
-           "an attempt keeps its layout");
+    validate(encode(factors.shard.layout).SerializeAsString() == plan.layout().SerializeAsString(),
+             "an attempt keeps its layout");
     return own_tile_bytes(factors.shard.layout, plan);
   });
 }
 
 // The most that it needs is for its share of the rows, while they wait to be compressed.
-std::shared_ptr<low_rank::Factors> FactorsShelf::take(const wire::PrepareLowRank& plan,
-                                                      const std::set<FactorsId>& running, Bytes memory) {
-  demand(is_below(plan.n(), kMaxOrder + 1) && plan.crew_size() > 0, "a plan has a matrix and a crew");
+std::shared_ptr<low_rank::Factors> FactorCache::take(const wire::PrepareLowRank& plan,
+                                                     const std::set<FactorsId>& running, Bytes memory) {
+  validate(is_below(plan.n(), kMaxOrder + 1) && plan.worker_group_size() > 0,
+           "a plan has a matrix and a worker group");
   const auto make = [&] {
     const auto factors = std::make_shared<low_rank::Factors>(plan.attempt(), plan.matrix());
     factors->expected_bytes = plan.n() * plan.n() * numbers_per_entry(plan.attempt().dtype()) /
-                              plan.crew_size() * std::clamp<Index>(plan.attempt().bits() / 8, 0, 4);
+                              plan.worker_group_size() * std::clamp<Index>(plan.attempt().bits() / 8, 0, 4);
     return factors;
   };
   return take<low_rank::Factors>(plan, running, memory, make, &low_rank::Factors::memory_while_factoring);
 }
 
 // Drops ended attempts' tiles: unfinished ones, older factors of this matrix, then the least recently used.
-void FactorsShelf::make_room(HeldFactors& current, Bytes needed, const std::set<FactorsId>& running,
-                             Bytes memory) {
+void FactorCache::make_room(HeldFactors& current, Bytes needed, const std::set<FactorsId>& running,
+                            Bytes memory) {
   std::vector<const HeldFactors*> idle;
   current.others_bytes = 0;
   for (const auto& [id, factors] : factors_) {
@@ -108,17 +109,17 @@ void FactorsShelf::make_room(HeldFactors& current, Bytes needed, const std::set<
   }
 }
 
-void FactorsShelf::drop_if_idle(FactorsId id) {
+void FactorCache::drop_if_idle(FactorsId id) {
   if (!in_use(id)) factors_.erase(id);
 }
 
-void FactorsShelf::give_up_matrix(const std::string& bucket) {
+void FactorCache::give_up_matrix(const std::string& bucket) {
   for (const auto& [id, factors] : factors_) {
     if (factors->matrix_bucket == bucket) factors->wanted = false;
   }
 }
 
-void FactorsShelf::drop_unwanted(Instant oldest) {
+void FactorCache::drop_unwanted(Instant oldest) {
   std::erase_if(factors_, [&](const auto& entry) {
     const HeldFactors& factors = *entry.second;
     return !factors.in_use && (!factors.wanted || factors.last_used < oldest);

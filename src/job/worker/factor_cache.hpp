@@ -12,7 +12,7 @@ namespace farsolve::job {
 using FactorsId = std::uint64_t;
 
 // All the tiles in a worker's memory: the running jobs', and the finished factors that there is room for.
-class FactorsShelf {
+class FactorCache {
  public:
   const std::map<FactorsId, std::shared_ptr<HeldFactors>>& all() const { return factors_; }
   wire::FoundFactors find_finished(const std::string& matrix) const;

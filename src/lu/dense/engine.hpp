@@ -18,23 +18,23 @@ class Engine {
   Engine(Shard& shard, Placement placement, WorkerId self, const Arithmetic& arithmetic, Bytes window);
 
   // What has been asked for already still comes.
-  void set_window(Bytes window) { bench_.set_window(window); }
+  void set_window(Bytes window) { state_.set_window(window); }
 
   // Only before the first task.
-  void set_multiplication(numeric::Multiplication how) { bench_.multiplication = how; }
-  void forbid_loans() { lender_.forbid_loans(); }
+  void set_multiplication(numeric::Multiplication how) { state_.multiplication = how; }
+  void forbid_steals() { victim_.forbid_steals(); }
 
   // These two throw Failure, and change nothing, if the name or the piece cannot be right.
   void on_want(const PieceId& id, WorkerId by);
   void on_piece(const PieceId& id, const Buffer& bytes);
-  void ask_again(std::optional<WorkerId> source) { bench_.exchange.ask_again(source); }
+  void ask_again(std::optional<WorkerId> source) { state_.exchange.ask_again(source); }
 
   // Reacts to all that has happened since the last call. The tiles must have been loaded.
   Outbox advance();
   // The most urgent arithmetic that is possible now.
   std::optional<Task> next_task();
   // Only what has been started. Once there is none, and none is running, every tile is consistent.
-  std::optional<Task> next_started_task() { return bench_.agenda.take(); }
+  std::optional<Task> next_started_task() { return state_.ready_queue.take(); }
 
   // An error once a piece has contradicted the log or other pieces. From then on the engine sends nothing and
   // starts nothing, and its tiles stay fit for another epoch.
@@ -63,10 +63,10 @@ class Engine {
   Index steps_in_window(Index oldest) const;
   void ask_ahead();
 
-  Workbench bench_;
-  Lender lender_{bench_};
-  Borrower borrower_{bench_};
-  Scheduler scheduler_{bench_, borrower_};
+  EngineState state_;
+  Victim victim_{state_};
+  Thief thief_{state_};
+  Scheduler scheduler_{state_, thief_};
 
   std::map<PieceId, Assembly> assemblies_;
   std::map<Index, Buffer> early_winners_;  // by step

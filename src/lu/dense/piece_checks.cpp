@@ -6,26 +6,26 @@
 namespace farsolve::lu {
 namespace {
 
-bool is_lent_tile(const PieceId& id, const Buffer& bytes) {
-  if (bytes.size() < Bytes(sizeof(LoanHeader))) return false;
-  const LoanHeader header = LoanHeader::of(bytes);
+bool is_stolen_tile(const PieceId& id, const Buffer& bytes) {
+  if (bytes.size() < Bytes(sizeof(StealHeader))) return false;
+  const StealHeader header = StealHeader::of(bytes);
   return is_below(header.step, id.step) && is_below(header.retired, Tile::kMostRetired + 1) &&
          header.history() <= id.step;
 }
 
 }  // namespace
 
-bool is_name_of_piece(const Workbench& bench, const PieceId& id) {
-  const Index steps = bench.layout.steps();
-  const bool of_group = is_below(id.source, bench.layout.groups());
+bool is_name_of_piece(const EngineState& state, const PieceId& id) {
+  const Index steps = state.layout.steps();
+  const bool of_group = is_below(id.source, state.layout.groups());
   const bool right_of_panel = id.step <= id.column && id.column < steps;
-  const bool is_own = id.of_loan() && bench.shard.tiles.contains({id.source, id.column});
+  const bool is_own = id.of_steal() && state.shard.tiles.contains({id.source, id.column});
   if (!is_below(id.step, id.kind == Kind::offer ? steps + 1 : steps)) return false;
   switch (id.kind) {
     case Kind::proposal:
       return of_group && id.column == 0;
     case Kind::site_proposal:
-      return bench.routes.relay(id.source, id.step) && id.column == 0;
+      return state.routes.relay(id.source, id.step) && id.column == 0;
     case Kind::decision:
     case Kind::winners:
       return id.source == 0 && id.column == 0;
@@ -33,33 +33,33 @@ bool is_name_of_piece(const Workbench& bench, const PieceId& id) {
       return of_group && right_of_panel;
     case Kind::pivot_rows:
       return id.source == 0 && right_of_panel &&
-             bench.routes.relay(bench.routes.site(bench.routes.self()), id.column);
+             state.routes.relay(state.routes.site(state.routes.self()), id.column);
     case Kind::multipliers:
-      return of_group && is_below(id.column, bench.layout.stripes(id.source));
+      return of_group && is_below(id.column, state.layout.stripes(id.source));
     case Kind::offer:
       return of_group;
-    case Kind::lent_tile:
+    case Kind::stolen_tile:
       return right_of_panel && is_own;
-    case Kind::guest_share:
+    case Kind::thief_share:
     case Kind::returned_tile:
-      return bench.orders.contains(id.source) && right_of_panel && !is_own;
+      return state.orders.contains(id.source) && right_of_panel && !is_own;
   }
   return false;
 }
 
-bool is_well_formed(const Workbench& bench, const PieceId& id, const Buffer& bytes) {
-  const Index winners = bench.layout.width(id.step);
+bool is_well_formed(const EngineState& state, const PieceId& id, const Buffer& bytes) {
+  const Index winners = state.layout.width(id.step);
   const auto row_bytes = [&](Index column) {
-    return bench.layout.width(column) * bench.arithmetic.scalar_bytes();
+    return state.layout.width(column) * state.arithmetic.scalar_bytes();
   };
   const auto begins_with_ids = [&](Index count) {
-    return all_below(bytes.as<const Index>().first(count), bench.layout.n());
+    return all_below(bytes.as<const Index>().first(count), state.layout.n());
   };
   switch (id.kind) {
     case Kind::proposal:
     case Kind::site_proposal:
     case Kind::decision: {
-      const Bytes each = bench.arithmetic.proposed_row_bytes(winners);
+      const Bytes each = state.arithmetic.proposed_row_bytes(winners);
       const Index count = bytes.size() / each;
       return bytes.size() % each == 0 && (id.kind == Kind::decision ? count == winners : count <= winners) &&
              begins_with_ids(count);
@@ -69,13 +69,13 @@ bool is_well_formed(const Workbench& bench, const PieceId& id, const Buffer& byt
     case Kind::pivot_rows:
       return bytes.size() == winners * row_bytes(id.column);
     case Kind::share:
-    case Kind::guest_share:
+    case Kind::thief_share:
     case Kind::returned_tile:
       return bytes.size() % row_bytes(id.column) == 0;
     case Kind::multipliers:
       return bytes.size() % row_bytes(id.step) == 0;
-    case Kind::lent_tile:
-      return is_lent_tile(id, bytes);
+    case Kind::stolen_tile:
+      return is_stolen_tile(id, bytes);
     case Kind::offer:
       return true;
   }

@@ -11,7 +11,7 @@ namespace farsolve::lu {
 // Which operation each tile needs next, and in what order they run.
 class Scheduler {
  public:
-  Scheduler(Workbench& bench, const Borrower& borrower) : bench_(bench), borrower_(borrower) {}
+  Scheduler(EngineState& state, const Thief& thief) : state_(state), thief_(thief) {}
 
   // Everything but updates starts at once, except that far tiles wait for the retirement before theirs, so
   // that they can be joined.
@@ -21,14 +21,14 @@ class Scheduler {
 
  private:
   bool near_panel(const Tile& tile) const;
-  Rank update_rank(const Tile& tile) const;
+  TaskPriority update_rank(const Tile& tile) const;
   bool can_retire(const Tile& tile) const;
   void start_retirement(const Run& run);
   bool can_update(const Tile& tile) const;
   Run best_run() const;
 
-  Workbench& bench_;
-  const Borrower& borrower_;
+  EngineState& state_;
+  const Thief& thief_;
   std::set<TileId> proposed_;
   Index far_retirements_ = 0;  // started and not finished
 };

@@ -155,7 +155,7 @@ class TypedEngine final : public Engine {
     const auto work = [this, column, number = slot.state.number, input = std::exchange(slot.input, {})] {
       std::vector<Tile<T>> tiles;
       for (const PackedTiles& packed : input) {
-        demand(packed.size() == 1, "a strip has one tile for each column");
+        validate(packed.size() == 1, "a strip has one tile for each column");
         tiles.push_back(packed.unpack<T>(0));
       }
       *column = std::make_unique<BlockColumn<T>>(tiling_, number, std::move(tiles), accuracy_, origin_);

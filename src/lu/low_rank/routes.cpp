@@ -8,9 +8,9 @@ namespace {
 // A worker's predecessors that it asks. More than two in a row are seldom paused.
 constexpr Index kPredecessors = 3;
 
-void add(std::vector<Source>& sources, WorkerId worker, double patience, WorkerId self) {
+void add(std::vector<Source>& sources, WorkerId worker, double hedge_delay, WorkerId self) {
   if (worker != kNobody && worker != self && std::ranges::count(sources, worker, &Source::worker) == 0)
-    sources.push_back({worker, sources.empty() ? 0 : patience});
+    sources.push_back({worker, sources.empty() ? 0 : hedge_delay});
 }
 
 }  // namespace
@@ -29,19 +29,19 @@ std::vector<Source> sources_of_multipliers(const Team& team, Index step, WorkerI
     if (back == 1) add(sources, team.holders[column - 1][(own + 1) % replicas], 1, self);
   }
   // Those that have the whole panel keep it, so they serve a worker however late it is.
-  auto patience = double(column - first);
-  for (const WorkerId holder : team.holders[step]) add(sources, holder, patience++, self);
+  auto hedge_delay = double(column - first);
+  for (const WorkerId holder : team.holders[step]) add(sources, holder, hedge_delay++, self);
   if (step >= team.finished) return sources;
-  for (const WorkerId holder : team.slab_of(step).holders) add(sources, holder, patience++, self);
+  for (const WorkerId holder : team.slab_of(step).holders) add(sources, holder, hedge_delay++, self);
   return sources;
 }
 
-std::vector<Source> sources_of_panel(const Team& team, std::span<const Seat> seats, Index step,
+std::vector<Source> sources_of_panel(const Team& team, std::span<const WorkerSlot> worker_slots, Index step,
                                      WorkerId self) {
   std::vector<WorkerId> holders = team.holders[step];
   std::erase(holders, kNobody);
-  std::ranges::stable_partition(holders,
-                                [&](WorkerId holder) { return seats[holder].site == seats[self].site; });
+  std::ranges::stable_partition(
+      holders, [&](WorkerId holder) { return worker_slots[holder].site == worker_slots[self].site; });
   std::vector<Source> sources;
   for (const WorkerId holder : holders) add(sources, holder, 2 * double(sources.size()), self);
   return sources;

@@ -6,12 +6,17 @@
 namespace farsolve::lu::low_rank {
 namespace {
 
-class Former {
+class TeamBuilder {
  public:
-  Former(std::span<const Seat> seats, std::span<const Holdings> holdings, TeamSize size, WorkerId coordinator)
-      : seats_(seats), holdings_(holdings), size_(size), coordinator_(coordinator), duties_(seats.size()) {
-    for (WorkerId worker = 0; worker < std::ssize(seats); ++worker) {
-      if (seats[worker].threads > 0) eligible_.push_back(worker);
+  TeamBuilder(std::span<const WorkerSlot> worker_slots, std::span<const Holdings> holdings, TeamSize size,
+              WorkerId coordinator)
+      : worker_slots_(worker_slots),
+        holdings_(holdings),
+        size_(size),
+        coordinator_(coordinator),
+        duties_(worker_slots.size()) {
+    for (WorkerId worker = 0; worker < std::ssize(worker_slots); ++worker) {
+      if (worker_slots[worker].threads > 0) eligible_.push_back(worker);
     }
     require(!eligible_.empty(), "some worker takes work");
     size_.replicas = std::min(size.replicas, std::ssize(eligible_));
@@ -77,36 +82,36 @@ class Former {
     std::map<SiteId, Index> waiting;
     for (Index j = first + 1; j < std::min(std::ssize(team_.holders), team_.finished + size_.ring); ++j) {
       const WorkerId twin = *std::ranges::max_element(team_.holders[j]);
-      if (twin != kNobody && team_.holders[j][replica] == kNobody) ++waiting[seats_[twin].site];
+      if (twin != kNobody && team_.holders[j][replica] == kNobody) ++waiting[worker_slots_[twin].site];
     }
     return waiting;
   }
 
   // A ring stays in a site while it can, since each change of site adds a wide-area hop to a step.
   WorkerId choose_holder(WorkerId twin, WorkerId predecessor, const std::map<SiteId, Index>& waiting) const {
-    std::map<SiteId, Index> idle, booked;
+    std::map<SiteId, Index> idle, reserved;
     Index all_idle = 0;
     for (const WorkerId worker : eligible_) {
       if (duties_[worker] > 0) continue;
-      ++all_idle, ++idle[seats_[worker].site];
-      booked[seats_[worker].site] += seats_[worker].booked;
+      ++all_idle, ++idle[worker_slots_[worker].site];
+      reserved[worker_slots_[worker].site] += worker_slots_[worker].reserved;
     }
     // Those who wait at one site may need every idle worker of the others.
     const auto is_needed_later = [&](WorkerId worker) {
       return std::ranges::any_of(waiting, [&](const auto& at) {
-        return at.first != seats_[worker].site && at.second >= all_idle - idle[at.first];
+        return at.first != worker_slots_[worker].site && at.second >= all_idle - idle[at.first];
       });
     };
     return std::ranges::min(eligible_, {}, [&](WorkerId worker) {
-      return std::tuple(duties_[worker], same_site(worker, twin), !seats_[worker].booked,
+      return std::tuple(duties_[worker], same_site(worker, twin), !worker_slots_[worker].reserved,
                         is_needed_later(worker), !same_site(worker, predecessor),
-                        -booked[seats_[worker].site], worker == coordinator_);
+                        -reserved[worker_slots_[worker].site], worker == coordinator_);
     });
   }
 
   void add_slab(Index first, Index end) {
     Slab slab{first, end};
-    std::vector<Index> held(seats_.size());
+    std::vector<Index> held(worker_slots_.size());
     for (Index j = first; j < std::min(end, team_.finished); ++j) {
       for (const WorkerId holder : team_.holders[j]) ++held[holder];
     }
@@ -114,8 +119,8 @@ class Former {
       return 2 * held[worker] > std::min(end, team_.finished) - first && held[worker] > 1;
     };
     std::vector<WorkerId> candidates;
-    for (WorkerId worker = 0; worker < std::ssize(seats_); ++worker) {
-      if (seats_[worker].threads > 0 || has_most(worker)) candidates.push_back(worker);
+    for (WorkerId worker = 0; worker < std::ssize(worker_slots_); ++worker) {
+      if (worker_slots_[worker].threads > 0 || has_most(worker)) candidates.push_back(worker);
     }
     std::ranges::rotate(candidates, candidates.begin() + size_.lot % candidates.size());
     // The first holder is the one that the coordinator asks first.
@@ -133,16 +138,16 @@ class Former {
   }
 
   bool same_site(WorkerId worker, WorkerId other) const {
-    return other != kNobody && seats_[worker].site == seats_[other].site;
+    return other != kNobody && worker_slots_[worker].site == worker_slots_[other].site;
   }
 
-  const std::span<const Seat> seats_;
+  const std::span<const WorkerSlot> worker_slots_;
   const std::span<const Holdings> holdings_;
   TeamSize size_;
   const WorkerId coordinator_;
   std::vector<WorkerId> eligible_;
   std::vector<Index> duties_;  // unfinished columns, by worker
-  std::vector<Index> slabs_ = std::vector<Index>(seats_.size());
+  std::vector<Index> slabs_ = std::vector<Index>(worker_slots_.size());
   Team team_;
 };
 
@@ -150,9 +155,9 @@ class Former {
 
 const Slab& Team::slab_of(Index step) const { return *std::ranges::upper_bound(slabs, step, {}, &Slab::end); }
 
-Team form_team(std::span<const Seat> seats, std::span<const Holdings> holdings, Index columns, Index finished,
-               TeamSize size, WorkerId coordinator) {
-  return Former(seats, holdings, size, coordinator).form(columns, finished);
+Team form_team(std::span<const WorkerSlot> worker_slots, std::span<const Holdings> holdings, Index columns,
+               Index finished, TeamSize size, WorkerId coordinator) {
+  return TeamBuilder(worker_slots, holdings, size, coordinator).form(columns, finished);
 }
 
 bool has_columns(const Team& team, WorkerId worker) {

@@ -49,8 +49,8 @@ struct TeamSize {
 
 // Leaves the columns and slabs where they are, and finds holders for the rest. A column that still has one
 // twin gets another only if some worker is idle. The `coordinator` is the last to get work.
-Team form_team(std::span<const Seat> seats, std::span<const Holdings> holdings, Index columns, Index finished,
-               TeamSize size, WorkerId coordinator);
+Team form_team(std::span<const WorkerSlot> worker_slots, std::span<const Holdings> holdings, Index columns,
+               Index finished, TeamSize size, WorkerId coordinator);
 
 bool has_columns(const Team& team, WorkerId worker);  // unfinished ones
 // Whether every column and every slab has a holder left.

@@ -99,10 +99,10 @@ class Api {
   ResourceMeter resources_;
   FairPool requests_{128, 64};
   FairPool long_polls_{32, 64};
-  FairPool surveys_{4, 4};  // that read every job or ask every worker
+  FairPool cluster_scans_{4, 4};  // that read every job or ask every worker
   FairPool part_memory_{64 * kMiB, 64 * kMiB};
-  UploadLine upload_line_{part_memory_, worker_.services().jobs, worker_.members(),
-                          touch_leeway(worker_.services().settings)};
+  UploadQueue upload_queue_{part_memory_, worker_.services().jobs, worker_.members(),
+                            touch_leeway(worker_.services().settings)};
   FairPool document_memory_{32 * kMiB, 16 * kMiB};
   FairPool result_memory_{64 * kMiB, 64 * kMiB};
   FairPool timelines_{1, 1};

@@ -71,8 +71,8 @@ HttpReply Api::recover(const HttpRequest& request) {
   const bool forced = parameter(request, "force") == "true";
   request.remark(fmt::format("force={} without={}", forced, parameter(request, "without")));
   Waiver waiver{.workers = names_in(request, "without"), .other_sites = forced};
-  const control::Roll roll = worker_.members().roll().value();
-  for (const Member& worker : roll.workers) {
+  const control::MemberSnapshot member_snapshot = worker_.members().member_snapshot().value();
+  for (const Member& worker : member_snapshot.workers) {
     if (forced && !worker.live) waiver.workers.insert(worker.name);
   }
   return reply_with({{"jobs", worker_.records().recover(waiver).value()}});

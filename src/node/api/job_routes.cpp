@@ -59,7 +59,7 @@ void Api::measure_uploads(std::span<JobView> views) {
 }
 
 HttpReply Api::list(const HttpRequest& request) {
-  const auto permit = surveys_.acquire(request.caller.name);
+  const auto permit = cluster_scans_.acquire(request.caller.name);
   std::vector<JobView> views =
       worker_.jobs().list([&](const pb::Job& job) { return may_read(request.caller, job); }).value();
   measure_uploads(views);
@@ -96,7 +96,7 @@ HttpReply Api::create(const HttpRequest& request) {
 }
 
 HttpReply Api::stored_parts(const HttpRequest& request) {
-  const auto permit = surveys_.acquire(request.caller.name);
+  const auto permit = cluster_scans_.acquire(request.caller.name);
   std::optional<Index> if_begun;
   if (const std::string part = parameter(request, "if_begun"); !part.empty())
     if_begun = parse_number<Index>("if_begun", part);
@@ -117,7 +117,7 @@ HttpReply Api::put_part(const HttpRequest& request) {
             .digest = parse_digest(parameter(request, "sha256"))};
   limit_body(request, std::max(kMaxPartBytes, store::kBlobBlockSize));
   const Bytes cost = std::max(request.content_length, kLeastPartCost);
-  const auto permit = of_matrix ? upload_line_.acquire(request.caller.name, part.job_id, cost)
+  const auto permit = of_matrix ? upload_queue_.acquire(request.caller.name, part.job_id, cost)
                                 : part_memory_.acquire(request.caller.name, cost);
   part.bytes = request.read_body();
   if (of_matrix) {
@@ -236,7 +236,7 @@ HttpReply Api::timeline(const HttpRequest& request) {
 HttpReply Api::logs(const HttpRequest& request) {
   const pb::Job job = worker_.jobs().status(readable_job(request))->job;
   const char* const usually = job.progress().workers() <= kMostWorkersInDetail ? "true" : "false";
-  const auto permit = surveys_.acquire(request.caller.name);
+  const auto permit = cluster_scans_.acquire(request.caller.name);
   Json story = job_logs_.story_of(job, parameter(request, "details", usually) == "true");
   story["id"] = name_for(request.caller, job.id());
   HttpReply reply;

@@ -31,10 +31,10 @@ HttpReply Api::resources_overview(const HttpRequest&) {
 }
 
 HttpReply Api::jobs_overview(const HttpRequest& request) {
-  const auto board = worker_.overview().jobs().value();
+  const auto listing = worker_.overview().jobs().value();
   HttpReply reply;
-  offload(Lane::io, [&, age = now() - board->read_at] {
-    reply = reply_with(jobs_overview_document(*board, age, request.caller));
+  offload(Lane::io, [&, age = now() - listing->read_at] {
+    reply = reply_with(jobs_overview_document(*listing, age, request.caller));
   });
   return reply;
 }
@@ -44,8 +44,8 @@ HttpReply Api::job_overview(const HttpRequest& request) {
     measure_uploads({&view, 1});
     return reply_with(with_plots(job_document(view, request.caller), view.job));
   };
-  if (const auto board = worker_.overview().jobs()) {
-    for (const JobView& view : board.value()->views()) {
+  if (const auto listing = worker_.overview().jobs()) {
+    for (const JobView& view : listing.value()->views()) {
       if (name_for(request.caller, view.job.id()) == request.path[2] && may_read(request.caller, view.job))
         return reply_about(view);
     }

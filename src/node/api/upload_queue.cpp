@@ -21,7 +21,7 @@ constexpr Seconds kGlance{1}, kTouchInterval{8}, kRemembered{600};
 
 }  // namespace
 
-Semaphore::Permit UploadLine::acquire(const std::string& caller, const std::string& job_id, Bytes size) {
+Semaphore::Permit UploadQueue::acquire(const std::string& caller, const std::string& job_id, Bytes size) {
   if (!uploads_.contains(job_id)) look_up(job_id);
   const auto entry = uploads_.find(job_id);
   if (entry == uploads_.end() || entry->second.allowance <= 0 || now() < open_at_)
@@ -42,7 +42,7 @@ Semaphore::Permit UploadLine::acquire(const std::string& caller, const std::stri
   return permit ? permit : pool_.acquire(caller, size);
 }
 
-void UploadLine::look_up(const std::string& job_id) {
+void UploadQueue::look_up(const std::string& job_id) {
   const auto job = table_.peek(job_id);
   std::erase_if(uploads_, [](const auto& entry) {
     return entry.second.waiting == 0 && now() - entry.second.seen_at > kRemembered;
@@ -55,7 +55,7 @@ void UploadLine::look_up(const std::string& job_id) {
                                       .seen_at = now()});
 }
 
-Semaphore::Permit UploadLine::acquire_in_turn(Upload& upload, Bytes size) {
+Semaphore::Permit UploadQueue::acquire_in_turn(Upload& upload, Bytes size) {
   changed_.wait([&] { return !asking_ && called_ == &upload; });
   asking_ = true;
   const std::shared_ptr<void> done(nullptr, [this](void*) { asking_ = false, changed_.notify(); });
@@ -67,7 +67,7 @@ Semaphore::Permit UploadLine::acquire_in_turn(Upload& upload, Bytes size) {
 }
 
 // An upload that only waits is not idle, and keeps its claim on the disks.
-void UploadLine::wait_while_line_moves(const std::string& job_id, Upload& upload) {
+void UploadQueue::wait_while_line_moves(const std::string& job_id, Upload& upload) {
   for (const Instant began = now(); now() < stuck_at_; sleep_for(kGlance)) {
     if (now() - began > kLongestWait) return;
     if (now() - upload.seen_at < kTouchInterval) continue;
@@ -79,7 +79,7 @@ void UploadLine::wait_while_line_moves(const std::string& job_id, Upload& upload
 }
 
 // A user's next upload joins the back when the one before it has ended.
-const UploadLine::Upload* UploadLine::next() const {
+const UploadQueue::Upload* UploadQueue::next() const {
   const Upload* first = nullptr;
   std::pair<double, double> earliest;
   for (const auto& [id, upload] : uploads_) {

@@ -6,37 +6,37 @@
 
 namespace farsolve::node {
 
-Seats::Seat Seats::take(const std::string& address) {
-  const Seat seat = ++clock_;
-  enter(seat, false, address);
-  return seat;
+ConnectionTable::ConnectionId ConnectionTable::take(const std::string& address) {
+  const ConnectionId connection_id = ++clock_;
+  enter(connection_id, false, address);
+  return connection_id;
 }
 
-void Seats::identify(Seat seat, const std::string& user) {
-  if (!seats_.contains(seat)) return;
-  leave(seat);
-  enter(seat, true, user);
+void ConnectionTable::identify(ConnectionId connection_id, const std::string& user) {
+  if (!table_.contains(connection_id)) return;
+  leave(connection_id);
+  enter(connection_id, true, user);
 }
 
-void Seats::enter(Seat seat, bool known, const std::string& party) {
-  seats_[seat] = {known, party, ++clock_};
-  (known ? users_ : strangers_)[party].emplace(clock_, seat);
+void ConnectionTable::enter(ConnectionId connection_id, bool known, const std::string& party) {
+  table_[connection_id] = {known, party, ++clock_};
+  (known ? users_ : strangers_)[party].emplace(clock_, connection_id);
   stranger_count_ += !known;
 }
 
-void Seats::leave(Seat seat) {
-  const auto found = seats_.find(seat);
-  if (found == seats_.end()) return;
+void ConnectionTable::leave(ConnectionId connection_id) {
+  const auto found = table_.find(connection_id);
+  if (found == table_.end()) return;
   const Place& place = found->second;
   Parties& parties = place.known ? users_ : strangers_;
-  parties[place.party].erase({place.since, seat});
+  parties[place.party].erase({place.since, connection_id});
   if (parties[place.party].empty()) parties.erase(place.party);
   stranger_count_ -= !place.known;
-  seats_.erase(found);
+  table_.erase(found);
 }
 
-Seats::Seat Seats::most_dispensable() const {
-  require(!seats_.empty(), "some seat is taken");
+ConnectionTable::ConnectionId ConnectionTable::most_dispensable() const {
+  require(!table_.empty(), "there is a connection");
   const auto largest = [](const Parties& parties) -> const auto& {
     const auto claim = [](const auto& party) {
       return std::pair(party.second.size(), -party.second.begin()->first);

@@ -26,15 +26,15 @@ using ErrorCode = boost::system::error_code;
 
 namespace {
 
-// One more displaces another, as Seats chooses. Those on their way out may take a moment.
+// One more displaces another, as ConnectionTable chooses. Those on their way out may take a moment.
 constexpr Index kMaxConnections = 2048, kMaxLeaving = 256;
 // For the whole head of a request.
-constexpr Seconds kIdlePatience{30}, kPatienceWithStranger{10};
+constexpr Seconds kIdleTimeout{30}, kTimeoutWithStranger{10};
 // Between the further requests of all strangers together.
 constexpr Seconds kStrangersInterval{0.002};
 // A transfer holds memory that others wait for. In each such stretch it must keep the least rate, and one
 // that ends it in the longest time.
-constexpr Seconds kTransferPatience{10}, kLongestTransfer{1800};
+constexpr Seconds kTransferTimeout{10}, kLongestTransfer{1800};
 constexpr double kLeastBytesPerSecond = 4096;
 // A client that is still sending would miss the reply if we hung up, so this much is read and dropped.
 constexpr Bytes kMaxDiscardedBytes = 64 * kMiB;
@@ -47,10 +47,10 @@ class Waiter {
  public:
   Waiter(Runtime& runtime, Socket& socket) : runtime_(runtime), socket_(socket) {}
 
-  // Closes the socket once fewer than `least` bytes have moved in `patience`, or when cancelled, and then
+  // Closes the socket once fewer than `least` bytes have moved in `timeout`, or when cancelled, and then
   // waits for the operation all the same, so that it may refer to the caller's locals.
   template <class Start>
-  ErrorCode wait(Seconds patience, Start start, Bytes least = 1) {
+  ErrorCode wait(Seconds timeout, Start start, Bytes least = 1) {
     moved_ = 0;
     std::optional<ErrorCode> outcome;
     asio::post(socket_.get_executor(), [&] {
@@ -60,7 +60,7 @@ class Waiter {
     });
     const auto ended = [&] { return outcome.has_value(); };
     try {
-      for (Bytes seen = 0; !signal_.wait_for(patience, ended); seen = moved_) {
+      for (Bytes seen = 0; !signal_.wait_for(timeout, ended); seen = moved_) {
         if (moved_ - seen < least) return close_and_wait(ended), asio::error::timed_out;
       }
     } catch (const Cancelled&) {
@@ -111,19 +111,20 @@ std::string peer_of(const net::tls::Socket& socket) {
 }
 
 // What all connections share.
-struct Hall {
+struct ServerContext {
   const HttpServer::Handler handler;
-  Seats seats = {};
+  ConnectionTable table = {};
   Semaphore strangers_turn{1};
 };
 
 class Connection {
  public:
-  Connection(Runtime& runtime, net::tls::Stream& socket, Hall& hall, Seats::Seat seat)
+  Connection(Runtime& runtime, net::tls::Stream& socket, ServerContext& server_context,
+             ConnectionTable::ConnectionId connection_id)
       : socket_(socket),
         waiter_(runtime, socket.lowest_layer()),
-        hall_(hall),
-        seat_(seat),
+        server_context_(server_context),
+        connection_id_(connection_id),
         peer_(peer_of(socket.lowest_layer())) {}
 
   void serve(const net::tls::Context& tls) {
@@ -131,7 +132,7 @@ class Connection {
       transfer(0, [&](auto done) { socket_.async_answer_handshake(tls, done); });
       while (serve_one()) {
         if (known_) continue;
-        const auto turn = hall_.strangers_turn.acquire();
+        const auto turn = server_context_.strangers_turn.acquire();
         sleep_for(kStrangersInterval);
       }
     } catch (const Disconnected&) {
@@ -143,7 +144,7 @@ class Connection {
   bool serve_one() {
     http::request_parser<http::empty_body> parser;
     parser.body_limit(std::numeric_limits<Bytes>::max());
-    const ErrorCode problem = waiter_.wait(known_ ? kIdlePatience : kPatienceWithStranger, [&](auto done) {
+    const ErrorCode problem = waiter_.wait(known_ ? kIdleTimeout : kTimeoutWithStranger, [&](auto done) {
       http::async_read_header(socket_, incoming_, parser, done);
     });
     const ErrorCode hung_up = http::error::end_of_stream;
@@ -165,10 +166,10 @@ class Connection {
                           .content_length = unread_};
       request.read_body = [this] { return read(unread_); };
       request.identify = [this](const std::string& user) {
-        known_ = true, hall_.seats.identify(seat_, user);
+        known_ = true, server_context_.table.identify(connection_id_, user);
       };
       parse_target({header.target().data(), header.target().size()}, request);
-      return hall_.handler(request);
+      return server_context_.handler(request);
     });
     while (unread_ > 0 && unread_ <= kMaxDiscardedBytes && !awaits_permission_)
       read(std::min(unread_, 64 * kKiB));
@@ -215,13 +216,13 @@ class Connection {
   template <class Start>
   void transfer(Bytes size, Start start) {
     const double rate = std::max(kLeastBytesPerSecond, double(size) / kLongestTransfer.count());
-    if (waiter_.wait(kTransferPatience, start, Bytes(rate * kTransferPatience.count()))) throw Disconnected();
+    if (waiter_.wait(kTransferTimeout, start, Bytes(rate * kTransferTimeout.count()))) throw Disconnected();
   }
 
   net::tls::Stream& socket_;
   Waiter<net::tls::Socket> waiter_;
-  Hall& hall_;
-  const Seats::Seat seat_;
+  ServerContext& server_context_;
+  const ConnectionTable::ConnectionId connection_id_;
   const std::string peer_;
   boost::beast::flat_buffer incoming_;
   Bytes unread_ = 0;  // of the current request's body
@@ -252,7 +253,7 @@ class HttpServer::State {
   State(Runtime& runtime, const Address& address, net::tls::Context tls, Handler handler)
       : runtime_(runtime),
         tls_(std::move(tls)),
-        hall_{std::move(handler)},
+        server_context_{std::move(handler)},
         acceptor_(listen_on(io_, address)),
         scope_(runtime) {
     scope_.spawn([this] { accept_forever(); });
@@ -271,31 +272,33 @@ class HttpServer::State {
       }
       ErrorCode ignored;
       socket->lowest_layer().set_option(tcp::no_delay(true), ignored);
-      seat(socket, permit);
+      connection_id(socket, permit);
     }
   }
 
-  void seat(std::shared_ptr<net::tls::Stream> socket, Semaphore::Permit permit) {
-    for (const Seats::Seat gone : std::exchange(gone_, {})) fibers_.erase(gone);
-    if (hall_.seats.size() == kMaxConnections) {
+  void connection_id(std::shared_ptr<net::tls::Stream> socket, Semaphore::Permit permit) {
+    for (const ConnectionTable::ConnectionId gone : std::exchange(gone_, {})) fibers_.erase(gone);
+    if (server_context_.table.size() == kMaxConnections) {
       probe("node.connection_displaced");
-      const Seats::Seat displaced = hall_.seats.most_dispensable();
-      hall_.seats.leave(displaced);
+      const ConnectionTable::ConnectionId displaced = server_context_.table.most_dispensable();
+      server_context_.table.leave(displaced);
       fibers_.at(displaced).cancel();
     }
-    const Seats::Seat seat = hall_.seats.take(peer_of(socket->lowest_layer()));
-    const std::shared_ptr<void> stay(nullptr, [this, seat](void*) {
-      hall_.seats.leave(seat);
-      gone_.push_back(seat);
+    const ConnectionTable::ConnectionId connection_id =
+        server_context_.table.take(peer_of(socket->lowest_layer()));
+    const std::shared_ptr<void> stay(nullptr, [this, connection_id](void*) {
+      server_context_.table.leave(connection_id);
+      gone_.push_back(connection_id);
     });
-    fibers_.try_emplace(seat, runtime_).first->second.spawn([this, socket, seat, stay, permit] {
-      Connection(runtime_, *socket, hall_, seat).serve(tls_);
-    });
+    fibers_.try_emplace(connection_id, runtime_)
+        .first->second.spawn([this, socket, connection_id, stay, permit] {
+          Connection(runtime_, *socket, server_context_, connection_id).serve(tls_);
+        });
   }
 
   Runtime& runtime_;
   const net::tls::Context tls_;
-  Hall hall_;
+  ServerContext server_context_;
   asio::io_context io_;
   tcp::acceptor acceptor_;
   std::jthread thread_{[this](std::stop_token stop) {
@@ -304,8 +307,8 @@ class HttpServer::State {
     io_.run();
   }};
   Semaphore connections_{kMaxConnections + kMaxLeaving};
-  std::vector<Seats::Seat> gone_;
-  std::map<Seats::Seat, Scope> fibers_;
+  std::vector<ConnectionTable::ConnectionId> gone_;
+  std::map<ConnectionTable::ConnectionId, Scope> fibers_;
   Scope scope_;
 };
 

@@ -10,30 +10,30 @@ using control::QueuePlace;
 
 }  // namespace
 
-JobBoard::JobBoard(control::JobTable& table, const control::Membership& members, scheduler::Gauge& gauge,
-                   const Settings& settings)
-    : table_(table), members_(members), gauge_(gauge), settings_(settings) {}
+JobCache::JobCache(control::JobTable& table, const control::Membership& members,
+                   scheduler::ClusterProfiler& cluster_profiler, const Settings& settings)
+    : table_(table), members_(members), cluster_profiler_(cluster_profiler), settings_(settings) {}
 
-std::shared_ptr<const BoardOfJobs> JobBoard::read() {
+std::shared_ptr<const JobListing> JobCache::read() {
   members_.quorum().check().value();
   // A rebuilt etcd counts its revisions afresh.
   if (std::exchange(lineage_, members_.lineage()) != members_.lineage())
     jobs_.clear(), complete_to_ = table_size_ = 0, changes_due_ = now();
 
-  BoardOfJobs board{.jobs = {}, .read_at = now(), .read_at_s = this_runtime().cluster_time_s()};
+  JobListing listing{.jobs = {}, .read_at = now(), .read_at_s = this_runtime().cluster_time_s()};
   const std::vector<QueuePlace> queue = table_.queue().value();
   std::map<std::string, bool> outline;
   for (const QueuePlace& place : queue) outline[place.id] = place.running;
   if (outline != last_queue_ || now() >= changes_due_) read_changes();
   last_queue_ = std::move(outline);
 
-  board.jobs = in_queue(queue);
-  std::ranges::move(outside_queue(), std::back_inserter(board.jobs));
-  board.longest_stall = longest_stall(queue);
-  return std::make_shared<BoardOfJobs>(std::move(board));
+  listing.jobs = in_queue(queue);
+  std::ranges::move(outside_queue(), std::back_inserter(listing.jobs));
+  listing.longest_stall = longest_stall(queue);
+  return std::make_shared<JobListing>(std::move(listing));
 }
 
-void JobBoard::read_changes() {
+void JobCache::read_changes() {
   Index created = 0;
   const auto take = [&](control::JobChanges page) {
     for (pb::Job& job : page.jobs) note(std::move(job));
@@ -55,7 +55,7 @@ void JobBoard::read_changes() {
 
 // Promise 3: nobody is shown an ending that the loss of the voters could undo. Its record changes once more
 // when the store has it.
-void JobBoard::note(pb::Job job) {
+void JobCache::note(pb::Job job) {
   const std::string id = job.id();
   if (job.state() == pb::DELETED) {
     jobs_.erase(id);
@@ -70,13 +70,13 @@ void JobBoard::note(pb::Job job) {
   }
 }
 
-std::vector<SharedView> JobBoard::in_queue(const std::vector<QueuePlace>& queue) {
+std::vector<SharedView> JobCache::in_queue(const std::vector<QueuePlace>& queue) {
   if (queue.empty()) return {};
-  std::map<std::string, scheduler::Outlook> outlooks;
-  const scheduler::Hardware hardware = gauge_.informed_hardware();
-  const scheduler::Background background = gauge_.background(table_);
+  std::map<std::string, scheduler::JobForecast> job_forecasts;
+  const scheduler::Hardware hardware = cluster_profiler_.informed_hardware();
+  const scheduler::Background background = cluster_profiler_.background(table_);
   offload(Lane::io, [&, workers = members_.workers()] {
-    outlooks = scheduler::forecast(queue, workers, settings_, hardware, background);
+    job_forecasts = scheduler::forecast(queue, workers, settings_, hardware, background);
   });
   std::vector<SharedView> views;
   for (const QueuePlace& place : queue) {
@@ -84,13 +84,13 @@ std::vector<SharedView> JobBoard::in_queue(const std::vector<QueuePlace>& queue)
     if (known == jobs_.end() || has_ended(known->second->job.state())) continue;
     JobView view{known->second->job};
     if (place.running) *view.job.mutable_progress() = place.outline.progress();
-    explain(view, outlooks[place.id]);
+    explain(view, job_forecasts[place.id]);
     views.push_back(known->second = std::make_shared<JobView>(std::move(view)));
   }
   return views;
 }
 
-std::vector<SharedView> JobBoard::outside_queue() const {
+std::vector<SharedView> JobCache::outside_queue() const {
   std::vector<SharedView> views;
   for (const auto& [id, view] : jobs_) {
     if (has_ended(view->job.state()) || !last_queue_.contains(id)) views.push_back(view);
@@ -101,13 +101,13 @@ std::vector<SharedView> JobBoard::outside_queue() const {
   return views;
 }
 
-void JobBoard::forget_the_oldest() {
+void JobCache::forget_the_oldest() {
   for (Index ended = 0; const SharedView& view : outside_queue()) {
     if (has_ended(view->job.state()) && ++ended > kEndedKept) jobs_.erase(view->job.id());
   }
 }
 
-Seconds JobBoard::longest_stall(const std::vector<QueuePlace>& queue) {
+Seconds JobCache::longest_stall(const std::vector<QueuePlace>& queue) {
   std::map<std::string, Advance> earlier = std::exchange(advances_, {});
   Seconds longest{};
   for (const QueuePlace& place : queue) {

@@ -10,11 +10,11 @@
 
 namespace farsolve::node {
 
-// Boards share the jobs that have not changed between them.
+// Listings share the jobs that have not changed between them.
 using SharedView = std::shared_ptr<const JobView>;
 
 // The jobs as they were a moment ago: hints, good for showing and for nothing else.
-struct BoardOfJobs {
+struct JobListing {
   auto views() const {
     return jobs | std::views::transform([](const SharedView& view) -> const JobView& { return *view; });
   }
@@ -27,18 +27,18 @@ struct BoardOfJobs {
 };
 
 // Follows the job table through one voter, reading only the records that changed.
-class JobBoard {
+class JobCache {
  public:
   static constexpr Index kEndedKept = 300;
   // A voter looks at every record to find those that changed, so a large table is asked less often. The queue
   // shows meanwhile how the running jobs get on, and when one comes or goes.
   static constexpr double kRecordsScannedPerS = 500;
 
-  JobBoard(control::JobTable& table, const control::Membership& members, scheduler::Gauge& gauge,
-           const Settings& settings);
+  JobCache(control::JobTable& table, const control::Membership& members,
+           scheduler::ClusterProfiler& cluster_profiler, const Settings& settings);
 
   // Waits in a fiber, one call at a time. Throws Failure.
-  std::shared_ptr<const BoardOfJobs> read();
+  std::shared_ptr<const JobListing> read();
 
  private:
   struct Advance {
@@ -55,7 +55,7 @@ class JobBoard {
 
   control::JobTable& table_;
   const control::Membership& members_;
-  scheduler::Gauge& gauge_;
+  scheduler::ClusterProfiler& cluster_profiler_;
   const Settings& settings_;
   std::string lineage_;
   std::map<std::string, SharedView> jobs_;

@@ -26,25 +26,25 @@ JobView paused(pb::Job job, const Error& outage) {
   return {std::move(job), true};
 }
 
-void explain(JobView& view, const scheduler::Outlook& outlook) {
+void explain(JobView& view, const scheduler::JobForecast& job_forecast) {
   if (view.paused || control::is_paused(view.job)) return;
   if (view.job.state() == pb::QUEUED) {
-    view.job.set_reason(outlook.reason.empty() ? "Next to start." : outlook.reason);
-    view.estimated_start = outlook.start;
+    view.job.set_reason(job_forecast.reason.empty() ? "Next to start." : job_forecast.reason);
+    view.estimated_start = job_forecast.start;
   }
   // A job that has an estimate of its own knows better.
   const bool has_own = view.job.state() == pb::RUNNING && view.job.progress().time_left_s() > 0;
-  if (!has_own && outlook.finish > Seconds(0)) view.estimated_finish = outlook.finish;
+  if (!has_own && job_forecast.finish > Seconds(0)) view.estimated_finish = job_forecast.finish;
 }
 
 Jobs::Jobs(control::JobTable& table, control::Membership& members, store::Store& store, Records& records,
-           UnfinishedJobs& unfinished, scheduler::Gauge& gauge, const Settings& settings)
+           UnfinishedJobs& unfinished, scheduler::ClusterProfiler& cluster_profiler, const Settings& settings)
     : table_(table),
       members_(members),
       store_(store),
       records_(records),
       unfinished_(unfinished),
-      gauge_(gauge),
+      cluster_profiler_(cluster_profiler),
       settings_(settings) {}
 
 Result<JobView> Jobs::status(const std::string& id, Seconds wait) {
@@ -109,15 +109,15 @@ void Jobs::explain_waits(std::span<JobView> views) {
   if (std::ranges::none_of(views, [](const JobView& view) { return view.job.state() == pb::QUEUED; })) return;
   const auto queue = table_.queue();
   if (!queue) return;
-  const scheduler::Hardware hardware = gauge_.informed_hardware();
-  const scheduler::Background background = gauge_.background(table_);
-  const auto outlooks =
+  const scheduler::Hardware hardware = cluster_profiler_.informed_hardware();
+  const scheduler::Background background = cluster_profiler_.background(table_);
+  const auto job_forecasts =
       scheduler::forecast(queue.value(), members_.workers(), settings_, hardware, background);
   for (JobView& view : views) {
     if (view.job.state() != pb::QUEUED) continue;
     // If the queue no longer has it waiting, it has only just started.
-    const auto found = outlooks.find(view.job.id());
-    explain(view, found == outlooks.end() ? scheduler::Outlook() : found->second);
+    const auto found = job_forecasts.find(view.job.id());
+    explain(view, found == job_forecasts.end() ? scheduler::JobForecast() : found->second);
   }
 }
 

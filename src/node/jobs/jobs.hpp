@@ -31,7 +31,7 @@ struct JobView {
 
 JobView paused(pb::Job job, const Error& outage);
 // Gives a queued or running job the reason and the times of its forecast.
-void explain(JobView& view, const scheduler::Outlook& outlook);
+void explain(JobView& view, const scheduler::JobForecast& job_forecast);
 
 // What clients do with jobs that exist. Calls wait in a fiber, and are safe to repeat at any worker.
 class Jobs {
@@ -39,7 +39,7 @@ class Jobs {
   static constexpr Bytes kResultPieceSize = 4 * store::kBlobBlockSize;
 
   Jobs(control::JobTable& table, control::Membership& members, store::Store& store, Records& records,
-       UnfinishedJobs& unfinished, scheduler::Gauge& gauge, const Settings& settings);
+       UnfinishedJobs& unfinished, scheduler::ClusterProfiler& cluster_profiler, const Settings& settings);
 
   // Answers after `wait`, or as soon as the job has ended, is no longer provisional, or needs its sender.
   Result<JobView> status(const std::string& id, Seconds wait = {});
@@ -71,7 +71,7 @@ class Jobs {
   store::Store& store_;
   Records& records_;
   UnfinishedJobs& unfinished_;
-  scheduler::Gauge& gauge_;
+  scheduler::ClusterProfiler& cluster_profiler_;
   const Settings& settings_;
 };
 

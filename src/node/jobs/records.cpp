@@ -116,7 +116,7 @@ Status Records::secure_all() {
 
 Result<pb::Job> Records::latest_record(const std::string& bucket, const std::vector<std::string>& witnesses) {
   return capture([&] {
-    const std::vector<store::Holding> holdings = store_.census(bucket, witnesses).value();
+    const std::vector<store::Holding> holdings = store_.quorum_inventory(bucket, witnesses).value();
     // One that cannot be read was never finished, so no client has seen it.
     if (holdings.empty()) throw Failure(error(Code::not_found, "{} holds no whole record", bucket));
     const store::Holding& latest = holdings.back();
@@ -141,22 +141,22 @@ Result<std::vector<pb::Job>> Records::latest_records(const std::vector<std::stri
 
 // The workers that must answer. Throws Failure unless all of them are live.
 std::vector<std::string> Records::summon_witnesses(const Waiver& waiver) {
-  const control::Roll roll = members_.roll().value();
+  const control::MemberSnapshot member_snapshot = members_.member_snapshot().value();
   std::vector<std::string> witnesses, absent;
   std::set<std::string> sites;
-  for (const Member& worker : roll.workers) {
+  for (const Member& worker : member_snapshot.workers) {
     sites.insert(worker.site);
     if (!waiver.workers.contains(worker.name)) (worker.live ? witnesses : absent).push_back(worker.name);
   }
   if (!absent.empty()) throw Failure(must_wait(fmt::format("no word from {}", fmt::join(absent, ", "))));
   if (waiver.other_sites) return witnesses;
-  if (!roll.rebuilt) {
+  if (!member_snapshot.rebuilt) {
     throw Failure(
         error(Code::invalid,
               "no worker has reported that the voters were rebuilt; start one whose disk is intact, "
               "or use --force"));
   }
-  // The workers that have joined may all have lost their memory of the roster.
+  // The workers that have joined may all have lost their memory of the registry.
   if (2 * sites.size() <= members_.sites().size()) {
     throw Failure(error(Code::invalid,
                         "workers of only {} of {} sites are known, so jobs could be missed; wait for "

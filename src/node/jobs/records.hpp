@@ -17,7 +17,7 @@ namespace farsolve::node {
 // What the operator lets a recovery do without, at the risk of missing a job.
 struct Waiver {
   std::set<std::string> workers;  // that are gone for good
-  bool other_sites = false;       // no worker is still to come that the roster does not list
+  bool other_sites = false;       // no worker is still to come that the registry does not list
 };
 
 // The bucket and index of the latest record that the job table knows to be in the store.

@@ -7,7 +7,7 @@
 namespace farsolve::node {
 namespace {
 
-constexpr Seconds kTablePatience{3};
+constexpr Seconds kTableTimeout{3};
 
 pb::StoreRequired blocks_of(const std::string& bucket, Index first, Index count) {
   pb::StoreRequired required;
@@ -45,7 +45,7 @@ RequiredData::RequiredData(control::JobTable& table, const control::Membership& 
 
 store::Protection RequiredData::protection(Reading reading) {
   const auto give_up = [] {
-    sleep_for(kTablePatience);
+    sleep_for(kTableTimeout);
     throw Failure(error(Code::unavailable, "the job table does not answer"));
   };
   if (!race({[&] { read_changes(reading); }, give_up}))
@@ -81,7 +81,7 @@ void RequiredData::read_changes(Reading reading) {
   const auto freshness = reading == Reading::fresh ? control::Freshness::confirmed : control::Freshness::hint;
   complete_to_ = std::max(complete_to_, table_.read_changes(complete_to_, take, freshness).value());
   table_size_ += created;
-  recent_until_ = now() + Seconds(table_size_ / JobBoard::kRecordsScannedPerS);
+  recent_until_ = now() + Seconds(table_size_ / JobCache::kRecordsScannedPerS);
 }
 
 }  // namespace farsolve::node

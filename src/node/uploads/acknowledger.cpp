@@ -184,7 +184,7 @@ Acknowledger::Stage Acknowledger::stage_of(const pb::Job& job, Instant first_see
 bool Acknowledger::hears_most_workers(const pb::Job& job) {
   const std::vector<Member> workers = members_.workers();
   if (2 * std::ranges::count(workers, true, &Member::live) <= std::ssize(workers)) return false;
-  const bool hears = store_.census(job.rhs().bucket(), {}).ok();
+  const bool hears = store_.quorum_inventory(job.rhs().bucket(), {}).ok();
   isolated_since_ = hears ? std::nullopt : std::optional(isolated_since_.value_or(now()));
   if (!hears && now() - *isolated_since_ > kLongestIsolation) isolated_since_.reset(), members_.stand_aside();
   return hears;

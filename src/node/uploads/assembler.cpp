@@ -11,7 +11,7 @@ namespace {
 
 // As much as the parts that arrive whole may take.
 constexpr Bytes kAssemblyMemory = 64 * kMiB, kLeastPartCost = 256 * kKiB;
-constexpr Seconds kHoldPatience{30}, kLongestPoll{2};
+constexpr Seconds kHoldTimeout{30}, kLongestPoll{2};
 // A piece's home, its backup, and those who stand in for them.
 constexpr Index kCandidates = 5;
 constexpr Index kHomesAtOnce = 16;
@@ -117,7 +117,7 @@ Status Assembler::hold_at(const std::string& worker, const pb::HoldPieces& reque
     if (worker == directory_.self().name) return hold(request, records);
     Buffer payload;
     offload(Lane::io, [&] { payload = PieceRecord::join(records); });
-    call_while_live<pb::PiecesHeld>(rpc_, directory_, worker, request, kHoldPatience, payload).value();
+    call_while_live<pb::PiecesHeld>(rpc_, directory_, worker, request, kHoldTimeout, payload).value();
   });
 }
 
@@ -155,7 +155,7 @@ void Assembler::assemble_in_background(const UploadKey& upload, Index part) {
 pb::PartAssembled Assembler::assemble(const pb::AssemblePart& request) {
   const UploadKey upload = UploadKey::parse(request.upload());
   const Index part = request.part();
-  demand(is_below(part, upload.parts.count()), "a part to assemble is one of the matrix's");
+  validate(is_below(part, upload.parts.count()), "a part to assemble is one of the matrix's");
   const auto permit = memory_.acquire(std::max(upload.parts.size(part), kLeastPartCost));
   const GatheredPart gathered = gather_part({rpc_, directory_, store_, staged_}, request);
   const Digest& digest = gathered.outcome.digest();

@@ -15,7 +15,7 @@ namespace farsolve::node {
 // A call that may take long, but ends soon after the worker is found to be down.
 template <class Reply, class Request>
 Result<With<Reply>> call_while_live(Rpc& rpc, const Directory& directory, const std::string& worker,
-                                    const Request& request, Seconds patience, Buffer payload = {}) {
+                                    const Request& request, Seconds timeout, Buffer payload = {}) {
   const auto address = [&] {
     for (const Member& member : directory.workers()) {
       if (member.name == worker && member.live) return member.address;
@@ -23,11 +23,10 @@ Result<With<Reply>> call_while_live(Rpc& rpc, const Directory& directory, const 
     throw Failure(error(Code::unavailable, "worker {} is down", worker));
   };
   With<Reply> reply;
-  const Status outcome =
-      race({[&] { reply = rpc.call<Reply>(address(), request, patience, payload).value(); },
-            [&] {
-              for (;;) sleep_for(Seconds(0.5)), address();
-            }});
+  const Status outcome = race({[&] { reply = rpc.call<Reply>(address(), request, timeout, payload).value(); },
+                               [&] {
+                                 for (;;) sleep_for(Seconds(0.5)), address();
+                               }});
   if (!outcome) return outcome.error();
   return reply;
 }

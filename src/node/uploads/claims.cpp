@@ -267,11 +267,11 @@ std::optional<pb::Job> Claims::job_to_give_way(bool spare_first) {
 // Only a newcomer that passes one in the moment of its grant can overdraw the disks, which stall() puts
 // right.
 Claims::Line Claims::line_of(const std::string& id) {
-  const control::Demand demand = table_.demand().value();
-  Line line{.acknowledged = demand.acknowledged};
+  const control::DiskDemand disk_demand = table_.disk_demand().value();
+  Line line{.acknowledged = disk_demand.acknowledged};
   line.stalled_ahead = !std::ranges::all_of(line.acknowledged, holds_room);
   bool ahead = true;
-  for (const Upload& upload : demand.uploads) {
+  for (const Upload& upload : disk_demand.uploads) {
     ahead = ahead && upload.id != id;
     if (upload.id != id && holds_room(upload.claim)) line.granted.push_back(upload);
     if (ahead && upload.claim.state() == pb::Claim::WAITING) line.waiting_ahead.push_back(upload);
@@ -307,8 +307,8 @@ Status Claims::find_room(const std::string& id, const pb::Claim& claim, const Li
 
   Line counted = line;
   store::Room room = measure(id, claim, line);
-  if (const std::set<std::string> passed = squatters(id, line, room.stored); !passed.empty()) {
-    probe("node.squatters_passed");
+  if (const std::set<std::string> passed = idle_holders(id, line, room.stored); !passed.empty()) {
+    probe("node.idle_holders_passed");
     for (auto* uploads : {&counted.granted, &counted.waiting_ahead})
       std::erase_if(*uploads, [&](const Upload& upload) { return passed.contains(owner_of(upload.id)); });
   }
@@ -360,7 +360,7 @@ std::map<std::string, Bytes> Claims::shared_matrices(const pb::Claim& own, const
 
 // The other owners who have held room for long while next to nothing was stored. Their claims never lapse if
 // they keep asking for them, or keep making new ones, which costs them nothing.
-std::set<std::string> Claims::squatters(const std::string& id, const Line& line, Bytes stored) {
+std::set<std::string> Claims::idle_holders(const std::string& id, const Line& line, Bytes stored) {
   std::erase_if(standstills_, [&](const auto& entry) {
     return now() - entry.second.seen_at > kLapsesRemembered * lapse_after_;
   });
@@ -485,9 +485,9 @@ Error Claims::stall(const pb::Job& job) {
 }
 
 void Claims::take_back_after(const std::string& id, const std::string& reason) {
-  const control::Demand demand = table_.demand().value();
+  const control::DiskDemand disk_demand = table_.disk_demand().value();
   bool later = false;
-  for (const Upload& upload : demand.uploads) {
+  for (const Upload& upload : disk_demand.uploads) {
     if (later && holds_room(upload.claim) && upload.claim.matrix_size() > 0) {
       probe("node.claim_taken_back");
       move(upload.id, upload.claim.state(), pb::Claim::WAITING, reason);

@@ -9,7 +9,7 @@
 namespace farsolve::node {
 namespace {
 
-constexpr Seconds kSurveyPatience{40}, kAssemblyPatience{120}, kArrivalsPatience{0.5};
+constexpr Seconds kSurveyTimeout{40}, kAssemblyTimeout{120}, kArrivalsTimeout{0.5};
 constexpr Index kPartsAtOnce = 128;
 // Enough to tell the sender what is wrong.
 constexpr std::size_t kMostFaultyParts = 512;
@@ -51,10 +51,11 @@ class Round {
     Index busy = 0;
     for_each_index(std::ssize(workers), std::ssize(workers), [&](Index i) {
       const auto reply =
-          call_while_live<pb::Leftovers>(rpc_, directory_, workers[i].name, question, kSurveyPatience);
+          call_while_live<pb::Leftovers>(rpc_, directory_, workers[i].name, question, kSurveyTimeout);
       busy += std::clamp<Index>(reply->message.busy_parts(), 0, upload_.parts.count());
       for (const auto& leftover : reply->message.parts()) {
-        demand(is_below(leftover.part(), upload_.parts.count()), "leftover pieces are of the matrix's parts");
+        validate(is_below(leftover.part(), upload_.parts.count()),
+                 "leftover pieces are of the matrix's parts");
         holders_[leftover.part()].emplace(leftover.entries(), workers[i].name);
       }
     }).value();
@@ -90,7 +91,7 @@ class Round {
   bool gaps_are_out_of_date() const {
     if (gaps_.parts.empty()) return false;
     // With most workers away the parts may well be there, and a sender that has exited cannot repeat them.
-    store_.census(bucket_name("matrix", upload_.job_id), {}).value();
+    store_.quorum_inventory(bucket_name("matrix", upload_.job_id), {}).value();
     store_.check_enough_live(upload_.parts.size(0)).value();
     const auto stored = stored_versions(store_, upload_.job_id, upload_.parts, expected_);
     return std::ranges::any_of(gaps_.parts,
@@ -130,21 +131,21 @@ class Round {
       worker = *request.holders().rbegin(), request.mutable_holders()->RemoveLast();
 
     const pb::PartAssembled outcome =
-        call_while_live<pb::PartAssembled>(rpc_, directory_, worker, request, kAssemblyPatience)->message;
+        call_while_live<pb::PartAssembled>(rpc_, directory_, worker, request, kAssemblyTimeout)->message;
     note(gaps_, part, outcome.gaps());
     note(conflicts_, part, outcome.conflicts());
-    demand(outcome.digest().size() == PieceRecord::kDigestSize ||
-               outcome.gaps_size() + outcome.conflicts_size() > 0,
-           "an assembled part has a digest or a fault");
+    validate(outcome.digest().size() == PieceRecord::kDigestSize ||
+                 outcome.gaps_size() + outcome.conflicts_size() > 0,
+             "an assembled part has a digest or a fault");
     digests_[part] = outcome.digest();
   }
 
   void note(Faults& faults, Index part, const auto& regions) const {
     if (!regions.empty()) faults.parts.push_back(part);
     for (const pb::PartAssembled::Region& region : regions) {
-      demand(region.first_row() >= upload_.parts.first_row(part) &&
-                 region.end_row() <= upload_.parts.first_row(part + 1),
-             "a part's faults lie inside it");
+      validate(region.first_row() >= upload_.parts.first_row(part) &&
+                   region.end_row() <= upload_.parts.first_row(part + 1),
+               "a part's faults lie inside it");
       faults.regions.push_back({region.first_row(), region.end_row(), region.columns()});
     }
   }
@@ -197,7 +198,7 @@ double arrived_fraction(Rpc& rpc, const Directory& directory, const UploadKey& u
   question.set_upload(upload.name());
   double arrived = 0, due = 0;
   for_each_index(std::ssize(workers), std::ssize(workers), [&](Index i) {
-    const auto reply = rpc.call<pb::Arrivals>(workers[i].address, question, kArrivalsPatience);
+    const auto reply = rpc.call<pb::Arrivals>(workers[i].address, question, kArrivalsTimeout);
     if (reply) arrived += double(reply->message.arrived()), due += double(reply->message.due());
   }).value();
   return due > 0 ? std::clamp(arrived / due, 0.0, 1.0) : 0;

@@ -6,7 +6,7 @@
 namespace farsolve::node {
 namespace {
 
-constexpr Seconds kFetchPatience{60};
+constexpr Seconds kFetchTimeout{60};
 
 void write_regions(const std::vector<Region>& regions,
                    google::protobuf::RepeatedPtrField<pb::PartAssembled::Region>& messages) {
@@ -67,11 +67,11 @@ class Gathering {
   std::vector<PieceRecord> ask(const std::string& holder, const Question& question, Buffer payload,
                                PieceRecord::Form form) const {
     const auto reply = call_while_live<pb::Pieces>(sources_.rpc, sources_.directory, holder, question,
-                                                   kFetchPatience, payload);
+                                                   kFetchTimeout, payload);
     std::vector<PieceRecord> records = PieceRecord::split(reply->payload, upload_.parts, form);
     for (const PieceRecord& record : records)
-      demand(record.piece().part(upload_.parts) == request_.part(),
-             "pieces are of the part that was asked for");
+      validate(record.piece().part(upload_.parts) == request_.part(),
+               "pieces are of the part that was asked for");
     return records;
   }
 
@@ -134,7 +134,7 @@ GatheredPart gather_part(const PartSources& sources, const pb::AssemblePart& req
 Buffer read_records(StagedPieces& staged, const UploadKey& upload, const std::vector<PieceRecord>& headers) {
   Bytes most = 0, size = 0;
   for (const PieceRecord& header : headers) most += PieceRecord::size_of(header.piece(), upload.parts.dtype);
-  demand(most <= kMaxPiecesBytes, "pieces are fetched a few at a time");
+  validate(most <= kMaxPiecesBytes, "pieces are fetched a few at a time");
   const Buffer records = Buffer::allocate(most);
   for (const PieceRecord& header : headers) {
     staged.read(upload, header, [&](const PieceRecord& record) {

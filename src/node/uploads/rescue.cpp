@@ -28,7 +28,7 @@ bool hears_most_workers(store::Store& store, const Directory& directory, const p
   for (const Member& worker : directory.workers()) {
     if (worker.live) live.push_back(worker.name);
   }
-  return 2 * live.size() > directory.workers().size() && store.census(job.rhs().bucket(), live);
+  return 2 * live.size() > directory.workers().size() && store.quorum_inventory(job.rhs().bucket(), live);
 }
 
 }  // namespace

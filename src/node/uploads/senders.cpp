@@ -6,7 +6,7 @@
 namespace farsolve::node {
 namespace {
 
-constexpr Seconds kPatience{6}, kAskInterval{0.2};
+constexpr Seconds kTimeout{6}, kAskInterval{0.2};
 
 void mark(std::vector<bool>& heard, const pb::RowRanges& rows) {
   for (Index marked_to = 0; const pb::RowRanges::Range& range : rows.ranges()) {
@@ -25,7 +25,7 @@ Senders::Senders(Rpc& rpc, const Directory& directory)
           [this](const auto& question, Buffer) { return With{heard_since_asked(question)}; })) {}
 
 void Senders::forget_old_roll_calls() {
-  std::erase_if(roll_calls_, [](const auto& call) { return now() - call.second.asked_at > 2 * kPatience; });
+  std::erase_if(roll_calls_, [](const auto& call) { return now() - call.second.asked_at > 2 * kTimeout; });
 }
 
 void Senders::hear(const std::string& job_id, const pb::RowRanges& rows) {
@@ -36,7 +36,7 @@ void Senders::hear(const std::string& job_id, const pb::RowRanges& rows) {
 }
 
 pb::RowRanges Senders::heard_since_asked(const pb::AskSenders& question) {
-  demand(is_below(question.n(), kMaxOrder + 1), "a roll call is of a matrix's rows");
+  validate(is_below(question.n(), kMaxOrder + 1), "a roll call is of a matrix's rows");
   forget_old_roll_calls();
   const auto [call, is_new] = roll_calls_.try_emplace(question.roll_call());
   if (is_new) call->second = {question.job_id(), std::vector<bool>(question.n()), now()};
@@ -59,11 +59,11 @@ std::vector<Index> Senders::rows_without_sender(const std::string& job_id, Index
   std::vector<bool> heard(n);
   const auto keep_asking = [&](Index i) {
     for (;; sleep_for(kAskInterval)) {
-      const auto reply = rpc_.call<pb::RowRanges>(workers[i].address, question, kPatience);
+      const auto reply = rpc_.call<pb::RowRanges>(workers[i].address, question, kTimeout);
       if (reply) mark(heard, reply->message);
     }
   };
-  const auto await_all_rows = [&, deadline = now() + kPatience] {
+  const auto await_all_rows = [&, deadline = now() + kTimeout] {
     while (now() < deadline && std::find(heard.begin(), heard.end(), false) != heard.end())
       sleep_for(kAskInterval / 4);
   };

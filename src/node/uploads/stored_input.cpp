@@ -125,11 +125,12 @@ class InputCheck {
     if (!unprotected(array, holdings).empty()) {
       // A worker has failed since the parts arrived, or they have been only a cache for a while.
       if (has_parity) probe("node.input_protected_again");
-      const auto mended = store_.protect(array.bucket, array.digests, array.redundancy, wan_bytes_);
-      if (!mended && mended.error().code != Code::not_found && !is_worth_sending_again(array, mended.error()))
-        throw Failure(with_advice(array, mended.error()));
-      if (!mended && array.shared) throw Failure(why_unreadable());
-      holdings = mended ? mended.value() : store_.inventory(array.bucket, array.redundancy).value();
+      const auto repaired = store_.protect(array.bucket, array.digests, array.redundancy, wan_bytes_);
+      if (!repaired && repaired.error().code != Code::not_found &&
+          !is_worth_sending_again(array, repaired.error()))
+        throw Failure(with_advice(array, repaired.error()));
+      if (!repaired && array.shared) throw Failure(why_unreadable());
+      holdings = repaired ? repaired.value() : store_.inventory(array.bucket, array.redundancy).value();
     }
     if (const auto wanting = unprotected(array, holdings); !wanting.empty()) {
       throw Failure(error(array.shared ? Code::unavailable : Code::corrupt,
@@ -141,7 +142,7 @@ class InputCheck {
   // Two holders can be out of reach for good and still be listed as live.
   bool is_worth_sending_again(const Array& array, const Error& failure) const {
     return failure.code == Code::unavailable && !array.shared &&
-           array.redundancy == store::Redundancy::two_copies && store_.census(array.bucket, {});
+           array.redundancy == store::Redundancy::two_copies && store_.quorum_inventory(array.bucket, {});
   }
 
   // While one worker is out of reach, nobody can say that a borrowed part is lost, and waiting may not help.

@@ -16,7 +16,7 @@
 namespace farsolve::node {
 namespace {
 
-// See check_hoard().
+// See check_stored_parts().
 constexpr Index kCountsPerCharge = 2;
 constexpr Index kMostPerCharge = 3;
 // However small, a part takes pages of disk and a place in memory. Only a small job's are under this size.
@@ -321,14 +321,14 @@ store::Redundancy Uploads::put_part(const Part& part, const std::string& kind, c
   const auto receipt = store_.put(block, part.bytes, home_site, home_worker, redundancy);
   if (!receipt && receipt.error().code == Code::no_space) throw Failure(claims_.stall(job));
   if (!receipt) throw Failure({Code::unavailable, receipt.error().message});
-  check_hoard(job, part.bytes.size());
+  check_stored_parts(job, part.bytes.size());
   claims_.resume(job);
   return redundancy;
 }
 
 // Parts with other digests or shapes lie side by side, so an upload can store more than it was charged for.
 // Counting asks every worker, so it is done at random, a few times for each charge's worth of parts.
-void Uploads::check_hoard(const pb::Job& job, Bytes part_size) {
+void Uploads::check_stored_parts(const pb::Job& job, Bytes part_size) {
   const Bytes charged = control::charge_of(job).stored_bytes();
   if (table_.owner(job.id()).max_stored_bytes() == 0 || charged == 0) return;
   const Bytes least_weight = charged / (kMostSmallParts + charged / kLeastPartSize);
@@ -341,7 +341,7 @@ void Uploads::check_hoard(const pb::Job& job, Bytes part_size) {
     for (const store::Holding& holding : holdings.value()) stored += std::max(holding.size, least_weight);
   }
   if (stored <= kMostPerCharge * charged) return;
-  probe("node.hoard_cancelled");
+  probe("node.excess_parts_cancelled");
   const std::string reason =
       fmt::format("the upload stored more than {} times what it counts against the quota, and was cancelled",
                   kMostPerCharge);

@@ -95,7 +95,7 @@ class Uploads {
   store::Redundancy store_matrix_part(const Part& part, const std::string& home_site);
   store::Redundancy put_part(const Part& part, const std::string& kind, const std::string& home_site,
                              const std::string& home_worker);
-  void check_hoard(const pb::Job& job, Bytes part_size);
+  void check_stored_parts(const pb::Job& job, Bytes part_size);
   void touch_now_and_then(const std::string& id);
   store::Redundancy redundancy_for(const pb::Job& job, const std::string& kind) const;
   Completion complete(const pb::Job& job, const MatrixParts& parts, Instant deadline = Instant::max());

@@ -7,7 +7,7 @@
 namespace farsolve::node {
 namespace {
 
-// So that a reply comes well within a client's patience.
+// So that a reply comes well within a client's timeout.
 constexpr Seconds kLongestAssembly{10};
 // How many workers may be asked about one upload's progress in a second.
 constexpr double kArrivalQuestionsPerSecond = 256;

@@ -15,7 +15,7 @@ constexpr Seconds kBetweenLooks{1};
 
 }  // namespace
 
-CoordinatorWatch::CoordinatorWatch(Runtime& runtime, Rpc& rpc, control::Membership& members)
+CoordinatorMonitor::CoordinatorMonitor(Runtime& runtime, Rpc& rpc, control::Membership& members)
     : rpc_(rpc), members_(members), scope_(runtime) {
   losses_ = rpc.on_loss([this](const Address& peer) {
     if (scope_.size() > 0) return;
@@ -31,7 +31,7 @@ CoordinatorWatch::CoordinatorWatch(Runtime& runtime, Rpc& rpc, control::Membersh
   });
 }
 
-bool CoordinatorWatch::refuses_connections(const Address& address) {
+bool CoordinatorMonitor::refuses_connections(const Address& address) {
   for (Index refusals = 0; refusals < kRefusalsForCrash; ++refusals) {
     sleep_for(kBetweenTries);
     const Instant asked = now();
@@ -40,11 +40,11 @@ bool CoordinatorWatch::refuses_connections(const Address& address) {
   return true;
 }
 
-bool CoordinatorWatch::answers(const Address& address) {
+bool CoordinatorMonitor::answers(const Address& address) {
   return rpc_.call<pb::solving::Done>(address, pb::solving::Ping(), 2 * kRefusalComesWithin).ok();
 }
 
-bool CoordinatorWatch::is_listed_live(const std::string& name) const {
+bool CoordinatorMonitor::is_listed_live(const std::string& name) const {
   return std::ranges::any_of(members_.workers(),
                              [&](const Member& worker) { return worker.live && worker.name == name; });
 }

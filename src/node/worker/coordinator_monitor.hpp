@@ -9,9 +9,9 @@ namespace farsolve::node {
 // its missing heartbeats would say in several. A mistake costs one takeover, since epochs are fenced.
 // A broken link can refuse too, and its two ends would depose each other for ever. So a worker reports no
 // second crash until the first is borne out: the accused is listed as down, or answers again.
-class CoordinatorWatch {
+class CoordinatorMonitor {
  public:
-  CoordinatorWatch(Runtime& runtime, Rpc& rpc, control::Membership& members);
+  CoordinatorMonitor(Runtime& runtime, Rpc& rpc, control::Membership& members);
 
  private:
   bool refuses_connections(const Address& address);

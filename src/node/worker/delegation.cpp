@@ -13,12 +13,12 @@ namespace {
 constexpr Seconds kReportInterval{1}, kGlance{0.4};
 // Longer than an election. Without the voters it can move no checkpoint on, and another worker may.
 constexpr Seconds kLongestWithoutVoters{15};
-// A deputy is busy. Taking its job back costs an epoch, as its death would.
+// A delegate is busy. Taking its job back costs an epoch, as its death would.
 constexpr double kTimeoutsOfSilence = 1.5;
 
 }  // namespace
 
-Deputies::Deputies(job::Services services, control::Membership& members)
+Delegation::Delegation(job::Services services, control::Membership& members)
     : services_(services), members_(members), scope_(services.runtime) {
   service_ =
       services.rpc.serve<pb::Coordinate, pb::Coordinating>([this](const pb::Coordinate& request, Buffer) {
@@ -28,27 +28,28 @@ Deputies::Deputies(job::Services services, control::Membership& members)
       });
 }
 
-void Deputies::resign() {
+void Delegation::resign() {
   service_.reset();
   scope_.cancel();
   scope_.join();
 }
 
-Status Deputies::coordinate(const control::Admission& admission) {
-  const std::optional<Member> deputy = choose(admission);
-  const std::string name = deputy ? deputy->name : members_.self().name;
+Status Delegation::coordinate(const control::Admission& admission) {
+  const std::optional<Member> delegate = choose(admission);
+  const std::string name = delegate ? delegate->name : members_.self().name;
   ++jobs_[name];
   const std::shared_ptr<void> uncount(nullptr, [&](void*) {
     if (--jobs_[name] == 0) jobs_.erase(name);
   });
-  if (deputy) return capture([&] { see_through(admission, *deputy); });
+  if (delegate) return capture([&] { see_through(admission, *delegate); });
   supersede(admission.job_id);
   JobLog{admission.job_id}.info("Coordinating it");
-  return job::coordinate(services_, admission.job_id, admission.berth, [this] { members_.stand_aside(); });
+  return job::coordinate(services_, admission.job_id, admission.allocation,
+                         [this] { members_.stand_aside(); });
 }
 
 // Only a job that has yet to begin gets one: so a job that kills its coordinators is counted in one place.
-std::optional<Member> Deputies::choose(const control::Admission& admission) const {
+std::optional<Member> Delegation::choose(const control::Admission& admission) const {
   if (!jobs_.contains(members_.self().name)) return std::nullopt;
   const auto job = services_.jobs.peek(admission.job_id);
   if (!job || job->state() != pb::QUEUED || !job->attempts().empty() || job->retries() > 0 ||
@@ -61,29 +62,31 @@ std::optional<Member> Deputies::choose(const control::Admission& admission) cons
   if (idle.empty()) return std::nullopt;
   std::ranges::rotate(idle, idle.begin() + services_.runtime.random() % idle.size());
   return std::ranges::min(idle, {}, [&](const Member& worker) {
-    return std::ranges::count(admission.berth.low_rank.team(), worker.name);
+    return std::ranges::count(admission.allocation.low_rank.team(), worker.name);
   });
 }
 
-void Deputies::see_through(const control::Admission& admission, const Member& deputy) {
+void Delegation::see_through(const control::Admission& admission, const Member& delegate) {
   pb::Coordinate request;
   request.set_job_id(admission.job_id);
   request.set_epoch(
-      services_.jobs.appoint(admission.job_id, members_.self().name, deputy.name, admission.berth)->epoch());
-  probe("node.deputy_appointed");
-  const Seconds patience =
+      services_.jobs.appoint(admission.job_id, members_.self().name, delegate.name, admission.allocation)
+          ->epoch());
+  probe("node.delegate_appointed");
+  const Seconds timeout =
       kReportInterval + Seconds(kTimeoutsOfSilence * services_.settings.failure_timeout_s);
   for (;;) {
-    const auto reply = services_.rpc.call<pb::Coordinating>(deputy.address, request, patience);
+    const auto reply = services_.rpc.call<pb::Coordinating>(delegate.address, request, timeout);
     if (reply && reply->message.done()) return;
     if (reply) continue;
-    probe("node.deputy_failed");
-    throw Failure(error(Code::unavailable, "its deputy {} failed: {}", deputy.name, reply.error().message));
+    probe("node.delegate_failed");
+    throw Failure(
+        error(Code::unavailable, "its delegate {} failed: {}", delegate.name, reply.error().message));
   }
 }
 
 // Returns whether it is done. Running a job again, after its outcome was forgotten, is fenced.
-bool Deputies::report(const std::string& job_id, Epoch appointment) {
+bool Delegation::report(const std::string& job_id, Epoch appointment) {
   if (members_.is_coordinator()) throw Failure(error(Code::fenced, "it holds the role itself now"));
   if (!tasks_.contains(job_id) || tasks_.at(job_id)->appointment < appointment) {
     supersede(job_id);
@@ -91,7 +94,7 @@ bool Deputies::report(const std::string& job_id, Epoch appointment) {
     const auto task = tasks_[job_id] = std::make_shared<Task>();
     task->appointment = appointment;
     scope_.spawn([this, job_id, task] {
-      task->outcome = act_as_deputy(job_id, *task);
+      task->outcome = act_as_delegate(job_id, *task);
       task->changed.notify();
       if (!task->superseded) std::ignore = services_.jobs.report_survival(job_id);
     });
@@ -103,15 +106,15 @@ bool Deputies::report(const std::string& job_id, Epoch appointment) {
 }
 
 // The job table cannot tell two runs on one worker apart, and they would fence each other for ever.
-void Deputies::supersede(const std::string& job_id) {
+void Delegation::supersede(const std::string& job_id) {
   const auto entry = tasks_.extract(job_id);
   if (entry.empty()) return;
   entry.mapped()->superseded = true;
   entry.mapped()->changed.notify();
 }
 
-Status Deputies::act_as_deputy(const std::string& job_id, Task& task) {
-  JobLog{job_id}.info("Coordinating it, as a deputy");
+Status Delegation::act_as_delegate(const std::string& job_id, Task& task) {
+  JobLog{job_id}.info("Coordinating it, as a delegate");
   const auto stand_aside = [] {
     throw Failure(error(Code::unavailable, "most workers are out of its reach"));
   };
@@ -123,7 +126,7 @@ Status Deputies::act_as_deputy(const std::string& job_id, Task& task) {
       if (unheard > kLongestWithoutVoters)
         throw Failure(error(Code::unavailable, "the voters are out of its reach"));
     }
-    probe("node.deputy_superseded");
+    probe("node.delegate_superseded");
     throw Failure(error(Code::fenced, "job {} has been given to it again", job_id));
   };
   return race({[&] { job::coordinate(services_, job_id, {}, stand_aside).value(); }, until_it_must_stop});

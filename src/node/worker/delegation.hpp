@@ -11,15 +11,15 @@
 namespace farsolve::node {
 
 // Spreads the coordination of jobs over the workers, since one core cannot order, poll and refine for several
-// large ones. The holder of the role coordinates one itself, and appoints a *deputy* for each that starts
-// beside it. A job whose deputy fails comes back to the holder. One in every worker.
-class Deputies {
+// large ones. The holder of the role coordinates one itself, and appoints a *delegate* for each that starts
+// beside it. A job whose delegate fails comes back to the holder. One in every worker.
+class Delegation {
  public:
-  Deputies(job::Services services, control::Membership& members);
+  Delegation(job::Services services, control::Membership& members);
 
   // As job::coordinate(), for the holder of the role.
   Status coordinate(const control::Admission& admission);
-  // Gives up the jobs for which this worker is the deputy, and takes no more.
+  // Gives up the jobs for which this worker is the delegate, and takes no more.
   void resign();
 
  private:
@@ -31,9 +31,9 @@ class Deputies {
   };
 
   std::optional<Member> choose(const control::Admission& admission) const;
-  void see_through(const control::Admission& admission, const Member& deputy);
+  void see_through(const control::Admission& admission, const Member& delegate);
   bool report(const std::string& job_id, Epoch appointment);
-  Status act_as_deputy(const std::string& job_id, Task& task);
+  Status act_as_delegate(const std::string& job_id, Task& task);
   void supersede(const std::string& job_id);
 
   const job::Services services_;

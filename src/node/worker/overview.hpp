@@ -17,7 +17,7 @@ struct WorkerView {
   std::string_view state() const;
 
   Member member;
-  std::optional<pb::Effort> effort;
+  std::optional<pb::Utilisation> utilisation;
 };
 
 struct ClusterView {
@@ -36,11 +36,11 @@ class Overview {
   static constexpr Seconds kInterval{1.5};
 
   Overview(Runtime& runtime, Rpc& rpc, control::Membership& members, RequiredData& required_data,
-           UnfinishedJobs& unfinished, JobBoard board);
+           UnfinishedJobs& unfinished, JobCache job_cache);
 
   ClusterView cluster();
   // Without a quorum, the unfinished jobs are paused. Fails with unavailable if nothing recent is known.
-  Result<std::shared_ptr<const BoardOfJobs>> jobs();
+  Result<std::shared_ptr<const JobListing>> jobs();
 
  private:
   struct Source {
@@ -50,21 +50,21 @@ class Overview {
   };
 
   void freshen(std::initializer_list<Source*> sources);
-  void read_efforts();
-  Result<std::shared_ptr<const BoardOfJobs>> paused_jobs(const Error& outage) const;
+  void read_utilisations();
+  Result<std::shared_ptr<const JobListing>> paused_jobs(const Error& outage) const;
 
   Rpc& rpc_;
   control::Membership& members_;
   RequiredData& required_data_;
   UnfinishedJobs& unfinished_;
-  JobBoard board_;
+  JobCache job_cache_;
 
-  std::shared_ptr<const BoardOfJobs> jobs_;
+  std::shared_ptr<const JobListing> jobs_;
   std::optional<std::pair<Instant, store::Protection>> protection_;
-  std::optional<std::pair<Instant, pb::Efforts>> efforts_;
-  Source jobs_source_{[this] { jobs_ = board_.read(); }};
+  std::optional<std::pair<Instant, pb::Utilisations>> utilisations_;
+  Source jobs_source_{[this] { jobs_ = job_cache_.read(); }};
   Source protection_source_;
-  Source efforts_source_{[this] { read_efforts(); }};
+  Source utilisations_source_{[this] { read_utilisations(); }};
   Signal read_;
   Scope scope_;
 };

@@ -34,12 +34,12 @@ Worker::Worker(Seams seams, NodeConfig config, Bytes memory, scheduler::Speed sp
       members_(seams.runtime, seams.rpc, seams.etcd, seams.disk, config_, member_of(config_, memory)),
       accounts_(seams.runtime, seams.rpc, seams.etcd, seams.disk, members_, config_),
       store_(seams.runtime, seams.rpc, seams.disk, members_, config_.settings),
-      gauge_(seams.runtime, seams.rpc, members_, seams.etcd, config_.settings, speed),
+      cluster_profiler_(seams.runtime, seams.rpc, members_, seams.etcd, config_.settings, speed),
       unfinished_(seams.runtime, seams.rpc, members_, table_),
       records_(seams.runtime, members_, accounts_, table_, store_, unfinished_),
-      uploads_(seams.runtime, seams.rpc, seams.disk, table_, members_, store_, records_, gauge_.meter(),
-               config_.settings),
-      jobs_(table_, members_, store_, records_, unfinished_, gauge_, config_.settings),
+      uploads_(seams.runtime, seams.rpc, seams.disk, table_, members_, store_, records_,
+               cluster_profiler_.meter(), config_.settings),
+      jobs_(table_, members_, store_, records_, unfinished_, cluster_profiler_, config_.settings),
       refinement_memory_(memory, [this] { return solver_->factor_bytes(); }),
       scope_(seams.runtime) {
   store_.open().value();
@@ -47,13 +47,14 @@ Worker::Worker(Seams seams, NodeConfig config, Bytes memory, scheduler::Speed sp
     return control::retention_of(bucket, seams_.etcd, members_.lineage(), config_.settings, confirm_from);
   });
   solver_.emplace(services());
-  deputies_.emplace(services(), members_);
+  delegation_.emplace(services(), members_);
   dispatcher_.emplace(
       seams.runtime, table_, members_, config_.settings,
       [this](const auto& queue) {
         const bool some_wait = !queue.empty() && !queue.back().running;
-        const auto background = some_wait ? gauge_.background(table_) : scheduler::Background();
-        return scheduler::admit(queue, members_.workers(), config_.settings, gauge_.hardware(), background);
+        const auto background = some_wait ? cluster_profiler_.background(table_) : scheduler::Background();
+        return scheduler::admit(queue, members_.workers(), config_.settings, cluster_profiler_.hardware(),
+                                background);
       },
       [this](const control::Admission& admission) { return run_job(admission); });
   acknowledger_.emplace(seams.runtime, seams.rpc, table_, members_, store_, records_, config_.settings);
@@ -71,27 +72,28 @@ Worker::Worker(Seams seams, NodeConfig config, Bytes memory, scheduler::Speed sp
 void Worker::leave() {
   dispatcher_->stop();
   dispatcher_.reset();
-  deputies_->resign();
+  delegation_->resign();
   members_.leave();
 }
 
 job::Services Worker::services() {
-  return {seams_.runtime, seams_.rpc,       seams_.disk, members_,          store_,
-          table_,         config_.settings, efforts_,    refinement_memory_};
+  return {seams_.runtime, seams_.rpc,       seams_.disk,   members_,          store_,
+          table_,         config_.settings, utilisations_, refinement_memory_};
 }
 
 Status Worker::run_job(const control::Admission& admission) {
   const std::string& id = admission.job_id;
   const bool began_alone = jobs_begun_ == jobs_ended_;
-  const Index number = ++jobs_begun_, parts_before = gauge_.meter().parts_noted();
+  const Index number = ++jobs_begun_, parts_before = cluster_profiler_.meter().parts_noted();
   const std::shared_ptr<void> count_ending(nullptr, [this](void*) { ++jobs_ended_; });
-  const Status outcome = deputies_->coordinate(admission);
-  const bool alone = began_alone && number == jobs_begun_ && parts_before == gauge_.meter().parts_noted();
+  const Status outcome = delegation_->coordinate(admission);
+  const bool alone =
+      began_alone && number == jobs_begun_ && parts_before == cluster_profiler_.meter().parts_noted();
   scope_.spawn([this, id, alone] {
     const pb::Job job = table_.get(id).value();
     if (control::is_paused(job)) return unfinished_.announce(job);
     records_.secure(job).value();
-    gauge_.learn_from(job, alone);
+    cluster_profiler_.learn_from(job, alone);
   });
   return outcome;
 }

@@ -52,7 +52,7 @@ class Worker {
   control::Accounts& accounts() { return accounts_; }
   control::JobTable& table() { return table_; }
   store::Store& store() { return store_; }
-  scheduler::Gauge& gauge() { return gauge_; }
+  scheduler::ClusterProfiler& cluster_profiler() { return cluster_profiler_; }
   job::Worker& solver() { return *solver_; }
   const job::Worker& solver() const { return *solver_; }
   job::Services services();
@@ -68,20 +68,21 @@ class Worker {
   control::Membership members_;
   control::Accounts accounts_;
   store::Store store_;
-  scheduler::Gauge gauge_;
+  scheduler::ClusterProfiler cluster_profiler_;
   UnfinishedJobs unfinished_;
   Records records_;
   Uploads uploads_;
   Jobs jobs_;
   RequiredData required_data_{table_, members_, store_};
-  CoordinatorWatch coordinator_watch_{seams_.runtime, seams_.rpc, members_};
-  job::EffortMeter efforts_{seams_.rpc};
+  CoordinatorMonitor coordinator_monitor_{seams_.runtime, seams_.rpc, members_};
+  job::UtilisationMeter utilisations_{seams_.rpc};
   job::RefinementMemory refinement_memory_;
-  Overview overview_{seams_.runtime, seams_.rpc,  members_,
-                     required_data_, unfinished_, JobBoard(table_, members_, gauge_, config_.settings)};
+  Overview overview_{seams_.runtime, seams_.rpc,
+                     members_,       required_data_,
+                     unfinished_,    JobCache(table_, members_, cluster_profiler_, config_.settings)};
   Index jobs_begun_ = 0, jobs_ended_ = 0;  // as their coordinator
   std::optional<job::Worker> solver_;
-  std::optional<Deputies> deputies_;
+  std::optional<Delegation> delegation_;
   Scope scope_;  // outlives the dispatcher, whose jobs start fibers in it as they end
   std::optional<control::Dispatcher> dispatcher_;
   std::optional<Acknowledger> acknowledger_;

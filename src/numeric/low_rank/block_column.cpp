@@ -73,10 +73,10 @@ BlockColumn<T>::BlockColumn(std::shared_ptr<const Tiling> tiling, Index number, 
       tiles_(std::move(tiles)),
       next_tile_(tiling_->blocks()),
       displaced_rows_(0, tiling_->width(number)) {
-  demand(std::ssize(tiles_) == tiling_->blocks(), "a column has a tile for each block");
+  validate(std::ssize(tiles_) == tiling_->blocks(), "a column has a tile for each block");
   for (Index i = 0; i < tiling_->blocks(); ++i) {
-    demand(tiles_[i].rows() == tiling_->width(i) && tiles_[i].cols() == tiling_->width(number),
-           "a column's tiles fit the tiling");
+    validate(tiles_[i].rows() == tiling_->width(i) && tiles_[i].cols() == tiling_->width(number),
+             "a column's tiles fit the tiling");
   }
   accuracy_ = accuracy_beside<T>(expand(tiles_[number]), tiling_->blocks(), accuracy);
 }

@@ -13,7 +13,7 @@ bool ascends_within(const std::vector<Index>& positions, Index first, Index end)
 
 Pivots parse_pivots(const Tiling& tiling, const std::string& note) {
   pb::Pivots message;
-  demand(message.ParseFromString(note) && is_below(message.step(), tiling.blocks()), "a panel has a step");
+  validate(message.ParseFromString(note) && is_below(message.step(), tiling.blocks()), "a panel has a step");
   const Pivots pivots{message.step(),
                       {message.losers().begin(), message.losers().end()},
                       {message.winners().begin(), message.winners().end()},
@@ -24,15 +24,15 @@ Pivots parse_pivots(const Tiling& tiling, const std::string& note) {
                       message.zero_pivot(),
                       message.usual_pivot()};
   const Index first = tiling.starts[pivots.step], below = tiling.starts[pivots.step + 1];
-  demand(pivots.losers.size() == pivots.winners.size() && ascends_within(pivots.losers, first, below) &&
-             ascends_within(pivots.winners, below, tiling.n()) &&
-             ascends_within(pivots.displaced, below, tiling.n()),
-         "a step swaps rows of its block with rows below");
+  validate(pivots.losers.size() == pivots.winners.size() && ascends_within(pivots.losers, first, below) &&
+               ascends_within(pivots.winners, below, tiling.n()) &&
+               ascends_within(pivots.displaced, below, tiling.n()),
+           "a step swaps rows of its block with rows below");
   return pivots;
 }
 
 void check_shape(const PackedTiles& tiles, Index i, Index rows, Index cols) {
-  demand(tiles.shape(i).rows == rows && tiles.shape(i).cols == cols, "a panel's tiles fit the tiling");
+  validate(tiles.shape(i).rows == rows && tiles.shape(i).cols == cols, "a panel's tiles fit the tiling");
 }
 
 }  // namespace
@@ -44,7 +44,7 @@ Multipliers::Multipliers(const Tiling& tiling, Buffer bytes)
       pivots_(parse_pivots(tiling, tiles_.note())),
       digest_(checksum(tiles_.bytes().view())) {
   const Index step = pivots_.step, width = tiling.width(step);
-  demand(tiles_.size() == tiling.blocks() - step, "a panel has a tile for each block below it");
+  validate(tiles_.size() == tiling.blocks() - step, "a panel has a tile for each block below it");
   check_shape(tiles_, 0, std::ssize(pivots_.displaced), width);
   for (Index i = 1; i < tiles_.size(); ++i) check_shape(tiles_, i, tiling.width(step + i), width);
 }
@@ -73,8 +73,8 @@ Panel Panel::decode(const Tiling& tiling, const Buffer& bytes) {
   const std::vector<Buffer> pieces = split_buffers(bytes, 3);
   const Panel panel{{tiling, pieces[0]}, PackedTiles(pieces[1]), PackedTiles(pieces[2])};
   const Index width = tiling.width(panel.step());
-  demand(panel.upper.size() == panel.step() && panel.inverse.size() == 1,
-         "a panel has a tile for each block above it");
+  validate(panel.upper.size() == panel.step() && panel.inverse.size() == 1,
+           "a panel has a tile for each block above it");
   for (Index i = 0; i < panel.step(); ++i) check_shape(panel.upper, i, tiling.width(i), width);
   check_shape(panel.inverse, 0, width, width);
   return panel;
@@ -90,14 +90,14 @@ Buffer join_buffers(std::span<const Buffer> pieces) {
 
 std::vector<Buffer> split_buffers(const Buffer& joined, Index count) {
   Bytes offset = count * Bytes(sizeof(Bytes));
-  demand(offset <= joined.size(), "joined buffers begin with their sizes");
+  validate(offset <= joined.size(), "joined buffers begin with their sizes");
   const Buffer sizes = Buffer::copy_of(joined.view().substr(0, offset));
   std::vector<Buffer> pieces;
   for (const Bytes size : sizes.as<const Bytes>()) {
-    demand(is_below(size, joined.size() - offset + 1), "joined buffers are all there");
+    validate(is_below(size, joined.size() - offset + 1), "joined buffers are all there");
     pieces.push_back(joined.slice(std::exchange(offset, offset + size), size));
   }
-  demand(offset == joined.size(), "joined buffers are all there");
+  validate(offset == joined.size(), "joined buffers are all there");
   return pieces;
 }
 

@@ -159,7 +159,8 @@ RemoteSystem<E> ReferenceLu<E>::as_system() const {
 
 template <Entry E>
 Analysis analyse(const LocalMatrix<E>& a, Index width) {
-  std::vector by_largest(kMostParts, Survey(a.n)), by_sum(kMostParts, Survey(a.n, RowNorm::sum));
+  std::vector by_largest(kMostParts, Equilibration(a.n)),
+      by_sum(kMostParts, Equilibration(a.n, RowNorm::sum));
   pass_over(a, [&](Index part, Index first, RowBlock<E> block) {
     by_largest[part].add(first, block), by_sum[part].add(first, block);
   });

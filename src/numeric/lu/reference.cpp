@@ -4,20 +4,20 @@
 
 namespace farsolve::numeric {
 
-Dealing Dealing::cyclic(Index n, Index run, Index groups, Index sites) {
-  Dealing dealing{std::vector<Index>(n), groups, std::min(sites, groups)};
-  for (Index i = 0; i < n; ++i) dealing.group_of_row[i] = i / run % groups;
-  return dealing;
+RowDistribution RowDistribution::cyclic(Index n, Index run, Index groups, Index sites) {
+  RowDistribution distribution{std::vector<Index>(n), groups, std::min(sites, groups)};
+  for (Index i = 0; i < n; ++i) distribution.group_of_row[i] = i / run % groups;
+  return distribution;
 }
 
 template <Scalar T>
-ReferenceLu<T>::ReferenceLu(View<const T> a, Index d, const Dealing& dealing, Multiplication how)
+ReferenceLu<T>::ReferenceLu(View<const T> a, Index d, const RowDistribution& distribution, Multiplication how)
     : factors_(Matrix<T>::copy_of(a)), order_(a.rows) {
   const Index n = a.rows;
   std::iota(order_.begin(), order_.end(), 0);
   for (Index first = 0; first < n; first += d) {
     const Index end = std::min(first + d, n);
-    move_to_top(first, tournament(first, end, dealing).ids);
+    move_to_top(first, tournament(first, end, distribution).ids);
     const View<T> a11 = factors_.block(first, first, end - first, end - first);
     const View<T> a22 = factors_.block(end, end, n - end, n - end);
     const Step& step = steps_.emplace_back(Step{first, end, SquareLu<T>(a11)});
@@ -33,14 +33,14 @@ ReferenceLu<T>::ReferenceLu(View<const T> a, Index d, const Dealing& dealing, Mu
 
 // Every group proposes, each site merges its groups' proposals, and then the sites' are merged.
 template <Scalar T>
-Proposal<T> ReferenceLu<T>::tournament(Index first, Index end, const Dealing& dealing) const {
-  std::vector<std::vector<Index>> live_rows(dealing.groups);
-  for (Index i = first; i < factors_.rows; ++i) live_rows[dealing.group_of_row[order_[i]]].push_back(i);
+Proposal<T> ReferenceLu<T>::tournament(Index first, Index end, const RowDistribution& distribution) const {
+  std::vector<std::vector<Index>> live_rows(distribution.groups);
+  for (Index i = first; i < factors_.rows; ++i) live_rows[distribution.group_of_row[order_[i]]].push_back(i);
 
   std::vector<Proposal<T>> of_sites;
-  for (Index site = 0; site < dealing.sites; ++site) {
+  for (Index site = 0; site < distribution.sites; ++site) {
     std::vector<Proposal<T>> of_groups;
-    for (Index group = site; group < dealing.groups; group += dealing.sites) {
+    for (Index group = site; group < distribution.groups; group += distribution.sites) {
       const Matrix<T> slice = gather_rows<T>(factors_.col_range(first, end), live_rows[group]);
       of_groups.push_back(propose<T>(slice, live_rows[group]));
     }

@@ -8,13 +8,13 @@
 namespace farsolve::numeric {
 
 // Who holds each row. Row group g is at site g mod `sites`.
-struct Dealing {
+struct RowDistribution {
   std::vector<Index> group_of_row;
   Index groups = 1;
   Index sites = 1;
 
   // Runs of `run` rows go to the groups in turn.
-  static Dealing cyclic(Index n, Index run, Index groups, Index sites);
+  static RowDistribution cyclic(Index n, Index run, Index groups, Index sites);
 };
 
 // The largest magnitudes that a factorisation met.
@@ -31,7 +31,8 @@ struct Growth {
 template <Scalar T>
 class ReferenceLu {
  public:
-  ReferenceLu(View<const T> a, Index d, const Dealing& dealing, Multiplication how = Multiplication::full);
+  ReferenceLu(View<const T> a, Index d, const RowDistribution& distribution,
+              Multiplication how = Multiplication::full);
 
   // B ← op(A)⁻¹·B
   void solve(Op op, View<T> b) const;
@@ -48,7 +49,7 @@ class ReferenceLu {
     SquareLu<T> a11;
   };
 
-  Proposal<T> tournament(Index first, Index end, const Dealing& dealing) const;
+  Proposal<T> tournament(Index first, Index end, const RowDistribution& distribution) const;
   void move_to_top(Index first, const std::vector<Index>& winners);
   View<T> below(const Step& step) const;
   View<T> beside(const Step& step) const;

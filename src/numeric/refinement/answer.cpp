@@ -56,7 +56,7 @@ class Search {
       answer_.condition_estimate = system_.certificate->condition;
       inverse_.unscaled = std::exp2(Wide(system_.certificate->log2_inverse_norm));
     }
-    if (solved() && !(certified && loads_.empty())) solve_batch(loads_, !certified);
+    if (solved() && !(certified && rhs_.empty())) solve_batch(rhs_, !certified);
     answer_.log2_inverse_norm = double(std::log2(inverse_.unscaled));
     if (solved()) warn_of_few_digits();
     return answer_;
@@ -66,8 +66,7 @@ class Search {
     Matrix<E> y;
     system_.compute([&] {
       y = Matrix<E>::zeros(b_.rows, b_.cols);
-      for (std::size_t k = 0; k < loads_.size(); ++k)
-        std::ranges::copy(batch_[k].trial().y, y.column(loads_[k]));
+      for (std::size_t k = 0; k < rhs_.size(); ++k) std::ranges::copy(batch_[k].trial().y, y.column(rhs_[k]));
     });
     return y;
   }
@@ -90,9 +89,9 @@ class Search {
       if (largest == kInfinity) {
         return refuse(Verdict::unrepresentable,
                       fmt::format("Right-hand side {} holds a NaN or an infinity. Check the loads.",
-                                  system_.load_of(k)));
+                                  system_.rhs_of(k)));
       }
-      if (largest > 0) loads_.push_back(k);
+      if (largest > 0) rhs_.push_back(k);
     }
   }
 
@@ -116,14 +115,14 @@ class Search {
     for (const Refinement<E>& refinement : batch) {
       answer_.refinement_steps = std::max(answer_.refinement_steps, std::ssize(refinement.steps()) - 1);
     }
-    for (std::size_t k = 0; solved() && k < columns.size(); ++k) judge_load(columns[k], batch[k]);
+    for (std::size_t k = 0; solved() && k < columns.size(); ++k) judge_rhs(columns[k], batch[k]);
     if (solved() && answer_.condition_estimate >= kDoubtfulCondition) judge_digits(columns, batch);
     if (solved()) deliver(columns, batch);
   }
 
   void refine_and_judge_by_rough_factors(std::vector<Refinement<E>>& batch) {
     const RoughFindings findings = refine_with_rough_factors(system_, gate_, batch);
-    inverse_ = findings.inverse, motion_ = findings.motion;
+    inverse_ = findings.inverse, null_vector_ = findings.null_vector;
     const double condition = answer_.condition_estimate = system_.scaling.norm1 * inverse_.scaled;
     if (findings.verdict != Verdict::solved) return refuse(findings.verdict, findings.reason);
     // A correction by rough factors would not measure the error.
@@ -134,7 +133,7 @@ class Search {
     system_.compute([&] { batch.push_back(make_probe(system_)); });
     system_.both([&] { Refinement<E>::refine(system_, gate_, batch); },
                  [&] { inverse_ = estimate_inverse_norms(system_); });
-    system_.compute([&] { motion_ = describe_motion<E>(batch.back().trial().y); });
+    system_.compute([&] { null_vector_ = describe_null_vector<E>(batch.back().trial().y); });
     judge_matrix(batch.back());
   }
 
@@ -177,8 +176,8 @@ class Search {
   }
 
   void refuse_as_singular(std::string_view evidence) {
-    if (!system_.low_precision()) return refuse(Verdict::singular, singular_reason(evidence, motion_));
-    if (system_.rough) return refuse(Verdict::ill_conditioned, suspicion(evidence, motion_));
+    if (!system_.low_precision()) return refuse(Verdict::singular, singular_reason(evidence, null_vector_));
+    if (system_.rough) return refuse(Verdict::ill_conditioned, suspicion(evidence, null_vector_));
     refuse(
         Verdict::ill_conditioned,
         fmt::format("Low-precision factors cannot tell this matrix from a singular one ({}). It needs FP64.",
@@ -193,26 +192,26 @@ class Search {
                        [&](const RefinementStep& step) { return step.correction <= steps[0].size / 4; });
   }
 
-  void judge_load(Index column, const Refinement<E>& load) {
-    const Errors& errors = load.best().errors;
+  void judge_rhs(Index column, const Refinement<E>& rhs) {
+    const Errors& errors = rhs.best().errors;
     const bool best_possible = sound_ && !system_.low_precision();
-    if (gate_.backward_stable(errors) && (best_possible || load.tolerable())) {
+    if (gate_.backward_stable(errors) && (best_possible || rhs.tolerable())) {
       if (gate_.passes(errors)) return;
       return refuse_as_singular(
           fmt::format("in FP64, x leaves a residual of about {:.1f}% of right-hand side {}",
-                      100 * errors.relative_residual, system_.load_of(column)));
+                      100 * errors.relative_residual, system_.rhs_of(column)));
     }
     refuse(system_.rough ? Verdict::too_rough : Verdict::inaccurate,
            fmt::format("Refinement of right-hand side {} stopped at a backward error of {:.1e} ({:.1e} "
                        "componentwise), which is not accurate enough.",
-                       system_.load_of(column), errors.normwise, errors.unguarded));
+                       system_.rhs_of(column), errors.normwise, errors.unguarded));
   }
 
   // The correction that one more step would make is the error of y, since the probe has settled.
   void judge_digits(std::span<const Index> columns, std::span<Refinement<E>> batch) {
     if (columns.empty()) return;
     std::vector<Trial<E>*> trials;
-    for (Refinement<E>& load : batch.first(columns.size())) trials.push_back(&load.trial());
+    for (Refinement<E>& rhs : batch.first(columns.size())) trials.push_back(&rhs.trial());
     const Matrix<E> residuals(b_.rows, std::ssize(trials));
     for (Index k = 0; const Measurement<E>& measurement : gate_.measure(trials))
       std::ranges::copy(measurement.residual, residuals.column(k++));
@@ -222,7 +221,7 @@ class Search {
                            max_abs<E>({trials[k]->y.data(), b_.rows, 1, b_.rows});
       if (error < kNoDigitError) continue;
       return refuse_as_singular(
-          fmt::format("no digit of x for right-hand side {} survives rounding", system_.load_of(columns[k])));
+          fmt::format("no digit of x for right-hand side {} survives rounding", system_.rhs_of(columns[k])));
     }
   }
 
@@ -278,17 +277,17 @@ class Search {
               "are held";
     answer_.warning = fmt::format(
         "{} of x's largest entries can be trusted, although x fits the equations: {}.", trust, cause);
-    if (ill_conditioned) answer_.warning = followed_by(answer_.warning, motion_);
+    if (ill_conditioned) answer_.warning = followed_by(answer_.warning, null_vector_);
   }
 
   const RemoteSystem<E>& system_;
   const Gate<E> gate_;
   View<const E> b_;
-  std::vector<Index> loads_;
+  std::vector<Index> rhs_;
   std::vector<Refinement<E>> batch_;  // theirs first
   InverseNorms inverse_;
-  std::string motion_;  // of the probe's solution, in which the weakest directions stand out
-  bool sound_ = false;  // the factors are as good as their precision allows
+  std::string null_vector_;  // of the probe's solution, in which the weakest directions stand out
+  bool sound_ = false;       // the factors are as good as their precision allows
   Answer<E> answer_{{.verdict = Verdict::solved}};
 };
 
@@ -314,18 +313,18 @@ Answer<E> find_answer(const RemoteSystem<E>& system, In<E> b) {
 #define INSTANTIATE(E) template Answer<E> find_answer<E>(const RemoteSystem<E>&, In<E>);
 FARSOLVE_FOR_EACH_ENTRY(INSTANTIATE)
 
-std::string singular_reason(std::string_view evidence, std::string_view motion) {
+std::string singular_reason(std::string_view evidence, std::string_view null_vector) {
   const std::string finding = fmt::format(
       "The model seems free to move: its matrix is singular to working precision ({}).", evidence);
-  return followed_by(followed_by(finding, motion),
+  return followed_by(followed_by(finding, null_vector),
                      "Check it for missing supports, for duplicated or coincident elements, and for boundary "
                      "conditions that fix no reference value.");
 }
 
-std::string suspicion(std::string_view evidence, std::string_view motion) {
+std::string suspicion(std::string_view evidence, std::string_view null_vector) {
   return followed_by(
       fmt::format("The model may be free to move ({}). A dense solve in FP64 must decide.", evidence),
-      motion);
+      null_vector);
 }
 
 }  // namespace farsolve::numeric

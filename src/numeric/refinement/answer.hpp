@@ -48,9 +48,9 @@ template <Entry E>
 Answer<E> find_answer(const RemoteSystem<E>& system, In<E> b);
 
 // What to tell the engineer about a singular matrix, given a clause that says how it showed, and perhaps
-// a sentence from describe_motion().
-std::string singular_reason(std::string_view evidence, std::string_view motion = "");
+// a sentence from describe_null_vector().
+std::string singular_reason(std::string_view evidence, std::string_view null_vector = "");
 // The same, while it is only suspected.
-std::string suspicion(std::string_view evidence, std::string_view motion);
+std::string suspicion(std::string_view evidence, std::string_view null_vector);
 
 }  // namespace farsolve::numeric

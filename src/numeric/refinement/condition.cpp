@@ -103,12 +103,12 @@ InverseNorms estimate_inverse_norms(const RemoteSystem<E>& system) {
 }
 
 template <Entry E>
-Matrix<E> most_magnified_loads(const RemoteSystem<E>& system) {
+Matrix<E> most_magnified_rhs(const RemoteSystem<E>& system) {
   const HeavyLines<E> found = find_heavy_lines(system);
-  const auto loads = Matrix<E>::zeros(system.n(), 2);
-  loads(found.columns.front(), 0) = 1;
-  for (Index i = 0; i < loads.rows; ++i) loads(i, 1) = sign(found.row(i, 0));
-  return loads;
+  const auto rhs = Matrix<E>::zeros(system.n(), 2);
+  rhs(found.columns.front(), 0) = 1;
+  for (Index i = 0; i < rhs.rows; ++i) rhs(i, 1) = sign(found.row(i, 0));
+  return rhs;
 }
 
 template <Entry E>
@@ -125,7 +125,7 @@ InverseNorms inverse_norms_from(const Scaling& scaling, std::span<const E> colum
 
 #define INSTANTIATE(E)                                                  \
   template InverseNorms estimate_inverse_norms(const RemoteSystem<E>&); \
-  template Matrix<E> most_magnified_loads(const RemoteSystem<E>&);      \
+  template Matrix<E> most_magnified_rhs(const RemoteSystem<E>&);        \
   template InverseNorms inverse_norms_from(const Scaling&, std::span<const E>, std::span<const E>);
 FARSOLVE_FOR_EACH_ENTRY(INSTANTIATE)
 

@@ -18,7 +18,7 @@ InverseNorms estimate_inverse_norms(const RemoteSystem<E>& system);
 // The first two of those solves find two right-hand sides, the columns of the result: the unit vector that
 // picks the heaviest column of S⁻¹, and the signs that add up the heaviest row of C·S⁻¹. Rough factors do.
 template <Entry E>
-Matrix<E> most_magnified_loads(const RemoteSystem<E>& system);
+Matrix<E> most_magnified_rhs(const RemoteSystem<E>& system);
 // From the solutions for those two.
 template <Entry E>
 InverseNorms inverse_norms_from(const Scaling& scaling, std::span<const E> column,

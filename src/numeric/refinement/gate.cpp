@@ -100,9 +100,9 @@ Measurement<E> Gate<E>::compare(const Trial<E>& trial, const E* product, const d
                                 Wide unit) const {
   Norms y, x, c, b, r, unscaled_r, sizes;
   for (Index i = 0; i < n_; ++i) {
-    const Wide unknown = modulus(widened(trial.y[i])), load = modulus(widened(trial.c[i]));
+    const Wide unknown = modulus(widened(trial.y[i])), rhs = modulus(widened(trial.c[i]));
     y.add(unknown), x.add(unknown * col_scale_[i]);
-    c.add(load), b.add(load * row_unscale_[i]);
+    c.add(rhs), b.add(rhs * row_unscale_[i]);
   }
 
   // Arioli, Demmel and Duff (1989) measure a row whose terms all vanish beside ‖y‖ against ‖y‖ instead.

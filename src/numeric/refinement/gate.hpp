@@ -46,7 +46,7 @@ template <Entry E>
 struct Measurement {
   Vector<E> residual;           // c − S·y
   std::vector<bool> satisfied;  // the rows whose residual is only the rounding of their terms
-  bool needs_zeros = false;     // in some row without a load, the terms do not cancel at all
+  bool needs_zeros = false;     // in some row whose c is zero, the terms do not cancel at all
   Errors errors;
 };
 
@@ -56,15 +56,15 @@ class Gate {
  public:
   explicit Gate(const RemoteSystem<E>& system);
 
-  // A complex load's normwise error can be √2 times the larger of its two parts'.
-  double bound() const { return 100 * double(n_) * kEpsilon / std::sqrt(system_.columns_per_load); }
+  // A complex right-hand side's normwise error can be √2 times the larger of its two parts'.
+  double bound() const { return 100 * double(n_) * kEpsilon / std::sqrt(system_.columns_per_rhs); }
   bool backward_stable(const Errors& errors) const {
     return errors.normwise <= bound() && errors.componentwise <= bound();
   }
   // A huge x has a tiny backward error however large its residual is. The promise is 1%, and scaling by
   // powers of two may hide a factor of two.
   bool passes(const Errors& errors) const {
-    return backward_stable(errors) && errors.relative_residual <= 0.005 / std::sqrt(system_.columns_per_load);
+    return backward_stable(errors) && errors.relative_residual <= 0.005 / std::sqrt(system_.columns_per_rhs);
   }
 
   // With y = 0. `b` must be finite and not all zero.

@@ -16,9 +16,9 @@ Matrix<T> scaled_matrix(const Scaling& scaling, RowBlock<EntryOf<T>> a) {
 
 template <Entry E>
 Scaling scaling_of(RowBlock<E> a, RowNorm row_norm) {
-  Survey survey(a.n, row_norm);
-  survey.add(0, a);
-  return survey.scaling();
+  Equilibration equilibration(a.n, row_norm);
+  equilibration.add(0, a);
+  return equilibration.scaling();
 }
 
 template <Entry E>
@@ -33,11 +33,11 @@ RemoteSystem<E> local_system(RowBlock<E> a, const Scaling& scaling, double facto
 }
 
 template <Scalar T>
-RemoteSystem<EntryOf<T>> local_system(RowBlock<EntryOf<T>> a, Index d, const Dealing& dealing,
+RemoteSystem<EntryOf<T>> local_system(RowBlock<EntryOf<T>> a, Index d, const RowDistribution& distribution,
                                       Multiplication how) {
   using E = EntryOf<T>;
   const Scaling scaling = scaling_of(a);
-  const auto lu = std::make_shared<ReferenceLu<T>>(scaled_matrix<T>(scaling, a), d, dealing, how);
+  const auto lu = std::make_shared<ReferenceLu<T>>(scaled_matrix<T>(scaling, a), d, distribution, how);
   return local_system<E>(a, scaling, std::numeric_limits<RealOf<T>>::epsilon() / 2,
                          [lu](Op op, View<const E> b) {
                            const Matrix<T> x = converted<T, E>(b);
@@ -52,9 +52,9 @@ RemoteSystem<EntryOf<T>> local_system(RowBlock<EntryOf<T>> a, Index d, const Dea
                                            std::function<Matrix<E>(Op, View<const E>)>);
 FARSOLVE_FOR_EACH_ENTRY(INSTANTIATE_FOR_ENTRY)
 
-#define INSTANTIATE(T)                                                                           \
-  template Matrix<T> scaled_matrix(const Scaling&, RowBlock<EntryOf<T>>);                        \
-  template RemoteSystem<EntryOf<T>> local_system<T>(RowBlock<EntryOf<T>>, Index, const Dealing&, \
+#define INSTANTIATE(T)                                                                                   \
+  template Matrix<T> scaled_matrix(const Scaling&, RowBlock<EntryOf<T>>);                                \
+  template RemoteSystem<EntryOf<T>> local_system<T>(RowBlock<EntryOf<T>>, Index, const RowDistribution&, \
                                                     Multiplication);
 FARSOLVE_FOR_EACH_SCALAR(INSTANTIATE)
 

@@ -26,7 +26,7 @@ RemoteSystem<E> local_system(RowBlock<E> a, const Scaling& scaling, double facto
 
 // The same, factored in precision T by the dense reference LU.
 template <Scalar T>
-RemoteSystem<EntryOf<T>> local_system(RowBlock<EntryOf<T>> a, Index d, const Dealing& dealing,
+RemoteSystem<EntryOf<T>> local_system(RowBlock<EntryOf<T>> a, Index d, const RowDistribution& distribution,
                                       Multiplication how = Multiplication::full);
 
 }  // namespace farsolve::numeric

@@ -7,7 +7,7 @@
 namespace farsolve::numeric {
 
 template <Entry E>
-std::string describe_motion(std::span<const E> y) {
+std::string describe_null_vector(std::span<const E> y) {
   constexpr Index kNamed = 5;
   const Index n = std::ssize(y);
   const double largest = max_abs<E>({y.data(), n, 1, n});
@@ -27,7 +27,7 @@ std::string describe_motion(std::span<const E> y) {
                      more ? extent : "");
 }
 
-#define INSTANTIATE(E) template std::string describe_motion<E>(std::span<const E>);
+#define INSTANTIATE(E) template std::string describe_null_vector<E>(std::span<const E>);
 FARSOLVE_FOR_EACH_ENTRY(INSTANTIATE)
 
 }  // namespace farsolve::numeric

@@ -160,7 +160,7 @@ void Refinement<E>::record(const Measurement<E>& measurement, const Gate<E>& gat
   // Among iterates that need the gate's guard, the guarded error decides. Among those that do not
   // vanish although c does, the nearest to a null vector is best.
   const auto rank = [&](const Errors& errors) {
-    if (is_load() && errors.unguarded > gate.bound()) return std::pair(kInfinity, errors.componentwise);
+    if (is_rhs() && errors.unguarded > gate.bound()) return std::pair(kInfinity, errors.componentwise);
     if (is_homogeneous() && errors.size > goal_.tolerable) return std::pair(kInfinity, errors.stiffness);
     return std::pair(errors.*goal_.measure, 0.0);
   };
@@ -180,7 +180,7 @@ void Refinement<E>::accelerate(Measurement<E> measurement, Index depth) {
   add_multiple(latest.image, 1, std::exchange(noise_, {}));
   add_multiple(latest.image, -1, residual_);  // S·δy = r before − r after
   needs_zeros_ = measurement.needs_zeros;
-  if (is_load() && !tolerable() && minds_noise) set_noise_aside(measurement.satisfied);
+  if (is_rhs() && !tolerable() && minds_noise) set_noise_aside(measurement.satisfied);
   if (depth == 0 || steps_.size() == 1) return;
 
   const double whole = std::real(dot(latest.image, latest.image));
@@ -248,7 +248,7 @@ bool Refinement<E>::gaining(double Errors::*measure, Index span) const {
 template <Entry E>
 bool Refinement<E>::finished(Index patience) const {
   const Errors& errors = best().errors;
-  const bool ample = !is_load() || errors.relative_residual <= kAmpleResidual;
+  const bool ample = !is_rhs() || errors.relative_residual <= kAmpleResidual;
   if (errors.*goal_.measure <= goal_.target && ample) return true;
   if (errors.stiffness <= goal_.null_stiffness) return true;
   if (errors.stiffness <= goal_.soft_stiffness && !gaining(&Errors::stiffness, 1)) return true;

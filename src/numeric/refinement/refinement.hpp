@@ -63,7 +63,7 @@ class Refinement {
   static void step(const RemoteSystem<E>& system, const Gate<E>& gate, std::span<Refinement* const> active);
   static std::vector<Refinement*> still_active(const RemoteSystem<E>& system, std::span<Refinement> batch);
 
-  bool is_load() const { return goal_.measure == &Errors::unguarded; }
+  bool is_rhs() const { return goal_.measure == &Errors::unguarded; }
   bool is_homogeneous() const { return goal_.measure == &Errors::size; }
   void write_residual(E* out);
   void correct(const E* correction);

@@ -34,11 +34,11 @@ struct RemoteSystem {
   // From an earlier answer with these low-precision factors. It spares the probe and the condition estimate.
   std::optional<Certificate> certificate = {};
   // Two, if each right-hand side is complex and given to a real matrix as its real and its imaginary part.
-  Index columns_per_load = 1;
+  Index columns_per_rhs = 1;
   // The factors are low-rank ones, good to a few digits. See find_answer().
   bool rough = false;
   // The number by which the user knows the first right-hand side, if they are one batch of many.
-  Index first_load = 0;
+  Index first_rhs = 0;
   // For the past directions of all right-hand sides together.
   Bytes direction_bytes = kMostDirectionBytes;
   // Is shown the iterates of all right-hand sides before each product. A later search for the same b may
@@ -48,7 +48,7 @@ struct RemoteSystem {
   Matrix<E> start = {};
 
   Index n() const { return std::ssize(scaling.row_exponents); }
-  Index load_of(Index column) const { return first_load + column / columns_per_load; }
+  Index rhs_of(Index column) const { return first_rhs + column / columns_per_rhs; }
   bool low_precision() const { return rough || factor_roundoff > kEpsilon; }
 };
 

@@ -60,13 +60,13 @@ RoughFindings judge_lost_probe(const RemoteSystem<E>& system, const Gate<E>& gat
   }
   if (softness > kRoundingNoise && softness <= kWorthPolishing)
     softness = std::min(softness, polished_stiffness(system, gate, probe.trial(), typical) / typical);
-  std::string motion;
-  system.compute([&] { motion = describe_motion<E>(probe.trial().y); });
+  std::string null_vector;
+  system.compute([&] { null_vector = describe_null_vector<E>(probe.trial().y); });
   const std::string evidence =
       fmt::format("it resists one motion with only {:.0e} of its stiffness", softness);
   const InverseNorms inverse{.scaled = 1 / (std::max(softness, kEpsilon / 2) * system.scaling.norm1)};
-  if (softness <= kRoundingNoise) return {Verdict::singular, singular_reason(evidence, motion), inverse};
-  return {Verdict::ill_conditioned, suspicion(evidence, motion), inverse};
+  if (softness <= kRoundingNoise) return {Verdict::singular, singular_reason(evidence, null_vector), inverse};
+  return {Verdict::ill_conditioned, suspicion(evidence, null_vector), inverse};
 }
 
 }  // namespace
@@ -79,7 +79,7 @@ RoughFindings refine_with_rough_factors(const RemoteSystem<E>& system, const Gat
   system.compute(
       [&] { batch.emplace_back(Trial<E>{.c = Vector<E>(n), .y = random_vector<E>(n)}, kProbeGoal); });
   system.both([&] { Refinement<E>::refine(system, gate, batch, 1); },
-              [&] { magnified = most_magnified_loads(system); });
+              [&] { magnified = most_magnified_rhs(system); });
   batch[probe].set_goal(probe_goal(batch[probe].steps()[0].errors.stiffness));
   for (Index k = 0; k < magnified.cols; ++k) {
     const E* const c = magnified.column(k);
@@ -94,7 +94,7 @@ RoughFindings refine_with_rough_factors(const RemoteSystem<E>& system, const Gat
   system.compute([&] {
     const Vector<E>& column = batch[probe + 1].trial().y;
     findings.inverse = inverse_norms_from<E>(system.scaling, column, batch[probe + 2].trial().y);
-    findings.motion = describe_motion<E>(column);
+    findings.null_vector = describe_null_vector<E>(column);
   });
   return findings;
 }

@@ -10,8 +10,8 @@ namespace farsolve::numeric {
 struct RoughFindings {
   Verdict verdict = Verdict::solved;  // that is, nothing speaks against it
   std::string reason;
-  InverseNorms inverse;  // lower bounds that owe nothing to the factors' accuracy
-  std::string motion;    // from describe_motion()
+  InverseNorms inverse;     // lower bounds that owe nothing to the factors' accuracy
+  std::string null_vector;  // from describe_null_vector()
 };
 
 // Refines the batch. In the same passes it refines three more columns, which it appends: a probe whose

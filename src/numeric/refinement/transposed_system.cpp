@@ -51,7 +51,7 @@ RemoteSystem<E> adjoint_system(const RemoteSystem<E>& system, const MultiplyAdjo
   Wide norm_inf = 0;
   system.both([&] { scaling.norm1 = largest_row_sum(system); },
               [&] { norm_inf = largest_column_sum(scaling, multiply_adjoint); });
-  demand(std::isnormal(norm_inf) && std::isnormal(scaling.norm1), "a matrix that was factored has norms");
+  validate(std::isnormal(norm_inf) && std::isnormal(scaling.norm1), "a matrix that was factored has norms");
   scaling.norm_inf_exponent = std::ilogb(norm_inf);
   scaling.norm_inf = double(norm_inf * wide_power_of_two(-scaling.norm_inf_exponent));
 

@@ -62,7 +62,7 @@ struct Room {
   std::map<std::string, Bytes> free_by_worker;
 };
 
-// The state of the blocks that must exist, as of their latest survey.
+// The state of the blocks that must exist, as of their latest inventory.
 struct Protection {
   Index blocks = 0;  // that can be read
   Index under_protected = 0;

@@ -12,25 +12,25 @@ void Placement::add(const std::string& worker, Shape shape, const Label& label) 
   }
 }
 
-Cover::Cover(const Placement& placement, const Roster& roster) {
+BlockHealth::BlockHealth(const Placement& placement, const ClusterMap& cluster_map) {
   for (const auto& [name, copy] : placement.copies) {
-    if (const Member* worker = roster.find(name)) add_copy(*worker, copy);
+    if (const Member* worker = cluster_map.find(name)) add_copy(*worker, copy);
   }
   for (const auto& [name, shapes] : placement.fragments) {
-    const Member* worker = roster.find(name);
+    const Member* worker = cluster_map.find(name);
     if (!worker || placement.copies.contains(name)) continue;
     for (const Shape shape : shapes) add_fragment(*worker, shape);
   }
 }
 
-void Cover::add_copy(const Member& worker, Placement::Copy copy) {
+void BlockHealth::add_copy(const Member& worker, Placement::Copy copy) {
   holders_.insert(copy.home ? holders_.begin() : holders_.end(), &worker);
   wan_bytes_ = std::max(wan_bytes_, copy.wan_bytes);
   block_size_ = copy.size;
   has_home_ |= copy.home;
 }
 
-bool Cover::add_fragment(const Member& worker, Shape shape) {
+bool BlockHealth::add_fragment(const Member& worker, Shape shape) {
   auto code = std::ranges::find(codes_, shape.needed, &Code::needed);
   if (code == codes_.end()) code = codes_.insert(code, Code{shape.needed});
   code->present.set(shape.number);
@@ -40,22 +40,23 @@ bool Cover::add_fragment(const Member& worker, Shape shape) {
   return true;
 }
 
-bool Cover::is_readable() const {
+bool BlockHealth::is_readable() const {
   return !holders_.empty() || std::ranges::any_of(codes_, [](const Code& code) {
     return int(code.present.count()) >= code.needed;
   });
 }
 
-Index Cover::staying_copies() const { return std::ranges::count(holders_, false, &Member::draining); }
+Index BlockHealth::staying_copies() const { return std::ranges::count(holders_, false, &Member::draining); }
 
-Index Cover::tolerance() const {
+Index BlockHealth::tolerance() const {
   Index to_spare = -1;
   for (const Code& code : codes_) to_spare = std::max(to_spare, Index(code.counted.count()) - code.needed);
   return staying_copies() + to_spare;
 }
 
-bool Cover::has_its_copies(const Roster& roster) const {
-  if (!roster.spans_sites()) return staying_copies() >= std::min(roster.wanted_copies(), roster.width());
+bool BlockHealth::has_its_copies(const ClusterMap& cluster_map) const {
+  if (!cluster_map.spans_sites())
+    return staying_copies() >= std::min(cluster_map.wanted_copies(), cluster_map.width());
   std::set<std::string_view> sites;
   for (const Member* holder : holders_) {
     if (!holder->draining) sites.insert(holder->site);
@@ -63,29 +64,29 @@ bool Cover::has_its_copies(const Roster& roster) const {
   return sites.size() >= 2;
 }
 
-bool Cover::is_protected(const Roster& roster, Purpose purpose) const {
-  return tolerance() >= roster.tolerance_for(purpose) && has_its_copies(roster);
+bool BlockHealth::is_protected(const ClusterMap& cluster_map, Purpose purpose) const {
+  return tolerance() >= cluster_map.tolerance_for(purpose) && has_its_copies(cluster_map);
 }
 
-bool Cover::needs_repair(const Roster& roster, Purpose purpose) const {
-  if (!is_protected(roster, purpose)) return true;
+bool BlockHealth::needs_repair(const ClusterMap& cluster_map, Purpose purpose) const {
+  if (!is_protected(cluster_map, purpose)) return true;
   if (purpose == Purpose::copies) return false;
-  const Index wanted = roster.tolerance_for(purpose);
-  if (tolerance() >= wanted + ceil_div(roster.slack(), 2)) return false;
+  const Index wanted = cluster_map.tolerance_for(purpose);
+  if (tolerance() >= wanted + ceil_div(cluster_map.slack(), 2)) return false;
   // Slack is worth filling a code's holes for, but not a whole new code.
   return std::ranges::none_of(codes_, [&](const Code& code) {
     const Index holders = staying_copies() + Index(code.counted.count());
-    return holders >= roster.width() && holders - code.needed >= wanted;
+    return holders >= cluster_map.width() && holders - code.needed >= wanted;
   });
 }
 
-std::vector<std::string> Cover::holders() const {
+std::vector<std::string> BlockHealth::holders() const {
   std::vector<std::string> names;
   for (const Member* holder : holders_) names.push_back(holder->name);
   return names;
 }
 
-std::vector<std::string> Cover::sites() const {
+std::vector<std::string> BlockHealth::sites() const {
   std::set<std::string> sites;
   for (const Member* holder : holders_) sites.insert(holder->site);
   return {sites.begin(), sites.end()};

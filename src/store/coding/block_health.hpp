@@ -24,10 +24,10 @@ struct Placement {
 };
 
 // What a block's pieces are worth, in a size that does not grow with the number of workers.
-class Cover {
+class BlockHealth {
  public:
-  Cover() = default;
-  Cover(const Placement& placement, const Roster& roster);
+  BlockHealth() = default;
+  BlockHealth(const Placement& placement, const ClusterMap& cluster_map);
 
   void add_copy(const Member& worker, Placement::Copy copy);
   // Call it worker by worker, and not for those with a whole copy. Returns whether the fragment adds
@@ -37,12 +37,12 @@ class Cover {
   bool is_readable() const;
   // Any this many workers may be lost: copies + fragments − needed, for the best code. At least −1.
   Index tolerance() const;
-  bool has_its_copies(const Roster& roster) const;
+  bool has_its_copies(const ClusterMap& cluster_map) const;
   bool has_home() const { return has_home_; }
   bool has_fragments() const { return !codes_.empty(); }
-  bool is_protected(const Roster& roster, Purpose purpose = Purpose::put) const;
+  bool is_protected(const ClusterMap& cluster_map, Purpose purpose = Purpose::put) const;
   // Also true while the block is protected but most of its slack has gone and is cheap to restore.
-  bool needs_repair(const Roster& roster, Purpose purpose) const;
+  bool needs_repair(const ClusterMap& cluster_map, Purpose purpose) const;
 
   std::vector<std::string> holders() const;  // the home copy's first
   std::vector<std::string> sites() const;    // sorted
@@ -59,7 +59,7 @@ class Cover {
 
   Index staying_copies() const;
 
-  std::vector<const Member*> holders_;  // point into a Roster
+  std::vector<const Member*> holders_;  // point into a ClusterMap
   std::vector<Code> codes_;
   Bytes wan_bytes_ = 0;
   Bytes block_size_ = 0;

@@ -8,13 +8,13 @@ namespace {
 
 constexpr Bytes kLargestBlock = 16 * kGiB;
 constexpr std::size_t kLongestName = 2048;  // so that a record's header fits a page
-constexpr double kLongestPatienceS = 86400;
+constexpr double kLongestTimeoutS = 86400;
 
 bool is_fragment(int needed, int number) {
   return 0 < needed && needed <= kCodeWidth && is_below(number, kCodeWidth);
 }
 
-bool is_patience(double seconds) { return 0 <= seconds && seconds <= kLongestPatienceS; }
+bool is_timeout(double seconds) { return 0 <= seconds && seconds <= kLongestTimeoutS; }
 
 bool is_sound(const pb::StoreReport::Series& series) {
   Index end = 0;
@@ -45,11 +45,11 @@ bool is_sound(const pb::StoreReport& report) {
 }
 
 bool is_sound(const pb::StoreWrite& request) {
-  return is_sound(request.piece()) && is_patience(request.neighbour_patience_s());
+  return is_sound(request.piece()) && is_timeout(request.neighbour_timeout_s());
 }
 
 bool is_sound(const pb::StoreCut& request) {
-  return is_sound(request.piece()) && request.piece().needed() > 0 && is_patience(request.patience_s());
+  return is_sound(request.piece()) && request.piece().needed() > 0 && is_timeout(request.timeout_s());
 }
 
 }  // namespace farsolve::store

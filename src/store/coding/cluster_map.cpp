@@ -18,7 +18,8 @@ Index affordable_on(Index holders) { return holders - ceil_div(holders, kMostExp
 
 }  // namespace
 
-Roster::Roster(std::vector<Member> workers) : workers_(std::move(workers)), numbers_(workers_.size()) {
+ClusterMap::ClusterMap(std::vector<Member> workers)
+    : workers_(std::move(workers)), numbers_(workers_.size()) {
   std::map<std::string, Index> seen_in_site;
   std::vector<Index> rank_in_site;
   for (const Member& worker : workers_) rank_in_site.push_back(seen_in_site[worker.site]++);
@@ -38,39 +39,39 @@ Roster::Roster(std::vector<Member> workers) : workers_(std::move(workers)), numb
   spans_sites_ = sites.size() > 1;
 }
 
-const Member* Roster::find(const std::string& name) const {
+const Member* ClusterMap::find(const std::string& name) const {
   const auto found = std::ranges::lower_bound(workers_, name, {}, &Member::name);
   return found != workers_.end() && found->name == name ? &*found : nullptr;
 }
 
-std::vector<Member> Roster::live() const {
+std::vector<Member> ClusterMap::live() const {
   std::vector<Member> live;
   std::ranges::copy_if(workers_, std::back_inserter(live), &Member::live);
   return live;
 }
 
-std::uint64_t Roster::membership_hash() const {
+std::uint64_t ClusterMap::membership_hash() const {
   std::uint64_t hash = 0;
   for (const Member& worker : workers_)
     hash = checksum(worker.name, 5 * hash + 2 * worker.live + worker.draining);
   return hash;
 }
 
-int Roster::usual_number(const Member& worker) const { return numbers_[&worker - workers_.data()]; }
+int ClusterMap::usual_number(const Member& worker) const { return numbers_[&worker - workers_.data()]; }
 
-Index Roster::width() const { return std::min<Index>(std::ssize(ring_), kCodeWidth); }
+Index ClusterMap::width() const { return std::min<Index>(std::ssize(ring_), kCodeWidth); }
 
 // Draining workers count until they are removed, unless so many drain that they could then never leave.
-Index Roster::wanted_tolerance() const {
+Index ClusterMap::wanted_tolerance() const {
   return std::min(minority_of(std::ssize(workers_)), affordable_on(staying_));
 }
 
-Index Roster::tolerance_for(Purpose purpose) const {
+Index ClusterMap::tolerance_for(Purpose purpose) const {
   if (purpose == Purpose::copies) return 0;
   return purpose == Purpose::put ? wanted_tolerance() : std::min(wanted_tolerance(), affordable_on(width()));
 }
 
 // Up to a tolerance of one, the two whole copies do it all.
-Index Roster::slack() const { return wanted_tolerance() < 2 ? 0 : ceil_div(width(), 32); }
+Index ClusterMap::slack() const { return wanted_tolerance() < 2 ? 0 : ceil_div(width(), 32); }
 
 }  // namespace farsolve::store

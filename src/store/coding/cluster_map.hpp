@@ -15,11 +15,11 @@ inline constexpr Index kMostExpansion = 5;
 enum class Purpose { put, repair, copies };
 
 // The workers at one moment, and the protection that they call for.
-class Roster {
+class ClusterMap {
  public:
   // `workers` is sorted by name.
-  explicit Roster(std::vector<Member> workers);
-  Roster(const Roster&) = delete;
+  explicit ClusterMap(std::vector<Member> workers);
+  ClusterMap(const ClusterMap&) = delete;
 
   const std::vector<Member>& workers() const { return workers_; }
   const Member* find(const std::string& name) const;

@@ -40,9 +40,10 @@ const Member* choose(const PlanRequest& request, const Workers& candidates, std:
 }
 
 // With any majority surviving, `needed` can be at most width − tolerance.
-int ideal_needed(Bytes size, Index width, const Roster& roster, Purpose purpose) {
-  const Index most = std::max<Index>(1, width - roster.tolerance_for(purpose));
-  const Index with_slack = std::max(most - roster.slack(), std::min(most, ceil_div(width, kMostExpansion)));
+int ideal_needed(Bytes size, Index width, const ClusterMap& cluster_map, Purpose purpose) {
+  const Index most = std::max<Index>(1, width - cluster_map.tolerance_for(purpose));
+  const Index with_slack =
+      std::max(most - cluster_map.slack(), std::min(most, ceil_div(width, kMostExpansion)));
   return int(std::clamp<Index>(ceil_div(size, kSmallFragment), 1, with_slack));
 }
 
@@ -52,8 +53,8 @@ Bytes parity_bytes(Bytes size, Index width, Index needed) {
 
 // The ring, in the order in which a block's pieces are dealt. If it is wider than a code, the stretch around
 // the home worker goes first, so that a worker that uploads talks to the same few hundred for all its blocks.
-Workers dealing_order(const PlanRequest& request, const Roster& roster) {
-  Workers order = roster.ring();
+Workers dealing_order(const PlanRequest& request, const ClusterMap& cluster_map) {
+  Workers order = cluster_map.ring();
   if (order.empty()) return order;
   const Index size = std::ssize(order);
   const Index home = std::ranges::find(order, request.home_worker, &Member::name) - order.begin();
@@ -65,13 +66,13 @@ Workers dealing_order(const PlanRequest& request, const Roster& roster) {
 
 class Planner {
  public:
-  Planner(const PlanRequest& request, const Placement& held, const Roster& roster)
+  Planner(const PlanRequest& request, const Placement& held, const ClusterMap& cluster_map)
       : request_(request),
         held_(held),
-        roster_(roster),
-        tolerance_(roster.tolerance_for(request.purpose)),
-        order_(dealing_order(request, roster)),
-        usable_(select(roster.ring(), request.usable)) {
+        cluster_map_(cluster_map),
+        tolerance_(cluster_map.tolerance_for(request.purpose)),
+        order_(dealing_order(request, cluster_map)),
+        usable_(select(cluster_map.ring(), request.usable)) {
     holders_ = select(usable_, [&](const Member& worker) { return held.copies.contains(worker.name); });
   }
 
@@ -90,8 +91,8 @@ class Planner {
   }
 
   bool has_copies() const {
-    if (!roster_.spans_sites())
-      return std::ssize(holders_) >= std::min(roster_.wanted_copies(), roster_.width());
+    if (!cluster_map_.spans_sites())
+      return std::ssize(holders_) >= std::min(cluster_map_.wanted_copies(), cluster_map_.width());
     return std::ranges::any_of(holders_, [&](const Member* w) { return w->site != holders_.front()->site; });
   }
 
@@ -99,9 +100,9 @@ class Planner {
     bool has_home =
         std::ranges::any_of(holders_, [&](const Member* w) { return held_.copies.at(w->name).home; });
     while (holders_.empty() || !has_copies()) {
-      const Workers candidates = select(roster_.ring(), [&](const Member& worker) {
+      const Workers candidates = select(cluster_map_.ring(), [&](const Member& worker) {
         return !holds_copy(worker) &&
-               (holders_.empty() || !roster_.spans_sites() || worker.site != holders_.front()->site);
+               (holders_.empty() || !cluster_map_.spans_sites() || worker.site != holders_.front()->site);
       });
       const Workers at_home =
           select(candidates, [&](const Member& w) { return w.site == request_.home_site; });
@@ -122,19 +123,19 @@ class Planner {
   bool is_affordable(int needed, Index width) const {
     const Bytes parity = parity_bytes(request_.size, width, needed);
     if (needed * kMostExpansion >= width) return true;
-    if (parity <= kCheapParity && 2 * width > roster_.width()) return true;
-    const bool few_are_live = roster_.tolerance_for(Purpose::repair) < tolerance_;
+    if (parity <= kCheapParity && 2 * width > cluster_map_.width()) return true;
+    const bool few_are_live = cluster_map_.tolerance_for(Purpose::repair) < tolerance_;
     return few_are_live && parity <= kMostParity;
   }
 
   // Completes whichever code costs least: one that workers already hold, or a new one.
   bool add_fragments() {
-    if (request_.purpose == Purpose::copies || std::ssize(holders_) > tolerance_ + roster_.slack())
+    if (request_.purpose == Purpose::copies || std::ssize(holders_) > tolerance_ + cluster_map_.slack())
       return true;
     const Index width = std::min<Index>(std::ssize(usable_), kCodeWidth);
     const Index most_needed = width - tolerance_;
     if (most_needed < 1) return false;
-    const int ideal = ideal_needed(request_.size, width, roster_, request_.purpose);
+    const int ideal = ideal_needed(request_.size, width, cluster_map_, request_.purpose);
     std::set<int> codes;
     if (is_affordable(ideal, width)) codes.insert(ideal);
     for (const auto& [name, shapes] : held_.fragments) {
@@ -157,28 +158,28 @@ class Planner {
   }
 
   std::vector<Assignment> missing_fragments(int needed, Index width) const {
-    Cover cover;
+    BlockHealth health;
     std::bitset<kCodeWidth> taken;
     std::set<std::string_view> counted;
     for (const auto& [name, shapes] : held_.fragments) {
-      const Member* worker = roster_.find(name);
+      const Member* worker = cluster_map_.find(name);
       if (!worker || !worker->live || !request_.usable(*worker) || holds_copy(*worker)) continue;
       for (const Shape shape : shapes) {
-        if (shape.needed != needed || !cover.add_fragment(*worker, shape)) continue;
+        if (shape.needed != needed || !health.add_fragment(*worker, shape)) continue;
         taken.set(shape.number);
         counted.insert(name);
       }
     }
     // Small fragments go to everyone: it costs little, and outvotes many more.
     const bool small = fragment_size(request_.size, needed) <= kSmallFragment;
-    const Index wanted = small ? width : std::min(width, needed + tolerance_ + roster_.slack());
+    const Index wanted = small ? width : std::min(width, needed + tolerance_ + cluster_map_.slack());
     const Index lacking = wanted - std::ssize(holders_) - std::ssize(counted);
 
     std::vector<Assignment> missing;
     for (const Member* worker : order_) {
       if (std::ssize(missing) >= lacking) break;
       if (!request_.usable(*worker) || holds_copy(*worker) || counted.contains(worker->name)) continue;
-      int number = roster_.usual_number(*worker);
+      int number = cluster_map_.usual_number(*worker);
       while (taken[number]) number = (number + 1) % kCodeWidth;
       taken.set(number);
       missing.push_back({worker, {needed, number}});
@@ -188,7 +189,7 @@ class Planner {
 
   const PlanRequest& request_;
   const Placement& held_;
-  const Roster& roster_;
+  const ClusterMap& cluster_map_;
   const Index tolerance_;
   const Workers order_;
   const Workers usable_;
@@ -199,12 +200,12 @@ class Planner {
 }  // namespace
 
 std::optional<std::vector<Assignment>> plan(const PlanRequest& request, const Placement& held,
-                                            const Roster& roster) {
-  return Planner(request, held, roster).run();
+                                            const ClusterMap& cluster_map) {
+  return Planner(request, held, cluster_map).run();
 }
 
-Status check_enough_live(Bytes size, const Roster& roster) {
-  const Index tolerance = roster.wanted_tolerance(), live = std::ssize(roster.ring());
+Status check_enough_live(Bytes size, const ClusterMap& cluster_map) {
+  const Index tolerance = cluster_map.wanted_tolerance(), live = std::ssize(cluster_map.ring());
   Index least = tolerance + 1;
   while (least < kCodeWidth && parity_bytes(size, least, least - tolerance) > kMostParity) ++least;
   if (live < least) {
@@ -212,26 +213,28 @@ Status check_enough_live(Bytes size, const Roster& roster) {
         Code::unavailable,
         "only {} of the {} workers are live and take data, and it takes {} to store it so that any {} "
         "may be lost; start the others, or remove those that are gone for good",
-        live, roster.workers().size(), least, tolerance);
+        live, cluster_map.workers().size(), least, tolerance);
   }
-  const auto is_elsewhere = [&](const Member* worker) { return worker->site != roster.ring().front()->site; };
-  if (!roster.spans_sites() || std::ranges::any_of(roster.ring(), is_elsewhere)) return {};
+  const auto is_elsewhere = [&](const Member* worker) {
+    return worker->site != cluster_map.ring().front()->site;
+  };
+  if (!cluster_map.spans_sites() || std::ranges::any_of(cluster_map.ring(), is_elsewhere)) return {};
   return error(Code::unavailable, "only site {} has live workers that take data, and it must be at two sites",
-               roster.ring().front()->site);
+               cluster_map.ring().front()->site);
 }
 
-double parity_ratio(Bytes size, const Roster& roster, Purpose purpose) {
-  if (roster.tolerance_for(purpose) < 2 || roster.width() <= 2) return 0;
-  return double(roster.width() - 2) / ideal_needed(size, roster.width(), roster, purpose);
+double parity_ratio(Bytes size, const ClusterMap& cluster_map, Purpose purpose) {
+  if (cluster_map.tolerance_for(purpose) < 2 || cluster_map.width() <= 2) return 0;
+  return double(cluster_map.width() - 2) / ideal_needed(size, cluster_map.width(), cluster_map, purpose);
 }
 
-Bytes planned_bytes_per_worker(Bytes size, const Roster& roster, bool with_parity) {
-  const Index workers = std::ssize(roster.ring());
+Bytes planned_bytes_per_worker(Bytes size, const ClusterMap& cluster_map, bool with_parity) {
+  const Index workers = std::ssize(cluster_map.ring());
   if (workers <= 2) return size;
   std::map<std::string, Index> workers_in;
-  for (const Member* worker : roster.ring()) ++workers_in[worker->site];
+  for (const Member* worker : cluster_map.ring()) ++workers_in[worker->site];
 
-  const double parity = with_parity ? parity_ratio(kGiB, roster) / double(workers) : 0;
+  const double parity = with_parity ? parity_ratio(kGiB, cluster_map) / double(workers) : 0;
   double copies = 0;
   for (const auto& [site, count] : workers_in) {
     double share = (workers_in.size() == 1 ? 2.0 : 1.0) / double(count);
@@ -245,16 +248,16 @@ Bytes planned_bytes_per_worker(Bytes size, const Roster& roster, bool with_parit
 }
 
 bool fits_on_roomiest(Bytes size, Bytes block_size, const std::map<std::string, Bytes>& free,
-                      const Roster& roster) {
+                      const ClusterMap& cluster_map) {
   // Each round passes over those that the last one's share was too much for, so the share only grows.
   for (Bytes share = 0;;) {
     const auto has_room = [&](const Member& worker) {
       return free.contains(worker.name) && free.at(worker.name) >= share;
     };
-    if (!plan({.size = std::min(size, block_size), .usable = has_room}, {}, roster)) return false;
-    std::vector<Member> workers = roster.workers();
+    if (!plan({.size = std::min(size, block_size), .usable = has_room}, {}, cluster_map)) return false;
+    std::vector<Member> workers = cluster_map.workers();
     for (Member& worker : workers) worker.live = worker.live && has_room(worker);
-    const Bytes needed = planned_bytes_per_worker(size, Roster(std::move(workers)));
+    const Bytes needed = planned_bytes_per_worker(size, ClusterMap(std::move(workers)));
     if (needed <= share) return true;
     share = needed;
   }

@@ -9,7 +9,7 @@
 namespace farsolve::store {
 
 struct Assignment {
-  const Member* worker = nullptr;  // points into the Roster
+  const Member* worker = nullptr;  // points into the ClusterMap
   Shape shape;
   bool home = false;
 };
@@ -26,20 +26,20 @@ struct PlanRequest {
 
 // The fewest bytes to add to `held` for full protection with slack. Nothing if too few workers are usable.
 std::optional<std::vector<Assignment>> plan(const PlanRequest& request, const Placement& held,
-                                            const Roster& roster);
+                                            const ClusterMap& cluster_map);
 
 // Fails with unavailable, and says why, if too few workers or sites are live to put a block of this size.
-Status check_enough_live(Bytes size, const Roster& roster);
+Status check_enough_live(Bytes size, const ClusterMap& cluster_map);
 
 // The fragments of a block of this size, as a multiple of it. The fewer workers are live, the more.
-double parity_ratio(Bytes size, const Roster& roster, Purpose purpose = Purpose::put);
+double parity_ratio(Bytes size, const ClusterMap& cluster_map, Purpose purpose = Purpose::put);
 
 // The most that one worker holds of `size` bytes in many blocks, whose homes go round the sites.
-Bytes planned_bytes_per_worker(Bytes size, const Roster& roster, bool with_parity = true);
+Bytes planned_bytes_per_worker(Bytes size, const ClusterMap& cluster_map, bool with_parity = true);
 
 // Whether puts of `size` bytes in all would succeed. They pass over the fullest workers, at the price of a
 // fatter code on the others.
 bool fits_on_roomiest(Bytes size, Bytes block_size, const std::map<std::string, Bytes>& free,
-                      const Roster& roster);
+                      const ClusterMap& cluster_map);
 
 }  // namespace farsolve::store

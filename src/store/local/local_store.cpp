@@ -17,17 +17,17 @@ constexpr Bytes kReserve = 256 * kMiB;
 constexpr Seconds kTidyDelay{1};
 constexpr Index kSegmentsOpenedAtOnce = 4;
 
-Shelf::Key key_of(const BlockId& id, Shape shape) { return {id.index, id.digest, shape}; }
+LocalStore::Key key_of(const BlockId& id, Shape shape) { return {id.index, id.digest, shape}; }
 
-bool belongs_to(const Shelf::Key& key, const BlockId& id) {
+bool belongs_to(const LocalStore::Key& key, const BlockId& id) {
   return key.index == id.index && key.digest == id.digest;
 }
 
 }  // namespace
 
-Shelf::Shelf(Runtime& runtime, Disk& disk) : runtime_(runtime), disk_(disk), scope_(runtime) {}
+LocalStore::LocalStore(Runtime& runtime, Disk& disk) : runtime_(runtime), disk_(disk), scope_(runtime) {}
 
-Status Shelf::open() {
+Status LocalStore::open() {
   return capture([&] {
     struct Sizes {
       Bytes data = 0;
@@ -60,7 +60,7 @@ Status Shelf::open() {
   });
 }
 
-void Shelf::load(const SegmentName& name, Bytes size, const SegmentContents& contents) {
+void LocalStore::load(const SegmentName& name, Bytes size, const SegmentContents& contents) {
   const auto segment = std::make_shared<Segment>(Segment{.name = name, .size = size});
   for (const Record& record : contents.records) {
     if (segment->bucket.empty()) segment->bucket = record.piece.block.bucket;
@@ -72,7 +72,7 @@ void Shelf::load(const SegmentName& name, Bytes size, const SegmentContents& con
   if (contents.index_is_stale || segment->records == 0) mark_untidy(segment);
 }
 
-Status Shelf::write(const LoadedPiece& loaded) {
+Status LocalStore::write(const LoadedPiece& loaded) {
   const Piece& piece = loaded.piece;
   const std::string& name = piece.block.bucket;
   pin(name);
@@ -95,16 +95,16 @@ Status Shelf::write(const LoadedPiece& loaded) {
 }
 
 // Large blocks leave a reserve, so that the small ones that record a job's end still fit.
-Bytes Shelf::room() const {
+Bytes LocalStore::room() const {
   const Disk::Space space = disk_.space();
   return std::max<Bytes>(0, space.free - std::min(space.total / 64, kReserve));
 }
 
-bool Shelf::has_room_for(const Label& label) const {
+bool LocalStore::has_room_for(const Label& label) const {
   return label.block_size <= kSmallBlock || label.size <= room();
 }
 
-void Shelf::run(const std::string& bucket, Appender& appender) {
+void LocalStore::run(const std::string& bucket, Appender& appender) {
   while (!appender.queue.empty()) {
     std::vector<std::shared_ptr<Write>> group;
     for (Bytes size = 0; !appender.queue.empty() && size < kGroupSize && group.size() < kGroupRecords;) {
@@ -119,8 +119,8 @@ void Shelf::run(const std::string& bucket, Appender& appender) {
   appender.running = false;
 }
 
-Status Shelf::append(const std::string& bucket, Appender& appender,
-                     const std::vector<std::shared_ptr<Write>>& group) {
+Status LocalStore::append(const std::string& bucket, Appender& appender,
+                          const std::vector<std::shared_ptr<Write>>& group) {
   auto segment = std::exchange(appender.segment, nullptr);
   // A segment without records may already be on its way out.
   if (!segment || segment->records == 0 || segment->records >= kSegmentRecords ||
@@ -148,7 +148,7 @@ Status Shelf::append(const std::string& bucket, Appender& appender,
   return {};
 }
 
-Result<LoadedPiece> Shelf::read(const BlockId& id, Shape shape) {
+Result<LoadedPiece> LocalStore::read(const BlockId& id, Shape shape) {
   const Slot* found = find(id, shape);
   if (!found) return error(Code::not_found, "this worker does not hold that piece of {}", describe(id));
   const Slot slot = *found;
@@ -170,7 +170,7 @@ Result<LoadedPiece> Shelf::read(const BlockId& id, Shape shape) {
   return error(Code::corrupt, "this worker's piece of {} is damaged", describe(id));
 }
 
-bool Shelf::scan(const BlockId& id, Bytes stride, const Scanner& scanner) {
+bool LocalStore::scan(const BlockId& id, Bytes stride, const Scanner& scanner) {
   const Slot* found = find(id, Shape{});
   if (!found) return false;
   const Slot slot = *found;
@@ -185,18 +185,18 @@ bool Shelf::scan(const BlockId& id, Bytes stride, const Scanner& scanner) {
   return false;
 }
 
-void Shelf::erase(const BlockId& id) {
+void LocalStore::erase(const BlockId& id) {
   for (const Piece& piece : pieces_of(id)) {
     Bucket& bucket = buckets_.at(id.bucket);
     forget(bucket, bucket.slots.find(key_of(id, piece.shape)));
   }
 }
 
-void Shelf::pin(const std::string& bucket) {
+void LocalStore::pin(const std::string& bucket) {
   if (const auto found = buckets_.find(bucket); found != buckets_.end()) touch(found->second);
 }
 
-bool Shelf::drop(const std::string& name, Portion portion, Index version) {
+bool LocalStore::drop(const std::string& name, Portion portion, Index version) {
   const auto found = buckets_.find(name);
   if (found == buckets_.end()) return true;
   Bucket& bucket = found->second;
@@ -213,18 +213,18 @@ bool Shelf::drop(const std::string& name, Portion portion, Index version) {
   return true;
 }
 
-std::vector<std::string> Shelf::buckets() const {
+std::vector<std::string> LocalStore::buckets() const {
   std::vector<std::string> names;
   for (const auto& [name, bucket] : buckets_) names.push_back(name);
   return names;
 }
 
-std::optional<Shelf::BucketState> Shelf::state(const std::string& bucket) const {
+std::optional<LocalStore::BucketState> LocalStore::state(const std::string& bucket) const {
   const auto found = buckets_.find(bucket);
   return found == buckets_.end() ? std::nullopt : std::optional(found->second.state);
 }
 
-std::vector<Piece> Shelf::pieces_of(const BlockId& id) const {
+std::vector<Piece> LocalStore::pieces_of(const BlockId& id) const {
   std::vector<Piece> pieces;
   const auto bucket = buckets_.find(id.bucket);
   if (bucket == buckets_.end()) return pieces;
@@ -235,14 +235,15 @@ std::vector<Piece> Shelf::pieces_of(const BlockId& id) const {
   return pieces;
 }
 
-void Shelf::for_each(const std::string& bucket,
-                     const std::function<void(const Key&, const Label&)>& visit) const {
+void LocalStore::for_each(const std::string& bucket,
+                          const std::function<void(const Key&, const Label&)>& visit) const {
   const auto found = buckets_.find(bucket);
   if (found == buckets_.end()) return;
   for (const auto& [key, slot] : found->second.slots) visit(key, slot.label);
 }
 
-std::optional<Shelf::Key> Shelf::key_after(const std::string& bucket, const std::optional<Key>& key) const {
+std::optional<LocalStore::Key> LocalStore::key_after(const std::string& bucket,
+                                                     const std::optional<Key>& key) const {
   const auto found = buckets_.find(bucket);
   if (found == buckets_.end()) return std::nullopt;
   const Slots& slots = found->second.slots;
@@ -250,7 +251,7 @@ std::optional<Shelf::Key> Shelf::key_after(const std::string& bucket, const std:
   return next == slots.end() ? std::nullopt : std::optional(next->first);
 }
 
-void Shelf::insert(const Record& record, const std::shared_ptr<Segment>& segment) {
+void LocalStore::insert(const Record& record, const std::shared_ptr<Segment>& segment) {
   const auto& [id, shape, label] = record.piece;
   Bucket& bucket = buckets_[id.bucket];
   const Key key = key_of(id, shape);
@@ -264,7 +265,7 @@ void Shelf::insert(const Record& record, const std::shared_ptr<Segment>& segment
   touch(bucket);
 }
 
-Shelf::Slots::iterator Shelf::forget(Bucket& bucket, Slots::iterator slot) {
+LocalStore::Slots::iterator LocalStore::forget(Bucket& bucket, Slots::iterator slot) {
   const auto& [label, segment, offset] = slot->second;
   --segment->records;
   --bucket.state.pieces;
@@ -274,29 +275,29 @@ Shelf::Slots::iterator Shelf::forget(Bucket& bucket, Slots::iterator slot) {
   return bucket.slots.erase(slot);
 }
 
-const Shelf::Slot* Shelf::find(const BlockId& id, Shape shape) const {
+const LocalStore::Slot* LocalStore::find(const BlockId& id, Shape shape) const {
   const auto bucket = buckets_.find(id.bucket);
   if (bucket == buckets_.end()) return nullptr;
   const auto slot = bucket->second.slots.find(key_of(id, shape));
   return slot == bucket->second.slots.end() ? nullptr : &slot->second;
 }
 
-void Shelf::touch(Bucket& bucket) {
+void LocalStore::touch(Bucket& bucket) {
   bucket.state.version = ++last_version_;
   bucket.state.touched_at = runtime_.now();
 }
 
-void Shelf::mark_untidy(const std::shared_ptr<Segment>& segment) {
+void LocalStore::mark_untidy(const std::shared_ptr<Segment>& segment) {
   if (untidy_.emplace(segment->name, segment).second) became_untidy_.notify();
 }
 
-void Shelf::tidy() {
+void LocalStore::tidy() {
   const auto turn = tidying_.acquire();
   for (const auto& [name, segment] : std::exchange(untidy_, {})) tidy(*segment);
 }
 
 // A failure here leaves a stale file, which the next open() copes with.
-void Shelf::tidy(Segment& segment) {
+void LocalStore::tidy(Segment& segment) {
   if (segment.records == 0) {
     if (!segment.appending && disk_.remove(segment.name.data_path())) {
       std::ignore = disk_.remove(segment.name.index_path());

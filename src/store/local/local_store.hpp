@@ -11,7 +11,7 @@
 namespace farsolve::store {
 
 // The pieces on this worker's disk. It lists a piece only once that is durable.
-class Shelf {
+class LocalStore {
  public:
   struct BucketState {
     Bytes bytes = 0;
@@ -31,7 +31,7 @@ class Shelf {
   };
   enum class Portion { spares, everything };
 
-  Shelf(Runtime& runtime, Disk& disk);
+  LocalStore(Runtime& runtime, Disk& disk);
 
   Status open();
 

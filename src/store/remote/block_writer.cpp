@@ -16,7 +16,7 @@ constexpr Bytes kMemoryInFlight = 176 * kMiB;
 constexpr double kExpansion = 3;
 // ...and this much for each call.
 constexpr Bytes kMemoryPerCall = 32 * kKiB;
-constexpr Seconds kWritePatience{60};
+constexpr Seconds kWriteTimeout{60};
 constexpr Seconds kLongestSpread{120};
 constexpr Seconds kRetryAfter{1};
 constexpr Seconds kRecodeAfter{0.9};
@@ -28,12 +28,15 @@ constexpr int kMostNeededForDetours = 16;
 // One block's way out. It plans again whenever a worker drops out, building on what has arrived.
 class Delivery {
  public:
-  Delivery(Peers& peers, Fetcher& fetcher, Consignment consignment)
-      : peers_(peers), fetcher_(fetcher), block_(std::move(consignment)), roster_(peers.confirmed_roster()) {
+  Delivery(Peers& peers, Fetcher& fetcher, BlockWrite block_write)
+      : peers_(peers),
+        fetcher_(fetcher),
+        block_(std::move(block_write)),
+        cluster_map_(peers.confirmed_cluster_map()) {
     if (!block_.checksum) block_.checksum = checksum_of(block_.bytes);
   }
 
-  Result<Spreader::Outcome> protect() {
+  Result<BlockWriter::Outcome> protect() {
     const Instant start = now();
     Instant hopeful_at = start;
     while (true) {
@@ -47,7 +50,7 @@ class Delivery {
       if (watch_transfers() || feasible) hopeful_at = now();
       // A pause is not a death, and the directory needs a moment to list a real one.
       if (now() - hopeful_at > peers_.failure_timeout() || now() - start > kLongestSpread) return failure();
-      if (!feasible) roster_ = peers_.confirmed_roster();
+      if (!feasible) cluster_map_ = peers_.confirmed_cluster_map();
     }
   }
 
@@ -75,14 +78,14 @@ class Delivery {
   // A piece adds one to the tolerance at most, so a wide code need not be counted at every arrival.
   bool is_protected() {
     if (pieces_to_await_ > 0) return false;
-    const Cover cover(block_.held, *roster_);
-    pieces_to_await_ = roster_->tolerance_for(block_.purpose) - cover.tolerance();
-    return cover.is_protected(*roster_, block_.purpose);
+    const BlockHealth health(block_.held, *cluster_map_);
+    pieces_to_await_ = cluster_map_->tolerance_for(block_.purpose) - health.tolerance();
+    return health.is_protected(*cluster_map_, block_.purpose);
   }
 
-  Spreader::Outcome outcome() const {
-    const Cover cover(block_.held, *roster_);
-    return {{cover.sites(), wan_bytes_, cover.tolerance()}, sent_};
+  BlockWriter::Outcome outcome() const {
+    const BlockHealth health(block_.held, *cluster_map_);
+    return {{health.sites(), wan_bytes_, health.tolerance()}, sent_};
   }
 
   const std::string* full_worker() const {
@@ -97,7 +100,7 @@ class Delivery {
       return worker->disk_free < worker->disk_total / kNearlyFull;
     };
     return block_.bytes.size() >= kWorthADetour &&
-           (full_worker() || std::ranges::any_of(roster_->ring(), is_nearly_full));
+           (full_worker() || std::ranges::any_of(cluster_map_->ring(), is_nearly_full));
   }
 
   // Other disks are full at each try, so a put that began afresh every time would fill the rest with
@@ -112,7 +115,7 @@ class Delivery {
   }
 
   Error failure() const {
-    if (const Status enough = check_enough_live(block_.bytes.size(), *roster_); !enough)
+    if (const Status enough = check_enough_live(block_.bytes.size(), *cluster_map_); !enough)
       return enough.error();
     if (const std::string* worker = full_worker()) {
       return error(Code::no_space, "too few workers have room for {}; {} is full", describe(block_.id),
@@ -135,13 +138,13 @@ class Delivery {
     for (const Transfer& transfer : transfers_) {
       expected.add(transfer.worker.name, transfer.loaded.piece.shape, transfer.loaded.piece.label);
     }
-    for (const bool shun_slow : {true, false}) {
+    for (const bool avoid_slow : {true, false}) {
       const auto usable = [&](const Member& worker) {
-        return !peers_.is_silent(worker) && !has_refused(worker) && !(shun_slow && peers_.is_slow(worker));
+        return !peers_.is_silent(worker) && !has_refused(worker) && !(avoid_slow && peers_.is_slow(worker));
       };
       auto assignments =
           plan({block_.id, block_.bytes.size(), block_.home_site, usable, block_.home_worker, block_.purpose},
-               expected, *roster_);
+               expected, *cluster_map_);
       if (!assignments) continue;
       if (hesitates_to_recode(*assignments)) {
         std::erase_if(*assignments, [](const Assignment& assignment) { return !assignment.shape.whole(); });
@@ -231,10 +234,10 @@ class Delivery {
     pb::StoreWrite request;
     *request.mutable_piece() = to_message(transfer.loaded.piece);
     request.set_neighbour(transfer.neighbour);
-    request.set_neighbour_patience_s(peers_.slow_after().count() / 2);
-    for (Seconds pause = kGlance; pause < kWritePatience; pause *= 1.5) {
+    request.set_neighbour_timeout_s(peers_.slow_after().count() / 2);
+    for (Seconds pause = kGlance; pause < kWriteTimeout; pause *= 1.5) {
       const Buffer bytes = request.neighbour().empty() ? transfer.loaded.bytes : Buffer();
-      const auto reply = peers_.call<pb::StoreWritten>(transfer.worker, request, kWritePatience, bytes);
+      const auto reply = peers_.call<pb::StoreWritten>(transfer.worker, request, kWriteTimeout, bytes);
       if (!reply) return reply.error();
       if (reply->message.needs_bytes()) {
         probe("store.neighbour_did_not_deliver");
@@ -252,7 +255,7 @@ class Delivery {
   // Returns whether any transfer may yet succeed.
   bool watch_transfers() {
     // When most are late, it is the load and not the workers, and substitutes would add to it.
-    const bool stragglers = std::ssize(transfers_) <= std::max<Index>(1, roster_->width() / 4);
+    const bool stragglers = std::ssize(transfers_) <= std::max<Index>(1, cluster_map_->width() / 4);
     bool hopeful = false;
     for (Transfer& transfer : transfers_) {
       if (peers_.has_fallen_silent(transfer.worker)) continue;
@@ -266,8 +269,8 @@ class Delivery {
 
   Peers& peers_;
   Fetcher& fetcher_;
-  Consignment block_;
-  std::shared_ptr<const Roster> roster_;
+  BlockWrite block_;
+  std::shared_ptr<const ClusterMap> cluster_map_;
   std::list<Transfer> transfers_;
   std::map<std::string, Refusal> refusals_;
   int needed_ = 0;  // by the code that was sent last
@@ -282,23 +285,23 @@ class Delivery {
 
 }  // namespace
 
-Spreader::Spreader(Runtime& runtime, Peers& peers, Fetcher& fetcher)
+BlockWriter::BlockWriter(Runtime& runtime, Peers& peers, Fetcher& fetcher)
     : peers_(peers), fetcher_(fetcher), memory_(kMemoryInFlight), scope_(runtime) {}
 
-Result<Spreader::Outcome> Spreader::spread(Consignment consignment) {
-  const auto roster = peers_.roster();
-  const Bytes size = consignment.bytes.size();
-  const double expansion = std::max(kExpansion, parity_ratio(size, *roster, consignment.purpose));
-  const Bytes memory = consignment.purpose == Purpose::copies
+Result<BlockWriter::Outcome> BlockWriter::spread(BlockWrite block_write) {
+  const auto cluster_map = peers_.cluster_map();
+  const Bytes size = block_write.bytes.size();
+  const double expansion = std::max(kExpansion, parity_ratio(size, *cluster_map, block_write.purpose));
+  const Bytes memory = block_write.purpose == Purpose::copies
                            ? size + 2 * kMemoryPerCall
-                           : Bytes(expansion * double(size)) + kMemoryPerCall * roster->width();
+                           : Bytes(expansion * double(size)) + kMemoryPerCall * cluster_map->width();
   struct Underway {
     Semaphore::Permit permit;
     std::optional<Delivery> delivery;
   };
   auto underway = std::make_shared<Underway>();
   underway->permit = memory_.acquire(memory);
-  const auto outcome = underway->delivery.emplace(peers_, fetcher_, std::move(consignment)).protect();
+  const auto outcome = underway->delivery.emplace(peers_, fetcher_, std::move(block_write)).protect();
   if (outcome) {
     scope_.spawn([underway]() mutable {
       const auto last_owner = std::move(underway);

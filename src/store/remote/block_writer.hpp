@@ -7,7 +7,7 @@
 namespace farsolve::store {
 
 // A block in hand, and what is already stored of it.
-struct Consignment {
+struct BlockWrite {
   BlockId id;
   Buffer bytes;
   std::optional<std::uint64_t> checksum;
@@ -18,17 +18,17 @@ struct Consignment {
 };
 
 // Sends out pieces until a block is fully protected: both put and repair. It only ever adds.
-class Spreader {
+class BlockWriter {
  public:
   struct Outcome {
     Receipt receipt;
     Bytes sent = 0;
   };
 
-  Spreader(Runtime& runtime, Peers& peers, Fetcher& fetcher);
+  BlockWriter(Runtime& runtime, Peers& peers, Fetcher& fetcher);
 
   // Returns as soon as the block is protected. The writes that are its slack go on in the background.
-  Result<Outcome> spread(Consignment consignment);
+  Result<Outcome> spread(BlockWrite block_write);
 
  private:
   Peers& peers_;

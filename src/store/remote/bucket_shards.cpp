@@ -5,14 +5,14 @@
 namespace farsolve::store {
 namespace {
 
-constexpr Index kWardens = 8;
+constexpr Index kScanners = 8;
 
 }  // namespace
 
-std::vector<Member> wardens(const Roster& roster) {
+std::vector<Member> repair_scanners(const ClusterMap& cluster_map) {
   std::vector<Member> first;
-  for (const Member* worker : roster.ring()) {
-    if (std::ssize(first) < kWardens) first.push_back(*worker);
+  for (const Member* worker : cluster_map.ring()) {
+    if (std::ssize(first) < kScanners) first.push_back(*worker);
   }
   return first;
 }
@@ -21,8 +21,10 @@ Index shard_of(const std::string& bucket, Index shards) {
   return Index(checksum(bucket) % std::uint64_t(shards));
 }
 
-bool guards(const std::string& worker, const std::string& bucket, const std::vector<Member>& wardens) {
-  return !wardens.empty() && wardens[shard_of(bucket, std::ssize(wardens))].name == worker;
+bool is_scanned_by(const std::string& worker, const std::string& bucket,
+                   const std::vector<Member>& repair_scanners) {
+  return !repair_scanners.empty() &&
+         repair_scanners[shard_of(bucket, std::ssize(repair_scanners))].name == worker;
 }
 
 }  // namespace farsolve::store

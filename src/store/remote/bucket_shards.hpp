@@ -10,10 +10,11 @@ namespace farsolve::store {
 // Who looks after which bucket. The first few live workers share the buckets between them, so the cost does
 // not grow with the square of the cluster. They need not agree: repair only adds.
 
-std::vector<Member> wardens(const Roster& roster);
-// Which of `shards` wardens looks after a bucket.
+std::vector<Member> repair_scanners(const ClusterMap& cluster_map);
+// Which of `shards` repair scanners looks after a bucket.
 Index shard_of(const std::string& bucket, Index shards);
-bool guards(const std::string& worker, const std::string& bucket, const std::vector<Member>& wardens);
+bool is_scanned_by(const std::string& worker, const std::string& bucket,
+                   const std::vector<Member>& repair_scanners);
 
 // A large cluster is left in peace while workers are joining it, but for no longer than this.
 inline constexpr Seconds kLongestSettling{60};

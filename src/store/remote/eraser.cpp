@@ -34,7 +34,7 @@ void Eraser::send() {
     *request.add_blocks() = to_message(*queued_.begin());
     underway_.insert(queued_.extract(queued_.begin()));
   }
-  peers_.ask<pb::StoreDone>(peers_.roster()->live(), request, Peers::Wait::unless_silent);
+  peers_.ask<pb::StoreDone>(peers_.cluster_map()->live(), request, Peers::Wait::unless_silent);
   underway_.clear();
   changed_.notify();
 }

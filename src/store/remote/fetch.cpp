@@ -8,11 +8,11 @@
 namespace farsolve::store {
 namespace {
 
-constexpr Seconds kReadPatience{60};
+constexpr Seconds kReadTimeout{60};
 
 }  // namespace
 
-Fetcher::Fetcher(Peers& peers, Shelf& shelf) : peers_(peers), shelf_(shelf) {}
+Fetcher::Fetcher(Peers& peers, LocalStore& local_store) : peers_(peers), local_store_(local_store) {}
 
 Result<LoadedPiece> Fetcher::fetch(const BlockId& id, const std::vector<std::string>& holders) {
   if (auto copy = read_here(id)) return *copy;
@@ -26,7 +26,7 @@ Result<LoadedPiece> Fetcher::fetch(const BlockId& id, const std::vector<std::str
     const Located located = locate(id, Until::all_answer);
     auto copy = fetch(id, located.placement);
     if (copy) return copy;
-    if (located.conclusive && !Cover(located.placement, *peers_.roster()).is_readable())
+    if (located.conclusive && !BlockHealth(located.placement, *peers_.cluster_map()).is_readable())
       return error(Code::not_found, "{} is not in the store", describe(id));
     if (last_try) return copy;
     sleep_for(kGlance);
@@ -38,10 +38,10 @@ Result<LoadedPiece> Fetcher::fetch(const BlockId& id, const Placement& placement
   for (const auto& [worker, copy] : placement.copies) holders.push_back(worker);
   if (auto copy = read_copy(id, holders)) return *copy;
 
-  const auto roster = peers_.roster();
+  const auto cluster_map = peers_.cluster_map();
   std::map<int, std::vector<Source>> codes;
   for (const auto& [name, shapes] : placement.fragments) {
-    const Member* worker = roster->find(name);
+    const Member* worker = cluster_map->find(name);
     if (!worker) continue;
     for (const Shape shape : shapes) codes[shape.needed].push_back({*worker, shape});
   }
@@ -59,14 +59,14 @@ Result<LoadedPiece> Fetcher::fetch(const BlockId& id, const Placement& placement
 Fetcher::Located Fetcher::locate(const BlockId& id, Until until) {
   pb::StoreLocate request;
   *request.mutable_block() = to_message(id);
-  const auto roster = peers_.confirmed_roster();
+  const auto cluster_map = peers_.confirmed_cluster_map();
   const auto replies = peers_.ask<pb::StorePieces>(
-      roster->live(), request, Peers::Wait::unless_silent, [&](const pb::StorePieces& reply) {
+      cluster_map->live(), request, Peers::Wait::unless_silent, [&](const pb::StorePieces& reply) {
         return until == Until::first_copy && !reply.pieces().empty() && reply.pieces(0).needed() == 0;
       });
   // A worker that has just started with an empty disk knows only itself.
-  const bool knows_cluster = roster->workers().size() > 1 || peers_.is_only_worker();
-  Located located{.conclusive = knows_cluster && is_conclusive(std::ssize(replies), *roster)};
+  const bool knows_cluster = cluster_map->workers().size() > 1 || peers_.is_only_worker();
+  Located located{.conclusive = knows_cluster && is_conclusive(std::ssize(replies), *cluster_map)};
   for (const auto& [worker, reply] : replies) {
     for (const auto& message : reply.pieces()) {
       const Piece piece = from_message(message);
@@ -78,19 +78,19 @@ Fetcher::Located Fetcher::locate(const BlockId& id, Until until) {
 
 // One fragment is all that a small block needs, so nearly every worker can read it alone.
 std::optional<LoadedPiece> Fetcher::read_here(const BlockId& id) {
-  for (const Piece& piece : shelf_.pieces_of(id)) {
+  for (const Piece& piece : local_store_.pieces_of(id)) {
     if (piece.shape.needed > 1) break;
-    const auto loaded = shelf_.read(id, piece.shape);
+    const auto loaded = local_store_.read(id, piece.shape);
     if (loaded) return piece.shape.whole() ? loaded.value() : rebuild(id, {loaded.value()});
   }
   return std::nullopt;
 }
 
 std::optional<LoadedPiece> Fetcher::read_copy(const BlockId& id, const std::vector<std::string>& holders) {
-  const auto roster = peers_.roster();
+  const auto cluster_map = peers_.cluster_map();
   std::vector<Source> sources;
   for (const std::string& name : holders) {
-    const Member* worker = roster->find(name);
+    const Member* worker = cluster_map->find(name);
     if (worker && worker->live && !peers_.is_silent(*worker)) sources.push_back({*worker, Shape{}});
   }
   const std::vector<LoadedPiece> copies = read_any(id, std::move(sources), 1);
@@ -160,13 +160,13 @@ std::vector<LoadedPiece> Fetcher::read_any(const BlockId& id, std::vector<Source
 }
 
 Result<LoadedPiece> Fetcher::read_from(const BlockId& id, const Source& source) {
-  if (source.worker.name == peers_.self().name) return shelf_.read(id, source.shape);
+  if (source.worker.name == peers_.self().name) return local_store_.read(id, source.shape);
   pb::StoreRead request;
   *request.mutable_block() = to_message(id);
   request.set_needed(source.shape.needed);
   request.set_number(source.shape.number);
   const Instant start = now();
-  const auto reply = peers_.call<pb::StorePiece>(source.worker, request, kReadPatience);
+  const auto reply = peers_.call<pb::StorePiece>(source.worker, request, kReadTimeout);
   if (!reply) return reply.error();
   peers_.note_transfer(now() - start);
   const LoadedPiece loaded{from_message(reply->message), reply->payload};

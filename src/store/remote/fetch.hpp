@@ -15,7 +15,7 @@ class Fetcher {
   };
   enum class Until { first_copy, all_answer };
 
-  Fetcher(Peers& peers, Shelf& shelf);
+  Fetcher(Peers& peers, LocalStore& local_store);
 
   // A whole copy: from this disk, else from `holders`, else from any worker, else from fragments.
   Result<LoadedPiece> fetch(const BlockId& id, const std::vector<std::string>& holders);
@@ -37,7 +37,7 @@ class Fetcher {
   void sort_nearest_first(std::vector<Source>& sources);
 
   Peers& peers_;
-  Shelf& shelf_;
+  LocalStore& local_store_;
   Semaphore rebuilds_{2};
 };
 

@@ -20,7 +20,7 @@ struct SeriesBuilder {
   Series series;
   Index end = 0;
 
-  void add(const Shelf::Key& key, bool with_digest) {
+  void add(const LocalStore::Key& key, bool with_digest) {
     if (series.runs().empty() || key.index != end) {
       series.add_runs(key.index - end);
       series.add_runs(0);
@@ -71,7 +71,7 @@ class Tally {
   }
 
   // Counts the reports whose fingerprints bear out the likely digests, and leaves the others.
-  void count_confirmed(Reports& reports, const Roster& roster) {
+  void count_confirmed(Reports& reports, const ClusterMap& cluster_map) {
     guesses_.clear();
     for (const auto& [index, digest] : likely_) guesses_.push_back({index, fingerprint(index, digest)});
     std::erase_if(reports, [&](const auto& entry) {
@@ -79,18 +79,18 @@ class Tally {
       if (!std::ranges::all_of(report.series(), [&](const Series& series) { return confirms(series); })) {
         return false;
       }
-      count(*roster.find(worker), report);
+      count(*cluster_map.find(worker), report);
       return true;
     });
   }
 
-  std::map<BlockId, Cover> take_covers() { return std::move(covers_); }
+  std::map<BlockId, BlockHealth> take_block_health() { return std::move(block_health_); }
 
  private:
   struct Guess {
     Index index = 0;
     std::uint64_t fingerprint = 0;
-    Cover* cover = nullptr;
+    BlockHealth* health = nullptr;
   };
 
   std::span<Guess> guesses(Index first, Index end) {
@@ -109,21 +109,21 @@ class Tally {
 
   void count(const Member& worker, const pb::StoreReport& report) {
     for (const auto& copy : report.copies()) {
-      covers_[{bucket_, copy.index(), copy.digest()}].add_copy(worker,
-                                                               {copy.home(), copy.wan_bytes(), copy.size()});
+      block_health_[{bucket_, copy.index(), copy.digest()}].add_copy(
+          worker, {copy.home(), copy.wan_bytes(), copy.size()});
     }
     for (const Series& series : report.series()) {
       const Shape shape{series.needed(), series.number()};
       if (!series.digests().empty()) {
         for_each_digest(series, [&](Index index, const Digest& digest) {
-          covers_[{bucket_, index, digest}].add_fragment(worker, shape);
+          block_health_[{bucket_, index, digest}].add_fragment(worker, shape);
         });
         continue;
       }
       for_each_run(series, [&](Index first, Index end) {
         for (Guess& guess : guesses(first, end)) {
-          if (!guess.cover) guess.cover = &covers_[{bucket_, guess.index, likely_.at(guess.index)}];
-          guess.cover->add_fragment(worker, shape);
+          if (!guess.health) guess.health = &block_health_[{bucket_, guess.index, likely_.at(guess.index)}];
+          guess.health->add_fragment(worker, shape);
         }
       });
     }
@@ -132,26 +132,26 @@ class Tally {
   std::string bucket_;
   std::map<Index, Digest> likely_;
   std::vector<Guess> guesses_;
-  std::map<BlockId, Cover> covers_;
+  std::map<BlockId, BlockHealth> block_health_;
 };
 
-std::vector<Member> workers_to_ask(const Roster& roster, const SurveyOptions& options) {
-  if (!options.workers) return roster.live();
+std::vector<Member> workers_to_ask(const ClusterMap& cluster_map, const InventoryOptions& options) {
+  if (!options.workers) return cluster_map.live();
   std::vector<Member> workers;
   for (const std::string& name : *options.workers) {
-    if (const Member* worker = roster.find(name)) workers.push_back(*worker);
+    if (const Member* worker = cluster_map.find(name)) workers.push_back(*worker);
   }
   return workers;
 }
 
 }  // namespace
 
-pb::StoreReport report(const Shelf& shelf, const std::string& bucket, Index digest_limit) {
-  // The surveyor cannot guess which of an index's several digests is meant.
+pb::StoreReport report(const LocalStore& local_store, const std::string& bucket, Index digest_limit) {
+  // The asker cannot guess which of an index's several digests is meant.
   std::set<Index> contested;
-  const Shelf::Key* previous = nullptr;
+  const LocalStore::Key* previous = nullptr;
   Index pieces = 0;
-  shelf.for_each(bucket, [&](const Shelf::Key& key, const Label&) {
+  local_store.for_each(bucket, [&](const LocalStore::Key& key, const Label&) {
     if (previous && previous->index == key.index && previous->digest != key.digest)
       contested.insert(key.index);
     previous = &key;
@@ -160,8 +160,8 @@ pb::StoreReport report(const Shelf& shelf, const std::string& bucket, Index dige
 
   pb::StoreReport result;
   std::map<std::pair<Shape, bool>, SeriesBuilder> builders;
-  const Shelf::Key* last_copy = nullptr;
-  shelf.for_each(bucket, [&](const Shelf::Key& key, const Label& label) {
+  const LocalStore::Key* last_copy = nullptr;
+  local_store.for_each(bucket, [&](const LocalStore::Key& key, const Label& label) {
     if (key.shape.whole()) {
       auto& copy = *result.add_copies();
       copy.set_index(key.index);
@@ -183,11 +183,11 @@ pb::StoreReport report(const Shelf& shelf, const std::string& bucket, Index dige
   return result;
 }
 
-Survey survey(Peers& peers, const std::string& bucket, const SurveyOptions& options) {
-  Survey result{options.workers ? peers.roster() : peers.confirmed_roster()};
-  const Roster& roster = *result.roster;
-  const std::vector<Member> workers = workers_to_ask(roster, options);
-  pb::StoreSurvey request;
+Inventory take_inventory(Peers& peers, const std::string& bucket, const InventoryOptions& options) {
+  Inventory result{options.workers ? peers.cluster_map() : peers.confirmed_cluster_map()};
+  const ClusterMap& cluster_map = *result.cluster_map;
+  const std::vector<Member> workers = workers_to_ask(cluster_map, options);
+  pb::StoreInventory request;
   request.set_bucket(bucket);
   request.set_pin(options.pin);
   request.set_digest_limit(options.digest_budget / std::max<Index>(1, std::ssize(workers)));
@@ -197,15 +197,15 @@ Survey survey(Peers& peers, const std::string& bucket, const SurveyOptions& opti
   Tally tally(bucket);
   offload(Lane::io, [&] {
     tally.learn(open);
-    tally.count_confirmed(open, roster);
+    tally.count_confirmed(open, cluster_map);
   });
   request.set_digest_limit(kLargestNumber);
   constexpr std::size_t kMostAtOnce = 32;
   for (std::size_t count = 2; !open.empty(); count = std::min(2 * count, kMostAtOnce)) {
-    probe("store.survey_asked_for_digests");
+    probe("store.inventory_asked_for_digests");
     std::vector<Member> some;
     while (!open.empty() && some.size() < count)
-      some.push_back(*roster.find(open.extract(open.begin()).key()));
+      some.push_back(*cluster_map.find(open.extract(open.begin()).key()));
     Reports detailed = peers.ask<pb::StoreReport>(some, request, options.wait);
     for (const Member& worker : some) {
       if (!detailed.contains(worker.name)) result.answered.erase(worker.name);
@@ -213,15 +213,15 @@ Survey survey(Peers& peers, const std::string& bucket, const SurveyOptions& opti
     offload(Lane::io, [&] {
       tally.learn(detailed);
       open.merge(detailed);
-      tally.count_confirmed(open, roster);
+      tally.count_confirmed(open, cluster_map);
     });
   }
-  result.covers = tally.take_covers();
+  result.block_health = tally.take_block_health();
   return result;
 }
 
-bool is_conclusive(Index answers, const Roster& roster) {
-  const auto& workers = roster.workers();
+bool is_conclusive(Index answers, const ClusterMap& cluster_map) {
+  const auto& workers = cluster_map.workers();
   return answers >= std::ranges::count(workers, true, &Member::live) && 2 * answers > std::ssize(workers);
 }
 

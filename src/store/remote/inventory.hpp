@@ -8,30 +8,30 @@
 
 // Finding out what the cluster holds of a bucket. With many workers and blocks, the fragments' digests
 // would come to hundreds of megabytes, so workers send runs of indices and one fingerprint, which the
-// surveyor checks against the digests that came with the whole copies. Only if it does not match, as
+// asker checks against the digests that came with the whole copies. Only if it does not match, as
 // when both copies of a block are gone, does it ask a few workers for their digests.
 namespace farsolve::store {
 
-struct Survey {
-  std::shared_ptr<const Roster> roster;  // that the covers point into
-  std::map<BlockId, Cover> covers;
+struct Inventory {
+  std::shared_ptr<const ClusterMap> cluster_map;  // that the covers point into
+  std::map<BlockId, BlockHealth> block_health;
   std::set<std::string> answered;
 };
 
-struct SurveyOptions {
+struct InventoryOptions {
   std::optional<std::vector<std::string>> workers;  // in place of the live ones
   Peers::Wait wait = Peers::Wait::unless_silent;
   bool pin = false;
   Index digest_budget = 50'000;  // over all workers, in the first round
 };
 
-Survey survey(Peers& peers, const std::string& bucket, const SurveyOptions& options);
+Inventory take_inventory(Peers& peers, const std::string& bucket, const InventoryOptions& options);
 
 // One worker's answer.
-pb::StoreReport report(const Shelf& shelf, const std::string& bucket, Index digest_limit);
+pb::StoreReport report(const LocalStore& local_store, const std::string& bucket, Index digest_limit);
 
 // Whether so many workers answered that what they lack is gone, and not just out of reach.
-bool is_conclusive(Index answers, const Roster& roster);
+bool is_conclusive(Index answers, const ClusterMap& cluster_map);
 
 // The buckets on any of `workers` that match the request.
 struct Listing {

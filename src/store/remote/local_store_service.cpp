@@ -15,7 +15,8 @@ constexpr Seconds kReadIsShared{1};
 
 }  // namespace
 
-ShelfService::ShelfService(Rpc& rpc, Shelf& shelf) : rpc_(rpc), shelf_(shelf) {
+LocalStoreService::LocalStoreService(Rpc& rpc, LocalStore& local_store)
+    : rpc_(rpc), local_store_(local_store) {
   services_ = {
       rpc.serve<pb::StoreWrite, pb::StoreWritten>([this](const pb::StoreWrite& request, Buffer bytes) {
         return With<pb::StoreWritten>{write(request, std::move(bytes))};
@@ -31,21 +32,22 @@ ShelfService::ShelfService(Rpc& rpc, Shelf& shelf) : rpc_(rpc), shelf_(shelf) {
       serve<pb::StoreLocate>(rpc, [this](const pb::StoreLocate& request) { return locate(request); }),
       serve<pb::StoreList>(rpc, [this](const pb::StoreList& request) { return list(request); }),
       serve<pb::StoreAskRoom>(rpc, [this](const pb::StoreAskRoom& request) { return room(request); }),
-      serve<pb::StoreSurvey>(rpc,
-                             [this](const pb::StoreSurvey& request) {
-                               if (request.pin()) shelf_.pin(request.bucket());
-                               return report(shelf_, request.bucket(), request.digest_limit());
-                             }),
+      serve<pb::StoreInventory>(rpc,
+                                [this](const pb::StoreInventory& request) {
+                                  if (request.pin()) local_store_.pin(request.bucket());
+                                  return report(local_store_, request.bucket(), request.digest_limit());
+                                }),
       serve<pb::StoreErase>(rpc,
                             [this](const pb::StoreErase& request) {
-                              for (const auto& block : request.blocks()) shelf_.erase(from_message(block));
+                              for (const auto& block : request.blocks())
+                                local_store_.erase(from_message(block));
                               return pb::StoreDone();
                             }),
   };
 }
 
-pb::StoreWritten ShelfService::write(const pb::StoreWrite& request, Buffer bytes) {
-  demand(is_sound(request), "a piece is one of a block");
+pb::StoreWritten LocalStoreService::write(const pb::StoreWrite& request, Buffer bytes) {
+  validate(is_sound(request), "a piece is one of a block");
   pb::StoreWritten reply;
   reply.set_busy(is_busy());
   if (reply.busy()) return reply;
@@ -59,12 +61,12 @@ pb::StoreWritten ShelfService::write(const pb::StoreWrite& request, Buffer bytes
   return reply;
 }
 
-pb::StoreWritten ShelfService::write(const pb::StoreWriteFragments& request, const Buffer& bytes) {
+pb::StoreWritten LocalStoreService::write(const pb::StoreWriteFragments& request, const Buffer& bytes) {
   std::vector<LoadedPiece> pieces;
   for (Bytes offset = 0; const pb::StorePiece& piece : request.pieces()) {
-    demand(is_sound(piece) && piece.needed() > 0 && offset + piece.size() <= bytes.size() &&
-               pieces.size() < kMostFragmentsAtOnce,
-           "a few fragments come with their bytes");
+    validate(is_sound(piece) && piece.needed() > 0 && offset + piece.size() <= bytes.size() &&
+                 pieces.size() < kMostFragmentsAtOnce,
+             "a few fragments come with their bytes");
     pieces.push_back({from_message(piece), bytes.slice(offset, piece.size())});
     offset += piece.size();
   }
@@ -74,14 +76,14 @@ pb::StoreWritten ShelfService::write(const pb::StoreWriteFragments& request, con
   return reply;
 }
 
-bool ShelfService::is_busy() const {
+bool LocalStoreService::is_busy() const {
   if (waiting_for_disk_ < kMostWaitingForDisk) return false;
   probe("store.too_busy_to_write");
   return true;
 }
 
 // All are checked before any is written, so that they share one fsync.
-void ShelfService::check_and_write(const std::vector<LoadedPiece>& pieces) {
+void LocalStoreService::check_and_write(const std::vector<LoadedPiece>& pieces) {
   Bytes size = 0;
   for (const LoadedPiece& loaded : pieces) size += loaded.bytes.size();
   waiting_for_disk_ += size;
@@ -97,35 +99,35 @@ void ShelfService::check_and_write(const std::vector<LoadedPiece>& pieces) {
   }).value();
 }
 
-void ShelfService::offer_and_write(const LoadedPiece& loaded) {
+void LocalStoreService::offer_and_write(const LoadedPiece& loaded) {
   std::shared_ptr<void> on_offer;
   if (loaded.piece.shape.whole()) {
     const auto entry = arriving_.emplace(loaded.piece.block, loaded.bytes);
     on_offer = {nullptr, [this, entry](void*) { arriving_.erase(entry); }};
     arrived_.notify();
   }
-  shelf_.write(loaded).value();
+  local_store_.write(loaded).value();
 }
 
-Result<Buffer> ShelfService::from_neighbour(const pb::StoreWrite& request) {
+Result<Buffer> LocalStoreService::from_neighbour(const pb::StoreWrite& request) {
   pb::StoreCut wanted;
   *wanted.mutable_piece() = request.piece();
-  wanted.set_patience_s(request.neighbour_patience_s());
-  const auto reply = rpc_.call<pb::StoreDone>(request.neighbour(), wanted, Seconds(wanted.patience_s()));
+  wanted.set_timeout_s(request.neighbour_timeout_s());
+  const auto reply = rpc_.call<pb::StoreDone>(request.neighbour(), wanted, Seconds(wanted.timeout_s()));
   if (!reply) return reply.error();
   return reply->payload;
 }
 
 // The receiver checks it against the checksum that the block's sender made.
-Buffer ShelfService::cut(const pb::StoreCut& request) {
-  demand(is_sound(request), "a cut is a fragment of a block");
+Buffer LocalStoreService::cut(const pb::StoreCut& request) {
+  validate(is_sound(request), "a cut is a fragment of a block");
   const Piece piece = from_message(request.piece());
-  arrived_.wait_for(Seconds(request.patience_s()), [&] {
-    return arriving_.contains(piece.block) || !shelf_.pieces_of(piece.block).empty();
+  arrived_.wait_for(Seconds(request.timeout_s()), [&] {
+    return arriving_.contains(piece.block) || !local_store_.pieces_of(piece.block).empty();
   });
   const auto turn = reads_.acquire();
   const auto found = arriving_.find(piece.block);
-  const Buffer block = found != arriving_.end() ? found->second : shelf_.read(piece.block, {})->bytes;
+  const Buffer block = found != arriving_.end() ? found->second : local_store_.read(piece.block, {})->bytes;
   Buffer bytes;
   // A copy, since a slice would keep the whole block for as long as the reply is queued.
   offload(Lane::io, [&] {
@@ -134,14 +136,14 @@ Buffer ShelfService::cut(const pb::StoreCut& request) {
   return bytes;
 }
 
-With<pb::StorePiece> ShelfService::read(const pb::StoreRead& request) {
+With<pb::StorePiece> LocalStoreService::read(const pb::StoreRead& request) {
   const auto turn = reads_.acquire();
   const BlockId id = from_message(request.block());
   const Shape shape{request.needed(), request.number()};
   const bool again = last_read_ && last_read_->piece.block == id && last_read_->piece.shape == shape &&
                      now() - last_read_at_ < kReadIsShared;
   if (again) return {to_message(last_read_->piece), last_read_->bytes};
-  const LoadedPiece loaded = shelf_.read(id, shape).value();
+  const LoadedPiece loaded = local_store_.read(id, shape).value();
   if (loaded.bytes.size() <= kBlobBlockSize) {
     last_read_ = loaded;
     last_read_at_ = now();
@@ -149,27 +151,27 @@ With<pb::StorePiece> ShelfService::read(const pb::StoreRead& request) {
   return {to_message(loaded.piece), loaded.bytes};
 }
 
-pb::StorePieces ShelfService::locate(const pb::StoreLocate& request) const {
+pb::StorePieces LocalStoreService::locate(const pb::StoreLocate& request) const {
   pb::StorePieces reply;
-  for (const Piece& piece : shelf_.pieces_of(from_message(request.block()))) {
+  for (const Piece& piece : local_store_.pieces_of(from_message(request.block()))) {
     *reply.add_pieces() = to_message(piece);
   }
   return reply;
 }
 
-pb::StoreRoom ShelfService::room(const pb::StoreAskRoom& request) const {
+pb::StoreRoom LocalStoreService::room(const pb::StoreAskRoom& request) const {
   pb::StoreRoom reply;
-  reply.set_free(shelf_.room());
+  reply.set_free(local_store_.room());
   for (const std::string& bucket : request.buckets()) {
-    if (const auto state = shelf_.state(bucket)) reply.set_stored(reply.stored() + state->bytes);
+    if (const auto state = local_store_.state(bucket)) reply.set_stored(reply.stored() + state->bytes);
   }
   return reply;
 }
 
-pb::StoreBuckets ShelfService::list(const pb::StoreList& request) const {
+pb::StoreBuckets LocalStoreService::list(const pb::StoreList& request) const {
   pb::StoreBuckets reply;
-  for (const std::string& bucket : shelf_.buckets()) {
-    if (!bucket.starts_with(request.prefix()) || shelf_.state(bucket)->pieces == 0) continue;
+  for (const std::string& bucket : local_store_.buckets()) {
+    if (!bucket.starts_with(request.prefix()) || local_store_.state(bucket)->pieces == 0) continue;
     if (request.shards() <= 1 || shard_of(bucket, request.shards()) == request.shard())
       reply.add_buckets(bucket);
   }

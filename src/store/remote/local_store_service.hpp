@@ -7,10 +7,10 @@ namespace farsolve::store {
 
 inline constexpr int kMostFragmentsAtOnce = 64;
 
-// Serves this worker's shelf to the others.
-class ShelfService {
+// Serves this worker's local store to the others.
+class LocalStoreService {
  public:
-  ShelfService(Rpc& rpc, Shelf& shelf);
+  LocalStoreService(Rpc& rpc, LocalStore& local_store);
 
  private:
   pb::StoreWritten write(const pb::StoreWrite& request, Buffer bytes);
@@ -26,7 +26,7 @@ class ShelfService {
   pb::StoreBuckets list(const pb::StoreList& request) const;
 
   Rpc& rpc_;
-  Shelf& shelf_;
+  LocalStore& local_store_;
   std::multimap<BlockId, Buffer> arriving_;  // whole copies, until they are on the disk
   Signal arrived_;
   Bytes waiting_for_disk_ = 0;

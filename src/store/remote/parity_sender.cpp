@@ -16,23 +16,23 @@ constexpr Index kBatchesAtOnce = 2;
 constexpr Bytes kMostInFlight = 64 * kMiB;
 // Encoding for fewer at a time would be bound by reading the blocks.
 constexpr Index kPeersEncodedTogether = 12;
-constexpr Seconds kOrderPatience{300}, kWritePatience{60};
+constexpr Seconds kOrderTimeout{300}, kWriteTimeout{60};
 
 }  // namespace
 
-ParitySender::ParitySender(Rpc& rpc, Peers& peers, Shelf& shelf)
-    : peers_(peers), shelf_(shelf), in_flight_(kMostInFlight) {
+ParitySender::ParitySender(Rpc& rpc, Peers& peers, LocalStore& local_store)
+    : peers_(peers), local_store_(local_store), in_flight_(kMostInFlight) {
   service_ = serve<pb::StoreSendParity>(rpc, [this](const auto& order) { return send(order); });
 }
 
-void ParitySender::order(const std::vector<BlockId>& blocks, const Survey& survey, Bytes& wan_bytes) {
+void ParitySender::order(const std::vector<BlockId>& blocks, const Inventory& inventory, Bytes& wan_bytes) {
   std::map<std::string, std::vector<pb::StoreSendParity>> batches;
   for (const BlockId& id : blocks) {
-    const Cover& cover = survey.covers.at(id);
-    const std::vector<std::string> holders = cover.holders();
+    const BlockHealth& health = inventory.block_health.at(id);
+    const std::vector<std::string> holders = health.holders();
     auto& of_holder = batches[holders.front()];
     const int count = of_holder.empty() ? kMostFragmentsAtOnce : of_holder.back().blocks_size();
-    if (count == kMostFragmentsAtOnce || (count + 1) * cover.block_size() > kBatchSize)
+    if (count == kMostFragmentsAtOnce || (count + 1) * health.block_size() > kBatchSize)
       of_holder.emplace_back();
     pb::StoreSendParity::Block& block = *of_holder.back().add_blocks();
     *block.mutable_id() = to_message(id);
@@ -40,10 +40,10 @@ void ParitySender::order(const std::vector<BlockId>& blocks, const Survey& surve
   }
   Scope holders;
   for (const auto& [name, orders] : batches) {
-    holders.spawn([&, &orders = orders, holder = survey.roster->find(name)] {
+    holders.spawn([&, &orders = orders, holder = inventory.cluster_map->find(name)] {
       std::ignore = for_each_index(std::ssize(orders), kBatchesAtOnce, [&](Index i) {
         const Bytes sent =
-            peers_.call_until_lost<pb::StoreSent>(*holder, orders[i], kOrderPatience)->wan_bytes();
+            peers_.call_until_lost<pb::StoreSent>(*holder, orders[i], kOrderTimeout)->wan_bytes();
         wan_bytes += sent;
       });
     });
@@ -52,12 +52,12 @@ void ParitySender::order(const std::vector<BlockId>& blocks, const Survey& surve
 }
 
 pb::StoreSent ParitySender::send(const pb::StoreSendParity& order) {
-  demand(order.blocks_size() <= kMostFragmentsAtOnce, "a batch has few blocks");
+  validate(order.blocks_size() <= kMostFragmentsAtOnce, "a batch has few blocks");
   auto turn = encoding_.acquire();
-  const auto roster = peers_.roster();
-  std::vector<Block> blocks = read_and_plan(order, *roster);
+  const auto cluster_map = peers_.cluster_map();
+  std::vector<Block> blocks = read_and_plan(order, *cluster_map);
   // Each begins with its own neighbours, so that they do not all send to the same few at once.
-  std::vector<const Member*> ring = roster->ring();
+  std::vector<const Member*> ring = cluster_map->ring();
   std::ranges::rotate(ring, std::ranges::find(ring, peers_.self().name, &Member::name));
 
   pb::StoreSent sent;
@@ -65,17 +65,18 @@ pb::StoreSent ParitySender::send(const pb::StoreSendParity& order) {
   for (Index first = 0; first < std::ssize(ring); first += kPeersEncodedTogether) {
     const auto some =
         std::span(ring).subspan(first, std::min(kPeersEncodedTogether, std::ssize(ring) - first));
-    std::vector<Parcel> parcels;
-    offload(Lane::io, [&] { parcels = encode_for(some, blocks); });
+    std::vector<FragmentBatch> fragment_batches;
+    offload(Lane::io, [&] { fragment_batches = encode_for(some, blocks); });
     for (std::size_t i = 0; i < some.size(); ++i) {
-      const Bytes size = parcels[i].bytes.size();
+      const Bytes size = fragment_batches[i].bytes.size();
       if (size == 0) continue;
       if (some[i]->site != peers_.self().site) sent.set_wan_bytes(sent.wan_bytes() + size);
       auto permit = in_flight_.acquire(size);
-      deliveries.spawn([this, worker = some[i], parcel = std::move(parcels[i]), permit]() mutable {
-        const auto held = std::move(permit);
-        deliver(*worker, std::exchange(parcel, {}));
-      });
+      deliveries.spawn(
+          [this, worker = some[i], fragment_batch = std::move(fragment_batches[i]), permit]() mutable {
+            const auto held = std::move(permit);
+            deliver(*worker, std::exchange(fragment_batch, {}));
+          });
     }
   }
   blocks.clear();
@@ -87,16 +88,17 @@ pb::StoreSent ParitySender::send(const pb::StoreSendParity& order) {
 
 // A worker that is silent may only be pausing, and gets its fragments like the others.
 std::vector<ParitySender::Block> ParitySender::read_and_plan(const pb::StoreSendParity& order,
-                                                             const Roster& roster) {
+                                                             const ClusterMap& cluster_map) {
   std::vector<Block> blocks;
   for (const pb::StoreSendParity::Block& wanted : order.blocks()) {
     const BlockId id = from_message(wanted.id());
-    const auto copy = shelf_.read(id, Shape{});
+    const auto copy = local_store_.read(id, Shape{});
     if (!copy) continue;
     Placement held;
     for (const std::string& holder : wanted.holders()) held.copies[holder] = {};
     const auto anyone = [](const Member&) { return true; };
-    const auto assignments = plan({id, copy->bytes.size(), {}, anyone, peers_.self().name}, held, roster);
+    const auto assignments =
+        plan({id, copy->bytes.size(), {}, anyone, peers_.self().name}, held, cluster_map);
     if (!assignments) continue;
     Block& block = blocks.emplace_back(Block{id, copy->bytes, {}});
     for (const Assignment& assignment : *assignments) {
@@ -106,9 +108,9 @@ std::vector<ParitySender::Block> ParitySender::read_and_plan(const pb::StoreSend
   return blocks;
 }
 
-std::vector<ParitySender::Parcel> ParitySender::encode_for(std::span<const Member* const> workers,
-                                                           const std::vector<Block>& blocks) {
-  std::vector<Parcel> parcels(workers.size());
+std::vector<ParitySender::FragmentBatch> ParitySender::encode_for(std::span<const Member* const> workers,
+                                                                  const std::vector<Block>& blocks) {
+  std::vector<FragmentBatch> fragment_batches(workers.size());
   std::vector<std::vector<Buffer>> contents(workers.size());
   for (const Block& block : blocks) {
     std::vector<std::size_t> receivers;
@@ -119,20 +121,20 @@ std::vector<ParitySender::Parcel> ParitySender::encode_for(std::span<const Membe
     }
     for (auto receiver = receivers.begin();
          const auto& [piece, bytes] : fragments_of(block.id, block.bytes, shapes)) {
-      *parcels[*receiver].request.add_pieces() = to_message(piece);
+      *fragment_batches[*receiver].request.add_pieces() = to_message(piece);
       contents[*receiver++].push_back(bytes);
     }
   }
   for (std::size_t i = 0; i < workers.size(); ++i) {
-    if (!contents[i].empty()) parcels[i].bytes = concatenate(contents[i]);
+    if (!contents[i].empty()) fragment_batches[i].bytes = concatenate(contents[i]);
   }
-  return parcels;
+  return fragment_batches;
 }
 
-void ParitySender::deliver(const Member& worker, const Parcel& parcel) {
-  for (Seconds pause = kGlance; pause < kWritePatience; pause *= 1.5) {
-    const auto reply =
-        peers_.call_until_lost<pb::StoreWritten>(worker, parcel.request, kWritePatience, parcel.bytes);
+void ParitySender::deliver(const Member& worker, const FragmentBatch& fragment_batch) {
+  for (Seconds pause = kGlance; pause < kWriteTimeout; pause *= 1.5) {
+    const auto reply = peers_.call_until_lost<pb::StoreWritten>(worker, fragment_batch.request, kWriteTimeout,
+                                                                fragment_batch.bytes);
     if (!reply || !reply->busy()) return;
     sleep_for(pause);
   }

@@ -7,13 +7,13 @@ namespace farsolve::store {
 
 // Gives parity to blocks that have only their whole copies. The holder of a few blocks sends each peer its
 // fragments of all of them in one message, and goes on to the next blocks while a slow peer still owes its
-// reply. Nothing is sent twice or elsewhere: whoever asks looks at the outcome, and mends what is left.
+// reply. Nothing is sent twice or elsewhere: whoever asks looks at the outcome, and repairs what is left.
 class ParitySender {
  public:
-  ParitySender(Rpc& rpc, Peers& peers, Shelf& shelf);
+  ParitySender(Rpc& rpc, Peers& peers, LocalStore& local_store);
 
-  // Has the holders of `blocks`, which are in `survey`, do that. Adds what they sent between sites.
-  void order(const std::vector<BlockId>& blocks, const Survey& survey, Bytes& wan_bytes);
+  // Has the holders of `blocks`, which are in `inventory`, do that. Adds what they sent between sites.
+  void order(const std::vector<BlockId>& blocks, const Inventory& inventory, Bytes& wan_bytes);
 
  private:
   struct Block {
@@ -21,19 +21,19 @@ class ParitySender {
     Buffer bytes;
     std::map<const Member*, Shape> fragments;
   };
-  struct Parcel {
+  struct FragmentBatch {
     pb::StoreWriteFragments request;
     Buffer bytes;
   };
 
   pb::StoreSent send(const pb::StoreSendParity& order);
-  std::vector<Block> read_and_plan(const pb::StoreSendParity& order, const Roster& roster);
-  static std::vector<Parcel> encode_for(std::span<const Member* const> workers,
-                                        const std::vector<Block>& blocks);
-  void deliver(const Member& worker, const Parcel& parcel);
+  std::vector<Block> read_and_plan(const pb::StoreSendParity& order, const ClusterMap& cluster_map);
+  static std::vector<FragmentBatch> encode_for(std::span<const Member* const> workers,
+                                               const std::vector<Block>& blocks);
+  void deliver(const Member& worker, const FragmentBatch& fragment_batch);
 
   Peers& peers_;
-  Shelf& shelf_;
+  LocalStore& local_store_;
   Semaphore encoding_{1};
   Semaphore in_flight_;
   Rpc::Registration service_;

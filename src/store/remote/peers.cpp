@@ -8,7 +8,7 @@ namespace farsolve::store {
 namespace {
 
 constexpr Seconds kPingAfter{0.5};
-constexpr Seconds kLeastPingPatience{0.9};
+constexpr Seconds kLeastPingTimeout{0.9};
 constexpr Seconds kMemory{15};
 // What a worker that is remembered as silent gets to show that it is back.
 constexpr Seconds kRoundTrip{0.3};
@@ -29,18 +29,18 @@ Peers::Peers(Runtime& runtime, Rpc& rpc, const Directory& directory, const Setti
       failure_timeout_(settings.failure_timeout_s),
       scope_(runtime) {}
 
-std::shared_ptr<const Roster> Peers::roster() const {
+std::shared_ptr<const ClusterMap> Peers::cluster_map() const {
   std::vector<Member> workers = directory_.workers();
   workers_ = std::ssize(workers);
   const bool doubtful = !most_are_live(workers);
   for (Member& worker : workers) {
     worker.live = worker.live || worker.name == self().name || (doubtful && has_just_answered(worker));
   }
-  return std::make_shared<const Roster>(std::move(workers));
+  return std::make_shared<const ClusterMap>(std::move(workers));
 }
 
-std::shared_ptr<const Roster> Peers::confirmed_roster() {
-  const auto listed = roster();
+std::shared_ptr<const ClusterMap> Peers::confirmed_cluster_map() {
+  const auto listed = cluster_map();
   if (most_are_live(directory_.workers())) return listed;
   const auto& workers = listed->workers();
   probe("store.roll_call");
@@ -54,12 +54,12 @@ std::shared_ptr<const Roster> Peers::confirmed_roster() {
     return is_settled(worker) || within(contacts_[worker.name].unanswered_at, kMemory);
   };
   pinged_.wait_for(kRoundTrip, [&] { return std::ranges::all_of(workers, is_settled); });
-  pinged_.wait_for(ping_patience(), [&] { return std::ranges::all_of(workers, is_known); });
-  return roster();
+  pinged_.wait_for(ping_timeout(), [&] { return std::ranges::all_of(workers, is_known); });
+  return cluster_map();
 }
 
 bool Peers::is_only_worker() {
-  heard_from_voters_ = heard_from_voters_ || refresh_roster().ok();
+  heard_from_voters_ = heard_from_voters_ || refresh_cluster_map().ok();
   return heard_from_voters_ && directory_.workers().size() == 1;
 }
 
@@ -115,7 +115,7 @@ void Peers::ping(const Member& worker) {
   const auto ended = std::make_shared<bool>(false);
   const bool stranger = !within(contact.heard_at, kMemory) && !within(contact.unanswered_at, kMemory);
   const Seconds grace = stranger ? first_contact(workers_) : Seconds(0);
-  // The call outlasts our patience, since a late answer ends the silence and shows how busy things are.
+  // The call outlasts our timeout, since a late answer ends the silence and shows how busy things are.
   scope_.spawn([this, worker, start, ended, grace] {
     if (call<pb::StoreDone>(worker, pb::StorePing(), failure_timeout_ + grace) && grace == Seconds(0)) {
       usual_ping_ += kWeightOfLatest * (std::min(now() - start, failure_timeout_) - usual_ping_);
@@ -124,10 +124,10 @@ void Peers::ping(const Member& worker) {
     pinged_.notify();
   });
   scope_.spawn([this, &contact, start, ended, grace] {
-    const Seconds patience = ping_patience() + grace;
-    pinged_.wait_for(patience, [&] { return *ended; });
+    const Seconds timeout = ping_timeout() + grace;
+    pinged_.wait_for(timeout, [&] { return *ended; });
     // A wait far past its limit means that we were paused ourselves, which says nothing of the peer.
-    const bool we_stalled = now() - start > patience + kRoundTrip;
+    const bool we_stalled = now() - start > timeout + kRoundTrip;
     if (!we_stalled && !(contact.heard_at && *contact.heard_at >= start)) {
       if (!contact.unanswered_at) probe("store.peer_fell_silent");
       contact.unanswered_at = now();
@@ -137,8 +137,8 @@ void Peers::ping(const Member& worker) {
   });
 }
 
-Seconds Peers::ping_patience() const {
-  return std::min(kLeastPingPatience + 4 * usual_ping_, failure_timeout_);
+Seconds Peers::ping_timeout() const {
+  return std::min(kLeastPingTimeout + 4 * usual_ping_, failure_timeout_);
 }
 
 void Peers::fail_once_silent(const Member& worker, Seconds grace) {

@@ -22,10 +22,10 @@ class Peers {
 
   const Member& self() const { return directory_.self(); }
   Seconds failure_timeout() const { return failure_timeout_; }
-  std::shared_ptr<const Roster> roster() const;
+  std::shared_ptr<const ClusterMap> cluster_map() const;
   // When the directory gives up half of the workers at once, they are asked before that is believed.
-  std::shared_ptr<const Roster> confirmed_roster();
-  Status refresh_roster() const { return directory_.refresh(); }
+  std::shared_ptr<const ClusterMap> confirmed_cluster_map();
+  Status refresh_cluster_map() const { return directory_.refresh(); }
   // False unless the voters have said so.
   bool is_only_worker();
 
@@ -41,9 +41,9 @@ class Peers {
   Seconds slow_after() const;
 
   template <class Reply, class Request>
-  Result<With<Reply>> call(const Member& worker, const Request& request, Seconds patience,
+  Result<With<Reply>> call(const Member& worker, const Request& request, Seconds timeout,
                            Buffer payload = {}) {
-    auto reply = rpc_.call<Reply>(worker.address, request, patience, std::move(payload));
+    auto reply = rpc_.call<Reply>(worker.address, request, timeout, std::move(payload));
     if (reply) note_heard(worker.name);
     if (reply && !is_sound(reply->message))
       return error(Code::corrupt, "{} sent a malformed reply", worker.name);
@@ -52,20 +52,20 @@ class Peers {
 
   // A call that may take long, but ends soon after the worker falls silent.
   template <class Reply, class Request>
-  Result<Reply> call_while_heard(const Member& worker, const Request& request, Seconds patience,
+  Result<Reply> call_while_heard(const Member& worker, const Request& request, Seconds timeout,
                                  Buffer payload = {}, Seconds grace = {}) {
     Reply reply;
     const Status outcome =
-        race({[&] { reply = call<Reply>(worker, request, patience, payload).value().message; },
+        race({[&] { reply = call<Reply>(worker, request, timeout, payload).value().message; },
               [&] { fail_once_silent(worker, grace); }});
     if (!outcome) return outcome.error();
     return reply;
   }
   // The same, but it sits out a pause.
   template <class Reply, class Request>
-  Result<Reply> call_until_lost(const Member& worker, const Request& request, Seconds patience,
+  Result<Reply> call_until_lost(const Member& worker, const Request& request, Seconds timeout,
                                 Buffer payload = {}) {
-    return call_while_heard<Reply>(worker, request, patience, std::move(payload), failure_timeout_);
+    return call_while_heard<Reply>(worker, request, timeout, std::move(payload), failure_timeout_);
   }
 
   enum class Wait { unless_silent, for_failure_timeout };
@@ -75,8 +75,8 @@ class Peers {
   std::map<std::string, Reply> ask(const std::vector<Member>& workers, const Request& request, Wait wait,
                                    const std::function<bool(const Reply&)>& enough = {}) {
     std::map<std::string, Reply> replies;
-    call_each(workers, wait, [&](const Member& worker, Seconds patience) {
-      auto reply = call<Reply>(worker, request, patience);
+    call_each(workers, wait, [&](const Member& worker, Seconds timeout) {
+      auto reply = call<Reply>(worker, request, timeout);
       if (!reply) return false;
       const Reply& kept = replies[worker.name] = std::move(reply->message);
       return enough && enough(kept);
@@ -86,7 +86,8 @@ class Peers {
 
   template <class Message>
   void tell_everyone(const Message& message) {
-    for (const Member& worker : roster()->live()) rpc_.tell(worker.address, message, {}, Priority::urgent);
+    for (const Member& worker : cluster_map()->live())
+      rpc_.tell(worker.address, message, {}, Priority::urgent);
   }
 
  private:
@@ -99,19 +100,19 @@ class Peers {
 
   bool within(const std::optional<Instant>& event, Seconds age) const;
   bool has_just_answered(const Member& worker) const;
-  Seconds ping_patience() const;
+  Seconds ping_timeout() const;
   void note_heard(const std::string& name);
   void ping(const Member& worker);
   void fail_once_silent(const Member& worker, Seconds grace);
   // `call_one` returns true to stop waiting for the others.
   void call_each(const std::vector<Member>& workers, Wait wait,
-                 const std::function<bool(const Member&, Seconds patience)>& call_one);
+                 const std::function<bool(const Member&, Seconds timeout)>& call_one);
 
   Runtime& runtime_;
   Rpc& rpc_;
   const Directory& directory_;
   const Seconds failure_timeout_;
-  mutable Index workers_ = 0;  // in the latest roster
+  mutable Index workers_ = 0;  // in the latest cluster map
   bool heard_from_voters_ = false;
   std::map<std::string, Contact> contacts_;
   Seconds usual_transfer_{0};

@@ -13,16 +13,19 @@ constexpr Seconds kQuiet{3};
 
 }  // namespace
 
-Lookout::Lookout(Runtime& runtime, Peers& peers, Shelf& shelf, HasSettled has_settled)
-    : peers_(peers), shelf_(shelf), has_settled_(std::move(has_settled)), scope_(runtime) {
-  for (const std::string& bucket : shelf.buckets()) pieces_told_[bucket] = shelf.state(bucket)->pieces;
+ChangeNotifier::ChangeNotifier(Runtime& runtime, Peers& peers, LocalStore& local_store,
+                               HasSettled has_settled)
+    : peers_(peers), local_store_(local_store), has_settled_(std::move(has_settled)), scope_(runtime) {
+  for (const std::string& bucket : local_store.buckets())
+    pieces_told_[bucket] = local_store.state(bucket)->pieces;
   scope_.spawn([this] { watch(); });
 }
 
-void Lookout::watch() {
+void ChangeNotifier::watch() {
   // Until the directory has been read there is nobody to tell.
   const Instant began = now();
-  while (peers_.roster()->workers().size() == 1 && now() - began < kLongestSettling) sleep_for(kTick / 10);
+  while (peers_.cluster_map()->workers().size() == 1 && now() - began < kLongestSettling)
+    sleep_for(kTick / 10);
   // We may have come back with an old or empty disk, too quickly for anyone to notice.
   raise({});
   has_reported_start_ = true;
@@ -36,35 +39,37 @@ void Lookout::watch() {
   }
 }
 
-void Lookout::raise(const pb::StoreAlert& alert) {
+void ChangeNotifier::raise(const pb::StoreAlert& alert) {
   const bool concerns_all = alert.buckets().empty();
   for (std::set<std::string> told;; sleep_for(kTick)) {
-    const auto roster = peers_.roster();
-    if (concerns_all && !has_settled_(*roster)) continue;
-    const std::vector<Member> all = wardens(*roster);
+    const auto cluster_map = peers_.cluster_map();
+    if (concerns_all && !has_settled_(*cluster_map)) continue;
+    const std::vector<Member> all = repair_scanners(*cluster_map);
     std::vector<Member> untold;
-    std::ranges::copy_if(all, std::back_inserter(untold), [&](const Member& warden) {
-      const auto is_its_ward = [&](const std::string& bucket) { return guards(warden.name, bucket, all); };
-      return !told.contains(warden.name) &&
+    std::ranges::copy_if(all, std::back_inserter(untold), [&](const Member& repair_scanner) {
+      const auto is_its_ward = [&](const std::string& bucket) {
+        return is_scanned_by(repair_scanner.name, bucket, all);
+      };
+      return !told.contains(repair_scanner.name) &&
              (concerns_all || std::ranges::any_of(alert.buckets(), is_its_ward));
     });
     const auto replies = peers_.ask<pb::StoreDone>(untold, alert, Peers::Wait::unless_silent);
-    for (const auto& [warden, reply] : replies) told.insert(warden);
+    for (const auto& [repair_scanner, reply] : replies) told.insert(repair_scanner);
     if (replies.size() == untold.size()) return;
   }
 }
 
-std::set<std::string> Lookout::take_changes() {
-  std::set<std::string> changed = shelf_.take_damaged();
-  for (const std::string& bucket : shelf_.buckets()) {
-    const Shelf::BucketState state = *shelf_.state(bucket);
+std::set<std::string> ChangeNotifier::take_changes() {
+  std::set<std::string> changed = local_store_.take_damaged();
+  for (const std::string& bucket : local_store_.buckets()) {
+    const LocalStore::BucketState state = *local_store_.state(bucket);
     Index& told = pieces_told_[bucket];
     if (told == state.pieces || now() - state.touched_at < kQuiet) continue;
     told = state.pieces;
     changed.insert(bucket);
   }
   std::erase_if(pieces_told_, [&](const auto& entry) {
-    if (shelf_.state(entry.first)) return false;
+    if (local_store_.state(entry.first)) return false;
     changed.insert(entry.first);
     return true;
   });

@@ -18,26 +18,26 @@ constexpr Seconds kLongestDelay{600};
 constexpr Seconds kLongestInterval{6 * 3600};
 constexpr double kRoutineAsksPerSecond = 100;  // by the whole cluster
 
-bool is_settled(const Shelf::BucketState& state) { return now() - state.touched_at >= kGrace; }
+bool is_settled(const LocalStore::BucketState& state) { return now() - state.touched_at >= kGrace; }
 
 // The longer a bucket has been left alone, the less likely a change, and a small one's is less urgent too.
-Seconds delay(const Shelf::BucketState& state) {
+Seconds delay(const LocalStore::BucketState& state) {
   const double share_of_age = state.bytes >= kLargeBucket ? 0.02 : 0.1;
   return std::clamp(share_of_age * (now() - state.touched_at), kLeastDelay, kLongestDelay);
 }
 
 }  // namespace
 
-Collector::Collector(Runtime& runtime, Rpc& rpc, Peers& peers, Disk& disk, Shelf& shelf,
-                     AskRetention retention)
+GarbageCollector::GarbageCollector(Runtime& runtime, Rpc& rpc, Peers& peers, Disk& disk,
+                                   LocalStore& local_store, AskRetention retention)
     : runtime_(runtime),
       peers_(peers),
       disk_(disk),
-      shelf_(shelf),
+      local_store_(local_store),
       retention_(std::move(retention)),
       scope_(runtime) {
   listeners_.push_back(rpc.listen<pb::StoreReconsider>([this](const Address&, const auto& hint, Buffer) {
-    if (shelf_.state(hint.bucket())) verdicts_[hint.bucket()].hinted = true;
+    if (local_store_.state(hint.bucket())) verdicts_[hint.bucket()].hinted = true;
   }));
   listeners_.push_back(rpc.listen<pb::StoreMakeRoom>([this](const Address&, const auto& request, Buffer) {
     if (request.free() < room_asked_for()) return;
@@ -48,28 +48,28 @@ Collector::Collector(Runtime& runtime, Rpc& rpc, Peers& peers, Disk& disk, Shelf
     for (;; sleep_for(kTick)) {
       collect();
       const Bytes total = disk_.space().total;
-      evict(Shelf::Portion::spares, std::max(room_asked_for(), std::min(total / 2, 16 * kGiB)));
-      evict(Shelf::Portion::everything, std::max(room_asked_for(), std::min(total / 8, 4 * kGiB)));
+      evict(LocalStore::Portion::spares, std::max(room_asked_for(), std::min(total / 2, 16 * kGiB)));
+      evict(LocalStore::Portion::everything, std::max(room_asked_for(), std::min(total / 8, 4 * kGiB)));
     }
   });
 }
 
-Bytes Collector::room_asked_for() const { return runtime_.now() < room_until_ ? room_ : 0; }
+Bytes GarbageCollector::room_asked_for() const { return runtime_.now() < room_until_ ? room_ : 0; }
 
-Bytes Collector::evictable() const {
+Bytes GarbageCollector::evictable() const {
   Bytes sum = 0;
   for (const auto& [bucket, verdict] : verdicts_) {
-    const auto state = shelf_.state(bucket);
+    const auto state = local_store_.state(bucket);
     if (state && verdict.retention == Retention::cache) sum += state->bytes;
   }
   return sum;
 }
 
-void Collector::collect() {
-  std::erase_if(verdicts_, [&](const auto& entry) { return !shelf_.state(entry.first); });
+void GarbageCollector::collect() {
+  std::erase_if(verdicts_, [&](const auto& entry) { return !local_store_.state(entry.first); });
   std::vector<std::pair<Bytes, std::string>> due;
-  for (const std::string& bucket : shelf_.buckets()) {
-    const auto state = shelf_.state(bucket);
+  for (const std::string& bucket : local_store_.buckets()) {
+    const auto state = local_store_.state(bucket);
     if (!state || !is_settled(*state)) continue;
     const Verdict& verdict = verdicts_[bucket];
     if (verdict.hinted) {
@@ -80,52 +80,52 @@ void Collector::collect() {
   }
   if (due.empty()) return;
 
-  workers_ = std::max<Index>(1, std::ssize(peers_.roster()->ring()));
+  workers_ = std::max<Index>(1, std::ssize(peers_.cluster_map()->ring()));
   std::ranges::sort(due, std::greater());
   next_routine_ask_ = std::max(next_routine_ask_, now() - kTick);
   for (const auto& [bytes, bucket] : due) {
     if (next_routine_ask_ > now()) break;
     next_routine_ask_ += Seconds(double(workers_) / kRoutineAsksPerSecond);
-    if (const auto state = shelf_.state(bucket); state && is_settled(*state)) ask(bucket, *state);
+    if (const auto state = local_store_.state(bucket); state && is_settled(*state)) ask(bucket, *state);
   }
 }
 
-void Collector::evict(Shelf::Portion portion, Bytes wanted_free) {
+void GarbageCollector::evict(LocalStore::Portion portion, Bytes wanted_free) {
   if (disk_.space().free >= wanted_free) {
     short_since_.erase(portion);
     return;
   }
   const bool can_wait = now() - short_since_.try_emplace(portion, now()).first->second < kGrace + kTick;
   std::vector<std::pair<Index, std::string>> oldest_first;
-  for (const std::string& bucket : shelf_.buckets()) {
-    oldest_first.emplace_back(shelf_.state(bucket)->newest_segment, bucket);
+  for (const std::string& bucket : local_store_.buckets()) {
+    oldest_first.emplace_back(local_store_.state(bucket)->newest_segment, bucket);
   }
   std::ranges::sort(oldest_first);
   for (const auto& [age, bucket] : oldest_first) {
-    const auto state = shelf_.state(bucket);
+    const auto state = local_store_.state(bucket);
     // An old cache that was just looked at is waited for, briefly, rather than a newer one evicted.
     if (state && can_wait && !is_settled(*state) && verdicts_[bucket].retention == Retention::cache) return;
     if (!state || !is_worth_asking(bucket, *state, portion)) continue;
     if (disk_.space().free >= wanted_free) return;
     if (ask(bucket, *state, Retention::cache) == Retention::cache &&
-        shelf_.drop(bucket, portion, state->version)) {
-      probe(portion == Shelf::Portion::spares ? "store.spares_evicted" : "store.bucket_evicted");
+        local_store_.drop(bucket, portion, state->version)) {
+      probe(portion == LocalStore::Portion::spares ? "store.spares_evicted" : "store.bucket_evicted");
     }
   }
 }
 
-bool Collector::is_worth_asking(const std::string& bucket, const Shelf::BucketState& state,
-                                Shelf::Portion portion) {
+bool GarbageCollector::is_worth_asking(const std::string& bucket, const LocalStore::BucketState& state,
+                                       LocalStore::Portion portion) {
   if (!is_settled(state)) return false;
   const Verdict& verdict = verdicts_[bucket];
   // A half-full disk is an everyday state, in which the routine asks must do.
-  if (portion == Shelf::Portion::spares)
+  if (portion == LocalStore::Portion::spares)
     return state.spare_bytes > 0 && verdict.retention == Retention::cache;
   return verdict.retention == Retention::cache || now() - verdict.asked_at >= delay(state);
 }
 
-std::optional<Retention> Collector::ask(const std::string& bucket, const Shelf::BucketState& state,
-                                        Retention confirm_from) {
+std::optional<Retention> GarbageCollector::ask(const std::string& bucket,
+                                               const LocalStore::BucketState& state, Retention confirm_from) {
   const bool hinted = std::exchange(verdicts_[bucket].hinted, false);
   const auto answer = retention_(bucket, confirm_from);
   Verdict& verdict = verdicts_[bucket];
@@ -140,14 +140,15 @@ std::optional<Retention> Collector::ask(const std::string& bucket, const Shelf::
     hint.set_bucket(bucket);
     peers_.tell_everyone(hint);
   }
-  if (answer.value() == Retention::drop && shelf_.drop(bucket, Shelf::Portion::everything, state.version)) {
+  if (answer.value() == Retention::drop &&
+      local_store_.drop(bucket, LocalStore::Portion::everything, state.version)) {
     probe("store.bucket_dropped");
   }
   return answer.value();
 }
 
 // Uniform on (0, 2·mean), so that workers who asked together do not do so again.
-Seconds Collector::interval(const Shelf::BucketState& state) {
+Seconds GarbageCollector::interval(const LocalStore::BucketState& state) {
   return 2 * runtime_.random_fraction() * std::min(delay(state) * double(workers_), kLongestInterval);
 }
 

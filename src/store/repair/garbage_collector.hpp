@@ -11,9 +11,10 @@ using AskRetention = std::function<Result<Retention>(const std::string& bucket, 
 // Gives this worker's disk space back. Every worker holds some of every bucket, so each asks about a
 // bucket only rarely, and the first to learn of a change tells the others to ask now.
 // Nothing is dropped on a hint or on a remembered answer: only on a fresh one, with no write since.
-class Collector {
+class GarbageCollector {
  public:
-  Collector(Runtime& runtime, Rpc& rpc, Peers& peers, Disk& disk, Shelf& shelf, AskRetention retention);
+  GarbageCollector(Runtime& runtime, Rpc& rpc, Peers& peers, Disk& disk, LocalStore& local_store,
+                   AskRetention retention);
 
   Bytes evictable() const;
 
@@ -27,21 +28,22 @@ class Collector {
   };
 
   void collect();
-  void evict(Shelf::Portion portion, Bytes wanted_free);
-  bool is_worth_asking(const std::string& bucket, const Shelf::BucketState& state, Shelf::Portion portion);
+  void evict(LocalStore::Portion portion, Bytes wanted_free);
+  bool is_worth_asking(const std::string& bucket, const LocalStore::BucketState& state,
+                       LocalStore::Portion portion);
   // Drops the bucket if that is the answer. Returns the answer.
-  std::optional<Retention> ask(const std::string& bucket, const Shelf::BucketState& state,
+  std::optional<Retention> ask(const std::string& bucket, const LocalStore::BucketState& state,
                                Retention confirm_from = Retention::drop);
-  Seconds interval(const Shelf::BucketState& state);
+  Seconds interval(const LocalStore::BucketState& state);
   Bytes room_asked_for() const;
 
   Runtime& runtime_;
   Peers& peers_;
   Disk& disk_;
-  Shelf& shelf_;
+  LocalStore& local_store_;
   AskRetention retention_;
   std::map<std::string, Verdict> verdicts_;
-  std::map<Shelf::Portion, Instant> short_since_;
+  std::map<LocalStore::Portion, Instant> short_since_;
   Index workers_ = 1;
   Instant next_routine_ask_{};
   Bytes room_ = 0;

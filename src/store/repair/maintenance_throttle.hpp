@@ -5,7 +5,7 @@
 namespace farsolve::store {
 
 // Repair and scrubbing share a small worker's core, disk and link with its jobs, and yield to them.
-class UpkeepPace {
+class MaintenanceThrottle {
  public:
   // For as long as the result lives.
   std::shared_ptr<void> make_way() const { return jobs_; }

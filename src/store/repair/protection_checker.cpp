@@ -8,7 +8,7 @@
 namespace farsolve::store {
 namespace {
 
-constexpr Seconds kPatience{1};
+constexpr Seconds kTimeout{1};
 // A bucket of which no piece answers is on nobody's list, so repair does not look at it again.
 constexpr Seconds kLookAgainAfter{30};
 // A cut can come and go without any worker being listed as down.
@@ -38,32 +38,33 @@ void add_to(pb::StoreProtection& sum, const pb::StoreProtection& part) {
   }
 }
 
-Assessor::Assessor(Runtime& runtime, Peers& peers, AskRetention retention, ReadBlob read_blob)
+ProtectionChecker::ProtectionChecker(Runtime& runtime, Peers& peers, AskRetention retention,
+                                     ReadBlob read_blob)
     : peers_(peers), retention_(std::move(retention)), read_blob_(std::move(read_blob)), scope_(runtime) {}
 
-pb::StoreProtection Assessor::assess(const pb::StoreAskProtection& ask) {
-  std::uint64_t membership = peers_.roster()->membership_hash();
-  bool awaits_survey = false;
+pb::StoreProtection ProtectionChecker::assess(const pb::StoreAskProtection& ask) {
+  std::uint64_t membership = peers_.cluster_map()->membership_hash();
+  bool awaits_inventory = false;
   for (const pb::StoreRequired& required : ask.required()) {
     Bucket& bucket = buckets_[required.bucket()];
     const std::string latest = required.SerializeAsString();
     if (std::exchange(bucket.required, latest) != latest) bucket.required_since = now();
     const pb::StoreProtection known = verdict(required, membership);
-    awaits_survey |= !known.complete();
+    awaits_inventory |= !known.complete();
     if (!known.complete() || (known.unreadable() > 0 && now() - bucket.finding->began > kLookAgainAfter))
-      survey_soon(required);
+      take_inventory_soon(required);
   }
-  if (awaits_survey) surveyed_.wait_for(kPatience, [&] { return underway_.empty(); });
+  if (awaits_inventory) inventory_taken_.wait_for(kTimeout, [&] { return underway_.empty(); });
 
-  membership = peers_.roster()->membership_hash();
+  membership = peers_.cluster_map()->membership_hash();
   pb::StoreProtection sum;
   sum.set_complete(true);
   for (const pb::StoreRequired& required : ask.required()) add_to(sum, verdict(required, membership));
   return sum;
 }
 
-pb::StoreProtection Assessor::assess_all_found() const {
-  const std::uint64_t membership = peers_.roster()->membership_hash();
+pb::StoreProtection ProtectionChecker::assess_all_found() const {
+  const std::uint64_t membership = peers_.cluster_map()->membership_hash();
   pb::StoreProtection sum;
   sum.set_complete(true);
   for (const auto& [name, bucket] : buckets_) {
@@ -76,13 +77,14 @@ pb::StoreProtection Assessor::assess_all_found() const {
   return sum;
 }
 
-pb::StoreProtection Assessor::verdict(const pb::StoreRequired& required, std::uint64_t membership) const {
+pb::StoreProtection ProtectionChecker::verdict(const pb::StoreRequired& required,
+                                               std::uint64_t membership) const {
   const auto known = buckets_.find(required.bucket());
   if (known == buckets_.end() || !known->second.finding) return {};
   const Bucket& bucket = known->second;
   const Finding& finding = *bucket.finding;
   pb::StoreProtection result = compare(required, bucket);
-  // What an earlier survey missed may not have been put yet.
+  // What an earlier inventory missed may not have been put yet.
   if (is_wanting(result) && finding.began < bucket.required_since) return {};
   const bool may_have_healed =
       is_wanting(result) && !finding.all_answered && now() - finding.ended > kSilenceIsBelieved;
@@ -91,7 +93,7 @@ pb::StoreProtection Assessor::verdict(const pb::StoreRequired& required, std::ui
   return result;
 }
 
-pb::StoreProtection Assessor::compare(const pb::StoreRequired& required, const Bucket& bucket) {
+pb::StoreProtection ProtectionChecker::compare(const pb::StoreRequired& required, const Bucket& bucket) {
   const auto is_meant = [&](Index place, std::uint64_t digest) {
     if (place < required.digests_size()) return digest == checksum(required.digests(int(place)));
     return !bucket.manifest || place >= std::ssize(*bucket.manifest) || digest == (*bucket.manifest)[place];
@@ -111,18 +113,18 @@ pb::StoreProtection Assessor::compare(const pb::StoreRequired& required, const B
   return result;
 }
 
-void Assessor::survey_soon(const pb::StoreRequired& required) {
+void ProtectionChecker::take_inventory_soon(const pb::StoreRequired& required) {
   if (underway_.size() >= kMostUnderway || !underway_.insert(required.bucket()).second) return;
   scope_.spawn([this, required] {
     const auto turn = turns_.acquire();
-    std::ignore = capture([&] { survey_now(required); });  // the next question tries again
+    std::ignore = capture([&] { take_inventory_now(required); });  // the next question tries again
     underway_.erase(required.bucket());
-    surveyed_.notify();
+    inventory_taken_.notify();
   });
 }
 
-void Assessor::survey_now(const pb::StoreRequired& required) {
-  probe("store.surveyed_on_demand");
+void ProtectionChecker::take_inventory_now(const pb::StoreRequired& required) {
+  probe("store.inventory_on_demand");
   const std::string& name = required.bucket();
   const Instant began = now();
   std::vector<std::uint64_t> manifest;
@@ -132,32 +134,32 @@ void Assessor::survey_now(const pb::StoreRequired& required) {
     if (!bytes) return;
     for (const Digest& digest : digests_in(bytes->view())) manifest.push_back(checksum(digest));
   };
-  Survey found;
+  Inventory found;
   side_by_side(read_manifest,
-               [&] { found = survey(peers_, name, {.wait = Peers::Wait::for_failure_timeout}); });
+               [&] { found = take_inventory(peers_, name, {.wait = Peers::Wait::for_failure_timeout}); });
   // The job may have ended since the asker looked.
   if (retention_(name, Retention::keep_copies).value() != Retention::keep) return forget(name);
   if (!manifest.empty() || !buckets_[name].manifest) buckets_[name].manifest = std::move(manifest);
   note(name, found, began);
 }
 
-void Assessor::note(const std::string& bucket, const Survey& found, Instant began) {
+void ProtectionChecker::note(const std::string& bucket, const Inventory& found, Instant began) {
   std::optional<Finding>& finding = buckets_[bucket].finding;
   if (finding && finding->began > began) return;
   finding = Finding{began,
                     now(),
-                    found.answered.size() >= found.roster->live().size(),
-                    found.roster->membership_hash(),
-                    found.roster->wanted_tolerance(),
+                    found.answered.size() >= found.cluster_map->live().size(),
+                    found.cluster_map->membership_hash(),
+                    found.cluster_map->wanted_tolerance(),
                     {}};
-  for (const auto& [id, cover] : found.covers) {
-    if (!cover.is_readable()) continue;
-    finding->readable.push_back({id.index, checksum(id.digest), std::max<Index>(0, cover.tolerance()),
-                                 cover.is_protected(*found.roster)});
+  for (const auto& [id, health] : found.block_health) {
+    if (!health.is_readable()) continue;
+    finding->readable.push_back({id.index, checksum(id.digest), std::max<Index>(0, health.tolerance()),
+                                 health.is_protected(*found.cluster_map)});
   }
 }
 
-void Assessor::forget_all_but(const std::set<std::string>& buckets) {
+void ProtectionChecker::forget_all_but(const std::set<std::string>& buckets) {
   std::erase_if(buckets_, [&](const auto& entry) { return !buckets.contains(entry.first); });
 }
 

@@ -9,21 +9,21 @@
 
 namespace farsolve::store {
 
-// Compares the blocks that must exist with what surveys have found. The disks alone cannot tell: they hold
-// the remains of interrupted puts, and nothing of a block that is lost.
-class Assessor {
+// Compares the blocks that must exist with what inventories have found. The disks alone cannot tell: they
+// hold the remains of interrupted puts, and nothing of a block that is lost.
+class ProtectionChecker {
  public:
   using ReadBlob = std::function<Result<Buffer>(const pb::Blob&)>;
 
-  Assessor(Runtime& runtime, Peers& peers, AskRetention retention, ReadBlob read_blob);
+  ProtectionChecker(Runtime& runtime, Peers& peers, AskRetention retention, ReadBlob read_blob);
 
-  // Surveys the buckets of which nothing current is known, and waits a little for that.
+  // Takes inventory of the buckets of which nothing current is known, and waits a little for that.
   pb::StoreProtection assess(const pb::StoreAskProtection& ask);
   // Of whatever was readable, for an asker of an earlier release, which names no blocks.
   pb::StoreProtection assess_all_found() const;
 
-  void note(const std::string& bucket, const Survey& found, Instant began);
-  // No survey that began before now is current.
+  void note(const std::string& bucket, const Inventory& found, Instant began);
+  // No inventory that began before now is current.
   void doubt_all() { doubted_at_ = now(); }
   void forget(const std::string& bucket) { buckets_.erase(bucket); }
   void forget_all_but(const std::set<std::string>& buckets);
@@ -53,8 +53,8 @@ class Assessor {
   static pb::StoreProtection compare(const pb::StoreRequired& required, const Bucket& bucket);
   // Not complete unless it is current.
   pb::StoreProtection verdict(const pb::StoreRequired& required, std::uint64_t membership) const;
-  void survey_soon(const pb::StoreRequired& required);
-  void survey_now(const pb::StoreRequired& required);
+  void take_inventory_soon(const pb::StoreRequired& required);
+  void take_inventory_now(const pb::StoreRequired& required);
 
   Peers& peers_;
   const AskRetention retention_;
@@ -63,7 +63,7 @@ class Assessor {
   Instant doubted_at_;
   std::set<std::string> underway_;
   Semaphore turns_{8};
-  Signal surveyed_;
+  Signal inventory_taken_;
   Scope scope_;
 };
 

@@ -7,48 +7,48 @@
 namespace farsolve::store {
 
 // Finds the blocks that need repair, in the buckets that bucket_shards.hpp gives this worker. Every worker
-// runs one, since it may become a warden at any time.
-class Warden {
+// runs one, since it may become a repair scanner at any time.
+class RepairScanner {
  public:
-  Warden(Runtime& runtime, Rpc& rpc, Peers& peers, Shelf& shelf, Mender& mender, AskRetention retention,
-         Assessor::ReadBlob read_blob);
+  RepairScanner(Runtime& runtime, Rpc& rpc, Peers& peers, LocalStore& local_store, Repairer& repairer,
+                AskRetention retention, ProtectionChecker::ReadBlob read_blob);
 
  private:
   struct Want {
     Instant since;
     std::optional<Instant> tried_at;
   };
-  struct Ward {
+  struct WatchedBucket {
     std::optional<Instant> due;
     std::map<BlockId, Want> wants;  // the blocks that need repair
   };
 
   void on_alert(const pb::StoreAlert& alert);
-  bool has_settled(const Roster& roster) const;
-  void patrol();
-  void list_wards(const Roster& roster);
-  void inspect(const std::string& bucket, Ward& ward);
+  bool has_settled(const ClusterMap& cluster_map) const;
+  void scan();
+  void list_watched_buckets(const ClusterMap& cluster_map);
+  void inspect(const std::string& bucket, WatchedBucket& watched);
   // Returns the blocks to repair now, and sets when the others will be due.
-  static std::vector<BlockId> review(const Survey& found, Ward& ward, Purpose purpose);
+  static std::vector<BlockId> review(const Inventory& found, WatchedBucket& watched, Purpose purpose);
   pb::StoreProtection protection(const pb::StoreAskProtection& ask);
 
   Peers& peers_;
-  Mender& mender_;
+  Repairer& repairer_;
   AskRetention retention_;
-  Assessor assessor_;
-  std::map<std::string, Ward> wards_;
+  ProtectionChecker protection_checker_;
+  std::map<std::string, WatchedBucket> watched_buckets_;
   std::set<std::string> alerted_;
   std::optional<Instant> listed_at_;
   bool list_is_stale_ = true;
   bool listing_ = false;
   std::uint64_t membership_ = 0;  // its hash
   Instant changed_at_;            // the membership's latest change
-  Instant unsettled_since_;       // its first change since the last patrol
-  Lookout lookout_;
+  Instant unsettled_since_;       // its first change since the last scan
+  ChangeNotifier change_notifier_;
   std::vector<Rpc::Registration> services_;
   Scope scope_;
 };
 
-Protection ask_wardens(Peers& peers, const std::vector<pb::StoreRequired>& required);
+Protection ask_repair_scanners(Peers& peers, const std::vector<pb::StoreRequired>& required);
 
 }  // namespace farsolve::store

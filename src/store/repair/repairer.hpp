@@ -7,29 +7,31 @@
 
 namespace farsolve::store {
 
-// Gives blocks their redundancy back. Each is mended by a worker that holds it, so that the work
+// Gives blocks their redundancy back. Each is repaired by a worker that holds it, so that the work
 // spreads over the cluster and the block itself need not travel first.
-class Mender {
+class Repairer {
  public:
   // At full speed somebody waits for the promise, as for a put. Throttled, it is repair.
   enum class Pace { full_speed, throttled };
 
-  Mender(Rpc& rpc, Peers& peers, Fetcher& fetcher, Spreader& spreader, const UpkeepPace& upkeep);
+  Repairer(Rpc& rpc, Peers& peers, Fetcher& fetcher, BlockWriter& block_writer,
+           const MaintenanceThrottle& throttle);
 
-  // Tries all of `blocks`, which are in `survey`, and adds what that sent between sites. Returns the last
+  // Tries all of `blocks`, which are in `inventory`, and adds what that sent between sites. Returns the last
   // failure.
-  Status mend_all(const std::vector<BlockId>& blocks, const Survey& survey, Pace pace, Redundancy redundancy,
-                  Bytes& wan_bytes);
+  Status repair_all(const std::vector<BlockId>& blocks, const Inventory& inventory, Pace pace,
+                    Redundancy redundancy, Bytes& wan_bytes);
 
  private:
-  Result<pb::StoreSent> order(const BlockId& id, const Survey& survey, Pace pace, Redundancy redundancy);
-  pb::StoreSent mend(const pb::StoreMend& request);
-  Placement find_pieces(const pb::StoreMend& request);
+  Result<pb::StoreSent> order(const BlockId& id, const Inventory& inventory, Pace pace,
+                              Redundancy redundancy);
+  pb::StoreSent repair(const pb::StoreRepair& request);
+  Placement find_pieces(const pb::StoreRepair& request);
 
   Peers& peers_;
   Fetcher& fetcher_;
-  Spreader& spreader_;
-  const UpkeepPace& upkeep_;
+  BlockWriter& block_writer_;
+  const MaintenanceThrottle& throttle_;
   Semaphore throttled_turns_{1};
   Semaphore turns_{3};
   Rpc::Registration service_;

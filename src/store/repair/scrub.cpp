@@ -10,13 +10,14 @@ constexpr Seconds kRestBetweenPasses{300};
 
 }  // namespace
 
-void scrub(Shelf& shelf, const UpkeepPace& pace) {
+void scrub(LocalStore& local_store, const MaintenanceThrottle& pace) {
   while (true) {
     sleep_for(kRestBetweenPasses);
-    for (const std::string& bucket : shelf.buckets()) {
-      for (auto key = shelf.key_after(bucket, std::nullopt); key; key = shelf.key_after(bucket, key)) {
+    for (const std::string& bucket : local_store.buckets()) {
+      for (auto key = local_store.key_after(bucket, std::nullopt); key;
+           key = local_store.key_after(bucket, key)) {
         const Bytes size = [&] {
-          const auto loaded = shelf.read({bucket, key->index, key->digest}, key->shape);
+          const auto loaded = local_store.read({bucket, key->index, key->digest}, key->shape);
           return loaded ? loaded->bytes.size() : 0;
         }();
         sleep_for(pace.slowdown() * (kLeastPerPiece + Seconds(double(size) / kBytesPerSecond)));

@@ -6,6 +6,6 @@
 namespace farsolve::store {
 
 // Reads every piece, slowly and for ever, so that damage is found while it can still be repaired.
-[[noreturn]] void scrub(Shelf& shelf, const UpkeepPace& pace);
+[[noreturn]] void scrub(LocalStore& local_store, const MaintenanceThrottle& pace);
 
 }  // namespace farsolve::store

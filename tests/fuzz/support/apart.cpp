@@ -15,7 +15,7 @@ extern "C" char __start___sancov_cntrs[], __stop___sancov_cntrs[];
 namespace farsolve {
 namespace {
 
-constexpr unsigned kPatienceS = 120;
+constexpr unsigned kTimeoutS = 120;
 
 std::span<char> counters() { return {__start___sancov_cntrs, __stop___sancov_cntrs}; }
 
@@ -45,7 +45,7 @@ void fuzz::run_apart(OnBrokenInvariant verdict, const std::function<void()>& bod
   if (child == 0) {
     may_stop = verdict == OnBrokenInvariant::pass;
     ::signal(SIGALRM, SIG_DFL);
-    ::alarm(kPatienceS);
+    ::alarm(kTimeoutS);
     body();
     end_child();
   }

@@ -69,8 +69,8 @@ void repair(Cluster& cluster) {
   while (!cluster.at("a1", is_whole).value()) sleep_for(Seconds(1));
 }
 
-// A slow worker lends tiles to its teammate.
-void lend(Cluster& cluster) {
+// A slow worker's tiles are stolen by its teammate.
+void steal_work(Cluster& cluster) {
   cluster.world.node("a2").set_slowdown(40);
   submit(cluster, 20, 1);
   cluster.result("b1", "job").value();
@@ -86,20 +86,20 @@ void restore_panels(Cluster& cluster) {
   cluster.result("b1", "job").value();
 }
 
-constexpr std::array kStories = {Story{1, solve_twice}, Story{1, recover}, Story{2, repair}, Story{2, lend},
-                                 Story{1, restore_panels}};
+constexpr std::array kStories = {Story{1, solve_twice}, Story{1, recover}, Story{2, repair},
+                                 Story{2, steal_work}, Story{1, restore_panels}};
 
-void live_through(const Story& story, const Meddler& meddler, Ambush& ambush) {
+void live_through(const Story& story, const Meddler& meddler, Trigger& trigger) {
   Cluster cluster(1, story.workers_per_site);
-  ambush.begin(cluster.world);
+  trigger.begin(cluster.world);
   spdlog::set_level(spdlog::level::off);
   const auto until_the_aftermath = [&] {
-    world::eventually([&] { return ambush.is_over(); }, kLongestStory);
+    world::eventually([&] { return trigger.is_over(); }, kLongestStory);
     sleep_for(kAftermath);
   };
   cluster.world.run([&] {
     // A lie may well make a job or a request fail.
-    std::ignore = race({[&] { meddler(cluster, ambush), world::sleep_forever(); }, until_the_aftermath,
+    std::ignore = race({[&] { meddler(cluster, trigger), world::sleep_forever(); }, until_the_aftermath,
                         [&] {
                           world::eventually([&] { return cluster.formed(); });
                           story.tell(cluster);
@@ -128,7 +128,7 @@ std::string padded_in_front(std::string_view input) {
   return padding.append(input);
 }
 
-Choices* Ambush::sees(const std::string& kind) {
+Choices* Trigger::sees(const std::string& kind) {
   const auto victim = victims_.extract({kind, seen_[kind]++});
   if (!victim) return nullptr;
   chosen_ = victim.mapped();
@@ -138,12 +138,12 @@ Choices* Ambush::sees(const std::string& kind) {
   return choices_.get();
 }
 
-bool Ambush::is_over() const {
+bool Trigger::is_over() const {
   return aimed_ && (victims_.empty() || (struck_at_ && clock_->now() - *struck_at_ > kLongestLull));
 }
 
-Ambush Ambush::aimed(Choices& choices) const {
-  Ambush next;
+Trigger Trigger::aimed(Choices& choices) const {
+  Trigger next;
   next.aimed_ = true;
   for (Index victim = 0; victim < kVictims; ++victim) {
     const auto& [kind, count] = *std::next(seen_.begin(), choices.below(std::ssize(seen_)));
@@ -156,14 +156,14 @@ Ambush Ambush::aimed(Choices& choices) const {
 }
 
 void meddle_in_a_story(std::string_view input, const Meddler& meddler) {
-  static std::map<Index, Ambush> rehearsals;
+  static std::map<Index, Trigger> rehearsals;
   const std::string padded = padded_in_front(input);
   Choices choices(padded);
   const Index number = choices.below(std::ssize(kStories));
   const auto [rehearsal, is_first] = rehearsals.try_emplace(number);
   if (is_first) live_through(kStories[number], meddler, rehearsal->second);
-  Ambush ambush = rehearsal->second.aimed(choices);
-  run_apart(OnBrokenInvariant::pass, [&] { live_through(kStories[number], meddler, ambush); });
+  Trigger trigger = rehearsal->second.aimed(choices);
+  run_apart(OnBrokenInvariant::pass, [&] { live_through(kStories[number], meddler, trigger); });
 }
 
 }  // namespace farsolve::fuzz

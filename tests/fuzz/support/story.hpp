@@ -11,13 +11,13 @@
 namespace farsolve::fuzz {
 
 // Picks the victims: the so-manyth occurrence of some kind of message or record.
-class Ambush {
+class Trigger {
  public:
   // Counts an occurrence. If it is a victim, returns the choices for tampering with it.
   Choices* sees(const std::string& kind);
 
   // After a run without victims, chooses some for the next.
-  Ambush aimed(Choices& choices) const;
+  Trigger aimed(Choices& choices) const;
   void begin(world::World& world) { clock_ = &world; }
   // Whether the victims are done with, or the story has gone so far astray that the others do not come.
   bool is_over() const;
@@ -39,7 +39,7 @@ void run_until_there_are_snapshots(node::Cluster& cluster);
 std::string padded_in_front(std::string_view input);
 
 // Is called in a fiber as the story begins, and may wait for ever.
-using Meddler = std::function<void(node::Cluster&, Ambush&)>;
+using Meddler = std::function<void(node::Cluster&, Trigger&)>;
 
 void meddle_in_a_story(std::string_view input, const Meddler& meddler);
 

@@ -18,9 +18,9 @@ void AcknowledgementAuditor::on_write(const Address& writer, const control::Entr
   if (control::has_ended(job.state()) && before.has_provisional()) note_copies(job);
   if (is_new && !before.id().empty()) check(job);
   if (!job.has_provisional()) return;
-  if (!before.has_provisional()) cluster_.announce({Moment::kind_of(Moment::kBinding), writer, writer});
+  if (!before.has_provisional()) cluster_.announce({Event::kind_of(Event::kBinding), writer, writer});
   if (job.state() == pb::SOLVED && before.state() != pb::SOLVED)
-    cluster_.announce({Moment::kind_of(Moment::kEarlyResult), writer, writer});
+    cluster_.announce({Event::kind_of(Event::kEarlyResult), writer, writer});
 }
 
 void AcknowledgementAuditor::watch_copies() {
@@ -73,11 +73,11 @@ void AcknowledgementAuditor::check(const pb::Job& job) const {
   }
 }
 
-Allowance::Nodes AcknowledgementAuditor::possible_holders(const std::string& bucket, Index block) const {
-  Allowance::Nodes holders = cluster_.workers();
+FaultBudget::Nodes AcknowledgementAuditor::possible_holders(const std::string& bucket, Index block) const {
+  FaultBudget::Nodes holders = cluster_.workers();
   std::erase_if(holders, [&](const world::Node* machine) {
     node::Worker* worker = cluster_.process(*machine);
-    return worker && !allowance_.damaged().contains(machine->name()) &&
+    return worker && !fault_budget_.damaged().contains(machine->name()) &&
            !worker->store().has_piece_of(bucket, block);
   });
   return holders;

@@ -10,8 +10,8 @@ namespace farsolve::simulation {
 // workers' disks. It also announces the moments of a provisional job.
 class AcknowledgementAuditor {
  public:
-  AcknowledgementAuditor(Cluster& cluster, const Allowance& allowance)
-      : cluster_(cluster), allowance_(allowance) {}
+  AcknowledgementAuditor(Cluster& cluster, const FaultBudget& fault_budget)
+      : cluster_(cluster), fault_budget_(fault_budget) {}
 
   void on_write(const Address& writer, const control::Entry& entry);
   [[noreturn]] void watch_copies();
@@ -20,10 +20,10 @@ class AcknowledgementAuditor {
   void check(const pb::Job& job) const;
   void note_copies(const pb::Job& job);
   // With those whose disks cannot be seen, or whose loss has been counted against the promise already.
-  Allowance::Nodes possible_holders(const std::string& bucket, Index block) const;
+  FaultBudget::Nodes possible_holders(const std::string& bucket, Index block) const;
 
   Cluster& cluster_;
-  const Allowance& allowance_;
+  const FaultBudget& fault_budget_;
   std::map<std::string, pb::Job> jobs_;
   // By job and part: where a running worker has had it since the job ended, and before it was acknowledged.
   std::map<std::string, std::map<Index, std::set<std::string>>> sites_;

@@ -65,11 +65,11 @@ void Auditor::on_write(const Address& writer, const control::Entry& entry) {
   check_checkpoint(job);
 }
 
-void Auditor::on_moment(const Moment& moment) {
-  completeness_.on_moment(moment);
+void Auditor::on_event(const Event& event) {
+  completeness_.on_event(event);
   if (!scenario_.low_rank) return;
-  low_rank_.on_moment(moment);
-  passes_.on_moment(moment);
+  low_rank_.on_event(event);
+  passes_.on_event(event);
 }
 
 void Auditor::check_result(const std::string& job_id, const System& system, const Buffer& x) const {

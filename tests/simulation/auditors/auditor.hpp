@@ -21,7 +21,7 @@ class Auditor {
 
   // Call it after every write to etcd that takes effect.
   void on_write(const Address& writer, const control::Entry& entry);
-  void on_moment(const Moment& moment);
+  void on_event(const Event& event);
   void check_result(const std::string& job_id, const System& system, const Buffer& x) const;
   [[noreturn]] void watch_workers();
 

@@ -57,7 +57,7 @@ void LossAuditor::watch() {
   for (;; sleep_for(kLookInterval)) {
     for (const world::Node* observer : cluster_.workers()) {
       if (!cluster_.process(*observer)) continue;
-      const Allowance::Nodes sound = sound_workers_near(*observer);
+      const FaultBudget::Nodes sound = sound_workers_near(*observer);
       const bool no_majority = 2 * sound.size() <= cluster_.workers().size();
       if (no_majority) saw_no_majority_[observer->name()] = now();
       for (const auto& [id, followed] : jobs_) {
@@ -69,21 +69,21 @@ void LossAuditor::watch() {
 }
 
 // One that the observer has not heard of yet counts, since it should find out before it gives anything up.
-Allowance::Nodes LossAuditor::sound_workers_near(const world::Node& observer) const {
+FaultBudget::Nodes LossAuditor::sound_workers_near(const world::Node& observer) const {
   const std::vector<Member> listed = cluster_.process(observer)->members().workers();
   const world::Links& links = cluster_.world().links();
-  Allowance::Nodes workers = cluster_.workers();
+  FaultBudget::Nodes workers = cluster_.workers();
   std::erase_if(workers, [&](const world::Node* worker) {
     const std::string& name = worker->name();
     const auto member = std::ranges::find(listed, name, &Member::name);
-    return !cluster_.process(*worker) || worker->paused() || allowance_.damaged().contains(name) ||
+    return !cluster_.process(*worker) || worker->paused() || fault_budget_.damaged().contains(name) ||
            (member != listed.end() && !member->live) || !links.reachable(observer.name(), name) ||
            !links.reachable(name, observer.name());
   });
   return workers;
 }
 
-bool LossAuditor::lacks_a_part(const pb::Job& job, const Allowance::Nodes& workers) const {
+bool LossAuditor::lacks_a_part(const pb::Job& job, const FaultBudget::Nodes& workers) const {
   const std::vector<Digest>& digests = scenario_.system_with_matrix_of(job).part_digests;
   return std::ranges::any_of(std::views::iota(Index(0), std::ssize(digests)), [&](Index part) {
     return std::ranges::none_of(workers, [&](const world::Node* worker) {

@@ -8,8 +8,8 @@ namespace farsolve::simulation {
 // looks at the disks and the links to see that it was.
 class LossAuditor {
  public:
-  LossAuditor(Cluster& cluster, const Scenario& scenario, const Allowance& allowance)
-      : cluster_(cluster), scenario_(scenario), allowance_(allowance) {}
+  LossAuditor(Cluster& cluster, const Scenario& scenario, const FaultBudget& fault_budget)
+      : cluster_(cluster), scenario_(scenario), fault_budget_(fault_budget) {}
 
   void on_write(const Address& writer, const control::Entry& entry);
   [[noreturn]] void watch();
@@ -23,12 +23,12 @@ class LossAuditor {
   using Times = std::map<Address, Instant>;
 
   void check_unbinding(const Address& writer, const Followed& before);
-  Allowance::Nodes sound_workers_near(const world::Node& observer) const;
-  bool lacks_a_part(const pb::Job& job, const Allowance::Nodes& workers) const;
+  FaultBudget::Nodes sound_workers_near(const world::Node& observer) const;
+  bool lacks_a_part(const pb::Job& job, const FaultBudget::Nodes& workers) const;
 
   Cluster& cluster_;
   const Scenario& scenario_;
-  const Allowance& allowance_;
+  const FaultBudget& fault_budget_;
   Index etcd_rebuilds_ = 0;
   std::map<std::string, Followed> jobs_;
   Times saw_no_majority_;

@@ -81,24 +81,24 @@ void LowRankAuditor::check_one_history(Epoch epoch, PanelDigest digest, std::str
     expect(!replay_of(epoch).conflict(digest, other), "epoch {} has two histories: see {}", epoch, whose);
 }
 
-void LowRankAuditor::on_moment(const Moment& moment) {
-  if (const auto asked = tile_calls_.answered_by(moment); asked && moment.packet_was_altered)
+void LowRankAuditor::on_event(const Event& event) {
+  if (const auto asked = tile_calls_.answered_by(event); asked && event.packet_was_altered)
     replay_of(asked->message.epoch()).excuse(asked->message.columns(0));
-  if (const auto asked = panel_calls_.answered_by(moment); asked && !asked->message.only_size())
-    check_panel(moment, asked->message);
-  if (const auto asked = polls_.answered_by(moment)) {
-    const auto pulse = body_of<wire::Pulse>(moment);
-    for (const wire::PanelReport& report : pulse.panels())
-      replay_of(asked->message.epoch()).check(id_of(report), moment.from);
+  if (const auto asked = panel_calls_.answered_by(event); asked && !asked->message.only_size())
+    check_panel(event, asked->message);
+  if (const auto asked = polls_.answered_by(event)) {
+    const auto poll_reply = body_of<wire::PollReply>(event);
+    for (const wire::PanelReport& report : poll_reply.panels())
+      replay_of(asked->message.epoch()).check(id_of(report), event.from);
   }
-  if (const auto request = message_in<wire::SweepSlab>(moment)) {
+  if (const auto request = message_in<wire::SweepSlab>(event)) {
     slab_ends_[{request->epoch(), request->slab()}] = request->digest();
     check_one_history(request->epoch(), request->digest(), "a sweep");
   }
-  if (const auto asked = sweeps_.answered_by(moment)) check_sweep(moment, *asked);
+  if (const auto asked = sweeps_.answered_by(event)) check_sweep(event, *asked);
 }
 
-void LowRankAuditor::check_panel(const Moment& reply, const wire::GetPanel& request) {
+void LowRankAuditor::check_panel(const Event& reply, const wire::GetPanel& request) {
   LowRankReplay& replay = replay_of(request.epoch());
   const Buffer& bytes = reply.packet->payload;
   if (request.whole()) {
@@ -111,7 +111,7 @@ void LowRankAuditor::check_panel(const Moment& reply, const wire::GetPanel& requ
 }
 
 // Whichever twin answers, it has used the panels of the history that it was asked for, to the bit.
-void LowRankAuditor::check_sweep(const Moment& reply, const With<wire::SweepSlab>& asked) {
+void LowRankAuditor::check_sweep(const Event& reply, const With<wire::SweepSlab>& asked) {
   const wire::SweepSlab& request = asked.message;
   const LowRankReplay& replay = replay_of(request.epoch());
   const auto slab = replay.between(slab_ends_[{request.epoch(), request.slab() - 1}], request.digest());

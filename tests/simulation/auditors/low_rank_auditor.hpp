@@ -13,7 +13,7 @@ class LowRankAuditor {
   void on_record(const pb::Job& job, const System& system, std::span<const control::Entry> log);
   // Epochs may then be numbered afresh.
   void forget_job_table();
-  void on_moment(const Moment& moment);
+  void on_event(const Event& event);
 
  private:
   using PanelDigest = job::low_rank::PanelDigest;
@@ -31,8 +31,8 @@ class LowRankAuditor {
   LowRankReplay& replay_of(Epoch epoch);
   std::vector<PanelDigest> chain_in(const pb::Job& job, std::span<const control::Entry> log);
   void check_one_history(Epoch epoch, PanelDigest digest, std::string_view whose);
-  void check_panel(const Moment& reply, const job::wire::GetPanel& request);
-  void check_sweep(const Moment& reply, const With<job::wire::SweepSlab>& request);
+  void check_panel(const Event& reply, const job::wire::GetPanel& request);
+  void check_sweep(const Event& reply, const With<job::wire::SweepSlab>& request);
 
   std::map<std::uint64_t, Attempt> attempts_;  // by their factors' id
   std::map<Epoch, Attempt*> epochs_;

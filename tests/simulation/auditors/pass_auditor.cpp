@@ -40,20 +40,20 @@ void PassAuditor::on_record(const pb::Job& job) {
   if (job.state() == pb::RUNNING) epochs_[job.epoch()] = {job.id(), job.coordinator()};
 }
 
-void PassAuditor::on_moment(const Moment& moment) {
-  if (const auto asked = message_in<wire::ReadParts>(moment); asked && !moment.packet->payload.empty())
-    shared_.try_emplace(name_of(asked->shared()), moment.packet->payload);
-  if (const auto asked = readings_.answered_by(moment);
+void PassAuditor::on_event(const Event& event) {
+  if (const auto asked = message_in<wire::ReadParts>(event); asked && !event.packet->payload.empty())
+    shared_.try_emplace(name_of(asked->shared()), event.packet->payload);
+  if (const auto asked = readings_.answered_by(event);
       asked && asked->message.task() == wire::ReadParts::MULTIPLY) {
     const wire::Shared& shared = asked->message.shared();
-    Product product{shared_.at(name_of(shared)), {}, moment.packet->payload};
+    Product product{shared_.at(name_of(shared)), {}, event.packet->payload};
     for (const wire::StoredBlock& part : asked->message.parts()) product.parts.push_back(part.index());
-    keep(shared.epoch(), moment.to, shared.stream() != job::kCoordinatorsStream, std::move(product));
+    keep(shared.epoch(), event.to, shared.stream() != job::kCoordinatorsStream, std::move(product));
   }
-  if (const auto asked = passes_.answered_by(moment);
+  if (const auto asked = passes_.answered_by(event);
       asked && asked->message.task() == wire::InputPass::MULTIPLY_ADJOINT) {
-    const auto parts = body_of<wire::InputRead>(moment).parts();
-    keep(asked->message.epoch(), moment.to, false,
+    const auto parts = body_of<wire::InputRead>(event).parts();
+    keep(asked->message.epoch(), event.to, false,
          {asked->payload, {parts.begin(), parts.end()}, std::nullopt});
   }
 }

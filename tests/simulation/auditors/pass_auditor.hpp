@@ -10,7 +10,7 @@ namespace farsolve::simulation {
 class PassAuditor {
  public:
   void on_record(const pb::Job& job);
-  void on_moment(const Moment& moment);
+  void on_event(const Event& event);
   void forget_job_table() { shared_.clear(); }
   void check_result(const std::string& job_id, const System& system, const Buffer& x) const;
 

@@ -10,10 +10,11 @@ constexpr Index kMostCoordinatorsKilled = 7;
 
 }  // namespace
 
-void Faults::inflict_ordeal() {
-  if (scenario_.ordeal == Ordeal::deadly_job) return kill_coordinators();
+void Faults::inflict_directed_fault() {
+  if (scenario_.directed_fault == DirectedFault::deadly_job) return kill_coordinators();
   Node* victim = await(preparation(), 1, kTimeToStart);
-  if (victim) scenario_.ordeal == Ordeal::lost_input ? wipe_all_workers() : keep_restarting(*victim);
+  if (victim)
+    scenario_.directed_fault == DirectedFault::lost_input ? wipe_all_workers() : keep_restarting(*victim);
 }
 
 // Too briefly down to be listed so, and each time just as an epoch begins.
@@ -21,7 +22,7 @@ void Faults::keep_restarting(Node& victim) {
   note("keeps_restarting", victim.name());
   for (Index left = kRestarts; left > 0; --left) {
     restart(victim);
-    await(start(), 1, Seconds(dice_.between(2, 4)));
+    await(start(), 1, Seconds(rng_.between(2, 4)));
   }
 }
 

@@ -3,35 +3,35 @@
 
 namespace farsolve::simulation {
 
-void Faults::wipe(Node& victim) { wipe_all(with_others(victim, allowance_.workers_left())); }
+void Faults::wipe(Node& victim) { wipe_all(with_others(victim, fault_budget_.workers_left())); }
 
 // Some workers miss an acknowledgement or a publication, and the moment they are back, as many as may be of
 // the others lose their disks.
 void Faults::wipe_witnesses() {
-  constexpr Seconds kPatience{40};
-  if (dice_.happens(0.3)) lie_in_wait();
-  Nodes present = dice_.shuffled(cluster_.workers());
+  constexpr Seconds kTimeout{40};
+  if (rng_.happens(0.3)) await_trigger();
+  Nodes present = rng_.shuffled(cluster_.workers());
   const std::string site = present.back()->site();
   Names absent;
-  if (dice_.happens(0.5)) {
+  if (rng_.happens(0.5)) {
     absent = {site};
     std::erase_if(present, [&](const Node* worker) { return worker->site() == site; });
   } else {
-    for (Index left = dice_.below(std::ssize(present)); left > 0; --left, present.pop_back())
+    for (Index left = rng_.below(std::ssize(present)); left > 0; --left, present.pop_back())
       absent.push_back(present.back()->name());
   }
   if (absent.empty() || present.empty()) return;
   note("absence", fmt::format("{}", fmt::join(absent, " ")));
   const auto severed = sever({absent, {}, true});
-  await(Moment::kind_of(dice_.happens(0.5) ? Moment::kAcknowledgement : Moment::kPublication), 1, kPatience);
-  mend(severed);
-  present.resize(std::min(std::ssize(present), allowance_.workers_left()));
+  await(Event::kind_of(rng_.happens(0.5) ? Event::kAcknowledgement : Event::kPublication), 1, kTimeout);
+  heal(severed);
+  present.resize(std::min(std::ssize(present), fault_budget_.workers_left()));
   if (!present.empty()) wipe_all(present);
 }
 
 void Faults::wipe_all(const Nodes& nodes) {
-  const bool lasting = dice_.happens(kChanceOfLasting) && allowance_.take(nodes, Loss::service);
-  if (!lasting && !allowance_.take(nodes, Loss::data)) return;
+  const bool lasting = rng_.happens(kChanceOfLasting) && fault_budget_.take(nodes, Loss::service);
+  if (!lasting && !fault_budget_.take(nodes, Loss::data)) return;
   note("wipe", names_of(nodes), lasting);
   for (Node* node : nodes) node->wipe();
   keep_down(nodes, lasting);
@@ -39,8 +39,8 @@ void Faults::wipe_all(const Nodes& nodes) {
 
 void Faults::roll_back(Node& victim) {
   const world::Drive::Snapshot old = victim.drive().snapshot();
-  sleep_for(Seconds(dice_.across(0.5, 15)));
-  if (!allowance_.take({&victim}, Loss::data)) return;
+  sleep_for(Seconds(rng_.across(0.5, 15)));
+  if (!fault_budget_.take({&victim}, Loss::data)) return;
   note("rollback", victim.name());
   victim.crash();
   victim.drive().roll_back(old);
@@ -48,16 +48,16 @@ void Faults::roll_back(Node& victim) {
 }
 
 void Faults::corrupt(Node& victim) {
-  if (!allowance_.take({&victim}, Loss::data)) return;
+  if (!fault_budget_.take({&victim}, Loss::data)) return;
   note("corruption", victim.name());
   // Small blocks are mostly padding, so it takes many flips to hit one.
-  for (Index flips = Index(dice_.across(1, 2000)); flips > 0; --flips) victim.drive().flip_random_bit();
-  if (dice_.happens(0.5)) stop({&victim}, "crash");
+  for (Index flips = Index(rng_.across(1, 2000)); flips > 0; --flips) victim.drive().flip_random_bit();
+  if (rng_.happens(0.5)) stop({&victim}, "crash");
 }
 
 void Faults::fill_disks(Node& victim) {
-  const Nodes nodes = with_others(victim, dice_.happens(0.5) ? 1 : std::ssize(cluster_.workers()));
-  const bool lasting = dice_.happens(kChanceOfLasting) && allowance_.take(nodes, Loss::service);
+  const Nodes nodes = with_others(victim, rng_.happens(0.5) ? 1 : std::ssize(cluster_.workers()));
+  const bool lasting = rng_.happens(kChanceOfLasting) && fault_budget_.take(nodes, Loss::service);
   note("full_disk", names_of(nodes), lasting);
   for (Node* node : nodes) {
     if (full_[node->name()]++ == 0) node->drive().set_taken_by_others(node->drive().space().free);

@@ -3,12 +3,12 @@
 namespace farsolve::simulation {
 namespace {
 
-std::set<std::string> joined(std::set<std::string> names, const Allowance::Nodes& nodes) {
+std::set<std::string> joined(std::set<std::string> names, const FaultBudget::Nodes& nodes) {
   for (const world::Node* node : nodes) names.insert(node->name());
   return names;
 }
 
-Index sites_of(const Allowance::Nodes& nodes, const std::set<std::string>& except) {
+Index sites_of(const FaultBudget::Nodes& nodes, const std::set<std::string>& except) {
   std::set<std::string> sites;
   for (const world::Node* node : nodes) {
     if (!except.contains(node->name())) sites.insert(node->site());
@@ -18,18 +18,18 @@ Index sites_of(const Allowance::Nodes& nodes, const std::set<std::string>& excep
 
 }  // namespace
 
-Index Allowance::workers_left() const {
+Index FaultBudget::workers_left() const {
   return spent_ ? 0 : std::max<Index>(0, (std::ssize(cluster_.workers()) - 1) / 2 - workers_among(damaged_));
 }
 
-bool Allowance::all_that_remain_are_among(const std::vector<Member>& members) const {
+bool FaultBudget::all_that_remain_are_among(const std::vector<Member>& members) const {
   return std::ranges::all_of(cluster_.workers(), [&](const world::Node* worker) {
     const auto member = std::ranges::find(members, worker->name(), &Member::name);
     return gone_.contains(worker->name()) || (member != members.end() && member->live);
   });
 }
 
-bool Allowance::take(const Nodes& nodes, Loss loss) {
+bool FaultBudget::take(const Nodes& nodes, Loss loss) {
   const Names damaged = joined(damaged_, nodes), gone = loss == Loss::service ? joined(gone_, nodes) : gone_;
   if (spent_ || workers_among(damaged) - workers_among(damaged_) > workers_left() || !can_do_without(gone))
     return false;
@@ -38,7 +38,7 @@ bool Allowance::take(const Nodes& nodes, Loss loss) {
   return true;
 }
 
-bool Allowance::take_site(const std::string& site) {
+bool FaultBudget::take_site(const std::string& site) {
   if (take(nodes_at(site), Loss::service)) return true;
   if (spent_ || !damaged_.empty() || !can_do_without(joined({}, nodes_at(site)))) return false;
   gone_ = joined({}, nodes_at(site));
@@ -46,7 +46,7 @@ bool Allowance::take_site(const std::string& site) {
 }
 
 // Either site may be the one that is left out, and both still count as live.
-bool Allowance::take_link(const std::string& site, const std::string& other) {
+bool FaultBudget::take_link(const std::string& site, const std::string& other) {
   for (const std::string& end : {site, other}) {
     const Names names = joined({}, nodes_at(end));
     if (!damaged_.empty() || workers_among(names) > workers_left() || !can_do_without(names)) return false;
@@ -54,7 +54,7 @@ bool Allowance::take_link(const std::string& site, const std::string& other) {
   return !std::exchange(spent_, true);
 }
 
-Allowance::Nodes Allowance::nodes_at(const std::string& site) const {
+FaultBudget::Nodes FaultBudget::nodes_at(const std::string& site) const {
   Nodes nodes;
   for (world::Node& node : cluster_.world().nodes()) {
     if (node.site() == site) nodes.push_back(&node);
@@ -62,14 +62,14 @@ Allowance::Nodes Allowance::nodes_at(const std::string& site) const {
   return nodes;
 }
 
-bool Allowance::can_do_without(const Names& gone) const {
+bool FaultBudget::can_do_without(const Names& gone) const {
   const Nodes &voters = cluster_.etcd().voters(), &workers = cluster_.workers();
   return 2 * (std::ssize(gone) - workers_among(gone)) < std::ssize(voters) &&
          2 * sites_of(voters, gone) > std::ssize(kSites) &&
          sites_of(workers, gone) >= std::min<Index>(2, sites_of(workers, {}));
 }
 
-Index Allowance::workers_among(const Names& names) const {
+Index FaultBudget::workers_among(const Names& names) const {
   return std::ranges::count_if(cluster_.workers(),
                                [&](const world::Node* worker) { return names.contains(worker->name()); });
 }

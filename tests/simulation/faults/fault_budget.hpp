@@ -8,12 +8,12 @@
 
 namespace farsolve::simulation {
 
-// Keeps lasting damage within what the promises cover. Passing faults need no allowance: they may be
+// Keeps lasting damage within what the promises cover. Passing faults need no budget: they may be
 // of any size, and the cluster owes progress only once they are over.
 //
 // Covered is one site, or any minority of all the workers, whichever were live when, together with
 // a minority of the voters. Three sites keep a voter, and two keep a worker if two had one.
-class Allowance {
+class FaultBudget {
  public:
   using Nodes = std::vector<world::Node*>;
   enum class Loss {
@@ -21,9 +21,9 @@ class Allowance {
     service,  // they never come back
   };
 
-  explicit Allowance(Cluster& cluster) : cluster_(cluster) {}
+  explicit FaultBudget(Cluster& cluster) : cluster_(cluster) {}
 
-  // Each returns whether the damage is covered, and if so books it.
+  // Each returns whether the damage is covered, and if so counts it.
   bool take(const Nodes& nodes, Loss loss);
   bool take_site(const std::string& site);
   bool take_link(const std::string& site, const std::string& other);

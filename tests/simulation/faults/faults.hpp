@@ -10,24 +10,24 @@
 
 namespace farsolve::simulation {
 
-// The weather of one run. Each fault waits for a moment of a job's life, and strikes a node that takes part
+// The faults of one run. Each fault waits for a moment of a job's life, and strikes a node that takes part
 // in it. Faults overlap, so that some land in the recovery from others.
 class Faults {
  public:
-  Faults(Cluster& cluster, const Scenario& scenario, Allowance& allowance);
+  Faults(Cluster& cluster, const Scenario& scenario, FaultBudget& fault_budget);
 
   // Returns when every fault has struck, and all but the lasting ones are over.
   void run();
-  void on_moment(const Moment& moment);
+  void on_event(const Event& event);
 
  private:
-  using Loss = Allowance::Loss;
+  using Loss = FaultBudget::Loss;
   using Node = world::Node;
   using Nodes = std::vector<Node*>;
   using Names = world::World::Names;
-  struct Ambush {
+  struct Trigger {
     std::uint64_t kind;
-    Index moments_left;
+    Index events_left;
     Node* victim = nullptr;
   };
   struct Cut {
@@ -40,8 +40,8 @@ class Faults {
   using Kind = void (Faults::*)(Node& victim);
 
   // One of the two nodes in the last of so many moments, or null if it does not come soon.
-  Node* await(std::uint64_t kind, Index moments, Seconds patience = Seconds(8));
-  Node& lie_in_wait();
+  Node* await(std::uint64_t kind, Index events, Seconds timeout = Seconds(8));
+  Node& await_trigger();
   Node* coordinator();
   // The kinds of the messages with which an epoch of the scenario's method begins.
   std::uint64_t preparation() const;
@@ -79,8 +79,8 @@ class Faults {
   void fill_disks(Node& victim);
 
   // Low-rank teams.
-  void follow_team(const Moment& moment);
-  void alter_numbers(const Moment& moment);
+  void follow_team(const Event& event);
+  void alter_numbers(const Event& event);
   void make_twins_differ();
   void lose_twins_of_column(Node& victim);
   void lose_twins_of_slab(Node& victim);
@@ -91,7 +91,7 @@ class Faults {
   void restart_at_once(Node& victim);
   void crash_and_restart(Node& node);
   std::optional<pb::Job> running_job();
-  Nodes nodes_of(const std::set<Index>& crewmates);
+  Nodes nodes_of(const std::set<Index>& peers);
 
   // Provisional jobs.
   void strike_provisional_job();
@@ -99,8 +99,8 @@ class Faults {
   void crash_after_early_result(Node&);
   void wipe_after_early_result(Node& committer);
 
-  // Ordeals.
-  void inflict_ordeal();
+  // Directed faults.
+  void inflict_directed_fault();
   void keep_restarting(Node& victim);
   void kill_coordinators();
   void wipe_all_workers();
@@ -123,7 +123,7 @@ class Faults {
   void cut(const Names& from, const Names& to, bool both_ways, std::optional<Seconds> time);
   void apply(const Cut& cut);
   Cuts::iterator sever(const Cut& cut);
-  void mend(Cuts::iterator severed);
+  void heal(Cuts::iterator severed);
 
   static constexpr double kChanceOfLasting = 0.3;
   static const std::vector<Kind> kKinds, kLowRankKinds;
@@ -131,17 +131,17 @@ class Faults {
   Cluster& cluster_;
   world::World& world_;
   const Scenario& scenario_;
-  Allowance& allowance_;
-  Dice dice_;
-  std::vector<Ambush*> ambushes_;
-  std::function<void(const Moment&)> at_once_;  // runs before the packet is under way
+  FaultBudget& fault_budget_;
+  Random rng_;
+  std::vector<Trigger*> triggers_;
+  std::function<void(const Event&)> at_once_;  // runs before the packet is under way
   Signal sprung_;
   // How many faults hold each node in that state.
   std::map<std::string, Index> down_;
   std::map<std::string, Index> paused_;
   std::map<std::string, Index> full_;
   Cuts cuts_;
-  std::map<Epoch, google::protobuf::RepeatedPtrField<job::wire::Crewmate>> crews_;
+  std::map<Epoch, google::protobuf::RepeatedPtrField<job::wire::GroupMember>> worker_groups_;
   std::optional<job::wire::StartTeam> team_;  // the latest
   Calls<job::wire::GetStripTiles> tile_calls_;
   Calls<job::wire::GetPanel> panel_calls_;

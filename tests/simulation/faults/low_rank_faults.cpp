@@ -10,7 +10,7 @@ namespace {
 
 namespace wire = job::wire;
 
-constexpr Seconds kPatience{20};
+constexpr Seconds kTimeout{20};
 
 // Changes the first number of some packed tiles in its fourth digit, as a wrong kernel might. The
 // payload is joined from so many pieces, or from none if it is only those tiles.
@@ -38,40 +38,41 @@ const std::vector<Faults::Kind> Faults::kLowRankKinds{&Faults::lose_twins_of_col
                                                       &Faults::delay_product,
                                                       &Faults::delay_product};
 
-void Faults::follow_team(const Moment& moment) {
-  if (const auto plan = message_in<wire::PrepareLowRank>(moment)) crews_[plan->epoch()] = plan->crew();
-  if (const auto team = message_in<wire::StartTeam>(moment)) team_ = *team;
-  const auto pass = message_in<wire::InputPass>(moment);
-  const auto reading = message_in<wire::ReadParts>(moment);
+void Faults::follow_team(const Event& event) {
+  if (const auto plan = message_in<wire::PrepareLowRank>(event))
+    worker_groups_[plan->epoch()] = plan->worker_group();
+  if (const auto team = message_in<wire::StartTeam>(event)) team_ = *team;
+  const auto pass = message_in<wire::InputPass>(event);
+  const auto reading = message_in<wire::ReadParts>(event);
   if ((reading && reading->task() == wire::ReadParts::MULTIPLY) ||
       (pass && pass->task() == wire::InputPass::MULTIPLY_ADJOINT))
-    cluster_.announce({Moment::kind_of(Moment::kProduct), moment.to, moment.to});
+    cluster_.announce({Event::kind_of(Event::kProduct), event.to, event.to});
 }
 
-void Faults::alter_numbers(const Moment& moment) {
+void Faults::alter_numbers(const Event& event) {
   std::optional<Index> pieces;
-  if (const auto asked = tile_calls_.answered_by(moment); asked && alters_ == Altered::tiles)
+  if (const auto asked = tile_calls_.answered_by(event); asked && alters_ == Altered::tiles)
     pieces = asked->message.strips_size() * asked->message.columns_size();
-  if (const auto asked = panel_calls_.answered_by(moment); asked && !asked->message.only_size()) {
+  if (const auto asked = panel_calls_.answered_by(event); asked && !asked->message.only_size()) {
     const bool whole = asked->message.whole();
     if (whole ? alters_ == Altered::panel || alters_ == Altered::upper : alters_ == Altered::multipliers)
       pieces = whole ? 3 : 0;
   }
-  if (!pieces || !alter_first_number(*moment.packet, *pieces, alters_ == Altered::upper)) return;
-  note(alters_ == Altered::upper ? "altered_only_u" : "altered_numbers", moment.to);
-  moment.packet_was_altered = true;
+  if (!pieces || !alter_first_number(*event.packet, *pieces, alters_ == Altered::upper)) return;
+  note(alters_ == Altered::upper ? "altered_only_u" : "altered_numbers", event.to);
+  event.packet_was_altered = true;
   alters_.reset();
 }
 
 // One worker gets other numbers than its twin: for a column, for a step, or for a slab or the checkpoint.
 // If they are in U, no digest shows it.
 void Faults::make_twins_differ() {
-  for (Index left = dice_.from_to(1, 3); left > 0; --left) {
+  for (Index left = rng_.from_to(1, 3); left > 0; --left) {
     const Altered what =
-        dice_.pick(std::array{Altered::tiles, Altered::multipliers, Altered::panel, Altered::upper});
-    if (what != Altered::tiles) await(Moment::kind_of<wire::GetPanel>(), dice_.from_to(1, 40), kPatience);
+        rng_.pick(std::array{Altered::tiles, Altered::multipliers, Altered::panel, Altered::upper});
+    if (what != Altered::tiles) await(Event::kind_of<wire::GetPanel>(), rng_.from_to(1, 40), kTimeout);
     alters_ = what;
-    await(Moment::kind_of<wire::Dismiss>(), 1, kPatience);
+    await(Event::kind_of<wire::EndEpoch>(), 1, kTimeout);
   }
   alters_.reset();
 }
@@ -79,37 +80,37 @@ void Faults::make_twins_differ() {
 // In the middle of a batch: its helper or its coordinator, or a worker that keeps iterates or sends them.
 void Faults::strike_helpers() {
   Scope underway;
-  for (Index left = dice_.from_to(1, 3); left > 0; --left) {
+  for (Index left = rng_.from_to(1, 3); left > 0; --left) {
     const auto kind =
-        dice_.happens(0.6) ? Moment::kind_of<wire::RefineBatch>() : Moment::kind_of<wire::KeepIterates>();
-    Node* const victim = await(kind, dice_.from_to(1, 3), 2 * kPatience);
+        rng_.happens(0.6) ? Event::kind_of<wire::RefineBatch>() : Event::kind_of<wire::KeepIterates>();
+    Node* const victim = await(kind, rng_.from_to(1, 3), 2 * kTimeout);
     if (!victim) break;
-    sleep_for(Seconds(dice_.across(0.05, 3)));
+    sleep_for(Seconds(rng_.across(0.05, 3)));
     const Kind strike =
-        dice_.pick(std::array{&Faults::crash, &Faults::crash, &Faults::pause_long, &Faults::cut_link});
+        rng_.pick(std::array{&Faults::crash, &Faults::crash, &Faults::pause_long, &Faults::cut_link});
     underway.spawn([this, victim, strike] { (this->*strike)(*victim); });
   }
   underway.join();
 }
 
-Faults::Nodes Faults::nodes_of(const std::set<Index>& crewmates) {
+Faults::Nodes Faults::nodes_of(const std::set<Index>& peers) {
   Nodes nodes;
-  for (const Index worker : crewmates) {
+  for (const Index worker : peers) {
     if (worker != lu::low_rank::kNobody)
-      nodes.push_back(&world_.node(crews_.at(team_->epoch())[int(worker)].name()));
+      nodes.push_back(&world_.node(worker_groups_.at(team_->epoch())[int(worker)].name()));
   }
   return nodes;
 }
 
 void Faults::lose_twins_of_column(Node& victim) {
   if (!team_) return crash(victim);
-  const auto twins = dice_.pick(team_->holders()).workers();
+  const auto twins = rng_.pick(team_->holders()).workers();
   if (!twins.empty()) stop(nodes_of({twins.begin(), twins.end()}), "twins_of_column_lost");
 }
 
 void Faults::lose_twins_of_slab(Node& victim) {
   if (!team_) return crash(victim);
-  const auto twins = dice_.pick(team_->slabs()).holders();
+  const auto twins = rng_.pick(team_->slabs()).holders();
   stop(nodes_of({twins.begin(), twins.end()}), "twins_of_slab_lost");
 }
 
@@ -120,7 +121,7 @@ void Faults::wipe_team(Node& victim) {
   for (const auto& twins : team_->holders()) members.insert(twins.workers().begin(), twins.workers().end());
   for (const auto& slab : team_->slabs()) members.insert(slab.holders().begin(), slab.holders().end());
   const Nodes team = nodes_of(members);
-  if (std::ssize(team) > allowance_.workers_left()) return stop(team, "team_lost");
+  if (std::ssize(team) > fault_budget_.workers_left()) return stop(team, "team_lost");
   probe("fault.team_wiped");
   wipe_all(team);
 }
@@ -138,32 +139,32 @@ void Faults::wipe_team_after_checkpoint() {
   const auto has_checkpoint = [this] {
     return running_job().value_or(pb::Job()).progress().checkpoint_step() > 0;
   };
-  if (world::eventually(has_checkpoint, kPatience)) wipe_team(*cluster_.workers().front());
+  if (world::eventually(has_checkpoint, kTimeout)) wipe_team(*cluster_.workers().front());
 }
 
 void Faults::crash_coordinator(Node&) {
-  const auto [phase, kind] = dice_.pick(std::array{std::pair("loading", Moment::kind_of<wire::StripRows>()),
-                                                   std::pair("factoring", Moment::kind_of<wire::GetPanel>()),
-                                                   std::pair("refining", Moment::kind_of(Moment::kProduct))});
-  if (!await(kind, dice_.from_to(1, 20), kPatience)) return;
+  const auto [phase, kind] = rng_.pick(std::array{std::pair("loading", Event::kind_of<wire::StripRows>()),
+                                                  std::pair("factoring", Event::kind_of<wire::GetPanel>()),
+                                                  std::pair("refining", Event::kind_of(Event::kProduct))});
+  if (!await(kind, rng_.from_to(1, 20), kTimeout)) return;
   if (const auto job = running_job())
     stop({&world_.node(job->coordinator())}, fmt::format("coordinator_lost_while_{}", phase));
 }
 
 // The rows of one worker are late for a product with A: for any from the probe's to the gate's.
 void Faults::delay_product(Node&) {
-  const Index products = dice_.from_to(1, 4 * std::ssize(cluster_.workers()));
-  Node* victim = await(Moment::kind_of(Moment::kProduct), products, kPatience);
+  const Index products = rng_.from_to(1, 4 * std::ssize(cluster_.workers()));
+  Node* victim = await(Event::kind_of(Event::kProduct), products, kTimeout);
   if (!victim) return;
   note("late_product", victim->name());
-  keep_paused(*victim, Seconds(dice_.between(0.3, 3)));
+  keep_paused(*victim, Seconds(rng_.between(0.3, 3)));
 }
 
 // It tells a new epoch what it holds, and has lost that by the time that it is given its part.
 void Faults::restart_at_once(Node& victim) {
   crash_and_restart(victim);
-  Node* const fenced = await(Moment::kind_of<wire::Fence>(), 1);
-  sleep_for(Seconds(dice_.between(0.001, 0.05)));
+  Node* const fenced = await(Event::kind_of<wire::Fence>(), 1);
+  sleep_for(Seconds(rng_.between(0.001, 0.05)));
   if (fenced) crash_and_restart(*fenced);
 }
 

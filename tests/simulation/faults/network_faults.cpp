@@ -6,7 +6,7 @@
 namespace farsolve::simulation {
 
 void Faults::cut_site(Node& victim) {
-  const bool lasting = dice_.happens(kChanceOfLasting) && allowance_.take_site(victim.site());
+  const bool lasting = rng_.happens(kChanceOfLasting) && fault_budget_.take_site(victim.site());
   cut_off("site", victim.site(), lasting);
   if (lasting) remove_if_too_many(victim.site());
 }
@@ -22,15 +22,15 @@ void Faults::remove_if_too_many(const std::string& site) {
     cluster_.drained().insert(gone->name());
     const auto remove = [gone](node::Worker& worker) { return worker.members().remove(gone->name()); };
     for (;; sleep_for(Seconds(1))) {
-      const Status removed = cluster_.ask(*dice_.pick(cluster_.workers()), remove);
+      const Status removed = cluster_.ask(*rng_.pick(cluster_.workers()), remove);
       if (removed || removed.error().code == Code::not_found) break;
     }
   }
 }
 
 void Faults::cut_worker(Node& victim) {
-  const bool lasting = dice_.happens(kChanceOfLasting) && allowance_.take({&victim}, Loss::service);
-  dice_.happens(0.6) ? cut_off("worker", victim.name(), lasting) : cut_from_workers(victim, lasting);
+  const bool lasting = rng_.happens(kChanceOfLasting) && fault_budget_.take({&victim}, Loss::service);
+  rng_.happens(0.6) ? cut_off("worker", victim.name(), lasting) : cut_from_workers(victim, lasting);
 }
 
 // Its heartbeats still reach the voters, so it never counts as down.
@@ -44,7 +44,7 @@ void Faults::cut_from_workers(Node& victim, bool lasting) {
 }
 
 void Faults::cut_off(std::string_view what, const std::string& name, bool lasting) {
-  const Index way = dice_.below(4);
+  const Index way = rng_.below(4);
   note(fmt::format("{}_{}", what, way == 0 ? "mute" : way == 1 ? "deaf" : "cut"), name, lasting);
   const auto time = lasting ? std::nullopt : std::optional(a_while());
   way == 1 ? cut({}, {name}, false, time) : cut({name}, {}, way > 1, time);
@@ -52,8 +52,8 @@ void Faults::cut_off(std::string_view what, const std::string& name, bool lastin
 
 void Faults::cut_link(Node& victim) {
   const std::string other = another_site(victim.site());
-  const bool lasting = dice_.happens(kChanceOfLasting) && allowance_.take_link(victim.site(), other);
-  const bool both_ways = dice_.happens(0.7);
+  const bool lasting = rng_.happens(kChanceOfLasting) && fault_budget_.take_link(victim.site(), other);
+  const bool both_ways = rng_.happens(0.7);
   note("link_cut", fmt::format("{} {} {}", victim.site(), both_ways ? "<->" : "->", other), lasting);
   cut({victim.site()}, {other}, both_ways, lasting ? std::nullopt : std::optional(a_while()));
 }
@@ -66,10 +66,10 @@ void Faults::split_in_halves(Node& victim) {
 
 void Faults::flap(Node& victim) {
   note("flapping", victim.site());
-  const Names others = dice_.happens(0.5) ? Names{} : Names{another_site(victim.site())};
-  for (Index left = dice_.from_to(2, 8); left > 0; --left) {
-    cut({victim.site()}, others, true, Seconds(dice_.across(0.05, 8)));
-    sleep_for(Seconds(dice_.across(0.05, 5)));
+  const Names others = rng_.happens(0.5) ? Names{} : Names{another_site(victim.site())};
+  for (Index left = rng_.from_to(2, 8); left > 0; --left) {
+    cut({victim.site()}, others, true, Seconds(rng_.across(0.05, 8)));
+    sleep_for(Seconds(rng_.across(0.05, 5)));
   }
 }
 
@@ -77,7 +77,7 @@ void Faults::cut(const Names& from, const Names& to, bool both_ways, std::option
   const auto severed = sever({from, to, both_ways});
   if (!time) return;
   sleep_for(*time);
-  mend(severed);
+  heal(severed);
 }
 
 void Faults::apply(const Cut& cut) {
@@ -89,7 +89,7 @@ Faults::Cuts::iterator Faults::sever(const Cut& cut) {
   return cuts_.insert(cuts_.end(), cut);
 }
 
-void Faults::mend(Cuts::iterator severed) {
+void Faults::heal(Cuts::iterator severed) {
   spdlog::warn("the cut from [{}] to [{}] heals", fmt::join(severed->from, " "), fmt::join(severed->to, " "));
   cuts_.erase(severed);
   world_.heal();
@@ -98,7 +98,7 @@ void Faults::mend(Cuts::iterator severed) {
 
 void Faults::reset_connections(Node&) {
   note("connection_resets", "");
-  world_.conditions().reset_chance = dice_.across(0.001, 0.2);
+  world_.conditions().reset_chance = rng_.across(0.001, 0.2);
   sleep_for(a_while());
   world_.conditions().reset_chance = 0;
 }
@@ -106,8 +106,8 @@ void Faults::reset_connections(Node&) {
 void Faults::delay_packets(Node&) {
   note("delays", "");
   world::Conditions& conditions = world_.conditions();
-  conditions.straggler_chance = dice_.across(0.005, 0.3);
-  conditions.straggler_delay = Seconds(dice_.across(0.2, 8));
+  conditions.straggler_chance = rng_.across(0.005, 0.3);
+  conditions.straggler_delay = Seconds(rng_.across(0.2, 8));
   sleep_for(a_while());
   conditions.straggler_chance = scenario_.conditions.straggler_chance;
   conditions.straggler_delay = scenario_.conditions.straggler_delay;

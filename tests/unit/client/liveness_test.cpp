@@ -7,8 +7,8 @@ namespace {
 
 class PausedWorker : public testing::Test {
  protected:
-  bool is_alive(Seconds patience) {
-    return liveness.is_alive(patience, [&] { return ++checks, patience > Seconds(4); });
+  bool is_alive(Seconds timeout) {
+    return liveness.is_alive(timeout, [&] { return ++checks, timeout > Seconds(4); });
   }
 
   Liveness liveness{Seconds(3600)};
@@ -21,7 +21,7 @@ TEST_F(PausedWorker, IsNotGivenUpByAPatientRequestBecauseAnImpatientOneDid) {
 }
 
 TEST_F(PausedWorker, IsCheckedOnceForAllWhoWouldWaitNoLonger) {
-  for (const double patience_s : {3.0, 3.0, 1.5}) EXPECT_FALSE(is_alive(Seconds(patience_s)));
+  for (const double timeout_s : {3.0, 3.0, 1.5}) EXPECT_FALSE(is_alive(Seconds(timeout_s)));
   EXPECT_EQ(checks, 1);
 }
 

@@ -8,14 +8,14 @@ namespace {
 class PredictorTest : public testing::Test {
  protected:
   PredictorTest() {
-    rehearsal_.set_measured_at_s(1);
-    rehearsal_.mutable_kernels()->set_fp64(45e9);
-    rehearsal_.mutable_kernels()->set_fp32(90e9);
-    rehearsal_.mutable_kernels()->set_split(190e9);
-    rehearsal_.set_round_trip_s(0.034);
-    rehearsal_.set_worker_bytes_per_s(550e6);
-    rehearsal_.set_link_bytes_per_s(150e6);
-    rehearsal_.set_stored_bytes_per_s(35e6);
+    calibration_.set_measured_at_s(1);
+    calibration_.mutable_kernels()->set_fp64(45e9);
+    calibration_.mutable_kernels()->set_fp32(90e9);
+    calibration_.mutable_kernels()->set_split(190e9);
+    calibration_.set_round_trip_s(0.034);
+    calibration_.set_worker_bytes_per_s(550e6);
+    calibration_.set_link_bytes_per_s(150e6);
+    calibration_.set_stored_bytes_per_s(35e6);
     hire(16);
   }
 
@@ -34,7 +34,7 @@ class PredictorTest : public testing::Test {
     return job;
   }
 
-  Predictor predictor() const { return {rehearsal_, workers_, settings_, history_}; }
+  Predictor predictor() const { return {calibration_, workers_, settings_, history_}; }
   double solve_s(const pb::Job& job) const { return predictor().run(job).solve.count(); }
 
   pb::Job& add_solved(Index n, double upload_s, double solve_s) {
@@ -52,13 +52,13 @@ class PredictorTest : public testing::Test {
     return job;
   }
 
-  wire::Rehearsal rehearsal_;
+  wire::Calibration calibration_;
   std::vector<Member> workers_;
   Settings settings_;
   std::vector<pb::Job> history_;
 };
 
-// Rehearsals, and the `dam` jobs that followed them on new clusters (docs/sizing.md).
+// Calibrations, and the `dam` jobs that followed them on new clusters (docs/sizing.md).
 TEST_F(PredictorTest, RecordedRunsAreWithinAFifth) {
   struct Run {
     Index workers, n;
@@ -68,12 +68,12 @@ TEST_F(PredictorTest, RecordedRunsAreWithinAFifth) {
                          Run{16, 32'000, 75e9, 75e9, 500e6, 220e6, 56e6, 10.0, 25.9},
                          Run{16, 32'000, 85e9, 85e9, 800e6, 210e6, 54e6, 9.15, 26.1},
                          Run{64, 64'000, 104e9, 104e9, 74.9e6, 384e6, 9.37e6, 56.9, 100.6}}) {
-    rehearsal_.mutable_kernels()->set_fp64(run.fp32 / 2);
-    rehearsal_.mutable_kernels()->set_fp32(run.fp32);
-    rehearsal_.mutable_kernels()->set_split(run.split);
-    rehearsal_.set_worker_bytes_per_s(run.worker_bytes);
-    rehearsal_.set_link_bytes_per_s(run.link_bytes);
-    rehearsal_.set_stored_bytes_per_s(run.stored_bytes);
+    calibration_.mutable_kernels()->set_fp64(run.fp32 / 2);
+    calibration_.mutable_kernels()->set_fp32(run.fp32);
+    calibration_.mutable_kernels()->set_split(run.split);
+    calibration_.set_worker_bytes_per_s(run.worker_bytes);
+    calibration_.set_link_bytes_per_s(run.link_bytes);
+    calibration_.set_stored_bytes_per_s(run.stored_bytes);
     hire(run.workers);
     pb::Job job = job_of(run.n);
     job.clear_options();
@@ -84,11 +84,11 @@ TEST_F(PredictorTest, RecordedRunsAreWithinAFifth) {
 }
 
 TEST_F(PredictorTest, RecordedLowRankRunsAreWithinAFifth) {
-  rehearsal_.mutable_kernels()->set_fp64(77e9);
-  rehearsal_.mutable_kernels()->set_fp32(140e9);
-  rehearsal_.set_worker_bytes_per_s(86e6);
-  rehearsal_.set_link_bytes_per_s(450e6);
-  rehearsal_.set_stored_bytes_per_s(10.8e6);
+  calibration_.mutable_kernels()->set_fp64(77e9);
+  calibration_.mutable_kernels()->set_fp32(140e9);
+  calibration_.set_worker_bytes_per_s(86e6);
+  calibration_.set_link_bytes_per_s(450e6);
+  calibration_.set_stored_bytes_per_s(10.8e6);
   hire(64);
   for (Member& worker : workers_) worker.memory = 4 * kGiB * 5 / 6;
   for (const auto& [n, upload_s, measured_s] : {std::tuple(64'000, 20.8, 21.7), {125'000, 65.5, 67.3}}) {

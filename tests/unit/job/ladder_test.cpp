@@ -132,7 +132,7 @@ TEST(Ladder, CallsAMatrixSingularOnlyForAZeroPivotInFp64WithoutGrowth) {
   EXPECT_FALSE(doomed(attempt_of(pb::FP64, 64), growth).value().final);
 }
 
-TEST(Ladder, ExplainsItsExhaustionWithTheLastSetback) {
+TEST(Ladder, ExplainsItsExhaustionWithTheLastAttemptFailure) {
   pb::Job job = job_of(1000);
   while (const auto next = scheduler::next_attempt(job)) *job.add_attempts() = *next;
   job.mutable_attempts()->rbegin()->set_detail("elements grew");

@@ -104,14 +104,14 @@ TEST_F(Admission, VersionsWorkTogetherIfEachIsWithinTheOthersReach) {
 
 TEST_F(Admission, ASilentConnectionIsClosedInTime) {
   run([&] {
-    Endpoint node(loop, {.entrance = {.handshake = Seconds(0.05)}});
+    Endpoint node(loop, {.handshakes = {.handshake = Seconds(0.05)}});
     await_hang_up(loiter(node, "127.0.0.1"));
   });
 }
 
 TEST_F(Admission, ACrowdPushesOutItsOwnOldestAndNoOtherHosts) {
   run([&] {
-    Endpoint node(loop, {.entrance = {.handshake = Seconds(600), .most_waiting = 8}}), peer(loop);
+    Endpoint node(loop, {.handshakes = {.handshake = Seconds(600), .most_waiting = 8}}), peer(loop);
     Tcp::socket& slow_peer = loiter(node, "127.0.0.3");
     for (int i = 0; i < 40; ++i) loiter(node, "127.0.0.2");
     peer.send(node.address, "x");
@@ -125,7 +125,7 @@ TEST_F(Admission, ACrowdPushesOutItsOwnOldestAndNoOtherHosts) {
 TEST_F(Admission, APeerThatNeverAnswersTheHandshakeIsReported) {
   run([&] {
     const Tcp::acceptor mute(context, {asio::ip::address_v4::loopback(), 0});
-    Endpoint node(loop, {.entrance = {.handshake = Seconds(0.05)}});
+    Endpoint node(loop, {.handshakes = {.handshake = Seconds(0.05)}});
     node.send(fmt::format("127.0.0.1:{}", mute.local_endpoint().port()), "x");
     node.await_loss();
   });

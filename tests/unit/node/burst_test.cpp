@@ -62,7 +62,7 @@ TEST_P(Burst, TwoOfSixJobsEachGoThroughDisksThatHoldThree) {
     EXPECT_GT(probe_counts()[path], before[path]) << path;
 }
 
-TEST_P(Burst, JobsThatLeaveLowRankTogetherAreAllBookedAgainAndCountNoRecovery) {
+TEST_P(Burst, JobsThatLeaveLowRankTogetherAllReserveAgainAndCountNoRecovery) {
   cluster.world.conditions().work_time = Seconds(0.01);
   const std::vector<System> systems{
       {"dam", 600, 1, "dam"}, {"one", 600, 2}, {"two", 600, 3}, {"three", 600, 4}};
@@ -71,14 +71,14 @@ TEST_P(Burst, JobsThatLeaveLowRankTogetherAreAllBookedAgainAndCountNoRecovery) {
     solve_all(systems);
     for (const System& system : systems) {
       const pb::Job job = job_of(cluster, system.submission.job_id);
-      EXPECT_EQ(job.booked_for(), job.attempts().rbegin()->method()) << job.id();
+      EXPECT_EQ(job.reserved_for(), job.attempts().rbegin()->method()) << job.id();
       EXPECT_TRUE(job.recoveries().empty()) << job.id();
     }
   });
   EXPECT_GE(probe_counts()["solve.queued_again_for_dense"], before + 2);
 }
 
-TEST_P(Burst, JobsSideBySideHaveDifferentCoordinatorsAndOutliveADeputyThatGoesAway) {
+TEST_P(Burst, JobsSideBySideHaveDifferentCoordinatorsAndOutliveADelegateThatGoesAway) {
   const std::vector<System> systems{{"one", 800, 1, "dam"}, {"two", 800, 2, "dam"}};
   cluster.run([&] {
     for (const System& system : systems) cluster.upload("a1", system).value();
@@ -86,10 +86,10 @@ TEST_P(Burst, JobsSideBySideHaveDifferentCoordinatorsAndOutliveADeputyThatGoesAw
     for (const System& system : systems) cluster.commit("a1", system).value();
     ASSERT_TRUE(world::eventually([&] { return !job_of(cluster, "two").attempts().empty(); }));
     const std::string holder = job_of(cluster, "one").coordinator(),
-                      deputy = job_of(cluster, "two").coordinator();
-    ASSERT_NE(deputy, holder);
+                      delegate = job_of(cluster, "two").coordinator();
+    ASSERT_NE(delegate, holder);
     cluster.world.conditions().work_time = Seconds(0.001);
-    world::Node& node = cluster.world.node(deputy);
+    world::Node& node = cluster.world.node(delegate);
     GetParam() == 1 ? node.crash() : node.lose_power();
     for (const char* id : {"one", "two"}) EXPECT_TRUE(cluster.result(holder, id));
     const auto status = [](Worker& worker) { return worker.jobs().status("two", Seconds(0)); };

@@ -3,7 +3,7 @@
 namespace farsolve::node {
 namespace {
 
-TEST(Gauge, ACoordinatorThatTakesOverABusyClusterKeepsTheBandwidthOfTheIdleOne) {
+TEST(ClusterProfiler, ACoordinatorThatTakesOverABusyClusterKeepsTheBandwidthOfTheIdleOne) {
   Cluster cluster(1);
   cluster.run([&] {
     const double capacity = cluster.world.conditions().node_bytes_per_s;
@@ -14,7 +14,10 @@ TEST(Gauge, ACoordinatorThatTakesOverABusyClusterKeepsTheBandwidthOfTheIdleOne) 
     };
     const auto believed_by = [&](const std::string& name) {
       return cluster
-          .at(name, [](Worker& worker) { return Result<scheduler::Hardware>(worker.gauge().hardware()); })
+          .at(name,
+              [](Worker& worker) {
+                return Result<scheduler::Hardware>(worker.cluster_profiler().hardware());
+              })
           ->worker_bytes_per_s;
     };
     sleep_for(Seconds(20));
@@ -29,13 +32,13 @@ TEST(Gauge, ACoordinatorThatTakesOverABusyClusterKeepsTheBandwidthOfTheIdleOne) 
   });
 }
 
-TEST(Gauge, SeesItsWorkersPausesAndHowFarTheUploadsHaveCome) {
+TEST(ClusterProfiler, SeesItsWorkersPausesAndHowFarTheUploadsHaveCome) {
   Cluster cluster(1);
   const System system("job", 640, 1);
   cluster.run([&] {
     const auto background = [&] {
       const auto read = [](Worker& worker) -> Result<scheduler::Background> {
-        return worker.gauge().background(worker.table());
+        return worker.cluster_profiler().background(worker.table());
       };
       return cluster.at("a1", read).value();
     };
@@ -50,7 +53,8 @@ TEST(Gauge, SeesItsWorkersPausesAndHowFarTheUploadsHaveCome) {
     cluster.at("a1", [&](Worker& worker) { return worker.uploads().create("job", {640}); }).value();
     for (Index second = 0; second < 10; ++second, sleep_for(Seconds(1))) {
       const auto note = [](Worker& worker) -> Status {
-        return worker.gauge().meter().note_part("job", 640 * 640 * kNumberBytes / 8 / 40), Status();
+        return worker.cluster_profiler().meter().note_part("job", 640 * 640 * kNumberBytes / 8 / 40),
+               Status();
       };
       cluster.at("a1", note).value();
     }

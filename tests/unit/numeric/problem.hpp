@@ -39,7 +39,7 @@ struct ProblemOf {
 
   template <Scalar T = E>
   RemoteSystem<E> factored(Index d = 16) const {
-    return local_system<T>(rows(), d, Dealing::cyclic(n, 4, 8, 4));
+    return local_system<T>(rows(), d, RowDistribution::cyclic(n, 4, 8, 4));
   }
 
   // b ← A·x

@@ -18,13 +18,13 @@ RowBlock<double> rows_of(const Matrix<double>& stored, Index first, Index end) {
   return {stored.column(first), end - first, stored.rows};
 }
 
-Scaling scaling_of(const Matrix<double>& stored, Index rows_per_survey) {
+Scaling scaling_of(const Matrix<double>& stored, Index rows_per_equilibration) {
   const Index n = stored.rows;
-  Survey all(n);
-  for (Index first = 0; first < n; first += rows_per_survey) {
-    Survey part(n);
-    part.add(first, rows_of(stored, first, std::min(first + rows_per_survey, n)));
-    all.add(Survey::decode(n, part.encode()));
+  Equilibration all(n);
+  for (Index first = 0; first < n; first += rows_per_equilibration) {
+    Equilibration part(n);
+    part.add(first, rows_of(stored, first, std::min(first + rows_per_equilibration, n)));
+    all.add(Equilibration::decode(n, part.encode()));
   }
   return all.scaling();
 }
@@ -84,9 +84,9 @@ TEST_P(ScalingOver, BringsEveryRowAndColumnToOneAndMeasuresTheNorms) {
 }
 
 TEST_P(ScalingOver, DoesNotDependOnHowTheRowsWereSharedOut) {
-  for (const Index rows_per_survey : {Index(1), kN}) {
-    EXPECT_EQ(scaling_of(stored, rows_per_survey).row_exponents, scaling.row_exponents);
-    EXPECT_EQ(scaling_of(stored, rows_per_survey).col_exponents, scaling.col_exponents);
+  for (const Index rows_per_equilibration : {Index(1), kN}) {
+    EXPECT_EQ(scaling_of(stored, rows_per_equilibration).row_exponents, scaling.row_exponents);
+    EXPECT_EQ(scaling_of(stored, rows_per_equilibration).col_exponents, scaling.col_exponents);
   }
 }
 
@@ -112,7 +112,7 @@ TEST_P(ScalingOver, GathersScaledColumnsExactly) {
 TEST_P(ScalingOver, ScalesColumnsLaterOnlyIfNothingOfWeightUnderflows) {
   std::vector<Index> columns(kN);
   std::iota(columns.rbegin(), columns.rend(), 0);
-  Scaling of_rows{Survey(kN).add(0, rows_of(stored, 0, kN)), std::vector<int>(kN)};
+  Scaling of_rows{Equilibration(kN).add(0, rows_of(stored, 0, kN)), std::vector<int>(kN)};
   const Matrix<float> later(kN, kN), at_once(kN, kN);
   scaled_columns<float>(of_rows, 0, rows_of(stored, 0, kN), columns, later);
   scaled_columns<float>(scaling, 0, rows_of(stored, 0, kN), columns, at_once);
@@ -169,7 +169,7 @@ TEST(Products, HaveTheSameBitsWhateverIsMultipliedBesideThem) {
   }
 }
 
-TEST(Survey, NamesTheFirstZeroRowZeroColumnAndNonfiniteRow) {
+TEST(Equilibration, NamesTheFirstZeroRowZeroColumnAndNonfiniteRow) {
   const auto stored = gaussian(20, 20, 4);
   for (Index k = 0; k < 20; ++k) stored(k, 7) = stored(k, 15) = stored(4, k) = stored(9, k) = 0;
   stored(0, 11) = NAN;
@@ -180,29 +180,29 @@ TEST(Survey, NamesTheFirstZeroRowZeroColumnAndNonfiniteRow) {
   EXPECT_EQ(scaling.nonfinite_row, 11);
 }
 
-TEST(Survey, ThatLacksARowGivesNoScaling) {
-  Survey survey(3);
-  survey.add(0, rows_of(gaussian(3, 2, 1), 0, 2));
-  EXPECT_THROW(survey.scaling(), Failure);
+TEST(Equilibration, ThatLacksARowGivesNoScaling) {
+  Equilibration equilibration(3);
+  equilibration.add(0, rows_of(gaussian(3, 2, 1), 0, 2));
+  EXPECT_THROW(equilibration.scaling(), Failure);
 }
 
-TEST(Survey, TravelsInFiveBytesAColumnAndRefusesDamagedBytes) {
+TEST(Equilibration, TravelsInFiveBytesAColumnAndRefusesDamagedBytes) {
   constexpr Index n = 250'000;
-  Survey survey(n);
-  survey.add(n - 2, rows_of(gaussian(n, 2, 5), 0, 2));
-  const Buffer bytes = survey.encode();
+  Equilibration equilibration(n);
+  equilibration.add(n - 2, rows_of(gaussian(n, 2, 5), 0, 2));
+  const Buffer bytes = equilibration.encode();
   EXPECT_LE(bytes.size(), 5 * n + 100);
-  EXPECT_THROW(Survey::decode(n, bytes.slice(0, bytes.size() / 2)), Failure);
-  EXPECT_THROW(Survey::decode(n - 1, bytes), Failure);
+  EXPECT_THROW(Equilibration::decode(n, bytes.slice(0, bytes.size() / 2)), Failure);
+  EXPECT_THROW(Equilibration::decode(n - 1, bytes), Failure);
 }
 
-TEST(Survey, RefusesAnExponentThatNoMatrixHas) {
-  Survey survey(3);
-  survey.add(0, rows_of(gaussian(3, 3, 1), 0, 3));
-  pb::Survey message;
-  ASSERT_TRUE(message.ParseFromString(std::string(survey.encode().view())));
+TEST(Equilibration, RefusesAnExponentThatNoMatrixHas) {
+  Equilibration equilibration(3);
+  equilibration.add(0, rows_of(gaussian(3, 3, 1), 0, 3));
+  pb::Equilibration message;
+  ASSERT_TRUE(message.ParseFromString(std::string(equilibration.encode().view())));
   message.set_col_exponents(1, 1 << 20);
-  EXPECT_THROW(Survey::decode(3, Buffer::copy_of(message.SerializeAsString())), Failure);
+  EXPECT_THROW(Equilibration::decode(3, Buffer::copy_of(message.SerializeAsString())), Failure);
 }
 
 }  // namespace

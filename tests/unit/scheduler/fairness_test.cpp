@@ -87,8 +87,8 @@ class RandomDay {
     if (!admitted) return false;
     pb::JobSummary& summary = jobs_[std::stoi(admitted->job_id)].summary;
     summary.set_state(pb::RUNNING);
-    summary.mutable_outline()->mutable_berth()->Assign(admitted->berth.workers.begin(),
-                                                       admitted->berth.workers.end());
+    summary.mutable_outline()->mutable_allocation()->Assign(admitted->allocation.workers.begin(),
+                                                            admitted->allocation.workers.end());
     return true;
   }
 

@@ -34,12 +34,12 @@ class Schedule : public testing::Test {
   std::string start_next() {
     const auto admitted = admit(queue, workers, settings, hardware);
     if (!admitted) return "none";
-    berth = admitted->berth.workers;
+    allocation = admitted->allocation.workers;
     QueuePlace& place = *std::ranges::find(queue, admitted->job_id, &QueuePlace::id);
     place.running = true;
-    place.outline.mutable_berth()->Assign(berth.begin(), berth.end());
-    if (admitted->berth.method) place.outline.set_booked_for(*admitted->berth.method);
-    *place.outline.mutable_low_rank_berth() = admitted->berth.low_rank;
+    place.outline.mutable_allocation()->Assign(allocation.begin(), allocation.end());
+    if (admitted->allocation.method) place.outline.set_reserved_for(*admitted->allocation.method);
+    *place.outline.mutable_low_rank_allocation() = admitted->allocation.low_rank;
     std::ranges::stable_partition(queue, &QueuePlace::running);
     return admitted->job_id;
   }
@@ -51,14 +51,16 @@ class Schedule : public testing::Test {
     progress.set_fraction(1 - std::pow(1 - percent / 100.0, 3));
   }
 
-  Outlook outlook(const std::string& id) const { return forecast(queue, workers, settings, hardware).at(id); }
+  JobForecast job_forecast(const std::string& id) const {
+    return forecast(queue, workers, settings, hardware).at(id);
+  }
 
   std::vector<Member> workers;
   Settings settings;
   Hardware hardware;
   std::vector<QueuePlace> queue;
   control::Revision revision = 0;
-  std::vector<std::string> berth;  // of the latest start
+  std::vector<std::string> allocation;  // of the latest start
 };
 
 TEST_F(Schedule, ALoneJobGetsOneWorkerOneSiteOrAllByItsSize) {
@@ -66,14 +68,14 @@ TEST_F(Schedule, ALoneJobGetsOneWorkerOneSiteOrAllByItsSize) {
     queue.clear();
     add("job", n);
     ASSERT_EQ(start_next(), "job");
-    EXPECT_EQ(std::ssize(berth), count) << n;
+    EXPECT_EQ(std::ssize(allocation), count) << n;
   }
 }
 
 TEST_F(Schedule, APanelWidthAsksForAllSites) {
   add("job", 100).outline.mutable_options()->set_panel_width(8);
   ASSERT_EQ(start_next(), "job");
-  EXPECT_TRUE(berth.empty());
+  EXPECT_TRUE(allocation.empty());
 }
 
 TEST_F(Schedule, SmallJobsTakeOneSiteEach) {
@@ -81,11 +83,11 @@ TEST_F(Schedule, SmallJobsTakeOneSiteEach) {
     add(id, 8000).outline.mutable_options()->set_fp64_only(true);
   for (const char site : {'a', 'b', 'c', 'd'}) {
     ASSERT_NE(start_next(), "none");
-    EXPECT_THAT(berth,
+    EXPECT_THAT(allocation,
                 testing::AllOf(testing::SizeIs(4), testing::Each(testing::StartsWith(std::string(1, site)))));
   }
   EXPECT_EQ(start_next(), "none");
-  EXPECT_THAT(outlook("5").reason, HasSubstr("job 1"));
+  EXPECT_THAT(job_forecast("5").reason, HasSubstr("job 1"));
 }
 
 TEST_F(Schedule, AWaitIsNotExplainedByTheIdOfAnotherUsersJob) {
@@ -93,7 +95,7 @@ TEST_F(Schedule, AWaitIsNotExplainedByTheIdOfAnotherUsersJob) {
     add(id, 48'000).outline.mutable_options()->set_panel_width(256);
   ASSERT_EQ(start_next(), "ann/secret");
   bring_to_step(queue[0], 10);
-  EXPECT_THAT(outlook("bob/mine").reason, HasSubstr("Waiting for another user's job to"));
+  EXPECT_THAT(job_forecast("bob/mine").reason, HasSubstr("Waiting for another user's job to"));
 }
 
 TEST_F(Schedule, TheNextJobOnTheSameWorkersStartsInTheTail) {
@@ -101,26 +103,26 @@ TEST_F(Schedule, TheNextJobOnTheSameWorkersStartsInTheTail) {
   ASSERT_EQ(start_next(), "1");
   bring_to_step(queue[0], 10);
   EXPECT_EQ(start_next(), "none");
-  EXPECT_THAT(outlook("2").reason, HasSubstr("job 1"));
-  EXPECT_GT(outlook("2").start, Seconds(0));
-  EXPECT_GT(outlook("3").start, outlook("2").start);
+  EXPECT_THAT(job_forecast("2").reason, HasSubstr("job 1"));
+  EXPECT_GT(job_forecast("2").start, Seconds(0));
+  EXPECT_GT(job_forecast("3").start, job_forecast("2").start);
   bring_to_step(queue[0], 80);
-  EXPECT_EQ(outlook("2").start, Seconds(0));
+  EXPECT_EQ(job_forecast("2").start, Seconds(0));
   ASSERT_EQ(start_next(), "2");
   EXPECT_EQ(start_next(), "none");
 }
 
-TEST_F(Schedule, AJobThatOverrunsItsBookingIsAsBusyAsOneThatKeepsToIt) {
+TEST_F(Schedule, AJobThatOverrunsItsReservationIsAsBusyAsOneThatKeepsToIt) {
   for (const char* id : {"1", "2"}) add(id, 48'000).outline.mutable_options()->set_panel_width(256);
   ASSERT_EQ(start_next(), "1");
   bring_to_step(queue[0], 10);
-  const Seconds booked = outlook("1").finish;
+  const Seconds reserved = job_forecast("1").finish;
   for (const double overrun : {1, 3, 20}) {
-    queue[0].outline.mutable_progress()->set_estimated_remaining_s(overrun * booked.count());
+    queue[0].outline.mutable_progress()->set_estimated_remaining_s(overrun * reserved.count());
     ASSERT_EQ(start_next(), "none") << overrun;
   }
   bring_to_step(queue[0], 80);
-  queue[0].outline.mutable_progress()->set_estimated_remaining_s(booked.count() / 2);
+  queue[0].outline.mutable_progress()->set_estimated_remaining_s(reserved.count() / 2);
   EXPECT_EQ(start_next(), "2");
 }
 
@@ -143,14 +145,14 @@ TEST_F(Schedule, ALongQueueGivesEachJobFewerWorkers) {
   for (const char* id : {"1", "2", "3", "4", "5", "6"}) add(id, 32'000);
   for (const char* id : {"1", "2"}) {
     ASSERT_EQ(start_next(), id);
-    EXPECT_THAT(berth, testing::SizeIs(testing::AllOf(testing::Gt(0), testing::Le(8))));
+    EXPECT_THAT(allocation, testing::SizeIs(testing::AllOf(testing::Gt(0), testing::Le(8))));
   }
 }
 
 TEST_F(Schedule, ALargeJobSparesNoWorkersForALongQueue) {
   for (const char* id : {"1", "2", "3", "4", "5", "6"}) add(id, 48'000);
   ASSERT_EQ(start_next(), "1");
-  EXPECT_TRUE(berth.empty()) << berth.size();
+  EXPECT_TRUE(allocation.empty()) << allocation.size();
 }
 
 TEST_F(Schedule, AThousandWorkersAreAllUsedOnlyByAJobThatGainsOrInsists) {
@@ -162,7 +164,7 @@ TEST_F(Schedule, AThousandWorkersAreAllUsedOnlyByAJobThatGainsOrInsists) {
     queue.clear();
     add("job", n).outline.mutable_options()->set_panel_width(panel_width);
     start_next();
-    return berth.empty() ? 1000 : std::ssize(berth);
+    return allocation.empty() ? 1000 : std::ssize(allocation);
   };
   EXPECT_THAT(holders(64'000, 0), testing::AllOf(testing::Ge(64), testing::Le(256)));
   EXPECT_EQ(holders(64'000, 512), 1000);
@@ -173,7 +175,7 @@ TEST_F(Schedule, AJobGetsEnoughWorkersForItsFallbackToFp64) {
   for (Member& worker : workers) worker.memory = 400 * kMiB;
   for (const char* id : {"1", "2", "3", "4", "5"}) add(id, 6000);
   ASSERT_EQ(start_next(), "1");
-  EXPECT_TRUE(berth.empty() || berth.size() >= 8) << berth.size();
+  EXPECT_TRUE(allocation.empty() || allocation.size() >= 8) << allocation.size();
 }
 
 TEST_F(Schedule, JobsThatFitTogetherOnlyInFp32DoNotOverlap) {
@@ -181,7 +183,7 @@ TEST_F(Schedule, JobsThatFitTogetherOnlyInFp32DoNotOverlap) {
   ASSERT_EQ(start_next(), "1");
   bring_to_step(queue[0], 99);
   EXPECT_EQ(start_next(), "none");
-  EXPECT_THAT(outlook("2").reason, HasSubstr("memory"));
+  EXPECT_THAT(job_forecast("2").reason, HasSubstr("memory"));
   queue.erase(queue.begin());
   EXPECT_EQ(start_next(), "2");
 }
@@ -236,9 +238,9 @@ TEST_F(Schedule, ThePassingStopsWhenTheOlderJobsHaveEnded) {
 TEST_F(Schedule, ALoadCaseGoesWhereItsFactorsAre) {
   QueuePlace& place = add("loads", 2000);
   place.follows = true;
-  for (const char* name : {"b1", "c2", "d3"}) place.outline.add_berth(name);
+  for (const char* name : {"b1", "c2", "d3"}) place.outline.add_allocation(name);
   ASSERT_EQ(start_next(), "loads");
-  EXPECT_THAT(berth, testing::ElementsAre("b1", "c2", "d3"));
+  EXPECT_THAT(allocation, testing::ElementsAre("b1", "c2", "d3"));
 }
 
 TEST_F(Schedule, NoJobPassesOneThatItWouldHoldUp) {
@@ -255,7 +257,7 @@ TEST_F(Schedule, JobsOnOneMatrixTakeTurns) {
   add("loads", 100).outline.mutable_matrix()->set_bucket("owner");
   ASSERT_EQ(start_next(), "owner");
   EXPECT_EQ(start_next(), "none");
-  EXPECT_THAT(outlook("loads").reason, HasSubstr("owner"));
+  EXPECT_THAT(job_forecast("loads").reason, HasSubstr("owner"));
 }
 
 TEST_F(Schedule, AJobThatWaitsForItsMatrixLeavesIdleWorkersToOthers) {
@@ -268,11 +270,11 @@ TEST_F(Schedule, AJobThatWaitsForItsMatrixLeavesIdleWorkersToOthers) {
 
 TEST_F(Schedule, EveryJobOfALongQueueHasAReasonAndALaterStart) {
   for (int i = 0; i < 200; ++i) add(std::to_string(i), 1000 + 7919 * i % 60'000);
-  const auto outlooks = forecast(queue, workers, settings, hardware);
+  const auto job_forecasts = forecast(queue, workers, settings, hardware);
   for (int i = 1; i < 200; ++i) {
-    EXPECT_NE(outlooks.at(std::to_string(i)).reason, "");
-    EXPECT_GT(outlooks.at(std::to_string(i)).finish, outlooks.at(std::to_string(i)).start);
-    EXPECT_GE(outlooks.at(std::to_string(i)).start, outlooks.at(std::to_string(i - 1)).start);
+    EXPECT_NE(job_forecasts.at(std::to_string(i)).reason, "");
+    EXPECT_GT(job_forecasts.at(std::to_string(i)).finish, job_forecasts.at(std::to_string(i)).start);
+    EXPECT_GE(job_forecasts.at(std::to_string(i)).start, job_forecasts.at(std::to_string(i - 1)).start);
   }
 }
 
@@ -293,12 +295,12 @@ class FullSize : public Schedule {
   // As the coordinator does with a matrix that compresses.
   void start_low_rank(const std::string& id) {
     ASSERT_EQ(start_next(), id);
-    job(id).set_booked_for(pb::LOW_RANK);
-    *job(id).mutable_berth() = job(id).low_rank_berth().workers();
+    job(id).set_reserved_for(pb::LOW_RANK);
+    *job(id).mutable_allocation() = job(id).low_rank_allocation().workers();
   }
 
   void send_back_for_dense(const std::string& id) {
-    job(id).set_booked_for(pb::DENSE);
+    job(id).set_reserved_for(pb::DENSE);
     std::ranges::find(queue, id, &QueuePlace::id)->running = false;
     std::ranges::sort(queue, {},
                       [](const QueuePlace& place) { return std::pair(!place.running, place.queued); });
@@ -310,9 +312,9 @@ TEST_F(FullSize, ThreeJobsFactorSideBySideOnDifferentTeams) {
   for (const char* id : {"1", "2", "3", "4"}) add(id, 250'000, id);
   for (const char* id : {"1", "2", "3"}) {
     start_low_rank(id);
-    EXPECT_EQ(job(id).low_rank_berth().team_size(), 64);
-    EXPECT_TRUE(job(id).berth().empty()) << job(id).berth_size();
-    for (const std::string& name : job(id).low_rank_berth().team()) ++teams[name];
+    EXPECT_EQ(job(id).low_rank_allocation().team_size(), 64);
+    EXPECT_TRUE(job(id).allocation().empty()) << job(id).allocation_size();
+    for (const std::string& name : job(id).low_rank_allocation().team()) ++teams[name];
     EXPECT_EQ(std::ranges::count(teams | std::views::values, 1), std::ssize(teams)) << id;
   }
   EXPECT_EQ(start_next(), "none");
@@ -337,7 +339,7 @@ TEST_F(FullSize, TwoJobsRunWithASiteCutOff) {
 TEST_F(FullSize, OnAnIdleClusterAJobHasRoomForEitherMethodUntilItHasChosen) {
   for (const char* id : {"1", "2"}) add(id, 250'000);
   ASSERT_EQ(start_next(), "1");
-  EXPECT_FALSE(job("1").has_booked_for());
+  EXPECT_FALSE(job("1").has_reserved_for());
   EXPECT_EQ(start_next(), "none");
 }
 
@@ -347,7 +349,7 @@ TEST_F(FullSize, JobsThatAllGoDenseRunInTheirOldOrderAndNoNewcomerPassesThem) {
   for (const char* id : {"3", "1"}) {
     send_back_for_dense(id);
     EXPECT_EQ(start_next(), "none");
-    EXPECT_THAT(outlook(id).reason, HasSubstr("memory"));
+    EXPECT_THAT(job_forecast(id).reason, HasSubstr("memory"));
   }
   send_back_for_dense("2");
   for (const char* id : {"1", "2", "3"}) {
@@ -360,12 +362,12 @@ TEST_F(FullSize, JobsThatAllGoDenseRunInTheirOldOrderAndNoNewcomerPassesThem) {
 
 TEST_F(FullSize, AWaitingJobIsPromisedItsMethodsTimeAndMoreOfItInCompany) {
   add("1", 250'000);
-  const Seconds alone = outlook("1").finish;
+  const Seconds alone = job_forecast("1").finish;
   add("2", 250'000);
-  EXPECT_GT(outlook("2").finish, 1.2 * alone);
-  EXPECT_LT(outlook("2").finish, 2 * alone);
+  EXPECT_GT(job_forecast("2").finish, 1.2 * alone);
+  EXPECT_LT(job_forecast("2").finish, 2 * alone);
   job("1").mutable_options()->set_method(pb::DENSE);
-  EXPECT_GT(outlook("1").finish, 2 * alone);
+  EXPECT_GT(job_forecast("1").finish, 2 * alone);
 }
 
 TEST_F(FullSize, AJobIsPromisedMoreTimeForThePausesTheUploadsAndTheJobsBehindIt) {
@@ -373,7 +375,7 @@ TEST_F(FullSize, AJobIsPromisedMoreTimeForThePausesTheUploadsAndTheJobsBehindIt)
   Background background;
   const auto promise = [&] {
     const pb::ExpectedTime time =
-        admit(queue, workers, settings, hardware, background)->berth.low_rank.expected();
+        admit(queue, workers, settings, hardware, background)->allocation.low_rank.expected();
     const Seconds promised(time.load_s() + time.factor_s() + time.refine_s());
     EXPECT_NEAR(promised / forecast(queue, workers, settings, hardware, background).at("first").finish, 1,
                 1e-6);
@@ -402,13 +404,13 @@ TEST_F(FullSize, ADenseJobOf64000GetsTheSameGridOfAThousandWorkersAsOf64) {
   for (const double speed : {138e9, 220e9}) {
     for (const double bandwidth : {120e6, 190e6}) {
       hardware = {.speed = {speed / 2, speed}, .worker_bytes_per_s = bandwidth};
-      const auto berth_among = [&](Index count) {
+      const auto allocation_among = [&](Index count) {
         workers.clear();
         for (Index i = 0; i < count; ++i)
           workers.push_back({.name = std::to_string(i), .site = std::to_string(i % 4), .memory = kGiB});
-        return admit(queue, workers, settings, hardware)->berth;
+        return admit(queue, workers, settings, hardware)->allocation;
       };
-      const control::Berth few = berth_among(64), many = berth_among(1000);
+      const control::Allocation few = allocation_among(64), many = allocation_among(1000);
       EXPECT_TRUE(few.workers.empty());
       EXPECT_EQ(many.workers.size(), 64);
       EXPECT_EQ(std::pair(many.row_groups, many.panel_width), std::pair(few.row_groups, few.panel_width));

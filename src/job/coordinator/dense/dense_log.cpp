@@ -9,19 +9,20 @@ constexpr Index kMostWinnersInEntry = 32'768;
 
 }  // namespace
 
-DenseLog::DenseLog(Ledger& ledger)
-    : ledger_(ledger), layout_(decode(ledger.entry<wire::Layout>(0))), checkpoint_(layout_) {
-  for (Index i = 1; i < ledger.entries(); ++i) extend(checkpoint_, ledger.entry<wire::Winners>(i), layout_);
+DenseLog::DenseLog(JobJournal& job_journal)
+    : job_journal_(job_journal), layout_(decode(job_journal.entry<wire::Layout>(0))), checkpoint_(layout_) {
+  for (Index i = 1; i < job_journal.entries(); ++i)
+    extend(checkpoint_, job_journal.entry<wire::Winners>(i), layout_);
 }
 
 Status DenseLog::commit(const lu::PanelLog& log) {
   const Index first = checkpoint_.steps();
   require(log.starts_with(first, checkpoint_.fingerprint(first)), "a checkpoint extends the one before it");
   const Index end = std::min(log.steps(), first + kMostWinnersInEntry / layout_.panel_width());
-  if (end == first) return capture([this] { ledger_.save(); });
+  if (end == first) return capture([this] { job_journal_.save(); });
 
   const wire::Winners entry = winners_between(log, first, end);
-  if (const Status written = ledger_.append(entry, end); !written) return written;
+  if (const Status written = job_journal_.append(entry, end); !written) return written;
   extend(checkpoint_, entry, layout_);
   return {};
 }

@@ -8,7 +8,7 @@ namespace farsolve::job {
 // The log of a dense attempt in progress: its layout, and then the winners of the steps that are committed.
 class DenseLog {
  public:
-  explicit DenseLog(Ledger& ledger);
+  explicit DenseLog(JobJournal& job_journal);
   DenseLog(const DenseLog&) = delete;
 
   const lu::Layout& layout() const { return layout_; }
@@ -17,7 +17,7 @@ class DenseLog {
   Status commit(const lu::PanelLog& log);
 
  private:
-  Ledger& ledger_;
+  JobJournal& job_journal_;
   const lu::Layout layout_;
   lu::PanelLog checkpoint_;
 };

@@ -13,11 +13,11 @@ constexpr Bytes kPlansInFlight = 96 * kMiB;
 
 bool expects_pauses(const EpochContext& context) {
   double share = 0;
-  for (const wire::Remains& remains : context.crew.remains())
-    share += remains.paused_share() / context.crew.size();
+  for (const wire::SurvivingState& surviving : context.worker_group.surviving())
+    share += surviving.paused_share() / context.worker_group.size();
   if (share < context.services.settings.least_paused_share) return false;
   probe("solve.laid_out_for_pauses");
-  JobLog{context.ledger.job().id(), context.ledger.epoch()}.info(
+  JobLog{context.job_journal.job().id(), context.job_journal.epoch()}.info(
       "The workers have lately been paused for {:.1f}% of the time, so the tiles are laid out for pauses",
       100 * share);
   return true;
@@ -28,49 +28,51 @@ bool expects_pauses(const EpochContext& context) {
 std::unique_ptr<EpochRun> DenseRun::begin(const EpochContext& context,
                                           const std::optional<pb::Attempt>& fresh) {
   if (!fresh) return std::make_unique<DenseRun>(context, std::nullopt);
-  const pb::Job& job = context.ledger.job();
-  lu::Grid grid(paced_seats(job, context.crew, {}), job.row_groups());
+  const pb::Job& job = context.job_journal.job();
+  lu::Grid grid(paced_worker_slots(job, context.worker_group, {}), job.row_groups());
   const lu::Layout layout = grid.deal(job.n(), fresh->panel_width(), job.matrix().rows_per_part(),
                                       context.input.sites(), expects_pauses(context));
-  context.ledger.start_attempt(*fresh, layout.steps(), encode(layout));
+  context.job_journal.start_attempt(*fresh, layout.steps(), encode(layout));
   return std::make_unique<DenseRun>(context, grid.place(layout));
 }
 
-bool DenseRun::adopt(Ledger& ledger, const wire::FoundFactors& found) {
+bool DenseRun::adopt(JobJournal& job_journal, const wire::FoundFactors& found) {
   const lu::Layout layout = decode(found.layout());
   if (2 * found.tiles() <= layout.tiles()) return false;
-  ledger.start_attempt(found.attempt(), layout.steps(), found.layout());
+  job_journal.start_attempt(found.attempt(), layout.steps(), found.layout());
   return true;
 }
 
-void DenseRun::describe_checkpoint(Ledger& ledger, wire::Fence& fence) {
-  const DenseLog log(ledger);
+void DenseRun::describe_checkpoint(JobJournal& job_journal, wire::Fence& fence) {
+  const DenseLog log(job_journal);
   fence.set_steps(log.checkpoint().steps());
   fence.set_fingerprint(log.checkpoint().fingerprint(fence.steps()));
 }
 
 DenseRun::DenseRun(const EpochContext& context, const std::optional<lu::Placement>& fresh)
     : EpochRun(context),
-      log_(ledger_),
+      log_(job_journal_),
       plan_(fresh ? Plan{log_.checkpoint(), *fresh}
-                  : plan_recovery(services_, ledger_.job(), crew_, log_.layout(), log_.checkpoint(),
-                                  std::exchange(carried_.paces, {}))),
-      tracker_(services_, ledger_, log_, crew_, plan_, carried_.recoveries),
-      pacer_(crew_, log_.layout(), plan_.placement, scalar_bytes(ledger_.attempt()),
-             services_.settings.least_move_gain, {ledger_.job().id(), ledger_.epoch()}),
-      system_(crew_, matrix_, ledger_.epoch(), ledger_.attempt(), log_.layout(), plan_.placement) {}
+                  : plan_recovery(services_, job_journal_.job(), worker_group_, log_.layout(),
+                                  log_.checkpoint(), std::exchange(carried_.paces, {}))),
+      tracker_(services_, job_journal_, log_, worker_group_, plan_, carried_.recoveries),
+      load_balancer_(worker_group_, log_.layout(), plan_.placement, scalar_bytes(job_journal_.attempt()),
+                     services_.settings.least_move_gain, {job_journal_.job().id(), job_journal_.epoch()}),
+      system_(worker_group_, matrix_, job_journal_.epoch(), job_journal_.attempt(), log_.layout(),
+              plan_.placement) {}
 
-void DenseRun::on_pulse(WorkerId worker, const wire::Pulse& pulse) {
-  tracker_.on_pulse(worker, pulse);
-  pacer_.on_pulse(worker, pulse);
+void DenseRun::on_poll_reply(WorkerId worker, const wire::PollReply& poll_reply) {
+  tracker_.on_poll_reply(worker, poll_reply);
+  load_balancer_.on_poll_reply(worker, poll_reply);
 }
 
 void DenseRun::update_progress() {
   tracker_.update_record();
-  ledger_.attempt().set_factor_bytes(log_.layout().n() * log_.layout().n() * scalar_bytes(ledger_.attempt()));
-  ledger_.job().mutable_progress()->set_triangular_solves(system_.solves());
-  if (carried_.rhs) carried_.rhs->add_to(*ledger_.job().mutable_progress());
-  progress_clock_.update(ledger_.job());
+  job_journal_.attempt().set_factor_bytes(log_.layout().n() * log_.layout().n() *
+                                          scalar_bytes(job_journal_.attempt()));
+  job_journal_.job().mutable_progress()->set_triangular_solves(system_.solves());
+  if (carried_.rhs) carried_.rhs->add_to(*job_journal_.job().mutable_progress());
+  progress_clock_.update(job_journal_.job());
 }
 
 void DenseRun::complete_checkpoint() {
@@ -83,8 +85,8 @@ EpochRun::Ending DenseRun::work() {
   set_up_ = now() - carried_.epoch_began;
   if (const auto fault = std::exchange(carried_.fault, std::nullopt))
     tracker_.record_recovery(*fault, restarted);
-  if (auto setback = load(restarted)) return *setback;
-  ledger_.job().clear_reason();
+  if (auto attempt_failure = load(restarted)) return *attempt_failure;
+  job_journal_.job().clear_reason();
 
   enter_phase("factoring");
   std::optional<Ending> ending;
@@ -99,7 +101,7 @@ EpochRun::Ending DenseRun::factor_and_refine(const std::vector<wire::TileState>&
 }
 
 // Runs beside the factorisation and the first solves. Returns only if the diagonal blocks doom the attempt.
-Setback DenseRun::get_ready_to_refine() {
+AttemptFailure DenseRun::get_ready_to_refine() {
   const auto fetch_loads = [&] {
     fetch_right_hand_sides();
     fetched_ = true;
@@ -110,7 +112,7 @@ Setback DenseRun::get_ready_to_refine() {
     lu::Growth all;
     system_.gather_slabs([&](const lu::Growth& growth) {
       all.include(growth);
-      if (ledger_.attempt().precision() != pb::FP64) tracker_.include(growth);
+      if (job_journal_.attempt().precision() != pb::FP64) tracker_.include(growth);
     });
     tracker_.wait([this] { return tracker_.finished(); });
     tracker_.include(all);
@@ -120,21 +122,21 @@ Setback DenseRun::get_ready_to_refine() {
   // The last third of the steps has a twenty-seventh of the arithmetic, and leaves cores and links idle.
   tracker_.wait([this] { return tracker_.log().steps() >= 2 * log_.layout().steps() / 3; });
   side_by_side(fetch_loads, gather);
-  got_ready_.wait([this] { return doomed(ledger_.attempt(), tracker_.growth()).has_value(); });
-  return *doomed(ledger_.attempt(), tracker_.growth());
+  got_ready_.wait([this] { return doomed(job_journal_.attempt(), tracker_.growth()).has_value(); });
+  return *doomed(job_journal_.attempt(), tracker_.growth());
 }
 
 // What all workers are told alike.
 wire::Prepare DenseRun::common_plan() const {
-  const pb::Job& job = ledger_.job();
+  const pb::Job& job = job_journal_.job();
   wire::Prepare common;
-  common.set_epoch(ledger_.epoch());
-  *common.mutable_attempt() = ledger_.attempt();
+  common.set_epoch(job_journal_.epoch());
+  *common.mutable_attempt() = job_journal_.attempt();
   common.mutable_attempt()->clear_growth_curve();
   common.set_attempt_number(job.attempts_size());
   common.set_matrix(matrix_key(job));
   *common.mutable_layout() = encode(log_.layout());
-  assign(common.mutable_crew(), crew_.peers().all());
+  assign(common.mutable_worker_group(), worker_group_.peers().all());
   assign(common.mutable_holders(), plan_.placement.holders);
   assign(common.mutable_first_steps(), plan_.placement.first_steps);
   common.set_matrix_bucket(job.matrix().bucket());
@@ -147,31 +149,32 @@ wire::Prepare DenseRun::common_plan() const {
 std::vector<wire::TileState> DenseRun::prepare() {
   const wire::Prepare common = common_plan();
   const auto parts = input_.readers(log_.layout(), plan_.placement);
-  matrix_.set_readers(crew_, parts);
+  matrix_.set_readers(worker_group_, parts);
 
   std::vector<wire::TileState> restarted;
   Semaphore memory(kPlansInFlight);
   const Bytes common_size = Bytes(common.SpaceUsedLong());
-  crew_.each([&](WorkerId worker) {
-    const wire::Remains& remains = crew_.remains()[worker];
-    const Index known = plan_.log.starts_with(remains.steps(), remains.fingerprint()) ? remains.steps() : 0;
+  worker_group_.each([&](WorkerId worker) {
+    const wire::SurvivingState& surviving = worker_group_.surviving()[worker];
+    const Index known =
+        plan_.log.starts_with(surviving.steps(), surviving.fingerprint()) ? surviving.steps() : 0;
     const auto permit = memory.acquire(common_size + Bytes(plan_.log.winners_since(known).size_bytes()));
     wire::Prepare request = common;
     *request.mutable_log() = winners_since(plan_.log, known);
     request.set_known_fingerprint(plan_.log.fingerprint(known));
     request.set_self(worker);
-    request.set_wants_scaling(!carried_.scaling && worker == crew_.peers().self());
+    request.set_wants_scaling(!carried_.scaling && worker == worker_group_.peers().self());
     assign(request.mutable_parts(), parts[worker]);
     if (!plan_.snapshots.empty()) assign(request.mutable_snapshots(), plan_.snapshots[worker]);
-    if (!plan_.handovers.empty()) assign(request.mutable_handovers(), plan_.handovers[worker]);
-    const auto reply = crew_.peers().call<wire::Prepared>(worker, request);
-    if (!reply && reply.error().code == Code::no_space) crew_.relieve(worker);
+    if (!plan_.migrations.empty()) assign(request.mutable_migrations(), plan_.migrations[worker]);
+    const auto reply = worker_group_.peers().call<wire::Prepared>(worker, request);
+    if (!reply && reply.error().code == Code::no_space) worker_group_.relieve(worker);
     const wire::Prepared& prepared = reply->message;
     check(prepared, log_.layout());
-    crew_.set_prepared(worker);
+    worker_group_.set_prepared(worker);
     if (!prepared.scaling().empty()) carried_.scaling = decode_scaling(prepared.scaling(), log_.layout().n());
-    pb::Progress& progress = *ledger_.job().mutable_progress();
-    progress.set_moved_tiles(progress.moved_tiles() + request.handovers_size());
+    pb::Progress& progress = *job_journal_.job().mutable_progress();
+    progress.set_moved_tiles(progress.moved_tiles() + request.migrations_size());
     restarted.insert(restarted.end(), prepared.restored().begin(), prepared.restored().end());
     for (const Index number : prepared.empty()) restarted.emplace_back().set_number(number);
   });
@@ -179,51 +182,51 @@ std::vector<wire::TileState> DenseRun::prepare() {
   return restarted;
 }
 
-std::optional<Setback> DenseRun::load(const std::vector<wire::TileState>& restarted) {
+std::optional<AttemptFailure> DenseRun::load(const std::vector<wire::TileState>& restarted) {
   std::vector<Index> empty;
   for (const wire::TileState& tile : restarted) {
     if (history_of(tile) == 0) empty.push_back(tile.number());
   }
-  if (!carried_.scaling) carried_.scaling = system_.survey(empty);
-  if (auto setback = flaw_in(*carried_.scaling)) return setback;
+  if (!carried_.scaling) carried_.scaling = system_.equilibrate(empty);
+  if (auto attempt_failure = flaw_in(*carried_.scaling)) return attempt_failure;
   system_.load(*carried_.scaling, empty);
   return std::nullopt;
 }
 
 std::optional<EpochRun::Ending> DenseRun::factor(const std::vector<wire::TileState>& restarted) {
-  pb::Attempt& attempt = ledger_.attempt();
+  pb::Attempt& attempt = job_journal_.attempt();
   if (!attempt.has_split_products() && may_split_products(attempt, *carried_.scaling)) {
-    attempt.set_split_products(should_split_products(crew_));
-    ledger_.save();  // before any tile depends on it
+    attempt.set_split_products(should_split_products(worker_group_));
+    job_journal_.save();  // before any tile depends on it
   }
   tracker_.start_factoring(std::ssize(restarted) == log_.layout().tiles() && plan_.log.steps() == 0);
   wire::Start start;
-  start.set_epoch(ledger_.epoch());
+  start.set_epoch(job_journal_.epoch());
   if (attempt.has_split_products()) start.set_split_products(attempt.split_products());
-  crew_.each([&](WorkerId worker) { crew_.peers().call<wire::Done>(worker, start).value(); });
+  worker_group_.each([&](WorkerId worker) { worker_group_.peers().call<wire::Done>(worker, start).value(); });
 
   std::optional<Ending> ending;
   race({[&] {
           tracker_.wait(
-              [this] { return tracker_.finished() || doomed(ledger_.attempt(), tracker_.growth()); });
+              [this] { return tracker_.finished() || doomed(job_journal_.attempt(), tracker_.growth()); });
         },
         [&] {
-          ending =
-              pacer_.wait_for_imbalance([this] { return tracker_.log().steps(); }, carried_.moves, set_up_);
+          ending = load_balancer_.wait_for_imbalance([this] { return tracker_.log().steps(); },
+                                                     carried_.moves, set_up_);
         }})
       .value();
-  if (auto setback = doomed(ledger_.attempt(), tracker_.growth())) return *setback;
+  if (auto attempt_failure = doomed(job_journal_.attempt(), tracker_.growth())) return *attempt_failure;
   return ending;
 }
 
 EpochRun::Ending DenseRun::refine() {
   got_ready_.wait([this] { return fetched_; });
   const lu::PanelLog& log = tracker_.log();
-  const numeric::Findings answer = with_entry(ledger_.attempt().dtype(), [&]<class E>(E) {
+  const numeric::Findings answer = with_entry(job_journal_.attempt().dtype(), [&]<class E>(E) {
     return find_answer(system_.as_remote<E>(*carried_.scaling, log), log.fingerprint(log.steps()));
   });
   got_ready_.wait([this] { return gathered_; });
-  if (auto setback = doomed(ledger_.attempt(), tracker_.growth())) return *setback;
+  if (auto attempt_failure = doomed(job_journal_.attempt(), tracker_.growth())) return *attempt_failure;
   return conclude(answer, tracker_.growth());
 }
 

@@ -15,8 +15,8 @@ class DenseRun final : public EpochRun {
   static std::unique_ptr<EpochRun> begin(const EpochContext& context,
                                          const std::optional<pb::Attempt>& fresh);
   // Starts an attempt with an earlier job's factors, if enough of them are left.
-  static bool adopt(Ledger& ledger, const wire::FoundFactors& found);
-  static void describe_checkpoint(Ledger& ledger, wire::Fence& fence);
+  static bool adopt(JobJournal& job_journal, const wire::FoundFactors& found);
+  static void describe_checkpoint(JobJournal& job_journal, wire::Fence& fence);
 
   DenseRun(const EpochContext& context, const std::optional<lu::Placement>& fresh);
   Index first_step() const override { return plan_.log.steps(); }
@@ -24,25 +24,25 @@ class DenseRun final : public EpochRun {
  private:
   Ending work() override;
   wire::Poll next_poll(WorkerId worker) const override { return tracker_.next_poll(worker); }
-  void on_pulse(WorkerId worker, const wire::Pulse& pulse) override;
+  void on_poll_reply(WorkerId worker, const wire::PollReply& poll_reply) override;
   void update_progress() override;
   Status commit() override { return log_.commit(tracker_.log()); }
   void complete_checkpoint() override;
 
   wire::Prepare common_plan() const;
   std::vector<wire::TileState> prepare();
-  std::optional<Setback> load(const std::vector<wire::TileState>& restarted);
+  std::optional<AttemptFailure> load(const std::vector<wire::TileState>& restarted);
   std::optional<Ending> factor(const std::vector<wire::TileState>& restarted);
   Ending factor_and_refine(const std::vector<wire::TileState>& restarted);
-  Setback get_ready_to_refine();
+  AttemptFailure get_ready_to_refine();
   Ending refine();
 
   DenseLog log_;
   const Plan plan_;
-  Tracker tracker_;
+  ProgressTracker tracker_;
   ProgressClock progress_clock_;
-  Pacer pacer_;
-  SpreadSystem system_;
+  LoadBalancer load_balancer_;
+  DistributedFactors system_;
   bool fetched_ = false;  // the right-hand sides
   bool gathered_ = false;
   Signal got_ready_;  // for each of those two

@@ -13,9 +13,10 @@ using numeric::Matrix;
 using numeric::Op;
 using numeric::View;
 
-SpreadSystem::SpreadSystem(Crew& crew, SpreadInput& input, Epoch epoch, const pb::Attempt& attempt,
-                           const lu::Layout& layout, const lu::Placement& placement)
-    : crew_(crew),
+DistributedFactors::DistributedFactors(WorkerGroup& worker_group, DistributedMatrix& input, Epoch epoch,
+                                       const pb::Attempt& attempt, const lu::Layout& layout,
+                                       const lu::Placement& placement)
+    : worker_group_(worker_group),
       input_(input),
       epoch_(epoch),
       precision_(attempt.precision()),
@@ -23,37 +24,41 @@ SpreadSystem::SpreadSystem(Crew& crew, SpreadInput& input, Epoch epoch, const pb
       bands_(layout, placement, scalar_bytes(attempt), entry_bytes(attempt.dtype())),
       columns_(column_order(attempt, layout.n())) {}
 
-Buffer SpreadSystem::pass(wire::InputPass::Task task, Buffer payload, const std::vector<Index>& empty_tiles) {
+Buffer DistributedFactors::pass(wire::InputPass::Task task, Buffer payload,
+                                const std::vector<Index>& empty_tiles) {
   wire::InputPass request = input_.request_for(task);
   assign(request.mutable_empty_tiles(), empty_tiles);
   return input_.pass(request, std::move(payload)).payload;
 }
 
-numeric::Scaling SpreadSystem::survey(const std::vector<Index>& empty_tiles) {
-  const Buffer survey = pass(wire::InputPass::SURVEY, {}, empty_tiles);
-  surveyed_ = true;
+numeric::Scaling DistributedFactors::equilibrate(const std::vector<Index>& empty_tiles) {
+  const Buffer equilibration = pass(wire::InputPass::EQUILIBRATE, {}, empty_tiles);
+  equilibrated_ = true;
   numeric::Scaling scaling;
-  offload(Lane::compute, [&] { scaling = numeric::Survey::decode(layout_.n(), survey).scaling(); });
+  offload(Lane::compute,
+          [&] { scaling = numeric::Equilibration::decode(layout_.n(), equilibration).scaling(); });
   return scaling;
 }
 
-void SpreadSystem::load(const numeric::Scaling& scaling, const std::vector<Index>& empty_tiles) {
-  const bool filled = surveyed_ && numeric::may_scale_columns_later(scaling);
-  if (surveyed_ && !filled) probe("solve.loaded_again_for_faint_columns");
+void DistributedFactors::load(const numeric::Scaling& scaling, const std::vector<Index>& empty_tiles) {
+  const bool filled = equilibrated_ && numeric::may_scale_columns_later(scaling);
+  if (equilibrated_ && !filled) probe("solve.loaded_again_for_faint_columns");
   pass(filled ? wire::InputPass::SCALE_COLUMNS : wire::InputPass::DEAL, encode(scaling), empty_tiles);
 }
 
-void SpreadSystem::gather_slabs(const std::function<void(const lu::Growth&)>& report) {
+void DistributedFactors::gather_slabs(const std::function<void(const lu::Growth&)>& report) {
   for_each_index(std::ssize(bands_.slabs), std::ssize(bands_.slabs), [&](Index number) {
     wire::GatherSlab request;
     request.set_epoch(epoch_);
     request.set_slab(number);
-    report(decode(crew_.peers().call<wire::Growth>(bands_.slabs[number].owner, request).value().message));
+    report(decode(
+        worker_group_.peers().call<wire::Growth>(bands_.slabs[number].owner, request).value().message));
   }).value();
 }
 
 template <numeric::Entry E>
-numeric::RemoteSystem<E> SpreadSystem::as_remote(const numeric::Scaling& scaling, const lu::PanelLog& log) {
+numeric::RemoteSystem<E> DistributedFactors::as_remote(const numeric::Scaling& scaling,
+                                                       const lu::PanelLog& log) {
   const auto with_factors_of = [&]<class T>(T) {
     return numeric::RemoteSystem<E>{
         .scaling = scaling,
@@ -63,16 +68,17 @@ numeric::RemoteSystem<E> SpreadSystem::as_remote(const numeric::Scaling& scaling
   return precision_ == pb::FP32 ? with_factors_of(numeric::LowPrecision<E>{}) : with_factors_of(E{});
 }
 
-template numeric::RemoteSystem<double> SpreadSystem::as_remote(const numeric::Scaling&, const lu::PanelLog&);
-template numeric::RemoteSystem<numeric::Complex> SpreadSystem::as_remote(const numeric::Scaling&,
-                                                                         const lu::PanelLog&);
+template numeric::RemoteSystem<double> DistributedFactors::as_remote(const numeric::Scaling&,
+                                                                     const lu::PanelLog&);
+template numeric::RemoteSystem<numeric::Complex> DistributedFactors::as_remote(const numeric::Scaling&,
+                                                                               const lu::PanelLog&);
 
 // P·S·Q = L·U, where P puts the winners in order and Q shuffles the columns.
 template <numeric::Scalar T, numeric::Entry E>
-Matrix<E> SpreadSystem::solve(Op op, View<const E> b, std::span<const Index> winners) {
+Matrix<E> DistributedFactors::solve(Op op, View<const E> b, std::span<const Index> winners) {
   const std::span<const Index> from = op == Op::plain ? winners : columns_,
                                to = op == Op::plain ? columns_ : winners;
-  demand(std::ssize(winners) == layout_.n(), "a finished factorisation has all its winners");
+  validate(std::ssize(winners) == layout_.n(), "a finished factorisation has all its winners");
   wire::Substitute request;
   request.set_epoch(epoch_);
   request.set_solve(solves_++);
@@ -91,7 +97,7 @@ Matrix<E> SpreadSystem::solve(Op op, View<const E> b, std::span<const Index> win
       own_slabs.push_back(part.buffer());
     }
     const Buffer payload = concatenate(std::exchange(own_slabs, {}));
-    crew_.peers().call<wire::Done>(worker, request, payload).value();
+    worker_group_.peers().call<wire::Done>(worker, request, payload).value();
   };
   const Matrix<E> x(b.rows, b.cols);
   const auto fetch_from = [&](Index number) {
@@ -116,17 +122,17 @@ Matrix<E> SpreadSystem::solve(Op op, View<const E> b, std::span<const Index> win
   return x;
 }
 
-Buffer SpreadSystem::fetch_unknowns(const wire::Substitute& solve, Index number, lu::Triangle triangle,
-                                    Bytes scalar_bytes) {
+Buffer DistributedFactors::fetch_unknowns(const wire::Substitute& solve, Index number, lu::Triangle triangle,
+                                          Bytes scalar_bytes) {
   const lu::Slab& slab = bands_.slabs[number];
   wire::Contribute request;
   *request.mutable_solve() = solve;
   request.set_lower(triangle == lu::Triangle::lower);
   request.set_slab(number);
   assign(request.mutable_needs(), lu::positions_in(slab.columns));
-  const Buffer unknowns = crew_.peers().call<wire::Done>(slab.owner, request).value().payload;
-  demand(unknowns.size() == slab.columns.size() * solve.rhs_count() * scalar_bytes,
-         "an owner returns its slab's unknowns");
+  const Buffer unknowns = worker_group_.peers().call<wire::Done>(slab.owner, request).value().payload;
+  validate(unknowns.size() == slab.columns.size() * solve.rhs_count() * scalar_bytes,
+           "an owner returns its slab's unknowns");
   return unknowns;
 }
 

@@ -6,14 +6,14 @@
 
 namespace farsolve::job {
 
-// Dense factors, which lie spread over a crew, as the coordinator uses them.
-class SpreadSystem {
+// Dense factors, which lie spread over a worker group, as the coordinator uses them.
+class DistributedFactors {
  public:
-  SpreadSystem(Crew& crew, SpreadInput& input, Epoch epoch, const pb::Attempt& attempt,
-               const lu::Layout& layout, const lu::Placement& placement);
+  DistributedFactors(WorkerGroup& worker_group, DistributedMatrix& input, Epoch epoch,
+                     const pb::Attempt& attempt, const lu::Layout& layout, const lu::Placement& placement);
 
   // Fills the empty tiles from the input as well, which load() then only has to scale.
-  numeric::Scaling survey(const std::vector<Index>& empty_tiles);
+  numeric::Scaling equilibrate(const std::vector<Index>& empty_tiles);
   // Fills the empty tiles from the input, and tells every worker the scaling.
   void load(const numeric::Scaling& scaling, const std::vector<Index>& empty_tiles);
   // Ends only after the factorisation. Reports the growth inside the steps' diagonal blocks, slab by slab.
@@ -31,14 +31,14 @@ class SpreadSystem {
   Buffer fetch_unknowns(const wire::Substitute& solve, Index number, lu::Triangle triangle,
                         Bytes scalar_bytes);
 
-  Crew& crew_;
-  SpreadInput& input_;
+  WorkerGroup& worker_group_;
+  DistributedMatrix& input_;
   const Epoch epoch_;
   const pb::Precision precision_;
   const lu::Layout& layout_;
   const lu::BandPlan bands_;
   const std::vector<Index> columns_;
-  bool surveyed_ = false;
+  bool equilibrated_ = false;
   Index solves_ = 0;
 };
 

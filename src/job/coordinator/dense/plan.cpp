@@ -11,9 +11,10 @@
 namespace farsolve::job {
 namespace {
 
-lu::PanelLog longest_history(const Crew& crew, const lu::Layout& layout, lu::PanelLog log) {
+lu::PanelLog longest_history(const WorkerGroup& worker_group, const lu::Layout& layout, lu::PanelLog log) {
   const auto longest = std::ranges::max_element(
-      crew.remains(), {}, [](const wire::Remains& remains) { return remains.later().rows_size(); });
+      worker_group.surviving(), {},
+      [](const wire::SurvivingState& surviving) { return surviving.later().rows_size(); });
   if (!longest->later().rows().empty()) probe("solve.adopted_steps_past_checkpoint");
   extend(log, longest->later(), layout);
   return log;
@@ -21,9 +22,10 @@ lu::PanelLog longest_history(const Crew& crew, const lu::Layout& layout, lu::Pan
 
 // By tile number.
 std::map<Index, wire::StoredBlock> newest_snapshots(const Services& services, const pb::Job& job,
-                                                    const Crew& crew, const lu::Layout& layout) {
+                                                    const WorkerGroup& worker_group,
+                                                    const lu::Layout& layout) {
   std::map<Index, wire::StoredBlock> newest;
-  const auto holdings = services.store.inventory(snapshot_bucket(job.id()), crew.mustered());
+  const auto holdings = services.store.inventory(snapshot_bucket(job.id()), worker_group.responders());
   if (!holdings) return newest;
   // They are sorted by index, and so by step.
   for (const store::Holding& holding : holdings.value()) {
@@ -33,43 +35,44 @@ std::map<Index, wire::StoredBlock> newest_snapshots(const Services& services, co
   return newest;
 }
 
-void move_tiles(Plan& plan, const Crew& crew, const lu::Layout& layout) {
+void move_tiles(Plan& plan, const WorkerGroup& worker_group, const lu::Layout& layout) {
   const lu::Placement before =
       std::exchange(plan.placement, lu::rebalance(layout, plan.placement, plan.log.steps()));
-  plan.handovers.resize(crew.size());
-  for (WorkerId worker = 0; worker < crew.size(); ++worker) {
-    for (const wire::TileState& tile : crew.remains()[worker].tiles()) {
+  plan.migrations.resize(worker_group.size());
+  for (WorkerId worker = 0; worker < worker_group.size(); ++worker) {
+    for (const wire::TileState& tile : worker_group.surviving()[worker].tiles()) {
       const WorkerId taker = plan.placement.holders[tile.number()];
       if (before.holders[tile.number()] != worker || taker == worker) continue;
-      wire::Handover& handover = plan.handovers[taker].emplace_back();
-      *handover.mutable_tile() = tile;
-      handover.set_from(worker);
+      wire::Migration& migration = plan.migrations[taker].emplace_back();
+      *migration.mutable_tile() = tile;
+      migration.set_from(worker);
     }
   }
 }
 
 }  // namespace
 
-Plan plan_recovery(const Services& services, const pb::Job& job, const Crew& crew, const lu::Layout& layout,
-                   const lu::PanelLog& checkpoint, const Paces& paces) {
-  Plan plan{longest_history(crew, layout, checkpoint)};
-  const auto snapshots = newest_snapshots(services, job, crew, layout);
+Plan plan_recovery(const Services& services, const pb::Job& job, const WorkerGroup& worker_group,
+                   const lu::Layout& layout, const lu::PanelLog& checkpoint, const Paces& paces) {
+  Plan plan{longest_history(worker_group, layout, checkpoint)};
+  const auto snapshots = newest_snapshots(services, job, worker_group, layout);
 
-  std::vector<lu::Remnant> remnants(layout.tiles());
+  std::vector<lu::TileCopy> tile_copies(layout.tiles());
   for (const auto& [tile, block] : snapshots)
-    remnants[tile].step = SnapshotName::of(block.index(), layout).step;
-  for (WorkerId worker = 0; worker < crew.size(); ++worker) {
-    for (const wire::TileState& tile : crew.remains()[worker].tiles()) {
+    tile_copies[tile].step = SnapshotName::of(block.index(), layout).step;
+  for (WorkerId worker = 0; worker < worker_group.size(); ++worker) {
+    for (const wire::TileState& tile : worker_group.surviving()[worker].tiles()) {
       check(tile, layout);
       if (!plan.log.starts_with(history_of(tile), tile.fingerprint())) continue;
       // A worker that was once given up may be back with an older copy.
-      lu::Remnant& best = remnants[tile.number()];
+      lu::TileCopy& best = tile_copies[tile.number()];
       if (best.holder ? tile.step() > best.step : tile.step() >= best.step) best = {worker, tile.step()};
     }
   }
-  plan.placement = lu::replace_lost(layout, paced_seats(job, crew, paces), remnants, plan.log.steps());
-  if (!paces.empty()) move_tiles(plan, crew, layout);
-  plan.snapshots.resize(crew.size());
+  plan.placement =
+      lu::replace_lost(layout, paced_worker_slots(job, worker_group, paces), tile_copies, plan.log.steps());
+  if (!paces.empty()) move_tiles(plan, worker_group, layout);
+  plan.snapshots.resize(worker_group.size());
   for (const auto& [tile, block] : snapshots) plan.snapshots[plan.placement.holders[tile]].push_back(block);
   return plan;
 }

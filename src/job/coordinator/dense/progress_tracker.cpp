@@ -24,69 +24,71 @@ Seconds step_time(Index workers, bool across_sites) {
 
 }  // namespace
 
-Tracker::Tracker(const Services& services, Ledger& ledger, const DenseLog& committed, Crew& crew,
-                 const Plan& plan, Recoveries& recoveries)
+ProgressTracker::ProgressTracker(const Services& services, JobJournal& job_journal, const DenseLog& committed,
+                                 WorkerGroup& worker_group, const Plan& plan, Recoveries& recoveries)
     : services_(services),
-      ledger_(ledger),
+      job_journal_(job_journal),
       committed_(committed),
-      crew_(crew),
+      worker_group_(worker_group),
       log_(plan.log),
       recoveries_(recoveries),
-      traffic_before_(ledger.job().traffic()),
+      traffic_before_(job_journal.job().traffic()),
       steps_before_(log_.steps()),
-      pulses_(crew.size()) {
+      poll_replies_(worker_group.size()) {
   const lu::Layout& layout = committed.layout();
   for (Index number = 0; number < layout.tiles(); ++number) total_flops_ += layout.flops(layout.tile(number));
   const std::set<WorkerId> holders(plan.placement.holders.begin(), plan.placement.holders.end());
   holders_ = std::ssize(holders);
   for (const WorkerId holder : holders)
-    across_sites_ |= crew.members()[holder].site != crew.members()[*holders.begin()].site;
+    across_sites_ |= worker_group.members()[holder].site != worker_group.members()[*holders.begin()].site;
 }
 
-wire::Poll Tracker::next_poll(WorkerId worker) const {
+wire::Poll ProgressTracker::next_poll(WorkerId worker) const {
   wire::Poll poll;
-  poll.set_epoch(ledger_.epoch());
-  poll.set_seen_finished(pulses_[worker].finished());
+  poll.set_epoch(job_journal_.epoch());
+  poll.set_seen_finished(poll_replies_[worker].finished());
   poll.set_known_steps(log_.steps());
   poll.set_checkpoint_step(committed_.checkpoint().steps());
   poll.set_unsaved_flops_limit(unsaved_flops_limit());
-  poll.set_is_local(worker == crew_.peers().self());
+  poll.set_is_local(worker == worker_group_.peers().self());
   return poll;
 }
 
 // A fault costs the time to notice it, and the unsaved arithmetic of the workers that it takes.
-double Tracker::unsaved_flops_limit() const {
+double ProgressTracker::unsaved_flops_limit() const {
   const Settings& settings = services_.settings;
   const double seconds =
       std::max(settings.max_lost_work_s - settings.failure_timeout_s, settings.max_lost_work_s / 4);
-  return kPlannedLoss * seconds * ledger_.job().progress().flops_per_s() / crew_.worst_loss();
+  return kPlannedLoss * seconds * job_journal_.job().progress().flops_per_s() / worker_group_.worst_loss();
 }
 
-void Tracker::on_pulse(WorkerId worker, const wire::Pulse& pulse) {
-  extend(log_, pulse.later(), committed_.layout());
-  growth_.include(decode(pulse.growth()));
-  note_growth(*ledger_.attempt().mutable_growth_curve(), log_.steps(), committed_.layout().steps(), growth_);
-  services_.efforts.on_pulse(ledger_.attempt().factors(), ledger_.epoch(), crew_.size(),
-                             crew_.members()[worker], pulse);
-  pulses_[worker] = pulse;
+void ProgressTracker::on_poll_reply(WorkerId worker, const wire::PollReply& poll_reply) {
+  extend(log_, poll_reply.later(), committed_.layout());
+  growth_.include(decode(poll_reply.growth()));
+  note_growth(*job_journal_.attempt().mutable_growth_curve(), log_.steps(), committed_.layout().steps(),
+              growth_);
+  services_.utilisations.on_poll_reply(job_journal_.attempt().factors(), job_journal_.epoch(),
+                                       worker_group_.size(), worker_group_.members()[worker], poll_reply);
+  poll_replies_[worker] = poll_reply;
   changed_.notify();
 }
 
-void Tracker::start_factoring(bool from_the_start) {
-  const pb::Progress& progress = ledger_.job().progress();
-  measuring_ = from_the_start || ledger_.job().recoveries().empty() || progress.flops_per_s() == 0;
+void ProgressTracker::start_factoring(bool from_the_start) {
+  const pb::Progress& progress = job_journal_.job().progress();
+  measuring_ = from_the_start || job_journal_.job().recoveries().empty() || progress.flops_per_s() == 0;
   if (from_the_start) rate_origin_ = {now(), 0};
 }
 
 // The healthy rate is the best average so far. If stalls and waits for snapshots lowered it, that would lower
 // the limit on unsaved arithmetic, and so cause more waits, until every step was saved. But a job that waits
 // for round trips does less in each step than in the one before, and that is no stall.
-void Tracker::measure_rate(double flops) {
+void ProgressTracker::measure_rate(double flops) {
   if (!measuring_) return;
-  if (!rate_origin_ && std::ranges::all_of(pulses_, &wire::Pulse::has_growth)) rate_origin_ = {now(), flops};
+  if (!rate_origin_ && std::ranges::all_of(poll_replies_, &wire::PollReply::has_growth))
+    rate_origin_ = {now(), flops};
   if (!rate_origin_ || now() <= rate_origin_->first) return;
   if (log_.steps() < steps_before_ + kStepsToJudgeRate && !finished()) return;
-  pb::Progress& progress = *ledger_.job().mutable_progress();
+  pb::Progress& progress = *job_journal_.job().mutable_progress();
   const double done = flops - rate_origin_->second;
   const Seconds elapsed = now() - rate_origin_->first;
   const Seconds synchronizations = step_time(holders_, across_sites_) * (log_.steps() - steps_before_);
@@ -96,11 +98,13 @@ void Tracker::measure_rate(double flops) {
       steps_before_ > 0 ? best : std::min(best, done / std::min(elapsed, synchronizations).count()));
 }
 
-bool Tracker::finished() const { return std::ranges::all_of(pulses_, &wire::Pulse::finished); }
+bool ProgressTracker::finished() const {
+  return std::ranges::all_of(poll_replies_, &wire::PollReply::finished);
+}
 
-void Tracker::record_recovery(const Fault& fault, const std::vector<wire::TileState>& restarted) {
+void ProgressTracker::record_recovery(const Fault& fault, const std::vector<wire::TileState>& restarted) {
   const lu::Layout& layout = committed_.layout();
-  pb::Job& job = ledger_.job();
+  pb::Job& job = job_journal_.job();
   const Index old_step = std::max(job.progress().step(), log_.steps());
   pb::Recovery& recovery = recoveries_.add(job, fault, old_step, log_.steps());
   double redone = 0;
@@ -112,18 +116,18 @@ void Tracker::record_recovery(const Fault& fault, const std::vector<wire::TileSt
   const double rate = job.progress().flops_per_s();
   recovery.set_replayed_tiles(std::ssize(restarted));
   recovery.set_lost_work_s(recovery.lost_work_s() + (rate > 0 ? redone / rate : 0));
-  JobLog{job.id(), ledger_.epoch()}.info(
+  JobLog{job.id(), job_journal_.epoch()}.info(
       "Resuming from step {} after a fault ({}): {} tiles are replayed, and {:.1f} s of work is lost",
       log_.steps(), fault.cause, restarted.size(), recovery.lost_work_s());
 }
 
-void Tracker::update_record() {
-  pb::Job& job = ledger_.job();
+void ProgressTracker::update_record() {
+  pb::Job& job = job_journal_.job();
   double flops = 0;
-  Bytes wan_bytes = crew_.peers().wan_bytes();
-  for (const wire::Pulse& pulse : pulses_) {
-    flops += pulse.flops();
-    wan_bytes += pulse.wan_bytes();
+  Bytes wan_bytes = worker_group_.peers().wan_bytes();
+  for (const wire::PollReply& poll_reply : poll_replies_) {
+    flops += poll_reply.flops();
+    wan_bytes += poll_reply.wan_bytes();
   }
   job.mutable_traffic()->set_solve_wan_bytes(traffic_before_.solve_wan_bytes() + wan_bytes);
   if (across_sites_)
@@ -139,8 +143,8 @@ void Tracker::update_record() {
   const Seconds synchronizations = step_time(holders_, across_sites_) * (progress.steps() - log_.steps());
   progress.set_estimated_remaining_s(
       (std::max(Seconds(arithmetic), synchronizations) + scheduler::kUsualRefinement).count());
-  ledger_.attempt().set_growth(growth_.max_u);
-  note_growth(*ledger_.attempt().mutable_growth_curve(), log_.steps(), progress.steps(), growth_);
+  job_journal_.attempt().set_growth(growth_.max_u);
+  note_growth(*job_journal_.attempt().mutable_growth_curve(), log_.steps(), progress.steps(), growth_);
   recoveries_.update(job, log_.steps(), finished());
 }
 

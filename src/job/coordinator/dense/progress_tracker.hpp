@@ -9,14 +9,14 @@
 
 namespace farsolve::job {
 
-// Follows one epoch through the workers' pulses, and keeps the job's record up to date with them.
-class Tracker {
+// Follows one epoch through the workers' poll replies, and keeps the job's record up to date with them.
+class ProgressTracker {
  public:
-  Tracker(const Services& services, Ledger& ledger, const DenseLog& committed, Crew& crew, const Plan& plan,
-          Recoveries& recoveries);
+  ProgressTracker(const Services& services, JobJournal& job_journal, const DenseLog& committed,
+                  WorkerGroup& worker_group, const Plan& plan, Recoveries& recoveries);
 
   wire::Poll next_poll(WorkerId worker) const;
-  void on_pulse(WorkerId worker, const wire::Pulse& pulse);
+  void on_poll_reply(WorkerId worker, const wire::PollReply& poll_reply);
 
   // The job's healthy rate is measured from here, unless the epoch has tiles to replay.
   void start_factoring(bool from_the_start);
@@ -35,9 +35,9 @@ class Tracker {
   void measure_rate(double flops);
 
   const Services& services_;
-  Ledger& ledger_;
+  JobJournal& job_journal_;
   const DenseLog& committed_;
-  Crew& crew_;
+  WorkerGroup& worker_group_;
   lu::PanelLog log_;
   Recoveries& recoveries_;
   const pb::Traffic traffic_before_;
@@ -46,7 +46,7 @@ class Tracker {
   Index holders_ = 0;
   bool across_sites_ = false;
 
-  std::vector<wire::Pulse> pulses_;
+  std::vector<wire::PollReply> poll_replies_;
   lu::Growth growth_;
   bool measuring_ = false;
   std::optional<std::pair<Instant, double>> rate_origin_;

@@ -13,7 +13,7 @@ constexpr Seconds kCheckpointInterval{0.4};
 // When a call fails, the watch gets this long to name the worker that is to blame.
 constexpr Seconds kTimeToBlame{0.5};
 
-Setback setback_of(const numeric::Findings& answer) {
+AttemptFailure attempt_failure_of(const numeric::Findings& answer) {
   if (answer.verdict == Verdict::singular) return {"singular", answer.reason, true};
   if (answer.verdict == Verdict::ill_conditioned) return {"ill_conditioned", answer.reason};
   if (answer.verdict == Verdict::too_rough) return {"too_rough", answer.reason};
@@ -34,17 +34,18 @@ std::optional<numeric::Certificate> certificate_from(const Services& services, c
 
 EpochRun::EpochRun(const EpochContext& context)
     : services_(context.services),
-      ledger_(context.ledger),
-      crew_(context.crew),
+      job_journal_(context.job_journal),
+      worker_group_(context.worker_group),
       input_(context.input),
       carried_(context.carried),
-      matrix_(crew_.peers(), {ledger_.epoch(), kCoordinatorsStream, services_.settings.chunk_bytes},
-              matrix_shape(ledger_.job())),
+      matrix_(worker_group_.peers(),
+              {job_journal_.epoch(), kCoordinatorsStream, services_.settings.chunk_bytes},
+              matrix_shape(job_journal_.job())),
       clock_(now()) {
-  if (carried_.rhs && !carried_.rhs->serves(ledger_.attempt())) carried_.rhs.reset();
+  if (carried_.rhs && !carried_.rhs->serves(job_journal_.attempt())) carried_.rhs.reset();
 }
 
-EpochRun::~EpochRun() { crew_.dismiss(keep_tiles_, solved_); }
+EpochRun::~EpochRun() { worker_group_.end_epoch(keep_tiles_, solved_); }
 
 EpochRun::Ending EpochRun::run() {
   std::optional<Ending> ending;
@@ -54,16 +55,16 @@ EpochRun::Ending EpochRun::run() {
     status.value();
   };
   const auto watch = [&] {
-    const Fault fault =
-        crew_.watch({[this](WorkerId worker) { return next_poll(worker); },
-                     [this](WorkerId worker, const wire::Pulse& pulse) { on_pulse(worker, pulse); },
-                     [this](const Fault& loss) { return carry_on(loss); }});
+    const Fault fault = worker_group_.watch(
+        {[this](WorkerId worker) { return next_poll(worker); },
+         [this](WorkerId worker, const wire::PollReply& poll_reply) { on_poll_reply(worker, poll_reply); },
+         [this](const Fault& loss) { return carry_on(loss); }});
     if (!carried_.fault) carried_.fault = fault;
     throw Failure({Code::unavailable, fault.cause});
   };
   race({do_work, watch, [this] { keep_record(); }}).value();
   update_record();
-  keep_tiles_ = !std::holds_alternative<Setback>(*ending);
+  keep_tiles_ = !std::holds_alternative<AttemptFailure>(*ending);
   solved_ = std::holds_alternative<Solution>(*ending);
   if (solved_) complete_checkpoint();
   return std::move(*ending);
@@ -81,9 +82,9 @@ void EpochRun::keep_record() {
 
 void EpochRun::update_record() {
   update_progress();
-  pb::Timing& timing = *ledger_.job().mutable_timing();
+  pb::Timing& timing = *job_journal_.job().mutable_timing();
   const double elapsed = (now() - std::exchange(clock_, now())).count();
-  const std::string& phase = ledger_.job().progress().phase();
+  const std::string& phase = job_journal_.job().progress().phase();
   if (phase == "loading") timing.set_load_s(timing.load_s() + elapsed);
   if (phase == "factoring") timing.set_factor_s(timing.factor_s() + elapsed);
   if (phase == "refining") timing.set_refine_s(timing.refine_s() + elapsed);
@@ -92,26 +93,26 @@ void EpochRun::update_record() {
 
 void EpochRun::enter_phase(const char* phase) {
   update_record();
-  ledger_.job().mutable_progress()->set_phase(phase);
-  ledger_.job().mutable_progress()->clear_activity();
+  job_journal_.job().mutable_progress()->set_phase(phase);
+  job_journal_.job().mutable_progress()->clear_activity();
   log().info("Now {}", phase);
 }
 
-void EpochRun::count_pass() { ledger_.attempt().set_passes(ledger_.attempt().passes() + 1); }
+void EpochRun::count_pass() { job_journal_.attempt().set_passes(job_journal_.attempt().passes() + 1); }
 
 void EpochRun::fetch_right_hand_sides() {
-  if (ledger_.attempt().reused_factors()) certificate_ = certificate_from(services_, ledger_.job());
-  if (!carried_.rhs) carried_.rhs.emplace(services_, ledger_.job());
+  if (job_journal_.attempt().reused_factors()) certificate_ = certificate_from(services_, job_journal_.job());
+  if (!carried_.rhs) carried_.rhs.emplace(services_, job_journal_.job());
 }
 
 template <numeric::Entry E>
 numeric::Findings EpochRun::find_answer(numeric::RemoteSystem<E> remote, std::uint64_t history,
                                         Helpers* helpers) {
-  const pb::Job& job = ledger_.job();
+  const pb::Job& job = job_journal_.job();
   remote.multiply = [this](numeric::View<const E> x) { return count_pass(), matrix_.multiply(x); };
   run_in_fibers(remote);
-  carried_.recollection.keep_to(ledger_.attempt().factors(), history);
-  carried_.recollection.assist(remote);
+  carried_.reply_cache.keep_to(job_journal_.attempt().factors(), history);
+  carried_.reply_cache.assist(remote);
   if (job.options().transpose()) {
     using numeric::Transposition;
     const auto multiply = [this](numeric::View<const E> y) {
@@ -119,10 +120,10 @@ numeric::Findings EpochRun::find_answer(numeric::RemoteSystem<E> remote, std::ui
     };
     remote = numeric::transposed_system<E>(
         remote, job.options().conjugate() ? Transposition::conjugate : Transposition::plain,
-        carried_.recollection.assisted<E>("multiply adjoint", multiply));
+        carried_.reply_cache.assisted<E>("multiply adjoint", multiply));
   }
   remote.certificate = certificate_;
-  return carried_.rhs->solve(remote, job, carried_.recollection, helpers);
+  return carried_.rhs->solve(remote, job, carried_.reply_cache, helpers);
 }
 
 template numeric::Findings EpochRun::find_answer(numeric::RemoteSystem<double>, std::uint64_t, Helpers*);
@@ -130,12 +131,12 @@ template numeric::Findings EpochRun::find_answer(numeric::RemoteSystem<numeric::
                                                  Helpers*);
 
 EpochRun::Ending EpochRun::conclude(const numeric::Findings& answer, const lu::Growth& growth) {
-  ledger_.attempt().set_passes(answer.passes);
-  pb::Accuracy& accuracy = *ledger_.job().mutable_accuracy();
+  job_journal_.attempt().set_passes(answer.passes);
+  pb::Accuracy& accuracy = *job_journal_.job().mutable_accuracy();
   describe(answer, accuracy);
   accuracy.set_growth(growth.max_u);
   accuracy.set_max_multiplier(growth.max_multiplier);
-  if (answer.verdict != Verdict::solved) return setback_of(answer);
+  if (answer.verdict != Verdict::solved) return attempt_failure_of(answer);
   return Solution{};
 }
 

@@ -18,10 +18,10 @@ namespace farsolve::job {
 
 // What a coordinator carries from one epoch of a job to the next. Losing it costs only time.
 struct Carried {
-  Patience patience;
+  AdaptiveTimeout adaptive_timeout;
   Instant job_started;
   Instant epoch_began;
-  Shunned shunned;
+  Exclusions exclusions;
   std::optional<Fault> fault;  // not yet in the job's record
   Recoveries recoveries;
   Paces paces;  // that the next epoch is to balance
@@ -29,7 +29,7 @@ struct Carried {
   std::optional<numeric::Scaling> scaling;
   std::optional<numeric::low_rank::Analysis> analysis;
   Index analysis_width = 0;
-  Recollection recollection;
+  ReplyCache reply_cache;
   std::optional<RightHandSides> rhs;
 };
 
@@ -39,17 +39,17 @@ struct Solution {};
 // What a job's life gives to an epoch.
 struct EpochContext {
   const Services& services;
-  Ledger& ledger;
-  Crew& crew;
+  JobJournal& job_journal;
+  WorkerGroup& worker_group;
   const Input& input;
   Carried& carried;
 };
 
 // The seam between a job's life and its method of factorising. Takes an attempt from what its workers and its
-// log have of it to an answer or a setback, unless a fault comes first.
+// log have of it to an answer or a failure, unless a fault comes first.
 class EpochRun {
  public:
-  using Ending = std::variant<Solution, Setback, Paces>;  // the last: move tiles, and go on
+  using Ending = std::variant<Solution, AttemptFailure, Paces>;  // the last: move tiles, and go on
 
   virtual ~EpochRun();
   virtual Index first_step() const = 0;
@@ -62,8 +62,8 @@ class EpochRun {
   // Load, factor and refine. Beside it, the workers are polled, and the record is updated and committed.
   virtual Ending work() = 0;
   virtual wire::Poll next_poll(WorkerId worker) const = 0;
-  virtual void on_pulse(WorkerId worker, const wire::Pulse& pulse) = 0;
-  // See Watcher.
+  virtual void on_poll_reply(WorkerId worker, const wire::PollReply& poll_reply) = 0;
+  // See PollCallbacks.
   virtual bool carry_on(const Fault&) { return false; }
   virtual void update_progress() = 0;
   // Saves the record, and moves the checkpoint on. Safe to repeat after a failure.
@@ -71,7 +71,7 @@ class EpochRun {
   // Once the job is solved.
   virtual void complete_checkpoint() {}
 
-  JobLog log() const { return {ledger_.job().id(), ledger_.epoch()}; }
+  JobLog log() const { return {job_journal_.job().id(), job_journal_.epoch()}; }
   void enter_phase(const char* phase);
   void fetch_right_hand_sides();
   // After that. `factors` need only be able to solve. `history` names their pivots.
@@ -81,11 +81,11 @@ class EpochRun {
   Ending conclude(const numeric::Findings& answer, const lu::Growth& growth);
 
   const Services& services_;
-  Ledger& ledger_;
-  Crew& crew_;
+  JobJournal& job_journal_;
+  WorkerGroup& worker_group_;
   const Input& input_;
   Carried& carried_;
-  SpreadInput matrix_;
+  DistributedMatrix matrix_;
 
  private:
   void keep_record();

@@ -36,85 +36,88 @@ double median_of_known(std::vector<double> values) {
 
 }  // namespace
 
-std::vector<lu::Seat> paced_seats(const pb::Job& job, const Crew& crew, const Paces& paces) {
+std::vector<lu::WorkerSlot> paced_worker_slots(const pb::Job& job, const WorkerGroup& worker_group,
+                                               const Paces& paces) {
   std::vector<double> remembered;
-  for (const wire::Remains& remains : crew.remains()) remembered.push_back(remains.bytes_flops_per_s());
+  for (const wire::SurvivingState& surviving : worker_group.surviving())
+    remembered.push_back(surviving.bytes_flops_per_s());
   const double usual = median_of_known(remembered);
 
-  std::vector<lu::Seat> seats = crew.seats();
-  for (WorkerId worker = 0; worker < crew.size(); ++worker) {
-    seats[worker].flops_per_element = std::max(lu::kLeastFlopsPerElement, job.flops_per_element());
-    if (const auto measured = paces.find(crew.members()[worker].name); measured != paces.end()) {
-      seats[worker].pace = measured->second;
+  std::vector<lu::WorkerSlot> worker_slots = worker_group.worker_slots();
+  for (WorkerId worker = 0; worker < worker_group.size(); ++worker) {
+    worker_slots[worker].flops_per_element = std::max(lu::kLeastFlopsPerElement, job.flops_per_element());
+    if (const auto measured = paces.find(worker_group.members()[worker].name); measured != paces.end()) {
+      worker_slots[worker].pace = measured->second;
     } else if (remembered[worker] > 0 && std::abs(remembered[worker] / usual - 1) > kPaceNoise) {
-      seats[worker].pace = std::clamp(remembered[worker] / usual, 0.5, kFastest);
+      worker_slots[worker].pace = std::clamp(remembered[worker] / usual, 0.5, kFastest);
     }
   }
-  return seats;
+  return worker_slots;
 }
 
-Pacer::Pacer(const Crew& crew, const lu::Layout& layout, lu::Placement placement, Bytes scalar_bytes,
-             double least_gain, JobLog log)
-    : crew_(crew),
+LoadBalancer::LoadBalancer(const WorkerGroup& worker_group, const lu::Layout& layout, lu::Placement placement,
+                           Bytes scalar_bytes, double least_gain, JobLog log)
+    : worker_group_(worker_group),
       layout_(layout),
       placement_(std::move(placement)),
       scalar_bytes_(scalar_bytes),
       least_gain_(least_gain),
       log_(log),
-      efforts_(crew.size()) {}
+      work_done_(worker_group.size()) {}
 
-void Pacer::on_pulse(WorkerId worker, const wire::Pulse& pulse) {
-  efforts_[worker] = {pulse.timed_flops(), pulse.timed_s()};
+void LoadBalancer::on_poll_reply(WorkerId worker, const wire::PollReply& poll_reply) {
+  work_done_[worker] = {poll_reply.timed_flops(), poll_reply.timed_s()};
 }
 
-Paces Pacer::wait_for_imbalance(const std::function<Index()>& step, Index earlier_moves, Seconds set_up) {
+Paces LoadBalancer::wait_for_imbalance(const std::function<Index()>& step, Index earlier_moves,
+                                       Seconds set_up) {
   new_epoch_ = std::max(kQuickestNewEpoch, set_up * (layout_.expects_pauses() ? kSetUpsAmongPauses : 1));
   const Instant began = now();
   Instant since = began;
-  for (std::vector<Effort> before = efforts_;;) {
+  for (std::vector<Work> before = work_done_;;) {
     sleep_for(std::max(kShortestLook, kLookPartOfEpoch * (now() - began)));
     const Seconds lasted = now() - since;
     const auto steady = prospect(before, lasted, step());
     if (!pays(steady, kForEver)) {
-      before = efforts_;
+      before = work_done_;
       since = now();
     }
     if (!pays(steady, kPersistence * lasted / std::exp2(earlier_moves))) continue;
     log_.info("Moving tiles at step {} should cut the time left from {:.1f} to {:.1f} s", step(),
               steady->staying_s, steady->moved_s + steady->cost_s);
     Paces paces;
-    for (WorkerId worker = 0; worker < crew_.size(); ++worker)
-      paces[crew_.members()[worker].name] = placement_.seats[worker].pace;
+    for (WorkerId worker = 0; worker < worker_group_.size(); ++worker)
+      paces[worker_group_.members()[worker].name] = placement_.worker_slots[worker].pace;
     return paces;
   }
 }
 
 // Slowness counts only if it keeps the worker busy: one that has time to spare only seems slow,
 // because its transfers come in the same bursts as its arithmetic.
-std::optional<double> Pacer::measure_paces(const std::vector<Effort>& before, Seconds elapsed) {
-  std::vector<double> rates(crew_.size());
-  std::vector<bool> saturated(crew_.size());
-  for (WorkerId worker = 0; worker < crew_.size(); ++worker) {
-    const double seconds = efforts_[worker].seconds - before[worker].seconds;
-    const double busy = seconds / (elapsed.count() * crew_.members()[worker].threads);
-    if (busy > kLeastBusy) rates[worker] = (efforts_[worker].flops - before[worker].flops) / seconds;
+std::optional<double> LoadBalancer::measure_paces(const std::vector<Work>& before, Seconds elapsed) {
+  std::vector<double> rates(worker_group_.size());
+  std::vector<bool> saturated(worker_group_.size());
+  for (WorkerId worker = 0; worker < worker_group_.size(); ++worker) {
+    const double seconds = work_done_[worker].seconds - before[worker].seconds;
+    const double busy = seconds / (elapsed.count() * worker_group_.members()[worker].threads);
+    if (busy > kLeastBusy) rates[worker] = (work_done_[worker].flops - before[worker].flops) / seconds;
     saturated[worker] = busy > kSaturated;
   }
-  if (2 * std::ranges::count(rates, 0) >= crew_.size()) return std::nullopt;
+  if (2 * std::ranges::count(rates, 0) >= worker_group_.size()) return std::nullopt;
   const double usual = median_of_known(rates);
-  for (WorkerId worker = 0; worker < crew_.size(); ++worker) {
+  for (WorkerId worker = 0; worker < worker_group_.size(); ++worker) {
     const double pace = rates[worker] / usual;
-    placement_.seats[worker].pace = saturated[worker] ? pace : std::clamp(pace, 1.0, kFastest);
+    placement_.worker_slots[worker].pace = saturated[worker] ? pace : std::clamp(pace, 1.0, kFastest);
   }
   return usual;
 }
 
-std::optional<Pacer::Prospect> Pacer::prospect(const std::vector<Effort>& before, Seconds elapsed,
-                                               Index step) {
+std::optional<LoadBalancer::Prospect> LoadBalancer::prospect(const std::vector<Work>& before, Seconds elapsed,
+                                                             Index step) {
   const auto usual = measure_paces(before, elapsed);
   if (!usual || step >= layout_.steps()) return std::nullopt;
   const lu::Placement moved = lu::rebalance(layout_, placement_, step);
-  std::vector<double> bytes(crew_.size());
+  std::vector<double> bytes(worker_group_.size());
   for (Index number = 0; number < layout_.tiles(); ++number) {
     if (moved.holders[number] == placement_.holders[number]) continue;
     for (const WorkerId end : {moved.holders[number], placement_.holders[number]}) {
@@ -127,7 +130,7 @@ std::optional<Pacer::Prospect> Pacer::prospect(const std::vector<Effort>& before
       new_epoch_.count() + staying_s / (layout_.steps() - step) + std::ranges::max(bytes) / kMovedBytesPerS};
 }
 
-bool Pacer::pays(const std::optional<Prospect>& prospect, Seconds imbalance_lasts) const {
+bool LoadBalancer::pays(const std::optional<Prospect>& prospect, Seconds imbalance_lasts) const {
   if (!prospect) return false;
   const double horizon_s = std::min(prospect->staying_s, imbalance_lasts.count());
   return horizon_s * prospect->moved_s / prospect->staying_s + prospect->cost_s <=

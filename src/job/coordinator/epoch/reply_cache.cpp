@@ -15,20 +15,20 @@ constexpr Bytes kMostBytes = 96 * kMiB;
 
 }  // namespace
 
-void Recollection::keep_to(std::uint64_t factors, std::uint64_t history) {
+void ReplyCache::keep_to(std::uint64_t factors, std::uint64_t history) {
   if (subject_ == std::pair(factors, history)) return;
   forget_replies();
   subject_ = {factors, history};
 }
 
-void Recollection::forget_replies() {
+void ReplyCache::forget_replies() {
   replies_.clear();
   bytes_ = 0;
 }
 
 template <numeric::Entry E>
-Recollection::Reply Recollection::recall(std::string_view call, View<const E> argument,
-                                         const std::function<Reply()>& ask) {
+ReplyCache::Reply ReplyCache::recall(std::string_view call, View<const E> argument,
+                                     const std::function<Reply()>& ask) {
   if (argument.rows * argument.cols * Bytes(sizeof(E)) > kMostBytes) return ask();
   std::string question(call);
   offload(Lane::io, [&] { question += sha256(Matrix<E>::copy_of(argument).buffer().view()); });
@@ -45,7 +45,7 @@ Recollection::Reply Recollection::recall(std::string_view call, View<const E> ar
 
 // The search only reads what it is given, so replies are shared and not copied.
 template <numeric::Entry E>
-void Recollection::assist(numeric::RemoteSystem<E>& system) {
+void ReplyCache::assist(numeric::RemoteSystem<E>& system) {
   system.solve = [this, solve = system.solve](numeric::Op op, View<const E> b) {
     const Reply x = recall<E>(op == numeric::Op::plain ? "solve" : "adjoint", b,
                               [&] { return Reply{solve(op, b).buffer()}; });
@@ -55,7 +55,7 @@ void Recollection::assist(numeric::RemoteSystem<E>& system) {
 }
 
 template <numeric::Entry E>
-Recollection::Multiply<E> Recollection::assisted(std::string_view call, Multiply<E> multiply) {
+ReplyCache::Multiply<E> ReplyCache::assisted(std::string_view call, Multiply<E> multiply) {
   return [this, call = std::string(call), multiply](View<const E> x) {
     const Reply sums = recall<E>(call, x, [&] {
       const numeric::Products<E> products = multiply(x);
@@ -65,9 +65,9 @@ Recollection::Multiply<E> Recollection::assisted(std::string_view call, Multiply
   };
 }
 
-#define INSTANTIATE(E)                                           \
-  template void Recollection::assist(numeric::RemoteSystem<E>&); \
-  template Recollection::Multiply<E> Recollection::assisted<E>(std::string_view, Multiply<E>);
+#define INSTANTIATE(E)                                         \
+  template void ReplyCache::assist(numeric::RemoteSystem<E>&); \
+  template ReplyCache::Multiply<E> ReplyCache::assisted<E>(std::string_view, Multiply<E>);
 FARSOLVE_FOR_EACH_ENTRY(INSTANTIATE)
 
 }  // namespace farsolve::job

@@ -11,7 +11,7 @@ namespace farsolve::job {
 // The solves and products that a job's earlier epochs have had from the workers. The search for an answer
 // asks the same questions again after a fault, so with these it goes on where it was. Otherwise faults that
 // come more often than the search is long would keep a job from ever ending.
-class Recollection {
+class ReplyCache {
  public:
   // Forgets all that was not of these factors.
   void keep_to(std::uint64_t factors, std::uint64_t history);

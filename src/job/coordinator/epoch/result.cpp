@@ -7,45 +7,45 @@ namespace {
 
 constexpr Seconds kShortestWait{1}, kLongestWait{15};
 
-void wait_and_say_why(Ledger& ledger, Seconds time, const std::string& reason) {
-  pb::Progress& progress = *ledger.job().mutable_progress();
+void wait_and_say_why(JobJournal& job_journal, Seconds time, const std::string& reason) {
+  pb::Progress& progress = *job_journal.job().mutable_progress();
   progress.set_result_waits(progress.result_waits() + 1);
-  ledger.job().set_reason(reason);
-  ledger.save();
+  job_journal.job().set_reason(reason);
+  job_journal.save();
   sleep_for(time);
 }
 
-Result<pb::Blob> put_when_enough_are_live(store::Store& store, Ledger& ledger, const Buffer& x) {
+Result<pb::Blob> put_when_enough_are_live(store::Store& store, JobJournal& job_journal, const Buffer& x) {
   for (;;) {
     const Status enough = store.check_enough_live(std::min(x.size(), store::kBlobBlockSize));
     if (enough) break;
     probe("solve.result_waits_for_workers");
-    wait_and_say_why(ledger, kShortestWait,
+    wait_and_say_why(job_journal, kShortestWait,
                      "the answer waits until it can be stored safely: " + enough.error().message);
   }
   pb::Blob blob;
   const Status stored = store.for_whole_cluster(
-      [&] { blob = store.put_blob(bucket_name("result", ledger.job().id()), x).value(); });
+      [&] { blob = store.put_blob(bucket_name("result", job_journal.job().id()), x).value(); });
   if (!stored) return stored.error();
   return blob;
 }
 
 }  // namespace
 
-void store_result(const Services& services, Ledger& ledger, RightHandSides& solved) {
-  pb::Job& job = ledger.job();
+void store_result(const Services& services, JobJournal& job_journal, RightHandSides& solved) {
+  pb::Job& job = job_journal.job();
   const Buffer& x = solved.x();
-  auto blob = put_when_enough_are_live(services.store, ledger, x);
+  auto blob = put_when_enough_are_live(services.store, job_journal, x);
   for (Seconds wait = kShortestWait; !blob && blob.error().code == Code::no_space;) {
     probe("solve.result_waits_for_disk");
     // A whole copy of a block goes to one worker, however little the others get.
     services.store.make_room(services.store.bytes_per_worker(x.size()) + store::kBlobBlockSize);
     wait_and_say_why(
-        ledger, std::exchange(wait, std::min(2 * wait, kLongestWait)),
+        job_journal, std::exchange(wait, std::min(2 * wait, kLongestWait)),
         fmt::format("x is verified, but the workers' disks have no room for its {:.1f} MB; it is stored when "
                     "other jobs are deleted",
                     double(x.size()) / 1e6));
-    blob = put_when_enough_are_live(services.store, ledger, x);
+    blob = put_when_enough_are_live(services.store, job_journal, x);
   }
   const Digest digest = solved.confirm(blob.value());
   *job.mutable_result() = blob.value();

@@ -34,9 +34,9 @@ Findings worst_of(const Findings& one, const Findings& other) {
 RightHandSides::RightHandSides(const Services& services, const pb::Job& job)
     : services_(services), factors_(job.attempts().rbegin()->factors()), count_(job.rhs_count()) {
   const Bytes size = job.rhs().size(), column_size = job.n() * entry_bytes(job.dtype());
-  demand(count_ > 0 && columns_per_load(job) > 0 && size % count_ == 0 && size / count_ == column_size &&
-             job.rhs().digests_size() == ceil_div(size, store::kBlobBlockSize),
-         "b has the job's shape");
+  validate(count_ > 0 && columns_per_rhs(job) > 0 && size % count_ == 0 && size / count_ == column_size &&
+               job.rhs().digests_size() == ceil_div(size, store::kBlobBlockSize),
+           "b has the job's shape");
   is_solved_.resize(count_);
   const bool spills = rhs_spill(size, services.directory.self().memory) > 0;
   if (spills) probe("solve.spilled_right_hand_sides");
@@ -62,8 +62,8 @@ void RightHandSides::add_to(pb::Progress& progress) const {
 // Later batches rest on what the first has shown of the matrix, so that one goes ahead. If helpers
 // wait for it, it is as narrow as can be.
 template <numeric::Entry E>
-Findings RightHandSides::solve(numeric::RemoteSystem<E> system, const pb::Job& job,
-                               Recollection& recollection, Helpers* helpers) {
+Findings RightHandSides::solve(numeric::RemoteSystem<E> system, const pb::Job& job, ReplyCache& reply_cache,
+                               Helpers* helpers) {
   // Every worker adds to a product with the transpose, and could not do so for many helpers at once.
   const Index width = helpers && !job.options().transpose() ? helpers_width(job) : count_;
   for (bool asked_helpers = false; solved_ < count_ && findings_.verdict == Verdict::solved;) {
@@ -75,7 +75,7 @@ Findings RightHandSides::solve(numeric::RemoteSystem<E> system, const pb::Job& j
       refine_on<E>(*helpers, width, *system.certificate, job);
     } else {
       refine_next(system, job, !system.certificate && count_ > 2 * width ? 1 : count_, helpers);
-      recollection.forget_replies();
+      reply_cache.forget_replies();
     }
   }
   if (findings_.verdict != Verdict::solved)
@@ -89,8 +89,8 @@ Index RightHandSides::helpers_width(const pb::Job& job) const {
 }
 
 // Cut at the multiples of `width`, so that every coordinator has the same batches.
-std::deque<LoadRange> RightHandSides::unsolved(Index width) const {
-  std::deque<LoadRange> batches;
+std::deque<RhsRange> RightHandSides::unsolved(Index width) const {
+  std::deque<RhsRange> batches;
   for (Index load = 0; load < count_; ++load) {
     if (is_solved_[load]) continue;
     if (batches.empty() || batches.back().end() < load || load % width == 0) batches.push_back({load});
@@ -103,14 +103,14 @@ template <numeric::Entry E>
 void RightHandSides::refine_next(numeric::RemoteSystem<E> system, const pb::Job& job, Index most,
                                  Helpers* helpers) {
   const Instant began = now();
-  LoadRange loads = unsolved(count_).front();
-  const auto grant = services_.refinement_memory.acquire(job, *job.attempts().rbegin(), loads.count);
-  loads.count = std::min(most, grant.rhs_count);
+  RhsRange rhs_range = unsolved(count_).front();
+  const auto grant = services_.refinement_memory.acquire(job, *job.attempts().rbegin(), rhs_range.count);
+  rhs_range.count = std::min(most, grant.rhs_count);
   system.direction_bytes = grant.direction_bytes;
-  if (helpers && start_.first != loads) start_ = {loads, helpers->earlier_iterates(loads)};
-  if (helpers) helpers->use_deputy(system, loads, start_.second);
-  take<E>(loads, refine_batch(system, job, loads, columns_of<E>(loads, job)), job);
-  time_per_rhs_ = (now() - began) / loads.count;
+  if (helpers && start_.first != rhs_range) start_ = {rhs_range, helpers->earlier_iterates(rhs_range)};
+  if (helpers) helpers->use_backup(system, rhs_range, start_.second);
+  take<E>(rhs_range, refine_batch(system, job, rhs_range, columns_of<E>(rhs_range, job)), job);
+  time_per_rhs_ = (now() - began) / rhs_range.count;
 }
 
 template <numeric::Entry E>
@@ -118,35 +118,36 @@ void RightHandSides::refine_on(Helpers& helpers, Index width, const numeric::Cer
                                const pb::Job& job) {
   time_per_rhs_ *= std::min(1.0, kBatchTimesForHelpers * double(solved_) / double(count_ - solved_));
   helpers.refine(
-      unsolved(width), certificate, [&](LoadRange loads) { return columns_of<E>(loads, job); },
-      [&](LoadRange loads, const RefinedBatch& batch) { return take<E>(loads, batch, job); });
+      unsolved(width), certificate, [&](RhsRange rhs_range) { return columns_of<E>(rhs_range, job); },
+      [&](RhsRange rhs_range, const RefinedBatch& batch) { return take<E>(rhs_range, batch, job); });
 }
 
 template <numeric::Entry E>
-numeric::View<E> RightHandSides::rows_of(LoadRange loads, const pb::Job& job) const {
-  const Index width = columns_per_load(job);
-  return Matrix<E>(rows_, count_ * width, job.n()).row_range(loads.first * width, loads.end() * width);
+numeric::View<E> RightHandSides::rows_of(RhsRange rhs_range, const pb::Job& job) const {
+  const Index width = columns_per_rhs(job);
+  return Matrix<E>(rows_, count_ * width, job.n())
+      .row_range(rhs_range.first * width, rhs_range.end() * width);
 }
 
 template <numeric::Entry E>
-Buffer RightHandSides::columns_of(LoadRange loads, const pb::Job& job) const {
+Buffer RightHandSides::columns_of(RhsRange rhs_range, const pb::Job& job) const {
   Matrix<E> b;
-  offload(Lane::io, [&, rows = rows_of<E>(loads, job)] { b = numeric::transposed<E>(rows); });
+  offload(Lane::io, [&, rows = rows_of<E>(rhs_range, job)] { b = numeric::transposed<E>(rows); });
   return b.buffer();
 }
 
 // Returns whether all have been solved so far.
 template <numeric::Entry E>
-bool RightHandSides::take(LoadRange loads, const RefinedBatch& batch, const pb::Job& job) {
+bool RightHandSides::take(RhsRange rhs_range, const RefinedBatch& batch, const pb::Job& job) {
   if (findings_.verdict != Verdict::solved) return false;
   if (batch.findings.verdict != Verdict::solved) return findings_ = batch.findings, false;
-  const numeric::View<E> rows = rows_of<E>(loads, job);
+  const numeric::View<E> rows = rows_of<E>(rhs_range, job);
   const Matrix<E> x(batch.x, rows.cols, rows.rows);
   const Shield shield;  // or a fault could leave x where the next epoch looks for b
   offload(Lane::io, [&] { numeric::transpose<E>(x, rows); });
   checksum_ += batch.checksum_change;
-  std::fill_n(is_solved_.begin() + loads.first, loads.count, true);
-  solved_ += loads.count;
+  std::fill_n(is_solved_.begin() + rhs_range.first, rhs_range.count, true);
+  solved_ += rhs_range.count;
   if (findings_.verdict == Verdict::solved) findings_ = worst_of(findings_, batch.findings);
   return findings_.verdict == Verdict::solved;
 }
@@ -187,9 +188,8 @@ void RightHandSides::check_each_block(const std::function<bool(Index, const Buff
   throw Failure(error(Code::corrupt, "the coordinator's copy of b or x was damaged"));
 }
 
-template Findings RightHandSides::solve(numeric::RemoteSystem<double>, const pb::Job&, Recollection&,
+template Findings RightHandSides::solve(numeric::RemoteSystem<double>, const pb::Job&, ReplyCache&, Helpers*);
+template Findings RightHandSides::solve(numeric::RemoteSystem<numeric::Complex>, const pb::Job&, ReplyCache&,
                                         Helpers*);
-template Findings RightHandSides::solve(numeric::RemoteSystem<numeric::Complex>, const pb::Job&,
-                                        Recollection&, Helpers*);
 
 }  // namespace farsolve::job

@@ -18,10 +18,10 @@ class RightHandSides {
   // Says how many are solved, and adds the time of the others to a fresh estimate for the factorisation.
   void add_to(pb::Progress& progress) const;
 
-  // Goes on with the unsolved batches, and clears `recollection` after each of its own. Returns the worst
+  // Goes on with the unsolved batches, and clears `reply_cache` after each of its own. Returns the worst
   // findings of all, or those of one that failed. `helpers` may be null.
   template <numeric::Entry E>
-  numeric::Findings solve(numeric::RemoteSystem<E> system, const pb::Job& job, Recollection& recollection,
+  numeric::Findings solve(numeric::RemoteSystem<E> system, const pb::Job& job, ReplyCache& reply_cache,
                           Helpers* helpers);
   // Row after row, as the store keeps it. Only once all are solved.
   const Buffer& x() const;
@@ -33,17 +33,17 @@ class RightHandSides {
   Buffer block(Index i) const;
   void check_each_block(const std::function<bool(Index, const Buffer&)>& accept);
   Index helpers_width(const pb::Job& job) const;
-  std::deque<LoadRange> unsolved(Index width) const;
+  std::deque<RhsRange> unsolved(Index width) const;
   template <numeric::Entry E>
   void refine_next(numeric::RemoteSystem<E> system, const pb::Job& job, Index most, Helpers* helpers);
   template <numeric::Entry E>
   void refine_on(Helpers& helpers, Index width, const numeric::Certificate& certificate, const pb::Job& job);
   template <numeric::Entry E>
-  numeric::View<E> rows_of(LoadRange loads, const pb::Job& job) const;
+  numeric::View<E> rows_of(RhsRange rhs_range, const pb::Job& job) const;
   template <numeric::Entry E>
-  Buffer columns_of(LoadRange loads, const pb::Job& job) const;
+  Buffer columns_of(RhsRange rhs_range, const pb::Job& job) const;
   template <numeric::Entry E>
-  bool take(LoadRange loads, const RefinedBatch& batch, const pb::Job& job);
+  bool take(RhsRange rhs_range, const RefinedBatch& batch, const pb::Job& job);
 
   const Services& services_;
   const std::uint64_t factors_;
@@ -54,7 +54,7 @@ class RightHandSides {
   std::vector<bool> is_solved_;  // these columns hold x, and the rest b
   Index solved_ = 0;
   // Of the coordinator's own batch. A later epoch starts there too, so that it asks the same questions.
-  std::pair<LoadRange, Buffer> start_;
+  std::pair<RhsRange, Buffer> start_;
   numeric::Findings findings_{.verdict = numeric::Verdict::solved};
   Seconds time_per_rhs_{};  // in the latest batch
 };

@@ -6,7 +6,7 @@
 namespace farsolve::job::low_rank {
 namespace {
 
-std::vector<Neighbour> find_neighbours(SpreadInput& matrix, const numeric::Scaling& scaling) {
+std::vector<Neighbour> find_neighbours(DistributedMatrix& matrix, const numeric::Scaling& scaling) {
   const matrix::Shape& shape = matrix.shape();
   std::vector<Neighbour> neighbours(shape.n * kNeighbours);
   const auto is_entry = [&](const Neighbour& one) {
@@ -15,7 +15,7 @@ std::vector<Neighbour> find_neighbours(SpreadInput& matrix, const numeric::Scali
   matrix.read_parts(wire::ReadParts::FIND_NEIGHBOURS, encode(scaling), kNeighbours * Bytes(sizeof(Neighbour)),
                     [&](Index part, const Buffer& result) {
                       const auto found = result.as<const Neighbour>();
-                      demand(std::ranges::all_of(found, is_entry), "a neighbour is an entry of the matrix");
+                      validate(std::ranges::all_of(found, is_entry), "a neighbour is an entry of the matrix");
                       std::ranges::copy(found, &neighbours[shape.first_row(part) * kNeighbours]);
                     });
   return neighbours;
@@ -39,19 +39,19 @@ bool looks_compressible(const Services& services, const Input& input, const matr
   return promising;
 }
 
-std::variant<Analysis, Setback> analyse(SpreadInput& matrix, Index width) {
+std::variant<Analysis, AttemptFailure> analyse(DistributedMatrix& matrix, Index width) {
   const Index n = matrix.shape().n;
-  const auto surveys =
-      split_buffers(matrix.pass(matrix.request_for(wire::InputPass::SURVEY_TWICE)).payload, 2);
+  const auto equilibrations =
+      split_buffers(matrix.pass(matrix.request_for(wire::InputPass::EQUILIBRATE_TWICE)).payload, 2);
   Analysis analysis;
   numeric::Scaling for_search;
   offload(Lane::compute, [&] {
-    analysis.scaling = numeric::Survey::decode(n, surveys[0]).scaling();
-    const auto by_sums = numeric::Survey::decode(n, surveys[1]);
+    analysis.scaling = numeric::Equilibration::decode(n, equilibrations[0]).scaling();
+    const auto by_sums = numeric::Equilibration::decode(n, equilibrations[1]);
     analysis.balancing = by_sums.scaling();
     for_search = scaling_for_search(by_sums);
   });
-  if (auto setback = flaw_in(analysis.scaling)) return *setback;
+  if (auto attempt_failure = flaw_in(analysis.scaling)) return *attempt_failure;
   const std::vector<Neighbour> neighbours = find_neighbours(matrix, for_search);
   offload(Lane::compute, [&] { analysis.tiling = choose_tiling(neighbours, width); });
   return analysis;

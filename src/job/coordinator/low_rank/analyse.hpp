@@ -14,6 +14,6 @@ namespace farsolve::job::low_rank {
 bool looks_compressible(const Services& services, const Input& input, const matrix::Shape& shape);
 
 // In two passes: one for the scales, and one for each row's largest entries.
-std::variant<Analysis, Setback> analyse(SpreadInput& matrix, Index width);
+std::variant<Analysis, AttemptFailure> analyse(DistributedMatrix& matrix, Index width);
 
 }  // namespace farsolve::job::low_rank

@@ -9,8 +9,8 @@ constexpr Index kSavesAtOnce = 16;
 constexpr Seconds kRetryInterval{1};
 
 // Those that hold neither a column nor a slab, if there are enough of them.
-std::vector<WorkerId> savers_in(const Crew& crew, const Team& team) {
-  std::vector<bool> busy(crew.size());
+std::vector<WorkerId> savers_in(const WorkerGroup& worker_group, const Team& team) {
+  std::vector<bool> busy(worker_group.size());
   for (Index column = team.finished; column < std::ssize(team.holders); ++column) {
     for (const WorkerId holder : team.holders[column]) {
       if (holder != kNobody) busy[holder] = true;
@@ -20,39 +20,40 @@ std::vector<WorkerId> savers_in(const Crew& crew, const Team& team) {
     for (const WorkerId holder : slab.holders) busy[holder] = true;
   }
   std::vector<WorkerId> idle;
-  for (WorkerId worker = 0; worker < crew.size(); ++worker) {
+  for (WorkerId worker = 0; worker < worker_group.size(); ++worker) {
     if (!busy[worker]) idle.push_back(worker);
   }
   return std::ssize(idle) >= kSavesAtOnce / 2 ? idle : std::vector<WorkerId>();
 }
 
 // Without idle workers, one of the panel's own holders saves it.
-WorkerId saver_of(Index step, std::vector<WorkerId> savers, const Team& team, const Crew& crew) {
-  const auto is_absent = [&](WorkerId worker) { return worker == kNobody || crew.is_lost(worker); };
+WorkerId saver_of(Index step, std::vector<WorkerId> savers, const Team& team,
+                  const WorkerGroup& worker_group) {
+  const auto is_absent = [&](WorkerId worker) { return worker == kNobody || worker_group.is_lost(worker); };
   std::erase_if(savers, is_absent);
   if (savers.empty()) savers = team.holders[step];
   std::erase_if(savers, is_absent);
-  return savers.empty() ? crew.self() : savers[step % savers.size()];
+  return savers.empty() ? worker_group.self() : savers[step % savers.size()];
 }
 
 }  // namespace
 
-Checkpoint::Checkpoint(const Services& services, Ledger& ledger, Crew& crew)
-    : services_(services), ledger_(ledger), crew_(crew) {
-  if (ledger.attempt().reused_factors() && ledger.attempt().has_saved_factors()) {
+Checkpoint::Checkpoint(const Services& services, JobJournal& job_journal, WorkerGroup& worker_group)
+    : services_(services), job_journal_(job_journal), worker_group_(worker_group) {
+  if (job_journal.attempt().reused_factors() && job_journal.attempt().has_saved_factors()) {
     // They are only a cache, and the workers may still have them in memory.
-    const auto bytes = services.store.get_blob(ledger.attempt().saved_factors());
+    const auto bytes = services.store.get_blob(job_journal.attempt().saved_factors());
     wire::LowRankEntry all;
     if (bytes && all.ParseFromArray(bytes->data(), int(bytes->size()))) add(all);
     if (analysis_) return;
   }
-  for (Index i = 1; i < ledger.entries(); ++i) add(ledger.entry<wire::LowRankEntry>(i));
+  for (Index i = 1; i < job_journal.entries(); ++i) add(job_journal.entry<wire::LowRankEntry>(i));
 }
 
 void Checkpoint::add(const wire::LowRankEntry& entry) {
   if (entry.has_analysis()) analysis_ = entry.analysis(), origin_ = entry.origin();
   for (const wire::SavedPanel& panel : entry.panels()) {
-    demand(analysis_ && panel.report().step() == steps(), "the log has no gaps");
+    validate(analysis_ && panel.report().step() == steps(), "the log has no gaps");
     panels_.push_back(panel);
   }
 }
@@ -70,20 +71,22 @@ auto Checkpoint::until_saved(const Put& put) {
 void Checkpoint::save_all(const Buffer& analysis, const Team& team, const History& history, Signal& grown) {
   const auto save_analysis = [&] {
     if (analysis_) return;
-    const pb::Blob blob =
-        until_saved([&] { return save_blob(services_.store, ledger_.job().id(), analysis, crew_.peers()); });
+    const pb::Blob blob = until_saved(
+        [&] { return save_blob(services_.store, job_journal_.job().id(), analysis, worker_group_.peers()); });
     *unlogged_analysis_.mutable_analysis() = blob;
     unlogged_analysis_.set_origin(history.origin());
   };
-  const std::vector<WorkerId> idle = savers_in(crew_, team);
+  const std::vector<WorkerId> idle = savers_in(worker_group_, team);
   const auto save_panel = [&](Index step) {
     grown.wait([&] { return history.steps() > step; });
     known_since_[step] = now();
     wire::SavePanel request;
-    request.set_epoch(ledger_.epoch());
+    request.set_epoch(job_journal_.epoch());
     request.set_step(step);
-    const auto saved = until_saved(
-        [&] { return crew_.call<wire::SavedPanel>(saver_of(step, idle, team, crew_), request)->message; });
+    const auto saved = until_saved([&] {
+      return worker_group_.call<wire::SavedPanel>(saver_of(step, idle, team, worker_group_), request)
+          ->message;
+    });
     if (!history.contains(id_of(saved.report())) || saved.report().step() != step)
       throw Failure(error(Code::conflict, "other pivots were saved for step {}", step));
     unlogged_[step] = saved;
@@ -94,7 +97,7 @@ void Checkpoint::save_all(const Buffer& analysis, const Team& team, const Histor
       save_panel(first + i);
     }).value();
   });
-  if (!ledger_.attempt().has_saved_factors()) save_index();
+  if (!job_journal_.attempt().has_saved_factors()) save_index();
 }
 
 void Checkpoint::save_index() {
@@ -103,18 +106,18 @@ void Checkpoint::save_index() {
   assign(all.mutable_panels(), panels_);
   for (const auto& [step, panel] : unlogged_) *all.add_panels() = panel;
   const Buffer bytes = Buffer::copy_of(all.SerializeAsString());
-  const pb::Blob blob =
-      until_saved([&] { return save_blob(services_.store, ledger_.job().id(), bytes, crew_.peers()); });
-  *ledger_.attempt().mutable_saved_factors() = blob;
+  const pb::Blob blob = until_saved(
+      [&] { return save_blob(services_.store, job_journal_.job().id(), bytes, worker_group_.peers()); });
+  *job_journal_.attempt().mutable_saved_factors() = blob;
 }
 
 Status Checkpoint::commit() {
   wire::LowRankEntry entry = analysis_ ? wire::LowRankEntry() : unlogged_analysis_;
   for (Index step = steps(); (analysis_ || entry.has_analysis()) && unlogged_.contains(step); ++step)
     *entry.add_panels() = unlogged_.at(step);
-  if (!entry.has_analysis() && entry.panels().empty()) return capture([this] { ledger_.save(); });
+  if (!entry.has_analysis() && entry.panels().empty()) return capture([this] { job_journal_.save(); });
 
-  if (const Status logged = ledger_.append(entry, steps() + entry.panels_size()); !logged) return logged;
+  if (const Status logged = job_journal_.append(entry, steps() + entry.panels_size()); !logged) return logged;
   add(entry);
   unlogged_.erase(unlogged_.begin(), unlogged_.lower_bound(steps()));
   known_since_.erase(known_since_.begin(), known_since_.lower_bound(steps()));

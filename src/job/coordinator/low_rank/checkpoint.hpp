@@ -12,7 +12,7 @@ namespace farsolve::job::low_rank {
 // protected store and the job's log says so. A whole team is only a minority, so nothing less would do.
 class Checkpoint {
  public:
-  Checkpoint(const Services& services, Ledger& ledger, Crew& crew);
+  Checkpoint(const Services& services, JobJournal& job_journal, WorkerGroup& worker_group);
 
   const std::optional<pb::Blob>& analysis() const { return analysis_; }
   PanelDigest origin() const { return origin_; }
@@ -33,8 +33,8 @@ class Checkpoint {
   void save_index();
 
   const Services& services_;
-  Ledger& ledger_;
-  Crew& crew_;
+  JobJournal& job_journal_;
+  WorkerGroup& worker_group_;
   std::optional<pb::Blob> analysis_;
   PanelDigest origin_ = 0;
   std::vector<wire::SavedPanel> panels_;

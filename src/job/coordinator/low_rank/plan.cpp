@@ -10,23 +10,24 @@ constexpr double kFactorBytes = 1.3, kColumnBytes = 2.2;
 // Of a worker's memory, for one slab and for its columns.
 constexpr double kSlabShare = 1.0 / 6, kColumnShare = 1.0 / 3;
 
-PanelDigest best_origin(const Crew& crew, const Checkpoint& checkpoint) {
+PanelDigest best_origin(const WorkerGroup& worker_group, const Checkpoint& checkpoint) {
   if (checkpoint.analysis()) return checkpoint.origin();
   std::map<PanelDigest, Index> holdings;
-  for (const wire::Remains& remains : crew.remains()) {
-    if (remains.has_low_rank()) holdings[remains.low_rank().origin()] += remains.low_rank().panels_size();
+  for (const wire::SurvivingState& surviving : worker_group.surviving()) {
+    if (surviving.has_low_rank())
+      holdings[surviving.low_rank().origin()] += surviving.low_rank().panels_size();
   }
   return holdings.empty()
              ? 0
              : std::ranges::max_element(holdings, {}, [](const auto& entry) { return entry.second; })->first;
 }
 
-Holdings holdings_of(const wire::LowRankRemains& remains, const History& history) {
+Holdings holdings_of(const wire::LowRankSurvivingState& surviving, const History& history) {
   Holdings holdings;
-  for (const wire::PanelReport& panel : remains.panels()) {
+  for (const wire::PanelReport& panel : surviving.panels()) {
     if (panel.step() >= 0 && history.contains(id_of(panel))) holdings.panels.push_back(panel.step());
   }
-  for (const wire::ColumnState& column : remains.columns()) {
+  for (const wire::ColumnState& column : surviving.columns()) {
     if (column.number() >= history.steps() && column.replica() >= 0 &&
         history.passes_through(column.step(), column.last_digest()))
       holdings.columns.push_back({column.number(), column.replica(), column.step(), column.last_digest()});
@@ -36,77 +37,80 @@ Holdings holdings_of(const wire::LowRankRemains& remains, const History& history
 
 }  // namespace
 
-Survivals find_survivals(const Crew& crew, const Checkpoint& checkpoint) {
-  Survivals survivals{History(best_origin(crew, checkpoint)), {}, std::vector<Holdings>(crew.size())};
+RecoveredState find_recovered_state(const WorkerGroup& worker_group, const Checkpoint& checkpoint) {
+  RecoveredState recovered{
+      History(best_origin(worker_group, checkpoint)), {}, std::vector<Holdings>(worker_group.size())};
   std::map<PanelDigest, wire::PanelReport> reports;
   for (const wire::SavedPanel& saved : checkpoint.panels()) {
-    demand(survivals.history.record(id_of(saved.report())), "a checkpoint is one history");
+    validate(recovered.history.record(id_of(saved.report())), "a checkpoint is one history");
     reports[saved.report().digest()] = saved.report();
   }
   std::vector<PanelId> held;
-  for (WorkerId worker = 0; worker < crew.size(); ++worker) {
-    const wire::Remains& remains = crew.remains()[worker];
-    if (!remains.has_low_rank() || remains.low_rank().origin() != survivals.history.origin()) continue;
-    survivals.with_analysis.push_back(worker);
-    for (const Index strip : remains.low_rank().strips()) survivals.compressors[strip] = worker;
-    for (const wire::GatheredRows& gathered : remains.low_rank().gathered()) {
-      auto& best = survivals.gatherers[gathered.strip()];
+  for (WorkerId worker = 0; worker < worker_group.size(); ++worker) {
+    const wire::SurvivingState& surviving = worker_group.surviving()[worker];
+    if (!surviving.has_low_rank() || surviving.low_rank().origin() != recovered.history.origin()) continue;
+    recovered.with_analysis.push_back(worker);
+    for (const Index strip : surviving.low_rank().strips()) recovered.compressors[strip] = worker;
+    for (const wire::GatheredRows& gathered : surviving.low_rank().gathered()) {
+      auto& best = recovered.gatherers[gathered.strip()];
       if (gathered.rows_size() >= best.second.rows_size()) best = {worker, gathered};
     }
-    for (const wire::PanelReport& panel : remains.low_rank().panels()) {
+    for (const wire::PanelReport& panel : surviving.low_rank().panels()) {
       held.push_back(id_of(panel));
       reports.emplace(panel.digest(), panel);
     }
   }
-  survivals.history.extend_by_longest(held);
-  for (const PanelDigest digest : survivals.history.digests())
-    survivals.reports.push_back(reports.at(digest));
-  for (const WorkerId worker : survivals.with_analysis)
-    survivals.holdings[worker] = holdings_of(crew.remains()[worker].low_rank(), survivals.history);
-  return survivals;
+  recovered.history.extend_by_longest(held);
+  for (const PanelDigest digest : recovered.history.digests())
+    recovered.reports.push_back(reports.at(digest));
+  for (const WorkerId worker : recovered.with_analysis)
+    recovered.holdings[worker] = holdings_of(worker_group.surviving()[worker].low_rank(), recovered.history);
+  return recovered;
 }
 
-void deal_strips(const Crew& crew, const Survivals& survivals, const Tiling& tiling,
+void deal_strips(const WorkerGroup& worker_group, const RecoveredState& recovered, const Tiling& tiling,
                  wire::Compress& request) {
-  const std::vector<lu::Seat> seats = crew.seats();
+  const std::vector<lu::WorkerSlot> worker_slots = worker_group.worker_slots();
   std::vector<WorkerId> takers;
-  for (WorkerId worker = 0; worker < crew.size(); ++worker) {
-    if (seats[worker].threads > 0) takers.push_back(worker);
+  for (WorkerId worker = 0; worker < worker_group.size(); ++worker) {
+    if (worker_slots[worker].threads > 0) takers.push_back(worker);
   }
-  std::vector<Index> dealt(crew.size());
-  for (const auto& [strip, gatherer] : survivals.gatherers) ++dealt[gatherer.first];
+  std::vector<Index> dealt(worker_group.size());
+  for (const auto& [strip, gatherer] : recovered.gatherers) ++dealt[gatherer.first];
   for (Index strip = 0; strip < tiling.blocks(); ++strip) {
-    if (const auto held = survivals.compressors.find(strip); held != survivals.compressors.end()) {
+    if (const auto held = recovered.compressors.find(strip); held != recovered.compressors.end()) {
       request.add_compressors(held->second);
       continue;
     }
     request.add_missing_strips(strip);
-    if (const auto begun = survivals.gatherers.find(strip); begun != survivals.gatherers.end()) {
+    if (const auto begun = recovered.gatherers.find(strip); begun != recovered.gatherers.end()) {
       const auto& [worker, gathered] = begun->second;
-      demand(all_below(gathered.rows(), tiling.width(strip)), "a gathered row is in its strip");
+      validate(all_below(gathered.rows(), tiling.width(strip)), "a gathered row is in its strip");
       request.mutable_gathered()->resize(tiling.n());
       for (const Index row : gathered.rows()) (*request.mutable_gathered())[tiling.starts[strip] + row] = 1;
       request.add_compressors(worker);
       continue;
     }
     const WorkerId taker = std::ranges::min(takers, {}, [&](WorkerId worker) {
-      return std::pair(double(dealt[worker] + 1) / double(seats[worker].threads), worker == crew.self());
+      return std::pair(double(dealt[worker] + 1) / double(worker_slots[worker].threads),
+                       worker == worker_group.self());
     });
     request.add_compressors(taker);
     ++dealt[taker];
   }
 }
 
-std::vector<lu::Seat> seats_for_team(const Crew& crew, const pb::Job& job) {
-  const auto& team = job.low_rank_berth().team();
-  std::vector<lu::Seat> seats = crew.seats();
-  for (WorkerId worker = 0; worker < crew.size(); ++worker)
-    seats[worker].booked = team.empty() || std::ranges::count(team, crew.members()[worker].name) > 0;
-  return seats;
+std::vector<lu::WorkerSlot> worker_slots_for_team(const WorkerGroup& worker_group, const pb::Job& job) {
+  const auto& team = job.low_rank_allocation().team();
+  std::vector<lu::WorkerSlot> worker_slots = worker_group.worker_slots();
+  for (WorkerId worker = 0; worker < worker_group.size(); ++worker)
+    worker_slots[worker].reserved =
+        team.empty() || std::ranges::count(team, worker_group.members()[worker].name) > 0;
+  return worker_slots;
 }
 
-TeamSize team_size(const Settings& settings, const Crew& crew, const pb::Attempt& attempt) {
-  const auto memory = double(std::ranges::min(crew.members(), {}, &Member::memory).memory);
+TeamSize team_size(const Settings& settings, const WorkerGroup& worker_group, const pb::Attempt& attempt) {
+  const auto memory = double(std::ranges::min(worker_group.members(), {}, &Member::memory).memory);
   const auto holders_for = [&](double bytes_per_byte, double share) {
     return Index(
         std::ceil(bytes_per_byte * double(attempt.compressed_bytes()) / (share * std::max(memory, 1.0))));
@@ -118,11 +122,11 @@ TeamSize team_size(const Settings& settings, const Crew& crew, const pb::Attempt
           .lot = attempt.factors()};
 }
 
-bool needs_strips(const Team& team, const Survivals& survivals) {
+bool needs_strips(const Team& team, const RecoveredState& recovered) {
   for (Index column = team.finished; column < std::ssize(team.holders); ++column) {
     for (const WorkerId holder : team.holders[column]) {
       if (holder != kNobody &&
-          std::ranges::count(survivals.holdings[holder].columns, column, &ColumnState::number) == 0)
+          std::ranges::count(recovered.holdings[holder].columns, column, &ColumnState::number) == 0)
         return true;
     }
   }
@@ -130,9 +134,9 @@ bool needs_strips(const Team& team, const Survivals& survivals) {
 }
 
 // A step costs a column as much as it has blocks below the step's.
-Loss loss_of(const Survivals& survivals, Index step, Index columns) {
+Loss loss_of(const RecoveredState& recovered, Index step, Index columns) {
   std::vector<Index> reached(columns);
-  for (const Holdings& holdings : survivals.holdings) {
+  for (const Holdings& holdings : recovered.holdings) {
     for (const ColumnState& column : holdings.columns)
       reached[column.number] = std::max(reached[column.number], column.step + 1);
   }
@@ -142,7 +146,7 @@ Loss loss_of(const Survivals& survivals, Index step, Index columns) {
   for (Index column = 0; column < columns; ++column) {
     const double before = work(std::min(step, column + 1));
     done += before;
-    if (column < survivals.history.steps()) continue;
+    if (column < recovered.history.steps()) continue;
     lost += std::max(0.0, before - work(reached[column]));
     loss.columns += reached[column] == 0;
   }

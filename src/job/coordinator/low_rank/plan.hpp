@@ -5,7 +5,7 @@
 namespace farsolve::job::low_rank {
 
 // What is left of an attempt when an epoch begins: one history, and what each worker has of it.
-struct Survivals {
+struct RecoveredState {
   History history{0};                      // its origin is 0 if nobody has an analysis
   std::vector<wire::PanelReport> reports;  // by step
   std::vector<Holdings> holdings;          // by worker
@@ -15,24 +15,25 @@ struct Survivals {
 };
 
 // Takes the longest history that extends the checkpoint, and whose panels some worker has.
-Survivals find_survivals(const Crew& crew, const Checkpoint& checkpoint);
+RecoveredState find_recovered_state(const WorkerGroup& worker_group, const Checkpoint& checkpoint);
 
 // Gives each strip a worker, and says which strips and rows they lack.
-void deal_strips(const Crew& crew, const Survivals& survivals, const Tiling& tiling, wire::Compress& request);
+void deal_strips(const WorkerGroup& worker_group, const RecoveredState& recovered, const Tiling& tiling,
+                 wire::Compress& request);
 
-// With those marked that the queue has booked for the job's team.
-std::vector<lu::Seat> seats_for_team(const Crew& crew, const pb::Job& job);
+// With those marked that the queue has reserved for the job's team.
+std::vector<lu::WorkerSlot> worker_slots_for_team(const WorkerGroup& worker_group, const pb::Job& job);
 
-TeamSize team_size(const Settings& settings, const Crew& crew, const pb::Attempt& attempt);
+TeamSize team_size(const Settings& settings, const WorkerGroup& worker_group, const pb::Attempt& attempt);
 
 // Whether some holder has yet to load a column from A.
-bool needs_strips(const Team& team, const Survivals& survivals);
+bool needs_strips(const Team& team, const RecoveredState& recovered);
 
 // Of the work on columns up to `step`, the part that must be done again, and how many columns that is.
 struct Loss {
   double share = 0;
   Index columns = 0;
 };
-Loss loss_of(const Survivals& survivals, Index step, Index columns);
+Loss loss_of(const RecoveredState& recovered, Index step, Index columns);
 
 }  // namespace farsolve::job::low_rank

@@ -39,15 +39,17 @@ double share_of_dense_time(Index n, Index unfactored, Dtype dtype, double densit
 
 }  // namespace
 
-std::optional<Setback> poor_prospects(const pb::Attempt& attempt, const Tiling& tiling,
-                                      const std::map<Index, wire::PanelReport>& panels, Resources resources) {
+std::optional<AttemptFailure> poor_prospects(const pb::Attempt& attempt, const Tiling& tiling,
+                                             const std::map<Index, wire::PanelReport>& panels,
+                                             Resources resources) {
   // The errors of earlier steps pass for pivots in all but the first panel.
   const auto first = panels.find(0);
   const bool shows_pivots =
       first != panels.end() && first->second.has_usual_pivot() && tiling.width(0) >= kManyPivots;
   const double pivot = shows_pivots ? first->second.usual_pivot() : 1;
   if (pivot < kDrownedPivot * attempt.tolerance())
-    return Setback{"inaccurate", "most of the first panel's pivots are smaller than the errors of its tiles"};
+    return AttemptFailure{"inaccurate",
+                          "most of the first panel's pivots are smaller than the errors of its tiles"};
 
   if (std::ssize(panels) < kPanelsJudged) return std::nullopt;
   double density = 1;
@@ -59,8 +61,9 @@ std::optional<Setback> poor_prospects(const pb::Attempt& attempt, const Tiling& 
   const double share =
       share_of_dense_time(n, doubtful ? n : n - tiling.starts[steps], attempt.dtype(), density, resources);
   if (share <= (doubtful ? kShareIfDoubtful : 1)) return std::nullopt;
-  return Setback{"incompressible", fmt::format("by step {}, the multipliers keep {:.0f}% of their entries",
-                                               steps, 100 * density)};
+  return AttemptFailure{
+      "incompressible",
+      fmt::format("by step {}, the multipliers keep {:.0f}% of their entries", steps, 100 * density)};
 }
 
 }  // namespace farsolve::job::low_rank

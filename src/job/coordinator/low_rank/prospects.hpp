@@ -17,7 +17,8 @@ struct Resources {
 
 // Why the dense method should take this attempt's place now, given the panels so far, by step. No clock has a
 // say, so no pause or fault can make a good attempt look bad.
-std::optional<Setback> poor_prospects(const pb::Attempt& attempt, const Tiling& tiling,
-                                      const std::map<Index, wire::PanelReport>& panels, Resources resources);
+std::optional<AttemptFailure> poor_prospects(const pb::Attempt& attempt, const Tiling& tiling,
+                                             const std::map<Index, wire::PanelReport>& panels,
+                                             Resources resources);
 
 }  // namespace farsolve::job::low_rank

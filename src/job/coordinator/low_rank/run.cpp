@@ -25,7 +25,7 @@ void idle() {
   Signal().wait([] { return false; });
 }
 
-Setback lost_checkpoint() {
+AttemptFailure lost_checkpoint() {
   return {"checkpoint_lost", "a saved panel could not be read, so it is factored again"};
 }
 
@@ -36,14 +36,15 @@ std::set<WorkerId> slab_holders_of(const Team& team) {
 }
 
 // A step counts as one wide-area round if its multipliers cross between sites.
-void describe_team(const Team& team, const Crew& crew, Index steps, const pb::Traffic& before, pb::Job& job) {
+void describe_team(const Team& team, const WorkerGroup& worker_group, Index steps, const pb::Traffic& before,
+                   pb::Job& job) {
   std::set<WorkerId> members = slab_holders_of(team);
   for (Index column = team.finished; column < std::ssize(team.holders); ++column)
     members.insert(team.holders[column].begin(), team.holders[column].end());
   members.erase(kNobody);
   job.mutable_progress()->set_workers(std::ssize(members));
   const auto elsewhere = [&](WorkerId worker) {
-    return crew.members()[worker].site != crew.members()[*members.begin()].site;
+    return worker_group.members()[worker].site != worker_group.members()[*members.begin()].site;
   };
   if (std::ranges::any_of(members, elsewhere))
     job.mutable_traffic()->set_wan_rounds(before.wan_rounds() + steps);
@@ -57,14 +58,16 @@ bool has_twins(const Team& team) {
          std::ranges::all_of(team.slabs, held_twice, &Slab::holders);
 }
 
-Resources resources_of(const Settings& settings, const Crew& crew, const pb::Attempt& attempt) {
+Resources resources_of(const Settings& settings, const WorkerGroup& worker_group,
+                       const pb::Attempt& attempt) {
   std::set<std::string> sites;
   double threads = 0;
-  for (const Member& member : crew.members()) sites.insert(member.site), threads += double(member.threads);
-  const TeamSize size = team_size(settings, crew, attempt);
-  return {.ring = std::min(size.ring, ceil_div(crew.size(), size.replicas)),
-          .workers = crew.size(),
-          .threads = threads / double(crew.size()),
+  for (const Member& member : worker_group.members())
+    sites.insert(member.site), threads += double(member.threads);
+  const TeamSize size = team_size(settings, worker_group, attempt);
+  return {.ring = std::min(size.ring, ceil_div(worker_group.size(), size.replicas)),
+          .workers = worker_group.size(),
+          .threads = threads / double(worker_group.size()),
           .sites = std::ssize(sites)};
 }
 
@@ -91,40 +94,40 @@ void describe_factors(const std::map<Index, wire::PanelReport>& reports, Index b
 
 std::unique_ptr<EpochRun> Run::begin(const EpochContext& context, const std::optional<pb::Attempt>& fresh) {
   if (fresh) {
-    const Index n = context.ledger.job().n();
+    const Index n = context.job_journal.job().n();
     pb::Attempt attempt = *fresh;
     if (n >= context.services.settings.sketch_from_n && attempt.tolerance() > 0)
       attempt.set_samples(kSketchSamples);
-    context.ledger.start_attempt(attempt, ceil_div(n, attempt.panel_width()), wire::LowRankEntry(),
-                                 kOrdering);
+    context.job_journal.start_attempt(attempt, ceil_div(n, attempt.panel_width()), wire::LowRankEntry(),
+                                      kOrdering);
   }
   return std::make_unique<Run>(context);
 }
 
-bool Run::adopt(Ledger& ledger, const wire::FoundFactors& found) {
+bool Run::adopt(JobJournal& job_journal, const wire::FoundFactors& found) {
   if (found.steps() == 0 || (found.tiles() < found.steps() && !found.attempt().has_saved_factors()))
     return false;
-  ledger.start_attempt(found.attempt(), found.steps(), wire::LowRankEntry());
+  job_journal.start_attempt(found.attempt(), found.steps(), wire::LowRankEntry());
   return true;
 }
 
 Run::Run(const EpochContext& context)
     : EpochRun(context),
-      checkpoint_(services_, ledger_, crew_),
-      survivals_(find_survivals(crew_, checkpoint_)),
-      history_(survivals_.history),
-      traffic_before_(ledger_.job().traffic()),
-      pulses_(crew_.size()),
-      known_panels_(crew_.size()) {
-  for (const wire::PanelReport& report : survivals_.reports) record(report);
+      checkpoint_(services_, job_journal_, worker_group_),
+      recovered_(find_recovered_state(worker_group_, checkpoint_)),
+      history_(recovered_.history),
+      traffic_before_(job_journal_.job().traffic()),
+      poll_replies_(worker_group_.size()),
+      known_panels_(worker_group_.size()) {
+  for (const wire::PanelReport& report : recovered_.reports) record(report);
 }
 
 // Workers hold a request until they are ready for it, so nothing waits for all to be prepared or started.
 EpochRun::Ending Run::work() {
-  const Index old_step = ledger_.job().progress().step();
+  const Index old_step = job_journal_.job().progress().step();
   enter_phase("loading");
   const auto parts = input_.readers();
-  matrix_.set_readers(crew_, parts);
+  matrix_.set_readers(worker_group_, parts);
   if (const auto fault = std::exchange(carried_.fault, std::nullopt)) record_recovery(*fault, old_step);
   std::optional<Ending> ending;
   const Status status = race({[&] { prepare(parts), idle(); }, [&] { ending = solve(); }});
@@ -134,146 +137,152 @@ EpochRun::Ending Run::work() {
 }
 
 void Run::begin_activity(const char* activity) {
-  ledger_.job().mutable_progress()->set_activity(activity);
+  job_journal_.job().mutable_progress()->set_activity(activity);
   log().info("Now {}", activity);
 }
 
 EpochRun::Ending Run::solve() {
-  if (auto setback = obtain_analysis()) return *setback;  // P·A·Q, so that most tiles have low rank
-  if (auto setback = compress()) return *setback;         // A_ij ≈ X_ij·Y_ij
-  ledger_.job().clear_reason();
+  if (auto attempt_failure = obtain_analysis())
+    return *attempt_failure;  // P·A·Q, so that most tiles have low rank
+  if (auto attempt_failure = compress()) return *attempt_failure;  // A_ij ≈ X_ij·Y_ij
+  job_journal_.job().clear_reason();
 
   enter_phase("factoring");
   log().info("The compressed matrix takes {:.1f} MB. A team of {} holds it{}",
-             double(ledger_.attempt().compressed_bytes()) / 1e6, ledger_.job().progress().workers(),
-             ledger_.attempt().twins() ? " twice" : "");
+             double(job_journal_.attempt().compressed_bytes()) / 1e6, job_journal_.job().progress().workers(),
+             job_journal_.attempt().twins() ? " twice" : "");
   const auto keep_checkpoint = [&] {
     // Reused factors have served, and a job that loses them makes its own.
-    if (first_step() < tiling().blocks() || !ledger_.attempt().reused_factors())
+    if (first_step() < tiling().blocks() || !job_journal_.attempt().reused_factors())
       checkpoint_.save_all(encoded_analysis_, *team_, history_, changed_);
   };
   std::optional<Ending> ending;
   race({[&] { start_team(), idle(); },          // P·A·Q ≈ L·U
         [&] { ending = factor_and_refine(); },  // x += (L·U)⁻¹·(b − A·x)
-        [&] { ending = await_setback(); }, [&] { keep_checkpoint(), idle(); }})
+        [&] { ending = await_attempt_failure(); }, [&] { keep_checkpoint(), idle(); }})
       .value();
   return std::move(*ending);
 }
 
 void Run::prepare(const std::vector<std::vector<wire::StoredBlock>>& parts) {
-  const pb::Job& job = ledger_.job();
+  const pb::Job& job = job_journal_.job();
   wire::PrepareLowRank common;
-  common.set_epoch(ledger_.epoch());
+  common.set_epoch(job_journal_.epoch());
   common.set_job_id(job.id());
-  *common.mutable_attempt() = ledger_.attempt();
+  *common.mutable_attempt() = job_journal_.attempt();
   common.mutable_attempt()->clear_growth_curve();
   common.mutable_attempt()->clear_ranks();
   common.set_matrix(matrix_key(job));
   common.set_matrix_bucket(job.matrix().bucket());
   common.set_n(job.n());
   common.set_rows_per_part(job.matrix().rows_per_part());
-  assign(common.mutable_crew(), crew_.peers().all());
-  common.set_origin(survivals_.history.origin());
-  assign(common.mutable_history(), survivals_.history.digests());
-  crew_.each([&](WorkerId worker) {
+  assign(common.mutable_worker_group(), worker_group_.peers().all());
+  common.set_origin(recovered_.history.origin());
+  assign(common.mutable_history(), recovered_.history.digests());
+  worker_group_.each([&](WorkerId worker) {
     wire::PrepareLowRank request = common;
     request.set_self(worker);
     assign(request.mutable_parts(), parts[worker]);
-    const auto prepared = crew_.call<wire::Done>(worker, request);
-    if (!crew_.is_lost(worker)) prepared.value();
-    crew_.set_prepared(worker);
+    const auto prepared = worker_group_.call<wire::Done>(worker, request);
+    if (!worker_group_.is_lost(worker)) prepared.value();
+    worker_group_.set_prepared(worker);
   });
 }
 
 void Run::record_recovery(const Fault& fault, Index step_before) {
-  pb::Job& job = ledger_.job();
+  pb::Job& job = job_journal_.job();
   const Index old_step = std::max(step_before, first_step());
   pb::Recovery& recovery = carried_.recoveries.add(job, fault, old_step, first_step());
   Index columns = std::max(job.progress().steps(), old_step);
-  for (const Holdings& holdings : survivals_.holdings) {
+  for (const Holdings& holdings : recovered_.holdings) {
     for (const ColumnState& column : holdings.columns) columns = std::max(columns, column.number + 1);
   }
-  demand(columns <= job.n(), "a column is in the matrix");
-  const Loss loss = loss_of(survivals_, old_step, columns);
+  validate(columns <= job.n(), "a column is in the matrix");
+  const Loss loss = loss_of(recovered_, old_step, columns);
   recovery.set_lost_work_s(recovery.lost_work_s() + loss.share * job.timing().factor_s());
   if (old_step > 0) recovery.set_replayed_tiles(loss.columns * columns);
   if (old_step > 0 && loss.columns > 0) probe("low_rank.replayed_column");
 }
 
 // From this coordinator's memory, from a worker, from the checkpoint, or else afresh.
-std::optional<Setback> Run::obtain_analysis() {
-  const Index n = ledger_.job().n(), width = ledger_.attempt().panel_width();
+std::optional<AttemptFailure> Run::obtain_analysis() {
+  const Index n = job_journal_.job().n(), width = job_journal_.attempt().panel_width();
   const PanelDigest origin = history_.origin();
   const bool carried =
       carried_.analysis && (origin == 0 ? carried_.analysis_width == width : origin == origin_of(tiling()));
   if (!carried && origin == 0) {
     begin_activity(kOrdering);
     auto analysis = analyse(matrix_, width);
-    if (const auto* setback = std::get_if<Setback>(&analysis)) return *setback;
+    if (const auto* attempt_failure = std::get_if<AttemptFailure>(&analysis)) return *attempt_failure;
     carried_.analysis = std::get<Analysis>(std::move(analysis));
   } else if (!carried) {
     wire::GetAnalysis request;
-    request.set_epoch(ledger_.epoch());
-    const std::vector<WorkerId>& holders = survivals_.with_analysis;
-    const WorkerId holder =
-        holders.empty() || std::ranges::count(holders, crew_.self()) > 0 ? crew_.self() : holders[0];
-    const Result<Buffer> bytes = holders.empty() ? services_.store.get_blob(*checkpoint_.analysis())
-                                                 : crew_.peers().call<wire::Done>(holder, request)->payload;
+    request.set_epoch(job_journal_.epoch());
+    const std::vector<WorkerId>& holders = recovered_.with_analysis;
+    const WorkerId holder = holders.empty() || std::ranges::count(holders, worker_group_.self()) > 0
+                                ? worker_group_.self()
+                                : holders[0];
+    const Result<Buffer> bytes = holders.empty()
+                                     ? services_.store.get_blob(*checkpoint_.analysis())
+                                     : worker_group_.peers().call<wire::Done>(holder, request)->payload;
     if (!bytes && bytes.error().code != Code::unavailable) return lost_checkpoint();
     carried_.analysis = decode_analysis(n, bytes.value());
-    demand(origin_of(tiling()) == origin, "an analysis is the one that was asked for");
+    validate(origin_of(tiling()) == origin, "an analysis is the one that was asked for");
   }
   carried_.analysis_width = width;
   if (origin == 0) history_ = History(origin_of(tiling()));
   offload(Lane::compute, [&] { encoded_analysis_ = encode_analysis(*carried_.analysis); });
-  ledger_.job().mutable_progress()->set_steps(tiling().blocks());
+  job_journal_.job().mutable_progress()->set_steps(tiling().blocks());
   return std::nullopt;
 }
 
 // Forms the team too, since its size depends on the compressed matrix's, and only new columns need strips.
-std::optional<Setback> Run::compress() {
-  pb::Attempt& attempt = ledger_.attempt();
+std::optional<AttemptFailure> Run::compress() {
+  pb::Attempt& attempt = job_journal_.attempt();
   const auto form = [&] {
-    for (const Holdings& holdings : survivals_.holdings) {
+    for (const Holdings& holdings : recovered_.holdings) {
       for (const ColumnState& column : holdings.columns)
-        demand(column.number < tiling().blocks(), "a column is in the matrix");
+        validate(column.number < tiling().blocks(), "a column is in the matrix");
     }
-    demand(first_step() <= tiling().blocks(), "a panel is in the matrix");
-    return form_team(seats_for_team(crew_, ledger_.job()), survivals_.holdings, tiling().blocks(),
-                     first_step(), team_size(services_.settings, crew_, attempt), crew_.self());
+    validate(first_step() <= tiling().blocks(), "a panel is in the matrix");
+    return form_team(worker_slots_for_team(worker_group_, job_journal_.job()), recovered_.holdings,
+                     tiling().blocks(), first_step(), team_size(services_.settings, worker_group_, attempt),
+                     worker_group_.self());
   };
   wire::Compress request;
   const bool measured = attempt.compressed_bytes() > 0;
-  if (!measured || needs_strips(form(), survivals_)) deal_strips(crew_, survivals_, tiling(), request);
+  if (!measured || needs_strips(form(), recovered_))
+    deal_strips(worker_group_, recovered_, tiling(), request);
   compressors_.assign(request.compressors().begin(), request.compressors().end());
   if (measured && request.missing_strips().empty()) request.clear_compressors();
   if (measured && !request.missing_strips().empty()) probe("low_rank.compressed_strip_again");
   if (!request.gathered().empty()) probe("low_rank.kept_gathered_rows");
 
-  if (!request.compressors().empty() || std::ssize(survivals_.with_analysis) < crew_.size()) {
+  if (!request.compressors().empty() || std::ssize(recovered_.with_analysis) < worker_group_.size()) {
     if (!request.compressors().empty()) begin_activity("compressing the matrix");
     const wire::Compressed size = ask_to_compress(request);
     const double share = double(size.entries()) / double(tiling().n() * tiling().n());
-    if (share > kMostEntries && scheduler::may_go_dense(ledger_.job()))
-      return Setback{"incompressible",
-                     fmt::format("the compressed matrix has {:.0f}% of its entries", 100 * share)};
+    if (share > kMostEntries && scheduler::may_go_dense(job_journal_.job()))
+      return AttemptFailure{"incompressible",
+                            fmt::format("the compressed matrix has {:.0f}% of its entries", 100 * share)};
     if (!measured) attempt.set_compressed_bytes(size.bytes());
   }
   team_ = form();
-  factors_.emplace(crew_.peers(), ledger_.epoch(), team_->slabs, *carried_.analysis, history_);
+  factors_.emplace(worker_group_.peers(), job_journal_.epoch(), team_->slabs, *carried_.analysis, history_);
   return std::nullopt;
 }
 
 wire::Compressed Run::ask_to_compress(const wire::Compress& common) {
-  std::vector<WorkerId> workers(crew_.size());
+  std::vector<WorkerId> workers(worker_group_.size());
   std::iota(workers.begin(), workers.end(), 0);
-  const bool all_have_it = std::ssize(survivals_.with_analysis) == crew_.size();
+  const bool all_have_it = std::ssize(recovered_.with_analysis) == worker_group_.size();
   const BroadcastTree tree = matrix_.share(all_have_it ? Buffer() : encoded_analysis_, workers);
   wire::Compressed all;
-  crew_.each([&](WorkerId worker) {
+  worker_group_.each([&](WorkerId worker) {
     wire::Compress request = common;
     const Buffer payload = tree.address(worker, *request.mutable_shared());
-    const wire::Compressed own = crew_.peers().call<wire::Compressed>(worker, request, payload)->message;
+    const wire::Compressed own =
+        worker_group_.peers().call<wire::Compressed>(worker, request, payload)->message;
     all.set_bytes(all.bytes() + own.bytes());
     all.set_entries(all.entries() + own.entries());
   });
@@ -282,95 +291,97 @@ wire::Compressed Run::ask_to_compress(const wire::Compress& common) {
 
 void Run::start_team() {
   wire::StartTeam plain = encode_team(*team_);
-  plain.set_epoch(ledger_.epoch());
-  plain.set_compressed_bytes(ledger_.attempt().compressed_bytes());
+  plain.set_epoch(job_journal_.epoch());
+  plain.set_compressed_bytes(job_journal_.attempt().compressed_bytes());
   assign(plain.mutable_compressors(), compressors_);
   wire::StartTeam with_checkpoint = plain;
   for (const wire::SavedPanel& panel : checkpoint_.panels()) *with_checkpoint.add_checkpoint() = panel.blob();
   const std::set<WorkerId> slab_holders = slab_holders_of(*team_);
-  crew_.each([&](WorkerId worker) {
+  worker_group_.each([&](WorkerId worker) {
     const auto started =
-        crew_.call<wire::Done>(worker, slab_holders.contains(worker) ? with_checkpoint : plain);
-    if (!crew_.is_lost(worker)) started.value();
+        worker_group_.call<wire::Done>(worker, slab_holders.contains(worker) ? with_checkpoint : plain);
+    if (!worker_group_.is_lost(worker)) started.value();
   });
 }
 
 EpochRun::Ending Run::factor_and_refine() {
   side_by_side([this] { fetch_right_hand_sides(); },
                [this] { changed_.wait([this] { return finished(); }); });
-  if (auto setback = doomed(ledger_.attempt(), growth_)) return *setback;
+  if (auto attempt_failure = doomed(job_journal_.attempt(), growth_)) return *attempt_failure;
   enter_phase("refining");
   wire::RefineBatch common;
-  common.set_epoch(ledger_.epoch());
+  common.set_epoch(job_journal_.epoch());
   assign(common.mutable_history(), history_.digests());
-  Helpers helpers(services_, crew_, ledger_.job(), matrix_, common, slab_holders_of(*team_));
-  const numeric::Findings answer = with_entry(ledger_.attempt().dtype(), [&]<class E>(E) {
+  Helpers helpers(services_, worker_group_, job_journal_.job(), matrix_, common, slab_holders_of(*team_));
+  const numeric::Findings answer = with_entry(job_journal_.attempt().dtype(), [&]<class E>(E) {
     return find_answer(factors_->as_remote<E>(), history_.digests().back(), &helpers);
   });
   return conclude(answer, growth_);
 }
 
-Setback Run::await_setback() {
-  changed_.wait([this] { return disagreement_at_ || setback_ || doomed(ledger_.attempt(), growth_); });
+AttemptFailure Run::await_attempt_failure() {
+  changed_.wait(
+      [this] { return disagreement_at_ || attempt_failure_ || doomed(job_journal_.attempt(), growth_); });
   if (disagreement_at_)
     throw Failure(error(Code::conflict, "twins chose other pivots by step {}", *disagreement_at_));
-  return setback_ ? *setback_ : *doomed(ledger_.attempt(), growth_);
+  return attempt_failure_ ? *attempt_failure_ : *doomed(job_journal_.attempt(), growth_);
 }
 
 // The next epoch keeps one history, and its fence ends the other. Whatever made them differ may do so again.
 void Run::settle_disagreement(const std::string& what) {
   probe("low_rank.twins_disagreed");
-  ledger_.attempt().set_single_holders(true);
-  ledger_.save();
+  job_journal_.attempt().set_single_holders(true);
+  job_journal_.save();
   throw Failure({Code::unavailable, what});
 }
 
 wire::Poll Run::next_poll(WorkerId worker) const {
   wire::Poll poll;
-  poll.set_epoch(ledger_.epoch());
-  poll.set_is_local(worker == crew_.self());
-  assign(poll.mutable_lost(), crew_.lost());
+  poll.set_epoch(job_journal_.epoch());
+  poll.set_is_local(worker == worker_group_.self());
+  assign(poll.mutable_lost(), worker_group_.lost());
   poll.set_known_panels(known_panels_[worker]);
   if (checkpoint_.lag() > Seconds(kMostLag * services_.settings.max_lost_work_s))
     poll.set_factor_below(history_.steps());
   return poll;
 }
 
-void Run::on_pulse(WorkerId worker, const wire::Pulse& pulse) {
-  const std::string& name = crew_.members()[worker].name;
-  known_panels_[worker] += pulse.panels_size();
-  for (const wire::PanelReport& report : pulse.panels()) {
-    demand(team_ && is_below(report.step(), tiling().blocks()), "a panel is in the matrix");
+void Run::on_poll_reply(WorkerId worker, const wire::PollReply& poll_reply) {
+  const std::string& name = worker_group_.members()[worker].name;
+  known_panels_[worker] += poll_reply.panels_size();
+  for (const wire::PanelReport& report : poll_reply.panels()) {
+    validate(team_ && is_below(report.step(), tiling().blocks()), "a panel is in the matrix");
     history_.record(id_of(report)) ? record(report) : void(disagreement_at_ = report.step());
   }
-  const pb::Attempt& attempt = ledger_.attempt();
-  if (scheduler::may_go_dense(ledger_.job()) && !attempt.reused_factors() && !pulse.panels().empty() &&
-      !setback_)
-    setback_ = poor_prospects(attempt, tiling(), reports_, resources_of(services_.settings, crew_, attempt));
-  if (pulse.has_disagreement_at()) disagreement_at_ = pulse.disagreement_at();
-  if (pulse.out_of_memory())
-    setback_ = {"out_of_memory", fmt::format("the factors outgrew the memory of {}", name)};
-  if (pulse.checkpoint_lost()) setback_ = lost_checkpoint();
-  services_.efforts.on_pulse(ledger_.attempt().factors(), ledger_.epoch(), crew_.size(),
-                             crew_.members()[worker], pulse);
-  pulses_[worker] = pulse;
+  const pb::Attempt& attempt = job_journal_.attempt();
+  if (scheduler::may_go_dense(job_journal_.job()) && !attempt.reused_factors() &&
+      !poll_reply.panels().empty() && !attempt_failure_)
+    attempt_failure_ =
+        poor_prospects(attempt, tiling(), reports_, resources_of(services_.settings, worker_group_, attempt));
+  if (poll_reply.has_disagreement_at()) disagreement_at_ = poll_reply.disagreement_at();
+  if (poll_reply.out_of_memory())
+    attempt_failure_ = {"out_of_memory", fmt::format("the factors outgrew the memory of {}", name)};
+  if (poll_reply.checkpoint_lost()) attempt_failure_ = lost_checkpoint();
+  services_.utilisations.on_poll_reply(job_journal_.attempt().factors(), job_journal_.epoch(),
+                                       worker_group_.size(), worker_group_.members()[worker], poll_reply);
+  poll_replies_[worker] = poll_reply;
   changed_.notify();
 }
 
 // A lost worker is one that is late for ever: its twins, and the other copies of its parts, take its place.
 bool Run::carry_on(const Fault& fault) {
-  if (!team_ || !survives(*team_, crew_.lost())) return false;
+  if (!team_ || !survives(*team_, worker_group_.lost())) return false;
   // If most are out of reach, the cut is more likely around the coordinator.
-  if (2 * std::ssize(crew_.lost()) >= crew_.size()) return false;
-  const auto is_lost = [this](WorkerId worker) { return crew_.is_lost(worker); };
-  for (WorkerId worker = 0; worker < crew_.size(); ++worker) {
+  if (2 * std::ssize(worker_group_.lost()) >= worker_group_.size()) return false;
+  const auto is_lost = [this](WorkerId worker) { return worker_group_.is_lost(worker); };
+  for (WorkerId worker = 0; worker < worker_group_.size(); ++worker) {
     const bool may_need_tiles =
-        !is_lost(worker) && has_columns(*team_, worker) && !pulses_[worker].has_tiles();
+        !is_lost(worker) && has_columns(*team_, worker) && !poll_replies_[worker].has_tiles();
     if (may_need_tiles && std::ranges::any_of(compressors_, is_lost)) return false;
   }
   probe("low_rank.carried_on");
-  JobLog{ledger_.job().id(), ledger_.epoch()}.warn("Going on, although {}", fault.cause);
-  carried_.recoveries.add(ledger_.job(), fault, history_.steps(), history_.steps());
+  JobLog{job_journal_.job().id(), job_journal_.epoch()}.warn("Going on, although {}", fault.cause);
+  carried_.recoveries.add(job_journal_.job(), fault, history_.steps(), history_.steps());
   return true;
 }
 
@@ -380,29 +391,29 @@ void Run::record(const wire::PanelReport& report) {
 }
 
 void Run::update_progress() {
-  pb::Job& job = ledger_.job();
+  pb::Job& job = job_journal_.job();
   pb::Progress& progress = *job.mutable_progress();
   progress.set_step(history_.steps());
   progress.set_triangular_solves(factors_ ? factors_->solves() : 0);
   carried_.recoveries.update(job, history_.steps(), finished());
-  Bytes wan_bytes = crew_.peers().wan_bytes();
-  for (const wire::Pulse& pulse : pulses_) wan_bytes += pulse.wan_bytes();
+  Bytes wan_bytes = worker_group_.peers().wan_bytes();
+  for (const wire::PollReply& poll_reply : poll_replies_) wan_bytes += poll_reply.wan_bytes();
   job.mutable_traffic()->set_solve_wan_bytes(traffic_before_.solve_wan_bytes() + wan_bytes);
   if (team_) {
-    describe_team(*team_, crew_, history_.steps() - first_step(), traffic_before_, job);
-    ledger_.attempt().set_twins(has_twins(*team_));
-    describe_factors(reports_, tiling().blocks(), ledger_.attempt());
+    describe_team(*team_, worker_group_, history_.steps() - first_step(), traffic_before_, job);
+    job_journal_.attempt().set_twins(has_twins(*team_));
+    describe_factors(reports_, tiling().blocks(), job_journal_.attempt());
   }
-  ledger_.attempt().set_growth(growth_.max_u);
-  note_growth(*ledger_.attempt().mutable_growth_curve(), history_.steps(), progress.steps(), growth_);
+  job_journal_.attempt().set_growth(growth_.max_u);
+  note_growth(*job_journal_.attempt().mutable_growth_curve(), history_.steps(), progress.steps(), growth_);
   estimate_time_left();
 }
 
 void Run::estimate_time_left() {
-  pb::Progress& progress = *ledger_.job().mutable_progress();
-  estimate_low_rank(ledger_.job(), first_step(), now() - began_);
+  pb::Progress& progress = *job_journal_.job().mutable_progress();
+  estimate_low_rank(job_journal_.job(), first_step(), now() - began_);
   if (carried_.rhs) carried_.rhs->add_to(progress);
-  show_low_rank_time(ledger_.job());
+  show_low_rank_time(job_journal_.job());
 }
 
 }  // namespace farsolve::job::low_rank

@@ -12,15 +12,15 @@ class Run final : public EpochRun {
   // As for DenseRun.
   static std::unique_ptr<EpochRun> begin(const EpochContext& context,
                                          const std::optional<pb::Attempt>& fresh);
-  static bool adopt(Ledger& ledger, const wire::FoundFactors& found);
+  static bool adopt(JobJournal& job_journal, const wire::FoundFactors& found);
 
   explicit Run(const EpochContext& context);
-  Index first_step() const override { return survivals_.history.steps(); }
+  Index first_step() const override { return recovered_.history.steps(); }
 
  private:
   Ending work() override;
   wire::Poll next_poll(WorkerId worker) const override;
-  void on_pulse(WorkerId worker, const wire::Pulse& pulse) override;
+  void on_poll_reply(WorkerId worker, const wire::PollReply& poll_reply) override;
   bool carry_on(const Fault& fault) override;
   void update_progress() override;
   Status commit() override { return checkpoint_.commit(); }
@@ -29,34 +29,34 @@ class Run final : public EpochRun {
   Ending solve();
   void prepare(const std::vector<std::vector<wire::StoredBlock>>& parts);
   void record_recovery(const Fault& fault, Index step_before);
-  std::optional<Setback> obtain_analysis();
-  std::optional<Setback> compress();
+  std::optional<AttemptFailure> obtain_analysis();
+  std::optional<AttemptFailure> compress();
   wire::Compressed ask_to_compress(const wire::Compress& common);
   void start_team();
   Ending factor_and_refine();
   void estimate_time_left();
-  Setback await_setback();
+  AttemptFailure await_attempt_failure();
   void record(const wire::PanelReport& report);
   [[noreturn]] void settle_disagreement(const std::string& what);
   const Tiling& tiling() const { return carried_.analysis->tiling; }
   bool finished() const { return team_ && history_.steps() == tiling().blocks(); }
 
   Checkpoint checkpoint_;
-  const Survivals survivals_;
+  const RecoveredState recovered_;
   History history_;
   std::map<Index, wire::PanelReport> reports_;  // by step
   Buffer encoded_analysis_;
   std::vector<WorkerId> compressors_;
   std::optional<Team> team_;
-  std::optional<SpreadFactors> factors_;
+  std::optional<DistributedFactors> factors_;
 
   const pb::Traffic traffic_before_;
   const Instant began_ = now();
-  std::vector<wire::Pulse> pulses_;
+  std::vector<wire::PollReply> poll_replies_;
   std::vector<Index> known_panels_;  // by worker
   lu::Growth growth_;
   std::optional<Index> disagreement_at_;
-  std::optional<Setback> setback_;
+  std::optional<AttemptFailure> attempt_failure_;
   Signal changed_;
 };
 

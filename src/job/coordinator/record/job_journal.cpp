@@ -1,16 +1,17 @@
 #include "job/coordinator/record/job_journal.hpp"
 
 namespace farsolve::job {
-Ledger::Ledger(const Services& services, const std::string& job_id, const control::Berth& berth)
+JobJournal::JobJournal(const Services& services, const std::string& job_id,
+                       const control::Allocation& allocation)
     : services_(services),
-      job_(services.jobs.begin_epoch(job_id, services.directory.self().name, berth).value()) {
+      job_(services.jobs.begin_epoch(job_id, services.directory.self().name, allocation).value()) {
   if (job_.attempts().empty() || attempt().outcome() != "running") return;
   entries_ = services.jobs.read_log(job_id, epoch()).value();
   // A record that was restored from the store has no log.
   if (entries_.empty()) job_.mutable_attempts()->RemoveLast();
 }
 
-std::vector<std::string> Ledger::running_jobs() const {
+std::vector<std::string> JobJournal::running_jobs() const {
   // A hint that shows this epoch shows all the earlier ones.
   auto queue = services_.jobs.queue();
   const auto shows_this_epoch = [this](const control::QueuePlace& place) {
@@ -25,8 +26,8 @@ std::vector<std::string> Ledger::running_jobs() const {
   return ids;
 }
 
-void Ledger::start_attempt(const pb::Attempt& attempt, Index steps,
-                           const google::protobuf::Message& first_entry, const std::string& activity) {
+void JobJournal::start_attempt(const pb::Attempt& attempt, Index steps,
+                               const google::protobuf::Message& first_entry, const std::string& activity) {
   *job_.add_attempts() = attempt;
   pb::Progress& progress = *job_.mutable_progress();
   progress.Clear();
@@ -38,14 +39,14 @@ void Ledger::start_attempt(const pb::Attempt& attempt, Index steps,
 }
 
 // A commit that failed or was cut short may have been written, so the stored checkpoint can be ahead of ours.
-void Ledger::save() {
+void JobJournal::save() {
   const auto change = [this](pb::Job& stored) {
     return copy_into(stored, stored.progress().checkpoint_step());
   };
   services_.jobs.update_in_epoch(job_.id(), epoch(), change).value();
 }
 
-Status Ledger::append(const google::protobuf::Message& entry, Index checkpoint_step) {
+Status JobJournal::append(const google::protobuf::Message& entry, Index checkpoint_step) {
   const std::string bytes = entry.SerializeAsString();
   const auto change = [&](pb::Job& stored) { return copy_into(stored, checkpoint_step); };
   const auto written = services_.jobs.write_log(job_.id(), epoch(), entries(), bytes, change);
@@ -54,12 +55,12 @@ Status Ledger::append(const google::protobuf::Message& entry, Index checkpoint_s
   return {};
 }
 
-Status Ledger::copy_into(pb::Job& stored, Index checkpoint_step) const {
+Status JobJournal::copy_into(pb::Job& stored, Index checkpoint_step) const {
   stored.set_state(job_.state());
   stored.set_reason(job_.reason());
   if (job_.state() == pb::QUEUED) stored.clear_coordinator();
-  if (job_.has_booked_for()) stored.set_booked_for(job_.booked_for());
-  *stored.mutable_berth() = job_.berth();
+  if (job_.has_reserved_for()) stored.set_reserved_for(job_.reserved_for());
+  *stored.mutable_allocation() = job_.allocation();
   *stored.mutable_progress() = job_.progress();
   stored.mutable_progress()->set_checkpoint_step(checkpoint_step);
   *stored.mutable_attempts() = job_.attempts();

@@ -7,10 +7,10 @@ namespace farsolve::job {
 
 // The coordinator's copy of a job's record and log during one epoch. Every write is fenced by the
 // epoch. A call that throws may still have written, so the next epoch reads everything afresh.
-class Ledger {
+class JobJournal {
  public:
   // Begins the epoch.
-  Ledger(const Services& services, const std::string& job_id, const control::Berth& berth);
+  JobJournal(const Services& services, const std::string& job_id, const control::Allocation& allocation);
 
   pb::Job& job() { return job_; }
   Epoch epoch() const { return job_.epoch(); }
@@ -24,7 +24,7 @@ class Ledger {
   template <class Message>
   Message entry(Index sequence) const {
     Message message;
-    demand(parse_bounded(entries_.at(sequence), message), "etcd returns what was written");
+    validate(parse_bounded(entries_.at(sequence), message), "etcd returns what was written");
     return message;
   }
 

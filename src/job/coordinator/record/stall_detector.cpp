@@ -15,8 +15,8 @@ constexpr Index kStallsThatPause = 3;
 // Looking for the input asks every worker, which the recovery from an ordinary fault should not wait for.
 constexpr Index kFailuresThatRaiseDoubt = 3;
 // A pause drops the job's tiles, so workers that are only restarting get this long.
-constexpr Seconds kPatienceForInput{10};
-constexpr Seconds kPatienceForRefusals{60};
+constexpr Seconds kTimeoutForInput{10};
+constexpr Seconds kTimeoutForRefusals{60};
 
 // Nodes and links come back, and so does the quorum. A full disk or a broken record stays as it is.
 bool may_pass(const Error& failure) {
@@ -31,22 +31,22 @@ Seconds time_since(std::optional<Instant>& since, bool holds) {
 
 }  // namespace
 
-ProgressWatch::Mark ProgressWatch::mark_of(const pb::Job& job) {
+StallDetector::Mark StallDetector::mark_of(const pb::Job& job) {
   const pb::Progress& progress = job.progress();
   return {job.attempts_size(),         progress.step(),         progress.flops(),
           progress.solved_rhs_count(), progress.result_waits(), progress.triangular_solves()};
 }
 
 // It doubles, so that a phase that is only slow gets to its end.
-Seconds ProgressWatch::patience() const {
+Seconds StallDetector::timeout() const {
   return Seconds(services_.settings.stall_timeout_s * std::exp2(double(standstill_.stalls)));
 }
 
 // Replaying lost tiles gets no further than before, and yet is no stall: any change counts here.
-void ProgressWatch::watch(const pb::Job& job) {
+void StallDetector::watch(const pb::Job& job) {
   Mark latest = mark_of(job);
   Seconds still{};
-  while (still < patience()) {
+  while (still < timeout()) {
     sleep_for(kTick);
     still = std::exchange(latest, mark_of(job)) == mark_of(job) ? still + kTick : Seconds(0);
     if (latest > furthest_) furthest_ = latest, standstill_ = {};
@@ -54,23 +54,23 @@ void ProgressWatch::watch(const pb::Job& job) {
   throw Failure(error(Code::unavailable, "the job made no progress for {:.0f} s", still.count()));
 }
 
-bool ProgressWatch::pause_if_hopeless(const pb::Job& job, const Error& failure, bool isolated) {
+bool StallDetector::pause_if_hopeless(const pb::Job& job, const Error& failure, bool isolated) {
   if (mark_of(job) > furthest_) furthest_ = mark_of(job), standstill_ = {};
-  if (now() - standstill_.since >= patience()) count_stall(job);
+  if (now() - standstill_.since >= timeout()) count_stall(job);
   if (isolated) return false;
   if (++standstill_.failures >= kFailuresThatRaiseDoubt) {
     if (const auto lack = lasting_lack_of_input(job)) return pause(job, pb::Pause::MISSING_INPUT, *lack);
     if (standstill_.input_missing_since) return false;
   }
   const Seconds refused = time_since(standstill_.refused_since, !may_pass(failure));
-  if (refused < kPatienceForRefusals && standstill_.stalls < kStallsThatPause) return false;
+  if (refused < kTimeoutForRefusals && standstill_.stalls < kStallsThatPause) return false;
   return pause(job, pb::Pause::REPEATED_FAILURE,
                fmt::format("It was set aside, because it keeps failing: {}. Its input is kept. It is tried "
                            "again, after a longer wait each time.",
                            failure.message));
 }
 
-void ProgressWatch::count_stall(const pb::Job& job) {
+void StallDetector::count_stall(const pb::Job& job) {
   probe("solve.job_stalled");
   standstill_.since = now();
   ++standstill_.stalls;
@@ -81,13 +81,13 @@ void ProgressWatch::count_stall(const pb::Job& job) {
   services_.jobs.update_in_epoch(job.id(), job.epoch(), count).value();
 }
 
-std::optional<std::string> ProgressWatch::lasting_lack_of_input(const pb::Job& job) {
+std::optional<std::string> StallDetector::lasting_lack_of_input(const pb::Job& job) {
   const MissingInput missing = find_missing_input(services_.store, job);
-  if (time_since(standstill_.input_missing_since, missing.any()) < kPatienceForInput) return std::nullopt;
+  if (time_since(standstill_.input_missing_since, missing.any()) < kTimeoutForInput) return std::nullopt;
   return reason_for(missing, job, services_.directory);
 }
 
-bool ProgressWatch::pause(const pb::Job& job, pb::Pause::Cause cause, const std::string& reason) {
+bool StallDetector::pause(const pb::Job& job, pb::Pause::Cause cause, const std::string& reason) {
   const auto change = [&](pb::Job& stored) -> Status {
     control::pause(stored, cause, reason);
     return {};

@@ -10,9 +10,9 @@ namespace farsolve::job {
 
 // Whether a running job is getting anywhere, judged by its record and the store alone, whatever solves it.
 // One for each job of a coordinator. Calls wait in a fiber, and throw Failure.
-class ProgressWatch {
+class StallDetector {
  public:
-  explicit ProgressWatch(const Services& services) : services_(services) {}
+  explicit StallDetector(const Services& services) : services_(services) {}
 
   // Runs beside an epoch that keeps `job` up to date, and throws once that has stood still for too long.
   [[noreturn]] void watch(const pb::Job& job);
@@ -34,7 +34,7 @@ class ProgressWatch {
   };
 
   static Mark mark_of(const pb::Job& job);
-  Seconds patience() const;
+  Seconds timeout() const;
   void count_stall(const pb::Job& job);
   std::optional<std::string> lasting_lack_of_input(const pb::Job& job);
   bool pause(const pb::Job& job, pb::Pause::Cause cause, const std::string& reason);

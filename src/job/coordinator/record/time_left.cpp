@@ -13,8 +13,8 @@ constexpr double kRhsBytesPerS = 4e6, kInputBytesPerS = 100e6;  // the second is
 constexpr Bytes kBatchBytes = 32 * kMiB;
 // Loading shows no progress, and refinement may take more passes, so neither counts as more nearly done.
 constexpr double kMostOfPhase = 0.9;
-// The booking's own pace weighs as much as this part of the job.
-constexpr double kWeightOfBooking = 0.3;
+// The reservation's own pace weighs as much as this part of the job.
+constexpr double kWeightOfReservation = 0.3;
 constexpr double kShortestPhase = 0.1;
 
 }  // namespace
@@ -30,7 +30,7 @@ Seconds refinement_left(const pb::Job& job, Seconds spent) {
 
 void estimate_low_rank(pb::Job& job, Index first_step, Seconds spent) {
   pb::Progress& progress = *job.mutable_progress();
-  const pb::ExpectedTime& expected = job.low_rank_berth().expected();
+  const pb::ExpectedTime& expected = job.low_rank_allocation().expected();
   const double load = std::max(expected.load_s(), kShortestPhase), factor = expected.factor_s();
   const double refine = std::max(expected.refine_s(), kShortestPhase), whole = load + factor + refine;
   const auto at_step = [&](Index step) { return load + factor * double(step) / double(progress.steps()); };
@@ -40,7 +40,8 @@ void estimate_low_rank(pb::Job& job, Index first_step, Seconds spent) {
   const double done =
       has_loaded ? at_step(progress.step()) + refine * refined : std::min(spent.count(), kMostOfPhase * load);
   const double gained = done - (first_step > 0 ? at_step(first_step) : 0);
-  const double pace = (spent.count() + kWeightOfBooking * whole) / (gained + kWeightOfBooking * whole);
+  const double pace =
+      (spent.count() + kWeightOfReservation * whole) / (gained + kWeightOfReservation * whole);
   progress.set_fraction(done / whole);
   progress.set_estimated_remaining_s(pace * (whole - done));
 }
@@ -48,7 +49,7 @@ void estimate_low_rank(pb::Job& job, Index first_step, Seconds spent) {
 void show_low_rank_time(pb::Job& job) {
   pb::Progress& progress = *job.mutable_progress();
   Seconds left(progress.estimated_remaining_s());
-  // The booking counts one right-hand side. Once a batch has been timed, the estimate has the others.
+  // The reservation counts one right-hand side. Once a batch has been timed, the estimate has the others.
   if (job.rhs_count() > 1 && progress.solved_rhs_count() == 0) {
     const Seconds refining(job.timing().refine_s());
     const Bytes size = job.n() * job.rhs_count() * entry_bytes(job.dtype());
@@ -74,8 +75,8 @@ void ProgressClock::update(pb::Job& job) {
   // Once a batch has been timed, the estimate has the others.
   if (progress.solved_rhs_count() == 0) left += refinement_left(job, refining_) - scheduler::kUsualRefinement;
   // The rate is the best so far, and at first there is none.
-  const Seconds booked(job.expected_dense_s() - job.timing().solve_s());
-  left += (1 - progress.fraction()) * std::max(Seconds(0), booked - left);
+  const Seconds reserved(job.expected_dense_s() - job.timing().solve_s());
+  left += (1 - progress.fraction()) * std::max(Seconds(0), reserved - left);
   left = std::max(left, kLeastLeft);
   progress.set_time_left_s(left.count());
   const std::pair reached(progress.step(), progress.flops());

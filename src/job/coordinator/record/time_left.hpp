@@ -9,8 +9,8 @@ namespace farsolve::job {
 // From the job's shape, less what has been spent on it. It never says that an overdue job is about to end.
 Seconds refinement_left(const pb::Job& job, Seconds spent);
 
-// Sets a low-rank attempt's fraction and estimated_remaining_s, which the queue does use: what the job was
-// booked for, at the pace of an epoch that began at `first_step` and has lasted for `spent`.
+// Sets a low-rank attempt's fraction and estimated_remaining_s, which the queue does use: the job's
+// reservation, at the pace of an epoch that began at `first_step` and has lasted for `spent`.
 void estimate_low_rank(pb::Job& job, Index first_step, Seconds spent);
 
 // Then sets its time_left_s and time_fraction, for people.

@@ -12,7 +12,7 @@ namespace {
 // The time constant with which the past fades.
 constexpr Seconds kMemory{10};
 constexpr Seconds kForgottenAfter{10};
-// A pulse this late means that its worker stood still. That is shown for a while.
+// A poll reply this late means that its worker stood still. That is shown for a while.
 constexpr Seconds kShortestPause{1};
 constexpr Seconds kPauseShownFor{60};
 // Less arithmetic than this says nothing of a worker's pace.
@@ -20,26 +20,27 @@ constexpr double kLeastComputingS = 0.2;
 
 }  // namespace
 
-EffortMeter::EffortMeter(Rpc& rpc)
-    : service_(rpc.serve<pb::AskEfforts, pb::Efforts>(
-          [this](const pb::AskEfforts&, Buffer) { return With<pb::Efforts>{efforts()}; })) {}
+UtilisationMeter::UtilisationMeter(Rpc& rpc)
+    : service_(rpc.serve<pb::AskUtilisations, pb::Utilisations>(
+          [this](const pb::AskUtilisations&, Buffer) { return With<pb::Utilisations>{utilisations()}; })) {}
 
-Result<pb::Efforts> EffortMeter::ask(Rpc& rpc, const Address& coordinator) {
-  return capture([&] { return rpc.call<pb::Efforts>(coordinator, pb::AskEfforts(), Seconds(3))->message; });
+Result<pb::Utilisations> UtilisationMeter::ask(Rpc& rpc, const Address& coordinator) {
+  return capture(
+      [&] { return rpc.call<pb::Utilisations>(coordinator, pb::AskUtilisations(), Seconds(3))->message; });
 }
 
-void EffortMeter::on_pulse(std::uint64_t id, Epoch epoch, Index crew_size, const Member& worker,
-                           const pb::solving::Pulse& pulse) {
+void UtilisationMeter::on_poll_reply(std::uint64_t id, Epoch epoch, Index worker_group_size,
+                                     const Member& worker, const pb::solving::PollReply& poll_reply) {
   if (!attempts_.contains(id)) forget_the_silent();
   Attempt& attempt = attempts_[id];
-  const Seconds expected = poll_interval(crew_size);
+  const Seconds expected = poll_interval(worker_group_size);
   if (now() - std::exchange(attempt.heard_at, now()) > expected + kShortestPause / 2)
     attempt.deaf_until = now();
 
   Trace& trace = attempt.traces[worker.name];
   const Instant before = std::exchange(trace.heard_at, now());
-  const double flops = pulse.timed_flops() - std::exchange(trace.total_flops, pulse.timed_flops());
-  const double computing_s = pulse.timed_s() - std::exchange(trace.total_s, pulse.timed_s());
+  const double flops = poll_reply.timed_flops() - std::exchange(trace.total_flops, poll_reply.timed_flops());
+  const double computing_s = poll_reply.timed_s() - std::exchange(trace.total_s, poll_reply.timed_s());
   if (std::exchange(trace.epoch, epoch) != epoch) return;
 
   const Seconds gap = now() - before;
@@ -53,14 +54,14 @@ void EffortMeter::on_pulse(std::uint64_t id, Epoch epoch, Index crew_size, const
   trace.available_s = kept * trace.available_s + gap.count() * worker.threads;
 }
 
-void EffortMeter::forget_the_silent() {
+void UtilisationMeter::forget_the_silent() {
   for (auto& [id, attempt] : attempts_)
     std::erase_if(attempt.traces,
                   [](const auto& one) { return now() - one.second.heard_at > kForgottenAfter; });
   std::erase_if(attempts_, [](const auto& attempt) { return attempt.second.traces.empty(); });
 }
 
-std::optional<double> EffortMeter::usual_rate(const Attempt& attempt) {
+std::optional<double> UtilisationMeter::usual_rate(const Attempt& attempt) {
   std::vector<double> rates;
   for (const auto& [name, trace] : attempt.traces) {
     if (trace.computing_s >= kLeastComputingS && trace.flops > 0)
@@ -70,25 +71,25 @@ std::optional<double> EffortMeter::usual_rate(const Attempt& attempt) {
   return median(std::move(rates));
 }
 
-pb::Efforts EffortMeter::efforts() {
+pb::Utilisations UtilisationMeter::utilisations() {
   forget_the_silent();
-  std::map<std::string, pb::Effort> by_name;
+  std::map<std::string, pb::Utilisation> by_name;
   for (const auto& [id, attempt] : attempts_) {
     const std::optional<double> usual = usual_rate(attempt);
     for (const auto& [name, trace] : attempt.traces) {
-      pb::Effort& effort = by_name[name];
-      effort.set_worker(name);
+      pb::Utilisation& utilisation = by_name[name];
+      utilisation.set_worker(name);
       if (trace.available_s > 0)
-        effort.set_busy(std::min(1.0, effort.busy() + trace.computing_s / trace.available_s));
+        utilisation.set_busy(std::min(1.0, utilisation.busy() + trace.computing_s / trace.available_s));
       // A slow machine is slow in each of its jobs.
       if (usual && trace.computing_s >= kLeastComputingS)
-        effort.set_pace(std::max<double>(effort.pace(), trace.flops / trace.computing_s / *usual));
+        utilisation.set_pace(std::max<double>(utilisation.pace(), trace.flops / trace.computing_s / *usual));
       if (now() - trace.paused_at < kPauseShownFor)
-        effort.set_paused_s(std::max<double>(effort.paused_s(), trace.pause.count()));
+        utilisation.set_paused_s(std::max<double>(utilisation.paused_s(), trace.pause.count()));
     }
   }
-  pb::Efforts all;
-  for (auto& [name, effort] : by_name) *all.add_workers() = std::move(effort);
+  pb::Utilisations all;
+  for (auto& [name, utilisation] : by_name) *all.add_workers() = std::move(utilisation);
   return all;
 }
 

@@ -11,20 +11,20 @@
 
 namespace farsolve::job {
 
-// How busy and how fast each worker has been of late, for people to see. It reads the pulses that a
+// How busy and how fast each worker has been of late, for people to see. It reads the poll replies that a
 // coordinator gets anyway, and no decision rests on it. One in every worker.
-class EffortMeter {
+class UtilisationMeter {
  public:
-  explicit EffortMeter(Rpc& rpc);
+  explicit UtilisationMeter(Rpc& rpc);
 
   // Never waits. `attempt` tells apart the jobs that share a worker, and the precisions of one job.
-  void on_pulse(std::uint64_t attempt, Epoch epoch, Index crew_size, const Member& worker,
-                const pb::solving::Pulse& pulse);
+  void on_poll_reply(std::uint64_t attempt, Epoch epoch, Index worker_group_size, const Member& worker,
+                     const pb::solving::PollReply& poll_reply);
   // Of the workers that have had a job of this coordinator in the last seconds.
-  pb::Efforts efforts();
+  pb::Utilisations utilisations();
 
   // The same, from the coordinator. Waits in a fiber.
-  static Result<pb::Efforts> ask(Rpc& rpc, const Address& coordinator);
+  static Result<pb::Utilisations> ask(Rpc& rpc, const Address& coordinator);
 
  private:
   // One worker in one attempt.

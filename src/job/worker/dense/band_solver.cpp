@@ -29,8 +29,8 @@ std::span<const std::int32_t> as_span(const Field& field) {
 Op op_of(const wire::Substitute& request) { return request.adjoint() ? Op::adjoint : Op::plain; }
 
 // One triangle of one solve, with the slabs in the order in which it takes them.
-struct Course {
-  Course(const lu::BandPlan& plan, const wire::Substitute& request, Triangle of)
+struct SweepOrder {
+  SweepOrder(const lu::BandPlan& plan, const wire::Substitute& request, Triangle of)
       : solve(request), triangle(of), op(op_of(request)) {
     for (Index turn = 0, count = std::ssize(plan.slabs); turn < count; ++turn) {
       const Index slab = is_first() ? turn : count - 1 - turn;
@@ -101,9 +101,9 @@ class BandSolverOf final : public BandSolver {
   }
 
   bool has_patch(const wire::GetPatch& request) const override {
-    demand(is_below(request.slab(), std::ssize(plan_.slabs)) &&
-               factors_.shard.tiles.contains(layout_.tile(request.tile())),
-           "a patch is of one of this worker's tiles");
+    validate(is_below(request.slab(), std::ssize(plan_.slabs)) &&
+                 factors_.shard.tiles.contains(layout_.tile(request.tile())),
+             "a patch is of one of this worker's tiles");
     const lu::Tile& tile = factors_.shard.tiles.at(layout_.tile(request.tile()));
     return tile.finished() && !tile.busy &&
            factors_.shard.log.steps() >= plan_.slabs.at(request.slab()).rows().end_step;
@@ -127,8 +127,8 @@ class BandSolverOf final : public BandSolver {
   // op(L·U)⁻¹. The worker's tiles and each of its slabs take part by themselves, as their inputs come.
   void substitute(const wire::Substitute& request, const Buffer& own_slabs) override {
     check(request);
-    demand(factors_.complete(), "a solve follows the factorisation");
-    const Course first(plan_, request, lu::first_triangle(op_of(request))),
+    validate(factors_.complete(), "a solve follows the factorisation");
+    const SweepOrder first(plan_, request, lu::first_triangle(op_of(request))),
         second(plan_, request, lu::second_triangle(op_of(request)));
     std::vector<std::function<void()>> parts{[&] { sweep(first); }, [&] { sweep(second); }};
     for (Index number = 0, offset = 0; number < std::ssize(plan_.slabs); ++number) {
@@ -138,7 +138,7 @@ class BandSolverOf final : public BandSolver {
         parts.push_back([&, number] { host(second, number, unknowns_of(first, number)); });
       if (!slab.serves(first.triangle)) continue;
       const Bytes size = slab.columns.size() * request.rhs_count() * Bytes(sizeof(T));
-      demand(offset + size <= own_slabs.size(), "a solve comes with its right-hand sides");
+      validate(offset + size <= own_slabs.size(), "a solve comes with its right-hand sides");
       const Matrix<T> b(own_slabs.slice(offset, size), slab.columns.size(), request.rhs_count());
       offset += size;
       parts.push_back([&, number, b] { host(first, number, b); });
@@ -148,29 +148,30 @@ class BandSolverOf final : public BandSolver {
 
   Buffer contribute(const wire::Contribute& request, const Buffer& partial_sums) override {
     check(request.solve());
-    const lu::Stretch& columns = own_slab(request.slab()).columns;
-    demand(all_between(request.gives(), columns.first, columns.end) &&
-               all_between(request.needs(), columns.first, columns.end),
-           "a contribution is to its slab's rows");
-    const Course course(plan_, request.solve(), request.lower() ? Triangle::lower : Triangle::upper);
-    demand(plan_.slabs[request.slab()].serves(course.triangle), "a contribution is to its slab's triangle");
-    const auto meeting = attend(course, request.slab());
+    const lu::StepRange& columns = own_slab(request.slab()).columns;
+    validate(all_between(request.gives(), columns.first, columns.end) &&
+                 all_between(request.needs(), columns.first, columns.end),
+             "a contribution is to its slab's rows");
+    const SweepOrder sweep_order(plan_, request.solve(), request.lower() ? Triangle::lower : Triangle::upper);
+    validate(plan_.slabs[request.slab()].serves(sweep_order.triangle),
+             "a contribution is to its slab's triangle");
+    const auto reduction = attend(sweep_order, request.slab());
     const Index origin = columns.first;
     if (request.awaited()) {
-      numeric::add_to_rows<T>(meeting->sums, as_span(request.gives()),
-                              Matrix<T>(partial_sums, request.gives_size(), meeting->sums.cols), origin);
-      if (--meeting->awaited == 0) meeting->changed.notify();
+      numeric::add_to_rows<T>(reduction->sums, as_span(request.gives()),
+                              Matrix<T>(partial_sums, request.gives_size(), reduction->sums.cols), origin);
+      if (--reduction->awaited == 0) reduction->changed.notify();
     }
     if (request.needs().empty()) return {};
-    meeting->changed.wait([&] { return meeting->solved; });
-    return numeric::gather_rows<T>(meeting->sums, as_span(request.needs()), origin).buffer();
+    reduction->changed.wait([&] { return reduction->solved; });
+    return numeric::gather_rows<T>(reduction->sums, as_span(request.needs()), origin).buffer();
   }
 
  private:
   using Gift = lu::Patch<T>;  // of partial sums
 
-  // The partial sums for one slab in one course, which become its unknowns.
-  struct Meeting {
+  // The partial sums for one slab in one sweep, which become its unknowns.
+  struct Reduction {
     Matrix<T> sums;
     Index awaited;  // contributions
     Index absent;   // callers, awaited or not, and the owner
@@ -179,14 +180,14 @@ class BandSolverOf final : public BandSolver {
   };
 
   const Slab& own_slab(Index number) const {
-    demand(is_below(number, std::ssize(plan_.slabs)) && plan_.slabs[number].owner == peers_.self(),
-           "a slab is with its owner");
+    validate(is_below(number, std::ssize(plan_.slabs)) && plan_.slabs[number].owner == peers_.self(),
+             "a slab is with its owner");
     return plan_.slabs[number];
   }
 
   void check(const wire::Substitute& solve) const {
-    demand(0 < solve.rhs_count() && solve.rhs_count() <= kMostUnknowns / layout_.n(),
-           "a solve has right-hand sides");
+    validate(0 < solve.rhs_count() && solve.rhs_count() <= kMostUnknowns / layout_.n(),
+             "a solve has right-hand sides");
   }
 
   Bytes own_bytes_before(Index number) const {
@@ -198,7 +199,7 @@ class BandSolverOf final : public BandSolver {
   }
 
   lu::Growth finish(lu::GatheredSlab<T>& gathered, Index step) const {
-    demand(factors_.scaling.has_value(), "the input is loaded before slabs are gathered");
+    validate(factors_.scaling.has_value(), "the input is loaded before slabs are gathered");
     lu::Growth growth = gathered.finish(step);
     growth.zero_pivot |=
         pivots_drowned(factors_.attempt, *factors_.scaling, layout_.width(step), growth.max_u);
@@ -222,7 +223,7 @@ class BandSolverOf final : public BandSolver {
       request.set_tile(layout_.number({i % groups, step}));
       const auto reply = peers_.call<wire::Patch>(placement_.holders[request.tile()], request).value();
       const auto& rows = reply.message.rows();
-      demand(all_between(rows, slab.rows().first, slab.rows().end), "a patch is of its slab's rows");
+      validate(all_between(rows, slab.rows().first, slab.rows().end), "a patch is of its slab's rows");
       const auto permit = one_at_a_time.acquire();
       offload(Lane::compute, [&, last = ++arrived[step] == groups] {
         gathered.add(step, {{rows.begin(), rows.end()}, {reply.payload, rows.size(), layout_.width(step)}});
@@ -239,14 +240,15 @@ class BandSolverOf final : public BandSolver {
   }
 
   // The first band has no earlier unknowns to wait for, and the last one's are of no use to any tile.
-  void sweep(const Course& course) {
+  void sweep(const SweepOrder& sweep_order) {
     const lu::FactorIndex& tiles = index();
     std::optional<lu::Sweep<T>> sweep;
-    offload(Lane::compute,
-            [&] { sweep.emplace(tiles, course.triangle, course.op, course.solve.rhs_count()); });
+    offload(Lane::compute, [&] {
+      sweep.emplace(tiles, sweep_order.triangle, sweep_order.op, sweep_order.solve.rhs_count());
+    });
     Semaphore one_at_a_time(1);
-    for (const std::vector<Index>& band : course.bands) {
-      const bool first = &band == &course.bands.front(), last = &band == &course.bands.back();
+    for (const std::vector<Index>& band : sweep_order.bands) {
+      const bool first = &band == &sweep_order.bands.front(), last = &band == &sweep_order.bands.back();
       std::vector<std::optional<Gift>> gifts(band.size());
       offload(Lane::compute, [&] {
         for (Index i = 0; !first && i < std::ssize(band); ++i)
@@ -254,7 +256,8 @@ class BandSolverOf final : public BandSolver {
       });
       for_each_index(std::ssize(band), std::ssize(band), [&](Index i) {
         const Slab& slab = plan_.slabs[band[i]];
-        const Matrix<T> unknowns = visit(course, band[i], gifts[i], last ? Positions() : sweep->needs(slab));
+        const Matrix<T> unknowns =
+            visit(sweep_order, band[i], gifts[i], last ? Positions() : sweep->needs(slab));
         if (unknowns.rows == 0) return;
         const auto permit = one_at_a_time.acquire();
         offload(Lane::compute, [&] { sweep->learn(slab, unknowns); });
@@ -264,7 +267,7 @@ class BandSolverOf final : public BandSolver {
 
   // The slabs of a triangle that have columns in common with this one.
   std::vector<Index> overlapping(Index slab, Triangle triangle) const {
-    const lu::Stretch& own = plan_.slabs[slab].columns;
+    const lu::StepRange& own = plan_.slabs[slab].columns;
     std::vector<Index> found;
     for (Index number = 0; number < std::ssize(plan_.slabs); ++number) {
       const Slab& other = plan_.slabs[number];
@@ -275,8 +278,8 @@ class BandSolverOf final : public BandSolver {
   }
 
   // What the first course leaves for a slab of the second.
-  Matrix<T> unknowns_of(const Course& first, Index slab) {
-    const lu::Stretch& own = plan_.slabs[slab].columns;
+  Matrix<T> unknowns_of(const SweepOrder& first, Index slab) {
+    const lu::StepRange& own = plan_.slabs[slab].columns;
     const auto unknowns = Matrix<T>::zeros(own.size(), first.solve.rhs_count());
     const std::vector<Index> sources = overlapping(slab, first.triangle);
     for_each_index(std::ssize(sources), std::ssize(sources), [&](Index i) {
@@ -289,18 +292,19 @@ class BandSolverOf final : public BandSolver {
 
   // A slab is columns, so it adds to the later slabs' equations, and its adjoint needs the earlier slabs'
   // unknowns.
-  void host(const Course& course, Index slab, const Matrix<T>& b) {
+  void host(const SweepOrder& sweep_order, Index slab, const Matrix<T>& b) {
     gathered_.wait([&] { return slabs_.contains(slab); });
     const lu::GatheredSlab<T>& gathered = slabs_.at(slab);
-    const Course::Place place = course.place_of(slab);
-    const auto meeting = attend(course, slab);
+    const SweepOrder::Place place = sweep_order.place_of(slab);
+    const auto reduction = attend(sweep_order, slab);
     const Positions own = lu::positions_in(plan_.slabs[slab].columns);
     const auto add = [&](const Matrix<T>& sums) {
-      numeric::add_to_rows<T>(meeting->sums, own, sums, own[0]);
+      numeric::add_to_rows<T>(reduction->sums, own, sums, own[0]);
     };
     const auto product = [&](Index other, const Matrix<T>& x) {
       Matrix<T> sums;
-      offload(Lane::compute, [&] { sums = gathered.partial_sums(plan_.slabs[other].columns, course.op, x); });
+      offload(Lane::compute,
+              [&] { sums = gathered.partial_sums(plan_.slabs[other].columns, sweep_order.op, x); });
       return sums;
     };
     const auto with_each = [&](std::span<const Index> others, const auto& body) {
@@ -310,56 +314,57 @@ class BandSolverOf final : public BandSolver {
     };
 
     add(b);
-    if (course.op == Op::adjoint) {
+    if (sweep_order.op == Op::adjoint) {
       with_each(place.earlier, [&](Index other, const Positions& all) {
-        add(product(other, visit(course, other, std::nullopt, all)));
+        add(product(other, visit(sweep_order, other, std::nullopt, all)));
       });
     }
-    meeting->changed.wait([&] { return meeting->awaited == 0; });
-    offload(Lane::compute, [&] { gathered.solve(course.triangle, course.op, meeting->sums); });
-    meeting->solved = true;
-    meeting->changed.notify();
-    if (course.op == Op::plain) {
+    reduction->changed.wait([&] { return reduction->awaited == 0; });
+    offload(Lane::compute, [&] { gathered.solve(sweep_order.triangle, sweep_order.op, reduction->sums); });
+    reduction->solved = true;
+    reduction->changed.notify();
+    if (sweep_order.op == Op::plain) {
       with_each(place.later, [&](Index other, const Positions& all) {
-        visit(course, other, Gift{all, product(other, meeting->sums)}, {});
+        visit(sweep_order, other, Gift{all, product(other, reduction->sums)}, {});
       });
     }
   }
 
   // At the slab's owner.
-  std::shared_ptr<Meeting> attend(const Course& course, Index slab) {
-    const std::tuple key(course.solve.solve(), course.triangle, slab);
-    auto& entry = meetings_[key];
+  std::shared_ptr<Reduction> attend(const SweepOrder& sweep_order, Index slab) {
+    const std::tuple key(sweep_order.solve.solve(), sweep_order.triangle, slab);
+    auto& entry = reductions_[key];
     if (!entry) {
-      const Course::Place place = course.place_of(slab);
-      const bool plain = course.op == Op::plain;
+      const SweepOrder::Place place = sweep_order.place_of(slab);
+      const bool plain = sweep_order.op == Op::plain;
       const Index workers = std::ssize(plan_.workers),
                   neighbours = std::ssize(plain ? place.earlier : place.later);
-      entry = std::make_shared<Meeting>();
-      entry->sums = Matrix<T>::zeros(plan_.slabs[slab].columns.size(), course.solve.rhs_count());
+      entry = std::make_shared<Reduction>();
+      entry->sums = Matrix<T>::zeros(plan_.slabs[slab].columns.size(), sweep_order.solve.rhs_count());
       entry->awaited = (place.in_first_band ? 0 : workers) + (plain ? neighbours : 0);
       // The unknowns go on to the second course, and from there to the coordinator.
       const Index heirs =
-          course.is_first() ? std::ssize(overlapping(slab, lu::second_triangle(course.op))) : 1;
+          sweep_order.is_first() ? std::ssize(overlapping(slab, lu::second_triangle(sweep_order.op))) : 1;
       entry->absent = workers + neighbours + heirs + 1;
     }
-    const auto meeting = entry;
-    demand(meeting->sums.cols == course.solve.rhs_count(), "a solve has one width");
-    if (--meeting->absent == 0) meetings_.erase(key);
-    return meeting;
+    const auto reduction = entry;
+    validate(reduction->sums.cols == sweep_order.solve.rhs_count(), "a solve has one width");
+    if (--reduction->absent == 0) reductions_.erase(key);
+    return reduction;
   }
 
-  Matrix<T> visit(const Course& course, Index slab, const std::optional<Gift>& gift, const Positions& needs) {
+  Matrix<T> visit(const SweepOrder& sweep_order, Index slab, const std::optional<Gift>& gift,
+                  const Positions& needs) {
     wire::Contribute request;
-    *request.mutable_solve() = course.solve;
-    request.set_lower(course.triangle == Triangle::lower);
+    *request.mutable_solve() = sweep_order.solve;
+    request.set_lower(sweep_order.triangle == Triangle::lower);
     request.set_slab(slab);
     request.set_awaited(gift.has_value());
     if (gift) assign(request.mutable_gives(), gift->rows);
     assign(request.mutable_needs(), needs);
     const Buffer sums = gift ? gift->values.buffer() : Buffer();
     const Buffer unknowns = peers_.call<wire::Done>(plan_.slabs[slab].owner, request, sums).value().payload;
-    return {unknowns, std::ssize(needs), course.solve.rhs_count()};
+    return {unknowns, std::ssize(needs), sweep_order.solve.rhs_count()};
   }
 
   const Services& services_;
@@ -373,7 +378,7 @@ class BandSolverOf final : public BandSolver {
   std::optional<lu::FactorIndex> index_;
   std::map<Index, lu::GatheredSlab<T>> slabs_;
   Signal gathered_;
-  std::map<std::tuple<Index, Triangle, Index>, std::shared_ptr<Meeting>> meetings_;
+  std::map<std::tuple<Index, Triangle, Index>, std::shared_ptr<Reduction>> reductions_;
 };
 
 }  // namespace

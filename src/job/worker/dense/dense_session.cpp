@@ -9,11 +9,11 @@ constexpr Seconds kPatchInterval{0.1};
 
 }  // namespace
 
-Shift::Shift(const Services& services, std::shared_ptr<Factors> factors, wire::Prepare plan,
-             Timeline& timeline, ComputeTurns& turns)
+DenseSession::DenseSession(const Services& services, std::shared_ptr<Factors> factors, wire::Prepare plan,
+                           Timeline& timeline, ThreadScheduler& turns)
     : EpochSession(
           services, {plan.job_id(), plan.epoch()},
-          {services.rpc, {plan.crew().begin(), plan.crew().end()}, plan.self()}, *factors,
+          {services.rpc, {plan.worker_group().begin(), plan.worker_group().end()}, plan.self()}, *factors,
           {plan.matrix_bucket(), plan.layout().n(), plan.layout().rows_per_part(), plan.attempt().dtype()},
           decode(plan.parts())),
       plan_(std::move(plan)),
@@ -23,7 +23,7 @@ Shift::Shift(const Services& services, std::shared_ptr<Factors> factors, wire::P
   SavedTiles saved;
   std::vector<lu::TileId> missing = adopt_plan(*factors_, plan_, services);
   trim_warm_memory(*factors_, bands_->memory_needed());
-  fetch_handovers(peers_, *factors_, plan_, missing);
+  fetch_migrations(peers_, *factors_, plan_, missing);
   prepared_ = restore_tiles(services, *factors_, plan_, missing, saved);
   if (plan_.wants_scaling() && factors_->scaling)
     prepared_.set_scaling(std::string(encode(*factors_->scaling).view()));
@@ -36,7 +36,7 @@ Shift::Shift(const Services& services, std::shared_ptr<Factors> factors, wire::P
       prepared_.restored_size(), plan_.parts_size());
 }
 
-Shift::~Shift() {
+DenseSession::~DenseSession() {
   driver_->hold(true);
   end_requests();
   trim_warm_memory(*factors_);
@@ -44,48 +44,48 @@ Shift::~Shift() {
               driver_->timed_flops() / 1e9, driver_->timed().count(), double(peers_.wan_bytes()) / 1e6);
 }
 
-void Shift::start(const wire::Start& request) {
+void DenseSession::start(const wire::Start& request) {
   drop_given_away(*factors_);
   driver_->start(request.split_products() ? numeric::Multiplication::split : numeric::Multiplication::full);
   // The tiles bear the mark into the jobs that reuse them.
   if (request.has_split_products()) factors_->attempt.set_split_products(request.split_products());
 }
 
-With<wire::InputRead> Shift::load(const wire::InputPass& request, const Buffer& payload) {
+With<wire::InputRead> DenseSession::load(const wire::InputPass& request, const Buffer& payload) {
   return loader_.load(request, payload);
 }
 
-wire::Pulse Shift::report(const wire::Poll& request, Seconds interval) {
+wire::PollReply DenseSession::report(const wire::Poll& request, Seconds interval) {
   snapshotter_->on_poll(request);
   driver_->progress().wait_for(interval, [&] { return driver_->finished() && !request.seen_finished(); });
   driver_->status().value();
 
   const lu::Shard& shard = factors_->shard;
-  wire::Pulse pulse;
+  wire::PollReply poll_reply;
   lu::Growth growth;
   for (const auto& [id, tile] : shard.tiles) {
     growth.include(tile.growth);
-    pulse.set_flops(pulse.flops() + shard.layout.flops(id, tile.step));
+    poll_reply.set_flops(poll_reply.flops() + shard.layout.flops(id, tile.step));
   }
-  *pulse.mutable_growth() = encode(growth);
-  *pulse.mutable_later() = winners_since(shard.log, request.known_steps());
-  pulse.set_finished(driver_->finished());
-  pulse.set_timed_flops(driver_->timed_flops());
-  pulse.set_timed_s(driver_->timed().count());
-  return pulse;
+  *poll_reply.mutable_growth() = encode(growth);
+  *poll_reply.mutable_later() = winners_since(shard.log, request.known_steps());
+  poll_reply.set_finished(driver_->finished());
+  poll_reply.set_timed_flops(driver_->timed_flops());
+  poll_reply.set_timed_s(driver_->timed().count());
+  return poll_reply;
 }
 
-lu::Growth Shift::gather(Index slab) {
+lu::Growth DenseSession::gather(Index slab) {
   driver_->set_window(engine_window(*factors_, services_.directory.self().memory, bands_->memory_needed()));
   return bands_->gather(slab);
 }
 
-With<wire::Patch> Shift::patch(const wire::GetPatch& request) {
+With<wire::Patch> DenseSession::patch(const wire::GetPatch& request) {
   // The driver signals only the end of its last tile.
   while (!driver_->progress().wait_for(kPatchInterval, [&] { return bands_->has_patch(request); })) continue;
   return bands_->patch(request);
 }
 
-void Shift::on_loss(WorkerId peer) { driver_->on_loss(peer); }
+void DenseSession::on_loss(WorkerId peer) { driver_->on_loss(peer); }
 
 }  // namespace farsolve::job

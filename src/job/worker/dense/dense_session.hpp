@@ -10,12 +10,12 @@
 namespace farsolve::job {
 
 // A worker's session in an epoch of a dense attempt.
-class Shift final : public EpochSession {
+class DenseSession final : public EpochSession {
  public:
   // Waits while tiles are restored from snapshots.
-  Shift(const Services& services, std::shared_ptr<Factors> factors, wire::Prepare plan, Timeline& timeline,
-        ComputeTurns& turns);
-  ~Shift() override;
+  DenseSession(const Services& services, std::shared_ptr<Factors> factors, wire::Prepare plan,
+               Timeline& timeline, ThreadScheduler& turns);
+  ~DenseSession() override;
 
   const wire::Prepared& prepared() const { return prepared_; }
   EngineDriver& driver() { return *driver_; }
@@ -28,7 +28,7 @@ class Shift final : public EpochSession {
 
  private:
   With<wire::InputRead> load(const wire::InputPass& request, const Buffer& payload) override;
-  wire::Pulse report(const wire::Poll& request, Seconds interval) override;
+  wire::PollReply report(const wire::Poll& request, Seconds interval) override;
   void on_loss(WorkerId peer) override;
 
   const wire::Prepare plan_;

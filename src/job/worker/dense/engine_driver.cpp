@@ -30,7 +30,7 @@ lu::PieceId decode(const wire::PieceName& name) {
 }  // namespace
 
 EngineDriver::EngineDriver(const Services& services, Peers& peers, Factors& factors,
-                           const wire::Prepare& plan, Timeline& timeline, ComputeTurns& turns)
+                           const wire::Prepare& plan, Timeline& timeline, ThreadScheduler& turns)
     : runtime_(services.runtime),
       peers_(peers),
       timeline_(timeline),
@@ -39,7 +39,7 @@ EngineDriver::EngineDriver(const Services& services, Peers& peers, Factors& fact
               engine_window(factors, services.directory.self().memory)),
       claim_(turns, plan.seniority(), [this] { return launch_task(); }),
       scope_(services.runtime) {
-  if (services.settings.lend_tiles == 0) engine_.forbid_loans();
+  if (services.settings.lend_tiles == 0) engine_.forbid_steals();
 }
 
 EngineDriver::~EngineDriver() {

@@ -14,7 +14,7 @@ namespace farsolve::job {
 class EngineDriver {
  public:
   EngineDriver(const Services& services, Peers& peers, Factors& factors, const wire::Prepare& plan,
-               Timeline& timeline, ComputeTurns& turns);
+               Timeline& timeline, ThreadScheduler& turns);
   // Completes the operations that have started, so that every tile is left at a whole step.
   ~EngineDriver();
 
@@ -60,7 +60,7 @@ class EngineDriver {
   Index pieces_received_ = 0;
   std::set<WorkerId> lossy_peers_;
   Signal progress_;
-  ComputeTurns::Claim claim_;
+  ThreadScheduler::Claim claim_;
   Scope scope_;
 };
 

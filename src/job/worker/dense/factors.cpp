@@ -90,14 +90,14 @@ void Factors::describe(wire::FoundFactors& found) const {
   found.set_tiles(std::ssize(shard.tiles));
 }
 
-void Factors::describe(const wire::Fence& fence, wire::Remains& remains) {
+void Factors::describe(const wire::Fence& fence, wire::SurvivingState& surviving) {
   shard.tiles.merge(std::exchange(given_away, {}));
-  remains.set_steps(shard.log.steps());
-  remains.set_fingerprint(shard.log.fingerprint(remains.steps()));
+  surviving.set_steps(shard.log.steps());
+  surviving.set_fingerprint(shard.log.fingerprint(surviving.steps()));
   if (shard.log.starts_with(fence.steps(), fence.fingerprint()))
-    *remains.mutable_later() = winners_since(shard.log, fence.steps());
+    *surviving.mutable_later() = winners_since(shard.log, fence.steps());
   for (const auto& [id, tile] : shard.tiles) {
-    if (tile.history() > 0) *remains.add_tiles() = state_of(tile, shard);
+    if (tile.history() > 0) *surviving.add_tiles() = state_of(tile, shard);
   }
 }
 

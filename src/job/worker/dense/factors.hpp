@@ -22,7 +22,7 @@ struct Factors final : HeldFactors {
   Bytes memory_while_factoring() const override;
   Bytes memory_while_refining() const override;
   void describe(wire::FoundFactors& found) const override;
-  void describe(const wire::Fence& fence, wire::Remains& remains) override;
+  void describe(const wire::Fence& fence, wire::SurvivingState& surviving) override;
 
   Bytes bytes() const;  // of the tiles
   Bytes slab_bytes() const;
@@ -30,7 +30,7 @@ struct Factors final : HeldFactors {
   lu::Shard shard;
   std::map<lu::Slab, Buffer> slabs;           // that are gathered whole
   std::map<lu::TileId, lu::Tile> given_away;  // until the epoch starts, for their new holders to fetch
-  Buffer warm;                                // pages for new tiles and slabs, until the shift ends
+  Buffer warm;                                // pages for new tiles and slabs, until the session ends
   Bytes resident_bytes = 0;                   // the rest may be paged out to disk
 };
 

@@ -9,8 +9,8 @@
 namespace farsolve::job {
 namespace {
 
+using numeric::Equilibration;
 using numeric::Matrix;
-using numeric::Survey;
 
 // The column blocks of one row group that one worker is waiting for.
 struct Order {
@@ -48,11 +48,11 @@ TileLoader::TileLoader(const Services& services, Peers& peers, const matrix::Sto
 
 With<wire::InputRead> TileLoader::load(const wire::InputPass& request, const Buffer& payload) {
   check(request, plan_);
-  if (request.task() == wire::InputPass::SURVEY) {
-    Survey survey(layout_.n());
-    deal(request, &survey);
+  if (request.task() == wire::InputPass::EQUILIBRATE) {
+    Equilibration equilibration(layout_.n());
+    deal(request, &equilibration);
     With<wire::InputRead> found;
-    offload(Lane::compute, [&] { found.payload = survey.encode(); });
+    offload(Lane::compute, [&] { found.payload = equilibration.encode(); });
     return found;
   }
   factors_.scaling = decode_scaling(payload.view(), layout_.n());
@@ -64,24 +64,24 @@ With<wire::InputRead> TileLoader::load(const wire::InputPass& request, const Buf
   return {};
 }
 
-void TileLoader::deal(const wire::InputPass& request, Survey* survey) {
+void TileLoader::deal(const wire::InputPass& request, Equilibration* equilibration) {
   auto orders = orders_by_group(request, plan_, layout_);
   const std::vector<int> zeros(layout_.n());
-  numeric::Scaling scaling = survey ? numeric::Scaling{zeros, zeros} : *factors_.scaling;
-  Semaphore surveying(1), in_flight(kRowBytesInFlight);
+  numeric::Scaling scaling = equilibration ? numeric::Scaling{zeros, zeros} : *factors_.scaling;
+  Semaphore equilibrating(1), in_flight(kRowBytesInFlight);
   Status delivered;
   Scope deliveries;
   rows_.for_each_part([&](const matrix::Part& stored) {
     const Index part = stored.index, first_row = layout_.first_row(part);
     const std::vector<Order>& of_group = orders[layout_.group_of_part()[part]];
-    if (!survey && of_group.empty()) return;
+    if (!equilibration && of_group.empty()) return;
     const Buffer bytes = rows_.read(stored);
     const Index height = layout_.rows_in_part(part);
-    if (survey) {
-      const auto permit = surveying.acquire();
+    if (equilibration) {
+      const auto permit = equilibrating.acquire();
       offload(Lane::compute, [&] {
         with_entry(plan_.attempt().dtype(), [&]<class E>(E) {
-          std::ranges::copy(survey->add(first_row, rows_.rows_in<E>(bytes)),
+          std::ranges::copy(equilibration->add(first_row, rows_.rows_in<E>(bytes)),
                             scaling.row_exponents.begin() + first_row);
         });
       });
@@ -117,7 +117,7 @@ void TileLoader::scale_columns(const wire::InputPass& request) {
   for_each_index(request.empty_tiles_size(), services_.directory.self().threads, [&](Index i) {
     if (plan_.holders(request.empty_tiles(i)) != peers_.self()) return;
     const lu::Tile& tile = factors_.shard.tiles.at(layout_.tile(request.empty_tiles(i)));
-    demand(tile.history() == 0, "only tiles at step 0 are scaled");
+    validate(tile.history() == 0, "only tiles at step 0 are scaled");
     offload(Lane::compute, [&] {
       with_scalar(plan_.attempt(), [&]<class T>(T) {
         numeric::scale_columns<T>(scaling, std::span(columns).subspan(layout_.first_col(tile.id.column)),
@@ -138,7 +138,7 @@ void TileLoader::receive(const wire::PartRows& rows, const Buffer& elements) {
       for (const Index column : rows.columns()) {
         const lu::Tile& tile = factors_.shard.tiles.at({layout_.group_of(first_row), column});
         const Index right = left + layout_.width(column);
-        demand(right <= slice.cols, "a part's rows come with all their columns");
+        validate(right <= slice.cols, "a part's rows come with all their columns");
         numeric::copy<T>(slice.col_range(left, right),
                          factors_.shard.matrix<T>(tile).row_range(top, top + height));
         left = right;

@@ -16,8 +16,8 @@ class TileLoader {
   void receive(const wire::PartRows& rows, const Buffer& elements);
 
  private:
-  // With a survey, it takes the rows' exponents from that.
-  void deal(const wire::InputPass& request, numeric::Survey* survey);
+  // With an equilibration, it takes the rows' exponents from that.
+  void deal(const wire::InputPass& request, numeric::Equilibration* equilibration);
   void scale_columns(const wire::InputPass& request);
 
   const Services& services_;

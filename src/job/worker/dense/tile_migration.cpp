@@ -9,17 +9,17 @@ constexpr Index kTilesInFlight = 3;
 
 }  // namespace
 
-void fetch_handovers(Peers& peers, Factors& factors, const wire::Prepare& plan,
-                     std::vector<lu::TileId>& missing) {
+void fetch_migrations(Peers& peers, Factors& factors, const wire::Prepare& plan,
+                      std::vector<lu::TileId>& missing) {
   lu::Shard& shard = factors.shard;
-  for_each_index(plan.handovers_size(), kTilesInFlight, [&](Index i) {
-    const wire::TileState& state = plan.handovers(i).tile();
+  for_each_index(plan.migrations_size(), kTilesInFlight, [&](Index i) {
+    const wire::TileState& state = plan.migrations(i).tile();
     const lu::TileId id = shard.layout.tile(state.number());
     if (!std::ranges::binary_search(missing, id)) return;
     wire::GetTile request;
     request.set_factors(factors.attempt.factors());
     *request.mutable_tile() = state;
-    const auto reply = peers.call<wire::Growth>(plan.handovers(i).from(), request);
+    const auto reply = peers.call<wire::Growth>(plan.migrations(i).from(), request);
     if (!reply || !fill_tile(shard, state, reply->payload, decode(reply->message))) return;
     std::erase(missing, id);
     probe("solve.moved_tile");

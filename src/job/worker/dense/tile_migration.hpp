@@ -8,8 +8,8 @@
 namespace farsolve::job {
 
 // Fills the tiles that the plan hands to this worker, and takes them off `missing`.
-void fetch_handovers(Peers& peers, Factors& factors, const wire::Prepare& plan,
-                     std::vector<lu::TileId>& missing);
+void fetch_migrations(Peers& peers, Factors& factors, const wire::Prepare& plan,
+                      std::vector<lu::TileId>& missing);
 
 // A copy of the tile, if it is at rest in just that state.
 With<wire::Growth> hand_over(const Factors& factors, const wire::TileState& state);

@@ -7,8 +7,8 @@
 
 namespace farsolve::job::low_rank {
 
+using numeric::Equilibration;
 using numeric::RowBlock;
-using numeric::Survey;
 
 namespace {
 
@@ -17,9 +17,9 @@ bool is_gathered(const wire::Compress& request, Index position) {
 }
 
 void check(const wire::SkeletonRows& rows, const Tiling& tiling) {
-  demand(rows.positions_size() == rows.columns_size() && all_below(rows.positions(), tiling.n()) &&
-             all_below(rows.columns(), tiling.blocks()),
-         "a skeleton's row is in a tile of the matrix");
+  validate(rows.positions_size() == rows.columns_size() && all_below(rows.positions(), tiling.n()) &&
+               all_below(rows.columns(), tiling.blocks()),
+           "a skeleton's row is in a tile of the matrix");
 }
 
 }  // namespace
@@ -28,18 +28,18 @@ Compressor::Compressor(const Services& services, Peers& peers, Epoch epoch, cons
                        Factors& factors)
     : services_(services), peers_(peers), epoch_(epoch), rows_(rows), factors_(factors) {}
 
-Buffer Compressor::survey() const {
+Buffer Compressor::equilibrate() const {
   const Index n = rows_.shape().n;
-  Survey by_largest(n), by_sum(n, numeric::RowNorm::sum);
-  Semaphore surveying(1);
+  Equilibration by_largest(n), by_sum(n, numeric::RowNorm::sum);
+  Semaphore equilibrating(1);
   rows_.for_each_part([&](const matrix::Part& part) {
     const Buffer bytes = rows_.read(part);
-    const auto permit = surveying.acquire();
+    const auto permit = equilibrating.acquire();
     const auto add_rows = [&]<class E>(E) {
       const RowBlock<E> block = rows_.rows_in<E>(bytes);
       for (Index i = 0; i < block.rows; ++i) {  // while the cache has the row
-        for (Survey* const survey : {&by_largest, &by_sum})
-          survey->add(rows_.shape().first_row(part.index) + i, RowBlock<E>{block.row(i).data(), 1, n});
+        for (Equilibration* const equilibration : {&by_largest, &by_sum})
+          equilibration->add(rows_.shape().first_row(part.index) + i, RowBlock<E>{block.row(i).data(), 1, n});
       }
     };
     offload(Lane::compute, [&] { with_entry(rows_.shape().dtype, add_rows); });
@@ -82,11 +82,11 @@ wire::Compressed Compressor::compress(const wire::Compress& request) {
 // Returns the strips that this worker is to compress. The rows that it has of them from earlier epochs stay.
 std::vector<Index> Compressor::begin_gathering(const wire::Compress& request) {
   const Tiling& tiling = factors_.tiling();
-  demand(request.compressors_size() == tiling.blocks() && all_below(request.compressors(), peers_.size()) &&
-             all_below(request.missing_strips(), tiling.blocks()) && row_sizes_.empty(),
-         "every strip has a compressor in the crew, once in an epoch");
-  demand(request.gathered().empty() || std::ssize(request.gathered()) == tiling.n(),
-         "every row is accounted for");
+  validate(request.compressors_size() == tiling.blocks() && all_below(request.compressors(), peers_.size()) &&
+               all_below(request.missing_strips(), tiling.blocks()) && row_sizes_.empty(),
+           "every strip has a compressor in the worker group, once in an epoch");
+  validate(request.gathered().empty() || std::ssize(request.gathered()) == tiling.n(),
+           "every row is accounted for");
   std::vector<Index> own;
   auto earlier = std::exchange(factors_.gathering, {});
   for (const Index strip : request.missing_strips()) {
@@ -228,15 +228,15 @@ Bytes Compressor::skeleton_row_size(Index column) const {
 void Compressor::receive(const wire::StripRows& message, const Buffer& rows) {
   changed_.wait([this] { return !row_sizes_.empty(); });
   const Tiling& tiling = factors_.tiling();
-  demand(all_below(message.positions(), tiling.n()), "a row is in the matrix");
+  validate(all_below(message.positions(), tiling.n()), "a row is in the matrix");
   Bytes offset = 0;
   for (const Index position : message.positions()) {
     const Index strip = tiling.block_of(position);
     const auto entry = factors_.gathering.find(strip);
-    demand(entry != factors_.gathering.end() && offset + row_size(strip) <= rows.size(),
-           "a row comes whole, to its strip");
+    validate(entry != factors_.gathering.end() && offset + row_size(strip) <= rows.size(),
+             "a row comes whole, to its strip");
     Buffer& row = entry->second.rows[position - tiling.starts[strip]];
-    demand(row.empty(), "a row comes once");
+    validate(row.empty(), "a row comes once");
     row = rows.slice(std::exchange(offset, offset + row_size(strip)), row_size(strip));
     if (--entry->second.missing == 0) changed_.notify();
   }
@@ -245,7 +245,7 @@ void Compressor::receive(const wire::StripRows& message, const Buffer& rows) {
 wire::SkeletonRows Compressor::skeletons(const wire::GetSkeletons& request) {
   changed_.wait([this] { return !row_sizes_.empty(); });
   const Tiling& tiling = factors_.tiling();
-  demand(all_below(request.positions(), tiling.n()), "a row is in the matrix");
+  validate(all_below(request.positions(), tiling.n()), "a row is in the matrix");
   wire::SkeletonRows wanted;
   for (const Index position : request.positions()) {
     const Index strip = tiling.block_of(position);
@@ -267,13 +267,13 @@ void Compressor::receive(const wire::SkeletonRows& message, const Buffer& rows) 
   for (int i = 0; i < message.positions_size(); ++i) {
     const Index strip = tiling.block_of(message.positions(i)), column = message.columns(i);
     const Bytes size = skeleton_row_size(column);
-    demand(skeletons_.contains(strip) && offset + size <= rows.size(), "a row comes whole, to its strip");
+    validate(skeletons_.contains(strip) && offset + size <= rows.size(), "a row comes whole, to its strip");
     Skeletons& skeletons = skeletons_.at(strip);
     const auto place =
         std::ranges::equal_range(skeletons.rows[column], message.positions(i) - tiling.starts[strip]);
-    demand(!place.empty(), "a row comes only if it is in the skeleton");
+    validate(!place.empty(), "a row comes only if it is in the skeleton");
     Buffer& row = skeletons.packed[column][place.begin() - skeletons.rows[column].begin()];
-    demand(row.empty(), "a row comes once");
+    validate(row.empty(), "a row comes once");
     row = rows.slice(std::exchange(offset, offset + size), size);
     if (--skeletons.missing == 0) changed_.notify();
   }
@@ -320,10 +320,10 @@ void Compressor::compress_strip(Index strip) {
 }
 
 Buffer Compressor::tiles(const wire::GetStripTiles& request) const {
-  demand(all_below(request.columns(), factors_.tiling().blocks()), "a column is in the matrix");
+  validate(all_below(request.columns(), factors_.tiling().blocks()), "a column is in the matrix");
   std::vector<Buffer> pieces;
   for (const Index strip : request.strips()) {
-    demand(factors_.strips.contains(strip), "a strip is asked of its compressor");
+    validate(factors_.strips.contains(strip), "a strip is asked of its compressor");
     for (const Index column : request.columns()) pieces.push_back(factors_.strips.at(strip)[column].bytes());
   }
   return join_buffers(pieces);

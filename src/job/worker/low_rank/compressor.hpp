@@ -14,7 +14,7 @@ class Compressor {
              Factors& factors);
 
   // By the rows' largest entries, and by their sums.
-  Buffer survey() const;
+  Buffer equilibrate() const;
   // Unless the worker has an analysis.
   void adopt(const Buffer& encoded_analysis);
   wire::Compressed compress(const wire::Compress& request);

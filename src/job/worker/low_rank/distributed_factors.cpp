@@ -16,8 +16,8 @@ constexpr Seconds kLateMargin{0.1}, kLateMarginInQueue{1};
 
 }  // namespace
 
-SpreadFactors::SpreadFactors(Peers& peers, Epoch epoch, std::vector<Slab> slabs, const Analysis& analysis,
-                             const History& history)
+DistributedFactors::DistributedFactors(Peers& peers, Epoch epoch, std::vector<Slab> slabs,
+                                       const Analysis& analysis, const History& history)
     : peers_(peers),
       epoch_(epoch),
       slabs_(std::move(slabs)),
@@ -26,7 +26,7 @@ SpreadFactors::SpreadFactors(Peers& peers, Epoch epoch, std::vector<Slab> slabs,
       usual_times_(2 * slabs_.size()),
       late_margin_(kLateMargin) {}
 
-void SpreadFactors::share_holders(Index turn) {
+void DistributedFactors::share_holders(Index turn) {
   late_margin_ = kLateMarginInQueue;
   for (Slab& slab : slabs_) {
     if (!slab.holders.empty())
@@ -35,7 +35,7 @@ void SpreadFactors::share_holders(Index turn) {
 }
 
 template <numeric::Entry E>
-numeric::RemoteSystem<E> SpreadFactors::as_remote() {
+numeric::RemoteSystem<E> DistributedFactors::as_remote() {
   return {.scaling = analysis_.scaling,
           .factor_roundoff = std::numeric_limits<float>::epsilon() / 2,
           .solve = [this](Op op, View<const E> b) { return solve<E>(op, b); },
@@ -44,7 +44,7 @@ numeric::RemoteSystem<E> SpreadFactors::as_remote() {
 
 // Forwards through the slabs, and then backwards. The last does both at once.
 template <numeric::Entry E>
-Matrix<E> SpreadFactors::solve(Op op, View<const E> b) {
+Matrix<E> DistributedFactors::solve(Op op, View<const E> b) {
   using T = numeric::LowPrecision<E>;
   ++solves_;
   Matrix<T> y;
@@ -65,7 +65,7 @@ Matrix<E> SpreadFactors::solve(Op op, View<const E> b) {
 }
 
 template <numeric::Scalar T>
-void SpreadFactors::sweep(wire::SweepSlab request, Index slab, View<T> y) {
+void DistributedFactors::sweep(wire::SweepSlab request, Index slab, View<T> y) {
   request.set_slab(slab);
   request.set_digest(history_.digests()[slabs_[slab].end - 1]);
   const Positions positions = positions_for(analysis_.tiling, slabs_[slab], request);
@@ -75,7 +75,7 @@ void SpreadFactors::sweep(wire::SweepSlab request, Index slab, View<T> y) {
   // A slab has more of one triangle than of the other.
   Seconds& usual = usual_times_[2 * slab + (request.forward() != request.adjoint())];
   const Buffer swept =
-      first_to_succeed(std::ssize(holders), kLateFactor * usual + late_margin_, [&](Index i) {
+      hedged_request(std::ssize(holders), kLateFactor * usual + late_margin_, [&](Index i) {
         const Instant began = now();
         const Buffer reply = peers_.call_unless_lost<wire::Done>(holders[i], request, sent)->payload;
         if (i > 0) probe("low_rank.twin_slab_was_first");
@@ -86,7 +86,7 @@ void SpreadFactors::sweep(wire::SweepSlab request, Index slab, View<T> y) {
   numeric::copy<T>(Matrix<T>(swept, rows.rows, rows.cols), rows);
 }
 
-template numeric::RemoteSystem<double> SpreadFactors::as_remote();
-template numeric::RemoteSystem<numeric::Complex> SpreadFactors::as_remote();
+template numeric::RemoteSystem<double> DistributedFactors::as_remote();
+template numeric::RemoteSystem<numeric::Complex> DistributedFactors::as_remote();
 
 }  // namespace farsolve::job::low_rank

@@ -6,12 +6,12 @@
 
 namespace farsolve::job::low_rank {
 
-// Finished low-rank factors, which lie in slabs on a crew, as a worker that refines uses them.
-class SpreadFactors {
+// Finished low-rank factors, which lie in slabs on a worker group, as a worker that refines uses them.
+class DistributedFactors {
  public:
   // The last two must outlive it.
-  SpreadFactors(Peers& peers, Epoch epoch, std::vector<Slab> slabs, const Analysis& analysis,
-                const History& history);
+  DistributedFactors(Peers& peers, Epoch epoch, std::vector<Slab> slabs, const Analysis& analysis,
+                     const History& history);
 
   // For one of many helpers, whose sweeps queue at the holders. Every other `turn` goes to the twins.
   void share_holders(Index turn);

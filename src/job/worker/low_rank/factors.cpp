@@ -37,7 +37,7 @@ void Factors::adopt(Buffer encoded, Analysis decoded, PanelDigest digest, Bytes 
 }
 
 const Tiling& Factors::tiling() const {
-  demand(analysis != nullptr, "a matrix is analysed before it is factored");
+  validate(analysis != nullptr, "a matrix is analysed before it is factored");
   return analysis->tiling;
 }
 
@@ -58,10 +58,10 @@ void Factors::describe(wire::FoundFactors& found) const {
   found.set_steps(analysis ? tiling().blocks() : 0);
 }
 
-void Factors::describe(const wire::Fence& fence, wire::Remains& remains) {
+void Factors::describe(const wire::Fence& fence, wire::SurvivingState& surviving) {
   if (!analysis) return;
-  iterates.describe(fence.job_id(), remains);
-  wire::LowRankRemains& held = *remains.mutable_low_rank();
+  iterates.describe(fence.job_id(), surviving);
+  wire::LowRankSurvivingState& held = *surviving.mutable_low_rank();
   held.set_origin(origin);
   for (const auto& [strip, tiles] : strips) held.add_strips(strip);
   for (const auto& [strip, some] : gathering) {

@@ -29,7 +29,7 @@ struct Factors final : HeldFactors {
   Bytes memory_while_factoring() const override { return std::max(expected_bytes, memory_at_rest()); }
   Bytes memory_while_refining() const override { return memory_at_rest(); }
   void describe(wire::FoundFactors& found) const override;
-  void describe(const wire::Fence& fence, wire::Remains& remains) override;
+  void describe(const wire::Fence& fence, wire::SurvivingState& surviving) override;
 
   Buffer encoded_analysis;
   std::shared_ptr<const Analysis> analysis;

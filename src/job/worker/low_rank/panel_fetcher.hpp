@@ -18,7 +18,7 @@ class PanelFetcher {
   void avoid(std::set<WorkerId> lost) { lost_ = std::move(lost); }
 
  private:
-  Buffer fetch_from(wire::GetPanel request, WorkerId source, std::optional<double> patience);
+  Buffer fetch_from(wire::GetPanel request, WorkerId source, std::optional<double> hedge_delay);
 
   Peers& peers_;
   std::set<WorkerId> lost_;

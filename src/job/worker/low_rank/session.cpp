@@ -9,8 +9,8 @@ namespace farsolve::job::low_rank {
 Session::Session(const Services& services, std::shared_ptr<Factors> factors, const wire::PrepareLowRank& plan,
                  Timeline& timeline)
     : EpochSession(services, {plan.job_id(), plan.epoch()},
-                   {services.rpc, {plan.crew().begin(), plan.crew().end()}, plan.self()}, *factors,
-                   {plan.matrix_bucket(), plan.n(), plan.rows_per_part(), plan.attempt().dtype()},
+                   {services.rpc, {plan.worker_group().begin(), plan.worker_group().end()}, plan.self()},
+                   *factors, {plan.matrix_bucket(), plan.n(), plan.rows_per_part(), plan.attempt().dtype()},
                    decode(plan.parts())),
       job_id_(plan.job_id()),
       factors_(std::move(factors)),
@@ -18,10 +18,10 @@ Session::Session(const Services& services, std::shared_ptr<Factors> factors, con
       compressor_(services, peers_, plan.epoch(), input().rows(), *factors_),
       matrix_(peers_, {plan.epoch(), plan.self() + 1, services.settings.chunk_bytes},
               input().rows().shape()) {
-  demand(is_below(plan.self(), plan.crew_size()), "a worker is in its own crew");
-  demand(plan.attempt().bits() == 16 || plan.attempt().bits() == 32, "numbers are packed in 16 or 32 bits");
-  demand(is_below(plan.attempt().samples(), kSketchSamples + 1), "a sketch has few samples");
-  demand(!factors_->analysis || factors_->tiling().n() == plan.n(), "an attempt keeps its matrix");
+  validate(is_below(plan.self(), plan.worker_group_size()), "a worker is in its own worker group");
+  validate(plan.attempt().bits() == 16 || plan.attempt().bits() == 32, "numbers are packed in 16 or 32 bits");
+  validate(is_below(plan.attempt().samples(), kSketchSamples + 1), "a sketch has few samples");
+  validate(!factors_->analysis || factors_->tiling().n() == plan.n(), "an attempt keeps its matrix");
   factors_->keep_to(History(plan.origin(), {plan.history().data(), std::size_t(plan.history_size())}));
 }
 
@@ -36,7 +36,7 @@ Session::~Session() {
 }
 
 void Session::start(const wire::StartTeam& plan) {
-  demand(!member_, "a team starts once in an epoch");
+  validate(!member_, "a team starts once in an epoch");
   factors_->attempt.set_compressed_bytes(plan.compressed_bytes());
   factors_->expected_bytes = 0;
   factors_->gathering.clear();
@@ -62,40 +62,42 @@ wire::SavedPanel Session::save(Index step) {
 
 RefinedBatch Session::refine(const wire::RefineBatch& request, const Buffer& b) {
   const pb::Job& job = request.job();
-  const LoadRange loads = decode(request.loads());
+  const RhsRange rhs_range = decode(request.rhs_range());
   const std::vector<Slab>& slabs = member().team().slabs;
   wire::PlacedParts parts;
-  demand(job.n() == factors_->tiling().n() && job.matrix().dtype() == factors_->attempt.dtype() &&
-             columns_per_load(job) > 0 && loads.count > 0 && is_below(loads.first, job.rhs_count()) &&
-             b.size() / (job.n() * entry_bytes(job.dtype())) == loads.count && job.rhs_count() < kGiB &&
-             request.history_size() == slabs.back().end && parse_bounded(request.parts(), parts),
-         "a batch belongs to the attempt");
-  demand(is_below(request.deputy(), peers_.size()) && all_below(request.earlier_deputies(), peers_.size()),
-         "deputies are crewmates");
+  validate(job.n() == factors_->tiling().n() && job.matrix().dtype() == factors_->attempt.dtype() &&
+               columns_per_rhs(job) > 0 && rhs_range.count > 0 &&
+               is_below(rhs_range.first, job.rhs_count()) &&
+               b.size() / (job.n() * entry_bytes(job.dtype())) == rhs_range.count && job.rhs_count() < kGiB &&
+               request.history_size() == slabs.back().end && parse_bounded(request.parts(), parts),
+           "a batch belongs to the attempt");
+  validate(is_below(request.backup(), peers_.size()) && all_below(request.earlier_backups(), peers_.size()),
+           "backups are peers");
   const auto turn = refining_.acquire();
-  const auto grant = services_.refinement_memory.acquire(job, factors_->attempt, loads.count);
-  if (grant.rhs_count < loads.count) throw Failure(error(Code::unavailable, "it is short of memory"));
+  const auto grant = services_.refinement_memory.acquire(job, factors_->attempt, rhs_range.count);
+  if (grant.rhs_count < rhs_range.count) throw Failure(error(Code::unavailable, "it is short of memory"));
   matrix_.set_readers(parts);
   const History history(factors_->origin, {request.history().data(), std::size_t(request.history_size())});
-  SpreadFactors factors(peers_, epoch(), slabs, *factors_->analysis, history);
-  factors.share_holders(loads.first / loads.count);
-  const std::vector<WorkerId> earlier(request.earlier_deputies().begin(), request.earlier_deputies().end());
-  const Buffer start = fetch_iterates(peers_, epoch(), loads, earlier);
-  const Deputy deputy{peers_, epoch(), request.has_deputy() ? std::optional(request.deputy()) : std::nullopt};
+  DistributedFactors factors(peers_, epoch(), slabs, *factors_->analysis, history);
+  factors.share_holders(rhs_range.first / rhs_range.count);
+  const std::vector<WorkerId> earlier(request.earlier_backups().begin(), request.earlier_backups().end());
+  const Buffer start = fetch_iterates(peers_, epoch(), rhs_range, earlier);
+  const IterateBackup backup{peers_, epoch(),
+                             request.has_backup() ? std::optional(request.backup()) : std::nullopt};
   return with_entry(factors_->attempt.dtype(), [&]<class E>(E) {
     numeric::RemoteSystem<E> system = factors.as_remote<E>();
     system.multiply = [this](numeric::View<const E> x) { return matrix_.multiply(x); };
     system.certificate = {request.condition(), request.log2_inverse_norm()};
     system.direction_bytes = grant.direction_bytes;
     run_in_fibers(system);
-    use_deputy(system, job, loads, start, deputy, services_.settings);
-    return refine_batch(system, job, loads, b);
+    use_backup(system, job, rhs_range, start, backup, services_.settings);
+    return refine_batch(system, job, rhs_range, b);
   });
 }
 
 With<wire::InputRead> Session::load(const wire::InputPass& request, const Buffer&) {
-  demand(request.task() == wire::InputPass::SURVEY_TWICE, "a pass fits the attempt's method");
-  return {{}, compressor_.survey()};
+  validate(request.task() == wire::InputPass::EQUILIBRATE_TWICE, "a pass fits the attempt's method");
+  return {{}, compressor_.equilibrate()};
 }
 
 wire::Compressed Session::compress(const wire::Compress& request, const Buffer& payload) {
@@ -103,14 +105,14 @@ wire::Compressed Session::compress(const wire::Compress& request, const Buffer& 
   return compressor_.compress(request);
 }
 
-wire::Pulse Session::report(const wire::Poll& request, Seconds interval) {
-  wire::Pulse pulse;
+wire::PollReply Session::report(const wire::Poll& request, Seconds interval) {
+  wire::PollReply poll_reply;
   peers_.set_lost({request.lost().begin(), request.lost().end()});
-  // A large crew is polled seconds apart, and a short factorisation would end within that.
+  // A large worker group is polled seconds apart, and a short factorisation would end within that.
   const Instant due = now() + interval;
   if (started_.wait_for(interval, [this] { return member_.has_value(); }))
-    member_->report(request, std::max<Seconds>(due - now(), {}), pulse);
-  return pulse;
+    member_->report(request, std::max<Seconds>(due - now(), {}), poll_reply);
+  return poll_reply;
 }
 
 pb::Blob save_blob(store::Store& store, const std::string& job_id, const Buffer& bytes, Peers& peers) {

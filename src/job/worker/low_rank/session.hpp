@@ -21,24 +21,24 @@ class Session final : public EpochSession {
   // Others may be started first, so this waits.
   TeamMember& member();
   wire::SavedPanel save(Index step);
-  // As a helper, and as a deputy.
+  // As a helper, and as a backup.
   RefinedBatch refine(const wire::RefineBatch& request, const Buffer& b);
-  void keep_iterates(LoadRange loads, Buffer iterates) {
-    factors_->iterates.keep(job_id_, loads, std::move(iterates));
+  void keep_iterates(RhsRange rhs_range, Buffer iterates) {
+    factors_->iterates.keep(job_id_, rhs_range, std::move(iterates));
   }
-  Buffer iterates(LoadRange loads) const { return factors_->iterates.find(job_id_, loads); }
+  Buffer iterates(RhsRange rhs_range) const { return factors_->iterates.find(job_id_, rhs_range); }
   void note_solved() override { solved_ = true; }
 
  private:
   With<wire::InputRead> load(const wire::InputPass& request, const Buffer& payload) override;
-  wire::Pulse report(const wire::Poll& request, Seconds interval) override;
+  wire::PollReply report(const wire::Poll& request, Seconds interval) override;
 
   const std::string job_id_;
   const std::shared_ptr<Factors> factors_;
   Timeline& timeline_;
   Compressor compressor_;
   std::optional<TeamMember> member_;
-  SpreadInput matrix_;
+  DistributedMatrix matrix_;
   Semaphore refining_{1};
   Signal started_;
   bool solved_ = false;

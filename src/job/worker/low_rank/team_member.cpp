@@ -23,7 +23,7 @@ TeamMember::TeamMember(const Services& services, Peers& peers, Factors& factors,
       plan_(plan),
       team_(decode_team(plan, tiling_.blocks(), peers.size())) {
   check_holdings();
-  for (const wire::Crewmate& crewmate : peers.all()) seats_.push_back({.site = crewmate.site()});
+  for (const wire::GroupMember& peer : peers.all()) worker_slots_.push_back({.site = peer.site()});
   const auto replica_of = [&](Index column) {
     const auto& twins = team_.holders[column];
     const auto place = std::ranges::find(twins, peers.self());
@@ -65,8 +65,8 @@ void TeamMember::spawn(std::function<void()> body) {
 }
 
 void TeamMember::fetch_tiles(const std::vector<Index>& columns) {
-  demand(plan_.compressors_size() == tiling_.blocks() && all_below(plan_.compressors(), peers_.size()),
-         "a new column's tiles are with crewmates");
+  validate(plan_.compressors_size() == tiling_.blocks() && all_below(plan_.compressors(), peers_.size()),
+           "a new column's tiles are with peers");
   std::vector<wire::GetStripTiles> requests(peers_.size());
   for (Index strip = 0; strip < tiling_.blocks(); ++strip)
     requests[plan_.compressors(strip)].add_strips(strip);
@@ -100,7 +100,7 @@ void TeamMember::fetch_multipliers() {
       }
       Multipliers multipliers(tiling_,
                               fetch(step, false, sources_of_multipliers(team_, step, peers_.self())));
-      demand(multipliers.pivots().step == step, "a source sends the step that was asked for");
+      validate(multipliers.pivots().step == step, "a source sends the step that was asked for");
       engine_.receive(std::move(multipliers));
     });
   }
@@ -141,9 +141,9 @@ void TeamMember::fill(const Slab& slab) {
 }
 
 Panel TeamMember::get_panel(Index step) {
-  demand(is_below(step, tiling_.blocks()), "a panel is in the matrix");
+  validate(is_below(step, tiling_.blocks()), "a panel is in the matrix");
   const bool own = std::ranges::count(team_.holders[step], peers_.self()) > 0;
-  const auto sources = sources_of_panel(team_, seats_, step, peers_.self());
+  const auto sources = sources_of_panel(team_, worker_slots_, step, peers_.self());
   std::optional<Buffer> bytes;
   const auto await_own = [&] { changed_.wait([&] { return factors_.panels.contains(step); }); };
   own ? await_own()
@@ -152,7 +152,7 @@ Panel TeamMember::get_panel(Index step) {
   if (!bytes) return await_own(), factors_.panels.at(step);
   std::optional<Panel> panel;
   offload(Lane::io, [&] { panel = Panel::decode(tiling_, *bytes); });
-  demand(panel->step() == step, "a source sends the step that was asked for");
+  validate(panel->step() == step, "a source sends the step that was asked for");
   return std::move(*panel);
 }
 
@@ -170,7 +170,7 @@ Buffer TeamMember::fetch(Index step, bool whole, const std::vector<Source>& sour
 }
 
 std::optional<Buffer> TeamMember::restore(Index step) {
-  demand(step < plan_.checkpoint_size(), "a panel that nobody has is in the checkpoint");
+  validate(step < plan_.checkpoint_size(), "a panel that nobody has is in the checkpoint");
   for (;; sleep_for(kRetryInterval)) {
     const auto bytes = services_.store.get_blob(plan_.checkpoint(step));
     if (bytes) return probe("low_rank.restored_panel"), bytes.value();
@@ -188,7 +188,7 @@ bool TeamMember::will_have_panel(Index step) const {
 
 With<wire::PanelSize> TeamMember::serve(const wire::GetPanel& request) {
   const Index step = request.step();
-  demand(is_below(step, tiling_.blocks()), "a panel is in the matrix");
+  validate(is_below(step, tiling_.blocks()), "a panel is in the matrix");
   const auto relayed = [&] { return request.whole() ? nullptr : engine_.multipliers(step); };
   changed_.wait([&] {
     const bool expected = will_have_panel(step) || (!request.whole() && engine_.will_have_multipliers(step));
@@ -212,9 +212,9 @@ With<wire::PanelSize> TeamMember::serve(const wire::GetPanel& request) {
 }
 
 Buffer TeamMember::sweep(const wire::SweepSlab& request, const Buffer& payload) {
-  demand(is_below(request.slab(), std::ssize(team_.slabs)) && holds(team_.slabs[request.slab()]),
-         "a sweep goes to the slab's holder");
-  demand(request.rhs_count() > 0, "a sweep has right-hand sides");
+  validate(is_below(request.slab(), std::ssize(team_.slabs)) && holds(team_.slabs[request.slab()]),
+           "a sweep goes to the slab's holder");
+  validate(request.rhs_count() > 0, "a sweep has right-hand sides");
   const Slab& slab = team_.slabs[request.slab()];
   // Each digest covers the one before it, so the last vouches for the whole slab.
   PanelDigest expected = request.digest();
@@ -247,7 +247,7 @@ Buffer TeamMember::sweep(const Slab& slab, const wire::SweepSlab& request, const
   return y.buffer();
 }
 
-void TeamMember::report(const wire::Poll& request, Seconds interval, wire::Pulse& pulse) {
+void TeamMember::report(const wire::Poll& request, Seconds interval, wire::PollReply& poll_reply) {
   const Index limit = request.has_factor_below() ? request.factor_below() : tiling_.blocks();
   if (std::exchange(factor_below_, limit) != limit) changed_.notify();
   fetcher_.avoid({request.lost().begin(), request.lost().end()});
@@ -256,13 +256,14 @@ void TeamMember::report(const wire::Poll& request, Seconds interval, wire::Pulse
   changed_.wait_for(interval,
                     [&] { return !status_ || (known < std::ssize(reports_) && engine_.columns().empty()); });
   status_.value();
-  for (const wire::PanelReport& report : std::span(reports_).subspan(known)) *pulse.add_panels() = report;
-  if (const auto step = engine_.disagreement()) pulse.set_disagreement_at(*step);
-  pulse.set_out_of_memory(double(factors_.memory_at_rest() + factors_.others_bytes) >
-                          kMostMemory * double(services_.directory.self().memory));
-  pulse.set_has_tiles(has_tiles_);
-  pulse.set_checkpoint_lost(checkpoint_lost_);
-  pulse.set_timed_s(computed_.count());
+  for (const wire::PanelReport& report : std::span(reports_).subspan(known))
+    *poll_reply.add_panels() = report;
+  if (const auto step = engine_.disagreement()) poll_reply.set_disagreement_at(*step);
+  poll_reply.set_out_of_memory(double(factors_.memory_at_rest() + factors_.others_bytes) >
+                               kMostMemory * double(services_.directory.self().memory));
+  poll_reply.set_has_tiles(has_tiles_);
+  poll_reply.set_checkpoint_lost(checkpoint_lost_);
+  poll_reply.set_timed_s(computed_.count());
 }
 
 void TeamMember::keep_only_slabs() {

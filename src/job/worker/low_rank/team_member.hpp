@@ -19,7 +19,7 @@ class TeamMember {
   // From wherever it is, without keeping it.
   Panel get_panel(Index step);
   Buffer sweep(const wire::SweepSlab& request, const Buffer& payload);
-  void report(const wire::Poll& request, Seconds interval, wire::Pulse& pulse);
+  void report(const wire::Poll& request, Seconds interval, wire::PollReply& poll_reply);
   // Drops all that later load cases do not need.
   void keep_only_slabs();
 
@@ -46,7 +46,7 @@ class TeamMember {
   const Tiling& tiling_ = factors_.tiling();
   Engine& engine_ = *factors_.engine;
   const Team team_;
-  std::vector<lu::Seat> seats_;
+  std::vector<lu::WorkerSlot> worker_slots_;
   PanelFetcher fetcher_{peers_};
   std::vector<wire::PanelReport> reports_;  // of the panels that were finished here in this epoch
   Seconds computed_{};

@@ -3,7 +3,7 @@
 namespace farsolve::job {
 namespace {
 
-// A crewmate is unreachable once losses have come for this long, none further apart than the second figure.
+// A peer is unreachable once losses have come for this long, none further apart than the second figure.
 constexpr Seconds kTroubleToComplain{6};
 constexpr Seconds kTroubleForgotten{25};
 
@@ -41,17 +41,17 @@ void EpochSession::run(const std::function<void()>& handler) {
   race({handler, until_fenced}).value();
 }
 
-wire::Pulse EpochSession::poll(const wire::Poll& request) {
+wire::PollReply EpochSession::poll(const wire::Poll& request) {
   // The coordinator's own worker keeps the job's record fresh.
   const Seconds interval = request.is_local() ? kLeastPollInterval : poll_interval(peers_.size());
   auto reported = capture([&] { return report(request, interval); });
   if (!reported) log_.write(spdlog::level::err, "The epoch cannot go on here: " + reported.error().message);
-  wire::Pulse& pulse = reported.value();
-  pulse.set_wan_bytes(peers_.wan_bytes());
+  wire::PollReply& poll_reply = reported.value();
+  poll_reply.set_wan_bytes(peers_.wan_bytes());
   for (const auto& [peer, trouble] : troubles_) {
-    if (trouble.last - trouble.first > kTroubleToComplain) pulse.add_unreachable(peer);
+    if (trouble.last - trouble.first > kTroubleToComplain) poll_reply.add_unreachable(peer);
   }
-  return pulse;
+  return poll_reply;
 }
 
 void EpochSession::on_loss(const Address& address) {

@@ -20,7 +20,7 @@ class EpochSession {
 
   // Runs a request's handler, which may use all of the session. Throws fenced if the session ends first.
   void run(const std::function<void()>& handler);
-  wire::Pulse poll(const wire::Poll& request);
+  wire::PollReply poll(const wire::Poll& request);
   void on_loss(const Address& peer);
   // Just before it ends: the factors will serve only new load cases.
   virtual void note_solved() {}
@@ -37,7 +37,7 @@ class EpochSession {
   virtual With<wire::InputRead> load(const wire::InputPass& request, const Buffer& payload) = 0;
   // Waits for at most `interval`. A Failure makes the coordinator go on without this worker, as after a
   // crash.
-  virtual wire::Pulse report(const wire::Poll& request, Seconds interval) = 0;
+  virtual wire::PollReply report(const wire::Poll& request, Seconds interval) = 0;
   virtual void on_loss(WorkerId) {}
 
   const Services& services_;

@@ -22,7 +22,7 @@ struct HeldFactors {
   virtual Bytes memory_while_refining() const = 0;
   // For a coordinator: of a job that looks for finished factors, and of a new epoch of this attempt.
   virtual void describe(pb::solving::FoundFactors& found) const = 0;
-  virtual void describe(const pb::solving::Fence& fence, pb::solving::Remains& remains) = 0;
+  virtual void describe(const pb::solving::Fence& fence, pb::solving::SurvivingState& surviving) = 0;
 
   pb::Attempt attempt;
   std::string matrix;

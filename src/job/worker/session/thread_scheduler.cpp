@@ -12,14 +12,14 @@ constexpr Seconds kMostCredit{0.1};
 
 }  // namespace
 
-ComputeTurns::Claim::Claim(ComputeTurns& turns, Epoch seniority, std::function<bool()> launch)
+ThreadScheduler::Claim::Claim(ThreadScheduler& turns, Epoch seniority, std::function<bool()> launch)
     : turns_(turns), seniority_(seniority), launch_(std::move(launch)) {
   turns_.claims_.insert(std::ranges::upper_bound(turns_.claims_, seniority, {}, &Claim::seniority_), this);
 }
 
-ComputeTurns::Claim::~Claim() { std::erase(turns_.claims_, this); }
+ThreadScheduler::Claim::~Claim() { std::erase(turns_.claims_, this); }
 
-void ComputeTurns::Claim::offer_threads() {
+void ThreadScheduler::Claim::offer_threads() {
   for (const bool with_credit : {true, false}) {
     for (Claim* claim : turns_.claims_) {
       if ((claim->credit_ > Seconds(0)) != with_credit) continue;
@@ -28,7 +28,7 @@ void ComputeTurns::Claim::offer_threads() {
   }
 }
 
-void ComputeTurns::Claim::give_back_thread(Seconds used) {
+void ThreadScheduler::Claim::give_back_thread(Seconds used) {
   ++turns_.free_threads_;
   credit_ = std::max(credit_ - used, -kMostCredit);
   for (Claim* claim : turns_.claims_) {

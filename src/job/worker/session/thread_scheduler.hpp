@@ -9,12 +9,12 @@ namespace farsolve::job {
 
 // Shares a worker's compute threads between the running jobs. The oldest goes first, so a younger one fills
 // its gaps; but each younger one earns a share of the time, so that a small job ends beside a large one.
-class ComputeTurns {
+class ThreadScheduler {
  public:
   class Claim {
    public:
     // `launch` starts one task on a compute thread, or returns false. It must not wait.
-    Claim(ComputeTurns& turns, Epoch seniority, std::function<bool()> launch);
+    Claim(ThreadScheduler& turns, Epoch seniority, std::function<bool()> launch);
     Claim(const Claim&) = delete;
     ~Claim();
 
@@ -25,13 +25,13 @@ class ComputeTurns {
     void give_back_thread(Seconds used);
 
    private:
-    ComputeTurns& turns_;
+    ThreadScheduler& turns_;
     const Epoch seniority_;
     const std::function<bool()> launch_;
     Seconds credit_{};  // while it is positive, the job goes before older ones
   };
 
-  explicit ComputeTurns(Index threads) : free_threads_(threads) {}
+  explicit ThreadScheduler(Index threads) : free_threads_(threads) {}
 
  private:
   Index free_threads_;

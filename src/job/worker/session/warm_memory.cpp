@@ -5,15 +5,15 @@
 namespace farsolve::job {
 namespace {
 
-constexpr Seconds kPatience{30};
+constexpr Seconds kTimeout{30};
 // A job may still have to wait for its parity, which takes longer the larger it is.
-constexpr double kBytesPerSecondOfPatience = 15e6;
+constexpr double kBytesPerSecondOfTimeout = 15e6;
 constexpr Bytes kTouchedAtOnce = 2 * kMiB;
 
 }  // namespace
 
 void WarmMemory::prepare(Bytes size, Bytes touched) {
-  wanted_until_ = runtime_.now() + kPatience + Seconds(double(size) / kBytesPerSecondOfPatience);
+  wanted_until_ = runtime_.now() + kTimeout + Seconds(double(size) / kBytesPerSecondOfTimeout);
   if (!memory_.empty()) return;
   memory_ = Buffer::allocate(size);
   scope_.spawn([this, touched, memory = memory_] {

@@ -14,7 +14,7 @@ void Exchange::want(const PieceId& id, WorkerId by, const Buffer* held) {
   if (id.of_tournament() && id.step < oldest_tournament_) return;
   if (const auto known = recent_.find(id); known != recent_.end()) return deliver(id, known->second, by);
 
-  const auto [entry, fresh] = demands_.try_emplace(id);
+  const auto [entry, fresh] = requests_.try_emplace(id);
   auto& [source, wanters] = entry->second;
   if (std::ranges::count(wanters, by) == 0) wanters.push_back(by);
   if (!fresh) return;
@@ -23,21 +23,21 @@ void Exchange::want(const PieceId& id, WorkerId by, const Buffer* held) {
 }
 
 void Exchange::want_from(WorkerId source, const PieceId& id) {
-  demands_[id] = {source, {routes_.self()}};
+  requests_[id] = {source, {routes_.self()}};
   outbox_.wants[source].push_back(id);
 }
 
 void Exchange::supply(const PieceId& id, const Buffer& bytes) {
   remember(id, bytes);
-  if (const auto demand = demands_.extract(id)) {
-    for (const WorkerId to : demand.mapped().wanters) deliver(id, bytes, to);
+  if (const auto request = requests_.extract(id)) {
+    for (const WorkerId to : request.mapped().wanters) deliver(id, bytes, to);
   }
 }
 
 void Exchange::ask_again(std::optional<WorkerId> source) {
-  for (const auto& [id, demand] : demands_) {
-    if (demand.source != routes_.self() && demand.source == source.value_or(demand.source))
-      outbox_.wants[demand.source].push_back(id);
+  for (const auto& [id, request] : requests_) {
+    if (request.source != routes_.self() && request.source == source.value_or(request.source))
+      outbox_.wants[request.source].push_back(id);
   }
 }
 
@@ -45,7 +45,7 @@ void Exchange::forget_tournaments_before(Index step) {
   oldest_tournament_ = step;
   for (const Kind kind : {Kind::proposal, Kind::site_proposal, Kind::decision}) {
     recent_.erase(recent_.lower_bound({kind, 0}), recent_.lower_bound({kind, step}));
-    demands_.erase(demands_.lower_bound({kind, 0}), demands_.lower_bound({kind, step}));
+    requests_.erase(requests_.lower_bound({kind, 0}), requests_.lower_bound({kind, step}));
   }
 }
 
@@ -60,7 +60,7 @@ void Exchange::deliver(const PieceId& id, const Buffer& bytes, WorkerId to) {
 }
 
 void Exchange::remember(const PieceId& id, const Buffer& bytes) {
-  if (id.kind == Kind::share || id.of_loan()) return;  // only one worker is likely to ask
+  if (id.kind == Kind::share || id.of_steal()) return;  // only one worker is likely to ask
   if (!recent_.try_emplace(id, bytes).second || id.of_tournament()) return;
   evictable_.push_back(id);
   evictable_bytes_ += bytes.size() + kCacheEntryOverhead;

@@ -35,9 +35,9 @@ class Exchange {
   // `held` is the piece, if the caller has it.
   void want(const PieceId& id, WorkerId by, const Buffer* held = nullptr);
   void want_from(WorkerId source, const PieceId& id);
-  void cancel(const PieceId& id) { demands_.erase(id); }
+  void cancel(const PieceId& id) { requests_.erase(id); }
   void supply(const PieceId& id, const Buffer& bytes);
-  bool wanted(const PieceId& id) const { return demands_.contains(id); }
+  bool wanted(const PieceId& id) const { return requests_.contains(id); }
 
   // Repeats the unanswered wants, to one worker or to all.
   void ask_again(std::optional<WorkerId> source);
@@ -54,7 +54,7 @@ class Exchange {
   Outbox take_outbox() { return std::exchange(outbox_, {}); }
 
  private:
-  struct Demand {
+  struct Request {
     WorkerId source;
     std::vector<WorkerId> wanters;
   };
@@ -63,7 +63,7 @@ class Exchange {
   void remember(const PieceId& id, const Buffer& bytes);
 
   const Routes& routes_;
-  std::map<PieceId, Demand> demands_;
+  std::map<PieceId, Request> requests_;
   std::deque<Event> events_;
   Outbox outbox_;
 

@@ -16,10 +16,10 @@ enum class Kind {
   pivot_rows,     // all groups' shares of one column block: A12
   multipliers,    // one stripe of a group's live rows of A21·A11⁻¹
 
-  // Between the two workers of a loan: see steal.hpp.
+  // Between the two workers of a steal: see steal.hpp.
   offer,          // whether a worker would take a tile of this group
-  lent_tile,      // its live rows as they stand, to be brought to step k
-  guest_share,    // a share that the borrower has cut
+  stolen_tile,    // its live rows as they stand, to be brought to step k
+  thief_share,    // a share that the thief has cut
   returned_tile,  // the same rows at step k
 };
 
@@ -33,7 +33,7 @@ struct PieceId {
 
   // These cannot be made again later, and are of no use once the next step is decided.
   bool of_tournament() const { return kind <= Kind::decision; }
-  bool of_loan() const { return kind >= Kind::offer; }
+  bool of_steal() const { return kind >= Kind::offer; }
 };
 
 }  // namespace farsolve::lu

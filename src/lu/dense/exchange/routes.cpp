@@ -37,8 +37,8 @@ WorkerId Routes::source(const PieceId& piece, bool late) const {
       if (piece.step < adopted_steps_) return upstream_in_replay(piece.source, piece.step);
       return upstream(piece.source, piece.step, late);
     case Kind::offer:
-    case Kind::lent_tile:
-    case Kind::guest_share:
+    case Kind::stolen_tile:
+    case Kind::thief_share:
     case Kind::returned_tile:
       return self_;  // whoever asks for these knows whom to ask
   }

@@ -15,8 +15,8 @@ class Routes {
 
   WorkerId self() const { return self_; }
   Index adopted_steps() const { return adopted_steps_; }
-  Index workers() const { return std::ssize(placement_.seats); }
-  SiteId site(WorkerId worker) const { return placement_.seats[worker].site; }
+  Index workers() const { return std::ssize(placement_.worker_slots); }
+  SiteId site(WorkerId worker) const { return placement_.worker_slots[worker].site; }
   // Through which a column's pieces enter the site, if it has a tile of the column.
   std::optional<WorkerId> relay(SiteId site, Index column) const;
   // The others in this site that still hold a tile of the group after this step.

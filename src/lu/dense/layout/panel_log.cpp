@@ -23,9 +23,9 @@ void PanelLog::extend(std::span<const Index> winners) {
 void PanelLog::mark_winners(std::span<const Index> rows) {
   std::vector<Index> sorted(rows.begin(), rows.end());
   std::ranges::sort(sorted);
-  demand(std::ranges::adjacent_find(sorted) == sorted.end() &&
-             std::ranges::none_of(rows, [this](Index row) { return has_won_.at(row); }),
-         "a row wins only once");
+  validate(std::ranges::adjacent_find(sorted) == sorted.end() &&
+               std::ranges::none_of(rows, [this](Index row) { return has_won_.at(row); }),
+           "a row wins only once");
   for (const Index row : rows) has_won_[row] = true;
 }
 

@@ -83,12 +83,12 @@ std::vector<Index> long_runs(const Layout& layout, const std::vector<double>& sp
 
 }  // namespace
 
-Grid::Grid(std::vector<Seat> seats, Index groups) : seats_(std::move(seats)) {
+Grid::Grid(std::vector<WorkerSlot> worker_slots, Index groups) : worker_slots_(std::move(worker_slots)) {
   std::map<SiteId, std::vector<WorkerId>> sites;
   Index working = 0;
-  for (WorkerId worker = 0; worker < std::ssize(seats_); ++worker) {
-    if (seats_[worker].threads == 0) continue;
-    sites[seats_[worker].site].push_back(worker);
+  for (WorkerId worker = 0; worker < std::ssize(worker_slots_); ++worker) {
+    if (worker_slots_[worker].threads == 0) continue;
+    sites[worker_slots_[worker].site].push_back(worker);
     ++working;
   }
   require(working > 0, "a grid has a worker");
@@ -100,7 +100,7 @@ Grid::Grid(std::vector<Seat> seats, Index groups) : seats_(std::move(seats)) {
     for (Index i = 0; i < std::ssize(workers); ++i) {
       Team& team = teams_[first + i % teams];
       team.workers.push_back(workers[i]);
-      team.speed += seats_[workers[i]].speed();
+      team.speed += worker_slots_[workers[i]].speed();
     }
   }
 }
@@ -130,10 +130,10 @@ Layout Grid::deal(Index n, Index panel_width, Index rows_per_part,
 }
 
 Placement Grid::place(const Layout& layout) const {
-  Placement placement{.seats = seats_};
+  Placement placement{.worker_slots = worker_slots_};
   for (const Team& team : teams_) {
     std::vector<double> speeds;
-    for (const WorkerId worker : team.workers) speeds.push_back(seats_[worker].speed());
+    for (const WorkerId worker : team.workers) speeds.push_back(worker_slots_[worker].speed());
     for (const Index member : (layout.expects_pauses() ? long_runs : short_runs)(layout, speeds))
       placement.holders.push_back(team.workers[member]);
   }

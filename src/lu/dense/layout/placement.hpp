@@ -11,7 +11,7 @@ namespace farsolve::lu {
 
 // The table from tiles to workers.
 struct Placement {
-  std::vector<Seat> seats;
+  std::vector<WorkerSlot> worker_slots;
   std::vector<WorkerId> holders;  // by Layout::number
   // Likewise, after a recovery: the step that each tile starts from, so that others know what it will need.
   std::vector<Index> first_steps;
@@ -21,7 +21,7 @@ struct Placement {
 class Grid {
  public:
   // With about `groups` row groups, or near-square if that is zero.
-  explicit Grid(std::vector<Seat> seats, Index groups = 0);
+  explicit Grid(std::vector<WorkerSlot> worker_slots, Index groups = 0);
 
   // Deals parts to row groups evenly along the matrix, each to a site that stores it where that is
   // possible. copies[p] lists the sites that store part p, best first.
@@ -36,19 +36,19 @@ class Grid {
     double speed = 0;
   };
 
-  std::vector<Seat> seats_;
+  std::vector<WorkerSlot> worker_slots_;
   std::vector<Team> teams_;  // one for each row group
 };
 
 // What a recovery has to start from, for one tile.
-struct Remnant {
+struct TileCopy {
   std::optional<WorkerId> holder;  // a survivor that has it
   Index step = 0;                  // of that copy, else of its snapshot, else zero
 };
 
 // Leaves surviving tiles where they are, and spreads the others so that both their replay up to
-// `logged_steps` and the rest of the job are balanced. `remnants` is by Layout::number.
-Placement replace_lost(const Layout& layout, std::vector<Seat> seats, std::span<const Remnant> remnants,
-                       Index logged_steps);
+// `logged_steps` and the rest of the job are balanced. `tile_copies` is by Layout::number.
+Placement replace_lost(const Layout& layout, std::vector<WorkerSlot> worker_slots,
+                       std::span<const TileCopy> tile_copies, Index logged_steps);
 
 }  // namespace farsolve::lu

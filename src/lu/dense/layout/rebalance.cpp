@@ -17,8 +17,8 @@ constexpr double kSlowGroup = 1.5;
 constexpr double kLargestShare = 1.25;
 // The first columns have too little work left to pay for their move.
 constexpr double kColumnsLeftAlone = 0.1;
-// The part of a slow worker's arithmetic that loans cannot take from it.
-constexpr double kNeverLent = 0.4;
+// The part of a slow worker's arithmetic that work stealing cannot take from it.
+constexpr double kNeverStolen = 0.4;
 
 // Loads are in flops per eliminated column.
 struct Holder {
@@ -35,9 +35,9 @@ struct Holder {
 class Balancer {
  public:
   Balancer(const Layout& layout, const Placement& placement, Index step)
-      : layout_(layout), holders_(placement.seats.size()) {
+      : layout_(layout), holders_(placement.worker_slots.size()) {
     for (WorkerId worker = 0; worker < std::ssize(holders_); ++worker)
-      holders_[worker].flops_per_element = placement.seats[worker].flops_per_element;
+      holders_[worker].flops_per_element = placement.worker_slots[worker].flops_per_element;
     const Index first_movable = step + std::llround(kColumnsLeftAlone * (layout.steps() - step)) + 1;
     for (Index number = 0; number < layout.tiles(); ++number) {
       const TileId tile = layout.tile(number);
@@ -48,11 +48,12 @@ class Balancer {
       holder.movable[tile.group].push_back(tile);
     }
     double load = 0, speed = 0, threads = 0;
-    for (const Seat& seat : placement.seats) speed += seat.speed(), threads += seat.threads;
+    for (const WorkerSlot& worker_slot : placement.worker_slots)
+      speed += worker_slot.speed(), threads += worker_slot.threads;
     for (WorkerId worker = 0; worker < std::ssize(holders_); ++worker) {
-      const Seat& seat = placement.seats[worker];
-      holders_[worker].speed = seat.speed();
-      holders_[worker].room += kLargestShare * layout.n() * layout.n() * seat.threads / threads;
+      const WorkerSlot& worker_slot = placement.worker_slots[worker];
+      holders_[worker].speed = worker_slot.speed();
+      holders_[worker].room += kLargestShare * layout.n() * layout.n() * worker_slot.threads / threads;
       load += holders_[worker].load;
     }
     even_time_ = load / speed;
@@ -120,14 +121,14 @@ class Balancer {
   double even_time_;
 };
 
-double time_with_loans(const std::vector<Seat>& seats, const std::vector<double>& flops) {
+double time_with_steals(const std::vector<WorkerSlot>& worker_slots, const std::vector<double>& flops) {
   std::map<SiteId, Holder> sites;
   double slowest = 0;
-  for (WorkerId worker = 0; worker < std::ssize(seats); ++worker) {
-    if (seats[worker].speed() == 0) continue;
-    slowest = std::max(slowest, kNeverLent * flops[worker] / seats[worker].speed());
-    sites[seats[worker].site].load += flops[worker];
-    sites[seats[worker].site].speed += seats[worker].speed();
+  for (WorkerId worker = 0; worker < std::ssize(worker_slots); ++worker) {
+    if (worker_slots[worker].speed() == 0) continue;
+    slowest = std::max(slowest, kNeverStolen * flops[worker] / worker_slots[worker].speed());
+    sites[worker_slots[worker].site].load += flops[worker];
+    sites[worker_slots[worker].site].speed += worker_slots[worker].speed();
   }
   for (const auto& [id, site] : sites) slowest = std::max(slowest, site.time());
   return slowest;
@@ -149,7 +150,7 @@ double time_to_finish(const Layout& layout, const Placement& placement, Index st
   for (Index stretch = 0; stretch < kStretches; ++stretch) {
     const Index first = step + (layout.steps() - step) * stretch / kStretches;
     const Index end = step + (layout.steps() - step) * (stretch + 1) / kStretches;
-    std::vector<double> flops(placement.seats.size());
+    std::vector<double> flops(placement.worker_slots.size());
     std::map<std::pair<WorkerId, Index>, double> multipliers;
     for (Index number = 0; number < layout.tiles(); ++number) {
       const TileId tile = layout.tile(number);
@@ -159,8 +160,8 @@ double time_to_finish(const Layout& layout, const Placement& placement, Index st
       elements = std::max(elements, work / (2 * layout.width(tile.column)));
     }
     for (const auto& [key, elements] : multipliers)
-      flops[key.first] += placement.seats[key.first].flops_per_element * elements;
-    total += time_with_loans(placement.seats, flops);
+      flops[key.first] += placement.worker_slots[key.first].flops_per_element * elements;
+    total += time_with_steals(placement.worker_slots, flops);
   }
   return total;
 }

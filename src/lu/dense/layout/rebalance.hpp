@@ -4,7 +4,7 @@
 
 namespace farsolve::lu {
 
-// Moves tiles from slow workers to fast ones, by the seats' speeds. Every step needs every worker, so
+// Moves tiles from slow workers to fast ones, by the slots' speeds. Every step needs every worker, so
 // the moved tiles are spread along the columns: each step, not just their sum, must be balanced.
 Placement rebalance(const Layout& layout, Placement placement, Index step);
 

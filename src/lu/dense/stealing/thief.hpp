@@ -7,39 +7,39 @@
 
 namespace farsolve::lu {
 
-// The side of a worker that has time to spare. A tile that it has borrowed is a guest.
-class Borrower {
+// The side of a worker that has time to spare.
+class Thief {
  public:
-  explicit Borrower(Workbench& bench) : bench_(bench) {}
+  explicit Thief(EngineState& state) : state_(state) {}
 
-  // An offer, a guest's share or a returned tile, which `lender` wants.
-  void make(const PieceId& id, WorkerId lender);
-  void take_lent_tile(const PieceId& id, const Buffer& bytes);
+  // An offer, a thief's share or a returned tile, which `victim` wants.
+  void make(const PieceId& id, WorkerId victim);
+  void take_stolen_tile(const PieceId& id, const Buffer& bytes);
   void advance();
 
-  // Where this worker's part in the tile ends, whether or not it is a guest.
+  // Where this worker's part in the tile ends, whether or not it is a stolen one.
   Index end_step(const Tile& tile) const;
-  Bytes guest_bytes() const;
+  Bytes stolen_bytes() const;
 
  private:
-  // What a lender last asked for, and the rows that it has sent for that.
+  // What a victim last asked for, and the rows that it has sent for that.
   struct Request {
     Index end_step = 0;
-    std::optional<Buffer> lent;
+    std::optional<Buffer> taken;
   };
-  struct Guest {
+  struct StolenTile {
     Tile tile;
     Index first_step;  // whose winners are retired here
     Index end_step;
   };
 
   void make_offer(const PieceId& offer);
-  void host(TileId id, const Buffer& lent, Index end_step);
-  void dismiss(TileId id);
+  void host(TileId id, const Buffer& taken, Index end_step);
+  void drop(TileId id);
 
-  Workbench& bench_;
+  EngineState& state_;
   std::map<TileId, Request> requests_;
-  std::map<TileId, Guest> guests_;
+  std::map<TileId, StolenTile> stolen_;
   Index offered_in_step_ = -1;
 };
 

@@ -7,29 +7,29 @@
 
 namespace farsolve::lu {
 
-// A slow worker's side of its loans.
-class Lender {
+// A slow worker's side of work stealing.
+class Victim {
  public:
   // One of this worker's tiles, while a teammate brings it to `end_step`.
-  struct Loan {
+  struct Steal {
     Index end_step;
     std::map<Index, Buffer> shares;  // by step
     std::optional<Buffer> returned;
   };
 
-  explicit Lender(Workbench& bench) : bench_(bench) {}
+  explicit Victim(EngineState& state) : state_(state) {}
 
-  void forbid_loans() { lends_ = false; }
-  // An offer, a guest's share or a returned tile.
+  void forbid_steals() { allows_steals_ = false; }
+  // An offer, a thief's share or a returned tile.
   void take(const PieceId& id, const Buffer& bytes);
   void advance();
 
-  const std::map<TileId, Loan>& loans() const { return loans_; }
-  // Null unless the tile is lent, and its borrower has sent this share.
+  const std::map<TileId, Steal>& steals() const { return steals_; }
+  // Null unless the tile is stolen, and its thief has sent this share.
   const Buffer* share(TileId tile, Index step) const;
 
  private:
-  // The search for a borrower in one step.
+  // The search for a thief in one step.
   struct Inquiry {
     Index step = -1;
     Index asked = 0;
@@ -38,15 +38,15 @@ class Lender {
     std::optional<PieceId> open;
   };
 
-  Tile* tile_to_lend(std::optional<Index> group = std::nullopt) const;
-  void seek_borrower();
+  Tile* tile_to_shed(std::optional<Index> group = std::nullopt) const;
+  void seek_thief();
   void take_offer(const PieceId& offer, bool yes);
-  void take_back(Tile& tile, const Loan& loan);
+  void take_back(Tile& tile, const Steal& steal);
 
-  Workbench& bench_;
-  bool lends_ = true;
+  EngineState& state_;
+  bool allows_steals_ = true;
   Inquiry inquiry_;
-  std::map<TileId, Loan> loans_;
+  std::map<TileId, Steal> steals_;
 };
 
 }  // namespace farsolve::lu

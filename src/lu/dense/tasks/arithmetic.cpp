@@ -55,11 +55,11 @@ Proposal<T> merged(std::span<const Buffer> pieces, Index width) {
 }
 
 template <class T>
-class DividerOf final : public Arithmetic::Divider {
+class TrsmOf final : public Arithmetic::Trsm {
  public:
-  explicit DividerOf(View<const T> a11) : a11_(a11) {}
+  explicit TrsmOf(View<const T> a11) : a11_(a11) {}
 
-  Growth divide(Rows rows) const override {
+  Growth trsm(Rows rows) const override {
     const View<T> m = view<T>(rows);
     if (a11_.singular()) {
       // The attempt is lost; zeros keep infinities from disguising the reason as growth.
@@ -118,7 +118,7 @@ class ArithmeticOf final : public Arithmetic {
   }
 
   void paste(const Buffer& piece, Rows rows) const override {
-    require(piece.size() == rows.count() * rows.width * scalar_bytes(), "a loan moves all of the live rows");
+    require(piece.size() == rows.count() * rows.width * scalar_bytes(), "a steal moves all of the live rows");
     numeric::copy<T>(with_width<T>(piece, rows.width), view<T>(rows));
   }
 
@@ -137,15 +137,15 @@ class ArithmeticOf final : public Arithmetic {
 
   Buffer join(std::span<const Buffer> pivot_rows) const override { return concatenate(pivot_rows); }
 
-  std::unique_ptr<Divider> divider(const Buffer& a11, Index width) const override {
-    return std::make_unique<DividerOf<T>>(with_width<T>(a11, width));
+  std::unique_ptr<Trsm> prepare_trsm(const Buffer& a11, Index width) const override {
+    return std::make_unique<TrsmOf<T>>(with_width<T>(a11, width));
   }
 
   Buffer select(const Multipliers& multipliers, Rows rows) const override {
     return multipliers.select<T>(rows.first, rows.end);
   }
 
-  void update(Rows rows, const Buffer& m, const Buffer& a12, numeric::Multiplication how) const override {
+  void gemm(Rows rows, const Buffer& m, const Buffer& a12, numeric::Multiplication how) const override {
     const Matrix<T> right = with_width<T>(a12, rows.width), left = with_width<T>(m, right.rows);
     require(left.rows == rows.count(), "multipliers and pivot rows are of one step");
     numeric::subtract_product<T>(view<T>(rows), how, left, right);

@@ -53,18 +53,18 @@ class Arithmetic {
   virtual Buffer join(std::span<const Buffer> pivot_rows) const = 0;
 
   // Factors A11 once, for any number of threads.
-  class Divider {
+  class Trsm {
    public:
-    virtual ~Divider() = default;
+    virtual ~Trsm() = default;
     // Turns these rows of A21 into M.
-    virtual Growth divide(Rows rows) const = 0;
+    virtual Growth trsm(Rows rows) const = 0;
   };
-  virtual std::unique_ptr<Divider> divider(const Buffer& a11, Index width) const = 0;
+  virtual std::unique_ptr<Trsm> prepare_trsm(const Buffer& a11, Index width) const = 0;
 
   // The M of these rows.
   virtual Buffer select(const Multipliers& multipliers, Rows rows) const = 0;
   // A22 −= M·A12. Never for several steps at once: a replay must round alike, whatever its schedule.
-  virtual void update(Rows rows, const Buffer& m, const Buffer& a12, numeric::Multiplication how) const = 0;
+  virtual void gemm(Rows rows, const Buffer& m, const Buffer& a12, numeric::Multiplication how) const = 0;
 };
 
 inline Buffer ids_of_decision(const Buffer& decision, Index width) {

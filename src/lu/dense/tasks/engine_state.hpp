@@ -10,9 +10,9 @@
 namespace farsolve::lu {
 
 // What the parts of one engine share: the tiles, and the ways in and out.
-struct Workbench {
-  Workbench(Shard& shard, Placement placement, WorkerId self, const Arithmetic& arithmetic, Bytes window);
-  Workbench(const Workbench&) = delete;
+struct EngineState {
+  EngineState(Shard& shard, Placement placement, WorkerId self, const Arithmetic& arithmetic, Bytes window);
+  EngineState(const EngineState&) = delete;
 
   void set_window(Bytes bytes);
 
@@ -26,8 +26,8 @@ struct Workbench {
   // They must have come. Throws Failure unless they are of the rows that the step left live.
   Multipliers multipliers(const Tile& tile, Index step, Index history) const;
 
-  // Whether it is a teammate's, and here on loan.
-  bool is_guest(const Tile& tile) const { return !shard.tiles.contains(tile.id); }
+  // Whether it is a teammate's, which this worker has stolen.
+  bool is_stolen_here(const Tile& tile) const { return !shard.tiles.contains(tile.id); }
   // This worker is to bring the tile to `end_step`.
   void activate(Tile& tile, Index end_step);
   void complete_step(Tile& tile);
@@ -47,8 +47,8 @@ struct Workbench {
   const Routes routes;
   Exchange exchange;
   Inputs inputs;
-  Agenda agenda;
-  std::vector<Tile*> active;  // unfinished, in the order of their ids; with guests, without lent tiles
+  ReadyQueue ready_queue;
+  std::vector<Tile*> active;  // unfinished, in the order of their ids; stolen ones count for their thief
 };
 
 }  // namespace farsolve::lu

@@ -15,15 +15,15 @@ inline constexpr Index kWidestRun = 2048;
 using Run = std::vector<Tile*>;
 
 // Offers the best of a panel tile's live rows to the tournament.
-Operation propose(Workbench& bench, const Tile& tile);
+Operation propose(EngineState& state, const Tile& tile);
 
 // Swaps the next winners to the top, and applies to them alone the updates that the tiles have put off.
-Operation retire(Workbench& bench, const Run& run, Rank rank);
+Operation retire(EngineState& state, const Run& run, TaskPriority priority);
 
 // M = A21·A11⁻¹. Each stripe is sent on as soon as it is done.
-Operation divide(Workbench& bench, Tile& tile, const Buffer& a11);
+Operation trsm(EngineState& state, Tile& tile, const Buffer& a11);
 
 // A22 −= M·A12, for tiles that lie side by side in memory.
-Operation update(Workbench& bench, const Run& run, Rank rank);
+Operation gemm(EngineState& state, const Run& run, TaskPriority priority);
 
 }  // namespace farsolve::lu

@@ -2,17 +2,17 @@
 
 namespace farsolve::lu {
 
-void Agenda::add(Operation operation) {
-  const Rank rank = operation.rank;
-  started_.emplace(rank, std::make_shared<Started>(Started{std::move(operation)}));
+void ReadyQueue::add(Operation operation) {
+  const TaskPriority priority = operation.priority;
+  started_.emplace(priority, std::make_shared<Started>(Started{std::move(operation)}));
 }
 
-std::optional<Rank> Agenda::first_rank() const {
+std::optional<TaskPriority> ReadyQueue::first_priority() const {
   if (started_.empty()) return std::nullopt;
   return started_.begin()->first;
 }
 
-std::optional<Task> Agenda::take() {
+std::optional<Task> ReadyQueue::take() {
   if (started_.empty()) return std::nullopt;
   const std::shared_ptr<Started> first = started_.begin()->second;
   const Operation& operation = first->operation;
@@ -23,7 +23,7 @@ std::optional<Task> Agenda::take() {
   return Task{operation.name, operation.step, work, done, operation.flops / operation.chunks};
 }
 
-void Agenda::Started::end_chunk(Index chunk) {
+void ReadyQueue::Started::end_chunk(Index chunk) {
   if (operation.after_chunk) operation.after_chunk(chunk);
   if (++done == operation.chunks && operation.finish) operation.finish();
 }

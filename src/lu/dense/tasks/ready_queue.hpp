@@ -11,21 +11,21 @@
 namespace farsolve::lu {
 
 // What goes first. Look-ahead is nothing more than this order.
-struct Rank {
+struct TaskPriority {
   enum Tier { tournament, next_panels, feed_others, trailing };
 
   Tier tier;
   Index first = 0;
   Index second = 0;
 
-  auto operator<=>(const Rank&) const = default;
+  auto operator<=>(const TaskPriority&) const = default;
 };
 
 // Arithmetic, cut into chunks short enough that something more urgent never waits long.
 struct Operation {
   const char* name;
   Index step;
-  Rank rank;
+  TaskPriority priority;
   Index chunks = 1;
   std::function<void(Index chunk)> run;               // on any thread, perhaps several at once
   std::function<void(Index chunk)> after_chunk = {};  // on the engine's thread
@@ -43,10 +43,10 @@ struct Task {
 };
 
 // The operations that have been started and have chunks left.
-class Agenda {
+class ReadyQueue {
  public:
   void add(Operation operation);
-  std::optional<Rank> first_rank() const;
+  std::optional<TaskPriority> first_priority() const;
   std::optional<Task> take();
 
  private:
@@ -58,7 +58,7 @@ class Agenda {
     void end_chunk(Index chunk);
   };
 
-  std::multimap<Rank, std::shared_ptr<Started>> started_;
+  std::multimap<TaskPriority, std::shared_ptr<Started>> started_;
 };
 
 }  // namespace farsolve::lu

@@ -57,12 +57,12 @@ void choose_owners(std::vector<Slab>& slabs, const Sites& sites) {
   }
 }
 
-Stretch stretch(const Layout& layout, Index first_step, Index end_step) {
+StepRange stretch(const Layout& layout, Index first_step, Index end_step) {
   return {first_step, end_step, layout.first_col(first_step), layout.first_col(end_step)};
 }
 
-std::vector<Stretch> cut_into_bands(const Layout& layout, Index count) {
-  std::vector<Stretch> bands;
+std::vector<StepRange> cut_into_bands(const Layout& layout, Index count) {
+  std::vector<StepRange> bands;
   for (Index number = 1, first = 0; number <= count; ++number) {
     const Index end = std::min<Index>(layout.steps(), number * layout.steps() / (count - 1 + kLastBand));
     if (end > first) bands.push_back(stretch(layout, std::exchange(first, end), end));
@@ -72,7 +72,7 @@ std::vector<Stretch> cut_into_bands(const Layout& layout, Index count) {
 
 std::vector<Slab> whole_slabs(const Layout& layout, Shape shape, const Sites& sites) {
   std::vector<Slab> slabs;
-  for (const Stretch& band : cut_into_bands(layout, shape.bands)) {
+  for (const StepRange& band : cut_into_bands(layout, shape.bands)) {
     const Index first = band.first_step, steps = band.end_step - first, count = std::min(shape.slabs, steps);
     for (Index i = 0; i < count; ++i)
       slabs.push_back({band, stretch(layout, first + i * steps / count, first + (i + 1) * steps / count)});
@@ -82,7 +82,7 @@ std::vector<Slab> whole_slabs(const Layout& layout, Shape shape, const Sites& si
 }
 
 // Each is as wide as fits, and at least a step.
-void cut_triangle(const Layout& layout, Stretch band, Triangle triangle, double room,
+void cut_triangle(const Layout& layout, StepRange band, Triangle triangle, double room,
                   std::vector<Slab>& slabs) {
   const double most = std::min(room, kMostOfTriangle * band.size() * band.size() / 2);
   const auto slab = [&](Index first, Index end) { return Slab{band, stretch(layout, first, end), triangle}; };
@@ -106,7 +106,7 @@ std::vector<Slab> triangular_slabs(const Layout& layout, Index workers, const Si
   double least_waits = HUGE_VAL;
   for (Index bands = 2; bands <= layout.steps() && (bands - 1) * wait_for_all < least_waits; ++bands) {
     std::vector<Slab> slabs;
-    for (const Stretch& band : cut_into_bands(layout, bands)) {
+    for (const StepRange& band : cut_into_bands(layout, bands)) {
       for (const Triangle triangle : {Triangle::lower, Triangle::upper})
         cut_triangle(layout, band, triangle, room, slabs);
     }
@@ -121,9 +121,9 @@ std::vector<Slab> triangular_slabs(const Layout& layout, Index workers, const Si
 
 }  // namespace
 
-Stretch Slab::rows() const {
-  const Stretch &top = only == Triangle::lower ? columns : band,
-                &bottom = only == Triangle::upper ? columns : band;
+StepRange Slab::rows() const {
+  const StepRange &top = only == Triangle::lower ? columns : band,
+                  &bottom = only == Triangle::upper ? columns : band;
   return {top.first_step, bottom.end_step, top.first, bottom.end};
 }
 
@@ -131,7 +131,7 @@ BandPlan::BandPlan(const Layout& layout, const Placement& placement, Bytes scala
   const std::set<WorkerId> holders(placement.holders.begin(), placement.holders.end());
   workers.assign(holders.begin(), holders.end());
   Sites sites;
-  for (const WorkerId worker : workers) sites[placement.seats[worker].site].push_back(worker);
+  for (const WorkerId worker : workers) sites[placement.worker_slots[worker].site].push_back(worker);
 
   const bool low = scalar_bytes < full_bytes;
   const Index count = std::ssize(workers);

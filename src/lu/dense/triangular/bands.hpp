@@ -13,27 +13,27 @@ namespace farsolve::lu {
 enum class Triangle { lower, upper };
 
 // Consecutive steps, and the positions that they eliminate.
-struct Stretch {
+struct StepRange {
   Index first_step;
   Index end_step;
   Index first;
   Index end;
 
   Index size() const { return end - first; }
-  auto operator<=>(const Stretch&) const = default;
+  auto operator<=>(const StepRange&) const = default;
 };
 
 // Some columns of a band's diagonal block.
 struct Slab {
-  Stretch band;
-  Stretch columns;
+  StepRange band;
+  StepRange columns;
   // If set, it stops at the square where it crosses the diagonal. So it can be twice as wide, and a triangle
   // passes through half as many owners.
   std::optional<Triangle> only;
   WorkerId owner;
 
   bool serves(Triangle triangle) const { return only.value_or(triangle) == triangle; }
-  Stretch rows() const;
+  StepRange rows() const;
   Index elements() const { return rows().size() * columns.size(); }
   auto operator<=>(const Slab&) const = default;
 };

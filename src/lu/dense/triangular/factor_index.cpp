@@ -7,7 +7,7 @@
 
 namespace farsolve::lu {
 
-Positions positions_in(const Stretch& stretch) {
+Positions positions_in(const StepRange& stretch) {
   Positions positions(stretch.size());
   std::iota(positions.begin(), positions.end(), stretch.first);
   return positions;
@@ -46,7 +46,7 @@ std::vector<FactorIndex::Slice> FactorIndex::off_diagonal(const Slab& slab, Tria
   return slices;
 }
 
-Positions FactorIndex::rows_in(const Stretch& stretch) const {
+Positions FactorIndex::rows_in(const StepRange& stretch) const {
   Positions rows;
   for (const auto& [group, positions] : final_positions_) {
     const RowOrder& order = orders_.at(group);
@@ -56,7 +56,7 @@ Positions FactorIndex::rows_in(const Stretch& stretch) const {
   return rows;
 }
 
-Positions FactorIndex::columns_in(const Stretch& stretch) const {
+Positions FactorIndex::columns_in(const StepRange& stretch) const {
   std::set<Index> blocks;
   for (const auto& [id, tile] : shard_.tiles) {
     if (stretch.first_step <= id.column && id.column < stretch.end_step) blocks.insert(id.column);

@@ -14,7 +14,7 @@ namespace farsolve::lu {
 
 using Positions = std::vector<std::int32_t>;
 
-Positions positions_in(const Stretch& stretch);
+Positions positions_in(const StepRange& stretch);
 
 // The positions of the rows of a shard's tiles, which must be finished. Rows that have yet to win get n.
 class FactorIndex {
@@ -32,8 +32,8 @@ class FactorIndex {
   std::vector<Slice> off_diagonal(const Slab& slab, Triangle triangle) const;
   const Positions& rows_of(TileId tile) const { return positions_.at(tile); }
 
-  Positions rows_in(const Stretch& stretch) const;
-  Positions columns_in(const Stretch& stretch) const;
+  Positions rows_in(const StepRange& stretch) const;
+  Positions columns_in(const StepRange& stretch) const;
   const Shard& shard() const { return shard_; }
 
  private:

@@ -14,7 +14,7 @@ using numeric::subtract_narrow_product;
 using numeric::View;
 
 template <Scalar T>
-Patch<T> patch_of(const Shard& shard, TileId tile, const Stretch& stretch) {
+Patch<T> patch_of(const Shard& shard, TileId tile, const StepRange& stretch) {
   const FactorIndex index(shard);
   const Positions& positions = index.rows_of(tile);
   Positions rows, places;
@@ -44,7 +44,7 @@ template <Scalar T>
 void GatheredSlab<T>::add(Index step, const Patch<T>& patch) {
   Positions& rows = arrived_[step];
   const Index top = rows_.first + std::ssize(rows);
-  demand(top + patch.values.rows <= rows_.end, "a row is in one patch");
+  validate(top + patch.values.rows <= rows_.end, "a row is in one patch");
   numeric::copy<T>(patch.values, block(top, top + patch.values.rows, step));
   rows.insert(rows.end(), patch.rows.begin(), patch.rows.end());
 }
@@ -54,7 +54,7 @@ Growth GatheredSlab<T>::finish(Index step) {
   if (const auto arrived = arrived_.extract(step)) {
     const Positions& rows = arrived.mapped();
     const View<T> columns = block(rows_.first, rows_.end, step);
-    demand(std::ssize(rows) == columns.rows, "every row is in a patch");
+    validate(std::ssize(rows) == columns.rows, "every row is in a patch");
     std::vector<T> unsorted(columns.rows);
     for (Index j = 0; j < columns.cols; ++j) {
       std::copy_n(columns.column(j), columns.rows, unsorted.begin());
@@ -70,7 +70,7 @@ Growth GatheredSlab<T>::finish(Index step) {
 template <Scalar T>
 void GatheredSlab<T>::solve(Triangle triangle, Op op, View<T> b) const {
   const bool lower = triangle == Triangle::lower, ascending = lower == (op == Op::plain);
-  const Stretch& square = columns_;
+  const StepRange& square = columns_;
   const auto part_of_b = [&](Index first, Index end) {
     return b.row_range(first - square.first, end - square.first);
   };
@@ -88,7 +88,7 @@ void GatheredSlab<T>::solve(Triangle triangle, Op op, View<T> b) const {
 }
 
 template <Scalar T>
-Matrix<T> GatheredSlab<T>::partial_sums(const Stretch& rows, Op op, View<const T> x) const {
+Matrix<T> GatheredSlab<T>::partial_sums(const StepRange& rows, Op op, View<const T> x) const {
   const View<T> a = elements_.row_range(rows.first - rows_.first, rows.end - rows_.first);
   const auto sums = Matrix<T>::zeros(op == Op::plain ? a.rows : a.cols, x.cols);
   subtract_narrow_product<T>(sums, op, a, x);
@@ -141,9 +141,9 @@ void Sweep<T>::learn(const Slab& slab, View<const T> needed) {
   }
 }
 
-#define INSTANTIATE(T)                                              \
-  template Patch<T> patch_of(const Shard&, TileId, const Stretch&); \
-  template class GatheredSlab<T>;                                   \
+#define INSTANTIATE(T)                                                \
+  template Patch<T> patch_of(const Shard&, TileId, const StepRange&); \
+  template class GatheredSlab<T>;                                     \
   template class Sweep<T>;
 FARSOLVE_FOR_EACH_SCALAR(INSTANTIATE)
 

@@ -27,7 +27,7 @@ struct Patch {
 
 // The tile's rows in a stretch, whose end the shard's log must reach.
 template <numeric::Scalar T>
-Patch<T> patch_of(const Shard& shard, TileId tile, const Stretch& stretch);
+Patch<T> patch_of(const Shard& shard, TileId tile, const StepRange& stretch);
 
 // A slab, in its owner's memory.
 template <numeric::Scalar T>
@@ -43,13 +43,13 @@ class GatheredSlab {
   // With the square where the slab crosses the diagonal.
   void solve(Triangle triangle, numeric::Op op, numeric::View<T> b) const;
   // Minus op(the slab's `rows`) · x.
-  numeric::Matrix<T> partial_sums(const Stretch& rows, numeric::Op op, numeric::View<const T> x) const;
+  numeric::Matrix<T> partial_sums(const StepRange& rows, numeric::Op op, numeric::View<const T> x) const;
 
  private:
   numeric::View<T> block(Index first_row, Index end_row, Index step) const;
 
   const Layout& layout_;
-  Stretch rows_, columns_;
+  StepRange rows_, columns_;
   numeric::Matrix<T> elements_;
   std::map<Index, Positions> arrived_;  // by step: the rows that its columns hold so far, in that order
   std::map<Index, numeric::SquareLu<T>> pivots_;

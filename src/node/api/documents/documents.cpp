@@ -166,7 +166,7 @@ Json job_document(const JobView& view) {
           {"estimated_start_s", view.estimated_start ? Json(view.estimated_start->count()) : Json()},
           {"estimated_finish_s", estimated_finish_of(view)},
           {"workers", progress.workers()},
-          {"berth", job.berth()},
+          {"berth", job.allocation()},
           {"row_groups", job.row_groups()},
           {"coordinator", job.coordinator()},
           {"epoch", job.epoch()},

@@ -82,16 +82,16 @@ Json needs_of(const Shape& shape, const std::string& precision, const std::vecto
             {"total_bytes", disk_total}}}};
 }
 
-Json basis_of(const diagnostics::wire::Rehearsal& rehearsal, Index precedents) {
-  const bool measured = rehearsal.measured_at_s() > 0;
-  const Json rates = {{"age_s", std::max(0.0, this_runtime().cluster_time_s() - rehearsal.measured_at_s())},
-                      {"fp64_flops_per_s", rehearsal.kernels().fp64()},
-                      {"fp32_flops_per_s", rehearsal.kernels().fp32()},
-                      {"split_flops_per_s", rehearsal.kernels().split()},
-                      {"round_trip_s", rehearsal.round_trip_s()},
-                      {"worker_bytes_per_s", rehearsal.worker_bytes_per_s()},
-                      {"link_bytes_per_s", rehearsal.link_bytes_per_s()},
-                      {"stored_bytes_per_s", rehearsal.stored_bytes_per_s()}};
+Json basis_of(const diagnostics::wire::Calibration& calibration, Index precedents) {
+  const bool measured = calibration.measured_at_s() > 0;
+  const Json rates = {{"age_s", std::max(0.0, this_runtime().cluster_time_s() - calibration.measured_at_s())},
+                      {"fp64_flops_per_s", calibration.kernels().fp64()},
+                      {"fp32_flops_per_s", calibration.kernels().fp32()},
+                      {"split_flops_per_s", calibration.kernels().split()},
+                      {"round_trip_s", calibration.round_trip_s()},
+                      {"worker_bytes_per_s", calibration.worker_bytes_per_s()},
+                      {"link_bytes_per_s", calibration.link_bytes_per_s()},
+                      {"stored_bytes_per_s", calibration.stored_bytes_per_s()}};
   return {{"rehearsal", measured ? rates : Json()}, {"jobs", precedents}};
 }
 
@@ -104,11 +104,11 @@ Json estimate_document(Worker& worker, const Shape& shape, const std::string& pr
   const pb::Job job = outline_of(shape, fp64_only, parse_method(method, fp64_only).value());
   worker.members().quorum().check().value();
   const job::Services services = worker.services();
-  const auto rehearsal = diagnostics::latest_rehearsal(services, worker.etcd());
+  const auto calibration = diagnostics::latest_calibration(services, worker.etcd());
   const std::vector<Member> workers = takers(worker.members());
   const std::vector<pb::Job> jobs = services.jobs.list().value();
   const std::vector<QueuePlace> queue = services.jobs.queue().value();
-  const scheduler::Background background = worker.gauge().background(services.jobs);
+  const scheduler::Background background = worker.cluster_profiler().background(services.jobs);
   const bool may_be_low_rank = scheduler::may_be_low_rank(job, services.settings);
   const Status fits = check_capacity(shape, worker.members().workers(), worker.store(), may_be_low_rank);
 
@@ -125,7 +125,7 @@ Json estimate_document(Worker& worker, const Shape& shape, const std::string& pr
   document.update(needs_of(shape, precision, workers, worker.store()));
   Index precedents = 0;
   offload(Lane::io, [&] {
-    const diagnostics::Predictor predictor(rehearsal, workers, services.settings, jobs);
+    const diagnostics::Predictor predictor(calibration, workers, services.settings, jobs);
     document["method"] = name_of(scheduler::first_method(job, services.settings));
     document["seconds"] = seconds_of({.id = {}, .user = user, .reason = {}, .outline = job}, queue,
                                      background, predictor, workers, services.settings);
@@ -144,7 +144,7 @@ Json estimate_document(Worker& worker, const Shape& shape, const std::string& pr
     }
     precedents = predictor.precedents();
   });
-  document["basis"] = basis_of(rehearsal, precedents);
+  document["basis"] = basis_of(calibration, precedents);
   return document;
 }
 

@@ -89,16 +89,16 @@ void add_protection(Page& page, const store::Protection& protection) {
   page.add("farsolve_wanted_tolerated_losses", "What repair aims at.", protection.wanted_tolerance);
 }
 
-void add_unfinished_jobs(Page& page, const BoardOfJobs& board) {
+void add_unfinished_jobs(Page& page, const JobListing& listing) {
   std::map<std::string, Index> counts;
   double turnaround_s = 0, flops_per_s = 0;
-  for (const JobView& view : board.views()) {
+  for (const JobView& view : listing.views()) {
     const pb::Job& job = view.job;
     ++counts[state_of(view)];
     if (view.is_paused() || (job.state() != pb::QUEUED && job.state() != pb::RUNNING)) continue;
     const double left_s =
         view.estimated_finish.value_or(Seconds(job.progress().estimated_remaining_s())).count();
-    turnaround_s = std::max(turnaround_s, board.read_at_s - job.timing().created_at_s() + left_s);
+    turnaround_s = std::max(turnaround_s, listing.read_at_s - job.timing().created_at_s() + left_s);
     // The record counts a complex multiply-add as a real one.
     flops_per_s += job.progress().flops_per_s() * products_per_entry(job.matrix().dtype());
   }
@@ -107,21 +107,21 @@ void add_unfinished_jobs(Page& page, const BoardOfJobs& board) {
   page.add("farsolve_longest_turnaround_seconds",
            "The longest that a queued or running job is expected to take from its first byte.", turnaround_s);
   page.add("farsolve_longest_stall_seconds", "The longest that a running job has stayed at one step.",
-           board.longest_stall.count());
+           listing.longest_stall.count());
   page.add("farsolve_flops_per_second", "The sum of the running jobs' healthy rates.", flops_per_s);
 }
 
-bool is_recent(const pb::Job& job, const BoardOfJobs& board) {
-  return !control::has_ended(job.state()) || job.timing().ended_at_s() >= board.read_at_s - kRecentS;
+bool is_recent(const pb::Job& job, const JobListing& listing) {
+  return !control::has_ended(job.state()) || job.timing().ended_at_s() >= listing.read_at_s - kRecentS;
 }
 
 // Low-rank attempts that are given up, or take many passes, explain a slow day.
-void add_recent_attempts(Page& page, const BoardOfJobs& board) {
+void add_recent_attempts(Page& page, const JobListing& listing) {
   std::map<std::pair<pb::Method, bool>, Index> counts;
   Index most_passes = 0;
-  for (const JobView& view : board.views()) {
+  for (const JobView& view : listing.views()) {
     for (const pb::Attempt& attempt : view.job.attempts()) {
-      if (!is_recent(view.job, board) || attempt.outcome() == "running") continue;
+      if (!is_recent(view.job, listing) || attempt.outcome() == "running") continue;
       ++counts[{attempt.method(), attempt.outcome() == "solved"}];
       if (view.job.rhs_count() == 1) most_passes = std::max(most_passes, attempt.passes());
     }
@@ -137,13 +137,13 @@ void add_recent_attempts(Page& page, const BoardOfJobs& board) {
 }
 
 // Gauges over the job table, since counters would be lost with each coordinator.
-void add_recent_jobs(Page& page, const BoardOfJobs& board) {
+void add_recent_jobs(Page& page, const JobListing& listing) {
   std::map<pb::JobState, Index> counts;
   double turnaround_s = 0, lost_work_s = 0;
   Index recoveries = 0, stalls = 0;
-  for (const JobView& view : board.views()) {
+  for (const JobView& view : listing.views()) {
     const pb::Timing& timing = view.job.timing();
-    if (!is_recent(view.job, board)) continue;
+    if (!is_recent(view.job, listing)) continue;
     ++counts[view.job.state()];
     if (view.job.state() == pb::SOLVED)
       turnaround_s = std::max(turnaround_s, timing.ended_at_s() - timing.created_at_s());
@@ -191,19 +191,19 @@ std::string worker_metrics(Worker& worker) {
 
 std::string cluster_metrics(Overview& overview) {
   ClusterView cluster;
-  std::shared_ptr<const BoardOfJobs> board;
+  std::shared_ptr<const JobListing> listing;
   side_by_side([&] { cluster = overview.cluster(); },
                [&] {
-                 if (const auto jobs = overview.jobs()) board = jobs.value();
+                 if (const auto jobs = overview.jobs()) listing = jobs.value();
                });
   if (!cluster.quorum.check()) return "";
   Page page;
   add_nodes(page, cluster);
   if (cluster.protection) add_protection(page, *cluster.protection);
-  if (board) {
-    add_unfinished_jobs(page, *board);
-    add_recent_jobs(page, *board);
-    add_recent_attempts(page, *board);
+  if (listing) {
+    add_unfinished_jobs(page, *listing);
+    add_recent_jobs(page, *listing);
+    add_recent_attempts(page, *listing);
   }
   return page.text();
 }

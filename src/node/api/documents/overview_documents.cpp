@@ -21,10 +21,10 @@ Json worker_overview(const WorkerView& worker) {
                    {"threads", member.threads}};
   if (member.disk_total > 0)
     document["disk_used"] = rounded(1 - double(member.disk_free) / member.disk_total);
-  if (!worker.effort) return document;
-  document["busy"] = rounded(worker.effort->busy());
-  if (worker.effort->pace() > 0) document["pace"] = rounded(worker.effort->pace());
-  if (worker.effort->paused_s() > 0) document["paused_s"] = rounded(worker.effort->paused_s());
+  if (!worker.utilisation) return document;
+  document["busy"] = rounded(worker.utilisation->busy());
+  if (worker.utilisation->pace() > 0) document["pace"] = rounded(worker.utilisation->pace());
+  if (worker.utilisation->paused_s() > 0) document["paused_s"] = rounded(worker.utilisation->paused_s());
   return document;
 }
 
@@ -117,10 +117,10 @@ Json resources_document(const pb::Resources& resources, const std::vector<Member
   return {{"memory", std::move(memory)}, {"links", std::move(links)}};
 }
 
-Json jobs_overview_document(const BoardOfJobs& board, Seconds age, const Caller& caller) {
+Json jobs_overview_document(const JobListing& listing, Seconds age, const Caller& caller) {
   Json unfinished = Json::array(), ended = Json::array();
   Index unlisted = 0;
-  for (const JobView& view : board.views()) {
+  for (const JobView& view : listing.views()) {
     if (control::has_ended(view.job.state())) {
       if (std::ssize(ended) == kMostEndedListed) break;
       if (may_read(caller, view.job)) ended.push_back(job_line(view, caller));
@@ -132,7 +132,7 @@ Json jobs_overview_document(const BoardOfJobs& board, Seconds age, const Caller&
       ++unlisted;
     }
   }
-  return {{"read_at_s", board.read_at_s},
+  return {{"read_at_s", listing.read_at_s},
           {"age_s", rounded(age.count())},
           {"unfinished", std::move(unfinished)},
           {"unlisted", unlisted},

@@ -11,7 +11,7 @@ namespace {
 
 constexpr Seconds kShortestInterval{3};
 constexpr double kCallsPerSecond = 50;
-constexpr Seconds kPatienceOfViewer{1}, kPatienceWithWorker{2};
+constexpr Seconds kTimeoutOfViewer{1}, kTimeoutWithWorker{2};
 constexpr Index kIntervalsKept = 4;
 
 Seconds interval_for(Index workers) {
@@ -34,7 +34,7 @@ std::map<std::pair<std::string, std::string>, double> time_round_trips(Rpc& rpc,
     const auto [from, to] = pairs[i];
     diagnostics::wire::TimeRoundTrips request;
     request.add_addresses(to->address);
-    const auto reply = rpc.call<diagnostics::wire::RoundTrips>(from->address, request, kPatienceWithWorker);
+    const auto reply = rpc.call<diagnostics::wire::RoundTrips>(from->address, request, kTimeoutWithWorker);
     if (reply && reply->message.seconds_size() == 1)
       seconds[{from->site, to->site}] = reply->message.seconds(0);
   }).value();
@@ -68,7 +68,7 @@ pb::Resources ResourceMeter::resources() {
       renewed_.notify();
     });
   }
-  renewed_.wait_for(kPatienceOfViewer, [&] { return is_recent() || !renewing_; });
+  renewed_.wait_for(kTimeoutOfViewer, [&] { return is_recent() || !renewing_; });
   return is_recent() ? latest_ : pb::Resources();
 }
 
@@ -80,9 +80,8 @@ void ResourceMeter::renew() {
   if (!quorum.held() || coordinator == workers.end() || coordinator->name == members_.self().name) {
     latest_ = poll_workers();
   } else {
-    due_ = now() + kPatienceOfViewer;  // one call costs little
-    latest_ =
-        rpc_.call<pb::Resources>(coordinator->address, pb::AskResources(), kPatienceWithWorker)->message;
+    due_ = now() + kTimeoutOfViewer;  // one call costs little
+    latest_ = rpc_.call<pb::Resources>(coordinator->address, pb::AskResources(), kTimeoutWithWorker)->message;
   }
   known_at_ = now();
 }
@@ -97,7 +96,7 @@ pb::Resources ResourceMeter::poll_workers() {
     const Member& worker = workers[i];
     if (!worker.live) return;
     const auto reply = rpc_.call<pb::WorkerResources>(
-        worker.address, pb::AskWorkerResources(), kPatienceWithWorker + first_contact(std::ssize(workers)));
+        worker.address, pb::AskWorkerResources(), kTimeoutWithWorker + first_contact(std::ssize(workers)));
     if (!reply) return;
     (*all.mutable_resident_bytes())[worker.name] = reply->message.resident_bytes();
     if (const Member*& prober = probers[worker.site]; !prober || worker.name < prober->name) prober = &worker;

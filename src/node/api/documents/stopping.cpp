@@ -12,26 +12,28 @@ namespace {
 using Names = std::set<std::string>;
 
 constexpr Index kPingsAtOnce = 64;
-constexpr Seconds kPingPatience{2};
+constexpr Seconds kPingTimeout{2};
 constexpr std::size_t kMostNamed = 8;
 
-void check_names(const Names& names, const control::Roll& roll, const control::Quorum& quorum) {
+void check_names(const Names& names, const control::MemberSnapshot& member_snapshot,
+                 const control::Quorum& quorum) {
   if (names.empty()) throw Failure(error(Code::invalid, "name the nodes that are to stop"));
   for (const std::string& name : names) {
-    if (std::ranges::count(roll.workers, name, &Member::name) == 0 &&
+    if (std::ranges::count(member_snapshot.workers, name, &Member::name) == 0 &&
         std::ranges::count(quorum.voters, name, &control::VoterStatus::name) == 0)
       throw Failure(error(Code::not_found, "there is no node {}; see `farsolve cluster`", name));
   }
 }
 
 // A worker answers once it has read its disk, and a voter once it has caught up with the log.
-std::vector<std::string> absent_nodes(const Names& stopping, const control::Roll& roll, Worker& worker) {
+std::vector<std::string> absent_nodes(const Names& stopping, const control::MemberSnapshot& member_snapshot,
+                                      Worker& worker) {
   std::vector<std::string> absent;
-  const Seconds patience = kPingPatience + first_contact(std::ssize(roll.workers));
-  for_each_index(std::ssize(roll.workers), kPingsAtOnce, [&](Index i) {
-    const Member& other = roll.workers[i];
+  const Seconds timeout = kPingTimeout + first_contact(std::ssize(member_snapshot.workers));
+  for_each_index(std::ssize(member_snapshot.workers), kPingsAtOnce, [&](Index i) {
+    const Member& other = member_snapshot.workers[i];
     if (stopping.contains(other.name) || absent.size() >= kMostNamed) return;
-    if (!other.live || !worker.services().rpc.call<pb::StoreDone>(other.address, pb::StorePing(), patience))
+    if (!other.live || !worker.services().rpc.call<pb::StoreDone>(other.address, pb::StorePing(), timeout))
       absent.push_back(other.name);
   }).value();
   const std::vector<std::string> voting = worker.etcd().reachable_voters();
@@ -79,14 +81,15 @@ std::string objection_of_jobs(control::JobTable& table) {
 std::string objection_to_stopping(const Names& names, Worker& worker) {
   const control::Quorum quorum = worker.members().quorum();
   quorum.check().value();
-  const control::Roll roll = worker.members().roll().value();
-  check_names(names, roll, quorum);
+  const control::MemberSnapshot member_snapshot = worker.members().member_snapshot().value();
+  check_names(names, member_snapshot, quorum);
   if (!keeps_quorum(names, quorum)) return "the other voters would not be a quorum";
-  if (const auto absent = absent_nodes(names, roll, worker); !absent.empty())
+  if (const auto absent = absent_nodes(names, member_snapshot, worker); !absent.empty())
     return fmt::format("no word from {}", fmt::join(absent, ", "));
 
-  const Index workers = std::ranges::count_if(
-      roll.workers, [&](const Member& member) { return member.live && names.contains(member.name); });
+  const Index workers = std::ranges::count_if(member_snapshot.workers, [&](const Member& member) {
+    return member.live && names.contains(member.name);
+  });
   if (workers == 0) return {};
   const std::string objection = objection_of_store(workers, worker.required_data().protection());
   return objection.empty() ? objection_of_jobs(worker.services().jobs) : objection;

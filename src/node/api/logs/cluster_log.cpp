@@ -16,12 +16,12 @@ constexpr char kFolder[] = "audit";
 constexpr char kOlder[] = ".older";
 constexpr Bytes kFileSize = 512 * kKiB;
 constexpr Seconds kFlushInterval{0.5};
-constexpr Seconds kPatienceWithWorker{5};
+constexpr Seconds kTimeoutWithWorker{5};
 constexpr Index kRingsAtOnce = 16;
 // Any worker may have much of the audit log. Most have only a few lines about a job, so all are asked at
 // once, and a site that has just been cut off costs one wait.
 constexpr Index kWorkersAtOnce = 16;
-constexpr Seconds kPatienceAboutJob{2.5};
+constexpr Seconds kTimeoutAboutJob{2.5};
 
 std::string path_of(const std::string& file) { return fmt::format("{}/{}", kFolder, file); }
 
@@ -126,7 +126,7 @@ void ClusterLog::append(const std::string& ring, const std::string& lines) {
   disk_.sync(path_of(ring)).value();
 }
 
-// In the background, so that a silent keeper holds up no reader. Its patience bounds how many are under way.
+// In the background, so that a silent keeper holds up no reader. Its timeout bounds how many are under way.
 void ClusterLog::send_copy(const std::string& ring, const std::string& lines) {
   const Member& self = directory_.self();
   std::vector<Member> keepers = directory_.workers();
@@ -136,7 +136,7 @@ void ClusterLog::send_copy(const std::string& ring, const std::string& lines) {
   copy.set_ring(ring);
   copy.set_lines(lines);
   scope_.spawn([this, copy, keeper = keepers[checksum(self.name) % keepers.size()].address] {
-    std::ignore = rpc_.call<pb::AuditKept>(keeper, copy, kPatienceWithWorker);
+    std::ignore = rpc_.call<pb::AuditKept>(keeper, copy, kTimeoutWithWorker);
   });
 }
 
@@ -159,10 +159,9 @@ ClusterLog::Extract ClusterLog::read(const pb::ReadAudit& query) {
   Selection selection(query);
   Semaphore merging{1};
   const bool of_job = !query.job().empty();
-  const Seconds patience =
-      of_job ? kPatienceAboutJob + first_contact(std::ssize(workers)) : kPatienceWithWorker;
+  const Seconds timeout = of_job ? kTimeoutAboutJob + first_contact(std::ssize(workers)) : kTimeoutWithWorker;
   for_each_index(std::ssize(workers), of_job ? std::ssize(workers) : kWorkersAtOnce, [&](Index i) {
-    const auto reply = workers[i].live ? rpc_.call<pb::AuditLines>(workers[i].address, query, patience)
+    const auto reply = workers[i].live ? rpc_.call<pb::AuditLines>(workers[i].address, query, timeout)
                                        : error(Code::unavailable, "it is down");
     if (!reply) return void(extract.silent_workers.insert(workers[i].name));
     const auto turn = merging.acquire();

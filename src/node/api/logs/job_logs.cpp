@@ -35,7 +35,7 @@ Json entry_of(double time_s, const std::string& worker, Epoch epoch, const char*
           {"message", one_line(message)}};
 }
 
-std::string effort_of(const pb::Job& job) {
+std::string utilisation_of(const pb::Job& job) {
   if (job.attempts().empty()) return "";
   const pb::Attempt& last = *job.attempts().rbegin();
   return fmt::format(", from {:.1f} MB of {} factors and {} passes over A", double(last.factor_bytes()) / 1e6,
@@ -45,8 +45,9 @@ std::string effort_of(const pb::Job& job) {
 std::string ending_of(const pb::Job& job) {
   if (job.state() == pb::SOLVED) {
     return fmt::format("Solved, with a backward error of {:.2g}, and {:.2g} componentwise{}{}{}",
-                       job.accuracy().backward_error(), job.accuracy().componentwise_error(), effort_of(job),
-                       job.accuracy().warning().empty() ? "" : ". ", job.accuracy().warning());
+                       job.accuracy().backward_error(), job.accuracy().componentwise_error(),
+                       utilisation_of(job), job.accuracy().warning().empty() ? "" : ". ",
+                       job.accuracy().warning());
   }
   return fmt::format("{}{}{}", job.state() == pb::FAILED ? "Failed" : "Cancelled",
                      job.reason().empty() ? "" : ": ", job.reason());

@@ -166,26 +166,26 @@ const std::byte* unpack_run(const std::byte* from, Index bits, std::span<float> 
 PackedTiles::PackedTiles(Buffer bytes) : bytes_(std::move(bytes)) {
   if (reinterpret_cast<std::uintptr_t>(bytes_.data()) % kAlignment != 0)
     bytes_ = Buffer::copy_of(bytes_.view());
-  demand(bytes_.size() >= kAlignment, "packed tiles have a header");
+  validate(bytes_.size() >= kAlignment, "packed tiles have a header");
   const Bytes header_size = bytes_.as<const std::uint32_t>()[0];
   pb::PackedTiles header;
-  demand(header_size <= bytes_.size() - kAlignment &&
-             header.ParseFromArray(bytes_.data() + kAlignment, int(header_size)) &&
-             (header.bits() == 16 || header.bits() == 32),
-         "packed tiles have a header");
+  validate(header_size <= bytes_.size() - kAlignment &&
+               header.ParseFromArray(bytes_.data() + kAlignment, int(header_size)) &&
+               (header.bits() == 16 || header.bits() == 32),
+           "packed tiles have a header");
   note_ = header.note();
   bits_ = header.bits();
   reals_per_entry_ = header.is_complex() ? 2 : 1;
   Bytes offset = kAlignment + round_up(header_size, kAlignment);
   for (const auto& tile : header.tiles()) {
-    demand(is_below(tile.rows(), kMaxOrder) && is_below(tile.cols(), kWidestTile + 1) &&
-               is_below(tile.rank(), kWidestTile + 1) && is_below(tile.faint(), tile.rank() + 1),
-           "a packed tile has a tile's shape");
+    validate(is_below(tile.rows(), kMaxOrder) && is_below(tile.cols(), kWidestTile + 1) &&
+                 is_below(tile.rank(), kWidestTile + 1) && is_below(tile.faint(), tile.rank() + 1),
+             "a packed tile has a tile's shape");
     shapes_.push_back({tile.rows(), tile.cols(), tile.has_rank() ? tile.rank() : tile.rows(),
                        !tile.has_rank(), tile.faint()});
     offsets_.push_back(std::exchange(offset, offset + size_of(shapes_.back(), reals_per_entry_, bits_)));
   }
-  demand(offset == bytes_.size(), "packed tiles have all their numbers");
+  validate(offset == bytes_.size(), "packed tiles have all their numbers");
 }
 
 template <Scalar T>
@@ -225,7 +225,7 @@ Index PackedTiles::entries() const {
 
 template <Scalar T>
 Tile<T> PackedTiles::unpack(Index i) const {
-  demand(reals_per_entry_ == kRealsIn<T>, "packed tiles have the matrix's type");
+  validate(reals_per_entry_ == kRealsIn<T>, "packed tiles have the matrix's type");
   const TileShape& shape = shapes_[i];
   Tile<T> tile{{}, Matrix<T>(shape.rank, shape.cols)};
   const std::byte* from = bytes_.data() + offsets_[i];

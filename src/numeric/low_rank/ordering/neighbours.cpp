@@ -53,9 +53,9 @@ void select_largest(std::span<const T> row, std::span<Neighbour> found) {
 
 }  // namespace
 
-Scaling scaling_for_search(const Survey& survey) {
-  Scaling scaling = survey.scaling();
-  const std::vector<double> norms = survey.column_norms();
+Scaling scaling_for_search(const Equilibration& equilibration) {
+  Scaling scaling = equilibration.scaling();
+  const std::vector<double> norms = equilibration.column_norms();
   std::vector<double> sorted = norms;
   std::ranges::nth_element(sorted, sorted.begin() + std::ssize(norms) / 2);
   const double dense =

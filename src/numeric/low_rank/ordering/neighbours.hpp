@@ -15,9 +15,9 @@ struct Neighbour {
   float magnitude;  // in S. Zero stands for no entry
 };
 
-// The survey's scaling, except that dense columns all but vanish. Such a column, of a constraint's
+// The equilibration's scaling, except that dense columns all but vanish. Such a column, of a constraint's
 // multiplier, would be every row's neighbour although it has no place.
-Scaling scaling_for_search(const Survey& survey);
+Scaling scaling_for_search(const Equilibration& equilibration);
 
 // Finds the largest entries of rows.
 class NeighbourSearch {

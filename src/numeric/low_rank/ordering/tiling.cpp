@@ -41,16 +41,16 @@ Buffer Tiling::encode() const {
 
 Tiling Tiling::decode(Index n, const Buffer& bytes) {
   pb::Tiling message;
-  demand(message.ParseFromArray(bytes.data(), int(bytes.size())), "a tiling arrives whole");
+  validate(message.ParseFromArray(bytes.data(), int(bytes.size())), "a tiling arrives whole");
   const Tiling tiling{{message.rows().begin(), message.rows().end()},
                       {message.columns().begin(), message.columns().end()},
                       {message.starts().begin(), message.starts().end()}};
-  demand(is_permutation(tiling.rows, n) && is_permutation(tiling.columns, n),
-         "a tiling has every row and column once");
-  demand(tiling.blocks() > 0 && tiling.starts.front() == 0 && tiling.starts.back() == n,
-         "the blocks cover the matrix");
+  validate(is_permutation(tiling.rows, n) && is_permutation(tiling.columns, n),
+           "a tiling has every row and column once");
+  validate(tiling.blocks() > 0 && tiling.starts.front() == 0 && tiling.starts.back() == n,
+           "the blocks cover the matrix");
   for (Index block = 0; block < tiling.blocks(); ++block)
-    demand(0 < tiling.width(block) && tiling.width(block) <= kWidestTile, "a block has a tile's width");
+    validate(0 < tiling.width(block) && tiling.width(block) <= kWidestTile, "a block has a tile's width");
   return tiling;
 }
 

@@ -159,21 +159,21 @@ TEST(JobTable, ALoadCaseGoesFirstOnceItsMatrixIsSolved) {
     const Epoch epoch = jobs.begin_epoch("owner", "me", {.workers = {"w7"}})->epoch();
     jobs.update_in_epoch("owner", epoch, become(pb::SOLVED)).value();
     EXPECT_THAT(queued_ids(jobs), ElementsAre("loads", "other"));
-    EXPECT_THAT(jobs.queue(Freshness::confirmed)->front().outline.berth(), ElementsAre("w7"));
+    EXPECT_THAT(jobs.queue(Freshness::confirmed)->front().outline.allocation(), ElementsAre("w7"));
   });
 }
 
-TEST(JobTable, ADeputyBeginsEpochsOnlyUntilTheHolderOfTheRoleDoes) {
+TEST(JobTable, ADelegateBeginsEpochsOnlyUntilTheHolderOfTheRoleDoes) {
   with_table([](JobTable& jobs, KeyValue&) {
     jobs.create(job_named("job", pb::QUEUED)).value();
-    EXPECT_EQ(jobs.begin_epoch("job", "deputy").error().code, Code::fenced);
-    EXPECT_EQ(jobs.appoint("job", "usurper", "deputy", {}).error().code, Code::fenced);
-    jobs.appoint("job", "me", "deputy", {}).value();
+    EXPECT_EQ(jobs.begin_epoch("job", "delegate").error().code, Code::fenced);
+    EXPECT_EQ(jobs.appoint("job", "usurper", "delegate", {}).error().code, Code::fenced);
+    jobs.appoint("job", "me", "delegate", {}).value();
     EXPECT_EQ(jobs.appoint("job", "me", "other", {}).error().code, Code::fenced);
     EXPECT_EQ(jobs.begin_epoch("job", "other").error().code, Code::fenced);
-    for (int i = 0; i < 2; ++i) EXPECT_TRUE(jobs.begin_epoch("job", "deputy"));
+    for (int i = 0; i < 2; ++i) EXPECT_TRUE(jobs.begin_epoch("job", "delegate"));
     jobs.begin_epoch("job", "me").value();
-    EXPECT_EQ(jobs.begin_epoch("job", "deputy").error().code, Code::fenced);
+    EXPECT_EQ(jobs.begin_epoch("job", "delegate").error().code, Code::fenced);
   });
 }
 

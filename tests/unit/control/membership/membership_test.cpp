@@ -20,11 +20,11 @@ class Members : public testing::TestWithParam<std::uint64_t> {
     EXPECT_TRUE(cluster.settled());
   }
 
-  bool role_leaves(const std::string& holder, Seconds patience) {
+  bool role_leaves(const std::string& holder, Seconds timeout) {
     Membership& observer = cluster.members(cluster.far_from(holder));
     return eventually(
         [&] { return observer.quorum().coordinator != holder && !observer.quorum().coordinator.empty(); },
-        patience);
+        timeout);
   }
 
   Cluster cluster{GetParam()};

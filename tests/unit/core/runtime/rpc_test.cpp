@@ -13,7 +13,7 @@ using Text = google::protobuf::BytesValue;
 using testing::ElementsAre;
 using testing::HasSubstr;
 
-constexpr Seconds kPatience{100};
+constexpr Seconds kTimeout{100};
 
 Number number(Index value) {
   Number message;
@@ -32,7 +32,7 @@ struct RpcTest : testing::Test {
     });
   }
   Result<With<Number>> call(Index value, Buffer payload = {}) {
-    return client.rpc().call<Number>("server", number(value), kPatience, payload);
+    return client.rpc().call<Number>("server", number(value), kTimeout, payload);
   }
   void serve_nothing_ever() {
     serve([](Index) -> Index { world::sleep_forever(); });
@@ -68,7 +68,7 @@ TEST_F(RpcTest, AnUnservedTypeIsRefusedAtOnce) {
   world.run([&] { EXPECT_EQ(call(1).error().code, Code::unavailable); }, Seconds(1));
 }
 
-TEST_F(RpcTest, ACallGivesUpWhenItsPatienceRunsOut) {
+TEST_F(RpcTest, ACallGivesUpAtItsTimeout) {
   serve_nothing_ever();
   world.run([&] { EXPECT_THAT(call(1).error().message, HasSubstr("did not answer")); });
 }

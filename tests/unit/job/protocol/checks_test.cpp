@@ -11,9 +11,9 @@ const lu::Layout kLayout(4, 2, 2, {0, 1});
 
 TEST(Checks, ANumberThatCouldOverflowASumIsRefusedAtAnyDepth) {
   wire::Prepare plan, parsed;
-  plan.add_handovers()->mutable_tile()->set_step(kLargestNumber);
+  plan.add_migrations()->mutable_tile()->set_step(kLargestNumber);
   EXPECT_TRUE(parse_bounded(plan.SerializeAsString(), parsed));
-  plan.add_handovers()->mutable_tile()->set_step(-kLargestNumber - 1);
+  plan.add_migrations()->mutable_tile()->set_step(-kLargestNumber - 1);
   EXPECT_FALSE(parse_bounded(plan.SerializeAsString(), parsed));
 }
 
@@ -23,10 +23,10 @@ TEST(Checks, APayloadThatIsTooShortForItsMatrixIsRefused) {
   EXPECT_THROW(numeric::Matrix<double>(Buffer(), 1, 1), Failure);
 }
 
-TEST(Checks, APlanWithAHolderOutsideItsCrewIsRefused) {
+TEST(Checks, APlanWithAHolderOutsideItsWorkerGroupIsRefused) {
   wire::Prepare plan;
   *plan.mutable_layout() = encode(kLayout);
-  plan.add_crew();
+  plan.add_worker_group();
   plan.mutable_holders()->Resize(int(kLayout.tiles()), 0);
   EXPECT_NO_THROW(check(plan));
   plan.set_holders(3, 1);

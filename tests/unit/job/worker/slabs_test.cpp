@@ -17,7 +17,7 @@ class Slabs : public testing::Test {
  protected:
   Slabs() {
     plan.mutable_attempt()->set_precision(pb::FP64);
-    for (const std::string& name : cluster.names()) plan.add_crew()->set_address(name);
+    for (const std::string& name : cluster.names()) plan.add_worker_group()->set_address(name);
     for (Index number = 0; number < layout.tiles(); ++number) plan.add_holders(number % 2);
     factors.attempt = plan.attempt();
     std::iota(winners.begin(), winners.end(), 0);
@@ -38,8 +38,8 @@ class Slabs : public testing::Test {
     const auto at_worker = [&](store::Store& store) {
       const auto connection = etcd.connect(node);
       control::JobTable jobs(*connection);
-      Peers peers(node.rpc(), {plan.crew().begin(), plan.crew().end()}, 0);
-      EffortMeter efforts(node.rpc());
+      Peers peers(node.rpc(), {plan.worker_group().begin(), plan.worker_group().end()}, 0);
+      UtilisationMeter utilisations(node.rpc());
       RefinementMemory memory(kGiB, [] { return 0; });
       body({node.runtime(),
             node.rpc(),
@@ -48,7 +48,7 @@ class Slabs : public testing::Test {
             store,
             jobs,
             {},
-            efforts,
+            utilisations,
             memory},
            peers);
       return true;

@@ -9,10 +9,10 @@ namespace {
 
 // How many of 1,000 equal tasks on one thread each of three jobs gets, oldest first.
 std::array<int, 3> shares(std::array<bool, 3> has_work) {
-  ComputeTurns turns(1);
+  ThreadScheduler turns(1);
   int chosen = -1;
   const auto launch = [&](int job) { return [&, job] { return has_work[job] && (chosen = job, true); }; };
-  ComputeTurns::Claim young(turns, 30, launch(2)), old(turns, 10, launch(0)), middle(turns, 20, launch(1));
+  ThreadScheduler::Claim young(turns, 30, launch(2)), old(turns, 10, launch(0)), middle(turns, 20, launch(1));
   std::array<int, 3> tasks{};
   for (int task = 0; task < 1000; ++task) {
     young.offer_threads();
@@ -22,14 +22,14 @@ std::array<int, 3> shares(std::array<bool, 3> has_work) {
   return tasks;
 }
 
-TEST(ComputeTurns, TheOlderJobGoesFirstAndTheYoungerKeepsAFifth) {
+TEST(ThreadScheduler, TheOlderJobGoesFirstAndTheYoungerKeepsAFifth) {
   EXPECT_NEAR(shares({true, true, false})[0], 800, 2);
   EXPECT_NEAR(shares({false, true, true})[2], 200, 2);
 }
 
-TEST(ComputeTurns, AYoungerJobFillsEveryGap) { EXPECT_EQ(shares({false, false, true})[2], 1000); }
+TEST(ThreadScheduler, AYoungerJobFillsEveryGap) { EXPECT_EQ(shares({false, false, true})[2], 1000); }
 
-TEST(ComputeTurns, NoneOfThreeJobsStarves) {
+TEST(ThreadScheduler, NoneOfThreeJobsStarves) {
   for (const int tasks : shares({true, true, true})) EXPECT_GT(tasks, 150);
 }
 

@@ -12,20 +12,20 @@ namespace {
 
 struct Cut {
   Cut(Index workers, Index n, Index panel_width, Bytes scalar_bytes, bool expects_pauses = false) {
-    std::vector<Seat> seats;
-    for (WorkerId worker = 0; worker < workers; ++worker) seats.push_back({worker % 4});
-    Grid grid(seats);
+    std::vector<WorkerSlot> worker_slots;
+    for (WorkerId worker = 0; worker < workers; ++worker) worker_slots.push_back({worker % 4});
+    Grid grid(worker_slots);
     const Layout layout =
         grid.deal(n, panel_width, 8, std::vector<std::vector<SiteId>>(ceil_div(n, 8)), expects_pauses);
     slabs = BandPlan(layout, grid.place(layout), scalar_bytes).slabs;
     for (const Slab& slab : slabs) {
-      sites_of_band[slab.band].insert(seats[slab.owner].site);
+      sites_of_band[slab.band].insert(worker_slots[slab.owner].site);
       most_bytes = std::max(most_bytes, bytes_of_owner[slab.owner] += slab.elements() * scalar_bytes);
     }
   }
 
   std::vector<Slab> slabs;
-  std::map<Stretch, std::set<SiteId>> sites_of_band;
+  std::map<StepRange, std::set<SiteId>> sites_of_band;
   std::map<WorkerId, Bytes> bytes_of_owner;
   Bytes most_bytes = 0;
 };

@@ -113,26 +113,26 @@ TEST(Engine, GivesASlowWorkersArithmeticToItsTeammates) {
   table.slow = {4};
   expect_factored(a, table);
   EXPECT_LT(table.flops[4], 0.7 * table.flops[5]);
-  EXPECT_EQ(table.wan_bytes[Kind::lent_tile] + table.wan_bytes[Kind::multipliers], 0);
+  EXPECT_EQ(table.wan_bytes[Kind::stolen_tile] + table.wan_bytes[Kind::multipliers], 0);
 }
 
-TEST(Engine, LoansSurviveLostMessagesAndTheLossOfEitherSide) {
+TEST(Engine, StealsSurviveLostMessagesAndTheLossOfEitherSide) {
   for (std::uint64_t seed = 0; seed < 60; ++seed) {
     SCOPED_TRACE(seed);
     const Dense a("random", 200, seed);
     Table table(a, 4, kFourByFour, seed);
     table.slow = {4, 10};
-    ASSERT_TRUE(table.run_until([&] { return table.tasks_launched["loan"] > Index(seed % 7); }));
+    ASSERT_TRUE(table.run_until([&] { return table.tasks_launched["steal"] > Index(seed % 7); }));
     if (seed % 2 == 0) table.lose({WorkerId(4 + seed % 3)});
     table.loss = seed % 2 == 0 ? 0 : 0.2;
     expect_factored(a, table);
   }
 }
 
-// After a loss, workers hold several groups, and lend tiles that are being replayed.
-TEST(Engine, TheNarrowestWindowsSurviveLoansLostMessagesAndLostWorkersAtOnce) {
+// After a loss, workers hold several groups, and steal tiles that are being replayed.
+TEST(Engine, TheNarrowestWindowsSurviveStealsLostMessagesAndLostWorkersAtOnce) {
   const std::vector<std::vector<WorkerId>> losses{{5}, {0, 1}, {8, 9, 10, 11}, {0, 2, 5, 7}};
-  Index loans = 0;
+  Index steals = 0;
   for (std::uint64_t seed = 0; seed < 60; ++seed) {
     SCOPED_TRACE(seed);
     const Dense a(seed % 7 == 0 ? "dam" : "random", 130 + seed % 50, seed);
@@ -141,14 +141,14 @@ TEST(Engine, TheNarrowestWindowsSurviveLoansLostMessagesAndLostWorkersAtOnce) {
     table.loss = seed % 3 * 0.01;
     ASSERT_TRUE(table.run_until([&] { return table.log().steps() >= Index(seed % 23); }));
     table.lose(losses[seed % losses.size()]);
-    const Index loans_before_loss = table.tasks_launched["loan"];
+    const Index steals_before_loss = table.tasks_launched["steal"];
     Index events = 0;
     table.run_until([&] { return ++events > Index(seed % 61 * 100); });
     table.lose({2});
     expect_factored(a, table);
-    loans += table.tasks_launched["loan"] - loans_before_loss;
+    steals += table.tasks_launched["steal"] - steals_before_loss;
   }
-  EXPECT_GT(loans, 0);
+  EXPECT_GT(steals, 0);
 }
 
 // A replay mixes new rows with the survivors' old ones, and that amplifies any difference at every step.
@@ -192,7 +192,7 @@ TEST(Engine, HaltsOnAPieceThatLacksARowAndLeavesItsTilesFitForTheNextEpoch) {
     const Bytes row = table.layout().panel_width() * Bytes(sizeof(double));
     if (sent.bytes.size() >= 2 * row) sent.bytes = sent.bytes.slice(0, sent.bytes.size() - row);
   };
-  for (const Kind kind : {Kind::share, Kind::multipliers, Kind::lent_tile, Kind::returned_tile})
+  for (const Kind kind : {Kind::share, Kind::multipliers, Kind::stolen_tile, Kind::returned_tile})
     expect_halt_and_recovery(kind, drop_row);
 }
 

@@ -12,16 +12,16 @@ namespace {
 
 struct Dealt {
   Dealt(Index per_site, Index n) {
-    for (SiteId site = 0; site < 4; ++site) seats.insert(seats.end(), per_site, {site});
+    for (SiteId site = 0; site < 4; ++site) worker_slots.insert(worker_slots.end(), per_site, {site});
     for (Index part = 0; part < n / 16; ++part) copies.push_back({part % 4, (part + 1) % 4});
-    Grid grid(seats);
+    Grid grid(worker_slots);
     layout = grid.deal(n, 256, 16, copies);
     placement = grid.place(*layout);
   }
 
-  SiteId site_of(TileId tile) const { return seats[placement.holders[layout->number(tile)]].site; }
+  SiteId site_of(TileId tile) const { return worker_slots[placement.holders[layout->number(tile)]].site; }
 
-  std::vector<Seat> seats;
+  std::vector<WorkerSlot> worker_slots;
   std::vector<std::vector<SiteId>> copies;
   std::optional<Layout> layout;
   Placement placement;
@@ -47,16 +47,16 @@ TEST(Placement, BalancesRowsEvenWhenAllAreStoredAtOneSite) {
 TEST(Placement, SpreadsALostSiteOverAllSurvivorsAndMovesNothingElse) {
   Dealt dealt(4, 32'000);
   const Layout& layout = *dealt.layout;
-  std::vector<Remnant> remnants(layout.tiles());
+  std::vector<TileCopy> tile_copies(layout.tiles());
   for (Index number = 0; number < layout.tiles(); ++number) {
-    if (dealt.placement.holders[number] >= 4) remnants[number] = {dealt.placement.holders[number], 60};
+    if (dealt.placement.holders[number] >= 4) tile_copies[number] = {dealt.placement.holders[number], 60};
   }
-  for (WorkerId lost = 0; lost < 4; ++lost) dealt.seats[lost].threads = 0;
-  const Placement repaired = replace_lost(layout, dealt.seats, remnants, 60);
+  for (WorkerId lost = 0; lost < 4; ++lost) dealt.worker_slots[lost].threads = 0;
+  const Placement repaired = replace_lost(layout, dealt.worker_slots, tile_copies, 60);
 
   std::vector<double> flops(16);
   for (Index number = 0; number < layout.tiles(); ++number) {
-    EXPECT_EQ(repaired.holders[number], remnants[number].holder.value_or(repaired.holders[number]));
+    EXPECT_EQ(repaired.holders[number], tile_copies[number].holder.value_or(repaired.holders[number]));
     flops[repaired.holders[number]] += layout.flops(layout.tile(number));
   }
   const auto [least, most] = std::minmax_element(flops.begin() + 4, flops.end());
@@ -66,15 +66,16 @@ TEST(Placement, SpreadsALostSiteOverAllSurvivorsAndMovesNothingElse) {
 
 TEST(Placement, KeepsALostWorkersTilesInItsTeamWhereBytesAreDear) {
   const auto strangers = [](double flops_per_element) {
-    std::vector<Seat> seats;
-    for (Index worker = 0; worker < 16; ++worker) seats.push_back({worker / 4, 1, 1, flops_per_element});
-    Grid grid(seats);
+    std::vector<WorkerSlot> worker_slots;
+    for (Index worker = 0; worker < 16; ++worker)
+      worker_slots.push_back({worker / 4, 1, 1, flops_per_element});
+    Grid grid(worker_slots);
     const Layout layout = grid.deal(32'000, 512, 100, std::vector<std::vector<SiteId>>(320));
-    std::vector<Remnant> remnants;
+    std::vector<TileCopy> tile_copies;
     for (const WorkerId holder : grid.place(layout).holders)
-      remnants.push_back({holder == 0 ? std::nullopt : std::optional(holder)});
-    seats[0].threads = 0;
-    const auto holders = replace_lost(layout, seats, remnants, 2).holders;
+      tile_copies.push_back({holder == 0 ? std::nullopt : std::optional(holder)});
+    worker_slots[0].threads = 0;
+    const auto holders = replace_lost(layout, worker_slots, tile_copies, 2).holders;
     // An early tile needs few multipliers, and is cheap anywhere.
     return std::count_if(holders.begin() + layout.steps() / 2, holders.begin() + layout.steps(),
                          [](WorkerId to) { return to >= 4; });
@@ -101,7 +102,7 @@ TEST(Rebalance, LeavesAnEvenClusterAlone) {
 TEST(Rebalance, WinsBackMostOfWhatASlowSiteCosts) {
   Dealt dealt(4, 32'000);
   const double healthy = time_to_finish(*dealt.layout, dealt.placement, 10);
-  for (WorkerId worker = 0; worker < 4; ++worker) dealt.placement.seats[worker].pace = 0.5;
+  for (WorkerId worker = 0; worker < 4; ++worker) dealt.placement.worker_slots[worker].pace = 0.5;
   EXPECT_GT(time_to_finish(*dealt.layout, dealt.placement, 10), 1.9 * healthy);
   EXPECT_LT(time_to_finish(*dealt.layout, rebalance(*dealt.layout, dealt.placement, 10), 10), 1.35 * healthy);
 }

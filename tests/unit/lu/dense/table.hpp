@@ -21,12 +21,12 @@ class Table {
         Index window = kWideWindow)
       : a_(a), window_(window), random_(seed) {
     for (SiteId site = 0; site < std::ssize(site_sizes); ++site)
-      seats.insert(seats.end(), site_sizes[site], {site});
-    Grid grid(seats);
+      worker_slots.insert(worker_slots.end(), site_sizes[site], {site});
+    Grid grid(worker_slots);
     const Index rows_per_part = std::max<Index>(1, a.n / 64);
     const Layout layout =
         grid.deal(a.n, d, rows_per_part, std::vector<std::vector<SiteId>>(ceil_div(a.n, rows_per_part)));
-    for (std::size_t worker = 0; worker < seats.size(); ++worker) shards.emplace_back(layout);
+    for (std::size_t worker = 0; worker < worker_slots.size(); ++worker) shards.emplace_back(layout);
     begin(grid.place(layout), PanelLog(layout));
   }
 
@@ -63,12 +63,12 @@ class Table {
       while (const auto task = engine.next_started_task()) task->work(), task->done();
     }
     const Layout cut = layout();
-    for (const WorkerId worker : lost) shards[worker] = Shard(cut), seats[worker].threads = 0;
-    std::vector<Remnant> remnants(cut.tiles());
+    for (const WorkerId worker : lost) shards[worker] = Shard(cut), worker_slots[worker].threads = 0;
+    std::vector<TileCopy> tile_copies(cut.tiles());
     for (WorkerId worker = 0; worker < std::ssize(shards); ++worker) {
-      for (const auto& [id, tile] : shards[worker].tiles) remnants[cut.number(id)] = {worker, tile.step};
+      for (const auto& [id, tile] : shards[worker].tiles) tile_copies[cut.number(id)] = {worker, tile.step};
     }
-    begin(replace_lost(cut, seats, remnants, log().steps()), PanelLog(log()));
+    begin(replace_lost(cut, worker_slots, tile_copies, log().steps()), PanelLog(log()));
   }
 
   // The finished factors, with the rows in the order in which they won.
@@ -86,7 +86,7 @@ class Table {
     return whole;
   }
 
-  std::vector<Seat> seats;
+  std::vector<WorkerSlot> worker_slots;
   std::deque<Shard> shards;
   std::set<WorkerId> slow;                // most of whose turns to finish a task pass unused
   double loss = 0;                        // the chance that a message is dropped
@@ -134,7 +134,8 @@ class Table {
     }
     for (Delivery sent : outbox.deliveries) {
       if (tamper) tamper(sent);
-      if (seats[sent.to].site != seats[worker].site) wan_bytes[sent.id.kind] += sent.bytes.size();
+      if (worker_slots[sent.to].site != worker_slots[worker].site)
+        wan_bytes[sent.id.kind] += sent.bytes.size();
       receivers[{worker, sent.id}].insert(sent.to);
       messages_.push_back({sent.to, [sent](Engine& engine) { engine.on_piece(sent.id, sent.bytes); }});
     }

@@ -14,14 +14,14 @@ using testing::Not;
 
 constexpr WorkerId kCoordinator = 0;
 
-std::vector<Seat> seats_in_turn(Index workers, Index sites = 4) {
-  std::vector<Seat> seats(workers);
-  for (WorkerId worker = 0; worker < workers; ++worker) seats[worker].site = worker % sites;
-  return seats;
+std::vector<WorkerSlot> worker_slots_in_turn(Index workers, Index sites = 4) {
+  std::vector<WorkerSlot> worker_slots(workers);
+  for (WorkerId worker = 0; worker < workers; ++worker) worker_slots[worker].site = worker % sites;
+  return worker_slots;
 }
 
-Team fresh_team(const std::vector<Seat>& seats, Index columns, TeamSize size) {
-  return form_team(seats, std::vector<Holdings>(seats.size()), columns, 0, size, kCoordinator);
+Team fresh_team(const std::vector<WorkerSlot>& worker_slots, Index columns, TeamSize size) {
+  return form_team(worker_slots, std::vector<Holdings>(worker_slots.size()), columns, 0, size, kCoordinator);
 }
 
 // What the workers have once so many steps are done.
@@ -51,27 +51,29 @@ struct Recovered {
   explicit Recovered(unsigned seed) {
     std::mt19937 random(seed);
     const auto from_1_to = [&](Index most) { return 1 + Index(random() % most); };
-    seats = seats_in_turn(from_1_to(20), from_1_to(4));
+    worker_slots = worker_slots_in_turn(from_1_to(20), from_1_to(4));
     const Index columns = from_1_to(30), finished = from_1_to(columns + 1) - 1;
     TeamSize size{from_1_to(2), from_1_to(8), from_1_to(5)};
-    holdings = holdings_of(fresh_team(seats, columns, size), std::ssize(seats), finished);
-    for (Index left = from_1_to(6) - 1; left > 0; --left) holdings[random() % seats.size()] = {};
-    for (WorkerId worker = 1; worker < std::ssize(seats); ++worker) seats[worker].threads = random() % 6 > 0;
+    holdings = holdings_of(fresh_team(worker_slots, columns, size), std::ssize(worker_slots), finished);
+    for (Index left = from_1_to(6) - 1; left > 0; --left) holdings[random() % worker_slots.size()] = {};
+    for (WorkerId worker = 1; worker < std::ssize(worker_slots); ++worker)
+      worker_slots[worker].threads = random() % 6 > 0;
     if (random() % 4 == 0) size.replicas = from_1_to(2);
-    team = form_team(seats, holdings, columns, finished, size, kCoordinator);
+    team = form_team(worker_slots, holdings, columns, finished, size, kCoordinator);
   }
 
-  std::vector<Seat> seats;
+  std::vector<WorkerSlot> worker_slots;
   std::vector<Holdings> holdings;
   Team team;
 };
 
 TEST(Team, PutsTwinsAtDifferentSitesAndSparesTheCoordinator) {
-  const auto seats = seats_in_turn(16);
-  const Team team = fresh_team(seats, 30, {.ring = 4, .slabs = 3});
-  for (const auto& twins : team.holders) EXPECT_NE(seats.at(twins.at(0)).site, seats.at(twins.at(1)).site);
+  const auto worker_slots = worker_slots_in_turn(16);
+  const Team team = fresh_team(worker_slots, 30, {.ring = 4, .slabs = 3});
+  for (const auto& twins : team.holders)
+    EXPECT_NE(worker_slots.at(twins.at(0)).site, worker_slots.at(twins.at(1)).site);
   for (const Slab& slab : team.slabs)
-    EXPECT_NE(seats.at(slab.holders.at(0)).site, seats.at(slab.holders.at(1)).site);
+    EXPECT_NE(worker_slots.at(slab.holders.at(0)).site, worker_slots.at(slab.holders.at(1)).site);
   EXPECT_EQ(column_holders(team).size(), 8);
   EXPECT_THAT(column_holders(team), Not(Contains(kCoordinator)));
 }
@@ -79,19 +81,20 @@ TEST(Team, PutsTwinsAtDifferentSitesAndSparesTheCoordinator) {
 TEST(Team, KeepsTwinsAtDifferentSitesWhenEveryWorkerIsNeeded) {
   for (const Index sites : {2, 3, 4, 5}) {
     for (Index workers = sites; workers <= 64; workers += sites) {
-      const auto seats = seats_in_turn(workers, sites);
-      for (const auto& twins : fresh_team(seats, 40, {.ring = 32}).holders)
-        ASSERT_NE(seats.at(twins.at(0)).site, seats.at(twins.at(1)).site) << workers << " at " << sites;
+      const auto worker_slots = worker_slots_in_turn(workers, sites);
+      for (const auto& twins : fresh_team(worker_slots, 40, {.ring = 32}).holders)
+        ASSERT_NE(worker_slots.at(twins.at(0)).site, worker_slots.at(twins.at(1)).site)
+            << workers << " at " << sites;
     }
   }
 }
 
 TEST(Team, LeavesColumnsWhereTheyAreAndReplacesALostTwinByAnIdleWorker) {
-  const auto seats = seats_in_turn(12);
-  const Team before = fresh_team(seats, 20, {.ring = 4});
+  const auto worker_slots = worker_slots_in_turn(12);
+  const Team before = fresh_team(worker_slots, 20, {.ring = 4});
   auto holdings = holdings_of(before, 12, 5);
   const WorkerId lost = before.holders[6][0];
-  auto survivors = seats;
+  auto survivors = worker_slots;
   holdings[lost] = {}, survivors[lost].threads = 0;
 
   const Team after = form_team(survivors, holdings, 20, 5, {.ring = 4}, kCoordinator);
@@ -103,7 +106,7 @@ TEST(Team, LeavesColumnsWhereTheyAreAndReplacesALostTwinByAnIdleWorker) {
     }
     EXPECT_EQ(is[1], was[1]);
     EXPECT_THAT(column_holders(before), Not(Contains(is[0])));
-    EXPECT_NE(seats.at(is[0]).site, seats.at(is[1]).site);
+    EXPECT_NE(worker_slots.at(is[0]).site, worker_slots.at(is[1]).site);
   }
 }
 
@@ -112,20 +115,21 @@ TEST(Team, PrefersOfTwoCopiesOfAColumnTheOneThatIsFurtherOn) {
   holdings[0].columns = {{.number = 3, .step = 1}};
   holdings[1].columns = {{.number = 3, .step = 3}};
   holdings[2].columns = {{.number = 3, .step = 2}};
-  EXPECT_EQ(form_team(seats_in_turn(3), holdings, 4, 3, {.replicas = 1}, kCoordinator).holders[3][0], 1);
+  EXPECT_EQ(form_team(worker_slots_in_turn(3), holdings, 4, 3, {.replicas = 1}, kCoordinator).holders[3][0],
+            1);
 }
 
 TEST(Team, HoldsEveryColumnAndSlabAfterAnyLoss) {
   for (unsigned seed = 0; seed < 3000; ++seed) {
     SCOPED_TRACE(seed);
-    const auto [seats, holdings, team] = Recovered(seed);
+    const auto [worker_slots, holdings, team] = Recovered(seed);
     for (Index column = team.finished; column < std::ssize(team.holders); ++column) {
       std::vector<WorkerId> twins = team.holders[column];
       std::erase(twins, kNobody);
       ASSERT_TRUE(twins.size() == 1 || (twins.size() == 2 && twins[0] != twins[1]));
       for (const WorkerId holder : twins) {
         const bool had_it = std::ranges::count(holdings[holder].columns, column, &ColumnState::number) > 0;
-        ASSERT_TRUE(had_it || seats[holder].threads > 0) << "a draining worker got new work";
+        ASSERT_TRUE(had_it || worker_slots[holder].threads > 0) << "a draining worker got new work";
       }
     }
     for (Index step = 0; step < std::ssize(team.holders); ++step) {
@@ -161,7 +165,7 @@ TEST(Routes, ReachEveryHolderAfterAnyLoss) {
 }
 
 TEST(Routes, PassByAnySilentWorkerAndAnySilentSite) {
-  const Team team = fresh_team(seats_in_turn(16), 30, {.ring = 8});
+  const Team team = fresh_team(worker_slots_in_turn(16), 30, {.ring = 8});
   for (Index step = 0; step < 30; ++step) {
     for (WorkerId worker = 0; worker < 16; ++worker) ASSERT_TRUE(left_without(team, step, {worker}).empty());
     for (SiteId site = 0; site < 4; ++site)
@@ -170,25 +174,25 @@ TEST(Routes, PassByAnySilentWorkerAndAnySilentSite) {
 }
 
 TEST(Routes, HaveEachHolderSendAStepOnceWhileNobodyIsLate) {
-  const Team team = fresh_team(seats_in_turn(16), 30, {.ring = 8});
+  const Team team = fresh_team(worker_slots_in_turn(16), 30, {.ring = 8});
   std::map<WorkerId, Index> sends;
   for (Index column = 6; column < 13; ++column) {
     for (const WorkerId worker : team.holders[column]) {
       for (const Source& source : sources_of_multipliers(team, 5, worker))
-        sends[source.worker] += source.patience == 0;
+        sends[source.worker] += source.hedge_delay == 0;
     }
   }
   EXPECT_THAT(sends, Each(testing::Pair(testing::_, testing::Le(1))));
 }
 
 TEST(Routes, AskForAWholePanelAtTheOwnSiteFirst) {
-  const auto seats = seats_in_turn(8);
+  const auto worker_slots = worker_slots_in_turn(8);
   const Team team{.holders = {{1, 2}}};
   for (const auto& [self, nearest] : {std::pair(5, 1), {6, 2}}) {
-    const auto sources = sources_of_panel(team, seats, 0, self);
+    const auto sources = sources_of_panel(team, worker_slots, 0, self);
     ASSERT_EQ(sources.size(), 2);
     EXPECT_EQ(sources[0].worker, nearest);
-    EXPECT_GT(sources[1].patience, sources[0].patience);
+    EXPECT_GT(sources[1].hedge_delay, sources[0].hedge_delay);
   }
 }
 

@@ -41,29 +41,30 @@ TEST(FairPool, ALargeRequestPassesTheLongLineOfAnotherUser) {
   });
 }
 
-TEST(Seats, AFloodFromManyAddressesDisplacesNoUser) {
-  Seats seats;
-  for (int i = 0; i < 5; ++i) seats.identify(seats.take("office"), "ann");
-  const Seats::Seat oldest = seats.take("first");
-  for (int i = 0; i < 10; ++i) seats.take(std::to_string(i));
-  EXPECT_EQ(seats.most_dispensable(), oldest);
+TEST(ConnectionTable, AFloodFromManyAddressesDisplacesNoUser) {
+  ConnectionTable table;
+  for (int i = 0; i < 5; ++i) table.identify(table.take("office"), "ann");
+  const ConnectionTable::ConnectionId oldest = table.take("first");
+  for (int i = 0; i < 10; ++i) table.take(std::to_string(i));
+  EXPECT_EQ(table.most_dispensable(), oldest);
 }
 
-TEST(Seats, AFloodFromOneAddressDisplacesNobodyWhoIsStillConnectingFromAnother) {
-  Seats seats;
-  seats.take("office");
-  const Seats::Seat oldest = seats.take("flood");
-  seats.take("flood");
-  EXPECT_EQ(seats.most_dispensable(), oldest);
+TEST(ConnectionTable, AFloodFromOneAddressDisplacesNobodyWhoIsStillConnectingFromAnother) {
+  ConnectionTable table;
+  table.take("office");
+  const ConnectionTable::ConnectionId oldest = table.take("flood");
+  table.take("flood");
+  EXPECT_EQ(table.most_dispensable(), oldest);
 }
 
-TEST(Seats, AGreedyUserLosesTheirOwnStalestConnection) {
-  Seats seats;
-  seats.take("office");
-  seats.identify(seats.take("office"), "bob");
-  const Seats::Seat busy = seats.take("office"), stale = seats.take("office");
-  for (const Seats::Seat seat : {busy, stale, busy}) seats.identify(seat, "ann");
-  EXPECT_EQ(seats.most_dispensable(), stale);
+TEST(ConnectionTable, AGreedyUserLosesTheirOwnStalestConnection) {
+  ConnectionTable table;
+  table.take("office");
+  table.identify(table.take("office"), "bob");
+  const ConnectionTable::ConnectionId busy = table.take("office"), stale = table.take("office");
+  for (const ConnectionTable::ConnectionId connection_id : {busy, stale, busy})
+    table.identify(connection_id, "ann");
+  EXPECT_EQ(table.most_dispensable(), stale);
 }
 
 }  // namespace

@@ -10,8 +10,8 @@ class Overviews : public testing::Test {
  protected:
   std::map<std::string, pb::JobState> states_at(const std::string& name) {
     std::map<std::string, pb::JobState> states;
-    const auto board = cluster.at(name, [](Worker& worker) { return worker.overview().jobs(); }).value();
-    for (const JobView& view : board->views()) states[view.job.id()] = view.job.state();
+    const auto listing = cluster.at(name, [](Worker& worker) { return worker.overview().jobs(); }).value();
+    for (const JobView& view : listing->views()) states[view.job.id()] = view.job.state();
     return states;
   }
 
@@ -69,8 +69,8 @@ TEST_F(Overviews, KeepOnlyTheLatestJobsToEndOfATableOfManyPages) {
     }).value();
     sleep_for(Seconds(5));
     const auto states = states_at("d2");
-    EXPECT_EQ(std::ssize(states), JobBoard::kEndedKept);
-    for (const auto& [id, state] : states) EXPECT_GE(std::stoll(id), kJobs - JobBoard::kEndedKept);
+    EXPECT_EQ(std::ssize(states), JobCache::kEndedKept);
+    for (const auto& [id, state] : states) EXPECT_GE(std::stoll(id), kJobs - JobCache::kEndedKept);
   });
 }
 
@@ -88,12 +88,12 @@ TEST_F(Overviews, AnswerWithinASecondAtAWorkerThatHasJustBeenCutOff) {
 
 TEST(OverviewDocuments, TakeUnder160BytesForEachOfAThousandWorkers) {
   ClusterView cluster{.sites = {"north"}};
-  pb::Effort effort;
-  effort.set_busy(1 / 3.0f), effort.set_pace(2 / 3.0f);
+  pb::Utilisation utilisation;
+  utilisation.set_busy(1 / 3.0f), utilisation.set_pace(2 / 3.0f);
   for (Index i = 0; i < 1000; ++i) {
     const Member member{
         fmt::format("worker{}", i), "north", "", "10.100.100.100:12000", 64, kGiB, 3 * kGiB, kGiB};
-    cluster.workers.push_back({member, effort});
+    cluster.workers.push_back({member, utilisation});
   }
   const Json document = cluster_overview_document(cluster);
   EXPECT_EQ(document["sites"][0]["workers"].size(), 1000u);

@@ -9,8 +9,8 @@ constexpr Index kParts = 120, kThreads = 16;
 constexpr Bytes kPartSize = 16 * kMiB;
 constexpr Seconds kTimeToStore{2};  // with four at a time, so an upload alone takes a minute
 
-// One worker's door, and clients that each offer it sixteen parts at a time.
-class Door : public testing::Test {
+// One worker's upload queue, and clients that each offer it sixteen parts at a time.
+class UploadQueueTest : public testing::Test {
  protected:
   struct Client {
     std::string id, user;
@@ -23,7 +23,7 @@ class Door : public testing::Test {
     std::vector<double> ends(clients.size());
     const auto play = [&](Worker& worker) {
       FairPool pool(4 * kPartSize, 4 * kPartSize);
-      UploadLine line(pool, worker.services().jobs, worker.members());
+      UploadQueue line(pool, worker.services().jobs, worker.members());
       for (const Client& client : clients) worker.services().jobs.create(job_of(client)).value();
       sleep_for(Seconds(1));
       const Instant began = now();
@@ -51,22 +51,22 @@ class Door : public testing::Test {
   Cluster cluster{1};
 };
 
-TEST_F(Door, LargeUploadsEndOneAfterAnotherAndTheLastNoLater) {
+TEST_F(UploadQueueTest, LargeUploadsEndOneAfterAnotherAndTheLastNoLater) {
   const auto ends = upload({{"c", "cat"}, {"a", "ann"}, {"b", "bob"}});
   for (Index i = 0; i < 3; ++i) EXPECT_NEAR(ends[i], 60 * double(i + 1), 5) << i;
 }
 
-TEST_F(Door, ASweepTakesOneTurnAndThenJoinsTheBack) {
+TEST_F(UploadQueueTest, ASweepTakesOneTurnAndThenJoinsTheBack) {
   const auto ends = upload({{"1", "ann"}, {"2", "ann"}, {"3", "ann"}, {"light", "bob"}});
   EXPECT_NEAR(ends[3], 120, 10);
   EXPECT_NEAR(ends[1], 180, 10);
 }
 
-TEST_F(Door, ASmallUploadWaitsForNoLargeOne) {
+TEST_F(UploadQueueTest, ASmallUploadWaitsForNoLargeOne) {
   EXPECT_LT(upload({{"large", "ann"}, {.id = "small", .user = "ann", .parts = 3}})[1], 5);
 }
 
-TEST_F(Door, AnOlderUploadThatCrawlsHoldsUpNoOther) {
+TEST_F(UploadQueueTest, AnOlderUploadThatCrawlsHoldsUpNoOther) {
   const auto ends =
       upload({{.id = "slow", .user = "ann", .sending = Seconds(400), .parts = 16}, {"quick", "bob"}});
   // One part at a time, from the reserve.

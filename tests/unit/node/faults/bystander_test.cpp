@@ -35,7 +35,7 @@ TEST_P(JobInOneSite, GoesOnInItsEpochWhenAWorkerWithNoPartInItCrashes) {
     ASSERT_TRUE(world::eventually([&] { return job().progress().phase() == "loading"; }));
     const pb::Job running = job();
     involved.insert({"a1", running.coordinator()});
-    involved.insert(running.berth().begin(), running.berth().end());
+    involved.insert(running.allocation().begin(), running.allocation().end());
     const std::vector<std::string> others{"a2", "b1", "b2", "c1", "c2", "d1", "d2"};
     const auto bystander = std::ranges::find_if(others, [&](auto& name) { return !involved.contains(name); });
     ASSERT_NE(bystander, others.end());

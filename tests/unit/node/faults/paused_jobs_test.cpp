@@ -32,8 +32,8 @@ class Life : public testing::TestWithParam<int> {
   bool gets_paused() {
     return eventually([&] { return control::is_paused(job()); }, Seconds(300));
   }
-  bool gets_solved(const std::string& id = "job", Seconds patience = Seconds(300)) {
-    return eventually([&] { return job(id).state() == pb::SOLVED; }, patience);
+  bool gets_solved(const std::string& id = "job", Seconds timeout = Seconds(300)) {
+    return eventually([&] { return job(id).state() == pb::SOLVED; }, timeout);
   }
 
   void start() {

@@ -62,7 +62,7 @@ TEST_P(LostVoters, RecoveryWaitsForEveryWorkerThatIsNotGivenUp) {
   });
 }
 
-TEST_P(LostVoters, TheRosterOutlivesARestartOfEveryWorker) {
+TEST_P(LostVoters, TheRegistryOutlivesARestartOfEveryWorker) {
   cluster.run([&] {
     solve();
     each({"a1", "a2", "b1", "b2", "c1", "c2", "d1", "d2"}, &world::Node::crash);
@@ -138,7 +138,7 @@ TEST_P(LostVoters, WipedWorkersNeitherDenyNorTakeAnIdHoweverLongTheyAreAlone) {
   });
 }
 
-TEST_P(LostVoters, RecoveryRefusesARosterOfTooFewSitesUnlessItIsForced) {
+TEST_P(LostVoters, RecoveryRefusesARegistryOfTooFewSitesUnlessItIsForced) {
   cluster.run([&] {
     solve();
     const Names known{"a1", "a2", "b1", "b2"};

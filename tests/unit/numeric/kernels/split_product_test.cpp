@@ -80,8 +80,8 @@ TEST_F(SplitProduct, IsUsedOnlyIfBothTheAttemptAndTheWorkerChoseIt) {
 }
 
 Answer<double> answer_by(Multiplication how, const Problem& problem) {
-  return find_answer(local_system<float>(problem.rows(), 32, Dealing::cyclic(problem.n, 4, 8, 4), how),
-                     problem.b);
+  return find_answer(
+      local_system<float>(problem.rows(), 32, RowDistribution::cyclic(problem.n, 4, 8, 4), how), problem.b);
 }
 
 TEST_F(SplitProduct, CostsABoundaryElementSystemAtMostOneStepOfRefinement) {

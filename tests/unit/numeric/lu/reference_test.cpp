@@ -33,8 +33,8 @@ double partial_pivoting_growth(View<const double> a) {
 }
 
 template <Scalar T>
-void expect_stable(View<const T> s, Index d, const Dealing& dealing, double partial_growth) {
-  const ReferenceLu<T> lu(s, d, dealing);
+void expect_stable(View<const T> s, Index d, const RowDistribution& distribution, double partial_growth) {
+  const ReferenceLu<T> lu(s, d, distribution);
   EXPECT_LE(std::max(lu.growth().winners, lu.growth().diagonal_u), 3 * partial_growth);
   EXPECT_LE(lu.growth().multipliers, 30);
   EXPECT_LE(factor_residual(s, lu, d), 4 * std::sqrt(s.rows) * kEpsilonOf<T> * partial_growth);
@@ -58,9 +58,9 @@ TEST_P(UnrefinedFactors, GrowLikePartialPivotingsAndReproduceTheMatrix) {
                                        {256, 4, 8},
                                        {1024, 16, 8}}) {
     SCOPED_TRACE(testing::Message() << "d = " << d << ", " << groups << " groups, runs of " << run);
-    const Dealing dealing = Dealing::cyclic(n, run, groups, 4);
-    expect_stable<double>(fp64, d, dealing, partial_growth);
-    expect_stable<float>(fp32, d, dealing, partial_growth);
+    const RowDistribution distribution = RowDistribution::cyclic(n, run, groups, 4);
+    expect_stable<double>(fp64, d, distribution, partial_growth);
+    expect_stable<float>(fp32, d, distribution, partial_growth);
   }
 }
 
@@ -70,7 +70,7 @@ TEST(UnrefinedFactors, ReproduceMatricesWhoseDiagonalBlocksAreIllConditioned) {
     SCOPED_TRACE(family);
     const Problem problem(family, 400);
     const Matrix<double> s = scaled_matrix<double>(scaling_of(problem.rows()), problem.rows());
-    expect_stable<double>(s, 64, Dealing::cyclic(400, 8, 4, 4), partial_pivoting_growth(s));
+    expect_stable<double>(s, 64, RowDistribution::cyclic(400, 8, 4, 4), partial_pivoting_growth(s));
   }
 }
 
@@ -103,7 +103,7 @@ TYPED_TEST(Reference, SolvesBothWaysAtRaggedSizes) {
   for (const Index n : {1, 5, 67}) {
     for (const Index d : {1, 16, 100}) {
       const auto a = gaussian<T>(n, n, 2), b = gaussian<T>(n, 3, 3);
-      const ReferenceLu<T> lu(a, d, Dealing::cyclic(n, 3, 7, 4));
+      const ReferenceLu<T> lu(a, d, RowDistribution::cyclic(n, 3, 7, 4));
       for (const Op op : {Op::plain, Op::adjoint}) {
         const auto x = Matrix<T>::copy_of(b);
         lu.solve(op, x);

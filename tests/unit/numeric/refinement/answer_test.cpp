@@ -128,7 +128,7 @@ TEST(Answer, RefusesASingularSystemWhoseConditionEstimateIsUnderTheThreshold) {
   EXPECT_EQ(answer.verdict, Verdict::singular) << answer.reason;
 }
 
-TEST(Answer, ToZeroLoadsIsZeroUnlessTheMatrixIsSingular) {
+TEST(Answer, ToAZeroRightHandSideIsZeroUnlessTheMatrixIsSingular) {
   const auto zero = Matrix<double>::zeros(50, 2);
   const Answer<double> answer = find_answer(Problem("random", 50).factored(), zero);
   ASSERT_EQ(answer.verdict, Verdict::solved);
@@ -183,7 +183,7 @@ TEST(Answer, IsRightOrBlamesTheFactorsWhateverBitOfThemIsFlipped) {
   int refused = 0;
   for (int trial = 0; trial < 64 * 8; ++trial) {
     const ReferenceLu<double> lu(scaled_matrix<double>(healthy.scaling, problem.rows()), 1 + trial % 7,
-                                 Dealing::cyclic(60, 1, 1, 1));
+                                 RowDistribution::cyclic(60, 1, 1, 1));
     RemoteSystem<double> system = healthy;
     system.solve = [&](Op op, View<const double> b) {
       const auto x = Matrix<double>::copy_of(b);
@@ -255,7 +255,7 @@ TEST(Answer, SolvesColumnsScaledAcrossNearlyAllOfFp64) {
   EXPECT_LE(problem.errors_of(answer.x).componentwise, 10 * kEpsilon);
 }
 
-TEST(Answer, TakesLoadsOfAnySize) {
+TEST(Answer, TakesRightHandSidesOfAnySize) {
   Problem problem("random", 64);
   problem.b = gaussian(64, 3600, 7);
   for (Index k = 0; k < problem.b.cols; ++k) {
@@ -351,7 +351,7 @@ TEST(Certificate, IsIgnoredInFp64) {
   EXPECT_EQ(find_answer(with_certificate<double>(singular, earlier), singular.b).verdict, Verdict::singular);
 }
 
-TEST(Certificate, AnswersZeroLoadsAndRefusesNonFiniteOnesWithoutASolve) {
+TEST(Certificate, AnswersZeroRightHandSidesAndRefusesNonFiniteOnesWithoutASolve) {
   const Problem problem("random", 50);
   RemoteSystem<double> system = with_certificate(problem, find_answer(problem.factored<float>(), problem.b));
   tamper(system, [](Op, const Matrix<double>&) { ADD_FAILURE(); });

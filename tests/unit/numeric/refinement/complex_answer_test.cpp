@@ -36,7 +36,7 @@ TEST(ComplexAnswer, EveryFamilyIsSolvedOrRefusedIfSingular) {
   }
 }
 
-TEST(ComplexAnswer, EntriesAtTheEdgesOfTheRangeAreSolvedForWithFewLoadsOrMany) {
+TEST(ComplexAnswer, EntriesAtTheEdgesOfTheRangeAreSolvedForWithFewRightHandSidesOrMany) {
   for (const char* family : {"huge", "near-overflow", "tiny", "subnormal", "scaled-both", "extreme-rows",
                              "wide-entries", "graded", "lower-triangular", "dam"}) {
     SCOPED_TRACE(family);

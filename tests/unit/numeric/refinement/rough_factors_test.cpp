@@ -46,7 +46,7 @@ TEST(RoughFactors, SatisfyEquationsThatHoldAnUnknownAtExactlyZero) {
   expect_as_good_as_dense(problem, 9);
 }
 
-TEST(RoughFactors, RefineAllLoadsInTheSamePassesWithOneSolveEachAndTwoMore) {
+TEST(RoughFactors, RefineAllRightHandSidesInTheSamePassesWithOneSolveEachAndTwoMore) {
   Problem problem("dam", 600);
   problem.aim_at(gaussian(600, 20, 1));
   RemoteSystem<double> system = roughly_factored(problem);

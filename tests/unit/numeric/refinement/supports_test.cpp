@@ -79,7 +79,7 @@ TEST(FloatingBody, IsRefusedIfTheErrorOfXIsMeasuredToLeaveNoDigit) {
 }
 
 template <Entry E>
-void expect_solved_for_any_load(ProblemOf<E> problem) {
+void expect_solved_for_any_rhs(ProblemOf<E> problem) {
   for (int seed = 0; seed < 3; ++seed) {
     if (seed > 0) problem.b = gaussian<E>(problem.n, 1, seed);
     const Answer<E> answer = solve_dense(problem);
@@ -101,8 +101,8 @@ TEST(RegularSystem, WithPenaltyRowsOrACondition1e12IsSolvedAlsoForARandomLoad) {
   for (const Problem& problem :
        {with_penalties(Problem("dam", 300)), with_penalties(Problem("unsupported-unbalanced", 300)),
         Problem("condition-1e12", 2), Problem("condition-1e12", 30), Problem("condition-1e12", 500)}) {
-    expect_solved_for_any_load(problem);
-    expect_solved_for_any_load(with_phases(problem));
+    expect_solved_for_any_rhs(problem);
+    expect_solved_for_any_rhs(with_phases(problem));
   }
 }
 

@@ -23,16 +23,16 @@ PlanRequest request(Index index, Index sites) {
 
 TEST(Plan, SpreadsCopiesEvenlyThoughASiteSeesOnlyEveryFewIndices) {
   for (const auto& [count, sites, blocks] : {std::tuple(16, 4, 500), {12, 3, 500}, {64, 4, 4000}}) {
-    const Roster roster(workers(count, sites));
+    const ClusterMap cluster_map(workers(count, sites));
     std::map<std::string, Index> homes, seconds;
     for (Index index = 0; index < blocks; ++index) {
-      const auto assignments = plan(request(index, sites), {}, roster).value();
+      const auto assignments = plan(request(index, sites), {}, cluster_map).value();
       for (const Assignment& assignment : assignments) {
         if (assignment.shape.whole()) ++(assignment.home ? homes : seconds)[assignment.worker->name];
       }
     }
     const double share = double(blocks) / count;
-    for (const Member& worker : roster.workers()) {
+    for (const Member& worker : cluster_map.workers()) {
       EXPECT_NEAR(double(homes[worker.name]), share, 0.08 * share) << count << " workers";
       EXPECT_NEAR(double(seconds[worker.name]), share, 0.15 * share) << count << " workers";
     }
@@ -40,12 +40,12 @@ TEST(Plan, SpreadsCopiesEvenlyThoughASiteSeesOnlyEveryFewIndices) {
 }
 
 TEST(Plan, KeepsAllBlocksOfOneHomeAmongTheSameWorkersInAClusterWiderThanTheCode) {
-  const Roster roster(workers(1000, 4));
+  const ClusterMap cluster_map(workers(1000, 4));
   std::set<const Member*> holders;
   for (Index index = 0; index < 200; index += 4) {
     PlanRequest homed = request(index, 4);
     homed.home_worker = "w0040";
-    const auto assignments = plan(homed, {}, roster).value();
+    const auto assignments = plan(homed, {}, cluster_map).value();
     for (const Assignment& assignment : assignments) holders.insert(assignment.worker);
   }
   EXPECT_EQ(holders.size(), 256);
@@ -58,17 +58,18 @@ TEST(Plan, ReachesFullProtectionFromWhateverEarlierClustersLeft) {
     Placement held;
     for (int change = 0; change < 6; ++change) {
       for (Member& member : members) member.live = random() % 4 != 0;
-      const Roster roster(members);
+      const ClusterMap cluster_map(members);
       for (const Member& member : members) {
         if (member.live) continue;
         held.copies.erase(member.name);
         held.fragments.erase(member.name);
       }
-      const auto assignments = plan(request(trial, 4), held, roster);
+      const auto assignments = plan(request(trial, 4), held, cluster_map);
       if (!assignments) continue;
       for (const Assignment& a : *assignments) held.add(a.worker->name, a.shape, {.home = a.home});
-      EXPECT_FALSE(Cover(held, roster).needs_repair(roster, Purpose::put)) << "trial " << trial;
-      EXPECT_TRUE(plan(request(trial, 4), held, roster).value().empty()) << "trial " << trial;
+      EXPECT_FALSE(BlockHealth(held, cluster_map).needs_repair(cluster_map, Purpose::put))
+          << "trial " << trial;
+      EXPECT_TRUE(plan(request(trial, 4), held, cluster_map).value().empty()) << "trial " << trial;
     }
   }
 }
@@ -91,16 +92,17 @@ Index true_tolerance(const Placement& held, const std::vector<Member>& members) 
   return fewest_fatal - 1;
 }
 
-TEST(Cover, NeverClaimsMoreToleranceThanThereIs) {
+TEST(BlockHealth, NeverClaimsMoreToleranceThanThereIs) {
   std::mt19937_64 random(1);
-  const Roster roster(workers(8, 4));
+  const ClusterMap cluster_map(workers(8, 4));
   for (int trial = 0; trial < 500; ++trial) {
     Placement held;
     for (Index pieces = Index(random() % 24); pieces > 0; --pieces) {
       const Shape shape = random() % 10 == 0 ? Shape{} : Shape{int(2 + random() % 2), int(random() % 8)};
-      held.add(roster.workers()[random() % 8].name, shape, {});
+      held.add(cluster_map.workers()[random() % 8].name, shape, {});
     }
-    EXPECT_LE(Cover(held, roster).tolerance(), true_tolerance(held, roster.workers())) << "trial " << trial;
+    EXPECT_LE(BlockHealth(held, cluster_map).tolerance(), true_tolerance(held, cluster_map.workers()))
+        << "trial " << trial;
   }
 }
 

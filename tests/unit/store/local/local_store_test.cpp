@@ -11,16 +11,16 @@ LoadedPiece piece(Index index, Bytes size, bool home = false) {
   return {{{"matrix", index, sha256(bytes.view())}, {}, {size, checksum(bytes.view()), size, home}}, bytes};
 }
 
-// One machine, whose shelf a test opens again and again.
+// One machine, whose local store a test opens again and again.
 struct Machine {
   explicit Machine(std::uint64_t seed = 1) : world(seed), node(world.add_node("a", "east")) {}
 
-  Status with_shelf(const std::function<void(Shelf&)>& body) {
+  Status with_local_store(const std::function<void(LocalStore&)>& body) {
     node.restart();
     return node.try_run([&] {
-      Shelf shelf(node.runtime(), node.disk());
-      shelf.open().value();
-      body(shelf);
+      LocalStore local_store(node.runtime(), node.disk());
+      local_store.open().value();
+      body(local_store);
     });
   }
 
@@ -35,7 +35,7 @@ struct Machine {
   world::Node& node;
 };
 
-TEST(Shelf, LeavesASegmentOfALaterFormatAsItIs) {
+TEST(LocalStore, LeavesASegmentOfALaterFormatAsItIs) {
   Machine machine;
   machine.world.run([&] {
     const SegmentName name{1, 0};
@@ -45,14 +45,16 @@ TEST(Shelf, LeavesASegmentOfALaterFormatAsItIs) {
     machine.node.drive().write(name.data_path(), 0, {Buffer::copy_of(file)}, Reuse::soon).value();
 
     const Probe refused("core.refused_newer_format");
-    machine.with_shelf([](Shelf& shelf) { shelf.write(piece(1, 10)).value(), sleep_for(Seconds(10)); })
+    machine
+        .with_local_store(
+            [](LocalStore& local_store) { local_store.write(piece(1, 10)).value(), sleep_for(Seconds(10)); })
         .value();
     EXPECT_EQ(refused.count(), 1);
     EXPECT_EQ(machine.node.drive().files().at(name.data_path()).bytes, file);
   });
 }
 
-TEST(Shelf, KeepsEveryConfirmedPieceAndListsNoTornOneWheneverPowerIsLost) {
+TEST(LocalStore, KeepsEveryConfirmedPieceAndListsNoTornOneWheneverPowerIsLost) {
   const Probe torn("store.torn_record_skipped");
   for (std::uint64_t seed = 1; seed <= seeds(40); ++seed) {
     Machine machine(seed);
@@ -65,18 +67,19 @@ TEST(Shelf, KeepsEveryConfirmedPieceAndListsNoTornOneWheneverPowerIsLost) {
           sleep_for(Seconds(0.2 * machine.world.timeline().fraction()));
           machine.node.lose_power();
         });
-        (void)machine.with_shelf([&](Shelf& shelf) {
+        (void)machine.with_local_store([&](LocalStore& local_store) {
           for_each_index(1000, 8, [&](Index i) {
-            if (shelf.write(nth(1000 * life + i))) confirmed.insert(1000 * life + i);
+            if (local_store.write(nth(1000 * life + i))) confirmed.insert(1000 * life + i);
           }).value();
         });
       }
       machine
-          .with_shelf([&](Shelf& shelf) {
+          .with_local_store([&](LocalStore& local_store) {
             for (const Index i : confirmed)
-              EXPECT_TRUE(shelf.read(nth(i).piece.block, {})) << "seed " << seed;
-            for (auto key = shelf.key_after("matrix", {}); key; key = shelf.key_after("matrix", key)) {
-              EXPECT_TRUE(shelf.read({"matrix", key->index, key->digest}, {})) << "seed " << seed;
+              EXPECT_TRUE(local_store.read(nth(i).piece.block, {})) << "seed " << seed;
+            for (auto key = local_store.key_after("matrix", {}); key;
+                 key = local_store.key_after("matrix", key)) {
+              EXPECT_TRUE(local_store.read({"matrix", key->index, key->digest}, {})) << "seed " << seed;
             }
           })
           .value();
@@ -85,12 +88,12 @@ TEST(Shelf, KeepsEveryConfirmedPieceAndListsNoTornOneWheneverPowerIsLost) {
   EXPECT_GT(torn.count(), 0);
 }
 
-TEST(Shelf, LosesOnlyTheDamagedRecordsWhenItsIndexIsDamagedToo) {
+TEST(LocalStore, LosesOnlyTheDamagedRecordsWhenItsIndexIsDamagedToo) {
   Machine machine;
   machine.world.run([&] {
     machine
-        .with_shelf([&](Shelf& shelf) {
-          for (Index i = 0; i < 10; ++i) shelf.write(piece(i, 6000)).value();
+        .with_local_store([&](LocalStore& local_store) {
+          for (Index i = 0; i < 10; ++i) local_store.write(piece(i, 6000)).value();
           sleep_for(Seconds(2));
         })
         .value();
@@ -100,43 +103,48 @@ TEST(Shelf, LosesOnlyTheDamagedRecordsWhenItsIndexIsDamagedToo) {
     drive.flip_bit(machine.file_ending(".segment"), 3 * kRecordBits + 70);      // in a header
     drive.flip_bit(machine.file_ending(".segment"), 6 * kRecordBits + 20'000);  // in a piece
     machine
-        .with_shelf([&](Shelf& shelf) {
+        .with_local_store([&](LocalStore& local_store) {
           for (Index i = 0; i < 10; ++i)
-            EXPECT_EQ(shelf.read(piece(i, 6000).piece.block, {}).ok(), i != 3 && i != 6);
+            EXPECT_EQ(local_store.read(piece(i, 6000).piece.block, {}).ok(), i != 3 && i != 6);
         })
         .value();
   });
 }
 
-TEST(Shelf, SharesFilesAndFsyncsAndOpensWithoutReadingTheRecords) {
+TEST(LocalStore, SharesFilesAndFsyncsAndOpensWithoutReadingTheRecords) {
   Machine machine;
   machine.world.run([&] {
     machine
-        .with_shelf([&](Shelf& shelf) {
+        .with_local_store([&](LocalStore& local_store) {
           const Instant start = now();
-          for_each_index(5000, 100, [&](Index i) { shelf.write(piece(i, 100)).value(); }).value();
+          for_each_index(5000, 100, [&](Index i) { local_store.write(piece(i, 100)).value(); }).value();
           EXPECT_LT(now() - start, 500 * machine.world.conditions().sync_time);
           sleep_for(Seconds(2));
         })
         .value();
     EXPECT_LT(machine.node.drive().files().size(), 10);
     const Probe scanned("store.segment_scanned");
-    machine.with_shelf([&](Shelf& shelf) { EXPECT_EQ(shelf.state("matrix")->pieces, 5000); }).value();
+    machine
+        .with_local_store(
+            [&](LocalStore& local_store) { EXPECT_EQ(local_store.state("matrix")->pieces, 5000); })
+        .value();
     EXPECT_EQ(scanned.count(), 0);
   });
 }
 
-TEST(Shelf, WritesAPieceAgainIfItsRecordHasRotted) {
+TEST(LocalStore, WritesAPieceAgainIfItsRecordHasRotted) {
   Machine machine;
   machine.world.run([&] {
     machine
-        .with_shelf([&](Shelf& shelf) {
-          shelf.write(piece(0, 6000)).value();
+        .with_local_store([&](LocalStore& local_store) {
+          local_store.write(piece(0, 6000)).value();
           machine.node.drive().flip_bit(machine.file_ending(".segment"), 20'000);
-          shelf.write(piece(0, 6000)).value();
+          local_store.write(piece(0, 6000)).value();
         })
         .value();
-    machine.with_shelf([&](Shelf& shelf) { EXPECT_TRUE(shelf.read(piece(0, 6000).piece.block, {})); })
+    machine
+        .with_local_store(
+            [&](LocalStore& local_store) { EXPECT_TRUE(local_store.read(piece(0, 6000).piece.block, {})); })
         .value();
   });
 }

@@ -9,15 +9,15 @@ namespace {
 
 using testing::SizeIs;
 
-// A survey through a worker of our own, since the store chooses its digest budget itself.
+// An inventory through a worker of our own, since the store chooses its digest budget itself.
 std::map<BlockId, Index> tolerances(Cluster& cluster, Index digest_budget) {
   std::map<BlockId, Index> result;
   world::Node& node = cluster.world.node(cluster.any());
   node.run([&] {
     const Cluster::View view(cluster, node.name());
     Peers peers(node.runtime(), node.rpc(), view, Settings{});
-    const Survey found = survey(peers, "matrix", {.digest_budget = digest_budget});
-    for (const auto& [id, cover] : found.covers) result[id] = cover.tolerance();
+    const Inventory found = take_inventory(peers, "matrix", {.digest_budget = digest_budget});
+    for (const auto& [id, health] : found.block_health) result[id] = health.tolerance();
   });
   return result;
 }
@@ -26,7 +26,7 @@ TEST(Inventory, FindsTheSameFromFingerprintsAsFromDigests) {
   for_seeds(10, [](Cluster& cluster) {
     cluster.fill("matrix", 40, 40'000);
     sleep_for(Seconds(1));
-    const Probe second_round("store.survey_asked_for_digests");
+    const Probe second_round("store.inventory_asked_for_digests");
     EXPECT_EQ(tolerances(cluster, 0), tolerances(cluster, 1'000'000));
     EXPECT_EQ(second_round.count(), 0);
 

@@ -3,8 +3,8 @@
 namespace farsolve::store {
 namespace {
 
-bool becomes_protected(Cluster& cluster, Index blocks, Seconds patience = Seconds(120)) {
-  for (const Instant start = now(); now() - start < patience; sleep_for(Seconds(2))) {
+bool becomes_protected(Cluster& cluster, Index blocks, Seconds timeout = Seconds(120)) {
+  for (const Instant start = now(); now() - start < timeout; sleep_for(Seconds(2))) {
     if (cluster.count_protected("matrix") == blocks) return true;
   }
   return false;
@@ -230,7 +230,7 @@ TEST(Protect, SendsDeferredParityOnceAndInBatchesWhileWorkersPause) {
     sleep_for(Seconds(60));
     ASSERT_EQ(pieces(), 2 * 64) << "repair makes no parity";
 
-    const Probe batches("store.parity_sent_in_batch"), mended("store.block_repaired");
+    const Probe batches("store.parity_sent_in_batch"), repaired("store.block_repaired");
     const Names three = cluster.some(3);
     const auto pause_two = [&] {
       sleep_for(Seconds(0.1));
@@ -242,7 +242,7 @@ TEST(Protect, SendsDeferredParityOnceAndInBatchesWhileWorkersPause) {
       cluster.on(three[0], [&](Store& store) { return store.protect("matrix", digests(blocks)); }).value();
     });
     EXPECT_LE(batches.count(), 16);
-    EXPECT_EQ(mended.count(), 0);
+    EXPECT_EQ(repaired.count(), 0);
     EXPECT_EQ(pieces(), 16 * 64);
     cluster.destroy(cluster.some(7));
     EXPECT_TRUE(cluster.can_read(blocks));

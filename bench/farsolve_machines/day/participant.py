@@ -11,7 +11,7 @@ from pathlib import Path
 from typing import Any
 
 from ..machine import Machine
-from ..meeting import join
+from ..rendezvous import join
 from ..pauses import PAUSE_PERIOD_S, pausing
 from ..usage import gigabytes
 from ..watch import ENDINGS
@@ -44,14 +44,14 @@ def _disk_gb(folder: Path) -> float:
     return blocks * 512 / 1e9
 
 
-class Guest:
+class Participant:
     def __init__(self, machine: Machine, day: Day) -> None:
         self._machine, self._day = machine, day
         self._arrivals = day.arrivals(len(machine.workers))
-        self._chair = join(machine.chair, machine.host)
+        self._leader = join(machine.leader, machine.host)
         self._sending = threading.Lock()
         self._over = threading.Event()
-        self._chair.receive()
+        self._leader.receive()
         self._origin = time.monotonic()
 
     def play(self) -> None:
@@ -59,11 +59,11 @@ class Guest:
             samples, crashes = threads.submit(self._sample), threads.submit(self._disturb)
             try:
                 list(uploaders.map(self._upload, [job for job in self._arrivals if not job.matrix_of]))
-                solved = self._chair.receive()
+                solved = self._leader.receive()
             finally:
                 self._over.set()
         residuals = {each.id: self._check(each) for each in self._arrivals if each.id in solved}
-        self._chair.send({"worker": self._machine.worker, "samples": samples.result(),
+        self._leader.send({"worker": self._machine.worker, "samples": samples.result(),
                           "crashes": crashes.result(), "residuals": residuals})
 
     def _clock_s(self) -> float:
@@ -87,7 +87,7 @@ class Guest:
                     self._machine.folder / f"{job.id}.sent.npy", "upload", "--id", job.id, "--n", job.n,
                     "--example", job.example, "--seed", job.seed, "--share", share, "--user", job.user)
         with self._sending:
-            self._chair.send(job.id)
+            self._leader.send(job.id)
 
     def _sample(self) -> list[tuple[float, float, float]]:
         """Seconds into the day, and the worker's GB of memory and of disk."""

@@ -10,27 +10,27 @@ from http.client import HTTPException
 from typing import Any
 
 from ..machine import Machine
-from ..meeting import PATIENCE_S, Chair, Line
+from ..rendezvous import TIMEOUT_S, Leader, Line
 from .loads import write_load
 from .schedule import Arrival, Day
 
 POLL_PERIOD_S = 1
 
 
-class Desk:
+class DayLeader:
     def __init__(self, machine: Machine, day: Day) -> None:
         self._machine, self._day = machine, day
         self._arrivals = day.arrivals(len(machine.workers))
         self._shares = {job.id: threading.Semaphore(0) for job in self._arrivals}
         self._submitted = {job.id: threading.Event() for job in self._arrivals}
         self._ended = {job.id: threading.Event() for job in self._arrivals}
-        self._guests = Chair(machine.host, len(machine.workers))
+        self._participants = Leader(machine.host, len(machine.workers))
         self._origin = time.monotonic()
-        self._guests.announce("begin")
+        self._participants.announce("begin")
 
     def play(self) -> dict[str, Any]:
         """Returns the day's record."""
-        lines = self._guests.lines()
+        lines = self._participants.lines()
         with ThreadPoolExecutor(len(lines) + 2 * len(self._arrivals)) as threads:
             listening = threads.map(self._listen, lines)
             promises = threads.map(self._first_promise, self._arrivals)
@@ -38,7 +38,7 @@ class Desk:
             jobs = [job | promise for job, promise in zip(jobs, promises)]
             list(listening)
         cluster = self._machine.ask("cluster")
-        self._guests.announce([job["id"] for job in jobs if job["status"].get("state") == "solved"])
+        self._participants.announce([job["id"] for job in jobs if job["status"].get("state") == "solved"])
         return {"day": asdict(self._day), "jobs": jobs, "cluster": cluster,
                 "machines": [line.receive() for line in lines]}
 
@@ -56,7 +56,7 @@ class Desk:
             time.sleep(max(0, job.at_s - self._clock_s()))
             self._machine.ask("submit", "--matrix-of", job.matrix_of, load, "--id", job.id,
                               "--user", job.user)
-        elif all(self._shares[job.id].acquire(timeout=self._day.length_s + PATIENCE_S)
+        elif all(self._shares[job.id].acquire(timeout=self._day.length_s + TIMEOUT_S)
                  for _ in self._machine.workers):
             self._machine.ask("commit", job.id, load, "--user", job.user)
 

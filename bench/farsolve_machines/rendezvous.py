@@ -1,0 +1,59 @@
+"""Where the machines of a run wait for each other, and hand their figures to the leader."""
+
+import json
+import socket
+import time
+from collections.abc import Iterable
+from typing import Any
+
+PORT = 10999
+TIMEOUT_S = 7200
+
+
+class Line:
+    """JSON documents over a connection, one a line."""
+
+    def __init__(self, connection: socket.socket) -> None:
+        connection.settimeout(TIMEOUT_S)
+        self._file = connection.makefile("rw")
+
+    def send(self, document: Any) -> None:
+        print(json.dumps(document), file=self._file, flush=True)
+
+    def receive(self) -> Any:
+        return json.loads(self._file.readline())
+
+
+class Leader:
+    def __init__(self, host: str, participants: int) -> None:
+        with socket.create_server((host, PORT), backlog=participants) as server:
+            server.settimeout(TIMEOUT_S)
+            lines = [Line(server.accept()[0]) for _ in range(participants)]
+        self._participants: dict[str, Line] = {line.receive(): line for line in lines}
+
+    def keep_only(self, hosts: Iterable[str]) -> None:
+        self._participants = {host: self._participants[host] for host in hosts if host in self._participants}
+
+    def lines(self) -> list[Line]:
+        return list(self._participants.values())
+
+    def announce(self, document: Any) -> None:
+        for line in self._participants.values():
+            line.send(document)
+
+    def gather(self, own: Any) -> list[Any]:
+        return [own, *(line.receive() for line in self._participants.values())]
+
+
+def join(leader: str, host: str) -> Line:
+    deadline = time.monotonic() + TIMEOUT_S
+    while True:
+        try:
+            line = Line(socket.create_connection((leader, PORT)))
+        except OSError:
+            if time.monotonic() > deadline:
+                raise
+            time.sleep(1)
+        else:
+            line.send(host)
+            return line
