@@ -1,7 +1,8 @@
 # The journal
 
 One file for each decision: the problem, the options with what they measured, the choice, and what failed. An entry describes the code of its
-day, and its figures are of that day too. [The documents](../docs/README.md) describe the present. The numbers are names, and only roughly an order.
+day, and its figures are of that day too. [The documents](../docs/README.md) describe the present. Entries before 0580 use [names that have since changed](0580-the-names-that-the-field-uses.md).
+The numbers are names, and only roughly an order.
 
 ## Read these first
 
@@ -23,6 +24,8 @@ day, and its figures are of that day too. [The documents](../docs/README.md) des
 - 0356 [The starting design, and what became of it](0356-the-starting-design.md)
 - 0001 [One loop of fibers a node, behind seams](0001-architecture.md)
 - 0002 [The baseline](0002-baseline.md)
+- 0580 [Things take the names that their fields use](0580-the-names-that-the-field-uses.md)
+- 0581 [Folders of about a dozen ideas, in an order that the build enforces](0581-folders-that-the-build-enforces.md)
 
 ## The factorisation
 
