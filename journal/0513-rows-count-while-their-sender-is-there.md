@@ -14,5 +14,6 @@ them, and invites being started early. If an abandoned upload had left rows unde
 
 **The cost.** A commit waits up to two seconds for the senders' next poll. Once one sender stays, all must, since the rows of
 one that has exited cannot be told from abandoned ones. Mixing gained nothing anyway: parity then came first.
+And if a sender dies between its last row and the commit, the commit gives up after a minute, until that sender is run again. Its rows are then read again, but not sent.
 
 **What remains.** With no sender that stays, an id's rows are its matrix, as the interface says.

@@ -161,6 +161,7 @@ Json row_ranges(const std::vector<Part>& parts) {
 bool stay(Failover& cluster, const std::string& id, const Json& sender, const std::vector<Part>& sent,
           const std::function<void()>& send_again) {
   const std::string body = encode(sender);
+  Instant rested_at;
   for (double requested_at_s = 0;; std::this_thread::sleep_for(kSendersPoll)) {
     const auto job = cluster.call({"POST", job_path(id) + "/senders?parts=1", body});
     if (!job && job.error().code == Code::unavailable) continue;
@@ -170,13 +171,13 @@ bool stay(Failover& cluster, const std::string& id, const Json& sender, const st
     }
     if (job->at("acknowledged") == true) return check_parts(id, job.value(), sent), true;
     if (job->at("state") == "cancelled") throw Failure(cancelled_early(id));
-    if (job->at("parts_requested_at_s") == requested_at_s) continue;
-    probe("client.sent_parts_again");
     const Instant began = std::chrono::steady_clock::now();
+    if (job->at("parts_requested_at_s") == requested_at_s || began < rested_at) continue;
+    probe("client.sent_parts_again");
     const Status resent = capture(send_again);
     // Each round asks every worker, and a commit that waits for slower senders keeps calling for more.
-    std::this_thread::sleep_for(
-        std::min<Seconds>(3 * (std::chrono::steady_clock::now() - began), kLongestRest));
+    const Instant ended = std::chrono::steady_clock::now();
+    rested_at = ended + std::min<Seconds>(3 * (ended - began), kLongestRest);
     if (resent) requested_at_s = job->at("parts_requested_at_s");
     if (!resent && resent.error().code != Code::unavailable) resent.value();
   }

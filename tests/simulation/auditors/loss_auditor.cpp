@@ -30,9 +30,9 @@ void LossAuditor::on_write(const Address& writer, const control::Entry& entry) {
   const Instant at = cluster_.world().now();
   if (before.has_provisional() && job.state() == pb::UPLOADING) check_unbinding(writer, followed);
   if (before.state() == pb::RUNNING && lost_checkpoints(job) > lost_checkpoints(before)) {
-    // Any member of the team may have been the one that could not read it.
+    // Any member of the team may have been the one that could not read it. A cut site alone is no excuse.
     const auto is_recent = [&](const auto& seen) { return at - seen.second < kLongestDelay; };
-    expect(std::ranges::any_of(saw_no_majority_, is_recent),
+    expect(probe_counts().contains("fault.majority_away") && std::ranges::any_of(saw_no_majority_, is_recent),
            "{} gave up its checkpoint while most workers were there", job.id());
     probe("audit.checkpoint_was_out_of_reach");
   }

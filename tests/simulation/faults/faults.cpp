@@ -269,6 +269,11 @@ void Faults::hide_in_move() {
 
 void Faults::keep_down(const Nodes& nodes, bool lasting) {
   for (const Node* node : nodes) ++down_[node->name()];
+  const auto is_away = [this](const Node* worker) {
+    return !worker->up() || fault_budget_.damaged().contains(worker->name());
+  };
+  if (2 * std::ranges::count_if(cluster_.workers(), is_away) >= std::ssize(cluster_.workers()))
+    probe("fault.majority_away");
   if (lasting) return;
   sleep_for(a_while());
   const Seconds stagger(rng_.across(0.01, 10) / std::ssize(nodes));
