@@ -1,6 +1,7 @@
 """A run's record as a few figures."""
 
 import json
+import math
 import statistics
 from collections import Counter
 from pathlib import Path
@@ -20,12 +21,21 @@ def verdict(record: dict[str, Any]) -> dict[str, Any]:
 
 def combined_verdict(shares: list[dict[str, Any]], n: int) -> dict[str, Any]:
     """Of the independent check. Each norm is a maximum over rows, and so over the shares."""
-    if sum(share["end_row"] - share["first_row"] for share in shares) != n:
+    rows = sum(share["end_row"] - share["first_row"] for share in shares)
+    if rows != n or not all(share["passed"] for share in shares):
         return {"verified": False}
     r, a, x, b = (max(share[norm] for share in shares) for norm in NORMS)
     backward, componentwise = r / (a * x + b), max(share["componentwise_error"] for share in shares)
-    return {"verified": max(backward, componentwise) <= shares[0]["bound"],
+    small = all(map(_is_small, zip(*(share["scaled_norms"] for share in shares))))
+    return {"verified": small and max(backward, componentwise) <= shares[0]["bound"],
             "backward_error": backward, "componentwise_error": componentwise}
+
+
+def _is_small(shares: tuple[dict[str, float], ...]) -> bool:
+    """Whether one right-hand side's scaled residual is at most 1% of it, in both norms."""
+    r, b = (max(share[norm] for share in shares) for norm in ("residual_inf", "rhs_inf"))
+    r2, b2 = (math.hypot(*(share[norm] for share in shares)) for norm in ("residual_2", "rhs_2"))
+    return r <= 0.01 * b and r2 <= 0.01 * b2
 
 
 def usage(record: dict[str, Any], phase: str) -> dict[str, tuple[float, float]]:

@@ -1,7 +1,5 @@
 // Writes a generated system, or checks an answer to one without the service.
 
-#include <cfloat>
-
 #include "cli/console.hpp"
 #include "cli/share.hpp"
 #include "client/formats/array_files.hpp"
@@ -65,24 +63,40 @@ void check_answer(Invocation& invocation, const Options& options, const client::
   const auto own_rhs = options.rhs.empty() ? nullptr : open_columns(options.rhs, options.n, std::nullopt);
   const auto x = open_columns(options.answer, options.n, own_rhs ? own_rhs->cols() : 1);
   const client::Residual residual = measure_residual(a, own_rhs ? *own_rhs : a.rhs(), *x, rows);
-  const double bound = 100 * double(options.n) * DBL_EPSILON;
-  const bool passed = residual.backward_error() <= bound;
-  print_outcome(invocation,
-                {{"first_row", rows.first},
-                 {"end_row", rows.end},
-                 {"residual_norm", residual.residual_norm},
-                 {"matrix_norm", residual.matrix_norm},
-                 {"x_norm", residual.x_norm},
-                 {"rhs_norm", residual.rhs_norm},
-                 {"backward_error", residual.backward_error()},
-                 {"componentwise_error", residual.componentwise_error},
-                 {"bound", bound},
-                 {"passed", passed}},
-                fmt::format("rows {} to {}: |b - Ax| = {:.3g}, |A| = {:.3g}, |x| = {:.3g}, |b| = {:.3g}\n"
-                            "backward error {:.3g} (componentwise {:.3g}), {} the bound {:.3g}\n",
-                            rows.first, rows.end, residual.residual_norm, residual.matrix_norm,
-                            residual.x_norm, residual.rhs_norm, residual.backward_error(),
-                            residual.componentwise_error, passed ? "within" : "NOT within", bound));
+  // A share may hold none of the load, so only all rows together can be held to 1% of it.
+  const bool whole = rows.end - rows.first == options.n;
+  const bool stable = residual.backward_stable(), small = residual.relative_residual() <= 0.01;
+  const bool passed = stable && (small || !whole);
+  Json scaled = Json::array();
+  for (const client::ScaledNorms& norms : residual.scaled) {
+    scaled.push_back({{"residual_inf", double(norms.residual_inf)},
+                      {"residual_2", double(std::sqrt(norms.residual_squares))},
+                      {"rhs_inf", double(norms.rhs_inf)},
+                      {"rhs_2", double(std::sqrt(norms.rhs_squares))}});
+  }
+  print_outcome(
+      invocation,
+      {{"first_row", rows.first},
+       {"end_row", rows.end},
+       {"residual_norm", residual.residual_norm},
+       {"matrix_norm", residual.matrix_norm},
+       {"x_norm", residual.x_norm},
+       {"rhs_norm", residual.rhs_norm},
+       {"backward_error", residual.backward_error},
+       {"componentwise_error", residual.componentwise_error},
+       {"relative_residual", residual.relative_residual()},
+       {"scaled_norms", scaled},
+       {"bound", residual.bound},
+       {"passed", passed}},
+      fmt::format("rows {} to {}: |b - Ax| = {:.3g}, |A| = {:.3g}, |x| = {:.3g}, |b| = {:.3g}\n"
+                  "backward error {:.3g} (componentwise {:.3g}), {} the bound {:.3g}\n"
+                  "with scaled rows, |b - Ax| is {:.3g} of |b|, {}\n",
+                  rows.first, rows.end, residual.residual_norm, residual.matrix_norm, residual.x_norm,
+                  residual.rhs_norm, residual.backward_error, residual.componentwise_error,
+                  stable ? "within" : "NOT within", residual.bound, residual.relative_residual(),
+                  !whole  ? "in this share alone"
+                  : small ? "within 1%"
+                          : "NOT within 1%"));
   if (!passed) invocation.exit_code = int(Code::failed);
 }
 

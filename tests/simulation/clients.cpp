@@ -353,9 +353,10 @@ void Clients::fetch_result(const std::string& id) {
   if (system.rhs_count > kManyRhs) probe("client.checked_many_rhs");
   if (system.transpose) probe("client.checked_transposed_result");
   expect(system.family.nature != examples::Nature::singular, "the singular {} has a result", id);
-  const auto [error, residual] = system.errors_of(x.value());
-  expect(error <= 100 * system.n * std::numeric_limits<double>::epsilon(), "{} has a backward error of {}",
-         id, error);
+  const auto [error, componentwise, residual] = system.errors_of(x.value());
+  const double bound = 100 * system.n * std::numeric_limits<double>::epsilon();
+  expect(error <= bound, "{} has a backward error of {}", id, error);
+  expect(componentwise <= bound, "{} has a componentwise error of {}", id, componentwise);
   expect(residual <= 0.01, "{} leaves a residual of {} times b", id, residual);
   const Digest digest = sha256(x->view());
   const Digest earlier = std::exchange(known.result, digest);

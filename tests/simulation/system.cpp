@@ -111,32 +111,49 @@ Buffer System::part(Index index) const {
 
 System::Errors System::errors_of(const Buffer& x) const {
   if (x.size() != b.size()) return {HUGE_VAL};
+  const auto coefficient = [&](Index i, Index j) {
+    const auto stored = entry_of(a, matrix_dtype, transpose ? j * n + i : i * n + j);
+    return conjugate ? std::conj(stored) : stored;
+  };
+  const auto size_of = [](const std::complex<long double>& z) { return std::sqrt(std::norm(z)); };
   Errors worst;
   for (Index k = 0; k < rhs_count; ++k) {
     const auto entry = [&](const Buffer& array, Index i) {
       return entry_of(array, dtype, i * rhs_count + k);
     };
-    long double residual = 0, norm_a = 0, norm_x = 0, norm_b = 0, scaled_residual = 0, scaled_b = 0;
+    long double residual = 0, norm_a = 0, norm_x = 0, norm_b = 0, norm_y = 0;
+    long double scaled_residual = 0, scaled_b = 0, residual_squares = 0, b_squares = 0;
+    std::vector<std::pair<long double, long double>> rows;  // the residual and the terms, scaled
     for (Index i = 0; i < n; ++i) {
       if (!std::isfinite(std::abs(entry(x, i)))) return {HUGE_VAL};
       std::complex<long double> rest = entry(b, i);
-      long double row = 0, largest = 0;
+      long double row = 0, largest = 0, terms = size_of(rest), largest_term = 0;
       for (Index j = 0; j < n; ++j) {
-        const auto stored = entry_of(a, matrix_dtype, transpose ? j * n + i : i * n + j);
-        rest -= (conjugate ? std::conj(stored) : stored) * entry(x, j);
-        const long double size = std::sqrt(std::norm(stored));
-        row += size, largest = std::max(largest, size);
+        const auto factor = coefficient(i, j), term = factor * entry(x, j);
+        const long double size = size_of(factor), term_size = size_of(term);
+        rest -= term, row += size, terms += term_size;
+        largest = std::max(largest, size), largest_term = std::max(largest_term, term_size);
       }
+      const long double r = std::abs(rest) / largest, c = std::abs(entry(b, i)) / largest;
+      rows.emplace_back(r, terms / largest);
       residual = std::max(residual, std::abs(rest));
-      scaled_residual = std::max(scaled_residual, std::abs(rest) / largest);
-      scaled_b = std::max(scaled_b, std::abs(entry(b, i)) / largest);
+      scaled_residual = std::max(scaled_residual, r), residual_squares += r * r;
+      scaled_b = std::max(scaled_b, c), b_squares += c * c;
       norm_a = std::max(norm_a, row);
       norm_x = std::max(norm_x, std::abs(entry(x, i)));
+      norm_y = std::max(norm_y, largest_term / largest);
       norm_b = std::max(norm_b, std::abs(entry(b, i)));
     }
     if (residual == 0) continue;
     worst.backward = std::max(worst.backward, double(residual / (norm_a * norm_x + norm_b)));
-    worst.relative_residual = std::max(worst.relative_residual, double(scaled_residual / scaled_b));
+    worst.relative_residual = std::max({worst.relative_residual, double(scaled_residual / scaled_b),
+                                        double(std::sqrt(residual_squares / b_squares))});
+    // The gate's scales are powers of two, which may put its limits up to four times higher.
+    const long double noise = 4 * std::numeric_limits<double>::epsilon() * norm_y;
+    for (const auto& [error, terms] : rows) {
+      if (error > noise || terms > 1000 * n * noise)
+        worst.componentwise = std::max(worst.componentwise, double(error / terms));
+    }
   }
   return worst;
 }

@@ -23,7 +23,8 @@ struct System {
   // Promise 2's measures for the worst right-hand side, in extended precision.
   struct Errors {
     double backward = 0;
-    double relative_residual = 0;  // with each row divided by its largest entry
+    double componentwise = 0;      // without the rows that are rounding noise beside the scaled x
+    double relative_residual = 0;  // with each row divided by its largest entry, in the worse norm
   };
   Errors errors_of(const Buffer& x) const;
   bool may_be_refused() const;

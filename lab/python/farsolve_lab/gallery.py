@@ -8,7 +8,7 @@ from threadpoolctl import threadpool_limits
 
 from .cluster import Cluster
 from .command import Json, farsolve
-from .system import EPSILON, Array, Errors, System
+from .system import EPSILON, Array, Errors, System, measure_errors
 
 PRECISIONS = ("auto", "fp64")
 
@@ -33,15 +33,7 @@ def _widened(system: System, x: Array) -> list[Array]:
 
 
 def measure(system: System, x: Array) -> Errors:
-    a, b, x = _widened(system, x)
-    with np.errstate(invalid="ignore", divide="ignore"):
-        residual = np.abs(b - a @ x)
-        a, b, x = np.abs(a), np.abs(b), np.abs(x)
-        normwise = residual / (a.sum(axis=1).max() * x.max() + b.max())
-        componentwise = residual / (a @ x + b)
-    inexact = residual != 0
-    return Errors(float(normwise.max(where=inexact, initial=0)),
-                  float(componentwise.max(where=inexact, initial=0)), 100 * len(b) * EPSILON)
+    return measure_errors([(slice(None), np.load(system.a))], np.load(system.b), x, np.longdouble)
 
 
 def relative_residual(system: System, x: Array) -> float:
@@ -87,7 +79,6 @@ class Trial:
     job: Json
     exit_code: int
     errors: Errors | None  # of the x that was written, if one was
-    residual: float = 0
 
     @staticmethod
     def run(cluster: Cluster, family: Family, system: System, reference: Reference, precision: str,
@@ -100,8 +91,7 @@ class Trial:
         if not system.x.exists():
             return Trial(family, reference, precision, panel_width, job, reply.code, None)
         x = np.load(system.x)
-        return Trial(family, reference, precision, panel_width, job, reply.code, measure(system, x),
-                     relative_residual(system, x))
+        return Trial(family, reference, precision, panel_width, job, reply.code, measure(system, x))
 
     def complaints(self) -> list[str]:
         """Every way in which the outcome falls short. There should be none."""
@@ -123,7 +113,7 @@ class Trial:
     def _rules_for_an_answer(self, errors: Errors) -> dict[str, bool]:
         rules = {
             "a singular system got an x": self.family.nature != "singular",
-            f"the residual is {self.residual:.1%} of the right-hand side": self.residual <= 0.01,
+            f"the residual is {errors.residual:.1%} of the right-hand side": errors.residual <= 0.01,
             "there is an x, but the job is not solved": (self.job["state"], self.exit_code) == ("solved", 0),
         }
         theirs = self.reference.errors

@@ -67,5 +67,5 @@ def _measure(program: Path, submission: Call, answer: Path) -> Errors | str:
             errors = System(Path(folder)).errors(answer)
         except AssertionError as wrong_shape:
             return str(wrong_shape)
-    good = errors.normwise <= errors.bound and errors.componentwise <= errors.bound
+    good = errors.passed and errors.componentwise <= errors.bound
     return errors if good else f"{errors} for {submission.recipe}"
