@@ -23,6 +23,13 @@ def workshop(scratch: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     shutil.copytree(ROOT / "examples", scratch, dirs_exist_ok=True)
     monkeypatch.chdir(scratch)
     monkeypatch.setenv(*MPI_IN_MEMORY)
+    # Each of the other tests' clusters adds eight addresses to this machine.
+    launcher = scratch / "launcher/mpiexec.mpich"
+    launcher.parent.mkdir()
+    launcher.write_text(f'#!/bin/sh\nLD_PRELOAD={PREFIX}/bin/few_addresses.so '
+                        f'exec {shutil.which(launcher.name)} "$@"\n')
+    launcher.chmod(0o755)
+    monkeypatch.setenv("PATH", str(launcher.parent), prepend=":")
     monkeypatch.setenv("PKG_CONFIG_PATH", str(PREFIX / "lib/pkgconfig"))
     monkeypatch.setenv("CMAKE_PREFIX_PATH", str(PREFIX))
     monkeypatch.setenv("OCTAVE_PATH", str(PREFIX / "share/farsolve/matlab"))
@@ -55,6 +62,14 @@ def test_an_example_finds_the_charge_of_the_circle(example: str) -> None:
     assert {file.name for file in Path().glob("circle*")} <= EXAMPLES.keys()
     *_, word, charge = run(EXAMPLES[example]).stdout.split()
     assert word == "charge" and float(charge) == pytest.approx(2 * np.pi / np.log(2), rel=1e-3)
+
+
+@pytest.mark.wan
+def test_mpi_programs_start_on_a_machine_with_many_addresses() -> None:
+    Path("commands").write_text("link set lo up\n" + "".join(
+        f"address add 10.99.0.{host}/32 dev lo\n" for host in range(1, 250)))
+    started = run("unshare --net sh -c 'ip -batch commands && mpiexec.mpich -n 2 echo started'")
+    assert started.stdout.split() == ["started", "started"]
 
 
 def test_the_c_library_brings_no_mpi_or_blas_and_shows_only_its_own_names() -> None:
