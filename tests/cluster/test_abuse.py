@@ -5,6 +5,7 @@ import secrets
 import socket
 import threading
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
@@ -114,6 +115,47 @@ def test_slow_heads_and_slow_bodies_are_cut_off(attack: Attack) -> None:
     slow = [head, attack.send("PUT /v1/jobs/a", MIB), attack.send("PUT /v1/jobs/a", MIB, token="none")]
     attack.trickle(slow, b" ")
     wait_until(lambda: all(map(is_closed, slow)), "the worker to hang up", timeout_s=60, every_s=0.5)
+
+
+def test_a_head_is_bounded_however_its_reads_fall(cluster: Cluster) -> None:
+    with cluster.connect(VIA) as stranger:
+        answer = b""
+        with suppress(OSError):
+            # Every write, and every 512 bytes of it, ends one byte into a field.
+            stranger.sendall(b"GET /v1/health HTTP/1.1\r\nHost: ".ljust(509, b"x") + b"\r\na")
+            for _ in range(64):
+                stranger.sendall(b":\r\na" * 4096)
+            stranger.sendall(b":\r\n\r\n")
+            answer = stranger.recv(12)
+        assert answer in (b"", b"HTTP/1.1 400")
+    for head in b"GET /v1/health HTTP/1.1\r\nX: ".ljust(8192, b"x"), b"GET /v1/health HTTP/1.1\n\n":
+        with cluster.connect(VIA) as stranger:
+            stranger.sendall(head)
+            assert stranger.recv(12) == b"HTTP/1.1 400"
+    for target in "/v1/health" + 4000 * "/", "/v1/health?" + "&".join(map(str, range(1000))):
+        assert cluster.request("GET", target, token="").status == 400
+
+
+def test_a_strangers_body_is_discarded_for_a_short_time_only(attack: Attack) -> None:
+    stranger = attack.send("GET /v1/health", 60 * MIB, token="none")
+    attack.trickle([stranger], 16384 * b" ")
+    wait_until(lambda: is_closed(stranger), "the worker to hang up", timeout_s=60, every_s=0.5)
+
+
+@pytest.mark.usefixtures("many_descriptors")
+def test_strangers_costliest_heads_in_a_crowd_fit_a_small_worker(new_cluster: NewCluster) -> None:
+    cluster = new_cluster(workers=4, memory_cap_mb=1024)
+    worker = cluster.node(VIA)
+    before = memory_of(worker, "VmHWM")
+    head = b"GET /v1/health HTTP/1.1\r\nContent-Length: 60000000\r\n" + 2000 * b"a:\r\n" + b"\r\n"
+    with ExitStack() as crowd:
+        def join(_: int) -> None:
+            crowd.enter_context(cluster.connect(VIA)).sendall(head)
+
+        with ThreadPoolExecutor(4) as pool:
+            list(pool.map(join, range(400)))  # so few that all come within their 10 s
+        cluster.ask("list", via=VIA)
+        assert memory_of(worker, "VmHWM") - before < 400 * 100_000
 
 
 def test_bodies_that_are_just_fast_enough_hold_up_no_other_user(attack: Attack) -> None:

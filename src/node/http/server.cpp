@@ -3,8 +3,8 @@
 #include <atomic>
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/read.hpp>
+#include <boost/asio/read_until.hpp>
 #include <boost/asio/write.hpp>
-#include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http.hpp>
 #include <nlohmann/json.hpp>
 #include <thread>
@@ -29,6 +29,7 @@ namespace {
 // One more displaces another, as ConnectionTable chooses. Those on their way out may take a moment.
 constexpr Index kMaxConnections = 2048, kMaxLeaving = 256;
 // For the whole head of a request.
+constexpr Bytes kMaxHeadBytes = 8 * kKiB;
 constexpr Seconds kIdleTimeout{30}, kTimeoutWithStranger{10};
 // Between the further requests of all strangers together.
 constexpr Seconds kStrangersInterval{0.002};
@@ -110,6 +111,44 @@ std::string peer_of(const net::tls::Socket& socket) {
   return socket.remote_endpoint(ignored).address().to_string();
 }
 
+// Matches the end of the empty line, with or without its carriage return. The parser insists on that.
+using Position = asio::buffers_iterator<asio::const_buffers_1>;
+std::pair<Position, bool> end_of_head(Position begin, Position end) {
+  for (Position at = begin; (at = std::find(at, end, '\n')) != end; ++at) {
+    Position next = at + 1;
+    if (next != end && *next == '\r') ++next;
+    if (next == end) return {at, false};
+    if (*next == '\n') return {next + 1, true};
+  }
+  return {end, false};
+}
+
+// All that is kept of a request's head. Beast's fields take twenty times their size, so they are not.
+struct Head {
+  std::string method, target, token;
+  Bytes content_length = 0;
+  bool expects_permission = false, keep_alive = false;
+};
+
+// Removes the head from the start of `bytes`, where it is whole.
+Result<Head> take_head(std::string& bytes) {
+  http::request_parser<http::empty_body> parser;
+  parser.body_limit(std::numeric_limits<Bytes>::max());
+  ErrorCode problem;
+  bytes.erase(0, parser.put(asio::buffer(bytes), problem));
+  if (problem || parser.chunked()) {
+    return error(Code::invalid, "the request is malformed: {}",
+                 problem ? problem.message() : "a body needs a Content-Length");
+  }
+  const auto& header = parser.get();
+  return Head{.method = std::string(header.method_string()),
+              .target = std::string(header.target()),
+              .token = bearer_token(header[http::field::authorization]),
+              .content_length = Bytes(parser.content_length().value_or(0)),
+              .expects_permission = boost::beast::iequals(header[http::field::expect], "100-continue"),
+              .keep_alive = header.keep_alive()};
+}
+
 // What all connections share.
 struct ServerContext {
   const HttpServer::Handler handler;
@@ -142,48 +181,49 @@ class Connection {
  private:
   // Returns whether another request may follow.
   bool serve_one() {
-    http::request_parser<http::empty_body> parser;
-    parser.body_limit(std::numeric_limits<Bytes>::max());
+    // Beast's own limit counts only what one read leaves unparsed.
     const ErrorCode problem = waiter_.wait(known_ ? kIdleTimeout : kTimeoutWithStranger, [&](auto done) {
-      http::async_read_header(socket_, incoming_, parser, done);
+      asio::async_read_until(socket_, asio::dynamic_buffer(incoming_, kMaxHeadBytes), end_of_head, done);
     });
-    const ErrorCode hung_up = http::error::end_of_stream;
-    if (problem && (problem == hung_up || problem.category() != hung_up.category())) return false;
-    if (problem || parser.chunked()) {
-      const std::string fault = problem ? problem.message() : "a body needs a Content-Length";
-      send(error_reply(error(Code::invalid, "the request is malformed: {}", fault)), false);
+    if (problem && problem != asio::error::not_found) return false;
+    const Result<Head> head =
+        problem ? error(Code::invalid, "the request is malformed: its head has over {} bytes", kMaxHeadBytes)
+                : take_head(incoming_);
+    if (!head) {
+      send(error_reply(head.error()), false);
       return false;
     }
 
-    const auto& header = parser.get();
-    unread_ = Bytes(parser.content_length().value_or(0));
-    awaits_permission_ = boost::beast::iequals(header[http::field::expect], "100-continue");
+    unread_ = head->content_length;
+    awaits_permission_ = head->expects_permission;
     known_ = false;
     auto reply = capture([&] {
-      HttpRequest request{.method = std::string(header.method_string()),
-                          .token = bearer_token(header[http::field::authorization]),
-                          .peer = peer_,
-                          .content_length = unread_};
+      HttpRequest request{
+          .method = head->method, .token = head->token, .peer = peer_, .content_length = unread_};
       request.read_body = [this] { return read(unread_); };
       request.identify = [this](const std::string& user) {
         known_ = true, server_context_.table.identify(connection_id_, user);
       };
-      parse_target({header.target().data(), header.target().size()}, request);
+      parse_target(head->target, request);
       return server_context_.handler(request);
     });
-    while (unread_ > 0 && unread_ <= kMaxDiscardedBytes && !awaits_permission_)
-      read(std::min(unread_, 64 * kKiB));
-    const bool keep_alive = header.keep_alive() && unread_ == 0;
+    if (unread_ <= kMaxDiscardedBytes && !awaits_permission_) discard_body();
+    const bool keep_alive = head->keep_alive && unread_ == 0;
     send(reply ? std::move(reply).value() : error_reply(reply.error()), keep_alive);
     return keep_alive;
+  }
+
+  void discard_body() {
+    const Instant deadline = now() + (known_ ? kLongestTransfer : kTimeoutWithStranger);
+    while (unread_ > 0 && now() < deadline) read(std::min(unread_, (known_ ? 64 : 16) * kKiB));
   }
 
   Buffer read(Bytes size) {
     if (std::exchange(awaits_permission_, false)) write("HTTP/1.1 100 Continue\r\n\r\n", {}, 0);
     const Buffer body = Buffer::allocate(size);
     asio::mutable_buffer rest(body.data(), size);
-    const std::size_t buffered = asio::buffer_copy(rest, incoming_.data());
-    incoming_.consume(buffered);
+    const std::size_t buffered = asio::buffer_copy(rest, asio::buffer(incoming_));
+    incoming_.erase(0, buffered);
     rest += buffered;
     if (rest.size() > 0)
       transfer(size, [&](auto done) { asio::async_read(socket_, rest, waiter_.transfer_all(), done); });
@@ -224,7 +264,7 @@ class Connection {
   ServerContext& server_context_;
   const ConnectionTable::ConnectionId connection_id_;
   const std::string peer_;
-  boost::beast::flat_buffer incoming_;
+  std::string incoming_;
   Bytes unread_ = 0;  // of the current request's body
   bool awaits_permission_ = false;
   bool known_ = false;  // the latest request had a good token

@@ -5,6 +5,9 @@
 namespace farsolve::node {
 namespace {
 
+// Each costs far more than its bytes, and is kept while a stranger's token is looked up.
+constexpr std::size_t kMaxSegments = 32, kMaxParameters = 32;
+
 std::vector<std::string_view> split(std::string_view text, char separator) {
   std::vector<std::string_view> pieces;
   for (std::size_t begin = 0, end = 0; end != text.npos; begin = end + 1) {
@@ -30,10 +33,13 @@ std::string unescape(std::string_view text) {
 void parse_target(std::string_view target, HttpRequest& request) {
   const auto halves = split(target, '?');
   const auto segments = split(halves.front(), '/');
+  if (segments.size() > kMaxSegments) throw Failure(error(Code::invalid, "the URL has too many segments"));
   for (const std::string_view segment : std::span(segments).subspan(1))
     request.path.push_back(unescape(segment));
   if (halves.size() < 2) return;
-  for (const std::string_view pair : split(halves[1], '&')) {
+  const auto pairs = split(halves[1], '&');
+  if (pairs.size() > kMaxParameters) throw Failure(error(Code::invalid, "the URL has too many parameters"));
+  for (const std::string_view pair : pairs) {
     const auto sides = split(pair, '=');
     request.query[unescape(sides.front())] = sides.size() > 1 ? unescape(sides[1]) : "";
   }
