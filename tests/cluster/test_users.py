@@ -57,6 +57,32 @@ def test_a_token_works_at_once_on_every_worker_and_so_does_its_revocation(cluste
     assert user.run("list").code == cluster.run("user", "remove", name).code == NOT_ALLOWED
 
 
+def test_no_file_of_a_node_revives_a_token_or_makes_it_the_first_admins(new_cluster: NewCluster) -> None:
+    cluster = new_cluster(workers=4)
+    tokens = {name: cluster.add_user(name).token for name in ("ann", "bob", "cat")}
+    cluster.ask("token", "revoke", "ann", cluster.ask("user", "show", "ann")["tokens"][0]["id"])
+    tokens["admin"] = "fs_" + 64 * "0"
+    first = hashlib.sha256(cluster.token.encode()).hexdigest()
+    named_by = dict(zip(tokens, cluster.workers()))
+    cluster.ask("token", "add", "admin")  # any change, so that the first token outlives the files
+    for name, worker in named_by.items():
+        file = Path(cluster.node(worker).config)
+        file.write_text(file.read_text().replace(first, hashlib.sha256(tokens[name].encode()).hexdigest()))
+        cluster.restart(worker)
+        cluster.ask("list", via=worker)
+
+    def holder(name: str) -> object:
+        return cluster.request("GET", "/v1/me", token=tokens[name], via=named_by[name]).json.get("name")
+
+    assert [holder(name) for name in tokens] == [None, "bob", "cat", "admin"]
+    via = named_by["ann"]
+    cluster.ask("user", "remove", "bob", via=via)
+    cluster.ask("token", "revoke", "cat", cluster.ask("user", "show", "cat")["tokens"][0]["id"], via=via)
+    unlisted = hashlib.sha256(tokens["admin"].encode()).hexdigest()[:12]
+    assert cluster.request("DELETE", f"/v1/users/admin/tokens/{unlisted}", via=via).status == 200
+    wait_until(lambda: not any(map(holder, tokens)), "every token to be refused", timeout_s=30)
+
+
 def test_two_users_solve_different_systems_under_one_id(cluster: Cluster, example: Example) -> None:
     (_, ann), (_, bob) = new_user(cluster), new_user(cluster)
     systems = {ann: example("random", 60, 1), bob: example("random", 60, 2)}

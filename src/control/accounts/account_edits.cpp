@@ -12,6 +12,8 @@ constexpr std::size_t kMaxNameLength = 32;
 constexpr std::size_t kMaxLabelLength = 100;
 // They are one value in etcd. This is room for some 2,000 users with a token each.
 constexpr std::size_t kMaxAccountsSize = 256 * 1024;
+// Beside that, 8 bytes each.
+constexpr int kMaxRetiredTokens = 65'536;
 
 pb::User& existing(pb::Accounts& accounts, const std::string& name) {
   const auto found = std::ranges::find(*accounts.mutable_users(), name, &pb::User::name);
@@ -32,8 +34,24 @@ void keep_a_way_in(const pb::Accounts& accounts) {
 }
 
 void check_room(const pb::Accounts& accounts) {
-  if (accounts.ByteSizeLong() < kMaxAccountsSize) return;
+  pb::Accounts only_users;
+  *only_users.mutable_users() = accounts.users();
+  if (only_users.ByteSizeLong() < kMaxAccountsSize) return;
   throw Failure(error(Code::invalid, "there are too many users and tokens; remove some"));
+}
+
+// From every user, since earlier releases gave the first admin a token that another user had.
+void retire(pb::Accounts& accounts, const std::string& id) {
+  const std::string start = from_hex(id).value();
+  if (!is_retired(accounts, start)) accounts.add_retired(start);
+  for (pb::User& user : *accounts.mutable_users())
+    erase_where(*user.mutable_tokens(),
+                [&](const pb::Token& token) { return token_id(token.sha256()) == id; });
+}
+
+bool is_token_id(const std::string& id) {
+  const auto start = from_hex(id);
+  return start && id.size() == token_id(sha256("")).size() && token_id(start.value()) == id;
 }
 
 void spare_first_admin(const std::string& name) {
@@ -52,6 +70,11 @@ Status check_user_name(const std::string& name) {
       "a user's name is 1 to {} small letters, digits, dots, dashes and underscores, and begins with "
       "a letter or digit",
       kMaxNameLength);
+}
+
+bool is_retired(const pb::Accounts& accounts, const Digest& token) {
+  return std::ranges::any_of(accounts.retired(),
+                             [&](const std::string& start) { return token.starts_with(start); });
 }
 
 pb::User& enrol(pb::Accounts& accounts, const std::string& name) {
@@ -73,6 +96,11 @@ void set_admin(pb::Accounts& accounts, const std::string& name, bool admin) {
 
 void remove_user(pb::Accounts& accounts, const std::string& name) {
   spare_first_admin(name);
+  if (const auto found = std::ranges::find(accounts.users(), name, &pb::User::name);
+      found != accounts.users().end()) {
+    const pb::User removed = *found;
+    for (const pb::Token& token : removed.tokens()) retire(accounts, token_id(token.sha256()));
+  }
   erase_where(*accounts.mutable_users(), [&](const pb::User& user) { return user.name() == name; });
   keep_a_way_in(accounts);
 }
@@ -86,16 +114,28 @@ void add_token(pb::Accounts& accounts, const std::string& name, const pb::Token&
     if (user.name() == name) return;
     throw Failure(error(Code::conflict, "that token belongs to {}", user.name()));
   }
+  if (is_retired(accounts, token.sha256()))
+    throw Failure(error(Code::conflict, "that token has been revoked; make a new one"));
+  if (accounts.retired_size() >= kMaxRetiredTokens)
+    throw Failure(error(Code::invalid, "a cluster can issue only {} tokens in its life", kMaxRetiredTokens));
   check_room(accounts);
   *existing(accounts, name).add_tokens() = token;
 }
 
 void revoke_token(pb::Accounts& accounts, const std::string& name, const std::string& id) {
-  erase_where(*existing(accounts, name).mutable_tokens(), [&](const pb::Token& token) {
-    if (token_id(token.sha256()) != id) return false;
-    if (token.founding()) accounts.add_retired(token.sha256());
-    return true;
-  });
+  const auto holds_it = [&](const pb::User& user) {
+    return std::ranges::any_of(user.tokens(),
+                               [&](const pb::Token& token) { return token_id(token.sha256()) == id; });
+  };
+  if (!holds_it(existing(accounts, name))) {
+    if (const auto holder = std::ranges::find_if(accounts.users(), holds_it);
+        holder != accounts.users().end())
+      throw Failure(error(Code::invalid, "the token {} belongs to {}", id, holder->name()));
+    if (!is_token_id(id)) throw Failure(error(Code::invalid, "that is no token's id; see `token list`"));
+    // The first admin may have it from the file of another worker alone.
+    if (name != kFirstAdmin) return;
+  }
+  retire(accounts, id);
   keep_a_way_in(accounts);
 }
 

@@ -12,6 +12,8 @@ namespace farsolve::control {
 inline constexpr char kEveryone[] = "everyone";
 
 Status check_user_name(const std::string& name);
+// Whether the token with this digest was ever revoked, alone or with its user.
+bool is_retired(const pb::Accounts& accounts, const Digest& token);
 
 // Adds the user if need be.
 pb::User& enrol(pb::Accounts& accounts, const std::string& name);

@@ -1,8 +1,11 @@
 #include "control/accounts/accounts.hpp"
 
 #include <algorithm>
+#include <set>
 
+#include "control/accounts/account_edits.hpp"
 #include "control/etcd/keys.hpp"
+#include "control/etcd/lineage.hpp"
 #include "control/etcd/sealed_file.hpp"
 #include "core/api/job_id.hpp"
 #include "core/api/token.hpp"
@@ -20,15 +23,18 @@ constexpr double kReadingsPerSecond = 128;
 // A recovery skips this many, so that no copy that it did without can win later.
 constexpr Index kVersionsPerLineage = Index{1} << 24;
 
-// The first admin is always there, with the token that the nodes' files name unless that was revoked.
+// The first admin is always there, with the token that the nodes' files name unless that was revoked, or
+// is another user's.
 void add_founder(pb::Accounts& accounts, const Digest& token) {
   auto& users = *accounts.mutable_users();
   const auto found = std::ranges::find(users, kFirstAdmin, &pb::User::name);
   pb::User& founder = found == users.end() ? *users.Add() : *found;
   founder.set_name(kFirstAdmin);
   founder.set_admin(true);
-  if (token.empty() || std::ranges::count(accounts.retired(), token) > 0) return;
-  if (std::ranges::count(founder.tokens(), token, &pb::Token::sha256) > 0) return;
+  if (token.empty() || is_retired(accounts, token)) return;
+  for (const pb::User& user : users) {
+    if (std::ranges::count(user.tokens(), token, &pb::Token::sha256) > 0) return;
+  }
   pb::Token& added = *founder.add_tokens();
   added.set_sha256(token);
   added.set_label("from the nodes' files");
@@ -72,7 +78,7 @@ const pb::User& Accounts::user(const std::string& name) const {
   return found == accounts_.users().end() ? pb::User::default_instance() : *found;
 }
 
-Result<Caller> Accounts::authenticate(std::string_view token) {
+Result<Caller> Accounts::authenticate(std::string_view token, Purpose purpose) {
   if (!required_) return *recognise(token);
   if (token.empty())
     return error(Code::unauthenticated, "the request has no token; ask an admin for a client.toml");
@@ -81,17 +87,42 @@ Result<Caller> Accounts::authenticate(std::string_view token) {
   return capture([&] {
     const bool in_touch = members_.wait_until_informed();
     if (in_touch && members_.accounts_version() > accounts_.version()) catch_up().value();
+    if (recognise(token)) {
+      const Status current = compare_after_rebuild();
+      if (recognise(token) && purpose != Purpose::recovery) current.value();
+    }
     if (const auto caller = recognise(token)) return *caller;
 
     // It may be new, or this worker's disk may be.
     probe("control.token_doubted");
     do {
       if (members_.quorum().etcd_answers) catch_up().value();
-      if (const auto caller = recognise(token)) return *caller;
+      if (recognise(token)) return authenticate(token, purpose).value();
       members_.quorum().check().value();
     } while (accounts_.version() == 0 && members_.wait_while_newcomer());
     throw Failure(error(Code::unauthenticated, "the token is unknown, or has been revoked; ask an admin"));
   });
+}
+
+// spread() reaches at least half of the workers, so any majority has a copy with every revocation.
+Status Accounts::compare_after_rebuild() {
+  if (!members_.quorum().recovering) return compared_ = false, Status();
+  const Index too_early = comparisons_begun_;
+  const auto turn = comparing_.acquire();
+  if (!compared_ && comparisons_ended_ <= too_early) {
+    const Index number = ++comparisons_begun_;
+    const std::vector<Member> workers = members_.workers();
+    Index heard = 0;
+    std::set<std::string> sites;  // this worker may remember too few of the others
+    std::ignore = for_each_index(std::ssize(workers), kWorkersAtOnce, [&](Index i) {
+      if (!workers[i].live) return;
+      const auto copy = rpc_.call<pb::Accounts>(workers[i].address, pb::ShowAccounts(), kTimeoutWithWorker);
+      if (copy) ++heard, sites.insert(workers[i].site), adopt(copy->message);
+    });
+    compared_ = 2 * heard > std::ssize(workers) && 2 * sites.size() > members_.sites().size();
+    comparisons_ended_ = number;
+  }
+  return compared_ ? Status() : Status(recovery_pending());
 }
 
 Status Accounts::catch_up() {

@@ -35,7 +35,10 @@ class Accounts {
 
   // Fails with unauthenticated only if a quorum confirms that the token is unknown. Goes by the copy alone
   // only if this worker is out of touch with the voters, or was in touch within a few seconds.
-  Result<Caller> authenticate(std::string_view token);
+  // Rebuilt voters may have been given an old copy. Until most workers have shown theirs, a token then serves
+  // only for recovery, which an admin must be able to force without them.
+  enum class Purpose { any, recovery };
+  Result<Caller> authenticate(std::string_view token, Purpose purpose = Purpose::any);
   // Makes the copy hold every change made before the call.
   Status catch_up();
   // `edit` may run more than once, and may throw Failure. Returns once every worker that answers goes by the
@@ -49,6 +52,7 @@ class Accounts {
 
  private:
   void follow();
+  Status compare_after_rebuild();
   void adopt(const pb::Accounts& accounts);
   Status save();
   void rewrite(const std::function<void(pb::Accounts&)>& edit);
@@ -70,6 +74,10 @@ class Accounts {
   Index readings_begun_ = 0, readings_ended_ = 0;
   Status last_reading_;
   Instant next_reading_;
+  // Comparisons with the other workers' copies, likewise.
+  Semaphore comparing_{1};
+  Index comparisons_begun_ = 0, comparisons_ended_ = 0;
+  bool compared_ = false;
   std::vector<Rpc::Registration> services_;
   Scope scope_;
 };

@@ -147,7 +147,9 @@ void Api::admit(HttpRequest& request, Access access) {
   if (const auto known = worker_.accounts().recognise(request.token)) request.identify(known->name);
   if (access == Access::anyone) return;
   const bool needs_admin = access == Access::admin || request.caller.admin;
-  request.caller = worker_.accounts().authenticate(request.token).value();
+  using enum control::Accounts::Purpose;
+  const bool recovers = matches("/v1/recovery", request.path) || matches("/v1/cluster", request.path);
+  request.caller = worker_.accounts().authenticate(request.token, recovers ? recovery : any).value();
   // Out of touch, this worker may have missed a revocation. It shows what it remembers, and begins nothing.
   const control::Quorum quorum = worker_.members().quorum();
   if (!quorum.etcd_answers && request.method != "GET") quorum.check().value();

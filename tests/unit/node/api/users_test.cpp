@@ -98,6 +98,47 @@ TEST_P(Users, AnOldDiskCannotUndoARevocationAfterTheVotersAreLost) {
   });
 }
 
+TEST_P(Users, AStaleWorkerThatIsAloneWithRebuiltVotersTakesNoRevokedToken) {
+  cluster.run([&] {
+    add("ann"), add("bob");
+    cluster.world.node("d2").crash();
+    remove("bob").value();
+    const auto others = {"a1", "a2", "b1", "b2", "c1", "c2", "d1"};
+    for (const auto name : others) cluster.world.node(name).crash();
+    cluster.etcd.rebuild();
+    cluster.world.node("d2").restart();
+    sleep_for(kUntilAllIsQuiet);
+    EXPECT_EQ(refusal("d2", "bob"), Code::unavailable);
+    EXPECT_TRUE(cluster.once_at("d2", [](Worker& worker) {
+      return worker.accounts().authenticate(token_of("ann"), control::Accounts::Purpose::recovery);
+    }));
+    for (const auto name : others) cluster.world.node(name).restart();
+    sleep_for(kUntilAllIsQuiet);
+    EXPECT_NE(refusal("d2", "bob"), std::nullopt);
+    EXPECT_EQ(refusal("d2", "ann"), std::nullopt);
+  });
+}
+
+TEST_P(Users, ARevokedTokenCannotBeAddedAgainAndNoRevocationSucceedsInVain) {
+  cluster.run([&] {
+    add("ann"), add("bob"), add("cat");
+    const auto revoke = [&](const std::string& name, const std::string& id) {
+      return change([&](pb::Accounts& accounts) { control::revoke_token(accounts, name, id); });
+    };
+    const std::string id = token_id(sha256(token_of("bob")));
+    EXPECT_FALSE(revoke("ann", id));
+    EXPECT_FALSE(revoke("bob", token_of("bob")));
+    EXPECT_TRUE(revoke("bob", id) && revoke("bob", id));
+    remove("cat").value();
+    for (const auto name : {"bob", "cat"}) {
+      pb::Token token;
+      token.set_sha256(sha256(token_of(name)));
+      EXPECT_FALSE(change([&](pb::Accounts& accounts) { control::add_token(accounts, "bob", token); }));
+      EXPECT_EQ(refusal("b1", name), Code::unauthenticated);
+    }
+  });
+}
+
 TEST_P(Users, ARevocationIsNotConfirmedWhileOnlyAMinorityOfAllWorkersHaveIt) {
   cluster.run([&] {
     add("ann"), add("bob");
