@@ -309,15 +309,20 @@ TEST_P(ShrunkenBurst, ACheckFromBeforeAJobGaveUpItsRoomDoesNotAcknowledgeIt) {
     const std::string id = systems[0].submission.job_id;
     const pb::Job checked = cluster.commit("b1", systems[0]).value();
     const auto give_up_room = [](pb::Job& job) -> Status { return control::give_up_room(job), Status(); };
+    // An acknowledgement records what its check has sent, which tells this one from the coordinator's.
+    constexpr Bytes kMark = 1000 * kGiB;
     const auto acknowledge_late = [&](Worker& worker) {
       return capture([&] {
         EXPECT_TRUE(control::has_given_up_room(worker.table().update(id, give_up_room).value()));
-        Bytes sent = 0;
+        Bytes sent = kMark;
         return secure_and_acknowledge(worker.table(), worker.store(), worker.members(), worker.records(),
                                       checked, sent);
       });
     };
-    EXPECT_TRUE(cluster.at("a1", acknowledge_late)->has_provisional());
+    const pb::Job latest = cluster.at("a1", acknowledge_late).value();
+    EXPECT_LT(latest.parity_wan_bytes(), kMark);
+    // Meanwhile the job may have been granted room again, and checked afresh.
+    EXPECT_TRUE(latest.has_provisional() || latest.claim().grants() > checked.claim().grants());
   });
 }
 
