@@ -22,9 +22,14 @@ std::string stamped(std::string_view record, Index format) {
   return std::string(kTag).append(1, char(format)).append(record);
 }
 
+Index format_of_record(std::string_view bytes) {
+  if (!bytes.starts_with(kTag) || bytes.size() == kTag.size()) return 1;
+  return static_cast<unsigned char>(bytes[kTag.size()]);
+}
+
 Result<std::string_view> unstamped(std::string_view bytes, std::string_view what) {
   if (!bytes.starts_with(kTag) || bytes.size() == kTag.size()) return bytes;
-  const Index format = static_cast<unsigned char>(bytes[kTag.size()]);
+  const Index format = format_of_record(bytes);
   if (format > kDataFormat) return too_new(what, format);
   return bytes.substr(kTag.size() + 1);
 }

@@ -7,11 +7,11 @@ namespace farsolve::net {
 // Two nodes work together if each one's version is no older than the other's oldest.
 //
 // A release that adds a message or a field raises `current`, and copes with peers that ignore it. One that
-// can no longer cope raises `oldest` too. So that clusters can be upgraded one node at a time, `oldest` never
-// passes the version of the release before.
+// can no longer cope raises `oldest` too. If that passes the version of the release before, the cluster
+// cannot be upgraded one node at a time: see docs/upgrading.md.
 struct ProtocolVersion {
-  std::uint32_t current = 1;
-  std::uint32_t oldest = 1;
+  std::uint32_t current = 2;
+  std::uint32_t oldest = 2;
 };
 
 // The only byte that a receiver ever sends.

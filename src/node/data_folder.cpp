@@ -56,8 +56,13 @@ Status claim_data_folder(const fs::path& folder) {
   const Index format = format_of(folder);
   // Invalid, since starting it again will not help.
   if (format > kDataFormat) return Error{Code::invalid, too_new(folder.string(), format).message};
-  // A folder without a marker is of format 1, so a full disk need not keep the node out.
-  if (format == 0 && std::ofstream(folder / fmt::format("{}{}", kMarker, kDataFormat))) ::fsync(descriptor);
+  if (format == kDataFormat) return {};
+  // Renaming needs no room. If there is neither a marker nor room, the stamps within keep earlier releases
+  // out, so a full disk need not keep this one out.
+  const auto marker = [&](Index number) { return folder / fmt::format("{}{}", kMarker, number); };
+  std::error_code not_renamed;
+  rename(marker(format), marker(kDataFormat), not_renamed);
+  if (!not_renamed || std::ofstream(marker(kDataFormat))) ::fsync(descriptor);
   return {};
 }
 

@@ -34,7 +34,7 @@ def frame(kind: int, header: bytes = b"") -> bytes:
     return body + struct.pack("<Q", crc64(body))
 
 
-def visit(version: int = 1, oldest: int = 1) -> bytes:
+def visit(version: int = 2, oldest: int = 2) -> bytes:
     """All that a node with nothing to say would send."""
     return frame(HELLO, b"\x0a\x09visitor:1" + bytes([0x10, version, 0x18, oldest])) + frame(GOODBYE)
 
@@ -135,6 +135,7 @@ def test_a_later_version_gets_in_unless_it_has_left_ours_behind(cluster: Cluster
                                                                 as_node: ssl.SSLContext) -> None:
     port = Port(cluster, "worker")
     assert port.ask(as_node, visit(version=100, oldest=1)) == b"."
+    assert port.ask(as_node, visit(version=1, oldest=1)) == b"!"
     assert port.ask(as_node, visit(version=100, oldest=99)) == b"!"
     port.await_log("refused visitor:1: it speaks versions 99 to 100 of the protocol")
 

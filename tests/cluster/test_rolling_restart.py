@@ -53,9 +53,9 @@ def test_no_node_may_stop_until_the_one_before_it_is_back(new_cluster: NewCluste
 def test_a_node_leaves_a_later_releases_data_folder_as_it_is(cluster: Cluster, scratch: Path,
                                                              name: str) -> None:
     node = cluster.node(name)
-    assert Path(node.data_dir, "format-1").exists()
+    assert Path(node.data_dir, "format-2").exists()
     folder = scratch / "data"
-    files = {folder / "format-2": b"", folder / "voter-state": b"new",
+    files = {folder / "format-3": b"", folder / "voter-state": b"new",
              folder / "store/000000000001-0000000000000001.segment": b"new"}
     for file, contents in files.items():
         file.parent.mkdir(parents=True, exist_ok=True)
@@ -64,5 +64,5 @@ def test_a_node_leaves_a_later_releases_data_folder_as_it_is(cluster: Cluster, s
     config.write_text(Path(node.config).read_text().replace(node.data_dir, str(folder)))
 
     refusal = farsolve("node", config=config)
-    assert refusal.code == 2 and "is in data format 2" in refusal.stderr
+    assert refusal.code == 2 and "is in data format 3" in refusal.stderr
     assert {file: file.read_bytes() for file in folder.rglob("*") if file.is_file()} == files

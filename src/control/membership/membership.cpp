@@ -9,6 +9,7 @@
 #include "control/membership/cluster_clock.hpp"
 #include "control/membership/coordinator_role.hpp"
 #include "control/membership/failure_detector.hpp"
+#include "control/membership/format_upgrade.hpp"
 #include "control/membership/lineage_tracker.hpp"
 #include "control/membership/voter_monitor.hpp"
 #include "core/probe.hpp"
@@ -53,6 +54,7 @@ class Membership::State {
         etcd_(etcd),
         disk_(disk),
         planned_workers_(config.settings.planned_workers()),
+        upgrade_(etcd, Seconds(config.settings.failure_timeout_s)),
         clock_(runtime),
         role_(etcd, self.name, timing),
         voters_(etcd, config.voters, timing),
@@ -72,7 +74,7 @@ class Membership::State {
                   .coordinator = role_.holder(),
                   .recovering = lineage_tracker.recovering(),
                   .founders_missing = lineage_tracker.founders_missing(),
-                  .refusal = refusal_};
+                  .refusal = refusal_ ? refusal_ : awaited_upgrade_};
     quorum.voters = voters_.statuses(quorum.etcd_answers || in_crowd());
     std::set<std::string> live_sites;
     for (const VoterStatus& voter : quorum.voters) {
@@ -204,6 +206,7 @@ class Membership::State {
   }
 
   void look() {
+    if (!format_is_ours_) await_upgrade();
     const Instant asked_at = now();
     const bool urgent = must_beat() || !joined;
     const std::string reported = std::exchange(crashed, {});
@@ -250,8 +253,21 @@ class Membership::State {
     joined = joined || (listed && listed->live);
   }
 
+  // Before this worker writes anything, since an earlier release could not read it.
+  void await_upgrade() {
+    const bool was_told = std::exchange(awaited_upgrade_, upgrade_.obstacle()).has_value();
+    format_is_ours_ = !awaited_upgrade_;
+    if (format_is_ours_) return;
+    if (!was_told && failures_ > 0) spdlog::warn("{}: {}", self.name, awaited_upgrade_->message);
+    throw Failure(*awaited_upgrade_);
+  }
+
   // The lineage's stamp stands for all of etcd: a later format may keep things under other keys.
   void check_format(const Entry& lineage_entry) {
+    if (lineage_entry.modified > 0 && format_of_record(lineage_entry.value) < kDataFormat) {
+      format_is_ours_ = joined = false;
+      await_upgrade();
+    }
     const auto known = unstamped(lineage_entry.value, "The cluster's etcd");
     if (known) return;
     refusal_ = known.error();
@@ -319,6 +335,7 @@ class Membership::State {
   KeyValue& etcd_;
   Disk& disk_;
   const Index planned_workers_;
+  FormatUpgrade upgrade_;
   ClusterClock clock_;
   CoordinatorRole role_;
   VoterMonitor voters_;
@@ -334,6 +351,8 @@ class Membership::State {
   std::optional<Instant> look_began_;  // while one is under way
   Instant unanswered_since_;           // the start of the first that failed
   std::optional<Error> refusal_;
+  std::optional<Error> awaited_upgrade_;
+  bool format_is_ours_ = false;
   Scope scope_;
 };
 

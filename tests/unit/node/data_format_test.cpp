@@ -64,13 +64,46 @@ TEST_F(SolvedJob, KeepsItsBlocksWhileEtcdIsOfALaterFormatThatHasItsRecordElsewhe
       const Status working =
           cluster.once_at(name, [](Worker& worker) { return worker.members().quorum().check(); });
       ASSERT_FALSE(working);
-      EXPECT_THAT(working.error().message, HasSubstr("etcd is in data format 2"));
+      EXPECT_THAT(working.error().message,
+                  HasSubstr(fmt::format("etcd is in data format {}", kDataFormat + 1)));
     }
     EXPECT_EQ(stored(control::kLineageKey), kLater);
 
     commit({.puts = {{control::kLineageKey, lineage}, {key, record}}});
     for (const char* name : {"a1", "b1", "c1", "d1"}) cluster.world.node(name).restart();
     EXPECT_EQ(cluster.result("c1", "job").value(), answer);
+  });
+}
+
+TEST_F(SolvedJob, IsServedFromAnEarlierFormatButNothingIsWrittenWhileAnEarlierWorkerRuns) {
+  run([&] {
+    const auto names = {"a1", "b1", "c1", "d1"};
+    for (const char* name : {"b1", "c1", "d1"}) cluster.world.node(name).crash();
+    const std::string earlier = stamped(unstamped(stored(control::kLineageKey), "It").value(), 1);
+    commit({.puts = {{control::kLineageKey, earlier}}});
+    const auto beat = [&] {
+      commit({.puts = {{control::kBeats.key("earlier"), ""}}});
+      sleep_for(Seconds(1));
+    };
+    const auto latest_write = [&] {
+      control::Revision latest = 0;
+      for (const control::Entry& entry : cluster.etcd.entries({"a", "z"})) {
+        if (entry.key != control::kBeats.key("earlier")) latest = std::max(latest, entry.modified);
+      }
+      return latest;
+    };
+    for (int i = 0; i < 5; ++i) beat();
+    const control::Revision before = latest_write();
+    for (const char* name : names) cluster.world.node(name).restart();
+    for (int i = 0; i < 60; ++i) beat();
+    EXPECT_EQ(latest_write(), before);
+    const Status working =
+        cluster.once_at("b1", [](Worker& worker) { return worker.members().quorum().check(); });
+    ASSERT_FALSE(working);
+    EXPECT_THAT(working.error().message, HasSubstr("etcd is in data format 1"));
+
+    EXPECT_EQ(cluster.result("c1", "job").value(), answer);
+    EXPECT_EQ(format_of_record(stored(control::kLineageKey)), kDataFormat);
   });
 }
 

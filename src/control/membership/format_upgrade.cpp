@@ -1,0 +1,39 @@
+#include "control/membership/format_upgrade.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "control/etcd/keys.hpp"
+#include "core/probe.hpp"
+#include "farsolve/control.pb.h"
+
+namespace farsolve::control {
+
+// Wherever earlier workers run, their coordinator beats. One that is only paused or cut off falls silent at
+// its next look, as it sees the new stamp.
+std::optional<Error> FormatUpgrade::obstacle() {
+  const Read stamp{KeyRange::only(kLineageKey)};
+  const Instant asked_at = now();
+  const Entry lineage = etcd_.peek({stamp}).value().single(0);
+  const Index format = format_of_record(lineage.value);
+  if (lineage.modified == 0 || format >= kDataFormat) return std::nullopt;
+
+  Revision latest = 0;
+  const Outcome beats = etcd_.commit({.reads = {{kBeats.all()}}}).value();
+  for (const Entry& beat : beats.reads[0]) latest = std::max(latest, beat.modified);
+  if (std::exchange(last_beat_, latest) != latest) last_beat_at_ = now();
+  Transaction raise;
+  raise.conditions.push_back({kLineageKey, lineage.modified});
+  raise.puts.push_back({kLineageKey, encode(decode<pb::Lineage>(lineage))});
+  if (asked_at - last_beat_at_ >= silence_ && etcd_.commit(raise)->held) {
+    probe("control.format_raised");
+    spdlog::info("The cluster's etcd is now in data format {}", kDataFormat);
+    return std::nullopt;
+  }
+  return error(
+      Code::unavailable,
+      "The cluster's etcd is in data format {}, and this farsolve writes {}. It joins once no worker "
+      "of the earlier release has run for {:.0f} s. Stop them all, and upgrade them.",
+      format, kDataFormat, silence_.count());
+}
+
+}  // namespace farsolve::control
