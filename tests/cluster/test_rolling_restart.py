@@ -1,13 +1,16 @@
 """The procedure and the compatibility rule of docs/upgrading.md."""
 
+import json
 import random
+import shutil
 from pathlib import Path
 
 import pytest
 from common import Example, NewCluster, NewTrial
+from earlier_cluster import ARCHIVES, WORKERS, system_of
 
 from farsolve_audit.load import Load, running_load
-from farsolve_lab import Cluster, farsolve
+from farsolve_lab import Cluster, farsolve, wait_until
 
 
 def restart_in_turn(cluster: Cluster, names: list[str]) -> None:
@@ -66,3 +69,36 @@ def test_a_node_leaves_a_later_releases_data_folder_as_it_is(cluster: Cluster, s
     refusal = farsolve("node", config=config)
     assert refusal.code == 2 and "is in data format 3" in refusal.stderr
     assert {file: file.read_bytes() for file in folder.rglob("*") if file.is_file()} == files
+
+
+@pytest.mark.wan  # the voters' disks name their addresses
+@pytest.mark.parametrize("release", ["5eb8ff6", "0cc5034"])
+def test_nothing_is_lost_from_the_disks_of_an_earlier_release(scratch: Path, release: str) -> None:
+    def is_protected() -> bool:
+        return cluster.run("may-stop", *cluster.workers()[:3], timeout=20).code == 0
+
+    def has_kept_all() -> None:
+        for job, digest in results.items():
+            system = system_of(job.split("/")[1], scratch)
+            assert cluster.finish(job, system, timeout=120)["result_sha256"] == digest
+        assert cluster.status("cancelled")["state"] == "cancelled"
+        assert cluster.run("result", "deleted", "-o", scratch / "x.npy").code == 5
+        assert cluster.ask("user", "show", "ann")["tokens"]
+
+    with Cluster(scratch / "cluster") as cluster:
+        cluster.folder.mkdir()
+        shutil.unpack_archive(ARCHIVES / f"{release}.tar.xz", cluster.folder)
+        results = json.loads((cluster.folder / "results.json").read_text())
+        cluster.up(workers=WORKERS)
+        unfinished = system_of("unfinished", scratch)
+        results["admin/unfinished"] = cluster.finish("unfinished", unfinished, timeout=300)["result_sha256"]
+        has_kept_all()
+        assert cluster.submit(unfinished, id="unfinished", panel_width=1)["state"] == "solved"
+        assert cluster.run("submit", unfinished.a, unfinished.b, id="solved").code == 4
+        assert cluster.run("submit", unfinished.a, unfinished.b, id="deleted").code != 0
+        for node in cluster.nodes():
+            assert [marker.name for marker in Path(node.data_dir).glob("format-*")] == ["format-2"]
+
+        wait_until(is_protected, "the old blocks to be counted", timeout_s=120, every_s=0.5)
+        cluster.wipe(*cluster.workers()[:3])
+        has_kept_all()
