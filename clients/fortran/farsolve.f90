@@ -357,32 +357,43 @@ contains
     call report(c_delete(job%handle), info)
   end subroutine
 
-  ! Strides are read off the addresses of neighbouring entries, so that no section is copied.
+  ! Strides are read off the addresses of neighbouring entries, so that no section is copied. Inside
+  ! `select rank` the lower bounds need not be 1: gfortran counts a temporary, such as 2*b, from 0.
   type(array) function array_of_real(a) result(described)
     real(c_double), intent(in), target :: a(..)
+    integer(long) :: i, j
     described = shaped(FARSOLVE_REAL, shape(a, long))
     if (size(a, kind=long) <= 0) return
     select rank (a)
     rank (0)
       call locate(described, c_loc(a), c_loc(a), c_loc(a))
     rank (1)
-      call locate(described, c_loc(a(1)), c_loc(a(min(2, size(a)))), c_loc(a(1)))
+      i = lbound(a, 1, long)
+      call locate(described, c_loc(a(i)), c_loc(a(min(i + 1, ubound(a, 1, long)))), c_loc(a(i)))
     rank (2)
-      call locate(described, c_loc(a(1, 1)), c_loc(a(min(2, size(a, 1)), 1)), c_loc(a(1, min(2, size(a, 2)))))
+      i = lbound(a, 1, long)
+      j = lbound(a, 2, long)
+      call locate(described, c_loc(a(i, j)), c_loc(a(min(i + 1, ubound(a, 1, long)), j)), &
+                  c_loc(a(i, min(j + 1, ubound(a, 2, long)))))
     end select
   end function
 
   type(array) function array_of_complex(a) result(described)
     complex(c_double_complex), intent(in), target :: a(..)
+    integer(long) :: i, j
     described = shaped(FARSOLVE_COMPLEX, shape(a, long))
     if (size(a, kind=long) <= 0) return
     select rank (a)
     rank (0)
       call locate(described, c_loc(a), c_loc(a), c_loc(a))
     rank (1)
-      call locate(described, c_loc(a(1)), c_loc(a(min(2, size(a)))), c_loc(a(1)))
+      i = lbound(a, 1, long)
+      call locate(described, c_loc(a(i)), c_loc(a(min(i + 1, ubound(a, 1, long)))), c_loc(a(i)))
     rank (2)
-      call locate(described, c_loc(a(1, 1)), c_loc(a(min(2, size(a, 1)), 1)), c_loc(a(1, min(2, size(a, 2)))))
+      i = lbound(a, 1, long)
+      j = lbound(a, 2, long)
+      call locate(described, c_loc(a(i, j)), c_loc(a(min(i + 1, ubound(a, 1, long)), j)), &
+                  c_loc(a(i, min(j + 1, ubound(a, 2, long)))))
     end select
   end function
 

@@ -1,4 +1,4 @@
-! What the Fortran module adds to the C library: sections, callbacks, strings, and `info`.
+! What the Fortran module adds to the C library: sections, expressions, callbacks, strings, and `info`.
 module system
   implicit none
   integer, parameter :: n = 70, dp = kind(1d0)
@@ -21,6 +21,10 @@ program caller
   use farsolve
   use system
   implicit none
+  type node
+    real(dp) :: load, u
+  end type
+  type(node) :: nodes(n)
   type(farsolve_job) :: job, adjoint
   complex(dp) :: b(n, 2), x(n + 5, 2)
   real(dp) :: re(n, n), im(n, n), y(n)
@@ -67,6 +71,24 @@ program caller
   call farsolve_commit(job, im(1, :))
   call farsolve_result(job, y)
   if (maxval(abs(matmul(re, y) - im(1, :))) > 1d-11) error stop "a wrong real x"
+  call farsolve_close(job)
+
+  ! Expressions and components, which the compiler passes as temporaries.
+  call farsolve_open(job, "", n, FARSOLVE_REAL)
+  call farsolve_put(job, 1, 1, 2*re(:, 1))
+  call farsolve_put(job, 1, 2, 2*re(1:1, 2:))
+  call farsolve_put(job, 2, 2, 2*re(2:, 2:))
+  nodes%load = im(:, 1)
+  call farsolve_commit(job, nodes%load)
+  call farsolve_result(job, nodes%u)
+  if (maxval(abs(matmul(2*re, nodes%u) - im(:, 1))) > 1d-10) error stop "a wrong x for real temporaries"
+  call farsolve_close(job)
+  call farsolve_open(job, "", n, FARSOLVE_COMPLEX)
+  call farsolve_put(job, 1, 1, conjg(a(:, 1)))
+  call farsolve_put(job, 1, 2, conjg(a(:, 2:)))
+  call farsolve_commit(job, -b)
+  call farsolve_result(job, x(:n, :))
+  if (maxval(abs(matmul(conjg(a), x(:n, :)) + b)) > 1d-10) error stop "a wrong x for complex temporaries"
   call farsolve_close(job)
   print "(a)", "all is well"
   call farsolve_flush(job)  ! stops the program
