@@ -178,22 +178,36 @@ function find_gateway()
   gateway = fullfile(folder, ['farsolve_gateway.', mexext()]);
   if ~exist(gateway, 'file')
     [~, ~] = mkdir(folder);
-    draft = [tempname(folder), '.', mexext()];
-    compile(source, prefix, draft);
-    movefile(draft, gateway);
+    if exist('OCTAVE_VERSION', 'builtin')
+      compile_for_octave(source, prefix, gateway);
+    else
+      compile_for_matlab(source, prefix, gateway);
+    end
   end
   addpath(folder);
 end
 
-function compile(source, prefix, output)
-  library = fullfile(prefix, 'lib');
-  flags = {['-I', fullfile(prefix, 'include')], source, ['-L', library], '-lfarsolve'};
-  if exist('OCTAVE_VERSION', 'builtin')
-    [said, status] = mkoctfile('--mex', '-o', output, flags{:}, ['-Wl,-rpath,', library]);
-    if status ~= 0
-      error('farsolve:build', 'farsolve: cannot compile %s: %s', source, said);
-    end
-  else
-    mex('-output', output, flags{:}, ['LDFLAGS=$LDFLAGS -Wl,-rpath,', library]);
+% mkoctfile hands its arguments to a shell as they are, so it is given no paths: they come by the environment.
+function compile_for_octave(source, prefix, gateway)
+  quoted = @(text) ['''', strrep(text, '''', '''\'''''), ''''];
+  library = quoted(fullfile(prefix, 'lib'));
+  draft = tempname(fileparts(gateway));
+  script = sprintf(['exec 2>&1; mkdir %s && cp %s %s && cd %s && TMPDIR=. CPATH=%s LIBRARY_PATH=%s LD_RUN_PATH=%s ', ...
+                    '%s --mex farsolve_gateway.c -lfarsolve && mv -f farsolve_gateway.mex ..'], ...
+                   quoted(draft), quoted(source), quoted(draft), quoted(draft), ...
+                   quoted(fullfile(prefix, 'include')), library, library, ...
+                   quoted(fullfile(feval('__octave_config_info__', 'bindir'), 'mkoctfile')));
+  [status, said] = system(script);
+  system(['rm -rf ', quoted(draft)]);
+  if status ~= 0
+    error('farsolve:build', 'farsolve: cannot compile %s: %s', source, said);
   end
+end
+
+function compile_for_matlab(source, prefix, gateway)
+  library = fullfile(prefix, 'lib');
+  draft = [tempname(fileparts(gateway)), '.', mexext()];
+  mex('-output', draft, ['-I', fullfile(prefix, 'include')], source, ['-L', library], '-lfarsolve', ...
+      ['LDFLAGS=$LDFLAGS -Wl,-rpath,"', library, '"']);
+  movefile(draft, gateway);
 end

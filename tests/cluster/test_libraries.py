@@ -91,6 +91,12 @@ def test_octave_solves_complex_transposed_and_computed_systems_and_names_its_err
     assert run(f"octave-cli {CALLERS}/caller.m").stdout == "all is well\n"
 
 
+def test_octave_compiles_its_gateway_into_a_folder_of_any_name(
+        scratch: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("XDG_CACHE_HOME", str(scratch / "Ada's $cache [1]"))
+    assert run("octave-cli --eval 'disp(farsolve(2, 6))'").stdout == "3\n"
+
+
 def gesv_cases(libraries: str, arguments: str = "") -> dict[str, tuple[int, Array]]:
     printed = run(f"mpif90.mpich gesv.o {libraries} && mpiexec.mpich -n 4 ./a.out {arguments}")
     lines = [line.split()[1:] for line in printed.stdout.splitlines() if line.startswith("case ")]
