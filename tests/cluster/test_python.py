@@ -331,3 +331,57 @@ def test_a_job_survives_pickling_without_its_token_and_says_whether_it_is_done(
 
     monkeypatch.setenv("FARSOLVE_CONFIG", str(user.config.rename(scratch / "elsewhere.toml")))
     assert pickle.loads(pickled).status().label == "pickled"
+
+
+def test_a_pickled_job_is_never_taken_for_another_with_its_id(
+        cluster: Cluster, monkeypatch: pytest.MonkeyPatch) -> None:
+    names = ["u" + new_id()[:8] for _ in range(2)]
+    ada, bob = (cluster.add_user(name) for name in names)
+    farsolve.Client(bob.config).solve(np.eye(3), [7, 8, 9], id="dam")
+    job = farsolve.Client(ada.config).submit(np.eye(3), [1, 2, 3], id="dam")
+    pickled = pickle.dumps(job)
+    assert pickle.loads(pickled).id == "dam"
+
+    ada.config.unlink()  # as on Bob's machine
+    monkeypatch.setenv("FARSOLVE_CONFIG", str(bob.config))
+    for call in ("result", "delete"):
+        with pytest.raises(farsolve.NotAllowed):
+            getattr(pickle.loads(pickled), call)()
+    job.share(names[1])
+    assert list(pickle.loads(pickled).result()) == [1, 2, 3]
+    assert list(pickle.loads(pickled).solve([4, 5, 6])) == [4, 5, 6]
+
+    # As on another cluster, where his name is hers.
+    pickled = pickled.replace(f"{names[0]}/".encode(), f"{names[1]}/".encode())
+    for call in ("result", "delete"):
+        with pytest.raises(farsolve.NoSuchJob, match="not the one that was pickled"):
+            getattr(pickle.loads(pickled), call)()
+
+
+@pytest.mark.parametrize("options", [
+    {"transpose": "N"}, {"transpose": "C"}, {"transpose": 2}, {"transpose": True, "conjugate": "no"}])
+def test_a_transposition_that_is_not_true_or_false_is_refused(options: dict[str, Any]) -> None:
+    with pytest.raises(farsolve.InvalidInput, match="True or False"):
+        farsolve.solve(np.eye(2), np.ones(2), **options)
+
+
+class Variable:
+    """As netCDF's, whose slices are masked arrays."""
+
+    def __init__(self, numbers: Array, mask: Array | bool) -> None:
+        self.shape, self.dtype = numbers.shape, numbers.dtype
+        self._masked: Any = np.ma.MaskedArray(numbers, mask)  # type: ignore[no-untyped-call]
+
+    def __getitem__(self, rows: slice | int) -> Any:
+        return self._masked[rows]
+
+
+def test_masked_entries_are_refused_wherever_they_hide() -> None:
+    a, b = random_system()
+    hidden = Variable(a, a == a[7, 9])
+    systems: list[Any] = [(hidden, b), (a, Variable(b, b == b[7])), ([hidden[i] for i in range(N)], b)]
+    for system in systems:
+        with pytest.raises(farsolve.InvalidInput, match="masked"):
+            farsolve.solve(*system)
+    plain: Any = Variable(a, False)
+    assert_solves(farsolve.solve(plain, b), a, b)

@@ -1,5 +1,6 @@
 """What the Python package makes of files. test_files.py compares it with the command line on many more."""
 
+import os
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -9,8 +10,10 @@ import hdf5storage
 import numpy as np
 import pytest
 import scipy.io
+from common import new_id
 
 import farsolve
+from farsolve.upload import Uploader
 from farsolve_lab.system import Array
 
 N = 130
@@ -79,8 +82,48 @@ def test_a_file_is_the_same_job_as_its_array(scratch: Path, form: str) -> None:
 def test_slabs_join_up(scratch: Path, form: str, monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr("farsolve.rows.SLAB_BYTES", 8 * N * 11)
     monkeypatch.setattr("farsolve.mapped.ROWS_MAPPED_BY_COLUMNS", 11)
+    monkeypatch.setattr("farsolve.mapped.ROWS_READ_BY_COLUMNS", 11)
     farsolve.submit(A, B, id="python-files")
     farsolve.submit(FORMS[form](scratch / "a", A), B, id="python-files")
+
+
+def once_the_upload_is_open(monkeypatch: pytest.MonkeyPatch, change: Callable[[], object]) -> None:
+    send = Uploader._send
+
+    def change_and_send(*arguments: Any) -> None:
+        change()
+        send(*arguments)
+
+    monkeypatch.setattr(Uploader, "_send", change_and_send)
+
+
+@pytest.mark.parametrize("form, change", [
+    ("npy", lambda file: npy(file, 2 * A)), ("npy by columns", lambda file: os.truncate(file, 0)),
+    ("npy", lambda file: npy(file.with_name("new"), 2 * A).replace(file)),
+    ("octave", lambda file: npy(file.with_name("new"), 2 * A).replace(file)),
+    ("a memory map", lambda file: npy(file, np.asfortranarray(2 * A))),
+    ("npy", lambda file: npy(file.with_name("b"), 2 * B))])
+def test_a_file_that_changes_gets_no_job(
+        scratch: Path, monkeypatch: pytest.MonkeyPatch, form: str, change: Callable[[Path], object]) -> None:
+    a, b = FORMS[form](scratch / "a", A), npy(scratch / "b", B)
+    for file in scratch.iterdir():
+        os.utime(file, (0, 0))
+    once_the_upload_is_open(monkeypatch, lambda: change(scratch / "a"))
+    with pytest.raises(farsolve.InvalidInput, match="changed while it was read") as raised:
+        farsolve.solve(a, b)
+    with pytest.raises(farsolve.NoSuchJob):
+        farsolve.attach(str(raised.value.job_id))
+
+
+def test_rows_that_change_unseen_by_the_files_times_are_never_sent(
+        scratch: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    mapped, job_id = np.load(npy(scratch / "a", A), mmap_mode="r+"), new_id()
+    mapped[-1] += 1  # only the first write to a page is noticed
+    with monkeypatch.context() as patch, pytest.raises(farsolve.InvalidInput, match="changed while"):
+        once_the_upload_is_open(patch, lambda: mapped[-1].fill(7))
+        farsolve.Client().upload(scratch / "a", id=job_id, n=N, rows=range(N))
+    with pytest.raises(farsolve.InvalidInput, match="missing"):
+        farsolve.Client().commit(job_id, B)
 
 
 def shortened(file: Path) -> Path:

@@ -35,6 +35,13 @@ def test_pip_installs_it_offline_and_it_needs_no_program(scratch: Path) -> None:
     assert list(scratch.glob("venv/lib/*/site-packages/farsolve/py.typed"))
 
 
+def test_it_works_in_a_thread_that_outlives_the_main_one() -> None:
+    code = ("import farsolve, threading\n"
+            f"def late(): threading.main_thread().join(); {SOLVE.format('')}\n"
+            "threading.Thread(target=late).start()")
+    assert run(sys.executable, "-c", code).stdout == "[1. 2.]\n"
+
+
 def said_in_a_terminal(code: str) -> str:
     screen, terminal = pty.openpty()
     termios.tcsetwinsize(terminal, (24, 100))

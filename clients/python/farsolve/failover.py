@@ -12,7 +12,7 @@ import random
 import threading
 import weakref
 from collections import deque
-from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
+from concurrent.futures import FIRST_COMPLETED, Future, wait
 from dataclasses import dataclass
 from time import monotonic
 from typing import Any
@@ -21,6 +21,7 @@ from .config import Config, Endpoint
 from .connection import Broken, Connection, WaitPolicy, Reply, Request
 from .deadline import Deadline
 from .errors import BY_HTTP_STATUS, Error, Unavailable
+from .threads import in_thread
 
 Json = dict[str, Any]
 
@@ -153,15 +154,13 @@ class Failover:
         del waiting[DISCOVERY_SIZE:]
         best = _Choice(None, monotonic())
         checks: set[Future[_Choice | None]] = set()
-        pool = ThreadPoolExecutor(DISCOVERY_SIZE)
         while (waiting or checks) and best.quorum_lost_at < math.inf:
             if waiting:
-                checks.add(pool.submit(self._health, waiting.pop(0), deadline, HEALTH_TIMEOUT_S))
+                checks.add(in_thread(self._health, waiting.pop(0), deadline, HEALTH_TIMEOUT_S))
             done, checks = wait(checks, DISCOVERY_STAGGER_S if waiting else None, FIRST_COMPLETED)
             for choice in filter(None, (check.result() for check in done)):
                 if not best.worker or choice.quorum_lost_at > best.quorum_lost_at:
                     best = choice
-        pool.shutdown(wait=False)
         return best
 
     def _health(self, worker: _Worker, deadline: Deadline, timeout_s: float) -> _Choice | None:

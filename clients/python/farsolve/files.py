@@ -13,8 +13,9 @@ import numpy as np
 from . import hdf5, matrix_market
 from .config import PathLike
 from .errors import InvalidInput
-from .mapped import Order, mapped_rows
+from .mapped import Order, stored_rows
 from .rows import Rows, Shape, travels_as
+from .steady import FileWatch, SteadyRows
 
 RAW_OPTIONS = {"order", "dtype", "shape", "offset"}
 MARKER_BYTES = 4
@@ -51,9 +52,11 @@ def open_file(given: PathLike, open_files: ExitStack, square: bool, columns: int
     name = _FileName.parse(os.fspath(given))
     try:
         data = open_files.enter_context(name.path.open("rb"))
-        if name.is_raw:
-            return _raw(data, name, square, columns)
-        return _by_first_bytes(data, name, open_files, square)
+        watch = FileWatch(data, name.path)
+        with watch.reading():
+            rows = (_raw(data, name, square, columns) if name.is_raw
+                    else _by_first_bytes(data, name, open_files, square))
+        return SteadyRows(rows, str(name.path), watch)
     except InvalidInput:
         raise
     except (OSError, ValueError, TypeError) as problem:
@@ -85,7 +88,7 @@ def _npy(data: IO[bytes], name: _FileName) -> Rows:
     major, _ = np.lib.format.read_magic(data)  # type: ignore[no-untyped-call]
     read_header = np.lib.format.read_array_header_1_0 if major == 1 else np.lib.format.read_array_header_2_0
     shape, by_columns, dtype = read_header(data)  # type: ignore[no-untyped-call]
-    return mapped_rows(data, str(name.path), shape, dtype, "F" if by_columns else "C", data.tell())
+    return stored_rows(data, str(name.path), shape, dtype, "F" if by_columns else "C", data.tell())
 
 
 def _is_one_fortran_record(data: IO[bytes], size: int) -> bool:
@@ -115,4 +118,4 @@ def _raw(data: IO[bytes], name: _FileName, square: bool, columns: int) -> Rows:
     if "order" not in name.options and max(shape) < math.prod(shape):
         raise InvalidInput(f"{name.path} needs order=C (row after row) or order=F (column after column)")
     order: Order = "F" if name.options.get("order") == "F" else "C"
-    return mapped_rows(data, str(name.path), shape, dtype, order, offset)
+    return stored_rows(data, str(name.path), shape, dtype, order, offset)

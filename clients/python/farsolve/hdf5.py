@@ -1,7 +1,7 @@
 """Datasets of HDF5 files, which include MATLAB's v7.3 files."""
 
 import sys
-from pathlib import Path
+from pathlib import Path, PurePosixPath
 from typing import Any
 
 import numpy as np
@@ -45,9 +45,10 @@ def rows_of_dataset(dataset: Any, name: str, order: str | None = None) -> Rows:
     """MATLAB's and Octave's variables lie by columns, so HDF5 shows them transposed."""
     if "MATLAB_empty" in dataset.attrs or dataset.shape is None:
         raise InvalidInput(f"{name} is empty")
+    if _holds_text(dataset):
+        raise InvalidInput(f"{name} must be a dense array of numbers, and holds text or objects")
     dtype = COMPLEX if _is_pair(dataset.dtype) else travels_as(dataset.dtype, name)
-    by_columns = "MATLAB_class" in dataset.attrs or "OCTAVE_NEW_FORMAT" in dataset.parent.attrs
-    if order == "C" or not (order or by_columns):
+    if order == "C" or not (order or "MATLAB_class" in dataset.attrs or _is_octaves(dataset)):
         return ReadRows(dataset.shape, dtype, lambda first, end: _numbers(dataset[first:end]))
     return ReadRows(dataset.shape[::-1], dtype, lambda first, end: _numbers(dataset[..., first:end]).T)
 
@@ -62,20 +63,75 @@ def find_dataset(file: Path, name: str | None, square: bool) -> Any:
     if name and is_dataset(root.get(name)):
         return root[name]
 
-    names: list[str] = []
-    root.visit(names.append)
-    datasets = [root[found] for found in names if is_dataset(root[found]) and not found.startswith("#")]
-    listing = ", ".join(f"{dataset.name} {dataset.shape}" for dataset in datasets[:20]) or "nothing"
-    if name:
+    contents = _contents(root)
+    listing = ", ".join(f"/{path} {getattr(found, 'shape', '')}".strip()
+                        for path, found in list(contents.items())[:20]) or "nothing"
+    if name and not _is_sparse(root.get(name)):
         raise InvalidInput(f"{file} has no dataset {name}; it has {listing}")
-    candidates = [dataset for dataset in datasets if len(datasets) == 1 or _can_be_meant(dataset, square)]
+    candidates = [name] if name else [path for path, found in contents.items()
+                                      if len(contents) == 1 or _can_be_meant(found, square)]
     if len(candidates) != 1:
         raise InvalidInput(f"name the dataset, as in {file}:NAME; the file has {listing}")
-    return candidates[0]
+    found = root.get(candidates[0])
+    if _is_sparse(found):
+        raise InvalidInput(f"{file}:{candidates[0]} is sparse, and farsolve solves dense systems")
+    if not is_dataset(found):
+        raise InvalidInput(f"{file} has no dataset {candidates[0]}; it has {listing}")
+    return found
 
 
-def _can_be_meant(dataset: Any, square: bool) -> bool:
-    is_text = dataset.attrs.get("MATLAB_class") == b"char"
-    holds_numbers = (dataset.dtype.kind in "biufc" or _is_pair(dataset.dtype)) and not is_text
-    is_square = dataset.ndim == 2 and dataset.shape[0] == dataset.shape[1]
-    return holds_numbers and dataset.ndim in (1, 2) and dataset.size > 1 and is_square == square
+def _links(root: Any) -> list[str]:
+    """Unlike h5py's visit(), it lists soft and external links too."""
+    paths: list[bytes] = []
+    root.id.links.visit(paths.append)
+    return [path.decode(errors="surrogateescape") for path in paths]
+
+
+def _is_group(found: Any) -> bool:
+    return isinstance(found, sys.modules["h5py"].Group)
+
+
+def _is_sparse(found: Any) -> bool:
+    """SciPy's, Octave's and Julia's are known by a member."""
+    return _is_group(found) and ("MATLAB_sparse" in found.attrs
+                                 or any(member in found for member in ("indptr", "cidx", "colptr")))
+
+
+def _contents(root: Any) -> dict[str, Any]:
+    """All but groups. A sparse matrix counts as one thing, and a link to another file, or none, is None."""
+    contents: dict[str, Any] = {}
+    sparse = "/"  # a group's members come right after it
+    for path in _links(root):
+        if path.startswith(("#refs#", sparse)):
+            continue
+        found = root.get(path)
+        if found is not None and found.file != root:
+            found = None
+        if _is_sparse(found):
+            sparse = path + "/"
+        if not _is_group(found) or _is_sparse(found):
+            contents[path] = found
+    return contents
+
+
+def _can_be_meant(found: Any, square: bool) -> bool:
+    """What cannot be read may still be what the user means, so it stands in the way of a guess."""
+    if not is_dataset(found):
+        return True
+    is_square = found.ndim == 2 and found.shape[0] == found.shape[1]
+    return found.ndim in (1, 2) and found.size > 1 and is_square == square and not _holds_text(found)
+
+
+def _holds_text(dataset: Any) -> bool:
+    """Or references, or MATLAB's objects: what nobody means as A or b."""
+    return (dataset.dtype.kind in "SUO" or dataset.attrs.get("MATLAB_class") in (b"char", "char")
+            or "MATLAB_object_decode" in dataset.attrs)
+
+
+def _is_octaves(dataset: Any) -> bool:
+    """The mark is on the group around it, and the dataset's name may be any spelling, or a link's."""
+    root = dataset.file
+    if dataset.name and "OCTAVE_NEW_FORMAT" in root[str(PurePosixPath(dataset.name).parent)].attrs:
+        return True
+    return any(root.get(path) == dataset and "OCTAVE_NEW_FORMAT" in root[path.removesuffix("value")].attrs
+               for path in _links(root) if path.endswith("/value"))

@@ -15,6 +15,7 @@ from .errors import InvalidInput
 from .files import open_file
 from .rows import COMPLEX, REAL, Array, Rows, YieldedRows, as_array, rows_of_array
 from .status import Status
+from .steady import SteadyRows
 
 Blocks = Callable[[], Iterable[ArrayLike]] | Iterator[ArrayLike]
 Numbers = ArrayLike | PathLike  # datasets of h5py and the like count as ArrayLike
@@ -28,6 +29,11 @@ class System:
     a: Rows | None  # none if the cluster has it
     matrix_dtype: np.dtype[Any]
     b: Array
+    b_source: Rows
+
+    def check_unchanged(self) -> None:
+        for rows in filter(None, (self.a, self.b_source)):
+            rows.check_unchanged()
 
     @property
     def dtype(self) -> np.dtype[Any]:
@@ -50,6 +56,10 @@ def _is_blocks(given: Matrix) -> TypeGuard[Blocks]:
 def _open(given: Any, name: str, open_files: ExitStack, square: bool = False, columns: int = 0) -> Rows:
     if isinstance(given, str | os.PathLike):
         return open_file(given, open_files, square, columns)
+    return SteadyRows(_rows_of_object(given, name), name)
+
+
+def _rows_of_object(given: Any, name: str) -> Rows:
     if hdf5.is_dataset(given):
         return hdf5.rows_of_dataset(given, name)
     if hasattr(given, "toarray"):
@@ -61,7 +71,7 @@ def _open(given: Any, name: str, open_files: ExitStack, square: bool = False, co
     return rows_of_array(np.atleast_1d(array) if name == "b" else np.atleast_2d(array), name)
 
 
-def _read_rhs(given: Numbers, n: int | None) -> Array:
+def _read_rhs(given: Numbers, n: int | None) -> tuple[Array, Rows]:
     with ExitStack() as open_files:
         rows = _open(given, "b", open_files)
         if len(rows.shape) not in (1, 2):
@@ -71,31 +81,34 @@ def _read_rhs(given: Numbers, n: int | None) -> Array:
         if np.prod(rows.shape) > MAX_RHS_ENTRIES:
             raise InvalidInput(f"b may have {MAX_RHS_ENTRIES} entries, and its shape is {rows.shape}")
         if 0 in rows.shape:
-            return np.empty(rows.shape, rows.dtype)
-        b = np.ascontiguousarray(next(rows.blocks(rows.shape[0])), rows.dtype)
+            return np.empty(rows.shape, rows.dtype), rows
+        for _ in rows.read_through():
+            pass
+        b = next(rows.blocks(rows.shape[0]))
     check_finite("b", b)
-    return b
+    return b, rows
 
 
 def open_system(a: Matrix, b: Numbers, open_files: ExitStack) -> System:
     """Finds what is wrong with the input before the job exists, short of reading all of A."""
     if _is_blocks(a):
-        rhs = _read_rhs(b, None)
-        blocks = YieldedRows(a, (len(rhs), len(rhs)))
-        return System(blocks, blocks.dtype, rhs)
+        rhs, source = _read_rhs(b, None)
+        blocks = SteadyRows(YieldedRows(a, (len(rhs), len(rhs))), "A")
+        return System(blocks, blocks.dtype, rhs, source)
     matrix = _open(a, "A", open_files, square=True)
     if len(matrix.shape) != 2 or matrix.shape[0] != matrix.shape[1]:
         raise InvalidInput(f"A must be square, and its shape is {matrix.shape}")
-    return System(matrix, matrix.dtype, _read_rhs(b, matrix.shape[0]))
+    return System(matrix, matrix.dtype, *_read_rhs(b, matrix.shape[0]))
 
 
 def on_stored_matrix(job: Status, b: Numbers) -> System:
-    return System(None, np.dtype(job.matrix_dtype), _read_rhs(b, job.n))
+    return System(None, np.dtype(job.matrix_dtype), *_read_rhs(b, job.n))
 
 
 def open_share(given: Matrix, n: int, rows: range, open_files: ExitStack) -> Rows:
     shape = (len(rows), n)
-    share = YieldedRows(given, shape) if _is_blocks(given) else _open(given, "A", open_files, columns=n)
+    share = (SteadyRows(YieldedRows(given, shape), "A") if _is_blocks(given)
+             else _open(given, "A", open_files, columns=n))
     if share.shape != shape:
         raise InvalidInput(f"A[{rows.start}:{rows.stop}] must have the shape {shape}, and has {share.shape}")
     return share

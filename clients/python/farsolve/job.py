@@ -1,4 +1,4 @@
-"""A handle on a job. It holds only the id: all else is in the cluster."""
+"""A handle on a job. It holds only what names it: all else is in the cluster."""
 
 from __future__ import annotations  # or help() would spell out every alias
 
@@ -10,6 +10,7 @@ import time
 import warnings
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
+from dataclasses import dataclass
 from typing import Literal, TypeVar
 from urllib.parse import quote
 
@@ -19,7 +20,7 @@ from scipy.linalg import LinAlgWarning
 from .config import PathLike, read_config
 from .connection import Request
 from .deadline import Deadline
-from .errors import Error, InvalidInput, Unavailable, concerning
+from .errors import Error, InvalidInput, NoSuchJob, Unavailable, concerning
 from .failover import Failover, Json
 from .inputs import Numbers, System, on_stored_matrix
 from .progress import ProgressBar
@@ -45,6 +46,8 @@ class Session:
         self.cluster = Failover(config, pinned=via is not None)
         self.progress = progress
         self._file, self._via = config.file, via
+        # Tells whether two sessions have the same token, and nothing else of it.
+        self.caller = hashlib.sha256(f"session {config.token}".encode()).hexdigest()[:16]
 
     def __reduce__(self) -> tuple[object, ...]:
         return _reopen_session, (self._file, self._via, self.progress)
@@ -55,11 +58,39 @@ def _reopen_session(file: str, via: str | None, progress: bool | None) -> Sessio
     return Session(file if os.path.exists(file) else None, via, progress)
 
 
+@dataclass(frozen=True)
+class _Origin:
+    """What tells a job from those with the same id: another user's, or another cluster's."""
+
+    name: str  # OWNER/ID
+    created_at_s: float
+    input_sha256: str | None
+
+    @staticmethod
+    def of(job: Json) -> _Origin:
+        name = f"{job['owner']}/{job['id'].rpartition('/')[2]}"
+        return _Origin(name, job["created_at_s"], job.get("input_sha256"))
+
+    def fits(self, job: Json) -> bool:
+        if self.input_sha256 and job.get("input_sha256"):
+            return bool(job["input_sha256"] == self.input_sha256)
+        return bool(job["created_at_s"] == self.created_at_s)
+
+
+def _reopen_job(session: Session, id: str, caller: str, origin: _Origin) -> Job:
+    """A bare id means the job of whoever asks."""
+    job = Job(session, id if caller == session.caller else origin.name, origin)
+    job._unconfirmed = True
+    return job
+
+
 class Job:
     """What submit and attach return. `id` is its id. It can be pickled, and the pickle holds no token."""
 
-    def __init__(self, session: Session, id: str) -> None:
+    def __init__(self, session: Session, id: str, origin: _Origin | None = None) -> None:
         self.id = id
+        self._origin = origin
+        self._unconfirmed = False  # it comes from a pickle, and this may be another cluster
         self._session = session
         self._cluster = session.cluster
         self._path = job_path(id)
@@ -68,7 +99,8 @@ class Job:
         return f"<farsolve.Job {self.id}>"
 
     def __reduce__(self) -> tuple[object, ...]:
-        return Job, (self._session, self.id)
+        origin = self._origin or _Origin.of(self.status().document)
+        return _reopen_job, (self._session, self.id, self._session.caller, origin)
 
     def done(self) -> bool:
         """Whether it has ended, in whatever way. It does not wait."""
@@ -146,6 +178,8 @@ class Job:
 
     def _ask(self, method: str, suffix: str) -> Json:
         with concerning(self.id, "It is safe to repeat the call."):
+            if self._unconfirmed:
+                self._status(Deadline())
             return self._cluster.ask(method, self._path + suffix, Deadline())
 
     def _status(self, deadline: Deadline, wait_s: float = 0) -> Status:
@@ -153,6 +187,9 @@ class Job:
         if job["state"] == "paused":  # perhaps only in the eyes of a worker that is cut off
             self._cluster.look_again()
             job = self._cluster.ask("GET", self._path, deadline)
+        if self._unconfirmed and self._origin and not self._origin.fits(job):
+            raise NoSuchJob(f"this cluster's job {self.id} is not the one that was pickled")
+        self._origin, self._unconfirmed = _Origin.of(job), False
         return Status.of(job)
 
     def _wait(self, deadline: Deadline) -> Status:
@@ -194,6 +231,11 @@ def job_options(method: Method, precision: Precision, panel_width: int | None, t
         raise InvalidInput("precision 'fp64' implies the dense method, so it cannot go with 'low-rank'")
     if panel_width is not None and panel_width < 1:
         raise InvalidInput("panel_width must be 1 or more")
+    for name, flag in (("transpose", transpose), ("conjugate", conjugate)):
+        # Elsewhere "N" means no, and "C" and 2 mean A^H. To bool() they are all alike.
+        if flag is not None and not (isinstance(flag, int | np.integer | np.bool_) and flag in (0, 1)):
+            raise InvalidInput(f"{name} is True or False, and not {flag!r}; "
+                               "for A^H, give transpose=True and conjugate=True")
     if conjugate and not transpose:
         raise InvalidInput("conjugate needs transpose")
     return {"method": method, "precision": precision, "panel_width": int(panel_width or 0),
@@ -213,7 +255,7 @@ def acknowledge(session: Session, id: str | None, system: System, options: Json,
             queued = uploader.submit(system, options, lambda job: _show(Status.of(job), bar))
             if options["transpose"] and "transpose" not in queued:
                 raise InvalidInput("this cluster cannot solve transposed systems; upgrade it")
-            return Job(session, queued["id"])
+            return Job(session, queued["id"], _Origin.of(queued))
 
 
 @contextmanager

@@ -3,7 +3,7 @@
 import itertools
 import math
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Any
 
 import numpy as np
@@ -28,12 +28,21 @@ def travels_as(dtype: np.dtype[Any], name: str) -> np.dtype[Any]:
 def as_array(given: ArrayLike, name: str) -> Array:
     if isinstance(given, np.ma.MaskedArray):
         raise InvalidInput(f"{name} is a masked array; fill it first")
+    return _unmasked(given, name)
+
+
+def _unmasked(given: ArrayLike, name: str) -> Array:
+    """numpy drops a mask without a word. netCDF's slices come with one even if it hides nothing."""
     try:
-        array = np.asarray(given)
+        array = np.asanyarray(given)
     except ValueError as problem:
         raise InvalidInput(f"{name} is not an array: {problem}") from None
     travels_as(array.dtype, name)
-    return array
+    listed_rows = given if isinstance(given, Sequence) and not isinstance(given, memoryview) else ()
+    masked = (each for each in (array, *listed_rows) if isinstance(each, np.ma.MaskedArray))
+    if any(np.any(each.mask) for each in masked):
+        raise InvalidInput(f"{name} has masked entries; fill them first")
+    return np.asarray(array)
 
 
 def cuts(rows: int, height: int, first_row: int) -> list[int]:
@@ -52,6 +61,13 @@ class Rows(ABC):
 
         Blocks have any layout and dtype, and stay as they are.
         """
+
+    def read_through(self) -> Iterator[int]:
+        """Makes a first pass, if later ones are compared with it. Yields how many rows are done."""
+        return iter(())
+
+    def check_unchanged(self) -> None:
+        """Raises InvalidInput if its file has been written or replaced since it was opened."""
 
 
 class ViewedRows(Rows):
@@ -74,8 +90,10 @@ class ViewedRows(Rows):
 class ReadRows(ViewedRows):
     """`read(first, end)` is asked for a slab at a time, since it may have to unpack whole chunks."""
 
-    def __init__(self, shape: Shape, dtype: np.dtype[Any], read: Callable[[int, int], Array]) -> None:
-        super().__init__(shape, dtype, read, SLAB_BYTES // max(1, dtype.itemsize * math.prod(shape[1:])))
+    def __init__(self, shape: Shape, dtype: np.dtype[Any], read: Callable[[int, int], Array],
+                 least_rows: int = 1) -> None:
+        fitting = SLAB_BYTES // max(1, dtype.itemsize * math.prod(shape[1:]))
+        super().__init__(shape, dtype, read, max(least_rows, fitting))
 
     def blocks(self, height: int, first_row: int = 0) -> Iterator[Array]:
         # Copies, or each part that waits for a slow worker would keep its whole slab in memory.
@@ -86,7 +104,16 @@ def rows_of_array(array: Any, name: str) -> Rows:
     """Of anything with a shape, a dtype and slices."""
     kind = ViewedRows if isinstance(array, np.ndarray) else ReadRows
     dtype = travels_as(array.dtype, name)
-    return kind(tuple(array.shape), dtype, lambda first, end: np.asarray(array[first:end]))
+    shape = tuple(array.shape)
+
+    def rows(first: int, end: int) -> Array:
+        slab = _unmasked(array[first:end], name)
+        if slab.shape != (end - first, *shape[1:]) or (slab.dtype.kind == "c" and dtype != COMPLEX):
+            raise InvalidInput(f"{name} says that it is {shape} of {array.dtype}, "
+                               f"and {name}[{first}:{end}] is {slab.shape} of {slab.dtype}")
+        return slab
+
+    return kind(shape, dtype, rows)
 
 
 class YieldedRows(Rows):

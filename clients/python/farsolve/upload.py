@@ -6,7 +6,7 @@ import json
 import time
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
-from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
+from concurrent.futures import FIRST_COMPLETED, Future, wait
 from contextlib import contextmanager, suppress
 from urllib.parse import urlencode
 
@@ -20,6 +20,7 @@ from .parts import PIECE_HEADER_BYTES, Part, matrix_parts, rhs_parts
 from .progress import ProgressBar
 from .rows import Rows
 from .status import job_path
+from .threads import in_thread
 
 MAX_ROUNDS = 6  # of sending again what the cluster lost between a part's upload and the commit
 MAX_THREADS = 48
@@ -55,6 +56,8 @@ class Uploader:
 
         `show` is given the job again and again, if it starts before that."""
         a, b, dtype = system.a, system.b, system.dtype
+        if a:
+            self._read_through(a)
         shape = {"n": len(b), "rhs_count": b.size // len(b), "dtype": dtype.name,
                  "matrix_dtype": system.matrix_dtype.name}
         shape |= {key: options[key] for key in ("matrix_of", "label") if key in options}
@@ -72,6 +75,7 @@ class Uploader:
                 self._send(parts, b.size * dtype.itemsize + (_size_of(a) if a else 0))
                 assembled = {} if a or "matrix_of" in options else self._await_assembly()
                 document = {**options, **assembled, **committed, "rhs_is_vector": b.ndim == 1}
+                system.check_unchanged()
                 job = self._commit(document | {"rereadable": rereadable})
                 committed = committed or assembled
                 return self._await_acknowledgement(job, show)
@@ -84,6 +88,7 @@ class Uploader:
     def upload_share(self, share: Rows, rows: range, stay: bool) -> None:
         if stay and not share.rereadable:
             raise InvalidInput("to stay, it must be able to read the rows again: give an array or a function")
+        self._read_through(share)
         self._send_share(share, rows, stay)
         if self._closed:
             raise IdTaken(f"job {self._plan['job']['id']} takes no more rows")
@@ -104,6 +109,12 @@ class Uploader:
                     self._send_share(share, rows, stay)
                     requested_at_s = job["parts_requested_at_s"]
 
+    def _read_through(self, rows: Rows) -> None:
+        """Before anything is sent, so that no rows of two versions of A can ever be in one upload."""
+        for done in rows.read_through():
+            self._bar.show("reading", done / rows.shape[0], "")
+            self._deadline.check()
+
     def _send_share(self, share: Rows, rows: range, stay: bool) -> None:
         n = share.shape[1]
         self._open({"n": n, "dtype": share.dtype.name, "stays": stay}, rereadable=stay)
@@ -112,6 +123,7 @@ class Uploader:
         self._learn_what_is_stored(None if MOST_SHARES_THAT_ASK * len(rows) >= n else first_whole)
         if not self._closed:
             self._send(matrix_parts(share, height, rows.start), _size_of(share))
+            share.check_unchanged()
 
     def _await_acknowledgement(self, job: Json, show: Callable[[Json], None]) -> Json:
         """No outage is a reason to give up. An earlier release acknowledges at the commit."""
@@ -203,11 +215,10 @@ class Uploader:
             rate = f"{total / 1e9:.3g} GB at {done / 1e6 / (time.monotonic() - started):.0f} MB/s"
             self._bar.show("uploading", done / total, self._waiting_for or rate)
 
-        pool = ThreadPoolExecutor(MAX_THREADS, "farsolve-upload")
         try:
             for part in parts:
                 send = self._send_piece if part.is_piece else self._send_one
-                under_way[pool.submit(send, part)] = part.size
+                under_way[in_thread(send, part)] = part.size
                 while (len(under_way) >= MAX_THREADS or sum(under_way.values()) >= BYTES_IN_FLIGHT
                        or any(future.done() for future in under_way)):
                     collect()
@@ -216,7 +227,7 @@ class Uploader:
                 collect()
         finally:
             with self._deadline.passed_for_now():
-                pool.shutdown(cancel_futures=True)
+                wait(under_way)
 
     def _needed(self, key: tuple[str, int]) -> bool:
         return not self._closed and self._digests[key] not in self._stored.get(key, ())
