@@ -44,7 +44,7 @@ void may_stop(Invocation& invocation, const Options& options) {
       return print_outcome(invocation, verdict.value(), names + " may stop now\n");
     const std::string reason = verdict ? verdict->at("reason").get<std::string>() : verdict.error().message;
     if (!options.wait) throw Failure(error(Code::unavailable, "not yet: {}", reason));
-    if (std::exchange(told, reason) != reason) fmt::print(stderr, "waiting: {}\n", reason);
+    if (std::exchange(told, reason) != reason) remark("waiting: " + reason + "\n");
   }
 }
 

@@ -1,11 +1,13 @@
 #include "cli/console.hpp"
 
+#include <fcntl.h>
 #include <semaphore.h>
 #include <sys/ioctl.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <csignal>
+#include <cstring>
 #include <mutex>
 #include <thread>
 
@@ -17,6 +19,7 @@ namespace {
 struct Outcome {
   std::mutex mutex;
   bool printed = false;
+  int output_errno = 0;
   Json job = Json::object();
   // For Ctrl-C.
   Invocation invocation;
@@ -28,18 +31,23 @@ struct Outcome {
 // Never destroyed, since the timeout may strike while the process exits.
 Outcome& outcome = *new Outcome;
 
-void print_document(const Json& document) { fmt::print("{}\n", client::encode(document, 2)); }
+void print(std::string_view text) {
+  const bool written =
+      std::fwrite(text.data(), 1, text.size(), stdout) == text.size() && std::fflush(stdout) == 0;
+  if (!written && outcome.output_errno == 0) outcome.output_errno = errno;
+}
+
+void print_document(const Json& document) { print(client::encode(document, 2) + "\n"); }
 
 void print_error_once(const Invocation& invocation, const Error& error, int exit_code) {
   if (std::exchange(outcome.printed, true)) return;
-  fmt::print(stderr, "{}farsolve: {}\n", ::isatty(STDERR_FILENO) ? "\r\033[K" : "", error.message);
+  remark(fmt::format("{}farsolve: {}\n", ::isatty(STDERR_FILENO) ? "\r\033[K" : "", error.message));
   if (!invocation.json) return;
   Json document = outcome.job;
   document["error"] = error.message;
   document["exit"] = exit_code;
   if (document.value("reason", "").empty()) document["reason"] = error.message;
   print_document(document);
-  std::fflush(stdout);
 }
 
 sem_t interrupted;
@@ -59,11 +67,30 @@ std::size_t terminal_width() {
 
 }  // namespace
 
+void occupy_standard_streams() {
+  // Each open takes the lowest free number. Writing to standard output must go on failing.
+  for (const int stream : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    if (::fcntl(stream, F_GETFD) >= 0) continue;
+    if (::open("/dev/null", stream == STDERR_FILENO ? O_WRONLY : O_RDONLY) != stream)
+      std::_Exit(exit_code_of(Code::invalid));
+  }
+}
+
+int final_exit_code(int exit_code) {
+  const std::lock_guard lock(outcome.mutex);
+  if (outcome.output_errno == 0 || exit_code != 0) return exit_code;
+  if (outcome.output_errno == EPIPE) return 128 + SIGPIPE;  // as any command whose reader has had enough
+  remark(fmt::format("farsolve: the command is done, but cannot write to standard output: {}\n",
+                     std::strerror(outcome.output_errno)));
+  return exit_code_of(Code::invalid);
+}
+
+void remark(std::string_view text) { std::ignore = std::fwrite(text.data(), 1, text.size(), stderr); }
+
 void print_outcome(const Invocation& invocation, const Json& document, const std::string& text) {
   const std::lock_guard lock(outcome.mutex);
   outcome.printed = true;
-  invocation.json ? print_document(document) : fmt::print("{}", text);
-  std::fflush(stdout);
+  invocation.json ? print_document(document) : print(text);
 }
 
 void remember_job(const Json& job) {
@@ -127,19 +154,19 @@ void ProgressBar::show(const std::string& label, double fraction, double remaini
   std::string line =
       fmt::format("{:<10} [{:.<{}}] {:3.0f}%  {}{}", label, std::string(int(fraction * kWidth), '#'), kWidth,
                   100 * fraction, remaining_s > 0 ? format_duration(remaining_s) + " left  " : "", detail);
-  if (!visible_) return fmt::print(stderr, "{}\n", line);
+  if (!visible_) return remark(line + "\n");
   line.resize(std::min(line.size(), terminal_width() - 1));
-  fmt::print(stderr, "\r\033[K{}", line);
+  remark("\r\033[K" + line);
 }
 
 void ProgressBar::say(const std::string& message) {
   if (std::exchange(last_message_, message) == message) return;
   erase();
-  fmt::print(stderr, "{}\n", message);
+  remark(message + "\n");
 }
 
 void ProgressBar::erase() {
-  if (visible_) fmt::print(stderr, "\r\033[K");
+  if (visible_) remark("\r\033[K");
 }
 
 }  // namespace farsolve::cli

@@ -10,6 +10,15 @@ namespace farsolve::cli {
 
 using client::Json;
 
+// First of all. A standard stream that is closed would be taken by the next file or socket to be opened.
+void occupy_standard_streams();
+
+// Last of all. A command whose outcome could not be written has not succeeded.
+int final_exit_code(int exit_code);
+
+// On standard error. If that cannot be written, the command goes on without.
+void remark(std::string_view text);
+
 // The command's outcome: the document with --json, else the text.
 void print_outcome(const Invocation& invocation, const Json& document, const std::string& text);
 

@@ -20,14 +20,11 @@ void show_address(Invocation& invocation, bool sign_in) {
   print_outcome(invocation, {{"address", address}, {"worker", worker.name}}, address + "\n");
   if (invocation.json) return;
   if (!login.token.empty()) {
-    fmt::print(stderr, "{}\n",
-               sign_in
-                   ? "This link holds your token: show it to nobody."
-                   : "Sign in with the token of your client.toml, or add --sign-in for a link that does.");
+    remark(sign_in ? "This link holds your token: show it to nobody.\n"
+                   : "Sign in with the token of your client.toml, or add --sign-in for a link that does.\n");
   }
   if (login.tls)
-    fmt::print(stderr,
-               "Your browser warns until it trusts the cluster's authority, the `ca` of client.toml.\n");
+    remark("Your browser warns until it trusts the cluster's authority, the `ca` of client.toml.\n");
 }
 
 }  // namespace

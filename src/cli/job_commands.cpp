@@ -32,7 +32,7 @@ void result(Invocation& invocation, const Options& options) {
     throw Failure(error(Code::unavailable, "job {0} is {1}, and has no result yet; try `farsolve wait {0}`",
                         options.id, job.at("state").get<std::string>()));
   }
-  if (job.at("state") == "solved") client::download_result(*cluster, job, output).value();
+  if (job.at("state") == "solved") write_result(*cluster, job, output).value();
   report_ending(invocation, job);
 }
 
@@ -44,7 +44,7 @@ void logs(Invocation& invocation, const Options& options) {
 }
 
 void timeline(Invocation& invocation, const Options& options) {
-  client::OutputFile output(options.output);
+  client::OutputFile output(options.output, client::check_holds_one_thing);
   output.write(0, connect(invocation)->call({"GET", client::job_path(options.id) + "/timeline"})->dump());
   output.publish();
   print_outcome(invocation, {{"id", options.id}}, fmt::format("open {} in Perfetto\n", options.output));

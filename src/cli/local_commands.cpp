@@ -191,7 +191,7 @@ class LocalCommand {
     const Seconds timeout = invocation_.timeout_s > 0 ? Seconds(invocation_.timeout_s) : kTimeoutForUp;
     const Json description = lab::bring_up(options_.folder, spec_of(options_), timeout);
     for (const auto& [what, why] : description.at("not_emulated").items()) {
-      fmt::print(stderr, "farsolve: could not emulate {}: {}\n", what, why.get<std::string>());
+      remark(fmt::format("farsolve: could not emulate {}: {}\n", what, why.get<std::string>()));
     }
     print_outcome(invocation_, description,
                   fmt::format("The cluster is ready. To use it:\n  export FARSOLVE_CONFIG={}\n",

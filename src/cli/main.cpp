@@ -1,6 +1,7 @@
 #include <csignal>
 #include <filesystem>
 #include <span>
+#include <sstream>
 #include <string_view>
 
 #include "cli/console.hpp"
@@ -72,7 +73,10 @@ int run(int argc, char** argv) {
     app.parse(argc, argv);
     return invocation.exit_code;
   } catch (const CLI::Success& help) {
-    return app.exit(help);
+    std::ostringstream text;
+    const int exit_code = app.exit(help, text);
+    print_outcome({}, {}, text.str());
+    return exit_code;
   } catch (const CLI::ParseError& misuse) {
     // Parsing may have stopped before it reached the flag.
     invocation.json = std::find(argv, argv + argc, std::string_view("--json")) != argv + argc;
@@ -81,9 +85,6 @@ int run(int argc, char** argv) {
     return print_error(invocation, failure.error);
   } catch (const std::filesystem::filesystem_error& problem) {
     return print_error(invocation, {Code::invalid, problem.what()});
-  } catch (const std::system_error& problem) {
-    if (problem.code() != std::errc::broken_pipe) throw;
-    return 128 + SIGPIPE;  // as any command whose reader has had enough
   } catch (const Json::exception& problem) {
     return print_error(invocation, error(Code::unavailable, "an unexpected reply: {}", problem.what()));
   }
@@ -93,6 +94,7 @@ int run(int argc, char** argv) {
 }  // namespace farsolve::cli
 
 int main(int argc, char** argv) {
+  farsolve::cli::occupy_standard_streams();
   std::signal(SIGPIPE, SIG_IGN);
-  return farsolve::cli::run(argc, argv);
+  return farsolve::cli::final_exit_code(farsolve::cli::run(argc, argv));
 }

@@ -90,12 +90,21 @@ Json follow(Failover& cluster, const std::string& id, const std::string& output)
   return client::wait_until_ended(cluster, id, Seconds(bar.visible() ? 0.25 : 2), show).value();
 }
 
+Status write_result(Failover& cluster, const Json& job, client::ArrayWriter& file) {
+  const Status written = client::download_result(cluster, job, file);
+  if (written || written.error().code != Code::invalid) return written;
+  return error(Code::invalid,
+               "{0}. Job {1} is solved, and its x is kept: `farsolve result {1} -o FILE` writes it",
+               written.error().message, job.at("id").get<std::string>());
+}
+
 void report_ending(Invocation& invocation, const Json& job) {
   print_outcome(invocation, job, job_report(job));
   if (job.at("state") == "solved") return;
   invocation.exit_code = int(Code::failed);
-  fmt::print(stderr, "farsolve: job {} {}: {}\n", job.at("id").get<std::string>(),
-             job.at("state") == "failed" ? "failed" : "was cancelled", job.at("reason").get<std::string>());
+  remark(fmt::format("farsolve: job {} {}: {}\n", job.at("id").get<std::string>(),
+                     job.at("state") == "failed" ? "failed" : "was cancelled",
+                     job.at("reason").get<std::string>()));
 }
 
 }  // namespace farsolve::cli

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "cli/console.hpp"
+#include "client/formats/array_files.hpp"
 #include "client/upload/upload.hpp"
 
 namespace farsolve::cli {
@@ -17,6 +18,9 @@ client::UploadObserver show_upload_on(ProgressBar& bar);
 
 // Waits, with a progress bar, until the job has ended. It says when the cluster is down.
 Json follow(client::Failover& cluster, const std::string& id, const std::string& output = "x.npy");
+
+// Fetches a solved job's x into the file. If the file cannot be written, the error says how to get x.
+Status write_result(client::Failover& cluster, const Json& job, client::ArrayWriter& file);
 
 // Prints the job. Unless it is solved, the command exits with 1.
 void report_ending(Invocation& invocation, const Json& job);

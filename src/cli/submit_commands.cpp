@@ -8,6 +8,7 @@
 #include "cli/share.hpp"
 #include "client/jobs.hpp"
 #include "client/rows/generated_rows.hpp"
+#include "client/rows/steady_rows.hpp"
 #include "client/upload/piped_upload.hpp"
 #include "core/api/parts.hpp"
 #include "job/protocol/wire.hpp"
@@ -102,6 +103,14 @@ Json acknowledge(client::Failover& cluster, const Options& options, const RowSou
   return job;
 }
 
+// Before anything is sent, so that no rows of two versions of a file can ever be in one upload.
+void read_through_with_bar(const RowSource& file, client::RowRange rows) {
+  ProgressBar bar;
+  client::read_through(file, rows, [&](Index done) {
+    bar.show("reading", double(done) / double(rows.end - rows.first), 0, "");
+  });
+}
+
 // The files of `solve` and `submit`.
 struct Input {
   explicit Input(const Options& options) {
@@ -112,13 +121,22 @@ struct Input {
     b = client::open_array(options.files.back(), Wanted::rhs).value();
   }
 
+  // Shapes that do not fit are about to be refused.
+  void read_through() const {
+    if (a && (a->rows() != a->cols() || a->rows() != b->rows())) return;
+    client::read_through(*b, {0, b->rows()});
+    if (a) read_through_with_bar(*a, {0, a->rows()});
+  }
+
   std::unique_ptr<RowSource> a;
   std::unique_ptr<RowSource> b;
 };
 
 void submit(Invocation& invocation, const Options& options) {
   const Input input(options);
-  const Json job = acknowledge(*connect(invocation), options, input.a.get(), *input.b);
+  const auto cluster = connect(invocation);
+  input.read_through();
+  const Json job = acknowledge(*cluster, options, input.a.get(), *input.b);
   print_outcome(invocation, job, job_report(job));
 }
 
@@ -133,13 +151,15 @@ void solve(Invocation& invocation, const Options& options) {
   output.check_columns(input.b->cols());
   if (input.a && same_file(options.files.front(), options.output))
     misuse(fmt::format("{} holds A; write x to a file of its own", options.output));
+  if (same_file(options.files.back(), options.output))
+    misuse(fmt::format("{} holds b; write x to a file of its own", options.output));
   const auto cluster = connect(invocation);
+  input.read_through();
   const std::string id = acknowledge(*cluster, options, input.a.get(), *input.b).at("id");
   // Once the job is acknowledged, no outage is a reason to give up.
   for (;;) {
     const Json job = follow(*cluster, id, options.output);
-    const Status written =
-        job.at("state") == "solved" ? client::download_result(*cluster, job, output) : Status();
+    const Status written = job.at("state") == "solved" ? write_result(*cluster, job, output) : Status();
     if (!written && written.error().code == Code::unavailable) continue;
     written.value();
     return report_ending(invocation, job);
@@ -154,13 +174,13 @@ void print_rows(Invocation& invocation, const Options& options) {
                 fmt::format("A[{}:{}]\n", first, end));
 }
 
-// A file holds either the share's rows or all of them.
-void choose_file_rows(const Options& options, client::RowUpload& upload) {
+// A file holds either the share's rows or all of them. Returns those of the file that are to be sent.
+client::RowRange choose_file_rows(const Options& options, client::RowUpload& upload) {
   const RowSource& file = *upload.rows;
   if (file.cols() != options.n)
     misuse(fmt::format("the file has {} columns, and n is {}", file.cols(), options.n));
   upload.first_row = options.first_row;
-  if (options.share.empty()) return;
+  if (options.share.empty()) return {0, file.rows()};
   const MatrixParts parts{options.n, file.dtype()};
   const client::RowRange rows = Share::parse(options.share)->rows(parts);
   if (file.rows() != options.n && file.rows() != rows.end - rows.first) {
@@ -171,6 +191,7 @@ void choose_file_rows(const Options& options, client::RowUpload& upload) {
   upload.wanted = [rows, parts](Index part, const client::Endpoint&) {
     return parts.first_row(part) >= rows.first && parts.first_row(part) < rows.end;
   };
+  return {rows.first - upload.first_row, rows.end - upload.first_row};
 }
 
 // A generator's share need not be consecutive, so it can follow the way that parts are dealt to workers.
@@ -213,7 +234,7 @@ void upload(Invocation& invocation, const Options& options) {
     if (client::is_pipe(name.path)) return upload_from_pipe(invocation, options, name);
     file = client::open_array(options.files.front(), Wanted::matrix, options.n).value();
     upload.rows = file.get();
-    choose_file_rows(options, upload);
+    read_through_with_bar(*file, choose_file_rows(options, upload));
   } else {
     upload.rows =
         &generated.emplace(examples::make_example(options.example, options.n, options.seed).value());
@@ -242,11 +263,16 @@ void upload(Invocation& invocation, const Options& options) {
 }
 
 std::unique_ptr<RowSource> sum_of_files(const std::vector<std::string>& files) {
-  auto first = client::open_array(files.front(), Wanted::rhs).value();
+  const auto open = [](const std::string& name) {
+    auto file = client::open_array(name, Wanted::rhs).value();
+    client::read_through(*file, {0, file->rows()});
+    return file;
+  };
+  auto first = open(files.front());
   if (files.size() == 1) return first;
   auto sum = std::make_unique<client::RowsInMemory>(first->rows(), first->cols(), first->is_vector(),
                                                     first->dtype());
-  for (const std::string& file : files) sum->add(*client::open_array(file, Wanted::rhs).value());
+  for (const std::string& file : files) sum->add(*open(file));
   return sum;
 }
 

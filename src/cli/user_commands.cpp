@@ -78,19 +78,26 @@ void issue_token(Invocation& invocation, const Options& options,
                  const std::function<void(Failover&)>& first) {
   ::umask(077);
   std::optional<client::OutputFile> file;
-  if (std::filesystem::exists(options.output)) {
+  const auto refuse_any = [&](const client::InputFile&) {
     throw Failure(error(Code::invalid,
                         "{} exists, and may hold the only copy of a token; remove it, or choose another name",
                         options.output));
-  }
-  if (!options.output.empty()) file.emplace(options.output);
+  };
+  if (!options.output.empty()) file.emplace(options.output, refuse_any);
   const auto cluster = connect(invocation);
   first(*cluster);
   const std::string token = new_token();
   const Json request = {{"sha256", to_hex(sha256(token))}, {"label", options.label}};
   const std::string id =
       cluster->call({"POST", user_path(options.name) + "/tokens", client::encode(request)})->at("id");
-  if (file) file->write(0, with_token(client::config_file(), token)), file->publish();
+  const Status written = capture([&] {
+    if (file) file->write(0, with_token(client::config_file(), token)), file->publish();
+  });
+  if (!written) {
+    throw Failure(error(Code::invalid,
+                        "{0}. Nobody has token {1}: revoke it, and try `farsolve token add {2}`",
+                        written.error().message, id, options.name));
+  }
   print_outcome(invocation, {{"name", options.name}, {"token_id", id}, {"token", token}},
                 file ? fmt::format("{} has token {}; give them {}, and keep no copy\n", options.name, id,
                                    options.output)

@@ -1,6 +1,7 @@
 #include "hdf5/catalogue.hpp"
 
 #include <algorithm>
+#include <filesystem>
 #include <span>
 
 #include "hdf5/dataset.hpp"
@@ -32,9 +33,54 @@ Handle open_object(hid_t file, const std::string& path) {
 
 bool has(hid_t object, const char* attribute) { return H5Aexists(object, attribute) > 0; }
 
+// SciPy's, Octave's and Julia's are known by a member.
 bool is_sparse(hid_t object) {
+  const auto holds = [&](const char* member) { return H5Lexists(object, member, H5P_DEFAULT) > 0; };
   return H5Iget_type(object) == H5I_GROUP &&
-         (has(object, kMatlabSparse) || H5Lexists(object, "indptr", H5P_DEFAULT) > 0);
+         (has(object, kMatlabSparse) || holds("indptr") || holds("cidx") || holds("colptr"));
+}
+
+// Returns false if there are too many, or the file is damaged, and then `links` has the first of them.
+bool list_links(hid_t file, std::vector<std::string>& links) {
+  const auto note = [](hid_t, const char* name, const H5L_info_t*, void* out) -> herr_t {
+    auto& names = *static_cast<std::vector<std::string>*>(out);
+    names.emplace_back(name);
+    return names.size() > kMostLinks;
+  };
+  return H5Lvisit(file, H5_INDEX_NAME, H5_ITER_INC, note, &links) == 0;
+}
+
+std::vector<std::string> all_links(hid_t file) {
+  std::vector<std::string> links;
+  if (list_links(file, links)) return links;
+  if (links.size() <= kMostLinks) checked(-1);
+  refuse("holds more than {} objects; name the dataset", kMostLinks);
+}
+
+// The library ignores empty components and dots, so it takes many spellings for "/a/b".
+std::filesystem::path plainly(const std::string& path) {
+  std::filesystem::path plain = "/";
+  for (const auto& component : std::filesystem::path(path).relative_path()) {
+    if (!component.empty() && component != ".") plain /= component;
+  }
+  return plain;
+}
+
+// Other than those that say how MATLAB stores a variable.
+std::optional<std::string> first_attribute(hid_t object) {
+  std::optional<std::string> found;
+  const auto note = [](hid_t, const char* name, const H5A_info_t*, void* out) -> herr_t {
+    if (std::string_view(name).starts_with("MATLAB_")) return 0;
+    return *static_cast<std::optional<std::string>*>(out) = name, 1;
+  };
+  checked(H5Aiterate2(object, H5_INDEX_NAME, H5_ITER_INC, nullptr, note, &found));
+  return found;
+}
+
+hobj_ref_t address_of(hid_t object) {
+  hobj_ref_t address = 0;
+  checked(H5Rcreate(&address, object, ".", H5R_OBJECT, -1));
+  return address;
 }
 
 std::string listed(const std::vector<std::string>& paths) {
@@ -47,22 +93,30 @@ std::string listed(const std::vector<std::string>& paths) {
 }  // namespace
 
 std::vector<std::string> contents_of(hid_t file) {
-  std::vector<std::string> links, contents;
-  const auto note = [](hid_t, const char* name, const H5L_info_t*, void* out) -> herr_t {
-    auto& names = *static_cast<std::vector<std::string>*>(out);
-    names.emplace_back(name);
-    return names.size() > kMostLinks;
-  };
-  if (checked(H5Lvisit(file, H5_INDEX_NAME, H5_ITER_INC, note, &links)) > 0)
-    refuse("holds more than {} objects; name the dataset", kMostLinks);
+  std::vector<std::string> contents;
   std::string sparse = "/";  // a group's members come right after it
-  for (const std::string& path : links) {
+  for (const std::string& path : all_links(file)) {
     if (path.starts_with("#refs#") || path.starts_with(sparse)) continue;
     const auto object = capture([&] { return open_object(file, path); });
     if (object && is_sparse(object.value())) sparse = path + "/";
     if (!object || H5Iget_type(object.value()) != H5I_GROUP || sparse == path + "/") contents.push_back(path);
   }
   return contents;
+}
+
+std::optional<std::string> anything_but(hid_t file, const std::string& path) {
+  const std::string own = plainly(path);
+  std::vector<std::string> links = all_links(file);
+  for (const std::string& other : contents_of(file)) {
+    if ("/" + other != own) return fmt::format("'{}'", other);
+  }
+  links.emplace_back();  // the root
+  for (const std::string& link : links) {
+    if (!link.empty() && !(own + "/").starts_with("/" + link + "/")) return fmt::format("'{}'", link);
+    if (const auto attribute = first_attribute(open_object(file, "/" + link)))
+      return fmt::format("the attribute '{}' of '/{}'", *attribute, link);
+  }
+  return std::nullopt;
 }
 
 std::string only_candidate(hid_t file, bool matrix) {
@@ -75,7 +129,7 @@ std::string only_candidate(hid_t file, bool matrix) {
     const bool square = size && size->size() == 2 && size.value()[0] == size.value()[1];
     const bool is_array =
         size && (size->size() == 1 || size->size() == 2) && std::ranges::max(size.value()) > 1;
-    if (!size || (is_array && square == matrix && holds_numbers(open_dataset(file, path))))
+    if (!size || (is_array && square == matrix && !holds_text(open_dataset(file, path))))
       candidates.push_back(path);
   }
   if (candidates.size() == 1) return candidates[0];
@@ -111,8 +165,19 @@ Handle open_dataset(hid_t file, const std::string& path) {
 }
 
 bool lies_by_columns(hid_t file, const std::string& path) {
-  const std::string group = "/" + path.substr(0, path.rfind('/') + 1);
-  return has(open_object(file, path), kMatlabClass) || has(open_object(file, group), kOctave);
+  const Handle dataset = open_object(file, path);
+  const auto is_in_octaves_group = [&](const std::string& link) {
+    return has(open_object(file, plainly(link).parent_path()), kOctave);
+  };
+  if (has(dataset, kMatlabClass) || is_in_octaves_group(path)) return true;
+  // The path may be a link to Octave's own.
+  std::vector<std::string> links;
+  list_links(file, links);
+  return std::ranges::any_of(links, [&](const std::string& link) {
+    if (!link.ends_with("/value")) return false;
+    const auto value = capture([&] { return open_object(file, link); });
+    return value && address_of(value.value()) == address_of(dataset) && is_in_octaves_group(link);
+  });
 }
 
 }  // namespace farsolve::hdf5

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "hdf5/library.hpp"
@@ -9,6 +10,9 @@ namespace farsolve::hdf5 {
 
 // The paths of everything but groups. Sparse matrices count as one thing.
 std::vector<std::string> contents_of(hid_t file);
+
+// Names something that the file holds besides that dataset and the groups above it, if only an attribute.
+std::optional<std::string> anything_but(hid_t file, const std::string& path);
 
 // The only dataset that can be the matrix, or else the right-hand sides.
 std::string only_candidate(hid_t file, bool matrix);

@@ -50,6 +50,11 @@ std::optional<Element> element_of(hid_t dataset) {
   return H5Tget_sign(type) == H5T_SGN_NONE ? Element::uint64 : Element::int64;
 }
 
+bool holds_numbers(hid_t dataset) {
+  return element_of(dataset) && H5Aexists(dataset, "MATLAB_int_decode") <= 0 &&
+         H5Aexists(dataset, "MATLAB_object_decode") <= 0;
+}
+
 Handle memory_type_of(hid_t dataset, Element element) {
   if (element == Element::complex128) return complex_type(*complex_parts(Handle(H5Dget_type(dataset))));
   return Handle(H5Tcopy(element == Element::float64 ? H5T_NATIVE_DOUBLE
@@ -126,9 +131,12 @@ std::vector<Index> size_of(hid_t dataset) {
   return {size.begin(), size.end()};
 }
 
-bool holds_numbers(hid_t dataset) {
-  return element_of(dataset) && H5Aexists(dataset, "MATLAB_int_decode") <= 0 &&
-         H5Aexists(dataset, "MATLAB_object_decode") <= 0;
+bool holds_text(hid_t dataset) {
+  const Handle type(H5Dget_type(dataset));
+  const H5T_class_t kind = H5Tget_class(type);
+  const bool is_logical = H5Tget_size(type) == 1;
+  return kind == H5T_STRING || kind == H5T_REFERENCE || H5Aexists(dataset, "MATLAB_object_decode") > 0 ||
+         (H5Aexists(dataset, "MATLAB_int_decode") > 0 && !is_logical);
 }
 
 Dataset::Dataset(Handle dataset, const std::string& name, bool by_columns)

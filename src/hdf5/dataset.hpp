@@ -8,8 +8,8 @@
 namespace farsolve::hdf5 {
 
 std::vector<Index> size_of(hid_t dataset);
-// And not text, which MATLAB stores as integers.
-bool holds_numbers(hid_t dataset);
+// Or references, or MATLAB's objects: what nobody means as A or b. MATLAB stores text as integers.
+bool holds_text(hid_t dataset);
 
 // A vector or matrix of numbers. Problems are thrown as by refuse().
 class Dataset {

@@ -87,10 +87,8 @@ void serve_writes(const std::string& path, const std::string& name) {
 
 void check_holds_only(const std::string& path, const std::string& name) {
   if (path.empty()) return;
-  for (const std::string& other : contents_of(open_file(path))) {
-    if (other != name && "/" + other != name)
-      refuse("would be replaced whole, and it holds '{}'; write x to a file of its own", other);
-  }
+  if (const auto other = anything_but(open_file(path), name))
+    refuse("would be replaced whole, and it holds {}; write x to a file of its own", *other);
 }
 
 void serve(const std::vector<std::string>& words) {

@@ -13,7 +13,7 @@
 //   read FILE DATASET matrix|rhs   replies with a Description, then with the elements of each Selection
 //   write FILE DATASET             is sent a Description, then each Selection and its elements; replies with
 //                                  nothing to each, and again once the file is closed
-//   check FILE DATASET             replies with nothing if the file, if any, holds no other dataset
+//   check FILE DATASET             replies with nothing if the file, if any, holds nothing else
 namespace farsolve::hdf5 {
 
 inline constexpr int kSocket = 0;  // the helper's end

@@ -3,6 +3,7 @@
 The service cannot notice a transposed matrix, so numpy checks each x against the matrix that was meant.
 """
 
+import fcntl
 import hashlib
 import os
 import shutil
@@ -10,6 +11,7 @@ import signal
 import subprocess
 import time
 from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -63,6 +65,28 @@ def refusal(cluster: Cluster, a_name: str, b_name: str = "b.npy", x_name: str = 
 def save_hdf5(file: str, data: Array, **options: object) -> None:
     with h5py.File(file, "a") as open_file:
         open_file.create_dataset(options.pop("name", "model/K"), data=data, **options)
+
+
+def solve_while(cluster: Cluster, meanwhile: Callable[[], object], *words: str) -> tuple[int, str]:
+    """`meanwhile` comes after the command has opened its files, and before it sends anything: it must first
+    tell the job's id, and its standard error is a pipe that is full until then."""
+    ours, theirs = os.pipe()
+    os.write(theirs, b" " * fcntl.fcntl(theirs, fcntl.F_GETPIPE_SZ))
+    command = subprocess.Popen([program(), "solve", *words], stdout=subprocess.DEVNULL, stderr=theirs,
+                               env=os.environ | {"FARSOLVE_CONFIG": str(cluster.config)})
+    os.close(theirs)
+
+    def has_its_draft() -> bool:
+        with suppress(FileNotFoundError):
+            names = [file.readlink().name for file in Path(f"/proc/{command.pid}/fd").iterdir()]
+            return any(name.startswith(("#", ".farsolve")) for name in names)
+        return False
+
+    with open(ours) as said:
+        wait_until(has_its_draft, "the command to open its files")
+        meanwhile()
+        text = said.read().strip()
+    return command.wait(), text
 
 
 def test_raw_files_from_numpy_are_read_in_the_order_that_is_stated(cluster: Cluster) -> None:
@@ -154,6 +178,111 @@ def test_x_never_replaces_a_file_that_holds_other_datasets(cluster: Cluster) -> 
     assert "choose .npy" in refusal(cluster, "m.h5", x_name="x.npz")
     for _ in range(2):
         cluster.ask("solve", "m.h5", "b.npy", "-o", "x.h5", id=job_for(REAL, B))
+
+
+def with_attribute(file: str) -> None:
+    save_hdf5(file, B, name="x")
+    with h5py.File(file, "a") as root:
+        root.attrs["measured on"] = "Monday"
+
+
+def two_arrays(file: str) -> None:
+    with open(file, "wb") as data:
+        np.save(data, B)
+        np.save(data, REAL)
+
+
+@pytest.mark.parametrize("name, write", [
+    ("model.hdf", lambda file: save_hdf5(file, REAL)), ("x.csv", lambda file: save_hdf5(file, REAL)),
+    ("v7.mat", lambda file: scipy.io.savemat(file, {"mesh": REAL}, do_compression=True)),
+    ("v4.mat", lambda file: scipy.io.savemat(file, {"mesh": REAL}, format="4")),
+    ("workspace", lambda file: scipy.io.savemat(file, {"mesh": REAL}, appendmat=False)),
+    ("x.h5", with_attribute), ("x.npy", two_arrays)])
+def test_what_a_file_holds_decides_whether_it_may_be_replaced(
+        cluster: Cluster, name: str, write: Callable[[str], None]) -> None:
+    cluster.ask("solve", "A.npy", "b.npy", "-o", "first.npy", id=job_for(REAL, B))
+    write(name)
+    before = Path(name).read_bytes()
+    for command in ("result", "timeline"):
+        reply = cluster.run(command, job_for(REAL, B), "-o", name)
+        assert reply.code == 2 and "would be replaced whole" in reply.stderr
+    assert Path(name).read_bytes() == before
+
+
+def test_x_replaces_an_earlier_x_and_never_the_input(cluster: Cluster) -> None:
+    Path("link.h5").symlink_to("target.h5")
+    for name in 2 * ["x.npy", "x.mat:u", "y.h5:/results//u", "link.h5", "x.csv", "x.mtx"]:
+        cluster.ask("solve", "A.npy", "b.npy", "-o", name, id=job_for(REAL, B))
+    np.testing.assert_array_equal(h5py.File("target.h5")["x"], np.load("x.npy"))
+    assert "holds A" in refusal(cluster, "A.npy", x_name="A.npy")
+    assert "holds b" in refusal(cluster, "A.npy", x_name="b.npy")
+
+
+def test_data_that_is_saved_during_the_job_is_kept_and_so_is_x(cluster: Cluster) -> None:
+    code, said = solve_while(cluster, lambda: save_hdf5("out.h5", REAL), "A.npy", "b.npy", "-o", "out.h5:u")
+    assert code == 2 and list(h5py.File("out.h5")) == ["model"] and not list(Path().glob(".farsolve*"))
+    cluster.ask(*said.split("`")[1].replace("FILE", "x.npy").split()[1:])
+    np.testing.assert_allclose(REAL @ np.load("x.npy"), B, atol=1e-9)
+
+
+@pytest.mark.parametrize("name, is_a, renamed", [
+    ("A.npy", True, False), ("A.npy", True, True), ("m.h5", True, False), ("m.h5", True, True),
+    ("A.mtx", True, False), ("b.npy", False, False)])
+def test_a_file_that_is_saved_again_gets_no_job(
+        cluster: Cluster, name: str, is_a: bool, renamed: bool) -> None:
+    def save(factor: int) -> None:
+        file, numbers = "new-" + name if renamed else name, factor * (REAL if is_a else B)
+        if name.endswith(".h5"):
+            with h5py.File(file, "w", locking=False) as root:
+                root["K"] = numbers
+        else:
+            (scipy.io.mmwrite if name.endswith(".mtx") else np.save)(file, numbers)
+        os.replace(file, name)
+
+    save(1)
+    os.utime(name, (0, 0))
+    code, said = solve_while(cluster, lambda: save(2), name if is_a else "A.npy", "b.npy", "-o", "x.npy")
+    assert code == 2 and f"{name} changed while it was read" in said and not Path("x.npy").exists()
+    assert not said.startswith("job ") or cluster.run("status", said.split()[1]).code == 5
+
+
+def test_neither_client_passes_over_a_matrix_that_it_cannot_read(cluster: Cluster) -> None:
+    others: dict[str, Callable[[Any], object]] = {
+        "matlab.h5": lambda root: root.create_group("K").attrs.create("MATLAB_sparse", N),
+        "scipy.h5": lambda root: root.create_dataset("K/indptr", data=np.arange(N + 1)),
+        "octave.h5": lambda root: root.create_dataset("K/value/cidx", data=np.arange(N + 1)),
+        "records.h5": lambda root: root.create_dataset("K", (N, N), [("a", float), ("b", float)]),
+        "link.h5": lambda root: root.update(K=h5py.ExternalLink("elsewhere.h5", "K"))}
+    for file, add in others.items():
+        with h5py.File(file, "w") as root:
+            root["M"] = REAL
+            add(root)
+        assert "several datasets" in refusal(cluster, file)
+        with pytest.raises(farsolve.InvalidInput, match="name the dataset"):
+            farsolve.Client(cluster.config).solve(file, B)
+
+
+def test_octaves_matrix_lies_by_columns_however_it_is_named(cluster: Cluster) -> None:
+    with h5py.File("m.h5", "w") as root:
+        root["A/value"] = REAL.T
+        root["A"].attrs["OCTAVE_NEW_FORMAT"] = 1
+        root["soft"], root["hard"] = h5py.SoftLink("/A/value"), root["A/value"]
+    for name in ("A/value/", "/A//value//", "A/./value/.", "soft", "hard"):
+        assert_solves(cluster, f"m.h5:{name}", REAL)
+
+
+def test_a_stream_that_cannot_be_written_damages_nothing_and_is_no_success(cluster: Cluster) -> None:
+    def exit_code(words: str) -> int:
+        return subprocess.run(["sh", "-c", f'exec "$0" {words}', program()], stdout=subprocess.DEVNULL,
+                              env=os.environ | {"FARSOLVE_CONFIG": str(cluster.config)}).returncode
+
+    save_hdf5("m.h5", REAL)
+    for streams, code in {">&-": 2, "2>&-": 0, "<&- >&- 2>&-": 2, "2>/dev/full": 0, ">/dev/full": 2}.items():
+        assert exit_code(f"solve m.h5 b.npy -o x.bin:order=C {streams}") == code
+        np.testing.assert_allclose(REAL @ np.fromfile("x.bin").reshape(B.shape), B, atol=1e-9)
+        os.remove("x.bin")
+    assert exit_code("list --json >/dev/full") == exit_code("--help >/dev/full") == 2
+    assert exit_code("status nobody --json >/dev/full 2>&1") == 5
 
 
 def test_what_is_not_supported_is_told_what_to_do(cluster: Cluster) -> None:

@@ -6,6 +6,7 @@
 #include "client/formats/matrix_market.hpp"
 #include "client/formats/npy_header.hpp"
 #include "client/formats/raw.hpp"
+#include "client/rows/steady_rows.hpp"
 
 namespace farsolve::client {
 namespace {
@@ -17,6 +18,14 @@ constexpr std::pair<std::string_view, std::string_view> kUnsupported[] = {
      "convert it with scipy.io.loadmat and numpy.save"},
     {"PK\3\4", "is a zip archive, such as .npz; unzip it, and name the .npy file that it holds"},
     {"\x1f\x8b", "is compressed with gzip; gunzip it first"}};
+
+// Files that can hold many things, by their first bytes.
+constexpr std::pair<std::string_view, std::string_view> kContainers[] = {
+    {"MATLAB 5.0", "a MAT-file"},         {"# Created by Octave", "a file of Octave's"},
+    {"Octave-1-", "a file of Octave's"},  {"PK\3\4", "a zip archive"},
+    {"\x1f\x8b", "compressed with gzip"}, {"CDF\1", "a netCDF file"},
+    {"CDF\2", "a netCDF file"},           {"CDF\5", "a netCDF file"},
+    {"\x0e\3\x13\1", "an HDF4 file"},     {"SQLite format 3", "a database"}};
 
 std::string start_of(const ByteSource& file) {
   std::string start(std::min(file.size(), kMaxNpyHeaderBytes), '\0');
@@ -42,18 +51,72 @@ void write_rows(const RowSource& rows, const OutputFile& file) {
   });
 }
 
+std::unique_ptr<RowSource> open_by_content(const std::shared_ptr<const InputFile>& file,
+                                           const ArrayName& name, Wanted wanted, Index columns) {
+  if (name.is_raw() && name.dataset.empty()) return open_raw(file, name, wanted, columns);
+  if (name.is_raw() || start_of(*file).starts_with(kNpyMagic) || !is_hdf5(*file))
+    return open_array(file, name, wanted).value();
+  if (!name.by_columns && is_from_julia(*file))
+    refuse(*file, "was written by Julia; add order=F to its name");
+  return open_hdf5(file, name, wanted);
+}
+
+// numpy can save one array after another into a file.
+bool has_several_arrays(const ByteSource& file, std::string_view start) {
+  const auto header = parse_npy_header(start);
+  if (!header) return false;
+  const auto encoding = Encoding::named(header->dtype);
+  if (!encoding) return true;  // records or objects, and so no earlier x
+  double size = double(encoding->entry_size());
+  for (const Index length : header->shape) size *= double(length);
+  return double(file.size() - header->data_offset) > size;
+}
+
+bool is_in_hdf5(Format format) { return format == Format::hdf5 || format == Format::matlab; }
+
+// Its dataset is x unless another is named.
+ArrayName name_to_write(const std::string& text) {
+  ArrayName name = ArrayName::parse(text).value();
+  const Format format = format_by_ending(name.path);
+  if (format == Format::foreign) {
+    throw Failure(
+        error(Code::invalid, "cannot write {}: choose .npy, .csv, .txt, .h5, .mat, .mtx or .bin", text));
+  }
+  if (name.is_raw() || (!is_in_hdf5(format) && !name.dataset.empty()) ||
+      (name.by_columns && format != Format::raw && format != Format::hdf5)) {
+    throw Failure(error(Code::invalid,
+                        "cannot write {}: only .h5 and .mat files take a dataset's name, and only .h5 "
+                        "and raw files an order",
+                        text));
+  }
+  if (name.dataset.empty()) name.dataset = "x";
+  if (is_in_hdf5(format)) check_helper(name.path);  // before a job is run
+  return name;
+}
+
 }  // namespace
 
+void check_holds_one_thing(const InputFile& file) {
+  const auto keep = [&](std::string_view what) {
+    refuse(file, "would be replaced whole, and it is {}; write to a file of its own", what);
+  };
+  const std::string start = start_of(file);
+  for (const auto& [mark, what] : kContainers) {
+    if (start.starts_with(mark)) keep(what);
+  }
+  if (start.starts_with(kNpyMagic) && has_several_arrays(file, start)) keep("more than an array of numbers");
+  if (!start.starts_with(kNpyMagic) && is_hdf5(file)) keep("an HDF5 file");
+  // MATLAB's first format has no mark.
+  if (file.size() > 0 && format_by_ending(file.name()) == Format::matlab) keep("a MAT-file");
+}
+
 Result<std::unique_ptr<RowSource>> open_array(const std::string& text, Wanted wanted, Index columns) {
-  return capture([&] {
+  return capture([&]() -> std::unique_ptr<RowSource> {
     const ArrayName name = ArrayName::parse(text).value();
-    const auto file = std::make_shared<InputFile>(name.path);
-    if (name.is_raw() && name.dataset.empty()) return open_raw(file, name, wanted, columns);
-    if (name.is_raw() || start_of(*file).starts_with(kNpyMagic) || !is_hdf5(*file))
-      return open_array(file, name, wanted).value();
-    if (!name.by_columns && is_from_julia(*file))
-      refuse(*file, "was written by Julia; add order=F to its name");
-    return open_hdf5(name, wanted);
+    const auto file = std::make_shared<const InputFile>(name.path);
+    auto rows = capture([&] { return open_by_content(file, name, wanted, columns); });
+    if (file->has_changed()) refuse_as_changed(file->name());
+    return std::make_unique<SteadyRows>(file, std::move(rows).value());
   });
 }
 
@@ -78,22 +141,11 @@ Result<std::unique_ptr<RowSource>> open_array(std::shared_ptr<const ByteSource> 
 }
 
 ArrayWriter::ArrayWriter(const std::string& name)
-    : name_(ArrayName::parse(name).value()), format_(format_by_ending(name_.path)), file_(name_.path) {
-  if (format_ == Format::foreign) {
-    throw Failure(
-        error(Code::invalid, "cannot write {}: choose .npy, .csv, .txt, .h5, .mat, .mtx or .bin", name));
-  }
-  const bool in_hdf5 = format_ == Format::hdf5 || format_ == Format::matlab;
-  if (name_.is_raw() || (!in_hdf5 && !name_.dataset.empty()) ||
-      (name_.by_columns && format_ != Format::raw && format_ != Format::hdf5)) {
-    throw Failure(error(Code::invalid,
-                        "cannot write {}: only .h5 and .mat files take a dataset's name, and only .h5 "
-                        "and raw files an order",
-                        name));
-  }
-  if (name_.dataset.empty()) name_.dataset = "x";
-  if (in_hdf5) check_replaceable(name_);
-}
+    : name_(name_to_write(name)),
+      format_(format_by_ending(name_.path)),
+      file_(name_.path, [this](const InputFile& present) {
+        is_in_hdf5(format_) ? check_holds_only(present, name_.dataset) : check_holds_one_thing(present);
+      }) {}
 
 void ArrayWriter::check_columns(Index cols) const {
   if (format_ != Format::raw || name_.by_columns || cols == 1) return;

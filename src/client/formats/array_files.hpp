@@ -12,10 +12,14 @@
 namespace farsolve::client {
 
 // The file's first bytes tell its format. A raw matrix that states no shape has `columns`, or else is square.
+// The rows are SteadyRows.
 Result<std::unique_ptr<RowSource>> open_array(const std::string& name, Wanted wanted, Index columns = 0);
 // The same for bytes that may be in memory, if they are not HDF5.
 Result<std::unique_ptr<RowSource>> open_array(std::shared_ptr<const ByteSource> file, const ArrayName& name,
                                               Wanted wanted);
+
+// Fails if the file is of a kind that can hold many things, whatever its name.
+void check_holds_one_thing(const InputFile& file);
 
 // Takes numbers row after row, from any number of threads. The file appears on publish(). Every problem is a
 // thrown Failure.

@@ -1,7 +1,10 @@
 #include "client/formats/hdf5.hpp"
 
+#include <sys/file.h>
+
 #include <array>
 #include <mutex>
+#include <thread>
 
 #include "client/formats/encoding.hpp"
 #include "client/formats/hdf5_helper.hpp"
@@ -13,13 +16,16 @@ namespace {
 
 constexpr std::string_view kSignature = "\x89HDF\r\n\x1a\n";
 constexpr Index kHelpers = 4;
+constexpr int kTriesToLock = 40;
+constexpr Seconds kPauseForLock{0.05};
 
 // The library decompresses on one thread, so a few helpers share the work. Each starts when it is first
 // needed.
 class Helpers {
  public:
-  Helpers(const ArrayName& name, Wanted wanted)
-      : arguments_{"read", name.path, name.dataset, wanted == Wanted::matrix ? "matrix" : "rhs"} {
+  Helpers(std::shared_ptr<const InputFile> file, const ArrayName& name, Wanted wanted)
+      : file_(std::move(file)),
+        arguments_{"read", Hdf5Helper::kOpenFile, name.dataset, wanted == Wanted::matrix ? "matrix" : "rhs"} {
     start(slots_[0]);
   }
 
@@ -43,15 +49,15 @@ class Helpers {
   };
 
   void start(Slot& slot) {
-    auto helper = std::make_unique<Hdf5Helper>(arguments_[1], arguments_);
+    auto helper = std::make_unique<Hdf5Helper>(file_->name(), arguments_, file_->descriptor());
     hdf5::Description seen;
     helper->receive(&seen, sizeof seen);
     if (!description_) description_ = seen;
-    if (seen != description_)
-      throw Failure(error(Code::invalid, "{} changed while it was read", arguments_[1]));
+    if (seen != description_) refuse_as_changed(file_->name());
     slot.helper = std::move(helper);
   }
 
+  const std::shared_ptr<const InputFile> file_;
   const std::vector<std::string> arguments_;
   std::array<Slot, kHelpers> slots_;
   std::optional<hdf5::Description> description_;
@@ -105,6 +111,23 @@ std::string matlab_header() {
          std::string(8, '\0') + std::string{0, 2, 'I', 'M'};
 }
 
+// As the library does it. Readers share the lock, so they are in the way only of an empty file, which two
+// commands could otherwise both find free. A file system may have no locks.
+void lock_out_writers(const InputFile& file) {
+  const int kind = file.size() == 0 ? LOCK_EX : LOCK_SH;
+  for (int tries = 1; ::flock(file.descriptor(), kind | LOCK_NB) != 0 && errno == EWOULDBLOCK; ++tries) {
+    if (tries == kTriesToLock)
+      refuse(file, "is being written by another program; write to a file of its own");
+    std::this_thread::sleep_for(kPauseForLock);
+  }
+}
+
+bool starts_with(const ByteSource& file, std::string_view mark) {
+  std::string start(std::min(file.size(), std::ssize(mark)), '\0');
+  file.read(0, std::ssize(start), start.data());
+  return start == mark;
+}
+
 }  // namespace
 
 // The signature may follow a user block of 512 bytes, or twice that, and so on.
@@ -117,14 +140,21 @@ bool is_hdf5(const ByteSource& file) {
   return false;
 }
 
-std::unique_ptr<RowSource> open_hdf5(const ArrayName& name, Wanted wanted) {
-  return rows_of(std::make_unique<Hdf5Array>(std::make_unique<Helpers>(name, wanted), name));
+std::unique_ptr<RowSource> open_hdf5(std::shared_ptr<const InputFile> file, const ArrayName& name,
+                                     Wanted wanted) {
+  return rows_of(std::make_unique<Hdf5Array>(std::make_unique<Helpers>(std::move(file), name, wanted), name));
 }
 
-void check_replaceable(const ArrayName& name) {
-  const bool has_content = exists(name.path) && is_hdf5(InputFile(name.path));
-  // Even without, this shows that the helper is there before a job is run.
-  Hdf5Helper(name.path, {"check", has_content ? name.path.string() : "", name.dataset}).receive(nullptr, 0);
+void check_helper(const std::string& file) { Hdf5Helper(file, {"check", "", ""}).receive(nullptr, 0); }
+
+void check_holds_only(const InputFile& file, const std::string& dataset) {
+  lock_out_writers(file);
+  if (file.size() == 0) return;
+  // What precedes the signature is the user's, unless it is MATLAB's header.
+  if (!starts_with(file, kSignature) && !(starts_with(file, "MATLAB 7.3") && is_hdf5(file)))
+    refuse(file,
+           "would be replaced whole, and it is not plain HDF5 or MATLAB v7.3; write x to a file of its own");
+  Hdf5Helper(file.name(), {"check", Hdf5Helper::kOpenFile, dataset}, file.descriptor()).receive(nullptr, 0);
 }
 
 void write_hdf5(const RowSource& rows, const std::string& dataset, bool for_matlab, OutputFile& file) {

@@ -11,10 +11,15 @@ namespace farsolve::client {
 
 bool is_hdf5(const ByteSource& file);
 
-std::unique_ptr<RowSource> open_hdf5(const ArrayName& name, Wanted wanted);
+std::unique_ptr<RowSource> open_hdf5(std::shared_ptr<const InputFile> file, const ArrayName& name,
+                                     Wanted wanted);
 
-// A file is replaced whole, so this fails if it holds anything but the named dataset.
-void check_replaceable(const ArrayName& name);
+// Fails if farsolve-hdf5 is missing. `file` is for messages.
+void check_helper(const std::string& file);
+
+// A file is replaced whole, so this fails if it holds anything but that dataset. From now on, and while it is
+// open here, the HDF5 library of other programs cannot open it for writing.
+void check_holds_only(const InputFile& file, const std::string& dataset);
 
 // MATLAB sees the rows as columns.
 void write_hdf5(const RowSource& rows, const std::string& dataset, bool for_matlab, OutputFile& file);

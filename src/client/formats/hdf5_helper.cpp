@@ -14,7 +14,8 @@
 
 namespace farsolve::client {
 
-Hdf5Helper::Hdf5Helper(std::string file, std::vector<std::string> arguments) : file_(std::move(file)) {
+Hdf5Helper::Hdf5Helper(std::string file, std::vector<std::string> arguments, int descriptor)
+    : file_(std::move(file)) {
   const auto program = std::filesystem::read_symlink("/proc/self/exe").replace_filename("farsolve-hdf5");
   arguments.insert(arguments.begin(), program);
   std::vector<char*> words;
@@ -27,6 +28,7 @@ Hdf5Helper::Hdf5Helper(std::string file, std::vector<std::string> arguments) : f
   posix_spawn_file_actions_t actions;
   posix_spawn_file_actions_init(&actions);
   posix_spawn_file_actions_adddup2(&actions, ends[1], hdf5::kSocket);
+  if (descriptor >= 0) posix_spawn_file_actions_adddup2(&actions, descriptor, 3);
   // Standard output may be a JSON document.
   for (const int stream : {STDOUT_FILENO, STDERR_FILENO})
     posix_spawn_file_actions_addopen(&actions, stream, "/dev/null", O_WRONLY, 0);

@@ -12,8 +12,11 @@ namespace farsolve::client {
 // Failure.
 class Hdf5Helper {
  public:
+  // As an argument, it names the file of `descriptor`, whatever has that file's name by now.
+  static constexpr char kOpenFile[] = "/proc/self/fd/3";
+
   // `file` is for messages.
-  Hdf5Helper(std::string file, std::vector<std::string> arguments);
+  Hdf5Helper(std::string file, std::vector<std::string> arguments, int descriptor = -1);
   Hdf5Helper(const Hdf5Helper&) = delete;
   ~Hdf5Helper();
 

@@ -54,6 +54,11 @@ class Bands {
     }
   }
 
+  void clear() {
+    const std::lock_guard lock(mutex_);
+    latest_.clear();
+  }
+
  private:
   struct Band {
     Index first_row;
@@ -141,6 +146,7 @@ class StoredRows final : public RowSource {
     if (array_->layout.by_columns || array_->layout.grain_rows > 1) return bands_.read(first_row, out);
     array_->read({first_row, std::ssize(out) / numbers_per_row(), 0, cols()}, out);
   }
+  void drop_cache() const override { bands_.clear(); }
 
  private:
   const std::unique_ptr<StoredArray> array_;

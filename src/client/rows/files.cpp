@@ -5,10 +5,39 @@
 #include <unistd.h>
 
 #include <cerrno>
+#include <cstdio>
 #include <cstring>
 #include <random>
 
 namespace farsolve::client {
+namespace {
+
+constexpr int kMostLinks = 40, kTriesToPublish = 20;
+
+FileStamp stamp_of(const struct stat& status) {
+  return {std::int64_t(status.st_dev), std::int64_t(status.st_ino), status.st_size,
+          status.st_mtim.tv_sec,       status.st_mtim.tv_nsec,      status.st_ctim.tv_sec,
+          status.st_ctim.tv_nsec};
+}
+
+// The last may lead to a file that does not exist yet.
+std::filesystem::path following_links(std::filesystem::path path) {
+  for (int links = 0; links < kMostLinks && is_symlink(path); ++links)
+    path = path.parent_path() / read_symlink(path);
+  return path;
+}
+
+}  // namespace
+
+FileStamp stamp_of(int descriptor) {
+  struct stat status = {};
+  return ::fstat(descriptor, &status) == 0 && S_ISREG(status.st_mode) ? stamp_of(status) : FileStamp{};
+}
+
+void refuse_as_changed(const std::string& name) {
+  throw Failure(error(Code::invalid,
+                      "{} changed while it was read; repeat the command once nothing writes to it", name));
+}
 
 Bytes read_fully(int descriptor, Bytes offset, Bytes size, void* out) {
   Bytes done = 0;
@@ -39,6 +68,7 @@ InputFile::InputFile(std::filesystem::path path)
     throw Failure(error(Code::invalid, "cannot read {}: it is not a regular file", name()));
   }
   size_ = status.st_size;
+  stamp_ = stamp_of(status);
 }
 
 InputFile::~InputFile() { ::close(descriptor_); }
@@ -49,11 +79,16 @@ void InputFile::read(Bytes offset, Bytes size, void* out) const {
   if (got < size) refuse(*this, "is truncated at byte {}", offset + got);
 }
 
-OutputFile::OutputFile(std::filesystem::path path) : path_(std::move(path)) {
-  if (path_.empty() || (exists(path_) && !is_regular_file(path_))) {
-    throw Failure(error(Code::invalid, "cannot write '{}': it is not a regular file", path_.string()));
-  }
-  const auto folder = absolute(path_).parent_path();
+bool InputFile::has_changed() const {
+  struct stat named = {};
+  return stamp_of(descriptor_) != stamp_ || ::stat(path_.c_str(), &named) != 0 || stamp_of(named) != stamp_;
+}
+
+OutputFile::OutputFile(std::filesystem::path path, CheckReplaceable check_replaceable)
+    : path_(std::move(path)), check_replaceable_(std::move(check_replaceable)) {
+  open_replaceable();
+  target_ = following_links(absolute(path_));
+  const auto folder = target_.parent_path();
   draft_ = folder / fmt::format(".farsolve-{:08x}.part", std::random_device()());
   // A file without a name leaves nothing behind if we are killed, but not every file system has them.
   descriptor_ = ::open(folder.c_str(), O_TMPFILE | O_WRONLY | O_CLOEXEC, 0666);
@@ -83,8 +118,45 @@ std::filesystem::path OutputFile::named_draft() {
 
 void OutputFile::publish() {
   check(::fdatasync(descriptor_) == 0);
-  check(::rename(named_draft().c_str(), path_.c_str()) == 0);
+  for (int tries = 0; tries < kTriesToPublish; ++tries) {
+    if (take_name()) return;
+  }
+  throw Failure(error(Code::invalid, "cannot write {}: another program keeps changing it", name()));
+}
+
+// Returns nothing if the name is free. The kernel follows the links here, and refuses those that it
+// distrusts.
+std::unique_ptr<InputFile> OutputFile::open_replaceable() const {
+  struct stat status = {};
+  if (!path_.empty() && ::stat(path_.c_str(), &status) != 0) return check(errno == ENOENT), nullptr;
+  if (!S_ISREG(status.st_mode))
+    throw Failure(error(Code::invalid, "cannot write '{}': it is not a regular file", name()));
+  auto present = std::make_unique<InputFile>(path_);
+  for (const int stream : {STDOUT_FILENO, STDERR_FILENO}) {
+    if (stamp_of(stream) == stamp_of(status))
+      refuse(*present, "gets what this command prints; choose another name");
+  }
+  check_replaceable_(*present);
+  return present;
+}
+
+// Returns false if what has the name has changed since it was looked at.
+bool OutputFile::take_name() {
+  const auto present = open_replaceable();
+  if (following_links(absolute(path_)) != target_)
+    throw Failure(error(Code::invalid, "cannot write {}: a link of that name has changed", name()));
+  const std::filesystem::path draft = named_draft();
+  if (present) {
+    if (present->has_changed()) return false;
+    check(::rename(draft.c_str(), target_.c_str()) == 0);
+  } else if (::renameat2(AT_FDCWD, draft.c_str(), AT_FDCWD, target_.c_str(), RENAME_NOREPLACE) != 0) {
+    // Some file systems cannot do that, but have hard links. Some have neither.
+    if (errno != EEXIST && ::link(draft.c_str(), target_.c_str()) == 0) return true;
+    if (errno == EEXIST) return false;
+    check(::rename(draft.c_str(), target_.c_str()) == 0);
+  }
   draft_has_name_ = false;
+  return true;
 }
 
 void OutputFile::check(bool succeeded) const {

@@ -1,6 +1,9 @@
 #pragma once
 
+#include <array>
 #include <filesystem>
+#include <functional>
+#include <memory>
 #include <span>
 #include <string_view>
 
@@ -43,6 +46,11 @@ T value_for(const ByteSource& file, Result<T> result) {
   return std::move(result).value();
 }
 
+// Which file it is, and when it was last written. All zeros if there is none.
+using FileStamp = std::array<std::int64_t, 7>;
+FileStamp stamp_of(int descriptor);
+[[noreturn]] void refuse_as_changed(const std::string& name);
+
 class InputFile final : public ByteSource {
  public:
   explicit InputFile(std::filesystem::path path);
@@ -52,16 +60,25 @@ class InputFile final : public ByteSource {
   Bytes size() const override { return size_; }
   void read(Bytes offset, Bytes size, void* out) const override;
 
+  int descriptor() const { return descriptor_; }
+  // Whether it has been written since it was opened, or its name now means another file.
+  bool has_changed() const;
+
  private:
   std::filesystem::path path_;
   int descriptor_;
   Bytes size_ = 0;
+  FileStamp stamp_ = {};
 };
 
-// Appears under its name, whole, only on publish().
+// Appears under its name, whole, only on publish(). A symbolic link is followed.
 class OutputFile {
  public:
-  explicit OutputFile(std::filesystem::path path);
+  // Fails if the file that has the name holds something that must not be lost.
+  using CheckReplaceable = std::function<void(const InputFile& present)>;
+
+  // The check is made now, and again on publish().
+  OutputFile(std::filesystem::path path, CheckReplaceable check_replaceable);
   OutputFile(const OutputFile&) = delete;
   ~OutputFile();
 
@@ -73,8 +90,12 @@ class OutputFile {
 
  private:
   void check(bool succeeded) const;
+  std::unique_ptr<InputFile> open_replaceable() const;
+  bool take_name();
 
-  std::filesystem::path path_;
+  const std::filesystem::path path_;
+  const CheckReplaceable check_replaceable_;
+  std::filesystem::path target_;  // where the links lead
   std::filesystem::path draft_;
   int descriptor_ = -1;
   bool draft_has_name_ = false;

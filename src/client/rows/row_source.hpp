@@ -22,6 +22,10 @@ class RowSource {
   // Fills `out` with whole rows from `first_row` on, row after row, or throws a Failure. Any number of
   // threads may call it at once; it is fastest when they move through the rows together.
   virtual void read(Index first_row, std::span<double> out) const = 0;
+  // What is read from now on comes from the file again. Nobody may be reading.
+  virtual void drop_cache() const {}
+  // Throws a Failure if its file has been written or replaced since it was opened.
+  virtual void check_unchanged() const {}
 };
 
 struct RowRange {

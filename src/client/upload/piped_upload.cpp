@@ -5,6 +5,7 @@
 
 #include "client/formats/encoding.hpp"
 #include "client/formats/npy_header.hpp"
+#include "client/rows/files.hpp"
 #include "client/upload/block_upload.hpp"
 
 namespace farsolve::client {
@@ -29,6 +30,7 @@ class PipeReader {
         next_row_(upload.first_row) {
     if (upload.pipe.path != "-") opened_.reset(std::fopen(upload.pipe.path.c_str(), "rbe"));
     if (upload.pipe.path != "-" && !opened_) refuse("cannot be read: {}", std::strerror(errno));
+    stamp_ = stamp_of(::fileno(file()));
   }
 
   UploadCounts run() {
@@ -39,6 +41,7 @@ class PipeReader {
     while (!at_end()) send(npy_stretch());
     if (!blocks_) refuse("is empty");
     blocks_->flush();
+    check_unchanged();
     return blocks_->counts();
   }
 
@@ -54,6 +57,10 @@ class PipeReader {
   }
 
   std::FILE* file() const { return opened_ ? opened_.get() : stdin; }
+  // Standard input may be a file.
+  void check_unchanged() const {
+    if (stamp_of(::fileno(file())) != stamp_) refuse_as_changed(name_);
+  }
   bool at_end() const { return std::ungetc(std::fgetc(file()), file()) == EOF; }
 
   std::string read_text(Bytes size) const {
@@ -105,6 +112,7 @@ class PipeReader {
       count = std::clamp<Index>(kReadAtOnce / line_size, 1, lines - done);
       numbers.resize(count * length * numbers_per_entry(dtype));
       const Bytes got = Bytes(std::fread(numbers.data(), 1, count * line_size, file()));
+      check_unchanged();
       if (got % line_size != 0 || (stretch.rows && got < count * line_size))
         refuse("ends too early, inside {} {}", stretch.by_columns ? "column" : "row",
                (stretch.by_columns ? 0 : next_row_) + done + got / line_size);
@@ -136,6 +144,7 @@ class PipeReader {
   const UploadObserver& observer_;
   const std::string name_;
   std::unique_ptr<std::FILE, int (*)(std::FILE*)> opened_{nullptr, std::fclose};
+  FileStamp stamp_ = {};
   Index next_row_;
   std::atomic<Bytes> expected_ = 0;    // as far as the pipe has told
   std::optional<BlockUpload> blocks_;  // from the first rows on, which tell the dtype

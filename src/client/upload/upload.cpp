@@ -212,6 +212,8 @@ Result<Json> submit(Failover& cluster, const Submission& submission, const Uploa
       Json document = commit_document(submission, matrix_dtype, parts);
       if (!committed.empty()) assembled = committed;
       if (!assembled.empty()) document["matrix_parts"] = assembled;
+      if (submission.matrix) submission.matrix->check_unchanged();
+      submission.rhs->check_unchanged();
       const Json queued = uploader.commit(document).value();
       committed = assembled;
       if (submission.transpose && !queued.contains("transpose"))
@@ -253,6 +255,7 @@ Result<UploadCounts> upload_rows(Failover& cluster, const RowUpload& upload, con
       std::erase_if(parts, [&](const Part& part) { return uploader.holds_some(part); });
     if (!uploader.closed()) uploader.send(parts, kUploadMemory);
     if (uploader.closed()) throw Failure(takes_no_more(upload.id));
+    upload.rows->check_unchanged();
     if (upload.stay) {
       Failover& workers = upload.stay();
       const Json sender = {{"created_at_s", uploader.job().at("created_at_s")}, {"rows", row_ranges(all)}};
