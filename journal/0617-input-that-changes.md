@@ -15,7 +15,9 @@
 A file that is redirected to `upload -`, and Matrix Market text, are read once, and judged by their times alone. A file that is half
 written and stands still cannot be told from a whole one.
 
-**Cost.** A is read twice, with `--only-missing` too, and the upload begins only after the first pass. COST
+**Cost.** A is read twice, with `--only-missing` too, and the upload begins only after the first pass. On a crowded machine, and from the
+kernel's cache, that pass took the command line 1.3 s of processor time for each GB, on all cores. In Python each of the two passes adds 1.6 s for each GB, in the
+caller's thread, or 4 s if the file lies by columns.
 Python holds a slab of 256 rows of a file that lies by columns: 0.5 GB at n = 250,000. A `chmod` or a move during the upload is refused too.
 
 **Tests.** `InputFiles.*` in `files_test.cpp`, `test_a_file_that_is_saved_again_gets_no_job` in `test_files.py`, and in `test_python_files.py`

@@ -12,7 +12,7 @@
 namespace farsolve::client {
 namespace {
 
-constexpr int kMostLinks = 40, kTriesToPublish = 20;
+constexpr int kMostLinks = 40, kMostLooks = 20;
 
 FileStamp stamp_of(const struct stat& status) {
   return {std::int64_t(status.st_dev), std::int64_t(status.st_ino), status.st_size,
@@ -86,7 +86,7 @@ bool InputFile::has_changed() const {
 
 OutputFile::OutputFile(std::filesystem::path path, CheckReplaceable check_replaceable)
     : path_(std::move(path)), check_replaceable_(std::move(check_replaceable)) {
-  open_replaceable();
+  open_replaceable(kMostLooks);
   target_ = following_links(absolute(path_));
   const auto folder = target_.parent_path();
   draft_ = folder / fmt::format(".farsolve-{:08x}.part", std::random_device()());
@@ -118,7 +118,7 @@ std::filesystem::path OutputFile::named_draft() {
 
 void OutputFile::publish() {
   check(::fdatasync(descriptor_) == 0);
-  for (int tries = 0; tries < kTriesToPublish; ++tries) {
+  for (int tries = 0; tries < kMostLooks; ++tries) {
     if (take_name()) return;
   }
   throw Failure(error(Code::invalid, "cannot write {}: another program keeps changing it", name()));
@@ -126,7 +126,7 @@ void OutputFile::publish() {
 
 // Returns nothing if the name is free. The kernel follows the links here, and refuses those that it
 // distrusts.
-std::unique_ptr<InputFile> OutputFile::open_replaceable() const {
+std::unique_ptr<InputFile> OutputFile::open_replaceable(int looks_left) const {
   struct stat status = {};
   if (!path_.empty() && ::stat(path_.c_str(), &status) != 0) return check(errno == ENOENT), nullptr;
   if (!S_ISREG(status.st_mode))
@@ -136,13 +136,17 @@ std::unique_ptr<InputFile> OutputFile::open_replaceable() const {
     if (stamp_of(stream) == stamp_of(status))
       refuse(*present, "gets what this command prints; choose another name");
   }
-  check_replaceable_(*present);
+  const Status replaceable = capture([&] { check_replaceable_(*present); });
+  // Another command may just have replaced it, which the HDF5 library takes for an error.
+  if (!replaceable && present->has_changed() && looks_left > 1)
+    return present.reset(), open_replaceable(looks_left - 1);
+  replaceable.value();
   return present;
 }
 
 // Returns false if what has the name has changed since it was looked at.
 bool OutputFile::take_name() {
-  const auto present = open_replaceable();
+  const auto present = open_replaceable(kMostLooks);
   if (following_links(absolute(path_)) != target_)
     throw Failure(error(Code::invalid, "cannot write {}: a link of that name has changed", name()));
   const std::filesystem::path draft = named_draft();

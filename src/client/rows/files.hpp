@@ -90,7 +90,7 @@ class OutputFile {
 
  private:
   void check(bool succeeded) const;
-  std::unique_ptr<InputFile> open_replaceable() const;
+  std::unique_ptr<InputFile> open_replaceable(int looks_left) const;
   bool take_name();
 
   const std::filesystem::path path_;

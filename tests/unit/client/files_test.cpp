@@ -91,6 +91,17 @@ TEST(OutputFiles, DoNotReplaceWhatIsWrittenDuringTheLastLook) {
   EXPECT_THAT(refusal_of([&] { file.publish(); }), HasSubstr("precious"));
 }
 
+TEST(OutputFiles, AreNotRefusedForAFileThatIsGoneByThen) {
+  const ScratchFolder folder;
+  OutputFile file(folder.path() / "x", [&](const InputFile& present) {
+    if (text_of(folder.path() / "x") != "first") return;
+    rename(folder.put("draft", "second"), folder.path() / "x");
+    refuse(present, "cannot be found");
+  });
+  folder.put("x", "first");
+  EXPECT_EQ(refusal_of([&] { file.publish(); }), "");
+}
+
 TEST(OutputFiles, GoWhereASymbolicLinkLeads) {
   const ScratchFolder folder;
   folder.put("results/old", "old");
