@@ -45,6 +45,7 @@ struct Options {
 
 // For senders that have stayed to close a gap, or to get on with it.
 constexpr Seconds kTimeoutWithSenders{60}, kTimeToSend{3};
+constexpr Bytes kLongFirstPass = 256 * kMiB;  // enough to show its progress
 
 [[noreturn]] void misuse(const std::string& message) { throw Failure({Code::invalid, message}); }
 
@@ -106,8 +107,9 @@ Json acknowledge(client::Failover& cluster, const Options& options, const RowSou
 // Before anything is sent, so that no rows of two versions of a file can ever be in one upload.
 void read_through_with_bar(const RowSource& file, client::RowRange rows) {
   ProgressBar bar;
+  const bool is_long = (rows.end - rows.first) * file.numbers_per_row() * kNumberBytes >= kLongFirstPass;
   client::read_through(file, rows, [&](Index done) {
-    bar.show("reading", double(done) / double(rows.end - rows.first), 0, "");
+    if (is_long) bar.show("reading", double(done) / double(rows.end - rows.first), 0, "");
   });
 }
 
