@@ -4,6 +4,7 @@
 
 #include <tuple>
 #include <utility>
+#include <vector>
 
 #include "numeric/kernels/subnormals.hpp"
 
@@ -51,6 +52,16 @@ auto routine(auto s, auto d, auto c, auto z) {
   return std::get<index>(std::tuple(s, d, c, z));
 }
 
+// OpenBLAS's complex gemv and trsv may read one entry past their vector, where a mapping may end. So they get
+// a copy with a spare entry. It is empty for real numbers.
+template <Scalar T>
+std::vector<T> padded_if_complex(In<T> column) {
+  if (std::floating_point<T>) return {};
+  std::vector<T> padded(column.rows + 1);
+  std::copy_n(column.data, column.rows, padded.begin());
+  return padded;
+}
+
 }  // namespace
 
 template <Scalar T>
@@ -60,9 +71,10 @@ void gemm(T alpha, Op op, In<T> a, In<T> b, T beta, View<T> c) {
   if (c.rows == 0 || c.cols == 0) return;
   [[maybe_unused]] const SubnormalMode<T> mode{};
   if (c.cols == 1 && inner > 0) {
+    const std::vector<T> padded = padded_if_complex<T>(b);
     routine<T>(cblas_sgemv, cblas_dgemv, cblas_cgemv, cblas_zgemv)(
         CblasColMajor, transposition<T>(op), narrow(a.rows), narrow(a.cols), factor(alpha), a.data,
-        leading(a), b.data, 1, factor(beta), c.data, 1);
+        leading(a), padded.empty() ? b.data : padded.data(), 1, factor(beta), c.data, 1);
   } else {
     routine<T>(cblas_sgemm, cblas_dgemm, cblas_cgemm, cblas_zgemm)(
         CblasColMajor, transposition<T>(op), CblasNoTrans, narrow(c.rows), narrow(c.cols), narrow(inner),
@@ -78,8 +90,11 @@ void trsm(Triangle triangle, Op op, In<T> a, View<T> b) {
   const auto diagonal = triangle == Triangle::upper ? CblasNonUnit : CblasUnit;
   const T one = 1;
   if (b.cols == 1) {
+    std::vector<T> padded = padded_if_complex<T>(b);
     routine<T>(cblas_strsv, cblas_dtrsv, cblas_ctrsv, cblas_ztrsv)(
-        CblasColMajor, half, transposition<T>(op), diagonal, narrow(a.rows), a.data, leading(a), b.data, 1);
+        CblasColMajor, half, transposition<T>(op), diagonal, narrow(a.rows), a.data, leading(a),
+        padded.empty() ? b.data : padded.data(), 1);
+    if (!padded.empty()) std::copy_n(padded.begin(), b.rows, b.data);
   } else {
     routine<T>(cblas_strsm, cblas_dtrsm, cblas_ctrsm, cblas_ztrsm)(
         CblasColMajor, CblasLeft, half, transposition<T>(op), diagonal, narrow(b.rows), narrow(b.cols),

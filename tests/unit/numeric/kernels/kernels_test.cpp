@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 #include <lapacke.h>
+#include <sys/mman.h>
 
 #include <filesystem>
 #include <future>
@@ -203,6 +204,30 @@ TEST(Blas, GivesTheSameBitsFromManyThreadsAtOnce) {
   std::vector<std::future<Matrix<double>>> results;
   for (int thread = 0; thread < 32; ++thread) results.push_back(std::async(std::launch::async, multipliers));
   for (auto& result : results) EXPECT_EQ(distance<double>(result.get(), alone), 0);
+}
+
+template <Scalar T>
+void use_column_that_ends_at(std::byte* end) {
+  constexpr Index n = 70;
+  const View<T> x{reinterpret_cast<T*>(end) - n, n, 1, n};
+  const auto a = Matrix<T>::zeros(n, n), y = Matrix<T>::zeros(n, 1);
+  for (Index i = 0; i < n; ++i) a(i, i) = 2, x(i, 0) = 1;
+  blas::trsm<T>(blas::Triangle::upper, Op::plain, a, x);
+  blas::gemm<T>(1, Op::plain, a, x, 0, y);
+  for (Index i = 0; i < n; ++i) EXPECT_EQ(y(i, 0), T(1));
+}
+
+TEST(Blas, ReadsNothingPastTheEndOfAColumn) {
+  constexpr std::size_t kHalf = 1 << 16;
+  void* const mapping = mmap(nullptr, 2 * kHalf, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  ASSERT_NE(mapping, MAP_FAILED);
+  std::byte* const end = static_cast<std::byte*>(mapping) + kHalf;
+  ASSERT_EQ(mprotect(end, kHalf, PROT_NONE), 0);
+  use_column_that_ends_at<float>(end);
+  use_column_that_ends_at<double>(end);
+  use_column_that_ends_at<std::complex<float>>(end);
+  use_column_that_ends_at<std::complex<double>>(end);
+  munmap(mapping, 2 * kHalf);
 }
 
 }  // namespace

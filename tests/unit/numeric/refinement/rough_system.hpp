@@ -8,13 +8,15 @@ namespace farsolve::numeric {
 template <Entry E>
 void truncate(View<E> a, double tolerance) {
   const Index m = a.rows, n = a.cols, most = std::min(m, n);
-  const Matrix<E> u(m, most), v(most, n);
+  // OpenBLAS's zgemv reads one column past the end of a row that it is given, so each has a spare one.
+  const Matrix<E> work(m, n + 1), u(m, most + 1), v(most, n + 1);
+  copy<E>(a, work.col_range(0, n));
   std::vector<double> values(most);
   if constexpr (std::floating_point<E>) {
-    LAPACKE_dgesdd(LAPACK_COL_MAJOR, 'S', m, n, a.data, a.stride, values.data(), u.data, m, v.data, most);
+    LAPACKE_dgesdd(LAPACK_COL_MAJOR, 'S', m, n, work.data, m, values.data(), u.data, m, v.data, most);
   } else {
     const auto raw = [](View<E> view) { return reinterpret_cast<lapack_complex_double*>(view.data); };
-    LAPACKE_zgesdd(LAPACK_COL_MAJOR, 'S', m, n, raw(a), a.stride, values.data(), raw(u), m, raw(v), most);
+    LAPACKE_zgesdd(LAPACK_COL_MAJOR, 'S', m, n, raw(work), m, values.data(), raw(u), m, raw(v), most);
   }
   double spare = 0;
   for (const double value : values) spare += tolerance * tolerance * value * value;
@@ -24,7 +26,7 @@ void truncate(View<E> a, double tolerance) {
     for (Index i = 0; i < m; ++i) u(i, k) *= -values[k];
   }
   copy<E>(Matrix<E>::zeros(m, n), a);
-  subtract_product<E>(a, Op::plain, u.col_range(0, rank), v.row_range(0, rank));
+  subtract_product<E>(a, Op::plain, u.col_range(0, rank), v.block(0, 0, rank, n));
 }
 
 // The factors are a low-precision LU of S, cut into 8 × 8 tiles of which the off-diagonal ones are truncated.
