@@ -133,15 +133,16 @@ Measurement<E> Gate<E>::compare(const Trial<E>& trial, const E* product, const d
   // A user who checks x with plain sums sees √n times more, and should not see a large residual either.
   // The cap keeps a condition of 1e12 solvable at any n.
   const Wide rounding = std::clamp(std::sqrt(n_) / 6, 0.5, 25.0) * kEpsilon * std::sqrt(y.inf * sizes.inf);
-  result.errors = {.normwise = double(unscaled_r.inf / (norm_a * x.inf + b.inf)),
-                   .unguarded = double(unguarded),
-                   .componentwise = double(unguarded <= bound() ? unguarded : guarded),
-                   .scaled_normwise = double(r.one / (scaling.norm1 * y.one + c.one)),
-                   .residual = double(r.two()),
-                   .relative_residual = double(std::max((r.inf + rounding) / c.inf, r.two() / c.two())),
-                   .size = double(y.inf),
-                   .stiffness = double(r.two() / y.two()),
-                   .perturbation = (r.inf + kEpsilon * sizes.inf) / x.inf};
+  result.errors = {
+      .normwise = double(unscaled_r.inf / (norm_a * x.inf + b.inf)),
+      .unguarded = double(unguarded),
+      .componentwise = double(unguarded <= bound() ? unguarded : guarded),
+      .scaled_normwise = double(r.one / (scaling.norm1 * y.one + c.one)),
+      .residual = double(r.two()),
+      .relative_residual = double(std::max((r.inf + rounding) / c.inf, (r.two() + rounding) / c.two())),
+      .size = double(y.inf),
+      .stiffness = double(r.two() / y.two()),
+      .perturbation = (r.inf + kEpsilon * sizes.inf) / x.inf};
   return result;
 }
 

@@ -62,9 +62,10 @@ class Gate {
     return errors.normwise <= bound() && errors.componentwise <= bound();
   }
   // A huge x has a tiny backward error however large its residual is. The promise is 1%, and scaling by
-  // powers of two may hide a factor of two.
+  // powers of two may hide a factor of two. Complex numbers, which count by their parts, hide √2 more.
   bool passes(const Errors& errors) const {
-    return backward_stable(errors) && errors.relative_residual <= 0.005 / std::sqrt(system_.columns_per_rhs);
+    const double most = 0.005 / std::sqrt(system_.columns_per_rhs * kRealsIn<E>);
+    return backward_stable(errors) && errors.relative_residual <= most;
   }
 
   // With y = 0. `b` must be finite and not all zero.

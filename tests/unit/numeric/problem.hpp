@@ -12,7 +12,9 @@ namespace farsolve::numeric {
 struct BackwardErrors {
   double normwise = 0;
   double componentwise = 0;
-  double relative_residual = 0;  // with each row divided by its largest entry
+  double relative_residual = 0;    // with each row divided by its largest entry
+  double relative_residual_2 = 0;  // the same in the 2-norm
+  double guarded = 0;  // componentwise, without the rows that are rounding noise beside the scaled x
 };
 
 struct LapackAnswer {
@@ -49,16 +51,22 @@ struct ProblemOf {
   BackwardErrors errors_of(View<const E> x) const {
     BackwardErrors errors;
     for (Index k = 0; k < x.cols; ++k) {
-      Wide norm_r = 0, norm_a = 0, norm_x = 0, norm_b = 0, scaled_r = 0, scaled_b = 0;
+      Wide norm_r = 0, norm_a = 0, norm_x = 0, norm_b = 0, scaled_r = 0, scaled_b = 0, norm_y = 0;
+      Wide r_squares = 0, b_squares = 0;
+      std::vector<std::pair<Wide, Wide>> rows;  // the residual and the terms, scaled
       for (Index i = 0; i < n; ++i) {
         auto residual = widened(b(i, k));
-        Wide size = magnitude(residual), row_sum = 0, row_max = 0;
+        Wide size = magnitude(residual), row_sum = 0, row_max = 0, largest_term = 0;
         norm_b = worst(norm_b, size), norm_x = worst(norm_x, magnitude(widened(x(i, k))));
         for (Index j = 0; j < n; ++j) {
           const auto entry = widened(a(i, j)), term = entry * widened(x(j, k));
           residual -= term, size += magnitude(term), row_sum += magnitude(entry);
-          row_max = std::max(row_max, magnitude(entry));
+          row_max = std::max(row_max, magnitude(entry)),
+          largest_term = std::max(largest_term, magnitude(term));
         }
+        rows.emplace_back(magnitude(residual) / row_max, size / row_max);
+        r_squares += std::norm(residual / row_max), b_squares += std::norm(widened(b(i, k)) / row_max);
+        norm_y = worst(norm_y, largest_term / row_max);
         scaled_r = worst(scaled_r, magnitude(residual) / row_max);
         scaled_b = worst(scaled_b, magnitude(widened(b(i, k))) / row_max);
         if (size != 0) errors.componentwise = worst(errors.componentwise, double(magnitude(residual) / size));
@@ -67,6 +75,14 @@ struct ProblemOf {
       if (norm_r == 0) continue;
       errors.normwise = worst(errors.normwise, double(norm_r / (norm_a * norm_x + norm_b)));
       errors.relative_residual = worst(errors.relative_residual, double(scaled_r / scaled_b));
+      errors.relative_residual_2 =
+          worst(errors.relative_residual_2, double(std::sqrt(r_squares / b_squares)));
+      // The gate's scales are powers of two, which may put its limits up to four times higher.
+      const Wide noise = 4 * kEpsilon * norm_y;
+      for (const auto& [error, terms] : rows) {
+        if (!(error <= noise && terms <= 1000 * n * noise))
+          errors.guarded = worst(errors.guarded, double(error / terms));
+      }
     }
     return errors;
   }

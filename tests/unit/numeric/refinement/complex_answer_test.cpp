@@ -36,6 +36,31 @@ TEST(ComplexAnswer, EveryFamilyIsSolvedOrRefusedIfSingular) {
   }
 }
 
+// The loaded row is scaled to nearly 2·√2, and the others to 1.
+TEST(ComplexAnswer, NoScaleHidesAResidualOfOverOnePercent) {
+  Index solved = 0, refused = 0;
+  for (std::uint64_t seed = 0; seed < 20000; ++seed) {
+    const Index n = 3 + Index(seed % 4);
+    const ComplexProblem problem(n);
+    const Matrix<Complex> noise = gaussian<Complex>(n, n, seed);
+    for (Index i = 0; i < n; ++i) {
+      for (Index j = 0; j < n; ++j)
+        problem.a(i, j) = 0.9 * noise(i, j) / std::max(1.0, std::abs(noise(i, j)));
+      problem.a(i, i) = i == 0 ? Complex(1.99, 1.99) : 1.001;
+      problem.b(i, 0) = i == 0 ? 1.7 : 0;
+    }
+    // Nearly singular, through one entry: changing it by −1 / (A⁻¹)₁₀ would make it so.
+    const Complex inverse = find_answer(problem.factored(), problem.b).x(1, 0) / 1.7;
+    problem.a(0, 1) -= (1 + std::ldexp(1.0, -42 - int(seed / 4 % 4))) / inverse;
+    const Answer<Complex> answer = find_answer(problem.factored(), problem.b);
+    ++(answer.verdict == Verdict::solved ? solved : refused);
+    if (answer.verdict != Verdict::solved) continue;
+    const BackwardErrors errors = problem.errors_of(answer.x);
+    EXPECT_LE(std::max(errors.relative_residual, errors.relative_residual_2), 0.01) << seed;
+  }
+  EXPECT_GT(std::min(solved, refused), 1000);
+}
+
 TEST(ComplexAnswer, EntriesAtTheEdgesOfTheRangeAreSolvedForWithFewRightHandSidesOrMany) {
   for (const char* family : {"huge", "near-overflow", "tiny", "subnormal", "scaled-both", "extreme-rows",
                              "wide-entries", "graded", "lower-triangular", "dam"}) {
