@@ -52,6 +52,10 @@ std::vector<pb::Attempt> rungs_of(const pb::Job& job) {
   if (smaller < first) rungs.push_back(rung(pb::FP64, smaller, false));
   rungs.push_back(rung(pb::FP64, smaller, true));
   rungs.push_back(rung(pb::FP64, smallest, true));
+  // Factors in A's scales serve later jobs of either kind, and mostly do. Those that have the last word must
+  // be in the scales of the equations.
+  for (pb::Attempt& each : rungs)
+    each.set_scaled_for_transpose(job.options().transpose() && each.precision() == pb::FP64);
   return rungs;
 }
 
@@ -106,6 +110,16 @@ std::optional<pb::Attempt> low_rank_after(const pb::Job& job, const pb::Attempt&
   return std::nullopt;
 }
 
+// If nothing else can serve a transposed job, the low-rank ladder begins again in its equations' scales.
+std::optional<pb::Attempt> low_rank_in_best_scales(const pb::Job& job, const pb::Attempt& last) {
+  const bool fell_short = last.outcome() != "checkpoint_lost" && last.outcome() != "out_of_memory";
+  const bool rescales =
+      job.options().transpose() && !last.scaled_for_transpose() && fell_short && !may_go_dense(job);
+  auto next = rescales ? low_rank_rung(job, first_tile(job), kAccuracies[0]) : low_rank_after(job, last);
+  if (next) next->set_scaled_for_transpose(rescales || last.scaled_for_transpose());
+  return next;
+}
+
 }  // namespace
 
 bool may_go_dense(const pb::Job& job) { return !only_low_rank(job) && !job.too_large_for_dense(); }
@@ -127,7 +141,7 @@ std::optional<pb::Attempt> next_attempt(const pb::Job& job, bool compressible) {
   if (low_rank.empty() && (compressible || only_low_rank(job)))
     return low_rank_rung(job, first_tile(job), kAccuracies[0]);
   if (!low_rank.empty() && dense.empty()) {
-    const auto again = low_rank_after(job, *low_rank.back());
+    const auto again = low_rank_in_best_scales(job, *low_rank.back());
     if (again || only_low_rank(job)) return again;
   }
   auto rungs = rungs_of(job);
@@ -152,6 +166,7 @@ pb::Attempt first_attempt(const pb::Job& job, pb::Method method) {
 }
 
 bool may_reuse(const pb::Job& job, const pb::Attempt& earlier) {
+  if (earlier.scaled_for_transpose() && !job.options().transpose()) return false;
   if (job.options().fp64_only() && earlier.precision() != pb::FP64) return false;
   if (job.options().has_method() && job.options().method() != earlier.method()) return false;
   const Index width = earlier.method() == pb::LOW_RANK ? first_tile(job) : first_panel_width(job);

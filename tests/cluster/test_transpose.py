@@ -7,7 +7,8 @@ import numpy as np
 import pytest
 from common import BAD_INPUT, TAKEN, Example, new_id
 
-from farsolve_lab import Cluster, System
+from farsolve_lab import Cluster, Json, System
+from farsolve_lab.system import EPSILON, Array
 
 ON_ALL_SITES = 32  # a panel width
 
@@ -25,6 +26,49 @@ def test_an_adjoint_problem_reuses_the_matrix_and_its_factors(
 
     cluster.ask("solve", system.b, matrix_of=job["id"], output=system.x)
     system.check()
+
+
+def in_mixed_units(name: str) -> tuple[Array, Array]:
+    """The equations' matrix, and their loads."""
+    if name == "diagonal":
+        return np.diag([1e-170, 1e170]), np.array([1e-170, 1e170])
+    if name == "extreme":
+        return np.array([[1.7e308, 1.7e308], [5e-324, -5e-324]]), np.array([1.0, 0])
+    n, random = 8 if name == "kernel" else 150, np.random.default_rng(1)
+    if name == "kernel":
+        units = np.where(np.isin(np.arange(n), [0, 2]), 1, 1e-20)
+        return units[:, None] * np.exp(-3.0 * (np.arange(n)[:, None] - np.arange(n)) ** 2), np.eye(n)[3]
+    a = 4 * np.eye(n) - np.eye(n, k=1) - np.eye(n, k=-1)
+    if name == "one-large":
+        a[n // 2] *= 1e20
+        return a, a @ np.ones(n)
+    a = a * np.exp(1j * random.standard_normal((n, n))) * 10 ** random.uniform(-40, 40, (n, 1))
+    return a, a @ random.standard_normal((n, 20))
+
+
+def check_report(system: System, job: Json) -> None:
+    errors = system.check()
+    assert job["backward_error"] == pytest.approx(errors.normwise, abs=4 * EPSILON)
+    assert errors.guarded - 4 * EPSILON <= job["componentwise_error"] <= errors.bound
+
+
+@pytest.mark.parametrize("method", ["dense", "low-rank"])
+@pytest.mark.parametrize("name", ["kernel", "diagonal", "extreme", "one-large", "complex"])
+def test_equations_in_mixed_units_fare_as_if_uploaded_as_they_stand(
+        cluster: Cluster, scratch: Path, name: str, method: str) -> None:
+    a, b = in_mixed_units(name)
+    system, stored = System.of(scratch / "direct", a, b), System.of(scratch / "stored", a.conj().T.copy(), b)
+    direct = cluster.solve(system, method=method)
+    first = cluster.ask("solve", stored.a, stored.b, output=system.x, method=method, transpose=True,
+                        conjugate=True)
+    check_report(system, first)
+    assert 0.1 < first["condition_estimate"] / direct["condition_estimate"] < 10
+
+    again = cluster.ask("solve", stored.b, matrix_of=first["id"], output=system.x, transpose=True,
+                        conjugate=True)
+    check_report(system, again)
+    if cluster.run("solve", stored.b, matrix_of=first["id"], output=stored.x).code == 0:
+        stored.check()
 
 
 def test_an_id_is_bound_to_the_transposition(cluster: Cluster, example: Example) -> None:

@@ -239,7 +239,11 @@ class Coordinator {
     job_journal.attempt().set_outcome(attempt_failure.outcome);
     job_journal.attempt().set_detail(attempt_failure.detail);
     // Factors that have lain in memory since another job do not get the last word.
-    if (attempt_failure.final && !job_journal.attempt().reused_factors())
+    // Nor do those that an earlier release began in A's scales for a transposed job.
+    const pb::Attempt& attempt = job_journal.attempt();
+    const bool in_other_scales = attempt.precision() == pb::FP64 &&
+                                 attempt.scaled_for_transpose() != job_journal.job().options().transpose();
+    if (attempt_failure.final && !attempt.reused_factors() && !in_other_scales)
       return end(job_journal, pb::FAILED, attempt_failure.detail);
     job_journal.save();
   }

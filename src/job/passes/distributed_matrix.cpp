@@ -108,9 +108,9 @@ void DistributedMatrix::check_all_read(const wire::InputRead& read) const {
            "every part is read once");
 }
 
-wire::InputPass DistributedMatrix::adjoint_request() const {
+wire::InputPass DistributedMatrix::request_for_survivors(wire::InputPass::Task task) const {
   const auto is_left = [this](WorkerId worker) { return !peers_.is_lost(worker); };
-  wire::InputPass request = request_for(wire::InputPass::MULTIPLY_ADJOINT);
+  wire::InputPass request = request_for(task);
   auto& workers = *request.mutable_workers();
   workers.erase(std::stable_partition(workers.begin(), workers.end(), is_left), workers.end());
   for (const PlacedPart& part : parts_) {
@@ -126,28 +126,52 @@ wire::InputPass DistributedMatrix::adjoint_request() const {
 }
 
 // The sums are added up on their way, so a pass that loses a worker begins again without it.
-template <numeric::Entry E>
-numeric::Products<E> DistributedMatrix::multiply_adjoint(View<const E> y) {
-  for (;; probe("solve.repeated_adjoint_pass")) {
-    const wire::InputPass request = adjoint_request();
-    std::optional<numeric::Products<E>> sums;
+void DistributedMatrix::sum_over_rows(wire::InputPass::Task task,
+                                      const std::function<void(wire::InputPass)>& run) {
+  for (bool done = false;; probe("solve.repeated_adjoint_pass")) {
+    const wire::InputPass request = request_for_survivors(task);
     const auto add_up = [&] {
-      const Status status = capture([&] {
-        const auto done = pass(request, Matrix<E>::copy_of(y).buffer()).message;
-        check_all_read(done);
-        sums = fetch_sums<E>(peers_, peers_.self(), stream_.epoch, done, y);
-      });
+      const Status status = capture([&] { run(request); });
       if (!status) sleep_for(kTimeToGiveUp);
       status.value();
+      done = true;
     };
     race({add_up, [&] { peers_.await_loss_among(request.workers()); }}).value();
-    if (sums) return *sums;
+    if (done) return;
   }
 }
 
-template numeric::Products<double> DistributedMatrix::multiply_adjoint(View<const double>);
+template <numeric::Entry E>
+numeric::Products<E> DistributedMatrix::multiply_adjoint(const numeric::Scaling& scaling, View<const E> y) {
+  numeric::Products<E> sums;
+  sum_over_rows(wire::InputPass::MULTIPLY_ADJOINT, [&](wire::InputPass request) {
+    request.set_scaling(std::string(encode(scaling).view()));
+    const auto done = pass(request, Matrix<E>::copy_of(y).buffer()).message;
+    check_all_read(done);
+    sums = fetch_sums<E>(peers_, peers_.self(), stream_.epoch, done, y);
+  });
+  return sums;
+}
+
+template numeric::Products<double> DistributedMatrix::multiply_adjoint(const numeric::Scaling&,
+                                                                       View<const double>);
 template numeric::Products<numeric::Complex> DistributedMatrix::multiply_adjoint(
-    View<const numeric::Complex>);
+    const numeric::Scaling&, View<const numeric::Complex>);
+
+numeric::TransposedScaling DistributedMatrix::equilibrate_transpose() {
+  numeric::ColumnSizes columns(shape_.n);
+  sum_over_rows(wire::InputPass::MEASURE_COLUMNS, [&](const wire::InputPass& request) {
+    const With<wire::InputRead> done = pass(request);
+    check_all_read(done.message);
+    columns = numeric::ColumnSizes::decode(shape_.n, done.payload);
+  });
+  std::vector<numeric::RowSize> rows(shape_.n);
+  read_parts(wire::ReadParts::MEASURE_ROWS, encode(columns.scaling()), sizeof(numeric::RowSize),
+             [&](Index part, const Buffer& sizes) {
+               std::ranges::copy(sizes.as<const numeric::RowSize>(), &rows[shape_.first_row(part)]);
+             });
+  return {columns, rows};
+}
 
 template <numeric::Entry E>
 numeric::Products<E> DistributedMatrix::multiply(View<const E> x) {

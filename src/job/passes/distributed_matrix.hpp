@@ -3,6 +3,7 @@
 #include "job/group/worker_group.hpp"
 #include "job/passes/hedged_pass.hpp"
 #include "matrix/stored_rows.hpp"
+#include "numeric/transposed_scaling.hpp"
 
 namespace farsolve::job {
 
@@ -34,11 +35,14 @@ class DistributedMatrix {
   template <numeric::Entry E>
   numeric::Products<E> multiply(numeric::View<const E> x);
   template <numeric::Entry E>
-  numeric::Products<E> multiply_adjoint(numeric::View<const E> y);
+  numeric::Products<E> multiply_adjoint(const numeric::Scaling& scaling, numeric::View<const E> y);
+  // In two passes. The matrix must have no flaw.
+  numeric::TransposedScaling equilibrate_transpose();
 
  private:
   std::vector<WorkerId> main_readers() const;
-  wire::InputPass adjoint_request() const;
+  wire::InputPass request_for_survivors(wire::InputPass::Task task) const;
+  void sum_over_rows(wire::InputPass::Task task, const std::function<void(wire::InputPass)>& run);
   void check_all_read(const wire::InputRead& read) const;
 
   Peers& peers_;

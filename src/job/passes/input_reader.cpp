@@ -9,6 +9,7 @@
 #include "numeric/low_rank/ordering/neighbours.hpp"
 #include "numeric/low_rank/panel.hpp"
 #include "numeric/refinement/adjoint_products.hpp"
+#include "numeric/transposed_scaling.hpp"
 
 namespace farsolve::job {
 namespace {
@@ -43,6 +44,12 @@ Buffer merge_equilibrations(Index n, const std::vector<Buffer>& encoded) {
   return all.encode();
 }
 
+Buffer merge_column_sizes(Index n, const std::vector<Buffer>& encoded) {
+  numeric::ColumnSizes all(n);
+  for (const Buffer& one : encoded) all.add(numeric::ColumnSizes::decode(n, one));
+  return all.encode();
+}
+
 }  // namespace
 
 InputReader::InputReader(const Services& services, Peers& peers, Epoch epoch, matrix::StoredRows rows,
@@ -64,8 +71,12 @@ With<wire::InputRead> InputReader::pass(const wire::InputPass& request, const Bu
   const auto branches = branches_of(request, peers_);
   const Index count = std::ssize(branches) + 1;
   std::vector<With<wire::InputRead>> results(count);
+  const auto own_share = [&] {
+    return request.task() == wire::InputPass::MEASURE_COLUMNS ? measure_columns(request)
+                                                              : load_(request, payload);
+  };
   for_each_index(count, count, [&](Index i) {
-    results[i] = i == std::ssize(branches) ? load_(request, payload) : pass_on(request, branches[i], payload);
+    results[i] = i == std::ssize(branches) ? own_share() : pass_on(request, branches[i], payload);
   }).value();
   return combine(request.task(), results);
 }
@@ -88,6 +99,8 @@ With<wire::InputRead> InputReader::combine(wire::InputPass::Task task,
   offload(Lane::compute, [&, n = rows_.shape().n] {
     if (task == wire::InputPass::EQUILIBRATE)
       return void(combined.payload = merge_equilibrations(n, payloads));
+    if (task == wire::InputPass::MEASURE_COLUMNS)
+      return void(combined.payload = merge_column_sizes(n, payloads));
     if (task != wire::InputPass::EQUILIBRATE_TWICE) return;
     std::array<std::vector<Buffer>, 2> halves;
     for (const Buffer& payload : payloads) {
@@ -108,6 +121,7 @@ Buffer InputReader::read_parts(const wire::ReadParts& request, const Buffer& pay
   const auto read = [&] {
     const Buffer shared = broadcast_.receive(request.shared(), payload);
     results = with_entry(rows_.shape().dtype, [&]<class E>(E) {
+      if (request.task() == wire::ReadParts::MEASURE_ROWS) return measure_rows<E>(rows, shared);
       return request.task() == wire::ReadParts::MULTIPLY
                  ? multiply<E>(rows, shared, request.shared().stream())
                  : find_neighbours<E>(rows, shared);
@@ -150,6 +164,36 @@ InputReader::Results InputReader::find_neighbours(const matrix::StoredRows& rows
   return results;
 }
 
+template <numeric::Entry E>
+InputReader::Results InputReader::measure_rows(const matrix::StoredRows& rows,
+                                               const Buffer& encoded_scaling) const {
+  const numeric::Scaling scaling = decode_scaling(encoded_scaling.view(), rows.shape().n);
+  Results results;
+  rows.for_each_part([&](const matrix::Part& part) {
+    const Buffer bytes = rows.read(part);
+    const numeric::RowBlock<E> block = rows.rows_in<E>(bytes);
+    const Buffer sizes = results[part.index] = Buffer::allocate(block.rows * Bytes(sizeof(numeric::RowSize)));
+    offload(Lane::compute, [&] { numeric::measure_rows(scaling, block, sizes.as<numeric::RowSize>()); });
+  });
+  return results;
+}
+
+With<wire::InputRead> InputReader::measure_columns(const wire::InputPass& request) const {
+  numeric::ColumnSizes sizes(rows_.shape().n);
+  With<wire::InputRead> found;
+  Semaphore measuring(1);
+  rows_with(request.orphans()).for_each_part([&](const matrix::Part& part) {
+    const Buffer bytes = rows_.read(part);
+    const auto permit = measuring.acquire();
+    offload(Lane::compute, [&] {
+      with_entry(rows_.shape().dtype, [&]<class E>(E) { sizes.add(rows_.rows_in<E>(bytes)); });
+    });
+    found.message.add_parts(part.index);
+  });
+  offload(Lane::compute, [&] { found.payload = sizes.encode(); });
+  return found;
+}
+
 matrix::StoredRows InputReader::rows_with(const wire::PlacedParts& orphans) const {
   std::vector<matrix::Part> parts = rows_.parts();
   for (const auto& orphan : orphans.parts()) {
@@ -162,8 +206,7 @@ matrix::StoredRows InputReader::rows_with(const wire::PlacedParts& orphans) cons
 // worker's memory does not grow with the number of its branches.
 template <numeric::Entry E>
 wire::InputRead InputReader::multiply_adjoint(const wire::InputPass& request, const Buffer& y_bytes) {
-  validate(scaling_.has_value(), "the input is loaded before it is multiplied");
-  const numeric::Scaling scaling = *scaling_;
+  const numeric::Scaling scaling = decode_scaling(request.scaling(), rows_.shape().n);
   const Matrix<E> y(y_bytes, rows_.shape().n, y_bytes.size() / rows_.shape().row_size());
   using Sums = numeric::AdjointProducts<E>;
   std::optional<Sums> sums;

@@ -53,6 +53,9 @@ class InputReader {
   template <numeric::Entry E>
   Results find_neighbours(const matrix::StoredRows& rows, const Buffer& encoded_balancing) const;
   template <numeric::Entry E>
+  Results measure_rows(const matrix::StoredRows& rows, const Buffer& encoded_scaling) const;
+  With<wire::InputRead> measure_columns(const wire::InputPass& request) const;
+  template <numeric::Entry E>
   wire::InputRead multiply_adjoint(const wire::InputPass& request, const Buffer& y);
   matrix::StoredRows rows_with(const wire::PlacedParts& orphans) const;
   With<wire::InputRead> pass_on(wire::InputPass request, const std::vector<WorkerId>& branch,

@@ -144,10 +144,11 @@ class Worker::State {
   static Epoch epoch_of(const wire::Compress& request) { return request.shared().epoch(); }
   static Epoch epoch_of(const auto& request) { return request.epoch(); }
   static std::string span_name(const wire::InputPass& pass) {
-    return std::array{"equilibration and load", "load",         "", "scale columns",
-                      "transposed residual",    "equilibration"}[pass.task()];
+    return std::array{"equilibration and load", "load",         "", "scale columns", "transposed residual",
+                      "equilibration",          "equilibration"}[pass.task()];
   }
   static std::string span_name(const wire::ReadParts& pass) {
+    if (pass.task() == wire::ReadParts::MEASURE_ROWS) return "equilibration";
     return pass.task() == wire::ReadParts::MULTIPLY ? "residual" : "find neighbours";
   }
   static std::string span_name(const wire::Compress&) { return "compress"; }

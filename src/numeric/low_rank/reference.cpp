@@ -65,6 +65,16 @@ std::vector<std::vector<Buffer>> packed_skeletons(const LocalMatrix<E>& a, const
   return packed;
 }
 
+template <Entry E>
+Tiling tiling_of(const LocalMatrix<E>& a, const Scaling& for_search, Index width) {
+  const NeighbourSearch search(for_search);
+  std::vector<Neighbour> neighbours(a.n * kNeighbours);
+  pass_over(a, [&](Index, Index first, RowBlock<E> block) {
+    search.find(first, block, std::span(neighbours).subspan(first * kNeighbours, block.rows * kNeighbours));
+  });
+  return choose_tiling(neighbours, width);
+}
+
 }  // namespace
 
 template <Entry E>
@@ -166,17 +176,17 @@ Analysis analyse(const LocalMatrix<E>& a, Index width) {
   });
   for (Index part = 1; part < kMostParts; ++part)
     by_largest[0].add(by_largest[part]), by_sum[0].add(by_sum[part]);
-  const Scaling for_search = scaling_for_search(by_sum[0]);
-  const NeighbourSearch search(for_search);
-  std::vector<Neighbour> neighbours(a.n * kNeighbours);
-  pass_over(a, [&](Index, Index first, RowBlock<E> block) {
-    search.find(first, block, std::span(neighbours).subspan(first * kNeighbours, block.rows * kNeighbours));
-  });
-  return {by_largest[0].scaling(), by_sum[0].scaling(), choose_tiling(neighbours, width)};
+  return {by_largest[0].scaling(), by_sum[0].scaling(), tiling_of(a, scaling_for_search(by_sum[0]), width)};
+}
+
+template <Entry E>
+Analysis analyse(const LocalMatrix<E>& a, Index width, const TransposedScaling& scaling) {
+  return {scaling.of_stored, scaling.balancing, tiling_of(a, scaling.balancing, width)};
 }
 
 #define INSTANTIATE(E)                                                                                   \
   template struct LocalMatrix<E>;                                                                        \
+  template Analysis analyse(const LocalMatrix<E>&, Index, const TransposedScaling&);                     \
   template class ReferenceLu<E>;                                                                         \
   template std::vector<std::vector<PackedTiles>> compress_all<E>(const LocalMatrix<E>&, const Analysis&, \
                                                                  Accuracy);                              \

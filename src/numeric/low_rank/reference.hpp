@@ -4,6 +4,7 @@
 #include "numeric/low_rank/ordering/analysis.hpp"
 #include "numeric/low_rank/panel.hpp"
 #include "numeric/refinement/remote_system.hpp"
+#include "numeric/transposed_scaling.hpp"
 
 namespace farsolve::numeric::low_rank {
 
@@ -49,6 +50,9 @@ class ReferenceLu {
 
 template <Entry E>
 Analysis analyse(const LocalMatrix<E>& a, Index width);
+// In the scales of the transpose's equations.
+template <Entry E>
+Analysis analyse(const LocalMatrix<E>& a, Index width, const TransposedScaling& scaling);
 
 // The tiles of A, by block column and then by strip.
 template <Entry E>

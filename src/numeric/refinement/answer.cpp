@@ -40,7 +40,7 @@ Refinement<E> make_probe(const RemoteSystem<E>& system) {
   const Index n = system.n();
   Goal goal = kProbeGoal;
   if (system.low_precision()) goal.hopeless = kHopelessResidual * std::sqrt(n * kRealsIn<E> / 3.0);
-  return {{.c = random_vector<E>(n), .y = Vector<E>(n)}, goal};
+  return {{.c = random_vector<E>(n, system.seed), .y = Vector<E>(n)}, goal};
 }
 
 template <Entry E>
@@ -152,6 +152,10 @@ class Search {
     const double error = first.errors.scaled_normwise;
     const double roundoff = std::max(system_.factor_roundoff, kEpsilon / 2);
     sound_ = error <= 4 * double(b_.rows + 4) * roundoff && inverse_.scaled <= 1e6 * first.size;
+    if (system_.rescaled && !sound_) {
+      return refuse(Verdict::inaccurate,
+                    "The factors of A do not serve its transpose, whose equations have other scales.");
+    }
     if (condition < kSingularCondition) {
       if (converged || (sound_ && !system_.low_precision() && settles(probe_case))) return;
       // Rounding cannot stall refinement unless condition × error is near 1.

@@ -12,8 +12,8 @@ constexpr Index kWidth = 4;
 
 // Ones, and then random signs.
 template <Entry E>
-Matrix<E> starting_signs(Index n, Index width) {
-  std::mt19937_64 random(1);
+Matrix<E> starting_signs(Index n, Index width, std::uint64_t seed) {
+  std::mt19937_64 random(seed - 1);  // not the probe's
   const Matrix<E> signs(n, width);
   for (Index k = 0; k < width; ++k) {
     for (Index i = 0; i < n; ++i) signs(i, k) = k == 0 || random() % 2 == 0 ? 1 : -1;
@@ -63,7 +63,7 @@ HeavyLines<E> find_heavy_lines(const RemoteSystem<E>& system) {
   std::vector<Index> rows;
 
   // Where S⁻¹·signs is large, S⁻¹ has a heavy row. Its signs are the direction in which the 1-norm grows.
-  system.compute([&] { b = starting_signs<E>(n, width); });
+  system.compute([&] { b = starting_signs<E>(n, width, system.seed); });
   x = system.solve(Op::plain, b);
   system.compute([&] {
     rows = heaviest_rows<E>(x, col_exponents);

@@ -43,8 +43,8 @@ void add_multiple(Vector<E>& y, std::type_identity_t<E> factor, const Vector<E>&
 }  // namespace
 
 template <Entry E>
-Vector<E> random_vector(Index n) {
-  std::mt19937_64 random(2);
+Vector<E> random_vector(Index n, std::uint64_t seed) {
+  std::mt19937_64 random(seed);
   Vector<E> result(n);
   for (double& entry : as_reals(std::span(result))) entry = double(std::int64_t(random())) * 0x1p-63;
   return result;
@@ -260,7 +260,7 @@ bool Refinement<E>::finished(Index patience) const {
 
 #define INSTANTIATE(E)          \
   template class Refinement<E>; \
-  template Vector<E> random_vector<E>(Index);
+  template Vector<E> random_vector<E>(Index, std::uint64_t);
 FARSOLVE_FOR_EACH_ENTRY(INSTANTIATE)
 
 }  // namespace farsolve::numeric

@@ -16,9 +16,9 @@ struct Goal {
   double soft_stiffness = -1;  // stop here unless the last step gained
 };
 
-// Always the same, with parts between −1 and 1.
+// With parts between −1 and 1.
 template <Entry E>
-Vector<E> random_vector(Index n);
+Vector<E> random_vector(Index n, std::uint64_t seed);
 
 struct RefinementStep {
   Errors errors;

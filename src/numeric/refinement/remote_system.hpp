@@ -46,6 +46,11 @@ struct RemoteSystem {
   // same.
   std::function<void(const std::function<Matrix<E>()>& iterates)> before_pass = {};
   Matrix<E> start = {};
+  // Of the probe and the condition estimate. A matrix can be made to fool any one seed, so it is drawn after
+  // the matrix is fixed.
+  std::uint64_t seed = 2;
+  // The factors were computed in other scales, in which their errors may be small, and yet large in these.
+  bool rescaled = false;
 
   Index n() const { return std::ssize(scaling.row_exponents); }
   Index rhs_of(Index column) const { return first_rhs + column / columns_per_rhs; }

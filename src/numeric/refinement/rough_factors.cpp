@@ -31,7 +31,7 @@ Goal probe_goal(double typical_stiffness) {
 template <Entry E>
 Matrix<E> weakest_left_vectors(const RemoteSystem<E>& system) {
   const Index n = system.n(), width = std::min(kMostNullVectors, n);
-  const Vector<E> start = random_vector<E>(n * width);
+  const Vector<E> start = random_vector<E>(n * width, system.seed);
   return system.solve(Op::adjoint, system.solve(Op::plain, {start.data(), n, width, n}));
 }
 
@@ -76,8 +76,9 @@ RoughFindings refine_with_rough_factors(const RemoteSystem<E>& system, const Gat
                                         std::vector<Refinement<E>>& batch) {
   const Index n = system.n(), probe = std::ssize(batch);
   Matrix<E> magnified;
-  system.compute(
-      [&] { batch.emplace_back(Trial<E>{.c = Vector<E>(n), .y = random_vector<E>(n)}, kProbeGoal); });
+  system.compute([&] {
+    batch.emplace_back(Trial<E>{.c = Vector<E>(n), .y = random_vector<E>(n, system.seed)}, kProbeGoal);
+  });
   system.both([&] { Refinement<E>::refine(system, gate, batch, 1); },
               [&] { magnified = most_magnified_rhs(system); });
   batch[probe].set_goal(probe_goal(batch[probe].steps()[0].errors.stiffness));

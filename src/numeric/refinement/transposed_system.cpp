@@ -3,36 +3,38 @@
 namespace farsolve::numeric {
 namespace {
 
-// C·Aᵀ·R = (C·2ᵐ)·Aᵀ·(R/2ᵐ). The gate expects the least of the columns' exponents to be zero, as in any
-// Scaling.
-Scaling exchange_rows_and_columns(const Scaling& scaling) {
-  const int least = std::ranges::min(scaling.row_exponents);
-  Scaling exchanged{.row_exponents = scaling.col_exponents, .col_exponents = scaling.row_exponents};
-  for (int& exponent : exchanged.row_exponents) exponent += least;
-  for (int& exponent : exchanged.col_exponents) exponent -= least;
-  return exchanged;
+std::vector<Wide> quotients(std::span<const int> exponents, std::span<const int> of_divisors) {
+  std::vector<Wide> powers;
+  for (std::size_t i = 0; i < exponents.size(); ++i)
+    powers.push_back(wide_power_of_two(exponents[i] - of_divisors[i]));
+  return powers;
 }
 
-// ‖Sᵀ‖₁ = ‖S‖∞ is the largest entry of R·|A|·(C·1). The unit keeps C·1 within FP64's range.
+// diag(after)·op(S)⁻¹·diag(before)·B. In between, each column is kept near 1.
 template <Entry E>
-double largest_row_sum(const RemoteSystem<E>& system) {
-  const std::vector<int>& exponents = system.scaling.col_exponents;
-  const int unit = std::min(0, 1000 - std::ranges::max(exponents));
-  const Matrix<E> x(system.n(), 1);
-  for (Index j = 0; j < x.rows; ++j) x(j, 0) = std::ldexp(1.0, exponents[j] + unit);
-  return std::ldexp(max_abs<double>(system.multiply(x).absolute_sum), -unit);
-}
-
-// ‖Aᵀ‖∞ is the largest entry of |A|ᵀ·1, which is R'⁻¹·|S|ᵀ·C'⁻¹·1 for the exchanged scaling R' and C'.
-template <Entry E>
-Wide largest_column_sum(const Scaling& exchanged, const MultiplyAdjoint<E>& multiply_adjoint) {
-  const Matrix<E> y(std::ssize(exchanged.col_exponents), 1);
-  for (Index i = 0; i < y.rows; ++i) y(i, 0) = std::ldexp(1.0, -exchanged.col_exponents[i]);
-  const Matrix<double> sums = multiply_adjoint(y).absolute_sum;
-  Wide largest = 0;
-  for (Index j = 0; j < y.rows; ++j)
-    largest = std::max(largest, sums(j, 0) * wide_power_of_two(-exchanged.row_exponents[j]));
-  return largest;
+Matrix<E> solve_rescaled(const RemoteSystem<E>& system, Op op, std::span<const Wide> before,
+                         std::span<const Wide> after, View<const E> b) {
+  Matrix<E> scaled;
+  std::vector<Wide> units;
+  system.compute([&] {
+    scaled = Matrix<E>(b.rows, b.cols);
+    for (Index k = 0; k < b.cols; ++k) {
+      Wide largest = 0;
+      for (Index i = 0; i < b.rows; ++i) largest = std::max(largest, modulus(b(i, k)) * before[i]);
+      units.push_back(std::isnormal(largest) ? wide_power_of_two(std::ilogb(largest)) : 1);
+      const Wide per_unit = 1 / units[k];
+      for (Index i = 0; i < b.rows; ++i) scaled(i, k) = E(widened(b(i, k)) * (before[i] * per_unit));
+    }
+  });
+  const Matrix<E> solved = system.solve(op, scaled);
+  require(solved.rows == b.rows && solved.cols == b.cols, "a solve keeps the shape");
+  system.compute([&] {
+    scaled = Matrix<E>(b.rows, b.cols);
+    for (Index k = 0; k < b.cols; ++k) {
+      for (Index i = 0; i < b.rows; ++i) scaled(i, k) = E(widened(solved(i, k)) * (after[i] * units[k]));
+    }
+  });
+  return scaled;
 }
 
 template <Entry E>
@@ -45,20 +47,20 @@ Matrix<E> unscaled(View<const E> x, std::span<const int> exponents) {
 }
 
 template <Entry E>
-RemoteSystem<E> adjoint_system(const RemoteSystem<E>& system, const MultiplyAdjoint<E>& multiply_adjoint) {
+RemoteSystem<E> adjoint_system(const RemoteSystem<E>& system, const Scaling& scaling,
+                               const MultiplyAdjoint<E>& multiply_adjoint) {
   RemoteSystem<E> adjoint = system;
-  Scaling& scaling = adjoint.scaling = exchange_rows_and_columns(system.scaling);
-  Wide norm_inf = 0;
-  system.both([&] { scaling.norm1 = largest_row_sum(system); },
-              [&] { norm_inf = largest_column_sum(scaling, multiply_adjoint); });
-  validate(std::isnormal(norm_inf) && std::isnormal(scaling.norm1), "a matrix that was factored has norms");
-  scaling.norm_inf_exponent = std::ilogb(norm_inf);
-  scaling.norm_inf = double(norm_inf * wide_power_of_two(-scaling.norm_inf_exponent));
-
-  adjoint.solve = [solve = system.solve](Op op, View<const E> b) {
-    return solve(op == Op::plain ? Op::adjoint : Op::plain, b);
+  adjoint.scaling = scaling;
+  adjoint.rescaled = system.scaling.col_exponents != scaling.row_exponents ||
+                     system.scaling.row_exponents != scaling.col_exponents;
+  // The factors are of S = R·A·C. For T = R'·Aᴴ·C', T⁻¹ = (R/C')·S⁻ᴴ·(C/R').
+  adjoint.solve = [system, equations = quotients(system.scaling.col_exponents, scaling.row_exponents),
+                   unknowns = quotients(system.scaling.row_exponents, scaling.col_exponents)](
+                      Op op, View<const E> b) {
+    return op == Op::plain ? solve_rescaled<E>(system, Op::adjoint, equations, unknowns, b)
+                           : solve_rescaled<E>(system, Op::plain, unknowns, equations, b);
   };
-  // R'·Aᴴ·x = Sᴴ·(C'⁻¹·x)
+  // R'·Aᴴ·x = T·(C'⁻¹·x)
   adjoint.multiply = [multiply_adjoint, compute = system.compute,
                       exponents = scaling.col_exponents](View<const E> x) {
     Matrix<E> y;
@@ -93,17 +95,17 @@ RemoteSystem<Complex> conjugate_system(RemoteSystem<Complex> system) {
 }  // namespace
 
 template <Entry E>
-RemoteSystem<E> transposed_system(const RemoteSystem<E>& system, Transposition transposition,
-                                  const MultiplyAdjoint<E>& multiply_adjoint) {
-  RemoteSystem<E> adjoint = adjoint_system(system, multiply_adjoint);
+RemoteSystem<E> transposed_system(const RemoteSystem<E>& system, const Scaling& scaling,
+                                  Transposition transposition, const MultiplyAdjoint<E>& multiply_adjoint) {
+  RemoteSystem<E> adjoint = adjoint_system(system, scaling, multiply_adjoint);
   if constexpr (std::same_as<E, Complex>) {
     if (transposition == Transposition::plain) return conjugate_system(std::move(adjoint));
   }
   return adjoint;
 }
 
-#define INSTANTIATE(E)                                                              \
-  template RemoteSystem<E> transposed_system(const RemoteSystem<E>&, Transposition, \
+#define INSTANTIATE(E)                                                                              \
+  template RemoteSystem<E> transposed_system(const RemoteSystem<E>&, const Scaling&, Transposition, \
                                              const MultiplyAdjoint<E>&);
 FARSOLVE_FOR_EACH_ENTRY(INSTANTIATE)
 

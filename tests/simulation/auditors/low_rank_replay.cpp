@@ -11,8 +11,11 @@ using namespace numeric::low_rank;
 LowRankReplay::LowRankReplay(const System& system, const pb::Attempt& attempt)
     : dtype_(attempt.dtype()), accuracy_(job::low_rank::accuracy_of(attempt)) {
   job::with_entry(dtype_, [&]<class E>(E) {
-    const auto a = LocalMatrix<E>::of({system.a.as<const E>().data(), system.n, system.n});
-    const Analysis analysis = analyse(a, attempt.panel_width());
+    const numeric::RowBlock<E> rows{system.a.as<const E>().data(), system.n, system.n};
+    const auto a = LocalMatrix<E>::of(rows);
+    const Analysis analysis = attempt.scaled_for_transpose()
+                                  ? analyse(a, attempt.panel_width(), numeric::TransposedScaling::of(rows))
+                                  : analyse(a, attempt.panel_width());
     tiling_ = std::make_shared<Tiling>(analysis.tiling);
     columns_ = compress_all(a, analysis, accuracy_);
   });

@@ -163,7 +163,8 @@ std::vector<wire::TileState> DenseRun::prepare() {
     *request.mutable_log() = winners_since(plan_.log, known);
     request.set_known_fingerprint(plan_.log.fingerprint(known));
     request.set_self(worker);
-    request.set_wants_scaling(!carried_.scaling && worker == worker_group_.peers().self());
+    request.set_wants_scaling(!carried_.scaling && !common.attempt().scaled_for_transpose() &&
+                              worker == worker_group_.peers().self());
     assign(request.mutable_parts(), parts[worker]);
     if (!plan_.snapshots.empty()) assign(request.mutable_snapshots(), plan_.snapshots[worker]);
     if (!plan_.migrations.empty()) assign(request.mutable_migrations(), plan_.migrations[worker]);
@@ -187,10 +188,16 @@ std::optional<AttemptFailure> DenseRun::load(const std::vector<wire::TileState>&
   for (const wire::TileState& tile : restarted) {
     if (history_of(tile) == 0) empty.push_back(tile.number());
   }
-  if (!carried_.scaling) carried_.scaling = system_.equilibrate(empty);
+  // In the transpose's scales, the first pass only looks for flaws, and can fill no tile.
+  const bool fills = !job_journal_.attempt().scaled_for_transpose();
+  if (!carried_.scaling) carried_.scaling = system_.equilibrate(fills ? empty : std::vector<Index>());
   if (auto attempt_failure = flaw_in(*carried_.scaling)) return attempt_failure;
-  system_.load(*carried_.scaling, empty);
+  system_.load(scaling(), empty);
   return std::nullopt;
+}
+
+const numeric::Scaling& DenseRun::scaling() {
+  return job_journal_.attempt().scaled_for_transpose() ? transposed_scaling().of_stored : *carried_.scaling;
 }
 
 std::optional<EpochRun::Ending> DenseRun::factor(const std::vector<wire::TileState>& restarted) {
@@ -223,7 +230,7 @@ EpochRun::Ending DenseRun::refine() {
   got_ready_.wait([this] { return fetched_; });
   const lu::PanelLog& log = tracker_.log();
   const numeric::Findings answer = with_entry(job_journal_.attempt().dtype(), [&]<class E>(E) {
-    return find_answer(system_.as_remote<E>(*carried_.scaling, log), log.fingerprint(log.steps()));
+    return find_answer(system_.as_remote<E>(scaling(), log), log.fingerprint(log.steps()));
   });
   got_ready_.wait([this] { return gathered_; });
   if (auto attempt_failure = doomed(job_journal_.attempt(), tracker_.growth())) return *attempt_failure;

@@ -32,6 +32,7 @@ class DenseRun final : public EpochRun {
   wire::Prepare common_plan() const;
   std::vector<wire::TileState> prepare();
   std::optional<AttemptFailure> load(const std::vector<wire::TileState>& restarted);
+  const numeric::Scaling& scaling();  // of the tiles
   std::optional<Ending> factor(const std::vector<wire::TileState>& restarted);
   Ending factor_and_refine(const std::vector<wire::TileState>& restarted);
   AttemptFailure get_ready_to_refine();

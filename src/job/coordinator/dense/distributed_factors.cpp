@@ -33,7 +33,7 @@ Buffer DistributedFactors::pass(wire::InputPass::Task task, Buffer payload,
 
 numeric::Scaling DistributedFactors::equilibrate(const std::vector<Index>& empty_tiles) {
   const Buffer equilibration = pass(wire::InputPass::EQUILIBRATE, {}, empty_tiles);
-  equilibrated_ = true;
+  equilibrated_ = !empty_tiles.empty();
   numeric::Scaling scaling;
   offload(Lane::compute,
           [&] { scaling = numeric::Equilibration::decode(layout_.n(), equilibration).scaling(); });

@@ -100,6 +100,11 @@ void EpochRun::enter_phase(const char* phase) {
 
 void EpochRun::count_pass() { job_journal_.attempt().set_passes(job_journal_.attempt().passes() + 1); }
 
+const numeric::TransposedScaling& EpochRun::transposed_scaling() {
+  if (!carried_.transposed_scaling) carried_.transposed_scaling = matrix_.equilibrate_transpose();
+  return *carried_.transposed_scaling;
+}
+
 void EpochRun::fetch_right_hand_sides() {
   if (job_journal_.attempt().reused_factors()) certificate_ = certificate_from(services_, job_journal_.job());
   if (!carried_.rhs) carried_.rhs.emplace(services_, job_journal_.job());
@@ -115,14 +120,17 @@ numeric::Findings EpochRun::find_answer(numeric::RemoteSystem<E> remote, std::ui
   carried_.reply_cache.assist(remote);
   if (job.options().transpose()) {
     using numeric::Transposition;
-    const auto multiply = [this](numeric::View<const E> y) {
-      return count_pass(), matrix_.multiply_adjoint(y);
+    const numeric::TransposedScaling& scaling = transposed_scaling();
+    const auto multiply = [this, &scaling](numeric::View<const E> y) {
+      return count_pass(), matrix_.multiply_adjoint(scaling.of_stored, y);
     };
     remote = numeric::transposed_system<E>(
-        remote, job.options().conjugate() ? Transposition::conjugate : Transposition::plain,
+        remote, scaling.of_transpose,
+        job.options().conjugate() ? Transposition::conjugate : Transposition::plain,
         carried_.reply_cache.assisted<E>("multiply adjoint", multiply));
   }
   remote.certificate = certificate_;
+  remote.seed = job_journal_.attempt().factors();  // drawn after the commit, and the same in every epoch
   return carried_.rhs->solve(remote, job, carried_.reply_cache, helpers);
 }
 

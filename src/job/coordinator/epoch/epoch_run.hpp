@@ -27,8 +27,10 @@ struct Carried {
   Paces paces;  // that the next epoch is to balance
   Index moves = 0;
   std::optional<numeric::Scaling> scaling;
+  std::optional<numeric::TransposedScaling> transposed_scaling;
   std::optional<numeric::low_rank::Analysis> analysis;
   Index analysis_width = 0;
+  bool analysis_for_transpose = false;
   ReplyCache reply_cache;
   std::optional<RightHandSides> rhs;
 };
@@ -73,6 +75,8 @@ class EpochRun {
 
   JobLog log() const { return {job_journal_.job().id(), job_journal_.epoch()}; }
   void enter_phase(const char* phase);
+  // The matrix must have no flaw, and its parts must have readers.
+  const numeric::TransposedScaling& transposed_scaling();
   void fetch_right_hand_sides();
   // After that. `factors` need only be able to solve. `history` names their pivots.
   template <numeric::Entry E>

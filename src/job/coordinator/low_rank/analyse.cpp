@@ -57,4 +57,11 @@ std::variant<Analysis, AttemptFailure> analyse(DistributedMatrix& matrix, Index 
   return analysis;
 }
 
+Analysis analyse(DistributedMatrix& matrix, Index width, const numeric::TransposedScaling& scaling) {
+  Analysis analysis{scaling.of_stored, scaling.balancing};
+  const std::vector<Neighbour> neighbours = find_neighbours(matrix, scaling.balancing);
+  offload(Lane::compute, [&] { analysis.tiling = choose_tiling(neighbours, width); });
+  return analysis;
+}
+
 }  // namespace farsolve::job::low_rank

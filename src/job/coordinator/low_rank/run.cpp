@@ -208,11 +208,12 @@ void Run::record_recovery(const Fault& fault, Index step_before) {
 std::optional<AttemptFailure> Run::obtain_analysis() {
   const Index n = job_journal_.job().n(), width = job_journal_.attempt().panel_width();
   const PanelDigest origin = history_.origin();
-  const bool carried =
-      carried_.analysis && (origin == 0 ? carried_.analysis_width == width : origin == origin_of(tiling()));
+  const bool for_transpose = job_journal_.attempt().scaled_for_transpose();
+  const bool carried = carried_.analysis && carried_.analysis_for_transpose == for_transpose &&
+                       (origin == 0 ? carried_.analysis_width == width : origin == origin_of(tiling()));
   if (!carried && origin == 0) {
     begin_activity(kOrdering);
-    auto analysis = analyse(matrix_, width);
+    auto analysis = for_transpose ? analyse(matrix_, width, transposed_scaling()) : analyse(matrix_, width);
     if (const auto* attempt_failure = std::get_if<AttemptFailure>(&analysis)) return *attempt_failure;
     carried_.analysis = std::get<Analysis>(std::move(analysis));
   } else if (!carried) {
@@ -230,6 +231,7 @@ std::optional<AttemptFailure> Run::obtain_analysis() {
     validate(origin_of(tiling()) == origin, "an analysis is the one that was asked for");
   }
   carried_.analysis_width = width;
+  carried_.analysis_for_transpose = for_transpose;
   if (origin == 0) history_ = History(origin_of(tiling()));
   offload(Lane::compute, [&] { encoded_analysis_ = encode_analysis(*carried_.analysis); });
   job_journal_.job().mutable_progress()->set_steps(tiling().blocks());

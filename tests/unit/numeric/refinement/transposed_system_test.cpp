@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "numeric/refinement/adjoint_products.hpp"
+#include "numeric/transposed_scaling.hpp"
 #include "tests/unit/numeric/problem.hpp"
 
 namespace farsolve::numeric {
@@ -22,14 +23,33 @@ Products<E> multiply_adjoint(const Scaling& scaling, RowBlock<E> a, In<E> y) {
   return upper.sums();
 }
 
+template <Entry E>
+RemoteSystem<E> transpose_through(const RemoteSystem<E>& factors, RowBlock<E> a, Transposition how) {
+  const auto scaling = TransposedScaling::of(a);
+  return transposed_system<E>(factors, scaling.of_transpose, how,
+                              [=](View<const E> y) { return multiply_adjoint(scaling.of_stored, a, y); });
+}
+
+// Through factors in A's scales.
 template <Scalar T>
 RemoteSystem<EntryOf<T>> transpose_of(const ProblemOf<EntryOf<T>>& problem,
                                       Transposition how = Transposition::plain) {
-  using E = EntryOf<T>;
-  const RemoteSystem<E> system = problem.template factored<T>();
-  return transposed_system<E>(system, how, [scaling = system.scaling, a = problem.rows()](View<const E> y) {
-    return multiply_adjoint(scaling, a, y);
-  });
+  return transpose_through(problem.template factored<T>(), problem.rows(), how);
+}
+
+// Through FP64 factors in the transpose's scales.
+template <Entry E>
+RemoteSystem<E> rescaled_transpose_of(const ProblemOf<E>& problem, Transposition how = Transposition::plain) {
+  const RowBlock<E> a = problem.rows();
+  const Scaling scaling = TransposedScaling::of(a).of_stored;
+  const auto lu = std::make_shared<ReferenceLu<E>>(scaled_matrix<E>(scaling, a), 16,
+                                                   RowDistribution::cyclic(a.n, 4, 8, 4));
+  const auto solve = [lu](Op op, View<const E> b) {
+    const auto x = Matrix<E>::copy_of(b);
+    lu->solve(op, x);
+    return x;
+  };
+  return transpose_through(local_system<E>(a, scaling, kEpsilon / 2, solve), a, how);
 }
 
 // A problem that stores the transpose of this one's matrix, so that transposing it gives this one back.
@@ -87,6 +107,88 @@ TEST(TransposedSystem, HasTheNormsOfTheTransposeAtAnyScale) {
     EXPECT_NEAR(scaling.norm1, LAPACKE_dlange(LAPACK_COL_MAJOR, '1', 40, 40, s.data, 40), 1e-10);
     expect_solved(problem, find_answer(system, problem.b));
   }
+}
+
+// Dominant on its diagonal before each equation and each unknown gets a unit of its own, within 10^±decades.
+template <Entry E>
+ProblemOf<E> in_mixed_units(int shape, double decades, std::uint64_t seed) {
+  std::mt19937_64 random(seed);
+  const Index n = 2 + Index(random() % 40);
+  const auto unit = [&] { return std::pow(10.0, decades * (double(random() % 2001) / 1000 - 1)); };
+  ProblemOf<E> problem(n);
+  problem.b = gaussian<E>(n, 3, seed);
+  const Matrix<E> noise = gaussian<E>(n, n, seed + 1);
+  std::vector<double> columns(n, 1);
+  if (seed % 2 == 0) std::ranges::generate(columns, unit);
+  for (Index i = 0; i < n; ++i) {
+    const double row = unit();
+    for (Index j = 0; j < n; ++j) {
+      const double distance = double(std::abs(i - j));
+      const double weight =
+          std::array{1.0 / double(n), distance < 2 ? 0.2 : 0, std::exp(-3 * distance * distance)}[shape];
+      problem.a(i, j) = (i == j ? E(2) : weight * noise(i, j)) * row * columns[j];
+    }
+    problem.b(i, 0) *= row;
+    problem.b(i, 1) = i == n / 2 ? row : 0;
+  }
+  return problem;
+}
+
+template <Entry E>
+void expect_true_report(const ProblemOf<E>& problem, const Answer<E>& answer) {
+  const BackwardErrors errors = problem.errors_of(answer.x);
+  const double bound = 100 * double(problem.n) * kEpsilon;
+  EXPECT_LE(std::max(errors.normwise, errors.guarded), bound);
+  EXPECT_LE(std::max(errors.relative_residual, errors.relative_residual_2), 0.01);
+  EXPECT_NEAR(answer.backward_error, errors.normwise, 4 * kEpsilon);
+  EXPECT_GE(answer.componentwise_error, errors.guarded - 4 * kEpsilon);
+  EXPECT_LE(answer.componentwise_error, errors.componentwise + 4 * kEpsilon);
+}
+
+// Factors in A's scales may fall short. Those in the transpose's may not.
+template <Entry E>
+void expect_the_same_as_stored(const ProblemOf<E>& problem, Transposition how) {
+  const ProblemOf<E> stored = stored_transposed(problem, how);
+  const Scaling own = scaling_of(problem.rows()), found = TransposedScaling::of(stored.rows()).of_transpose;
+  EXPECT_EQ(found.row_exponents, own.row_exponents);
+  EXPECT_EQ(found.col_exponents, own.col_exponents);
+  EXPECT_NEAR(found.norm1 / own.norm1, 1, 1e-12);
+  const Answer<E> direct = solve_dense(problem);
+  bool solved = false;
+  std::string reason;
+  for (const RemoteSystem<E>& system : {transpose_of<LowPrecision<E>>(stored, how),
+                                        transpose_of<E>(stored, how), rescaled_transpose_of(stored, how)}) {
+    const Answer<E> answer = find_answer(system, problem.b);
+    reason = answer.reason;
+    if (!(solved = answer.verdict == Verdict::solved)) continue;
+    expect_true_report(problem, answer);
+    if (direct.verdict != Verdict::solved) continue;
+    EXPECT_NEAR(std::log10(answer.condition_estimate / direct.condition_estimate), 0, 1)
+        << system.factor_roundoff << " " << direct.condition_estimate;
+  }
+  EXPECT_TRUE(solved || direct.verdict != Verdict::solved || direct.condition_estimate > 1e12)
+      << direct.condition_estimate << ": " << reason;
+}
+
+TEST(TransposedSystem, IsJudgedLikeTheSameMatrixStoredAsItStandsInAnyUnits) {
+  for (const int shape : {0, 1, 2}) {
+    for (const double decades : {3.0, 10.0, 20.0, 70.0}) {
+      for (std::uint64_t seed = 0; seed < 24; ++seed) {
+        SCOPED_TRACE(fmt::format("shape {}, 1e±{}, seed {}", shape, decades, seed));
+        expect_the_same_as_stored(in_mixed_units<double>(shape, decades, seed), Transposition::plain);
+        expect_the_same_as_stored(in_mixed_units<Complex>(shape, decades, seed),
+                                  seed % 4 < 2 ? Transposition::plain : Transposition::conjugate);
+      }
+    }
+  }
+}
+
+TEST(TransposedSystem, MayHoldTheLargestAndTheSmallestNumber) {
+  const Problem problem(2);
+  problem.a(0, 0) = problem.a(0, 1) = 1.7e308, problem.a(1, 0) = 5e-324, problem.a(1, 1) = -5e-324;
+  problem.b(0, 0) = 1, problem.b(1, 0) = 0;
+  const Problem stored = stored_transposed(problem);
+  expect_solved(problem, find_answer(rescaled_transpose_of(stored), problem.b));
 }
 
 TEST(TransposedSystem, IsRefusedIfTheMatrixIsSingular) {

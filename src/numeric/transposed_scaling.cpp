@@ -1,0 +1,114 @@
+#include "numeric/transposed_scaling.hpp"
+
+#include "core/validation.hpp"
+
+namespace farsolve::numeric {
+namespace {
+
+double larger_part(double x) { return std::abs(x); }
+double larger_part(Complex z) { return std::max(std::abs(z.real()), std::abs(z.imag())); }
+
+// Beyond that of any quotient of two doubles.
+constexpr Index kExponentLimit = 4096;
+
+}  // namespace
+
+template <Entry E>
+void ColumnSizes::add(RowBlock<E> block) {
+  require(block.n == std::ssize(sums_), "the rows are in the matrix");
+  for (Index i = 0; i < block.rows; ++i) {
+    for (Index j = 0; const E entry : block.row(i)) {
+      largest_[j] = std::max(largest_[j], larger_part(entry));
+      sums_[j++] += modulus(widened(entry));
+    }
+  }
+}
+
+void ColumnSizes::add(const ColumnSizes& other) {
+  require(other.sums_.size() == sums_.size(), "the sizes are of one matrix");
+  for (std::size_t j = 0; j < sums_.size(); ++j) {
+    largest_[j] = std::max(largest_[j], other.largest_[j]);
+    sums_[j] += other.sums_[j];
+  }
+}
+
+Scaling ColumnSizes::scaling() const {
+  Scaling scaling{.row_exponents = std::vector<int>(largest_.size())};
+  for (const double largest : largest_)
+    scaling.col_exponents.push_back(largest == 0 ? 0 : -std::ilogb(largest));
+  return scaling;
+}
+
+// A sum goes in units of its largest entry, so that it cannot overflow.
+Buffer ColumnSizes::encode() const {
+  const Matrix<double> numbers(2, std::ssize(sums_));
+  for (Index j = 0; j < numbers.cols; ++j) {
+    numbers(0, j) = largest_[j];
+    numbers(1, j) = largest_[j] == 0 ? 0 : double(sums_[j] / largest_[j]);
+  }
+  return numbers.buffer();
+}
+
+ColumnSizes ColumnSizes::decode(Index n, const Buffer& bytes) {
+  validate(bytes.size() == 2 * n * Bytes(sizeof(double)), "every column has its size");
+  const Matrix<double> numbers(bytes, 2, n);
+  ColumnSizes sizes(n);
+  for (Index j = 0; j < n; ++j) {
+    sizes.largest_[j] = numbers(0, j);
+    sizes.sums_[j] = Wide(numbers(0, j)) * numbers(1, j);
+    validate(numbers(0, j) >= 0 && numbers(1, j) >= 0 && std::isfinite(sizes.sums_[j]), "a column is finite");
+  }
+  return sizes;
+}
+
+template <Entry E>
+void measure_rows(const Scaling& of_columns, RowBlock<E> block, std::span<RowSize> sizes) {
+  require(std::ssize(of_columns.col_exponents) == block.n && std::ssize(sizes) == block.rows,
+          "the rows are in the matrix, and each has a size");
+  std::vector<Wide> scales;
+  for (const int exponent : of_columns.col_exponents) scales.push_back(wide_power_of_two(exponent));
+  for (Index i = 0; i < block.rows; ++i) {
+    Wide largest = 0, sum = 0;
+    for (Index j = 0; const E entry : block.row(i)) {
+      largest = std::max(largest, larger_part(entry) * scales[j]);
+      sum += modulus(widened(entry)) * scales[j++];
+    }
+    const int exponent = std::isnormal(largest) ? -std::ilogb(largest) : 0;
+    sizes[i] = {exponent, double(sum * wide_power_of_two(exponent))};
+  }
+}
+
+TransposedScaling::TransposedScaling(const ColumnSizes& columns, std::span<const RowSize> rows)
+    : of_stored(columns.scaling()), balancing(of_stored) {
+  require(rows.size() == of_stored.row_exponents.size(), "every row has its size");
+  const Wide norm_inf = columns.largest_sum();
+  validate(std::isnormal(norm_inf), "a matrix that is factored has a norm");
+  for (Index i = 0; const RowSize& row : rows) {
+    validate(is_below(row.exponent, kExponentLimit) && row.sum >= 1 && row.sum < kInfinity,
+             "a row is finite, and not all zeros");
+    of_stored.row_exponents[i] = int(row.exponent);
+    balancing.row_exponents[i++] = int(row.exponent) - std::ilogb(row.sum);
+    of_transpose.norm1 = std::max(of_transpose.norm1, row.sum);
+  }
+  of_transpose.row_exponents = of_stored.col_exponents;
+  of_transpose.col_exponents = of_stored.row_exponents;
+  of_transpose.norm_inf_exponent = std::ilogb(norm_inf);
+  of_transpose.norm_inf = double(norm_inf * wide_power_of_two(-of_transpose.norm_inf_exponent));
+}
+
+template <Entry E>
+TransposedScaling TransposedScaling::of(RowBlock<E> a) {
+  ColumnSizes columns(a.n);
+  columns.add(a);
+  std::vector<RowSize> rows(a.rows);
+  measure_rows(columns.scaling(), a, std::span(rows));
+  return {columns, rows};
+}
+
+#define INSTANTIATE(E)                                                         \
+  template void ColumnSizes::add(RowBlock<E>);                                 \
+  template void measure_rows(const Scaling&, RowBlock<E>, std::span<RowSize>); \
+  template TransposedScaling TransposedScaling::of(RowBlock<E>);
+FARSOLVE_FOR_EACH_ENTRY(INSTANTIATE)
+
+}  // namespace farsolve::numeric
