@@ -8,6 +8,7 @@ namespace farsolve::numeric {
 namespace {
 
 constexpr Index kMaxSteps = 40;
+constexpr Index kPatienceForZeros = 4;
 // Above this, a further step may decide whether the gate is passed, however small the backward error is.
 constexpr double kAmpleResidual = 1e-3;
 
@@ -146,12 +147,14 @@ void Refinement<E>::correct(const E* correction) {
 
 // An equation such as yᵢ = 0 has no digit right until yᵢ is exactly zero. So what would be left of an
 // entry is dropped if it is within the correction's own error. If it was needed, the next step restores it.
-// Only while such an equation is left: with a large condition, that error exceeds true entries at every step.
+// An entry that the correction hardly changes has digits of its own, however small it is, and stays.
+// Once such an equation has shown, this goes on, or the next correction would undo it.
 template <Entry E>
 void Refinement<E>::round_to_zeros() {
   const double error = largest(correction_) / 100;
   for (std::size_t j = 0; j < correction_.size(); ++j) {
-    if (modulus(trial_.y[j] + correction_[j]) < error) correction_[j] = -trial_.y[j];
+    const double left = modulus(trial_.y[j] + correction_[j]);
+    if (left < error && left < 100 * modulus(correction_[j])) correction_[j] = -trial_.y[j];
   }
 }
 
@@ -179,7 +182,7 @@ void Refinement<E>::accelerate(Measurement<E> measurement, Index depth) {
   const bool minds_noise = !noise_.empty() || !about_to_arrive();
   add_multiple(latest.image, 1, std::exchange(noise_, {}));
   add_multiple(latest.image, -1, residual_);  // S·δy = r before − r after
-  needs_zeros_ = measurement.needs_zeros;
+  needs_zeros_ |= measurement.needs_zeros;
   if (is_rhs() && !tolerable() && minds_noise) set_noise_aside(measurement.satisfied);
   if (depth == 0 || steps_.size() == 1) return;
 
@@ -255,6 +258,10 @@ bool Refinement<E>::finished(Index patience) const {
   if (tolerable() && !gaining(goal_.measure, 1)) return true;
   if (std::ssize(steps_) == kMaxSteps || steps_.back().errors.residual == kInfinity) return true;
   if (steps_.back().errors.*goal_.measure > goal_.hopeless) return true;
+  // A row whose terms must vanish shows no gain until they do, and the others have none left to show.
+  const bool awaits_zeros = is_rhs() && errors.unguarded > 0.1 && errors.componentwise > goal_.tolerable &&
+                            errors.scaled_normwise <= goal_.tolerable;
+  if (awaits_zeros) patience = std::max(patience, kPatienceForZeros);
   return !gaining(goal_.measure, patience) && !gaining(&Errors::residual, patience);
 }
 

@@ -116,5 +116,38 @@ TEST(RegularSystem, KeepsUnknownsThatAreSmallerThanTheErrorOfTheLargest) {
   }
 }
 
+// A stiff body, a softly held one, and an equation that says that one unknown is zero.
+Problem with_soft_body_and_zero(Index n, double softness, std::uint64_t seed) {
+  Problem problem(n);
+  const Index soft = n / 3;
+  const Matrix<double> noise = gaussian(n, n, seed);
+  for (Index i = 0; i < n; ++i) {
+    double links = 0;
+    for (Index j = 0; j < n; ++j) {
+      problem.a(i, j) = (noise(i, j) / double(n) + (i == j)) * ((i < soft) != (j < soft) ? softness : 1);
+      if (i < soft && j < soft && i != j) links -= problem.a(i, j) = -std::abs(noise(i, j)) / double(soft);
+    }
+    if (i < soft) problem.a(i, i) = links + softness;
+    problem.a(i, n - 1) = noise(i, n - 1);
+  }
+  problem.b = gaussian(n, 30, seed + 1);
+  for (Index j = 0; j < n; ++j) problem.a(n - 1, j) = j == n - 1;
+  for (Index k = 0; k < problem.b.cols; ++k) problem.b(n - 1, k) = 0;
+  for (Index i = 0; i < n; ++i) std::shuffle(&problem.a(i, 0), &problem.a(i, 0) + n, std::mt19937(seed));
+  return problem;
+}
+
+TEST(RegularSystem, KeepsSettledUnknownsWhileItRoundsAnotherToZero) {
+  for (const double softness : {1e-6, 1e-8, 1e-10, 1e-11}) {
+    for (std::uint64_t seed = 0; seed < 8; ++seed) {
+      const Problem problem = with_soft_body_and_zero(150, softness, seed);
+      const Answer<double> answer = find_answer(problem.factored(), problem.b);
+      EXPECT_EQ(answer.verdict, Verdict::solved) << softness << ", " << seed << ": " << answer.reason;
+      if (answer.verdict != Verdict::solved) continue;
+      EXPECT_LE(problem.errors_of(answer.x).guarded, 100 * kEpsilon);
+    }
+  }
+}
+
 }  // namespace
 }  // namespace farsolve::numeric

@@ -1,0 +1,13 @@
+# Rounding to zeros wiped true unknowns
+
+**How it showed.** A regular system with a softly held body and an equation "xⱼ = 0" failed every attempt.
+
+**Cause.** To satisfy such an equation, refinement zeroes what is within the correction's error. That was judged by the largest correction, the soft body's,
+which exceeds the whole of a stiff body's unknowns. And FP64 gave up after one step without gain, though such a row shows none until it is exactly zero.
+
+**Fix.** An entry that the correction changes by under a hundredth stays. Once begun, the rounding goes on, so that the next step does not undo it. While
+only such rows are left, refinement waits four steps.
+
+**Test.** `RegularSystem.KeepsSettledUnknownsWhileItRoundsAnotherToZero`.
+
+**Cost.** Up to three more passes in an attempt that would have failed or fallen short.
