@@ -34,6 +34,27 @@ def test_a_job_that_exhausts_the_ladder_fails_with_the_reason(cluster: Cluster, 
     check_exhausted(cluster, cluster.submit(hopeless)["id"], hopeless)
 
 
+def test_a_pivot_that_growth_rounds_to_zero_is_no_verdict(cluster: Cluster, scratch: Path) -> None:
+    n = 34
+    a = np.eye(n) - np.tril(np.ones((n, n)), -1)  # Wilkinson's, with two last columns
+    a[:, -2:] = 1
+    a[-1, -1] += 1e-7
+    assert cluster.solve(System.of(scratch, a, a @ np.ones(n)))["attempts"][1]["outcome"] == "growth"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 46: the scaling depends on the units")
+def test_a_supported_model_is_solved_with_the_sums_of_its_reactions(cluster: Cluster, example: Example,
+                                                                    scratch: Path) -> None:
+    n, model = 300, example("thin-walled", 300)
+    a = np.pad(np.load(model.a), (0, 3))
+    traction = np.abs(a[:n, :n]).max(axis=0) < 1e-5
+    for axis in range(3):
+        a[n + axis, :n], a[n + axis, n + axis] = traction & (np.arange(n) % 3 == axis), -1
+    system = System.of(scratch, a, np.pad(np.load(model.b), (0, 3)))
+    assert cluster.run("solve", system.a, system.b, "-o", system.x).code == 0
+    system.check()
+
+
 @pytest.mark.wan
 def test_the_ladder_is_climbed_once_though_everything_restarts(new_cluster: NewCluster,
                                                                hopeless: System) -> None:

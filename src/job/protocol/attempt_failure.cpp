@@ -8,6 +8,9 @@ namespace {
 // The entries of the scaled matrix are at most 2. Refinement repairs growth up to about these figures.
 constexpr double kMostGrowthFp64 = 1e10;
 constexpr double kMostGrowthFp32 = 1e5;
+// A zero pivot shows only that the condition times the growth is beyond FP64. So it counts as proof with next
+// to no growth, or with as much as any large matrix has, once its columns are in a random order.
+constexpr double kSlightGrowth = 64, kOrdinaryGrowth = 1e4;
 
 // FP32 pivots stop falling at a floor of rounding errors, and refinement needs them well above it
 // (journal/0172).
@@ -58,6 +61,15 @@ std::optional<AttemptFailure> doomed(const pb::Attempt& attempt, const lu::Growt
   }
   if (!growth.zero_pivot) return std::nullopt;
   if (low) return AttemptFailure{"ill_conditioned", "pivots vanish in single precision"};
+  const double grown = std::max(growth.max_u, growth.max_multiplier);
+  if (grown > (attempt.shuffled_columns() ? kOrdinaryGrowth : kSlightGrowth)) {
+    return AttemptFailure{
+        "growth",
+        fmt::format("elements grew to {:.2g} during elimination, and then a pivot was zero. If every "
+                    "attempt ends so, the matrix is singular: check the model for missing supports "
+                    "and duplicated elements.",
+                    grown)};
+  }
   return AttemptFailure{"singular", numeric::singular_reason("elimination met an exactly zero pivot"), true};
 }
 

@@ -111,6 +111,23 @@ TEST(Ladder, ReusesOnlyFactorsThatFitTheOptions) {
   EXPECT_FALSE(scheduler::may_reuse(job_of(1000, 32), attempt_of(pb::FP64, 64)));
 }
 
+TEST(Ladder, GivesATransposedJobTheLastWordInItsOwnScales) {
+  const auto scales = [](pb::Job job) {
+    job.mutable_options()->set_transpose(true);
+    std::vector<bool> own;
+    while (auto next = scheduler::next_attempt(job)) {
+      own.push_back(next->scaled_for_transpose());
+      EXPECT_TRUE(scheduler::may_reuse(job, *next));
+      EXPECT_EQ(scheduler::may_reuse(job_of(1000), *next), !own.back());
+      next->set_outcome("too_rough");
+      *job.add_attempts() = *next;
+    }
+    return own;
+  };
+  EXPECT_THAT(scales(job_of(1000)), ElementsAre(false, true, true, true, true));
+  EXPECT_THAT(scales(only_low_rank(job_of(1000))), ElementsAre(false, true, true, true, true));
+}
+
 TEST(Ladder, AbandonsAnAttemptOnGrowthThatItsPrecisionCannotBear) {
   const pb::Attempt low = attempt_of(pb::FP32, 64), high = attempt_of(pb::FP64, 64);
   lu::Growth growth;
@@ -130,6 +147,17 @@ TEST(Ladder, CallsAMatrixSingularOnlyForAZeroPivotInFp64WithoutGrowth) {
   EXPECT_TRUE(doomed(attempt_of(pb::FP64, 64), growth).value().final);
   growth.max_u = 1e30;
   EXPECT_FALSE(doomed(attempt_of(pb::FP64, 64), growth).value().final);
+}
+
+TEST(Ladder, RetriesAZeroPivotThatGrowthMayHaveCaused) {
+  pb::Attempt attempt = attempt_of(pb::FP64, 64);
+  const auto is_final = [&](double max_u) { return doomed(attempt, {max_u, 1, true}).value().final; };
+  EXPECT_TRUE(is_final(10));
+  EXPECT_FALSE(is_final(1e3));
+  EXPECT_FALSE(is_final(4e9));
+  attempt.set_shuffled_columns(true);
+  EXPECT_TRUE(is_final(1e3));
+  EXPECT_FALSE(is_final(4e9));
 }
 
 TEST(Ladder, ExplainsItsExhaustionWithTheLastAttemptFailure) {
