@@ -6,6 +6,7 @@
 #include "node/api/documents/doctor.hpp"
 #include "node/api/documents/estimate.hpp"
 #include "node/api/documents/stopping.hpp"
+#include "store/coding/cluster_map.hpp"
 
 namespace farsolve::node {
 namespace {
@@ -56,7 +57,10 @@ HttpReply Api::discard(const HttpRequest& request) {
 }
 
 HttpReply Api::drain(const HttpRequest& request) {
-  worker_.members().set_draining(request.path[2], request.method == "POST").value();
+  const bool draining = request.method == "POST";
+  // Only so that no drain waits for ever. The store keeps on whom it needs, whatever gets past this.
+  if (draining) store::check_may_drain(request.path[2], worker_.members().member_snapshot()->workers).value();
+  worker_.members().set_draining(request.path[2], draining).value();
   return reply_with();
 }
 

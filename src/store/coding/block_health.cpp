@@ -54,9 +54,9 @@ Index BlockHealth::tolerance() const {
   return staying_copies() + to_spare;
 }
 
-bool BlockHealth::has_its_copies(const ClusterMap& cluster_map) const {
-  if (!cluster_map.spans_sites())
-    return staying_copies() >= std::min(cluster_map.wanted_copies(), cluster_map.width());
+bool BlockHealth::has_its_copies(const ClusterMap& cluster_map, Purpose purpose) const {
+  if (!cluster_map.needs_two_sites(purpose))
+    return staying_copies() >= std::min<Index>(2, cluster_map.width());
   std::set<std::string_view> sites;
   for (const Member* holder : holders_) {
     if (!holder->draining) sites.insert(holder->site);
@@ -65,7 +65,7 @@ bool BlockHealth::has_its_copies(const ClusterMap& cluster_map) const {
 }
 
 bool BlockHealth::is_protected(const ClusterMap& cluster_map, Purpose purpose) const {
-  return tolerance() >= cluster_map.tolerance_for(purpose) && has_its_copies(cluster_map);
+  return tolerance() >= cluster_map.tolerance_for(purpose) && has_its_copies(cluster_map, purpose);
 }
 
 bool BlockHealth::needs_repair(const ClusterMap& cluster_map, Purpose purpose) const {

@@ -37,7 +37,7 @@ class BlockHealth {
   bool is_readable() const;
   // Any this many workers may be lost: copies + fragments − needed, for the best code. At least −1.
   Index tolerance() const;
-  bool has_its_copies(const ClusterMap& cluster_map) const;
+  bool has_its_copies(const ClusterMap& cluster_map, Purpose purpose = Purpose::put) const;
   bool has_home() const { return has_home_; }
   bool has_fragments() const { return !codes_.empty(); }
   bool is_protected(const ClusterMap& cluster_map, Purpose purpose = Purpose::put) const;

@@ -27,16 +27,29 @@ ClusterMap::ClusterMap(std::vector<Member> workers)
   std::iota(dealt.begin(), dealt.end(), 0);
   std::ranges::stable_sort(dealt, {}, [&](Index i) { return rank_in_site[i]; });
 
-  std::set<std::string> sites;
+  spans_sites_ = seen_in_site.size() > 1;
+  if (std::ranges::any_of(workers_, &Member::draining)) keep_on_those_needed(dealt);
   for (Index position = 0; position < std::ssize(dealt); ++position) {
     const Member& worker = workers_[dealt[position]];
     numbers_[dealt[position]] = int(position % kCodeWidth);
-    if (worker.draining) continue;
-    ++staying_;
-    sites.insert(worker.site);
-    if (worker.live) ring_.push_back(&worker);
+    if (worker.live && !worker.draining) ring_.push_back(&worker);
   }
-  spans_sites_ = sites.size() > 1;
+}
+
+void ClusterMap::keep_on_those_needed(const std::vector<Index>& dealt) {
+  Index holders = 0;
+  std::set<std::string_view> sites;
+  const auto take = [&](Member& worker) { worker.draining = false, ++holders, sites.insert(worker.site); };
+  for (Member& worker : workers_) {
+    if (worker.live && !worker.draining) take(worker);
+  }
+  for (const Index i : dealt) {
+    if (workers_[i].live && sites.size() < 2 && !sites.contains(workers_[i].site)) take(workers_[i]);
+  }
+  for (const Index i : dealt) {
+    if (workers_[i].live && workers_[i].draining && affordable_on(holders) < wanted_tolerance())
+      take(workers_[i]);
+  }
 }
 
 const Member* ClusterMap::find(const std::string& name) const {
@@ -61,10 +74,8 @@ int ClusterMap::usual_number(const Member& worker) const { return numbers_[&work
 
 Index ClusterMap::width() const { return std::min<Index>(std::ssize(ring_), kCodeWidth); }
 
-// Draining workers count until they are removed, unless so many drain that they could then never leave.
-Index ClusterMap::wanted_tolerance() const {
-  return std::min(minority_of(std::ssize(workers_)), affordable_on(staying_));
-}
+// Draining workers count until they are removed.
+Index ClusterMap::wanted_tolerance() const { return minority_of(std::ssize(workers_)); }
 
 Index ClusterMap::tolerance_for(Purpose purpose) const {
   if (purpose == Purpose::copies) return 0;
@@ -73,5 +84,25 @@ Index ClusterMap::tolerance_for(Purpose purpose) const {
 
 // Up to a tolerance of one, the two whole copies do it all.
 Index ClusterMap::slack() const { return wanted_tolerance() < 2 ? 0 : ceil_div(width(), 32); }
+
+Status check_may_drain(const std::string& name, std::vector<Member> workers) {
+  const auto leaver = std::ranges::find(workers, name, &Member::name);
+  if (leaver == workers.end() || leaver->draining) return {};
+  leaver->draining = true;
+  const Index all = std::ssize(workers);
+  std::erase_if(workers, [](const Member& worker) { return worker.draining; });
+  if (std::ranges::all_of(workers, [&](const Member& worker) { return worker.site == workers[0].site; })) {
+    return error(Code::conflict,
+                 "Worker {} cannot drain: data must be at two sites, and the workers that stay would not be. "
+                 "Add a worker at another site, or undo another drain.",
+                 name);
+  }
+  if (affordable_on(std::ssize(workers)) >= minority_of(all)) return {};
+  return error(
+      Code::conflict,
+      "Worker {} cannot drain yet: the {} that stay could not store the data so that any {} of all {} "
+      "may be lost. First stop and remove those that are drained.",
+      name, workers.size(), minority_of(all), all);
+}
 
 }  // namespace farsolve::store

@@ -17,7 +17,8 @@ enum class Purpose { put, repair, copies };
 // The workers at one moment, and the protection that they call for.
 class ClusterMap {
  public:
-  // `workers` is sorted by name.
+  // `workers` is sorted by name. Where the others cannot keep the promise without them, the fewest live
+  // workers that it takes are kept on: in this map, they do not drain.
   explicit ClusterMap(std::vector<Member> workers);
   ClusterMap(const ClusterMap&) = delete;
 
@@ -39,15 +40,20 @@ class ClusterMap {
   Index tolerance_for(Purpose purpose) const;
   // How many holders beyond that get a fragment, so that a put can outvote that many.
   Index slack() const;
-  Index wanted_copies() const { return staying_ > 1 ? 2 : 1; }
-  bool spans_sites() const { return spans_sites_; }
+  // Only repair settles for two copies in one site, and only if the cluster has no other.
+  bool needs_two_sites(Purpose purpose) const { return purpose != Purpose::repair || spans_sites_; }
 
  private:
+  void keep_on_those_needed(const std::vector<Index>& dealt);
+
   std::vector<Member> workers_;
   std::vector<const Member*> ring_;
   std::vector<int> numbers_;
-  Index staying_ = 0;
   bool spans_sites_ = false;
 };
+
+// Fails with conflict, and says why, if the others could not take over what this worker holds even when all
+// of them are live.
+Status check_may_drain(const std::string& name, std::vector<Member> workers);
 
 }  // namespace farsolve::store

@@ -71,6 +71,7 @@ class Planner {
         held_(held),
         cluster_map_(cluster_map),
         tolerance_(cluster_map.tolerance_for(request.purpose)),
+        two_sites_(cluster_map.needs_two_sites(request.purpose)),
         order_(dealing_order(request, cluster_map)),
         usable_(select(cluster_map.ring(), request.usable)) {
     holders_ = select(usable_, [&](const Member& worker) { return held.copies.contains(worker.name); });
@@ -91,8 +92,7 @@ class Planner {
   }
 
   bool has_copies() const {
-    if (!cluster_map_.spans_sites())
-      return std::ssize(holders_) >= std::min(cluster_map_.wanted_copies(), cluster_map_.width());
+    if (!two_sites_) return std::ssize(holders_) >= std::min<Index>(2, cluster_map_.width());
     return std::ranges::any_of(holders_, [&](const Member* w) { return w->site != holders_.front()->site; });
   }
 
@@ -102,7 +102,7 @@ class Planner {
     while (holders_.empty() || !has_copies()) {
       const Workers candidates = select(cluster_map_.ring(), [&](const Member& worker) {
         return !holds_copy(worker) &&
-               (holders_.empty() || !cluster_map_.spans_sites() || worker.site != holders_.front()->site);
+               (holders_.empty() || !two_sites_ || worker.site != holders_.front()->site);
       });
       const Workers at_home =
           select(candidates, [&](const Member& w) { return w.site == request_.home_site; });
@@ -191,6 +191,7 @@ class Planner {
   const Placement& held_;
   const ClusterMap& cluster_map_;
   const Index tolerance_;
+  const bool two_sites_;
   const Workers order_;
   const Workers usable_;
   Workers holders_;  // of whole copies
@@ -218,8 +219,10 @@ Status check_enough_live(Bytes size, const ClusterMap& cluster_map) {
   const auto is_elsewhere = [&](const Member* worker) {
     return worker->site != cluster_map.ring().front()->site;
   };
-  if (!cluster_map.spans_sites() || std::ranges::any_of(cluster_map.ring(), is_elsewhere)) return {};
-  return error(Code::unavailable, "only site {} has live workers that take data, and it must be at two sites",
+  if (std::ranges::any_of(cluster_map.ring(), is_elsewhere)) return {};
+  return error(Code::unavailable,
+               "only site {} has live workers that take data, and it must be at two sites; start a worker at "
+               "another site",
                cluster_map.ring().front()->site);
 }
 
