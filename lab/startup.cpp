@@ -73,7 +73,7 @@ Status check_view(const Json& worker, const client::Login& login, const Json& no
   if (!view.at("quorum")) return error(Code::unavailable, "it sees no quorum");
   std::set<std::string> live;
   for (const Json& seen : view.at("nodes")) {
-    if (seen.at("live")) live.insert(seen.at("name"));
+    if (seen.at("state") != "down") live.insert(seen.at("name"));
   }
   for (const Json& node : nodes) {
     const std::string name = node.at("name");

@@ -371,6 +371,7 @@ bool Membership::is_coordinator() const {
 }
 
 Quorum Membership::quorum() const { return state_->quorum(); }
+std::vector<std::string> Membership::joining() const { return state_->registry.joining(); }
 Index Membership::accounts_version() const { return state_->accounts_version; }
 
 std::vector<Member> Membership::workers() const {
@@ -408,6 +409,11 @@ Status Membership::set_draining(const std::string& worker, bool draining) {
   return capture([&] {
     state_->registry.edit(worker, [&](pb::WorkerRecord& record) { record.set_draining(draining); });
   });
+}
+
+Status Membership::end_joining(const std::string& worker) {
+  return capture(
+      [&] { state_->registry.edit(worker, [](pb::WorkerRecord& record) { record.set_joining(false); }); });
 }
 
 Status Membership::remove(const std::string& worker) {

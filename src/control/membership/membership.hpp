@@ -34,6 +34,10 @@ class Membership final : public Directory {
   Quorum quorum() const;        // never waits
   bool is_coordinator() const;  // as far as it knows, and with a quorum
 
+  // The sorted names of the newcomers that work already, but do not count towards the minority that may be
+  // lost.
+  std::vector<std::string> joining() const;
+
   // Of the users' accounts in etcd, as of the latest look.
   Index accounts_version() const;
 
@@ -51,6 +55,8 @@ class Membership final : public Directory {
   Result<MemberSnapshot> member_snapshot();
   // Draining outlasts a restart.
   Status set_draining(const std::string& worker, bool draining);
+  // From now on, this newcomer counts.
+  Status end_joining(const std::string& worker);
   // Forgets a worker that is down; fails with conflict while it is live. If it returns, it joins anew.
   Status remove(const std::string& worker);
   // For a graceful stop: gives up the role and shows this worker as down at once. Takes a second at most.

@@ -53,6 +53,14 @@ const Member* WorkerRegistry::find(const std::string& name) const {
   return found != workers_.end() && found->name == name ? &*found : nullptr;
 }
 
+std::vector<std::string> WorkerRegistry::joining() const {
+  std::vector<std::string> names;
+  for (const auto& [name, row] : rows_) {
+    if (row.record.joining() && !row.record.removed()) names.push_back(name);
+  }
+  return names;
+}
+
 void WorkerRegistry::refresh(Revision members, Revision disks) {
   if (members <= complete_to_ && (disks <= complete_to_ || now() < next_refresh_)) return;
   const std::vector<Read> reads{{.range = kWorkers.all(), .modified_after = complete_to_}};
@@ -91,6 +99,9 @@ void WorkerRegistry::announce(const Member& self) {
   const Row listed = rows_.contains(self.name) ? rows_.at(self.name) : Row{};
   Row row{record_of(self), listed.modified};
   row.record.set_draining(listed.record.draining());
+  const bool is_new = listed.modified == 0 || listed.record.removed();
+  row.record.set_joining(is_new ? !etcd_.peek({{kJobs.all(), 1}}).value().reads[0].empty()
+                                : listed.record.joining());
   row.record.set_disk_free(listed.record.disk_free());
   const bool news = row.record.SerializeAsString() != listed.record.SerializeAsString();
   if (!news && (now() < next_disk_figure_ || !differ_notably(self.disk_free, listed.record.disk_free())))

@@ -25,6 +25,8 @@ class WorkerRegistry {
   // Sorted by name, without the removed ones.
   const std::vector<Member>& workers() const { return workers_; }
   const Member* find(const std::string& name) const;
+  // The sorted names of those whose record says so.
+  std::vector<std::string> joining() const;
   // Rises whenever workers() may have changed.
   Index version() const { return version_; }
 
@@ -36,7 +38,8 @@ class WorkerRegistry {
   void forget();
   // Lists those of `workers` that etcd has never heard of.
   void restore(const pb::RememberedWorkers& workers);
-  // Makes the record of `self` say that it is live, and what it has.
+  // Makes the record of `self` say that it is live, and what it has. A newcomer to a cluster that has jobs is
+  // listed as joining.
   void announce(const Member& self);
   // Fails with not_found for a worker that is not listed.
   void edit(const std::string& name, const std::function<void(pb::WorkerRecord&)>& change);

@@ -14,6 +14,18 @@ constexpr Seconds kPausedReviewInterval{2};
 // A review can ask every worker about every part, so it rests for this many times as long as it took.
 constexpr double kRestPerReview = 5;
 constexpr Seconds kLongestReview{12};  // that counts
+constexpr Seconds kNewcomerReviewInterval{1};
+// By then, a commit that began in the smaller cluster is in the job table, or has noticed the growth.
+constexpr Seconds kLeastJoining{10};
+constexpr Index kNewcomersAtOnce = 8;
+
+// No wait brings back a block that cannot be read while every worker is live.
+bool outlives_minority(const store::Protection& protection, const std::vector<Member>& workers) {
+  const Index minority = (std::ssize(workers) - 1) / 2;
+  if (!protection.complete || protection.under_protected > 0) return false;
+  if (protection.unreadable == 0) return protection.tolerance >= minority;
+  return protection.wanted_tolerance >= minority && std::ranges::all_of(workers, &Member::live);
+}
 
 Member member_of(const NodeConfig& config, Bytes memory) {
   return {.name = config.name,
@@ -67,6 +79,7 @@ Worker::Worker(Seams seams, NodeConfig config, Bytes memory, scheduler::Speed sp
   });
   scope_.spawn([this] { keep_records_while_coordinator(); });
   scope_.spawn([this] { review_pauses_while_coordinator(); });
+  scope_.spawn([this] { count_newcomers_while_coordinator(); });
 }
 
 void Worker::leave() {
@@ -112,6 +125,29 @@ void Worker::review_pauses_while_coordinator() {
     const Instant began = now();
     if (members_.is_coordinator()) std::ignore = capture([this] { job::review_paused_jobs(services()); });
     took = std::min<Seconds>(now() - began, kLongestReview);
+  }
+}
+
+// A newcomer raises the minority that may be lost, so it counts only once repair has caught up with that.
+void Worker::count_newcomers_while_coordinator() {
+  for (std::map<std::string, Instant> seen_at;;) {
+    const Instant began = now();
+    std::vector<std::string> due;
+    auto earlier = std::exchange(seen_at, {});
+    for (const std::string& name : members_.joining()) {
+      seen_at[name] = earlier.try_emplace(name, began).first->second;
+      if (began - seen_at[name] >= kLeastJoining) due.push_back(name);
+    }
+    if (!due.empty() && members_.is_coordinator()) {
+      std::ignore = capture([&] {
+        const store::Protection protection = required_data_.protection();
+        if (!outlives_minority(protection, members_.workers())) return;
+        for_each_index(std::ssize(due), kNewcomersAtOnce, [&](Index i) {
+          std::ignore = members_.end_joining(due[i]);
+        }).value();
+      });
+    }
+    sleep_for(std::max<Seconds>(kNewcomerReviewInterval, std::min<Seconds>(now() - began, kLongestReview)));
   }
 }
 

@@ -61,6 +61,7 @@ class Worker {
   Status run_job(const control::Admission& admission);
   void keep_records_while_coordinator();
   void review_pauses_while_coordinator();
+  void count_newcomers_while_coordinator();
 
   const Seams seams_;
   const NodeConfig config_;
