@@ -68,7 +68,7 @@ struct Protection {
   Index under_protected = 0;
   Index unreadable = 0;           // too few pieces answer, or none: lost, or out of reach
   Index tolerance = 0;            // of the weakest block; the wanted one if none must exist
-  Index wanted_tolerance = 0;     // a minority of all the workers, up to the code's width
+  Index wanted_tolerance = 0;     // a minority of all the workers
   bool complete = false;          // every block has been looked at since the workers last changed
   Index unacknowledged_jobs = 0;  // that may have started: their input is not among the blocks
 };

@@ -33,24 +33,22 @@ void BlockHealth::add_copy(const Member& worker, Placement::Copy copy) {
 bool BlockHealth::add_fragment(const Member& worker, Shape shape) {
   auto code = std::ranges::find(codes_, shape.needed, &Code::needed);
   if (code == codes_.end()) code = codes_.insert(code, Code{shape.needed});
-  code->present.set(shape.number);
-  if (worker.draining || code->last_counted == &worker || code->counted[shape.number]) return false;
-  code->counted.set(shape.number);
+  code->present.insert(shape.number);
+  if (worker.draining || code->last_counted == &worker || !code->counted.insert(shape.number)) return false;
   code->last_counted = &worker;
   return true;
 }
 
 bool BlockHealth::is_readable() const {
-  return !holders_.empty() || std::ranges::any_of(codes_, [](const Code& code) {
-    return int(code.present.count()) >= code.needed;
-  });
+  return !holders_.empty() ||
+         std::ranges::any_of(codes_, [](const Code& code) { return code.present.size() >= code.needed; });
 }
 
 Index BlockHealth::staying_copies() const { return std::ranges::count(holders_, false, &Member::draining); }
 
 Index BlockHealth::tolerance() const {
   Index to_spare = -1;
-  for (const Code& code : codes_) to_spare = std::max(to_spare, Index(code.counted.count()) - code.needed);
+  for (const Code& code : codes_) to_spare = std::max(to_spare, code.counted.size() - code.needed);
   return staying_copies() + to_spare;
 }
 
@@ -75,7 +73,7 @@ bool BlockHealth::needs_repair(const ClusterMap& cluster_map, Purpose purpose) c
   if (tolerance() >= wanted + ceil_div(cluster_map.slack(), 2)) return false;
   // Slack is worth filling a code's holes for, but not a whole new code.
   return std::ranges::none_of(codes_, [&](const Code& code) {
-    const Index holders = staying_copies() + Index(code.counted.count());
+    const Index holders = staying_copies() + code.counted.size();
     return holders >= cluster_map.width() && holders - code.needed >= wanted;
   });
 }

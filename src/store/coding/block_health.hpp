@@ -1,11 +1,10 @@
 #pragma once
 
-#include <bitset>
 #include <map>
 #include <set>
 
 #include "store/coding/cluster_map.hpp"
-#include "store/coding/erasure.hpp"
+#include "store/coding/number_set.hpp"
 #include "store/coding/piece.hpp"
 
 namespace farsolve::store {
@@ -23,7 +22,7 @@ struct Placement {
   void add(const std::string& worker, Shape shape, const Label& label);
 };
 
-// What a block's pieces are worth, in a size that does not grow with the number of workers.
+// What a block's pieces are worth, in two bits for each worker.
 class BlockHealth {
  public:
   BlockHealth() = default;
@@ -52,8 +51,8 @@ class BlockHealth {
  private:
   struct Code {
     int needed = 0;
-    std::bitset<kCodeWidth> present;
-    std::bitset<kCodeWidth> counted;
+    NumberSet present;
+    NumberSet counted;
     const Member* last_counted = nullptr;
   };
 

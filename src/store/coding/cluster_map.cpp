@@ -70,6 +70,10 @@ std::uint64_t ClusterMap::membership_hash() const {
   return hash;
 }
 
+int ClusterMap::fragment_numbers() const {
+  return int(std::clamp<Index>(std::ssize(workers_), kNarrowWidth, kCodeWidth));
+}
+
 int ClusterMap::usual_number(const Member& worker) const { return numbers_[&worker - workers_.data()]; }
 
 Index ClusterMap::width() const { return std::min<Index>(std::ssize(ring_), kCodeWidth); }

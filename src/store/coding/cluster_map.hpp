@@ -30,12 +30,14 @@ class ClusterMap {
   const std::vector<const Member*>& ring() const { return ring_; }
   // Changes when a worker comes, goes, or begins or ceases to drain.
   std::uint64_t membership_hash() const;
-  // A number for a fragment on this worker that, where the code is wide enough, no other worker has.
+  // New fragments' numbers are below this: the narrow code's, if there are enough of those.
+  int fragment_numbers() const;
+  // A number for a fragment on this worker that no other worker has.
   int usual_number(const Member& worker) const;
 
   // How many workers one block is spread over.
   Index width() const;
-  // The promise: a minority of all the workers, live or not, up to the width of the code.
+  // The promise: a minority of all the workers, live or not.
   Index wanted_tolerance() const;
   Index tolerance_for(Purpose purpose) const;
   // How many holders beyond that get a fragment, so that a put can outvote that many.

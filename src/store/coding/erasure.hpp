@@ -9,8 +9,10 @@
 // needed, and on its own number, so fragments made at different times and places fit together.
 namespace farsolve::store {
 
-// Fragment numbers are the elements of GF(2^8).
-inline constexpr int kCodeWidth = 256;
+// Fragment numbers are the elements of GF(2^16). Those below kNarrowWidth are its subfield GF(2^8), in which
+// the arithmetic is twice as fast.
+inline constexpr int kCodeWidth = 65536;
+inline constexpr int kNarrowWidth = 256;
 
 Bytes fragment_size(Bytes block_size, int needed);
 

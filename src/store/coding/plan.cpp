@@ -51,16 +51,10 @@ Bytes parity_bytes(Bytes size, Index width, Index needed) {
   return std::max<Index>(0, width - 2) * fragment_size(size, int(needed));
 }
 
-// The ring, in the order in which a block's pieces are dealt. If it is wider than a code, the stretch around
-// the home worker goes first, so that a worker that uploads talks to the same few hundred for all its blocks.
+// The ring, in the order in which a block's pieces are dealt.
 Workers dealing_order(const PlanRequest& request, const ClusterMap& cluster_map) {
   Workers order = cluster_map.ring();
-  if (order.empty()) return order;
-  const Index size = std::ssize(order);
-  const Index home = std::ranges::find(order, request.home_worker, &Member::name) - order.begin();
-  const Index start = size > kCodeWidth && home < size ? (home + size - kCodeWidth / 2) % size
-                                                       : pick(request.block, kRootOfThree, size);
-  std::ranges::rotate(order, order.begin() + start);
+  std::ranges::rotate(order, order.begin() + pick(request.block, kRootOfThree, std::ssize(order)));
   return order;
 }
 
@@ -85,12 +79,6 @@ class Planner {
  private:
   bool holds_copy(const Member& worker) const { return std::ranges::count(holders_, &worker) > 0; }
 
-  Workers within_code(const Workers& workers) const {
-    if (std::ssize(order_) <= kCodeWidth) return workers;
-    const std::set<const Member*> near(order_.begin(), order_.begin() + kCodeWidth);
-    return select(workers, [&](const Member& worker) { return near.contains(&worker); });
-  }
-
   bool has_copies() const {
     if (!two_sites_) return std::ssize(holders_) >= std::min<Index>(2, cluster_map_.width());
     return std::ranges::any_of(holders_, [&](const Member* w) { return w->site != holders_.front()->site; });
@@ -110,7 +98,6 @@ class Planner {
           at_home, [&](const Member& w) { return w.name == request_.home_worker && request_.usable(w); });
       const Member* worker =
           has_home ? nullptr : choose(request_, preferred.empty() ? at_home : preferred, kGoldenRatio);
-      if (!worker && has_home) worker = choose(request_, within_code(candidates), kRootOfTwo);
       if (!worker) worker = choose(request_, candidates, has_home ? kRootOfTwo : kGoldenRatio);
       if (!worker) return false;
       assignments_.push_back({worker, Shape{}, !std::exchange(has_home, true)});
@@ -159,14 +146,14 @@ class Planner {
 
   std::vector<Assignment> missing_fragments(int needed, Index width) const {
     BlockHealth health;
-    std::bitset<kCodeWidth> taken;
+    NumberSet taken;
     std::set<std::string_view> counted;
     for (const auto& [name, shapes] : held_.fragments) {
       const Member* worker = cluster_map_.find(name);
       if (!worker || !worker->live || !request_.usable(*worker) || holds_copy(*worker)) continue;
       for (const Shape shape : shapes) {
         if (shape.needed != needed || !health.add_fragment(*worker, shape)) continue;
-        taken.set(shape.number);
+        taken.insert(shape.number);
         counted.insert(name);
       }
     }
@@ -180,8 +167,7 @@ class Planner {
       if (std::ssize(missing) >= lacking) break;
       if (!request_.usable(*worker) || holds_copy(*worker) || counted.contains(worker->name)) continue;
       int number = cluster_map_.usual_number(*worker);
-      while (taken[number]) number = (number + 1) % kCodeWidth;
-      taken.set(number);
+      while (!taken.insert(number)) number = (number + 1) % cluster_map_.fragment_numbers();
       missing.push_back({worker, {needed, number}});
     }
     return missing;
