@@ -1020,8 +1020,8 @@ components:
               name: {type: string}
               site: {type: string}
               role: {type: string, enum: [worker, voter]}
-              live: {type: boolean}
-              state: {type: string, enum: [live, down, draining, drained]}
+              live: {type: boolean, description: False also for a worker that is still joining.}
+              state: {type: string, enum: [live, joining, down, draining, drained]}
               draining: {type: boolean}
               address: {type: string}
               threads: {type: integer}

@@ -31,7 +31,7 @@ Buffer random_bytes(Bytes size) {
 
 void time_the_code() {
   const Buffer block = random_bytes(16 * kMiB);
-  for (const auto& [needed, count] : {std::pair(8, 14), {31, 62}, {121, 254}}) {
+  for (const auto& [needed, count] : {std::pair(8, 14), {31, 62}, {121, 254}, {469, 998}}) {
     std::vector<int> numbers(count);
     std::iota(numbers.begin(), numbers.end(), 0);
     std::vector<Buffer> fragments = encode(block, needed, numbers);

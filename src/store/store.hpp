@@ -42,8 +42,8 @@ class Store {
   // checked, and if they were damaged it is shown all of the block once more.
   Status scan(const BlockId& id, const std::vector<std::string>& holders, Bytes stride,
               const Scanner& scanner);
-  // Whether this worker has a piece of some block with this index. In a cluster of up to 256, nearly all do
-  // once it is put. Never waits.
+  // Whether this worker has a piece of some block with this index. Nearly all do once it is put.
+  // Never waits.
   bool has_piece_of(const std::string& bucket, Index index) const;
   bool has_whole_copy(const BlockId& id) const;
   // What the workers that answer in time hold of a bucket, sorted. Lists the blocks that can be read.

@@ -49,10 +49,19 @@ def test_right_hand_sides_by_the_ten_thousand_stay_within_a_workers_memory(new_c
     assert max(peak_resident_bytes(node.pid) for node in cluster.nodes("worker")) < 450 << 20
 
 
-@pytest.mark.parametrize("options", [{"workers": 1}, {"workers_per_site": "1,3,1,2"},
+@pytest.mark.parametrize("options", [{"workers": 2}, {"workers_per_site": "1,3,1,2"},
                                      {"workers": 4, "settings": {"threads": 3}}], ids=str)
 def test_any_cluster_solves(new_cluster: NewCluster, example: Example, options: Json) -> None:
     new_cluster(**options).solve(example("random", 700), panel_width=48)
+
+
+@pytest.mark.parametrize("options", [{"workers": 1}, {"workers": 2, "sites": 1}], ids=str)
+def test_one_site_refuses_a_job_and_says_why(new_cluster: NewCluster, example: Example,
+                                             options: Json) -> None:
+    cluster, system = new_cluster(**options), example("random", 100)
+    reply = cluster.run("submit", system.a, system.b, id="job", timeout=3)
+    assert reply.code == 3 and "must be at two sites" in reply.stderr
+    assert cluster.run("status", "job").code == 5
 
 
 def test_a_solved_job_reports_all_that_is_promised(cluster: Cluster, example: Example) -> None:

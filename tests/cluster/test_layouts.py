@@ -284,7 +284,7 @@ assert os.wait()[1] == 0 and np.allclose(job.solve(a.sum(axis=1)), 1)""", new_id
 
 def test_the_library_holds_at_most_256_mb_for_many_threads_and_two_jobs(
         new_cluster: NewCluster, monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setenv("FARSOLVE_CONFIG", str(new_cluster(workers=1).config))
+    monkeypatch.setenv("FARSOLVE_CONFIG", str(new_cluster(workers=2).config))
     outcome = run_caller("""
 from concurrent.futures import ThreadPoolExecutor
 from farsolve_lab.processes import peak_resident_bytes
@@ -301,7 +301,7 @@ print(peak_resident_bytes(os.getpid()) - before)""")
 
 def test_the_library_holds_at_most_256_mb_of_a_larger_matrix(new_cluster: NewCluster,
                                                              monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setenv("FARSOLVE_CONFIG", str(new_cluster(workers=1).config))
+    monkeypatch.setenv("FARSOLVE_CONFIG", str(new_cluster(workers=2).config))
     outcome = run_caller("""
 from farsolve_lab.processes import peak_resident_bytes
 block = np.ones((8000, 500))

@@ -116,6 +116,17 @@ def test_a_drained_worker_stops_cleanly_and_is_removed(new_cluster: NewCluster, 
     cluster.finish(job["id"], system)
 
 
+def test_a_drain_that_could_never_end_is_refused(new_cluster: NewCluster) -> None:
+    cluster = new_cluster(workers_per_site="4,1,1")
+    first, second = cluster.workers("site2") + cluster.workers("site3")
+    cluster.ask("drain", first)
+    reply = cluster.run("drain", second)
+    assert reply.code == 4 and "two sites" in reply.stderr
+    replies = [cluster.run("drain", name) for name in cluster.workers("site1")[:3]]
+    assert [reply.code for reply in replies] == [0, 0, 4] and "any 2 of all 6" in replies[2].stderr
+    cluster.ask("drain", first)
+
+
 def test_a_drained_worker_has_no_part_in_new_jobs(new_cluster: NewCluster, example: Example) -> None:
     cluster, system = new_cluster(), example("random", 1500)
     leaver = "worker2" if cluster.ask("cluster")["coordinator"] == "worker1" else "worker1"

@@ -174,7 +174,7 @@ def test_rows_uploaded_with_two_contents_are_named(cluster: Cluster) -> None:
 
 
 def test_the_client_s_memory_does_not_grow_with_the_matrix(new_cluster: NewCluster, scratch: Path) -> None:
-    cluster, system = new_cluster(workers=1), sparse_matrix(scratch, 8000)
+    cluster, system = new_cluster(workers=2), sparse_matrix(scratch, 8000)
     client = cluster.start("upload", system.a, id="big", n=8000)
     peaks = []
 

@@ -194,10 +194,7 @@ void Clients::note_acknowledgement(const ClientTask& client_task, const pb::Job&
   if (!known.acknowledged) known.acknowledged = &client_task;
   expect(same_data(*known.acknowledged->system, *client_task.system), "{} was acknowledged for two systems",
          client_task.id);
-  std::set<std::string> sites;
-  for (const Machine& machine : scenario_.machines) sites.insert(machine.site);
-  expect(job.stored_at_sites_size() >= 2 || sites.size() == 1, "{} was acknowledged at one site",
-         client_task.id);
+  expect(job.stored_at_sites_size() >= 2, "{} was acknowledged at one site", client_task.id);
 }
 
 void Clients::check_refusal(const ClientTask& client_task, const Error& refusal) {

@@ -21,9 +21,11 @@ bool is_decision(std::uint64_t type, const Packet& packet) {
 }  // namespace
 
 Cluster::Cluster(const Scenario& scenario)
-    : world_(scenario.world_seed, scenario.conditions), etcd_(world_, kSites) {
+    : started_(std::ssize(scenario.machines) - scenario.newcomers),
+      world_(scenario.world_seed, scenario.conditions),
+      etcd_(world_, kSites) {
   Settings settings = scenario.settings;
-  settings.founding_workers = std::ssize(scenario.machines) / 2 + 1;
+  settings.founding_workers = started_ / 2 + 1;
   for (const Machine& spec : scenario.machines) {
     world::Node& machine = *workers_.emplace_back(&world_.add_node(spec.name, spec.site));
     machine.set_slowdown(spec.slowdown);
@@ -36,6 +38,7 @@ Cluster::Cluster(const Scenario& scenario)
 }
 
 void Cluster::run_worker(world::Node& machine, const Machine& spec, Settings settings) {
+  while (std::ranges::find(workers_, &machine) >= workers_.begin() + started_) sleep_for(Seconds(0.1));
   NodeConfig config = etcd_.config_for(machine);
   config.settings = settings;
   config.settings.threads = spec.threads;
@@ -57,11 +60,12 @@ node::Worker* Cluster::process(const world::Node& machine) const {
 }
 
 bool Cluster::all_know_each_other() const {
-  return std::ranges::all_of(workers_, [this](const world::Node* machine) {
-    node::Worker* worker = process(*machine);
-    return worker && worker->members().quorum().check() &&
-           std::ranges::count(worker->members().workers(), true, &Member::live) == std::ssize(workers_);
-  });
+  return std::ranges::all_of(
+      workers_.begin(), workers_.begin() + started_, [this](const world::Node* machine) {
+        node::Worker* worker = process(*machine);
+        return worker && worker->members().quorum().check() &&
+               std::ranges::count(worker->members().workers(), true, &Member::live) == started_;
+      });
 }
 
 void Cluster::run_request(const world::Node& machine, std::function<void(node::Worker&)> body) {

@@ -48,11 +48,14 @@ class Cluster {
   const std::vector<world::Node*>& workers() const { return workers_; }
   // Null while the machine has no process.
   node::Worker* process(const world::Node& machine) const;
+  // Of those that have been started.
   bool all_know_each_other() const;
+  void start_newcomers() { started_ = std::ssize(workers_); }
   void rebuild_etcd() { etcd_.rebuild(), ++etcd_rebuilds_; }
   Index etcd_rebuilds() const { return etcd_rebuilds_; }
   // The workers that an operator has asked to drain, or has removed.
   std::set<std::string>& drained() { return drained_; }
+  std::set<std::string>& removed() { return removed_; }
 
   // A client's request. The worker carries on with it after the client has given up, so `request` owns
   // what it uses.
@@ -79,7 +82,8 @@ class Cluster {
   std::function<void(const Event&)> listener_;
   std::uint64_t trace_ = 0;
   Index etcd_rebuilds_ = 0;
-  std::set<std::string> drained_;
+  Index started_;  // the first so many workers
+  std::set<std::string> drained_, removed_;
   world::World world_;
   world::SimulatedEtcd etcd_;
   std::vector<world::Node*> workers_;

@@ -160,6 +160,14 @@ std::vector<Machine> draw_machines(Random& rng, Index count, Bytes memory) {
   return machines;
 }
 
+// One site acknowledges nothing. This draws no number, so that a seed's other choices do not depend on it.
+void ensure_two_sites(std::vector<Machine>& machines) {
+  const std::string site = machines[0].site;
+  if (std::ranges::count(machines, site, &Machine::site) < std::ssize(machines)) return;
+  if (machines.size() == 1) machines.push_back(machines[0]), machines.back().name = "worker2";
+  machines.back().site = kSites[site == kSites[0]];
+}
+
 world::Conditions draw_conditions(Random& rng) {
   return {.jitter = rng.across(0.05, 1),
           .straggler_chance = rng.between(0, 0.1),
@@ -254,6 +262,20 @@ Scenario Scenario::draw(Seed seed, Index workers) {
   if (scenario.isolates_coordinator || scenario.forks_history || scenario.haunts_next_epoch ||
       scenario.loses_voters || workers > kMostWorkers)
     scenario.fault_level = FaultLevel::storm;
+  ensure_two_sites(scenario.machines);
+  return scenario;
+}
+
+Scenario Scenario::draw_reshaping(Seed seed, Index workers) {
+  Random rng(13 * seed);
+  Scenario scenario = draw(seed, workers > 0 ? workers : rng.from_to(5, kMostWorkers));
+  scenario.fault_level = FaultLevel::storm;
+  scenario.client_tasks = {one_random_job(rng, rng.from_to(20, 60), 8)};
+  add_many_rhs(rng, scenario.client_tasks);
+  for (Index i = 0; Machine & machine : scenario.machines)
+    machine.memory = 4 * kGiB, machine.site = kSites[i++ % kSites.size()];
+  scenario.drains_many = seed % 2 == 0;
+  if (!scenario.drains_many) scenario.newcomers = rng.from_to(1, std::ssize(scenario.machines) - 2);
   return scenario;
 }
 

@@ -71,6 +71,8 @@ struct Scenario {
   static Scenario draw_deferred_parity(Seed seed, Index workers = 0);
   // Low-rank jobs with so many right-hand sides that helpers refine them.
   static Scenario draw_many_rhs(Seed seed, Index workers = 0);
+  // One job, in a cluster that drains many workers or grows, and then loses a minority.
+  static Scenario draw_reshaping(Seed seed, Index workers = 0);
   std::string describe() const;
   const System& system_with_matrix_of(const pb::Job& job) const;
 
@@ -96,6 +98,8 @@ struct Scenario {
   bool has_tiny_worker = false;       // which has no room for its share of any low-rank factors
   bool strikes_helpers = false;       // see Faults::strike_helpers
   bool twins_differ = false;          // see Faults::make_twins_differ
+  bool drains_many = false;           // see Faults::drain_many
+  Index newcomers = 0;                // the last of the machines; see Faults::grow
 };
 
 }  // namespace farsolve::simulation

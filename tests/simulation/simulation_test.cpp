@@ -19,6 +19,7 @@ constexpr Seed kHiddenFaultSeeds = 24;
 constexpr Seed kLoneCoordinatorSeeds = 12;
 constexpr Seed kDirectedFaultSeeds = 60;
 constexpr Seed kManyRhsSeeds = 60;
+constexpr Seed kReshapingSeeds = 60;
 constexpr Seed kLowRankSeeds = 240;
 
 // A campaign that never took one of these paths says nothing about it.
@@ -224,6 +225,16 @@ TEST(Simulation, KeepsEveryPromiseForJobsThatStartBeforeTheirAcknowledgement) {
         "node.acknowledged_by_parity", "node.id_unbound", "store.parity_sent_in_batch"}) {
     EXPECT_TRUE(findings.paths.contains(path)) << path << " never ran";
   }
+}
+
+TEST(Simulation, KeepsEveryPromiseWhileTheClusterDrainsOrGrows) {
+  Campaign campaign = chosen_campaign(kReshapingSeeds);
+  campaign.draw = Scenario::draw_reshaping;
+  const Campaign::Findings findings = campaign.run();
+  EXPECT_TRUE(findings.failures.empty()) << "replay with FARSOLVE_SEEDS=" << *findings.failures.begin();
+  if (findings.traces.size() < kReshapingSeeds) return;
+  for (const char* path : {"fault.drain_many", "fault.growth", "fault.wipe", "fault.wipe_for_good"})
+    EXPECT_TRUE(findings.paths.contains(path)) << path << " never ran";
 }
 
 TEST(Simulation, ReportsAFaultThatAMoveOfTilesHides) {

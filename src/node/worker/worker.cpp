@@ -140,8 +140,10 @@ void Worker::count_newcomers_while_coordinator() {
     }
     if (!due.empty() && members_.is_coordinator()) {
       std::ignore = capture([&] {
-        const store::Protection protection = required_data_.protection();
-        if (!outlives_minority(protection, members_.workers())) return;
+        for (const auto reading : {RequiredData::Reading::recent, RequiredData::Reading::fresh}) {
+          const store::Protection protection = required_data_.protection(reading);
+          if (!outlives_minority(protection, members_.workers())) return;
+        }
         for_each_index(std::ssize(due), kNewcomersAtOnce, [&](Index i) {
           std::ignore = members_.end_joining(due[i]);
         }).value();

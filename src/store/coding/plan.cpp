@@ -110,7 +110,8 @@ class Planner {
   bool is_affordable(int needed, Index width) const {
     const Bytes parity = parity_bytes(request_.size, width, needed);
     if (needed * kMostExpansion >= width) return true;
-    if (parity <= kCheapParity && 2 * width > cluster_map_.width()) return true;
+    if (parity <= std::max(kCheapParity, width * kSmallFragment) && 2 * width > cluster_map_.width())
+      return true;
     const bool few_are_live = cluster_map_.tolerance_for(Purpose::repair) < tolerance_;
     return few_are_live && parity <= kMostParity;
   }

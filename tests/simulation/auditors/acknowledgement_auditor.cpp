@@ -42,7 +42,7 @@ void AcknowledgementAuditor::note_copies(const pb::Job& job) {
 }
 
 void AcknowledgementAuditor::check(const pb::Job& job) const {
-  const Index minority = (std::ssize(cluster_.workers()) - std::ssize(cluster_.drained()) - 1) / 2;
+  const Index minority = (std::ssize(cluster_.workers()) - std::ssize(cluster_.removed()) - 1) / 2;
   const auto expect_parity = [&](const std::string& bucket, Index blocks) {
     for (Index block = 0; block < blocks; ++block) {
       const Index holders = std::ssize(possible_holders(bucket, block));
@@ -62,14 +62,9 @@ void AcknowledgementAuditor::check(const pb::Job& job) const {
   if (!by_outcome) return expect_parity(job.matrix().bucket(), parts);
 
   expect_parity(job.result().bucket(), job.result().digests_size());
-  std::set<std::string> all_sites;
-  for (const world::Node* worker : cluster_.workers()) {
-    if (!cluster_.drained().contains(worker->name())) all_sites.insert(worker->site());
-  }
   for (Index part = 0; part < parts; ++part) {
     const std::set<std::string>& sites = sites_.at(job.id()).at(part);
-    expect(sites.size() >= std::min<std::size_t>(2, all_sites.size()),
-           "{} was acknowledged with part {} at one site or none", job.id(), part);
+    expect(sites.size() >= 2, "{} was acknowledged with part {} at one site or none", job.id(), part);
   }
 }
 

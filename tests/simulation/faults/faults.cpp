@@ -93,6 +93,8 @@ Faults::Faults(Cluster& cluster, const Scenario& scenario, FaultBudget& fault_bu
 void Faults::run() {
   if (scenario_.fault_level == FaultLevel::calm) return;
   if (scenario_.hides_fault_in_move) return hide_in_move();
+  if (scenario_.drains_many) return drain_many();
+  if (scenario_.newcomers > 0) return grow();
   if (scenario_.directed_fault != DirectedFault::none) inflict_directed_fault();
   // A run that keeps to a few kinds reaches states that a mix of all would cut short.
   std::vector<Kind> kinds = rng_.shuffled(kKinds);

@@ -105,6 +105,11 @@ class Faults {
   void kill_coordinators();
   void wipe_all_workers();
 
+  // The cluster's shape.
+  void drain_many();
+  void grow();
+  void wipe_minority_of(Nodes workers);
+
   // The network.
   void cut_site(Node& victim);
   void remove_if_too_many(const std::string& site);

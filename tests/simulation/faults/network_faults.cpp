@@ -20,6 +20,7 @@ void Faults::remove_if_too_many(const std::string& site) {
   note("removal", names_of(lost), true);
   for (const Node* gone : lost) {
     cluster_.drained().insert(gone->name());
+    cluster_.removed().insert(gone->name());
     const auto remove = [gone](node::Worker& worker) { return worker.members().remove(gone->name()); };
     for (;; sleep_for(Seconds(1))) {
       const Status removed = cluster_.ask(*rng_.pick(cluster_.workers()), remove);

@@ -6,7 +6,7 @@
 namespace farsolve::node {
 namespace {
 
-// Wider than the store's code. FARSOLVE_WORKERS=1000 takes a few minutes.
+// Wider than the store's narrow code. FARSOLVE_WORKERS=1000 takes a few minutes.
 Index cluster_size() {
   return std::getenv("FARSOLVE_WORKERS") ? std::atoll(std::getenv("FARSOLVE_WORKERS")) : 400;
 }

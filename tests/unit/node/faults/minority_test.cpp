@@ -1,6 +1,7 @@
 // What a client has been told is safe outlives any minority of all the workers, whichever were live then.
 #include <gmock/gmock.h>
 
+#include "node/api/documents/documents.hpp"
 #include "tests/unit/node/cluster.hpp"
 
 namespace farsolve::node {
@@ -23,6 +24,35 @@ class Minority : public testing::TestWithParam<int> {
       return std::ranges::count(worker.members().workers(), true, &Member::live);
     };
     ASSERT_TRUE(world::eventually([&] { return cluster.at(witness, live).value() == count; }));
+  }
+
+  Names all_but(const Names& others) {
+    Names names;
+    for (const char site : {'a', 'b', 'c', 'd'}) {
+      for (int i = 1; i <= 4; ++i) names.push_back(fmt::format("{}{}", site, i));
+    }
+    for (const std::string& other : others) std::erase(names, other);
+    return names;
+  }
+
+  void shrink_to(const Names& staying) {
+    each(all_but(staying), &world::Node::crash);
+    await_live(std::ssize(staying));
+    for (const std::string& name : all_but(staying))
+      cluster.at("a1", [&](Worker& worker) { return worker.members().remove(name); }).value();
+  }
+
+  void drain(const Names& names) {
+    for (const std::string& name : names)
+      cluster.at("a1", [&](Worker& worker) { return worker.members().set_draining(name, true); }).value();
+    sleep_for(Seconds(5));
+  }
+
+  // How many workers `farsolve cluster` shows with this value.
+  Index shown(const std::string& field, const Json& value) {
+    const Json nodes = cluster.at("a1", [](Worker& w) { return Result(cluster_document(w)); })->at("nodes");
+    return std::ranges::count_if(
+        nodes, [&](const Json& node) { return node.at("role") == "worker" && node.at(field) == value; });
   }
 
   // Of the job's weakest block of these kinds.
@@ -163,6 +193,84 @@ TEST_P(Minority, ALoadCaseAcknowledgedDuringACutProtectsItsMatrixAgainstSevenMor
     cluster.commit("a1", load).value();
     EXPECT_GE(tolerance("job", {"matrix", "manifest"}), 7);
     EXPECT_GE(tolerance("load", {"rhs", "record"}), 7);
+  });
+}
+
+TEST_P(Minority, OneSiteAcknowledgesNothingAndSaysWhy) {
+  cluster.run([&] {
+    cluster.upload("a1", system).value();
+    shrink_to({"a1", "a2", "a3", "a4"});
+    const auto create = [&](Worker& w) { return w.uploads().create("other", system.submission.shape); };
+    const auto commit = [&](Worker& w) { return w.uploads().commit(system.submission); };
+    const auto created = cluster.once_at("a1", create);
+    const auto committed = cluster.once_at("a1", commit);
+    ASSERT_FALSE(created || committed);
+    for (const Error& refusal : {created.error(), committed.error()}) {
+      EXPECT_EQ(refusal.code, Code::unavailable);
+      EXPECT_THAT(refusal.message, HasSubstr("only site a has live workers"));
+    }
+  });
+}
+
+TEST_P(Minority, AJobAcknowledgedWhileThreeSitesDrainOutlivesTheFourth) {
+  cluster.run([&] {
+    const Names site{"a1", "a2", "a3", "a4"};
+    drain(all_but(site));
+    cluster.upload("a1", system).value();
+    EXPECT_GE(cluster.commit("a1", system)->stored_at_sites_size(), 2);
+    each(site, &world::Node::wipe);
+    each(site, &world::Node::restart);
+    EXPECT_TRUE(cluster.result("b1", "job"));
+  });
+}
+
+TEST_P(Minority, AResultPublishedWhileHalfOfTheWorkersDrainOutlivesSevenOfTheOthers) {
+  cluster.run([&] {
+    drain(kSevenOthers);
+    drain({"c4"});
+    cluster.upload("a1", system).value();
+    cluster.commit("a1", system).value();
+    const std::string x = cluster.result("a1", "job").value();
+    EXPECT_GE(tolerance("job", {"matrix", "result", "record"}), 7);
+    EXPECT_TRUE(world::eventually([&] { return shown("state", "drained") == 7; })) << "one is kept on";
+    each(kSeven, &world::Node::wipe);
+    EXPECT_EQ(cluster.result("a1", "job").value(), x);
+  });
+}
+
+TEST_P(Minority, AJobEndsWhenSevenWorkersCrashDuringADrain) {
+  cluster.run([&] {
+    drain({"d1", "d2", "d3"});
+    cluster.upload("a1", system).value();
+    cluster.commit("a1", system).value();
+    each(kSeven, &world::Node::crash);
+    EXPECT_TRUE(cluster.result("a1", "job"));
+    EXPECT_GE(tolerance("job", {"result"}), 7);
+  });
+}
+
+TEST_P(Minority, NewcomersCountOnlyOnceOldResultsOutliveTheLargerMinority) {
+  cluster.run([&] {
+    const Names founders{"a1", "b1", "c1", "d1"};
+    EXPECT_EQ(shown("state", "joining"), 0);
+    shrink_to(founders);
+    cluster.upload("a1", system).value();
+    cluster.commit("a1", system).value();
+    const std::string x = cluster.result("a1", "job").value();
+
+    // Repair has nowhere to write.
+    const Names newcomers = all_but(founders);
+    each(newcomers, [](world::Node& node) { node.drive().set_taken_by_others(node.drive().space().free); });
+    each(newcomers, &world::Node::restart);
+    await_live(16);
+    sleep_for(Seconds(60));
+    EXPECT_EQ(shown("state", "joining"), 12);
+    EXPECT_EQ(shown("live", true), 4);
+
+    each(newcomers, [](world::Node& node) { node.drive().set_taken_by_others(0); });
+    ASSERT_TRUE(world::eventually([&] { return shown("live", true) == 16; }, Seconds(120)));
+    each({"a1", "b1", "c1", "d1", "a2", "b2", "c2"}, &world::Node::wipe);
+    EXPECT_EQ(cluster.result("d2", "job").value(), x);
   });
 }
 

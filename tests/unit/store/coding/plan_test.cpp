@@ -39,22 +39,100 @@ TEST(Plan, SpreadsCopiesEvenlyThoughASiteSeesOnlyEveryFewIndices) {
   }
 }
 
-TEST(Plan, KeepsAllBlocksOfOneHomeAmongTheSameWorkersInAClusterWiderThanTheCode) {
-  const ClusterMap cluster_map(workers(1000, 4));
-  std::set<const Member*> holders;
-  for (Index index = 0; index < 200; index += 4) {
-    PlanRequest homed = request(index, 4);
-    homed.home_worker = "w0040";
-    const auto assignments = plan(homed, {}, cluster_map).value();
-    for (const Assignment& assignment : assignments) holders.insert(assignment.worker);
+Placement planned(const PlanRequest& request, Placement held, const ClusterMap& cluster_map) {
+  const auto assignments = plan(request, held, cluster_map).value();
+  for (const Assignment& a : assignments) held.add(a.worker->name, a.shape, {.home = a.home});
+  return held;
+}
+
+TEST(Plan, OutlivesAnyMinorityOfOver256Workers) {
+  for (const Index count : {256, 257, 300, 513, 1000}) {
+    const ClusterMap cluster_map(workers(count, 4));
+    const Placement held = planned(request(0, 4), {}, cluster_map);
+    EXPECT_GE(BlockHealth(held, cluster_map).tolerance(), (count - 1) / 2);
+    const int needed = held.fragments.begin()->second.begin()->needed;
+    EXPECT_LT(double(held.fragments.size()) / needed, 2.2) << count << " workers";
   }
-  EXPECT_EQ(holders.size(), 256);
+}
+
+TEST(Plan, FindsRoomForABlockOfAnySizeInAClusterOfAnySize) {
+  for (const Index count : {300, 1000, 1100, 4000}) {
+    std::vector<Member> members = workers(count, 4);
+    for (const bool site_is_down : {false, true}) {
+      for (Member& member : members) member.live = !site_is_down || member.site != "site3";
+      const ClusterMap cluster_map(members);
+      PlanRequest sized = request(0, 4);
+      for (sized.size = 1; sized.size <= 16 * kMiB; sized.size *= 8)
+        EXPECT_GE(BlockHealth(planned(sized, {}, cluster_map), cluster_map).tolerance(), (count - 1) / 2);
+    }
+  }
+}
+
+TEST(Plan, WidensWhatANarrowCodeLeftOnAThousandWorkers) {
+  const Placement narrow = planned(request(0, 4), {}, ClusterMap(workers(256, 4)));
+  for (const auto& [name, shapes] : narrow.fragments) EXPECT_LT(shapes.begin()->number, kNarrowWidth);
+  const ClusterMap cluster_map(workers(1000, 4));
+  PlanRequest repair = request(0, 4);
+  repair.purpose = Purpose::repair;
+  EXPECT_TRUE(BlockHealth(narrow, cluster_map).needs_repair(cluster_map, Purpose::repair));
+  EXPECT_GE(BlockHealth(planned(repair, narrow, cluster_map), cluster_map).tolerance(), 499);
+}
+
+TEST(Plan, KeepsThePromiseWhoeverDrainsWhileAMinorityIsDown) {
+  std::mt19937_64 random(1);
+  for (int trial = 0; trial < 2000; ++trial) {
+    const Index count = 4 + Index(random() % 30), minority = (count - 1) / 2;
+    std::vector<Member> members = workers(count, 4);
+    const std::uint64_t tenths = random() % 11;
+    for (Member& member : members) member.draining = random() % 10 < tenths;
+    for (Index down = trial % 2 * minority; down > 0; --down) members[random() % count].live = false;
+    const ClusterMap cluster_map(members);
+    ASSERT_TRUE(check_enough_live(16 * kMiB, cluster_map)) << "trial " << trial;
+    const Placement held = planned(request(trial, 4), {}, cluster_map);
+    for (Member& member : members) member.draining = false;
+    const ClusterMap as_it_is(members);
+    EXPECT_GE(BlockHealth(held, as_it_is).tolerance(), minority) << "trial " << trial;
+    EXPECT_EQ(BlockHealth(held, as_it_is).sites().size(), 2) << "trial " << trial;
+  }
+}
+
+TEST(Drain, IsRefusedJustWhenTheWorkerOrAnotherWouldHaveToBeKeptOn) {
+  std::mt19937_64 random(1);
+  Index refusals = 0;
+  for (int trial = 0; trial < 200; ++trial) {
+    std::vector<Member> members = workers(2 + Index(random() % 20), 2 + trial % 3);
+    for (int tries = 0; tries < 20; ++tries) {
+      Member& leaver = members[random() % members.size()];
+      const bool allowed = check_may_drain(leaver.name, members).ok();
+      leaver.draining = true;
+      EXPECT_EQ(allowed, std::ssize(ClusterMap(members).ring()) ==
+                             std::ranges::count(members, false, &Member::draining));
+      leaver.draining = allowed;
+      refusals += !allowed;
+    }
+  }
+  EXPECT_GT(refusals, 200);
+}
+
+TEST(Plan, RepairsWhatIsInAClusterOfOneSiteButNeverCallsItSaved) {
+  for (const Index count : {2, 6, 30}) {
+    const ClusterMap cluster_map(workers(count, 1));
+    Placement left;
+    left.add("w0000", Shape{}, {});
+    PlanRequest repair = request(0, 1);
+    repair.purpose = Purpose::repair;
+    const BlockHealth health(planned(repair, left, cluster_map), cluster_map);
+    EXPECT_EQ(health.holders().size(), 2);
+    EXPECT_GE(health.tolerance(), (count - 1) / 2);
+    EXPECT_FALSE(health.needs_repair(cluster_map, Purpose::repair));
+    EXPECT_FALSE(health.is_protected(cluster_map));
+  }
 }
 
 TEST(Plan, ReachesFullProtectionFromWhateverEarlierClustersLeft) {
   std::mt19937_64 random(1);
   for (int trial = 0; trial < 200; ++trial) {
-    std::vector<Member> members = workers(2 + Index(random() % (trial % 10 == 0 ? 400 : 30)), 1 + trial % 4);
+    std::vector<Member> members = workers(2 + Index(random() % (trial % 10 == 0 ? 400 : 30)), 2 + trial % 3);
     Placement held;
     for (int change = 0; change < 6; ++change) {
       for (Member& member : members) member.live = random() % 4 != 0;

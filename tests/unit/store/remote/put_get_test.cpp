@@ -24,8 +24,8 @@ TEST(Put, KeepsAHomeCopyHereAndASecondAtAnotherSite) {
 }
 
 TEST(Put, OfAnySizeOutlivesAnyMinorityOfAnyCluster) {
-  const std::vector<std::vector<Index>> layouts = {{1},          {2},          {1, 1},       {1, 0, 1, 1},
-                                                   {1, 1, 1, 1}, {2, 1, 1, 1}, {0, 6},       {9, 1, 0, 2},
+  const std::vector<std::vector<Index>> layouts = {{1, 0, 1},    {2, 1},       {1, 1},       {1, 0, 1, 1},
+                                                   {1, 1, 1, 1}, {2, 1, 1, 1}, {0, 5, 1},    {9, 1, 0, 2},
                                                    {2, 2, 2, 1}, {4, 4, 4, 4}, {10, 9, 8, 7}};
   for (const auto& layout : layouts) {
     for_seeds(4, layout, Cluster::Upkeep::off, [](Cluster& cluster) {
@@ -40,6 +40,22 @@ TEST(Put, OfAnySizeOutlivesAnyMinorityOfAnyCluster) {
       cluster.destroy(cluster.some(minority, holders));
       EXPECT_TRUE(cluster.can_read(blocks));
       EXPECT_THAT(cluster.inventory("matrix"), SizeIs(blocks.size()));
+    });
+  }
+}
+
+TEST(Put, IsRefusedInAClusterOfOneSiteAndSaysWhy) {
+  for (const std::vector<Index>& layout : {std::vector<Index>{1}, {2}, {0, 6}}) {
+    for_seeds(1, layout, Cluster::Upkeep::off, [](Cluster& cluster) {
+      const Block block = cluster.block("matrix", 0);
+      for (const Redundancy redundancy : {Redundancy::full, Redundancy::two_copies}) {
+        const auto put = cluster.on(cluster.any(), [&](Store& store) {
+          return store.put(block.id, block.bytes, {}, {}, redundancy);
+        });
+        ASSERT_FALSE(put);
+        EXPECT_EQ(put.error().code, Code::unavailable);
+        EXPECT_THAT(put.error().message, testing::HasSubstr("must be at two sites"));
+      }
     });
   }
 }
@@ -114,6 +130,19 @@ TEST(Put, CountsDrainingWorkersAmongAll) {
   for_seeds(3, [](Cluster& cluster) {
     for (const std::string& name : cluster.names("site3")) cluster.member(name).draining = true;
     EXPECT_GE(cluster.put("w0000", cluster.block("matrix", 0))->tolerance, 7);
+  });
+}
+
+TEST(Put, ForTheWholeClusterReachesASecondSiteThatThisWorkerHasNotHeardOf) {
+  for_seeds(3, {1, 1}, Cluster::Upkeep::off, [](Cluster& cluster) {
+    const Block block = cluster.block("result", 0);
+    cluster.uninformed = {"w0000"};
+    const auto put = [&](Store& store) {
+      return store.for_whole_cluster([&] { store.put(block.id, block.bytes).value(); });
+    };
+    cluster.on("w0000", put).value();
+    cluster.destroy({"w0000"});
+    EXPECT_TRUE(cluster.can_read({block}));
   });
 }
 
@@ -308,12 +337,12 @@ TEST(Put, AvoidsAFullDiskAndSaysSoWhenMostAreFull) {
   });
 }
 
-TEST(Put, ReportsTheToleranceReachedPastTheWidthOfTheCode) {
+TEST(Put, ReportsTheToleranceReachedPastTheWidthOfTheNarrowCode) {
   Cluster cluster(1, {80, 80, 80, 80});
   cluster.run([&] {
     const Block block = cluster.block("matrix", 0, 600'000);
     const Index tolerance = cluster.put("w0000", block)->tolerance;
-    EXPECT_GE(tolerance, 127);
+    EXPECT_GE(tolerance, 159);
     Names victims = cluster.inventory("matrix").at(0).holders;
     for (const std::string& name : cluster.names()) {
       const bool holds = cluster.store(name)->usage().pieces > 0 && std::ranges::count(victims, name) == 0;
@@ -330,6 +359,20 @@ TEST(Put, OutlivesASiteOfAThousandWorkers) {
     const auto blocks = cluster.fill("matrix", 4, 600'000);
     EXPECT_EQ(cluster.count_protected("matrix"), 4);
     cluster.destroy(cluster.names("site0"));
+    EXPECT_TRUE(cluster.can_read(blocks));
+  });
+}
+
+TEST(Put, OutlivesAMinorityOfAThousandWorkers) {
+  Cluster cluster(1, {250, 250, 250, 250});
+  cluster.run([&] {
+    const auto blocks = cluster.fill("matrix", 1, 2'000'000);
+    Names victims = cluster.inventory("matrix").at(0).holders;
+    for (const std::string& name : cluster.names()) {
+      const bool holds = cluster.store(name)->usage().pieces > 0 && std::ranges::count(victims, name) == 0;
+      if (holds && victims.size() < 499) victims.push_back(name);
+    }
+    cluster.destroy(victims);
     EXPECT_TRUE(cluster.can_read(blocks));
   });
 }
