@@ -5,7 +5,7 @@
 **Cause.** A newcomer counted among "all the workers" at once, which raised the promised minority from one to five before repair had moved anything. No repair can be that fast, so the
 count must wait.
 
-**Fix.** A worker that is new to a cluster with jobs, or returns after its removal, writes `joining` into its record. It works and takes pieces at once, and puts aim at the larger minority at once.
+**Fix.** A worker that is new to a cluster with jobs, or that returns after its removal, writes `joining` into its record. It works and takes pieces at once, and puts aim at the larger minority at once.
 `farsolve cluster` shows it as `joining`, with `live` false, until the coordinator has seen complete figures in which every block that must exist outlives that minority. The coordinator waits
 ten seconds first, for commits that began in the smaller cluster. A block that cannot be read with every worker live is lost already, and holds nobody up.
 

@@ -210,7 +210,9 @@ class Membership::State {
     const Instant asked_at = now();
     const bool urgent = must_beat() || !joined;
     const std::string reported = std::exchange(crashed, {});
-    const std::vector<Read> reads{{KeyRange::only(kBeats.key(role_.holder()))}, {kCluster.all()}};
+    std::vector<Read> reads{{KeyRange::only(kBeats.key(role_.holder()))}, {kCluster.all()}};
+    const bool asks_for_jobs = !joined;
+    if (asks_for_jobs) reads.push_back({kJobs.all(), 1});
     Outcome seen = urgent ? Outcome() : etcd_.peek(reads).value();
     const bool hint = seen.revision > seen_to_;
     if (!hint) seen = write_heartbeat(reads);
@@ -229,7 +231,7 @@ class Membership::State {
 
     registry.refresh(entry_at(kRegistryKey, cluster).modified, entry_at(kDisksKey, cluster).modified);
     if (!joined && role_.inherited()) leave_inherited_role();
-    stay_listed();
+    stay_listed(asks_for_jobs && !seen.reads[reads.size() - 1].empty());
     seen_to_ = std::max(seen_to_, role_.act(wants_role(), reported));
   }
 
@@ -243,9 +245,9 @@ class Membership::State {
     aside_until = now() + kTimeAside;
   }
 
-  void stay_listed() {
+  void stay_listed(bool saw_jobs) {
     measure_disk();
-    registry.announce(self);
+    registry.announce(self, saw_jobs);
     lineage_tracker.found_if_certain();
     const Member* listed = registry.find(self.name);
     self.draining = listed && listed->draining;

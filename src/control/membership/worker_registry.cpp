@@ -95,13 +95,12 @@ void WorkerRegistry::restore(const pb::RememberedWorkers& workers) {
   }
 }
 
-void WorkerRegistry::announce(const Member& self) {
+void WorkerRegistry::announce(const Member& self, bool saw_jobs) {
   const Row listed = rows_.contains(self.name) ? rows_.at(self.name) : Row{};
   Row row{record_of(self), listed.modified};
   row.record.set_draining(listed.record.draining());
-  const bool is_new = listed.modified == 0 || listed.record.removed();
-  row.record.set_joining(is_new ? !etcd_.peek({{kJobs.all(), 1}}).value().reads[0].empty()
-                                : listed.record.joining());
+  row.record.set_joining(listed.modified == 0 ? saw_jobs
+                                              : listed.record.removed() || listed.record.joining());
   row.record.set_disk_free(listed.record.disk_free());
   const bool news = row.record.SerializeAsString() != listed.record.SerializeAsString();
   if (!news && (now() < next_disk_figure_ || !differ_notably(self.disk_free, listed.record.disk_free())))

@@ -38,9 +38,9 @@ class WorkerRegistry {
   void forget();
   // Lists those of `workers` that etcd has never heard of.
   void restore(const pb::RememberedWorkers& workers);
-  // Makes the record of `self` say that it is live, and what it has. A newcomer to a cluster that has jobs is
-  // listed as joining.
-  void announce(const Member& self);
+  // Makes the record of `self` say that it is live, and what it has. It is listed as joining if it
+  // had been removed, or is new to a cluster in which it saw jobs.
+  void announce(const Member& self, bool saw_jobs);
   // Fails with not_found for a worker that is not listed.
   void edit(const std::string& name, const std::function<void(pb::WorkerRecord&)>& change);
   // Given the revisions of their last heartbeats. Does nothing if one of them has beaten since.
