@@ -53,11 +53,53 @@ def storm(arguments: argparse.Namespace) -> int:
     return 1 if verdict.violations else 0
 
 
+def soak(arguments: argparse.Namespace) -> int:
+    """Records several users of a local cluster under aimed faults, and checks the record. Needs root.
+
+    Exits 1 if a promise is broken, and 2 if the run itself went wrong.
+    """
+    _prepare_soak(arguments)
+    from .soak import check, run
+
+    plan = run.Plan(arguments.profile, arguments.seed, arguments.seconds, arguments.only, arguments.stories,
+                    arguments.once, arguments.ignore_syncs, arguments.patience)
+    if plan.mistakes() or arguments.folder.exists():
+        print("unknown:" if plan.mistakes() else f"{arguments.folder} exists", *plan.mistakes())
+        return 2
+    went_well = run.soak(arguments.folder.resolve(), plan)
+    broken = check.main(arguments.folder)
+    return broken if went_well else 2
+
+
+def recheck(arguments: argparse.Namespace) -> int:
+    """Checks the record of a soak again."""
+    _prepare_soak(arguments)
+    from .soak import check, forge
+
+    return (forge if arguments.forged else check).main(arguments.folder)
+
+
+def _prepare_soak(arguments: argparse.Namespace) -> None:
+    os.environ["FARSOLVE_PROGRAM"] = str(arguments.program)
+    os.environ.setdefault("OPENBLAS_NUM_THREADS", "2")
+
+
+def _soak_options(command: argparse.ArgumentParser) -> None:
+    command.add_argument("--profile", choices=("default", "small", "grind", "light"), default="default")
+    command.add_argument("--seed", type=int, default=1)
+    command.add_argument("--seconds", type=float, default=600, help="after which no fault begins")
+    command.add_argument("--only", nargs="+", metavar="FAULT", help="these faults, or groups of them")
+    command.add_argument("--stories", nargs="+", metavar="STORY", help="these special ones, or none")
+    command.add_argument("--once", action="store_true", help="each fault once, in the order given")
+    command.add_argument("--patience", type=float, default=420, help="seconds for all jobs to end")
+    command.add_argument("--ignore-syncs", action="store_true", help="plant a bug for power_cut to find")
+
+
 def _parser() -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(prog="scripts/audit", description="See docs/audit.md.")
     commands = parser.add_subparsers(required=True)
     built = os.environ.get("FARSOLVE_PROGRAM") or Path(__file__).parents[3] / "build/bin/farsolve"
-    for run in (load, final, check, storm):
+    for run in (load, final, check, storm, soak, recheck):
         command = commands.add_parser(run.__name__, help=run.__doc__, description=run.__doc__)
         command.set_defaults(run=run)
         command.add_argument("folder", type=Path, help="holds the history and the answers")
@@ -79,6 +121,10 @@ def _parser() -> argparse.ArgumentParser:
         if run is storm:
             command.add_argument("--workers", type=int, default=8)
             command.add_argument("--only", nargs="+", metavar="KIND", help="inject only these faults")
+        if run is soak:
+            _soak_options(command)
+        if run is recheck:
+            command.add_argument("--forged", action="store_true", help="falsify it for each rule in turn")
     return parser
 
 
