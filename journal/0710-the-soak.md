@@ -23,8 +23,12 @@ Seven promises that the list lacked were added: S13, S14, C6, Q5, Q6, L7 and E7.
 | 11, `small` | 16 ordinary faults and `power_cut`, all stories | O3, R4, R2 | 12, 13, 16 |
 | 12 | `tight_disks` | Q4 | 35, by its symptoms |
 | 15 | `power_cut`, with `--ignore-syncs` | L1 | a planted one |
+| 16 | `dead_disks`, once the second wipe went by `farsolve cluster` alone, without `may-stop` | S3 | 2 |
 
 Lost data also breaks L3. The checker caught all 39 forgeries of the first record.
+
+With the first fixes for draining, growth and transposed jobs, two runs broke nothing: `drain_sites grow` with `mixed_units` and `pieces` (seed 17), and
+`drain_half retire` with `mixed_units` (seed 18). Six drains were refused in them.
 
 **What failed.**
 - The first run raised O4 and R4 by its own mistake: the C library takes a b of one column for a vector, which is another job. That user no longer sends one.
