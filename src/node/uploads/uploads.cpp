@@ -22,6 +22,7 @@ constexpr Index kMostPerCharge = 3;
 // However small, a part takes pages of disk and a place in memory. Only a small job's are under this size.
 constexpr Bytes kLeastPartSize = 64 * kKiB;
 constexpr Index kMostSmallParts = 100;
+constexpr Seconds kAcknowledgementPoll{1}, kLongestAcknowledgementPoll{30};
 
 void refuse_if_spent(const pb::Job& job) {
   const bool in_use =
@@ -472,11 +473,24 @@ pb::Job Uploads::bind(const pb::Job& upload, Submission submission) {
   const pb::Job job = table_.update(upload.id(), queue).value();
   if (job.has_provisional()) records_.announce(job);
   if (job.input_digest() == input_digest(submission, input.matrix.manifest()) && !input.strays.empty()) {
-    scope_.spawn([this, strays = input.strays] {
-      for (const store::BlockId& stray : strays) store_.erase(stray);
-    });
+    scope_.spawn([this, job, strays = input.strays] { erase_once_acknowledged(job, strays); });
   }
   return job;
+}
+
+// An erasure can arrive at any later time. Until the acknowledgement is on record, the id can still come free
+// and be bound to these very parts.
+void Uploads::erase_once_acknowledged(const pb::Job& bound, const std::vector<store::BlockId>& strays) {
+  for (Seconds pause = kAcknowledgementPoll;; pause = std::min(1.1 * pause, kLongestAcknowledgementPoll)) {
+    const auto job = table_.get(bound.id());
+    if (job ? job->input_digest() != bound.input_digest() : job.error().code == Code::not_found) return;
+    if (job && control::is_acknowledged(job.value()) && records_.secure(job.value())) break;
+    if (job && job->has_provisional() &&
+        (!control::awaits_acknowledgement(job.value()) || control::is_abandoned(job.value(), settings_)))
+      return;
+    sleep_for(pause);
+  }
+  for (const store::BlockId& stray : strays) store_.erase(stray);
 }
 
 }  // namespace farsolve::node

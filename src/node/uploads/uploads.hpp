@@ -100,6 +100,7 @@ class Uploads {
   store::Redundancy redundancy_for(const pb::Job& job, const std::string& kind) const;
   Completion complete(const pb::Job& job, const MatrixParts& parts, Instant deadline = Instant::max());
   pb::Job bind(const pb::Job& upload, Submission submission);
+  void erase_once_acknowledged(const pb::Job& bound, const std::vector<store::BlockId>& strays);
   pb::Job commit_again(pb::Job job, const Submission& submission);
 
   struct Arrived {
