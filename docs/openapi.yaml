@@ -195,6 +195,7 @@ paths:
             A part of A. Lists nothing unless the worker that is asked has seen it, which spares a call to every worker.
             For many machines that each upload a share, and ask about its first part at that part's home.
           schema: {type: integer}
+        - {name: undeclared, in: query, description: "With 1, the parts of A that no sender has declared are marked.", schema: {type: integer}}
       responses:
         "200":
           description: One index may appear with several digests.
@@ -220,6 +221,7 @@ paths:
           in: query
           description: Where the rows should be factored. By default, where the plan says.
           schema: {type: string}
+        - {$ref: "#/components/parameters/declare"}
       requestBody: {$ref: "#/components/requestBodies/Numbers"}
       responses:
         "200": {$ref: "#/components/responses/Done"}
@@ -242,6 +244,7 @@ paths:
     put:
       summary: Takes pieces of A that are smaller than a part, as records that layouts.md describes.
       parameters:
+        - {$ref: "#/components/parameters/declare"}
         - {name: n, in: query, required: true, schema: {type: integer, minimum: 1}}
         - {name: dtype, in: query, schema: {$ref: "#/components/schemas/Dtype"}}
       requestBody: {$ref: "#/components/requestBodies/Numbers"}
@@ -263,12 +266,35 @@ paths:
             application/json:
               schema: {type: object, required: [missing], properties: {missing: {type: array, items: {type: integer}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/jobs/{id}/declare:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    post:
+      summary: A sender that has finished says what it has sent, or found stored, so that another's commit may take it.
+      description: It fails with conflict if the job has been committed with other parts.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [n]
+              properties:
+                n: {type: integer, minimum: 1}
+                dtype: {$ref: "#/components/schemas/Dtype"}
+                parts: {type: array, description: Whole parts of A., items: {type: integer}}
+                sha256: {type: array, description: Their digests., items: {$ref: "#/components/schemas/Digest"}}
+                piece_parts: {type: array, description: Parts of which it has sent pieces., items: {type: integer}}
+                piece_entries: {type: array, description: How many entries of each., items: {type: integer}}
+                pieces_sha256: {type: string, description: "With pieces: the exclusive or of their records' digests."}
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/jobs/{id}/assemble:
     parameters: [{$ref: "#/components/parameters/id"}]
     post:
       summary: Makes parts of the pieces, for about ten seconds, and checks that all which was sent makes one matrix.
       description: |
-        A gap is invalid, and an overlap with different numbers is a conflict. A commit without matrix_parts does
+        A gap is invalid, and so is a part that no sender has declared. An overlap with different numbers is a conflict. A commit without matrix_parts does
         the same, for as long as it takes.
       responses:
         "200":
@@ -281,6 +307,7 @@ paths:
                 properties:
                   parts_left: {type: integer}
                   matrix_parts: {type: array, items: {type: string}, description: "For the commit, unless the job has had one."}
+                  assembly: {type: integer, description: "For the commit, with matrix_parts."}
         default: {$ref: "#/components/responses/Error"}
   /v1/jobs/{id}/commit:
     parameters: [{$ref: "#/components/parameters/id"}]
@@ -289,6 +316,7 @@ paths:
       description: |
         The first commit fixes the id's data. A later one returns the same job if it names the same data and
         the same transpose and conjugate, whatever its other options, and fails with conflict otherwise.
+        Without matrix_parts it means the parts that the senders have declared.
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Submission"}}}
@@ -487,6 +515,11 @@ components:
   securitySchemes:
     token: {type: http, scheme: bearer}
   parameters:
+    declare:
+      name: declare
+      in: query
+      description: With 0, a commit without digests takes these numbers only once their sender has posted to `declare`. Give it if you will, or if your commit will name the digests.
+      schema: {type: integer, default: 1}
     id: {name: id, in: path, required: true, schema: {type: string, maxLength: 100, pattern: "^([a-z0-9._-]+/)?[A-Za-z0-9._-]+$"}}
     user: {name: user, in: path, required: true, schema: {type: string, pattern: "^[a-z0-9][a-z0-9._-]{0,31}$"}}
     token: {name: token, in: path, required: true, description: The token's id., schema: {type: string}}
@@ -718,6 +751,7 @@ components:
       properties:
         part: {type: integer}
         sha256: {$ref: "#/components/schemas/Digest"}
+        undeclared: {type: boolean}
     UploadPlan:
       type: object
       required: [job, resumed, n, rows_per_part, rhs_part_bytes, endpoints, homes]
@@ -753,8 +787,9 @@ components:
         rhs_is_vector: {type: boolean, default: false, description: "b has the shape (n), not (n, 1)."}
         matrix_parts:
           type: array
-          description: Without it or matrix_of, every part must have been stored with exactly one digest.
+          description: Without it or matrix_of, every part must have been stored and declared with exactly one digest.
           items: {$ref: "#/components/schemas/Digest"}
+        assembly: {type: integer, description: "From `assemble`, if matrix_parts are. It lets other senders repeat the commit without digests."}
         matrix_of: {type: string}
         rereadable: {type: boolean, default: false, description: "The job may come back unacknowledged. Then ask for its status until it is acknowledged; if it `takes_parts` or is gone, upload what is missing and commit again. If its `input_sha256` becomes another, the id has been taken by other data."}
         rhs_parts: {type: array, items: {$ref: "#/components/schemas/Digest"}}

@@ -81,7 +81,7 @@ typedef int (*farsolve_callback)(void* context, int64_t first_row, int64_t first
 int farsolve_fill(farsolve_job job, int64_t first_row, int64_t first_col, int64_t rows, int64_t cols,
                   int order, farsolve_callback callback, void* context);
 
-/* Returns once the cluster has all that this handle was given. */
+/* Returns once the cluster has all that this handle was given. Any commit of the id may then take it. */
 int farsolve_flush(farsolve_job job);
 
 /* Sets an option for the commit:

@@ -73,6 +73,7 @@ void OpenJob::put(const StridedRange& rows, const StridedRange& columns, const A
   check_place(rows, columns);
   blocks().declare_not_rereadable();
   blocks().put(rows, columns, block);
+  broken_off_ = false;
 }
 
 void OpenJob::fill(const Fill& fill) {
@@ -82,7 +83,9 @@ void OpenJob::fill(const Fill& fill) {
               StridedRange::consecutive(fill.first_col, fill.cols));
   // The rest may be another process's, which a commit cannot ask.
   if (fill.rows < n || fill.cols < n) blocks().declare_not_rereadable();
-  compute_and_put(fill, fill.first_row, fill.first_row + fill.rows);
+  const Status filled = capture([&] { compute_and_put(fill, fill.first_row, fill.first_row + fill.rows); });
+  broken_off_ = !filled;
+  filled.value();
   const std::lock_guard lock(mutex_);
   fills_.push_back(fill);
 }
@@ -125,7 +128,7 @@ void OpenJob::fill_again() {
 }
 
 void OpenJob::flush() {
-  if (takes_blocks_) blocks_->flush();
+  if (takes_blocks_) blocks_->flush(broken_off_);
 }
 
 void OpenJob::set(std::string_view option, const std::string& value) {
@@ -160,10 +163,12 @@ void OpenJob::commit(const ArrayView& b) {
   const client::ViewedRows rhs(b);
   client::Submission submission = (std::lock_guard(mutex_), submission_);
   submission.rhs = &rhs;
+  broken_off_ = false;
   std::string missing;
   for (int refills = 0;; ++refills, fill_again()) {
     flush();
-    if (blocks_) submission.matrix_parts = blocks_->digests();
+    if (blocks_)
+      submission.own_parts = blocks_->digests(), submission.owns_all_parts = blocks_->has_whole_matrix();
     const auto job = client::submit(cluster_, submission, {});
     if (job) break;
     const bool worth_asking = job.error().code == Code::incomplete && refills < kMostRefills &&

@@ -52,6 +52,7 @@ class OpenJob {
   std::optional<client::BlockUpload> blocks_;
   std::optional<std::counting_semaphore<>> fill_buffers_;
   std::atomic<bool> takes_blocks_ = false;
+  std::atomic<bool> broken_off_ = false;  // the latest fill has failed, so its rows are no finished share
 
   std::mutex mutex_;
   client::Submission submission_;

@@ -352,8 +352,8 @@ void add_upload_options(CLI::App& command, Options& options) {
       ->check(CLI::Range(Index(0), kMaxOrder))
       ->excludes(share, example);
   add_user_option(command, options);
-  CLI::Option* only_missing =
-      command.add_flag("--only-missing", options.only_missing, "Trust every part that is already stored");
+  CLI::Option* only_missing = command.add_flag("--only-missing", options.only_missing,
+                                               "Trust every part of an upload that has finished");
   command.add_flag("--stay", options.stay,
                    "Stay until the job is acknowledged, to send again what is lost. If all senders do, a "
                    "large job starts sooner");

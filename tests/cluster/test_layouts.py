@@ -1,6 +1,7 @@
 """Matrices that come in any layout: through the C library, from files of some rows, and from pipes."""
 
 import ctypes
+import hashlib
 import io
 import itertools
 import os
@@ -8,17 +9,17 @@ import subprocess
 import sys
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
 import c_library as c
 import numpy as np
 import pytest
-from common import NewCluster, new_id, wait_until_it_serves
+from common import TAKEN, NewCluster, new_id, wait_until_it_serves
 
 import farsolve
-from farsolve_lab import Cluster, System, program
+from farsolve_lab import Cluster, System, program, wait_until
 from farsolve_lab.system import Array
 
 N, RANKS = 333, 6
@@ -154,6 +155,100 @@ def test_a_program_that_runs_again_gets_the_same_job_only_with_the_same_numbers(
         run(2 * a)
     with refused(c.CONFLICT, "takes no more rows"):
         run(2 * a[:100])
+
+
+CALLERS = ["command line", "Python", "C by rows", "C by columns", "HTTP"]
+
+
+def hand_over(cluster: Cluster, scratch: Path, caller: str, job_id: str, a: Array, b: Array,
+              first_row: int = 0) -> Callable[[], bool]:
+    """The rows from `first_row` on. Returns a commit, which says whether it succeeded."""
+    def put(path: str, numbers: Array) -> str:
+        digest = hashlib.sha256(numbers.tobytes()).hexdigest()
+        assert cluster.request("PUT", f"/v1/jobs/{job_id}/{path}?n={N}&rhs_count=2&sha256={digest}",
+                               numbers.tobytes()).status == 200
+        return digest
+
+    def succeeds(commit: Callable[[], object]) -> bool:
+        with suppress(c.Refusal, farsolve.Error):
+            commit()
+            return True
+        return False
+
+    if caller == "command line":
+        np.save(rows := scratch / "rows.npy", a[first_row:])
+        np.save(scratch / "load.npy", b)
+        cluster.ask("upload", rows, id=job_id, n=N, first_row=first_row)
+        return lambda: cluster.run("commit", job_id, scratch / "load.npy").code == 0
+    if caller == "Python":
+        client = farsolve.Client()
+        client.upload(a[first_row:], id=job_id, n=N, rows=range(first_row, N))
+        return lambda: succeeds(lambda: client.commit(job_id, b))
+    if caller == "HTTP":
+        height = cluster.request("PUT", f"/v1/jobs/{job_id}", {"n": N}).json["rows_per_part"]
+        for row in range(first_row, N, height):
+            put(f"matrix/{row // height}", a[row:row + height])
+        document = {"n": N, "rhs_count": b.shape[1], "rhs_parts": [put("rhs/0", b)]}
+        return lambda: cluster.request("POST", f"/v1/jobs/{job_id}/commit", document).status == 200
+    job = c.Job(job_id, N, c.REAL)
+    for columns in [slice(0, N)] if caller == "C by rows" else [slice(0, 100), slice(100, N)]:
+        job.put(first_row, columns.start, a[first_row:, columns])
+        job.flush()
+    return lambda: succeeds(lambda: job.commit(b))
+
+
+def abandon(cluster: Cluster, job_id: str, a: Array, b: Array, whole: bool = True) -> None:
+    """A submission, or an upload, breaks off after 160 rows."""
+    def rows() -> Iterator[Array]:
+        yield a[:160]
+        path = f"/v1/jobs/{job_id}/parts"
+        wait_until(lambda: len(cluster.request("GET", path).json["matrix"]) == 16, "the rows to arrive")
+        raise OSError("the assembly fails")
+
+    client = farsolve.Client()
+    with pytest.raises(OSError):
+        client.submit(rows, b, id=job_id) if whole else client.upload(rows, id=job_id, n=N, rows=range(N))
+
+
+@pytest.mark.parametrize("caller", CALLERS)
+def test_a_commit_does_not_take_the_job_of_a_rival_with_the_same_b(cluster: Cluster, scratch: Path,
+                                                                   caller: str) -> None:
+    (a, b), job_id = random_system(), new_id()
+    commit = hand_over(cluster, scratch, caller, job_id, a, b)
+    farsolve.submit(2 * a, b, id=job_id)
+    assert not commit()
+
+
+@pytest.mark.parametrize("whole", [True, False], ids=["submission", "upload"])
+@pytest.mark.parametrize("caller", CALLERS)
+def test_what_was_broken_off_fills_no_gap_and_can_be_repeated(cluster: Cluster, scratch: Path, caller: str,
+                                                              whole: bool) -> None:
+    (a, b), job_id = random_system(), new_id()
+    abandon(cluster, job_id, a, b, whole)
+    assert not hand_over(cluster, scratch, caller, job_id, a, b, first_row=160)()
+    commit = hand_over(cluster, scratch, caller, job_id, a, b)
+    assert commit() and commit()
+    assert_solves(farsolve.attach(job_id).result(), a, b)
+
+
+@pytest.mark.parametrize("caller", [
+    "C by rows",
+    pytest.param("C by columns", marks=pytest.mark.xfail(
+        strict=True, raises=AssertionError, reason="bug 55: a sender of pieces cannot name digests"))])
+def test_a_handle_with_the_whole_matrix_takes_over_an_abandoned_id(cluster: Cluster, scratch: Path,
+                                                                   caller: str) -> None:
+    (a, b), job_id = random_system(), new_id()
+    abandon(cluster, job_id, 2 * a, b)
+    assert hand_over(cluster, scratch, caller, job_id, a, b)()
+    assert_solves(farsolve.attach(job_id).result(), a, b)
+
+
+def test_only_missing_does_not_trust_what_was_broken_off(cluster: Cluster, scratch: Path) -> None:
+    (a, b), job_id = random_system(), new_id()
+    abandon(cluster, job_id, 2 * a, b)
+    system = System.of(scratch, a, b)
+    cluster.ask("upload", system.a, id=job_id, n=N, only_missing=True)
+    assert cluster.run("commit", job_id, system.b).code == TAKEN
 
 
 def test_options_reach_the_job_and_a_stored_matrix_takes_new_right_hand_sides() -> None:

@@ -117,6 +117,7 @@ Result<pb::Job> Clients::submit(const ClientTask& client_task) {
       return worker.uploads().create(client_task.id, shape_of(client_task), client_task.matrix_of, {}, {},
                                      {client_task.stays});
     }).value();
+    if (const auto job = client_task.in_shares ? commit_shares(client_task) : std::nullopt) return *job;
     send_parts(client_task);
     const auto commit = [&client_task, &cluster = cluster_](node::Worker& worker) {
       const auto job = worker.uploads().commit(submission_of(client_task));
@@ -127,6 +128,44 @@ Result<pb::Job> Clients::submit(const ClientTask& client_task) {
     };
     return insist(client_task.id, commit).value();
   });
+}
+
+// Returns nothing if it is refused. Its client then submits the whole matrix.
+std::optional<pb::Job> Clients::commit_shares(const ClientTask& client_task) {
+  const Index parts = std::ssize(client_task.system->part_digests);
+  const Index left_over = client_task.abandoned ? ceil_div(parts, Index(2)) : 0;
+  const Status sent = for_each_index(parts + 1, kPartsAtOnce, [&](Index index) {
+    const System& system = index < left_over ? *client_task.abandoned : *client_task.system;
+    const bool is_rhs = index == parts;
+    const Buffer bytes = is_rhs ? system.b : system.part(index);
+    const node::Part part{
+        client_task.id, shape_of(client_task),        is_rhs ? 0 : index, sha256(bytes.view()),
+        bytes,          !is_rhs && index >= left_over};
+    insist(client_task.id, [=](node::Worker& worker) {
+      return is_rhs ? worker.uploads().put_rhs_part(part) : worker.uploads().put_matrix_part(part);
+    }).value();
+  });
+  if (!sent) return std::nullopt;
+  sleep_for(Seconds(rng_.across(0.001, 3)));
+  const auto job = insist(client_task.id, [&client_task](node::Worker& worker) {
+    node::Submission submission = submission_of(client_task);
+    submission.matrix_parts.reset();
+    return worker.uploads().commit(submission);
+  });
+  const bool alone = std::ranges::count(scenario_.client_tasks, client_task.id, &ClientTask::id) == 1;
+  const bool is_honest = alone && !client_task.abandoned && !client_task.successor &&
+                         client_task.withdrawal == ClientTask::Withdrawal::none;
+  expect(job || !is_honest || scenario_.fault_level == FaultLevel::storm, "the shares of {} were refused: {}",
+         client_task.id, job ? "" : job.error().message);
+  probe(job                     ? "client.committed_shares"
+        : client_task.abandoned ? "client.told_of_gap"
+                                : "client.shares_refused");
+  if (!job) return std::nullopt;
+  const Digest meant = node::input_digest(
+      submission_of(client_task), node::manifest_of(client_task.id, client_task.system->part_digests));
+  expect(job->input_digest() == meant, "the commit of {} took other numbers than its senders'",
+         client_task.id);
+  return job.value();
 }
 
 // Fails with corrupt if the submission must be repeated.

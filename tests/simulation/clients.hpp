@@ -43,6 +43,7 @@ class Clients {
   Result<pb::Job> submit(const ClientTask& client_task);
   Result<pb::Job> await_acknowledgement(const ClientTask& client_task, pb::Job job);
   void leave_to_itself(const ClientTask& client_task);
+  std::optional<pb::Job> commit_shares(const ClientTask& client_task);
   void send_parts(const ClientTask& client_task);
   void note_acknowledgement(const ClientTask& client_task, const pb::Job& job);
   void check_refusal(const ClientTask& client_task, const Error& refusal);

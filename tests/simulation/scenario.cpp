@@ -409,6 +409,31 @@ Scenario Scenario::draw_deferred_parity(Seed seed, Index workers) {
   return scenario;
 }
 
+Scenario Scenario::draw_shares(Seed seed, Index workers) {
+  Random rng(11 * seed);
+  Scenario scenario = rng.happens(0.3) ? draw_deferred_parity(seed, workers) : draw(seed, workers);
+  std::vector<ClientTask>& client_tasks = scenario.client_tasks;
+  std::vector<ClientTask> rivals;
+  for (ClientTask& client_task : client_tasks) {
+    client_task.in_shares = client_task.matrix_of.empty();
+    const bool alone = std::ranges::count(client_tasks, client_task.id, &ClientTask::id) == 1 &&
+                       std::ranges::count(client_tasks, client_task.id, &ClientTask::matrix_of) == 0;
+    if (!client_task.in_shares || !alone || client_task.successor || rng.happens(0.2)) continue;
+    const auto other = std::make_shared<System>(client_task.system->with_doubled_matrix());
+    if (rng.happens(0.4)) {
+      client_task.abandoned = other;
+    } else {
+      ClientTask& rival = rivals.emplace_back(client_task);
+      rival.system = other;
+      rival.in_shares = rng.happens(0.3);
+      rival.withdrawal = ClientTask::Withdrawal::none;
+      rival.starts_after += Seconds(rng.across(0.001, 1));
+    }
+  }
+  client_tasks.insert(client_tasks.end(), rivals.begin(), rivals.end());
+  return scenario;
+}
+
 const System& Scenario::system_with_matrix_of(const pb::Job& job) const {
   const auto owner = std::ranges::find_if(client_tasks, [&](const ClientTask& client_task) {
     return node::manifest_of(job.id(), client_task.system->part_digests).digests(0) ==

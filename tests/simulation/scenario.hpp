@@ -36,6 +36,10 @@ struct ClientTask {
   bool stays = false;          // and can send its rows again until the acknowledgement
   // Its client dies once the job is provisional. If the id comes free, this other system takes it.
   std::shared_ptr<const System> successor = {};
+  // It first commits as the senders of shares do, without digests.
+  bool in_shares = false;
+  // Before that, half of this system's matrix is left under its id, and it fails to send its own.
+  std::shared_ptr<const System> abandoned = {};
 };
 
 enum class FaultLevel {
@@ -73,6 +77,8 @@ struct Scenario {
   static Scenario draw_many_rhs(Seed seed, Index workers = 0);
   // One job, in a cluster that drains many workers or grows, and then loses a minority.
   static Scenario draw_reshaping(Seed seed, Index workers = 0);
+  // Commits without digests, beside rivals and abandoned submissions that have another matrix and the same b.
+  static Scenario draw_shares(Seed seed, Index workers = 0);
   std::string describe() const;
   const System& system_with_matrix_of(const pb::Job& job) const;
 

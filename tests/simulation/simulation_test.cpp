@@ -20,6 +20,7 @@ constexpr Seed kLoneCoordinatorSeeds = 12;
 constexpr Seed kDirectedFaultSeeds = 60;
 constexpr Seed kManyRhsSeeds = 60;
 constexpr Seed kReshapingSeeds = 60;
+constexpr Seed kSharesSeeds = 100;
 constexpr Seed kLowRankSeeds = 240;
 
 // A campaign that never took one of these paths says nothing about it.
@@ -234,6 +235,16 @@ TEST(Simulation, KeepsEveryPromiseWhileTheClusterDrainsOrGrows) {
   EXPECT_TRUE(findings.failures.empty()) << "replay with FARSOLVE_SEEDS=" << *findings.failures.begin();
   if (findings.traces.size() < kReshapingSeeds) return;
   for (const char* path : {"fault.drain_many", "fault.growth", "fault.wipe", "fault.wipe_for_good"})
+    EXPECT_TRUE(findings.paths.contains(path)) << path << " never ran";
+}
+
+TEST(Simulation, KeepsEveryPromiseForCommitsWithoutDigests) {
+  Campaign campaign = chosen_campaign(kSharesSeeds);
+  campaign.draw = Scenario::draw_shares;
+  const Campaign::Findings findings = campaign.run();
+  EXPECT_TRUE(findings.failures.empty()) << "replay with FARSOLVE_SEEDS=" << *findings.failures.begin();
+  if (findings.traces.size() < kSharesSeeds || campaign.workers != 0) return;
+  for (const char* path : {"client.committed_shares", "client.shares_refused", "client.told_of_gap"})
     EXPECT_TRUE(findings.paths.contains(path)) << path << " never ran";
 }
 

@@ -77,6 +77,16 @@ System System::with_other_rhs(Index count, Random& rng) const {
   return other;
 }
 
+// Equilibration takes a power of two out again.
+System System::with_doubled_matrix() const {
+  System other = *this;
+  other.a = Buffer::copy_of(a.view());
+  for (double& number : other.a.as<double>()) number *= 2;
+  for (Index index = 0; index < std::ssize(part_digests); ++index)
+    other.part_digests[index] = sha256(other.part(index).view());
+  return other;
+}
+
 System System::with_complex_rhs(Random& rng) const {
   if (dtype == pb::COMPLEX128) return *this;
   System other = with_other_rhs(2 * rhs_count, rng);

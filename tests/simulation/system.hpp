@@ -13,6 +13,7 @@ namespace farsolve::simulation {
 struct System {
   System(const examples::Family& family, Index n, Index rhs_count, Random& rng);
   System with_other_rhs(Index rhs_count, Random& rng) const;
+  System with_doubled_matrix() const;
   // Leaves the matrix as it is.
   System with_complex_rhs(Random& rng) const;
 

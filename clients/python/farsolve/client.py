@@ -27,6 +27,7 @@ class Client:
                  progress: bool | None = None) -> None:
         self._session = Session(config, via, progress)
         self._cluster = self._session.cluster
+        self._own_parts: dict[str, dict[int, str]] = {}  # by id, for the commit: what upload() has sent
 
     def solve(self, a: Matrix, b: Numbers, *, id: str | None = None, method: Method = "auto",
               precision: Precision = "auto", panel_width: int | None = None, transpose: bool = False,
@@ -80,7 +81,10 @@ class Client:
         with ExitStack() as open_files, ProgressBar(self._session.progress) as bar:
             with concerning(id, "It is safe to repeat the call."):
                 share = open_share(a_rows, n, rows, open_files)
-                Uploader(self._cluster, id, deadline, bar).upload_share(share, rows, stay)
+                uploader = Uploader(self._cluster, id, deadline, bar)
+                uploader.upload_share(share, rows, stay)
+        if not stay:
+            self._own_parts.setdefault(id, {}).update(uploader.own_parts())
 
     def commit(self, id: str, b: Numbers, *, method: Method = "auto", precision: Precision = "auto",
                panel_width: int | None = None, transpose: bool = False, conjugate: bool = False,
@@ -89,7 +93,9 @@ class Client:
         deadline = Deadline(timeout)
         options = job_options(method, precision, panel_width, transpose, conjugate, label)
         system = on_stored_matrix(Job(self._session, id).status(), b)
-        return acknowledge(self._session, id, system, options, deadline)
+        job = acknowledge(self._session, id, system, options, deadline, dict(self._own_parts.get(id, {})))
+        self._own_parts.pop(id, None)
+        return job
 
     def jobs(self) -> list[Status]:
         """Your jobs and those shared with you, oldest first."""

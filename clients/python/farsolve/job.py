@@ -242,7 +242,8 @@ def job_options(method: Method, precision: Precision, panel_width: int | None, t
             "transpose": bool(transpose), "conjugate": bool(conjugate), "label": label}
 
 
-def acknowledge(session: Session, id: str | None, system: System, options: Json, deadline: Deadline) -> Job:
+def acknowledge(session: Session, id: str | None, system: System, options: Json, deadline: Deadline,
+                own_parts: dict[int, str] | None = None) -> Job:
     if system.b.size == 0:
         raise InvalidInput(f"b is empty: its shape is {system.b.shape}")
     tidily: AbstractContextManager[None] = nullcontext()
@@ -252,7 +253,7 @@ def acknowledge(session: Session, id: str | None, system: System, options: Json,
     with concerning(id, f"Repeat the call with id={id!r}, and it sends only what is missing."):
         with tidily, ProgressBar(session.progress) as bar:
             uploader = Uploader(session.cluster, id, deadline, bar)
-            queued = uploader.submit(system, options, lambda job: _show(Status.of(job), bar))
+            queued = uploader.submit(system, options, lambda job: _show(Status.of(job), bar), own_parts or {})
             if options["transpose"] and "transpose" not in queued:
                 raise InvalidInput("this cluster cannot solve transposed systems; upgrade it")
             return Job(session, queued["id"], _Origin.of(queued))

@@ -1,8 +1,10 @@
 """Sends what the cluster does not hold yet, in parallel and in bounded memory."""
 
+import functools
 import hashlib
 import itertools
 import json
+import operator
 import time
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
@@ -34,6 +36,7 @@ SMALL_RHS = 1 << 20  # entries; asking waits for every worker, which takes longe
 NUMBERS = "application/octet-stream"
 # Learning what is stored takes a call to every worker. Smaller shares ask only if they were begun before.
 MOST_SHARES_THAT_ASK = 32
+MOST_PARTS_DECLARED_AT_ONCE = 8192
 
 
 class Uploader:
@@ -50,11 +53,14 @@ class Uploader:
         self._waiting_for = ""
         self._stored: dict[tuple[str, int], set[str]] = defaultdict(set)
         self._digests: dict[tuple[str, int], str] = {}
+        self._pieces: dict[int, tuple[int, bytes]] = {}  # by part: its entries, and its record's digest
 
-    def submit(self, system: System, options: Json, show: Callable[[Json], None]) -> Json:
+    def submit(self, system: System, options: Json, show: Callable[[Json], None],
+               own_parts: dict[int, str]) -> Json:
         """Returns the job once it is acknowledged. `options` are the commit's, and may name matrix_of.
 
-        `show` is given the job again and again, if it starts before that."""
+        `show` is given the job again and again, if it starts before that. A matrix that was uploaded
+        before must have the digests in `own_parts`."""
         a, b, dtype = system.a, system.b, system.dtype
         if a:
             self._read_through(a)
@@ -65,6 +71,7 @@ class Uploader:
         # It will wait for its parity anyway, which is ready sooner if each part gets it as it arrives.
         is_dense = a is not None and (options["method"] == "dense" or options["precision"] == "fp64")
         committed: Json = {}  # later rounds mean the same rows, whoever else has sent some by then
+        own_input = None
         for _ in range(MAX_ROUNDS):
             self._open(shape | {"dense": is_dense}, rereadable and not is_dense)
             if a or b.size > SMALL_RHS:
@@ -74,11 +81,20 @@ class Uploader:
             try:
                 self._send(parts, b.size * dtype.itemsize + (_size_of(a) if a else 0))
                 assembled = {} if a or "matrix_of" in options else self._await_assembly()
-                document = {**options, **assembled, **committed, "rhs_is_vector": b.ndim == 1}
+                committed = committed or assembled
+                if not _has_all(committed.get("matrix_parts"), own_parts):
+                    raise IdTaken(f"the id {self._plan['job']['id']} is taken by an upload of other numbers")
+                document = {**options, **committed, "rhs_is_vector": b.ndim == 1}
                 system.check_unchanged()
                 job = self._commit(document | {"rereadable": rereadable})
-                committed = committed or assembled
-                return self._await_acknowledgement(job, show)
+                own_input = own_input or job.get("input_sha256")
+                if job.get("input_sha256") != own_input:
+                    raise self._taken_meanwhile()
+                job = self._await_acknowledgement(job, show)
+                if own_parts and not committed:
+                    path = f"{self._path}/acknowledgement?parts=1"
+                    self._check_parts(self._cluster.ask("GET", path, self._deadline), own_parts)
+                return job
             except (PartsLost, NoSuchJob) as problem:  # an idle upload expires
                 if isinstance(problem, NoSuchJob) and not a:
                     raise
@@ -103,7 +119,7 @@ class Uploader:
                         raise self._taken_meanwhile()
                     return self.upload_share(share, rows, stay)
                 self._refuse_if_cancelled(job)
-                self._check_parts(job.get("matrix_parts"))
+                self._check_parts(job, self.own_parts())
                 stay = not job["acknowledged"]
                 if stay and job["parts_requested_at_s"] != requested_at_s:
                     self._send_share(share, rows, stay)
@@ -124,6 +140,24 @@ class Uploader:
         if not self._closed:
             self._send(matrix_parts(share, height, rows.start), _size_of(share))
             share.check_unchanged()
+        self._declare()
+
+    def own_parts(self) -> dict[int, str]:
+        """The digests of the whole parts of A that it has read."""
+        return {index: digest for (kind, index), digest in self._digests.items() if kind == "matrix"}
+
+    def _declare(self) -> None:
+        """Until then, no commit takes this share."""
+        own, pieces = sorted(self.own_parts().items()), sorted(self._pieces.items())
+        mixed = functools.reduce(operator.xor, (int(digest.hex(), 16) for _, (_, digest) in pieces), 0)
+        of_pieces = {"piece_parts": [part for part, _ in pieces], "pieces_sha256": f"{mixed:064x}",
+                     "piece_entries": [entries for _, (entries, _) in pieces]}
+        for first in range(0, len(own) or len(pieces), MOST_PARTS_DECLARED_AT_ONCE):
+            some = dict(own[first:first + MOST_PARTS_DECLARED_AT_ONCE])
+            document = {"n": self._shape["n"], "dtype": self._shape["dtype"], "parts": list(some),
+                        "sha256": list(some.values()), **({} if first else of_pieces)}
+            with self._unless_closed():
+                self._ask_with_room("POST", f"{self._path}/declare", document)
 
     def _await_acknowledgement(self, job: Json, show: Callable[[Json], None]) -> Json:
         """No outage is a reason to give up. An earlier release acknowledges at the commit."""
@@ -145,10 +179,9 @@ class Uploader:
             acknowledged = job.get("acknowledged", False)
         return job
 
-    def _check_parts(self, acknowledged: list[str] | None) -> None:
+    def _check_parts(self, acknowledgement: Json, own_parts: dict[int, str]) -> None:
         """A submission that names its own parts can take an id from under the senders of other rows."""
-        if acknowledged and any(acknowledged[index:index + 1] != [digest]
-                                for (kind, index), digest in self._digests.items() if kind == "matrix"):
+        if not _has_all(acknowledgement.get("matrix_parts"), own_parts):
             raise IdTaken(f"job {self._plan['job']['id']} was acknowledged with other rows than these")
 
     def _taken_meanwhile(self) -> IdTaken:
@@ -244,7 +277,8 @@ class Uploader:
             return
         home = self._home_of(part.index) if part.kind == "matrix" else None
         query = {"n": self._shape["n"], "dtype": part.dtype.name, "sha256": digest,
-                 **({"home_site": home.site} if home else {"rhs_count": self._shape["rhs_count"]})}
+                 **({"home_site": home.site, "declare": 0} if home
+                    else {"rhs_count": self._shape["rhs_count"]})}
         target = f"{self._path}/{part.kind}/{part.index}?{urlencode(query)}"
         with self._unless_closed():
             self._call_with_room(Request("PUT", target, body, NUMBERS), home)
@@ -256,7 +290,9 @@ class Uploader:
         question = Request("POST", f"{self._path}/pieces/missing?{query}", header, NUMBERS)
         with self._unless_closed():
             if not self._plan["resumed"] or json.loads(self._call_with_room(question, home))["missing"]:
-                self._call_with_room(Request("PUT", f"{self._path}/pieces?{query}", record, NUMBERS), home)
+                target = f"{self._path}/pieces?{query}&declare=0"
+                self._call_with_room(Request("PUT", target, record, NUMBERS), home)
+        self._pieces[part.index] = part.size // part.dtype.itemsize, bytes(header[:32])
 
     @contextmanager
     def _unless_closed(self) -> Iterator[None]:
@@ -287,6 +323,11 @@ class Uploader:
             if shown:
                 self._bar.show("waiting", 0, self._waiting_for)
             self._deadline.sleep(WAIT_FOR_SPACE_S)
+
+
+def _has_all(matrix: list[str] | None, own_parts: dict[int, str]) -> bool:
+    """Or it is not known."""
+    return not matrix or all(matrix[index:index + 1] == [digest] for index, digest in own_parts.items())
 
 
 def _size_of(rows: Rows) -> int:

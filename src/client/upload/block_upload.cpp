@@ -157,7 +157,9 @@ void BlockUpload::send_part(Index index, Buffer bytes) {
     Part part{"matrix", index, cut_.dtype};
     uploader_.send(part, bytes.view());
     const std::lock_guard lock(sending_);
-    digests_[index] = part.sha256;
+    const std::string earlier = std::exchange(digests_[index], part.sha256);
+    if (!earlier.empty() && earlier != part.sha256) may_disagree_ = true;
+    undeclared_.emplace(index, part.sha256);
   });
 }
 
@@ -188,6 +190,7 @@ void BlockUpload::send_some_drafts(Home& home) {
     if (drafts.of_part.empty()) home.parts.erase(home.parts.begin());
   }
   offered_ += std::ssize(batch);
+  may_disagree_ = true;
   enqueue(size, size - std::ssize(batch) * PieceRecord::kHeaderSize, [this, records] {
     for (const PieceRecord& record : PieceRecord::split(records, cut_))
       PieceRecord::seal(record.piece(), record.bytes());
@@ -224,29 +227,56 @@ void BlockUpload::send_everything() {
   knows_what_is_stored_ = false;
 }
 
-void BlockUpload::flush() {
+void BlockUpload::flush(bool unfinished) {
   const std::lock_guard lock(taking_);
   send_everything();
+  if (!unfinished) declare();
   // Only a sender that has the whole matrix can tell whether a committed job is the same.
-  if (uploader_.closed() && digests().empty()) throw Failure(takes_no_more(id_));
+  if (uploader_.closed() && !has_whole_matrix()) throw Failure(takes_no_more(id_));
 }
 
 std::vector<bool> BlockUpload::stored_parts() {
   const std::lock_guard lock(taking_);
   send_everything();
-  uploader_.learn_what_is_stored();
+  uploader_.learn_what_is_declared();
   knows_what_is_stored_ = true;
   std::vector<bool> stored;
-  for (Index part = 0; part < cut_.count(); ++part)
-    stored.push_back(uploader_.holds_some({"matrix", part, cut_.dtype}));
+  const std::lock_guard sending(sending_);
+  for (Index index = 0; index < cut_.count(); ++index) {
+    const auto own = digests_.find(index);
+    if (own != digests_.end() && !uploader_.holds_declared(index)) undeclared_.insert(*own);
+    stored.push_back(
+        own == digests_.end()
+            ? uploader_.holds_declared(index)
+            : uploader_.holds(
+                  {.kind = "matrix", .index = index, .dtype = cut_.dtype, .sha256 = own->second}));
+  }
   return stored;
 }
 
-std::vector<std::string> BlockUpload::digests() const {
+// Nobody is sending. A part that was put with two contents is declared with both.
+void BlockUpload::declare() {
+  do {
+    const PartDigests some(undeclared_.begin(), undeclared_.end());
+    const Status declared = capture([&] { uploader_.declare(some); });
+    if (!declared && declared.error().code == Code::not_found) {
+      open_again();
+      uploader_.declare(some);
+    } else {
+      declared.value();
+    }
+    std::erase_if(undeclared_, [&](const auto& part) { return some.at(part.first) == part.second; });
+  } while (!undeclared_.empty());
+}
+
+PartDigests BlockUpload::digests() const {
   const std::lock_guard lock(sending_);
-  if (std::ssize(digests_) < cut_.count()) return {};
-  const auto all = std::views::values(digests_);
-  return {all.begin(), all.end()};
+  return digests_;
+}
+
+bool BlockUpload::has_whole_matrix() const {
+  const std::lock_guard lock(sending_);
+  return std::ssize(digests_) == cut_.count() && !may_disagree_;
 }
 
 }  // namespace farsolve::client

@@ -26,13 +26,15 @@ class BlockUpload {
   void declare_not_rereadable();
   // Copies the block, which is these rows and columns of A. If an entry is not finite, none is taken.
   void put(const StridedRange& rows, const StridedRange& columns, const ArrayView& block);
-  // Returns once the cluster has all that was put.
-  void flush();
-  // Which parts the cluster has whole. It flushes first.
+  // Returns once the cluster has all that was put. Unless the share is `unfinished`, any commit may take it.
+  void flush(bool unfinished = false);
+  // Which parts the cluster has whole, in a version that a commit from here would take. It sends all first.
   std::vector<bool> stored_parts();
 
-  // Of all parts, if each was sent from here whole. Otherwise none.
-  std::vector<std::string> digests() const;
+  // Of the parts that were sent from here whole.
+  PartDigests digests() const;
+  // Whether those are all parts, and all that was put.
+  bool has_whole_matrix() const;
   UploadCounts counts() const { return {offered_, uploader_.sent()}; }
 
  private:
@@ -60,6 +62,7 @@ class BlockUpload {
   void send_some_drafts(Home& home);
   void enqueue(Bytes size, Bytes of_matrix, std::function<void()> send);
   void send_everything();
+  void declare();
   void open_again();
 
   Failover& cluster_;
@@ -77,7 +80,9 @@ class BlockUpload {
   bool knows_what_is_stored_ = false;
 
   mutable std::mutex sending_;
-  std::map<Index, std::string> digests_;
+  PartDigests digests_;
+  std::multimap<Index, std::string> undeclared_;
+  std::atomic<bool> may_disagree_ = false;  // with itself
   Bytes done_ = 0;
   SendQueue queue_;  // last, since its threads use all the rest
 };

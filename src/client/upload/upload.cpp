@@ -1,5 +1,6 @@
 #include "client/upload/upload.hpp"
 
+#include <ranges>
 #include <thread>
 
 #include "client/jobs.hpp"
@@ -80,17 +81,58 @@ Json commit_document(const Submission& submission, Dtype matrix_dtype, const std
   return document;
 }
 
-// Returns the digests of a matrix that was uploaded before. If the job has been committed and nothing says
-// what they should be, there are none, and only b is compared.
-std::vector<std::string> send_and_assemble(Uploader& uploader, const Submission& submission,
-                                           std::vector<Part>& parts) {
-  if (submission.matrix || !submission.matrix_of.empty())
-    return uploader.send(parts, submission.memory), std::vector<std::string>();
-  std::vector<std::string> assembled;
-  in_parallel(2, 2, [&](Index i) {
-    i == 0 ? uploader.send(parts, submission.memory) : void(assembled = uploader.await_assembly());
+PartDigests digests_of(const std::vector<Part>& parts) {
+  PartDigests digests;
+  for (const Part& part : parts) {
+    if (!part.sha256.empty()) digests[part.index] = part.sha256;
+  }
+  return digests;
+}
+
+bool has_all(const std::vector<std::string>& matrix, const PartDigests& own) {
+  return std::ranges::all_of(own, [&](const auto& part) {
+    return part.first < std::ssize(matrix) && matrix[part.first] == part.second;
   });
-  return submission.matrix_parts.empty() ? assembled : submission.matrix_parts;
+}
+
+// Returns the matrix that the commit is to name, unless it is among `parts` or shared. If the job has been
+// committed, the caller may never have seen it. The service then asks what the senders have declared.
+Assembly send_and_assemble(Uploader& uploader, const Submission& submission, std::vector<Part>& parts) {
+  Assembly assembly;
+  if (submission.owns_all_parts)
+    std::ranges::copy(std::views::values(submission.own_parts), back_inserter(assembly.digests));
+  if (submission.matrix || !submission.matrix_of.empty() || submission.owns_all_parts)
+    return uploader.send(parts, submission.memory), assembly;
+  in_parallel(2, 2, [&](Index i) {
+    i == 0 ? uploader.send(parts, submission.memory) : void(assembly = uploader.await_assembly());
+  });
+  Assembly& seen = *submission.seen;
+  if (assembly.digests.empty()) assembly = seen;
+  const bool has_changed = !seen.digests.empty() && seen.digests != assembly.digests;
+  if (has_changed || (!assembly.digests.empty() && !has_all(assembly.digests, submission.own_parts))) {
+    throw Failure(error(Code::conflict, "the id {} is taken by an upload of other numbers; choose another",
+                        submission.id));
+  }
+  return seen = assembly;
+}
+
+// Only the caller can send them again.
+void refuse_if_own_parts_are_lost(Uploader& uploader, const Submission& submission) {
+  uploader.resume();
+  uploader.learn_what_is_stored();
+  const MatrixParts cut = uploader.cut();
+  std::vector<Index> lost, rows;
+  for (const auto& [index, digest] : submission.own_parts) {
+    if (uploader.closed() ||
+        uploader.holds({.kind = "matrix", .index = index, .dtype = cut.dtype, .sha256 = digest}))
+      continue;
+    lost.push_back(index);
+    for (Index row = cut.first_row(index); row < cut.first_row(index + 1); ++row) rows.push_back(row);
+  }
+  if (lost.empty()) return;
+  throw Failure(error(Code::incomplete,
+                      "parts {} of A are missing rows {} (counting from 0); upload them and commit again",
+                      as_ranges(lost), as_ranges(rows)));
 }
 
 Error cancelled_early(const std::string& id) {
@@ -132,19 +174,19 @@ void send_missing(Failover& cluster, const std::string& id, const Json& shape, s
   const UploadObserver nobody;
   Uploader uploader(cluster, id, nobody);
   uploader.open(shape);
-  uploader.learn_what_is_stored();
-  std::erase_if(parts, [&](const Part& part) { return uploader.closed() || uploader.holds_some(part); });
-  if (!parts.empty()) uploader.send(parts, kUploadMemory);
+  uploader.learn_what_is_declared();
+  std::erase_if(parts,
+                [&](const Part& part) { return uploader.closed() || uploader.holds_declared(part.index); });
+  if (parts.empty()) return;
+  uploader.send(parts, kUploadMemory);
+  parts.front().source->check_unchanged();
+  uploader.declare(digests_of(parts));
 }
 
 // A submission that names its own parts can take an id from under the senders of other rows.
-void check_parts(const std::string& id, const Json& acknowledged, const std::vector<Part>& sent) {
-  if (!acknowledged.contains("matrix_parts")) return;
-  const Json& digests = acknowledged.at("matrix_parts");
-  for (const Part& part : sent) {
-    if (!part.sha256.empty() && (part.index >= std::ssize(digests) || digests[part.index] != part.sha256))
-      throw Failure(error(Code::conflict, "job {} was acknowledged with other rows than these", id));
-  }
+void check_parts(const std::string& id, const Json& acknowledged, const PartDigests& sent) {
+  if (acknowledged.contains("matrix_parts") && !has_all(acknowledged.at("matrix_parts"), sent))
+    throw Failure(error(Code::conflict, "job {} was acknowledged with other rows than these", id));
 }
 
 Json row_ranges(const std::vector<Part>& parts) {
@@ -169,7 +211,7 @@ bool stay(Failover& cluster, const std::string& id, const Json& sender, const st
       if (job->at("state") == "uploading") return false;
       throw Failure(taken_meanwhile(id));
     }
-    if (job->at("acknowledged") == true) return check_parts(id, job.value(), sent), true;
+    if (job->at("acknowledged") == true) return check_parts(id, job.value(), digests_of(sent)), true;
     if (job->at("state") == "cancelled") throw Failure(cancelled_early(id));
     const Instant began = std::chrono::steady_clock::now();
     if (job->at("parts_requested_at_s") == requested_at_s || began < rested_at) continue;
@@ -192,7 +234,7 @@ Result<Json> submit(Failover& cluster, const Submission& submission, const Uploa
   const ComplexRows complex_rhs(*submission.rhs);
   Uploader uploader(cluster, submission.id, observer);
   std::vector<Part> parts;
-  std::vector<std::string> committed;  // later rounds mean the same rows, whoever else has sent some by then
+  Json input;  // of the first commit
   for (int round = 1;; ++round) {
     const Status opened = capture([&] {
       uploader.open(shape_of(submission, matrix_dtype));
@@ -208,17 +250,27 @@ Result<Json> submit(Failover& cluster, const Submission& submission, const Uploa
         std::ranges::copy(uploader.matrix_parts(*submission.matrix, 0), back_inserter(parts));
     }
     const auto job = capture([&] {
-      auto assembled = send_and_assemble(uploader, submission, parts);
+      const Assembly assembly = send_and_assemble(uploader, submission, parts);
       Json document = commit_document(submission, matrix_dtype, parts);
-      if (!committed.empty()) assembled = committed;
-      if (!assembled.empty()) document["matrix_parts"] = assembled;
+      if (!assembly.digests.empty())
+        document["matrix_parts"] = assembly.digests, document["assembly"] = assembly.number;
       if (submission.matrix) submission.matrix->check_unchanged();
       submission.rhs->check_unchanged();
-      const Json queued = uploader.commit(document).value();
-      committed = assembled;
+      const auto committed = uploader.commit(document);
+      if (!committed && committed.error().code == Code::corrupt && submission.owns_all_parts)
+        refuse_if_own_parts_are_lost(uploader, submission);
+      const Json queued = committed.value();
+      const Json bound = queued.value("input_sha256", Json());
+      if (const Json before = std::exchange(input, bound); !before.is_null() && before != bound)
+        throw Failure(taken_meanwhile(submission.id));
       if (submission.transpose && !queued.contains("transpose"))
         throw Failure(error(Code::invalid, "this cluster cannot solve transposed systems; upgrade it"));
-      return await_acknowledgement(cluster, submission, queued, observer);
+      const Json acknowledged = await_acknowledgement(cluster, submission, queued, observer);
+      if (assembly.digests.empty() && !submission.own_parts.empty()) {
+        const auto reply = cluster.call({"GET", job_path(submission.id) + "/acknowledgement?parts=1"});
+        check_parts(submission.id, reply.value(), submission.own_parts);
+      }
+      return acknowledged;
     });
     // The corrected input will come under another id. Until it expired, this upload would hold disk and
     // quota.
@@ -246,16 +298,19 @@ Result<UploadCounts> upload_rows(Failover& cluster, const RowUpload& upload, con
     std::vector<Part> parts = uploader.matrix_parts(*upload.rows, upload.first_row);
     std::erase_if(parts,
                   [&](const Part& part) { return !upload.wanted(part.index, uploader.home_of(part.index)); });
-    const bool always_asks = upload.only_missing || kMostSharesThatAsk * std::ssize(parts) >= cut.count();
+    const bool always_asks = kMostSharesThatAsk * std::ssize(parts) >= cut.count();
     const auto first_whole = std::ranges::find_if(parts, [](const Part& part) { return !part.is_piece; });
-    if (always_asks || first_whole != parts.end())
+    if (upload.only_missing)
+      uploader.learn_what_is_declared();
+    else if (always_asks || first_whole != parts.end())
       uploader.learn_what_is_stored(always_asks ? std::nullopt : std::optional(first_whole->index));
     std::vector<Part> all = parts;
     if (upload.only_missing)
-      std::erase_if(parts, [&](const Part& part) { return uploader.holds_some(part); });
+      std::erase_if(parts, [&](const Part& part) { return uploader.holds_declared(part.index); });
     if (!uploader.closed()) uploader.send(parts, kUploadMemory);
-    if (uploader.closed()) throw Failure(takes_no_more(upload.id));
     upload.rows->check_unchanged();
+    uploader.declare(digests_of(parts));
+    if (uploader.closed()) throw Failure(takes_no_more(upload.id));
     if (upload.stay) {
       Failover& workers = upload.stay();
       const Json sender = {{"created_at_s", uploader.job().at("created_at_s")}, {"rows", row_ranges(all)}};

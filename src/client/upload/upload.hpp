@@ -1,6 +1,8 @@
 #pragma once
 
 #include <functional>
+#include <map>
+#include <memory>
 #include <string>
 
 #include "client/http/failover.hpp"
@@ -21,13 +23,24 @@ struct UploadObserver {
   Seconds poll_interval{2};
 };
 
+using PartDigests = std::map<Index, std::string>;
+
+// A matrix that the service has put together.
+struct Assembly {
+  std::vector<std::string> digests = {};
+  Index number = 0;  // for the commit
+};
+
 struct Submission {
   std::string id;
   // Without `matrix` or `matrix_of`, the matrix is the one that upload_rows() and BlockUpload have put
   // together.
   const RowSource* matrix = nullptr;
   std::string matrix_of;
-  std::vector<std::string> matrix_parts = {};  // the digests that its parts must then have, if they are known
+  PartDigests own_parts = {};   // of that matrix, which this caller has sent
+  bool owns_all_parts = false;  // and nothing else, so that it makes no difference what others have sent
+  // The first that was seen. Every repetition means this one, whoever else has sent rows by then.
+  std::shared_ptr<Assembly> seen = std::make_shared<Assembly>();
   Bytes memory = kUploadMemory;
   const RowSource* rhs = nullptr;
   bool fp64_only = false;
@@ -53,7 +66,7 @@ struct RowUpload {
   Index first_row = 0;              // of the matrix, at which `rows` begins
   // Which of the parts within `rows` to send.
   std::function<bool(Index part, const Endpoint& home)> wanted = [](Index, const Endpoint&) { return true; };
-  // Takes any stored part for the right one, without reading the rows to compare.
+  // Takes any part that a sender has declared for the right one, without reading the rows to compare.
   bool only_missing = false;
   std::string user = {};
   // If set, it is called once all is sent. The upload then stays until the job is acknowledged, and sends

@@ -13,6 +13,7 @@ namespace {
 constexpr char kNumbers[] = "application/octet-stream";
 // A part needs memory only until it is sent, and then waits longer than that for its copies to be stored.
 constexpr Index kPartsPerBuffer = 3;
+constexpr Index kMostPartsDeclaredAtOnce = 8192;
 
 // Throws unless every entry is finite.
 Buffer read_part(const Part& part, ScratchPool& pool) {
@@ -62,11 +63,19 @@ void Uploader::open(const Json& shape) {
 }
 
 void Uploader::learn_what_is_stored(std::optional<Index> if_begun) {
-  stored_.clear();
+  if_begun ? list_parts(fmt::format("?if_begun={}", *if_begun), home_of(*if_begun)) : list_parts("", {});
+  declared_.clear();
+}
+
+void Uploader::learn_what_is_declared() { list_parts("?undeclared=1", {}); }
+
+void Uploader::list_parts(const std::string& query, const Endpoint& preferred) {
+  stored_.clear(), declared_.clear();
   if (closed_ || !resumed_) return;
-  const std::string query = if_begun ? fmt::format("?if_begun={}", *if_begun) : "";
-  const Json stored =
-      cluster_.call({"GET", path_ + "/parts" + query}, if_begun ? home_of(*if_begun) : Endpoint{}).value();
+  const Json stored = cluster_.call({"GET", path_ + "/parts" + query}, preferred).value();
+  for (const Json& part : stored.at("matrix")) {
+    if (!part.value("undeclared", false)) declared_.insert(part.at("part").get<Index>());
+  }
   for (const std::string kind : {"matrix", "rhs"}) {
     for (const Json& part : stored.at(kind)) stored_[{kind, part.at("part")}].insert(part.at("sha256"));
   }
@@ -118,9 +127,9 @@ void Uploader::send(std::vector<Part>& parts, Bytes memory) {
   });
 }
 
-bool Uploader::needed(const Part& part) const {
+bool Uploader::holds(const Part& part) const {
   const auto digests = stored_.find({part.kind, part.index});
-  return !closed_ && (digests == stored_.end() || !digests->second.contains(part.sha256));
+  return digests != stored_.end() && digests->second.contains(part.sha256);
 }
 
 void Uploader::read_and_send(Part& part, ScratchPool& pool) {
@@ -142,7 +151,7 @@ void Uploader::put(const Part& part, Request request) {
   if (!needed(part)) return;
   const Endpoint home = part.kind == "rhs" ? Endpoint{} : home_of(part.index);
   const auto detail = part.kind == "rhs" ? fmt::format("rhs_count={}", rhs_count_)
-                                         : fmt::format("home_site={}", escape(home.site));
+                                         : fmt::format("declare=0&home_site={}", escape(home.site));
   request.method = "PUT";
   request.content_type = kNumbers;
   request.target = fmt::format("{}/{}/{}?n={}&dtype={}&{}&sha256={}", path_, part.kind, part.index, cut().n,
@@ -168,18 +177,37 @@ void Uploader::send_pieces(const Buffer& all) {
     }
     if (std::ssize(missing) < count) count = std::ssize(missing), body = PieceRecord::join(missing);
   }
-  if (count > 0 && call_while_open({"PUT", path_ + "/pieces" + query, body.view(), kNumbers}, home))
+  if (count > 0 &&
+      call_while_open({"PUT", path_ + "/pieces" + query + "&declare=0", body.view(), kNumbers}, home))
     sent_ += count;
+  const std::lock_guard lock(pieces_mutex_);
+  for (const PieceRecord& record : records) pieces_.add(record, cut());
 }
 
-std::vector<std::string> Uploader::await_assembly() {
+void Uploader::declare(const PartDigests& digests) {
+  auto whole = digests.begin();
+  auto pieces = pieces_.piece_entries.begin();
+  while (whole != digests.end() || pieces != pieces_.piece_entries.end()) {
+    Json document = {
+        {"n", cut().n}, {"dtype", name_of(cut().dtype)}, {"pieces_sha256", to_hex(pieces_.pieces_digest)}};
+    for (Index i = 0; i < kMostPartsDeclaredAtOnce && whole != digests.end(); ++i, ++whole)
+      document["parts"].push_back(whole->first), document["sha256"].push_back(whole->second);
+    for (Index i = 0; i < kMostPartsDeclaredAtOnce && pieces != pieces_.piece_entries.end(); ++i, ++pieces)
+      document["piece_parts"].push_back(pieces->first), document["piece_entries"].push_back(pieces->second);
+    call_while_open({"POST", path_ + "/declare", encode(document)}, {});
+  }
+  pieces_ = {};
+}
+
+Assembly Uploader::await_assembly() {
   while (!closed_) {
     const auto reply = call_with_room({"POST", path_ + "/assemble"});
     if (!reply && reply.error().code == Code::not_found)
       break;  // the job or, if old, the route: see the commit
     if (!reply && reply.error().code == Code::invalid)
       throw Failure({Code::incomplete, reply.error().message});
-    if (reply->at("parts_left") == 0) return reply->value("matrix_parts", std::vector<std::string>());
+    if (reply->at("parts_left") == 0)
+      return {reply->value("matrix_parts", std::vector<std::string>()), reply->value("assembly", Index(0))};
     const std::lock_guard lock(observer_mutex_);
     observer_.on_waiting("the workers are putting the matrix together");
   }

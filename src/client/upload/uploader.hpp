@@ -8,7 +8,7 @@
 
 #include "client/upload/scratch_pool.hpp"
 #include "client/upload/upload.hpp"
-#include "core/api/matrix_pieces.hpp"
+#include "core/api/declaration.hpp"
 
 namespace farsolve::client {
 
@@ -41,6 +41,8 @@ class Uploader {
   void resume() { resumed_ = true; }
   // With `if_begun`, it learns nothing unless that part of A was sent before. Nobody may be sending.
   void learn_what_is_stored(std::optional<Index> if_begun = {});
+  // The same, and which parts of A have been declared too.
+  void learn_what_is_declared();
 
   MatrixParts cut() const { return {plan_.at("n"), matrix_dtype()}; }
   Dtype matrix_dtype() const { return matrix_dtype_in(plan_); }
@@ -48,7 +50,9 @@ class Uploader {
   const Json& job() const { return plan_.at("job"); }  // as open() found it
   bool closed() const { return closed_; }
   Index sent() const { return sent_; }
-  bool holds_some(const Part& part) const { return stored_.contains({part.kind, part.index}); }
+  bool holds(const Part& part) const;
+  // Whether a version of that part of A is stored that some sender has declared.
+  bool holds_declared(Index part) const { return declared_.contains(part); }
   // Equal for the parts of A that have the same home.
   Index home_number(Index part) const;
   Endpoint home_of(Index part) const;
@@ -63,13 +67,19 @@ class Uploader {
   // Sends those that are needed of piece records that have the same home.
   void send_pieces(const Buffer& records);
 
-  // Returns the digests of the matrix that was uploaded, or none if the job has been committed. Fails with
-  // incomplete if it has gaps.
-  std::vector<std::string> await_assembly();
+  // Says that all of this sender's share has been sent. Until then, no commit takes it without naming it.
+  // It names these whole parts, and the pieces that have been sent since the last time. Nobody may be
+  // sending.
+  void declare(const PartDigests& digests);
+
+  // Returns the matrix that was uploaded, or none if the job has been committed. Fails with incomplete if it
+  // has gaps.
+  Assembly await_assembly();
   Result<Json> commit(const Json& submission);
 
  private:
-  bool needed(const Part& part) const;
+  void list_parts(const std::string& query, const Endpoint& preferred);
+  bool needed(const Part& part) const { return !closed_ && !holds(part); }
   void read_and_send(Part& part, ScratchPool& pool);
   void put(const Part& part, Request request);
   // Returns nothing if the job takes no more.
@@ -83,6 +93,9 @@ class Uploader {
   Json plan_;
   Index rhs_count_ = 1;
   std::map<std::pair<std::string, Index>, std::set<std::string>> stored_;
+  std::set<Index> declared_;
+  std::mutex pieces_mutex_;
+  Declaration pieces_;  // that have yet to be declared
   std::atomic<bool> resumed_ = false, closed_ = false;
   std::atomic<Index> sent_ = 0;  // parts and pieces
 };

@@ -57,6 +57,12 @@ void acknowledge(pb::Job& job) {
     resume(job);
 }
 
+// By the clock, since an upload that has expired leaves no record, and may leave data.
+void begin_generation(pb::Job& job) {
+  job.set_generation(std::max(job.generation() + 1, std::uint64_t(1e6 * this_runtime().cluster_time_s())));
+  job.clear_piece_holders();
+}
+
 void unbind(pb::Job& job) {
   pb::Job upload;
   upload.set_id(job.id());
@@ -68,7 +74,10 @@ void unbind(pb::Job& job) {
   upload.set_dtype(job.dtype());
   upload.mutable_matrix()->set_dtype(job.matrix().dtype());
   upload.set_rereadable(job.rereadable());
+  upload.set_senders_stay(job.senders_stay());
   upload.set_sent_in_pieces(job.sent_in_pieces());
+  upload.set_generation(job.generation());
+  begin_generation(upload);
   upload.set_parts_requested_at_s(job.parts_requested_at_s());
   upload.set_epoch(job.epoch());
   *upload.mutable_claim() = job.claim();

@@ -52,7 +52,8 @@ Retention for_owner(const BucketName& bucket, const pb::JobRecord& record, const
   if (is_input && awaits_acknowledgement(job) && !is_abandoned(job, settings)) return kept(bucket, true);
   // Until its ending is on record in the store, a disaster would bring the job back as it was before.
   if (!job.input_digest().empty() && job.recorded_state() != job.state()) return Retention::keep;
-  if (is_matrix(bucket)) return record.has_job() ? of_ended_matrix(job, settings) : Retention::drop;
+  if (is_matrix(bucket) || bucket.kind == "declared")
+    return record.has_job() ? of_ended_matrix(job, settings) : Retention::drop;
   const bool has_factors = !job.attempts().empty() && job.attempts().rbegin()->has_saved_factors();
   if (bucket.kind == "panel" && job.state() == pb::SOLVED && has_factors)
     return of_ended_matrix(job, settings);

@@ -27,7 +27,7 @@ bool is_audited(const HttpRequest& request, std::string_view pattern, const Resu
   if (!reply && is_refusal(reply.error().code)) return true;
   if (request.caller.name.empty() || pattern.empty() || pattern.ends_with("{part}") ||
       pattern.starts_with("/v1/jobs/{id}/pieces") || pattern.ends_with("/assemble") ||
-      pattern.ends_with("/senders") || pattern == "/v1/discard")
+      pattern.ends_with("/declare") || pattern.ends_with("/senders") || pattern == "/v1/discard")
     return false;
   if (request.method != "GET") return true;
   return reply && (pattern.ends_with("/result") || pattern.ends_with("/timeline") || pattern == "/v1/audit");
@@ -73,6 +73,7 @@ const std::vector<Api::Route> Api::kRoutes = {
     {"PUT", "/v1/jobs/{id}/rhs/{part}", &Api::put_part},
     {"PUT", "/v1/jobs/{id}/pieces", &Api::pieces},
     {"POST", "/v1/jobs/{id}/pieces/missing", &Api::pieces},
+    {"POST", "/v1/jobs/{id}/declare", &Api::declare},
     {"POST", "/v1/jobs/{id}/assemble", &Api::assemble},
     {"POST", "/v1/jobs/{id}/commit", &Api::commit},
     {"GET", "/v1/jobs/{id}/acknowledgement", &Api::acknowledgement},

@@ -57,6 +57,7 @@ class Api {
   HttpReply assemble(const HttpRequest&);
   HttpReply commit(const HttpRequest&);
   HttpReply acknowledgement(const HttpRequest&);
+  HttpReply declare(const HttpRequest&);
   HttpReply hear_sender(const HttpRequest&);
   HttpReply status(const HttpRequest&);
   HttpReply cancel(const HttpRequest&);

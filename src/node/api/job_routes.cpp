@@ -100,7 +100,10 @@ HttpReply Api::stored_parts(const HttpRequest& request) {
   std::optional<Index> if_begun;
   if (const std::string part = parameter(request, "if_begun"); !part.empty())
     if_begun = parse_number<Index>("if_begun", part);
-  const StoredParts parts = worker_.uploads().stored_parts(managed_job(request), if_begun).value();
+  const StoredParts parts =
+      worker_.uploads()
+          .stored_parts(managed_job(request), if_begun, parameter(request, "undeclared") == "1")
+          .value();
   HttpReply reply;
   offload(Lane::io, [&] { reply = reply_with(parts_document(parts)); });
   reply.held_until_sent = permit;
@@ -114,7 +117,8 @@ HttpReply Api::put_part(const HttpRequest& request) {
   Part part{.job_id = managed_job(request),
             .shape = shape_in_query(request, dtype),
             .index = parse_number<Index>("the part", request.path[4]),
-            .digest = parse_digest(parameter(request, "sha256"))};
+            .digest = parse_digest(parameter(request, "sha256")),
+            .declares = of_matrix && parameter(request, "declare") != "0"};
   limit_body(request, std::max(kMaxPartBytes, store::kBlobBlockSize));
   const Bytes cost = std::max(request.content_length, kLeastPartCost);
   const auto permit = of_matrix ? upload_queue_.acquire(request.caller.name, part.job_id, cost)
@@ -141,8 +145,15 @@ HttpReply Api::pieces(const HttpRequest& request) {
       part_memory_.acquire(request.caller.name, std::max(request.content_length, kLeastPartCost));
   const Buffer body = request.read_body();
   if (only_asks) return reply_with({{"missing", worker_.uploads().missing_pieces(upload, body).value()}});
-  worker_.uploads().put_pieces(upload, body).value();
+  worker_.uploads().put_pieces(upload, body, parameter(request, "declare") != "0").value();
   worker_.solver().expect(upload.parts.n * upload.parts.row_size());
+  return reply_with();
+}
+
+HttpReply Api::declare(const HttpRequest& request) {
+  const std::string id = managed_job(request);
+  const Json document = read_document(request);
+  worker_.uploads().declare_parts(id, parse_shape(document).parts(), parse_declaration(document)).value();
   return reply_with();
 }
 
@@ -150,6 +161,7 @@ HttpReply Api::assemble(const HttpRequest& request) {
   const Completion completion = worker_.uploads().assemble(managed_job(request)).value();
   Json document = {{"parts_left", completion.parts_left}};
   for (const Digest& digest : completion.digests) document["matrix_parts"].push_back(to_hex(digest));
+  if (!completion.digests.empty()) document["assembly"] = completion.assembly;
   return reply_with(document);
 }
 

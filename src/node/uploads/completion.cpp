@@ -4,6 +4,7 @@
 #include "core/api/part_assembly.hpp"
 #include "core/probe.hpp"
 #include "core/validation.hpp"
+#include "node/uploads/declarations.hpp"
 #include "node/uploads/stored_input.hpp"
 
 namespace farsolve::node {
@@ -52,6 +53,7 @@ class Round {
     for_each_index(std::ssize(workers), std::ssize(workers), [&](Index i) {
       const auto reply =
           call_while_live<pb::Leftovers>(rpc_, directory_, workers[i].name, question, kSurveyTimeout);
+      disks_[workers[i].name] = reply->message.disk();
       busy += std::clamp<Index>(reply->message.busy_parts(), 0, upload_.parts.count());
       for (const auto& leftover : reply->message.parts()) {
         validate(is_below(leftover.part(), upload_.parts.count()),
@@ -62,19 +64,28 @@ class Round {
     return busy;
   }
 
+  bool has_heard_either(const pb::PieceHolders& holders) const {
+    const auto heard = [&](const std::string& worker, std::uint64_t disk) {
+      return disks_.contains(worker) && disks_.at(worker) == disk;
+    };
+    return heard(holders.home(), holders.home_disk()) || heard(holders.backup(), holders.backup_disk());
+  }
+
   // Returns how many parts it did not get to.
   Index examine_parts(Instant deadline) {
-    stored_ = stored_versions(store_, upload_.job_id, upload_.parts, expected_);
+    side_by_side([&] { declared_ = read_declarations(store_, upload_); },
+                 [&] { stored_ = stored_versions(store_, upload_.job_id, upload_.parts, expected_); });
     std::vector<Index> doubtful;
     for (Index part = 0; part < upload_.parts.count(); ++part) {
       if (holders_.contains(part) || stored_[part].size() > 1) {
         doubtful.push_back(part);
-      } else if (stored_[part].empty()) {
-        gaps_.parts.push_back(part);
-        gaps_.regions.push_back({upload_.parts.first_row(part), upload_.parts.first_row(part + 1),
-                                 upload_.parts.n == 1 ? "0" : fmt::format("0-{}", upload_.parts.n - 1)});
+      } else if (declared_[part].digests.size() > 1) {
+        note_whole(conflicts_, part);
+      } else if (!is_meant(part)) {
+        note_whole(stored_[part].empty() ? gaps_ : undeclared_, part);
       } else {
         digests_[part] = stored_[part].front().id.digest;
+        if (declared_[part].has_pieces && !declared_[part].is_assembled) uncompared_.insert(part);
       }
     }
     const std::size_t enough = gaps_.parts.size() + kMostFaultyParts;
@@ -89,13 +100,16 @@ class Round {
   // Another commit, or a sender that is still at work, may have made a part of pieces while we looked for
   // them. Or their holders may have returned.
   bool gaps_are_out_of_date() const {
-    if (gaps_.parts.empty()) return false;
+    if (gaps_.parts.empty() && undeclared_.parts.empty()) return false;
     // With most workers away the parts may well be there, and a sender that has exited cannot repeat them.
     store_.quorum_inventory(bucket_name("matrix", upload_.job_id), {}).value();
     store_.check_enough_live(upload_.parts.size(0)).value();
     const auto stored = stored_versions(store_, upload_.job_id, upload_.parts, expected_);
-    return std::ranges::any_of(gaps_.parts,
-                               [&](Index part) { return stored[part].size() > stored_[part].size(); });
+    const Declared declared = read_declarations(store_, upload_);
+    const auto has_come = [&](Index part) {
+      return stored[part].size() > stored_[part].size() || declared[part] != declared_[part];
+    };
+    return std::ranges::any_of(gaps_.parts, has_come) || std::ranges::any_of(undeclared_.parts, has_come);
   }
 
   void refuse_if_faulty() {
@@ -106,21 +120,52 @@ class Round {
                           "submit the whole matrix from one machine",
                           conflicts_.part_numbers(), describe(conflicts_.regions), more));
     }
-    if (gaps_.parts.empty()) return;
+    std::vector<std::string> complaints;
+    if (!gaps_.parts.empty()) {
+      complaints.push_back(
+          fmt::format("parts {} of A are missing {}{}", gaps_.part_numbers(), describe(gaps_.regions), more));
+    }
+    if (!undeclared_.parts.empty()) {
+      complaints.push_back(
+          fmt::format("parts {} of A are missing {}, but for what an unfinished upload has left",
+                      undeclared_.part_numbers(), describe(undeclared_.regions)));
+    }
+    if (complaints.empty()) return;
     report_missing_parts();
-    throw Failure(error(Code::invalid, "parts {} of A are missing {}{}; upload them and commit again",
-                        gaps_.part_numbers(), describe(gaps_.regions), more));
+    throw Failure(error(Code::invalid, "{}; upload them and commit again", fmt::join(complaints, "; ")));
   }
 
   const std::vector<Digest>& digests() const { return digests_; }
+  // Parts that came whole, and whose declared pieces are nowhere to be found.
+  const std::set<Index>& uncompared() const { return uncompared_; }
 
  private:
-  // The worker that has the most of the part does it.
+  // Whether a version of it is stored that a sender has declared.
+  bool is_meant(Index part) const {
+    return std::ranges::any_of(stored_[part], [&](const store::Holding& holding) {
+      const DeclaredPart& declared = declared_[part];
+      // The senders of an earlier release declared nothing.
+      if (upload_.generation == 0)
+        return declared.digests.empty() || declared.digests.contains(holding.id.digest);
+      return declared.has(holding.id.digest);
+    });
+  }
+
+  void note_whole(Faults& faults, Index part) const {
+    faults.parts.push_back(part);
+    faults.regions.push_back({upload_.parts.first_row(part), upload_.parts.first_row(part + 1),
+                              upload_.parts.n == 1 ? "0" : fmt::format("0-{}", upload_.parts.n - 1)});
+  }
+
+  // The worker that has the most of the part does it. A version that nobody means fills no gap.
   void assemble(Index part) {
     pb::AssemblePart request;
     request.set_upload(upload_.name());
     request.set_part(part);
     for (const store::Holding& holding : stored_[part]) {
+      if (stored_[part].size() == 1 && upload_.generation != 0 &&
+          !declared_[part].digests.contains(holding.id.digest))
+        break;
       pb::AssemblePart::Stored& stored = *request.add_stored();
       stored.set_digest(holding.id.digest);
       stored.mutable_holders()->Assign(holding.holders.begin(), holding.holders.end());
@@ -137,7 +182,19 @@ class Round {
     validate(outcome.digest().size() == PieceRecord::kDigestSize ||
                  outcome.gaps_size() + outcome.conflicts_size() > 0,
              "an assembled part has a digest or a fault");
-    digests_[part] = outcome.digest();
+    const Digest& digest = outcome.digest();
+    if (digest.empty()) return;
+    // A block without holders may be of another shape.
+    const auto is_rival = [&](const store::Holding& holding) {
+      return holding.id.digest != digest && !holding.holders.empty();
+    };
+    const bool is_new = std::ranges::count(request.stored(), digest, &pb::AssemblePart::Stored::digest) == 0;
+    if (declared_[part].digests.size() > declared_[part].digests.count(digest) ||
+        std::ranges::any_of(stored_[part], is_rival))
+      return note_whole(conflicts_, part);
+    if (upload_.generation != 0 && !(is_new ? declared_[part].is_finished : is_meant(part)))
+      return note_whole(undeclared_, part);
+    digests_[part] = digest;
   }
 
   void note(Faults& faults, Index part, const auto& regions) const {
@@ -168,8 +225,11 @@ class Round {
   const store::Redundancy expected_;
   std::map<Index, std::multimap<Index, std::string>> holders_;  // of each part, by how much they have of it
   std::vector<std::vector<store::Holding>> stored_;
+  std::map<std::string, std::uint64_t> disks_;  // of the workers that have answered
+  Declared declared_;
+  std::set<Index> uncompared_;
   std::vector<Digest> digests_;
-  Faults gaps_, conflicts_;
+  Faults gaps_, undeclared_, conflicts_;
   Index unexamined_ = 0;
 };
 
@@ -177,17 +237,29 @@ class Round {
 
 Completion complete_matrix(Rpc& rpc, const Directory& directory, store::Store& store, const pb::Job& upload,
                            const MatrixParts& parts, Instant deadline) {
-  const UploadKey key{upload.id(), parts};
-  for (;;) {
+  const UploadKey key{upload.id(), parts, upload.generation()};
+  for (std::set<Index> uncompared;;) {
     Round round(rpc, directory, store, key,
                 upload.rereadable() ? store::Redundancy::two_copies : store::Redundancy::full);
     Index parts_left = upload.sent_in_pieces() ? round.find_leftovers() : 0;
+    const auto is_heard = [&](const pb::PieceHolders& holders) { return round.has_heard_either(holders); };
+    if (!std::ranges::all_of(upload.piece_holders(), is_heard)) {
+      // With most workers away, it is better to wait for them than to have all sent again.
+      store.check_enough_live(parts.size(0)).value();
+      return {.lost_track = true};
+    }
     if (parts_left == 0) {
       parts_left = round.examine_parts(deadline);
       if (round.gaps_are_out_of_date()) continue;
       round.refuse_if_faulty();
+      // At the first look, they may have come after the workers were asked.
+      if (upload.state() == pb::UPLOADING && !round.uncompared().empty()) {
+        const auto is_new = [&](Index part) { return uncompared.insert(part).second; };
+        if (!std::ranges::all_of(round.uncompared(), is_new)) return {.lost_track = true};
+        continue;
+      }
     }
-    if (parts_left == 0) return {0, round.digests()};
+    if (parts_left == 0) return {0, round.digests(), assembly_of(upload)};
     if (now() > deadline) return {parts_left};
   }
 }

@@ -8,11 +8,16 @@ namespace farsolve::node {
 struct Completion {
   Index parts_left = 0;              // about so many are still being assembled
   std::vector<Digest> digests = {};  // of all parts, once none is left
+  Index assembly = 0;                // with them: see assembly_of()
+  bool lost_track = false;           // pieces are lost, and which is not known. There is nothing else then
 };
 
+// Changes when pieces come that have to be compared with the parts. It is never zero.
+inline Index assembly_of(const pb::Job& upload) { return 1 + upload.piece_holders_size(); }
+
 // Has the parts assembled whose pieces lie on several workers, and checks that all which was sent makes one
-// matrix. Fails with invalid for a gap and with conflict for an overlap that differs, naming the rows and
-// columns. After the deadline it begins nothing more.
+// matrix, and that a sender has declared each part. Fails with invalid for a gap and with conflict for an
+// overlap that differs, naming the rows and columns. After the deadline it begins nothing more.
 Completion complete_matrix(Rpc& rpc, const Directory& directory, store::Store& store, const pb::Job& upload,
                            const MatrixParts& parts, Instant deadline = Instant::max());
 

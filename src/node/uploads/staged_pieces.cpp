@@ -12,6 +12,7 @@ namespace {
 
 // A file in it is named for its upload, and a random number.
 const std::string kFolder = "pieces";
+const std::string kNumberFile = "pieces-number";
 // As in the store, the last of a disk is for recording the ends of jobs.
 constexpr Bytes kMostSpared = 256 * kMiB, kDiskPerSpared = 64;
 
@@ -24,7 +25,8 @@ std::string_view take_last_field(std::string_view& name) {
 }  // namespace
 
 std::string UploadKey::name() const {
-  return fmt::format("{}.{}.{}", to_hex(job_id), parts.n, name_of(parts.dtype));
+  const std::string suffix = generation == 0 ? "" : fmt::format("-{:x}", generation);
+  return fmt::format("{}{}.{}.{}", to_hex(job_id), suffix, parts.n, name_of(parts.dtype));
 }
 
 UploadKey UploadKey::parse(std::string_view name) {
@@ -33,9 +35,12 @@ UploadKey UploadKey::parse(std::string_view name) {
   const std::string_view n = take_last_field(name);
   std::from_chars(n.begin(), n.end(), shape.n);
   check_shape(shape).value();
-  const std::string id = from_hex(name).value();
+  std::uint64_t generation = 0;
+  const std::size_t dash = name.find('-');
+  if (dash != name.npos) std::from_chars(name.begin() + dash + 1, name.end(), generation, 16);
+  const std::string id = from_hex(name.substr(0, dash)).value();
   check_job_id(id).value();
-  return {id, shape.parts()};
+  return {id, shape.parts(), generation};
 }
 
 StagedPieces::StagedPieces(Runtime& runtime, Disk& disk) : disk_(disk), scope_(runtime) {
@@ -139,6 +144,31 @@ void StagedPieces::enter(const UploadKey& upload, const std::vector<PieceRecord>
 }
 
 bool StagedPieces::knows(const UploadKey& upload, const PieceRecord& record) { return find(upload, record); }
+
+bool StagedPieces::holds(const UploadKey& upload, const PieceRecord& record) {
+  const Slot* slot = find(upload, record);
+  return slot && slot->file;
+}
+
+// If the file is damaged or cannot be written, the next process has another number, which is safe.
+std::uint64_t StagedPieces::disk_number() {
+  if (disk_number_ != 0) return disk_number_;
+  const auto turn = numbering_.acquire();
+  if (disk_number_ != 0) return disk_number_;
+  if (const auto bytes = disk_.read(kNumberFile, 0, sizeof disk_number_))
+    std::memcpy(&disk_number_, bytes->data(), sizeof disk_number_);
+  if (disk_number_ == 0) change_disk_number();
+  return disk_number_;
+}
+
+void StagedPieces::change_disk_number() {
+  const std::uint64_t number = this_runtime().random() | 1;
+  const Buffer bytes =
+      Buffer::copy_of(std::string_view(reinterpret_cast<const char*>(&number), sizeof number));
+  std::ignore = disk_.remove(kNumberFile);
+  if (disk_.write(kNumberFile, 0, {bytes}, Reuse::soon)) std::ignore = disk_.sync(kNumberFile);
+  disk_number_ = number;
+}
 
 std::vector<PieceRecord> StagedPieces::list(const UploadKey& upload, Index index) {
   const Part* part = find(upload, index);

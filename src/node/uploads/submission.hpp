@@ -22,7 +22,8 @@ struct Submission {
   std::string user = {};
   std::string label = {};  // if empty, the upload keeps its own
   bool rereadable =
-      false;  // its client stays until the acknowledgement, so the commit need not wait for that
+      false;           // its client stays until the acknowledgement, so the commit need not wait for that
+  Index assembly = 0;  // if matrix_parts are a Completion's, its assembly
 };
 
 // Whether it agrees with itself.

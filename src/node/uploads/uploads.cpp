@@ -7,6 +7,7 @@
 #include "core/api/label.hpp"
 #include "core/api/parts.hpp"
 #include "core/probe.hpp"
+#include "core/validation.hpp"
 #include "node/jobs/admission.hpp"
 #include "node/uploads/acknowledger.hpp"
 #include "node/uploads/homes.hpp"
@@ -22,6 +23,7 @@ constexpr Index kMostPerCharge = 3;
 // However small, a part takes pages of disk and a place in memory. Only a small job's are under this size.
 constexpr Bytes kLeastPartSize = 64 * kKiB;
 constexpr Index kMostSmallParts = 100;
+constexpr Bytes kDeclaredPartSize = 40;
 constexpr Seconds kAcknowledgementPoll{1}, kLongestAcknowledgementPoll{30};
 
 void refuse_if_spent(const pb::Job& job) {
@@ -100,6 +102,8 @@ void enqueue(pb::Job& job, const Submission& submission, const StoredInput& inpu
   job.set_state(pb::QUEUED);
   job.clear_reason();
   job.clear_progress();
+  job.set_assembled(submission.assembly == assembly_of(job));
+  job.clear_piece_holders();
   job.mutable_claim()->set_matrix_size(submission.matrix_of.empty() ? submission.shape.matrix_size() : 0);
   job.mutable_claim()->set_rhs_size(submission.shape.rhs_size());
   job.mutable_claim()->clear_earlier_size();
@@ -130,10 +134,9 @@ Status check_dtypes(const pb::Job& upload, const Submission& submission) {
                upload.id(), name_of(stored));
 }
 
-void check_index(const Part& part, Index count) {
-  if (part.index >= 0 && part.index < count) return;
-  throw Failure(
-      error(Code::invalid, "there is no part {}: they are numbered 0 to {}", part.index, count - 1));
+void check_index(Index part, Index count) {
+  if (part >= 0 && part < count) return;
+  throw Failure(error(Code::invalid, "there is no part {}: they are numbered 0 to {}", part, count - 1));
 }
 
 }  // namespace
@@ -152,11 +155,12 @@ Uploads::Uploads(Runtime& runtime, Rpc& rpc, Disk& disk, control::JobTable& tabl
       senders_(rpc, members),
       touch_interval_(touch_interval(settings)),
       scope_(runtime),
-      assembler_(runtime, rpc, disk, members, table, store,
-                 [this](const UploadKey& upload, Index part, const Digest& digest, const Buffer& bytes) {
-                   store_matrix_part(
-                       {upload.job_id, {upload.parts.n, 1, upload.parts.dtype}, part, digest, bytes}, {});
-                 }) {}
+      assembler_(
+          runtime, rpc, disk, members, table, store,
+          [this](const UploadKey& upload, Index part, const Digest& digest, const Buffer& bytes) {
+            const Shape shape{upload.parts.n, 1, upload.parts.dtype};
+            store_matrix_part({upload.job_id, shape, part, digest, bytes, true}, {}, upload.generation);
+          }) {}
 
 Result<UploadPlan> Uploads::create(const std::string& id, const Shape& shape, const std::string& matrix_of,
                                    const std::string& user, const std::string& label, Sender sender) {
@@ -223,6 +227,7 @@ pb::Job Uploads::open(const std::string& id, Shape shape, const std::string& mat
   fresh.set_label(label);
   fresh.set_rereadable(sender.rereadable);
   fresh.set_senders_stay(sender.stays);
+  control::begin_generation(fresh);
   set_shape(fresh, shape);
   if (shape.matrix_dtype != fresh.matrix().dtype()) fresh.mutable_matrix()->set_dtype(shape.matrix_dtype);
   fresh.set_matrix_of(matrix_of);
@@ -267,7 +272,7 @@ Status Uploads::put_matrix_part(const Part& part, const std::string& home_site, 
   return capture([&] {
     check_shape(part.shape).value();
     const MatrixParts parts = part.shape.parts();
-    check_index(part, parts.count());
+    check_index(part.index, parts.count());
     check_part(part, parts.size(part.index), "A", parts.n, parts.first_row(part.index) * parts.n,
                parts.dtype);
     const store::Redundancy redundancy = store_matrix_part(part, home_site);
@@ -275,11 +280,13 @@ Status Uploads::put_matrix_part(const Part& part, const std::string& home_site, 
   });
 }
 
-store::Redundancy Uploads::store_matrix_part(const Part& part, const std::string& home_site) {
+store::Redundancy Uploads::store_matrix_part(const Part& part, const std::string& home_site,
+                                             std::optional<std::uint64_t> generation) {
   const std::vector<Member> workers = takers(members_);
   const std::vector<Index> homes = deal_homes(members_.workers());
   const Member& home = workers[homes[part.index % homes.size()]];
-  const auto redundancy = put_part(part, "matrix", home_site.empty() ? home.site : home_site, home.name);
+  const auto redundancy =
+      put_part(part, "matrix", home_site.empty() ? home.site : home_site, home.name, generation);
   meter_.note_part(part.job_id, part.bytes.size());
   return redundancy;
 }
@@ -288,7 +295,7 @@ Status Uploads::put_rhs_part(const Part& part) {
   return capture([&] {
     check_shape(part.shape).value();
     const std::vector<Bytes> sizes = blob_block_sizes(part.shape.rhs_size());
-    check_index(part, std::ssize(sizes));
+    check_index(part.index, std::ssize(sizes));
     check_part(part, sizes[part.index], "b", part.shape.rhs_count,
                part.index * store::kBlobBlockSize / entry_bytes(part.shape.dtype), part.shape.dtype);
     put_part(part, "rhs", {}, {});
@@ -313,7 +320,7 @@ store::Redundancy Uploads::redundancy_for(const pb::Job& job, const std::string&
 }
 
 store::Redundancy Uploads::put_part(const Part& part, const std::string& kind, const std::string& home_site,
-                                    const std::string& home_worker) {
+                                    const std::string& home_worker, std::optional<std::uint64_t> generation) {
   const pb::Job job = admit_part(part.job_id);
   const store::BlockId block{bucket_for(job, kind), part.index, part.digest};
   if (job.state() != pb::UPLOADING && !may_be_input_of(store_, job, block)) throw Failure(taken(part.job_id));
@@ -322,9 +329,47 @@ store::Redundancy Uploads::put_part(const Part& part, const std::string& kind, c
   const auto receipt = store_.put(block, part.bytes, home_site, home_worker, redundancy);
   if (!receipt && receipt.error().code == Code::no_space) throw Failure(claims_.stall(job));
   if (!receipt) throw Failure({Code::unavailable, receipt.error().message});
+  if (part.declares) {
+    store_declaration(job, {job.id(), part.shape.parts(), generation.value_or(job.generation())},
+                      {.digests = {{part.index, part.digest}}}, generation.has_value());
+  }
   check_stored_parts(job, part.bytes.size());
   claims_.resume(job);
   return redundancy;
+}
+
+void Uploads::store_declaration(const pb::Job& job, const UploadKey& upload, const Declaration& declaration,
+                                bool assembled) {
+  const Status stored = capture([&] { declare(store_, upload, declaration, assembled); });
+  if (!stored && stored.error().code == Code::no_space) throw Failure(claims_.stall(job));
+  stored.value();
+}
+
+Status Uploads::declare_parts(const std::string& id, const MatrixParts& parts,
+                              const Declaration& declaration) {
+  const auto& digests = declaration.digests;
+  return capture([&] {
+    check_shape({parts.n, 1, parts.dtype}).value();
+    for (const auto& [index, digest] : digests) check_index(index, parts.count());
+    for (const auto& [index, entries] : declaration.piece_entries) check_index(index, parts.count());
+    members_.quorum().check().value();
+    const pb::Job job = table_.get(id).value();
+    refuse_if_spent(job);
+    if (job.state() != pb::UPLOADING) {
+      const auto manifest = store_.get_blob(job.matrix().manifest());
+      if (!manifest && manifest.error().code != Code::not_found) manifest.value();
+      const std::vector<Digest> bound = manifest ? digests_in(manifest->view()) : std::vector<Digest>();
+      const auto is_bound = [&](const auto& part) {
+        return part.first < std::ssize(bound) && bound[part.first] == part.second;
+      };
+      if (!std::ranges::all_of(digests, is_bound) && (manifest || !takes_parts(job)))
+        throw Failure(taken(id));
+    }
+    if (!takes_parts(job)) return;
+    store_declaration(job, {id, parts, job.generation()}, declaration);
+    if (job.state() == pb::UPLOADING)
+      check_stored_parts(job, Index(digests.size() + declaration.piece_entries.size()) * kDeclaredPartSize);
+  });
 }
 
 // Parts with other digests or shapes lie side by side, so an upload can store more than it was charged for.
@@ -336,10 +381,12 @@ void Uploads::check_stored_parts(const pb::Job& job, Bytes part_size) {
   const Bytes weight = std::max(part_size, least_weight);
   if (Bytes(this_runtime().random() % charged) >= kCountsPerCharge * weight) return;
   Bytes stored = 0;
-  for (const auto kind : {"matrix", "rhs"}) {
+  for (const auto kind : {"matrix", "rhs", kDeclarationsKind}) {
     const auto holdings = store_.inventory(bucket_name(kind, job.id()));
     if (!holdings) return;
-    for (const store::Holding& holding : holdings.value()) stored += std::max(holding.size, least_weight);
+    const Bytes least =
+        std::string_view(kind) == kDeclarationsKind ? std::min(least_weight, kPageSize) : least_weight;
+    for (const store::Holding& holding : holdings.value()) stored += std::max(holding.size, least);
   }
   if (stored <= kMostPerCharge * charged) return;
   probe("node.excess_parts_cancelled");
@@ -361,7 +408,8 @@ void Uploads::touch_now_and_then(const std::string& id) {
   });
 }
 
-Result<StoredParts> Uploads::stored_parts(const std::string& id, std::optional<Index> if_begun) {
+Result<StoredParts> Uploads::stored_parts(const std::string& id, std::optional<Index> if_begun,
+                                          bool find_undeclared) {
   if (if_begun && !store_.has_piece_of(bucket_name("matrix", id), *if_begun)) return StoredParts{};
   return capture([&] {
     members_.quorum().check().value();
@@ -374,7 +422,14 @@ Result<StoredParts> Uploads::stored_parts(const std::string& id, std::optional<I
       }
       return parts;
     };
-    return StoredParts{safe_parts("matrix"), safe_parts("rhs")};
+    StoredParts stored{safe_parts("matrix"), safe_parts("rhs")};
+    if (!find_undeclared || job.generation() == 0) return stored;
+    const Declared declared = read_declarations(store_, {id, shape_of(job).parts(), job.generation()});
+    for (const store::BlockId& part : stored.matrix) {
+      if (!is_below(part.index, std::ssize(declared)) || !declared[part.index].has(part.digest))
+        stored.undeclared.insert(part);
+    }
+    return stored;
   });
 }
 
@@ -395,14 +450,36 @@ Result<pb::Job> Uploads::commit(const Submission& submission) {
     records_.secure(job).value();
     refuse_if_spent(job);
 
-    const bool shares_another = !submission.matrix_of.empty() && submission.matrix_of != job.matrix_of();
-    const pb::Blob manifest = submission.matrix_parts ? manifest_of(id, *submission.matrix_parts)
-                              : shares_another
-                                  ? matrix_to_share(submission.matrix_of, submission.shape).manifest()
-                                  : job.matrix().manifest();
+    const pb::Blob manifest = [&] {
+      if (submission.matrix_parts) return manifest_of(id, *submission.matrix_parts);
+      if (submission.matrix_of.empty()) return manifest_meant_by_senders(job);
+      if (submission.matrix_of == job.matrix_of()) return job.matrix().manifest();
+      return matrix_to_share(submission.matrix_of, submission.shape).manifest();
+    }();
     if (job.input_digest() != input_digest(submission, manifest)) throw Failure(taken(id));
     return commit_again(job, submission);
   });
+}
+
+// Of a job that has been committed. Its own matrix may be a rival's, whose commit named its digests.
+pb::Blob Uploads::manifest_meant_by_senders(const pb::Job& job) {
+  std::vector<Digest> digests;
+  const MatrixParts parts = shape_of(job).parts();
+  for (const DeclaredPart& part : read_declarations(store_, {job.id(), parts, job.generation()})) {
+    if (part.digests.size() > 1) throw Failure(taken(job.id()));
+    if (part.is_finished) digests.insert(digests.end(), part.digests.begin(), part.digests.end());
+  }
+  // Pieces that the commit has passed over are declared nowhere.
+  if (std::ssize(digests) == parts.count() && (job.assembled() || !job.sent_in_pieces()))
+    return manifest_of(job.id(), digests);
+  // Once it has ended, its declarations are only a cache.
+  if (job.assembled()) return job.matrix().manifest();
+  probe("node.id_taken");
+  throw Failure(
+      error(Code::conflict,
+            "the id {} is taken by a job whose matrix may not be the rows that you uploaded; choose "
+            "another, or submit the whole matrix to learn whether it is the same",
+            job.id()));
 }
 
 // Whatever a job that has this very input still needs of it.
@@ -442,8 +519,10 @@ pb::Job Uploads::bind(const pb::Job& upload, Submission submission) {
   committed.set_parity_deferred(upload.rereadable() && submission.rereadable);
   claims_.check_growth(upload, committed);
   const auto secured = capture([&] {
-    if (!shares && !submission.matrix_parts)
-      submission.matrix_parts = complete(upload, submission.shape.parts()).digests;
+    if (!shares && !submission.matrix_parts) {
+      const Completion completion = complete(upload, submission.shape.parts());
+      submission.matrix_parts = completion.digests, submission.assembly = completion.assembly;
+    }
     const auto redundancy =
         submission.rereadable ? redundancy_for(upload, "matrix") : store::Redundancy::full;
     return secure_input(store_, members_, submission, upload.matrix(), redundancy).value();

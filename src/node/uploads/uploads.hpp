@@ -10,6 +10,7 @@
 #include "node/jobs/records.hpp"
 #include "node/uploads/claims.hpp"
 #include "node/uploads/completion.hpp"
+#include "node/uploads/declarations.hpp"
 #include "node/uploads/rescue.hpp"
 #include "node/uploads/senders.hpp"
 #include "node/uploads/submission.hpp"
@@ -38,17 +39,20 @@ struct Part {
   Index index = 0;
   Digest digest;
   Buffer bytes;
+  bool declares = false;  // otherwise its sender declares or commits the digest later
 };
 
 struct StoredParts {
   std::vector<store::BlockId> matrix;
   std::vector<store::BlockId> rhs;
+  std::set<store::BlockId> undeclared = {};  // of the matrix, if that was asked for
 };
 
 // A job's way to its acknowledgement. Calls wait in a fiber, and are safe to repeat at any worker.
 //
 // Until the commit an id is only a place for parts. Parts with different digests lie side by side and the
 // commit alone says which make the job, so neither a racing nor an abandoned upload can spoil another.
+// A commit that names no digests means those that the senders have declared: see declarations.hpp.
 class Uploads {
  public:
   // Of a user who is no admin and has no quota of jobs.
@@ -69,12 +73,15 @@ class Uploads {
   Status put_rhs_part(const Part& part);
   // Finding out takes a call to every worker. So with `if_begun`, it lists nothing unless this worker has
   // seen that part of A.
-  Result<StoredParts> stored_parts(const std::string& id, std::optional<Index> if_begun = {});
+  Result<StoredParts> stored_parts(const std::string& id, std::optional<Index> if_begun = {},
+                                   bool find_undeclared = false);
+  // A sender has finished.
+  Status declare_parts(const std::string& id, const MatrixParts& parts, const Declaration& declaration);
 
   // `body` is piece records, end to end. Returns once two workers have each on disk.
-  Status put_pieces(const UploadKey& upload, const Buffer& body);
+  Status put_pieces(UploadKey upload, const Buffer& body, bool declares = true);
   // Which of the pieces with these headers this worker has not seen.
-  Result<std::vector<Index>> missing_pieces(const UploadKey& upload, const Buffer& headers);
+  Result<std::vector<Index>> missing_pieces(UploadKey upload, const Buffer& headers);
   // Does for a few seconds what a commit without digests begins with. If the job takes no parts, none is
   // left.
   Result<Completion> assemble(const std::string& id);
@@ -91,15 +98,21 @@ class Uploads {
                const std::string& label, Sender sender);
   pb::StoredMatrix matrix_to_share(const std::string& owner, const Shape& shape);
   pb::Job admit_part(const std::string& id);
-  pb::Job admit_pieces(const UploadKey& upload);
-  store::Redundancy store_matrix_part(const Part& part, const std::string& home_site);
+  pb::Job admit_pieces(UploadKey& upload);
+  void note_holders(const pb::Job& job, std::vector<pb::PieceHolders> holders);
+  // `generation` is that of the pieces that it is made of.
+  store::Redundancy store_matrix_part(const Part& part, const std::string& home_site,
+                                      std::optional<std::uint64_t> generation = {});
   store::Redundancy put_part(const Part& part, const std::string& kind, const std::string& home_site,
-                             const std::string& home_worker);
+                             const std::string& home_worker, std::optional<std::uint64_t> generation = {});
+  void store_declaration(const pb::Job& job, const UploadKey& upload, const Declaration& declaration,
+                         bool assembled = false);
   void check_stored_parts(const pb::Job& job, Bytes part_size);
   void touch_now_and_then(const std::string& id);
   store::Redundancy redundancy_for(const pb::Job& job, const std::string& kind) const;
   Completion complete(const pb::Job& job, const MatrixParts& parts, Instant deadline = Instant::max());
   pb::Job bind(const pb::Job& upload, Submission submission);
+  pb::Blob manifest_meant_by_senders(const pb::Job& job);
   void erase_once_acknowledged(const pb::Job& bound, const std::vector<store::BlockId>& strays);
   pb::Job commit_again(pb::Job job, const Submission& submission);
 

@@ -1,6 +1,7 @@
 // What Uploads does for a matrix that comes in pieces, or from several senders.
 
 #include "control/jobs/provisional.hpp"
+#include "core/probe.hpp"
 #include "node/uploads/rescue.hpp"
 #include "node/uploads/uploads.hpp"
 
@@ -22,14 +23,13 @@ Error without_sender(const std::vector<Index>& rows) {
 
 }  // namespace
 
-// The commit looks for pieces only if the job says that there may be some.
-pb::Job Uploads::admit_pieces(const UploadKey& upload) {
+// The commit looks for pieces only if the job says that there may be some. Fills in the generation.
+pb::Job Uploads::admit_pieces(UploadKey& upload) {
   check_shape({upload.parts.n, 1, upload.parts.dtype}).value();
   const auto fits = [&](const pb::Job& job) {
     return job.n() == upload.parts.n && job.matrix().dtype() == upload.parts.dtype && job.matrix_of().empty();
   };
-  const pb::Job job = admit_part(upload.job_id);
-  if (job.sent_in_pieces() && fits(job)) return job;
+  pb::Job job = admit_part(upload.job_id);
   const auto mark = [&](pb::Job& latest) -> Status {
     if (!takes_parts(latest)) return error(Code::conflict, "job {} takes no more parts", latest.id());
     if (!fits(latest)) {
@@ -43,10 +43,33 @@ pb::Job Uploads::admit_pieces(const UploadKey& upload) {
     latest.set_sent_in_pieces(true);
     return {};
   };
-  return table_.update(upload.job_id, mark).value();
+  if (!job.sent_in_pieces() || !fits(job)) job = table_.update(upload.job_id, mark).value();
+  upload.generation = job.generation();
+  return job;
 }
 
-Status Uploads::put_pieces(const UploadKey& upload, const Buffer& body) {
+// Before their sender is told that the pieces have arrived. Those that rescue a job are compared with its
+// input anyway.
+void Uploads::note_holders(const pb::Job& job, std::vector<pb::PieceHolders> holders) {
+  const auto is_noted = [](const pb::Job& in, const pb::PieceHolders& some) {
+    return std::ranges::count(in.piece_holders(), some.SerializeAsString(),
+                              [](const pb::PieceHolders& noted) { return noted.SerializeAsString(); }) > 0;
+  };
+  std::erase_if(holders, [&](const pb::PieceHolders& some) { return is_noted(job, some); });
+  if (holders.empty() || job.state() != pb::UPLOADING) return;
+  const auto note = [&](pb::Job& latest) -> Status {
+    if (latest.state() != pb::UPLOADING) return error(Code::conflict, "job {} takes no more parts", job.id());
+    if (latest.generation() != job.generation())
+      return error(Code::unavailable, "the upload of job {} has begun again", job.id());
+    for (const pb::PieceHolders& some : holders) {
+      if (!is_noted(latest, some)) *latest.add_piece_holders() = some;
+    }
+    return {};
+  };
+  table_.update(job.id(), note).value();
+}
+
+Status Uploads::put_pieces(UploadKey upload, const Buffer& body, bool declares) {
   return capture([&] {
     const pb::Job job = admit_pieces(upload);
     std::vector<PieceRecord> records;
@@ -58,14 +81,19 @@ Status Uploads::put_pieces(const UploadKey& upload, const Buffer& body) {
         check_finite(record.piece(), record.numbers(), upload.parts.dtype).value();
       }
     });
-    const Status held = capture([&] { assembler_.distribute(upload, records); });
+    const auto held = capture([&] { return assembler_.distribute(job, upload, records); });
     if (!held && held.error().code == Code::no_space) throw Failure(claims_.stall(job));
-    held.value();
+    note_holders(job, held.value());
+    if (declares) {
+      Declaration declaration;
+      for (const PieceRecord& record : records) declaration.add(record, upload.parts);
+      store_declaration(job, upload, declaration);
+    }
     claims_.resume(job);
   });
 }
 
-Result<std::vector<Index>> Uploads::missing_pieces(const UploadKey& upload, const Buffer& headers) {
+Result<std::vector<Index>> Uploads::missing_pieces(UploadKey upload, const Buffer& headers) {
   return capture([&] {
     admit_pieces(upload);
     const auto records = PieceRecord::split(headers, upload.parts, PieceRecord::Form::header_only);
@@ -82,14 +110,30 @@ Completion Uploads::complete(const pb::Job& job, const MatrixParts& parts, Insta
   const bool needs_senders = job.senders_stay() && job.state() == pb::UPLOADING;
   const auto abandoned =
       needs_senders ? senders_.rows_without_sender(job.id(), parts.n) : std::vector<Index>();
-  const auto completion =
-      capture([&] { return complete_matrix(rpc_, members_, store_, job, parts, deadline); });
+  auto completion = capture([&] { return complete_matrix(rpc_, members_, store_, job, parts, deadline); });
+  if (completion && completion->lost_track) {
+    probe("node.lost_track_of_pieces");
+    table_
+        .update(job.id(),
+                [&](pb::Job& latest) -> Status {
+                  if (latest.state() == pb::UPLOADING && latest.generation() == job.generation())
+                    control::begin_generation(latest);
+                  return {};
+                })
+        .value();
+    completion = error(Code::invalid,
+                       "entries of A are lost with both their holders, and other ones could pass for them; "
+                       "upload all of A and commit again");
+  }
   if (!completion && completion.error().code == Code::invalid && job.rereadable()) {
     std::ignore = table_.update(job.id(), [](pb::Job& latest) -> Status {
       if (takes_parts(latest)) control::request_parts(latest);
       return {};
     });
   }
+  if (!completion && completion.error().code == Code::invalid && !abandoned.empty())
+    throw Failure(
+        error(Code::invalid, "{}. Also, {}", completion.error().message, without_sender(abandoned).message));
   if (completion->parts_left == 0 && !abandoned.empty()) throw Failure(without_sender(abandoned));
   if (job.rereadable() && !job.senders_stay() && table_.get(job.id())->senders_stay())
     throw Failure(error(Code::unavailable, "the senders of job {} began during the commit", job.id()));
@@ -116,7 +160,8 @@ double Uploads::fraction_uploaded(const pb::Job& job) {
   std::erase_if(fractions_, [&](const auto& entry) { return now() - entry.second.asked_at > Seconds(60); });
   if (!fractions_.contains(job.id()) || now() - fractions_[job.id()].asked_at > lifetime) {
     fractions_[job.id()].asked_at = now();
-    const double fraction = arrived_fraction(rpc_, members_, {job.id(), shape_of(job).parts()});
+    const double fraction =
+        arrived_fraction(rpc_, members_, {job.id(), shape_of(job).parts(), job.generation()});
     fractions_[job.id()].fraction = fraction;
   }
   return fractions_[job.id()].fraction;

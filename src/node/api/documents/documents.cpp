@@ -218,10 +218,12 @@ Json plan_document(const UploadPlan& plan, const Json& job) {
 }
 
 Json parts_document(const StoredParts& parts) {
-  const auto listed = [](const std::vector<store::BlockId>& blocks) {
+  const auto listed = [&](const std::vector<store::BlockId>& blocks) {
     Json list = Json::array();
-    for (const store::BlockId& block : blocks)
+    for (const store::BlockId& block : blocks) {
       list.push_back({{"part", block.index}, {"sha256", to_hex(block.digest)}});
+      if (parts.undeclared.contains(block)) list.back()["undeclared"] = true;
+    }
     return list;
   };
   return {{"matrix", listed(parts.matrix)}, {"rhs", listed(parts.rhs)}};

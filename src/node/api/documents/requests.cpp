@@ -86,6 +86,22 @@ Shape parse_shape(const Json& document) {
           parse_dtype(document.value("matrix_dtype", dtype)).value()};
 }
 
+Declaration parse_declaration(const Json& document) {
+  const auto by_part = [&](const char* key, const auto& values, auto& map) {
+    const auto parts = document.value(key, std::vector<Index>());
+    for (std::size_t i = 0; i < std::min(parts.size(), values.size()); ++i) map[parts[i]] = values[i];
+    if (map.size() != parts.size() || values.size() != parts.size())
+      throw Failure(
+          error(Code::invalid, "{} must name each part once, and be as long as the list of its values", key));
+  };
+  Declaration declaration;
+  by_part("parts", parse_digests(document.value("sha256", Json::array())), declaration.digests);
+  by_part("piece_parts", document.value("piece_entries", std::vector<Index>()), declaration.piece_entries);
+  if (!declaration.piece_entries.empty())
+    declaration.pieces_digest = parse_digest(document.at("pieces_sha256"));
+  return declaration;
+}
+
 Submission parse_submission(const std::string& job_id, const Json& document) {
   Submission submission{.job_id = job_id,
                         .shape = parse_shape(document),
@@ -93,6 +109,7 @@ Submission parse_submission(const std::string& job_id, const Json& document) {
                         .matrix_of = document.value("matrix_of", ""),
                         .rhs_parts = parse_digests(document.at("rhs_parts"))};
   if (document.contains("matrix_parts")) submission.matrix_parts = parse_digests(document["matrix_parts"]);
+  submission.assembly = integer_in(document, "assembly", 0);
   submission.user = document.value("user", "");
   submission.rereadable = document.value("rereadable", false);
   submission.label = document.value("label", "");

@@ -3,6 +3,7 @@
 #include <charconv>
 #include <string>
 
+#include "core/api/declaration.hpp"
 #include "node/api/documents/documents.hpp"
 #include "node/http/server.hpp"
 
@@ -22,6 +23,7 @@ Json parse_document(std::string_view text);
 Digest parse_digest(const std::string& hex);
 bool is_fp64_only(const std::string& precision);
 Shape parse_shape(const Json& document);
+Declaration parse_declaration(const Json& document);
 Submission parse_submission(const std::string& job_id, const Json& document);
 
 template <class Number>

@@ -77,7 +77,9 @@ class Minority : public testing::TestWithParam<int> {
 
 TEST_P(Minority, PartsAreNotCalledMissingWhileMostWorkersAreAway) {
   cluster.run([&] {
-    cluster.upload("a1", system).value();
+    System declared = system;
+    for (Part& part : declared.parts) part.declares = true;
+    cluster.upload("a1", declared).value();
     Submission of_any_parts = system.submission;
     of_any_parts.matrix_parts.reset();
     const auto commit = [&](Worker& worker) { return worker.uploads().commit(of_any_parts); };

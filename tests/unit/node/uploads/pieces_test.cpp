@@ -28,11 +28,11 @@ class Pieces : public testing::TestWithParam<int> {
     return PieceRecord::join(records);
   }
 
-  Status put(const std::string& name, const Buffer& records) {
+  Status put(const std::string& name, const Buffer& records, bool declares = true) {
     return cluster.at(name, [&](Worker& worker) {
       return capture([&] {
         worker.uploads().create("job", {kOrder}).value();
-        worker.uploads().put_pieces(key, records).value();
+        worker.uploads().put_pieces(key, records, declares).value();
       });
     });
   }
@@ -50,6 +50,32 @@ class Pieces : public testing::TestWithParam<int> {
     ASSERT_TRUE(job) << job.error().message;
     EXPECT_TRUE(cluster.commit(name, system));
     EXPECT_TRUE(cluster.result(name, "job"));
+  }
+
+  void upload_as_a_share(const std::string& name) {
+    System declared = system;
+    for (Part& part : declared.parts) part.declares = true;
+    cluster.upload(name, declared).value();
+  }
+
+  Buffer of_first_part(const Buffer& records) const {
+    return PieceRecord::split(records, key.parts).front().bytes();
+  }
+
+  std::string refusal_at(const std::string& name) {
+    const auto job = commit(name);
+    return job ? "none" : job.error().message;
+  }
+
+  // A worker's name and a file's, sorted.
+  std::vector<std::string> with_files() {
+    std::vector<std::string> files;
+    for (world::Node& node : cluster.world.nodes()) {
+      for (const Disk::Entry& file : node.drive().list("pieces").value())
+        files.push_back(node.name() + file.name);
+    }
+    std::ranges::sort(files);
+    return files;
   }
 
   Index staged_files() {
@@ -180,7 +206,7 @@ TEST_P(Pieces, APartThatWasAssembledAndThenLostTakesItsPiecesAgain) {
 
 TEST_P(Pieces, AnOverlapThatDiffersIsFoundThoughItsHomeIsLost) {
   cluster.run([&] {
-    cluster.upload("a1", system).value();
+    upload_as_a_share("a1");
     put("a1", columns(7, 9, 1)).value();
     wipe_and_restart({"a1"});
     const auto job = commit("c1");
@@ -188,6 +214,79 @@ TEST_P(Pieces, AnOverlapThatDiffersIsFoundThoughItsHomeIsLost) {
     EXPECT_EQ(job.error().code, Code::conflict);
     EXPECT_THAT(job.error().message, HasSubstr("rows 0-69, columns 7-8 "));
     EXPECT_TRUE(cluster.commit("c1", system)) << "a sender that names its parts is not held up by others";
+  });
+}
+
+TEST_P(Pieces, AnOlderPartDoesNotPassForThoseThatAreLostWithBothTheirHolders) {
+  cluster.run([&] {
+    put("a1", columns(0, 70)).value();
+    await_stored_parts();
+    put("c1", of_first_part(columns(7, 9, 1))).value();
+    wipe_and_restart({"a1", "b1"});
+    EXPECT_THAT(refusal_at("c1"), HasSubstr("other ones could pass for them"));
+    EXPECT_THAT(refusal_at("c1"), HasSubstr("parts 0-34 of A are missing"));
+    put("a1", columns(0, 70)).value();
+    expect_the_whole_matrix("c1");
+  });
+}
+
+TEST_P(Pieces, OlderOnesThatWereOutOfReachDoNotPassForThemEither) {
+  cluster.run([&] {
+    const auto set_down = [&](const std::vector<std::string>& names) {
+      for (const std::string& name : names) cluster.world.node(name).crash();
+      sleep_for(Seconds(30));
+    };
+    put("a2", columns(0, 30)).value();
+    set_down({"a1", "b1"});
+    const std::vector<std::string> before = with_files();
+    put("a2", of_first_part(columns(0, 30, 1))).value();
+    std::vector<std::string> holders;
+    std::ranges::set_difference(with_files(), before, back_inserter(holders));
+    ASSERT_EQ(holders.size(), 2u);
+    for (std::string& holder : holders) holder.resize(2);
+    for (const char* name : {"a1", "b1"}) cluster.world.node(name).restart();
+    ASSERT_TRUE(world::eventually([&] { return cluster.formed(); }));
+    wipe_and_restart(holders);
+    put("a2", columns(30, 70)).value();
+    EXPECT_THAT(refusal_at("a2"), HasSubstr("other ones could pass for them"));
+  });
+}
+
+TEST_P(Pieces, NorDoesAWholePartThatCameAfterThem) {
+  cluster.run([&] {
+    put("c1", of_first_part(columns(7, 9, 1))).value();
+    upload_as_a_share("a1");
+    wipe_and_restart({"a1", "b1"});
+    EXPECT_THAT(refusal_at("c1"), HasSubstr("other ones could pass for them"));
+  });
+}
+
+TEST_P(Pieces, ThoseThatAgreeWithAWholePartNeedBeComparedOnlyOnce) {
+  cluster.run([&] {
+    put("c1", columns(7, 9)).value();
+    upload_as_a_share("a1");
+    cluster.at("c1", [](Worker& worker) { return worker.uploads().assemble("job"); }).value();
+    await_stored_parts();
+    expect_the_whole_matrix("c1");
+  });
+}
+
+TEST_P(Pieces, ThoseOfASenderThatNeverFinishedFillNoGap) {
+  cluster.run([&] {
+    put("a1", columns(0, 30, 1), false).value();
+    put("a1", columns(30, 70)).value();
+    EXPECT_THAT(refusal_at("c1"), HasSubstr("an unfinished upload"));
+  });
+}
+
+TEST_P(Pieces, ACommitOfThemDoesNotTakeTheJobOfARivalThatNamedItsParts) {
+  cluster.run([&] {
+    put("a1", columns(7, 9, 1)).value();
+    upload_as_a_share("a1");
+    cluster.commit("a1", system).value();
+    Submission unnamed = system.submission;
+    unnamed.matrix_parts.reset();
+    EXPECT_FALSE(cluster.at("c1", [&](Worker& worker) { return worker.uploads().commit(unnamed); }));
   });
 }
 

@@ -8,6 +8,7 @@ TEST(StrayBlocks, OneWithANegativeIndexIsNotTakenForAPart) {
   Cluster cluster(1);
   System system("job", 100, 1);
   system.submission.matrix_parts.reset();
+  for (Part& part : system.parts) part.declares = true;
   cluster.run([&] {
     cluster.upload("a1", system).value();
     const Part& part = system.parts[0];
