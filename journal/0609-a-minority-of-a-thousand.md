@@ -19,7 +19,7 @@ the fragments that 0cc5034 made. The test that kept a home's blocks among 256 wo
 **Why the simulation missed it.** Its campaigns have 16 workers at most. The tests of larger clusters asked for 127, or lost one site or one worker.
 
 **Cost,** only past 256 workers. Stored bytes and traffic are the same, in four times as many pieces on 1,000.
-- Encoding a part of 16 MiB took 0.11 s of a core for 256 workers, 0.8 s for 400 and 3.6 s for 1,000; the worst decoding 0.08, 1.0 and 2.7 s. That was on a busy machine; `store_bench` measures it.
+- Encoding a part of 16 MiB took 0.1 s of a core for 256 workers, 0.4 to 0.8 s for 400 and 1.1 to 3.6 s for 1,000, and the worst decoding about as long. Those are two runs on a busy machine; `store_bench` measures it.
 - A worker that uploads talks to all the others, which [0202](0202-a-thousand-workers.md) had avoided. **That has not been run on a thousand real workers.**
 - The higher aim takes more live workers: of 1,000, 500 for a small block, 507 for a block of 8 MiB of a result, and 516 for the largest parts. It was 132 at most.
 - An upgraded cluster needs room for a second set of fragments, as after the loss of a site.
