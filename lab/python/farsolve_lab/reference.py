@@ -25,6 +25,8 @@ def _commands() -> Iterator[str]:
         name = " ".join(["farsolve", *manual.command[1:]])
         text = re.sub(r"^  -h,--help .*\n", "", manual.text, flags=re.MULTILINE)
         text = re.sub(r"\nOptions:\n(?=\n|$)| +$", "", text, flags=re.MULTILINE)
+        # The program lists these in the order of their addresses in memory.
+        text = re.sub(r"(?<=Excludes: )-\S+( -\S+)*", lambda names: " ".join(sorted(names[0].split())), text)
         yield f"## {name}\n\n```text\n{text.strip()}\n```"
 
 
