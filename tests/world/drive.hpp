@@ -24,6 +24,15 @@ class Drive {
     std::set<std::string> folders;
   };
 
+  // The calls of its processes that return I/O errors. What it holds stays.
+  struct Errors {
+    bool reads = false;
+    bool writes = false;
+    bool syncs = false;
+
+    bool any() const { return reads || writes || syncs; }
+  };
+
   explicit Drive(Timeline& timeline) : timeline_(timeline) {}
 
   Status write(const std::string& path, Bytes offset, const std::vector<Buffer>& pieces, Reuse reuse);
@@ -41,6 +50,8 @@ class Drive {
   void roll_back(Snapshot snapshot) { contents_ = std::move(snapshot); }
   void set_capacity(Bytes capacity) { capacity_ = capacity; }
   void set_taken_by_others(Bytes size) { taken_by_others_ = size; }
+  void set_errors(Errors errors) { errors_ = errors; }
+  Errors errors() const { return errors_; }
   void flip_bit(const std::string& path, Index bit);
   // Returns the damaged file's path, or nothing if the folder holds no bytes.
   std::string flip_random_bit(const std::string& folder = "");
@@ -60,6 +71,7 @@ class Drive {
   std::vector<std::weak_ptr<Buffer>> spills_;
   Bytes capacity_ = 32 * kGiB;
   Bytes taken_by_others_ = 0;
+  Errors errors_;
 };
 
 }  // namespace farsolve::world

@@ -20,13 +20,20 @@ class SimulatedDisk final : public Disk {
   Status write(const std::string& path, Bytes offset, std::vector<Buffer> pieces, Reuse reuse) override {
     Bytes size = 0;
     for (const Buffer& piece : pieces) size += piece.size();
-    return after(transfer_time(size), [&] { return drive_.write(path, offset, pieces, reuse); });
+    return after(transfer_time(size), [&]() -> Status {
+      if (drive_.errors().writes) return io_error("write", path);
+      return drive_.write(path, offset, pieces, reuse);
+    });
   }
   Status sync(const std::string& path) override {
-    return after(conditions_.sync_time, [&] { return drive_.sync(path); });
+    return after(conditions_.sync_time,
+                 [&] { return fails_to_sync(path) ? io_error("sync", path) : drive_.sync(path); });
   }
   Result<Buffer> read(const std::string& path, Bytes offset, Bytes size) override {
-    return after(transfer_time(size), [&] { return drive_.read(path, offset, size); });
+    return after(transfer_time(size), [&]() -> Result<Buffer> {
+      if (drive_.errors().reads) return io_error("read", path);
+      return drive_.read(path, offset, size);
+    });
   }
   Status scan(const std::string& path, Bytes offset, Bytes size, Bytes stride,
               const Scanner& scanner) override {
@@ -37,10 +44,17 @@ class SimulatedDisk final : public Disk {
     return {};
   }
   Status rename(const std::string& from, const std::string& to) override {
-    return after(conditions_.sync_time, [&] { return drive_.rename(from, to); });
+    return after(conditions_.sync_time, [&]() -> Status {
+      if (fails_to_sync(from)) return io_error("sync", from);
+      unsyncable_.erase(to);
+      return drive_.rename(from, to);
+    });
   }
   Status remove(const std::string& path) override {
-    return after(conditions_.sync_time, [&] { return drive_.remove(path); });
+    return after(conditions_.sync_time, [&] {
+      unsyncable_.erase(path);
+      return drive_.remove(path);
+    });
   }
   Result<std::vector<Entry>> list(const std::string& folder) override {
     return after(conditions_.disk_time, [&] { return drive_.list(folder); });
@@ -49,6 +63,7 @@ class SimulatedDisk final : public Disk {
 
   Result<Buffer> spill_area(Bytes size) override {
     return after(conditions_.disk_time, [&]() -> Result<Buffer> {
+      if (drive_.errors().writes) return io_error("reserve", "a spill area");
       if (size > space().free) return error(Code::no_space, "the disk has no room to spill {} bytes", size);
       const auto area = std::make_shared<Buffer>(Buffer::allocate(size));
       std::ranges::fill(area->as<char>(), 0);
@@ -58,6 +73,16 @@ class SimulatedDisk final : public Disk {
   }
 
  private:
+  static Error io_error(std::string_view action, std::string_view path) {
+    return error(Code::corrupt, "could not {} {}: Input/output error", action, path);
+  }
+
+  // As in a FolderDisk, a file whose sync has failed keeps failing until it is removed or replaced.
+  bool fails_to_sync(const std::string& path) {
+    if (drive_.errors().syncs) unsyncable_.insert(path);
+    return unsyncable_.contains(path);
+  }
+
   Seconds transfer_time(Bytes size) const {
     return conditions_.disk_time + Seconds(double(size) / conditions_.disk_bytes_per_s);
   }
@@ -79,6 +104,7 @@ class SimulatedDisk final : public Disk {
   Timeline& timeline_;
   const Conditions& conditions_;
   bool connected_ = true;
+  std::set<std::string> unsyncable_;
 };
 
 }  // namespace farsolve::world

@@ -17,10 +17,12 @@ std::string seal_of(std::string_view body) { return fmt::format("{:016x}", check
 Status save_sealed(Disk& disk, const std::string& path, const std::string& contents) {
   std::string body = to_hex(stamped(contents));
   body.resize(ceil_div(kSealSize + std::ssize(body) + 1, kPageSize) * kPageSize - kSealSize, ' ');
-  return capture([&] {
-    disk.write(path + ".new", 0, {Buffer::copy_of(seal_of(body) + body)}, Reuse::soon).value();
-    disk.rename(path + ".new", path).value();
-  });
+  const std::string draft = path + ".new";
+  const Status written = disk.write(draft, 0, {Buffer::copy_of(seal_of(body) + body)}, Reuse::soon);
+  if (!written) return written;
+  const Status renamed = disk.rename(draft, path);
+  if (!renamed) std::ignore = disk.remove(draft);  // a file whose sync has failed can never be synced again
+  return renamed;
 }
 
 Result<std::string> load_sealed(Disk& disk, const std::string& path) {

@@ -66,6 +66,18 @@ class Witnesses : public testing::Test {
   world::World world;
 };
 
+TEST_F(Witnesses, AVoterWhoseSyncsFailedForAWhileSavesItsTickAgain) {
+  with_cluster([&] {
+    world::Drive& drive = voter(3).drive();
+    drive.set_errors({.syncs = true});
+    sleep_for(Seconds(2));
+    drive.set_errors({});
+    const std::string before = drive.files().at("voter-state").bytes;
+    EXPECT_EQ(verdicts_later(), "vvvvvvvv");
+    EXPECT_TRUE(drive.files().at("voter-state").bytes != before);
+  });
+}
+
 TEST_F(Witnesses, ANewClusterWaitsForEveryVoter) {
   world.run([&] {
     for (int i = 0; i < 7; ++i) boot(i);
