@@ -20,6 +20,9 @@ struct Member {
   Bytes disk_free = 0;
   bool live = true;       // a hint, some seconds old
   bool draining = false;  // takes no new blocks or tiles
+  // Drawn afresh when it starts, is back from being listed as down, or has lost pieces. So whoever missed
+  // that can still tell.
+  std::uint64_t disk_mark = 0;
 };
 
 // On the network of a very large cluster, the first packet to a peer can take seconds. Whoever waits for a

@@ -27,6 +27,8 @@ namespace {
 
 // After which a stop is as good as a crash, which the cluster survives too.
 constexpr unsigned kStopTimeoutS = 5;
+// So that a disk that passes its test and then fails again does not keep interrupting jobs.
+constexpr Seconds kRestAfterDeadDisk{10};
 
 void check_certificate(const NodeConfig& config) {
   constexpr std::chrono::days kNotice{60};
@@ -105,6 +107,7 @@ class RealWorker {
     server_.reset();
     worker_.leave();
   }
+  void wait_until_disk_is_dead() { worker_.wait_until_disk_is_dead(); }
 
  private:
   FolderDisk disk_;
@@ -117,22 +120,52 @@ class RealWorker {
   std::optional<HttpServer> server_;
 };
 
+// While its disk is dead, a worker is gone as after a crash, with its ports closed.
+void keep_worker(std::unique_ptr<RealWorker>& worker, EventLoop& loop, const NodeConfig& config,
+                 scheduler::Speed speed) {
+  for (bool first = true;; first = false) {
+    const Status started = capture([&] {
+      FolderDisk disk(config.data_dir, config.settings.disk_mb * kMiB);
+      wait_until_disk_works(disk);
+      worker = std::make_unique<RealWorker>(loop, config, speed);
+    });
+    if (first) started.value();
+    if (started) {
+      spdlog::info("Worker of site {}: nodes reach it on {}, clients on {}", config.site, config.address,
+                   config.api_address);
+      worker->wait_until_disk_is_dead();
+      const Shield shield;
+      std::exchange(worker, nullptr)->leave();
+    } else {
+      spdlog::error("This worker cannot start again yet: {}", started.error().message);
+    }
+    sleep_for(kRestAfterDeadDisk);
+  }
+}
+
 void run_worker(const NodeConfig& config) {
   const int stop = stop_descriptor();
   const scheduler::Speed speed = set_up_kernels(config.settings);
   EventLoop loop(config.settings.threads, Seconds(config.settings.hang_timeout_s));
   feed_watchdog(loop);
   std::unique_ptr<RealWorker> worker;
-  block_on(loop, [&] { worker = std::make_unique<RealWorker>(loop, config, speed); });
-  spdlog::info("Worker of site {}: nodes reach it on {}, clients on {}", config.site, config.address,
-               config.api_address);
+  std::optional<Scope> keeper;
+  Status outcome;
+  block_on(loop, [&] {
+    keeper.emplace().spawn([&] {
+      outcome = capture([&] { keep_worker(worker, loop, config, speed); });
+      ::raise(SIGTERM);
+    });
+  });
 
   for (char byte = 0; ::read(stop, &byte, 1) != 1;) continue;
   spdlog::info("Stopping");
   block_on(loop, [&] {
-    worker->leave();
+    keeper.reset();
+    if (worker) worker->leave();
     worker.reset();
   });
+  outcome.value();
 }
 
 }  // namespace

@@ -18,6 +18,9 @@ constexpr Index kBlobBlocksAtOnce = 4;
 constexpr std::size_t kLongestBucketName = 1024;
 constexpr std::size_t kDigestSize = 32;
 constexpr int kProtectRounds = 4;
+// That lists every file, so it is rarer on a disk with many.
+constexpr Seconds kVerifyEvery{15};
+constexpr double kBucketsPerVerify = 10'000;
 
 std::vector<Holding> holdings(const Inventory& found) {
   std::vector<Holding> result;
@@ -352,8 +355,16 @@ Usage Store::usage() const {
 
 Index Store::wanted_tolerance() const { return parts_->peers.cluster_map()->wanted_tolerance(); }
 
-Protection Store::protection(const std::vector<pb::StoreRequired>& required) {
-  return ask_repair_scanners(parts_->peers, required);
+void Store::wait_for_loss() {
+  LocalStore& local_store = parts_->local_store;
+  for (const std::uint64_t mark = local_store.mark(); local_store.mark() == mark;) {
+    sleep_for(kVerifyEvery * (1 + double(local_store.buckets().size()) / kBucketsPerVerify));
+    std::ignore = local_store.verify();  // a disk that fails is the DiskMonitor's business
+  }
+}
+
+Protection Store::protection(const std::vector<pb::StoreRequired>& required, RollCall roll_call) {
+  return ask_repair_scanners(parts_->peers, required, roll_call);
 }
 
 Result<bool> Store::safe_to_remove(const std::string& name) {

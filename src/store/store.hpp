@@ -100,8 +100,10 @@ class Store {
   Bytes bytes_per_worker_with_all_live(Bytes size) const;
   Usage usage() const;
   Index wanted_tolerance() const;
+  // Looks for this worker's files now and then, and returns once it has lost pieces that it had when called.
+  void wait_for_loss();
   // Each bucket is named once. Needs maintain().
-  Protection protection(const std::vector<pb::StoreRequired>& required);
+  Protection protection(const std::vector<pb::StoreRequired>& required, RollCall roll_call = RollCall::call);
   // Whether every `keep` block on a draining worker is fully protected without it. Needs maintain().
   Result<bool> safe_to_remove(const std::string& worker);
 

@@ -3,13 +3,14 @@
 import time
 from pathlib import Path
 
+import numpy as np
 import pytest
 from common import Example, NewCluster, wait_until_it_serves
 from preloading import BUILT, FAKETIME, preload
 
 from farsolve_audit.injector import is_whole
 from farsolve_audit.trial import Trial
-from farsolve_lab import Cluster, Json, wait_until
+from farsolve_lab import Cluster, Json, System, wait_until
 
 HOUR_S = 3600
 
@@ -45,6 +46,32 @@ def test_a_worker_that_answers_while_it_hangs_is_left_out_and_later_rejoins(
     wait_until(lambda: not victim_is_live(), "the worker to be listed as down")
     switch.unlink()
     wait_until(victim_is_live, "the worker to rejoin")
+
+
+def down(cluster: Cluster, via: str) -> set[str]:
+    return {node["name"] for node in cluster.ask("cluster", via=via)["nodes"] if not node["live"]}
+
+
+def test_a_coordinator_whose_disk_dies_gives_way_and_rejoins_when_it_works(
+        new_cluster: NewCluster, scratch: Path) -> None:
+    cluster = new_cluster(workers=4, settings={"memory_mb": 512})
+    random = np.random.default_rng(1)
+    # So large a b is paged to the coordinator's disk.
+    system = System.of(scratch / "system", random.normal(size=(300, 300)), random.normal(size=(300, 3800)))
+    for name in cluster.workers():
+        preload(cluster, name, BUILT / "failing_disk.so", FAIL_WHILE=scratch / name)
+    for name in cluster.workers():
+        wait_until_it_serves(cluster, name)
+    cluster.solve(system)
+    victim = cluster.ask("cluster")["coordinator"]
+    via = next(name for name in cluster.workers() if name != victim)
+
+    (scratch / victim).touch()
+    cluster.solve(system, via=via, timeout=120)
+    wait_until(lambda: down(cluster, via) == {victim}, "the worker to be listed as down")
+    (scratch / victim).unlink()
+    wait_until(lambda: not down(cluster, via), "the worker to rejoin")
+    cluster.solve(system, via=victim)
 
 
 def test_bits_flipped_in_messages_are_noticed_and_never_give_a_wrong_answer(trial: Trial,

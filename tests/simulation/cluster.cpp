@@ -44,12 +44,16 @@ void Cluster::run_worker(world::Node& machine, const Machine& spec, Settings set
   config.settings.threads = spec.threads;
   const auto key_value = etcd_.connect(machine);
   const Status ended = capture([&] {
+    wait_until_disk_works(machine.disk());
     node::Worker worker({machine.runtime(), machine.disk(), machine.rpc(), *key_value}, config, spec.memory);
     Scope requests;
     processes_[spec.name] = {&worker, &requests};
     const std::shared_ptr<void> listed(nullptr, [&](void*) { processes_.erase(spec.name); });
-    world::sleep_forever();
+    worker.wait_until_disk_is_dead();
+    worker.leave();
+    machine.restart();  // for the sake of its connections, which a real worker closes
   });
+  if (!ended && machine.drive().errors().any()) machine.restart();
   throw_if_cancelled();
   expect(false, "{} cannot start: {}", spec.name, ended.error().message);
 }

@@ -62,6 +62,7 @@ class Membership::State {
                           [this] { return joined && !in_doubt(); }),
         scope_(runtime) {
     measure_disk();
+    self.disk_mark = runtime.random();
     scope_.spawn([this] { look_for_ever(); });
     scope_.spawn([this] { failure_detector_.keep(); });
     scope_.spawn([this] { watch_voters(); });
@@ -247,6 +248,8 @@ class Membership::State {
 
   void stay_listed(bool saw_jobs) {
     measure_disk();
+    if (const Member* old = registry.find(self.name); old && !old->live && old->disk_mark == self.disk_mark)
+      self.disk_mark = this_runtime().random();
     registry.announce(self, saw_jobs);
     lineage_tracker.found_if_certain();
     const Member* listed = registry.find(self.name);
@@ -433,6 +436,8 @@ void Membership::report_crash(const std::string& coordinator) {
   state_->crashed = coordinator;
   state_->changed.notify();
 }
+
+void Membership::renew_disk_mark() { state_->self.disk_mark = this_runtime().random(); }
 
 void Membership::leave() { state_->leave(); }
 

@@ -40,6 +40,8 @@ class Membership final : public Directory {
 
   // Of the users' accounts in etcd, as of the latest look.
   Index accounts_version() const;
+  // Has the repair scanners take inventory again. It gets into the registry whenever there is a quorum.
+  void renew_disk_mark();
 
   // These wait in a fiber.
   // Returns true once the latest look at etcd is at most a few seconds old, and false if looks fail.

@@ -28,7 +28,8 @@ Member member_of(const std::string& name, const pb::WorkerRecord& record) {
           .disk_total = record.disk_total(),
           .disk_free = record.disk_free(),
           .live = !record.down(),
-          .draining = record.draining()};
+          .draining = record.draining(),
+          .disk_mark = record.disk_mark()};
 }
 
 bool differ_notably(Bytes a, Bytes b) { return std::abs(a - b) > std::max(a, b) / 50; }
@@ -101,6 +102,7 @@ void WorkerRegistry::announce(const Member& self, bool saw_jobs) {
   row.record.set_draining(listed.record.draining());
   row.record.set_joining(listed.modified == 0 ? saw_jobs
                                               : listed.record.removed() || listed.record.joining());
+  row.record.set_disk_mark(self.disk_mark);
   row.record.set_disk_free(listed.record.disk_free());
   const bool news = row.record.SerializeAsString() != listed.record.SerializeAsString();
   if (!news && (now() < next_disk_figure_ || !differ_notably(self.disk_free, listed.record.disk_free())))

@@ -11,7 +11,7 @@
 
 namespace farsolve::control {
 
-// Live, and without the free space.
+// Live, and without the free space and the disk's mark.
 pb::WorkerRecord record_of(const Member& member);
 
 // One worker's copy of the workers' records, and the changes made to them. Calls that reach etcd wait in

@@ -21,6 +21,7 @@ Code code_for(int number) {
   if (number == ENOENT || number == ENOTDIR) return Code::not_found;
   if (number == ENOSPC || number == EDQUOT || number == EFBIG) return Code::no_space;
   if (number == EIO || number == EBADMSG || number == EUCLEAN) return Code::corrupt;
+  if (number == EMFILE || number == ENFILE || number == ENOMEM) return Code::unavailable;
   return Code::failed;
 }
 

@@ -56,7 +56,8 @@ store::Protection RequiredData::protection(Reading reading) {
   }
   std::vector<pb::StoreRequired> all;
   for (const auto& [bucket, required] : by_bucket) all.push_back(*required);
-  store::Protection protection = store_.protection(all);
+  store::Protection protection =
+      store_.protection(all, reading == Reading::fresh ? store::RollCall::call : store::RollCall::skip);
   protection.unacknowledged_jobs = std::ssize(provisional_);
   return protection;
 }

@@ -16,7 +16,7 @@ namespace farsolve::node {
 class RequiredData {
  public:
   // A voter looks at every record to find those that changed. Whoever asks again and again makes do with a
-  // recent reading of a large table.
+  // recent reading of a large table, and without a roll call of the disks.
   enum class Reading { fresh, recent };
 
   RequiredData(control::JobTable& table, const control::Membership& members, store::Store& store);

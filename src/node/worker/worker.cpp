@@ -39,22 +39,27 @@ Member member_of(const NodeConfig& config, Bytes memory) {
 }  // namespace
 
 Worker::Worker(Seams seams, NodeConfig config, Bytes memory, scheduler::Speed speed)
-    : seams_(seams),
+    : disk_(seams.disk),
+      seams_{seams.runtime, disk_, seams.rpc, seams.etcd},
       config_(std::move(config)),
       table_(
           seams.etcd, [this](const std::string& name) { return accounts_.user(name); }, seams.runtime.now()),
-      members_(seams.runtime, seams.rpc, seams.etcd, seams.disk, config_, member_of(config_, memory)),
-      accounts_(seams.runtime, seams.rpc, seams.etcd, seams.disk, members_, config_),
-      store_(seams.runtime, seams.rpc, seams.disk, members_, config_.settings),
+      members_(seams.runtime, seams.rpc, seams.etcd, disk_, config_, member_of(config_, memory)),
+      accounts_(seams.runtime, seams.rpc, seams.etcd, disk_, members_, config_),
+      store_(seams.runtime, seams.rpc, disk_, members_, config_.settings),
       cluster_profiler_(seams.runtime, seams.rpc, members_, seams.etcd, config_.settings, speed),
       unfinished_(seams.runtime, seams.rpc, members_, table_),
       records_(seams.runtime, members_, accounts_, table_, store_, unfinished_),
-      uploads_(seams.runtime, seams.rpc, seams.disk, table_, members_, store_, records_,
-               cluster_profiler_.meter(), config_.settings),
+      uploads_(seams.runtime, seams.rpc, disk_, table_, members_, store_, records_, cluster_profiler_.meter(),
+               config_.settings),
       jobs_(table_, members_, store_, records_, unfinished_, cluster_profiler_, config_.settings),
       refinement_memory_(memory, [this] { return solver_->factor_bytes(); }),
       scope_(seams.runtime) {
   store_.open().value();
+  // First of all for a scanner that heard of this start while the store could not answer it yet.
+  scope_.spawn([this] {
+    for (;; store_.wait_for_loss()) members_.renew_disk_mark();
+  });
   store_.maintain([this](const std::string& bucket, Retention confirm_from) {
     return control::retention_of(bucket, seams_.etcd, members_.lineage(), config_.settings, confirm_from);
   });
@@ -87,6 +92,11 @@ void Worker::leave() {
   dispatcher_.reset();
   delegation_->resign();
   members_.leave();
+}
+
+void Worker::wait_until_disk_is_dead() {
+  const Error failure = disk_.wait_until_dead();
+  spdlog::error("This worker leaves the cluster, since its disk keeps failing: {}", failure.message);
 }
 
 job::Services Worker::services() {

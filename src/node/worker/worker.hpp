@@ -7,6 +7,7 @@
 #include "control/jobs/job_table.hpp"
 #include "control/membership/membership.hpp"
 #include "core/config.hpp"
+#include "core/disk/disk_monitor.hpp"
 #include "core/runtime/rpc.hpp"
 #include "job/coordinator/record/utilisation_meter.hpp"
 #include "job/protocol/refinement_memory.hpp"
@@ -40,6 +41,8 @@ class Worker {
 
   // Hands over the coordinator's role and says that it is down, so that nobody waits for a timeout.
   void leave();
+  // It must then leave and be destroyed, as if it had crashed. Make the next after wait_until_disk_works().
+  void wait_until_disk_is_dead();
 
   const NodeConfig& config() const { return config_; }
   Uploads& uploads() { return uploads_; }
@@ -63,7 +66,8 @@ class Worker {
   void review_pauses_while_coordinator();
   void count_newcomers_while_coordinator();
 
-  const Seams seams_;
+  DiskMonitor disk_;
+  const Seams seams_;  // with that disk
   const NodeConfig config_;
   control::JobTable table_;
   control::Membership members_;

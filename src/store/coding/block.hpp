@@ -62,6 +62,9 @@ struct Room {
   std::map<std::string, Bytes> free_by_worker;
 };
 
+// Without a roll call, the figures miss a disk that was lost so lately that the directory does not show it.
+enum class RollCall { call, skip };
+
 // The state of the blocks that must exist, as of their latest inventory.
 struct Protection {
   Index blocks = 0;  // that can be read

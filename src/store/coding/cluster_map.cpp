@@ -66,7 +66,7 @@ std::vector<Member> ClusterMap::live() const {
 std::uint64_t ClusterMap::membership_hash() const {
   std::uint64_t hash = 0;
   for (const Member& worker : workers_)
-    hash = checksum(worker.name, 5 * hash + 2 * worker.live + worker.draining);
+    hash = checksum(worker.name, 5 * hash + 2 * worker.live + worker.draining) + worker.disk_mark;
   return hash;
 }
 

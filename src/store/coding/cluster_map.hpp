@@ -28,7 +28,7 @@ class ClusterMap {
   std::vector<Member> live() const;
   // The live workers that take new pieces, dealt from the sites in turn.
   const std::vector<const Member*>& ring() const { return ring_; }
-  // Changes when a worker comes, goes, or begins or ceases to drain.
+  // Changes when a worker comes, goes, restarts, loses pieces, or begins or ceases to drain.
   std::uint64_t membership_hash() const;
   // New fragments' numbers are below this: the narrow code's, if there are enough of those.
   int fragment_numbers() const;

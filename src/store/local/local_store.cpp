@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "core/disk/disk_monitor.hpp"
 #include "core/probe.hpp"
 
 namespace farsolve::store {
@@ -152,7 +153,15 @@ Result<LoadedPiece> LocalStore::read(const BlockId& id, Shape shape) {
   const Slot* found = find(id, shape);
   if (!found) return error(Code::not_found, "this worker does not hold that piece of {}", describe(id));
   const Slot slot = *found;
-  const auto bytes = disk_.read(slot.segment->name.data_path(), slot.offset, slot.label.size);
+  const auto load = [&] { return disk_.read(slot.segment->name.data_path(), slot.offset, slot.label.size); };
+  auto bytes = load();
+  // To forget a piece is to delete it in the end, and a disk that fails as a whole may work again.
+  if (!bytes && bytes.error().code == Code::corrupt) {
+    Status works = try_disk(disk_);
+    if (works) bytes = load();
+    if (works && !bytes) works = try_disk(disk_);
+    if (!works) return error(Code::unavailable, "this worker's disk fails: {}", works.error().message);
+  }
   if (bytes && is_intact(slot.label, bytes.value()))
     return LoadedPiece{{id, shape, slot.label}, bytes.value()};
   // Other failures may pass, and this could be the last copy.
@@ -166,6 +175,7 @@ Result<LoadedPiece> LocalStore::read(const BlockId& id, Shape shape) {
     Bucket& bucket = buckets_.at(id.bucket);
     forget(bucket, bucket.slots.find(key_of(id, shape)));
     damaged_.insert(id.bucket);
+    ++mark_;
   }
   return error(Code::corrupt, "this worker's piece of {} is damaged", describe(id));
 }
@@ -189,6 +199,37 @@ void LocalStore::erase(const BlockId& id) {
   for (const Piece& piece : pieces_of(id)) {
     Bucket& bucket = buckets_.at(id.bucket);
     forget(bucket, bucket.slots.find(key_of(id, piece.shape)));
+  }
+}
+
+Status LocalStore::verify() {
+  return capture([&] {
+    try_disk(disk_).value();
+    std::map<SegmentName, Bytes> expected, found;
+    for (const auto& [name, segment] : segments_) expected[name] = segment->size;
+    for (const Disk::Entry& file : disk_.list(kStoreFolder).value()) {
+      const auto name = SegmentName::parse(file.name);
+      if (name && !file.name.ends_with(".index")) found[*name] = file.size;
+    }
+    for (const auto& [name, size] : expected) {
+      if (found[name] < size && segments_.contains(name)) read_beyond(segments_.at(name), found[name]);
+    }
+  });
+}
+
+void LocalStore::read_beyond(std::shared_ptr<Segment> segment, Bytes size) {
+  probe("store.segment_cut_short");
+  Bucket& bucket = buckets_.at(segment->bucket);
+  for (Appender& appender : bucket.appenders) {
+    if (appender.segment == segment) appender.segment = nullptr;
+  }
+  std::vector<Key> keys;
+  for (const auto& [key, slot] : bucket.slots) {
+    if (slot.segment == segment && slot.offset + slot.label.size > size) keys.push_back(key);
+  }
+  for (const Key& key : keys) {
+    const auto piece = read({segment->bucket, key.index, key.digest}, key.shape);
+    if (!piece && piece.error().code == Code::unavailable) throw Failure(piece.error());
   }
 }
 
@@ -257,7 +298,7 @@ void LocalStore::insert(const Record& record, const std::shared_ptr<Segment>& se
   const Key key = key_of(id, shape);
   if (const auto old = bucket.slots.find(key); old != bucket.slots.end()) forget(bucket, old);
   bucket.slots.emplace(key, Slot{label, segment, record.offset});
-  ++segment->records;
+  if (segment->records++ == 0) segments_[segment->name] = segment;
   ++bucket.state.pieces;
   bucket.state.bytes += label.size;
   if (!label.home) bucket.state.spare_bytes += label.size;
@@ -267,7 +308,7 @@ void LocalStore::insert(const Record& record, const std::shared_ptr<Segment>& se
 
 LocalStore::Slots::iterator LocalStore::forget(Bucket& bucket, Slots::iterator slot) {
   const auto& [label, segment, offset] = slot->second;
-  --segment->records;
+  if (--segment->records == 0) segments_.erase(segment->name);
   --bucket.state.pieces;
   bucket.state.bytes -= label.size;
   if (!label.home) bucket.state.spare_bytes -= label.size;

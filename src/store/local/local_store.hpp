@@ -37,11 +37,17 @@ class LocalStore {
 
   // Returns once the piece is fsynced. Writes that arrive together share one fsync.
   Status write(const LoadedPiece& loaded);
-  // Checks the bytes. A damaged piece is forgotten, and its bucket noted for take_damaged().
+  // Checks the bytes. A damaged piece is forgotten, and its bucket noted for take_damaged(). While the whole
+  // disk fails, no piece counts as damaged.
   Result<LoadedPiece> read(const BlockId& id, Shape shape);
   // Returns whether a whole copy is here, and what the scanner was shown of it was intact.
   bool scan(const BlockId& id, Bytes stride, const Scanner& scanner);
   void erase(const BlockId& id);
+
+  // Fails if the disk does. Forgets the pieces whose files have gone or shrunk, as if they were damaged.
+  Status verify();
+  // Differs from that of any earlier start, and changes when a piece turns out to be damaged.
+  std::uint64_t mark() const { return mark_; }
 
   void pin(const std::string& bucket);
   // Does nothing, and returns false, if the bucket is being written or is no longer at `version`.
@@ -95,6 +101,8 @@ class LocalStore {
                 const std::vector<std::shared_ptr<Write>>& group);
   void insert(const Record& record, const std::shared_ptr<Segment>& segment);
   Slots::iterator forget(Bucket& bucket, Slots::iterator slot);
+  // Reads the pieces that lie past `size`, and so forgets those that are gone.
+  void read_beyond(std::shared_ptr<Segment> segment, Bytes size);
   const Slot* find(const BlockId& id, Shape shape) const;
   void touch(Bucket& bucket);
 
@@ -106,8 +114,10 @@ class LocalStore {
   Runtime& runtime_;
   Disk& disk_;
   std::map<std::string, Bucket> buckets_;
+  std::map<SegmentName, std::shared_ptr<Segment>> segments_;  // that have records
   std::map<SegmentName, std::shared_ptr<Segment>> untidy_;
   std::set<std::string> damaged_;
+  std::uint64_t mark_ = runtime_.random();
   Index last_sequence_ = 0;
   Index last_version_ = 0;
   Signal written_;

@@ -16,7 +16,4 @@ Index shard_of(const std::string& bucket, Index shards);
 bool is_scanned_by(const std::string& worker, const std::string& bucket,
                    const std::vector<Member>& repair_scanners);
 
-// A large cluster is left in peace while workers are joining it, but for no longer than this.
-inline constexpr Seconds kLongestSettling{60};
-
 }  // namespace farsolve::store

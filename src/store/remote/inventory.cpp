@@ -159,6 +159,7 @@ pb::StoreReport report(const LocalStore& local_store, const std::string& bucket,
   });
 
   pb::StoreReport result;
+  result.set_mark(local_store.mark());
   std::map<std::pair<Shape, bool>, SeriesBuilder> builders;
   const LocalStore::Key* last_copy = nullptr;
   local_store.for_each(bucket, [&](const LocalStore::Key& key, const Label& label) {
@@ -192,7 +193,10 @@ Inventory take_inventory(Peers& peers, const std::string& bucket, const Inventor
   request.set_pin(options.pin);
   request.set_digest_limit(options.digest_budget / std::max<Index>(1, std::ssize(workers)));
   Reports open = peers.ask<pb::StoreReport>(workers, request, options.wait);
-  for (const auto& [worker, report] : open) result.answered.insert(worker);
+  for (const auto& [worker, report] : open) {
+    result.answered.insert(worker);
+    result.marks[worker] = report.mark();
+  }
 
   Tally tally(bucket);
   offload(Lane::io, [&] {

@@ -16,6 +16,7 @@ struct Inventory {
   std::shared_ptr<const ClusterMap> cluster_map;  // that the covers point into
   std::map<BlockId, BlockHealth> block_health;
   std::set<std::string> answered;
+  std::map<std::string, std::uint64_t> marks;  // of their local stores, at their first answers
 };
 
 struct InventoryOptions {

@@ -29,6 +29,7 @@ LocalStoreService::LocalStoreService(Rpc& rpc, LocalStore& local_store)
       }),
       rpc.serve<pb::StoreRead, pb::StorePiece>([this](const auto& request, Buffer) { return read(request); }),
       serve<pb::StorePing>(rpc, [](const pb::StorePing&) { return pb::StoreDone(); }),
+      serve<pb::StoreRollCall>(rpc, [this](const pb::StoreRollCall&) { return answer_roll_call(); }),
       serve<pb::StoreLocate>(rpc, [this](const pb::StoreLocate& request) { return locate(request); }),
       serve<pb::StoreList>(rpc, [this](const pb::StoreList& request) { return list(request); }),
       serve<pb::StoreAskRoom>(rpc, [this](const pb::StoreAskRoom& request) { return room(request); }),
@@ -149,6 +150,13 @@ With<pb::StorePiece> LocalStoreService::read(const pb::StoreRead& request) {
     last_read_at_ = now();
   }
   return {to_message(loaded.piece), loaded.bytes};
+}
+
+pb::StoreMark LocalStoreService::answer_roll_call() {
+  local_store_.verify().value();
+  pb::StoreMark reply;
+  reply.set_mark(local_store_.mark());
+  return reply;
 }
 
 pb::StorePieces LocalStoreService::locate(const pb::StoreLocate& request) const {

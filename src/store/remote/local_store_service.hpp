@@ -21,6 +21,7 @@ class LocalStoreService {
   Result<Buffer> from_neighbour(const pb::StoreWrite& request);
   Buffer cut(const pb::StoreCut& request);
   With<pb::StorePiece> read(const pb::StoreRead& request);
+  pb::StoreMark answer_roll_call();
   pb::StorePieces locate(const pb::StoreLocate& request) const;
   pb::StoreRoom room(const pb::StoreAskRoom& request) const;
   pb::StoreBuckets list(const pb::StoreList& request) const;

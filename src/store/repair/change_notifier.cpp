@@ -13,22 +13,14 @@ constexpr Seconds kQuiet{3};
 
 }  // namespace
 
-ChangeNotifier::ChangeNotifier(Runtime& runtime, Peers& peers, LocalStore& local_store,
-                               HasSettled has_settled)
-    : peers_(peers), local_store_(local_store), has_settled_(std::move(has_settled)), scope_(runtime) {
+ChangeNotifier::ChangeNotifier(Runtime& runtime, Peers& peers, LocalStore& local_store)
+    : peers_(peers), local_store_(local_store), scope_(runtime) {
   for (const std::string& bucket : local_store.buckets())
     pieces_told_[bucket] = local_store.state(bucket)->pieces;
   scope_.spawn([this] { watch(); });
 }
 
 void ChangeNotifier::watch() {
-  // Until the directory has been read there is nobody to tell.
-  const Instant began = now();
-  while (peers_.cluster_map()->workers().size() == 1 && now() - began < kLongestSettling)
-    sleep_for(kTick / 10);
-  // We may have come back with an old or empty disk, too quickly for anyone to notice.
-  raise({});
-  has_reported_start_ = true;
   for (;;) {
     sleep_for(kTick);
     const std::set<std::string> changed = take_changes();
@@ -40,18 +32,15 @@ void ChangeNotifier::watch() {
 }
 
 void ChangeNotifier::raise(const pb::StoreAlert& alert) {
-  const bool concerns_all = alert.buckets().empty();
   for (std::set<std::string> told;; sleep_for(kTick)) {
     const auto cluster_map = peers_.cluster_map();
-    if (concerns_all && !has_settled_(*cluster_map)) continue;
     const std::vector<Member> all = repair_scanners(*cluster_map);
     std::vector<Member> untold;
     std::ranges::copy_if(all, std::back_inserter(untold), [&](const Member& repair_scanner) {
       const auto is_its_ward = [&](const std::string& bucket) {
         return is_scanned_by(repair_scanner.name, bucket, all);
       };
-      return !told.contains(repair_scanner.name) &&
-             (concerns_all || std::ranges::any_of(alert.buckets(), is_its_ward));
+      return !told.contains(repair_scanner.name) && std::ranges::any_of(alert.buckets(), is_its_ward);
     });
     const auto replies = peers_.ask<pb::StoreDone>(untold, alert, Peers::Wait::unless_silent);
     for (const auto& [repair_scanner, reply] : replies) told.insert(repair_scanner);

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <functional>
 #include <map>
 #include <set>
 
@@ -9,14 +8,11 @@
 
 namespace farsolve::store {
 
-// Tells the repair scanners when this worker has started, and when it has gained or lost pieces.
+// Tells the repair scanners of which buckets this worker has gained or lost pieces. A scanner can miss that,
+// so a start or a loss also changes Member::disk_mark.
 class ChangeNotifier {
  public:
-  using HasSettled = std::function<bool(const ClusterMap&)>;  // whether workers have stopped joining
-
-  ChangeNotifier(Runtime& runtime, Peers& peers, LocalStore& local_store, HasSettled has_settled);
-
-  bool has_reported_start() const { return has_reported_start_; }
+  ChangeNotifier(Runtime& runtime, Peers& peers, LocalStore& local_store);
 
  private:
   [[noreturn]] void watch();
@@ -27,9 +23,7 @@ class ChangeNotifier {
 
   Peers& peers_;
   LocalStore& local_store_;
-  const HasSettled has_settled_;
   std::map<std::string, Index> pieces_told_;
-  bool has_reported_start_ = false;
   Scope scope_;
 };
 

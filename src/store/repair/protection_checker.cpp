@@ -43,42 +43,31 @@ ProtectionChecker::ProtectionChecker(Runtime& runtime, Peers& peers, AskRetentio
     : peers_(peers), retention_(std::move(retention)), read_blob_(std::move(read_blob)), scope_(runtime) {}
 
 pb::StoreProtection ProtectionChecker::assess(const pb::StoreAskProtection& ask) {
-  std::uint64_t membership = peers_.cluster_map()->membership_hash();
+  // One of the two has yet to hear of a change, and the roll call may have left out a worker that we count.
+  if (ask.membership() != peers_.cluster_map()->membership_hash()) return {};
+  for (const auto& [worker, mark] : ask.marks()) note_mark(worker, mark);
   bool awaits_inventory = false;
   for (const pb::StoreRequired& required : ask.required()) {
     Bucket& bucket = buckets_[required.bucket()];
     const std::string latest = required.SerializeAsString();
     if (std::exchange(bucket.required, latest) != latest) bucket.required_since = now();
-    const pb::StoreProtection known = verdict(required, membership);
+    const pb::StoreProtection known = verdict(required, ask);
     awaits_inventory |= !known.complete();
     if (!known.complete() || (known.unreadable() > 0 && now() - bucket.finding->began > kLookAgainAfter))
       take_inventory_soon(required);
   }
   if (awaits_inventory) inventory_taken_.wait_for(kTimeout, [&] { return underway_.empty(); });
 
-  membership = peers_.cluster_map()->membership_hash();
+  // A report that was slow to arrive may have brought back an older mark.
+  for (const auto& [worker, mark] : ask.marks()) note_mark(worker, mark);
   pb::StoreProtection sum;
   sum.set_complete(true);
-  for (const pb::StoreRequired& required : ask.required()) add_to(sum, verdict(required, membership));
-  return sum;
-}
-
-pb::StoreProtection ProtectionChecker::assess_all_found() const {
-  const std::uint64_t membership = peers_.cluster_map()->membership_hash();
-  pb::StoreProtection sum;
-  sum.set_complete(true);
-  for (const auto& [name, bucket] : buckets_) {
-    if (!bucket.finding) continue;
-    if (bucket.finding->membership != membership || bucket.finding->began < doubted_at_)
-      sum.set_complete(false);
-    sum.set_wanted_tolerance(bucket.finding->wanted_tolerance);
-    for (const Block& block : bucket.finding->readable) count_block(sum, block.tolerance, block.is_protected);
-  }
+  for (const pb::StoreRequired& required : ask.required()) add_to(sum, verdict(required, ask));
   return sum;
 }
 
 pb::StoreProtection ProtectionChecker::verdict(const pb::StoreRequired& required,
-                                               std::uint64_t membership) const {
+                                               const pb::StoreAskProtection& ask) const {
   const auto known = buckets_.find(required.bucket());
   if (known == buckets_.end() || !known->second.finding) return {};
   const Bucket& bucket = known->second;
@@ -87,10 +76,19 @@ pb::StoreProtection ProtectionChecker::verdict(const pb::StoreRequired& required
   // What an earlier inventory missed may not have been put yet.
   if (is_wanting(result) && finding.began < bucket.required_since) return {};
   const bool may_have_healed =
-      is_wanting(result) && !finding.all_answered && now() - finding.ended > kSilenceIsBelieved;
-  result.set_complete(finding.membership == membership && finding.began >= doubted_at_ && !may_have_healed &&
-                      (bucket.manifest || !required.has_manifest()));
+      is_wanting(result) && !finding.unanswered.empty() && now() - finding.ended > kSilenceIsBelieved;
+  // A worker that has fallen silent since may have lost its disk. It was worth one at most.
+  const Index doubtful = std::ranges::count_if(
+      ask.silent(), [&](const std::string& worker) { return !finding.unanswered.contains(worker); });
+  const bool can_spare_them = doubtful == 0 || result.tolerance() - doubtful >= finding.wanted_tolerance;
+  if (result.has_tolerance()) result.set_tolerance(std::max<Index>(0, result.tolerance() - doubtful));
+  result.set_complete(finding.membership == ask.membership() && finding.marks_version == marks_version_ &&
+                      can_spare_them && !may_have_healed && (bucket.manifest || !required.has_manifest()));
   return result;
+}
+
+void ProtectionChecker::note_mark(const std::string& worker, std::uint64_t mark) {
+  if (std::exchange(marks_.try_emplace(worker, mark).first->second, mark) != mark) ++marks_version_;
 }
 
 pb::StoreProtection ProtectionChecker::compare(const pb::StoreRequired& required, const Bucket& bucket) {
@@ -146,10 +144,16 @@ void ProtectionChecker::take_inventory_now(const pb::StoreRequired& required) {
 void ProtectionChecker::note(const std::string& bucket, const Inventory& found, Instant began) {
   std::optional<Finding>& finding = buckets_[bucket].finding;
   if (finding && finding->began > began) return;
+  for (const auto& [worker, mark] : found.marks) note_mark(worker, mark);
+  std::set<std::string> unanswered;
+  for (const Member& worker : found.cluster_map->workers()) {
+    if (worker.live && !found.answered.contains(worker.name)) unanswered.insert(worker.name);
+  }
   finding = Finding{began,
                     now(),
-                    found.answered.size() >= found.cluster_map->live().size(),
+                    std::move(unanswered),
                     found.cluster_map->membership_hash(),
+                    marks_version_,
                     found.cluster_map->wanted_tolerance(),
                     {}};
   for (const auto& [id, health] : found.block_health) {

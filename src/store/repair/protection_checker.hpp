@@ -19,12 +19,8 @@ class ProtectionChecker {
 
   // Takes inventory of the buckets of which nothing current is known, and waits a little for that.
   pb::StoreProtection assess(const pb::StoreAskProtection& ask);
-  // Of whatever was readable, for an asker of an earlier release, which names no blocks.
-  pb::StoreProtection assess_all_found() const;
 
   void note(const std::string& bucket, const Inventory& found, Instant began);
-  // No inventory that began before now is current.
-  void doubt_all() { doubted_at_ = now(); }
   void forget(const std::string& bucket) { buckets_.erase(bucket); }
   void forget_all_but(const std::set<std::string>& buckets);
 
@@ -38,8 +34,9 @@ class ProtectionChecker {
   struct Finding {
     Instant began;
     Instant ended;
-    bool all_answered;  // of the live workers
+    std::set<std::string> unanswered;  // of the live workers
     std::uint64_t membership;
+    Index marks_version;
     Index wanted_tolerance;
     std::vector<Block> readable;  // sorted by index
   };
@@ -52,7 +49,8 @@ class ProtectionChecker {
 
   static pb::StoreProtection compare(const pb::StoreRequired& required, const Bucket& bucket);
   // Not complete unless it is current.
-  pb::StoreProtection verdict(const pb::StoreRequired& required, std::uint64_t membership) const;
+  pb::StoreProtection verdict(const pb::StoreRequired& required, const pb::StoreAskProtection& ask) const;
+  void note_mark(const std::string& worker, std::uint64_t mark);
   void take_inventory_soon(const pb::StoreRequired& required);
   void take_inventory_now(const pb::StoreRequired& required);
 
@@ -60,7 +58,8 @@ class ProtectionChecker {
   const AskRetention retention_;
   const ReadBlob read_blob_;
   std::map<std::string, Bucket> buckets_;
-  Instant doubted_at_;
+  std::map<std::string, std::uint64_t> marks_;  // as last heard, by worker
+  Index marks_version_ = 0;                     // rises when one changes, which outdates all findings
   std::set<std::string> underway_;
   Semaphore turns_{8};
   Signal inventory_taken_;

@@ -16,6 +16,7 @@ constexpr Seconds kMostBetweenScans{600};
 // joining.
 constexpr double kWorkersPerRoutineScan = 32;
 constexpr Seconds kSettlingPerWorker{0.01};
+constexpr Seconds kLongestSettling{60};
 // A block that lacks pieces may be in the middle of its put.
 constexpr Seconds kPutGrace{5};
 // An absent worker may be restarting, and come back with all that it had.
@@ -23,6 +24,17 @@ constexpr Seconds kAbsenceGrace{30};
 constexpr Seconds kRetryAfter{15};
 constexpr Index kBucketsAtOnce = 4;
 constexpr std::size_t kRepairsPerWorker = 8;
+constexpr Seconds kRollCallTimeout{3};
+
+void call_roll(Peers& peers, const ClusterMap& cluster_map, pb::StoreAskProtection& ask) {
+  const std::vector<Member> live = cluster_map.live();
+  const Seconds timeout = kRollCallTimeout + first_contact(std::ssize(cluster_map.workers()));
+  for_each_index(std::ssize(live), std::ssize(live), [&](Index i) {
+    const auto reply = peers.call_while_heard<pb::StoreMark>(live[i], pb::StoreRollCall(), timeout);
+    if (reply) (*ask.mutable_marks())[live[i].name] = reply->mark();
+    if (!reply) ask.add_silent(live[i].name);
+  }).value();
+}
 
 }  // namespace
 
@@ -35,15 +47,14 @@ RepairScanner::RepairScanner(Runtime& runtime, Rpc& rpc, Peers& peers, LocalStor
       protection_checker_(runtime, peers, retention_, std::move(read_blob)),
       changed_at_(runtime.now()),
       unsettled_since_(changed_at_),
-      change_notifier_(runtime, peers, local_store,
-                       [this](const ClusterMap& cluster_map) { return has_settled(cluster_map); }),
+      change_notifier_(runtime, peers, local_store),
       scope_(runtime) {
   services_.push_back(serve<pb::StoreAlert>(rpc, [this](const pb::StoreAlert& alert) {
     on_alert(alert);
     return pb::StoreDone();
   }));
-  services_.push_back(
-      serve<pb::StoreAskProtection>(rpc, [this](const auto& ask) { return protection(ask); }));
+  services_.push_back(serve<pb::StoreAskProtection>(
+      rpc, [this](const auto& ask) { return protection_checker_.assess(ask); }));
   services_.push_back(rpc.listen<pb::StoreReconsider>([this](const Address&, const auto& hint, Buffer) {
     if (watched_buckets_.contains(hint.bucket())) alerted_.insert(hint.bucket());
   }));
@@ -51,7 +62,6 @@ RepairScanner::RepairScanner(Runtime& runtime, Rpc& rpc, Peers& peers, LocalStor
 }
 
 void RepairScanner::on_alert(const pb::StoreAlert& alert) {
-  if (alert.buckets().empty()) list_is_stale_ = true, protection_checker_.doubt_all();
   const std::vector<Member> all = repair_scanners(*peers_.cluster_map());
   for (const std::string& bucket : alert.buckets()) {
     if (is_scanned_by(peers_.self().name, bucket, all)) alerted_.insert(bucket);
@@ -92,8 +102,6 @@ void RepairScanner::scan() {
 void RepairScanner::list_watched_buckets(const ClusterMap& cluster_map) {
   listed_at_ = now();
   list_is_stale_ = false;
-  listing_ = true;
-  const std::shared_ptr<void> listed(nullptr, [this](void*) { listing_ = false; });
   const std::vector<Member> all = repair_scanners(cluster_map);
   const auto self = std::ranges::find(all, peers_.self().name, &Member::name);
   if (self == all.end()) {
@@ -157,26 +165,20 @@ std::vector<BlockId> RepairScanner::review(const Inventory& found, WatchedBucket
   return overdue;
 }
 
-// A worker that has just started also knows of no other, and finds nothing but on its own disk. So only the
-// asker can say that there is nobody to tell.
-pb::StoreProtection RepairScanner::protection(const pb::StoreAskProtection& ask) {
-  if (!change_notifier_.has_reported_start() && !ask.alone()) return {};
-  if (ask.names_required()) return protection_checker_.assess(ask);
-  return list_is_stale_ || listing_ ? pb::StoreProtection() : protection_checker_.assess_all_found();
-}
-
-Protection ask_repair_scanners(Peers& peers, const std::vector<pb::StoreRequired>& required) {
+Protection ask_repair_scanners(Peers& peers, const std::vector<pb::StoreRequired>& required,
+                               RollCall roll_call) {
   const auto cluster_map = peers.cluster_map();
   const std::vector<Member> all = repair_scanners(*cluster_map);
   if (all.empty()) return {.wanted_tolerance = cluster_map->wanted_tolerance()};
-  std::vector<pb::StoreAskProtection> asks(all.size());
+  pb::StoreAskProtection common;
+  common.set_membership(cluster_map->membership_hash());
+  if (roll_call == RollCall::call && !required.empty()) call_roll(peers, *cluster_map, common);
+  std::vector<pb::StoreAskProtection> asks(all.size(), common);
   for (const pb::StoreRequired& blocks : required)
     *asks[shard_of(blocks.bucket(), std::ssize(all))].add_required() = blocks;
   pb::StoreProtection sum;
   sum.set_complete(true);
   for_each_index(std::ssize(all), std::ssize(all), [&](Index i) {
-    asks[i].set_alone(cluster_map->workers().size() == 1);
-    asks[i].set_names_required(true);
     const auto reply = peers.ask<pb::StoreProtection>({all[i]}, asks[i], Peers::Wait::unless_silent);
     add_to(sum, reply.empty() ? pb::StoreProtection() : reply.begin()->second);
   }).value();

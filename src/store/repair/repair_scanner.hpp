@@ -30,7 +30,6 @@ class RepairScanner {
   void inspect(const std::string& bucket, WatchedBucket& watched);
   // Returns the blocks to repair now, and sets when the others will be due.
   static std::vector<BlockId> review(const Inventory& found, WatchedBucket& watched, Purpose purpose);
-  pb::StoreProtection protection(const pb::StoreAskProtection& ask);
 
   Peers& peers_;
   Repairer& repairer_;
@@ -40,7 +39,6 @@ class RepairScanner {
   std::set<std::string> alerted_;
   std::optional<Instant> listed_at_;
   bool list_is_stale_ = true;
-  bool listing_ = false;
   std::uint64_t membership_ = 0;  // its hash
   Instant changed_at_;            // the membership's latest change
   Instant unsettled_since_;       // its first change since the last scan
@@ -49,6 +47,7 @@ class RepairScanner {
   Scope scope_;
 };
 
-Protection ask_repair_scanners(Peers& peers, const std::vector<pb::StoreRequired>& required);
+Protection ask_repair_scanners(Peers& peers, const std::vector<pb::StoreRequired>& required,
+                               RollCall roll_call);
 
 }  // namespace farsolve::store

@@ -116,10 +116,13 @@ class Cluster {
     const auto connection = etcd.connect(node);
     NodeConfig config = etcd.config_for(node);
     config.settings = settings;
+    wait_until_disk_works(node.disk());
     Worker worker({node.runtime(), node.disk(), node.rpc(), *connection}, config, memory);
     Worker*& entry = workers_[node.name()];
     const std::shared_ptr<void> listed(entry = &worker, [&entry](void*) { entry = nullptr; });
-    world::sleep_forever();
+    worker.wait_until_disk_is_dead();
+    worker.leave();
+    node.restart();
   }
 
   std::map<std::string, Worker*> workers_;

@@ -124,6 +124,31 @@ TEST_P(ShownProtection, DoesNotTakeAnotherUploadsPartForALostOne) {
   });
 }
 
+// Each way to lose a disk, on workers that are no repair scanners, and asked about in the same instant.
+TEST_P(ShownProtection, NeverCountsADiskThatWasLostBeforeTheQuestion) {
+  const std::function<void(world::Node&)> losses[] = {
+      [](world::Node& node) { node.wipe(); }, [](world::Node& node) { node.wipe(), node.restart(); },
+      [](world::Node& node) { node.drive().wipe(); },
+      [](world::Node& node) { node.drive().set_errors({.reads = true}); }};
+  for (const auto& lose : losses) {
+    Cluster large(GetParam(), 3);
+    const auto ask = [&] {
+      return large.at("a1", [](Worker& w) { return Result(w.required_data().protection()); }).value();
+    };
+    large.run([&] {
+      large.upload("a1", system).value();
+      large.commit("a1", system).value();
+      large.result("a1", "job").value();
+      sleep_for(Seconds(20));
+      const store::Protection before = ask();
+      ASSERT_TRUE(before.complete);
+      for (const char* name : {"a3", "b3", "c3", "d3"}) lose(large.world.node(name));
+      const store::Protection after = ask();
+      EXPECT_TRUE(!after.complete || after.tolerance <= before.tolerance - 4) << "loss " << &lose - losses;
+    });
+  }
+}
+
 TEST_P(ShownProtection, IgnoresAnUploadThatWasNeverAcknowledged) {
   cluster.run([&] {
     cluster.upload("a1", system).value();

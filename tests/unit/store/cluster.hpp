@@ -182,6 +182,7 @@ class Cluster {
     const View view(*this, node.name());
     Store store(node.runtime(), node.rpc(), node.disk(), view, Settings{});
     store.open().value();
+    ++members_.at(node.name()).disk_mark;
     if (upkeep_ == Upkeep::on)
       store.maintain([this](const std::string& bucket, Retention confirm_from) {
         return stale_hint && *stale_hint < confirm_from ? *stale_hint : retention(bucket);

@@ -35,6 +35,22 @@ struct Machine {
   world::Node& node;
 };
 
+TEST(LocalStore, KeepsItsPiecesWhileNoReadOfTheDiskWorks) {
+  Machine machine;
+  const LoadedPiece written = piece(0, 100);
+  machine.world.run([&] {
+    const auto fail_for_a_while = [&](LocalStore& local_store) {
+      local_store.write(written).value();
+      machine.node.drive().set_errors({.reads = true});
+      EXPECT_FALSE(local_store.read(written.piece.block, {}));
+      sleep_for(Seconds(10));
+      machine.node.drive().set_errors({});
+      EXPECT_TRUE(local_store.read(written.piece.block, {}));
+    };
+    machine.with_local_store(fail_for_a_while).value();
+  });
+}
+
 TEST(LocalStore, LeavesASegmentOfALaterFormatAsItIs) {
   Machine machine;
   machine.world.run([&] {

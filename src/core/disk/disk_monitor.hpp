@@ -1,0 +1,46 @@
+#pragma once
+
+#include "core/disk/disk.hpp"
+#include "core/runtime/fiber.hpp"
+
+namespace farsolve {
+
+// Writes a page past the cache and reads it back. A disk that is only full passes. Any number may run at
+// once.
+Status try_disk(Disk& disk);
+// Returns once the disk passes that, and can sync too.
+void wait_until_disk_works(Disk& disk);
+
+// Passes calls on to a disk, and tells from their errors when it has died.
+class DiskMonitor final : public Disk {
+ public:
+  explicit DiskMonitor(Disk& disk) : disk_(disk) {}
+
+  // Tests the disk after each error and regularly. Returns when it has failed for longer than a pause.
+  Error wait_until_dead();
+
+  Status write(const std::string& path, Bytes offset, std::vector<Buffer> pieces, Reuse reuse) override;
+  Status sync(const std::string& path) override;
+  Result<Buffer> read(const std::string& path, Bytes offset, Bytes size) override;
+  Status scan(const std::string& path, Bytes offset, Bytes size, Bytes stride,
+              const Scanner& scanner) override;
+  Status rename(const std::string& from, const std::string& to) override;
+  Status remove(const std::string& path) override;
+  Result<std::vector<Entry>> list(const std::string& folder) override;
+  Space space() override { return disk_.space(); }
+  Result<Buffer> spill_area(Bytes size) override;
+
+ private:
+  // A read may fail for the sake of one file, so it only calls for a test. A change that fails counts.
+  enum class Call { read, change };
+
+  template <class T>
+  Result<T> noted(Call call, Result<T> outcome);
+
+  Disk& disk_;
+  bool suspect_ = false;
+  std::optional<Error> failed_change_;  // since the last test
+  Signal erred_;
+};
+
+}  // namespace farsolve
