@@ -66,6 +66,8 @@ void play(Cluster& cluster, const Scenario& scenario, Faults& faults, const Faul
           const Auditor& auditor) {
   expect(world::eventually([&] { return cluster.all_know_each_other(); }, kTimeToJoin),
          "the workers did not find each other");
+  std::map<std::string, world::Drive::Snapshot> old_disks;
+  for (world::Node* worker : cluster.workers()) old_disks[worker->name()] = worker->drive().snapshot();
   Clients clients(cluster, scenario, auditor);
   const auto keep_time = [&] {
     sleep_for(kTimeToFinish);
@@ -81,6 +83,7 @@ void play(Cluster& cluster, const Scenario& scenario, Faults& faults, const Faul
   for (const int seconds : {60, 120, 240}) {
     if (now() - calm_since > Seconds(seconds)) probe(fmt::format("client.waited_over_{}_s_of_calm", seconds));
   }
+  if (scenario.strikes_twice) faults.strike_twice(old_disks);
   if (scenario.world_seed % kOneRunIdlesIn == 0) sleep_for(kLongIdle);
   race({[&] { clients.look_again(); }, keep_time}).value();
   // The job went on in the end, but only because its time for making no progress ran out.

@@ -457,6 +457,30 @@ Scenario Scenario::draw_many_rhs(Seed seed, Index workers) {
   return scenario;
 }
 
+Scenario Scenario::draw_failing_disks(Seed seed, Index workers) {
+  Scenario scenario = draw(seed, workers);
+  scenario.fault_level = FaultLevel::storm;
+  scenario.fails_disks = true;
+  return scenario;
+}
+
+Scenario Scenario::draw_second_minority(Seed seed, Index workers) {
+  Random rng(13 * seed);
+  Scenario scenario{rng.seed(), rng.seed(), rng.seed()};
+  for (Index i = workers > 0 ? workers : rng.from_to(5, kMostWorkers); i > 0; --i) {
+    scenario.machines.push_back(
+        {.name = fmt::format("worker{}", i), .site = kSites[i % kSites.size()], .memory = 4 * kGiB});
+  }
+  for (Index job = rng.from_to(2, 6); job > 0; --job) {
+    scenario.client_tasks.push_back(one_random_job(rng, rng.from_to(50, 70), 32));
+    scenario.client_tasks.back().id += std::to_string(job);
+  }
+  add_many_rhs(rng, scenario.client_tasks, 80, 100);
+  scenario.fault_level = FaultLevel::calm;
+  scenario.strikes_twice = true;
+  return scenario;
+}
+
 std::string Scenario::describe() const {
   std::string text = fmt::format("max_lost_work_s {:.3g}, work time {:.3g} s, memory {}; workers at",
                                  settings.max_lost_work_s, conditions.work_time.count(), machines[0].memory);

@@ -79,6 +79,10 @@ struct Scenario {
   static Scenario draw_reshaping(Seed seed, Index workers = 0);
   // Commits without digests, beside rivals and abandoned submissions that have another matrix and the same b.
   static Scenario draw_shares(Seed seed, Index workers = 0);
+  // A storm in which half of the faults are disks that return errors.
+  static Scenario draw_failing_disks(Seed seed, Index workers = 0);
+  // A few jobs end in peace. Then one minority loses its data, and another after the all-clear.
+  static Scenario draw_second_minority(Seed seed, Index workers = 0);
   std::string describe() const;
   const System& system_with_matrix_of(const pb::Job& job) const;
 
@@ -103,6 +107,8 @@ struct Scenario {
   bool wipes_team = false;            // see Faults::wipe_team_after_checkpoint
   bool has_tiny_worker = false;       // which has no room for its share of any low-rank factors
   bool strikes_helpers = false;       // see Faults::strike_helpers
+  bool fails_disks = false;           // see Faults::fail_disks
+  bool strikes_twice = false;         // see Faults::strike_twice
   bool twins_differ = false;          // see Faults::make_twins_differ
   bool drains_many = false;           // see Faults::drain_many
   Index newcomers = 0;                // the last of the machines; see Faults::grow

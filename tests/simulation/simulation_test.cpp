@@ -22,6 +22,8 @@ constexpr Seed kManyRhsSeeds = 60;
 constexpr Seed kReshapingSeeds = 60;
 constexpr Seed kSharesSeeds = 100;
 constexpr Seed kLowRankSeeds = 240;
+constexpr Seed kFailingDiskSeeds = 60;
+constexpr Seed kSecondMinoritySeeds = 60;
 
 // A campaign that never took one of these paths says nothing about it.
 constexpr const char* kImportantPaths[] = {"audit.all_clear",
@@ -245,6 +247,28 @@ TEST(Simulation, KeepsEveryPromiseForCommitsWithoutDigests) {
   EXPECT_TRUE(findings.failures.empty()) << "replay with FARSOLVE_SEEDS=" << *findings.failures.begin();
   if (findings.traces.size() < kSharesSeeds || campaign.workers != 0) return;
   for (const char* path : {"client.committed_shares", "client.shares_refused", "client.told_of_gap"})
+    EXPECT_TRUE(findings.paths.contains(path)) << path << " never ran";
+}
+
+TEST(Simulation, KeepsEveryPromiseWhileDisksReturnErrors) {
+  Campaign campaign = chosen_campaign(kFailingDiskSeeds);
+  campaign.draw = Scenario::draw_failing_disks;
+  const Campaign::Findings findings = campaign.run();
+  EXPECT_TRUE(findings.failures.empty()) << "replay with FARSOLVE_SEEDS=" << *findings.failures.begin();
+  if (findings.traces.size() < kFailingDiskSeeds || campaign.workers != 0) return;
+  for (const char* path : {"disk.found_dead", "fault.disk_errors", "fault.disk_errors_for_good"})
+    EXPECT_TRUE(findings.paths.contains(path)) << path << " never ran";
+}
+
+TEST(Simulation, ASecondMinorityTakesNothingAfterAnAllClear) {
+  Campaign campaign = chosen_campaign(kSecondMinoritySeeds);
+  campaign.draw = Scenario::draw_second_minority;
+  const Campaign::Findings findings = campaign.run();
+  EXPECT_TRUE(findings.failures.empty()) << "replay with FARSOLVE_SEEDS=" << *findings.failures.begin();
+  if (findings.traces.size() < kSecondMinoritySeeds || campaign.workers != 0) return;
+  for (const char* path : {"fault.loss_during_cut", "fault.loss_during_pause", "fault.loss_under_process",
+                           "fault.loss_without_quorum", "fault.second_minority_after_repair",
+                           "fault.second_minority_at_once", "fault.unseen_dead_disk", "store.block_repaired"})
     EXPECT_TRUE(findings.paths.contains(path)) << path << " never ran";
 }
 

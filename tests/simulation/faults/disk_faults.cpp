@@ -55,6 +55,24 @@ void Faults::corrupt(Node& victim) {
   if (rng_.happens(0.5)) stop({&victim}, "crash");
 }
 
+// The processes live on, and what the disks hold is there again when they work.
+void Faults::fail_disks(Node& victim) {
+  const Index most = rng_.happens(0.7) ? fault_budget_.workers_left() : std::ssize(cluster_.workers());
+  const Nodes nodes = with_others(victim, most);
+  const bool lasting = rng_.happens(2 * kChanceOfLasting) && fault_budget_.take(nodes, Loss::service);
+  note("disk_errors", names_of(nodes), lasting);
+  const Index calls = rng_.from_to(1, 7);
+  for (Node* node : nodes) {
+    if (failing_[node->name()]++ > 0) continue;
+    node->drive().set_errors({.reads = bool(calls & 1), .writes = bool(calls & 2), .syncs = bool(calls & 4)});
+  }
+  if (lasting) return;
+  sleep_for(a_while());
+  for (Node* node : nodes) {
+    if (--failing_[node->name()] == 0) node->drive().set_errors({});
+  }
+}
+
 void Faults::fill_disks(Node& victim) {
   const Nodes nodes = with_others(victim, rng_.happens(0.5) ? 1 : std::ssize(cluster_.workers()));
   const bool lasting = rng_.happens(kChanceOfLasting) && fault_budget_.take(nodes, Loss::service);

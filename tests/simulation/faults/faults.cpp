@@ -101,6 +101,7 @@ void Faults::run() {
   kinds.resize(rng_.from_to(1, 8));
   for (Index left = scenario_.low_rank ? rng_.below(4) : 0; left > 0; --left)
     kinds.push_back(rng_.pick(kLowRankKinds));
+  if (scenario_.fails_disks) kinds.resize(2 * kinds.size(), &Faults::fail_disks);
   if (scenario_.fault_level == FaultLevel::brief_pauses) kinds = {&Faults::pause_briefly};
 
   if (scenario_.defers_parity && scenario_.fault_level == FaultLevel::storm && rng_.happens(0.6))

@@ -19,6 +19,8 @@ class Faults {
   // Returns when every fault has struck, and all but the lasting ones are over.
   void run();
   void on_event(const Event& event);
+  // For a cluster whose jobs have ended. See second_minority.cpp.
+  void strike_twice(const std::map<std::string, world::Drive::Snapshot>& old_disks);
 
  private:
   using Loss = FaultBudget::Loss;
@@ -77,6 +79,11 @@ class Faults {
   void roll_back(Node& victim);
   void corrupt(Node& victim);
   void fill_disks(Node& victim);
+  void fail_disks(Node& victim);
+  // Has `loss` happen while the bystander is away, or the voters are, or just so.
+  void hide(const std::function<void()>& loss, Node& bystander);
+  // Returns the number of workers that may be lost, once that is at least `least`.
+  Index await_all_clear(const Node& asked, Index least);
 
   // Low-rank teams.
   void follow_team(const Event& event);
@@ -145,6 +152,7 @@ class Faults {
   std::map<std::string, Index> down_;
   std::map<std::string, Index> paused_;
   std::map<std::string, Index> full_;
+  std::map<std::string, Index> failing_;
   Cuts cuts_;
   std::map<Epoch, google::protobuf::RepeatedPtrField<job::wire::GroupMember>> worker_groups_;
   std::optional<job::wire::StartTeam> team_;  // the latest
