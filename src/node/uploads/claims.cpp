@@ -140,6 +140,24 @@ void Claims::check_growth(const pb::Job& job, const pb::Claim& wanted) {
   room.value();
 }
 
+// Each worker evicts in its own time, so the disks together may have room that one of them still lacks.
+bool Claims::awaits_eviction(const pb::Job& job, const Line& line) {
+  Bytes size = job.claim().matrix_size();
+  for (const pb::Claim& other : line.acknowledged) {
+    if (other.parity_deferred() && other.parity_granted()) size += other.matrix_size();
+  }
+  const Bytes parity = store_.bytes_per_worker(size) - store_.bytes_per_worker(size, Redundancy::two_copies);
+  const Bytes wanted = parity + parity / 2;
+  const store::Room room = store_.room({});
+  if (std::ranges::all_of(room.free_by_worker, [&](const auto& worker) { return worker.second >= wanted; })) {
+    one_short_since_.reset();
+    return false;
+  }
+  store_.make_room(wanted);
+  one_short_since_ = one_short_since_.value_or(now());
+  return now() - *one_short_since_ < kTimeToEvict;
+}
+
 // No upload was granted unless any one job's parity still fitted. So when the jobs that have theirs have
 // ended and given way, the next goes ahead whatever the disks say. If they have shrunk, see make_way().
 bool Claims::may_store_parity(const pb::Job& job) {
@@ -155,7 +173,7 @@ bool Claims::may_store_parity(const pb::Job& job) {
     return other.matrix_size() > 0 && holds_room(other) && !lacks_room_for_parity(other);
   };
   const bool alone = line.granted.empty() && line.acknowledged.size() == 1;
-  const bool fits = find_room(job.id(), job.claim(), line).ok() || alone;
+  const bool fits = (find_room(job.id(), job.claim(), line).ok() && !awaits_eviction(job, line)) || alone;
   if (!fits) lapse_idle(line);
   const bool some_ahead = std::ranges::any_of(line.acknowledged, has_parity) ||
                           std::ranges::any_of(line.granted, has_parity, &Upload::claim);

@@ -74,6 +74,7 @@ class Claims {
 
   Line line_of(const std::string& id);
   Status find_room(const std::string& id, const pb::Claim& claim, const Line& line);
+  bool awaits_eviction(const pb::Job& job, const Line& line);
   bool may_store_parity(const pb::Job& job);
   void take_turn_to_measure(const std::string& id);
   store::Room measure(const std::string& id, const pb::Claim& claim, const Line& line);
@@ -100,6 +101,7 @@ class Claims {
   std::map<std::string, Standstill> standstills_;    // by the waiting upload
   Semaphore granting_parity_{1};
   std::optional<Instant> none_ahead_since_;  // of the jobs whose parity waits
+  std::optional<Instant> one_short_since_;   // of room for the parity that is due
   std::optional<Instant> room_moved_at_;     // from or to a provisional job
   std::set<std::string> turns_;  // the uploads whose turn to measure this worker has taken, and not used
 };
