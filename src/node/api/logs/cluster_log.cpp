@@ -6,6 +6,8 @@
 #include <nlohmann/json.hpp>
 #include <sstream>
 
+#include "core/digest.hpp"
+
 namespace farsolve::node {
 namespace {
 
@@ -32,13 +34,51 @@ bool is_wanted(const std::string& file, const pb::ReadAudit& query) {
   return !query.without_strangers() || file.find('+') != file.npos;
 }
 
+// A line's last field is a checksum of the line without it.
+constexpr std::string_view kSeal = R"(,"checksum":")";
+constexpr std::size_t kSealSize = kSeal.size() + 18;
+
+std::string sealed(std::string_view entry) {
+  return fmt::format(R"({}{}{:016x}"}})", entry.substr(0, entry.size() - 1), kSeal, checksum(entry));
+}
+
+std::string sealed_lines(const std::string& lines) {
+  std::string all;
+  std::istringstream text(lines);
+  for (std::string line; std::getline(text, line);) {
+    if (!line.empty()) all += "\n" + sealed(line);
+  }
+  return all;
+}
+
+// A damaged line keeps its seal, and so has a field too many.
+std::string unsealed(std::string line) {
+  if (line.size() <= kSealSize) return line;
+  std::string entry = line.substr(0, line.size() - kSealSize) + '}';
+  return sealed(entry) == line ? entry : line;
+}
+
+// Lines of data format 1 have no seal, so this is all that can be asked of them.
+bool is_well_formed(const Json& entry, bool of_job) {
+  using Names = std::vector<const char*>;
+  static const Names kAuditTexts{"user", "token_id", "address", "request", "detail", "outcome", "worker"};
+  static const Names kJobTexts{"worker", "level", "message", "job"};
+  const Names& texts = of_job ? kJobTexts : kAuditTexts;
+  const auto has = [&](const char* name, auto is_type) {
+    return entry.contains(name) && (entry[name].*is_type)();
+  };
+  return entry.size() == texts.size() + 2 && has("time_s", &Json::is_number) &&
+         has(of_job ? "epoch" : "count", &Json::is_number_integer) &&
+         std::ranges::all_of(texts, [&](const char* name) { return has(name, &Json::is_string); });
+}
+
 // The latest entries that a query asks for. An entry and its copy count as one.
 class Selection {
  public:
   explicit Selection(const pb::ReadAudit& query)
       : query_(query), mark_(query.job().empty() ? "" : "\"job\":" + Json(query.job()).dump()) {}
 
-  // Skips what a crash has torn.
+  // Skips what a crash has torn or a disk has damaged.
   void add(std::string_view lines) {
     std::istringstream text{std::string(lines)};
     for (std::string line; std::getline(text, line);) {
@@ -46,8 +86,9 @@ class Selection {
       // it.
       line.erase(std::min(line.find('\0'), line.size()));
       if (!line.starts_with('{') || line.find(mark_) == line.npos) continue;
+      line = unsealed(std::move(line));
       const Json entry = Json::parse(line, nullptr, false);
-      if (!entry.contains("time_s") || !entry["time_s"].is_number()) continue;
+      if (!is_well_formed(entry, !query_.job().empty())) continue;
       const double time_s = entry["time_s"];
       if (time_s >= query_.since_s() && time_s <= query_.until_s()) entries_.emplace(time_s, line);
       if (std::ssize(entries_) > query_.limit()) entries_.erase(entries_.begin());
@@ -106,7 +147,8 @@ void ClusterLog::flush() {
     if (const auto drain = source.lock()) std::ranges::copy((*drain)(), std::back_inserter(rings));
   }
   for_each_index(std::ssize(rings), kRingsAtOnce, [&](Index i) {
-    const auto& [ring, lines] = rings[i];
+    const std::string& ring = rings[i].first;
+    const std::string lines = sealed_lines(rings[i].second);
     if (const Status written = capture([&] { append(ring, lines); }); !written)
       spdlog::warn("The log {} cannot be written: {}", ring, written.error().message);
     if (!ring.ends_with(kDetails)) send_copy(ring, lines);

@@ -200,6 +200,42 @@ TEST(Uploads, ThatAreOpenAtOnceAreBoundedEvenWithoutAQuota) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Users, testing::Range(1, 6));
 
+TEST(AuditLog, ShowsTheCopyOfALineInWhichAnyBitHasFlipped) {
+  Cluster cluster(1, 1);
+  cluster.run([&] {
+    const auto flip_each_bit = [&](Worker& worker) -> Status {
+      const job::Services services = worker.services();
+      ClusterLog kept(services.runtime, services.rpc, services.disk, worker.members());
+      AuditLog log(kept);
+      log.note({.user = "ann", .request = "DELETE /v1/jobs/precious", .changes = true});
+      sleep_for(Seconds(2));
+      pb::ReadAudit query;
+      query.set_until_s(1e18), query.set_limit(10), query.set_user("ann");
+      const std::vector<std::string> entries = kept.read(query).entries;
+      EXPECT_EQ(entries.size(), 1);
+
+      const Disk::Entry file = services.disk.list("audit")->at(0);
+      const std::string path = "audit/" + file.name;
+      const std::string line(services.disk.read(path, 0, file.size)->view());
+      for (std::size_t bit = 0; bit < 8 * line.size() && !testing::Test::HasFailure(); ++bit) {
+        std::string damaged = line;
+        damaged[bit / 8] ^= char(1 << bit % 8);
+        services.disk.write(path, 0, {Buffer::copy_of(damaged)}, Reuse::soon).value();
+        EXPECT_EQ(kept.read(query).entries, entries);
+      }
+
+      // As data format 1 had it.
+      std::string old = entries.at(0);
+      old.replace(old.find("precious"), 8, "an-older");
+      services.disk.write(path, 0, {Buffer::copy_of(fmt::format("{:\n<{}}", old, line.size()))}, Reuse::soon)
+          .value();
+      EXPECT_THAT(kept.read(query).entries, testing::UnorderedElementsAre(entries[0], old));
+      return {};
+    };
+    cluster.at("a1", flip_each_bit).value();
+  });
+}
+
 TEST(AuditLog, StaysBoundedAndNobodyPushesOutTheEntriesOfAnother) {
   Cluster cluster(1, 1);
   cluster.run([&] {
