@@ -2,12 +2,13 @@
 
 import itertools
 import json
+import re
 import shutil
 import subprocess
 import threading
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import pytest
@@ -162,6 +163,79 @@ def test_a_voter_with_a_damaged_database_is_replaced(new_cluster: NewCluster, ex
         Path(cluster.node("voter5").data_dir, "etcd/member/snap/db").write_bytes(b"\xff" * 65536)
         cluster.restart("voter5")
         assert replaced(cluster, before) == {"voter5"}
+
+
+def database(cluster: Cluster, voter: str) -> Path:
+    return Path(cluster.node(voter).data_dir, "etcd/member/snap/db")
+
+
+def overwrite(file: Path, old: bytes, new: bytes) -> None:
+    """In place, so that a running etcd sees it too."""
+    places = [found.start() for found in re.finditer(re.escape(old), file.read_bytes())]
+    assert places
+    with file.open("r+b") as opened:
+        for place in places:
+            opened.seek(place)
+            opened.write(new)
+
+
+def test_voters_with_flipped_bits_are_not_believed_and_are_replaced(new_cluster: NewCluster,
+                                                                    example: Example) -> None:
+    """Both voters of a site have the same damage, so its workers can ask no sound one nearby."""
+    cluster = new_cluster()
+    before = member_ids(cluster)
+    system, other = (example("random", 200, seed=seed) for seed in (1, 2))
+    results = {job: cluster.solve(system, id=job)["result_sha256"] for job in ("altered", "hidden")}
+    cluster.solve(system, id="deleted")
+    cluster.run("delete", "deleted").checked()
+    damaged = cluster.voters("site1")
+    for voter in damaged:
+        wait_for_revisions(cluster, voter, 3)
+    cluster.kill(*damaged)
+    start = b"\x0a\x07altered\x12\x05admin\x18"  # the state comes next
+    for voter in damaged:
+        overwrite(database(cluster, voter), start + b"\x03", start + b"\x02")
+        overwrite(database(cluster, voter), b"job/hidden", b"job/hiddeo")
+        overwrite(database(cluster, voter), b"job/deleted", b"job/deletee")
+    cluster.restart(*damaged)
+    voting(cluster, damaged[0])
+
+    def both_are_replaced() -> bool:
+        for worker in cluster.workers("site1"):
+            assert {job: cluster.status(job, via=worker).get("result_sha256") for job in results} == results
+            for job in (*results, "deleted"):
+                assert cluster.run("submit", other.a, other.b, id=job, via=worker).code == TAKEN
+        statuses = [etcd_status(cluster, voter) for voter in damaged]
+        return all(status and status["header"]["member_id"] not in before.values() for status in statuses)
+
+    wait_until(both_are_replaced, "the damaged voters to be replaced")
+    assert replaced(cluster, before) == set(damaged)
+    for voter in damaged:
+        assert b"job/hiddeo" in Path(cluster.node(voter).data_dir, "damaged-etcd/1/member/snap/db").read_bytes()
+        assert b"job/hiddeo" not in database(cluster, voter).read_bytes()
+
+
+def test_a_leader_whose_database_is_damaged_while_it_runs_is_replaced(new_cluster: NewCluster,
+                                                                      example: Example) -> None:
+    cluster = new_cluster()
+    before = member_ids(cluster)
+    system = example("random", 200)
+    result = cluster.solve(system, id="altered")["result_sha256"]
+    victim = leader(cluster)
+    wait_for_revisions(cluster, victim, 3)
+    start = b"\x0a\x07altered\x12\x05admin\x18"
+
+    def is_set_aside() -> bool:
+        """etcd may move the record to another page just as we write, so the bit is flipped again and again."""
+        with suppress(FileNotFoundError, AssertionError):
+            overwrite(database(cluster, victim), start + b"\x03", start + b"\x02")
+        for worker in cluster.workers(cluster.node(victim).site):
+            assert cluster.status("altered", via=worker).get("result_sha256") == result
+        return Path(cluster.node(victim).data_dir, "damaged-etcd/1").exists()
+
+    wait_until(is_set_aside, "the leader to find its damage")
+    assert replaced(cluster, before) == {victim}
+    assert cluster.finish("altered", system)["result_sha256"] == result
 
 
 def test_every_job_is_recovered_after_half_of_the_voters_are_lost(new_cluster: NewCluster,

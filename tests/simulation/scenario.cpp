@@ -308,6 +308,13 @@ Scenario Scenario::draw_transposed(Seed seed, Index workers) {
   return scenario;
 }
 
+Scenario Scenario::draw_damaged_voters(Seed seed, Index workers) {
+  Scenario scenario = draw(seed, workers);
+  scenario.fault_level = FaultLevel::storm;
+  scenario.damages_voters = true;
+  return scenario;
+}
+
 Scenario Scenario::draw_burst(Seed seed, Index workers) {
   Scenario scenario = draw(seed, workers);
   Random rng(~seed);

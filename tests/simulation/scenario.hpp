@@ -83,6 +83,8 @@ struct Scenario {
   static Scenario draw_failing_disks(Seed seed, Index workers = 0);
   // A few jobs end in peace. Then one minority loses its data, and another after the all-clear.
   static Scenario draw_second_minority(Seed seed, Index workers = 0);
+  // One of the usual worlds, in which bits flip in the databases of a minority of the voters.
+  static Scenario draw_damaged_voters(Seed seed, Index workers = 0);
   std::string describe() const;
   const System& system_with_matrix_of(const pb::Job& job) const;
 
@@ -102,6 +104,7 @@ struct Scenario {
   bool isolates_coordinator = false;  // from the other workers, for good
   bool wipes_witnesses = false;       // see Faults::wipe_witnesses
   bool loses_voters = false;          // all of them, with their disks
+  bool damages_voters = false;        // see Faults::damage_voters
   bool low_rank = false;              // the faults aim at that method
   bool defers_parity = false;         // see Faults::strike_provisional_job
   bool wipes_team = false;            // see Faults::wipe_team_after_checkpoint

@@ -15,6 +15,7 @@ constexpr Seed kPausesExpectedSeeds = 200;
 constexpr Seed kComplexSeeds = 150;
 constexpr Seed kTransposedSeeds = 60;
 constexpr Seed kDeferredParitySeeds = 200;
+constexpr Seed kDamagedVoterSeeds = 60;
 constexpr Seed kHiddenFaultSeeds = 24;
 constexpr Seed kLoneCoordinatorSeeds = 12;
 constexpr Seed kDirectedFaultSeeds = 60;
@@ -148,6 +149,15 @@ TEST(Simulation, KeepsEveryPromiseInABurstOfJobs) {
                            "solve.stopped_ended_job"}) {
     EXPECT_TRUE(findings.paths.contains(path)) << path << " never ran";
   }
+}
+
+TEST(Simulation, KeepsEveryPromiseWithDamagedVoters) {
+  Campaign campaign = chosen_campaign(kDamagedVoterSeeds);
+  campaign.draw = Scenario::draw_damaged_voters;
+  const Campaign::Findings findings = campaign.run();
+  EXPECT_TRUE(findings.failures.empty()) << "replay with FARSOLVE_SEEDS=" << *findings.failures.begin();
+  if (findings.traces.size() < kDamagedVoterSeeds || campaign.workers != 0) return;
+  EXPECT_TRUE(findings.paths.contains("control.voter_contradicted"));
 }
 
 TEST(Simulation, KeepsEveryPromiseForComplexJobs) {

@@ -36,7 +36,7 @@ pb::etcd::TxnReply KeyHistory::apply(const pb::etcd::Txn& transaction, Instant n
   const std::int64_t next = revision() + 1;
   const auto change = [&](const std::string& key, std::optional<pb::etcd::Entry> entry) {
     if (revision() != next) revisions_.emplace_back(now, next);
-    write(key, {now, std::move(entry)});
+    write(key, {now, next, std::move(entry)});
   };
   for (const auto& operation : reply.held() ? transaction.if_held() : transaction.otherwise()) {
     auto& answer = *reply.add_replies();
@@ -67,11 +67,36 @@ pb::etcd::TxnReply KeyHistory::read(const pb::etcd::Txn& transaction, Instant as
   reply.set_held(true);
   for (const auto& operation : transaction.if_held())
     *reply.add_replies()->mutable_range() = range(operation.range(), as_of);
-  const auto later =
-      std::ranges::upper_bound(revisions_, as_of, {}, [](const auto& pair) { return pair.first; });
-  require(later != revisions_.begin(), "a read stays within the history's memory");
-  reply.mutable_header()->set_revision(std::prev(later)->second);
+  reply.mutable_header()->set_revision(revision_at(as_of));
   return reply;
+}
+
+Status KeyHistory::check_revisions(const pb::etcd::Txn& transaction, Instant as_of) const {
+  for (const auto& operation : transaction.if_held()) {
+    const std::int64_t wanted = operation.range().revision();
+    if (wanted > revision_at(as_of)) return error(Code::unavailable, "a future revision");
+    if (wanted > 0 && wanted < revisions_.front().second)
+      return error(Code::unavailable, "a compacted revision");
+  }
+  return {};
+}
+
+void KeyHistory::damage(const std::string& key, const std::function<void(pb::etcd::Entry&)>& change) {
+  auto versions = keys_.extract(key);
+  if (versions.empty()) return;
+  for (Version& version : versions.mapped()) {
+    if (!version.entry) continue;
+    change(*version.entry);
+    versions.key() = version.entry->key();
+  }
+  keys_.insert(std::move(versions));
+}
+
+std::int64_t KeyHistory::revision_at(Instant moment) const {
+  const auto later =
+      std::ranges::upper_bound(revisions_, moment, {}, [](const auto& pair) { return pair.first; });
+  require(later != revisions_.begin(), "a read stays within the history's memory");
+  return std::prev(later)->second;
 }
 
 const pb::etcd::Entry* KeyHistory::find(const std::string& key) const {
@@ -87,8 +112,13 @@ void KeyHistory::write(const std::string& key, Version version) {
 
 pb::etcd::RangeReply KeyHistory::range(const pb::etcd::Range& range, Instant as_of) const {
   pb::etcd::RangeReply reply;
-  for (auto key = keys_.lower_bound(range.begin()); key != keys_.end() && key->first < range.end(); ++key) {
-    const auto later = std::ranges::upper_bound(key->second, as_of, {}, &Version::at);
+  const auto end = range.end() == std::string(1, '\0')
+                       ? keys_.end()
+                       : keys_.lower_bound(std::max(range.begin(), range.end()));
+  for (auto key = keys_.lower_bound(range.begin()); key != end; ++key) {
+    const auto later = range.revision() > 0
+                           ? std::ranges::upper_bound(key->second, range.revision(), {}, &Version::revision)
+                           : std::ranges::upper_bound(key->second, as_of, {}, &Version::at);
     if (later == key->second.begin()) continue;
     const auto& entry = std::prev(later)->entry;
     if (entry && entry->modified() >= range.min_modified()) *reply.add_entries() = *entry;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "control/etcd/etcd_client.hpp"
+#include "control/etcd/keys.hpp"
 
 namespace farsolve::world {
 namespace {
@@ -73,7 +74,11 @@ NodeConfig SimulatedEtcd::config_for(const Node& worker) const {
 }
 
 std::unique_ptr<control::KeyValue> SimulatedEtcd::connect(Node& worker) {
-  return control::connect_to_etcd(std::make_unique<Transport>(*this, worker), config_for(worker));
+  return control::connect_to_etcd(transport(worker), config_for(worker));
+}
+
+std::unique_ptr<control::EtcdTransport> SimulatedEtcd::transport(Node& node) {
+  return std::make_unique<Transport>(*this, node);
 }
 
 void SimulatedEtcd::travel(const Address& from, const Address& to, std::function<void()> arrive) {
@@ -100,14 +105,21 @@ void SimulatedEtcd::receive(Node& voter, const Address& sender, const control::E
           "workers send only transactions");
   if (const Status valid = KeyHistory::check(transaction); !valid) return reply(valid.error());
   const bool led = follows_leader(voter);
-  if (world_.now() - last_led_[voter.name()] > kElectionTimeout)
+  // Only a question about a given revision is modelled without a leader.
+  const bool names_revision = !transaction.if_held().empty() && transaction.if_held(0).range().revision() > 0;
+  const bool leaderless = world_.now() - last_led_[voter.name()] > kElectionTimeout;
+  if (leaderless && (call.needs_leader || !names_revision ||
+                     world_.now() - last_led_[voter.name()] > KeyHistory::kMemory / 2))
     return reply(error(Code::unavailable, "no leader"));
   if (!only_reads(transaction)) return led ? propose(voter, sender, transaction, reply) : hold();
 
   Instant& applied_to = applied_to_[voter.name()];
   applied_to = std::max(
       applied_to, last_led_[voter.name()] - world_.links().latency(leader_->address(), voter.address()));
-  reply(history_.read(transaction, applied_to).SerializeAsString());
+  const KeyHistory& database = damaged_.contains(&voter) ? damaged_.at(&voter) : history_;
+  if (const Status known = database.check_revisions(transaction, applied_to); !known)
+    return reply(known.error());
+  reply(database.read(transaction, applied_to).SerializeAsString());
 }
 
 // To the leader, round a majority, and back. A fault on the way loses the request or only its reply.
@@ -126,17 +138,22 @@ void SimulatedEtcd::propose(Node& voter, const Address& sender, const pb::etcd::
   world_.timeline().after(to_commit, [=, this, &voter, &leader] {
     if (!has_majority(leader)) return;
     const Instant applied_at = world_.now();
-    travel(leader.address(), voter.address(), [=, this, &voter, bytes = apply(sender, transaction)] {
+    travel(leader.address(), voter.address(), [=, this, &voter, bytes = apply(voter, sender, transaction)] {
       applied_to_[voter.name()] = std::max(applied_to_[voter.name()], applied_at);
       if (awake(voter)) reply(bytes);
     });
   });
 }
 
-std::string SimulatedEtcd::apply(const Address& sender, const pb::etcd::Txn& transaction) {
-  const pb::etcd::TxnReply reply = history_.apply(transaction, world_.now());
+std::string SimulatedEtcd::apply(const Node& voter, const Address& sender, const pb::etcd::Txn& transaction) {
+  pb::etcd::TxnReply reply = history_.apply(transaction, world_.now());
   for (const auto& operation : reply.held() ? transaction.if_held() : transaction.otherwise()) {
-    if (observer_ && operation.has_put()) observer_(sender, {operation.put().key(), operation.put().value()});
+    if (observer_ && operation.has_put() && !operation.put().key().starts_with(control::kReceipts.prefix))
+      observer_(sender, {operation.put().key(), operation.put().value()});
+  }
+  for (auto& [owner, database] : damaged_) {
+    const pb::etcd::TxnReply own = database.apply(transaction, world_.now());
+    if (owner == &voter) reply = own;
   }
   return reply.SerializeAsString();
 }

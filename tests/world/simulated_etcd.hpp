@@ -26,11 +26,18 @@ class SimulatedEtcd {
   NodeConfig config_for(const Node& worker) const;
   // For the worker's current process.
   std::unique_ptr<control::KeyValue> connect(Node& worker);
+  std::unique_ptr<control::EtcdTransport> transport(Node& node);
 
   const std::vector<Node*>& voters() const { return voters_; }
   Node& leader() const { return *leader_; }  // or the last one
   // The disaster: a new, empty cluster.
-  void rebuild() { history_ = {}; }
+  void rebuild() { history_ = {}, damaged_.clear(); }
+  // From now on the voter has a database of its own, by which it answers and judges conditions.
+  void damage(const Node& voter, const std::string& key,
+              const std::function<void(pb::etcd::Entry&)>& change) {
+    damaged_.try_emplace(&voter, history_).first->second.damage(key, change);
+  }
+  void mend(const Node& voter) { damaged_.erase(&voter); }
   // As while a wiped voter is being replaced: it is down, and a majority of the others will do.
   void remove_member(Node& voter) { voter.crash(), --members_; }
   Index calls() const { return calls_; }
@@ -49,7 +56,7 @@ class SimulatedEtcd {
   void receive(Node& voter, const Address& sender, const control::EtcdCall& call, Instant give_up_at,
                const Reply& reply);
   void propose(Node& voter, const Address& sender, const pb::etcd::Txn& transaction, const Reply& reply);
-  std::string apply(const Address& sender, const pb::etcd::Txn& transaction);
+  std::string apply(const Node& voter, const Address& sender, const pb::etcd::Txn& transaction);
   bool in_touch(const Node& a, const Node& b) const;
   bool has_majority(const Node& voter) const;
   bool follows_leader(Node& voter);
@@ -62,6 +69,7 @@ class SimulatedEtcd {
   std::map<std::string, Instant> last_led_;  // by voter
   std::map<std::string, Instant> applied_to_;
   KeyHistory history_;
+  std::map<const Node*, KeyHistory> damaged_;
   Index calls_ = 0, proposals_ = 0;
   Observer observer_;
 };

@@ -1,10 +1,14 @@
 #include "control/etcd/etcd_client.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <numeric>
 #include <set>
 
+#include "control/etcd/cross_check.hpp"
 #include "control/etcd/etcd_wire.hpp"
+#include "control/etcd/keys.hpp"
 #include "core/digest.hpp"
 #include "core/probe.hpp"
 #include "core/runtime/fiber.hpp"
@@ -12,8 +16,9 @@
 namespace farsolve::control {
 namespace {
 
-constexpr Seconds kTimeout{4.5};  // for a whole call: it outlasts most elections
-constexpr Seconds kAvoidFor{5};   // a voter that failed is asked last
+constexpr Seconds kTimeout{4.5};     // for a whole call: it outlasts most elections
+constexpr Seconds kAvoidFor{5};      // a voter that failed is asked last
+constexpr Seconds kDistrustFor{60};  // and so is one that the others contradict
 constexpr Seconds kProbeTimeout{1};
 constexpr Seconds kPrompt{0.5};
 constexpr Seconds kPromptnessRemembered{10};
@@ -37,25 +42,51 @@ bool shows_a_vote(const Result<std::string>& reply) {
   return reply && status.ParseFromString(reply.value()) && !status.learner();
 }
 
+// The own site first. Each worker has its own order, which spreads the load.
+std::vector<std::size_t> nearest_first(const NodeConfig& config) {
+  require(!config.voters.empty(), "a cluster has voters");
+  const auto rank = [&](std::size_t index) {
+    const VoterConfig& voter = config.voters[index];
+    return std::pair(voter.site != config.site, checksum(config.name + voter.name));
+  };
+  std::vector<std::size_t> order(config.voters.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::stable_sort(order, {}, rank);
+  return order;
+}
+
 class EtcdClient final : public KeyValue {
  public:
   EtcdClient(std::unique_ptr<EtcdTransport> transport, const NodeConfig& config)
-      : transport_(std::move(transport)), voters_(config.voters), avoided_until_(voters_.size()) {
-    require(!voters_.empty(), "a cluster has voters");
-    // The own site first. Each worker has its own order, which spreads the load.
-    const auto rank = [&](std::size_t voter) {
-      return std::pair(voters_[voter].site != config.site, checksum(config.name + voters_[voter].name));
-    };
-    nearest_first_.resize(voters_.size());
-    std::iota(nearest_first_.begin(), nearest_first_.end(), 0);
-    std::ranges::stable_sort(nearest_first_, {}, rank);
-  }
+      : transport_(std::move(transport)),
+        voters_(config.voters),
+        avoided_until_(voters_.size()),
+        nearest_first_(nearest_first(config)),
+        cross_check_(*transport_, voters_, nearest_first_),
+        receipt_key_(kReceipts.key(config.name)) {}
 
   Result<Outcome> commit(const Transaction& transaction) override {
-    return ask_until_answered(commit_request(transaction), prompt_commit_at_);
+    if (cross_check_.needed() == 1) return ask_until_answered(commit_request(transaction), prompt_commit_at_);
+    const Receipt receipt{receipt_key_, this_runtime().random()};
+    Transaction with_receipt = transaction;
+    with_receipt.reads.push_back({KeyRange::only(receipt.key)});
+    auto outcome = ask_until_answered(commit_request(with_receipt, receipt), prompt_commit_at_,
+                                      [&](std::size_t voter, const Outcome& answer, Instant deadline) {
+                                        return receipt.is_in(answer) &&
+                                               is_confirmed(voter, with_receipt.reads, answer, deadline);
+                                      });
+    if (outcome) outcome.value().reads.pop_back();
+    return outcome;
   }
 
   Result<Outcome> peek(const std::vector<Read>& reads) override {
+    return ask_until_answered(peek_request(reads), prompt_peek_at_,
+                              [&](std::size_t voter, const Outcome& answer, Instant deadline) {
+                                return is_confirmed(voter, reads, answer, deadline);
+                              });
+  }
+
+  Result<Outcome> glance(const std::vector<Read>& reads) override {
     return ask_until_answered(peek_request(reads), prompt_peek_at_);
   }
 
@@ -64,15 +95,25 @@ class EtcdClient final : public KeyValue {
     const EtcdCall call{
         .method = kTxnMethod, .request = peek_request(reads).SerializeAsString(), .timeout = kProbeTimeout};
     for (const std::size_t voter : nearest_first_) send(voter, call, inbox);
-    const auto answered = [](const Reply& reply) { return reply.bytes.ok(); };
-    inbox->arrived.wait_for(kProbeTimeout, [&] {
-      return inbox->replies.size() == voters_.size() || std::ranges::any_of(inbox->replies, answered);
-    });
-    const auto first = std::ranges::find_if(inbox->replies, answered);
-    pb::etcd::TxnReply reply;
-    if (first != inbox->replies.end() && reply.ParseFromString(first->bytes.value()))
-      return outcome_of(reply);
-    return error(Code::unavailable, "No voter answers. Try again later.");
+    std::vector<Outcome> answers;
+    std::size_t replies = 0;
+    const auto backers = [&](const Outcome& answer) {
+      return std::ranges::count(answers, answer.reads, &Outcome::reads);
+    };
+    const auto is_backed = [&](const Outcome& answer) { return backers(answer) >= cross_check_.needed(); };
+    const auto settled = [&] {
+      for (const Reply& reply : std::exchange(inbox->replies, {})) {
+        ++replies;
+        if (const auto answer = outcome_of(reply.bytes)) answers.push_back(answer.value());
+      }
+      return replies == voters_.size() || std::ranges::any_of(answers, is_backed);
+    };
+    if (!inbox->arrived.wait_for(kPrompt, settled) && answers.empty())
+      inbox->arrived.wait_for(kProbeTimeout - kPrompt, settled);
+    for (const Outcome& answer : answers) {
+      if (is_backed(answer) || backers(answer) == std::ssize(answers)) return answer;
+    }
+    return error(Code::unavailable, "No voter answers, or they disagree. Try again later.");
   }
 
   // An answer that comes too late for one call counts in the next: a congested link is not a dead voter.
@@ -150,8 +191,23 @@ class EtcdClient final : public KeyValue {
     return order;
   }
 
-  // Asks one voter after another without giving up on the earlier ones, and takes the first answer.
-  Result<Outcome> ask_until_answered(const pb::etcd::Txn& request, std::optional<Instant>& prompt_at) {
+  bool is_confirmed(std::size_t voter, const std::vector<Read>& reads, const Outcome& answer,
+                    Instant deadline) {
+    const Seconds patience = crowded_ ? 2 * kPrompt : kPrompt / 2;
+    const auto verdict =
+        cross_check_.judge(voter, reads, answer, patience, std::max<Instant>(deadline, now() + kPrompt));
+    if (verdict == CrossCheck::Verdict::contradicted) {
+      spdlog::warn("The other voters contradict {}, whose database must be damaged", voters_[voter].name);
+      avoided_until_[voter] = now() + kDistrustFor;
+    }
+    return verdict == CrossCheck::Verdict::confirmed;
+  }
+
+  // Asks one voter after another without giving up on the earlier ones, and takes the first answer that is
+  // true.
+  using IsTrue = std::function<bool(std::size_t voter, const Outcome& answer, Instant deadline)>;
+  Result<Outcome> ask_until_answered(const pb::etcd::Txn& request, std::optional<Instant>& prompt_at,
+                                     const IsTrue& is_true = {}) {
     const Instant deadline = now() + kTimeout;
     const auto inbox = std::make_shared<Inbox>();
     const RetryPolicy& policy = policy_after(prompt_at);
@@ -167,19 +223,20 @@ class EtcdClient final : public KeyValue {
       inbox->arrived.wait_for(std::min<Seconds>(policy.hedge_after, deadline - now()),
                               [&] { return !inbox->replies.empty(); });
 
+      const bool is_prompt = now() - asked_at < kPrompt;
       for (const auto& [voter, bytes] : std::exchange(inbox->replies, {})) {
-        pb::etcd::TxnReply reply;
-        if (bytes && reply.ParseFromString(bytes.value())) {
+        auto answer = outcome_of(bytes);
+        if (answer && (!is_true || is_true(voter, answer.value(), deadline))) {
           avoided_until_[voter] = {};
-          prompt_at = voter == asked && now() - asked_at < kPrompt ? std::optional(now()) : std::nullopt;
-          return outcome_of(reply);
+          prompt_at = voter == asked && is_prompt ? std::optional(now()) : std::nullopt;
+          return answer;
         }
-        if (bytes) continue;
-        if (bytes.error().code == Code::invalid) return bytes.error();
-        complaint = bytes.error().message;
+        if (!answer && answer.error().code == Code::invalid) return answer;
+        complaint = answer ? "too few voters confirm an answer" : answer.error().message;
+        if (answer && now() >= deadline) break;
       }
       probe("control.voter_failed_over");
-      avoided_until_[asked] = now() + kAvoidFor;
+      avoided_until_[asked] = std::max<Instant>(avoided_until_[asked], now() + kAvoidFor);
       if (turn + 1 < policy.quick_tries.value_or(voters_.size())) continue;
       const Seconds rest = asked_at + policy.retry_after - now();
       if (rest > Seconds(0)) sleep_for(rest);
@@ -195,6 +252,8 @@ class EtcdClient final : public KeyValue {
   bool crowded_ = false;
   std::optional<Instant> prompt_commit_at_, prompt_peek_at_;
   std::vector<std::size_t> nearest_first_;
+  CrossCheck cross_check_;
+  std::string receipt_key_;
   std::vector<std::pair<Instant, std::shared_ptr<Inbox>>> probes_;
 };
 

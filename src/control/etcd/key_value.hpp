@@ -9,7 +9,8 @@
 
 namespace farsolve::control {
 
-// Counts the transactions that changed something. A key that does not exist has revision 0.
+// Rises with each transaction that changes something, and may with any commit. A key that does not exist has
+// revision 0.
 using Revision = std::int64_t;
 
 // The keys from `begin` up to, but without, `end`.
@@ -37,6 +38,8 @@ struct Entry {
   std::string value;
   Revision created = 0;
   Revision modified = 0;
+
+  bool operator==(const Entry&) const = default;
 };
 
 struct Transaction {
@@ -67,6 +70,7 @@ struct Outcome {
 };
 
 // The seam for etcd. Calls wait in a fiber, and fail with unavailable within about five seconds.
+// What commit() and peek() return is the word of more voters than a minority, so no damaged disk is believed.
 class KeyValue {
  public:
   virtual ~KeyValue() = default;
@@ -75,9 +79,12 @@ class KeyValue {
   // than once, and also after it has failed: so condition it on a key that it changes, and expect
   // `held` to be false after its own first application.
   virtual Result<Outcome> commit(const Transaction& transaction) = 0;
-  // Cheap: what one nearby voter has applied so far, at one revision. Only ever a hint.
+  // Cheap: what one nearby voter has applied so far, at one revision. It was true once, so it is a hint.
   virtual Result<Outcome> peek(const std::vector<Read>& reads) = 0;
-  // The same, but a voter answers even without a leader, however far behind it is. Fails within a second.
+  // Cheaper still: that voter's word alone, which may be false. Only for deciding whether to peek.
+  virtual Result<Outcome> glance(const std::vector<Read>& reads) { return peek(reads); }
+  // A peek at voters without a leader, however far behind they are. If too few answer, it is the word of all
+  // that do. Fails within a second.
   virtual Result<Outcome> peek_without_quorum(const std::vector<Read>& reads) { return peek(reads); }
   // The names of the voters that answer within a second and have a vote, sorted.
   virtual std::vector<std::string> reachable_voters() = 0;

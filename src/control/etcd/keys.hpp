@@ -32,6 +32,8 @@ inline constexpr Folder kBeats{"beat/"};            // pb::Heartbeat
 inline constexpr Folder kCharges{"charge/"};        // Charge, at OWNER/ID
 inline constexpr Folder kAdmitted{"admitted/"};     // empty; modified when a charge of the user rises
 inline constexpr Folder kExpiries{"expiry/"};       // of a voter's certificate: Unix time, in decimal
+inline constexpr Folder kReceipts{"receipt/"};      // of each node's latest commit; see etcd_wire.hpp
+inline constexpr char kDamagedKey[] = "damaged";    // the voter that last took a turn to be replaced
 inline constexpr char kAccountsKey[] = "accounts";  // Accounts
 inline constexpr char kEpochKey[] = "epoch";        // the highest so far, in decimal
 inline constexpr char kCorrectionsKey[] = "corrections";  // Corrections

@@ -27,10 +27,18 @@ constexpr Seconds kTimeoutToLeave{1};
 constexpr Seconds kTimeAside{10};
 // One that took longer was held up by a pause of this worker, which says nothing of the voters.
 constexpr Seconds kLongestBeat{5};
+// A damaged voter may have missed a change, so "no news" is taken on its word for at most so long.
+constexpr Seconds kTrustInGlances{20};
 
 Entry entry_at(const std::string& key, const std::vector<Entry>& entries) {
   const auto found = std::ranges::find(entries, key, &Entry::key);
   return found == entries.end() ? Entry{} : *found;
+}
+
+std::vector<Entry> facts_in(const Outcome& look) {
+  std::vector<Entry> facts = look.reads[1];
+  std::erase_if(facts, [](const Entry& entry) { return entry.key == kDisksKey; });
+  return facts;
 }
 
 bool can_serve(const Member& worker) { return worker.live && !worker.draining; }
@@ -214,9 +222,9 @@ class Membership::State {
     std::vector<Read> reads{{KeyRange::only(kBeats.key(role_.holder()))}, {kCluster.all()}};
     const bool asks_for_jobs = !joined;
     if (asks_for_jobs) reads.push_back({kJobs.all(), 1});
-    Outcome seen = urgent ? Outcome() : etcd_.peek(reads).value();
+    Outcome seen = urgent ? Outcome() : peek_cheaply(reads);
     const bool hint = seen.revision > seen_to_;
-    if (!hint) seen = write_heartbeat(reads);
+    if (!hint) note_confirmed(seen = write_heartbeat(reads));
     seen_to_ = seen.revision;
 
     const auto& cluster = seen.reads[1];
@@ -234,6 +242,23 @@ class Membership::State {
     if (!joined && role_.inherited()) leave_inherited_role();
     stay_listed(asks_for_jobs && !seen.reads[reads.size() - 1].empty());
     seen_to_ = std::max(seen_to_, role_.act(wants_role(), reported));
+  }
+
+  // One voter's word will do while it repeats what the others have confirmed. The revision, the heartbeat and
+  // the disks' mark are then unconfirmed, but lead only to peeks and to writes with conditions.
+  Outcome peek_cheaply(const std::vector<Read>& reads) {
+    if (now() < trust_glances_until_) {
+      Outcome seen = etcd_.glance(reads).value();
+      if (facts_in(seen) == confirmed_facts_) return seen;
+    }
+    const Outcome seen = etcd_.peek(reads).value();
+    note_confirmed(seen);
+    return seen;
+  }
+
+  void note_confirmed(const Outcome& seen) {
+    confirmed_facts_ = facts_in(seen);
+    trust_glances_until_ = now() + kTrustInGlances * (1 - this_runtime().random_fraction() / 2);
   }
 
   // A worker that restarts faster than it is deposed would interrupt every job each time.
@@ -348,6 +373,8 @@ class Membership::State {
   std::weak_ptr<void> candidacy_;
   Revision last_beat_ = 0;
   Revision seen_to_ = 0;
+  std::vector<Entry> confirmed_facts_;
+  Instant trust_glances_until_;
   Instant beaten_at_;
   Instant joined_at_;
   Instant next_look_;

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "control/etcd/etcd_wire.hpp"
 #include "core/runtime/fiber.hpp"
 
 namespace farsolve::control {
@@ -27,9 +28,7 @@ pb::etcd::MemberId member_id(std::uint64_t id) {
 }  // namespace
 
 EtcdMembers::EtcdMembers(EtcdTransport& transport, const NodeConfig& config) : transport_(transport) {
-  for (const VoterConfig& voter : config.voters) {
-    if (voter.name != config.name) others_.push_back(voter.client_address);
-  }
+  for (const VoterConfig& voter : config.voters) voters_.push_back(voter.client_address);
 }
 
 std::vector<pb::etcd::Member> EtcdMembers::list() {
@@ -48,11 +47,11 @@ pb::etcd::AddMemberReply EtcdMembers::add_learner(const std::string& peer_url) {
 }
 
 std::string EtcdMembers::call(const std::string& method, const google::protobuf::Message& request) {
-  return call_one({.to = leader(),
-                   .method = "/etcdserverpb.Cluster/" + method,
-                   .request = request.SerializeAsString(),
-                   .timeout = kTimeout,
-                   .needs_leader = true})
+  return call_voter(transport_, {.to = leader(),
+                                 .method = "/etcdserverpb.Cluster/" + method,
+                                 .request = request.SerializeAsString(),
+                                 .timeout = kTimeout,
+                                 .needs_leader = true})
       .value();
 }
 
@@ -62,9 +61,10 @@ Address EtcdMembers::leader() {
   Index answers = 0;
   Signal changed;
   Scope probes;
-  for (const Address& voter : others_) {
+  for (const Address& voter : voters_) {
     probes.spawn([&] {
-      const auto reply = call_one({.to = voter, .method = kStatusMethod, .timeout = kProbeTimeout});
+      const auto reply =
+          call_voter(transport_, {.to = voter, .method = kStatusMethod, .timeout = kProbeTimeout});
       pb::etcd::StatusReply status;
       if (reply && status.ParseFromString(reply.value()) && status.leader() == status.header().member_id())
         found = voter;
@@ -72,26 +72,12 @@ Address EtcdMembers::leader() {
       changed.notify();
     });
   }
-  changed.wait([&] { return found || answers == std::ssize(others_); });
+  changed.wait([&] { return found || answers == std::ssize(voters_); });
   if (!found)
     throw Failure(error(
         Code::unavailable,
         "The other voters have no leader. If half of the voters are lost for good, see docs/control.md."));
   return *found;
-}
-
-Result<std::string> EtcdMembers::call_one(const EtcdCall& call) {
-  struct Slot {
-    std::optional<Result<std::string>> reply;
-    Signal filled;
-  };
-  const auto slot = std::make_shared<Slot>();
-  transport_.start(call, [slot](Result<std::string> reply) {
-    slot->reply = std::move(reply);
-    slot->filled.notify();
-  });
-  slot->filled.wait([&] { return slot->reply.has_value(); });
-  return *slot->reply;
 }
 
 }  // namespace farsolve::control

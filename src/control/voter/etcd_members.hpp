@@ -9,7 +9,7 @@
 
 namespace farsolve::control {
 
-// Changes etcd's own list of members, through the other voters. Calls wait in a fiber and throw Failure.
+// Changes etcd's own list of members, through their leader. Calls wait in a fiber and throw Failure.
 class EtcdMembers {
  public:
   EtcdMembers(EtcdTransport& transport, const NodeConfig& config);
@@ -22,11 +22,10 @@ class EtcdMembers {
 
  private:
   std::string call(const std::string& method, const google::protobuf::Message& request);
-  Result<std::string> call_one(const EtcdCall& call);
   Address leader();
 
   EtcdTransport& transport_;
-  std::vector<Address> others_;
+  std::vector<Address> voters_;
 };
 
 }  // namespace farsolve::control

@@ -4,12 +4,16 @@
 
 #include <algorithm>
 
+#include "control/etcd/etcd_client.hpp"
+#include "control/voter/database_check.hpp"
 #include "core/probe.hpp"
 
 namespace farsolve::control {
 namespace {
 
 constexpr char kEtcdFolder[] = "etcd";
+constexpr char kDamagedFolders[] = "damaged-etcd";
+constexpr Index kDamagedFoldersKept = 3;
 constexpr Seconds kRetry{0.1};
 constexpr Seconds kTick{0.5};
 constexpr Seconds kComplainEvery{10};
@@ -41,6 +45,7 @@ VoterSupervisor::VoterSupervisor(EventLoop& loop, const NodeConfig& config, Rpc&
       config_(config),
       self_(own_voter(config).value()),
       disk_(disk),
+      transport_(transport),
       members_(transport, config),
       witness_(rpc, disk, config.name, peers_of(config), has_etcd_log()) {}
 
@@ -77,7 +82,14 @@ void VoterSupervisor::take_turn() {
 
 void VoterSupervisor::watch_etcd() {
   const Instant started = now();
+  bool damaged = false;
+  Scope beside;
+  beside.spawn([&] {
+    wait_for_damage_and_turn();
+    damaged = true;
+  });
   while (etcd_->running()) {
+    if (damaged) return set_database_aside();
     const Instant next = now() + kTick;
     if (!witness_.while_running(has_etcd_log())) return;
     sleep_for(std::max<Seconds>(next - now(), Seconds(0)));
@@ -97,9 +109,51 @@ void VoterSupervisor::give_up_on_disk() {
   };
   if (std::ranges::count_if(members_.list(), other_vote) <= std::ssize(config_.voters) / 2) return;
   leave_cluster();
+  set_database_aside();
+}
+
+// Meanwhile it goes on voting: its log has checksums, and nobody takes its word for what is in its database.
+void VoterSupervisor::wait_for_damage_and_turn() {
+  const auto all_vote = [&] {
+    return std::ranges::count(members_.list(), false, &pb::etcd::Member::learner) ==
+           std::ssize(config_.voters);
+  };
+  DatabaseCheck database(transport_, config_);
+  for (ReplacementTurn turn(self_.name);;) {
+    const Status outcome = capture([&] {
+      database.wait_for_damage();
+      spdlog::warn("{}: its database differs from that of a majority of the voters", self_.name);
+      if (!turn.take(*connect_to_etcd(loop_, config_), all_vote))
+        throw Failure(error(Code::unavailable, "Another voter is being replaced."));
+    });
+    if (outcome) return;
+    spdlog::warn("{} is not replaced yet: {}", self_.name, outcome.error().message);
+  }
+}
+
+// A member without its log is replaced, so a crash in between changes nothing.
+void VoterSupervisor::set_database_aside() {
+  namespace fs = std::filesystem;
+  stop();
+  etcd_.reset();
   probe("control.voter_damaged");
+  const fs::path folders = config_.data_dir / kDamagedFolders;
+  std::error_code problem;
+  create_directories(folders, problem);
+  std::vector<Index> numbers{0};
+  for (const auto& kept : fs::directory_iterator(folders, problem))
+    numbers.push_back(std::atoll(kept.path().filename().c_str()));
+  const Index number = std::ranges::max(numbers) + 1;
+  const fs::path folder = folders / std::to_string(number);
+  fs::rename(config_.data_dir / kEtcdFolder, folder, problem);
+  if (problem && has_etcd_log()) {
+    throw Failure(error(Code::unavailable, "Its damaged files cannot be moved to {}: {}.", folder.string(),
+                        problem.message()));
+  }
+  spdlog::warn("{} will be replaced. Its damaged files are kept in {}", self_.name, folder.string());
   witness_.condemn().value();
   early_exits_ = 0;
+  std::ignore = disk_.remove(fmt::format("{}/{}", kDamagedFolders, number - kDamagedFoldersKept));
 }
 
 // Each step may fail or be cut short: the disk stays condemned until the last, so all is done again.

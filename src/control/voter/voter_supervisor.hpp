@@ -22,6 +22,8 @@ class VoterSupervisor {
   void take_turn();
   void watch_etcd();
   void give_up_on_disk();
+  void wait_for_damage_and_turn();
+  void set_database_aside();
   void replace();
   void leave_cluster();
   pb::etcd::AddMemberReply become_learner();
@@ -34,6 +36,7 @@ class VoterSupervisor {
   const NodeConfig& config_;
   VoterConfig self_;
   Disk& disk_;
+  EtcdTransport& transport_;
   EtcdMembers members_;
   VoterWitness witness_;
   std::optional<EtcdProcess> etcd_;

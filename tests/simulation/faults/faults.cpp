@@ -115,6 +115,7 @@ void Faults::run() {
     underway.spawn([this] { fork_history(); });
   if (scenario_.fault_level == FaultLevel::storm && scenario_.wipes_witnesses)
     underway.spawn([this] { wipe_witnesses(); });
+  if (scenario_.damages_voters) underway.spawn([this] { damage_voters(); });
   if (scenario_.twins_differ) underway.spawn([this] { make_twins_differ(); });
   if (scenario_.strikes_helpers) underway.spawn([this] { strike_helpers(); });
   if (scenario_.has_stragglers) {
@@ -211,6 +212,29 @@ void Faults::crash_voter(Node&) {
   if (rng_.happens(0.7)) return stop({&leader}, "crash_etcd_leader");
   note("pause_etcd_leader", leader.name());
   keep_paused(leader, a_while());
+}
+
+// The same bits flip at up to three voters, which go on voting until their supervisors replace them.
+void Faults::damage_voters() {
+  world::SimulatedEtcd& etcd = cluster_.etcd();
+  Nodes voters = rng_.shuffled(etcd.voters());
+  voters.resize(rng_.from_to(1, 3));
+  for (Index left = rng_.from_to(1, 12); left > 0; --left) {
+    await_trigger();
+    const auto entries = etcd.entries(rng_.happens(0.6) ? control::kJobs.all() : control::KeyRange{"a", "z"});
+    if (entries.empty()) continue;
+    const std::string key = rng_.pick(entries).key;
+    const Index field = rng_.below(3), place = rng_.below(1 << 20);
+    const auto flip = [&](pb::etcd::Entry& entry) {
+      std::string& bytes = field == 0 ? *entry.mutable_key() : *entry.mutable_value();
+      if (field == 2 || bytes.empty()) return entry.set_modified(entry.modified() ^ (1 << place % 8));
+      bytes[place / 8 % bytes.size()] ^= char(1 << place % 8);
+    };
+    note("voters_damaged", names_of(voters) + " " + key);
+    for (const Node* voter : voters) etcd.damage(*voter, key, flip);
+  }
+  sleep_for(a_while());
+  for (const Node* voter : voters) etcd.mend(*voter);
 }
 
 // The disaster, and the operator's procedure for it: new voters, then `farsolve recover` until it succeeds.

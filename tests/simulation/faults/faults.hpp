@@ -58,6 +58,7 @@ class Faults {
   void crash(Node& victim);
   void crash_several(Node& victim);
   void crash_voter(Node& victim);
+  void damage_voters();
   void lose_voters();
   void cut_all_power(Node& victim);
   void hide_in_move();
