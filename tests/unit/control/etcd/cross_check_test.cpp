@@ -1,5 +1,6 @@
 #include "control/etcd/keys.hpp"
 #include "control/voter/database_check.hpp"
+#include "farsolve/control.pb.h"
 #include "tests/unit/control/cluster.hpp"
 
 namespace farsolve::control {
