@@ -2,8 +2,10 @@
 
 import itertools
 import json
+import os
 import re
 import shutil
+import signal
 import subprocess
 import threading
 from collections.abc import Iterator
@@ -31,6 +33,15 @@ def voting(cluster: Cluster, voter: str) -> Json:
         return status if status and status.get("leader") and not status.get("isLearner") else None
 
     return wait_until(met, f"{voter} to vote")
+
+
+def etcd_process(cluster: Cluster, voter: str) -> int:
+    option = f"--data-dir={Path(cluster.node(voter).data_dir, 'etcd')}".encode()
+    for file in Path("/proc").glob("[0-9]*/cmdline"):
+        with suppress(OSError):
+            if option in file.read_bytes().split(b"\0"):
+                return int(file.parent.name)
+    raise LookupError(f"{voter} runs no etcd")
 
 
 def member_ids(cluster: Cluster) -> dict[str, int]:
@@ -121,6 +132,21 @@ def test_three_wiped_voters_are_replaced(new_cluster: NewCluster, example: Examp
         assert replaced(cluster, before) == wiped
         cluster.kill(*others[-3:])  # now the quorum needs all three new members
         clients.wait_for_progress()
+
+
+@pytest.mark.parametrize("frozen", ["node", "etcd"])
+def test_two_wiped_voters_are_replaced_beside_a_frozen_one(new_cluster: NewCluster, frozen: str) -> None:
+    """voter1 has the first address, so a joining etcd waits for it twice."""
+    cluster = new_cluster(workers=4)
+    before = member_ids(cluster)
+    if frozen == "node":
+        cluster.pause("voter1")
+    else:
+        os.kill(etcd_process(cluster, "voter1"), signal.SIGSTOP)
+    cluster.wipe("voter3", "voter4")
+    cluster.restart("voter3", "voter4")
+    for voter in ("voter3", "voter4"):
+        assert voting(cluster, voter)["header"]["member_id"] != before[voter]
 
 
 @pytest.mark.wan

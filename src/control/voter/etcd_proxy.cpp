@@ -6,6 +6,7 @@
 #include "net/tls_listener.hpp"
 // After net/tls_listener.hpp, which supplies what Asio forgets to include.
 #include <boost/asio/local/stream_protocol.hpp>
+#include <boost/asio/steady_timer.hpp>
 #include <boost/asio/write.hpp>
 
 namespace farsolve::control {
@@ -17,11 +18,14 @@ using net::ErrorCode;
 
 // A caller that has vanished is noticed after both have passed.
 constexpr Seconds kProbeAfter{30}, kSilenceLimit{60};
+// A joining etcd asks each member for its version, and would wait for ever for one that is frozen.
+constexpr std::chrono::seconds kTimeToAnswerGet{5};
 
 // Copies both ways, until either end closes.
 class Relay : public std::enable_shared_from_this<Relay> {
  public:
-  explicit Relay(net::Stream caller) : caller_(std::move(caller)), etcd_(caller_.get_executor()) {}
+  explicit Relay(net::Stream caller)
+      : caller_(std::move(caller)), etcd_(caller_.get_executor()), unanswered_(caller_.get_executor()) {}
 
   void start(const Local::endpoint& socket) {
     net::probe_when_idle(caller_, kProbeAfter);
@@ -37,16 +41,29 @@ class Relay : public std::enable_shared_from_this<Relay> {
     ErrorCode ignored;
     caller_.lowest_layer().close(ignored);
     etcd_.close(ignored);
+    unanswered_.cancel();
   }
 
  private:
   using Tray = std::array<char, 16 * kKiB>;
+
+  // Only a connection's first request is watched, since later bytes may be anything.
+  void watch_for_answer(bool inward, std::string_view bytes) {
+    const bool is_first = !std::exchange(has_begun_, true);
+    if (!inward) return void(unanswered_.cancel());
+    if (!is_first || !bytes.starts_with("GET ")) return;
+    unanswered_.expires_after(kTimeToAnswerGet);
+    unanswered_.async_wait([this, self = shared_from_this()](ErrorCode cancelled) {
+      if (!cancelled) close();
+    });
+  }
 
   template <class From, class To>
   void copy(From& from, To& to, Tray& tray) {
     from.async_read_some(
         asio::buffer(tray), [&, self = shared_from_this()](ErrorCode problem, std::size_t size) {
           if (problem) return close();
+          watch_for_answer(&tray == &inward_, {tray.data(), size});
           asio::async_write(to, asio::buffer(tray, size), [&, self](ErrorCode unsent, std::size_t) {
             unsent ? close() : copy(from, to, tray);
           });
@@ -55,6 +72,8 @@ class Relay : public std::enable_shared_from_this<Relay> {
 
   net::Stream caller_;
   Local::socket etcd_;
+  asio::steady_timer unanswered_;
+  bool has_begun_ = false;
   Tray inward_, outward_;
 };
 

@@ -19,9 +19,9 @@ constexpr Seconds kTick{0.5};
 constexpr Seconds kComplainEvery{10};
 constexpr Seconds kEarlyExit{30};
 constexpr Index kEarlyExitsThatCondemn = 3;
-// etcd has room for one learner. One that has not even started in this time, or has not caught up in
-// the longer one, is taken for dead; if it is not, it simply asks again.
-constexpr Seconds kLearnerStarts{20};
+// etcd has room for one learner. One whose supervisor has been silent for this time, or that has not caught
+// up in the longer one, is taken for dead; if it is not, it simply asks again.
+constexpr Seconds kLearnerFallsSilent{20};
 constexpr Seconds kLearnerCatchesUp{120};
 
 std::vector<VoterWitness::Peer> peers_of(const NodeConfig& config) {
@@ -44,6 +44,7 @@ VoterSupervisor::VoterSupervisor(EventLoop& loop, const NodeConfig& config, Rpc&
     : loop_(loop),
       config_(config),
       self_(own_voter(config).value()),
+      rpc_(rpc),
       disk_(disk),
       transport_(transport),
       members_(transport, config),
@@ -182,18 +183,25 @@ void VoterSupervisor::leave_cluster() {
 
 pb::etcd::AddMemberReply VoterSupervisor::become_learner() {
   std::uint64_t in_the_way = 0;
-  Instant since;
+  Instant since, heard_at;
   for (;; sleep_for(kTick)) {
     const auto members = members_.list();
     const auto learner = std::ranges::find(members, true, &pb::etcd::Member::learner);
     if (learner == members.end()) return members_.add_learner(peer_url(self_, config_.tls));
-    if (std::exchange(in_the_way, learner->id()) != learner->id()) since = now();
-    if (is(*learner, self_) ||
-        now() - since > (learner->name().empty() ? kLearnerStarts : kLearnerCatchesUp)) {
+    if (std::exchange(in_the_way, learner->id()) != learner->id()) since = heard_at = now();
+    if (supervisor_answers(*learner)) heard_at = now();
+    if (is(*learner, self_) || now() - heard_at > kLearnerFallsSilent || now() - since > kLearnerCatchesUp) {
       probe("control.learner_evicted");
       members_.remove(learner->id());
     }
   }
+}
+
+// That etcd has not started says nothing: it first waits for each voter that is frozen.
+bool VoterSupervisor::supervisor_answers(const pb::etcd::Member& member) {
+  const auto voter = std::ranges::find_if(config_.voters, [&](const auto& each) { return is(member, each); });
+  return voter != config_.voters.end() &&
+         rpc_.call<pb::VoterState>(supervisor_address(*voter), pb::VoterState(), 4 * kTick).ok();
 }
 
 void VoterSupervisor::win_vote(std::uint64_t id) {

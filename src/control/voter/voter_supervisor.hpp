@@ -27,6 +27,7 @@ class VoterSupervisor {
   void replace();
   void leave_cluster();
   pb::etcd::AddMemberReply become_learner();
+  bool supervisor_answers(const pb::etcd::Member& member);
   void win_vote(std::uint64_t id);
   void launch(std::vector<VoterConfig> members, bool joining);
   bool is(const pb::etcd::Member& member, const VoterConfig& voter) const;
@@ -35,6 +36,7 @@ class VoterSupervisor {
   EventLoop& loop_;
   const NodeConfig& config_;
   VoterConfig self_;
+  Rpc& rpc_;
   Disk& disk_;
   EtcdTransport& transport_;
   EtcdMembers members_;
