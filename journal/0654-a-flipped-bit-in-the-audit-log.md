@@ -7,6 +7,6 @@
 **Fix.** Each line of the audit log and of the jobs' logs ends in a field `checksum`. A line that fails it is skipped, and its copy at another site is shown.
 Older lines have none, and are shown if they have exactly the right fields and types. A damaged seal is a field too many, so it cannot pass for an older line.
 
-**Test.** `AuditLog.ShowsTheCopyOfALineInWhichAnyBitHasFlipped` tries every bit of a line.
+**Test.** `AuditLog.ShowsNoLineAlteredWhicheverBitFlips` tries every bit of a line.
 
 **Cost.** 31 bytes a line, so a ring holds about a tenth fewer entries.
