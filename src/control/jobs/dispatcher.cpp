@@ -131,6 +131,9 @@ bool Dispatcher::run_until_ended_or_paused(const Admission& admission) {
   const std::string& job_id = admission.job_id;
   for (Index errors = 0;;) {
     const Status outcome = run_job_(admission);
+    // An ending is for ever, so a hint will do, and the next job starts sooner.
+    if (const auto hint = outcome ? jobs_.peek(job_id) : outcome.error(); hint && has_ended(hint->state()))
+      return true;
     const auto job = jobs_.get(job_id);
     if (job ? has_ended(job->state()) : job.error().code == Code::not_found) return true;
     if (job && (is_paused(job.value()) || waits_for_dense_allocation(job.value()))) return false;
