@@ -110,9 +110,7 @@ CrossCheck::Verdict CrossCheck::judge(std::size_t source, const std::vector<Read
   // To etcd, any other revision would mean the latest.
   if (answer.revision <= 0) return Verdict::unconfirmed;
   const Index all = std::ssize(voters_);
-  Instant began = now();
-  const Instant ask_all_at = began + patience;
-  bool was_paused = false;
+  const Instant began = now(), ask_all_at = began + patience;
   Poll poll(*this, source, reads, answer, deadline);
   while (poll.count(agrees) < needed()) {
     if (poll.count(differs) >= needed()) {
@@ -123,13 +121,7 @@ CrossCheck::Verdict CrossCheck::judge(std::size_t source, const std::vector<Read
     if (now() >= deadline || (is_refused && now() - began > kTimeToCatchUp)) return Verdict::unconfirmed;
     const bool is_patient = now() < ask_all_at;
     poll.ask(is_patient ? needed() : all);
-    const Instant until = is_patient ? std::min(ask_all_at, deadline) : deadline;
-    poll.await_news(until);
-    // A pause of this process says nothing of the voters.
-    if (now() > until + kShortestTimeout && !std::exchange(was_paused, true)) {
-      began = now();
-      deadline = std::max<Instant>(deadline, now() + kShortestTimeout);
-    }
+    poll.await_news(is_patient ? std::min(ask_all_at, deadline) : deadline);
   }
   std::ranges::stable_partition(order_, [&](std::size_t voter) { return poll.stance(voter) == agrees; });
   return Verdict::confirmed;

@@ -208,7 +208,8 @@ class EtcdClient final : public KeyValue {
   using IsTrue = std::function<bool(std::size_t voter, const Outcome& answer, Instant deadline)>;
   Result<Outcome> ask_until_answered(const pb::etcd::Txn& request, std::optional<Instant>& prompt_at,
                                      const IsTrue& is_true = {}) {
-    const Instant deadline = now() + kTimeout;
+    Instant deadline = now() + kTimeout;
+    bool was_paused = false;
     const auto inbox = std::make_shared<Inbox>();
     const RetryPolicy& policy = policy_after(prompt_at);
     const auto order = most_promising_first(policy);
@@ -233,6 +234,9 @@ class EtcdClient final : public KeyValue {
         }
         if (!answer && answer.error().code == Code::invalid) return answer;
         complaint = answer ? "too few voters confirm an answer" : answer.error().message;
+        // An answer that lay unconfirmed through a pause of this process says nothing of the voters.
+        if (answer && now() > deadline + kProbeTimeout && !std::exchange(was_paused, true))
+          deadline = now() + kTimeout;
         if (answer && now() >= deadline) break;
       }
       probe("control.voter_failed_over");
