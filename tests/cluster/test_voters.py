@@ -237,7 +237,8 @@ def test_voters_with_flipped_bits_are_not_believed_and_are_replaced(new_cluster:
     wait_until(both_are_replaced, "the damaged voters to be replaced")
     assert replaced(cluster, before) == set(damaged)
     for voter in damaged:
-        assert b"job/hiddeo" in Path(cluster.node(voter).data_dir, "damaged-etcd/1/member/snap/db").read_bytes()
+        kept = Path(cluster.node(voter).data_dir, "damaged-etcd/1/member/snap/db")
+        assert b"job/hiddeo" in kept.read_bytes()
         assert b"job/hiddeo" not in database(cluster, voter).read_bytes()
 
 
@@ -252,7 +253,7 @@ def test_a_leader_whose_database_is_damaged_while_it_runs_is_replaced(new_cluste
     start = b"\x0a\x07altered\x12\x05admin\x18"
 
     def is_set_aside() -> bool:
-        """etcd may move the record to another page just as we write, so the bit is flipped again and again."""
+        """etcd may move the record to another page just as we write, so the bit is flipped each time."""
         with suppress(FileNotFoundError, AssertionError):
             overwrite(database(cluster, victim), start + b"\x03", start + b"\x02")
         for worker in cluster.workers(cluster.node(victim).site):
