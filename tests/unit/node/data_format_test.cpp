@@ -88,6 +88,7 @@ TEST_F(SolvedJob, IsServedFromAnEarlierFormatButNothingIsWrittenWhileAnEarlierWo
     const auto latest_write = [&] {
       control::Revision latest = 0;
       for (const control::Entry& entry : cluster.etcd.entries({"a", "z"})) {
+        if (entry.key.starts_with(control::kReceipts.prefix)) continue;  // which no earlier release reads
         if (entry.key != control::kBeats.key("earlier")) latest = std::max(latest, entry.modified);
       }
       return latest;
