@@ -243,3 +243,40 @@ def test_a_document_that_would_be_costly_to_parse_is_refused(cluster: Cluster) -
     for body in keys, b"[" + b"{}," * 5_000_000 + b"0]", b"[" + b"0," * 8_000_000 + b"0]":
         reply = cluster.request("PUT", "/v1/jobs/costly", body)
         assert (reply.status, reply.json["message"]) == (400, "the body has too many entries")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 30: parsed documents are in no pool")
+def test_padded_documents_in_a_crowd_fit_a_small_worker(new_cluster: NewCluster) -> None:
+    cluster = new_cluster(workers=4)
+    greedy, worker = cluster.add_user("greedy"), cluster.node(VIA)
+    before, over = memory_of(worker, "VmHWM"), threading.Event()
+    padding = b",".join(260_000 * [b'""'])
+
+    def open_again(n: int) -> None:
+        """Each changes the job's record, so they queue for it."""
+        for _ in range(10):
+            if over.is_set():
+                return
+            with suppress(TimeoutError):
+                greedy.request("PUT", "/v1/jobs/one", b'{"n":%d,"unused":[%b]}' % (n, padding), via=VIA)
+            if memory_of(worker, "VmHWM") - before >= 400 * MIB:
+                over.set()
+
+    with ThreadPoolExecutor(64) as pool:
+        list(pool.map(open_again, range(1, 65)))
+    assert memory_of(worker, "VmHWM") - before < 400 * MIB
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 31: one document takes the reserve")
+def test_two_users_slow_documents_hold_up_no_third(attack: Attack) -> None:
+    accomplice = attack.cluster.add_user(f"accomplice{secrets.token_hex(4)}")
+    for user in attack.greedy, attack.greedy, accomplice:
+        slow = attack.send("PUT /v1/jobs/a", 16 * MIB, token=user.token, expect=True)
+        slow.settimeout(20)
+        with suppress(TimeoutError):
+            slow.recv(4096)  # once it has its place in the pool
+        attack.trickle([slow], 65536 * b" ")
+    answered = False
+    with suppress(TimeoutError):
+        answered = attack.honest.request("PUT", "/v1/jobs/a", {"n": 0}, via=VIA, timeout_s=10).status == 400
+    assert answered

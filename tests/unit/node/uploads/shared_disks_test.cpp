@@ -1,0 +1,271 @@
+// What one upload must not be able to do to the disks that all users share.
+
+#include "control/accounts/account_edits.hpp"
+#include "core/api/job_id.hpp"
+#include "tests/unit/node/cluster.hpp"
+#include "tests/world/expected_failure.hpp"
+
+namespace farsolve::node {
+namespace {
+
+using world::eventually;
+
+constexpr Index kOrder = 640;
+// Nine times as long as an idle claim may hold up others.
+constexpr Seconds kPatience{90};
+
+class SharedDisks : public testing::Test {
+ protected:
+  explicit SharedDisks(Index workers_per_site = 2) : cluster(1, workers_per_site) {
+    cluster.settings.upload_expiry_s = 300;
+    for (const char site : {'a', 'b', 'c', 'd'}) {
+      for (Index i = 1; i <= workers_per_site; ++i) workers.push_back(fmt::format("{}{}", site, i));
+    }
+  }
+
+  void resize_disks(double shares) {
+    const double share = double(kOrder * kOrder * kNumberBytes) / double(workers.size());
+    for (const std::string& name : workers)
+      cluster.world.node(name).drive().set_capacity(Bytes(shares * share));
+  }
+
+  Bytes used() {
+    Bytes sum = 0;
+    for (const std::string& name : workers) sum += cluster.world.node(name).drive().used();
+    return sum;
+  }
+
+  void give_ann_a_quota(Bytes quota) {
+    const auto edit = [&](pb::Accounts& accounts) {
+      control::enrol(accounts, "ann").set_max_stored_bytes(quota);
+    };
+    cluster.at("a1", [&](Worker& worker) { return worker.accounts().change(edit); }).value();
+    const auto knows = [&](Worker& worker) {
+      return Result(worker.table().owner("ann/job").max_stored_bytes() == quota);
+    };
+    for (const std::string& name : workers)
+      ASSERT_TRUE(eventually([&] { return cluster.at(name, knows).value(); }));
+  }
+
+  Result<UploadPlan> create(const std::string& id, const Shape& shape, const std::string& matrix_of = {},
+                            Sender sender = {}) {
+    return cluster.at("a1", [&](Worker& worker) {
+      return worker.uploads().create(id, shape, matrix_of, owner_of(id), {}, sender);
+    });
+  }
+
+  Status put(const Part& part) {
+    return cluster.at("a1", [&](Worker& worker) { return worker.uploads().put_matrix_part(part); });
+  }
+
+  Status put_pieces(const std::string& id, Index n, const std::vector<PieceRecord>& records) {
+    const Buffer body = PieceRecord::join(records);
+    return cluster.at("a1", [&](Worker& worker) { return worker.uploads().put_pieces({id, {n}}, body); });
+  }
+
+  void erase(const std::string& id) {
+    cluster.at("a1", [&](Worker& worker) { return worker.jobs().erase(id); }).value();
+  }
+
+  // As a client waits for room.
+  static testing::AssertionResult succeeds_in_time(const std::function<void()>& attempt) {
+    for (const Instant start = now();; sleep_for(Seconds(3))) {
+      const Status outcome = capture(attempt);
+      if (outcome) return testing::AssertionSuccess();
+      if (now() - start > kPatience) return testing::AssertionFailure() << outcome.error().message;
+    }
+  }
+
+  testing::AssertionResult is_taken(const System& system) {
+    return succeeds_in_time([&] {
+      create(system.submission.job_id, system.submission.shape).value();
+      cluster.upload("a1", system).value();
+      cluster.commit("a1", system).value();
+    });
+  }
+
+  // Those columns of a part.
+  static PieceRecord piece_of(const Part& part, Index first, Index end) {
+    MatrixPiece piece = MatrixPiece::whole(part.shape.parts(), part.index);
+    piece.columns = StridedRange::consecutive(first, end - first);
+    const Buffer bytes = Buffer::allocate(PieceRecord::size_of(piece, pb::FLOAT64));
+    double* to = bytes.as<double>().data() + PieceRecord::kHeaderSize / kNumberBytes;
+    for (Index i = 0; i < piece.rows; ++i)
+      to = std::copy_n(&part.bytes.as<double>()[i * part.shape.n + first], end - first, to);
+    return PieceRecord::seal(piece, bytes);
+  }
+
+  Status put_columns(const System& system, Index first, Index end) {
+    std::vector<PieceRecord> records;
+    for (const Part& part : system.parts) records.push_back(piece_of(part, first, end));
+    return put_pieces(system.submission.job_id, system.submission.shape.n, records);
+  }
+
+  std::vector<std::string> workers;
+  const System small{"bob/small", 50, 1};
+  Cluster cluster;
+};
+
+// A worker that refuses pieces is taken for a full disk, which stops every later upload as well.
+TEST(StagedPieces, OneUsersTinyPiecesLeaveRoomForAnotherUsers) {
+  constexpr Index kAtOnce = 65'536;
+  // Single entries of part 0. Their digests only have to differ.
+  const auto crumbs = [](Index n, Index count) {
+    std::string records;
+    for (Index i = 0; i < count; ++i) {
+      const MatrixPiece piece{i % 63, 1, StridedRange::consecutive(i / 63, 1)};
+      records += fmt::format("{:032}", i);
+      records.append(reinterpret_cast<const char*>(&piece), sizeof piece).append(kNumberBytes, '\0');
+    }
+    return PieceRecord::split(Buffer::copy_of(records), {n});
+  };
+  world::World world;
+  world::Node& node = world.add_node("a1", "a");
+  world.run([&] {
+    node.run([&] {
+      StagedPieces staged(node.runtime(), node.disk());
+      const auto add = [&](const std::string& id, Index n, Index count) {
+        return capture([&] { staged.add({id, {n}}, crumbs(n, count)); });
+      };
+      add("ann/job", 2200, kAtOnce).value();
+      for (Index i = 1; i < StagedPieces::kMostOfAll / kAtOnce; ++i)
+        std::ignore = add("ann/job", 2200 - i, kAtOnce);
+      const Status added = add("bob/job", 2200, 1);
+      EXPECTED_TO_FAIL("bug 31: one user can have all the pieces that a worker lists",
+                       EXPECT_TRUE(added) << added.error().message);
+    });
+  });
+}
+
+TEST_F(SharedDisks, AWaitingUploadThatSendsNothingHoldsUpNoOtherUser) {
+  resize_disks(7.5);
+  cluster.run([&] {
+    create("ann/first", {kOrder}).value();
+    ASSERT_FALSE(create("ann/second", {kOrder}));
+    erase("ann/first");
+    Scope ann;
+    ann.spawn([&] {
+      const auto touch = [](Worker& worker) { return worker.uploads().assemble("ann/second"); };
+      for (;; sleep_for(Seconds(2))) std::ignore = cluster.at("a1", touch);
+    });
+    EXPECTED_TO_FAIL("bug 31: a waiting upload is never passed",
+                     EXPECT_TRUE(is_taken(System("bob/job", kOrder, 1))));
+  });
+}
+
+TEST_F(SharedDisks, PiecesCountAgainstTheQuota) {
+  constexpr Bytes kQuota = 400'000;
+  cluster.run([&] {
+    give_ann_a_quota(kQuota);
+    const Bytes before = used();
+    create("ann/hoard", {210}).value();
+    for (Index n = 210; n > 205 && create("ann/hoard", {n}); --n) {
+      for (int copy = 1; copy <= 8; ++copy) std::ignore = put_columns(System("ann/hoard", n, copy), 0, n - 1);
+    }
+    // Three times the charge, in up to four copies, and as much again to spare.
+    eventually([&] { return used() - before <= 24 * kQuota; }, kPatience);
+    EXPECTED_TO_FAIL("bug 32: pieces are not counted", EXPECT_LE(used() - before, 24 * kQuota));
+  });
+}
+
+TEST_F(SharedDisks, OpenUploadsKeepNoMoreMatricesThanTheQuotaHolds) {
+  constexpr Index kSmaller = 320;
+  resize_disks(7.5);
+  cluster.run([&] {
+    give_ann_a_quota(1'000'000);
+    std::vector<std::string> pinned;
+    const auto ask_for = [&](const std::string& id) { return create(id + "-again", {kSmaller}, id); };
+    Scope ann;
+    ann.spawn([&] {
+      for (;; sleep_for(Seconds(2))) {
+        for (const std::string& id : std::vector(pinned)) std::ignore = ask_for(id);
+      }
+    });
+    while (pinned.size() < 12) {
+      const std::string id = fmt::format("ann/{}", pinned.size());
+      if (!is_taken(System(id, kSmaller, 1))) {
+        std::ignore = cluster.at("a1", [&](Worker& worker) { return worker.jobs().erase(id); });
+        break;
+      }
+      cluster.result("a1", id).value();
+      if (!ask_for(id)) break;
+      pinned.push_back(id);
+    }
+    EXPECTED_TO_FAIL("bug 32: an open upload keeps a matrix that it is not charged for",
+                     EXPECT_TRUE(is_taken(System("bob/job", kOrder, 1))) << pinned.size() << " are kept");
+  });
+}
+
+TEST_F(SharedDisks, ADeletedJobsPartsAreCollectedThoughTheyArePolled) {
+  const Shape shape{64, 2000};
+  const Buffer b = Buffer::copy_of(std::string(shape.rhs_size(), '\1'));
+  const Part rhs{"ann/job", shape, 0, sha256(b.view()), b};
+  cluster.run([&] {
+    const Bytes before = used();
+    create("ann/job", shape).value();
+    cluster.at("a1", [&](Worker& worker) { return worker.uploads().put_rhs_part(rhs); }).value();
+    erase("ann/job");
+    Scope ann;
+    ann.spawn([&] {
+      const auto poll = [](Worker& worker) { return worker.uploads().stored_parts("ann/job"); };
+      for (;; sleep_for(Seconds(1))) std::ignore = cluster.at("b1", poll);
+    });
+    eventually([&] { return used() - before < b.size(); }, kPatience);
+    EXPECTED_TO_FAIL("bug 32: each poll puts off the collection", EXPECT_LT(used() - before, b.size()));
+  });
+}
+
+TEST_F(SharedDisks, AnAbandonedUploadsPartsMakeWayForOtherDataUnderItsId) {
+  const System abandoned("ann/job", kOrder, 1), corrected("ann/job", kOrder, 2);
+  resize_disks(7);
+  cluster.run([&] {
+    create("ann/job", {kOrder}).value();
+    for (const Part& part : std::span(abandoned.parts).first(abandoned.parts.size() - 1)) put(part).value();
+    EXPECTED_TO_FAIL("bug 35: the abandoned parts are kept as the new upload's own",
+                     EXPECT_TRUE(is_taken(corrected)));
+  });
+}
+
+TEST_F(SharedDisks, AJobWhoseParityNoLongerFitsHoldsUpNoOtherUser) {
+  System large("ann/large", kOrder, 1);
+  large.submission.rereadable = true;
+  cluster.settings.defer_parity_from_n = kOrder;
+  resize_disks(4.5);
+  cluster.run([&] {
+    create("ann/large", {kOrder}, {}, {.rereadable = true}).value();
+    for (const Part& part : large.parts) put(part).value();
+    cluster.at("a1", [&](Worker& worker) { return worker.uploads().put_rhs_part(large.rhs); }).value();
+    for (const char* name : {"d1", "d2"}) cluster.world.node(name).crash();
+    std::ignore = cluster.commit("a1", large);
+    EXPECTED_TO_FAIL("bug 35: the first in line never gives up its room", EXPECT_TRUE(is_taken(small)));
+  });
+}
+
+// With so few, the pieces of several parts share a file, as those of a large matrix do anywhere.
+class FourSharedDisks : public SharedDisks {
+ protected:
+  FourSharedDisks() : SharedDisks(1) {}
+};
+
+TEST_F(FourSharedDisks, AMatrixThatWasGrantedRoomCanComeInPieces) {
+  System system("ann/job", kOrder, 1);
+  system.submission.matrix_parts.reset();
+  resize_disks(3);
+  cluster.run([&] {
+    const bool granted = create("ann/job", {kOrder}).ok();
+    std::size_t sent = 0;
+    if (granted) put_columns(system, 0, kOrder - 40).value();
+    const auto send = [&] {
+      // The sender of the last columns is slow, and works down its rows.
+      for (; sent < system.parts.size(); ++sent, sleep_for(Seconds(0.5)))
+        put_pieces("ann/job", kOrder, {piece_of(system.parts[sent], kOrder - 40, kOrder)}).value();
+      cluster.at("a1", [&](Worker& worker) { return worker.uploads().put_rhs_part(system.rhs); }).value();
+      cluster.commit("a1", system).value();
+    };
+    EXPECTED_TO_FAIL("bug 35: the pieces fill the room that their parts need",
+                     EXPECT_TRUE(granted ? succeeds_in_time(send) : testing::AssertionSuccess()));
+  });
+}
+
+}  // namespace
+}  // namespace farsolve::node
