@@ -4,6 +4,8 @@
 
 #include <ranges>
 
+#include "tests/world/expected_failure.hpp"
+
 namespace farsolve::scheduler {
 namespace {
 
@@ -186,6 +188,22 @@ TEST_F(Schedule, JobsThatFitTogetherOnlyInFp32DoNotOverlap) {
   EXPECT_THAT(job_forecast("2").reason, HasSubstr("memory"));
   queue.erase(queue.begin());
   EXPECT_EQ(start_next(), "2");
+}
+
+// The third worker has restarted, and the other two hold its tiles.
+TEST_F(Schedule, AJobWaitsForTheMemoryThatARunningOneHasTakenSinceAFault) {
+  workers.clear();
+  for (const char* name : {"a", "b", "c"})
+    workers.push_back({.name = name, .site = name, .memory = 1600 * kMiB});
+  add("large", 16'000).outline.mutable_options()->set_panel_width(64);
+  ASSERT_EQ(start_next(), "large");
+  bring_to_step(queue[0], 5);
+  queue[0].outline.mutable_progress()->set_workers(2);
+  add("small", 4000).outline.mutable_options()->set_method(pb::LOW_RANK);
+  const std::string started = start_next();
+  EXPECTED_TO_FAIL("bug 49: a job is started where there is no memory, and then fails for good",
+                   EXPECT_TRUE(started == "none" || allocation.size() == 1)
+                       << allocation.size() << " workers");
 }
 
 TEST_F(Schedule, JobsThatWouldFitTogetherIfTheyWereRealDoNotOverlap) {

@@ -1,0 +1,179 @@
+// Acknowledged jobs on workers that have just the disk or the memory that they need.
+
+#include "control/etcd/keys.hpp"
+#include "core/api/buckets.hpp"
+#include "farsolve/control.pb.h"
+#include "scheduler/memory_model.hpp"
+#include "tests/unit/node/cluster.hpp"
+#include "tests/world/expected_failure.hpp"
+
+namespace farsolve::node {
+namespace {
+
+using world::eventually;
+
+constexpr Index kOrder = 1024;
+constexpr Bytes kMatrixSize = kOrder * kOrder * kNumberBytes, kShare = kMatrixSize / 8;
+
+// Each right-hand side is a multiple of the example's.
+System with_right_hand_sides(System system, Index count) {
+  const Shape shape{system.submission.shape.n, count};
+  const Buffer b = Buffer::allocate(shape.rhs_size());
+  for (Index i = 0; i < shape.n * count; ++i)
+    b.as<double>()[i] = system.rhs.bytes.as<double>()[i / count] * double(1 + i % count);
+  system.rhs = {system.rhs.job_id, shape, 0, sha256(b.view()), b};
+  system.submission.shape = shape;
+  system.submission.rhs_parts = {system.rhs.digest};
+  return system;
+}
+
+class TightCluster : public testing::Test {
+ protected:
+  world::Drive& drive(const char* name) { return cluster.world.node(name).drive(); }
+
+  // docs/sizing.md asks for 4.6.
+  void resize_disks(double shares) {
+    for (const char* name : kWorkers) drive(name).set_capacity(Bytes(shares * kShare));
+  }
+
+  void give_just_enough_memory() { cluster.memory = scheduler::memory_needed(kMatrixSize, 8) / 8; }
+
+  // Straight from etcd, so that it does not matter which workers are up.
+  pb::Job job(const std::string& id = "job") {
+    const auto entries = cluster.etcd.entries(control::KeyRange::only(control::kJobs.key(id)));
+    return control::decode<pb::JobRecord>(entries.at(0)).job();
+  }
+
+  void submit(const System& system) {
+    cluster.upload("a1", system).value();
+    cluster.commit("a1", system).value();
+  }
+
+  // In FP64 on all workers, and slowly.
+  void start(Index rhs_count) {
+    System system = with_right_hand_sides({"job", kOrder, 1}, rhs_count);
+    system.submission.options.set_fp64_only(true);
+    system.submission.options.set_panel_width(32);
+    submit(system);
+    cluster.world.conditions().work_time = Seconds(0.3);
+    ASSERT_TRUE(eventually([&] { return job().progress().step() > 0; }));
+  }
+
+  // Long enough for repair to do all that it will, while the job hardly moves.
+  void hold_the_job_back() {
+    sleep_for(Seconds(65));
+    ASSERT_EQ(job().progress().phase(), "factoring");
+  }
+
+  testing::AssertionResult gets_solved() {
+    cluster.world.conditions().work_time = world::Conditions().work_time;
+    eventually([&] { return control::has_ended(job().state()); }, Seconds(200));
+    if (job().state() == pb::SOLVED) return testing::AssertionSuccess();
+    return testing::AssertionFailure() << pb::JobState_Name(job().state()) << ": " << job().reason();
+  }
+
+  // Than the coordinator's.
+  std::vector<std::string> other_sites() {
+    std::vector<std::string> sites{"a", "b", "c", "d"};
+    std::erase(sites, job().coordinator().substr(0, 1));
+    return sites;
+  }
+
+  static constexpr std::array kWorkers{"a1", "a2", "b1", "b2", "c1", "c2", "d1", "d2"};
+  Cluster cluster{1};
+};
+
+TEST_F(TightCluster, RepairLeavesRoomForTheResult) {
+  resize_disks(5.5);  // five shares of A, b and x
+  cluster.run([&] {
+    start(50);
+    cluster.world.partition({other_sites().back()});
+    hold_the_job_back();
+    EXPECTED_TO_FAIL("bug 34: repair takes the room of x", EXPECT_TRUE(gets_solved()));
+  });
+}
+
+TEST_F(TightCluster, RepairLeavesRoomForTilesThatLeaveMemory) {
+  resize_disks(4.6);
+  give_just_enough_memory();
+  cluster.run([&] {
+    start(1);
+    const std::vector<std::string> sites = other_sites();
+    for (const std::string& site : {sites[0], sites[1]}) cluster.world.node(site + "2").crash();
+    hold_the_job_back();
+    cluster.world.node(sites[2] + "2").crash();
+    EXPECTED_TO_FAIL("bug 34: repair takes the room of spilled tiles", EXPECT_TRUE(gets_solved()));
+  });
+}
+
+TEST_F(TightCluster, SnapshotsLeaveRoomForTheResult) {
+  resize_disks(4.6);
+  cluster.settings.max_lost_work_s = 1;
+  cluster.run([&] {
+    start(10);
+    ASSERT_TRUE(eventually([&] { return job().progress().phase() != "factoring"; }, Seconds(2000)));
+    EXPECTED_TO_FAIL("bug 34: a job's snapshots take the room of its x", EXPECT_TRUE(gets_solved()));
+  });
+}
+
+TEST_F(TightCluster, DeletingAResultFreesDisksThatAreWhollyFull) {
+  constexpr Index kSmall = 64, kCount = 2000;
+  const auto used = [&] {
+    Bytes sum = 0;
+    for (const char* name : kWorkers) sum += drive(name).used();
+    return sum;
+  };
+  cluster.settings.cache_retention_s = 0;
+  cluster.run([&] {
+    submit(with_right_hand_sides({"job", kSmall, 1}, kCount));
+    const Bytes result_size = std::ssize(cluster.result("a1", "job").value());
+    const auto input_is_gone = [](Worker& worker) {
+      return Result(worker.store().inventory(bucket_name("rhs", "job"))->empty() &&
+                    worker.store().inventory(bucket_name("matrix", "job"))->empty() &&
+                    worker.store().inventory(bucket_name("manifest", "job"))->empty());
+    };
+    do sleep_for(Seconds(60));  // looking puts off the collection
+    while (!cluster.at("a1", input_is_gone).value());
+    for (const char* name : kWorkers) drive(name).set_taken_by_others(drive(name).space().free);
+
+    const Bytes before = used();
+    const auto erase = [](Worker& worker) { return worker.jobs().erase("job"); };
+    const Status erased = cluster.once_at("a1", erase);
+    eventually([&] { return before - used() >= result_size; }, Seconds(200));
+    EXPECTED_TO_FAIL("bug 44: delete frees nothing on full disks",
+                     EXPECT_GE(before - used(), result_size) << (erased ? "" : erased.error().message));
+  });
+}
+
+TEST_F(TightCluster, AJobThatCameDuringADrainIsSolvedOnceTheDrainIsUndone) {
+  const auto set_draining = [&](bool draining) {
+    cluster.at("a1", [&](Worker& worker) { return worker.members().set_draining("d2", draining); }).value();
+    const auto knows = [&](Worker& worker) {
+      return Result(std::ranges::any_of(worker.members().workers(), &Member::draining) == draining);
+    };
+    for (const char* name : kWorkers)
+      ASSERT_TRUE(eventually([&] { return cluster.at(name, knows).value(); }));
+  };
+  // Seven workers can hold it only compressed, which gains nothing at a smaller order.
+  constexpr Index kLarge = 4000;
+  cluster.memory = scheduler::memory_needed(kLarge * kLarge * kNumberBytes, 7) / 7 - 1;
+  cluster.settings.max_running_jobs = 1;
+  cluster.run([&] {
+    System ahead("ahead", 256, 1);
+    ahead.submission.options.set_panel_width(1);
+    const System system("job", kLarge, 1);
+    set_draining(true);
+    cluster.upload("a1", system).value();
+    cluster.world.conditions().work_time = Seconds(0.1);
+    submit(ahead);
+    cluster.commit("a1", system).value();
+    set_draining(false);
+    ASSERT_EQ(job().state(), pb::QUEUED);
+    cluster.at("a1", [](Worker& worker) { return worker.jobs().cancel("ahead"); }).value();
+    EXPECTED_TO_FAIL("bug 49: the job is judged by the memory that there was at its commit",
+                     EXPECT_TRUE(gets_solved()));
+  });
+}
+
+}  // namespace
+}  // namespace farsolve::node
