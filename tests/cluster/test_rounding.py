@@ -77,3 +77,20 @@ def test_products_are_split_by_all_of_an_attempts_workers_or_by_none(new_cluster
 
     job = cluster.solve(system, panel_width=256)
     assert [attempt["precision"] for attempt in job["attempts"]] == ["fp32"] and job["workers"] == 4
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 52: other rounding spoils the factors")
+def test_a_job_resumes_when_most_workers_of_its_rounding_crash(new_cluster: NewCluster,
+                                                               example: Example) -> None:
+    cluster = new_cluster(workers=13, settings={"least_move_gain": 1, "least_paused_share": 1})
+    if "OpenBLAS" in kernels_of(cluster, "worker1")[0]:
+        pytest.skip("this CPU runs none of our kernels")
+    restart_with(cluster, cluster.workers()[1::2], "own_kernels", 0)
+    job_id = cluster.submit(example("random", 3000), **EVERYWHERE)["id"]
+    cluster.watch(job_id, lambda job: 3 * job.get("step", 0) > 2 * job.get("steps", 0) > 0)
+    # The survivor shares its rows with worker3, so that old and replayed tiles meet in every step.
+    cluster.kill(*cluster.workers()[2::2])
+    job = cluster.watch(job_id, lambda job: job["state"] in ("solved", "failed") or len(job["attempts"]) > 1)
+    if not any(recovery["replayed_tiles"] for recovery in job["recoveries"]):
+        pytest.skip("the job ended before the crash")
+    assert [attempt["outcome"] for attempt in job["attempts"]] == ["solved"]

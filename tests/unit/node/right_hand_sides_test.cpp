@@ -2,8 +2,11 @@
 
 #include <random>
 
+#include "control/etcd/keys.hpp"
 #include "core/probe.hpp"
+#include "farsolve/control.pb.h"
 #include "tests/unit/node/cluster.hpp"
+#include "tests/world/expected_failure.hpp"
 
 namespace farsolve::node {
 namespace {
@@ -114,6 +117,33 @@ TEST_F(RightHandSides, BatchesThatAreSolvedStaySolvedWhenAWorkerCrashes) {
     EXPECT_LT(residual(cases), 1e-11);
   });
   EXPECT_EQ(probe_counts()["solve.spilled_right_hand_sides"], spilled + 1);
+}
+
+TEST_F(RightHandSides, BatchesThatWereSolvedLongAgoStaySolvedWhenTheCoordinatorCrashes) {
+  const LoadCases cases("many", 7000, pb::COMPLEX128);
+  cluster.settings.max_lost_work_s = 5;
+  run([&] {
+    submit(cases).value();
+    cluster.world.conditions().work_time = Seconds(0.5);
+    const auto look = [&] {
+      const auto entries = cluster.etcd.entries(control::KeyRange::only(control::kJobs.key("many")));
+      return control::decode<pb::JobRecord>(entries.at(0)).job();
+    };
+    const auto solved = [&] { return look().progress().solved_rhs_count(); };
+    ASSERT_TRUE(world::eventually([&] { return solved() > 0; }));
+    const Index long_ago = solved();
+    sleep_for(Seconds(2 * cluster.settings.max_lost_work_s));
+    ASSERT_LT(solved(), 7000);
+    cluster.world.node(look().coordinator()).crash();
+    cluster.world.conditions().work_time = Seconds(0.05);
+    Index least = long_ago;
+    ASSERT_TRUE(world::eventually([&] {
+      least = std::min(least, solved());
+      return look().state() == pb::SOLVED;
+    }));
+    EXPECTED_TO_FAIL("bug 50: only the coordinator has the solved right-hand sides",
+                     EXPECT_EQ(least, long_ago));
+  });
 }
 
 TEST_F(RightHandSides, DamageToThePagedOutBOrXNeitherReachesTheResultNorFailsTheJob) {

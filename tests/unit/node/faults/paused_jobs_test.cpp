@@ -7,6 +7,7 @@
 #include "job/worker/dense/factors.hpp"
 #include "lu/dense/exchange/piece.hpp"
 #include "tests/unit/node/cluster.hpp"
+#include "tests/world/expected_failure.hpp"
 
 namespace farsolve::node {
 namespace {
@@ -257,6 +258,27 @@ TEST_P(Life, AJobThatKillsItsCoordinatorsIsSetAsideAndRetriedEverMoreRarely) {
     EXPECT_FALSE(eventually([&] { return job().state() == pb::RUNNING; }, Seconds(200))) << "five are down";
     cluster.world.node(job().recent_coordinators(0).worker()).restart();
     EXPECT_TRUE(gets_solved());
+  });
+}
+
+// Snapshots keep the lost work within its budget only if no more than half of the tiles are lost.
+TEST_P(Life, AJobThatIsSetAsideLosesOnlyTheWorkOfTheWorkersThatCrashed) {
+  cluster.run([&] {
+    start();
+    Index tiles = 0, killed = 0;
+    const auto count_tiles = [&](Worker& worker) {
+      worker.solver().inspect([&](const job::HeldFactors& factors, Epoch) {
+        tiles = dynamic_cast<const job::Factors&>(factors).shard.layout.tiles();
+      });
+      return Status();
+    };
+    cluster.at("a1", count_tiles).value();
+    ASSERT_GT(tiles, 0);
+    kill_each_coordinator_as_it_refines(killed);
+    ASSERT_TRUE(gets_solved());
+    const pb::Recovery last = *job().recoveries().rbegin();
+    EXPECTED_TO_FAIL("bug 51: the survivors drop their tiles",
+                     EXPECT_LE(last.replayed_tiles() - last.restored_tiles(), tiles / 2) << last.cause());
   });
 }
 
