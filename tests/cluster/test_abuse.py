@@ -158,6 +158,20 @@ def test_strangers_costliest_heads_in_a_crowd_fit_a_small_worker(new_cluster: Ne
         assert memory_of(worker, "VmHWM") - before < 400 * 100_000
 
 
+@pytest.mark.usefixtures("many_descriptors")
+def test_a_hello_that_says_it_is_large_gets_no_room(new_cluster: NewCluster) -> None:
+    cluster = new_cluster(workers=4, memory_cap_mb=1024)
+    worker = cluster.node(VIA)
+    before = memory_of(worker, "VmHWM")
+    host, port = worker.api_address.rsplit(":", 1)
+    with ExitStack() as crowd:
+        strangers = [crowd.enter_context(socket.create_connection((host, int(port)))) for _ in range(600)]
+        for stranger in strangers:
+            stranger.sendall(bytes.fromhex("160301 0004 01020000"))  # a record of TLS: 128 KiB will follow
+        wait_until(lambda: all(map(is_closed, strangers)), "the worker to hang up", timeout_s=60)
+        assert memory_of(worker, "VmHWM") - before < 600 * 80_000
+
+
 def test_bodies_that_are_just_fast_enough_hold_up_no_other_user(attack: Attack) -> None:
     digest = hashlib.sha256().hexdigest()
     lines = [f"PUT /v1/jobs/a/rhs/0?n=1&sha256={digest}", "PUT /v1/jobs/a"]

@@ -57,6 +57,7 @@ Session::Session(const Context& context, int socket, const std::string& dialled_
   require(ssl_ && bio, "there is memory for a connection");
   BIO_set_data(bio, this);
   SSL_set_bio(ssl_, bio, bio);
+  SSL_set_max_cert_list(ssl_, kLargestHandshake);
   if (dialled_host.empty()) {
     SSL_set_accept_state(ssl_);
     return;
@@ -75,6 +76,12 @@ Session::Step Session::shake_hands() {
     established_ = SSL_do_handshake(ssl_) == 1;
     if (established_) break;
     if (!starved_) return hindrance();
+    // OpenSSL has made room for whatever a hello says its size is. An honest one comes whole, in one record.
+    if (SSL_get_state(ssl_) == TLS_ST_SR_CLNT_HELLO) {
+      SSL_clear(ssl_);
+      problem_ = {SSL_R_EXCESSIVE_MESSAGE_SIZE, kObjections};
+      break;
+    }
     if (const Step sent = flush(); sent.need != Need::nothing || sent.problem) return sent;
     if (received_ >= kLargestHandshake) return {.problem = {SSL_R_EXCESSIVE_MESSAGE_SIZE, kObjections}};
     receive(kLargestHandshake - received_);
