@@ -14,3 +14,11 @@ of a majority of the workers, in a majority of the sites. Until it can, it serve
 
 **Cost.** 8 bytes in the accounts for each revocation, for ever, so a cluster issues no more tokens after 65,536 revocations. Earlier releases kept no trace of most tokens that they revoked, so those cannot be retired now:
 [the upgrade](../docs/upgrading.md) says what to check.
+
+## What an independent attack found
+
+- A `recover` that did without every worker that knew of a revocation undid it for good: its copy has the higher version, and they took that when they returned.
+  A worker now keeps its own revocations in whatever copy it takes, and writes them to etcd. Until one of those workers is back, nothing that runs knows of the revocation, so no protocol can refuse the token.
+  Test: `Users.ARecoveryWithoutTheWorkersThatKnowOfARevocationUndoesItOnlyUntilOneIsBack`. It costs each worker one reading of etcd at its start.
+- A worker that had compared its copy after one rebuild, and got no request afterwards, did not compare it after the next. Test: `Users.AWorkerComparesItsCopyAfterEachRebuild`.
+- A user who is no admin still got 200 for revoking a malformed id, or another user's. Test: `test_a_users_own_revocation_does_not_succeed_in_vain`.

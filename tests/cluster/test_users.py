@@ -83,6 +83,16 @@ def test_no_file_of_a_node_revives_a_token_or_makes_it_the_first_admins(new_clus
     wait_until(lambda: not any(map(holder, tokens)), "every token to be refused", timeout_s=30)
 
 
+def test_a_users_own_revocation_does_not_succeed_in_vain(cluster: Cluster) -> None:
+    (name, user), (_, other) = new_user(cluster), new_user(cluster)
+    own, others = (hashlib.sha256(each.token.encode()).hexdigest() for each in (user, other))
+    for mistake in own, own[:11], others[:12]:
+        assert cluster.request("DELETE", f"/v1/users/{name}/tokens/{mistake}", token=user.token).status == 400
+    for valid in 12 * "0", own[:12]:
+        assert cluster.request("DELETE", f"/v1/users/{name}/tokens/{valid}", token=user.token).status == 200
+    assert (user.run("list").code, other.run("list").code) == (NOT_ALLOWED, 0)
+
+
 def test_two_users_solve_different_systems_under_one_id(cluster: Cluster, example: Example) -> None:
     (_, ann), (_, bob) = new_user(cluster), new_user(cluster)
     systems = {ann: example("random", 60, 1), bob: example("random", 60, 2)}

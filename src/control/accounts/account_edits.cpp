@@ -1,6 +1,7 @@
 #include "control/accounts/account_edits.hpp"
 
 #include <algorithm>
+#include <set>
 
 #include "core/api/job_id.hpp"
 #include "core/api/token.hpp"
@@ -75,6 +76,20 @@ Status check_user_name(const std::string& name) {
 bool is_retired(const pb::Accounts& accounts, const Digest& token) {
   return std::ranges::any_of(accounts.retired(),
                              [&](const std::string& start) { return token.starts_with(start); });
+}
+
+bool retire_too(pb::Accounts& accounts, const pb::Accounts& other) {
+  if (std::ranges::equal(accounts.retired(), other.retired())) return false;
+  std::set<std::string> known(accounts.retired().begin(), accounts.retired().end());
+  const int before = accounts.retired_size();
+  for (const std::string& start : other.retired()) {
+    if (!known.insert(start).second) continue;
+    accounts.add_retired(start);
+    for (pb::User& user : *accounts.mutable_users())
+      erase_where(*user.mutable_tokens(),
+                  [&](const pb::Token& token) { return token.sha256().starts_with(start); });
+  }
+  return accounts.retired_size() > before;
 }
 
 pb::User& enrol(pb::Accounts& accounts, const std::string& name) {

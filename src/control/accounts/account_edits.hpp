@@ -14,6 +14,8 @@ inline constexpr char kEveryone[] = "everyone";
 Status check_user_name(const std::string& name);
 // Whether the token with this digest was ever revoked, alone or with its user.
 bool is_retired(const pb::Accounts& accounts, const Digest& token);
+// Revokes what the other copy has revoked. Returns whether any of that was news.
+bool retire_too(pb::Accounts& accounts, const pb::Accounts& other);
 
 // Adds the user if need be.
 pb::User& enrol(pb::Accounts& accounts, const std::string& name);

@@ -57,6 +57,7 @@ Accounts::Accounts(Runtime& runtime, Rpc& rpc, KeyValue& etcd, Disk& disk, Membe
     saved.Clear();
   adopt(saved);
   saved_version_ = saved.version();
+  unlisted_revocations_ = !saved.retired().empty();
   services_ = {rpc.serve<pb::SaveAccounts, pb::AccountsSaved>([this](const pb::SaveAccounts& news, Buffer) {
                  adopt(news.accounts());
                  save().value();
@@ -169,19 +170,27 @@ Status Accounts::recover(const std::vector<std::string>& witnesses) {
 // A rebuilt etcd is given this copy at once, so that workers with empty disks know who may recover.
 void Accounts::follow() {
   for (;; sleep_for(kFollowInterval)) {
+    if (compared_ && !members_.quorum().recovering) compared_ = false;
     const Index listed = members_.accounts_version();
-    if (listed != accounts_.version()) {
+    if (listed != accounts_.version() || unlisted_revocations_) {
       const Quorum quorum = members_.quorum();
-      if (quorum.etcd_answers && (listed > accounts_.version() || quorum.recovering))
+      if (quorum.etcd_answers && (listed > accounts_.version() || quorum.recovering || unlisted_revocations_))
         std::ignore = catch_up();
     }
     std::ignore = save();
   }
 }
 
+// The later copy counts, with the revocations of both: a recovery may have done without all who knew of one.
 void Accounts::adopt(const pb::Accounts& accounts) {
-  if (!accounts_.users().empty() && accounts.version() <= accounts_.version()) return;
-  accounts_ = accounts;
+  if (accounts_.users().empty() || accounts.version() > accounts_.version()) {
+    const pb::Accounts earlier = std::exchange(accounts_, accounts);
+    unlisted_revocations_ = retire_too(accounts_, earlier);
+  } else if (retire_too(accounts_, accounts)) {
+    unlisted_revocations_ = true;
+  } else {
+    return;
+  }
   add_founder(accounts_, founding_token_);
   callers_.clear();
   for (const pb::User& user : accounts_.users()) {
@@ -207,7 +216,9 @@ void Accounts::rewrite(const std::function<void(pb::Accounts&)>& edit) {
     adopt(listed);
     pb::Accounts draft = accounts_;
     edit(draft);
-    if (draft.SerializeAsString() != accounts_.SerializeAsString()) {
+    pb::Accounts completed = listed;
+    unlisted_revocations_ = listed.version() >= known && retire_too(completed, accounts_);
+    if (unlisted_revocations_ || draft.SerializeAsString() != accounts_.SerializeAsString()) {
       draft.set_version(draft.version() + 1);
     } else if (listed.version() >= known) {
       return;

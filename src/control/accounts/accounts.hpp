@@ -68,6 +68,7 @@ class Accounts {
   std::map<Digest, Caller> callers_;
   Index spread_version_ = 0;
   Index saved_version_ = 0;
+  bool unlisted_revocations_ = false;  // this copy may have some that etcd's of the same version lacks
   Semaphore saving_{1};
   // Readings of etcd, which all who wait for one share.
   Semaphore reading_{1};

@@ -111,6 +111,8 @@ HttpReply Api::revoke_token(const HttpRequest& request) {
   if (!request.caller.admin && std::ranges::none_of(worker_.accounts().user(name).tokens(), is_it)) {
     worker_.accounts().catch_up().value();
     if (std::ranges::none_of(worker_.accounts().user(name).tokens(), is_it)) {
+      pb::Accounts draft = worker_.accounts().all();
+      control::revoke_token(draft, name, id);  // for its refusals
       worker_.accounts().secure().value();
       return reply_with();
     }

@@ -119,6 +119,49 @@ TEST_P(Users, AStaleWorkerThatIsAloneWithRebuiltVotersTakesNoRevokedToken) {
   });
 }
 
+TEST_P(Users, ARecoveryWithoutTheWorkersThatKnowOfARevocationUndoesItOnlyUntilOneIsBack) {
+  cluster.run([&] {
+    add("ann"), add("bob");
+    const auto stale = {"a2", "b2", "c2", "d2"}, informed = {"a1", "b1", "c1", "d1"};
+    for (const auto name : stale) cluster.world.node(name).crash();
+    sleep_for(kUntilAllIsQuiet);
+    remove("bob").value();
+    for (const auto name : informed) cluster.world.node(name).crash();
+    cluster.etcd.rebuild();
+    for (const auto name : stale) cluster.world.node(name).restart();
+    sleep_for(kUntilAllIsQuiet);
+    cluster.at("a2",
+               [](Worker& worker) {
+                 return worker.records().recover({{"a1", "b1", "c1", "d1"}});
+               })
+        .value();
+    cluster.world.node("c1").restart();
+    sleep_for(kUntilAllIsQuiet);
+    for (const auto via : {"c1", "a2", "d2"}) {
+      EXPECT_EQ(refusal(via, "bob"), Code::unauthenticated);
+      EXPECT_EQ(refusal(via, "ann"), std::nullopt);
+    }
+  });
+}
+
+TEST_P(Users, AWorkerComparesItsCopyAfterEachRebuild) {
+  cluster.run([&] {
+    add("ann"), add("bob");
+    cluster.etcd.rebuild();
+    sleep_for(kUntilAllIsQuiet);
+    EXPECT_EQ(refusal("d2", "bob"), std::nullopt);
+    recover();
+    cluster.world.partition({"d2"});
+    remove("bob").value();
+    for (const auto name : {"a1", "a2", "b1", "b2", "c1", "c2", "d1"}) cluster.world.node(name).crash();
+    sleep_for(kUntilAllIsQuiet);
+    cluster.etcd.rebuild();
+    cluster.world.heal();
+    sleep_for(kUntilAllIsQuiet);
+    EXPECT_EQ(refusal("d2", "bob"), Code::unavailable);
+  });
+}
+
 TEST_P(Users, ARevokedTokenCannotBeAddedAgainAndNoRevocationSucceedsInVain) {
   cluster.run([&] {
     add("ann"), add("bob"), add("cat");
