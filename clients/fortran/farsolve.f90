@@ -6,7 +6,7 @@
 ! - The last argument, `info`, is optional. Without it, a failure prints its sentence and stops the program.
 module farsolve
   use, intrinsic :: iso_c_binding
-  use, intrinsic :: iso_fortran_env, only: error_unit
+  use, intrinsic :: iso_fortran_env, only: compiler_version, error_unit
   implicit none
   private
   public :: farsolve_open, farsolve_open_on, farsolve_attach, farsolve_close, farsolve_put, farsolve_put_cyclic, &
@@ -17,7 +17,7 @@ module farsolve
                                 FARSOLVE_UNAVAILABLE = 3, FARSOLVE_CONFLICT = 4, FARSOLVE_NOT_FOUND = 5, &
                                 FARSOLVE_INCOMPLETE = 6, FARSOLVE_SINGULAR = 7
   integer, parameter, public :: FARSOLVE_REAL = 1, FARSOLVE_COMPLEX = 2
-  integer(c_int), parameter :: COL_MAJOR = 102
+  integer(c_int), parameter :: COL_MAJOR = 102, MISCOMPILED = -1
   integer, parameter :: long = c_int64_t
 
   type, public :: farsolve_job
@@ -142,6 +142,12 @@ module farsolve
     type(c_ptr) function c_message() bind(c, name="farsolve_message")
       import
     end function
+    type(c_ptr) function copy_descriptor(words, a, bytes) bind(c, name="memcpy")
+      import
+      integer(c_intptr_t), intent(out) :: words(*)
+      type(*), intent(in) :: a(..)
+      integer(c_size_t), value :: bytes
+    end function
     integer(c_size_t) function strlen(text) bind(c)
       import
       type(c_ptr), value :: text
@@ -219,7 +225,7 @@ contains
   subroutine put_cyclic_real(job, first_row, first_col, tile, grid, local, info)
     type(farsolve_job), intent(in) :: job
     integer, intent(in) :: first_row, first_col, tile(2), grid(2)
-    real(c_double), intent(in), target :: local(:, :)
+    real(c_double), intent(in), target :: local(..)
     integer, intent(out), optional :: info
     call report(put_cyclic(job, first_row, first_col, int(tile, long), int(grid, long), array_of(local)), info)
   end subroutine
@@ -227,7 +233,7 @@ contains
   subroutine put_cyclic_complex(job, first_row, first_col, tile, grid, local, info)
     type(farsolve_job), intent(in) :: job
     integer, intent(in) :: first_row, first_col, tile(2), grid(2)
-    complex(c_double_complex), intent(in), target :: local(:, :)
+    complex(c_double_complex), intent(in), target :: local(..)
     integer, intent(out), optional :: info
     call report(put_cyclic(job, first_row, first_col, int(tile, long), int(grid, long), array_of(local)), info)
   end subroutine
@@ -376,6 +382,7 @@ contains
       call locate(described, c_loc(a(i, j)), c_loc(a(min(i + 1, ubound(a, 1, long)), j)), &
                   c_loc(a(i, min(j + 1, ubound(a, 2, long)))))
     end select
+    call mend_transposed_component(described, a)
   end function
 
   type(array) function array_of_complex(a) result(described)
@@ -395,7 +402,25 @@ contains
       call locate(described, c_loc(a(i, j)), c_loc(a(min(i + 1, ubound(a, 1, long)), j)), &
                   c_loc(a(i, min(j + 1, ubound(a, 2, long)))))
     end select
+    call mend_transposed_component(described, a)
   end function
+
+  ! gfortran 12 passes the transpose of a component without a copy, and a callee then takes its entries to be
+  ! adjacent. The C descriptor has their true distances. But unless the component was reached through a pointer,
+  ! it describes the whole records, and which component was meant is lost.
+  subroutine mend_transposed_component(described, a)
+    type(array), intent(inout) :: described
+    type(*), intent(in) :: a(..)
+    integer, parameter :: ENTRY_BYTES = 2, STEPS(2) = [6, 9]  ! in gfortran's CFI_cdesc_t
+    integer(c_intptr_t) :: words(9), each
+    type(c_ptr) :: ignored
+    if (rank(a) /= 2 .or. index(compiler_version(), "GCC") /= 1) return
+    ignored = copy_descriptor(words, a, c_sizeof(words))
+    each = merge(8, 16, described%type == FARSOLVE_REAL)
+    described%row_stride = words(STEPS(1))/each
+    described%col_stride = words(STEPS(2))/each
+    if (words(ENTRY_BYTES) /= each .or. any(mod(words(STEPS), each) /= 0)) described%type = MISCOMPILED
+  end subroutine
 
   ! An array of a higher rank gets a size that the library refuses.
   type(array) function shaped(type, extents)

@@ -25,8 +25,11 @@ program caller
     real(dp) :: load, u
   end type
   type(node) :: nodes(n)
+  type(node), target :: grid(n, n)
+  real(dp), pointer :: field(:, :)
   type(farsolve_job) :: job, adjoint
-  complex(dp) :: b(n, 2), x(n + 5, 2)
+  complex(dp) :: b(n, 2), x(n + 5, 2), parts(n, n)
+  integer :: form
   real(dp) :: re(n, n), im(n, n), y(n)
   character(60) :: id, label
   integer :: info
@@ -90,6 +93,27 @@ program caller
   call farsolve_result(job, x(:n, :))
   if (maxval(abs(matmul(conjg(a), x(:n, :)) + b)) > 1d-10) error stop "a wrong x for complex temporaries"
   call farsolve_close(job)
+
+  ! The transpose of a component, which gfortran 12 passes wrongly. It may be refused, and must not be misread.
+  grid%load = im
+  grid%u = transpose(re)
+  field => grid%u
+  parts = cmplx(im, field, dp)
+  do form = 1, 4
+    call farsolve_open(job, "", n, FARSOLVE_REAL)
+    if (form == 1) call farsolve_put(job, 1, 1, transpose(field), info)
+    if (form == 2) call farsolve_put_cyclic(job, 1, 1, [n, n], [1, 1], transpose(field), info)
+    if (form == 3) call farsolve_put(job, 1, 1, transpose(grid%u), info)
+    if (form == 4) call farsolve_put(job, 1, 1, transpose(parts%im), info)
+    if (info == FARSOLVE_OK) then
+      call farsolve_commit(job, im(:, 1))
+      call farsolve_result(job, y)
+      if (maxval(abs(matmul(re, y) - im(:, 1))) > 1d-10) error stop "a wrong x for a transposed component"
+    else if (form <= 2 .or. index(farsolve_message(), "assign it to an array") == 0) then
+      error stop "a transposed component is refused for no good reason"
+    end if
+    call farsolve_close(job)
+  end do
   print "(a)", "all is well"
   call farsolve_flush(job)  ! stops the program
 end program
