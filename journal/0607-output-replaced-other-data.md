@@ -19,3 +19,8 @@ or of a format that we do not know, is replaced, as `-o` asks.
 
 **Tests.** `OutputFiles.*` in `files_test.cpp`. In `test_files.py`: `test_what_a_file_holds_decides_whether_it_may_be_replaced`,
 `test_data_that_is_saved_during_the_job_is_kept_and_so_is_x` and `test_x_replaces_an_earlier_x_and_never_the_input`.
+
+## What an independent attack found
+
+A list of containers is never complete: `-o model.tar` and `-o model.pickle` destroyed those files with exit 0. Under a name that chooses no format, only an empty file or a .npy array is now replaced.
+Test: `test_under_a_name_of_no_known_format_only_an_earlier_x_is_replaced`. Also, gzip is now known by three bytes, since one raw x in 65,536 begins with its first two.

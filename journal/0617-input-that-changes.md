@@ -22,3 +22,7 @@ Python holds a slab of 256 rows of a file that lies by columns: 0.5 GB at n = 25
 
 **Tests.** `InputFiles.*` in `files_test.cpp`, `test_a_file_that_is_saved_again_gets_no_job` in `test_files.py`, and in `test_python_files.py`
 `test_a_file_that_changes_gets_no_job` and `test_rows_that_change_unseen_by_the_files_times_are_never_sent`.
+
+## What an independent attack found
+
+Nothing. The case was run again, and the paths of resending, of several files of b, of the caches between the two passes, and of HDF5's virtual and external datasets were read.

@@ -6,6 +6,7 @@ The service cannot notice a transposed matrix, so numpy checks each x against th
 import fcntl
 import hashlib
 import os
+import pickle
 import shutil
 import signal
 import subprocess
@@ -207,6 +208,19 @@ def test_what_a_file_holds_decides_whether_it_may_be_replaced(
         reply = cluster.run(command, job_for(REAL, B), "-o", name)
         assert reply.code == 2 and "would be replaced whole" in reply.stderr
     assert Path(name).read_bytes() == before
+
+
+def test_under_a_name_of_no_known_format_only_an_earlier_x_is_replaced(cluster: Cluster) -> None:
+    shutil.make_archive("model", "tar", base_dir="A.npy")
+    Path("model.pickle").write_bytes(pickle.dumps({"K": REAL, "f": B}))
+    for name in "model.tar", "model.pickle":
+        before = Path(name).read_bytes()
+        reply = cluster.run("solve", "A.npy", "b.npy", "-o", name, id=job_for(REAL, B))
+        assert reply.code == 2 and "would be replaced whole" in reply.stderr
+        assert Path(name).read_bytes() == before
+    Path("x.out").touch()
+    for _ in range(2):
+        cluster.ask("solve", "A.npy", "b.npy", "-o", "x.out", id=job_for(REAL, B))
 
 
 def test_x_replaces_an_earlier_x_and_never_the_input(cluster: Cluster) -> None:

@@ -21,11 +21,16 @@ constexpr std::pair<std::string_view, std::string_view> kUnsupported[] = {
 
 // Files that can hold many things, by their first bytes.
 constexpr std::pair<std::string_view, std::string_view> kContainers[] = {
-    {"MATLAB 5.0", "a MAT-file"},         {"# Created by Octave", "a file of Octave's"},
-    {"Octave-1-", "a file of Octave's"},  {"PK\3\4", "a zip archive"},
-    {"\x1f\x8b", "compressed with gzip"}, {"CDF\1", "a netCDF file"},
-    {"CDF\2", "a netCDF file"},           {"CDF\5", "a netCDF file"},
-    {"\x0e\3\x13\1", "an HDF4 file"},     {"SQLite format 3", "a database"}};
+    {"MATLAB 5.0", "a MAT-file"},
+    {"# Created by Octave", "a file of Octave's"},
+    {"Octave-1-", "a file of Octave's"},
+    {"PK\3\4", "a zip archive"},
+    {"\x1f\x8b\x08", "compressed with gzip"},
+    {"CDF\1", "a netCDF file"},
+    {"CDF\2", "a netCDF file"},
+    {"CDF\5", "a netCDF file"},
+    {"\x0e\3\x13\1", "an HDF4 file"},
+    {"SQLite format 3", "a database"}};
 
 std::string start_of(const ByteSource& file) {
   std::string start(std::min(file.size(), kMaxNpyHeaderBytes), '\0');
@@ -70,6 +75,14 @@ bool has_several_arrays(const ByteSource& file, std::string_view start) {
   double size = double(encoding->entry_size());
   for (const Index length : header->shape) size *= double(length);
   return double(file.size() - header->data_offset) > size;
+}
+
+// A name that says nothing of a format may be that of anything, so only an earlier x is replaced.
+void check_is_an_array(const InputFile& file) {
+  const std::filesystem::path path = file.name();
+  if (format_by_ending(path) != Format::npy || path.extension() == ".npy") return;
+  if (file.size() > 0 && !start_of(file).starts_with(kNpyMagic))
+    refuse(file, "would be replaced whole, and it is no earlier x; remove it, or write to a file of its own");
 }
 
 bool is_in_hdf5(Format format) { return format == Format::hdf5 || format == Format::matlab; }
@@ -145,6 +158,7 @@ ArrayWriter::ArrayWriter(const std::string& name)
       format_(format_by_ending(name_.path)),
       file_(name_.path, [this](const InputFile& present) {
         is_in_hdf5(format_) ? check_holds_only(present, name_.dataset) : check_holds_one_thing(present);
+        check_is_an_array(present);
       }) {}
 
 void ArrayWriter::check_columns(Index cols) const {
