@@ -20,3 +20,8 @@
 
 A worker's first look now takes one more read, which moves all simulated times. In `ShrunkenBurst.ACheckFromBeforeAJobGaveUpItsRoomDoesNotAcknowledgeIt` the coordinator then granted room again, and acknowledged the job
 by a fresh check, while the late one was still running. That is right, and the test could not tell who had acknowledged. It now marks the late check, and demands that no acknowledgement bears the mark, and that any other follows a new grant.
+
+## What an independent attack found
+
+Nothing in the fix, which was read. But the changed test passed even with a `same_binding` that ignores the room, since the fresh check always came first.
+It now keeps the job without room while the late check runs, and demands again that the job stays provisional. With that mutation it fails.

@@ -309,20 +309,23 @@ TEST_P(ShrunkenBurst, ACheckFromBeforeAJobGaveUpItsRoomDoesNotAcknowledgeIt) {
     const std::string id = systems[0].submission.job_id;
     const pb::Job checked = cluster.commit("b1", systems[0]).value();
     const auto give_up_room = [](pb::Job& job) -> Status { return control::give_up_room(job), Status(); };
-    // An acknowledgement records what its check has sent, which tells this one from the coordinator's.
-    constexpr Bytes kMark = 1000 * kGiB;
     const auto acknowledge_late = [&](Worker& worker) {
       return capture([&] {
         EXPECT_TRUE(control::has_given_up_room(worker.table().update(id, give_up_room).value()));
-        Bytes sent = kMark;
-        return secure_and_acknowledge(worker.table(), worker.store(), worker.members(), worker.records(),
-                                      checked, sent);
+        // Or the coordinator would grant room again, and acknowledge by a fresh check before this one ends.
+        const auto keep_giving_up = [&] {
+          while (worker.table().update(id, give_up_room)->has_provisional()) sleep_for(Seconds(0.001));
+        };
+        const auto check = [&] {
+          Bytes sent = 0;
+          secure_and_acknowledge(worker.table(), worker.store(), worker.members(), worker.records(), checked,
+                                 sent);
+        };
+        race({check, keep_giving_up}).value();
+        return worker.table().get(id).value();
       });
     };
-    const pb::Job latest = cluster.at("a1", acknowledge_late).value();
-    EXPECT_LT(latest.parity_wan_bytes(), kMark);
-    // Meanwhile the job may have been granted room again, and checked afresh.
-    EXPECT_TRUE(latest.has_provisional() || latest.claim().grants() > checked.claim().grants());
+    EXPECT_TRUE(cluster.at("a1", acknowledge_late)->has_provisional());
   });
 }
 
