@@ -244,3 +244,63 @@ The numbers are names, and only roughly an order.
 - 0220 [A review of the speed work](0220-review-of-the-speed-work.md)
 - 0320 [Are the changed tests as strict as before?](0320-are-the-tests-as-strict.md)
 - 0483 [A second reading of the fixes 0400 to 0431, and of the tests that they changed](0483-checking-the-fixes.md)
+
+## The review of 0cc5034, bug by bug
+
+Up to 0663, an entry's last two digits are the bug's number. The later entries are about what was found on the way.
+
+- 0601 [Repair missed wiped disks](0601-repair-missed-wiped-disks.md)
+- 0602 [A dead disk vouched for its pieces](0602-a-dead-disk-vouched-for-its-pieces.md)
+- 0604 [A flipped bit in one voter's database](0604-a-flipped-bit-at-a-voter.md)
+- 0605 [A job was acknowledged at one site](0605-acknowledged-at-one-site.md)
+- 0606 [Stray parts are erased only after the acknowledgement](0606-erasing-only-after-the-acknowledgement.md)
+- 0607 [A file is judged by what it holds, and again when x replaces it](0607-output-replaced-other-data.md)
+- 0609 [Past 256 workers, a minority lost the job](0609-a-minority-of-a-thousand.md)
+- 0610 [A site or a minority, not both](0610-a-site-or-a-minority.md)
+- 0611 [The Fortran module indexes from the lower bound](0611-fortran-temporaries.md)
+- 0612 [A commit says which numbers it means](0612-a-commit-says-which-numbers-it-means.md)
+- 0613 [Bug 13: an abandoned upload's rows filled a commit's gaps](0613-an-abandoned-uploads-rows-filled-the-gaps.md)
+- 0614 [Bug 14: an id that came free forgot that its senders stayed](0614-a-freed-id-forgot-its-senders.md)
+- 0615 [Bug 15: a stale part hid a lost piece](0615-a-stale-part-hid-a-lost-piece.md)
+- 0616 [The transpose was judged in the wrong scales](0616-the-transpose-was-judged-in-the-wrong-scales.md)
+- 0617 [Input that changes while it is read is refused](0617-input-that-changes.md)
+- 0618 [Bug 18: the protocol and the data format still said 1](0618-the-versions-said-1.md)
+- 0619 [Python's `transpose` is True or False](0619-transpose-is-true-or-false.md)
+- 0620 [What cannot be read stands in the way of a guess](0620-no-guess-past-an-unreadable-matrix.md)
+- 0621 [A pickled Job means the same job to everybody](0621-a-pickle-names-one-job.md)
+- 0622 [A closed standard stream is never given to a file](0622-closed-standard-streams.md)
+- 0623 [Every job had the same probe](0623-every-job-had-the-same-probe.md)
+- 0624 [Our own checks accepted nonsense](0624-our-own-checks-accepted-nonsense.md)
+- 0625 [A residual of over 1%](0625-a-residual-of-over-one-percent.md)
+- 0626 [Masked slices, other spellings of a dataset, and `-o` on a link](0626-masks-slashes-and-links.md)
+- 0627 [Bug 27: a stranger's endless head killed any worker](0627-a-strangers-endless-head.md)
+- 0628 [Bug 28: a revoked token came back as the first admin's](0628-a-revoked-token-came-back.md)
+- 0629 [Wide panels exceed a worker's memory (open)](0629-wide-panels-exceed-memory.md)
+- 0630 [Parsed documents are in no pool (open)](0630-parsed-documents-are-in-no-pool.md)
+- 0631 [One user stops everybody's uploads (open)](0631-one-user-stops-all-uploads.md)
+- 0632 [Three ways round a storage quota (open)](0632-three-ways-round-a-quota.md)
+- 0633 [Standard streams that cannot be written](0633-streams-that-cannot-be-written.md)
+- 0634 [Nothing keeps the room that a job was promised (open)](0634-nothing-keeps-a-jobs-room.md)
+- 0635 [Uploads deadlock on disk room (open)](0635-uploads-deadlock-on-disk-room.md)
+- 0637 [One dead disk stopped a job](0637-one-dead-disk-stopped-a-job.md)
+- 0644 [`delete` frees nothing on full disks (open)](0644-delete-frees-nothing-on-full-disks.md)
+- 0645 [A transposed job that never ended](0645-a-transposed-job-that-never-ended.md)
+- 0646 [A supported model is called free to move (open)](0646-a-supported-model-is-called-free.md)
+- 0647 [Rounding to zeros wiped true unknowns](0647-rounding-to-zeros-wiped-true-unknowns.md)
+- 0648 [Growth was called singularity](0648-growth-was-called-singularity.md)
+- 0649 [A job fails for good over a passing shortage (open)](0649-failure-over-a-passing-shortage.md)
+- 0650 [Solved right-hand sides start again (open)](0650-solved-right-hand-sides-start-again.md)
+- 0651 [A job that is set aside drops all its tiles (open)](0651-a-job-set-aside-drops-all-tiles.md)
+- 0652 [Other rounding starts a job again (open)](0652-other-rounding-starts-a-job-again.md)
+- 0654 [A flipped bit in one audit log](0654-a-flipped-bit-in-the-audit-log.md)
+- 0655 [Octave's cache with a space in its path, and Python after the main thread](0655-octaves-cache-and-late-threads.md)
+- 0656 [Bug 56: mpiexec crashed when many clusters were up](0656-mpiexec-and-many-addresses.md)
+- 0658 [Draining lowered the protection](0658-draining-lowered-the-protection.md)
+- 0659 [Growth outran repair](0659-growth-outran-repair.md)
+- 0660 [One failed sync kept a voter out](0660-one-failed-sync-kept-a-voter-out.md)
+- 0662 [Two replaced voters evicted each other beside a frozen one](0662-two-learners-beside-a-frozen-voter.md)
+- 0670 [A passing read error deleted pieces](0670-a-passing-read-error-deleted-pieces.md)
+- 0685 [Parity was granted before the last worker had evicted](0685-parity-before-the-last-eviction.md)
+- 0700 [OpenBLAS reads past a complex vector](0700-openblas-reads-past-a-complex-vector.md)
+- 0710 [An audit that has the faults behind the known bugs](0710-the-soak.md)
+- 0711 [A sender that stays exits with 5 after the voters are rebuilt](0711-a-sender-after-rebuilt-voters.md)
