@@ -60,7 +60,6 @@ def test_nodes_feed_the_watchdog_until_their_loop_stands_still(
         wait_until_it_serves(cluster, "worker1")
         assert all(is_fed(30) for _ in range(5))
         switch.touch()
-        # Like systemd, we keep reading: a full socket would stop the worker before it touches its disk.
         with ThreadPoolExecutor(1) as pool:
             solving = pool.submit(lambda: cluster.solve(example("random", 300)))
             wait_until(lambda: not is_fed(2), "the worker to fall silent", every_s=0)
