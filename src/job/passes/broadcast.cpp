@@ -19,6 +19,8 @@ constexpr Index kChunksInFlight = 8;
 constexpr Seconds kLateParent{0.25}, kLateParentOfHelper{0.8};
 // Before that, nobody else is even asked.
 constexpr Seconds kSlowParent{0.1};
+// A relay that has not heard of a pass by then has lost its request, which is not sent again.
+constexpr Seconds kLostRequest{10};
 
 constexpr std::uint32_t kGoldenRatio = 0x9e3779b9;
 
@@ -98,6 +100,8 @@ Buffer Broadcast::receive(const wire::Shared& request, const Buffer& payload) {
 void Broadcast::fetch(const wire::Shared& request, Vector& x) {
   validate(all_below(request.sources(), peers_.size()), "chunks come from peers");
   std::vector<WorkerId> sources(request.sources().begin(), request.sources().end());
+  ++x.fetches;
+  const std::shared_ptr<void> ended(nullptr, [&](void*) { --x.fetches, changed_.notify(); });
   for_each_index(std::ssize(x.has_chunk), kChunksInFlight, [&](Index number) {
     if (x.has_chunk[number]) return;
     wire::GetChunk wanted;
@@ -141,12 +145,15 @@ Buffer Broadcast::fetch_chunk(wire::GetChunk wanted, std::vector<WorkerId>& sour
 
 Buffer Broadcast::chunk(const wire::GetChunk& request) {
   const std::shared_ptr<Vector>& latest = latest_of(request.stream());
-  changed_.wait([&] { return latest->pass >= request.pass(); });
+  if (!changed_.wait_for(kLostRequest, [&] { return latest->pass >= request.pass(); }))
+    throw Failure(error(Code::unavailable, "a relay has not heard of pass {}", request.pass()));
   const std::shared_ptr<Vector> x = latest;
   if (x->pass > request.pass()) throw superseded(request.pass());
   validate(is_below(request.number(), std::ssize(x->has_chunk)), "a chunk is in what is shared");
-  changed_.wait([&] { return x->has_chunk[request.number()] || latest != x; });
+  changed_.wait([&] { return x->has_chunk[request.number()] || latest != x || x->fetches == 0; });
   if (latest != x) throw superseded(request.pass());
+  if (!x->has_chunk[request.number()])
+    throw Failure(error(Code::unavailable, "a relay could not get what pass {} shares", request.pass()));
   return request.only_wait() ? Buffer() : x->chunk(request.number());
 }
 

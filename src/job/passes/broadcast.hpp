@@ -47,6 +47,7 @@ class Broadcast {
     Buffer bytes;
     std::vector<bool> has_chunk;
     Bytes chunk_size = 0;
+    Index fetches = 0;  // under way
 
     Buffer chunk(Index number) const {
       return bytes.slice(number * chunk_size, std::min(chunk_size, bytes.size() - number * chunk_size));
