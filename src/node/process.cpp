@@ -17,6 +17,7 @@
 #include "net/hello.hpp"
 #include "net/tcp_network.hpp"
 #include "net/tls/authority.hpp"
+#include "net/tls/expiry.hpp"
 #include "node/api/api.hpp"
 #include "node/data_folder.hpp"
 #include "numeric/kernels/kernel_choice.hpp"
@@ -148,6 +149,7 @@ void run_worker(const NodeConfig& config) {
   const scheduler::Speed speed = set_up_kernels(config.settings);
   EventLoop loop(config.settings.threads, Seconds(config.settings.hang_timeout_s));
   feed_watchdog(loop);
+  net::tls::stop_at_expiry(loop, config.tls.certificate);
   std::unique_ptr<RealWorker> worker;
   std::optional<Scope> keeper;
   Status outcome;

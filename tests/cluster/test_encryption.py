@@ -9,7 +9,8 @@ from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import pytest
-from common import UNAVAILABLE, Example, NewCluster
+from common import UNAVAILABLE, Example, NewCluster, wait_until_it_serves
+from preloading import FAKETIME, preload
 
 from farsolve_lab import Cluster, Json, farsolve, wait_until
 from farsolve_lab.network import inside_network_of
@@ -116,6 +117,29 @@ def test_an_expired_certificate_neither_gets_in_nor_starts_a_node(cluster: Clust
 
     renewed = planned_worker(scratch, port.host, "--renew")
     assert port.admits(showing(cluster, tomllib.loads(renewed.read_text())["tls"], scratch))
+
+
+def test_nodes_stop_when_their_certificates_expire_and_the_others_carry_on(
+        new_cluster: NewCluster, example: Example, scratch: Path) -> None:
+    cluster = new_cluster()
+    clock, expiring = scratch / "clock", ["worker1", "voter1"]
+    clock.write_text("+0\n")
+    for name in expiring:
+        preload(cluster, name, FAKETIME, FAKETIME_TIMESTAMP_FILE=clock, FAKETIME_CACHE_DURATION=1,
+                FAKETIME_DONT_FAKE_MONOTONIC=1)
+
+    def down() -> set[str]:
+        return {node["name"] for node in cluster.ask("cluster", via="worker2")["nodes"] if not node["live"]}
+
+    wait_until_it_serves(cluster, "worker1")
+    wait_until(lambda: not down(), "all nodes to be live")
+    (scratch / "draft").write_text("+100y\n")
+    (scratch / "draft").replace(clock)
+    for name in expiring:
+        log = Path(cluster.node(name).log)
+        wait_until(lambda: "certificate has expired, so it stops" in log.read_text(), f"{name} to say why")
+    wait_until(lambda: down() == set(expiring), "both to be down")
+    cluster.solve(example("random", 300), via="worker2")
 
 
 def test_etcdctl_reads_the_job_table_only_with_a_node_s_key(cluster: Cluster) -> None:

@@ -12,6 +12,7 @@
 #include "core/runtime/watchdog.hpp"
 #include "net/tcp_network.hpp"
 #include "net/tls/authority.hpp"
+#include "net/tls/expiry.hpp"
 
 namespace farsolve::control {
 namespace {
@@ -52,6 +53,7 @@ Status run_voter(const NodeConfig& config) {
 
   EventLoop loop(1);
   feed_watchdog(loop);
+  net::tls::stop_at_expiry(loop, config.tls.certificate);
   return capture([&] { block_on(loop, [&] { supervise(loop, config, stop_signals); }); });
 }
 
