@@ -7,7 +7,7 @@
 namespace farsolve::node {
 namespace {
 
-constexpr Seconds kTableTimeout{3};
+constexpr Seconds kTableTimeout{3};  // for each page, since the table grows for ever
 
 pb::StoreRequired blocks_of(const std::string& bucket, Index first, Index count) {
   pb::StoreRequired required;
@@ -44,8 +44,9 @@ RequiredData::RequiredData(control::JobTable& table, const control::Membership& 
     : table_(table), members_(members), store_(store) {}
 
 store::Protection RequiredData::protection(Reading reading) {
-  const auto give_up = [] {
+  const auto give_up = [this] {
     sleep_for(kTableTimeout);
+    while (now() < page_read_at_ + kTableTimeout) sleep_for(page_read_at_ + kTableTimeout - now());
     throw Failure(error(Code::unavailable, "the job table does not answer"));
   };
   if (!race({[&] { read_changes(reading); }, give_up}))
@@ -77,6 +78,7 @@ void RequiredData::read_changes(Reading reading) {
       if (job.has_provisional() && !control::has_ended(job.state())) provisional_.insert(job.id());
     }
     created += page.created;
+    page_read_at_ = now();
   };
   // A voter that lags would leave out a job that has just been acknowledged.
   const auto freshness = reading == Reading::fresh ? control::Freshness::confirmed : control::Freshness::hint;

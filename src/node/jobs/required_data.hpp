@@ -36,6 +36,7 @@ class RequiredData {
   control::Revision complete_to_ = 0;
   Index table_size_ = 0;
   Instant recent_until_;
+  Instant page_read_at_;
   Semaphore one_reader_{1};
 };
 

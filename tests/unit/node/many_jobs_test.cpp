@@ -1,0 +1,132 @@
+// What must stay quick as jobs pile up over the years, and as clients multiply.
+#include "control/etcd/keys.hpp"
+#include "farsolve/control.pb.h"
+#include "node/api/documents/documents.hpp"
+#include "node/api/documents/stopping.hpp"
+#include "tests/unit/node/cluster.hpp"
+#include "tests/world/expected_failure.hpp"
+
+namespace farsolve::node {
+namespace {
+
+using world::eventually;
+
+void solve_small_jobs(Cluster& cluster, Index count) {
+  for_each_index(count, 8, [&](Index i) {
+    const System system(fmt::format("job{}", i), 4, 1);
+    cluster.upload("a1", system).value();
+    cluster.commit("a1", system).value();
+    cluster.result("a1", system.submission.job_id).value();
+  }).value();
+}
+
+pb::Job tombstone(Index number) {
+  pb::Job job;
+  job.set_id(fmt::format("old-{}", number));
+  job.set_user("ann");
+  job.set_state(pb::DELETED);
+  return job;
+}
+
+TEST(ManyJobs, AWorkerMayStopAlthoughTheJobTableTakesLongToRead) {
+  constexpr Index kJobs = 12'000, kAtOnce = 50;
+  Cluster cluster(1);
+  cluster.world.conditions().least_wan_round_trip = Seconds(0.2);
+  cluster.world.conditions().most_wan_round_trip = Seconds(0.25);
+  cluster.run([&] {
+    for_each_index(kJobs / kAtOnce, 1, [&](Index batch) {
+      control::Transaction transaction;
+      for (Index i = 0; i < kAtOnce; ++i) {
+        pb::JobRecord record;
+        *record.mutable_job() = tombstone(batch * kAtOnce + i);
+        record.mutable_job()->set_recorded_state(pb::DELETED);
+        transaction.puts.push_back({control::kJobs.key(record.job().id()), control::encode(record)});
+      }
+      cluster.at("a1", [&](Worker& worker) { return worker.etcd().commit(transaction); }).value();
+    }).value();
+    cluster.world.node("d2").restart();  // it has read none of them
+    ASSERT_TRUE(eventually([&] { return cluster.formed(); }));
+
+    std::string objection;
+    const auto ask = [](Worker& worker) {
+      return capture([&] { return objection_to_stopping({"b1"}, worker); });
+    };
+    EXPECT_TRUE(eventually([&] { return (objection = cluster.at("d2", ask).value()).empty(); }, Seconds(60)))
+        << objection;
+  });
+}
+
+TEST(ManyJobs, TheRecordsOfThreeYearsWouldBeRecoveredBeforeTheClientGivesUp) {
+  constexpr Index kJobs = 200, kJobsOfThreeYears = 33'000;
+  constexpr double kClientTimeoutS = 300;
+  Cluster cluster(1);
+  cluster.run([&] {
+    const auto time_to_recover = [&](Index jobs) {
+      for_each_index(jobs, 16, [&](Index i) {
+        cluster.at("a1", [&](Worker& worker) { return worker.records().secure(tombstone(i)); }).value();
+      }).value();
+      cluster.etcd.rebuild();
+      sleep_for(Seconds(30));
+      const Instant began = now();
+      const auto ids = cluster.at("a1", [](Worker& worker) { return worker.records().recover({}); });
+      EXPECT_EQ(std::ssize(ids.value()), jobs);
+      return (now() - began).count();
+    };
+    const double few_s = time_to_recover(10), each_s = (time_to_recover(10 + kJobs) - few_s) / kJobs;
+    EXPECTED_TO_FAIL("bug 43: recover outlasts its client once there are thousands of jobs",
+                     EXPECT_LT(each_s * kJobsOfThreeYears, kClientTimeoutS));
+  });
+}
+
+TEST(ManyJobs, TheClusterIsShownPromptlyAfterADrain) {
+  Cluster cluster(1, 3);
+  cluster.run([&] {
+    solve_small_jobs(cluster, 24);
+    const auto show = [&] {
+      return cluster.at("a1", [](Worker& worker) { return Result(cluster_document(worker)); }).value();
+    };
+    for (const char* name : {"a3", "b3", "c3", "d3"})
+      cluster.at("a1", [&](Worker& worker) { return worker.members().set_draining(name, true); }).value();
+    const auto is_drained = [](const Json& node) { return node.at("state") == "drained"; };
+    ASSERT_TRUE(eventually([&] {
+      sleep_for(Seconds(10));
+      return std::ranges::count_if(show().at("nodes"), is_drained) == 4;
+    }));
+
+    const Instant began = now();
+    show();
+    EXPECTED_TO_FAIL("bug 42: `farsolve cluster` takes inventory of every job for each drained worker",
+                     EXPECT_LT((now() - began).count(), 5));
+  });
+}
+
+// Each such write goes to every worker and probes every voter.
+TEST(ManyClients, ThatWaitAtEveryWorkerDoNotHaveEachWorkerWriteTheJobsRecord) {
+  constexpr Index kWorkers = 32;
+  Cluster cluster(1, kWorkers / 4);
+  System system("job", 96, 1);
+  system.submission.options.set_panel_width(4);
+  cluster.run([&] {
+    cluster.upload("a1", system).value();
+    cluster.world.conditions().work_time = Seconds(0.01);
+    cluster.commit("a1", system).value();
+    std::set<Address> writers;
+    cluster.world.links().set_filter([&](const Address& from, const Address&, const Packet& packet) {
+      if (!packet.payload.empty() && packet.header.find(bucket_name("record", "job")) != std::string::npos)
+        writers.insert(from);
+      return true;
+    });
+    const auto wait = [](Worker& worker) { return worker.jobs().status("job", Seconds(300)); };
+    for_each_index(kWorkers, kWorkers, [&](Index i) {
+      const std::string name = fmt::format("{}{}", char('a' + i % 4), i / 4 + 1);
+      EXPECT_EQ(cluster.at(name, wait)->job.state(), pb::SOLVED);
+    }).value();
+    cluster.world.links().set_filter({});
+    ASSERT_FALSE(writers.empty());
+    EXPECTED_TO_FAIL("bug 41: every worker that is asked about a job as it ends writes its record",
+                     EXPECT_LE(std::ssize(writers), kWorkers / 8));
+  });
+}
+
+}  // namespace
+}  // namespace farsolve::node
