@@ -2,6 +2,7 @@
 
 #include "core/api/parts.hpp"
 #include "job/passes/broadcast.hpp"
+#include "job/protocol/attempt_failure.hpp"
 #include "tests/simulation/expect.hpp"
 
 namespace farsolve::simulation {
@@ -15,6 +16,12 @@ bool comes_from_refinement(std::string_view outcome) {
          outcome == "singular";
 }
 
+// The slabs are gathered beside the first passes, and this verdict rests on no product.
+bool is_verdict_on_zero_pivot(const pb::Attempt& attempt) {
+  const auto verdict = job::doomed(attempt, {.zero_pivot = true});
+  return attempt.outcome() == verdict->outcome && attempt.detail() == verdict->detail;
+}
+
 }  // namespace
 
 void CompletenessAuditor::on_record(const pb::Job& job) {
@@ -25,12 +32,15 @@ void CompletenessAuditor::on_record(const pb::Job& job) {
   const std::string& outcome = job.attempts(last).outcome();
   const auto pass = latest_.find({before.epoch(), job::kCoordinatorsStream, before.coordinator()});
   if (!comes_from_refinement(outcome) || pass == latest_.end()) return;
+  if (met_zero_pivot_.contains(before.epoch()) && is_verdict_on_zero_pivot(job.attempts(last))) return;
   expect(pass->second.unanswered.empty(), "{} was judged {} by a pass that lacks {} parts", job.id(), outcome,
          pass->second.unanswered.size());
   probe("audit.verdict_after_complete_pass");
 }
 
 void CompletenessAuditor::on_event(const Event& event) {
+  if (const auto asked = gatherings_.answered_by(event); asked && body_of<wire::Growth>(event).zero_pivot())
+    met_zero_pivot_.insert(asked->message.epoch());
   if (const auto asked = message_in<wire::ReadParts>(event);
       asked && asked->task() == wire::ReadParts::MULTIPLY) {
     const wire::Shared& shared = asked->shared();

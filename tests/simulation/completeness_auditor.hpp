@@ -13,7 +13,7 @@ class CompletenessAuditor {
  public:
   void on_record(const pb::Job& job);
   void on_event(const Event& event);
-  void forget_job_table() { latest_.clear(); }
+  void forget_job_table() { latest_.clear(), met_zero_pivot_.clear(); }
 
  private:
   // Its epoch, its number there, and its root.
@@ -26,7 +26,9 @@ class CompletenessAuditor {
   std::map<Epoch, Index> parts_;  // of the job's matrix
   std::map<Stream, Pass> latest_;
   std::map<std::string, pb::Job> jobs_;
+  std::set<Epoch> met_zero_pivot_;
   Calls<job::wire::ReadParts> readings_;
+  Calls<job::wire::GatherSlab> gatherings_;
 };
 
 }  // namespace farsolve::simulation
