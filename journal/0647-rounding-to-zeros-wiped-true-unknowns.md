@@ -13,4 +13,4 @@ only such rows are left, refinement waits four steps.
 **Cost.** Up to three more passes in an attempt that would have failed or fallen short.
 
 **Not the same.** Seed 701469 of `*ManyRhs` still fails as before. There, refinement with low-rank factors stalls at 5e-11 on `penalty-supports`, which has
-no equation "xⱼ = 0". The job goes on to a second attempt. It is not diagnosed.
+no equation "xⱼ = 0". The job goes on to a second attempt. See [its entry](0647-a-stall-on-a-penalty-row.md).

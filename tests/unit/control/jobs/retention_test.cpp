@@ -1,4 +1,5 @@
 #include "tests/unit/control/cluster.hpp"
+#include "tests/world/expected_failure.hpp"
 
 namespace farsolve::control {
 namespace {
@@ -48,6 +49,18 @@ TEST_F(RetentionPolicy, FollowsAJobThroughItsLife) {
     EXPECT_EQ(of("result", "j"), Retention::drop);
     EXPECT_EQ(of("record", "j"), Retention::keep);
     EXPECT_EQ(of("matrix", "an expired upload"), Retention::drop);
+  });
+}
+
+TEST_F(RetentionPolicy, KeepsACachedMatrixAlthoughTheCoordinatorsClockJumpsAhead) {
+  cluster.run([&] {
+    solve("j");
+    const std::string holder = cluster.coordinator(), other = cluster.far_from(holder);
+    ASSERT_EQ(of("matrix", "j", other), Retention::cache);
+    cluster.world.node(holder).skew_clock(Seconds(2 * 86'400));
+    const auto is_dropped = [&] { return of("matrix", "j", other) == Retention::drop; };
+    EXPECTED_TO_FAIL("bug 63: a jump of the coordinator's clock evicts every cached matrix",
+                     EXPECT_FALSE(eventually(is_dropped, Seconds(40))));
   });
 }
 

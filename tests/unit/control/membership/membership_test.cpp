@@ -1,5 +1,6 @@
 #include "core/probe.hpp"
 #include "tests/unit/control/cluster.hpp"
+#include "tests/world/expected_failure.hpp"
 
 // The times in these tests are the simulation's, so they do not depend on the machine.
 namespace farsolve::control {
@@ -234,6 +235,53 @@ TEST(MembersAtScale, WorkersThatAllPauseNowAndThenAreNotMarkedDownAndWriteNothin
     EXPECT_LT(writes, 32 * 5);
     for (const char* alarm : {"control.worker_marked_down", "control.coordinator_deposed"})
       EXPECT_EQ(probe_counts()[alarm], before[alarm]) << alarm;
+  });
+}
+
+TEST(HalfCutSite, OfTheCoordinatorLeavesTheOtherThreeTheirQuorum) {
+  Cluster cluster;
+  cluster.run([&] {
+    // Etcd's leader keeps all its links, so that no election costs the coordinator its role by chance.
+    const std::string linked = cluster.etcd.leader().site();
+    while (cluster.coordinator().starts_with(linked)) {
+      const std::string holder = cluster.coordinator();
+      cluster.world.node(holder).run([&] { cluster.members(holder).stand_aside(); });
+      ASSERT_TRUE(eventually([&] { return cluster.coordinator() != holder && cluster.settled(); }));
+    }
+    const std::string home = cluster.world.node(cluster.coordinator()).site();
+    std::vector<std::string> parted = Cluster::kSites;
+    std::erase(parted, home), std::erase(parted, linked);
+    cluster.world.partition({home}, parted);
+    sleep_for(Seconds(30));
+
+    const auto may_work = [&] { return cluster.members(parted[0] + "1").quorum().check(); };
+    EXPECTED_TO_FAIL("bug 36: the coordinator's site loses two links, and the whole cluster refuses work",
+                     EXPECT_TRUE(eventually([&] { return may_work().ok(); }, Seconds(60)))
+                         << may_work().error().message);
+  });
+}
+
+TEST(TwoWorkersWithOneName, DoNotKeepTakingItFromEachOther) {
+  Cluster cluster;
+  Node& twin = cluster.world.add_node("twin", "b");
+  cluster.run([&] {
+    twin.boot([&] {
+      NodeConfig config = cluster.etcd.config_for(twin);
+      config.name = "b1";
+      const auto connection = cluster.etcd.connect(twin);
+      const Membership members(twin.runtime(), twin.rpc(), *connection, twin.disk(), config,
+                               {.name = "b1", .site = "b", .address = twin.address()});
+      world::sleep_forever();
+    });
+    Index moves = 0;
+    Address listed = "b1";
+    for (const Instant end = now() + Seconds(30); now() < end; sleep_for(Seconds(0.1))) {
+      const std::vector<Member> workers = cluster.members("a1").workers();
+      const Address address = std::ranges::find(workers, "b1", &Member::name)->address;
+      moves += std::exchange(listed, address) != address;
+    }
+    EXPECTED_TO_FAIL("bug 55: two workers with one name take turns in the registry, and nobody is told",
+                     EXPECT_LE(moves, 1));
   });
 }
 

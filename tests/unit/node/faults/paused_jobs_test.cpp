@@ -282,6 +282,20 @@ TEST_P(Life, AJobThatIsSetAsideLosesOnlyTheWorkOfTheWorkersThatCrashed) {
   });
 }
 
+TEST_P(Life, AHarmlessJobEndsAlthoughFiveOfItsCoordinatorsStayDown) {
+  cluster.run([&] {
+    start();
+    Index killed = 0;
+    kill_each_coordinator_as_it_refines(killed);
+    ASSERT_TRUE(eventually([&] { return job().state() == pb::RUNNING; }));
+    kill_each_coordinator_as_it_refines(killed);
+    ASSERT_EQ(killed, 5) << "of sixteen, and no more will die";
+    const Seconds until_retry(job().pause().retry_at_s() - this_runtime().cluster_time_s());
+    EXPECTED_TO_FAIL("bug 38: five crashed coordinators pause a harmless job for good",
+                     EXPECT_TRUE(gets_solved("job", until_retry + Seconds(120))) << job().reason());
+  });
+}
+
 TEST_P(Life, CoordinatorsThatCameBackAndDiedOfSomethingElseDoNotHoldAJob) {
   cluster.run([&] {
     start();

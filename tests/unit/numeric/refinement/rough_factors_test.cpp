@@ -2,6 +2,7 @@
 
 #include "tests/unit/numeric/refinement/rough_system.hpp"
 #include "tests/unit/numeric/refinement/supports.hpp"
+#include "tests/world/expected_failure.hpp"
 
 namespace farsolve::numeric {
 namespace {
@@ -44,6 +45,33 @@ TEST(RoughFactors, SatisfyEquationsThatHoldAnUnknownAtExactlyZero) {
     problem.a(i, i) = 1, problem.b(i, 0) = 0;
   }
   expect_as_good_as_dense(problem, 9);
+}
+
+// Compression drops all but the diagonal of a penalty's row. Then a few load cases in a hundred stall.
+TEST(RoughFactors, SolveEveryLoadCaseOfASmallModelThatPenaltiesHold) {
+  const Problem problem("penalty-supports", 6, 7);
+  RemoteSystem<double> system = roughly_factored(problem);
+  const Matrix<double> s = scaled_matrix<double>(system.scaling, problem.rows());
+  for (double& entry : std::span(s.data, s.rows * s.cols)) entry = std::abs(entry) < 3e-4 ? 0 : entry;
+  system.solve = [lu = SquareLu<float>(converted<float, double>(s))](Op op, View<const double> b) {
+    const Matrix<float> x = converted<float, double>(b);
+    lu.solve(op, x);
+    return converted<double, float>(x);
+  };
+  const Answer<double> first = find_answer(system, problem.b);
+  ASSERT_EQ(first.verdict, Verdict::solved) << first.reason;
+  system.certificate = Certificate{first.condition_estimate, first.log2_inverse_norm};
+
+  std::mt19937_64 random(1);
+  std::vector<std::string> refusals;
+  for (int load_case = 0; load_case < 2000; ++load_case) {
+    const Matrix<double> b = Matrix<double>::copy_of(problem.b);
+    for (Index i = 0; i < problem.n; ++i) b(i, 0) *= 0.5 + double(random() >> 11) * 0x1p-54;
+    const Answer<double> answer = find_answer(system, b);
+    if (answer.verdict != Verdict::solved) refusals.push_back(answer.reason);
+  }
+  EXPECTED_TO_FAIL("bug 47: refinement with low-rank factors stalls on a penalty's row",
+                   EXPECT_EQ(std::ssize(refusals), 0) << refusals.front());
 }
 
 TEST(RoughFactors, RefineAllRightHandSidesInTheSamePassesWithOneSolveEachAndTwoMore) {
