@@ -10,6 +10,6 @@
 
 **Cost.** A worker's first `cluster` or `may-stop` takes as long as that reading, a round trip between sites for every 500 jobs.
 
-**Still open.** `recover` restores one job after another, each in a write of its own. In the simulated world that takes 40 ms a job, so it outlasts its client's
-300 s from about 7,500 jobs: `ManyJobs.TheRecordsOfThreeYearsWouldBeRecoveredBeforeTheClientGivesUp`, expected to fail. An admin's `list` is not paged,
+**Still open.** `recover` restores one job after another, each in a write of its own. In the simulated world that takes 160 ms a job (40 ms before the voters' answers were cross-checked), so it outlasts its client's
+300 s from about 1,900 jobs: `ManyJobs.TheRecordsOfThreeYearsWouldBeRecoveredBeforeTheClientGivesUp`, expected to fail. An admin's `list` is not paged,
 and was once seen to fail past 128 MiB; it has no test.
