@@ -120,7 +120,9 @@ void Refinement<E>::step(const RemoteSystem<E>& system, const Gate<E>& gate,
     const bool paced = std::ranges::any_of(active, &Refinement::is_homogeneous);
     for (Index k = 0; k < residuals.cols; ++k) {
       active[k]->record(measurements[k], gate);
-      if (active[k]->finished(paced && !active[k]->is_homogeneous() ? kMaxSteps : patience_for(system))) {
+      const Index patience = paced && !active[k]->is_homogeneous() ? kMaxSteps : patience_for(system);
+      if (active[k]->finished(patience) &&
+          (system.low_precision() || !active[k]->go_on_without_zeros(gate))) {
         active[k]->settle_on_best();
       } else {
         active[k]->accelerate(std::move(measurements[k]), depth);
@@ -141,7 +143,7 @@ template <Entry E>
 void Refinement<E>::correct(const E* correction) {
   correction_.assign(correction, correction + residual_.size());
   for (E& entry : correction_) entry *= residual_unit_;
-  if (needs_zeros_ && !noise_.empty()) round_to_zeros();
+  if (needs_zeros_ && !gave_up_zeros_ && !noise_.empty()) round_to_zeros();
   add_multiple(trial_.y, 1, correction_);
 }
 
@@ -156,6 +158,16 @@ void Refinement<E>::round_to_zeros() {
     const double left = modulus(trial_.y[j] + correction_[j]);
     if (left < error && left < 100 * modulus(correction_[j])) correction_[j] = -trial_.y[j];
   }
+}
+
+// What was dropped may have been true: the tail of a solution that fades, which other rows still feel. Then
+// each correction restores it, and is rounded again. So before the gate refuses y, it is refined without
+// rounding, for as long as that gains. Returns whether to take another such step.
+template <Entry E>
+bool Refinement<E>::go_on_without_zeros(const Gate<E>& gate) {
+  if (!is_rhs() || !needs_zeros_ || gate.backward_stable(best().errors)) return false;
+  if (std::ssize(steps_) == kMaxSteps || steps_.back().errors.residual == kInfinity) return false;
+  return !std::exchange(gave_up_zeros_, true) || gaining(&Errors::componentwise, 1);
 }
 
 template <Entry E>

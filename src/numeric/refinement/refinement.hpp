@@ -68,6 +68,7 @@ class Refinement {
   void write_residual(E* out);
   void correct(const E* correction);
   void round_to_zeros();
+  bool go_on_without_zeros(const Gate<E>& gate);
   void record(const Measurement<E>& measurement, const Gate<E>& gate);
   void accelerate(Measurement<E> measurement, Index depth);
   bool about_to_arrive() const;
@@ -88,6 +89,7 @@ class Refinement {
   std::size_t best_ = 0;
   Vector<E> best_y_;
   bool needs_zeros_ = false;
+  bool gave_up_zeros_ = false;
   bool stopped_ = false;
 };
 

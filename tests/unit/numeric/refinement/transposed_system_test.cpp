@@ -183,6 +183,27 @@ TEST(TransposedSystem, IsJudgedLikeTheSameMatrixStoredAsItStandsInAnyUnits) {
   }
 }
 
+// A softly held chain with one load. Each link feels all the later ones, whose motion fades fast.
+TEST(TransposedSystem, KeepsTheTailOfASolutionThatFades) {
+  for (std::uint64_t seed = 0; seed < 60; ++seed) {
+    const Problem problem(70);
+    const Matrix<double> noise = gaussian(problem.n, problem.n, seed);
+    for (Index i = 0; i < problem.n; ++i) {
+      double links = 0;
+      for (Index j = 0; j < problem.n; ++j) {
+        const double far = j < i ? std::abs(noise(i, j)) / double(problem.n) : 0;
+        links -= problem.a(j, i) = -far - (std::abs(i - j) == 1 ? 0.1 : 0);
+      }
+      problem.a(i, i) = links + 1e-4;
+      problem.b(i, 0) = i == Index(seed % 10);
+    }
+    const Problem stored = stored_transposed(problem);
+    const Answer<double> answer = find_answer(rescaled_transpose_of(stored), problem.b);
+    EXPECT_EQ(answer.verdict, Verdict::solved) << seed << ": " << answer.reason;
+    if (answer.verdict == Verdict::solved) expect_true_report(problem, answer);
+  }
+}
+
 TEST(TransposedSystem, MayHoldTheLargestAndTheSmallestNumber) {
   const Problem problem(2);
   problem.a(0, 0) = problem.a(0, 1) = 1.7e308, problem.a(1, 0) = 5e-324, problem.a(1, 1) = -5e-324;
