@@ -19,3 +19,6 @@ The workers multiply in those scales, and only the solves go through the factors
 
 **Cost.** The two passes replace the two that measured norms, but run one after the other. Each product carries 4n bytes of scales. A transposed job that
 starts in FP64 reads the input up to twice more. A job that is not transposed cannot reuse factors in the transpose's scales. Two tasks and two fields are new in the protocol.
+
+**What an independent attack found.** No wrong x and no untrue backward error in over 50,000 systems in mixed units, regular, soft and singular, through dense and low-rank factors in either scales. Low-rank
+factors underestimated the condition over thirtyfold about once in 10,000, with a sound forward error. Some solvable systems failed: see [0725](0725-the-tail-of-a-fading-solution-was-cut.md).

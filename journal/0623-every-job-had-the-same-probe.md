@@ -11,3 +11,6 @@ in the job's record, so every epoch asks the same questions. Certificates of job
 
 **Cost.** The condition estimate, and near a threshold the rung that succeeds, may differ between two jobs with the same data. A load case on an earlier
 release's job repeats the probe.
+
+**What an independent attack found.** No test that now varies. The gallery's systems were judged with 200 seeds each, and the low-rank tests' with 20 to 2,000. Only `twin-rows`
+(its warning) and `wright` (the rung that succeeds) depend on the seed, and no test asks for either.

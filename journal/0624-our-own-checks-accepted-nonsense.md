@@ -12,3 +12,5 @@ small, or if FP64 does not pass it. One share of the rows may hold none of the l
 **Tests.** `test_residual_check.py` gives both checks the same wrong answers.
 
 **Cost.** The checks look at each row twice more.
+
+**What an independent attack found.** Nothing. Each changed check was read against the old one, and is at least as strict.

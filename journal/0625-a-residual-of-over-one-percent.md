@@ -10,3 +10,5 @@
 **Test.** `ComplexAnswer.NoScaleHidesAResidualOfOverOnePercent`.
 
 **Cost.** A few more systems with a condition near 10¹⁴ are refused.
+
+**What an independent attack found.** No residual over 1% in the systems of [0616](0616-the-transpose-was-judged-in-the-wrong-scales.md), a quarter of them complex.

@@ -9,3 +9,5 @@
 **Tests.** `TransposedSystem.MayHoldTheLargestAndTheSmallestNumber`, and the case `extreme` in `test_transpose.py`.
 
 **Cost.** None.
+
+**What an independent attack found.** Nothing, with equations and unknowns each scaled by up to 10^±140.

@@ -9,3 +9,5 @@
 **Tests.** `Ladder.RetriesAZeroPivotThatGrowthMayHaveCaused` and `test_a_pivot_that_growth_rounds_to_zero_is_no_verdict`.
 
 **Cost.** A large, full, exactly singular matrix may be factored twice more before it is refused. Boundary-element matrices grow too little for that.
+
+**What an independent attack found.** Nothing, by reading: the verdict waits for the growth of all tiles.

@@ -10,3 +10,5 @@ The test met it through `zgesdd`. A worker could meet it with the last column of
 **Test.** `Blas.ReadsNothingPastTheEndOfAColumn` puts the column before a forbidden page.
 
 **Cost.** One copy of a column for each product with it. The bits are the same.
+
+**What an independent attack found.** No other read past either end of any operand of `gemm` and `trsm`, in four types, at many shapes, with OpenBLAS's kernels for four kinds of processor.

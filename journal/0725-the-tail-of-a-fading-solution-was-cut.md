@@ -7,7 +7,7 @@ A softly held chain with one load, solved with `--transpose`, failed every attem
 But earlier rows feel that tail, and then miss the componentwise bound. Each correction restored it, and was rounded again, since the soft motion makes the correction large.
 
 **Fix.** With FP64 factors, a refinement that would end outside the gate stops rounding, and goes on while the componentwise error halves. The gate is the same, and so is every x that passed it before.
-Of 8,000 such systems in one process, 37 had failed the whole ladder, and now none does.
+Of 8,000 generated systems with one load each, 37 had failed the whole ladder, and now none does.
 
 **Test.** `TransposedSystem.KeepsTheTailOfASolutionThatFades`.
 
