@@ -15,6 +15,4 @@ only such rows are left, refinement waits four steps.
 **Not the same.** Seed 701469 of `*ManyRhs` still fails as before. There, refinement with low-rank factors stalls at 5e-11 on `penalty-supports`, which has
 no equation "xⱼ = 0". The job goes on to a second attempt. See [its entry](0647-a-stall-on-a-penalty-row.md).
 
-no equation "xⱼ = 0". The job goes on to a second attempt. It is not diagnosed.
-
 **What an independent attack found.** No job failed among 8,000 systems with up to three such equations or penalties. But the rounding also cut true unknowns in another way: see [0725](0725-the-tail-of-a-fading-solution-was-cut.md).
