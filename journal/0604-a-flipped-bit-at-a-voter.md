@@ -23,3 +23,15 @@ The simulation missed this because all its voters shared one history, which no f
 **Cost.** With eight voters, a commit or a peek takes three more reads and one more round trip between sites, and a worker must reach four voters itself.
 A commit that only reads now writes a few bytes and raises the revision. Each supervisor reads a page from another voter every two seconds.
 Without a quorum, the status of an unfinished job may take half a second longer. There are two new kinds of key: `receipt/NODE` and `damaged`.
+
+**What an independent attack found.** No false answer got past the vote. But the damage could multiply: once etcd has cut its log short, after 10,000 writes,
+a voter that is new or far behind is sent the leader's database. No test had run that long.
+- With the leader and one follower damaged, the follower was replaced every 6 s without end, each time with the leader's damage, and kept the turn from it.
+- With a damaged leader and three wiped voters, four ended up with the same damage for good, which is enough to confirm it.
+
+Now whoever sees more than a minority agree against the leader moves the lead to one of those, at the cost of an election. A database that was sent to a running voter
+is compared in haste too, and in that round never with the leader's. Tests: `database_check_test.cpp`, and the two on copies in `test_voters.py`.
+
+A sound voter that was behind just before and just after a cut of ten minutes also replaced itself. Now only the time in which it was asked counts.
+
+It still takes time to find damage in a large database. If three voters are sent a copy before any comparison has reached it, half of the voters are damaged, which is more than is promised.

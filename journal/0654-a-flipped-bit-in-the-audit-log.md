@@ -10,3 +10,5 @@ Older lines have none, and are shown if they have exactly the right fields and t
 **Test.** `AuditLog.ShowsNoLineAlteredWhicheverBitFlips` tries every bit of a line.
 
 **Cost.** 31 bytes a line, so a ring holds about a tenth fewer entries.
+
+**What an independent attack found.** Nothing. The test fails without the fix, and the lines of both earlier releases have exactly the fields that are asked for.

@@ -11,3 +11,5 @@ If only the other's etcd was frozen, and not its supervisor, the wait had no end
 **Test.** `test_two_wiped_voters_are_replaced_beside_a_frozen_one`, with a frozen node and with a frozen etcd.
 
 **Cost.** A learner that hangs under a live supervisor holds the next one up for two minutes, not 20 s.
+
+**What an independent attack found.** Nothing. Both tests fail without the fix, and the limit of 5 s does not cut off the copy of a database, which is no `GET`.

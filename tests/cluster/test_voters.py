@@ -242,6 +242,83 @@ def test_voters_with_flipped_bits_are_not_believed_and_are_replaced(new_cluster:
         assert b"job/hiddeo" not in database(cluster, voter).read_bytes()
 
 
+def etcdctl(cluster: Cluster, voter: str, *words: str) -> bytes:
+    node = cluster.node(voter)
+    return subprocess.run(cluster.inside(node.site, node.etcdctl(*words)), capture_output=True).stdout
+
+
+def holds(cluster: Cluster, voter: str, word: bytes) -> bool:
+    return word in etcdctl(cluster, voter, "get", "--consistency=s", "sample")
+
+
+def outgrow_log(cluster: Cluster) -> None:
+    """Until etcd has cut its log short, a new voter replays that, and gets no copy of a database."""
+    def all_have_cut() -> bool:
+        return all(any(database(cluster, voter).parent.glob("*.snap")) for voter in cluster.voters())
+
+    def write() -> bool:
+        words = node.etcdctl("check", "perf", "--load=l", f"--prefix=filler/{next(runs)}/")
+        with subprocess.Popen(cluster.inside(node.site, words), stdout=subprocess.DEVNULL) as writer:
+            try:
+                wait_until(lambda: all_have_cut() or writer.poll() is not None, "the writes")
+            finally:
+                writer.kill()
+        return all_have_cut()
+
+    node, runs = cluster.node(leader(cluster)), itertools.count()
+    wait_until(write, "ten thousand writes", timeout_s=300)
+    wait_until(lambda: etcdctl(cluster, node.name, "del", "--prefix", "filler/"), "the filler to go")
+
+
+def store_sample(cluster: Cluster) -> None:
+    """It comes first, and so lies on a page that etcd no longer writes."""
+    wait_until(lambda: etcdctl(cluster, "voter1", "put", "sample", "all-is-sound"), "the sample")
+    outgrow_log(cluster)
+
+
+def flip_sample(cluster: Cluster, voter: str) -> None:
+    """The voter may notice, and be replaced, before we have seen it."""
+    def shows() -> bool:
+        with suppress(FileNotFoundError, AssertionError):
+            overwrite(database(cluster, voter), b"all-is-sound", b"all-is-round")
+        return holds(cluster, voter, b"all-is-round")
+
+    wait_until(shows, f"the damage at {voter} to show")
+
+
+def wait_until_all_are_sound(cluster: Cluster) -> None:
+    wait_until(lambda: all(holds(cluster, voter, b"all-is-sound") for voter in cluster.voters()),
+               "every voter to be sound", timeout_s=180, every_s=1)
+
+
+def test_a_damaged_leader_does_not_copy_its_database_to_wiped_voters(new_cluster: NewCluster) -> None:
+    """While three are away it may not leave. With their copies, half of the voters would agree with it."""
+    cluster = new_cluster(workers=4)
+    before = member_ids(cluster)
+    store_sample(cluster)
+    victim = leader(cluster)
+    wiped = [voter for voter in cluster.voters() if voter != victim][:3]
+    cluster.wipe(*wiped)
+    flip_sample(cluster, victim)
+    wait_until(lambda: voting(cluster, victim)["leader"] != before[victim], "another voter to lead")
+    cluster.restart(*wiped)
+    wait_until_all_are_sound(cluster)
+    assert replaced(cluster, before) == {victim, *wiped}
+
+
+def test_a_voter_is_not_replaced_for_ever_with_copies_of_a_damaged_leader(new_cluster: NewCluster) -> None:
+    cluster = new_cluster(workers=4)
+    before = member_ids(cluster)
+    store_sample(cluster)
+    victim = leader(cluster)
+    follower = next(voter for voter in cluster.voters() if voter != victim)
+    wait_until(lambda: etcdctl(cluster, victim, "put", "damaged", follower), "the follower to have the turn")
+    flip_sample(cluster, victim)
+    flip_sample(cluster, follower)
+    wait_until_all_are_sound(cluster)
+    assert replaced(cluster, before) == {victim, follower}
+
+
 def test_a_leader_whose_database_is_damaged_while_it_runs_is_replaced(new_cluster: NewCluster,
                                                                       example: Example) -> None:
     cluster = new_cluster()

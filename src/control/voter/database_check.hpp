@@ -6,6 +6,7 @@
 
 #include "control/etcd/etcd_transport.hpp"
 #include "control/etcd/key_value.hpp"
+#include "farsolve/etcd.pb.h"
 
 namespace farsolve::control {
 
@@ -16,12 +17,17 @@ class DatabaseCheck {
   DatabaseCheck(EtcdTransport& transport, const NodeConfig& config);
 
   // Returns once a majority of all the voters have just agreed with each other, and not with this one.
+  // Meanwhile it takes the lead from any voter that it sees outnumbered, this one included.
   void wait_for_damage();
+  // For a database that has been replaced by a copy of the leader's. Never waits.
+  void start_over() { starts_over_ = true; }
 
  private:
   bool page_is_damaged();
   Result<Outcome> read_page(const Address& voter, Revision at);
-  std::optional<Outcome> page_of_majority(Revision at);
+  std::optional<Outcome> page_of_majority(Revision at, const Result<Outcome>& mine);
+  pb::etcd::StatusReply status_of(const Address& voter);
+  void pass_lead(const std::vector<Address>& from, const Address& to);
   bool has_long_refused();
   void turn_page(const std::vector<Entry>& page);
 
@@ -31,9 +37,10 @@ class DatabaseCheck {
   std::string first_key_;
   Index page_size_;
   bool is_first_round_ = true;
+  bool starts_over_ = false;
   bool hurries_ = false;  // to the next page
   Bytes bytes_read_ = 0;  // since the last rest
-  std::optional<Instant> refusing_since_;
+  Index refusals_ = 0;    // by this voter, in a row
 };
 
 // Lets damaged voters leave one at a time.

@@ -1,6 +1,7 @@
 #include "control/voter/voter_supervisor.hpp"
 
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 
@@ -23,6 +24,12 @@ constexpr Index kEarlyExitsThatCondemn = 3;
 // up in the longer one, is taken for dead; if it is not, it simply asks again.
 constexpr Seconds kLearnerFallsSilent{20};
 constexpr Seconds kLearnerCatchesUp{120};
+
+// Changes when another file is put in its place. 0 if there is none.
+ino_t identity_of(const std::filesystem::path& file) {
+  struct stat facts {};
+  return stat(file.c_str(), &facts) == 0 ? facts.st_ino : 0;
+}
 
 std::vector<VoterWitness::Peer> peers_of(const NodeConfig& config) {
   std::vector<VoterWitness::Peer> peers;
@@ -120,6 +127,15 @@ void VoterSupervisor::wait_for_damage_and_turn() {
            std::ssize(config_.voters);
   };
   DatabaseCheck database(transport_, config_);
+  Scope beside;
+  // A voter that has fallen far behind is sent the leader's database, while it runs.
+  beside.spawn([&] {
+    const std::filesystem::path file = config_.data_dir / kEtcdFolder / "member/snap/db";
+    for (ino_t known = identity_of(file);; sleep_for(kTick)) {
+      const ino_t found = identity_of(file);
+      if (std::exchange(known, found) != found) database.start_over();
+    }
+  });
   for (ReplacementTurn turn(self_.name);;) {
     const Status outcome = capture([&] {
       database.wait_for_damage();
