@@ -15,4 +15,11 @@
 - `test_a_running_job_says_what_it_is_doing_and_its_bar_never_falls` must see each phase, but starts a command for each look, and nothing holds the job meanwhile.
 - `test_avx2_and_avx512_workers_replay_each_others_tiles` kills workers after two thirds of the steps, when a twenty-seventh of the arithmetic is left. A late kill needs no recovery.
 
-`test_small_jobs_end_beside_a_long_one_and_leave_it_undisturbed` and `test_each_workers_memory_and_the_links_between_sites_are_shown_as_they_are` are not diagnosed.
+`test_small_jobs_end_beside_a_long_one_and_leave_it_undisturbed` is not diagnosed.
+
+**The dashboard's test** (`test_each_workers_memory_and_the_links_between_sites_are_shown_as_they_are`) failed again at a load of 230, and showed the system's fault: one probe that took over 2 s made a sound link `silent`.
+A link is now probed a second time first, so a cut one shows 2 s later. `ResourceMeter.CallsNoLinkSilentForOneLateAnswer` shows it.
+
+**The suite's own load.** The fixes of this review make a cluster take about a quarter more processor time, mostly at the voters. In a run beside other work, at that load, four more tests timed out or saw too few jobs:
+both `..._restores_lost_tiles_from_a_snapshot`, `test_a_job_is_followed_through_a_slow_worker_a_killed_one_and_a_cut_site` and `test_every_promise_holds_under_load_and_random_faults`, which found no broken promise.
+So did `KeyValueContract.CarriesLargeReplies...`, at the lowest priority. They are unchanged. The suite now runs 11 cluster tests at once on 32 cores, where it ran 13.

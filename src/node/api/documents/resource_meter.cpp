@@ -21,7 +21,7 @@ Seconds interval_for(Index workers) {
 // One live worker of each site.
 using Probers = std::map<std::string, const Member*>;
 
-// From each site to the others. A link that gave no answer has none.
+// From each site to the others. A link that gave no answer has zero.
 std::map<std::pair<std::string, std::string>, double> time_round_trips(Rpc& rpc, const Probers& probers) {
   std::vector<std::pair<const Member*, const Member*>> pairs;
   for (const auto& [site, from] : probers) {
@@ -34,9 +34,12 @@ std::map<std::pair<std::string, std::string>, double> time_round_trips(Rpc& rpc,
     const auto [from, to] = pairs[i];
     diagnostics::wire::TimeRoundTrips request;
     request.add_addresses(to->address);
-    const auto reply = rpc.call<diagnostics::wire::RoundTrips>(from->address, request, kTimeoutWithWorker);
-    if (reply && reply->message.seconds_size() == 1)
-      seconds[{from->site, to->site}] = reply->message.seconds(0);
+    double& took_s = seconds[{from->site, to->site}];
+    // One late answer may be a busy worker's, and does not make the link silent.
+    for (Index tries = 0; tries < 2 && took_s == 0; ++tries) {
+      const auto reply = rpc.call<diagnostics::wire::RoundTrips>(from->address, request, kTimeoutWithWorker);
+      if (reply && reply->message.seconds_size() == 1) took_s = reply->message.seconds(0);
+    }
   }).value();
   return seconds;
 }

@@ -1,6 +1,8 @@
 #include <gmock/gmock.h>
 
+#include "diagnostics/examiner.hpp"
 #include "node/api/documents/overview_documents.hpp"
+#include "node/api/documents/resource_meter.hpp"
 #include "tests/unit/node/cluster.hpp"
 
 namespace farsolve::node {
@@ -98,6 +100,38 @@ TEST(OverviewDocuments, TakeUnder160BytesForEachOfAThousandWorkers) {
   const Json document = cluster_overview_document(cluster);
   EXPECT_EQ(document["sites"][0]["workers"].size(), 1000u);
   EXPECT_LT(document.dump().size(), 160'000u);
+}
+
+TEST(ResourceMeter, CallsNoLinkSilentForOneLateAnswer) {
+  namespace wire = diagnostics::wire;
+  Cluster cluster(1, 1);
+  Index links = 0;
+  const auto measure = [&](Worker& worker) -> Status {
+    const job::Services services = worker.services();
+    ResourceMeter meter(services.runtime, services.rpc, worker.members());
+    const Instant busy_until = now() + Seconds(3.5);
+    const auto service = services.rpc.serve<wire::TimeRoundTrips, wire::RoundTrips>([&](const auto&, Buffer) {
+      if (now() < busy_until) sleep_for(busy_until - now());
+      wire::RoundTrips reply;
+      reply.add_seconds(0.06);
+      return With{reply};
+    });
+    sleep_for(Seconds(1));
+    if (worker.members().is_coordinator()) {
+      pb::Resources shown;
+      while ((shown = meter.resources()).links().empty()) sleep_for(Seconds(0.1));
+      for (const pb::Resources::Link& link : shown.links()) links += link.round_trip_s() > 0;
+    }
+    sleep_for(Seconds(10));
+    return {};
+  };
+  cluster.run([&] {
+    sleep_for(Seconds(5));
+    for_each_index(4, 4, [&](Index i) {
+      cluster.once_at(fmt::format("{}1", char('a' + i)), measure).value();
+    }).value();
+  });
+  EXPECT_EQ(links, 12);
 }
 
 }  // namespace
