@@ -21,3 +21,5 @@ gfortran 12 passes the transpose of a component without a copy, and every callee
 A `contiguous` argument would be right in every case, but would copy each section of A. Some 75 forms of argument were compared with their values against a stub of the C library, at -O0 and -O2, and none is misread.
 
 **Test.** The last part of `module.f90`. **Cost.** `farsolve_put_cyclic` now takes any rank, like the others, and shares their trouble: gfortran 12 crashes on compiling `z%im` as such an argument. `aimag(z)` works.
+
+A second look tried some 50 further forms (results of intrinsics and functions, allocatable components, remapped pointers). The module misread and refused none.

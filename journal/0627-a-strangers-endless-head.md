@@ -19,3 +19,5 @@ so our bound on what is read came too late. 2,000 strangers who sent 13 bytes ea
 A hello that is not whole in its first record is now refused, and its room is freed at once. A list of certificates may claim 16 KiB.
 
 **Test.** `test_a_hello_that_says_it_is_large_gets_no_room`. **Cost.** A tool that splits a hello over several TLS records is refused. Splitting it over packets does no harm.
+
+A second look found no honest hello refused: up to 5 KB, in packets of a few bytes, and sent again for another key share.

@@ -11,3 +11,7 @@ would never have, and the pass waited for the reader, since the other holders of
 **Test.** `Relay.ThatCouldNotGetAChunkTellsItsChild` and `Relay.WhoseRequestWasLostTellsItsChild`. With only this change, 0cc5034 passes the seed.
 
 **Cost.** None was measured: a chunk that is merely slow is still waited for.
+
+## What an independent attack found
+
+Nothing, by reading: a relay that is cancelled or never asked, the root's own request, and the broadcast before compression.

@@ -8,3 +8,7 @@ passes, and a zero pivot in one of them ends the attempt at once. That verdict r
 **Fix.** `CompletenessAuditor` lets a verdict interrupt a pass only if it is the one for a zero pivot, and a worker has sent a zero pivot in that epoch.
 
 **Test.** `CompletenessAuditorDeathTest.LetsOnlyAZeroPivotThatAWorkerFoundInterruptAPass`. With only this change, 0cc5034 passes the seed.
+
+## What an independent attack found
+
+The check is as strict for every verdict that rests on a product. Only the zero pivot's own words are let through, and only elimination gives them.

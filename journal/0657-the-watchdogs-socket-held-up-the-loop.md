@@ -23,3 +23,5 @@ A link is now probed a second time first, so a cut one shows 2 s later. `Resourc
 **The suite's own load.** The fixes of this review make a cluster take about a quarter more processor time, mostly at the voters. In a run beside other work, at that load, four more tests timed out or saw too few jobs:
 both `..._restores_lost_tiles_from_a_snapshot`, `test_a_job_is_followed_through_a_slow_worker_a_killed_one_and_a_cut_site` and `test_every_promise_holds_under_load_and_random_faults`, which found no broken promise.
 So did `KeyValueContract.CarriesLargeReplies...`, at the lowest priority. They are unchanged. The suite now runs 11 cluster tests at once on 32 cores, where it ran 13.
+
+An independent reading of the datagram's code found nothing.

@@ -11,3 +11,7 @@
 **Cost.** If all certificates expire together, running jobs stop then, and not at the first lost connection. A clock that jumps past the date stops its node.
 
 **Not covered.** A node goes by its own clock. If that is behind, its peers refuse it for so long before it stops.
+
+## What an independent attack found
+
+Nothing, by reading the way that a worker and a voter stop, and their restart by systemd.

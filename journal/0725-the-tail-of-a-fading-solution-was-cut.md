@@ -12,3 +12,5 @@ Of 8,000 generated systems with one load each, 37 had failed the whole ladder, a
 **Test.** `TransposedSystem.KeepsTheTailOfASolutionThatFades`.
 
 **Cost.** A pass or a few in an FP64 attempt that would have failed.
+
+**Checked independently,** by reading: the 40 steps still bound it, and the same gate judges the x that it ends with.
