@@ -21,3 +21,7 @@ And the figures were a memory of the last inventory, so for some seconds they co
 **Cost.** One or two writes to etcd for each start. A scan of all buckets after a damaged piece. One call to every worker for each `cluster`, which waits up to 3 s for
 one that is silent, and then says "still counting" unless there is parity to spare. New fields in the worker's record and in the store's messages.
 The dashboard and the metrics make no roll call, since every worker may be asked for them all the time.
+
+**What an independent attack found.** Two ways past the roll call. If a file was deleted or cut short under a running worker, the next append gave it its length again, and the
+zeros before it counted as pieces. An append now reads back the start of the record before it, beside its fsync, and a hole has the whole file checked. That costs one small read for each append.
+Test: `LocalStore.NoticesALostFileThatALaterPieceHasGivenItsLengthAgain`. The other is [0740](0740-one-disk-counted-as-two.md).

@@ -14,3 +14,8 @@ the test passes, and makes a new worker, which reads the disk afresh. A full dis
 
 **Cost.** One fsync every 10 s, and 4 KiB of disk. A disk that can still be read but not written serves nothing, so if most disks are in that state, results wait for them.
 A worker that has left stays out for at least 10 s.
+
+**What an independent attack found.** A disk that failed only the reads of its segments passed the roll call, and went on vouching. After an error other than EIO it did so for ever, however many
+reads had met it. The roll call now reads a byte of up to 128 segments, others each time, and of all if one fails. A file that cannot be read is *set aside*: its pieces are not listed, so repair
+replaces them, and they come back if it can be read again. Test: `LocalStore.NeitherListsNorDeletesThePiecesOfFilesThatCannotBeRead`. A worker that cannot read even its new files stays in the cluster,
+and `cluster` shows the lower tolerance until the disk is replaced or the worker stopped.

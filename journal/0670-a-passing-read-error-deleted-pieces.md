@@ -11,3 +11,6 @@ Running out of descriptors or memory no longer counts as a failure of the disk.
 **Test.** `LocalStore.KeepsItsPiecesWhileNoReadOfTheDiskWorks`.
 
 **Cost.** Two writes of a page for each piece that cannot be read.
+
+**What an independent attack found.** If the errors spared the test's page, or a full disk had none, the pieces were still deleted. Now a file whose first byte cannot be read either is only
+[set aside](0602-a-dead-disk-vouched-for-its-pieces.md).

@@ -17,11 +17,17 @@ constexpr Bytes kSmallBlock = 64 * kKiB;
 constexpr Bytes kReserve = 256 * kMiB;
 constexpr Seconds kTidyDelay{1};
 constexpr Index kSegmentsOpenedAtOnce = 4;
+constexpr Index kMostFilesTried = 128;
+constexpr Bytes kHeaderPrefixSize = 16;  // with its length, so never all zeros
 
 LocalStore::Key key_of(const BlockId& id, Shape shape) { return {id.index, id.digest, shape}; }
 
 bool belongs_to(const LocalStore::Key& key, const BlockId& id) {
   return key.index == id.index && key.digest == id.digest;
+}
+
+bool is_io_error(const Result<Buffer>& bytes) {
+  return !bytes && (bytes.error().code == Code::corrupt || bytes.error().code == Code::failed);
 }
 
 }  // namespace
@@ -77,7 +83,8 @@ Status LocalStore::write(const LoadedPiece& loaded) {
   const Piece& piece = loaded.piece;
   const std::string& name = piece.block.bucket;
   pin(name);
-  if (read(piece.block, piece.shape) && find(piece.block, piece.shape)) {
+  const Slot* intact = read(piece.block, piece.shape) ? find(piece.block, piece.shape) : nullptr;
+  if (intact && !intact->segment->set_aside) {
     pin(name);
     return {};
   }
@@ -125,17 +132,27 @@ Status LocalStore::append(const std::string& bucket, Appender& appender,
   auto segment = std::exchange(appender.segment, nullptr);
   // A segment without records may already be on its way out.
   if (!segment || segment->records == 0 || segment->records >= kSegmentRecords ||
-      segment->size >= kSegmentSize) {
+      segment->size >= kSegmentSize || segment->has_hole || segment->set_aside) {
     segment = std::make_shared<Segment>(Segment{{++last_sequence_, runtime_.random()}, bucket});
   }
   Extent extent{.end = segment->size};
-  for (const auto& write : group) extent.append(segment->name, write->loaded);
+  const Bytes earlier_header = segment->last_header;
+  for (const auto& write : group) {
+    segment->last_header = extent.end;
+    extent.append(segment->name, write->loaded);
+  }
 
   const std::string path = segment->name.data_path();
   const Reuse reuse = group.front()->loaded.piece.label.home ? Reuse::soon : Reuse::rarely;
   segment->appending = true;
   Status outcome = disk_.write(path, segment->size, std::move(extent.buffers), reuse);
-  if (outcome) outcome = disk_.sync(path);
+  // If the file was deleted or cut short, that write has given it its length again, with zeros.
+  const auto look_for_hole = [&] {
+    const auto header = disk_.read(path, earlier_header, kHeaderPrefixSize);
+    if (header && header->view().find_first_not_of('\0') == std::string_view::npos) segment->has_hole = true;
+  };
+  const auto sync = [&] { outcome = disk_.sync(path); };
+  if (outcome) segment->size == 0 ? sync() : side_by_side(sync, look_for_hole);
   segment->appending = false;
   mark_untidy(segment);
   if (!outcome) {
@@ -156,15 +173,17 @@ Result<LoadedPiece> LocalStore::read(const BlockId& id, Shape shape) {
   const auto load = [&] { return disk_.read(slot.segment->name.data_path(), slot.offset, slot.label.size); };
   auto bytes = load();
   // To forget a piece is to delete it in the end, and a disk that fails as a whole may work again.
-  if (!bytes && bytes.error().code == Code::corrupt) {
+  if (is_io_error(bytes)) {
     Status works = try_disk(disk_);
     if (works) bytes = load();
     if (works && !bytes) works = try_disk(disk_);
+    if (works && !bytes) works = capture([&] { try_file(*slot.segment); });
     if (!works) return error(Code::unavailable, "this worker's disk fails: {}", works.error().message);
   }
   if (bytes && is_intact(slot.label, bytes.value()))
     return LoadedPiece{{id, shape, slot.label}, bytes.value()};
   // Other failures may pass, and this could be the last copy.
+  if (is_io_error(bytes) && slot.segment->set_aside) return bytes.error();
   if (!bytes && bytes.error().code != Code::corrupt && bytes.error().code != Code::not_found) {
     return bytes.error();
   }
@@ -196,10 +215,11 @@ bool LocalStore::scan(const BlockId& id, Bytes stride, const Scanner& scanner) {
 }
 
 void LocalStore::erase(const BlockId& id) {
-  for (const Piece& piece : pieces_of(id)) {
-    Bucket& bucket = buckets_.at(id.bucket);
-    forget(bucket, bucket.slots.find(key_of(id, piece.shape)));
-  }
+  const auto found = buckets_.find(id.bucket);
+  if (found == buckets_.end()) return;
+  Bucket& bucket = found->second;
+  auto slot = bucket.slots.lower_bound(key_of(id, {}));
+  while (slot != bucket.slots.end() && belongs_to(slot->first, id)) slot = forget(bucket, slot);
 }
 
 Status LocalStore::verify() {
@@ -212,13 +232,48 @@ Status LocalStore::verify() {
       if (name && !file.name.ends_with(".index")) found[*name] = file.size;
     }
     for (const auto& [name, size] : expected) {
-      if (found[name] < size && segments_.contains(name)) read_beyond(segments_.at(name), found[name]);
+      const auto segment = segments_.contains(name) ? segments_.at(name) : nullptr;
+      if (!segment || (segment->set_aside && !try_file(*segment))) continue;
+      const bool has_hole = segment->has_hole;
+      if (has_hole || found[name] < size) read_beyond(segment, has_hole ? 0 : found[name]);
+      if (has_hole) segment->has_hole = false;
     }
   });
 }
 
+Status LocalStore::try_files() {
+  std::vector<std::shared_ptr<Segment>> all;
+  for (const auto& [name, segment] : segments_) {
+    if (!segment->set_aside) all.push_back(segment);
+  }
+  const auto try_every = [&](Index stride, Index first) {
+    return for_each_index(ceil_div(std::ssize(all) - first, stride), kSegmentsOpenedAtOnce,
+                          [&](Index i) { try_file(*all[first + i * stride]); });
+  };
+  const Index stride = std::max<Index>(1, ceil_div(std::ssize(all), kMostFilesTried));
+  const Status tried = try_every(stride, tries_of_files_++ % stride);
+  return tried && stride > 1 && std::ranges::any_of(all, &Segment::set_aside) ? try_every(1, 0) : tried;
+}
+
+bool LocalStore::try_file(Segment& segment) {
+  const auto load = [&] { return disk_.read(segment.name.data_path(), 0, 1); };
+  auto byte = load();
+  if (is_io_error(byte) && !segment.set_aside) try_disk(disk_).value(), byte = load();
+  if (!byte && byte.error().code == Code::unavailable) throw Failure(byte.error());
+  const bool fails = is_io_error(byte);
+  if (std::exchange(segment.set_aside, fails) == fails) return !fails;
+  if (fails) {
+    probe("store.segment_set_aside");
+    spdlog::warn("repair replaces the pieces in a file that cannot be read: {}", byte.error().message);
+  }
+  damaged_.insert(segment.bucket);
+  ++mark_;
+  return !fails;
+}
+
 void LocalStore::read_beyond(std::shared_ptr<Segment> segment, Bytes size) {
   probe("store.segment_cut_short");
+  if (segment->records == 0) return;
   Bucket& bucket = buckets_.at(segment->bucket);
   for (Appender& appender : bucket.appenders) {
     if (appender.segment == segment) appender.segment = nullptr;
@@ -271,7 +326,7 @@ std::vector<Piece> LocalStore::pieces_of(const BlockId& id) const {
   if (bucket == buckets_.end()) return pieces;
   const Slots& slots = bucket->second.slots;
   for (auto at = slots.lower_bound(key_of(id, {})); at != slots.end() && belongs_to(at->first, id); ++at) {
-    pieces.push_back({id, at->first.shape, at->second.label});
+    if (!at->second.segment->set_aside) pieces.push_back({id, at->first.shape, at->second.label});
   }
   return pieces;
 }
@@ -280,7 +335,9 @@ void LocalStore::for_each(const std::string& bucket,
                           const std::function<void(const Key&, const Label&)>& visit) const {
   const auto found = buckets_.find(bucket);
   if (found == buckets_.end()) return;
-  for (const auto& [key, slot] : found->second.slots) visit(key, slot.label);
+  for (const auto& [key, slot] : found->second.slots) {
+    if (!slot.segment->set_aside) visit(key, slot.label);
+  }
 }
 
 std::optional<LocalStore::Key> LocalStore::key_after(const std::string& bucket,

@@ -38,7 +38,8 @@ class LocalStore {
   // Returns once the piece is fsynced. Writes that arrive together share one fsync.
   Status write(const LoadedPiece& loaded);
   // Checks the bytes. A damaged piece is forgotten, and its bucket noted for take_damaged(). While the whole
-  // disk fails, no piece counts as damaged.
+  // disk fails, no piece counts as damaged. A file that cannot be read at all is set aside: its pieces stay,
+  // but are not listed until it can.
   Result<LoadedPiece> read(const BlockId& id, Shape shape);
   // Returns whether a whole copy is here, and what the scanner was shown of it was intact.
   bool scan(const BlockId& id, Bytes stride, const Scanner& scanner);
@@ -46,6 +47,8 @@ class LocalStore {
 
   // Fails if the disk does. Forgets the pieces whose files have gone or shrunk, as if they were damaged.
   Status verify();
+  // Reads a little of many files, others each time, and of all if one has to be set aside.
+  Status try_files();
   // Differs from that of any earlier start, and changes when a piece turns out to be damaged.
   std::uint64_t mark() const { return mark_; }
 
@@ -67,8 +70,11 @@ class LocalStore {
     SegmentName name;
     std::string bucket;
     Bytes size = 0;
-    Index records = 0;  // not yet forgotten
+    Index records = 0;      // not yet forgotten
+    Bytes last_header = 0;  // where the record begins that this process appended last
     bool appending = false;
+    bool has_hole = false;
+    bool set_aside = false;
   };
   struct Slot {
     Label label;
@@ -103,6 +109,8 @@ class LocalStore {
   Slots::iterator forget(Bucket& bucket, Slots::iterator slot);
   // Reads the pieces that lie past `size`, and so forgets those that are gone.
   void read_beyond(std::shared_ptr<Segment> segment, Bytes size);
+  // Sets the segment aside, or takes it back. Throws Failure if the fault is not that file's.
+  bool try_file(Segment& segment);
   const Slot* find(const BlockId& id, Shape shape) const;
   void touch(Bucket& bucket);
 
@@ -120,6 +128,7 @@ class LocalStore {
   std::uint64_t mark_ = runtime_.random();
   Index last_sequence_ = 0;
   Index last_version_ = 0;
+  Index tries_of_files_ = 0;
   Signal written_;
   Signal became_untidy_;
   Semaphore tidying_{1};

@@ -154,6 +154,7 @@ With<pb::StorePiece> LocalStoreService::read(const pb::StoreRead& request) {
 
 pb::StoreMark LocalStoreService::answer_roll_call() {
   local_store_.verify().value();
+  local_store_.try_files().value();
   pb::StoreMark reply;
   reply.set_mark(local_store_.mark());
   return reply;

@@ -1,6 +1,7 @@
 #include "store/local/local_store.hpp"
 
 #include "core/data_format.hpp"
+#include "store/remote/local_store_service.hpp"
 #include "tests/unit/store/cluster.hpp"
 
 namespace farsolve::store {
@@ -49,6 +50,95 @@ TEST(LocalStore, KeepsItsPiecesWhileNoReadOfTheDiskWorks) {
     };
     machine.with_local_store(fail_for_a_while).value();
   });
+}
+
+// Fails only the reads of the files with pieces.
+struct BadSegments final : Disk {
+  explicit BadSegments(Disk& inner) : disk(inner) {}
+
+  Result<Buffer> read(const std::string& path, Bytes offset, Bytes size) override {
+    if (failure && path.ends_with(".segment")) return error(*failure, "could not read {}", path);
+    return disk.read(path, offset, size);
+  }
+  Status write(const std::string& path, Bytes offset, std::vector<Buffer> pieces, Reuse reuse) override {
+    return disk.write(path, offset, std::move(pieces), reuse);
+  }
+  Status scan(const std::string& path, Bytes offset, Bytes size, Bytes stride, const Scanner& to) override {
+    return disk.scan(path, offset, size, stride, to);
+  }
+  Status sync(const std::string& path) override { return disk.sync(path); }
+  Status rename(const std::string& from, const std::string& to) override { return disk.rename(from, to); }
+  Status remove(const std::string& path) override { return disk.remove(path); }
+  Result<std::vector<Entry>> list(const std::string& folder) override { return disk.list(folder); }
+  Space space() override { return disk.space(); }
+  Result<Buffer> spill_area(Bytes size) override { return disk.spill_area(size); }
+
+  Disk& disk;
+  std::optional<Code> failure;
+};
+
+std::uint64_t call_roll(world::Node& node) {
+  return node.rpc().call<pb::StoreMark>(node.address(), pb::StoreRollCall(), Seconds(10))->message.mark();
+}
+
+Index listed(const LocalStore& local_store) {
+  Index count = 0;
+  for (const std::string& bucket : local_store.buckets())
+    local_store.for_each(bucket, [&](const LocalStore::Key&, const Label&) { ++count; });
+  return count;
+}
+
+TEST(LocalStore, NeitherListsNorDeletesThePiecesOfFilesThatCannotBeRead) {
+  const auto nth = [](Index i) {
+    LoadedPiece loaded = piece(i, 100);
+    loaded.piece.block.bucket = fmt::format("result{}", i);
+    return loaded;
+  };
+  for (const Code failure : {Code::corrupt, Code::failed}) {
+    Machine machine;
+    const auto fail_for_a_while = [&] {
+      BadSegments disk(machine.node.disk());
+      LocalStore local_store(machine.node.runtime(), disk);
+      local_store.open().value();
+      const LocalStoreService service(machine.node.rpc(), local_store);
+      for (Index i = 0; i < 300; ++i) local_store.write(nth(i)).value();
+      const std::uint64_t before = call_roll(machine.node);
+
+      disk.failure = failure;
+      EXPECT_FALSE(local_store.read(nth(0).piece.block, {}));
+      EXPECT_NE(call_roll(machine.node), before);
+      EXPECT_EQ(listed(local_store), 0);
+      EXPECT_TRUE(local_store.pieces_of(nth(1).piece.block).empty());
+      local_store.erase(nth(1).piece.block);
+      local_store.write(nth(2)).value();
+      EXPECT_EQ(listed(local_store), 1);
+      sleep_for(Seconds(10));
+
+      disk.failure.reset();
+      local_store.verify().value();
+      EXPECT_EQ(listed(local_store), 299);
+      EXPECT_TRUE(local_store.read(nth(0).piece.block, {}));
+    };
+    machine.world.run([&] { machine.node.run(fail_for_a_while); });
+  }
+}
+
+TEST(LocalStore, NoticesALostFileThatALaterPieceHasGivenItsLengthAgain) {
+  for (const Index kept : {0, 1}) {
+    Machine machine;
+    const auto lose_and_append = [&](LocalStore& local_store) {
+      if (kept > 0) local_store.write(piece(0, 6000)).value();
+      const world::Drive::Snapshot earlier = machine.node.drive().snapshot();
+      for (const Index i : {1, 2}) local_store.write(piece(i, 6000)).value();
+      const std::uint64_t before = local_store.mark();
+      machine.node.drive().roll_back(earlier);
+      for (const Index i : {3, 4}) local_store.write(piece(i, 6000)).value();
+      local_store.verify().value();
+      EXPECT_NE(local_store.mark(), before);
+      EXPECT_EQ(listed(local_store), kept + 2);
+    };
+    machine.world.run([&] { machine.with_local_store(lose_and_append).value(); });
+  }
 }
 
 TEST(LocalStore, LeavesASegmentOfALaterFormatAsItIs) {
