@@ -275,12 +275,27 @@ class Membership::State {
     measure_disk();
     if (const Member* old = registry.find(self.name); old && !old->live && old->disk_mark == self.disk_mark)
       self.disk_mark = this_runtime().random();
+    mark_down_predecessors();
     registry.announce(self, saw_jobs);
     lineage_tracker.found_if_certain();
     const Member* listed = registry.find(self.name);
     self.draining = listed && listed->draining;
     if (!joined) joined_at_ = now();
     joined = joined || (listed && listed->live);
+  }
+
+  // This worker answers all that is sent to its address, so an earlier one there would never fall silent, and
+  // one disk would count as two.
+  void mark_down_predecessors() {
+    std::vector<std::string> names;
+    for (const Member& other : registry.workers()) {
+      if (other.live && other.address == self.address && other.name != self.name) names.push_back(other.name);
+    }
+    for (const std::string& name : names) {
+      registry.edit(name, [&](pb::WorkerRecord& record) {
+        if (record.address() == self.address) record.set_down(true);
+      });
+    }
   }
 
   // Before this worker writes anything, since an earlier release could not read it.

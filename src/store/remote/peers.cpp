@@ -34,7 +34,12 @@ std::shared_ptr<const ClusterMap> Peers::cluster_map() const {
   workers_ = std::ssize(workers);
   const bool doubtful = !most_are_live(workers);
   for (Member& worker : workers) {
-    worker.live = worker.live || worker.name == self().name || (doubtful && has_just_answered(worker));
+    // Where two have had one address, an answer does not say which of them is there.
+    const auto is_back = [&] {
+      return has_just_answered(worker) && std::ranges::count(workers, worker.address, &Member::address) == 1;
+    };
+    worker.live = worker.address == self().address ? worker.name == self().name
+                                                   : worker.live || (doubtful && is_back());
   }
   return std::make_shared<const ClusterMap>(std::move(workers));
 }

@@ -44,6 +44,23 @@ TEST_P(Members, ADeadWorkerShowsAsDownAndAWipedOneRejoinsAtOnce) {
   });
 }
 
+TEST_P(Members, AWorkerIsDownOnceAnotherHasItsAddress) {
+  cluster.run([&] {
+    Node& machine = world.node("c2");
+    machine.crash();
+    machine.boot([&] {
+      const auto connection = cluster.etcd.connect(machine);
+      const Membership members(machine.runtime(), machine.rpc(), *connection, machine.disk(),
+                               cluster.etcd.config_for(machine),
+                               {.name = "c3", .site = "c", .address = machine.address()});
+      world::sleep_forever();
+    });
+    machine.restart();
+    EXPECT_TRUE(eventually([&] { return cluster.members("a1").workers().size() == 9; }, Seconds(10)));
+    EXPECT_EQ(cluster.live_workers("a1"), 8);
+  });
+}
+
 TEST_P(Members, ANewWorkerIsSeenPromptly) {
   cluster.run([&] {
     cluster.boot(world.add_node("b3", "b"));
