@@ -15,3 +15,7 @@ ten seconds first, for commits that began in the smaller cluster. A block that c
 
 **Cost.** A new field in `WorkerRecord`; a record without it has joined. A new state in `GET /v1/cluster`. Whoever waits for a newcomer to be live waits for repair, and ten seconds at least.
 Rebuilt voters do not get the mark back.
+
+**What an independent attack found.** Ten seconds are no fence. A worker that was paused during a commit, for longer than that, acknowledged a job that it had checked for four workers when eight counted.
+Now the coordinator first raises `grants` in the claim of every job that is not acknowledged, which both ways to an acknowledgement already compare. Such a commit fails as `unavailable`, and the client's next try checks
+again. That costs one write for each such job when the cluster grows. Test: `Growth.AcknowledgesNothingThatWasCheckedInTheSmallerCluster`.

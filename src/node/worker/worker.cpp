@@ -1,5 +1,6 @@
 #include "node/worker/worker.hpp"
 
+#include "control/jobs/commit_fence.hpp"
 #include "control/jobs/retention.hpp"
 #include "core/runtime/log.hpp"
 #include "farsolve/node.pb.h"
@@ -15,7 +16,7 @@ constexpr Seconds kPausedReviewInterval{2};
 constexpr double kRestPerReview = 5;
 constexpr Seconds kLongestReview{12};  // that counts
 constexpr Seconds kNewcomerReviewInterval{1};
-// By then, a commit that began in the smaller cluster is in the job table, or has noticed the growth.
+// By then, an answer that was stored in the smaller cluster is in the job table, or its coordinator deposed.
 constexpr Seconds kLeastJoining{10};
 constexpr Index kNewcomersAtOnce = 8;
 
@@ -140,16 +141,24 @@ void Worker::review_pauses_while_coordinator() {
 
 // A newcomer raises the minority that may be lost, so it counts only once repair has caught up with that.
 void Worker::count_newcomers_while_coordinator() {
-  for (std::map<std::string, Instant> seen_at;;) {
+  struct Newcomer {
+    Instant seen_at;
+    bool fenced = false;  // no commit that knew nothing of it can succeed any more
+  };
+  for (std::map<std::string, Newcomer> newcomers;;) {
     const Instant began = now();
     std::vector<std::string> due;
-    auto earlier = std::exchange(seen_at, {});
+    auto earlier = std::exchange(newcomers, {});
     for (const std::string& name : members_.joining()) {
-      seen_at[name] = earlier.try_emplace(name, began).first->second;
-      if (began - seen_at[name] >= kLeastJoining) due.push_back(name);
+      newcomers[name] = earlier.try_emplace(name, Newcomer{began}).first->second;
+      if (began - newcomers[name].seen_at >= kLeastJoining) due.push_back(name);
     }
     if (!due.empty() && members_.is_coordinator()) {
       std::ignore = capture([&] {
+        if (std::ranges::any_of(due, [&](const std::string& name) { return !newcomers.at(name).fenced; })) {
+          control::fence_commits(seams_.etcd, table_);
+          for (auto& [name, newcomer] : newcomers) newcomer.fenced = true;
+        }
         for (const auto reading : {RequiredData::Reading::recent, RequiredData::Reading::fresh}) {
           const store::Protection protection = required_data_.protection(reading);
           if (!outlives_minority(protection, members_.workers())) return;

@@ -1,6 +1,7 @@
 // What a client has been told is safe outlives any minority of all the workers, whichever were live then.
 #include <gmock/gmock.h>
 
+#include "control/etcd/keys.hpp"
 #include "node/api/documents/documents.hpp"
 #include "tests/unit/node/cluster.hpp"
 
@@ -274,6 +275,64 @@ TEST_P(Minority, NewcomersCountOnlyOnceOldResultsOutliveTheLargerMinority) {
     each({"a1", "b1", "c1", "d1", "a2", "b2", "c2"}, &world::Node::wipe);
     EXPECT_EQ(cluster.result("d2", "job").value(), x);
   });
+}
+
+// Four workers become eight while the one that commits is paused, from so long after the commit's start.
+// Returns how long a commit takes to reach the job table if there is no pause.
+Seconds commit_across_a_growth(std::optional<Seconds> pause_at) {
+  Cluster cluster(1);
+  const System system{"job", 200, 1};
+  const Names newcomers{"a2", "b2", "c2", "d2"};
+  const auto joined = [](Worker& w) -> Result<Index> {
+    return std::ssize(w.members().workers()) - std::ssize(w.members().joining());
+  };
+  Seconds took{};
+  cluster.run([&] {
+    for (const std::string& name : newcomers) cluster.world.node(name).crash();
+    for (const std::string& name : newcomers) {
+      const auto remove = [&](Worker& w) { return w.members().remove(name); };
+      ASSERT_TRUE(world::eventually([&] { return cluster.at("a1", remove).ok(); }));
+    }
+    sleep_for(Seconds(15));
+    const bool b1_leads =
+        cluster.at("b1", [](Worker& w) { return Result(w.members().is_coordinator()); }).value();
+    const std::string via = b1_leads ? "c1" : "b1";
+    cluster.upload(via, system).value();
+    const Instant start = now();
+    bool is_bound = false;
+    cluster.etcd.on_write([&](const Address&, const control::Entry& entry) {
+      if (entry.key == control::kQueue.key("job") && !std::exchange(is_bound, true))
+        took = cluster.world.timeline().now() - start;
+    });
+    Scope commit;
+    commit.spawn([&] {
+      std::ignore = cluster.once_at(via, [&](Worker& w) { return w.uploads().commit(system.submission); });
+    });
+    if (pause_at) {
+      sleep_for(*pause_at);
+      cluster.world.node(via).pause();
+      for (const std::string& name : newcomers) {
+        world::Node& node = cluster.world.node(name);
+        node.drive().set_taken_by_others(node.drive().space().free);  // so that repair cannot help
+        node.restart();
+      }
+      sleep_for(Seconds(30));
+      const bool all_count = cluster.at("a1", joined).value() == 8;
+      cluster.world.node(via).resume();
+      sleep_for(Seconds(3));
+      EXPECT_FALSE(all_count && is_bound) << "after a pause at " << pause_at->count() << " s";
+    } else {
+      commit.join();
+    }
+    cluster.etcd.on_write({});
+  });
+  return took;
+}
+
+TEST(Growth, AcknowledgesNothingThatWasCheckedInTheSmallerCluster) {
+  const Seconds took = commit_across_a_growth({});
+  ASSERT_GT(took, Seconds(0));
+  for (const double share : {0.5, 0.6, 0.7, 0.8, 0.9}) commit_across_a_growth(share * took);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Minority, testing::Range(1, 3));
