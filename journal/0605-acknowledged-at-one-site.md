@@ -17,3 +17,6 @@ and `*DrainsOrGrows` drains without a budget. A seed that drew one site now has 
 
 **Cost.** A cluster of one site or one worker takes no jobs. If an earlier release left jobs there, results that are on record can be read. An unfinished job's answer waits, and says why, until a
 second site has a worker, and so does the record of a cancellation or deletion.
+
+**What an independent attack found.** Nothing, in a reading of every path to an acknowledgement, and in 2,000 plans with random sites, drains and losses. The test of repair from whatever earlier
+clusters left had lost its clusters of one site, and has them again.

@@ -23,3 +23,6 @@ the fragments that 0cc5034 made. The test that kept a home's blocks among 256 wo
 - A worker that uploads talks to all the others, which [0202](0202-a-thousand-workers.md) had avoided. **That has not been run on a thousand real workers.**
 - The higher aim takes more live workers: of 1,000, 500 for a small block, 507 for a block of 8 MiB of a result, and 516 for the largest parts. It was 132 at most.
 - An upgraded cluster needs room for a second set of fragments, as after the loss of a site.
+
+**What an independent attack found.** Nothing. It decoded every pair of 300 fragments, 130,000 triples across number 256, and 150 subsets of codes of 257 to 1,025 fragments, with up to 513 needed. It made 2,000 plans
+for 2 to 2,000 workers that drain, fail, shrink and grow. By a count of its own, each outlived a minority, and none was refused where `check_enough_live` says that it will do.

@@ -17,3 +17,5 @@ and none could be served until an operator had rebuilt the voters. It is no prom
 **Fix.** The page now says "or". A power loss everywhere takes no data, so it still goes with either. The code is unchanged.
 
 **Why the simulation missed it.** Its budget for lasting faults was written from the requirement, and has always said "or".
+
+**What an independent attack found.** Nothing: each of the three arguments was checked, and the first two each suffice for four equal sites.

@@ -16,3 +16,5 @@ worker live is refused, so that nobody waits for it in vain. Safety does not res
 the count. Now it counts them, and `*DrainsOrGrows` drains any number and then wipes a minority.
 
 **Cost.** About 37% of the workers can drain at once, and never all but one site. Replacing more takes several rounds. While nearly a minority is down, a drain does not end.
+
+**What an independent attack found.** Nothing, in the plans of [0609](0609-a-minority-of-a-thousand.md). To remove a worker that has not finished draining is to lose it, and `cluster` shows that.

@@ -10,3 +10,5 @@ The workers' lineage, registry and accounts are saved in the same way.
 **Test.** `Witnesses.AVoterWhoseSyncsFailedForAWhileSavesItsTickAgain`. The simulated disk now keeps a failed sync as the real one does.
 
 **Cost.** None.
+
+**What an independent attack found.** Nothing, by reading, and the case holds.

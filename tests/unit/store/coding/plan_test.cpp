@@ -132,7 +132,9 @@ TEST(Plan, RepairsWhatIsInAClusterOfOneSiteButNeverCallsItSaved) {
 TEST(Plan, ReachesFullProtectionFromWhateverEarlierClustersLeft) {
   std::mt19937_64 random(1);
   for (int trial = 0; trial < 200; ++trial) {
-    std::vector<Member> members = workers(2 + Index(random() % (trial % 10 == 0 ? 400 : 30)), 2 + trial % 3);
+    std::vector<Member> members = workers(2 + Index(random() % (trial % 10 == 0 ? 400 : 30)), 1 + trial % 4);
+    PlanRequest wanted = request(trial, 4);
+    if (trial % 4 == 0) wanted.purpose = Purpose::repair;  // one site takes no put
     Placement held;
     for (int change = 0; change < 6; ++change) {
       for (Member& member : members) member.live = random() % 4 != 0;
@@ -142,12 +144,12 @@ TEST(Plan, ReachesFullProtectionFromWhateverEarlierClustersLeft) {
         held.copies.erase(member.name);
         held.fragments.erase(member.name);
       }
-      const auto assignments = plan(request(trial, 4), held, cluster_map);
+      const auto assignments = plan(wanted, held, cluster_map);
       if (!assignments) continue;
       for (const Assignment& a : *assignments) held.add(a.worker->name, a.shape, {.home = a.home});
-      EXPECT_FALSE(BlockHealth(held, cluster_map).needs_repair(cluster_map, Purpose::put))
+      EXPECT_FALSE(BlockHealth(held, cluster_map).needs_repair(cluster_map, wanted.purpose))
           << "trial " << trial;
-      EXPECT_TRUE(plan(request(trial, 4), held, cluster_map).value().empty()) << "trial " << trial;
+      EXPECT_TRUE(plan(wanted, held, cluster_map).value().empty()) << "trial " << trial;
     }
   }
 }
