@@ -270,7 +270,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/id"}]
     post:
       summary: A sender that has finished says what it has sent, or found stored, so that another's commit may take it.
-      description: It fails with conflict if the job has been committed with other parts.
+      description: It fails with conflict if the job has been committed with other numbers, and so does every later commit without digests.
       requestBody:
         required: true
         content:
@@ -283,9 +283,7 @@ paths:
                 dtype: {$ref: "#/components/schemas/Dtype"}
                 parts: {type: array, description: Whole parts of A., items: {type: integer}}
                 sha256: {type: array, description: Their digests., items: {$ref: "#/components/schemas/Digest"}}
-                piece_parts: {type: array, description: Parts of which it has sent pieces., items: {type: integer}}
-                piece_entries: {type: array, description: How many entries of each., items: {type: integer}}
-                pieces_sha256: {type: string, description: "With pieces: the exclusive or of their records' digests."}
+                piece_headers: {type: array, description: "The 88-byte header of each of its pieces' records, in hexadecimal.", items: {type: string}}
       responses:
         "200": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Error"}

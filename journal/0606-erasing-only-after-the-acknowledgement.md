@@ -21,3 +21,5 @@ If the id comes free first, nothing is erased.
 because whoever took a freed id there sent the same A again.
 
 **Cost.** Strays keep their disk space until the acknowledgement, and until the matrix is dropped if that worker stops first.
+
+**An independent attack** read every caller that erases or drops, and ran the case again. It found nothing.

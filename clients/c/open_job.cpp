@@ -167,6 +167,7 @@ void OpenJob::commit(const ArrayView& b) {
   std::string missing;
   for (int refills = 0;; ++refills, fill_again()) {
     flush();
+    if (takes_blocks_) blocks_->stand_by_pieces();
     if (blocks_)
       submission.own_parts = blocks_->digests(), submission.owns_all_parts = blocks_->has_whole_matrix();
     const auto job = client::submit(cluster_, submission, {});

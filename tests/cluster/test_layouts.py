@@ -219,6 +219,80 @@ def test_a_commit_does_not_take_the_job_of_a_rival_with_the_same_b(cluster: Clus
     assert not commit()
 
 
+@pytest.mark.parametrize("first_row", [0, 331], ids=["all rows", "a piece"])
+@pytest.mark.parametrize("caller", CALLERS)
+def test_a_commit_after_a_refused_upload_is_a_repetition_only_if_the_numbers_are_the_same(
+        cluster: Cluster, scratch: Path, caller: str, first_row: int) -> None:
+    (a, b), job_id = random_system(), new_id()
+    commit = hand_over(cluster, scratch, "command line", job_id, a, b)
+    assert commit()
+
+    def upload_in_vain(matrix: Array) -> None:
+        np.save(scratch / "late.npy", rows := matrix[first_row:])
+        if caller == "command line":
+            late = cluster.run("upload", scratch / "late.npy", id=job_id, n=N, first_row=first_row)
+            assert late.code == TAKEN
+        elif caller == "Python":
+            with pytest.raises(farsolve.IdTaken):
+                farsolve.Client().upload(rows, id=job_id, n=N, rows=range(first_row, N))
+        elif caller == "HTTP":
+            piece = np.array([first_row, 1, 0, N, N, N, 0], "<i8").tobytes() + rows[0].tobytes()
+            part = rows[:10].tobytes()
+            path, body = ((f"pieces?n={N}", hashlib.sha256(piece).digest() + piece) if first_row
+                          else (f"matrix/0?n={N}&sha256={hashlib.sha256(part).hexdigest()}", part))
+            assert cluster.request("PUT", f"/v1/jobs/{job_id}/{path}", body).status == 409
+        else:
+            with refused(c.CONFLICT, "takes no more"):
+                job = c.Job(job_id, N, c.REAL)
+                job.put(first_row, 0, rows[:-1] if caller == "C by rows" else rows[:, :100])
+                job.flush()
+
+    upload_in_vain(a)
+    assert commit()
+    upload_in_vain(2 * a)
+    assert not commit()
+    assert_solves(farsolve.solve(a, b, id=job_id), a, b)
+
+
+def test_nor_is_a_commit_after_a_refused_upload_of_a_complex_matrix(cluster: Cluster, scratch: Path) -> None:
+    (a, b), job_id = random_system(), new_id()
+    commit = hand_over(cluster, scratch, "command line", job_id, a, b)
+    assert commit()
+    with pytest.raises(farsolve.IdTaken):
+        farsolve.Client().upload(1j * a, id=job_id, n=N, rows=range(N))
+    assert not commit()
+
+
+def test_a_caller_holds_its_commit_to_its_own_pieces_though_their_upload_has_expired(
+        new_cluster: NewCluster, monkeypatch: pytest.MonkeyPatch) -> None:
+    cluster = new_cluster(workers=4, settings={"upload_expiry_s": 10})
+    monkeypatch.setenv("FARSOLVE_CONFIG", str(cluster.config))
+    (a, b), client, job = random_system(), farsolve.Client(), c.Job("c", N, c.REAL)
+    job.put(0, 0, a[:, :100])
+    job.flush()
+    client.upload(a[:5], id="python", n=N, rows=range(5))
+    wait_until(lambda: not client.jobs(), "both uploads to expire")
+    farsolve.Client().upload(2 * a, id="c", n=N, rows=range(N))
+    with refused(c.CONFLICT, "different numbers"):
+        job.commit(b)
+    farsolve.Client().upload(2 * a, id="python", n=N, rows=range(N))
+    with pytest.raises(farsolve.IdTaken):
+        client.commit("python", b)
+
+
+def test_a_share_that_is_sent_twice_does_not_make_up_for_rows_that_an_unfinished_sender_has_left(
+        cluster: Cluster) -> None:
+    (a, b), job_id = random_system(), new_id()
+    piece = np.array([100, 5, 0, N, N, N, 0], "<i8").tobytes() + (2 * a[100:105]).tobytes()
+    cluster.request("PUT", f"/v1/jobs/{job_id}", {"n": N})
+    path = f"/v1/jobs/{job_id}/pieces?n={N}&declare=0"
+    assert cluster.request("PUT", path, hashlib.sha256(piece).digest() + piece).status == 200
+    for rows in (slice(0, 100), slice(105, 200), slice(105, N)):
+        farsolve.Client().upload(a[rows], id=job_id, n=N, rows=rows)
+    with pytest.raises(farsolve.InvalidInput, match="rows 100-109.*an unfinished upload"):
+        farsolve.Client().commit(job_id, b)
+
+
 @pytest.mark.parametrize("whole", [True, False], ids=["submission", "upload"])
 @pytest.mark.parametrize("caller", CALLERS)
 def test_what_was_broken_off_fills_no_gap_and_can_be_repeated(cluster: Cluster, scratch: Path, caller: str,

@@ -9,14 +9,16 @@ import signal
 import subprocess
 import threading
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import pytest
 from common import NO_SUCH_JOB, TAKEN, UNAVAILABLE, WIDTH, Example, NewCluster
 
+import farsolve
 from farsolve_lab import Cluster, Json, System, wait_until
+from farsolve_lab.command import Running
 
 
 def etcd_status(cluster: Cluster, voter: str) -> Json | None:
@@ -370,6 +372,35 @@ def test_every_job_is_recovered_after_half_of_the_voters_are_lost(new_cluster: N
     assert cluster.run("submit", other.a, other.b, id="deleted").code == TAKEN
     assert cluster.run("result", "deleted", "-o", other.x).code == NO_SUCH_JOB
     cluster.solve(other)
+
+
+def test_senders_that_stay_are_told_to_repeat_an_upload_that_the_rebuilt_voters_have_lost(
+        new_cluster: NewCluster, example: Example) -> None:
+    cluster, system = new_cluster(), example("random", 200)
+    client = farsolve.Client(cluster.config)
+
+    def start_senders(job_id: str) -> tuple[Running, Future[None]]:
+        senders = (cluster.start("upload", system.a, id=job_id, n=200, first_row=0, stay=True),
+                   threads.submit(client.upload, system.a, id=f"{job_id}2", n=200, rows=range(200), stay=True,
+                                  timeout=240))
+        for each in (job_id, f"{job_id}2"):
+            cluster.watch(each, lambda job: job["fraction"] == 1)
+        return senders
+
+    with ThreadPoolExecutor(2) as threads:
+        command, call = start_senders("deleted")
+        cluster.run("delete", "deleted").checked()
+        cluster.run("delete", "deleted2").checked()
+        assert command.wait().code in (TAKEN, NO_SUCH_JOB)  # as it has finished sending or not
+        assert isinstance(call.exception(), (farsolve.IdTaken, farsolve.NoSuchJob))
+
+        command, call = start_senders("lost")
+        cluster.wipe(*cluster.voters())
+        cluster.restart(*cluster.voters())
+        wait_until(lambda: cluster.run("cluster", json=True).json["recovering"], "the workers to notice")
+        cluster.run("recover").checked()
+        assert command.wait().code == UNAVAILABLE
+        assert isinstance(call.exception(), farsolve.Unavailable)
 
 
 def test_recovery_waits_for_workers_that_are_down_unless_it_is_forced(new_cluster: NewCluster,

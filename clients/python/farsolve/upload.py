@@ -1,10 +1,8 @@
 """Sends what the cluster does not hold yet, in parallel and in bounded memory."""
 
-import functools
 import hashlib
 import itertools
 import json
-import operator
 import time
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
@@ -53,7 +51,7 @@ class Uploader:
         self._waiting_for = ""
         self._stored: dict[tuple[str, int], set[str]] = defaultdict(set)
         self._digests: dict[tuple[str, int], str] = {}
-        self._pieces: dict[int, tuple[int, bytes]] = {}  # by part: its entries, and its record's digest
+        self._pieces: dict[int, bytes] = {}  # their headers, by part
 
     def submit(self, system: System, options: Json, show: Callable[[Json], None],
                own_parts: dict[int, str]) -> Json:
@@ -105,6 +103,15 @@ class Uploader:
         if stay and not share.rereadable:
             raise InvalidInput("to stay, it must be able to read the rows again: give an array or a function")
         self._read_through(share)
+        try:
+            self._hand_over(share, rows, stay)
+        except NoSuchJob as problem:
+            # It has expired, or the voters were rebuilt. A job that was deleted says so.
+            if not self._plan or not str(problem).startswith("There is no job"):
+                raise
+            raise Unavailable(f"the upload of job {self._plan['job']['id']} is lost") from problem
+
+    def _hand_over(self, share: Rows, rows: range, stay: bool) -> None:
         self._send_share(share, rows, stay)
         if self._closed:
             raise IdTaken(f"job {self._plan['job']['id']} takes no more rows")
@@ -137,25 +144,34 @@ class Uploader:
         height = self._plan["rows_per_part"]
         first_whole = -(-rows.start // height)
         self._learn_what_is_stored(None if MOST_SHARES_THAT_ASK * len(rows) >= n else first_whole)
-        if not self._closed:
-            self._send(matrix_parts(share, height, rows.start), _size_of(share))
-            share.check_unchanged()
+        if self._closed and (self._digests or self._pieces):
+            return
+        # Also if the job takes no more. The service then learns whether a commit may mean other numbers.
+        self._send(matrix_parts(share, height, rows.start), _size_of(share))
+        share.check_unchanged()
         self._declare()
 
     def own_parts(self) -> dict[int, str]:
         """The digests of the whole parts of A that it has read."""
         return {index: digest for (kind, index), digest in self._digests.items() if kind == "matrix"}
 
+    def own_pieces(self) -> set[bytes]:
+        """The headers of the pieces that it has read."""
+        return set(self._pieces.values())
+
+    def stand_by(self, system: System, pieces: set[bytes]) -> None:
+        """Declares them again before their sender's commit: the upload may have expired, and be a rival's."""
+        self._ask_with_room("POST", f"{self._path}/declare", {
+            "n": len(system.b), "dtype": system.matrix_dtype.name,
+            "piece_headers": sorted(map(bytes.hex, pieces))})
+
     def _declare(self) -> None:
         """Until then, no commit takes this share."""
-        own, pieces = sorted(self.own_parts().items()), sorted(self._pieces.items())
-        mixed = functools.reduce(operator.xor, (int(digest.hex(), 16) for _, (_, digest) in pieces), 0)
-        of_pieces = {"piece_parts": [part for part, _ in pieces], "pieces_sha256": f"{mixed:064x}",
-                     "piece_entries": [entries for _, (entries, _) in pieces]}
-        for first in range(0, len(own) or len(pieces), MOST_PARTS_DECLARED_AT_ONCE):
+        own, pieces = sorted(self.own_parts().items()), sorted(map(bytes.hex, self.own_pieces()))
+        for first in range(0, len(own) or 1, MOST_PARTS_DECLARED_AT_ONCE):
             some = dict(own[first:first + MOST_PARTS_DECLARED_AT_ONCE])
             document = {"n": self._shape["n"], "dtype": self._shape["dtype"], "parts": list(some),
-                        "sha256": list(some.values()), **({} if first else of_pieces)}
+                        "sha256": list(some.values()), "piece_headers": [] if first else pieces}
             with self._unless_closed():
                 self._ask_with_room("POST", f"{self._path}/declare", document)
 
@@ -292,7 +308,7 @@ class Uploader:
             if not self._plan["resumed"] or json.loads(self._call_with_room(question, home))["missing"]:
                 target = f"{self._path}/pieces?{query}&declare=0"
                 self._call_with_room(Request("PUT", target, record, NUMBERS), home)
-        self._pieces[part.index] = part.size // part.dtype.itemsize, bytes(header[:32])
+        self._pieces[part.index] = bytes(header)
 
     @contextmanager
     def _unless_closed(self) -> Iterator[None]:

@@ -195,7 +195,6 @@ void BlockUpload::send_some_drafts(Home& home) {
     for (const PieceRecord& record : PieceRecord::split(records, cut_))
       PieceRecord::seal(record.piece(), record.bytes());
     uploader_.send_pieces(records);
-    if (uploader_.closed()) throw Failure(takes_no_more(id_));
   });
 }
 
@@ -233,6 +232,16 @@ void BlockUpload::flush(bool unfinished) {
   if (!unfinished) declare();
   // Only a sender that has the whole matrix can tell whether a committed job is the same.
   if (uploader_.closed() && !has_whole_matrix()) throw Failure(takes_no_more(id_));
+}
+
+void BlockUpload::stand_by_pieces() {
+  const std::lock_guard lock(taking_);
+  if (!may_disagree_) return;
+  if (status(cluster_, id_)->at("created_at_s") == uploader_.job().at("created_at_s")) return;
+  send_everything();
+  uploader_.forget_what_is_declared();
+  declare();
+  if (uploader_.closed()) throw Failure(takes_no_more(id_));
 }
 
 std::vector<bool> BlockUpload::stored_parts() {

@@ -28,6 +28,8 @@ class BlockUpload {
   void put(const StridedRange& rows, const StridedRange& columns, const ArrayView& block);
   // Returns once the cluster has all that was put. Unless the share is `unfinished`, any commit may take it.
   void flush(bool unfinished = false);
+  // For a commit from here: if the upload has expired and been begun again, its pieces are declared anew.
+  void stand_by_pieces();
   // Which parts the cluster has whole, in a version that a commit from here would take. It sends all first.
   std::vector<bool> stored_parts();
 

@@ -287,7 +287,8 @@ Result<UploadCounts> upload_rows(Failover& cluster, const RowUpload& upload, con
   const MatrixParts cut{upload.rows->cols(), upload.rows->dtype()};
   const Index end_row = upload.first_row + upload.rows->rows();
   if (end_row > cut.n) return error(Code::invalid, "the rows end at {}, past n = {}", end_row, cut.n);
-  return capture([&] {
+  bool opened = false;
+  const auto counts = capture([&] {
     Uploader uploader(cluster, upload.id, observer);
     const Json shape = {{"n", cut.n},
                         {"dtype", name_of(cut.dtype)},
@@ -295,6 +296,7 @@ Result<UploadCounts> upload_rows(Failover& cluster, const RowUpload& upload, con
                         {"rereadable", bool(upload.stay)},
                         {"stays", bool(upload.stay)}};
     uploader.open(shape);
+    opened = true;
     std::vector<Part> parts = uploader.matrix_parts(*upload.rows, upload.first_row);
     std::erase_if(parts,
                   [&](const Part& part) { return !upload.wanted(part.index, uploader.home_of(part.index)); });
@@ -307,7 +309,7 @@ Result<UploadCounts> upload_rows(Failover& cluster, const RowUpload& upload, con
     std::vector<Part> all = parts;
     if (upload.only_missing)
       std::erase_if(parts, [&](const Part& part) { return uploader.holds_declared(part.index); });
-    if (!uploader.closed()) uploader.send(parts, kUploadMemory);
+    uploader.send(parts, kUploadMemory);
     upload.rows->check_unchanged();
     uploader.declare(digests_of(parts));
     if (uploader.closed()) throw Failure(takes_no_more(upload.id));
@@ -319,6 +321,11 @@ Result<UploadCounts> upload_rows(Failover& cluster, const RowUpload& upload, con
     }
     return UploadCounts{std::ssize(parts), uploader.sent()};
   });
+  // It has expired, or the voters were rebuilt. A job that was deleted says so.
+  if (opened && !counts && counts.error().code == Code::not_found &&
+      counts.error().message.starts_with("There is no job"))
+    return error(Code::unavailable, "the upload of job {} is lost; upload its rows again", upload.id);
+  return counts;
 }
 
 }  // namespace farsolve::client

@@ -169,9 +169,8 @@ void Uploader::send_pieces(const Buffer& all) {
     std::string headers;
     for (const PieceRecord& record : records) headers += record.bytes().view().substr(0, record.kHeaderSize);
     const auto reply = call_while_open({"POST", path_ + "/pieces/missing" + query, headers, kNumbers}, home);
-    if (!reply) return;
     std::vector<PieceRecord> missing;
-    for (const std::size_t i : reply->at("missing")) {
+    for (const std::size_t i : reply ? reply->at("missing") : Json::array()) {
       if (i >= records.size() || missing.size() == records.size()) throw Failure(unexpected_reply());
       missing.push_back(records[i]);
     }
@@ -181,22 +180,30 @@ void Uploader::send_pieces(const Buffer& all) {
       call_while_open({"PUT", path_ + "/pieces" + query + "&declare=0", body.view(), kNumbers}, home))
     sent_ += count;
   const std::lock_guard lock(pieces_mutex_);
-  for (const PieceRecord& record : records) pieces_.add(record, cut());
+  for (const PieceRecord& record : records) pieces_.add(record);
 }
 
+// Also if the job takes no more. The service then learns whether a commit may mean other numbers than the
+// job's.
 void Uploader::declare(const PartDigests& digests) {
   auto whole = digests.begin();
-  auto pieces = pieces_.piece_entries.begin();
-  while (whole != digests.end() || pieces != pieces_.piece_entries.end()) {
-    Json document = {
-        {"n", cut().n}, {"dtype", name_of(cut().dtype)}, {"pieces_sha256", to_hex(pieces_.pieces_digest)}};
+  std::string_view pieces = std::string_view(pieces_.piece_headers).substr(declared_size_);
+  while (whole != digests.end() || !pieces.empty()) {
+    Json document = {{"n", cut().n}, {"dtype", name_of(cut().dtype)}};
+    for (Index i = 0; i < kMostPartsDeclaredAtOnce && !pieces.empty(); ++i) {
+      document["piece_headers"].push_back(to_hex(pieces.substr(0, PieceRecord::kHeaderSize)));
+      pieces.remove_prefix(PieceRecord::kHeaderSize);
+    }
     for (Index i = 0; i < kMostPartsDeclaredAtOnce && whole != digests.end(); ++i, ++whole)
       document["parts"].push_back(whole->first), document["sha256"].push_back(whole->second);
-    for (Index i = 0; i < kMostPartsDeclaredAtOnce && pieces != pieces_.piece_entries.end(); ++i, ++pieces)
-      document["piece_parts"].push_back(pieces->first), document["piece_entries"].push_back(pieces->second);
-    call_while_open({"POST", path_ + "/declare", encode(document)}, {});
+    const auto reply = call_with_room({"POST", path_ + "/declare", encode(document)});
+    if (!reply && reply.error().code == Code::conflict) {
+      closed_ = true;
+      break;
+    }
+    reply.value();
   }
-  pieces_ = {};
+  declared_size_ = pieces_.piece_headers.size();
 }
 
 Assembly Uploader::await_assembly() {

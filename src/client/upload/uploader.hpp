@@ -71,6 +71,8 @@ class Uploader {
   // It names these whole parts, and the pieces that have been sent since the last time. Nobody may be
   // sending.
   void declare(const PartDigests& digests);
+  // The next time, it names all pieces that it has ever sent.
+  void forget_what_is_declared() { declared_size_ = 0; }
 
   // Returns the matrix that was uploaded, or none if the job has been committed. Fails with incomplete if it
   // has gaps.
@@ -95,7 +97,8 @@ class Uploader {
   std::map<std::pair<std::string, Index>, std::set<std::string>> stored_;
   std::set<Index> declared_;
   std::mutex pieces_mutex_;
-  Declaration pieces_;  // that have yet to be declared
+  Declaration pieces_;
+  std::size_t declared_size_ = 0;  // of their headers
   std::atomic<bool> resumed_ = false, closed_ = false;
   std::atomic<Index> sent_ = 0;  // parts and pieces
 };

@@ -33,6 +33,7 @@ Status check_change(const pb::Job& before, const pb::Job& after) {
   if (has_ended(before.state())) {
     pb::Job allowed = before;
     *allowed.mutable_shared_with() = after.shared_with();
+    if (after.contested()) allowed.set_contested(true);
     if (after.recorded_state() == before.state()) allowed.set_recorded_state(before.state());
     if (awaits_acknowledgement(before)) {
       if (!after.has_provisional()) allowed.clear_provisional();

@@ -60,7 +60,6 @@ void acknowledge(pb::Job& job) {
 // By the clock, since an upload that has expired leaves no record, and may leave data.
 void begin_generation(pb::Job& job) {
   job.set_generation(std::max(job.generation() + 1, std::uint64_t(1e6 * this_runtime().cluster_time_s())));
-  job.clear_piece_holders();
 }
 
 void unbind(pb::Job& job) {

@@ -8,14 +8,16 @@ namespace farsolve {
 
 // What a sender says that it has sent of a matrix, once it has finished. See docs/layouts.md.
 struct Declaration {
-  std::map<Index, Digest> digests = {};                        // of whole parts
-  std::map<Index, Index> piece_entries = {};                   // by part
-  Digest pieces_digest = Digest(PieceRecord::kDigestSize, 0);  // the exclusive or of theirs
+  std::map<Index, Digest> digests = {};  // of whole parts
+  std::string piece_headers = {};        // end to end
 
-  bool empty() const { return digests.empty() && piece_entries.empty(); }
-  void add(const PieceRecord& record, const MatrixParts& parts) {
-    piece_entries[record.piece().part(parts)] += record.piece().entries();
-    for (std::size_t i = 0; i < pieces_digest.size(); ++i) pieces_digest[i] ^= record.digest()[i];
+  bool empty() const { return digests.empty() && piece_headers.empty(); }
+  void add(const PieceRecord& record) {
+    piece_headers += record.bytes().view().substr(0, record.kHeaderSize);
+  }
+  // Throws Failure unless each lies inside one part.
+  std::vector<PieceRecord> pieces(const MatrixParts& parts) const {
+    return PieceRecord::split(Buffer::copy_of(piece_headers), parts, PieceRecord::Form::header_only);
   }
 };
 

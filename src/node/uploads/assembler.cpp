@@ -41,33 +41,6 @@ std::vector<Index> backup_places(const std::vector<Member>& line) {
   return places;
 }
 
-using Line = std::vector<std::string>;
-
-// Who is asked to hold the pieces of each part: its home, its backup, and those who stand in for them.
-class Lines {
- public:
-  Lines(std::vector<Member> workers, std::vector<Index> homes, Index round)
-      : workers_(std::move(workers)), homes_(std::move(homes)), round_(round) {}
-
-  Line of(Index part) const {
-    const Index home = homes_[part % homes_.size()];
-    std::vector<Member>& members = by_home_[home];
-    if (members.empty()) members = line_from(home, workers_, homes_);
-    const std::vector<Index> places = backup_places(members);
-    Line line;
-    for (const Member& member : members) line.push_back(member.name);
-    if (const Index backup = places[part / round_ % places.size()]; backup > 1)
-      std::swap(line[1], line[backup]);
-    return line;
-  }
-
- private:
-  const std::vector<Member> workers_;
-  const std::vector<Index> homes_;
-  const Index round_;
-  mutable std::map<Index, std::vector<Member>> by_home_;
-};
-
 std::vector<PieceRecord> headers_in(const Buffer& payload, const UploadKey& upload) {
   return PieceRecord::split(payload, upload.parts, PieceRecord::Form::header_only);
 }
@@ -96,97 +69,71 @@ Assembler::Assembler(Runtime& runtime, Rpc& rpc, Disk& disk, const Directory& di
   });
 }
 
-// Pieces that have the same holders are lost together, and leave a gap. Otherwise older numbers may be
-// elsewhere: in a stored part, or with workers that were passed over, or that stood in for these.
-std::vector<pb::PieceHolders> Assembler::distribute(const pb::Job& job, const UploadKey& upload,
-                                                    const std::vector<PieceRecord>& records) {
-  std::vector<Member> all = directory_.workers();
-  const Index round = std::ssize(all);
+void Assembler::distribute(const UploadKey& upload, const std::vector<PieceRecord>& records) {
   const std::vector<Member> workers = takers(directory_);
-  const Lines lines(workers, deal_homes(all), round);
-  std::erase_if(all, [](const Member& worker) { return worker.draining; });
-  for (Member& worker : all) worker.live = true;
-  const Lines usual_lines(all, deal_homes(all), round);
-
-  std::map<std::pair<Line, Line>, std::vector<PieceRecord>> by_lines;
-  for (const PieceRecord& record : records) {
-    const Index part = record.piece().part(upload.parts);
-    by_lines[{lines.of(part), usual_lines.of(part)}].push_back(record);
+  const std::vector<Index> homes = deal_homes(directory_.workers());
+  std::map<Index, std::vector<PieceRecord>> by_home;
+  for (const PieceRecord& record : records)
+    by_home[homes[record.piece().part(upload.parts) % homes.size()]].push_back(record);
+  const Index round = std::ssize(directory_.workers());
+  std::vector<std::pair<std::vector<PieceRecord>, std::vector<Member>>> groups;
+  for (const auto& [home, of_home] : by_home) {
+    const std::vector<Member> line = line_from(home, workers, homes);
+    const std::vector<Index> places = backup_places(line);
+    std::map<Index, std::vector<PieceRecord>> by_backup;
+    for (const PieceRecord& record : of_home)
+      by_backup[places[record.piece().part(upload.parts) / round % places.size()]].push_back(record);
+    for (auto& [backup, some] : by_backup) {
+      std::vector<Member>& own = groups.emplace_back(std::move(some), line).second;
+      if (backup > 1) std::swap(own[1], own[backup]);
+    }
   }
-  const std::vector groups(by_lines.begin(), by_lines.end());
-  std::vector<pb::PieceHolders> doubtful;
   for_each_index(std::ssize(groups), kHomesAtOnce, [&](Index i) {
-    const auto& [line, usual] = groups[i].first;
-    auto [holders, await_comparison] = place(upload, groups[i].second, line);
-    const bool as_usual = holders.home() == usual[0] && holders.backup() == usual[usual.size() > 1];
-    if (!as_usual) holders.set_in_place_of(usual[0]);
-    if (!as_usual || await_comparison ||
-        std::ranges::count(job.piece_holders(), usual[0], &pb::PieceHolders::in_place_of) > 0)
-      doubtful.push_back(holders);
+    place(upload, groups[i].first, groups[i].second);
   }).value();
-  return doubtful;
 }
 
 // The backup comes first, so that it has the pieces by the time that the home tells it to let go of them.
 // If the home fails, the backup takes its place: it has the part's earlier pieces too.
-Assembler::Placed Assembler::place(const UploadKey& upload, const std::vector<PieceRecord>& records,
-                                   std::vector<std::string> line) {
+void Assembler::place(const UploadKey& upload, const std::vector<PieceRecord>& records,
+                      std::vector<Member> line) {
   pb::HoldPieces as_backup, as_home;
   as_backup.set_upload(upload.name());
   as_home.set_upload(upload.name());
   as_home.set_assembles(true);
-  const auto placed = [&](const pb::PiecesHeld& at_home, const pb::PiecesHeld& at_backup) {
-    Placed both{.holders = {}, .await_comparison = at_home.await_comparison()};
-    both.holders.set_home(line[0]);
-    both.holders.set_home_disk(at_home.disk());
-    both.holders.set_backup(line[line.size() > 1]);
-    both.holders.set_backup_disk(at_backup.disk());
-    return both;
-  };
-  if (line.size() == 1) {
-    const pb::PiecesHeld held = hold_at(line[0], as_home, records).value();
-    return placed(held, held);
-  }
+  if (line.size() == 1) return hold_at(line[0].name, as_home, records).value();
   for (;;) {
-    as_home.set_backup(line[1]);
-    const auto backed_up = hold_at(line[1], as_backup, records);
-    const auto held = backed_up ? hold_at(line[0], as_home, records) : backed_up;
-    if (held || held.error().code == Code::invalid || line.size() == 2)
-      return placed(held.value(), backed_up.value());
+    as_home.set_backup(line[1].name);
+    const Status backed_up = hold_at(line[1].name, as_backup, records);
+    const Status held = backed_up ? hold_at(line[0].name, as_home, records) : backed_up;
+    if (held || held.error().code == Code::invalid || line.size() == 2) return held.value();
     probe("node.pieces_went_elsewhere");
     line.erase(line.begin() + (backed_up ? 0 : 1));
   }
 }
 
-Result<pb::PiecesHeld> Assembler::hold_at(const std::string& worker, const pb::HoldPieces& request,
-                                          const std::vector<PieceRecord>& records) {
+Status Assembler::hold_at(const std::string& worker, const pb::HoldPieces& request,
+                          const std::vector<PieceRecord>& records) {
   return capture([&] {
     if (worker == directory_.self().name) return hold(request, records);
     Buffer payload;
     offload(Lane::io, [&] { payload = PieceRecord::join(records); });
-    return call_while_live<pb::PiecesHeld>(rpc_, directory_, worker, request, kHoldTimeout, payload)->message;
+    call_while_live<pb::PiecesHeld>(rpc_, directory_, worker, request, kHoldTimeout, payload).value();
   });
 }
 
-pb::PiecesHeld Assembler::hold(const pb::HoldPieces& request, const std::vector<PieceRecord>& records) {
+void Assembler::hold(const pb::HoldPieces& request, const std::vector<PieceRecord>& records) {
   const UploadKey upload = UploadKey::parse(request.upload());
-  pb::PiecesHeld held;
-  held.set_disk(staged_.disk_number());
   staged_.add(upload, records);
-  if (!request.assembles()) return held;
+  if (!request.assembles()) return;
   std::set<Index> parts;
-  for (const PieceRecord& record : records) {
-    parts.insert(record.piece().part(upload.parts));
-    if (awaits_comparison(upload, record)) held.set_await_comparison(true);
-  }
+  for (const PieceRecord& record : records) parts.insert(record.piece().part(upload.parts));
   for (const Index part : parts) {
     Progress& progress = progress_[upload.name()][part];
     if (!request.backup().empty()) progress.backups.insert(request.backup());
-    if (progress.state != Progress::waiting) held.set_await_comparison(true);
     if (progress.state == Progress::assembling) progress.state = Progress::assembling_and_more_came;
     if (progress.state == Progress::waiting) assemble_in_background(upload, part);
   }
-  return held;
 }
 
 // If it fails the pieces stay, and the commit tries again.
@@ -217,8 +164,8 @@ pb::PartAssembled Assembler::assemble(const pb::AssemblePart& request) {
 
   if (std::ranges::count(request.stored(), digest, &pb::AssemblePart::Stored::digest) == 0)
     store_part_(upload, part, digest, gathered.bytes);
-  else if (!gathered.headers.empty())
-    declare(store_, upload, {.digests = {{part, digest}}}, true);
+  if (!gathered.headers.empty())
+    declare_assembled(store_, upload, part, digest, gathered.headers, request.stored().empty());
   probe(request.holders().empty() ? "node.part_assembled" : "node.part_gathered");
   std::set<std::string> holders = progress_[upload.name()][part].backups;
   holders.insert(request.holders().begin(), request.holders().end());
@@ -247,7 +194,6 @@ Index Assembler::busy_parts(const std::string& upload) const {
 
 pb::Leftovers Assembler::leftovers(const UploadKey& upload) {
   pb::Leftovers reply;
-  reply.set_disk(staged_.disk_number());
   const std::map<Index, Index> staged = staged_.entries_by_part(upload);
   const std::string name = upload.name();
   reply.set_busy_parts(busy_parts(name));
@@ -290,7 +236,8 @@ void Assembler::serve() {
   };
   services_ = {
       rpc_.serve<pb::HoldPieces, pb::PiecesHeld>([=, this](const auto& request, Buffer payload) {
-        return With{hold(request, PieceRecord::split(payload, key_in(request).parts))};
+        hold(request, PieceRecord::split(payload, key_in(request).parts));
+        return With{pb::PiecesHeld()};
       }),
       rpc_.serve<pb::ListPieces, pb::Pieces>([=, this](const auto& request, Buffer) {
         return With<pb::Pieces>{{}, PieceRecord::join(staged_.list(key_in(request), request.part()))};
@@ -317,19 +264,16 @@ void Assembler::serve() {
 
 // Like its parts, the pieces of an upload that has lost its claim are kept only while there is room.
 void Assembler::collect(const UploadKey& upload) {
-  bool counts = false;
   const auto is_needed = [&](const Result<pb::Job>& job) {
-    counts = job && takes_parts(job.value()) && job->generation() == upload.generation;
     if (!job) return job.error().code != Code::not_found;
     const Disk::Space space = disk_.space();
-    return counts && (control::holds_room(job->claim()) || space.free > space.total / 2);
+    return takes_parts(job.value()) && job->generation() == upload.generation &&
+           (control::holds_room(job->claim()) || space.free > space.total / 2);
   };
   // A hint is enough to keep something, but not to lose it.
   if (is_needed(table_.peek(upload.job_id)) || is_needed(table_.get(upload.job_id))) return;
   if (busy_parts(upload.name()) > 0) return;
   probe("node.pieces_collected");
-  if (counts) staged_.change_disk_number();
-  if (busy_parts(upload.name()) > 0) return;
   staged_.drop(upload);
   progress_.erase(upload.name());
 }

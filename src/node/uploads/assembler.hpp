@@ -4,7 +4,6 @@
 #include <set>
 
 #include "control/jobs/job_table.hpp"
-#include "core/api/buckets.hpp"
 #include "core/directory.hpp"
 #include "core/runtime/rpc.hpp"
 #include "farsolve/assembly.pb.h"
@@ -36,20 +35,15 @@ Result<With<Reply>> call_while_live(Rpc& rpc, const Directory& directory, const 
 // a backup. The home stores the part as soon as it has all of it. Calls wait in a fiber, and throw Failure.
 class Assembler {
  public:
-  // Puts a part into the store and declares it, as if a client had sent it.
+  // Puts a part into the store, as if a client had sent it.
   using StorePart = std::function<void(const UploadKey&, Index part, const Digest&, const Buffer&)>;
 
   Assembler(Runtime& runtime, Rpc& rpc, Disk& disk, const Directory& directory, control::JobTable& table,
             store::Store& store, StorePart store_part);
 
-  // Returns once two workers have each record on disk. The records are intact. Returns the holders of those
-  // that older numbers could pass for, if they were lost; `job` has the holders that are known for that.
-  std::vector<pb::PieceHolders> distribute(const pb::Job& job, const UploadKey& upload,
-                                           const std::vector<PieceRecord>& records);
-  // Whether it need not be sent again.
-  bool knows(const UploadKey& upload, const PieceRecord& header) {
-    return staged_.knows(upload, header) && !awaits_comparison(upload, header);
-  }
+  // Returns once two workers have each record on disk. The records are intact.
+  void distribute(const UploadKey& upload, const std::vector<PieceRecord>& records);
+  bool knows(const UploadKey& upload, const PieceRecord& header) { return staged_.knows(upload, header); }
 
  private:
   // What the home remembers of a part beside its pieces.
@@ -59,20 +53,10 @@ class Assembler {
   };
   using Parts = std::map<Index, Progress>;
 
-  struct Placed {
-    pb::PieceHolders holders;
-    bool await_comparison = false;
-  };
-
-  Placed place(const UploadKey& upload, const std::vector<PieceRecord>& records,
-               std::vector<std::string> line);
-  Result<pb::PiecesHeld> hold_at(const std::string& worker, const pb::HoldPieces& request,
-                                 const std::vector<PieceRecord>& records);
-  pb::PiecesHeld hold(const pb::HoldPieces& request, const std::vector<PieceRecord>& records);
-  bool awaits_comparison(const UploadKey& upload, const PieceRecord& header) {
-    return staged_.holds(upload, header) &&
-           store_.has_piece_of(bucket_name("matrix", upload.job_id), header.piece().part(upload.parts));
-  }
+  void place(const UploadKey& upload, const std::vector<PieceRecord>& records, std::vector<Member> line);
+  Status hold_at(const std::string& worker, const pb::HoldPieces& request,
+                 const std::vector<PieceRecord>& records);
+  void hold(const pb::HoldPieces& request, const std::vector<PieceRecord>& records);
   void assemble_in_background(const UploadKey& upload, Index part);
   pb::PartAssembled assemble(const pb::AssemblePart& request);
   void release(const UploadKey& upload, const std::vector<PieceRecord>& headers,

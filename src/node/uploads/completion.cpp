@@ -11,7 +11,7 @@ namespace farsolve::node {
 namespace {
 
 constexpr Seconds kSurveyTimeout{40}, kAssemblyTimeout{120}, kArrivalsTimeout{0.5};
-constexpr Index kPartsAtOnce = 128;
+constexpr Index kPartsAtOnce = 128, kPartsReadAtOnce = 4;
 // Enough to tell the sender what is wrong.
 constexpr std::size_t kMostFaultyParts = 512;
 
@@ -53,7 +53,6 @@ class Round {
     for_each_index(std::ssize(workers), std::ssize(workers), [&](Index i) {
       const auto reply =
           call_while_live<pb::Leftovers>(rpc_, directory_, workers[i].name, question, kSurveyTimeout);
-      disks_[workers[i].name] = reply->message.disk();
       busy += std::clamp<Index>(reply->message.busy_parts(), 0, upload_.parts.count());
       for (const auto& leftover : reply->message.parts()) {
         validate(is_below(leftover.part(), upload_.parts.count()),
@@ -62,13 +61,6 @@ class Round {
       }
     }).value();
     return busy;
-  }
-
-  bool has_heard_either(const pb::PieceHolders& holders) const {
-    const auto heard = [&](const std::string& worker, std::uint64_t disk) {
-      return disks_.contains(worker) && disks_.at(worker) == disk;
-    };
-    return heard(holders.home(), holders.home_disk()) || heard(holders.backup(), holders.backup_disk());
   }
 
   // Returns how many parts it did not get to.
@@ -85,7 +77,6 @@ class Round {
         note_whole(stored_[part].empty() ? gaps_ : undeclared_, part);
       } else {
         digests_[part] = stored_[part].front().id.digest;
-        if (declared_[part].has_pieces && !declared_[part].is_assembled) uncompared_.insert(part);
       }
     }
     const std::size_t enough = gaps_.parts.size() + kMostFaultyParts;
@@ -93,6 +84,32 @@ class Round {
       const bool late = i >= kPartsAtOnce && now() > deadline;
       late || gaps_.parts.size() + conflicts_.parts.size() >= enough ? void(++unexamined_)
                                                                      : assemble(doubtful[i]);
+    }).value();
+    return unexamined_;
+  }
+
+  // Other numbers may have taken the place of declared pieces that are lost, or out of reach. Their digests
+  // tell. Returns how many parts it did not get to.
+  Index compare_lost_pieces(Instant deadline) {
+    const auto in_doubt = [&](const Declared& declared) {
+      std::vector<Index> parts;
+      for (Index part = 0; part < upload_.parts.count(); ++part) {
+        if (!digests_[part].empty() && !declared[part].uncompared.empty()) parts.push_back(part);
+      }
+      return parts;
+    };
+    if (in_doubt(declared_).empty()) return 0;
+    const Declared latest = read_declarations(store_, upload_);  // with what this round has assembled
+    const std::vector<Index> parts = in_doubt(latest);
+    for_each_index(std::ssize(parts), kPartsReadAtOnce, [&](Index i) {
+      if (i >= kPartsReadAtOnce && now() > deadline) return void(++unexamined_);
+      probe("node.lost_pieces_compared");
+      const Index part = parts[i];
+      const store::BlockId block{bucket_name("matrix", upload_.job_id), part, digests_[part]};
+      const auto agree = agree_with_part(store_, upload_.parts, block, latest[part].uncompared);
+      if (!agree) throw Failure({Code::unavailable, agree.error().message});
+      if (!agree.value()) return note_whole(conflicts_, part);
+      declare_assembled(store_, upload_, part, block.digest, latest[part].uncompared, false);
     }).value();
     return unexamined_;
   }
@@ -136,8 +153,6 @@ class Round {
   }
 
   const std::vector<Digest>& digests() const { return digests_; }
-  // Parts that came whole, and whose declared pieces are nowhere to be found.
-  const std::set<Index>& uncompared() const { return uncompared_; }
 
  private:
   // Whether a version of it is stored that a sender has declared.
@@ -225,9 +240,7 @@ class Round {
   const store::Redundancy expected_;
   std::map<Index, std::multimap<Index, std::string>> holders_;  // of each part, by how much they have of it
   std::vector<std::vector<store::Holding>> stored_;
-  std::map<std::string, std::uint64_t> disks_;  // of the workers that have answered
   Declared declared_;
-  std::set<Index> uncompared_;
   std::vector<Digest> digests_;
   Faults gaps_, undeclared_, conflicts_;
   Index unexamined_ = 0;
@@ -238,26 +251,15 @@ class Round {
 Completion complete_matrix(Rpc& rpc, const Directory& directory, store::Store& store, const pb::Job& upload,
                            const MatrixParts& parts, Instant deadline) {
   const UploadKey key{upload.id(), parts, upload.generation()};
-  for (std::set<Index> uncompared;;) {
+  for (;;) {
     Round round(rpc, directory, store, key,
                 upload.rereadable() ? store::Redundancy::two_copies : store::Redundancy::full);
     Index parts_left = upload.sent_in_pieces() ? round.find_leftovers() : 0;
-    const auto is_heard = [&](const pb::PieceHolders& holders) { return round.has_heard_either(holders); };
-    if (!std::ranges::all_of(upload.piece_holders(), is_heard)) {
-      // With most workers away, it is better to wait for them than to have all sent again.
-      store.check_enough_live(parts.size(0)).value();
-      return {.lost_track = true};
-    }
     if (parts_left == 0) {
       parts_left = round.examine_parts(deadline);
       if (round.gaps_are_out_of_date()) continue;
+      if (parts_left == 0) parts_left = round.compare_lost_pieces(deadline);
       round.refuse_if_faulty();
-      // At the first look, they may have come after the workers were asked.
-      if (upload.state() == pb::UPLOADING && !round.uncompared().empty()) {
-        const auto is_new = [&](Index part) { return uncompared.insert(part).second; };
-        if (!std::ranges::all_of(round.uncompared(), is_new)) return {.lost_track = true};
-        continue;
-      }
     }
     if (parts_left == 0) return {0, round.digests(), assembly_of(upload)};
     if (now() > deadline) return {parts_left};

@@ -9,11 +9,10 @@ struct Completion {
   Index parts_left = 0;              // about so many are still being assembled
   std::vector<Digest> digests = {};  // of all parts, once none is left
   Index assembly = 0;                // with them: see assembly_of()
-  bool lost_track = false;           // pieces are lost, and which is not known. There is nothing else then
 };
 
-// Changes when pieces come that have to be compared with the parts. It is never zero.
-inline Index assembly_of(const pb::Job& upload) { return 1 + upload.piece_holders_size(); }
+// Tells the upload's generations apart. It is never zero.
+inline Index assembly_of(const pb::Job& upload) { return 1 + Index(upload.generation() % (1 << 30)); }
 
 // Has the parts assembled whose pieces lie on several workers, and checks that all which was sent makes one
 // matrix, and that a sender has declared each part. Fails with invalid for a gap and with conflict for an

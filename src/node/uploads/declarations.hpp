@@ -13,19 +13,28 @@ namespace farsolve::node {
 
 inline constexpr char kDeclarationsKind[] = "declared";
 
-// Returns once it outlives any minority. A worker declares the parts that it has `assembled` of pieces.
-void declare(store::Store& store, const UploadKey& upload, const Declaration& declaration,
-             bool assembled = false);
+// Returns once it outlives any minority.
+void declare(store::Store& store, const UploadKey& upload, const Declaration& declaration);
+// A worker's word that these pieces agree with the part, and whether it was made of them alone.
+void declare_assembled(store::Store& store, const UploadKey& upload, Index part, const Digest& digest,
+                       const std::vector<PieceRecord>& headers, bool made_of_them);
 
 struct DeclaredPart {
   std::set<Digest> digests;  // of many, only two
-  bool is_finished = false;  // senders have declared all of its entries
-  bool has_pieces = false, is_assembled = false;
+  bool is_finished = false;  // senders have declared each of its entries
+  // The headers of declared pieces that no worker has found to agree with the part. They may be lost.
+  std::vector<PieceRecord> uncompared;
 
   bool has(const Digest& digest) const { return is_finished && digests.contains(digest); }
-  bool operator==(const DeclaredPart&) const = default;
+  bool operator==(const DeclaredPart& other) const {
+    return digests == other.digests && is_finished == other.is_finished;
+  }
 };
 using Declared = std::vector<DeclaredPart>;
 Declared read_declarations(store::Store& store, const UploadKey& upload);
+
+// Whether the pieces with these headers have the numbers of the stored part.
+Result<bool> agree_with_part(store::Store& store, const MatrixParts& parts, const store::BlockId& part,
+                             const std::vector<PieceRecord>& headers);
 
 }  // namespace farsolve::node

@@ -12,7 +12,6 @@ namespace {
 
 // A file in it is named for its upload, and a random number.
 const std::string kFolder = "pieces";
-const std::string kNumberFile = "pieces-number";
 // As in the store, the last of a disk is for recording the ends of jobs.
 constexpr Bytes kMostSpared = 256 * kMiB, kDiskPerSpared = 64;
 
@@ -144,31 +143,6 @@ void StagedPieces::enter(const UploadKey& upload, const std::vector<PieceRecord>
 }
 
 bool StagedPieces::knows(const UploadKey& upload, const PieceRecord& record) { return find(upload, record); }
-
-bool StagedPieces::holds(const UploadKey& upload, const PieceRecord& record) {
-  const Slot* slot = find(upload, record);
-  return slot && slot->file;
-}
-
-// If the file is damaged or cannot be written, the next process has another number, which is safe.
-std::uint64_t StagedPieces::disk_number() {
-  if (disk_number_ != 0) return disk_number_;
-  const auto turn = numbering_.acquire();
-  if (disk_number_ != 0) return disk_number_;
-  if (const auto bytes = disk_.read(kNumberFile, 0, sizeof disk_number_))
-    std::memcpy(&disk_number_, bytes->data(), sizeof disk_number_);
-  if (disk_number_ == 0) change_disk_number();
-  return disk_number_;
-}
-
-void StagedPieces::change_disk_number() {
-  const std::uint64_t number = this_runtime().random() | 1;
-  const Buffer bytes =
-      Buffer::copy_of(std::string_view(reinterpret_cast<const char*>(&number), sizeof number));
-  std::ignore = disk_.remove(kNumberFile);
-  if (disk_.write(kNumberFile, 0, {bytes}, Reuse::soon)) std::ignore = disk_.sync(kNumberFile);
-  disk_number_ = number;
-}
 
 std::vector<PieceRecord> StagedPieces::list(const UploadKey& upload, Index index) {
   const Part* part = find(upload, index);

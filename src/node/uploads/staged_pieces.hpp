@@ -38,11 +38,6 @@ class StagedPieces {
   void add(const UploadKey& upload, const std::vector<PieceRecord>& records);
   // Whether it is here, or was until its part was stored. Only the header is needed.
   bool knows(const UploadKey& upload, const PieceRecord& record);
-  // Whether it is here, and in no stored part yet.
-  bool holds(const UploadKey& upload, const PieceRecord& record);
-  // Stays the same through restarts, and changes if pieces that were needed may be gone.
-  std::uint64_t disk_number();
-  void change_disk_number();
   // The headers of a part's pieces.
   std::vector<PieceRecord> list(const UploadKey& upload, Index part);
   // Shows the record to `use`, off the loop. If it is gone or damaged, it is forgotten instead.
@@ -91,8 +86,6 @@ class StagedPieces {
   std::vector<std::string> unused_files_;
   Signal changed_;
   bool loaded_ = false;
-  Semaphore numbering_{1};
-  std::uint64_t disk_number_ = 0;  // until it has been read
   std::map<std::string, Upload> uploads_;
   Scope scope_;
 };

@@ -1,5 +1,7 @@
 #include "node/uploads/uploads.hpp"
 
+#include <ranges>
+
 #include "control/jobs/provisional.hpp"
 #include "control/jobs/quota.hpp"
 #include "core/api/buckets.hpp"
@@ -103,7 +105,6 @@ void enqueue(pb::Job& job, const Submission& submission, const StoredInput& inpu
   job.clear_reason();
   job.clear_progress();
   job.set_assembled(submission.assembly == assembly_of(job));
-  job.clear_piece_holders();
   job.mutable_claim()->set_matrix_size(submission.matrix_of.empty() ? submission.shape.matrix_size() : 0);
   job.mutable_claim()->set_rhs_size(submission.shape.rhs_size());
   job.mutable_claim()->clear_earlier_size();
@@ -155,12 +156,11 @@ Uploads::Uploads(Runtime& runtime, Rpc& rpc, Disk& disk, control::JobTable& tabl
       senders_(rpc, members),
       touch_interval_(touch_interval(settings)),
       scope_(runtime),
-      assembler_(
-          runtime, rpc, disk, members, table, store,
-          [this](const UploadKey& upload, Index part, const Digest& digest, const Buffer& bytes) {
-            const Shape shape{upload.parts.n, 1, upload.parts.dtype};
-            store_matrix_part({upload.job_id, shape, part, digest, bytes, true}, {}, upload.generation);
-          }) {}
+      assembler_(runtime, rpc, disk, members, table, store,
+                 [this](const UploadKey& upload, Index part, const Digest& digest, const Buffer& bytes) {
+                   const Shape shape{upload.parts.n, 1, upload.parts.dtype};
+                   store_matrix_part({upload.job_id, shape, part, digest, bytes}, {});
+                 }) {}
 
 Result<UploadPlan> Uploads::create(const std::string& id, const Shape& shape, const std::string& matrix_of,
                                    const std::string& user, const std::string& label, Sender sender) {
@@ -180,6 +180,9 @@ Result<UploadPlan> Uploads::create(const std::string& id, const Shape& shape, co
     records_.secure(plan.job).value();
     refuse_if_spent(plan.job);
     if (plan.job.n() != shape.n) throw Failure(taken(id));
+    if (plan.job.state() != pb::UPLOADING && matrix_of.empty() &&
+        plan.job.matrix().dtype() != shape.matrix_dtype)
+      contest(plan.job), throw Failure(taken(id));
     plan.job = reopen_if_input_is_missing(table_, store_, members_, plan.job);
     plan.endpoints = takers(members_);
     plan.homes = deal_homes(members_.workers());
@@ -275,18 +278,20 @@ Status Uploads::put_matrix_part(const Part& part, const std::string& home_site, 
     check_index(part.index, parts.count());
     check_part(part, parts.size(part.index), "A", parts.n, parts.first_row(part.index) * parts.n,
                parts.dtype);
-    const store::Redundancy redundancy = store_matrix_part(part, home_site);
-    if (parity_deferred) *parity_deferred = redundancy != store::Redundancy::full;
+    const auto redundancy = capture([&] { return store_matrix_part(part, home_site); });
+    // That it was refused does not keep its sender from a commit.
+    if (part.declares && (redundancy || redundancy.error().code == Code::conflict))
+      declare_parts(part.job_id, parts, {.digests = {{part.index, part.digest}}}).value();
+    const bool is_full = redundancy.value() == store::Redundancy::full;
+    if (parity_deferred) *parity_deferred = !is_full;
   });
 }
 
-store::Redundancy Uploads::store_matrix_part(const Part& part, const std::string& home_site,
-                                             std::optional<std::uint64_t> generation) {
+store::Redundancy Uploads::store_matrix_part(const Part& part, const std::string& home_site) {
   const std::vector<Member> workers = takers(members_);
   const std::vector<Index> homes = deal_homes(members_.workers());
   const Member& home = workers[homes[part.index % homes.size()]];
-  const auto redundancy =
-      put_part(part, "matrix", home_site.empty() ? home.site : home_site, home.name, generation);
+  const auto redundancy = put_part(part, "matrix", home_site.empty() ? home.site : home_site, home.name);
   meter_.note_part(part.job_id, part.bytes.size());
   return redundancy;
 }
@@ -320,7 +325,7 @@ store::Redundancy Uploads::redundancy_for(const pb::Job& job, const std::string&
 }
 
 store::Redundancy Uploads::put_part(const Part& part, const std::string& kind, const std::string& home_site,
-                                    const std::string& home_worker, std::optional<std::uint64_t> generation) {
+                                    const std::string& home_worker) {
   const pb::Job job = admit_part(part.job_id);
   const store::BlockId block{bucket_for(job, kind), part.index, part.digest};
   if (job.state() != pb::UPLOADING && !may_be_input_of(store_, job, block)) throw Failure(taken(part.job_id));
@@ -329,47 +334,68 @@ store::Redundancy Uploads::put_part(const Part& part, const std::string& kind, c
   const auto receipt = store_.put(block, part.bytes, home_site, home_worker, redundancy);
   if (!receipt && receipt.error().code == Code::no_space) throw Failure(claims_.stall(job));
   if (!receipt) throw Failure({Code::unavailable, receipt.error().message});
-  if (part.declares) {
-    store_declaration(job, {job.id(), part.shape.parts(), generation.value_or(job.generation())},
-                      {.digests = {{part.index, part.digest}}}, generation.has_value());
-  }
   check_stored_parts(job, part.bytes.size());
   claims_.resume(job);
   return redundancy;
 }
 
-void Uploads::store_declaration(const pb::Job& job, const UploadKey& upload, const Declaration& declaration,
-                                bool assembled) {
-  const Status stored = capture([&] { declare(store_, upload, declaration, assembled); });
-  if (!stored && stored.error().code == Code::no_space) throw Failure(claims_.stall(job));
-  stored.value();
-}
-
 Status Uploads::declare_parts(const std::string& id, const MatrixParts& parts,
                               const Declaration& declaration) {
-  const auto& digests = declaration.digests;
   return capture([&] {
     check_shape({parts.n, 1, parts.dtype}).value();
-    for (const auto& [index, digest] : digests) check_index(index, parts.count());
-    for (const auto& [index, entries] : declaration.piece_entries) check_index(index, parts.count());
+    for (const auto& [index, digest] : declaration.digests) check_index(index, parts.count());
+    declaration.pieces(parts);
     members_.quorum().check().value();
-    const pb::Job job = table_.get(id).value();
-    refuse_if_spent(job);
-    if (job.state() != pb::UPLOADING) {
-      const auto manifest = store_.get_blob(job.matrix().manifest());
-      if (!manifest && manifest.error().code != Code::not_found) manifest.value();
-      const std::vector<Digest> bound = manifest ? digests_in(manifest->view()) : std::vector<Digest>();
-      const auto is_bound = [&](const auto& part) {
-        return part.first < std::ssize(bound) && bound[part.first] == part.second;
-      };
-      if (!std::ranges::all_of(digests, is_bound) && (manifest || !takes_parts(job)))
-        throw Failure(taken(id));
-    }
+    const auto checked_job = [&] {
+      const pb::Job job = table_.get(id).value();
+      refuse_if_spent(job);
+      if (job.state() != pb::UPLOADING && !has_numbers(job, parts, declaration, takes_parts(job)))
+        contest(job), throw Failure(taken(id));
+      return job;
+    };
+    const pb::Job job = checked_job();
     if (!takes_parts(job)) return;
-    store_declaration(job, {id, parts, job.generation()}, declaration);
-    if (job.state() == pb::UPLOADING)
-      check_stored_parts(job, Index(digests.size() + declaration.piece_entries.size()) * kDeclaredPartSize);
+    const Status stored = capture([&] { declare(store_, {id, parts, job.generation()}, declaration); });
+    if (!stored && stored.error().code == Code::no_space) throw Failure(claims_.stall(job));
+    stored.value();
+    if (job.state() != pb::UPLOADING) return;
+    check_stored_parts(
+        job, std::ssize(declaration.digests) * kDeclaredPartSize + std::ssize(declaration.piece_headers));
+    checked_job();  // a commit may have come in between
   });
+}
+
+// Of a job that has been committed. What it has lost, or the cache has dropped, cannot be compared.
+bool Uploads::has_numbers(const pb::Job& job, const MatrixParts& parts, const Declaration& declaration,
+                          bool if_gone) {
+  if (declaration.empty()) return true;
+  if (parts.n != job.n() || parts.dtype != job.matrix().dtype()) return false;
+  const auto manifest = store_.get_blob(job.matrix().manifest());
+  if (!manifest && manifest.error().code == Code::not_found) return if_gone;
+  const std::vector<Digest> bound = digests_in(manifest->view());
+  validate(std::ssize(bound) == parts.count(), "a manifest names each part");
+  for (const auto& [part, digest] : declaration.digests) {
+    if (bound[part] != digest) return false;
+  }
+  std::map<Index, std::vector<PieceRecord>> pieces;
+  for (const PieceRecord& header : declaration.pieces(parts))
+    pieces[header.piece().part(parts)].push_back(header);
+  return std::ranges::all_of(pieces, [&](const auto& of_part) {
+    const auto& [part, headers] = of_part;
+    const auto agree = agree_with_part(store_, parts, {job.matrix().bucket(), part, bound[part]}, headers);
+    return !agree && agree.error().code == Code::not_found ? if_gone : agree.value();
+  });
+}
+
+// In the job's record, since its declarations are only a cache once it has ended.
+void Uploads::contest(const pb::Job& job) {
+  if (job.contested()) return;
+  probe("node.id_contested");
+  const auto mark = [&](pb::Job& latest) -> Status {
+    if (latest.input_digest() == job.input_digest()) latest.set_contested(true);
+    return {};
+  };
+  table_.update(job.id(), mark).value();
 }
 
 // Parts with other digests or shapes lie side by side, so an upload can store more than it was charged for.
@@ -452,7 +478,7 @@ Result<pb::Job> Uploads::commit(const Submission& submission) {
 
     const pb::Blob manifest = [&] {
       if (submission.matrix_parts) return manifest_of(id, *submission.matrix_parts);
-      if (submission.matrix_of.empty()) return manifest_meant_by_senders(job);
+      if (submission.matrix_of.empty()) return check_meant_by_senders(job), job.matrix().manifest();
       if (submission.matrix_of == job.matrix_of()) return job.matrix().manifest();
       return matrix_to_share(submission.matrix_of, submission.shape).manifest();
     }();
@@ -462,18 +488,27 @@ Result<pb::Job> Uploads::commit(const Submission& submission) {
 }
 
 // Of a job that has been committed. Its own matrix may be a rival's, whose commit named its digests.
-pb::Blob Uploads::manifest_meant_by_senders(const pb::Job& job) {
-  std::vector<Digest> digests;
+// Throws unless a commit without digests means the job's.
+void Uploads::check_meant_by_senders(const pb::Job& job) {
+  if (job.contested()) throw Failure(taken(job.id()));
   const MatrixParts parts = shape_of(job).parts();
-  for (const DeclaredPart& part : read_declarations(store_, {job.id(), parts, job.generation()})) {
-    if (part.digests.size() > 1) throw Failure(taken(job.id()));
-    if (part.is_finished) digests.insert(digests.end(), part.digests.begin(), part.digests.end());
+  const Declared declared = read_declarations(store_, {job.id(), parts, job.generation()});
+  const auto refusal = [&] { return contest(job), taken(job.id()); };
+  Declaration all;
+  for (Index part = 0; part < parts.count(); ++part) {
+    if (declared[part].digests.size() > 1) throw Failure(refusal());
+    for (const Digest& digest : declared[part].digests) all.digests[part] = digest;
+    for (const PieceRecord& header : declared[part].uncompared) all.add(header);
   }
-  // Pieces that the commit has passed over are declared nowhere.
-  if (std::ssize(digests) == parts.count() && (job.assembled() || !job.sent_in_pieces()))
-    return manifest_of(job.id(), digests);
-  // Once it has ended, its declarations are only a cache.
-  if (job.assembled()) return job.matrix().manifest();
+  // With every digest at hand, the manifest need not be read. Once the job has ended, it is only a cache.
+  if (std::ssize(all.digests) == parts.count()) {
+    const auto digests = std::views::values(all.digests);
+    const pb::Blob manifest = manifest_of(job.id(), {digests.begin(), digests.end()});
+    if (!std::ranges::equal(manifest.digests(), job.matrix().manifest().digests())) throw Failure(refusal());
+    all.digests.clear();
+  }
+  if (!has_numbers(job, parts, all, job.assembled())) throw Failure(refusal());
+  if (job.assembled() || std::ranges::all_of(declared, &DeclaredPart::is_finished)) return;
   probe("node.id_taken");
   throw Failure(
       error(Code::conflict,
@@ -551,6 +586,9 @@ pb::Job Uploads::bind(const pb::Job& upload, Submission submission) {
   };
   const pb::Job job = table_.update(upload.id(), queue).value();
   if (job.has_provisional()) records_.announce(job);
+  // A rival may have declared its rows since the assembly.
+  if (job.assembled())
+    scope_.spawn([this, job] { std::ignore = capture([&] { check_meant_by_senders(job); }); });
   if (job.input_digest() == input_digest(submission, input.matrix.manifest()) && !input.strays.empty()) {
     scope_.spawn([this, job, strays = input.strays] { erase_once_acknowledged(job, strays); });
   }

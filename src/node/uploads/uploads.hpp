@@ -99,20 +99,18 @@ class Uploads {
   pb::StoredMatrix matrix_to_share(const std::string& owner, const Shape& shape);
   pb::Job admit_part(const std::string& id);
   pb::Job admit_pieces(UploadKey& upload);
-  void note_holders(const pb::Job& job, std::vector<pb::PieceHolders> holders);
-  // `generation` is that of the pieces that it is made of.
-  store::Redundancy store_matrix_part(const Part& part, const std::string& home_site,
-                                      std::optional<std::uint64_t> generation = {});
+  store::Redundancy store_matrix_part(const Part& part, const std::string& home_site);
   store::Redundancy put_part(const Part& part, const std::string& kind, const std::string& home_site,
-                             const std::string& home_worker, std::optional<std::uint64_t> generation = {});
-  void store_declaration(const pb::Job& job, const UploadKey& upload, const Declaration& declaration,
-                         bool assembled = false);
+                             const std::string& home_worker);
+  bool has_numbers(const pb::Job& job, const MatrixParts& parts, const Declaration& declaration,
+                   bool if_gone);
+  void contest(const pb::Job& job);
   void check_stored_parts(const pb::Job& job, Bytes part_size);
   void touch_now_and_then(const std::string& id);
   store::Redundancy redundancy_for(const pb::Job& job, const std::string& kind) const;
   Completion complete(const pb::Job& job, const MatrixParts& parts, Instant deadline = Instant::max());
   pb::Job bind(const pb::Job& upload, Submission submission);
-  pb::Blob manifest_meant_by_senders(const pb::Job& job);
+  void check_meant_by_senders(const pb::Job& job);
   void erase_once_acknowledged(const pb::Job& bound, const std::vector<store::BlockId>& strays);
   pb::Job commit_again(pb::Job job, const Submission& submission);
 

@@ -1,7 +1,6 @@
 // What Uploads does for a matrix that comes in pieces, or from several senders.
 
 #include "control/jobs/provisional.hpp"
-#include "core/probe.hpp"
 #include "node/uploads/rescue.hpp"
 #include "node/uploads/uploads.hpp"
 
@@ -48,30 +47,10 @@ pb::Job Uploads::admit_pieces(UploadKey& upload) {
   return job;
 }
 
-// Before their sender is told that the pieces have arrived. Those that rescue a job are compared with its
-// input anyway.
-void Uploads::note_holders(const pb::Job& job, std::vector<pb::PieceHolders> holders) {
-  const auto is_noted = [](const pb::Job& in, const pb::PieceHolders& some) {
-    return std::ranges::count(in.piece_holders(), some.SerializeAsString(),
-                              [](const pb::PieceHolders& noted) { return noted.SerializeAsString(); }) > 0;
-  };
-  std::erase_if(holders, [&](const pb::PieceHolders& some) { return is_noted(job, some); });
-  if (holders.empty() || job.state() != pb::UPLOADING) return;
-  const auto note = [&](pb::Job& latest) -> Status {
-    if (latest.state() != pb::UPLOADING) return error(Code::conflict, "job {} takes no more parts", job.id());
-    if (latest.generation() != job.generation())
-      return error(Code::unavailable, "the upload of job {} has begun again", job.id());
-    for (const pb::PieceHolders& some : holders) {
-      if (!is_noted(latest, some)) *latest.add_piece_holders() = some;
-    }
-    return {};
-  };
-  table_.update(job.id(), note).value();
-}
-
 Status Uploads::put_pieces(UploadKey upload, const Buffer& body, bool declares) {
   return capture([&] {
-    const pb::Job job = admit_pieces(upload);
+    const auto admitted = capture([&] { return admit_pieces(upload); });
+    if (!admitted && (admitted.error().code != Code::conflict || !declares)) admitted.value();
     std::vector<PieceRecord> records;
     offload(Lane::io, [&] {
       records = PieceRecord::split(body, upload.parts);
@@ -81,14 +60,15 @@ Status Uploads::put_pieces(UploadKey upload, const Buffer& body, bool declares) 
         check_finite(record.piece(), record.numbers(), upload.parts.dtype).value();
       }
     });
-    const auto held = capture([&] { return assembler_.distribute(job, upload, records); });
+    Declaration declaration;
+    for (const PieceRecord& record : records) declaration.add(record);
+    // That they were refused does not keep their sender from a commit.
+    if (!admitted) declare_parts(upload.job_id, upload.parts, declaration).value();
+    const pb::Job& job = admitted.value();
+    const Status held = capture([&] { assembler_.distribute(upload, records); });
     if (!held && held.error().code == Code::no_space) throw Failure(claims_.stall(job));
-    note_holders(job, held.value());
-    if (declares) {
-      Declaration declaration;
-      for (const PieceRecord& record : records) declaration.add(record, upload.parts);
-      store_declaration(job, upload, declaration);
-    }
+    held.value();
+    if (declares) declare_parts(upload.job_id, upload.parts, declaration).value();
     claims_.resume(job);
   });
 }
@@ -110,21 +90,8 @@ Completion Uploads::complete(const pb::Job& job, const MatrixParts& parts, Insta
   const bool needs_senders = job.senders_stay() && job.state() == pb::UPLOADING;
   const auto abandoned =
       needs_senders ? senders_.rows_without_sender(job.id(), parts.n) : std::vector<Index>();
-  auto completion = capture([&] { return complete_matrix(rpc_, members_, store_, job, parts, deadline); });
-  if (completion && completion->lost_track) {
-    probe("node.lost_track_of_pieces");
-    table_
-        .update(job.id(),
-                [&](pb::Job& latest) -> Status {
-                  if (latest.state() == pb::UPLOADING && latest.generation() == job.generation())
-                    control::begin_generation(latest);
-                  return {};
-                })
-        .value();
-    completion = error(Code::invalid,
-                       "entries of A are lost with both their holders, and other ones could pass for them; "
-                       "upload all of A and commit again");
-  }
+  const auto completion =
+      capture([&] { return complete_matrix(rpc_, members_, store_, job, parts, deadline); });
   if (!completion && completion.error().code == Code::invalid && job.rereadable()) {
     std::ignore = table_.update(job.id(), [](pb::Job& latest) -> Status {
       if (takes_parts(latest)) control::request_parts(latest);

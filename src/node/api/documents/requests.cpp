@@ -87,18 +87,15 @@ Shape parse_shape(const Json& document) {
 }
 
 Declaration parse_declaration(const Json& document) {
-  const auto by_part = [&](const char* key, const auto& values, auto& map) {
-    const auto parts = document.value(key, std::vector<Index>());
-    for (std::size_t i = 0; i < std::min(parts.size(), values.size()); ++i) map[parts[i]] = values[i];
-    if (map.size() != parts.size() || values.size() != parts.size())
-      throw Failure(
-          error(Code::invalid, "{} must name each part once, and be as long as the list of its values", key));
-  };
+  const auto parts = document.value("parts", std::vector<Index>());
+  const std::vector<Digest> digests = parse_digests(document.value("sha256", Json::array()));
   Declaration declaration;
-  by_part("parts", parse_digests(document.value("sha256", Json::array())), declaration.digests);
-  by_part("piece_parts", document.value("piece_entries", std::vector<Index>()), declaration.piece_entries);
-  if (!declaration.piece_entries.empty())
-    declaration.pieces_digest = parse_digest(document.at("pieces_sha256"));
+  for (const std::string& hex : document.value("piece_headers", std::vector<std::string>()))
+    declaration.piece_headers += from_hex(hex).value();
+  for (std::size_t i = 0; i < std::min(parts.size(), digests.size()); ++i)
+    declaration.digests[parts[i]] = digests[i];
+  if (declaration.digests.size() != parts.size() || digests.size() != parts.size())
+    throw Failure(error(Code::invalid, "parts must name each part once, and be as long as sha256"));
   return declaration;
 }
 

@@ -69,6 +69,24 @@ TEST_F(Declarations, NorThatOfARivalWhoseRowsWereAssembledFirst) {
   });
 }
 
+TEST_F(Declarations, NorOnceTheCacheHasDroppedThem) {
+  cluster.settings.cache_retention_s = 60;
+  cluster.run([&] {
+    send(other, 0, 32, true);
+    const Completion seen = cluster.at("a1", [](Worker& w) { return w.uploads().assemble("job"); }).value();
+    send(own, 0, 32, true);
+    other.submission.assembly = seen.assembly;
+    cluster.commit("a1", other).value();
+    cluster.result("a1", "job").value();
+    ASSERT_TRUE(world::eventually([&] {
+      sleep_for(Seconds(10));
+      return cluster.at("a1", [](Worker& w) { return w.store().inventory(bucket_name("declared", "job")); })
+          ->empty();
+    }));
+    expect_refusal(Code::conflict, "taken");
+  });
+}
+
 TEST_F(Declarations, ACommitIsRepeatedWhoeverCommittedTheSameNumbersFirst) {
   cluster.run([&] {
     send(own, 0, 32, true);

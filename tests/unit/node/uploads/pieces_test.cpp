@@ -88,6 +88,14 @@ class Pieces : public testing::TestWithParam<int> {
     ASSERT_TRUE(world::eventually([&] { return staged_files() == 0; }));
   }
 
+  void await_stored_part(Index part) {
+    ASSERT_TRUE(world::eventually([&] {
+      const auto stored =
+          cluster.at("c1", [](Worker& worker) { return worker.uploads().stored_parts("job"); });
+      return std::ranges::count(stored->matrix, part, &store::BlockId::index) > 0;
+    }));
+  }
+
   void wipe_and_restart(const std::vector<std::string>& names) {
     for (const std::string& name : names) cluster.world.node(name).wipe(), cluster.world.node(name).restart();
     ASSERT_TRUE(world::eventually([&] { return cluster.formed(); }));
@@ -223,10 +231,11 @@ TEST_P(Pieces, AnOlderPartDoesNotPassForThoseThatAreLostWithBothTheirHolders) {
     await_stored_parts();
     put("c1", of_first_part(columns(7, 9, 1))).value();
     wipe_and_restart({"a1", "b1"});
-    EXPECT_THAT(refusal_at("c1"), HasSubstr("other ones could pass for them"));
-    EXPECT_THAT(refusal_at("c1"), HasSubstr("parts 0-34 of A are missing"));
+    EXPECT_THAT(refusal_at("c1"), HasSubstr("parts 0 of A were uploaded with different numbers"));
     put("a1", columns(0, 70)).value();
-    expect_the_whole_matrix("c1");
+    EXPECT_THAT(refusal_at("c1"), HasSubstr("parts 0 of A were uploaded with different numbers"));
+    EXPECT_TRUE(cluster.commit("c1", system));
+    EXPECT_TRUE(cluster.result("c1", "job"));
   });
 }
 
@@ -248,7 +257,7 @@ TEST_P(Pieces, OlderOnesThatWereOutOfReachDoNotPassForThemEither) {
     ASSERT_TRUE(world::eventually([&] { return cluster.formed(); }));
     wipe_and_restart(holders);
     put("a2", columns(30, 70)).value();
-    EXPECT_THAT(refusal_at("a2"), HasSubstr("other ones could pass for them"));
+    EXPECT_THAT(refusal_at("a2"), HasSubstr("parts 0 of A were uploaded with different numbers"));
   });
 }
 
@@ -257,7 +266,53 @@ TEST_P(Pieces, NorDoesAWholePartThatCameAfterThem) {
     put("c1", of_first_part(columns(7, 9, 1))).value();
     upload_as_a_share("a1");
     wipe_and_restart({"a1", "b1"});
-    EXPECT_THAT(refusal_at("c1"), HasSubstr("other ones could pass for them"));
+    EXPECT_THAT(refusal_at("c1"), HasSubstr("parts 0 of A were uploaded with different numbers"));
+  });
+}
+
+TEST_P(Pieces, NorDoARivalsThatComeAfterTheyWereLost) {
+  cluster.run([&] {
+    put("a1", columns(0, 30)).value();
+    wipe_and_restart({"a1", "b1"});
+    put("a1", of_first_part(columns(0, 30, 1)), false).value();
+    put("a1", columns(30, 70)).value();
+    await_stored_part(0);
+    std::vector<PieceRecord> rest = PieceRecord::split(columns(0, 30), key.parts);
+    rest.erase(rest.begin());
+    put("a1", PieceRecord::join(rest)).value();
+    EXPECT_THAT(refusal_at("c1"), HasSubstr("parts 0 of A were uploaded with different numbers"));
+  });
+}
+
+TEST_P(Pieces, WhatIsLostMayComeAgainInOtherShapes) {
+  cluster.run([&] {
+    put("a1", columns(0, 30)).value();
+    wipe_and_restart({"a1", "b1"});
+    put("a1", columns(0, 12)).value(), put("a1", columns(12, 70)).value();
+    expect_the_whole_matrix("c1");
+  });
+}
+
+TEST_P(Pieces, OverlapsDoNotMakeUpForWhatOnlyAnUnfinishedSenderHasSent) {
+  cluster.run([&] {
+    put("a1", columns(0, 30, 1), false).value();
+    put("a1", columns(30, 70)).value(), put("a1", columns(35, 70)).value();
+    EXPECT_THAT(refusal_at("c1"), HasSubstr("an unfinished upload"));
+  });
+}
+
+TEST_P(Pieces, ARivalsThatComeBetweenTheAssemblyAndTheCommitAreNotForgotten) {
+  cluster.run([&] {
+    upload_as_a_share("a1");
+    put("a1", of_first_part(columns(0, 5))).value();
+    System first = system;
+    first.submission.assembly =
+        cluster.at("c1", [](Worker& worker) { return worker.uploads().assemble("job"); })->assembly;
+    put("a1", of_first_part(columns(7, 9, 1))).value();
+    cluster.commit("a1", first).value();
+    Submission unnamed = system.submission;
+    unnamed.matrix_parts.reset();
+    EXPECT_FALSE(cluster.at("c1", [&](Worker& worker) { return worker.uploads().commit(unnamed); }));
   });
 }
 
