@@ -115,9 +115,19 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [jobs]
+                required: [jobs, conflicts]
                 properties:
                   jobs: {type: array, items: {type: string}, description: The ids that are on record.}
+                  conflicts:
+                    type: array
+                    description: The ids that are on record with two inputs or two endings. The first is kept.
+                    items:
+                      type: object
+                      required: [id, kept, overruled]
+                      properties:
+                        id: {type: string}
+                        kept: {type: object, description: "The record's input_digest and result_sha256."}
+                        overruled: {type: array, items: {type: object}, description: The same of each other record.}
         default: {$ref: "#/components/responses/Error"}
   /v1/jobs:
     get:
@@ -1031,7 +1041,7 @@ components:
       properties:
         seen_by: {type: string}
         quorum: {type: boolean}
-        recovering: {type: boolean, description: "The voters were rebuilt, and wait for POST /v1/recovery."}
+        recovering: {type: boolean, description: "The voters were rebuilt or have gone back in time, and wait for POST /v1/recovery."}
         reason: {type: string, description: Why no jobs run.}
         coordinator: {type: string}
         sites:

@@ -66,9 +66,14 @@ void recover(Invocation& invocation, const Options& options) {
   const std::string path = fmt::format("/v1/recovery?force={}&without={}", options.force,
                                        client::escape(fmt::to_string(fmt::join(options.without, ","))));
   const Json outcome = connect(invocation)->call({"POST", path}).value();
-  print_outcome(
-      invocation, outcome,
-      fmt::format("the job table holds all {} jobs that are on record\n", outcome.at("jobs").size()));
+  std::string report =
+      fmt::format("the job table holds all {} jobs that are on record\n", outcome.at("jobs").size());
+  for (const Json& conflict : outcome.at("conflicts")) {
+    report += fmt::format(
+        "job {} has conflicting records: the first is kept, and clients may have been shown another\n",
+        conflict.at("id").get<std::string>());
+  }
+  print_outcome(invocation, outcome, report);
 }
 
 }  // namespace

@@ -344,6 +344,72 @@ def test_a_leader_whose_database_is_damaged_while_it_runs_is_replaced(new_cluste
     assert cluster.finish("altered", system)["result_sha256"] == result
 
 
+def lose_power_and_wake_a_majority_that_has_forgotten(cluster: Cluster, old_disks: dict[str, Path]) -> None:
+    cluster.kill(*cluster.voters(), *cluster.workers())
+    for voter, old in old_disks.items():
+        shutil.rmtree(cluster.node(voter).data_dir)
+        shutil.move(old, cluster.node(voter).data_dir)
+    cluster.restart(*old_disks, *cluster.voters("site4"), *cluster.workers())
+
+
+@pytest.mark.essential
+def test_old_disks_and_voters_that_were_away_do_not_outvote_the_truth(new_cluster: NewCluster, example: Example,
+                                                                      scratch: Path) -> None:
+    cluster = new_cluster()
+    solved, deleted, other = (example("random", 200, seed=seed) for seed in (1, 2, 3))
+    cluster.solve(deleted, id="deleted")
+    cluster.kill(*cluster.voters("site4"))
+    old_disks = {voter: scratch / voter for voter in ("voter1", "voter3", "voter5")}
+    cluster.pause(*old_disks)
+    for voter, old in old_disks.items():
+        subprocess.run(["cp", "-a", "--sparse=always", cluster.node(voter).data_dir, old], check=True)
+    cluster.resume(*old_disks)
+    result = cluster.solve(solved, id="solved")["result_sha256"]
+    cluster.run("delete", "deleted").checked()
+
+    lose_power_and_wake_a_majority_that_has_forgotten(cluster, old_disks)
+
+    def has_stopped() -> bool:
+        for job_id in ("solved", "deleted"):
+            assert cluster.run("status", job_id, timeout=1).code == UNAVAILABLE
+        reply = cluster.run("cluster", json=True)
+        return bool(reply.stdout and reply.json["recovering"])
+
+    wait_until(has_stopped, "the workers to notice")
+    assert cluster.run("submit", other.a, other.b, id="solved", timeout=2).code == UNAVAILABLE
+    cluster.restart("voter2", "voter4", "voter6")
+    assert cluster.ask("recover")["conflicts"] == []
+    assert cluster.finish("solved", solved)["result_sha256"] == result
+    assert cluster.run("submit", other.a, other.b, id="solved").code == TAKEN
+    assert cluster.run("status", "deleted").code == NO_SUCH_JOB
+    cluster.solve(other)
+
+
+def test_a_voter_whose_log_has_lost_its_tail_is_replaced(new_cluster: NewCluster, example: Example) -> None:
+    """With nobody running who remembers how long it was."""
+    cluster = new_cluster()
+    system = example("random", 200)
+    before = member_ids(cluster)
+    log = max(Path(cluster.node("voter3").data_dir, "etcd/member/wal").glob("*.wal"))
+    end = 0
+    with log.open("rb") as file:
+        while head := int.from_bytes(file.read(8), "little"):
+            end = file.seek(head % 2**56 + (head >> 56) % 8, 1)
+    result = cluster.solve(system, id="solved")["result_sha256"]
+    mark = Path(cluster.node("voter3").data_dir, "log-mark")
+    for _ in range(2):  # the first may have been under way
+        earlier = mark.read_bytes()
+        wait_until(lambda: mark.read_bytes() != earlier, "the supervisor to look at the log")
+    cluster.kill(*cluster.voters())
+    size = log.stat().st_size
+    os.truncate(log, end)
+    os.truncate(log, size)
+    cluster.restart(*cluster.voters())
+    wait_until(lambda: "older than" in Path(cluster.node("voter3").log).read_text(), "the disk to be condemned")
+    assert replaced(cluster, before) == {"voter3"}
+    assert cluster.finish("solved", system)["result_sha256"] == result
+
+
 def test_every_job_is_recovered_after_half_of_the_voters_are_lost(new_cluster: NewCluster,
                                                                   example: Example) -> None:
     """The procedure of docs/control.md."""

@@ -52,6 +52,7 @@ class Cluster {
   bool all_know_each_other() const;
   void start_newcomers() { started_ = std::ssize(workers_); }
   void rebuild_etcd() { etcd_.rebuild(), ++etcd_rebuilds_; }
+  void rewind_etcd(world::SimulatedEtcd::Snapshot to) { etcd_.roll_back(std::move(to)), ++etcd_rebuilds_; }
   Index etcd_rebuilds() const { return etcd_rebuilds_; }
   // The workers that an operator has asked to drain, or has removed.
   std::set<std::string>& drained() { return drained_; }

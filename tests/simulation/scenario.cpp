@@ -353,6 +353,14 @@ Scenario Scenario::draw_lone_coordinator(Seed seed, Index workers) {
   return scenario;
 }
 
+Scenario Scenario::draw_rewound_voters(Seed seed, Index workers) {
+  Scenario scenario = draw(seed, workers);
+  scenario.fault_level = FaultLevel::storm;
+  scenario.rewinds_voters = true;
+  scenario.loses_voters = false;
+  return scenario;
+}
+
 Scenario Scenario::draw_directed_fault(Seed seed, Index workers) {
   Scenario scenario = draw(seed, workers);
   scenario.fault_level = FaultLevel::storm;

@@ -85,6 +85,8 @@ struct Scenario {
   static Scenario draw_second_minority(Seed seed, Index workers = 0);
   // One of the usual worlds, in which bits flip in the databases of a minority of the voters.
   static Scenario draw_damaged_voters(Seed seed, Index workers = 0);
+  // A storm in which etcd goes back in time.
+  static Scenario draw_rewound_voters(Seed seed, Index workers = 0);
   std::string describe() const;
   const System& system_with_matrix_of(const pb::Job& job) const;
 
@@ -105,6 +107,7 @@ struct Scenario {
   bool wipes_witnesses = false;       // see Faults::wipe_witnesses
   bool loses_voters = false;          // all of them, with their disks
   bool damages_voters = false;        // see Faults::damage_voters
+  bool rewinds_voters = false;        // see Faults::rewind_voters
   bool low_rank = false;              // the faults aim at that method
   bool defers_parity = false;         // see Faults::strike_provisional_job
   bool wipes_team = false;            // see Faults::wipe_team_after_checkpoint

@@ -19,6 +19,7 @@ constexpr Seed kDamagedVoterSeeds = 60;
 constexpr Seed kHiddenFaultSeeds = 24;
 constexpr Seed kLoneCoordinatorSeeds = 12;
 constexpr Seed kDirectedFaultSeeds = 60;
+constexpr Seed kRewoundVotersSeeds = 100;
 constexpr Seed kManyRhsSeeds = 60;
 constexpr Seed kReshapingSeeds = 60;
 constexpr Seed kSharesSeeds = 100;
@@ -280,6 +281,18 @@ TEST(Simulation, ASecondMinorityTakesNothingAfterAnAllClear) {
                            "fault.loss_without_quorum", "fault.second_minority_after_repair",
                            "fault.second_minority_at_once", "fault.unseen_dead_disk", "store.block_repaired"})
     EXPECT_TRUE(findings.paths.contains(path)) << path << " never ran";
+}
+
+TEST(Simulation, KeepsEveryPromiseWithRewoundVoters) {
+  Campaign campaign = chosen_campaign(kRewoundVotersSeeds);
+  campaign.draw = Scenario::draw_rewound_voters;
+  const Campaign::Findings findings = campaign.run();
+  EXPECT_TRUE(findings.failures.empty()) << "replay with FARSOLVE_SEEDS=" << *findings.failures.begin();
+  if (findings.traces.size() < kRewoundVotersSeeds || campaign.workers != 0) return;
+  for (const char* path : {"control.etcd_went_back", "control.history_endorsed", "control.job_restored",
+                           "fault.rewound_past_nothing_that_was_shown"}) {
+    EXPECT_TRUE(findings.paths.contains(path)) << path << " never ran";
+  }
 }
 
 TEST(Simulation, ReportsAFaultThatAMoveOfTilesHides) {

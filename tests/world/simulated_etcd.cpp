@@ -119,7 +119,9 @@ void SimulatedEtcd::receive(Node& voter, const Address& sender, const control::E
   const KeyHistory& database = damaged_.contains(&voter) ? damaged_.at(&voter) : history_;
   if (const Status known = database.check_revisions(transaction, applied_to); !known)
     return reply(known.error());
-  reply(database.read(transaction, applied_to).SerializeAsString());
+  pb::etcd::TxnReply seen = database.read(transaction, applied_to);
+  seen.mutable_header()->set_term(term_);
+  reply(seen.SerializeAsString());
 }
 
 // To the leader, round a majority, and back. A fault on the way loses the request or only its reply.
@@ -155,6 +157,7 @@ std::string SimulatedEtcd::apply(const Node& voter, const Address& sender, const
     const pb::etcd::TxnReply own = database.apply(transaction, world_.now());
     if (owner == &voter) reply = own;
   }
+  reply.mutable_header()->set_term(term_);
   return reply.SerializeAsString();
 }
 
@@ -187,6 +190,7 @@ bool SimulatedEtcd::follows_leader(Node& voter) {
       election_ends_ = world_.now() + kElectionTimeout * (1 + 0.3 * world_.timeline().fraction());
     if (world_.now() < *election_ends_ || !has_majority(voter)) return false;
     leader_ = &voter;
+    ++term_;
   }
   election_ends_.reset();
   if (!in_touch(*leader_, voter)) return false;

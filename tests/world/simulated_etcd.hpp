@@ -15,9 +15,9 @@
 namespace farsolve::world {
 
 // etcd as the real client sees it. The voters are nodes of the world, named voter1, voter2, ..., so crashes,
-// pauses and partitions apply to them. There is one history, which no fault of theirs loses; it advances
-// only under a leader that has a majority, and electing one takes seconds. Requests may be applied late or
-// without a reply, and voters lag. Declare it right after the World, and end with World::shut_down().
+// pauses and partitions apply to them. There is one history, which only rebuild() and roll_back() lose; it
+// advances only under a leader that has a majority, and electing one takes seconds. Requests may be applied
+// late or without a reply, and voters lag. Declare it right after the World, and end with World::shut_down().
 class SimulatedEtcd {
  public:
   SimulatedEtcd(World& world, const std::vector<std::string>& sites, Index voters_per_site = 2);
@@ -38,6 +38,10 @@ class SimulatedEtcd {
     damaged_.try_emplace(&voter, history_).first->second.damage(key, change);
   }
   void mend(const Node& voter) { damaged_.erase(&voter); }
+  // What a majority makes of old disks: a new leader, whose history goes on from an earlier point.
+  using Snapshot = KeyHistory;
+  Snapshot snapshot() const { return history_; }
+  void roll_back(Snapshot snapshot) { history_ = std::move(snapshot), damaged_.clear(), ++term_; }
   // As while a wiped voter is being replaced: it is down, and a majority of the others will do.
   void remove_member(Node& voter) { voter.crash(), --members_; }
   Index calls() const { return calls_; }
@@ -65,6 +69,7 @@ class SimulatedEtcd {
   std::vector<Node*> voters_;
   Index members_ = 0;
   Node* leader_ = nullptr;
+  control::Term term_ = 1;
   std::optional<Instant> election_ends_;
   std::map<std::string, Instant> last_led_;  // by voter
   std::map<std::string, Instant> applied_to_;

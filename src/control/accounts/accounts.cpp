@@ -7,6 +7,7 @@
 #include "control/etcd/keys.hpp"
 #include "control/etcd/lineage.hpp"
 #include "control/etcd/sealed_file.hpp"
+#include "control/membership/history_guard.hpp"
 #include "core/api/job_id.hpp"
 #include "core/api/token.hpp"
 #include "core/probe.hpp"
@@ -249,6 +250,10 @@ void Accounts::spread() {
                         "the change is made, but only {} of the {} workers have saved it, and it takes {}",
                         saved, all, needed));
   }
+  const auto is_decided = [&](const Entry& entry) {
+    return decode<pb::Accounts>(entry).version() >= news.accounts().version();
+  };
+  members_.history().anchor(kAccountsKey, is_decided).value();
   spread_version_ = news.accounts().version();
 }
 

@@ -34,6 +34,7 @@ inline constexpr Folder kAdmitted{"admitted/"};     // empty; modified when a ch
 inline constexpr Folder kExpiries{"expiry/"};       // of a voter's certificate: Unix time, in decimal
 inline constexpr Folder kReceipts{"receipt/"};      // of each node's latest commit; see etcd_wire.hpp
 inline constexpr char kDamagedKey[] = "damaged";    // the voter that last took a turn to be replaced
+inline constexpr Folder kBookmarks{"bookmark/"};    // empty; named at random, and never changed
 inline constexpr char kAccountsKey[] = "accounts";  // Accounts
 inline constexpr char kEpochKey[] = "epoch";        // the highest so far, in decimal
 inline constexpr char kCorrectionsKey[] = "corrections";  // Corrections
@@ -43,9 +44,11 @@ inline constexpr char kCalibrationKey[] = "rehearsal";    // diagnostics.proto's
 inline constexpr Folder kCluster{"cluster/"};
 inline constexpr char kAccountsVersionKey[] = "cluster/accounts";  // their version, in decimal
 inline constexpr char kCoordinatorKey[] = "cluster/coordinator";   // a worker's name
-inline constexpr char kDisksKey[] = "cluster/disks";      // empty; modified with only a disk's figure
-inline constexpr char kLineageKey[] = "cluster/lineage";  // Lineage
-inline constexpr char kRegistryKey[] = "cluster/roster";  // empty; modified with kWorkers
+inline constexpr char kDisksKey[] = "cluster/disks";              // empty; modified with only a disk's figure
+inline constexpr char kEndorsementKey[] = "cluster/endorsement";  // history.proto's Endorsement
+inline constexpr char kLatestBookmarkKey[] = "cluster/bookmark";  // its name; modified with it
+inline constexpr char kLineageKey[] = "cluster/lineage";          // Lineage
+inline constexpr char kRegistryKey[] = "cluster/roster";          // empty; modified with kWorkers
 inline constexpr char kSilentVotersKey[] = "cluster/silent-voters";  // SilentVoters
 
 inline std::string log_prefix(const std::string& job_id) { return "log/" + to_hex(job_id) + "/"; }

@@ -9,6 +9,7 @@
 #include "core/probe.hpp"
 #include "core/runtime/fiber.hpp"
 #include "farsolve/control.pb.h"
+#include "farsolve/history.pb.h"
 
 namespace farsolve::control {
 namespace {
@@ -20,11 +21,19 @@ bool mentions(const pb::Lineage& lineage, const std::string& id) {
          std::ranges::count(lineage.unreconciled(), id) > 0;
 }
 
-// Returns the entry afterwards, whoever wrote it.
-Entry replace(KeyValue& etcd, const Entry& old, const pb::Lineage& lineage) {
-  const Transaction transaction{.conditions = {{kLineageKey, old.modified}},
-                                .puts = {{kLineageKey, encode(lineage)}},
-                                .reads = {{KeyRange::only(kLineageKey)}}};
+std::string random_id() { return fmt::format("{:016x}", this_runtime().random()); }
+
+// Returns the entry afterwards, whoever wrote it. An etcd that awaits recovery has no endorsement.
+Entry replace(KeyValue& etcd, const Entry& old, const pb::Lineage& lineage,
+              std::optional<Term> endorsed = {}) {
+  Transaction transaction{.conditions = {{kLineageKey, old.modified}},
+                          .puts = {{kLineageKey, encode(lineage)}},
+                          .reads = {{KeyRange::only(kLineageKey)}}};
+  if (lineage.unreconciled_size() > 0) {
+    transaction.erasures = {KeyRange::only(kEndorsementKey)};
+  } else if (endorsed) {
+    transaction.puts.push_back(endorsement_of(*endorsed));
+  }
   return etcd.commit(transaction).value().single(0);
 }
 
@@ -43,19 +52,39 @@ bool has_predecessor(const Entry& lineage) {
 
 Error recovery_pending() {
   return error(Code::unavailable,
-               "The voters were rebuilt and do not know the jobs yet. Run `farsolve recover`.");
+               "The voters were rebuilt or have gone back in time, and do not know all the jobs. Run "
+               "`farsolve recover`.");
 }
 
-Status declare_reconciled(KeyValue& etcd) {
-  return capture([&] {
-    Entry entry = etcd.commit({.reads = {{KeyRange::only(kLineageKey)}}}).value().single(0);
-    while (awaits_recovery(entry)) {
-      auto lineage = decode<pb::Lineage>(entry);
-      lineage.mutable_reconciled()->MergeFrom(lineage.unreconciled());
-      lineage.clear_unreconciled();
-      entry = replace(etcd, entry, lineage);
-    }
-  });
+bool declare_reconciled(KeyValue& etcd, const Entry& entry, const Entry& bookmark, Term term) {
+  auto lineage = decode<pb::Lineage>(entry);
+  lineage.mutable_reconciled()->MergeFrom(lineage.unreconciled());
+  lineage.clear_unreconciled();
+  const Transaction transaction{
+      .conditions = {{kLineageKey, entry.modified}, {bookmark.key, bookmark.modified}},
+      .puts = {{kLineageKey, encode(lineage)}, endorsement_of(term)},
+      .reads = {{KeyRange::only(kEndorsementKey)}}};
+  const Outcome seen = etcd.commit(transaction).value();
+  return endorsement_in(seen.single(0), seen.term) != 0;
+}
+
+void declare_incomplete(KeyValue& etcd, const Entry& entry, const std::string& id) {
+  auto lineage = decode<pb::Lineage>(entry);
+  lineage.add_unreconciled(id);
+  if (lineage.id() == id) lineage.set_id(random_id());
+  replace(etcd, entry, lineage);
+}
+
+Transaction::Put endorsement_of(Term term) {
+  pb::Endorsement endorsement;
+  endorsement.set_term(term);
+  endorsement.set_id(this_runtime().random() | 1);
+  return {kEndorsementKey, encode(endorsement)};
+}
+
+std::uint64_t endorsement_in(const Entry& entry, Term term) {
+  const auto endorsement = decode<pb::Endorsement>(entry);
+  return endorsement.term() == term ? endorsement.id() : 0;
 }
 
 std::string Lineage::remembered() {
@@ -66,18 +95,18 @@ std::string Lineage::remembered() {
   return id_.empty() ? *on_disk_ : id_;
 }
 
-Entry Lineage::settle(Entry entry, bool may_found) {
+Entry Lineage::settle(Entry entry, std::optional<Term> founding) {
   const std::string remembered = this->remembered();
-  if (entry.modified == 0 && remembered.empty() && !may_found) return entry;
+  if (entry.modified == 0 && remembered.empty() && !founding) return entry;
   auto lineage = decode<pb::Lineage>(entry);
   while (lineage.id().empty() || (!remembered.empty() && !mentions(lineage, remembered))) {
-    if (lineage.id().empty()) lineage.set_id(fmt::format("{:016x}", this_runtime().random()));
+    if (lineage.id().empty()) lineage.set_id(random_id());
     if (!remembered.empty()) {
       probe("control.etcd_was_rebuilt");
       spdlog::warn("{}", recovery_pending().message);
       lineage.add_unreconciled(remembered);
     }
-    entry = replace(etcd_, entry, lineage);
+    entry = replace(etcd_, entry, lineage, founding);
     lineage = decode<pb::Lineage>(entry);
   }
 

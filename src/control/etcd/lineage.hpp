@@ -18,7 +18,17 @@ bool accounts_for(const Entry& lineage, const std::string& id);
 bool has_predecessor(const Entry& lineage);
 Error recovery_pending();
 
-Status declare_reconciled(KeyValue& etcd);
+// Declares every record restored and endorses `term`, if both entries are unchanged: new ids are accepted and
+// collection resumes. Returns whether that is so now. Throws Failure.
+bool declare_reconciled(KeyValue& etcd, const Entry& lineage, const Entry& bookmark, Term term);
+// Makes etcd await recovery under a new name, since it lacks some of the history of the one named `id`, which
+// may be its own. Does nothing if the entry has changed. Throws Failure.
+void declare_incomplete(KeyValue& etcd, const Entry& lineage, const std::string& id);
+
+// What says that the history of `term` may be believed.
+Transaction::Put endorsement_of(Term term);
+// The id of the entry at kEndorsementKey, or 0 unless it is for `term`.
+std::uint64_t endorsement_in(const Entry& entry, Term term);
 
 // One worker's memory of its etcd.
 class Lineage {
@@ -27,8 +37,8 @@ class Lineage {
 
   // Given the entry at kLineageKey: founds the lineage, adopts it, or reports that this disk belongs to
   // another. Returns the entry as it is then. Throws Failure. A new disk cannot tell a new etcd from a
-  // rebuilt one, so it founds the lineage only if `may_found`.
-  Entry settle(Entry lineage, bool may_found);
+  // rebuilt one, so it founds the lineage only in a `founding` term.
+  Entry settle(Entry lineage, std::optional<Term> founding);
   const std::string& id() const { return id_; }
   // The etcd that this disk belongs to. Empty if the disk is new.
   std::string remembered();

@@ -159,7 +159,7 @@ class Rewrite {
     require(draft.job.has_value(), "an edit leaves a job");
     if (record.has_job() && same(record.job(), *draft.job)) return draft;
 
-    if (record.has_job()) check_change(record.job(), *draft.job).value();
+    if (record.has_job() && !draft.overrules) check_change(record.job(), *draft.job).value();
     if (has_ended(draft.job->state()) && draft.job->timing().ended_at_s() == 0) {
       draft.job->mutable_timing()->set_ended_at_s(this_runtime().cluster_time_s());
     }

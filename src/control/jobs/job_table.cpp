@@ -104,13 +104,21 @@ void set_running(KeyValue& etcd, Draft& draft, const std::string& coordinator, c
   job.set_coordinator(coordinator);
 }
 
-int finality(pb::JobState state) {
-  if (state == pb::DELETED) return 3;
-  if (has_ended(state)) return 2;
-  return state == pb::UPLOADING ? 0 : 1;
+int finality(const pb::Job& job) {
+  if (job.state() == pb::DELETED) return 3;
+  if (has_ended(job.state())) return 2;
+  return job.state() == pb::UPLOADING || job.has_provisional() ? 0 : 1;
 }
 
+Epoch next_lineages_epoch(Epoch epoch) { return (epoch / kEpochsPerLineage + 1) * kEpochsPerLineage; }
+
 }  // namespace
+
+bool continues(const pb::Job& later, const pb::Job& earlier) {
+  if (later.input_digest() != earlier.input_digest() || finality(later) < finality(earlier)) return false;
+  if (!has_ended(earlier.state()) || later.state() == pb::DELETED) return true;
+  return later.state() == earlier.state() && later.result_sha256() == earlier.result_sha256();
+}
 
 JobTable::JobTable(KeyValue& etcd, Users users, Instant process_start)
     : etcd_(etcd), users_(std::move(users)), process_start_(process_start) {}
@@ -239,8 +247,10 @@ Result<pb::Job> JobTable::update_in_epoch(const std::string& id, Epoch epoch, co
 Result<pb::Job> JobTable::write_log(const std::string& id, Epoch epoch, Index sequence,
                                     const std::string& entry, const Change& change) {
   require(sequence >= 0, "a log starts at entry 0");
-  return rewrite_job(etcd_, id, {}, [&](Draft& draft) {
+  return rewrite_job(etcd_, id, {log_key(id, std::max<Index>(0, sequence - 1))}, [&](Draft& draft) {
     apply_in_epoch(draft, id, epoch, change);
+    if (sequence > 0 && draft.guards[0].modified == 0)
+      throw Failure(error(Code::fenced, "The voters have lost the end of the log of job {}.", id));
     draft.also.puts = {{log_key(id, sequence), entry}};
     draft.also.erasures = {{log_key(id, sequence + 1), KeyRange::under(log_prefix(id)).end}};
   });
@@ -347,19 +357,38 @@ Status JobTable::expire(const Upload& upload) {
 
 Result<pb::Job> JobTable::restore(const pb::Job& job) {
   return rewrite_job(etcd_, job.id(), {kEpochKey}, [&](Draft& draft) {
-    if (draft.job && finality(draft.job->state()) >= finality(job.state())) return;
+    if (draft.job && continues(*draft.job, job)) return;
+    if (draft.job && job.recorded_state() != job.state() && finality(*draft.job) >= finality(job)) return;
     probe("control.job_restored");
+    draft.overrules = true;
+    if (draft.job) draft.also.erasures = {KeyRange::under(log_prefix(job.id()))};
     draft.job = job;
     if (job.state() == pb::RUNNING) {
       draft.job->set_state(pb::QUEUED);
       draft.job->clear_progress();  // its log went with the old etcd
       draft.job->clear_coordinator();
     }
-    const Epoch floor = (job.epoch() / kEpochsPerLineage + 1) * kEpochsPerLineage;
+    const Epoch floor = next_lineages_epoch(job.epoch());
     draft.also.puts.push_back({kEpochKey, std::to_string(std::max(floor, epoch_in(draft.guards[0])))});
   });
 }
 
-Status JobTable::finish_recovery() { return declare_reconciled(etcd_); }
+Status JobTable::begin_recovery() {
+  return capture([&] {
+    for (;;) {
+      const Entry counter = etcd_.commit({.reads = {{KeyRange::only(kEpochKey)}}}).value().single(0);
+      const Transaction skip{.conditions = {{kEpochKey, counter.modified}},
+                             .puts = {{kEpochKey, std::to_string(next_lineages_epoch(epoch_in(counter)))}}};
+      if (etcd_.commit(skip).value().held) break;
+    }
+    const std::vector<pb::Job> jobs = list().value();
+    for (const pb::Job& job : jobs) {
+      if (job.shared_with().empty()) continue;
+      rewrite_job(etcd_, job.id(), {}, [&](Draft& draft) {
+        existing(draft, job.id()).clear_shared_with();
+      }).value();
+    }
+  });
+}
 
 }  // namespace farsolve::control

@@ -86,6 +86,9 @@ constexpr bool has_ended(pb::JobState state) {
   return state != pb::UPLOADING && state != pb::QUEUED && state != pb::RUNNING;
 }
 
+// Whether a job can have come from `earlier` to `later`: with one input, and at most one ending.
+bool continues(const pb::Job& later, const pb::Job& earlier);
+
 // The jobs, in etcd. Every change is one compare-and-write. Calls wait in a fiber, and fail with
 // unavailable without a quorum, in which case a change may or may not have been made.
 class JobTable {
@@ -156,11 +159,12 @@ class JobTable {
   // Frees the id, unless the upload has been touched or acknowledged since it was listed.
   Status expire(const Upload& upload);
 
-  // Disaster recovery. Enters a record from the store, unless the table has a later one: deleted is later
-  // than ended, and ended than unfinished. Unfinished jobs queue again, in the order of these calls.
+  // Disaster recovery. The table may have gone back in time, so this skips the epochs that may have been used
+  // since, and ends the shares, which may have been ended since.
+  Status begin_recovery();
+  // Enters a record from the store, unless the table's job continues it. Unfinished jobs queue again, in the
+  // order of these calls.
   Result<pb::Job> restore(const pb::Job& job);
-  // Declares every record restored: new ids are accepted and collection resumes.
-  Status finish_recovery();
 
  private:
   struct Touch {

@@ -14,10 +14,14 @@ LineageTracker::LineageTracker(KeyValue& etcd, Disk& disk, WorkerRegistry& regis
       failure_timeout_(settings.failure_timeout_s),
       founding_workers_(settings.founding_workers) {}
 
-void LineageTracker::observe(const Entry& lineage) { follow(lineage, founding_workers_ <= 1); }
+void LineageTracker::observe(const Entry& lineage, Term term) {
+  // An election may have undone the latest changes, and their revisions are then used again.
+  if (std::exchange(term_, term) != term) registry_.forget();
+  follow(lineage, founding_workers_ == 1);
+}
 
 void LineageTracker::found_if_certain() {
-  if (etcd_id_.empty() && workers_missing() <= 0) follow({}, true);
+  if (etcd_id_.empty() && founding_workers_ > 0 && workers_missing() <= 0) follow({}, true);
 }
 
 Index LineageTracker::founders_missing() const {
@@ -36,17 +40,17 @@ void LineageTracker::follow(const Entry& seen, bool may_found) {
   const bool restores = !remembered.empty() && !accounts_for(seen, remembered) &&
                         (etcd_id_.empty() || etcd_id_ != decode<pb::Lineage>(seen).id());
   if (restores) registry_.restore(memory_.recall());
-  const Entry settled = lineage_.settle(seen, may_found);
+  const Entry settled = lineage_.settle(seen, may_found ? std::optional(term_) : std::nullopt);
   recovering_ = awaits_recovery(settled);
   const std::string etcd_id = decode<pb::Lineage>(settled).id();
   if (std::exchange(etcd_id_, etcd_id) != etcd_id || etcd_id.empty()) registry_.forget();
   if (restores) registry_.read_all();
 }
 
-void LineageTracker::remember_registry(Seconds interval) {
+void LineageTracker::remember_registry(Seconds interval, const std::function<bool()>& in_doubt) {
   for (Index kept = -1;; sleep_for(interval)) {
     const Index version = registry_.version();
-    if (kept != version && memory_.keep(registry_.workers())) kept = version;
+    if (kept != version && (recovering_ || !in_doubt()) && memory_.keep(registry_.workers())) kept = version;
   }
 }
 

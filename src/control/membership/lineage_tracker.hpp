@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <string>
 
 #include "control/etcd/lineage.hpp"
@@ -16,16 +17,19 @@ class LineageTracker {
   LineageTracker(KeyValue& etcd, Disk& disk, WorkerRegistry& registry, const Settings& settings);
 
   // The entry at kLineageKey.
-  void observe(const Entry& lineage);
+  void observe(const Entry& lineage, Term term);
   // Declares the cluster new, once so many workers have joined that one would have known better.
   void found_if_certain();
-  // Keeps the registry on disk for a later etcd, for ever.
-  [[noreturn]] void remember_registry(Seconds interval);
+  // Keeps the registry on disk for a later etcd, for ever, but not while it is `in_doubt`.
+  [[noreturn]] void remember_registry(Seconds interval, const std::function<bool()>& in_doubt);
 
   const std::string& lineage() const { return lineage_.id(); }
+  // The etcd that this disk belongs to. Empty if the disk is new.
+  std::string remembered() { return lineage_.remembered(); }
   bool recovering() const { return recovering_; }
   // See Quorum.
   Index founders_missing() const;
+  bool founders_unknown() const { return etcd_id_.empty() && founding_workers_ == 0; }
   // With an empty disk: until when another worker may yet report that etcd was rebuilt.
   Instant newcomer_until() const { return newcomer_until_; }
 
@@ -39,6 +43,7 @@ class LineageTracker {
   const Seconds failure_timeout_;
   const Index founding_workers_;
   std::string etcd_id_;  // empty until a worker has founded the lineage
+  Term term_ = 0;
   bool recovering_ = false;
   Instant newcomer_until_{};
 };

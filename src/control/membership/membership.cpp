@@ -10,6 +10,7 @@
 #include "control/membership/coordinator_role.hpp"
 #include "control/membership/failure_detector.hpp"
 #include "control/membership/format_upgrade.hpp"
+#include "control/membership/history_guard.hpp"
 #include "control/membership/lineage_tracker.hpp"
 #include "control/membership/voter_monitor.hpp"
 #include "core/probe.hpp"
@@ -59,6 +60,9 @@ class Membership::State {
         timing(Seconds(config.settings.failure_timeout_s)),
         registry(etcd),
         lineage_tracker(etcd, disk, registry, config.settings),
+        history(runtime, rpc, etcd, disk, registry, lineage_tracker, changed,
+                {.in_touch = [this] { return joined && failures_ == 0; },
+                 .may_poll = [this] { return role_.mine() || is_delegate(); }}),
         etcd_(etcd),
         disk_(disk),
         planned_workers_(config.settings.planned_workers()),
@@ -72,6 +76,7 @@ class Membership::State {
     measure_disk();
     self.disk_mark = runtime.random();
     scope_.spawn([this] { look_for_ever(); });
+    scope_.spawn([this] { history.keep_checking(); });
     scope_.spawn([this] { failure_detector_.keep(); });
     scope_.spawn([this] { watch_voters(); });
     scope_.spawn([this] { remember_registry(); });
@@ -83,7 +88,9 @@ class Membership::State {
                   .coordinator = role_.holder(),
                   .recovering = lineage_tracker.recovering(),
                   .founders_missing = lineage_tracker.founders_missing(),
-                  .refusal = refusal_ ? refusal_ : awaited_upgrade_};
+                  .refusal = refusal_ ? refusal_ : awaited_upgrade_,
+                  .doubt = history.lasting_doubt(),
+                  .founders_unknown = lineage_tracker.founders_unknown()};
     quorum.voters = voters_.statuses(quorum.etcd_answers || in_crowd());
     std::set<std::string> live_sites;
     for (const VoterStatus& voter : quorum.voters) {
@@ -119,7 +126,7 @@ class Membership::State {
     const Entry seen = etcd_.commit({.reads = {{KeyRange::only(kLineageKey)}}}).value().single(0);
     if (seen.modified == 0) throw Failure(error(Code::unavailable, "No worker has joined these voters yet."));
     registry.read_all();
-    return {registry.workers(), has_predecessor(seen)};
+    return {registry.workers(), has_predecessor(seen) || history.lasting_doubt()};
   }
 
   void refresh_registry() {
@@ -155,6 +162,7 @@ class Membership::State {
   std::string crashed;  // a coordinator, as reported since the last look
   Index accounts_version = 0;
   Signal changed;
+  HistoryGuard history;
 
  private:
   // Falls silent in a cluster whose records are too new, so that the others take over its duties.
@@ -223,16 +231,22 @@ class Membership::State {
     const bool asks_for_jobs = !joined;
     if (asks_for_jobs) reads.push_back({kJobs.all(), 1});
     Outcome seen = urgent ? Outcome() : peek_cheaply(reads);
-    const bool hint = seen.revision > seen_to_;
+    const bool hint = seen.revision > seen_to_ && seen.term >= seen_term_;
     if (!hint) note_confirmed(seen = write_heartbeat(reads));
     seen_to_ = seen.revision;
+    seen_term_ = seen.term;
 
     const auto& cluster = seen.reads[1];
     check_format(entry_at(kLineageKey, cluster));
     if (!role_.mine()) clock_.follow(seen.single(0), asked_at, hint);
     role_.observe(entry_at(kCoordinatorKey, cluster), seen.single(0));
     voters_.observe(entry_at(kSilentVotersKey, cluster));
-    lineage_tracker.observe(entry_at(kLineageKey, cluster));
+    const Entry endorsement = entry_at(kEndorsementKey, cluster),
+                bookmark = entry_at(kLatestBookmarkKey, cluster);
+    history.open();
+    if (!joined && !hint) history.catch_up(entry_at(kLineageKey, cluster), endorsement, bookmark, seen.term);
+    lineage_tracker.observe(entry_at(kLineageKey, cluster), seen.term);
+    history.observe(endorsement, bookmark, seen.term);
     accounts_version = std::atoll(entry_at(kAccountsVersionKey, cluster).value.c_str());
     informed_at_ = asked_at;
     failures_ = 0;
@@ -342,7 +356,7 @@ class Membership::State {
   // Apart from the heartbeat, which a slow disk must not delay.
   void remember_registry() {
     changed.wait([&] { return joined; });
-    lineage_tracker.remember_registry(timing.beat);
+    lineage_tracker.remember_registry(timing.beat, [this] { return history.in_doubt(); });
   }
 
   void measure_disk() {
@@ -390,6 +404,7 @@ class Membership::State {
   Revision seen_to_ = 0;
   std::vector<Entry> confirmed_facts_;
   Instant trust_glances_until_;
+  Term seen_term_ = 0;
   Instant beaten_at_;
   Instant joined_at_;
   Instant next_look_;
@@ -412,11 +427,13 @@ Membership::~Membership() = default;
 const Member& Membership::self() const { return state_->self; }
 const std::vector<std::string>& Membership::sites() const { return state_->sites; }
 const std::string& Membership::lineage() const { return state_->lineage_tracker.lineage(); }
+std::uint64_t Membership::endorsement() const { return state_->history.endorsement(); }
 bool Membership::is_coordinator() const {
   const Quorum latest = quorum();
   return latest.coordinator == self().name && latest.check();
 }
 
+HistoryGuard& Membership::history() { return state_->history; }
 Quorum Membership::quorum() const { return state_->quorum(); }
 std::vector<std::string> Membership::joining() const { return state_->registry.joining(); }
 Index Membership::accounts_version() const { return state_->accounts_version; }

@@ -14,10 +14,12 @@
 
 namespace farsolve::control {
 
+class HistoryGuard;
+
 // The registry as a quorum of the voters has it.
 struct MemberSnapshot {
   std::vector<Member> workers;
-  bool rebuilt = false;  // a worker has reported that it knew an earlier etcd
+  bool rebuilt = false;  // a worker has reported that it knew an earlier etcd, or this one is in doubt
 };
 
 // This worker's place in the cluster: its signs of life, its view of the others, and the coordinator's role.
@@ -37,6 +39,7 @@ class Membership final : public Directory {
   // The sorted names of the newcomers that work already, but do not count towards the minority that may be
   // lost.
   std::vector<std::string> joining() const;
+  HistoryGuard& history();
 
   // Of the users' accounts in etcd, as of the latest look.
   Index accounts_version() const;
@@ -74,6 +77,8 @@ class Membership final : public Directory {
 
   // Names the etcd cluster that accounts for everything on this worker's disk. Empty until it has joined.
   const std::string& lineage() const;
+  // Names the stretch of etcd's history that is believed. Revisions from two of them cannot be compared.
+  std::uint64_t endorsement() const;
 
  private:
   class State;

@@ -15,12 +15,19 @@ Status Quorum::check() const {
                  "Only {} sites have a live voter, and {} must. Work resumes by itself when they do.",
                  live_sites, needed_sites);
   }
+  if (founders_unknown) {
+    return error(
+        Code::unavailable,
+        "The voters are new, and this worker cannot tell whether the cluster is too. If it is, set "
+        "founding_workers to a majority of the workers. If not, start a worker whose disk is intact.");
+  }
   if (founders_missing > 0) {
     return error(Code::unavailable,
                  "The voters are new. Start {} more workers, so that it is clear whether the cluster is too.",
                  founders_missing);
   }
-  return recovering ? Status(recovery_pending()) : Status();
+  if (recovering) return recovery_pending();
+  return doubt ? Status(*doubt) : Status();
 }
 
 }  // namespace farsolve::control

@@ -55,7 +55,8 @@ VoterSupervisor::VoterSupervisor(EventLoop& loop, const NodeConfig& config, Rpc&
       disk_(disk),
       transport_(transport),
       members_(transport, config),
-      witness_(rpc, disk, config.name, peers_of(config), has_etcd_log()) {}
+      witness_(rpc, disk, config.name, peers_of(config), has_etcd_log()),
+      log_mark_(disk, fmt::format("{}/member/wal", kEtcdFolder)) {}
 
 void VoterSupervisor::run() {
   Instant next_complaint = now() + kComplainEvery / 4;
@@ -73,7 +74,7 @@ void VoterSupervisor::stop() {
 }
 
 void VoterSupervisor::take_turn() {
-  switch (witness_.before_starting(has_etcd_log())) {
+  switch (witness_.before_starting(log_mark_.log_is_whole())) {
     case VoterWitness::Verdict::wait:
       throw Failure(error(Code::unavailable,
                           "Too few voters can vouch for this disk. A new cluster needs all of them, and a "
@@ -100,6 +101,7 @@ void VoterSupervisor::watch_etcd() {
     if (damaged) return set_database_aside();
     const Instant next = now() + kTick;
     if (!witness_.while_running(has_etcd_log())) return;
+    std::ignore = capture([&] { log_mark_.advance(); });  // an older mark is still true
     sleep_for(std::max<Seconds>(next - now(), Seconds(0)));
   }
   probe("control.etcd_exited");
@@ -234,6 +236,7 @@ void VoterSupervisor::win_vote(std::uint64_t id) {
 }
 
 void VoterSupervisor::launch(std::vector<VoterConfig> members, bool joining) {
+  if (!has_etcd_log()) log_mark_.forget();
   const std::filesystem::path folder = absolute(config_.data_dir / kEtcdFolder).lexically_normal();
   etcd_.emplace(loop_, EtcdLaunch{.self = self_,
                                   .folder = folder,

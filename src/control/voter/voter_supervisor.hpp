@@ -4,6 +4,7 @@
 
 #include "control/voter/etcd_members.hpp"
 #include "control/voter/etcd_process.hpp"
+#include "control/voter/log_mark.hpp"
 #include "control/voter/voter_witness.hpp"
 
 namespace farsolve::control {
@@ -41,6 +42,7 @@ class VoterSupervisor {
   EtcdTransport& transport_;
   EtcdMembers members_;
   VoterWitness witness_;
+  LogMark log_mark_;
   std::optional<EtcdProcess> etcd_;
   Index early_exits_ = 0;  // of etcd, in a row
 };

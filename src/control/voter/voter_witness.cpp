@@ -81,7 +81,7 @@ VoterWitness::Verdict VoterWitness::before_starting(bool has_etcd_log) {
   if (state_.standing() == State::BLANK) return Verdict::wait;
   if (in_good_standing(state_) && (rolled_back() || (state_.standing() == State::MEMBER && !has_etcd_log))) {
     probe("control.voter_rolled_back");
-    spdlog::warn("This voter's disk is older than the other voters remember");
+    spdlog::warn("This voter's disk is older than the other voters remember, or etcd's log is cut short");
     std::ignore = condemn();  // if it is not saved, the others will object again
   }
   if (state_.standing() == State::STALE) return state_.founders().empty() ? Verdict::wait : Verdict::replace;

@@ -79,7 +79,19 @@ HttpReply Api::recover(const HttpRequest& request) {
   for (const Member& worker : member_snapshot.workers) {
     if (forced && !worker.live) waiver.workers.insert(worker.name);
   }
-  return reply_with({{"jobs", worker_.records().recover(waiver).value()}});
+  std::vector<Conflict> conflicts;
+  const std::vector<std::string> jobs = worker_.records().recover(waiver, &conflicts).value();
+  const auto summary_of = [](const pb::Job& record) -> Json {
+    return {{"input_digest", to_hex(record.input_digest())},
+            {"result_sha256", to_hex(record.result_sha256())}};
+  };
+  Json reports = Json::array();
+  for (const auto& [kept, overruled] : conflicts) {
+    Json others = Json::array();
+    for (const pb::Job& record : overruled) others.push_back(summary_of(record));
+    reports.push_back({{"id", kept.id()}, {"kept", summary_of(kept)}, {"overruled", others}});
+  }
+  return reply_with({{"jobs", jobs}, {"conflicts", reports}});
 }
 
 }  // namespace farsolve::node

@@ -16,8 +16,8 @@ JobCache::JobCache(control::JobTable& table, const control::Membership& members,
 
 std::shared_ptr<const JobListing> JobCache::read() {
   members_.quorum().check().value();
-  // A rebuilt etcd counts its revisions afresh.
-  if (std::exchange(lineage_, members_.lineage()) != members_.lineage())
+  // An etcd that was rebuilt, or has gone back in time, uses its revisions again.
+  if (std::exchange(endorsement_, members_.endorsement()) != members_.endorsement())
     jobs_.clear(), complete_to_ = table_size_ = 0, changes_due_ = now();
 
   JobListing listing{.jobs = {}, .read_at = now(), .read_at_s = this_runtime().cluster_time_s()};

@@ -2,7 +2,10 @@
 
 #include <algorithm>
 
+#include "control/etcd/keys.hpp"
+#include "control/membership/history_guard.hpp"
 #include "core/probe.hpp"
+#include "farsolve/control.pb.h"
 
 namespace farsolve::node {
 namespace {
@@ -181,7 +184,15 @@ Result<pb::Job> Jobs::share(const std::string& id, const std::string& reader, bo
     job.mutable_shared_with()->Assign(readers.begin(), readers.end());
     return {};
   };
-  return capture([&] { return shown(doubting_absence([&] { return table_.update(id, edit); }).value()); });
+  const auto is_decided = [&](const control::Entry& entry) {
+    const pb::Job job = control::decode<pb::JobRecord>(entry).job();
+    return job.state() == pb::DELETED || (std::ranges::count(job.shared_with(), reader) > 0) == shared;
+  };
+  return capture([&] {
+    const pb::Job job = doubting_absence([&] { return table_.update(id, edit); }).value();
+    members_.history().anchor(control::kJobs.key(id), is_decided).value();
+    return shown(job);
+  });
 }
 
 Result<pb::Job> Jobs::solved_job(const std::string& id) {

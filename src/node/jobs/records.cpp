@@ -1,14 +1,18 @@
 #include "node/jobs/records.hpp"
 
 #include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 
+#include "control/etcd/keys.hpp"
 #include "control/jobs/provisional.hpp"
+#include "control/membership/history_guard.hpp"
 #include "core/api/buckets.hpp"
 #include "core/data_format.hpp"
 #include "core/probe.hpp"
 #include "core/validation.hpp"
+#include "farsolve/control.pb.h"
 #include "node/jobs/shape.hpp"
 
 namespace farsolve::node {
@@ -58,6 +62,25 @@ pb::Job job_of(pb::Job record) {
   return record;
 }
 
+// Follows the records of one id in the order in which they were made. A tombstone has no time, and comes
+// last.
+Conflict settle(std::vector<pb::Job> records) {
+  std::ranges::stable_sort(records, {}, [](const pb::Job& job) {
+    const pb::Timing& timing = job.timing();
+    return std::pair(job.state() == pb::DELETED,
+                     control::has_ended(job.state()) ? timing.ended_at_s() : timing.acknowledged_at_s());
+  });
+  Conflict verdict{records.front(), {}};
+  for (const pb::Job& record : records) {
+    if (control::continues(record, verdict.kept)) {
+      verdict.kept = record;
+    } else if (!control::continues(verdict.kept, record)) {
+      verdict.overruled.push_back(record);
+    }
+  }
+  return verdict;
+}
+
 Error must_wait(const std::string& reason) {
   probe("node.recovery_waits");
   return error(Code::unavailable,
@@ -73,9 +96,11 @@ std::optional<store::BlockId> record_on_file(const pb::Job& job) {
   return store::BlockId{bucket_name(kKind, job.id()), stage_of(job.recorded_state())};
 }
 
-Records::Records(Runtime& runtime, control::Membership& members, control::Accounts& accounts,
-                 control::JobTable& table, store::Store& store, UnfinishedJobs& unfinished)
-    : members_(members),
+Records::Records(Runtime& runtime, control::KeyValue& etcd, control::Membership& members,
+                 control::Accounts& accounts, control::JobTable& table, store::Store& store,
+                 UnfinishedJobs& unfinished)
+    : doubted_table_(etcd),
+      members_(members),
       accounts_(accounts),
       table_(table),
       store_(store),
@@ -88,10 +113,18 @@ Status Records::secure(const pb::Job& job) {
   unfinished_.announce(job);
   const std::string bytes = stamped(record_of(job).SerializeAsString());
   const store::BlockId block{bucket_name(kKind, job.id()), stage_of(state), sha256(bytes)};
-  const Status stored = store_.for_whole_cluster([&] {
-    side_by_side([&] { members_.confirm_sites().value(); },
-                 [&] { store_.put(block, Buffer::copy_of(bytes)).value(); });
-  });
+  const auto is_decided = [&](const control::Entry& entry) {
+    return control::continues(control::decode<pb::JobRecord>(entry).job(), job);
+  };
+  const auto put = [&] {
+    store_
+        .for_whole_cluster([&] {
+          side_by_side([&] { members_.confirm_sites().value(); },
+                       [&] { store_.put(block, Buffer::copy_of(bytes)).value(); });
+        })
+        .value();
+  };
+  const Status stored = members_.history().anchor(control::kJobs.key(job.id()), is_decided, put);
   if (!stored) {
     return error(Code::unavailable, "job {} cannot be put on record yet: {}", job.id(),
                  stored.error().message);
@@ -114,28 +147,29 @@ Status Records::secure_all() {
   return for_each_index(std::ssize(jobs.value()), kWidth, [&](Index i) { secure(jobs.value()[i]).value(); });
 }
 
-Result<pb::Job> Records::latest_record(const std::string& bucket, const std::vector<std::string>& witnesses) {
-  return capture([&] {
-    const std::vector<store::Holding> holdings = store_.quorum_inventory(bucket, witnesses).value();
-    // One that cannot be read was never finished, so no client has seen it.
-    if (holdings.empty()) throw Failure(error(Code::not_found, "{} holds no whole record", bucket));
-    const store::Holding& latest = holdings.back();
-    const auto bytes = store_.get(latest.id, latest.holders);
-    pb::Job job;
-    if (bytes && parse_bounded(unstamped(bytes->view(), bucket).value(), job)) return job_of(job);
-    throw Failure(error(Code::unavailable, "the record in {} cannot be read now", bucket));
-  });
+// Those that are whole, by stage. One that is not was never finished, so no client has seen it.
+std::vector<pb::Job> Records::records_in(const std::string& bucket,
+                                         const std::vector<std::string>& witnesses) {
+  const std::vector<store::Holding> holdings = store_.quorum_inventory(bucket, witnesses).value();
+  std::vector<pb::Job> records(holdings.size());
+  for_each_index(std::ssize(holdings), kWidth, [&](Index i) {
+    const auto bytes = store_.get(holdings[i].id, holdings[i].holders);
+    if (!bytes || !parse_bounded(unstamped(bytes->view(), bucket).value(), records[i]))
+      throw Failure(error(Code::unavailable, "the record in {} cannot be read now", bucket));
+  }).value();
+  return records;
 }
 
-Result<std::vector<pb::Job>> Records::latest_records(const std::vector<std::string>& witnesses) {
+// One for each id, most of them with nothing overruled.
+Result<std::vector<Conflict>> Records::all_records(const std::vector<std::string>& witnesses) {
   return capture([&] {
     const std::vector<std::string> buckets = store_.buckets(bucket_name(kKind, ""), witnesses).value();
-    std::vector<pb::Job> jobs;
+    std::vector<Conflict> verdicts;
     for_each_index(std::ssize(buckets), kWidth, [&](Index i) {
-      auto job = latest_record(buckets[i], witnesses);
-      if (job || job.error().code != Code::not_found) jobs.push_back(std::move(job).value());
+      auto records = records_in(buckets[i], witnesses);
+      if (!records.empty()) verdicts.push_back(settle(std::move(records)));
     }).value();
-    return jobs;
+    return verdicts;
   });
 }
 
@@ -166,22 +200,31 @@ std::vector<std::string> Records::summon_witnesses(const Waiver& waiver) {
   return witnesses;
 }
 
-Result<std::vector<std::string>> Records::recover(const Waiver& waiver) {
+Result<std::vector<std::string>> Records::recover(const Waiver& waiver, std::vector<Conflict>* conflicts) {
   return capture([&] {
+    const control::HistoryGuard::Attempt attempt = members_.history().begin_recovery();
     const std::vector<std::string> witnesses = summon_witnesses(waiver);
     if (const Status users = accounts_.recover(witnesses); !users)
       throw Failure(must_wait(users.error().message));
-    auto found = latest_records(witnesses);
+    auto found = all_records(witnesses);
     if (!found) throw Failure(must_wait(found.error().message));
-    std::vector<pb::Job> jobs = std::move(found).value();
+    std::vector<Conflict> verdicts = std::move(found).value();
 
-    std::ranges::sort(
-        jobs, {}, [](const pb::Job& job) { return std::pair(job.timing().acknowledged_at_s(), job.id()); });
+    std::ranges::sort(verdicts, {}, [](const Conflict& verdict) {
+      return std::pair(verdict.kept.timing().acknowledged_at_s(), verdict.kept.id());
+    });
+    if (!attempt.was_endorsed) doubted_table_.begin_recovery().value();
     std::vector<std::string> ids;
-    for (const pb::Job& job : jobs) ids.push_back(table_.restore(job)->id());
+    for (const Conflict& verdict : verdicts) {
+      ids.push_back(doubted_table_.restore(job_of(verdict.kept))->id());
+      if (verdict.overruled.empty()) continue;
+      probe("node.records_conflict");
+      spdlog::error("Job {} has conflicting records, and the first is kept", ids.back());
+      if (conflicts) conflicts->push_back(verdict);
+    }
     // Whatever is not restored now will be collected.
     if (summon_witnesses(waiver) != witnesses) throw Failure(must_wait("workers are still joining"));
-    table_.finish_recovery().value();
+    members_.history().finish_recovery(attempt);
     probe("node.recovered_from_records");
     return ids;
   });

@@ -20,6 +20,12 @@ struct Waiver {
   bool other_sites = false;       // no worker is still to come that the registry does not list
 };
 
+// An id with records that cannot all be true, as after faults beyond the promises. The first prevails.
+struct Conflict {
+  pb::Job kept;
+  std::vector<pb::Job> overruled;
+};
+
 // The bucket and index of the latest record that the job table knows to be in the store.
 std::optional<store::BlockId> record_on_file(const pb::Job& job);
 
@@ -30,8 +36,9 @@ std::optional<store::BlockId> record_on_file(const pb::Job& job);
 // a provisional job before it ends, since its id may yet be bound to other data.
 class Records {
  public:
-  Records(Runtime& runtime, control::Membership& members, control::Accounts& accounts,
-          control::JobTable& table, store::Store& store, UnfinishedJobs& unfinished);
+  Records(Runtime& runtime, control::KeyValue& etcd, control::Membership& members,
+          control::Accounts& accounts, control::JobTable& table, store::Store& store,
+          UnfinishedJobs& unfinished);
 
   // Returns once a client may see `job`.
   Status secure(const pb::Job& job);
@@ -42,13 +49,15 @@ class Records {
 
   // Enters every record into the job table, declares it whole again, and returns the ids. Fails with
   // unavailable until every worker has been heard: any one may have the last copy of a record.
-  Result<std::vector<std::string>> recover(const Waiver& waiver = {});
+  Result<std::vector<std::string>> recover(const Waiver& waiver = {},
+                                           std::vector<Conflict>* conflicts = nullptr);
 
  private:
   std::vector<std::string> summon_witnesses(const Waiver& waiver);
-  Result<std::vector<pb::Job>> latest_records(const std::vector<std::string>& witnesses);
-  Result<pb::Job> latest_record(const std::string& bucket, const std::vector<std::string>& witnesses);
+  Result<std::vector<Conflict>> all_records(const std::vector<std::string>& witnesses);
+  std::vector<pb::Job> records_in(const std::string& bucket, const std::vector<std::string>& witnesses);
 
+  control::JobTable doubted_table_;  // whether or not its history is believed
   control::Membership& members_;
   control::Accounts& accounts_;
   control::JobTable& table_;

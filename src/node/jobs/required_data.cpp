@@ -49,8 +49,11 @@ store::Protection RequiredData::protection(Reading reading) {
     while (now() < page_read_at_ + kTableTimeout) sleep_for(page_read_at_ + kTableTimeout - now());
     throw Failure(error(Code::unavailable, "the job table does not answer"));
   };
-  if (!race({[&] { read_changes(reading); }, give_up}))
-    return {.wanted_tolerance = store_.wanted_tolerance()};
+  const auto read = [&] {
+    do read_changes(reading);
+    while (endorsement_ != members_.endorsement());
+  };
+  if (!race({read, give_up})) return {.wanted_tolerance = store_.wanted_tolerance()};
   std::map<std::string_view, const pb::StoreRequired*> by_bucket;  // jobs share matrices
   for (const auto& [id, of_job] : by_job_) {
     for (const pb::StoreRequired& required : of_job) by_bucket[required.bucket()] = &required;
@@ -66,8 +69,8 @@ store::Protection RequiredData::protection(Reading reading) {
 void RequiredData::read_changes(Reading reading) {
   const auto turn = one_reader_.acquire();
   members_.quorum().check().value();
-  // A rebuilt etcd counts its revisions afresh.
-  if (std::exchange(lineage_, members_.lineage()) != members_.lineage())
+  // An etcd that was rebuilt, or has gone back in time, uses its revisions again.
+  if (std::exchange(endorsement_, members_.endorsement()) != members_.endorsement())
     by_job_.clear(), provisional_.clear(), complete_to_ = table_size_ = 0, recent_until_ = now();
   if (reading == Reading::recent && now() < recent_until_) return;
   Index created = 0;

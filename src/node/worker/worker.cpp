@@ -2,6 +2,7 @@
 
 #include "control/jobs/commit_fence.hpp"
 #include "control/jobs/retention.hpp"
+#include "control/membership/history_guard.hpp"
 #include "core/runtime/log.hpp"
 #include "farsolve/node.pb.h"
 #include "job/coordinator/record/paused_jobs.hpp"
@@ -43,14 +44,15 @@ Worker::Worker(Seams seams, NodeConfig config, Bytes memory, scheduler::Speed sp
     : disk_(seams.disk),
       seams_{seams.runtime, disk_, seams.rpc, seams.etcd},
       config_(std::move(config)),
-      table_(
-          seams.etcd, [this](const std::string& name) { return accounts_.user(name); }, seams.runtime.now()),
       members_(seams.runtime, seams.rpc, seams.etcd, disk_, config_, member_of(config_, memory)),
+      table_(
+          members_.history().believed(), [this](const std::string& name) { return accounts_.user(name); },
+          seams.runtime.now()),
       accounts_(seams.runtime, seams.rpc, seams.etcd, disk_, members_, config_),
       store_(seams.runtime, seams.rpc, disk_, members_, config_.settings),
       cluster_profiler_(seams.runtime, seams.rpc, members_, seams.etcd, config_.settings, speed),
       unfinished_(seams.runtime, seams.rpc, members_, table_),
-      records_(seams.runtime, members_, accounts_, table_, store_, unfinished_),
+      records_(seams.runtime, seams.etcd, members_, accounts_, table_, store_, unfinished_),
       uploads_(seams.runtime, seams.rpc, disk_, table_, members_, store_, records_, cluster_profiler_.meter(),
                config_.settings),
       jobs_(table_, members_, store_, records_, unfinished_, cluster_profiler_, config_.settings),
@@ -62,7 +64,8 @@ Worker::Worker(Seams seams, NodeConfig config, Bytes memory, scheduler::Speed sp
     for (;; store_.wait_for_loss()) members_.renew_disk_mark();
   });
   store_.maintain([this](const std::string& bucket, Retention confirm_from) {
-    return control::retention_of(bucket, seams_.etcd, members_.lineage(), config_.settings, confirm_from);
+    return control::retention_of(bucket, members_.history().believed(), members_.lineage(), config_.settings,
+                                 confirm_from);
   });
   solver_.emplace(services());
   delegation_.emplace(services(), members_);

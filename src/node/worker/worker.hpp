@@ -69,8 +69,8 @@ class Worker {
   DiskMonitor disk_;
   const Seams seams_;  // with that disk
   const NodeConfig config_;
-  control::JobTable table_;
   control::Membership members_;
+  control::JobTable table_;
   control::Accounts accounts_;
   store::Store store_;
   scheduler::ClusterProfiler cluster_profiler_;

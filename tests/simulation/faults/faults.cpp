@@ -5,6 +5,7 @@
 #include <array>
 
 #include "control/etcd/keys.hpp"
+#include "control/etcd/lineage.hpp"
 #include "farsolve/store.pb.h"
 #include "job/protocol/wire.hpp"
 #include "tests/simulation/expect.hpp"
@@ -98,6 +99,9 @@ void Faults::run() {
   if (scenario_.directed_fault != DirectedFault::none) inflict_directed_fault();
   // A run that keeps to a few kinds reaches states that a mix of all would cut short.
   std::vector<Kind> kinds = rng_.shuffled(kKinds);
+  // Old disks of voters and of workers, with the rest of both away, are a consistent past that nothing can
+  // expose.
+  if (scenario_.rewinds_voters) std::erase(kinds, &Faults::roll_back);
   kinds.resize(rng_.from_to(1, 8));
   for (Index left = scenario_.low_rank ? rng_.below(4) : 0; left > 0; --left)
     kinds.push_back(rng_.pick(kLowRankKinds));
@@ -111,6 +115,7 @@ void Faults::run() {
   if (scenario_.haunts_next_epoch) haunt_next_epoch();
   Scope underway;
   if (scenario_.loses_voters) underway.spawn([this] { lose_voters(); });
+  if (scenario_.rewinds_voters) underway.spawn([this] { rewind_voters(); });
   if (scenario_.fault_level == FaultLevel::storm && (rng_.happens(kChanceOfFork) || scenario_.forks_history))
     underway.spawn([this] { fork_history(); });
   if (scenario_.fault_level == FaultLevel::storm && scenario_.wipes_witnesses)
@@ -127,6 +132,7 @@ void Faults::run() {
     underway.spawn([this, &victim, strike = rng_.pick(kinds)] { (this->*strike)(victim); });
   }
   underway.join();
+  if (scenario_.rewinds_voters) recover_if_asked();
 }
 
 void Faults::on_event(const Event& event) {
@@ -250,6 +256,37 @@ void Faults::lose_voters() {
     if (--down_[voter->name()] == 0) restart(*voter);
   }
   sleep_for(a_while());
+  recover();
+}
+
+// Voters with old disks, and voters that were away, elect a leader that lacks from a moment to many seconds.
+void Faults::rewind_voters() {
+  await_trigger();
+  auto old = cluster_.etcd().snapshot();
+  if (rng_.happens(0.5)) {
+    sleep_for(Seconds(rng_.across(0.05, 20)));
+  } else {
+    await(Event::kind_of(rng_.happens(0.5) ? Event::kAcknowledgement : Event::kPublication), 1);
+  }
+  note("voters_rewound", "");
+  Nodes nodes = cluster_.etcd().voters();
+  if (rng_.happens(0.5)) nodes.insert(nodes.end(), cluster_.workers().begin(), cluster_.workers().end());
+  for (Node* node : nodes) node->lose_power();
+  cluster_.rewind_etcd(std::move(old));
+  keep_down(nodes, false);
+}
+
+void Faults::recover_if_asked() {
+  sleep_for(kTimeToRebuild);
+  if (control::awaits_recovery(
+          cluster_.etcd().entries(control::KeyRange::only(control::kLineageKey)).at(0))) {
+    recover();
+  } else {
+    probe("fault.rewound_past_nothing_that_was_shown");
+  }
+}
+
+void Faults::recover() {
   for (;; sleep_for(Seconds(1))) {
     // It is forced only when waiting cannot help: every worker that is not gone for good has joined.
     const auto recover = [this](node::Worker& worker) -> Result<std::vector<std::string>> {

@@ -60,6 +60,9 @@ class Faults {
   void crash_voter(Node& victim);
   void damage_voters();
   void lose_voters();
+  void rewind_voters();
+  void recover_if_asked();
+  void recover();
   void cut_all_power(Node& victim);
   void hide_in_move();
   void strike_helpers();

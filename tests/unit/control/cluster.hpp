@@ -138,7 +138,7 @@ class Cluster {
   }
 
   inline static const std::vector<std::string> kSites{"a", "b", "c", "d"};
-  Settings settings;
+  Settings settings{.founding_workers = 1};
   std::vector<std::string> names;
   std::deque<Run> runs;
   std::optional<Error> sabotage;  // of every run

@@ -106,8 +106,8 @@ class Cluster {
     });
   }
 
-  Settings settings;    // of the workers that start from now on
-  Bytes memory = kGiB;  // likewise
+  Settings settings{.founding_workers = 1};  // of the workers that start from now on
+  Bytes memory = kGiB;                       // likewise
   world::World world;
   world::SimulatedEtcd etcd;
 

@@ -1,8 +1,14 @@
+#include "control/membership/history_guard.hpp"
 #include "tests/unit/control/cluster.hpp"
 #include "tests/world/expected_failure.hpp"
 
 namespace farsolve::control {
 namespace {
+
+Status finish_recovery(Worker& worker) {
+  HistoryGuard& history = worker.members.history();
+  return capture([&] { history.finish_recovery(history.begin_recovery()); });
+}
 
 class RetentionPolicy : public testing::Test {
  protected:
@@ -95,7 +101,7 @@ TEST_F(RetentionPolicy, ARebuiltEtcdIsNotBelievedUntilItIsReconciled) {
     cluster.on("a1", [](Worker& worker) { return worker.jobs.restore(job_named("lost")); }).value();
     sleep_for(Seconds(5));
     EXPECT_TRUE(cluster.runs.empty());
-    cluster.on("a1", [](Worker& worker) { return worker.jobs.finish_recovery(); }).value();
+    cluster.on("a1", finish_recovery).value();
     EXPECT_TRUE(cluster.reaches("a1", "lost", pb::SOLVED));
 
     cluster.world.node("d2").restart();  // with the old lineage on its disk
@@ -115,7 +121,7 @@ TEST_F(RetentionPolicy, AJobWhoseEndWasLostWithEtcdRunsAgain) {
     cluster.etcd.rebuild();
     ASSERT_TRUE(eventually([&] { return cluster.members(holder).quorum().recovering; }));
     cluster.on(holder, [](Worker& worker) { return worker.jobs.restore(job_named("j")); }).value();
-    cluster.on(holder, [](Worker& worker) { return worker.jobs.finish_recovery(); }).value();
+    cluster.on(holder, finish_recovery).value();
     EXPECT_TRUE(cluster.reaches(holder, "j", pb::SOLVED));
   });
 }

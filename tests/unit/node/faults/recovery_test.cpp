@@ -159,7 +159,187 @@ TEST_P(LostVoters, RecoveryRefusesARegistryOfTooFewSitesUnlessItIsForced) {
   });
 }
 
+TEST_P(LostVoters, WithoutFoundingWorkersNobodyTakesTheClusterForNew) {
+  cluster.run([&] {
+    solve();
+    const std::string answer = cluster.result("a1", "job").value();
+    const Names wiped{"a1", "b1", "c1"}, intact{"a2", "b2", "c2", "d1", "d2"};
+    cluster.settings.founding_workers = Settings().founding_workers;
+    each(intact, &world::Node::crash);
+    each(wiped, &world::Node::wipe);
+    cluster.etcd.rebuild();
+    each(wiped, &world::Node::restart);
+    EXPECT_THAT(cluster.result("a1", "job").error().message, HasSubstr("set founding_workers"));
+    EXPECT_FALSE(cluster.upload("b1", System("job", 24, 2)));
+
+    each(intact, &world::Node::restart);
+    sleep_for(kUntilAllIsQuiet);
+    EXPECT_THAT(recover().value(), ElementsAre("job"));
+    EXPECT_EQ(cluster.result("a1", "job").value(), answer);
+  });
+}
+
+TEST_P(LostVoters, RecoveryKeepsTheFirstOfTwoResultsAndReportsTheOther) {
+  cluster.run([&] {
+    solve();
+    const std::string answer = cluster.result("a1", "job").value();
+    const Names wiped{"a1", "b1", "c1"}, intact{"a2", "b2", "c2", "d1", "d2"};
+    each(intact, &world::Node::crash);
+    each(wiped, &world::Node::wipe);
+    cluster.etcd.rebuild();
+    each(wiped, &world::Node::restart);  // founding_workers is too low
+    sleep_for(kUntilAllIsQuiet);
+    const System other{"job", 24, 2};
+    cluster.upload("a1", other).value();
+    cluster.commit("a1", other).value();
+    const std::string second = cluster.result("a1", "job").value();
+
+    each(intact, &world::Node::restart);
+    sleep_for(kUntilAllIsQuiet);
+    std::vector<Conflict> conflicts;
+    cluster.at("a1", [&](Worker& worker) { return worker.records().recover({}, &conflicts); }).value();
+    EXPECT_EQ(cluster.result("a1", "job").value(), answer);
+    ASSERT_EQ(conflicts.size(), 1u);
+    EXPECT_EQ(conflicts[0].kept.result_sha256(), sha256(answer));
+    EXPECT_EQ(conflicts[0].overruled.back().result_sha256(), sha256(second));
+  });
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, LostVoters, testing::Range(1, 6));
+
+class RewoundVoters : public LostVoters {
+ protected:
+  using Snapshot = world::SimulatedEtcd::Snapshot;
+
+  Result<JobView> status(const std::string& via) {
+    return cluster.once_at(via, [](Worker& worker) { return worker.jobs().status("job", Seconds(0)); });
+  }
+
+  // At no moment, for a good while, and in the end for that reason.
+  void expect_no_service(const Names& workers, const std::string& reason) {
+    for (const Instant end = now() + 3 * kUntilAllIsQuiet; now() < end; sleep_for(Seconds(0.05))) {
+      for (const std::string& name : workers) {
+        const auto view = status(name);
+        ASSERT_TRUE(view ? view->paused : view.error().code == Code::unavailable) << name << " answers";
+      }
+    }
+    for (const std::string& name : workers) {
+      const Status working =
+          cluster.once_at(name, [](Worker& worker) { return worker.members().quorum().check(); });
+      ASSERT_FALSE(working);
+      EXPECT_THAT(working.error().message, HasSubstr(reason));
+    }
+  }
+
+  // Returns the history before the acknowledgement. Nobody has had time for a look after it.
+  Snapshot acknowledge_and_lose_power() {
+    cluster.upload("a1", system).value();
+    const Snapshot old = cluster.etcd.snapshot();
+    cluster.commit("a1", system).value();
+    each(all, [](world::Node& node) { node.lose_power(); });
+    return old;
+  }
+
+  void expect_recovery() {
+    expect_no_service({"a1", "d1"}, "do not know all the jobs");
+    EXPECT_THAT(recover().value(), ElementsAre("job"));
+    EXPECT_TRUE(cluster.result("d1", "job"));
+    EXPECT_EQ(cluster.commit("d1", System("job", 24, 2)).error().code, Code::conflict);
+  }
+
+  const Names all{"a1", "a2", "b1", "b2", "c1", "c2", "d1", "d2"};
+};
+
+TEST_P(RewoundVoters, AreFoundOutThoughTheyLackOnlyTheLastMoment) {
+  cluster.run([&] {
+    cluster.etcd.roll_back(acknowledge_and_lose_power());
+    each(all, &world::Node::restart);
+    expect_recovery();
+  });
+}
+
+TEST_P(RewoundVoters, AreNotBelievedByWorkersThatKeptRunningAndHadBeenCutOff) {
+  cluster.run([&] {
+    const Snapshot old = cluster.etcd.snapshot();
+    cluster.world.partition({"d1", "d2"});
+    sleep_for(kUntilAllIsQuiet);
+    solve();
+    const std::string answer = cluster.result("a1", "job").value();
+    cluster.etcd.roll_back(old);
+    cluster.world.heal();
+    expect_recovery();
+    EXPECT_EQ(cluster.result("d1", "job").value(), answer);
+  });
+}
+
+// Meanwhile the heartbeats take etcd far past the revision that it has lost.
+TEST_P(RewoundVoters, WaitWhileAllWhoKnowBetterAreDownOrWiped) {
+  cluster.run([&] {
+    each({"c2", "d1", "d2"}, &world::Node::crash);
+    sleep_for(kUntilAllIsQuiet);
+    cluster.etcd.roll_back(acknowledge_and_lose_power());
+    each({"a1", "b1", "c1"}, &world::Node::wipe);
+    each({"a1", "b1", "c1", "c2", "d1", "d2"}, &world::Node::restart);
+    expect_no_service({"a1", "d1"}, "may have gone back in time");
+    each({"a1", "b1", "c1"}, &world::Node::restart);  // which must not make their disks look old
+    expect_no_service({"a1", "d1"}, "may have gone back in time");
+    each({"a2", "b2"}, &world::Node::restart);
+    expect_recovery();
+  });
+}
+
+TEST_P(RewoundVoters, DoNotReviveADeletedJob) {
+  cluster.run([&] {
+    solve();
+    const Snapshot old = cluster.etcd.snapshot();
+    cluster.at("a1", [](Worker& worker) { return worker.jobs().erase("job"); }).value();
+    cluster.etcd.roll_back(old);
+    expect_no_service(all, "do not know all the jobs");
+    recover().value();
+    EXPECT_EQ(cluster.result("d1", "job").error().code, Code::not_found);
+  });
+}
+
+TEST_P(RewoundVoters, DoNotReviveAShare) {
+  cluster.run([&] {
+    solve();
+    cluster.at("a1", [](Worker& worker) { return worker.jobs().share("job", "bob", true); }).value();
+    const Snapshot old = cluster.etcd.snapshot();
+    cluster.at("a1", [](Worker& worker) { return worker.jobs().share("job", "bob", false); }).value();
+    cluster.etcd.roll_back(old);
+    expect_no_service({"d1"}, "do not know all the jobs");
+    recover().value();
+    sleep_for(kUntilAllIsQuiet);
+    EXPECT_TRUE(status("d1")->job.shared_with().empty());
+  });
+}
+
+TEST_P(RewoundVoters, ThatLackOnlyHeartbeatsCarryOnWithoutAMinorityOfTheWorkers) {
+  cluster.run([&] {
+    solve();
+    const Snapshot old = cluster.etcd.snapshot();
+    sleep_for(Seconds(3));
+    each(all, [](world::Node& node) { node.lose_power(); });
+    cluster.etcd.roll_back(old);
+    each({"a1"}, &world::Node::wipe);
+    each({"a1", "a2", "b2", "c2", "d1", "d2"}, &world::Node::restart);
+    EXPECT_TRUE(cluster.result("a1", "job"));
+  });
+}
+
+TEST_P(RewoundVoters, ThatNobodyCanVouchForAreAcceptedByAForcedRecovery) {
+  cluster.run([&] {
+    solve();
+    const Names gone{"b2", "c2", "d1", "d2"};
+    each(gone, &world::Node::crash);
+    cluster.etcd.roll_back(cluster.etcd.snapshot());
+    expect_no_service({"a1"}, "not b2, c2, d1, d2");
+    EXPECT_THAT(recover({{gone.begin(), gone.end()}}).value(), ElementsAre("job"));
+    EXPECT_TRUE(cluster.result("a1", "job"));
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RewoundVoters, testing::Range(1, 6));
 
 }  // namespace
 }  // namespace farsolve::node

@@ -1,0 +1,27 @@
+# Old voter disks outvoted the truth
+
+**How it showed.** A site was cut off, and three other voters came back from a power loss with old disks. With the site's two they were a majority.
+Acknowledged jobs vanished, deleted ones came back, and an id had two results. Losing under a second was enough. A voter whose log had a zeroed tail was kept.
+
+**Cause.** The supervisors assumed that any majority has a voter that would object to an old disk. One that was away cannot. No rule among the voters mends
+that: these five look exactly like five sound ones with three down, which must serve. And the tick said nothing of etcd's own files.
+
+**Fix.** The workers bear witness (`HistoryGuard`).
+- Before a decision is shown or put on record, a *bookmark* is written to etcd and saved by more workers than one covered fault can take. It is a key with
+  a random name, since a revision would be passed by other writes, and would be known only to whoever saw it.
+- etcd loses history only in an election. Every read and write of the job table, and so every collection of blocks, also reads an *endorsement*, and counts only
+  if that names the term of the reply. A few workers write it once all but a minority, or a site, have shown their bookmarks. An empty disk counts as silent.
+- A missing bookmark, whenever it turns up, makes etcd await `farsolve recover`. That now overrules what the table holds, ends all shares, and skips epochs.
+- What no bookmark follows may still be lost unnoticed, and no client has seen it. So an endorsement skips 1,000 epochs, a job's log refuses a gap, and workers read
+  the registry and the job table afresh.
+- A supervisor remembers a record near the end of etcd's log (`LogMark`), and is replaced if that is gone.
+
+If the workers that know better are all away, *and* the others have old disks too, more than a minority have failed and what is left is a consistent past.
+The cluster then stops when the first of them returns.
+
+**Tests.** `RewoundVoters` in `recovery_test.cpp`, `log_mark_test.cpp`, and two in `test_voters.py` with real etcd. The simulation missed it because its etcd had one history,
+which could be wiped but not shortened, and no supervisors. `*Rewound*` now takes it back in a storm.
+
+**Cost.** An acknowledgement, an ending or a deletion waits for one more write to etcd and one more round to the workers, each of which writes a small file. etcd keeps a key
+of 25 bytes for each. After an election the job table waits up to half a second longer. If half of the workers or more are then away, and not all at one site,
+it waits until they return, even for reading. A voter syncs one more file twice a second.
