@@ -15,12 +15,14 @@ that: these five look exactly like five sound ones with three down, which must s
 - What no bookmark follows may still be lost unnoticed, and no client has seen it. So an endorsement skips 1,000 epochs, a job's log refuses a gap, and workers read
   the registry and the job table afresh.
 - A supervisor remembers a record near the end of etcd's log (`LogMark`), and is replaced if that is gone.
+- A voter that comes late with the lost history could never follow the new leader, and stayed down in silence. It is now replaced after half a minute in which the others commit and it receives nothing.
+  Its word against the old disks no longer evicts those that have caught up since, which would have left no quorum to recover with.
 
 If the workers that know better are all away, *and* the others have old disks too, more than a minority have failed and what is left is a consistent past.
 The cluster then stops when the first of them returns.
 
 **Tests.** `RewoundVoters` in `recovery_test.cpp`, `log_mark_test.cpp`, and two in `test_voters.py` with real etcd. The simulation missed it because its etcd had one history,
-which could be wiped but not shortened, and no supervisors. `*Rewound*` now takes it back in a storm.
+which could be wiped but not shortened, and no supervisors. `*Rewound*` now takes it back in a storm; with the guard switched off, 12 of its first 24 seeds fail.
 
 **Cost.** An acknowledgement, an ending or a deletion waits for one more write to etcd and one more round to the workers, each of which writes a small file. etcd keeps a key
 of 25 bytes for each. After an election the job table waits up to half a second longer. If half of the workers or more are then away, and not all at one site,

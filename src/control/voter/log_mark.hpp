@@ -18,6 +18,8 @@ class LogMark {
   bool log_is_whole();
   // Moves on to the end of the log, which etcd may be writing.
   void advance();
+  // Changes whenever advance() finds more.
+  std::string position() const { return mark_.SerializeAsString(); }
   // For a new log.
   void forget();
 

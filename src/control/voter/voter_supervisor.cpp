@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "control/etcd/etcd_client.hpp"
+#include "control/etcd/etcd_wire.hpp"
 #include "control/voter/database_check.hpp"
 #include "core/probe.hpp"
 
@@ -20,6 +21,9 @@ constexpr Seconds kTick{0.5};
 constexpr Seconds kComplainEvery{10};
 constexpr Seconds kEarlyExit{30};
 constexpr Index kEarlyExitsThatCondemn = 3;
+constexpr Seconds kTimeToAnswer{2}, kTimeToCommit{10};
+constexpr Seconds kStuckLookInterval{3};
+constexpr Index kLooksThatShowStuck = 8;
 // etcd has room for one learner. One whose supervisor has been silent for this time, or that has not caught
 // up in the longer one, is taken for dead; if it is not, it simply asks again.
 constexpr Seconds kLearnerFallsSilent{20};
@@ -97,10 +101,13 @@ void VoterSupervisor::watch_etcd() {
     wait_for_damage_and_turn();
     damaged = true;
   });
+  beside.spawn([&] {
+    if (is_stuck_at_start()) damaged = true;
+  });
   while (etcd_->running()) {
     if (damaged) return set_database_aside();
     const Instant next = now() + kTick;
-    if (!witness_.while_running(has_etcd_log())) return;
+    if (!witness_.while_running(has_etcd_log()) && !outlives_objection()) return;
     std::ignore = capture([&] { log_mark_.advance(); });  // an older mark is still true
     sleep_for(std::max<Seconds>(next - now(), Seconds(0)));
   }
@@ -120,6 +127,49 @@ void VoterSupervisor::give_up_on_disk() {
   if (std::ranges::count_if(members_.list(), other_vote) <= std::ssize(config_.voters) / 2) return;
   leave_cluster();
   set_database_aside();
+}
+
+// A voter that comes late may show this disk to have been old, when etcd has long caught up on it. Leaving
+// would then mend nothing, and could end the only quorum that there is. What was lost is for the workers to
+// notice.
+bool VoterSupervisor::outlives_objection() {
+  if (witness_.is_condemned()) return false;
+  const auto call = [&](const char* method, const std::string& request, Seconds timeout) {
+    return call_voter(transport_,
+                      {.to = self_.client_address, .method = method, .request = request, .timeout = timeout})
+        .ok();
+  };
+  if (!call(kStatusMethod, "", kTimeToAnswer)) return false;  // it has not joined anybody since its start
+  for (const Instant deadline = now() + kTimeToCommit; now() < deadline; sleep_for(kRetry)) {
+    if (!call(kTxnMethod, commit_request({}).SerializeAsString(), kTimeToAnswer)) continue;
+    spdlog::warn("{} has voted with an old disk, which has caught up since", self_.name);
+    return witness_.readmit().ok();
+  }
+  return false;
+}
+
+// An etcd whose log has committed what the leader's lacks takes no more entries, and so never answers a
+// client. One that is only far behind is receiving its log or a snapshot.
+bool VoterSupervisor::is_stuck_at_start() {
+  const auto others = connect_to_etcd(loop_, config_);
+  const EtcdCall status{.to = self_.client_address, .method = kStatusMethod, .timeout = kStuckLookInterval};
+  const auto what_it_holds = [&] {
+    std::string summary = log_mark_.position();
+    const auto files = disk_.list(fmt::format("{}/member/snap", kEtcdFolder)).value();
+    for (const Disk::Entry& file : files) summary += fmt::format(" {}", file.size);
+    return summary;
+  };
+  std::string held;
+  Instant next = now() + kStuckLookInterval;
+  for (Index looks = 0; looks < kLooksThatShowStuck;) {
+    sleep_for(std::max<Seconds>(next - now(), Seconds(0)));
+    next = now() + kStuckLookInterval;
+    if (call_voter(transport_, status)) return false;
+    const std::string holds = what_it_holds();
+    looks = std::exchange(held, holds) == holds && others->commit({}) ? looks + 1 : 0;
+  }
+  spdlog::warn("{}: its etcd does not follow the others, whose history must differ from its own", self_.name);
+  return true;
 }
 
 // Meanwhile it goes on voting: its log has checksums, and nobody takes its word for what is in its database.

@@ -23,6 +23,8 @@ class VoterSupervisor {
   void take_turn();
   void watch_etcd();
   void give_up_on_disk();
+  bool outlives_objection();
+  bool is_stuck_at_start();
   void wait_for_damage_and_turn();
   void set_database_aside();
   void replace();

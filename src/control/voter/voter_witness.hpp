@@ -37,6 +37,7 @@ class VoterWitness {
   // Ticks, and returns false if the disk turns out to be old after all.
   bool while_running(bool has_etcd_log);
   Status condemn();
+  bool is_condemned() const { return state_.standing() == pb::VoterState::STALE; }
   // The new etcd member has caught up and been given its vote.
   Status readmit();
 
