@@ -73,6 +73,16 @@ pb::Job outline_of(const pb::Job& job) {
   return outline;
 }
 
+std::vector<std::string> lenders_to(const pb::Job& job) {
+  std::vector<std::string> lenders;
+  if (!job.matrix_of().empty()) lenders.push_back(job.matrix_of());
+  for (const auto& bucket : {job.matrix().bucket(), job.matrix().manifest().bucket()}) {
+    const auto name = parse_bucket_name(bucket);
+    if (name && name->job_id != job.id()) lenders.push_back(name->job_id);
+  }
+  return lenders;
+}
+
 // Where an unfinished job is listed, and as what.
 std::optional<Transaction::Put> listing_of(const std::optional<pb::Job>& job) {
   if (!job || has_ended(job->state())) return std::nullopt;
@@ -84,11 +94,7 @@ std::optional<Transaction::Put> listing_of(const std::optional<pb::Job>& job) {
   summary.mutable_claim()->set_parity_deferred(job->state() == pb::UPLOADING ? job->rereadable()
                                                                              : job->has_provisional());
   if (job->state() != pb::UPLOADING) *summary.mutable_outline() = outline_of(*job);
-  if (!job->matrix_of().empty()) summary.add_borrows_from(job->matrix_of());
-  for (const auto& bucket : {job->matrix().bucket(), job->matrix().manifest().bucket()}) {
-    const auto name = parse_bucket_name(bucket);
-    if (name && name->job_id != job->id()) summary.add_borrows_from(name->job_id);
-  }
+  for (const std::string& lender : lenders_to(*job)) summary.add_borrows_from(lender);
   const Folder& folder = job->state() == pb::UPLOADING ? kUploads : kQueue;
   return Transaction::Put{folder.key(job->id()), summary.SerializeAsString()};
 }
@@ -121,6 +127,12 @@ void keep_lists_in_step(const std::optional<pb::Job>& before, const pb::Job& aft
   const auto is = listing_of(after);
   if (was && (!is || is->key != was->key)) transaction.erasures.push_back(KeyRange::only(was->key));
   if (is && (!was || was->value != is->value)) transaction.puts.push_back(*is);
+  // Until its ending is on record, a disaster would bring the job back, and it would need what it borrows.
+  if (has_ended(after.state()) && after.recorded_state() == after.state()) {
+    transaction.erasures.push_back(KeyRange::only(kBorrowers.key(after.id())));
+  } else if (was && !is && !before->input_digest().empty() && !lenders_to(*before).empty()) {
+    transaction.puts.push_back({kBorrowers.key(after.id()), was->value});
+  }
   keep_charge_in_step(before, after, transaction);
 }
 

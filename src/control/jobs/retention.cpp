@@ -16,7 +16,7 @@ bool is_matrix(const BucketName& bucket) { return bucket.kind == "matrix" || buc
 
 std::vector<Read> reads_for(const BucketName& bucket) {
   std::vector<Read> reads{{KeyRange::only(kLineageKey)}, {KeyRange::only(kJobs.key(bucket.job_id))}};
-  if (is_matrix(bucket)) reads.insert(reads.end(), {{kUploads.all()}, {kQueue.all()}});
+  if (is_matrix(bucket)) reads.insert(reads.end(), {{kUploads.all()}, {kQueue.all()}, {kBorrowers.all()}});
   return reads;
 }
 
@@ -70,7 +70,8 @@ Retention judge(const BucketName& bucket, const Outcome& seen, const std::string
     return Retention::keep;
   const Retention own = for_owner(bucket, decode<pb::JobRecord>(seen.single(1)), settings);
   if (!is_matrix(bucket)) return own;
-  return std::min({own, for_borrowers(bucket, seen.reads[2]), for_borrowers(bucket, seen.reads[3])});
+  return std::min({own, for_borrowers(bucket, seen.reads[2]), for_borrowers(bucket, seen.reads[3]),
+                   for_borrowers(bucket, seen.reads[4])});
 }
 
 }  // namespace

@@ -85,6 +85,25 @@ TEST_F(RetentionPolicy, KeepsABorrowedMatrixEvenIfItsOwnerIsDeleted) {
   });
 }
 
+// Voters that are rebuilt, or go back in time, would bring the borrower back unfinished.
+TEST_F(RetentionPolicy, KeepsABorrowedMatrixUntilTheBorrowersEndingIsOnRecord) {
+  cluster.run([&] {
+    solve("owner");
+    set_state("owner", pb::DELETED);
+    pb::Job borrower = job_named("borrower");
+    borrower.set_input_digest("digest");
+    borrower.mutable_matrix()->set_bucket(bucket_name("matrix", "owner"));
+    create(borrower).value();
+    ASSERT_TRUE(cluster.reaches("b1", "borrower", pb::SOLVED));
+    EXPECT_EQ(of("matrix", "owner"), Retention::keep);
+    set_state("borrower", pb::DELETED);
+    EXPECT_EQ(of("manifest", "owner"), Retention::keep);
+    const auto note = [](pb::Job& job) { return job.set_recorded_state(job.state()), Status(); };
+    cluster.on("b1", [&](Worker& worker) { return worker.jobs.update("borrower", note); }).value();
+    EXPECT_EQ(of("matrix", "owner"), Retention::drop);
+  });
+}
+
 TEST_F(RetentionPolicy, ARebuiltEtcdIsNotBelievedUntilItIsReconciled) {
   cluster.run([&] {
     cluster.world.node("d2").crash();
