@@ -134,7 +134,7 @@ Status Accounts::catch_up() {
   if (next_reading_ > now()) sleep_for(next_reading_ - now());
   next_reading_ = now() + Seconds(std::ssize(members_.workers()) / kReadingsPerSecond);
   const Index number = ++readings_begun_;
-  last_reading_ = capture([&] { rewrite([](pb::Accounts&) {}); });
+  last_reading_ = capture([&] { rewrite([](pb::Accounts&) {}, etcd_); });
   readings_ended_ = number;
   return last_reading_;
 }
@@ -142,7 +142,7 @@ Status Accounts::catch_up() {
 Status Accounts::change(const std::function<void(pb::Accounts&)>& edit) {
   return capture([&] {
     members_.quorum().check().value();
-    rewrite(edit);
+    rewrite(edit, members_.history().believed());  // a doubtful history may lack the latest version
     spread();
   });
 }
@@ -162,9 +162,11 @@ Status Accounts::recover(const std::vector<std::string>& witnesses) {
       if (!copy) throw Failure(error(Code::unavailable, "{} does not answer", workers[i].name));
       adopt(copy->message);
     }).value();
-    rewrite([](pb::Accounts& accounts) {
-      accounts.set_version((accounts.version() / kVersionsPerLineage + 1) * kVersionsPerLineage);
-    });
+    rewrite(
+        [](pb::Accounts& accounts) {
+          accounts.set_version((accounts.version() / kVersionsPerLineage + 1) * kVersionsPerLineage);
+        },
+        etcd_);
   });
 }
 
@@ -209,10 +211,10 @@ Status Accounts::save() {
 }
 
 // Edits the later of etcd's accounts and this copy, and leaves the outcome in both.
-void Accounts::rewrite(const std::function<void(pb::Accounts&)>& edit) {
+void Accounts::rewrite(const std::function<void(pb::Accounts&)>& edit, KeyValue& etcd) {
   for (;;) {
     const Index known = accounts_.version();
-    const Entry entry = etcd_.commit({.reads = {{KeyRange::only(kAccountsKey)}}}).value().single(0);
+    const Entry entry = etcd.commit({.reads = {{KeyRange::only(kAccountsKey)}}}).value().single(0);
     const auto listed = decode<pb::Accounts>(entry);
     adopt(listed);
     pb::Accounts draft = accounts_;
@@ -229,7 +231,7 @@ void Accounts::rewrite(const std::function<void(pb::Accounts&)>& edit) {
     const Transaction write{
         .conditions = {{kAccountsKey, entry.modified}},
         .puts = {{kAccountsKey, encode(draft)}, {kAccountsVersionKey, std::to_string(draft.version())}}};
-    if (etcd_.commit(write)->held) return adopt(draft);
+    if (etcd.commit(write)->held) return adopt(draft);
   }
 }
 

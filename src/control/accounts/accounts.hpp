@@ -55,7 +55,7 @@ class Accounts {
   Status compare_after_rebuild();
   void adopt(const pb::Accounts& accounts);
   Status save();
-  void rewrite(const std::function<void(pb::Accounts&)>& edit);
+  void rewrite(const std::function<void(pb::Accounts&)>& edit, KeyValue& etcd);
   void spread();
 
   Rpc& rpc_;

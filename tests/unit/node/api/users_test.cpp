@@ -199,6 +199,33 @@ TEST_P(Users, ARevocationIsNotConfirmedWhileOnlyAMinorityOfAllWorkersHaveIt) {
   });
 }
 
+TEST_P(Users, ARevocationOutlivesAChangeThatIsTriedWhileTheVotersHaveGoneBackInTime) {
+  cluster.run([&] {
+    add("ann"), add("bob");
+    sleep_for(kUntilAllIsQuiet);
+    const auto old = cluster.etcd.snapshot();
+    cluster.world.node("a1").crash();
+    const auto revoke = [](Worker& worker) {
+      return worker.accounts().change([](pb::Accounts& accounts) { control::remove_user(accounts, "bob"); });
+    };
+    cluster.at("b1", revoke).value();
+    const std::vector<std::string> informed{"a2", "b1", "b2", "c1", "c2", "d1", "d2"};
+    for (const std::string& name : informed) cluster.world.node(name).crash();
+    cluster.etcd.roll_back(old);
+    cluster.world.node("a1").restart();
+    for (Index tries = 0; tries < 20; ++tries, sleep_for(Seconds(0.2))) {
+      const auto enrol = [&](pb::Accounts& accounts) {
+        control::enrol(accounts, fmt::format("cat{}", tries));
+      };
+      EXPECT_FALSE(cluster.once_at("a1", [&](Worker& worker) { return worker.accounts().change(enrol); }));
+    }
+    for (const std::string& name : informed) cluster.world.node(name).restart();
+    sleep_for(kUntilAllIsQuiet);
+    recover();
+    for (const auto via : {"a1", "b1"}) EXPECT_EQ(refusal(via, "bob"), Code::unauthenticated);
+  });
+}
+
 TEST_P(Users, TheLastAdminWithATokenStays) {
   cluster.run([&] {
     add("ann");
