@@ -27,3 +27,17 @@ which could be wiped but not shortened, and no supervisors. `*Rewound*` now take
 **Cost.** An acknowledgement, an ending or a deletion waits for one more write to etcd and one more round to the workers, each of which writes a small file. etcd keeps a key
 of 25 bytes for each. After an election the job table waits up to half a second longer. If half of the workers or more are then away, and not all at one site,
 it waits until they return, even for reading. A voter syncs one more file twice a second.
+
+## What an independent attack found
+
+- **Draining workers** counted as keepers of a bookmark, but were not waited for once they were listed as down. The others could then endorse a history without it.
+  Now every worker counts until it is removed, as the promises say (`WaitForDrainingWorkersToo`).
+- **Newcomers** could be the only keepers, with a few others, while the workers that were away were a majority of the registry in the old history. Now both counts must hold,
+  with the joining workers and without. They stop joining only behind a bookmark, and the registry is read with each bookmark (`CannotUndoADecisionSinceNewcomersAloneConfirmNone`).
+- **Newcomers also stopped the cluster.** Those that joined between an election and its endorsement counted as disks that may have forgotten. With a minority down, nothing
+  was served until it returned (`AreNotSuspectedForLongerBecauseNewcomersJoinMeanwhile`).
+- **A revoked token came back.** A change of users that was tried in the first seconds of the doubt was refused, but had been written, with the version of the lost
+  revocation or a higher one. It then won in the recovery. Changes now wait for the endorsement (`ARevocationOutlivesAChangeThatIsTried…`).
+- A load case could [lose its matrix](0735-a-borrowed-matrix-was-erased-too-early.md).
+
+Cost: each bookmark reads the registry. Workers that are drained and stopped count as away until they are removed.

@@ -11,3 +11,5 @@ in which they were made. One that does not continue the first is overruled, as i
 **Tests.** `WithoutFoundingWorkersNobodyTakesTheClusterForNew` and `RecoveryKeepsTheFirstOfTwoResultsAndReportsTheOther`. The simulation missed it because it always sets a majority.
 
 **Cost.** A new cluster whose files are written by hand must have the setting. Recovery reads two or three records for each job, side by side, where it read one. Its reply has `conflicts`.
+
+**What an independent attack found.** Nothing. It followed the upgrade with the setting left out, the order of conflicting records, and `recover` on a healthy cluster through the code.

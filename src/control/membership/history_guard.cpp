@@ -26,12 +26,6 @@ constexpr std::size_t kReadsAtOnce = 64;  // a transaction holds 128 operations
 
 Read read_of(const std::string& key) { return {KeyRange::only(key)}; }
 
-// Those that draining has emptied and that have stopped are not waited for.
-std::vector<Member> witnesses_among(std::vector<Member> workers) {
-  std::erase_if(workers, [](const Member& worker) { return worker.draining && !worker.live; });
-  return workers;
-}
-
 // Whether one covered fault can take `some` of the workers: a minority, or one site of several.
 bool one_fault_takes(const std::vector<Member>& workers, const std::function<bool(const Member&)>& some) {
   std::set<std::string> all_sites, their_sites;
@@ -78,6 +72,29 @@ Error unendorsed(const std::string& detail) {
 Error overtaken() { return error(Code::unavailable, "The voters have changed meanwhile. Try again."); }
 
 }  // namespace
+
+// An earlier history may not list the newcomers, and a later one may count them. So a count must hold both
+// with them and without, and they stop joining only behind a bookmark.
+struct HistoryGuard::Witnesses {
+  explicit Witnesses(const std::vector<Entry>& registry) {
+    for (const Entry& entry : registry) {
+      const auto record = decode<pb::WorkerRecord>(entry);
+      if (record.removed()) continue;
+      all.push_back({.name = kWorkers.name(entry),
+                     .site = record.site(),
+                     .address = record.address(),
+                     .live = !record.down()});
+      if (!record.joining()) settled.push_back(all.back());
+    }
+    if (settled.empty()) settled = all;
+  }
+
+  bool is_settled(const Member& worker) const {
+    return std::ranges::binary_search(settled, worker.name, {}, &Member::name);
+  }
+
+  std::vector<Member> all, settled;  // sorted by name
+};
 
 class HistoryGuard::BelievedEtcd final : public KeyValue {
  public:
@@ -263,18 +280,8 @@ void HistoryGuard::endorse() {
   refuse_unless_whole(lineage);
   if (endorsement_in(old, start.term) != 0) return;
 
-  std::vector<Member> workers;
-  for (const Entry& entry : start.reads[3]) {
-    const auto record = decode<pb::WorkerRecord>(entry);
-    if (record.removed()) continue;
-    workers.push_back({.name = kWorkers.name(entry),
-                       .site = record.site(),
-                       .address = record.address(),
-                       .live = !record.down(),
-                       .draining = record.draining()});
-  }
   std::vector<std::string> lacking;
-  std::vector<pb::Bookmark> shown = poll(witnesses_among(std::move(workers)), lacking);
+  std::vector<pb::Bookmark> shown = poll(Witnesses(start.reads[3]), lacking);
   std::ranges::sort(shown, std::greater(), &pb::Bookmark::revision);
 
   Transaction endorsing{
@@ -303,18 +310,20 @@ void HistoryGuard::endorse() {
 }
 
 // Returns the different bookmarks. If a decision could be known to none of those that have shown one,
-// `lacking` names the others. A new disk may have forgotten, but once all have answered there is nobody left
-// to wait for.
-std::vector<pb::Bookmark> HistoryGuard::poll(const std::vector<Member>& workers,
-                                             std::vector<std::string>& lacking) {
+// `lacking` names the others. A new disk may have forgotten, unless it is a newcomer's, but once all have
+// answered there is nobody left to wait for.
+std::vector<pb::Bookmark> HistoryGuard::poll(const Witnesses& witnesses, std::vector<std::string>& lacking) {
+  const std::vector<Member>& workers = witnesses.all;
   std::map<std::string, pb::Bookmark> answers;
   Index ended = 0;
   Signal news;
   const auto is_lacking = [&](const Member& worker) {
-    return !answers.contains(worker.name) || may_have_forgotten(answers.at(worker.name));
+    const auto answer = answers.find(worker.name);
+    return answer == answers.end() || (may_have_forgotten(answer->second) && witnesses.is_settled(worker));
   };
   const auto enough = [&] {
-    return answers.size() == workers.size() || one_fault_takes(workers, is_lacking);
+    return answers.size() == workers.size() ||
+           (one_fault_takes(workers, is_lacking) && one_fault_takes(witnesses.settled, is_lacking));
   };
   Scope calls;
   for (const Member& worker : workers) {
@@ -345,7 +354,8 @@ std::vector<pb::Bookmark> HistoryGuard::poll(const std::vector<Member>& workers,
 Status HistoryGuard::anchor(const std::string& key, const std::function<bool(const Entry&)>& is_decided,
                             const std::function<void()>& then) {
   return capture([&] {
-    const std::vector<Read> reads{read_of(key), read_of(kLineageKey), read_of(kEndorsementKey)};
+    const std::vector<Read> reads{
+        read_of(key), read_of(kLineageKey), read_of(kEndorsementKey), {kWorkers.all()}};
     Outcome seen;
     do seen = believed().commit(new_bookmark(reads)).value();
     while (seen.single(1).modified > seen.single(0).modified);  // it was applied twice, with a change between
@@ -356,7 +366,7 @@ Status HistoryGuard::anchor(const std::string& key, const std::function<bool(con
     news.mutable_bookmark()->set_name(kBookmarks.name(written));
     news.mutable_bookmark()->set_revision(written.modified);
     news.set_endorsement(endorsement_in(seen.single(3), seen.term));
-    spread(news);
+    spread(news, Witnesses(seen.reads[4]));
     // A history without it may have been endorsed before the workers had it.
     side_by_side(then, [&] {
       if (believed().commit({.reads = {read_of(written.key)}}).value().single(0).modified != written.modified)
@@ -366,16 +376,16 @@ Status HistoryGuard::anchor(const std::string& key, const std::function<bool(con
 }
 
 // Those that are slower than the rest find the bookmark in their next look.
-void HistoryGuard::spread(const pb::KeepBookmark& news) {
-  const std::vector<Member> workers = witnesses_among(registry_.workers());
+void HistoryGuard::spread(const pb::KeepBookmark& news, const Witnesses& witnesses) {
   std::set<std::string> keepers;
   Index calling = 0;
   Signal answered;
+  const auto keeps = [&](const Member& worker) { return keepers.contains(worker.name); };
   const auto enough = [&] {
-    return !one_fault_takes(workers, [&](const Member& worker) { return keepers.contains(worker.name); });
+    return !one_fault_takes(witnesses.all, keeps) && !one_fault_takes(witnesses.settled, keeps);
   };
   Scope calls;
-  for (const Member& worker : workers) {
+  for (const Member& worker : witnesses.all) {
     if (!worker.live) continue;
     ++calling;
     calls.spawn([&] {
@@ -386,10 +396,13 @@ void HistoryGuard::spread(const pb::KeepBookmark& news) {
   }
   answered.wait([&] { return calling == 0 || enough(); });
   if (enough()) return;
+  const bool is_short = one_fault_takes(witnesses.all, keeps);
+  const std::vector<Member>& workers = is_short ? witnesses.all : witnesses.settled;
   throw Failure(error(Code::unavailable,
-                      "only {} of the {} workers have saved the voters' decision, and it takes more than a "
+                      "only {} of the {} workers{} have saved the voters' decision, and it takes more than a "
                       "minority, at two sites",
-                      keepers.size(), workers.size()));
+                      std::ranges::count_if(workers, keeps), workers.size(),
+                      is_short ? "" : " that are not joining"));
 }
 
 // Within one endorsement, a later bookmark stands for all earlier ones.

@@ -18,8 +18,7 @@ namespace farsolve::control {
 //
 // - Before a client hears of a decision, a *bookmark* is written to etcd after it, and saved by more workers
 //   than a covered fault can take. Its name is random, so no other history has it, whatever its revision.
-// - History is lost only in an election. So nothing from a new term is believed until it has an
-// *endorsement*:
+// - History is lost only in an election. So nothing from a new term is believed without an *endorsement*:
 //   all workers, but for as many as a covered fault can take, have shown their bookmarks, and etcd has them.
 // - A worker whose bookmark etcd lacks, then or later, makes etcd await `farsolve recover`.
 //
@@ -71,15 +70,16 @@ class HistoryGuard {
 
  private:
   class BelievedEtcd;
+  struct Witnesses;
 
   Result<Outcome> ask(Transaction transaction, bool hint);
   void doubt();
   Error reason() const;
   void check();
   void endorse();
-  std::vector<pb::Bookmark> poll(const std::vector<Member>& workers, std::vector<std::string>& lacking);
+  std::vector<pb::Bookmark> poll(const Witnesses& witnesses, std::vector<std::string>& lacking);
   void object_if_missing(const pb::Bookmark& bookmark, const Entry& lineage, const Entry& found);
-  void spread(const pb::KeepBookmark& news);
+  void spread(const pb::KeepBookmark& news, const Witnesses& witnesses);
   void keep(const pb::KeepBookmark& news);
   void advance_to(const Entry& latest);
   Status save();

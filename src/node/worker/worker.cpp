@@ -1,5 +1,6 @@
 #include "node/worker/worker.hpp"
 
+#include "control/etcd/keys.hpp"
 #include "control/jobs/commit_fence.hpp"
 #include "control/jobs/retention.hpp"
 #include "control/membership/history_guard.hpp"
@@ -166,6 +167,8 @@ void Worker::count_newcomers_while_coordinator() {
           const store::Protection protection = required_data_.protection(reading);
           if (!outlives_minority(protection, members_.workers())) return;
         }
+        // Or an etcd that went back to before they came could be endorsed by workers that are a minority now.
+        members_.history().anchor(control::kRegistryKey, [](const control::Entry&) { return true; }).value();
         for_each_index(std::ssize(due), kNewcomersAtOnce, [&](Index i) {
           std::ignore = members_.end_joining(due[i]);
         }).value();

@@ -247,6 +247,15 @@ class RewoundVoters : public LostVoters {
     EXPECT_EQ(cluster.commit("d1", System("job", 24, 2)).error().code, Code::conflict);
   }
 
+  void remove(const Names& names) {
+    each(names, &world::Node::crash);
+    sleep_for(kUntilAllIsQuiet);
+    for (const std::string& name : names)
+      cluster.at("a1", [&](Worker& worker) { return worker.members().remove(name); }).value();
+    each(names, &world::Node::wipe);
+    sleep_for(kUntilAllIsQuiet);
+  }
+
   const Names all{"a1", "a2", "b1", "b2", "c1", "c2", "d1", "d2"};
 };
 
@@ -335,6 +344,54 @@ TEST_P(RewoundVoters, ThatNobodyCanVouchForAreAcceptedByAForcedRecovery) {
     cluster.etcd.roll_back(cluster.etcd.snapshot());
     expect_no_service({"a1"}, "not b2, c2, d1, d2");
     EXPECT_THAT(recover({{gone.begin(), gone.end()}}).value(), ElementsAre("job"));
+    EXPECT_TRUE(cluster.result("a1", "job"));
+  });
+}
+
+TEST_P(RewoundVoters, WaitForDrainingWorkersToo) {
+  cluster.run([&] {
+    solve();
+    const Names draining{"a1", "a2", "b1", "b2"}, others{"c1", "c2", "d1", "d2"};
+    for (const std::string& name : draining)
+      cluster.at("a1", [&](Worker& worker) { return worker.members().set_draining(name, true); }).value();
+    each(others, &world::Node::crash);
+    const Snapshot old = cluster.etcd.snapshot();
+    cluster.at("a1", [](Worker& worker) { return worker.jobs().erase("job"); }).value();
+    each(draining, &world::Node::crash);
+    cluster.etcd.roll_back(old);
+    each(others, &world::Node::restart);
+    expect_no_service({"d1"}, "may have gone back in time");
+  });
+}
+
+// The three that are away would be enough to endorse a history from before the newcomers came.
+TEST_P(RewoundVoters, CannotUndoADecisionSinceNewcomersAloneConfirmNone) {
+  cluster.run([&] {
+    solve();
+    const Names newcomers{"b2", "c2", "d2"}, away{"b1", "c1", "d1"};
+    remove(newcomers);
+    each(away, &world::Node::crash);
+    each(newcomers, &world::Node::restart);
+    sleep_for(6 * kUntilAllIsQuiet);
+    const auto erase = [](Worker& worker) { return worker.jobs().erase("job"); };
+    const Status erased = cluster.once_at("a1", erase);
+    ASSERT_FALSE(erased);
+    EXPECT_THAT(erased.error().message, HasSubstr("only 2 of the 5 workers that are not joining"));
+    each({"b1"}, &world::Node::restart);
+    EXPECT_TRUE(cluster.at("a1", erase));
+  });
+}
+
+TEST_P(RewoundVoters, AreNotSuspectedForLongerBecauseNewcomersJoinMeanwhile) {
+  cluster.run([&] {
+    solve();
+    const Names newcomers{"b2", "c2", "d2"};
+    remove(newcomers);
+    each({"a1", "a2", "b1", "c1", "d1"}, [](world::Node& node) { node.lose_power(); });
+    cluster.etcd.roll_back(cluster.etcd.snapshot());
+    each(newcomers, &world::Node::restart);
+    sleep_for(kUntilAllIsQuiet);
+    each({"a1", "a2", "b1"}, &world::Node::restart);
     EXPECT_TRUE(cluster.result("a1", "job"));
   });
 }
