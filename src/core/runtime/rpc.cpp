@@ -1,5 +1,7 @@
 #include "core/runtime/rpc.hpp"
 
+#include <google/protobuf/io/coded_stream.h>
+#include <google/protobuf/io/zero_copy_stream_impl_lite.h>
 #include <spdlog/spdlog.h>
 
 #include <boost/endian/conversion.hpp>
@@ -39,7 +41,11 @@ struct Envelope {
 
   std::string around(const google::protobuf::Message& body) const {
     std::string header = encode(body.ByteSizeLong());
-    body.SerializeWithCachedSizesToArray(reinterpret_cast<std::uint8_t*>(header.data()) + kSize);
+    google::protobuf::io::ArrayOutputStream room(header.data() + kSize, int(header.size() - kSize));
+    google::protobuf::io::CodedOutputStream stream(&room);
+    stream.SetSerializationDeterministic(true);  // or a map's order is random, and no simulation repeats
+    body.SerializeWithCachedSizes(&stream);
+    stream.Trim();
     return header;
   }
 
