@@ -34,6 +34,8 @@ struct RetryPolicy {
 // In a crowd, a hedge is one more write for voters that may be behind already. So only a worker that has
 // just been answered promptly takes silence for a fault, and none goes round all the voters quickly.
 constexpr RetryPolicy kAmongFew{kPrompt, std::nullopt, Seconds(0.2), false};
+// What a glance spends on a dead voter delays the heartbeat that finds the quorum missing.
+constexpr RetryPolicy kGlanceAmongFew{Seconds(0.2), std::nullopt, Seconds(0.2), false};
 constexpr RetryPolicy kInCrowdAfterPromptAnswer{kPrompt, 3, Seconds(1), false};
 constexpr RetryPolicy kInCrowd{kTimeout / 2, 3, Seconds(1), true};
 
@@ -87,7 +89,7 @@ class EtcdClient final : public KeyValue {
   }
 
   Result<Outcome> glance(const std::vector<Read>& reads) override {
-    return ask_until_answered(peek_request(reads), prompt_peek_at_);
+    return ask_until_answered(peek_request(reads), prompt_peek_at_, {}, kGlanceAmongFew);
   }
 
   Result<Outcome> peek_without_quorum(const std::vector<Read>& reads) override {
@@ -175,8 +177,7 @@ class EtcdClient final : public KeyValue {
     });
   }
 
-  const RetryPolicy& policy_after(const std::optional<Instant>& prompt_at) const {
-    if (!crowded_) return kAmongFew;
+  const RetryPolicy& policy_in_crowd(const std::optional<Instant>& prompt_at) const {
     return prompt_at && now() - *prompt_at < kPromptnessRemembered ? kInCrowdAfterPromptAnswer : kInCrowd;
   }
 
@@ -207,11 +208,11 @@ class EtcdClient final : public KeyValue {
   // true.
   using IsTrue = std::function<bool(std::size_t voter, const Outcome& answer, Instant deadline)>;
   Result<Outcome> ask_until_answered(const pb::etcd::Txn& request, std::optional<Instant>& prompt_at,
-                                     const IsTrue& is_true = {}) {
+                                     const IsTrue& is_true = {}, const RetryPolicy& among_few = kAmongFew) {
     Instant deadline = now() + kTimeout;
     bool was_paused = false;
     const auto inbox = std::make_shared<Inbox>();
-    const RetryPolicy& policy = policy_after(prompt_at);
+    const RetryPolicy& policy = crowded_ ? policy_in_crowd(prompt_at) : among_few;
     const auto order = most_promising_first(policy);
     EtcdCall call{.method = kTxnMethod, .request = request.SerializeAsString(), .needs_leader = true};
     std::string complaint = "no voter answers";
