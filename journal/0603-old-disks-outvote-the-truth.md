@@ -36,8 +36,13 @@ it waits until they return, even for reading. A voter syncs one more file twice 
   with the joining workers and without. They stop joining only behind a bookmark, and the registry is read with each bookmark (`CannotUndoADecisionSinceNewcomersAloneConfirmNone`).
 - **Newcomers also stopped the cluster.** Those that joined between an election and its endorsement counted as disks that may have forgotten. With a minority down, nothing
   was served until it returned (`AreNotSuspectedForLongerBecauseNewcomersJoinMeanwhile`).
-- **A revoked token came back.** A change of users that was tried in the first seconds of the doubt was refused, but had been written, with the version of the lost
-  revocation or a higher one. It then won in the recovery. Changes now wait for the endorsement (`ARevocationOutlivesAChangeThatIsTried…`).
+- **A removed user came back.** A change of users that was tried in the first seconds of the doubt was refused, but had been written, with the version of the lost
+  change or a higher one. It then won in the recovery. Changes now wait for the endorsement (`ARevocationOutlivesAChangeThatIsTried…`).
+- **Before the first job, newcomers count at once.** A history from then could be endorsed by a majority of the few workers that it lists. While the job table is empty and
+  the registry is short of the plan, `founding_workers` must now answer (`AreNotBelievedByTheFewWhoWereThereBeforeTheClusterWasComplete`). [One case is left](0736-an-empty-cluster-outgrows-its-plan.md).
 - A load case could [lose its matrix](0735-a-borrowed-matrix-was-erased-too-early.md).
+
+- `AWorkerTellsASplitFromAnElection` once took 6.185 s, and the guard was not the cause. A look can begin 1.2 s after a split, its glance waited half a second for a dead voter,
+  and its heartbeat takes 4.5 s to fail. A glance now asks the next voter after 0.2 s.
 
 Cost: each bookmark reads the registry. Workers that are drained and stopped count as away until they are removed.

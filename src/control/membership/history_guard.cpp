@@ -94,6 +94,7 @@ struct HistoryGuard::Witnesses {
   }
 
   std::vector<Member> all, settled;  // sorted by name
+  Index least_answers = 0;           // to a poll
 };
 
 class HistoryGuard::BelievedEtcd final : public KeyValue {
@@ -270,18 +271,25 @@ void HistoryGuard::object_if_missing(const pb::Bookmark& bookmark, const Entry& 
 void HistoryGuard::endorse() {
   if (opening_.empty()) opening_ = random_name();
   const std::string name = fmt::format("{}-{}", opening_, term_);
-  const Outcome start =
-      etcd_
-          .commit(new_bookmark(
-              {read_of(kLineageKey), read_of(kEndorsementKey), {kWorkers.all()}, read_of(kEpochKey)}, name))
-          .value();
+  const Outcome start = etcd_
+                            .commit(new_bookmark({read_of(kLineageKey),
+                                                  read_of(kEndorsementKey),
+                                                  {kWorkers.all()},
+                                                  read_of(kEpochKey),
+                                                  {kJobs.all(), 1}},
+                                                 name))
+                            .value();
   const Entry fresh = start.single(0), lineage = start.single(1), old = start.single(2),
               epoch = start.single(4);
   refuse_unless_whole(lineage);
   if (endorsement_in(old, start.term) != 0) return;
 
+  Witnesses witnesses(start.reads[3]);
+  // Before the first job, newcomers count at once. So a history may lack them, and all that they witnessed.
+  if (start.reads[5].empty() && std::ssize(witnesses.all) < 2 * (lineage_.founding_workers() - 1))
+    witnesses.least_answers = lineage_.founding_workers();
   std::vector<std::string> lacking;
-  std::vector<pb::Bookmark> shown = poll(Witnesses(start.reads[3]), lacking);
+  std::vector<pb::Bookmark> shown = poll(witnesses, lacking);
   std::ranges::sort(shown, std::greater(), &pb::Bookmark::revision);
 
   Transaction endorsing{
@@ -322,8 +330,9 @@ std::vector<pb::Bookmark> HistoryGuard::poll(const Witnesses& witnesses, std::ve
     return answer == answers.end() || (may_have_forgotten(answer->second) && witnesses.is_settled(worker));
   };
   const auto enough = [&] {
-    return answers.size() == workers.size() ||
-           (one_fault_takes(workers, is_lacking) && one_fault_takes(witnesses.settled, is_lacking));
+    if (answers.size() == workers.size()) return true;
+    return std::ssize(answers) >= witnesses.least_answers && one_fault_takes(workers, is_lacking) &&
+           one_fault_takes(witnesses.settled, is_lacking);
   };
   Scope calls;
   for (const Member& worker : workers) {

@@ -29,6 +29,7 @@ class LineageTracker {
   bool recovering() const { return recovering_; }
   // See Quorum.
   Index founders_missing() const;
+  Index founding_workers() const { return founding_workers_; }
   bool founders_unknown() const { return etcd_id_.empty() && founding_workers_ == 0; }
   // With an empty disk: until when another worker may yet report that etcd was rebuilt.
   Instant newcomer_until() const { return newcomer_until_; }

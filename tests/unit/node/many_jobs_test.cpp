@@ -63,7 +63,12 @@ TEST(ManyJobs, TheRecordsOfThreeYearsWouldBeRecoveredBeforeTheClientGivesUp) {
   cluster.run([&] {
     const auto time_to_recover = [&](Index jobs) {
       for_each_index(jobs, 16, [&](Index i) {
-        cluster.at("a1", [&](Worker& worker) { return worker.records().secure(tombstone(i)); }).value();
+        pb::JobRecord record;
+        *record.mutable_job() = tombstone(i);
+        const control::Transaction entry{
+            .puts = {{control::kJobs.key(record.job().id()), control::encode(record)}}};
+        cluster.at("a1", [&](Worker& worker) { return worker.etcd().commit(entry); }).value();
+        cluster.at("a1", [&](Worker& worker) { return worker.records().secure(record.job()); }).value();
       }).value();
       cluster.etcd.rebuild();
       sleep_for(Seconds(30));

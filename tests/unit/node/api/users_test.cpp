@@ -222,7 +222,11 @@ TEST_P(Users, ARevocationOutlivesAChangeThatIsTriedWhileTheVotersHaveGoneBackInT
     for (const std::string& name : informed) cluster.world.node(name).restart();
     sleep_for(kUntilAllIsQuiet);
     recover();
-    for (const auto via : {"a1", "b1"}) EXPECT_EQ(refusal(via, "bob"), Code::unauthenticated);
+    const auto name_of_bob = [](Worker& worker) { return Result(worker.accounts().user("bob").name()); };
+    for (const auto via : {"a1", "b1"}) {
+      EXPECT_EQ(refusal(via, "bob"), Code::unauthenticated);
+      EXPECT_EQ(cluster.at(via, name_of_bob).value(), "");
+    }
   });
 }
 

@@ -3,6 +3,7 @@
 #include "node/jobs/admission.hpp"
 #include "scheduler/memory_model.hpp"
 #include "tests/unit/node/cluster.hpp"
+#include "tests/world/expected_failure.hpp"
 
 namespace farsolve::node {
 namespace {
@@ -256,6 +257,26 @@ class RewoundVoters : public LostVoters {
     sleep_for(kUntilAllIsQuiet);
   }
 
+  // Five found a cluster, three of them go away, and three others come. Only the absent ones are left to
+  // judge a history from before that.
+  void go_back_to_before_the_newcomers_and_the_first_job(Index founding_workers) {
+    const Names staying{"a1", "a2"}, away{"b1", "c1", "d1"}, newcomers{"b2", "c2", "d2"};
+    each(all, &world::Node::wipe);
+    cluster.etcd.rebuild();
+    cluster.settings.founding_workers = founding_workers;
+    for (const Names& founders : {staying, away}) each(founders, &world::Node::restart);
+    sleep_for(kUntilAllIsQuiet);
+    const Snapshot old = cluster.etcd.snapshot();
+    each(away, &world::Node::crash);
+    each(newcomers, &world::Node::restart);
+    sleep_for(kUntilAllIsQuiet);
+    solve();
+    each(all, &world::Node::crash);
+    cluster.etcd.roll_back(old);
+    each(away, &world::Node::restart);
+    sleep_for(kUntilAllIsQuiet);
+  }
+
   const Names all{"a1", "a2", "b1", "b2", "c1", "c2", "d1", "d2"};
 };
 
@@ -393,6 +414,23 @@ TEST_P(RewoundVoters, AreNotSuspectedForLongerBecauseNewcomersJoinMeanwhile) {
     sleep_for(kUntilAllIsQuiet);
     each({"a1", "a2", "b1"}, &world::Node::restart);
     EXPECT_TRUE(cluster.result("a1", "job"));
+  });
+}
+
+TEST_P(RewoundVoters, AreNotBelievedByTheFewWhoWereThereBeforeTheClusterWasComplete) {
+  cluster.run([&] {
+    go_back_to_before_the_newcomers_and_the_first_job(5);
+    expect_no_service({"d1"}, "may have gone back in time");
+    each({"a1", "a2", "b2", "c2", "d2"}, &world::Node::restart);
+    expect_recovery();
+  });
+}
+
+TEST_P(RewoundVoters, AreNotBelievedByTheFewWhoWereThereBeforeAnEmptyClusterOutgrewItsPlan) {
+  cluster.run([&] {
+    go_back_to_before_the_newcomers_and_the_first_job(3);
+    EXPECTED_TO_FAIL("bug 736: old voters deny a job, if the cluster outgrew its plan before its first",
+                     EXPECT_EQ(status("d1").error().code, Code::unavailable));
   });
 }
 
