@@ -28,7 +28,7 @@ class Client:
         self._session = Session(config, via, progress)
         self._cluster = self._session.cluster
         self._own_parts: dict[str, dict[int, str]] = {}  # by id, for the commit: what upload() has sent
-        self._own_pieces: dict[str, set[bytes]] = {}
+        self._own_pieces: dict[str, dict[bytes, bytes]] = {}  # by id and place: the latest header
 
     def solve(self, a: Matrix, b: Numbers, *, id: str | None = None, method: Method = "auto",
               precision: Precision = "auto", panel_width: int | None = None, transpose: bool = False,
@@ -86,7 +86,7 @@ class Client:
                 uploader.upload_share(share, rows, stay)
         if not stay:
             self._own_parts.setdefault(id, {}).update(uploader.own_parts())
-            self._own_pieces.setdefault(id, set()).update(uploader.own_pieces())
+            self._own_pieces.setdefault(id, {}).update((one[32:], one) for one in uploader.own_pieces())
 
     def commit(self, id: str, b: Numbers, *, method: Method = "auto", precision: Precision = "auto",
                panel_width: int | None = None, transpose: bool = False, conjugate: bool = False,
@@ -97,7 +97,7 @@ class Client:
         system = on_stored_matrix(Job(self._session, id).status(), b)
         if pieces := self._own_pieces.get(id):
             with concerning(id, "It is safe to repeat the call."), ProgressBar(False) as bar:
-                Uploader(self._cluster, id, deadline, bar).stand_by(system, pieces)
+                Uploader(self._cluster, id, deadline, bar).stand_by(system, set(pieces.values()))
         job = acknowledge(self._session, id, system, options, deadline, dict(self._own_parts.get(id, {})))
         self._own_parts.pop(id, None)
         self._own_pieces.pop(id, None)

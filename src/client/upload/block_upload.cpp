@@ -237,7 +237,9 @@ void BlockUpload::flush(bool unfinished) {
 void BlockUpload::stand_by_pieces() {
   const std::lock_guard lock(taking_);
   if (!may_disagree_) return;
-  if (status(cluster_, id_)->at("created_at_s") == uploader_.job().at("created_at_s")) return;
+  const auto job = status(cluster_, id_);
+  const bool has_expired = !job && job.error().code == Code::not_found;
+  if (!has_expired && job->at("created_at_s") == uploader_.job().at("created_at_s")) return;
   send_everything();
   uploader_.forget_what_is_declared();
   declare();
