@@ -25,6 +25,8 @@ def cluster_options(parser: Parser) -> None:
     parser.add_argument("--rtt-ms", default="25-40")
     parser.add_argument("--mbit", type=float, default=2000)
     parser.add_argument("--set", dest="settings", action="append", default=[], metavar="KEY=VALUE")
+    # Gains: steadier timings, since busy links take up to 7.7 cores (journal/0070). The gain itself was not
+    # measured. Off, since it needs more cores than workers. Turn it on for timings on such a machine.
     parser.add_argument("--pin", action="store_true", help="give each worker, or rank, a core of its own")
     parser.add_argument("--memory-cap-mb", type=int, help="for each worker; --scratch must then be on a disk")
     parser.add_argument("--scratch", type=Path, help="where matrices and the nodes' data go; default $TMPDIR")

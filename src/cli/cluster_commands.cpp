@@ -101,6 +101,9 @@ void add_cluster_commands(CLI::App& app, Invocation& invocation) {
       add("recover", "Rebuild the job table from the store, after the voters were lost", recover);
   recovery->add_option("--without", options->without,
                        "Do not wait for these workers, which are gone for good");
+  // Gains: recovery ends without the workers that are down; the wait saved was not measured. Off, since they
+  // may hold the only record of a job (journal/0152). Turn it on only if they will never return and --without
+  // cannot name them.
   recovery->add_flag("--force", options->force,
                      "Do not wait for any worker that is down; jobs may be missed");
 }

@@ -146,6 +146,8 @@ ProgressBar::~ProgressBar() { erase(); }
 void ProgressBar::show(const std::string& label, double fraction, double remaining_s,
                        const std::string& detail) {
   const Instant now = std::chrono::steady_clock::now();
+  // FARSOLVE_PROGRESS shows progress without a terminal; there is no gain to measure, and no journal entry.
+  // Off, since it adds up to a line a second to a log. Set it to follow a command whose output is captured.
   if (!visible_ && !std::getenv("FARSOLVE_PROGRESS")) return;
   if (now - last_drawn_ < Seconds(visible_ ? 0.1 : 1)) return;
   last_drawn_ = now;

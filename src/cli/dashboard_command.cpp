@@ -30,6 +30,9 @@ void show_address(Invocation& invocation, bool sign_in) {
 }  // namespace
 
 void add_dashboard_command(CLI::App& app, Invocation& invocation) {
+  // --sign-in saves pasting the token, which was not measured. Off, since the link stays in the browser's
+  // history. Turn it on at a computer that is yours alone. The dashboard's entry is journal/0280; this switch
+  // has none of its own.
   const auto sign_in = std::make_shared<bool>();
   app.add_subcommand("dashboard", "Print the address of the web dashboard")
       ->callback([=, &invocation] { show_address(invocation, *sign_in); })

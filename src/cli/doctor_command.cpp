@@ -46,6 +46,8 @@ void add_doctor_command(CLI::App& app, Invocation& invocation) {
   const auto forced = std::make_shared<bool>();
   CLI::App& command =
       *app.add_subcommand("doctor", "Measure links, disks and kernels, and say what is wrong");
+  // Gains: speeds without waiting for an idle cluster. Off, since the test and the jobs slow each other, by
+  // how much was not measured (journal/0272). Turn it on to examine a cluster that is never idle.
   command.add_flag("--force", *forced, "Measure speeds even while jobs run, which slows both down");
   command.callback([forced, &invocation] {
     const Json outcome =

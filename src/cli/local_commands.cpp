@@ -133,6 +133,8 @@ class LocalCommand {
     add_shape_options(up);
     up->add_option("--set", spec.settings, "Change a setting of every node: KEY=VALUE")
         ->allow_extra_args(false);
+    // Gains: steadier timings, since busy links take up to 7.7 cores (journal/0070). The gain itself was not
+    // measured. Off, since it needs more cores than workers. Turn it on for timings on such a machine.
     up->add_flag("--pin", spec.pin, "Give each worker cores of its own");
     up->add_option("--memory-cap-mb", spec.memory_cap_mb, "Limit each worker's memory")
         ->check(CLI::Range(1, 1 << 30));

@@ -352,8 +352,15 @@ void add_upload_options(CLI::App& command, Options& options) {
       ->check(CLI::Range(Index(0), kMaxOrder))
       ->excludes(share, example);
   add_user_option(command, options);
+  // Gains: a repeated upload sends only the gaps. The time saved was not measured, and the rows are still
+  // read once (journal/0617). Off, since it trusts whatever an earlier run finished under this id
+  // (journal/0612). Turn it on to fill gaps in a matrix that has not changed since.
   CLI::Option* only_missing = command.add_flag("--only-missing", options.only_missing,
                                                "Trust every part of an upload that has finished");
+  // Gains: the solve starts before the parity is made, which gave x after 83.8 s instead of 97.0 at n =
+  // 64,000 on 64 machines (journal/0501). Off, since the command then ends only after somebody else's commit,
+  // so a script that uploads and then commits would wait for ever. Turn it on for a large matrix, at all its
+  // senders or none, if they can run beside the commit (journal/0513).
   command.add_flag("--stay", options.stay,
                    "Stay until the job is acknowledged, to send again what is lost. If all senders do, a "
                    "large job starts sooner");

@@ -66,6 +66,9 @@ class Client:
                  "method": method, "precision": precision}
         return self._cluster.ask("GET", f"/v1/estimate?{urlencode(query)}", Deadline())
 
+    # `stay` gave x after 83.8 s instead of 97.0 at n = 64,000 on 64 machines (journal/0501). It is off since
+    # the call then returns only after a commit made elsewhere. Turn it on for a large matrix, at all its
+    # senders or none, if they can run beside the commit (journal/0513).
     def upload(self, a_rows: Matrix, *, id: str, n: int, rows: range | slice, stay: bool = False,
                timeout: float | None = None) -> None:
         """Uploads any run of `rows` of an n x n matrix. Once all have been, one machine commits.
