@@ -251,10 +251,12 @@ Up to 0663, an entry's last two digits are the bug's number. The later entries a
 
 - 0601 [Repair missed wiped disks](0601-repair-missed-wiped-disks.md)
 - 0602 [A dead disk vouched for its pieces](0602-a-dead-disk-vouched-for-its-pieces.md)
+- 0603 [Old voter disks outvoted the truth](0603-old-disks-outvote-the-truth.md)
 - 0604 [A flipped bit in one voter's database](0604-a-flipped-bit-at-a-voter.md)
 - 0605 [A job was acknowledged at one site](0605-acknowledged-at-one-site.md)
 - 0606 [Stray parts are erased only after the acknowledgement](0606-erasing-only-after-the-acknowledgement.md)
 - 0607 [A file is judged by what it holds, and again when x replaces it](0607-output-replaced-other-data.md)
+- 0608 [Empty workers founded a second cluster](0608-empty-workers-founded-a-second-cluster.md)
 - 0609 [Past 256 workers, a minority lost the job](0609-a-minority-of-a-thousand.md)
 - 0610 [A site or a minority, not both](0610-a-site-or-a-minority.md)
 - 0611 [The Fortran module indexes from the lower bound](0611-fortran-temporaries.md)
@@ -282,25 +284,45 @@ Up to 0663, an entry's last two digits are the bug's number. The later entries a
 - 0633 [Standard streams that cannot be written](0633-streams-that-cannot-be-written.md)
 - 0634 [Nothing keeps the room that a job was promised (open)](0634-nothing-keeps-a-jobs-room.md)
 - 0635 [Uploads deadlock on disk room (open)](0635-uploads-deadlock-on-disk-room.md)
+- 0636 [A half-cut site stops the whole cluster (open)](0636-a-half-cut-site-stops-everybody.md)
 - 0637 [One dead disk stopped a job](0637-one-dead-disk-stopped-a-job.md)
+- 0638 [A harmless job is paused for good (open)](0638-a-harmless-job-is-paused-for-good.md)
+- 0639 [A relay that never answered](0639-a-relay-that-never-answered.md)
+- 0640 [The largest site is cut off (open)](0640-the-largest-site-is-cut-off.md)
+- 0641 [Every worker that is asked writes a job's record (open)](0641-every-worker-writes-the-record.md)
+- 0642 [A drain slows `farsolve cluster` (open)](0642-a-drain-slows-farsolve-cluster.md)
+- 0643 [Years of old jobs](0643-years-of-old-jobs.md)
 - 0644 [`delete` frees nothing on full disks (open)](0644-delete-frees-nothing-on-full-disks.md)
 - 0645 [A transposed job that never ended](0645-a-transposed-job-that-never-ended.md)
 - 0646 [A supported model is called free to move (open)](0646-a-supported-model-is-called-free.md)
+- 0647 [Refinement with low-rank factors stalls on a penalty's row (open)](0647-a-stall-on-a-penalty-row.md)
 - 0647 [Rounding to zeros wiped true unknowns](0647-rounding-to-zeros-wiped-true-unknowns.md)
 - 0648 [Growth was called singularity](0648-growth-was-called-singularity.md)
 - 0649 [A job fails for good over a passing shortage (open)](0649-failure-over-a-passing-shortage.md)
 - 0650 [Solved right-hand sides start again (open)](0650-solved-right-hand-sides-start-again.md)
 - 0651 [A job that is set aside drops all its tiles (open)](0651-a-job-set-aside-drops-all-tiles.md)
 - 0652 [Other rounding starts a job again (open)](0652-other-rounding-starts-a-job-again.md)
+- 0653 [A zero pivot may interrupt a pass](0653-a-zero-pivot-may-interrupt-a-pass.md)
 - 0654 [A flipped bit in one audit log](0654-a-flipped-bit-in-the-audit-log.md)
+- 0655 [A refused load case stays open (open)](0655-a-refused-load-case-stays-open.md)
 - 0655 [Octave's cache with a space in its path, and Python after the main thread](0655-octaves-cache-and-late-threads.md)
+- 0655 [Two workers with one name (open)](0655-two-workers-with-one-name.md)
 - 0656 [Bug 56: mpiexec crashed when many clusters were up](0656-mpiexec-and-many-addresses.md)
+- 0657 [The watchdog's socket held up the loop](0657-the-watchdogs-socket-held-up-the-loop.md)
 - 0658 [Draining lowered the protection](0658-draining-lowered-the-protection.md)
 - 0659 [Growth outran repair](0659-growth-outran-repair.md)
 - 0660 [One failed sync kept a voter out](0660-one-failed-sync-kept-a-voter-out.md)
+- 0661 [A certificate expired under a running node](0661-a-certificate-expired-under-a-running-node.md)
 - 0662 [Two replaced voters evicted each other beside a frozen one](0662-two-learners-beside-a-frozen-voter.md)
+- 0663 [A jump of the coordinator's clock evicts the cache (open)](0663-a-clock-jump-evicts-the-cache.md)
+- 0664 [What the fixes cost](0664-what-the-fixes-cost.md)
 - 0670 [A passing read error deleted pieces](0670-a-passing-read-error-deleted-pieces.md)
 - 0685 [Parity was granted before the last worker had evicted](0685-parity-before-the-last-eviction.md)
 - 0700 [OpenBLAS reads past a complex vector](0700-openblas-reads-past-a-complex-vector.md)
 - 0710 [An audit that has the faults behind the known bugs](0710-the-soak.md)
 - 0711 [A sender that stays exits with 5 after the voters are rebuilt](0711-a-sender-after-rebuilt-voters.md)
+- 0725 [The tail of a fading solution was cut](0725-the-tail-of-a-fading-solution-was-cut.md)
+- 0735 [A borrowed matrix was erased before the borrower's ending was on record](0735-a-borrowed-matrix-was-erased-too-early.md)
+- 0736 [Old voters can deny a job if the cluster outgrew its plan before its first (open)](0736-an-empty-cluster-outgrows-its-plan.md)
+- 0737 [The simulation stopped repeating itself](0737-the-simulation-stopped-repeating-itself.md)
+- 0740 [One disk counted as two](0740-one-disk-counted-as-two.md)
