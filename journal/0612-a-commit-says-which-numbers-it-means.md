@@ -48,6 +48,7 @@ where they expected a gap, since two matrices were declared. A sender that is re
 
 **Cost.** 88 bytes for each piece, in the sender's memory and in the store, and 24 in the memory of the worker that commits. The declarations are read once more after a commit.
 A refused `upload` reads its rows. If it comes after the cache has dropped the matrix, a repeated `commit` is exit 4 even for the same numbers. A plain HTTP request reads the job's record twice more.
+Pieces that are declared under a committed id are compared with the stored parts, so each such sender has a worker read every part that it touches: in a block-cyclic layout, all of A.
 
 The argument about a run that has finished holds: the two histories are the same requests. `--stay` is a way out only without `--only-missing`, which says to trust such rows.
 Nor can `farsolve commit` know that the upload it means has expired, if another has been finished under the id since: the service has kept nothing of the first.
