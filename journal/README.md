@@ -326,3 +326,4 @@ Up to 0663, an entry's last two digits are the bug's number. The later entries a
 - 0736 [Old voters can deny a job if the cluster outgrew its plan before its first (open)](0736-an-empty-cluster-outgrows-its-plan.md)
 - 0737 [The simulation stopped repeating itself](0737-the-simulation-stopped-repeating-itself.md)
 - 0740 [One disk counted as two](0740-one-disk-counted-as-two.md)
+- 0750 [A job that was too large was read through before it was refused](0750-a-job-too-large-was-read-first.md)

@@ -48,11 +48,12 @@ void advise_to_repeat(const std::string& id) {
 }
 
 client::UploadObserver show_upload_on(ProgressBar& bar) {
-  const Instant started = std::chrono::steady_clock::now();
-  return {.on_created = remember_job,
+  const auto started = std::make_shared<Instant>(std::chrono::steady_clock::now());
+  return {.on_created =
+              [started](const Json& job) { remember_job(job), *started = std::chrono::steady_clock::now(); },
           .on_progress =
               [&bar, started](Bytes done, Bytes total) {
-                const double elapsed_s = Seconds(std::chrono::steady_clock::now() - started).count();
+                const double elapsed_s = Seconds(std::chrono::steady_clock::now() - *started).count();
                 const double rate = double(done) / elapsed_s;
                 const double left_s = elapsed_s < 1 ? 0 : double(total - done) / rate;  // too early to tell
                 bar.show("uploading", double(done) / double(total), left_s,

@@ -79,12 +79,23 @@ bool looks_dense(const RowSource& a) {
   });
 }
 
+// Before anything is sent, so that no rows of two versions of a file can ever be in one upload.
+void read_through(const RowSource& file, client::RowRange rows, ProgressBar& bar) {
+  const bool is_long = (rows.end - rows.first) * file.numbers_per_row() * kNumberBytes >= kLongFirstPass;
+  client::read_through(file, rows, [&](Index done) {
+    if (is_long) bar.show("reading", double(done) / double(rows.end - rows.first), 0, "");
+  });
+}
+
 Json acknowledge(client::Failover& cluster, const Options& options, const RowSource* a, const RowSource& b) {
   ProgressBar bar;
   const std::string id = options.id.value_or(client::generate_job_id());
   advise_to_repeat(id);
   if (!options.id) bar.say("job " + id);
   remember_job({{"id", id}});
+  const auto first_pass = [&] {
+    if (a) read_through(*a, {0, a->rows()}, bar);
+  };
   const client::Submission submission{.id = id,
                                       .matrix = a,
                                       .matrix_of = options.matrix_of,
@@ -98,19 +109,11 @@ Json acknowledge(client::Failover& cluster, const Options& options, const RowSou
                                       .label = options.label,
                                       .only_needs_result = !options.output.empty(),
                                       .method = options.method,
-                                      .looks_dense = a && options.method == "auto" && looks_dense(*a)};
+                                      .looks_dense = a && options.method == "auto" && looks_dense(*a),
+                                      .first_pass = first_pass};
   Json job = submit_with_senders(cluster, submission, bar).value();
   remember_job(job);
   return job;
-}
-
-// Before anything is sent, so that no rows of two versions of a file can ever be in one upload.
-void read_through_with_bar(const RowSource& file, client::RowRange rows) {
-  ProgressBar bar;
-  const bool is_long = (rows.end - rows.first) * file.numbers_per_row() * kNumberBytes >= kLongFirstPass;
-  client::read_through(file, rows, [&](Index done) {
-    if (is_long) bar.show("reading", double(done) / double(rows.end - rows.first), 0, "");
-  });
 }
 
 // The files of `solve` and `submit`.
@@ -124,10 +127,9 @@ struct Input {
   }
 
   // Shapes that do not fit are about to be refused.
-  void read_through() const {
+  void read_rhs_through() const {
     if (a && (a->rows() != a->cols() || a->rows() != b->rows())) return;
     client::read_through(*b, {0, b->rows()});
-    if (a) read_through_with_bar(*a, {0, a->rows()});
   }
 
   std::unique_ptr<RowSource> a;
@@ -137,7 +139,7 @@ struct Input {
 void submit(Invocation& invocation, const Options& options) {
   const Input input(options);
   const auto cluster = connect(invocation);
-  input.read_through();
+  input.read_rhs_through();
   const Json job = acknowledge(*cluster, options, input.a.get(), *input.b);
   print_outcome(invocation, job, job_report(job));
 }
@@ -156,7 +158,7 @@ void solve(Invocation& invocation, const Options& options) {
   if (same_file(options.files.back(), options.output))
     misuse(fmt::format("{} holds b; write x to a file of its own", options.output));
   const auto cluster = connect(invocation);
-  input.read_through();
+  input.read_rhs_through();
   const std::string id = acknowledge(*cluster, options, input.a.get(), *input.b).at("id");
   // Once the job is acknowledged, no outage is a reason to give up.
   for (;;) {
@@ -230,13 +232,14 @@ void upload(Invocation& invocation, const Options& options) {
   advise_to_repeat(*options.id);
   client::RowUpload upload{.id = *options.id, .only_missing = options.only_missing, .user = options.user};
   std::unique_ptr<RowSource> file;
+  client::RowRange file_rows{};
   std::optional<client::GeneratedRows> generated;
   if (options.example.empty()) {
     const auto name = client::ArrayName::parse(options.files.front()).value();
     if (client::is_pipe(name.path)) return upload_from_pipe(invocation, options, name);
     file = client::open_array(options.files.front(), Wanted::matrix, options.n).value();
     upload.rows = file.get();
-    read_through_with_bar(*file, choose_file_rows(options, upload));
+    file_rows = choose_file_rows(options, upload);
   } else {
     upload.rows =
         &generated.emplace(examples::make_example(options.example, options.n, options.seed).value());
@@ -251,6 +254,7 @@ void upload(Invocation& invocation, const Options& options) {
     Invocation later = invocation;
     if (options.share == "home") later.via.clear();
     const auto cluster = connect(later);
+    if (file) upload.first_pass = [&] { read_through(*file, file_rows, bar); };
     if (options.stay) {
       upload.stay = [&]() -> client::Failover& {
         write_rhs();

@@ -27,7 +27,7 @@ def test_a_worker_whose_blas_is_wrong_refuses_to_join(new_cluster: NewCluster, e
     assert cluster.solve(example("random", 500), precision="fp64", panel_width=64)["workers"] == 7
 
 
-@pytest.mark.parametrize("what", ["disk", "kernel"])
+@pytest.mark.parametrize("what", ["disk", "data", "kernel"])
 def test_a_worker_that_answers_while_it_hangs_is_left_out_and_later_rejoins(
         new_cluster: NewCluster, example: Example, scratch: Path,
         what: str) -> None:
@@ -42,7 +42,9 @@ def test_a_worker_that_answers_while_it_hangs_is_left_out_and_later_rejoins(
     wait_until_it_serves(cluster, victim)
     switch.touch()
     job = cluster.solve(system, precision="fp64", panel_width=32)
-    assert job["workers"] == 7 and victim in job["recoveries"][0]["cause"]
+    assert job["workers"] == 7
+    # Each append reads a header back, so a disk that hangs whole may be found during the upload.
+    assert (what == "disk" and not job["recoveries"]) or victim in job["recoveries"][0]["cause"]
     wait_until(lambda: not victim_is_live(), "the worker to be listed as down")
     switch.unlink()
     wait_until(victim_is_live, "the worker to rejoin")

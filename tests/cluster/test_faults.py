@@ -6,6 +6,7 @@ Every request is recorded, and `verify` checks the record against all the promis
 import itertools
 import os
 import random
+import re
 import signal
 import time
 from collections.abc import Callable
@@ -45,8 +46,8 @@ def is_paused(job: Json) -> bool:
 def strike_in_phase(trial: Trial, phase: str, number: signal.Signals, victim_of: Victim = coordinator) -> str:
     """Signals a worker while a new job is in a brief phase, which long round trips stretch.
 
-    Publishing is over before a status shows it, but begins when x reaches a disk. The job's id is the
-    phase's name. Returns the victim.
+    A status takes longer than such a phase, so the phase is read from the coordinator's log. Publishing
+    begins when x reaches a disk. The job's id is the phase's name. Returns the victim.
     """
     def segments() -> set[Path]:
         return set(trial.cluster.folder.glob("data/worker*/store/*.segment"))
@@ -56,16 +57,23 @@ def strike_in_phase(trial: Trial, phase: str, number: signal.Signals, victim_of:
             return f"result.{phase.encode().hex()}".encode() in segment.read_bytes()
         return False
 
+    def phases() -> list[tuple[str, str]]:
+        """Each that the job has entered, with its coordinator."""
+        entered = rf'"node":"(\w+)".*"job":"{phase}".*"msg":"Now (loading|factoring|refining)"'
+        logs = sorted(trial.cluster.folder.glob("logs/worker*.log"))
+        return [found for log in logs for found in re.findall(entered, log.read_text())]
+
     strike = send(trial, number)
     seen_as = "refining" if phase == "publishing" else phase
     trial.cluster.shape(rtt_ms=300)
     trial.submit(phase, 600, options=["--precision", "fp64", *ON_ALL_SITES]).result()
     older = segments()
-    job = trial.watch(phase, lambda job: job.get("phase") == seen_as)
-    assert job["state"] == "running", f"the job was never seen {seen_as}"
+    wait_until(lambda: seen_as in {name for _, name in phases()}, f"the job to be {seen_as}", every_s=0.01)
+    worker, latest = phases()[-1]
+    assert latest == seen_as, f"the job was never seen {seen_as}"
     if phase == "publishing":
         wait_until(lambda: any(map(holds_x, segments() - older)), "x to reach a disk", every_s=0.01)
-    victim = victim_of(job)
+    victim = victim_of({"coordinator": worker})
     strike(victim)
     trial.cluster.shape(rtt_ms="25-40")
     return victim

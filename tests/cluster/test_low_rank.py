@@ -1,7 +1,10 @@
 """The low-rank method on real clusters, without faults. numpy checks every x."""
 
+import itertools
 import re
+import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
@@ -266,17 +269,29 @@ def test_a_running_job_says_what_it_is_doing_and_its_bar_never_falls(new_cluster
                                                                      example: Example) -> None:
     cluster, system = new_cluster(rtt_ms=250, settings={"twins": 0}), example("dam", SMALL)
     cluster.submit(system, id="dam", method="low-rank", panel_width=64)
-    seen: list[Json] = []
+    looks: list[tuple[float, float, Json]] = []  # when asked, when answered, and the status
 
-    def has_ended(job: Json) -> bool:
-        seen.append(job)
-        return bool(job["state"] == "solved")
+    def watch(delay_s: float) -> Json:
+        time.sleep(delay_s)
+        asked_at = time.monotonic()
 
-    assert not cluster.watch("dam", has_ended)["attempts"][0]["twins"]
+        def has_ended(job: Json) -> bool:
+            nonlocal asked_at
+            looks.append((asked_at, time.monotonic(), job))
+            asked_at = time.monotonic()
+            return bool(job["state"] == "solved")
+
+        return cluster.watch("dam", has_ended)
+
+    # One status takes as long as a whole phase, so eight watchers take turns.
+    with ThreadPoolExecutor(8) as threads:
+        ends = list(threads.map(watch, [0.25 * k for k in range(8)]))
+    assert not any(job["attempts"][0]["twins"] for job in ends)
+    seen = [job for _, _, job in looks]
     told = "\n".join(f"{job['phase']}: {job['activity']}" for job in seen)
     assert re.search("(?s)loading: (ordering|compressing).*factoring: step [1-9].*refining: pass [2-9]", told)
-    fractions = [job["time_fraction"] for job in seen]
-    assert fractions == sorted(fractions)
+    for (_, answered_at, earlier), (asked_at, _, later) in itertools.permutations(looks, 2):
+        assert asked_at < answered_at or earlier["time_fraction"] <= later["time_fraction"]
     assert max(job["time_fraction"] for job in seen if job["phase"] == "loading") < 0.5
 
 

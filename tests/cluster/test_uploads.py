@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 from common import Example, NewCluster, new_id
 
+from farsolve import Client, InvalidInput
 from farsolve_lab import Cluster, System, farsolve, wait_until
 from farsolve_lab.processes import peak_resident_bytes
 from farsolve_lab.system import Array
@@ -80,6 +81,18 @@ def test_a_job_too_large_is_refused_before_the_upload(cluster: Cluster, scratch:
     assert reply.code == 2
     assert "too large" in reply.stderr and "needs" in reply.stderr and "workers have" in reply.stderr
     assert cluster.run("status", job_id).code == 5
+
+
+def test_so_is_a_share_of_it_and_a_call_from_python(cluster: Cluster, scratch: Path) -> None:
+    """Reading these 6 TB through would take far longer than any of them is given."""
+    system, n = sparse_matrix(scratch, 900_000), 900_000
+    reply = cluster.run("upload", system.a, n=n, id=new_id())
+    assert reply.code == 2 and "too large" in reply.stderr
+    client = Client(cluster.config)
+    with pytest.raises(InvalidInput, match="too large"):
+        client.submit(system.a, system.b, timeout=30)
+    with pytest.raises(InvalidInput, match="too large"):
+        client.upload(system.a, id=new_id(), n=n, rows=range(n), timeout=30)
 
 
 @pytest.mark.parametrize("hog_n", [4000, 4200], ids=["no room to solve it", "no room to store it"])

@@ -1,5 +1,5 @@
-// Preloaded into a worker, makes the calls named by $HANG_IN, "disk" or "kernel", hang for as long as the
-// file $HANG_WHILE exists. A kernel spins, and the disk blocks.
+// Preloaded into a worker, makes the calls named by $HANG_IN, "disk", "data" or "kernel", hang for as long
+// as the file $HANG_WHILE exists. A kernel spins, and the disk blocks: for "data", in reads of over a page.
 #include <dlfcn.h>
 #include <unistd.h>
 
@@ -16,7 +16,7 @@ bool hangs(std::string_view what) {
 
 extern "C" ssize_t pread(int file, void* buffer, size_t size, off_t offset) {
   static const auto real = reinterpret_cast<decltype(&pread)>(dlsym(RTLD_NEXT, "pread"));
-  while (hangs("disk")) usleep(200'000);
+  while (hangs("disk") || (size > 4096 && hangs("data"))) usleep(200'000);
   return real(file, buffer, size, offset);
 }
 

@@ -27,6 +27,7 @@ MAX_THREADS = 48
 BYTES_IN_FLIGHT = 256 << 20
 WAIT_FOR_SPACE_S = 2.0
 REDRAW_S = 0.5
+LONG_FIRST_PASS_S = 1.0
 SHORTEST_PAUSE_S = 0.03
 SENDERS_POLL_S = 2.0
 TIMEOUT_WITH_SENDERS_S = 60.0  # that have stayed: to close a gap, or to get on with it
@@ -60,8 +61,6 @@ class Uploader:
         `show` is given the job again and again, if it starts before that. A matrix that was uploaded
         before must have the digests in `own_parts`."""
         a, b, dtype = system.a, system.b, system.dtype
-        if a:
-            self._read_through(a)
         shape = {"n": len(b), "rhs_count": b.size // len(b), "dtype": dtype.name,
                  "matrix_dtype": system.matrix_dtype.name}
         shape |= {key: options[key] for key in ("matrix_of", "label") if key in options}
@@ -70,8 +69,10 @@ class Uploader:
         is_dense = a is not None and (options["method"] == "dense" or options["precision"] == "fp64")
         committed: Json = {}  # later rounds mean the same rows, whoever else has sent some by then
         own_input = None
-        for _ in range(MAX_ROUNDS):
+        for number in range(MAX_ROUNDS):
             self._open(shape | {"dense": is_dense}, rereadable and not is_dense)
+            if a and number == 0:
+                self._read_through(a, rereadable and not is_dense)
             if a or b.size > SMALL_RHS:
                 self._learn_what_is_stored()
             parts = itertools.chain(rhs_parts(b, dtype, self._plan["rhs_part_bytes"]),
@@ -102,7 +103,6 @@ class Uploader:
     def upload_share(self, share: Rows, rows: range, stay: bool) -> None:
         if stay and not share.rereadable:
             raise InvalidInput("to stay, it must be able to read the rows again: give an array or a function")
-        self._read_through(share)
         try:
             self._hand_over(share, rows, stay)
         except NoSuchJob as problem:
@@ -112,7 +112,7 @@ class Uploader:
             raise Unavailable(f"the upload of job {self._plan['job']['id']} is lost") from problem
 
     def _hand_over(self, share: Rows, rows: range, stay: bool) -> None:
-        self._send_share(share, rows, stay)
+        self._send_share(share, rows, stay, first_time=True)
         if self._closed:
             raise IdTaken(f"job {self._plan['job']['id']} takes no more rows")
         requested_at_s, created_at_s = 0, self._plan["job"]["created_at_s"]
@@ -132,15 +132,20 @@ class Uploader:
                     self._send_share(share, rows, stay)
                     requested_at_s = job["parts_requested_at_s"]
 
-    def _read_through(self, rows: Rows) -> None:
-        """Before anything is sent, so that no rows of two versions of A can ever be in one upload."""
+    def _read_through(self, rows: Rows, rereadable: bool) -> None:
+        """Once the job is admitted, and before anything is sent: no upload then has two versions of A."""
+        began = time.monotonic()
         for done in rows.read_through():
             self._bar.show("reading", done / rows.shape[0], "")
             self._deadline.check()
+        if time.monotonic() - began > LONG_FIRST_PASS_S:  # the upload may have expired, or lost its room
+            self._open(self._shape, rereadable)
 
-    def _send_share(self, share: Rows, rows: range, stay: bool) -> None:
+    def _send_share(self, share: Rows, rows: range, stay: bool, first_time: bool = False) -> None:
         n = share.shape[1]
         self._open({"n": n, "dtype": share.dtype.name, "stays": stay}, rereadable=stay)
+        if first_time:
+            self._read_through(share, rereadable=stay)
         height = self._plan["rows_per_part"]
         first_whole = -(-rows.start // height)
         self._learn_what_is_stored(None if MOST_SHARES_THAT_ASK * len(rows) >= n else first_whole)

@@ -235,14 +235,19 @@ Result<Json> submit(Failover& cluster, const Submission& submission, const Uploa
   Uploader uploader(cluster, submission.id, observer);
   std::vector<Part> parts;
   Json input;  // of the first commit
+  // The corrected input will come under another id. Until it expired, this upload would hold disk and quota.
+  const auto drop_if_invalid = [&](const Error& problem) {
+    if (problem.code == Code::invalid && submission.id_is_generated)
+      std::ignore = cluster.call({"DELETE", job_path(submission.id)});
+  };
   for (int round = 1;; ++round) {
     const Status opened = capture([&] {
-      uploader.open(shape_of(submission, matrix_dtype));
+      uploader.open(shape_of(submission, matrix_dtype), round == 1 ? submission.first_pass : nullptr);
       // Asking waits for every worker, which takes longer than sending a small b again.
       if (submission.matrix || submission.rhs->rows() * submission.rhs->cols() > kSmallRhs)
         uploader.learn_what_is_stored();
     });
-    if (!opened) return opened.error();
+    if (!opened) return drop_if_invalid(opened.error()), opened.error();
     if (parts.empty()) {
       if (!submission.matrix_of.empty()) matrix_dtype = uploader.matrix_dtype();
       parts = uploader.rhs_parts(matrix_dtype == pb::COMPLEX128 ? complex_rhs : *submission.rhs);
@@ -272,10 +277,7 @@ Result<Json> submit(Failover& cluster, const Submission& submission, const Uploa
       }
       return acknowledged;
     });
-    // The corrected input will come under another id. Until it expired, this upload would hold disk and
-    // quota.
-    if (!job && job.error().code == Code::invalid && submission.id_is_generated)
-      std::ignore = cluster.call({"DELETE", job_path(submission.id)});
+    if (!job) drop_if_invalid(job.error());
     const bool expired = !job && job.error().code == Code::not_found && submission.matrix;
     if (job || (job.error().code != Code::corrupt && !expired)) return job;
     if (round == kMaxRounds) return Error{Code::unavailable, job.error().message};
@@ -295,7 +297,7 @@ Result<UploadCounts> upload_rows(Failover& cluster, const RowUpload& upload, con
                         {"user", upload.user},
                         {"rereadable", bool(upload.stay)},
                         {"stays", bool(upload.stay)}};
-    uploader.open(shape);
+    uploader.open(shape, upload.first_pass);
     opened = true;
     std::vector<Part> parts = uploader.matrix_parts(*upload.rows, upload.first_row);
     std::erase_if(parts,

@@ -52,7 +52,8 @@ struct Submission {
   std::string label = {};
   bool only_needs_result = false;  // so once there is one, nothing is sent again for an acknowledgement
   std::string method = "auto";
-  bool looks_dense = false;  // a sample of the matrix does not compress
+  bool looks_dense = false;               // a sample of the matrix does not compress
+  std::function<void()> first_pass = {};  // once the job is admitted, and before anything is sent
 };
 
 // Sends whatever the cluster does not hold yet or loses, and returns the job once it is acknowledged. Fails
@@ -72,6 +73,7 @@ struct RowUpload {
   // If set, it is called once all is sent. The upload then stays until the job is acknowledged, and sends
   // again what is lost, through the workers that this returns.
   std::function<Failover&()> stay = {};
+  std::function<void()> first_pass = {};  // as in Submission
 };
 
 struct UploadCounts {

@@ -62,6 +62,15 @@ void Uploader::open(const Json& shape) {
   closed_ = !plan_.value("takes_parts", plan_.at("job").at("state") == "uploading");
 }
 
+void Uploader::open(const Json& shape, const std::function<void()>& first_pass) {
+  open(shape);
+  if (!first_pass) return;
+  const Instant began = std::chrono::steady_clock::now();
+  first_pass();
+  // Meanwhile the upload may have expired, or lost its room.
+  if (std::chrono::steady_clock::now() - began > Seconds(1)) open(shape);
+}
+
 void Uploader::learn_what_is_stored(std::optional<Index> if_begun) {
   if_begun ? list_parts(fmt::format("?if_begun={}", *if_begun), home_of(*if_begun)) : list_parts("", {});
   declared_.clear();

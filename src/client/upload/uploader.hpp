@@ -37,6 +37,8 @@ class Uploader {
 
   // Creates the job if need be.
   void open(const Json& shape);
+  // The same, with a pass over the input that is worth its time only if the job is admitted.
+  void open(const Json& shape, const std::function<void()>& first_pass);
   // From now on, the cluster is asked before it is sent what it may have.
   void resume() { resumed_ = true; }
   // With `if_begun`, it learns nothing unless that part of A was sent before. Nobody may be sending.

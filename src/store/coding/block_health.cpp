@@ -71,6 +71,7 @@ bool BlockHealth::needs_repair(const ClusterMap& cluster_map, Purpose purpose) c
   if (purpose == Purpose::copies) return false;
   const Index wanted = cluster_map.tolerance_for(purpose);
   if (tolerance() >= wanted + ceil_div(cluster_map.slack(), 2)) return false;
+  if (staying_copies() >= cluster_map.width()) return false;  // nobody is left to take a fragment
   // Slack is worth filling a code's holes for, but not a whole new code.
   return std::ranges::none_of(codes_, [&](const Code& code) {
     const Index holders = staying_copies() + code.counted.size();
