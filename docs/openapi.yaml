@@ -171,6 +171,7 @@ paths:
                 matrix_of: {type: string, description: A job whose stored matrix this one shares.}
                 user: {type: string, description: "Whose turn for disk space it takes, as in the commit."}
                 rereadable: {type: boolean, default: false, description: This sender can read its rows again until the acknowledgement.}
+                by_homes: {type: boolean, default: false, description: "This sender chooses its share by `homes`. It is refused with conflict if an earlier such sender was told other homes."}
                 stays: {type: boolean, default: false, description: "This sender will report to `senders` until the acknowledgement. Once one has said so, a commit without digests takes only rows that are reported."}
                 dense: {type: boolean, default: false, description: "The commit will rule out the low-rank method, so a job that fits only compressed is refused now."}
                 label: {$ref: "#/components/schemas/Label"}
@@ -294,6 +295,7 @@ paths:
                 parts: {type: array, description: Whole parts of A., items: {type: integer}}
                 sha256: {type: array, description: Their digests., items: {$ref: "#/components/schemas/Digest"}}
                 piece_headers: {type: array, description: "The 88-byte header of each of its pieces' records, in hexadecimal.", items: {type: string}}
+                created_at_s: {type: number, description: "Of the upload that has taken this declaration before, if the sender only asks whether the committed job has its numbers."}
       responses:
         "200": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Error"}

@@ -1,1 +1,16 @@
 # What the fixes cost
+
+**Measured** on an idle virtual machine with 32 EPYC cores: `dam` of 32,000 on 16 pinned workers in four sites, 0cc5034 and 50e9911 in turns, three runs each. numpy checked every answer.
+The command is `bench/run solve -n 32000 --example dam --pin --scratch /dev/shm`, and again with `--method dense`. The fixes from 0750 on, and those of the hangs, came later and are not in these figures.
+
+| seconds | 0cc5034 | 50e9911 | medians |
+|---|---|---|---|
+| low rank: upload | 8.1, 4.6, 4.7 | 5.9, 5.9, 5.9 | +25% |
+| solve | 9.2, 8.8, 8.6 | 8.7, 8.7, 8.7 | the same |
+| from the first byte to the answer | 17.9, 14.0, 13.7 | 16.2, 16.2, 16.2 | **+16%** |
+| dense: upload | 14.8, 8.5, 8.1 | 9.1, 8.6, 8.8 | +4% |
+| solve | 28.8, 28.5, 25.5 | 29.6, 31.5, 29.3 | +4%, within the scatter |
+| from the first byte to the answer | 44.1, 37.5, 34.0 | 40.1, 41.6, 39.6 | **+7%** |
+
+The first run of 0cc5034 was the machine's first. About 1.1 s of the cost is outside both the upload and the solve, which fits [the first pass over A](0617-input-that-changes.md). The low-rank upload's 1.2 s were not traced.
+Memory and the bytes between sites are as before. A small local cluster takes about a quarter more processor time, mostly at the voters. Nothing was measured on separate machines, or at the full size.

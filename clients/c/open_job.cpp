@@ -72,8 +72,9 @@ void OpenJob::put(const StridedRange& rows, const StridedRange& columns, const A
   if (block.rows == 0 || block.cols == 0) return;
   check_place(rows, columns);
   blocks().declare_not_rereadable();
-  blocks().put(rows, columns, block);
-  broken_off_ = false;
+  const Status taken = capture([&] { blocks().put(rows, columns, block); });
+  broken_off_ = !taken;
+  taken.value();
 }
 
 void OpenJob::fill(const Fill& fill) {
@@ -199,6 +200,7 @@ void OpenJob::download(const Json& solved, const ArrayView& x) {
     refuse("x is {} and {} x {}, and the array for it is {} and {} x {}", kind_of(dtype), shape[0], cols,
            kind_of(x.dtype), x.rows, x.cols);
   }
+  if (takes_blocks_) blocks_->confirm();
   const Bytes each = entry_bytes(x.dtype);
   client::stream_result(cluster_, solved, [&](Bytes offset, std::string_view bytes) {
     if (offset + std::ssize(bytes) > x.size()) throw Failure(client::unexpected_reply());

@@ -28,6 +28,11 @@ static farsolve_array entries_in(const mxArray* numbers, int64_t type) {
   return farsolve_col_major((int)type, mxGetData(numbers), rows, (int64_t)mxGetN(numbers), rows);
 }
 
+static int break_off(void* context, int64_t first_row, int64_t first_col, farsolve_array block) {
+  (void)context, (void)first_row, (void)first_col, (void)block;
+  return 1;
+}
+
 static int call(const char* name, mxArray** value) {
   if (!strcmp(name, "open") || !strcmp(name, "open_on")) {
     *value = mxCreateNumericMatrix(1, 1, mxINT64_CLASS, mxREAL);
@@ -43,7 +48,12 @@ static int call(const char* name, mxArray** value) {
     return farsolve_commit(job, entries_in(argument(2, mxDOUBLE_CLASS), integer(3)));
   if (!strcmp(name, "wait")) return farsolve_wait(job, (double)integer(2));
   if (!strcmp(name, "delete")) return farsolve_delete(job);
-  if (!strcmp(name, "close")) return farsolve_close(job);
+  if (!strcmp(name, "close")) {
+    /* farsolve.m commits whatever it has finished. The rest was broken off, and no other commit may take it.
+     */
+    farsolve_fill(job, 0, 0, 1, 1, FARSOLVE_COL_MAJOR, break_off, NULL);
+    return farsolve_close(job);
+  }
   if (!strcmp(name, "result")) {
     *value = mxCreateDoubleMatrix((mwSize)integer(2), (mwSize)integer(3), mxREAL);
     return farsolve_result(job, entries_in(*value, integer(4)));

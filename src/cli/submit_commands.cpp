@@ -203,6 +203,7 @@ void choose_generated_rows(const Invocation& invocation, const Options& options,
   if (options.share == "home") {
     if (invocation.via.empty()) misuse("--share home needs --via, to name this machine's worker");
     upload.wanted = [via = invocation.via](Index, const client::Endpoint& home) { return home.name == via; };
+    upload.by_homes = !options.output.empty();
   } else {
     upload.wanted = [share = Share::parse(options.share).value()](Index part, const client::Endpoint&) {
       return part % share.count == share.index;

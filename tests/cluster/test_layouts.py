@@ -280,6 +280,70 @@ def test_a_caller_holds_its_commit_to_its_own_pieces_though_their_upload_has_exp
         client.commit("python", b)
 
 
+def test_a_caller_can_begin_again_after_its_upload_has_expired(
+        new_cluster: NewCluster, monkeypatch: pytest.MonkeyPatch) -> None:
+    cluster = new_cluster(workers=4, settings={"upload_expiry_s": 10})
+    monkeypatch.setenv("FARSOLVE_CONFIG", str(cluster.config))
+    (a, b), client, job = random_system(), farsolve.Client(), c.Job("c", N, c.REAL)
+    job.fill_from(a)
+    job.flush()
+    client.upload(2 * a[100:105], id="python", n=N, rows=range(100, 105))
+    wait_until(lambda: not client.jobs(), "both uploads to expire")
+    for rows in (slice(0, 55), slice(55, N)):
+        client.upload(a[rows], id="python", n=N, rows=rows)
+    assert_solves(client.commit("python", b).result(), a, b)
+    assert_solves(job.solve(b), a, b)
+
+
+@pytest.mark.parametrize("same", [True, False], ids=["same numbers", "other numbers"])
+@pytest.mark.parametrize("caller", ["command line", "Python"])
+def test_a_sender_that_stays_is_told_whether_its_pieces_were_acknowledged(cluster: Cluster, scratch: Path,
+                                                                          caller: str, same: bool) -> None:
+    (a, b), job_id = random_system(), new_id()
+    np.save(scratch / "rows.npy", a[:105])
+
+    def stay() -> bool:
+        if caller == "command line":
+            reply = cluster.run("upload", scratch / "rows.npy", id=job_id, n=N, stay=True)
+            assert reply.code in (0, TAKEN)
+            return reply.code == 0
+        with suppress(farsolve.IdTaken):
+            farsolve.Client().upload(a[:105], id=job_id, n=N, rows=range(105), stay=True, timeout=120)
+            return True
+        return False
+
+    def has_declared() -> bool:
+        parts = cluster.request("GET", f"/v1/jobs/{job_id}/parts?undeclared=1").json.get("matrix", [])
+        return len(parts) == 10 and not any(part.get("undeclared") for part in parts)
+
+    with ThreadPoolExecutor(1) as thread:
+        sender = thread.submit(stay)
+        wait_until(has_declared, "the sender to finish")
+        rival = a.copy()
+        rival[103] *= 1 if same else 2
+        cluster.submit(System.of(scratch, rival, b), id=job_id)
+        assert sender.result() == same
+
+
+@pytest.mark.parametrize("layout", [row_ranges, block_cyclic])
+def test_a_handle_gets_x_only_if_the_job_has_the_blocks_that_it_has_put(layout: Layout) -> None:
+    (a, b), x = random_system(), np.empty((N, 2))
+    for is_rivals in (False, True):
+        job_id = new_id()
+        job = c.Job(job_id, N, c.REAL)
+        layout(job, a, 0)
+        job.flush()
+        if is_rivals:
+            farsolve.solve(2 * a, b, id=job_id)
+            with refused(c.CONFLICT, "other rows"):
+                job.result(x)
+        else:
+            upload(job_id, a, layout, range(1, RANKS))
+            c.Job(job_id, how="attach").commit(b)
+            job.result(x)
+            assert_solves(x, a, b)
+
+
 def test_a_share_that_is_sent_twice_does_not_make_up_for_rows_that_an_unfinished_sender_has_left(
         cluster: Cluster) -> None:
     (a, b), job_id = random_system(), new_id()

@@ -8,9 +8,9 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-from common import BUILD_EXAMPLE, MPI_IN_MEMORY, ROOT
+from common import BUILD_EXAMPLE, MPI_IN_MEMORY, ROOT, new_id
 
-from farsolve_lab import program
+from farsolve_lab import Cluster, program
 from farsolve_lab.system import Array
 
 CALLERS = Path(__file__).with_name("callers")
@@ -89,6 +89,19 @@ def test_the_fortran_module_takes_sections_and_callbacks_and_stops_without_info(
 
 def test_octave_solves_complex_transposed_and_computed_systems_and_names_its_errors() -> None:
     assert run(f"octave-cli {CALLERS}/caller.m").stdout == "all is well\n"
+
+
+def test_the_rows_of_a_call_that_broke_off_in_octave_fill_no_gap(cluster: Cluster) -> None:
+    """A is asked for 1,398 rows, and then for the rest."""
+    job_id, n = new_id(), 1500
+    Path("half.m").write_text(f"function a = half(rows)\n assert(rows(1) == 1); a = eye({n})(rows, :);\n")
+    Path("broken.m").write_text(f"try; farsolve(@half, ones({n}, 1), 'id', '{job_id}'); catch; disp(7); end")
+    assert run("octave-cli broken.m").stdout == "7\n"
+    np.save("bottom.npy", 2 * np.eye(n)[1398:])
+    np.save("b.npy", np.ones(n))
+    cluster.ask("upload", Path("bottom.npy").resolve(), id=job_id, n=n, first_row=1398)
+    reply = cluster.run("commit", job_id, Path("b.npy").resolve())
+    assert reply.code == 2 and "unfinished upload" in reply.stderr
 
 
 def test_octave_compiles_its_gateway_into_a_folder_of_any_name(

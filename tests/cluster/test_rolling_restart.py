@@ -52,6 +52,17 @@ def test_no_node_may_stop_until_the_one_before_it_is_back(new_cluster: NewCluste
     assert cluster.run("may-stop", "nobody").code == 5
 
 
+def test_of_two_workers_the_second_may_stop_only_once_the_first_has_its_copies_again(
+        new_cluster: NewCluster, example: Example) -> None:
+    cluster, system = new_cluster(workers_per_site="1,1,0,0"), example("dam", 300)
+    cluster.solve(system, id="dam")
+    for name in cluster.workers():
+        cluster.ask("may-stop", name, wait=True, timeout=120)
+        cluster.wipe(name)
+        cluster.restart(name)
+    wait_until(lambda: cluster.run("result", "dam", "-o", system.x, timeout=8).code == 0, "x to be served")
+
+
 @pytest.mark.parametrize("name", ["worker1", "voter1"])
 def test_a_node_leaves_a_later_releases_data_folder_as_it_is(cluster: Cluster, scratch: Path,
                                                              name: str) -> None:

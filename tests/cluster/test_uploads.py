@@ -5,7 +5,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-from common import Example, NewCluster, new_id
+from common import Example, NewCluster, new_id, wait_until_it_serves
 
 from farsolve import Client, InvalidInput
 from farsolve_lab import Cluster, System, farsolve, wait_until
@@ -175,6 +175,27 @@ def test_each_worker_s_machine_generates_the_rows_that_it_will_hold(cluster: Clu
         client.wait().checked()
     cluster.ask("commit", job_id, *pieces.values())
     cluster.finish(job_id, example("dam", 400, 3))
+
+
+def test_shares_by_home_are_refused_once_the_homes_have_moved(new_cluster: NewCluster, scratch: Path) -> None:
+    """They would overlap, and the commit would add some entries of b twice."""
+    cluster = new_cluster(workers=4)
+
+    def upload(worker: str) -> int | None:
+        return cluster.run("upload", example="dam", id="dam", n=400, share="home", via=worker,
+                           rhs_out=scratch / f"{worker}.npy").code
+
+    def is_live() -> bool:
+        nodes = cluster.ask("cluster", via="worker1")["nodes"]
+        return any(node["name"] == "worker4" and node["live"] for node in nodes)
+
+    cluster.kill("worker4")
+    wait_until(lambda: not is_live(), "the worker to be down")
+    assert upload("worker1") == 0 and upload("worker1") == 0
+    cluster.restart("worker4")
+    wait_until(is_live, "the worker to be back")
+    wait_until_it_serves(cluster, "worker4")
+    assert upload("worker4") == 4 and not (scratch / "worker4.npy").exists()
 
 
 def test_rows_uploaded_with_two_contents_are_named(cluster: Cluster) -> None:

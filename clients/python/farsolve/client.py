@@ -17,7 +17,19 @@ from .job import Job, Method, Precision, Session, acknowledge, job_options
 from .progress import ProgressBar
 from .rows import Array, travels_as
 from .status import Status
-from .upload import Uploader
+from .upload import Sent, Uploader
+
+
+def _latest(shares: list[tuple[tuple[int, str], list[Sent]]]) -> list[Sent]:
+    """Leaves out the rows that were uploaded again, and those of a matrix of another order or dtype."""
+    latest: list[Sent] = []
+    again: set[int] = set()
+    for shape, sent in reversed(shares):
+        if shape != shares[-1][0]:
+            break
+        latest += [each for each in sent if not again.issuperset(each.rows)]
+        again.update(row for each in sent for row in each.rows)
+    return latest
 
 
 class Client:
@@ -27,8 +39,8 @@ class Client:
                  progress: bool | None = None) -> None:
         self._session = Session(config, via, progress)
         self._cluster = self._session.cluster
-        self._own_parts: dict[str, dict[int, str]] = {}  # by id, for the commit: what upload() has sent
-        self._own_pieces: dict[str, dict[bytes, bytes]] = {}  # by id and place: the latest header
+        # By id, for the commit: what each upload() has sent, with A's order and dtype.
+        self._shares: dict[str, list[tuple[tuple[int, str], list[Sent]]]] = {}
 
     def solve(self, a: Matrix, b: Numbers, *, id: str | None = None, method: Method = "auto",
               precision: Precision = "auto", panel_width: int | None = None, transpose: bool = False,
@@ -88,8 +100,7 @@ class Client:
                 uploader = Uploader(self._cluster, id, deadline, bar)
                 uploader.upload_share(share, rows, stay)
         if not stay:
-            self._own_parts.setdefault(id, {}).update(uploader.own_parts())
-            self._own_pieces.setdefault(id, {}).update((one[32:], one) for one in uploader.own_pieces())
+            self._shares.setdefault(id, []).append(((n, share.dtype.name), uploader.sent()))
 
     def commit(self, id: str, b: Numbers, *, method: Method = "auto", precision: Precision = "auto",
                panel_width: int | None = None, transpose: bool = False, conjugate: bool = False,
@@ -97,13 +108,15 @@ class Client:
         """Adds b to the rows that were uploaded, and returns once the job is acknowledged."""
         deadline = Deadline(timeout)
         options = job_options(method, precision, panel_width, transpose, conjugate, label)
-        system = on_stored_matrix(Job(self._session, id).status(), b)
-        if pieces := self._own_pieces.get(id):
+        status = Job(self._session, id).status()
+        system, sent = on_stored_matrix(status, b), _latest(self._shares.get(id, []))
+        # The commit holds an open upload to the whole parts by itself.
+        if again := [each for each in sent if each.header or status.state != "uploading"]:
             with concerning(id, "It is safe to repeat the call."), ProgressBar(False) as bar:
-                Uploader(self._cluster, id, deadline, bar).stand_by(system, set(pieces.values()))
-        job = acknowledge(self._session, id, system, options, deadline, dict(self._own_parts.get(id, {})))
-        self._own_parts.pop(id, None)
-        self._own_pieces.pop(id, None)
+                Uploader(self._cluster, id, deadline, bar).stand_by(system, again)
+        own_parts = {each.part: each.digest for each in sent if each.digest}
+        job = acknowledge(self._session, id, system, options, deadline, own_parts)
+        self._shares.pop(id, None)
         return job
 
     def jobs(self) -> list[Status]:

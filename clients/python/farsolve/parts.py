@@ -65,3 +65,8 @@ def share_of_rows(n: int, index: int, count: int, dtype: DTypeLike = "float64") 
     height = max(1, min(MAX_PART_BYTES // row_bytes, n // 32, 64))
     parts = -(-n // height)
     return range(min(n, parts * index // count * height), min(n, parts * (index + 1) // count * height))
+
+
+def rows_of_piece(header: bytes) -> range:
+    first_row, rows = struct.unpack_from("<2q", header, 32)
+    return range(first_row, first_row + rows)

@@ -8,6 +8,7 @@ from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import FIRST_COMPLETED, Future, wait
 from contextlib import contextmanager, suppress
+from dataclasses import dataclass
 from urllib.parse import urlencode
 
 from .config import Endpoint
@@ -16,7 +17,7 @@ from .deadline import Deadline
 from .errors import IdTaken, InvalidInput, JobCancelled, NoSpace, NoSuchJob, PartsLost, Unavailable
 from .failover import Failover, Json
 from .inputs import System
-from .parts import PIECE_HEADER_BYTES, Part, matrix_parts, rhs_parts
+from .parts import PIECE_HEADER_BYTES, Part, matrix_parts, rhs_parts, rows_of_piece
 from .progress import ProgressBar
 from .rows import Rows
 from .status import job_path
@@ -36,6 +37,24 @@ NUMBERS = "application/octet-stream"
 # Learning what is stored takes a call to every worker. Smaller shares ask only if they were begun before.
 MOST_SHARES_THAT_ASK = 32
 MOST_PARTS_DECLARED_AT_ONCE = 8192
+
+
+@dataclass(frozen=True)
+class Sent:
+    """A whole part of A with its digest, or a piece of one with its header."""
+
+    rows: range
+    part: int
+    digest: str = ""
+    header: bytes = b""
+
+
+def _declarations(n: int, dtype: str, sent: list[Sent]) -> Iterator[Json]:
+    for first in range(0, len(sent), MOST_PARTS_DECLARED_AT_ONCE):
+        some = sorted(sent, key=lambda each: each.rows.start)[first:first + MOST_PARTS_DECLARED_AT_ONCE]
+        yield {"n": n, "dtype": dtype, "parts": [each.part for each in some if each.digest],
+               "sha256": [each.digest for each in some if each.digest],
+               "piece_headers": [each.header.hex() for each in some if each.header]}
 
 
 class Uploader:
@@ -120,13 +139,14 @@ class Uploader:
         while stay:
             self._deadline.sleep(SENDERS_POLL_S)
             with suppress(Unavailable):
-                job = self._cluster.ask("POST", f"{self._path}/senders?parts=1", self._deadline, sender)
+                job = self._cluster.ask("POST", f"{self._path}/senders", self._deadline, sender)
                 if job["created_at_s"] != created_at_s:  # the id came free, and knows nothing of these rows
                     if job["state"] != "uploading":
                         raise self._taken_meanwhile()
                     return self.upload_share(share, rows, stay)
                 self._refuse_if_cancelled(job)
-                self._check_parts(job, self.own_parts())
+                if job["acknowledged"]:
+                    self._confirm()
                 stay = not job["acknowledged"]
                 if stay and job["parts_requested_at_s"] != requested_at_s:
                     self._send_share(share, rows, stay)
@@ -160,25 +180,35 @@ class Uploader:
         """The digests of the whole parts of A that it has read."""
         return {index: digest for (kind, index), digest in self._digests.items() if kind == "matrix"}
 
-    def own_pieces(self) -> set[bytes]:
-        """The headers of the pieces that it has read."""
-        return set(self._pieces.values())
+    def sent(self) -> list[Sent]:
+        """The whole parts and the pieces that it has read."""
+        height, n = self._plan["rows_per_part"], self._shape["n"]
+        whole = [Sent(range(index * height, min(n, (index + 1) * height)), index, digest=digest)
+                 for index, digest in self.own_parts().items()]
+        return whole + [Sent(rows_of_piece(header), index, header=header)
+                        for index, header in self._pieces.items()]
 
-    def stand_by(self, system: System, pieces: set[bytes]) -> None:
+    def stand_by(self, system: System, sent: list[Sent]) -> None:
         """Declares them again before their sender's commit: the upload may have expired, and be a rival's."""
-        self._ask_with_room("POST", f"{self._path}/declare", {
-            "n": len(system.b), "dtype": system.matrix_dtype.name,
-            "piece_headers": sorted(map(bytes.hex, pieces))})
+        for document in _declarations(len(system.b), system.matrix_dtype.name, sent):
+            self._ask_with_room("POST", f"{self._path}/declare", document)
 
     def _declare(self) -> None:
         """Until then, no commit takes this share."""
-        own, pieces = sorted(self.own_parts().items()), sorted(map(bytes.hex, self.own_pieces()))
-        for first in range(0, len(own) or 1, MOST_PARTS_DECLARED_AT_ONCE):
-            some = dict(own[first:first + MOST_PARTS_DECLARED_AT_ONCE])
-            document = {"n": self._shape["n"], "dtype": self._shape["dtype"], "parts": list(some),
-                        "sha256": list(some.values()), "piece_headers": [] if first else pieces}
+        for document in _declarations(self._shape["n"], self._shape["dtype"], self.sent()):
             with self._unless_closed():
                 self._ask_with_room("POST", f"{self._path}/declare", document)
+
+    def _confirm(self) -> None:
+        """A submission that names its own parts can take an id from under the senders of other rows."""
+        job = self._plan["job"]
+        for document in _declarations(self._shape["n"], self._shape["dtype"], self.sent()):
+            try:
+                document["created_at_s"] = job["created_at_s"]
+                self._cluster.ask("POST", f"{self._path}/declare", self._deadline, document)
+            except IdTaken as problem:
+                raise IdTaken(f"job {job['id']} was acknowledged with other rows than these, "
+                              "or they can no longer be compared") from problem
 
     def _await_acknowledgement(self, job: Json, show: Callable[[Json], None]) -> Json:
         """No outage is a reason to give up. An earlier release acknowledges at the commit."""

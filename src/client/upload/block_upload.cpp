@@ -236,14 +236,26 @@ void BlockUpload::flush(bool unfinished) {
 
 void BlockUpload::stand_by_pieces() {
   const std::lock_guard lock(taking_);
-  if (!may_disagree_) return;
+  if (offered_ == 0) return;
   const auto job = status(cluster_, id_);
   const bool has_expired = !job && job.error().code == Code::not_found;
   if (!has_expired && job->at("created_at_s") == uploader_.job().at("created_at_s")) return;
+  if (has_expired) open_again();
+  // The commit holds an open upload to its whole parts by itself.
+  if (!may_disagree_ && (has_expired || job->at("state") == "uploading" || has_whole_matrix())) return;
   send_everything();
   uploader_.forget_what_is_declared();
+  if (!has_expired && job->at("state") != "uploading")
+    std::ranges::copy(digests(), std::inserter(undeclared_, undeclared_.end()));
   declare();
   if (uploader_.closed()) throw Failure(takes_no_more(id_));
+}
+
+void BlockUpload::confirm() {
+  const std::lock_guard lock(taking_);
+  send_everything();
+  declare();
+  uploader_.confirm(cluster_, digests());
 }
 
 std::vector<bool> BlockUpload::stored_parts() {

@@ -200,18 +200,22 @@ Json row_ranges(const std::vector<Part>& parts) {
 }
 
 // Returns false if the id has come free and is an upload again, which knows nothing of this sender's rows.
-bool stay(Failover& cluster, const std::string& id, const Json& sender, const std::vector<Part>& sent,
+bool stay(Failover& cluster, const std::string& id, const Json& sender, const std::function<void()>& confirm,
           const std::function<void()>& send_again) {
   const std::string body = encode(sender);
   Instant rested_at;
   for (double requested_at_s = 0;; std::this_thread::sleep_for(kSendersPoll)) {
-    const auto job = cluster.call({"POST", job_path(id) + "/senders?parts=1", body});
+    const auto job = cluster.call({"POST", job_path(id) + "/senders", body});
     if (!job && job.error().code == Code::unavailable) continue;
     if (job->at("created_at_s") != sender.at("created_at_s")) {
       if (job->at("state") == "uploading") return false;
       throw Failure(taken_meanwhile(id));
     }
-    if (job->at("acknowledged") == true) return check_parts(id, job.value(), digests_of(sent)), true;
+    if (job->at("acknowledged") == true) {
+      const Status confirmed = capture(confirm);
+      if (!confirmed && confirmed.error().code == Code::unavailable) continue;
+      return confirmed.value(), true;
+    }
     if (job->at("state") == "cancelled") throw Failure(cancelled_early(id));
     const Instant began = std::chrono::steady_clock::now();
     if (job->at("parts_requested_at_s") == requested_at_s || began < rested_at) continue;
@@ -297,7 +301,9 @@ Result<UploadCounts> upload_rows(Failover& cluster, const RowUpload& upload, con
                         {"user", upload.user},
                         {"rereadable", bool(upload.stay)},
                         {"stays", bool(upload.stay)}};
-    uploader.open(shape, upload.first_pass);
+    Json first_shape = shape;
+    if (upload.by_homes) first_shape["by_homes"] = true;
+    uploader.open(first_shape, upload.first_pass);
     opened = true;
     std::vector<Part> parts = uploader.matrix_parts(*upload.rows, upload.first_row);
     std::erase_if(parts,
@@ -318,7 +324,8 @@ Result<UploadCounts> upload_rows(Failover& cluster, const RowUpload& upload, con
     if (upload.stay) {
       Failover& workers = upload.stay();
       const Json sender = {{"created_at_s", uploader.job().at("created_at_s")}, {"rows", row_ranges(all)}};
-      if (!stay(workers, upload.id, sender, parts, [&] { send_missing(workers, upload.id, shape, all); }))
+      const auto confirm = [&] { uploader.confirm(workers, digests_of(parts)); };
+      if (!stay(workers, upload.id, sender, confirm, [&] { send_missing(workers, upload.id, shape, all); }))
         return upload_rows(workers, upload, observer).value();
     }
     return UploadCounts{std::ssize(parts), uploader.sent()};

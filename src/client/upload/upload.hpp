@@ -74,6 +74,7 @@ struct RowUpload {
   // again what is lost, through the workers that this returns.
   std::function<Failover&()> stay = {};
   std::function<void()> first_pass = {};  // as in Submission
+  bool by_homes = false;  // `wanted` goes by the homes, and must not overlap with other senders' that do
 };
 
 struct UploadCounts {

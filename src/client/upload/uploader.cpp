@@ -192,19 +192,25 @@ void Uploader::send_pieces(const Buffer& all) {
   for (const PieceRecord& record : records) pieces_.add(record);
 }
 
-// Also if the job takes no more. The service then learns whether a commit may mean other numbers than the
-// job's.
-void Uploader::declare(const PartDigests& digests) {
-  auto whole = digests.begin();
-  std::string_view pieces = std::string_view(pieces_.piece_headers).substr(declared_size_);
-  while (whole != digests.end() || !pieces.empty()) {
-    Json document = {{"n", cut().n}, {"dtype", name_of(cut().dtype)}};
+std::vector<Json> Uploader::declarations(const PartDigests& digests, std::string_view pieces) const {
+  std::vector<Json> documents;
+  for (auto whole = digests.begin(); whole != digests.end() || !pieces.empty();) {
+    Json& document = documents.emplace_back(Json{{"n", cut().n}, {"dtype", name_of(cut().dtype)}});
     for (Index i = 0; i < kMostPartsDeclaredAtOnce && !pieces.empty(); ++i) {
       document["piece_headers"].push_back(to_hex(pieces.substr(0, PieceRecord::kHeaderSize)));
       pieces.remove_prefix(PieceRecord::kHeaderSize);
     }
     for (Index i = 0; i < kMostPartsDeclaredAtOnce && whole != digests.end(); ++i, ++whole)
       document["parts"].push_back(whole->first), document["sha256"].push_back(whole->second);
+  }
+  return documents;
+}
+
+// Also if the job takes no more. The service then learns whether a commit may mean other numbers than the
+// job's.
+void Uploader::declare(const PartDigests& digests) {
+  const std::string_view pieces = std::string_view(pieces_.piece_headers).substr(declared_size_);
+  for (const Json& document : declarations(digests, pieces)) {
     const auto reply = call_with_room({"POST", path_ + "/declare", encode(document)});
     if (!reply && reply.error().code == Code::conflict) {
       closed_ = true;
@@ -213,6 +219,20 @@ void Uploader::declare(const PartDigests& digests) {
     reply.value();
   }
   declared_size_ = pieces_.piece_headers.size();
+}
+
+void Uploader::confirm(Failover& cluster, const PartDigests& digests) const {
+  for (Json& document : declarations(digests, pieces_.piece_headers)) {
+    document["created_at_s"] = job().at("created_at_s");
+    const auto reply = cluster.call({"POST", path_ + "/declare", encode(document)});
+    if (!reply && reply.error().code == Code::conflict) {
+      throw Failure(
+          error(Code::conflict,
+                "job {} was acknowledged with other rows than these, or they can no longer be compared",
+                job().at("id").get<std::string>()));
+    }
+    reply.value();
+  }
 }
 
 Assembly Uploader::await_assembly() {

@@ -73,6 +73,9 @@ class Uploader {
   // It names these whole parts, and the pieces that have been sent since the last time. Nobody may be
   // sending.
   void declare(const PartDigests& digests);
+  // Fails with conflict unless the job, which has been committed, has these parts and all pieces that were
+  // declared.
+  void confirm(Failover& cluster, const PartDigests& digests) const;
   // The next time, it names all pieces that it has ever sent.
   void forget_what_is_declared() { declared_size_ = 0; }
 
@@ -82,6 +85,7 @@ class Uploader {
   Result<Json> commit(const Json& submission);
 
  private:
+  std::vector<Json> declarations(const PartDigests& digests, std::string_view pieces) const;
   void list_parts(const std::string& query, const Endpoint& preferred);
   bool needed(const Part& part) const { return !closed_ && !holds(part); }
   void read_and_send(Part& part, ScratchPool& pool);

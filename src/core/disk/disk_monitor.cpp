@@ -12,6 +12,7 @@ namespace {
 
 constexpr char kFolder[] = "health";
 constexpr char kFile[] = "health/page";
+constexpr std::string_view kControl = "control/";
 constexpr Seconds kTestEvery{10};
 constexpr Seconds kLeastBetweenTests{1};
 // So many failed tests within so long are a dead disk.
@@ -53,11 +54,42 @@ void wait_until_disk_works(Disk& disk) {
   }
 }
 
+void DiskMonitor::learn_control_files() {
+  const auto turn = replacing_.acquire();
+  const auto files = disk_.list("control");
+  if (!files) return;
+  for (const Entry& file : files.value()) {
+    const std::string path = std::string(kControl) + file.name;
+    if (file.name.find('.') != std::string::npos || file.size == 0 || control_files_.contains(path)) continue;
+    if (const auto bytes = disk_.read(path, 0, file.size)) control_files_[path] = bytes.value();
+  }
+}
+
+void DiskMonitor::restore_control_files() {
+  for (const auto& [path, latest] : control_files_) {
+    const auto is_intact = [&] {
+      const auto found = disk_.read(path, 0, latest.size());
+      return found && found->view() == latest.view();
+    };
+    if (is_intact()) continue;
+    const auto turn = replacing_.acquire();
+    if (is_intact()) continue;  // its owner was replacing it
+    const std::string draft = path + ".again";
+    if (disk_.write(draft, 0, {latest}, Reuse::soon) && disk_.rename(draft, path)) {
+      spdlog::warn("{} was lost or damaged, and has been written again", path);
+    } else {
+      std::ignore = disk_.remove(draft);
+    }
+  }
+}
+
 Error DiskMonitor::wait_until_dead() {
+  learn_control_files();
   for (std::deque<Instant> failures;; sleep_for(kLeastBetweenTests)) {
     erred_.wait_for(kTestEvery, [&] { return suspect_; });
     suspect_ = false;
     Status verdict = test_disk(disk_);
+    if (verdict) restore_control_files();
     if (const auto change = std::exchange(failed_change_, {})) verdict = *change;
     if (verdict || verdict.error().code == Code::unavailable) continue;
     suspect_ = true;
@@ -79,6 +111,7 @@ Result<T> DiskMonitor::noted(Call call, Result<T> outcome) {
 }
 
 Status DiskMonitor::write(const std::string& path, Bytes offset, std::vector<Buffer> pieces, Reuse reuse) {
+  if (path.starts_with(kControl) && offset == 0 && pieces.size() == 1) drafts_[path] = pieces.front();
   return noted(Call::change, disk_.write(path, offset, std::move(pieces), reuse));
 }
 
@@ -94,6 +127,11 @@ Status DiskMonitor::scan(const std::string& path, Bytes offset, Bytes size, Byte
 }
 
 Status DiskMonitor::rename(const std::string& from, const std::string& to) {
+  Semaphore::Permit turn;
+  if (const auto draft = drafts_.extract(from)) {
+    turn = replacing_.acquire();
+    control_files_[to] = draft.mapped();  // even if this call fails, which it may do after the renaming
+  }
   return noted(Call::change, disk_.rename(from, to));
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "core/disk/disk.hpp"
 #include "core/runtime/fiber.hpp"
 
@@ -11,7 +13,8 @@ Status try_disk(Disk& disk);
 // Returns once the disk passes that, and can sync too.
 void wait_until_disk_works(Disk& disk);
 
-// Passes calls on to a disk, and tells from their errors when it has died.
+// Passes calls on to a disk, and tells from their errors when it has died. It also puts back the small
+// files of control/ if they are lost or changed, since their owners read them only when the worker starts.
 class DiskMonitor final : public Disk {
  public:
   explicit DiskMonitor(Disk& disk) : disk_(disk) {}
@@ -36,11 +39,16 @@ class DiskMonitor final : public Disk {
 
   template <class T>
   Result<T> noted(Call call, Result<T> outcome);
+  void learn_control_files();
+  void restore_control_files();
 
   Disk& disk_;
   bool suspect_ = false;
   std::optional<Error> failed_change_;  // since the last test
   Signal erred_;
+  // Such a file is written whole, as a draft, and then renamed.
+  std::map<std::string, Buffer> drafts_, control_files_;
+  Semaphore replacing_{1};
 };
 
 }  // namespace farsolve

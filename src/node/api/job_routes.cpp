@@ -84,7 +84,7 @@ HttpReply Api::create(const HttpRequest& request) {
                .create(id, parse_shape(document), matrix_to_reuse(request, document.value("matrix_of", "")),
                        turn_for(request.caller, id, document.value("user", "")), document.value("label", ""),
                        {document.value("rereadable", false), document.value("stays", false),
-                        document.value("dense", false)})
+                        document.value("dense", false), document.value("by_homes", false)})
                .value();
   };
   // A call to the voters that began just before this worker gave them up would wait its full time again.
@@ -153,7 +153,11 @@ HttpReply Api::pieces(const HttpRequest& request) {
 HttpReply Api::declare(const HttpRequest& request) {
   const std::string id = managed_job(request);
   const Json document = read_document(request);
-  worker_.uploads().declare_parts(id, parse_shape(document).parts(), parse_declaration(document)).value();
+  std::optional<double> declared_under;
+  if (document.contains("created_at_s")) declared_under = document.at("created_at_s").get<double>();
+  worker_.uploads()
+      .declare_parts(id, parse_shape(document).parts(), parse_declaration(document), declared_under)
+      .value();
   return reply_with();
 }
 

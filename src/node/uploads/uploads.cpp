@@ -28,6 +28,13 @@ constexpr Index kMostSmallParts = 100;
 constexpr Bytes kDeclaredPartSize = 40;
 constexpr Seconds kAcknowledgementPoll{1}, kLongestAcknowledgementPoll{30};
 
+// Each piece costs the reading of its part. A run of rows has at most two.
+Declaration with_few_pieces(Declaration declaration) {
+  declaration.piece_headers.resize(
+      std::min<Bytes>(std::ssize(declaration.piece_headers), 2 * PieceRecord::kHeaderSize));
+  return declaration;
+}
+
 void refuse_if_spent(const pb::Job& job) {
   const bool in_use =
       job.state() == pb::UPLOADING || control::is_acknowledged(job) || control::awaits_acknowledgement(job);
@@ -186,8 +193,26 @@ Result<UploadPlan> Uploads::create(const std::string& id, const Shape& shape, co
     plan.job = reopen_if_input_is_missing(table_, store_, members_, plan.job);
     plan.endpoints = takers(members_);
     plan.homes = deal_homes(members_.workers());
+    if (sender.by_homes) hold_to_first_homes(plan);
     return plan;
   });
+}
+
+// Shares by other homes would overlap, and the sum of their entries of b would count some twice.
+void Uploads::hold_to_first_homes(const UploadPlan& plan) {
+  std::uint64_t homes = 0;
+  for (const Index home : plan.homes) homes = checksum(plan.endpoints[home].name + '/', homes) | 1;
+  if (plan.job.state() != pb::UPLOADING || plan.job.homes_checksum() == homes) return;
+  const auto note = [&](pb::Job& job) -> Status {
+    if (job.state() != pb::UPLOADING) return {};
+    if (job.homes_checksum() == 0) job.set_homes_checksum(homes);
+    if (job.homes_checksum() == homes) return {};
+    return error(Code::conflict,
+                 "workers have come or gone since the first share of job {} was chosen by home, so this one "
+                 "would not fit; upload all under another id, with --share I/N",
+                 job.id());
+  };
+  table_.update(plan.job.id(), note).value();
 }
 
 // Every upload that asks for room reads the list of all. A hint will do, since a few too many harm nothing.
@@ -339,8 +364,8 @@ store::Redundancy Uploads::put_part(const Part& part, const std::string& kind, c
   return redundancy;
 }
 
-Status Uploads::declare_parts(const std::string& id, const MatrixParts& parts,
-                              const Declaration& declaration) {
+Status Uploads::declare_parts(const std::string& id, const MatrixParts& parts, const Declaration& declaration,
+                              std::optional<double> declared_under) {
   return capture([&] {
     check_shape({parts.n, 1, parts.dtype}).value();
     for (const auto& [index, digest] : declaration.digests) check_index(index, parts.count());
@@ -349,12 +374,18 @@ Status Uploads::declare_parts(const std::string& id, const MatrixParts& parts,
     const auto checked_job = [&] {
       const pb::Job job = table_.get(id).value();
       refuse_if_spent(job);
-      if (job.state() != pb::UPLOADING && !has_numbers(job, parts, declaration, takes_parts(job)))
-        contest(job), throw Failure(taken(id));
+      if (job.state() == pb::UPLOADING) return job;
+      // The commit has then compared it already, unless it came at that very moment.
+      const bool was_heard =
+          declared_under == job.timing().created_at_s() && job.assembled() && !job.contested();
+      const bool agrees = was_heard
+                              ? has_numbers(job, parts, with_few_pieces(declaration), true)
+                              : has_numbers(job, parts, declaration, takes_parts(job) && !declared_under);
+      if (!agrees) contest(job), throw Failure(taken(id));
       return job;
     };
     const pb::Job job = checked_job();
-    if (!takes_parts(job)) return;
+    if (!takes_parts(job) || (declared_under && job.state() != pb::UPLOADING)) return;
     const Status stored = capture([&] { declare(store_, {id, parts, job.generation()}, declaration); });
     if (!stored && stored.error().code == Code::no_space) throw Failure(claims_.stall(job));
     stored.value();

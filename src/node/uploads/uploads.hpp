@@ -31,6 +31,7 @@ struct Sender {
   bool rereadable = false;  // it can read its rows again
   bool stays = false;       // until the acknowledgement, while somebody else commits
   bool dense = false;       // its commit will rule out the low-rank method
+  bool by_homes = false;    // it chooses its share, and its entries of b, by the plan's homes
 };
 
 struct Part {
@@ -75,8 +76,10 @@ class Uploads {
   // seen that part of A.
   Result<StoredParts> stored_parts(const std::string& id, std::optional<Index> if_begun = {},
                                    bool find_undeclared = false);
-  // A sender has finished.
-  Status declare_parts(const std::string& id, const MatrixParts& parts, const Declaration& declaration);
+  // A sender has finished. If it only asks whether a committed job has its numbers, `declared_under` is the
+  // time of creation of the upload that has taken this declaration before.
+  Status declare_parts(const std::string& id, const MatrixParts& parts, const Declaration& declaration,
+                       std::optional<double> declared_under = {});
 
   // `body` is piece records, end to end. Returns once two workers have each on disk.
   Status put_pieces(UploadKey upload, const Buffer& body, bool declares = true);
@@ -104,6 +107,7 @@ class Uploads {
                              const std::string& home_worker);
   bool has_numbers(const pb::Job& job, const MatrixParts& parts, const Declaration& declaration,
                    bool if_gone);
+  void hold_to_first_homes(const UploadPlan& plan);
   void contest(const pb::Job& job);
   void check_stored_parts(const pb::Job& job, Bytes part_size);
   void touch_now_and_then(const std::string& id);

@@ -59,7 +59,8 @@ std::string objection_of_store(Index stopping, const store::Protection& protecti
   if (stopping > 1 && protection.unacknowledged_jobs > 0)
     return "a job that is not acknowledged yet can spare only 1 worker";
   // One worker of a tiny cluster must be able to restart, although nothing covers for it.
-  if (stopping <= protection.tolerance || (stopping == 1 && protection.wanted_tolerance == 0)) return {};
+  const bool is_as_safe_as_can_be = protection.wanted_tolerance == 0 && protection.under_protected == 0;
+  if (stopping <= protection.tolerance || (stopping == 1 && is_as_safe_as_can_be)) return {};
   return fmt::format("some blocks can spare only {} workers", protection.tolerance);
 }
 

@@ -1,4 +1,5 @@
 // A disk that returns errors, under a process that lives on.
+#include "control/etcd/sealed_file.hpp"
 #include "core/probe.hpp"
 #include "tests/unit/node/cluster.hpp"
 
@@ -34,6 +35,26 @@ TEST_F(DeadDisk, TakesAnIdleWorkerOutUntilItWorksAgain) {
       drive("b1").set_errors({});
       ASSERT_TRUE(world::eventually([&] { return cluster.formed(); }, Seconds(20)));
     }
+  });
+}
+
+// They are all that tells rebuilt voters from a new cluster, and who its users are.
+TEST_F(DeadDisk, ThatIsOnlyEmptiedOrDamagedGetsItsControlFilesBack) {
+  cluster.run([&] {
+    solve("a1");
+    sleep_for(Seconds(30));
+    const auto are_intact = [&] {
+      return std::ranges::all_of(std::array{"lineage", "roster", "bookmark"}, [&](const std::string& name) {
+        return control::load_sealed(cluster.world.node("b1").disk(), "control/" + name).ok();
+      });
+    };
+    ASSERT_TRUE(are_intact());
+    drive("b1").flip_bit("control/lineage", 200);
+    ASSERT_FALSE(are_intact());
+    EXPECT_TRUE(world::eventually(are_intact, Seconds(15)));
+    drive("b1").wipe();
+    ASSERT_FALSE(are_intact());
+    EXPECT_TRUE(world::eventually(are_intact, Seconds(15)));
   });
 }
 

@@ -1,0 +1,13 @@
+# Shares by home overlapped, and b was added twice
+
+**Found by** a tester of the clients.
+
+**How it showed.** A worker was down while three machines ran `upload --example --share home --rhs-out`, and back for the fourth. Every command exited 0, and x was that of a b with 147 entries doubled.
+
+**Cause.** Stand-ins take a dead worker's parts, so the shares overlapped. That is harmless for A, but `commit` adds the files of b.
+
+**Fix.** The first such sender leaves a checksum of the homes in the job's record. One that is told other homes, after a crash, a drain or a join, is refused with exit 4 and writes no file.
+
+**Test.** `test_shares_by_home_are_refused_once_the_homes_have_moved`.
+
+**Cost.** One field in the record, and one write for such an upload. After a change of workers it must be begun again under another id.

@@ -1,0 +1,13 @@
+# A handle that had put its blocks got a rival's x
+
+**Found by** a tester of the clients.
+
+**How it showed.** Two processes put their rows, and a `submit` of another matrix took the id. The commit of one was refused, but `farsolve_result` gave the other the rival's x.
+
+**Cause.** Only a commit compared the job with what the handle had sent.
+
+**Fix.** `farsolve_result` asks [as a sender that stays does](0755-a-sender-was-not-told-of-other-numbers.md), unless the handle has itself committed.
+
+**Test.** `test_a_handle_gets_x_only_if_the_job_has_the_blocks_that_it_has_put`.
+
+**Cost.** A request for each 8,192 parts or pieces of the handle, for which a worker reads the manifest and up to two parts.
