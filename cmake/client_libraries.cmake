@@ -16,6 +16,7 @@ foreach(folder core net/tls client)
 endforeach()
 add_library(c_objects OBJECT ${c_sources})
 add_dependencies(c_objects farsolve_proto)
+target_compile_definitions(c_objects PRIVATE FARSOLVE_C_LIBRARY)  # see core/fork_guard.hpp
 target_include_directories(c_objects PRIVATE src .)
 target_include_directories(c_objects SYSTEM PRIVATE ${CMAKE_BINARY_DIR}/proto)
 set(c_needs ssl crypto isal fmt stdc++ m pthread)

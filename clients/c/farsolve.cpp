@@ -7,9 +7,11 @@
 #include <openssl/crypto.h>
 #include <pthread.h>
 
+#include <boost/beast/http/field.hpp>
 #include <cstring>
 
 #include "clients/c/open_job.hpp"
+#include "core/fork_guard.hpp"
 
 namespace farsolve::c_library {
 namespace {
@@ -30,10 +32,7 @@ void check(bool holds, const char* otherwise) {
 
 class Handles {
  public:
-  // A program may exit while blocks are being sent, and those threads use OpenSSL.
-  explicit Handles(farsolve_job first) : first_(first), next_(first) {
-    OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
-  }
+  explicit Handles(farsolve_job first) : first_(first), next_(first) {}
 
   farsolve_job next() const { return next_; }
 
@@ -75,12 +74,22 @@ class Handles {
 
 // Never destroyed: threads may outlive main(). A forked child has none of its parent's jobs' threads, and
 // would wait for them for ever.
+Handles* own_handles = nullptr;
+[[maybe_unused]] const int registered = pthread_atfork(nullptr, nullptr, [] {
+  if (own_handles) own_handles = new Handles(own_handles->next());
+});
+
 Handles& handles() {
-  static Handles* handles = [] {
-    pthread_atfork(nullptr, nullptr, [] { handles = new Handles(handles->next()); });
-    return new Handles(kFirstHandle);
+  const ForkGuard guard;
+  [[maybe_unused]] static const bool started = [] {
+    // A program may exit while blocks are being sent, and those threads use OpenSSL.
+    OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
+    // Beast would make its table of names on first use, under no guard.
+    boost::beast::http::to_string(boost::beast::http::field::host);
+    own_handles = new Handles(kFirstHandle);
+    return true;
   }();
-  return *handles;
+  return *own_handles;
 }
 
 template <class Body>

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "core/digest.hpp"
+#include "core/fork_guard.hpp"
 #include "core/validation.hpp"
 
 namespace farsolve::client {
@@ -27,6 +28,7 @@ std::string escape(std::string_view text) {
 std::string job_path(const std::string& id) { return "/v1/jobs/" + escape(id); }
 
 std::string generate_job_id() {
+  const ForkGuard guard;  // for the time zone's lock
   std::random_device random;
   return fmt::format("{:%Y%m%d-%H%M%S}-{:08x}", fmt::gmtime(std::time(nullptr)), random());
 }

@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "core/error.hpp"
+#include "core/fork_guard.hpp"
 
 namespace farsolve {
 namespace {
@@ -73,6 +74,7 @@ class Pool {
   }
 
   void give_back(Region region) {
+    const ForkGuard guard;
     std::vector<Region> evicted;
     {
       const std::lock_guard lock(mutex_);
@@ -153,6 +155,7 @@ Buffer Buffer::allocate(Bytes size) {
   require(size >= 0, "a buffer's size is not negative");
   if (size == 0) return {};
   if (size < kLarge) return {allocate_small(size), size};
+  const ForkGuard guard;
   const Region region = pool().take(round_up(size, kPageSize));
   return {{region.start, [region](std::byte*) { pool().give_back(region); }}, size};
 }

@@ -5,9 +5,20 @@
 
 #include <charconv>
 
+#include "core/fork_guard.hpp"
+
 namespace farsolve {
+namespace {
+
+void free_context(EVP_MD_CTX* context) {
+  const ForkGuard guard;
+  EVP_MD_CTX_free(context);
+}
+
+}  // namespace
 
 Digest sha256(std::string_view bytes) {
+  const ForkGuard guard;
   Digest digest(32, '\0');
   auto* out = reinterpret_cast<unsigned char*>(digest.data());
   require(EVP_Digest(bytes.data(), bytes.size(), out, nullptr, EVP_sha256(), nullptr) == 1,
@@ -15,15 +26,18 @@ Digest sha256(std::string_view bytes) {
   return digest;
 }
 
-RunningDigest::RunningDigest() : context_(EVP_MD_CTX_new(), EVP_MD_CTX_free) {
+RunningDigest::RunningDigest() : context_(EVP_MD_CTX_new(), free_context) {
+  const ForkGuard guard;
   require(EVP_DigestInit_ex(context_.get(), EVP_sha256(), nullptr) == 1, "OpenSSL provides SHA-256");
 }
 
 void RunningDigest::add(std::string_view bytes) {
+  const ForkGuard guard;
   EVP_DigestUpdate(context_.get(), bytes.data(), bytes.size());
 }
 
 Digest RunningDigest::finish() {
+  const ForkGuard guard;
   Digest digest(32, '\0');
   EVP_DigestFinal_ex(context_.get(), reinterpret_cast<unsigned char*>(digest.data()), nullptr);
   return digest;

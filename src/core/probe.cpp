@@ -2,6 +2,8 @@
 
 #include <mutex>
 
+#include "core/fork_guard.hpp"
+
 namespace farsolve {
 namespace {
 
@@ -18,11 +20,13 @@ Counters& counters() {
 }  // namespace
 
 void probe(std::string_view name) {
+  const ForkGuard guard;
   const std::lock_guard lock(counters().mutex);
   ++counters().counts[std::string(name)];
 }
 
 std::map<std::string, std::int64_t> probe_counts() {
+  const ForkGuard guard;
   const std::lock_guard lock(counters().mutex);
   return counters().counts;
 }

@@ -451,6 +451,78 @@ assert os.wait()[1] == 0 and np.allclose(job.solve(a.sum(axis=1)), 1)""", new_id
     assert outcome.returncode == 0 and "before a fork" in outcome.stdout
 
 
+SLOW_LOCKS = """
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <pthread.h>
+#include <unistd.h>
+
+static pid_t parent;
+static __thread int taken;  // only the first are slow, or the workers would give up on a handshake
+__attribute__((constructor)) static void start(void) { parent = getpid(); }
+
+int pthread_rwlock_wrlock(pthread_rwlock_t* lock) {
+  int (*real)(pthread_rwlock_t*) = dlsym(RTLD_NEXT, "pthread_rwlock_wrlock");
+  const int outcome = real(lock);
+  if (getpid() == parent && gettid() != parent && ++taken < 100) usleep(500);
+  return outcome;
+}"""
+
+
+def test_children_that_are_forked_while_parts_are_being_sent_find_nothing_locked(
+        scratch: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    """The parent's threads are made to linger in OpenSSL's locks, so that most forks come at a bad time."""
+    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", scratch / "slow.so"], input=SLOW_LOCKS,
+                   text=True, check=True)
+    monkeypatch.setenv("LD_PRELOAD", str(scratch / "slow.so"))
+    assert run_caller("""
+import signal
+a = np.eye(200) + 1
+
+def fork_to_send(job_id, first_row):
+    if child := os.fork():
+        return child
+    try:
+        signal.alarm(120)
+        own = c.Job(job_id, 200, c.REAL)
+        own.put(first_row, 0, a[first_row:first_row + 10])
+        own.close()
+        os._exit(0)
+    finally:
+        os._exit(1)
+
+for _ in range(4):
+    job, children = c.Job(None, 200, c.REAL), []
+    for row in range(0, 100, 10):
+        job.put(row, 0, a[row:row + 10])
+        children.append(fork_to_send(job.get("id"), 100 + row))
+    endings = [os.waitpid(child, 0)[1] for child in children]
+    assert not any(endings), endings
+    assert np.allclose(job.solve(a.sum(axis=1)), 1)""").returncode == 0
+
+
+def test_nor_does_one_that_is_forked_during_a_handshake_of_the_python_package() -> None:
+    assert run_caller("""
+import farsolve, signal, ssl, threading, time
+in_openssl, begun, step = threading.Lock(), threading.Event(), ssl.SSLSocket.do_handshake
+
+def slow_step(secured):
+    with in_openssl:
+        begun.set()
+        time.sleep(0.2)
+        step(secured)
+
+ssl.SSLSocket.do_handshake = slow_step
+client = farsolve.Client(via="worker1")
+threading.Thread(target=client.jobs).start()
+assert begun.wait(120)
+if os.fork() == 0:
+    signal.alarm(120)
+    client.jobs()
+    os._exit(0)
+assert os.wait()[1] == 0""").returncode == 0
+
+
 def test_the_library_holds_at_most_256_mb_for_many_threads_and_two_jobs(
         new_cluster: NewCluster, monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setenv("FARSOLVE_CONFIG", str(new_cluster(workers=2).config))

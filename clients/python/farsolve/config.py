@@ -6,6 +6,7 @@ import tomllib
 from dataclasses import dataclass, field
 
 from .errors import InvalidInput
+from .threads import no_fork
 
 PathLike = str | os.PathLike[str]
 
@@ -33,7 +34,8 @@ def read_config(file: PathLike | None, via: str | None) -> Config:
     try:
         with open(file, "rb") as text:
             document = tomllib.load(text)
-        tls = ssl.create_default_context(cadata=document["ca"]) if document.get("ca") else None
+        with no_fork:
+            tls = ssl.create_default_context(cadata=document["ca"]) if document.get("ca") else None
     except (OSError, ValueError) as problem:
         raise InvalidInput(f"cannot read {file}: {problem}") from None
 

@@ -2,7 +2,9 @@
 
 import http.client
 import io
+import selectors
 import socket
+import ssl
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
@@ -10,6 +12,7 @@ from typing import Any, TypeVar
 
 from .config import Config
 from .deadline import Deadline
+from .threads import no_fork
 
 T = TypeVar("T")
 
@@ -104,6 +107,20 @@ def _read(response: http.client.HTTPResponse) -> Reply:
     return Reply(response.status, body)
 
 
+def _shake_hands(secured: ssl.SSLSocket, silence_s: float) -> None:
+    """A fork may come only between the steps. A health check can still be here when its call has returned."""
+    while True:
+        try:
+            with no_fork:
+                return secured.do_handshake()
+        except (ssl.SSLWantReadError, ssl.SSLWantWriteError) as need:
+            event = selectors.EVENT_READ if isinstance(need, ssl.SSLWantReadError) else selectors.EVENT_WRITE
+        with selectors.DefaultSelector() as selector:
+            selector.register(secured, event)
+            if not selector.select(silence_s):
+                raise TimeoutError
+
+
 class Connection:
     def __init__(self, address: str, config: Config) -> None:
         self.address = address
@@ -147,7 +164,9 @@ class Connection:
         self._socket = policy.await_(socket.create_connection, (where.host, where.port), policy.silence_s)
         self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         if self._config.tls:
-            self._socket = secured = self._config.tls.wrap_socket(
-                self._socket, server_hostname=where.host, do_handshake_on_connect=False)
-            policy.await_(secured.do_handshake)
+            self._socket.setblocking(False)
+            with no_fork:
+                self._socket = secured = self._config.tls.wrap_socket(
+                    self._socket, server_hostname=where.host, do_handshake_on_connect=False)
+            policy.await_(_shake_hands, secured, policy.silence_s)
         return self._socket

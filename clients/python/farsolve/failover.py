@@ -9,7 +9,6 @@ import json
 import math
 import os
 import random
-import threading
 import weakref
 from collections import deque
 from concurrent.futures import FIRST_COMPLETED, Future, wait
@@ -21,7 +20,7 @@ from .config import Config, Endpoint
 from .connection import Broken, Connection, WaitPolicy, Reply, Request
 from .deadline import Deadline
 from .errors import BY_HTTP_STATUS, Error, Unavailable
-from .threads import in_thread
+from .threads import in_thread, no_fork
 
 Json = dict[str, Any]
 
@@ -92,7 +91,7 @@ class Failover:
         self._pinned = pinned
         self._under_way = False  # some call has succeeded
         self._last_trouble = ""  # of a health check
-        self._lock = threading.Lock()
+        self._lock = no_fork
         self._workers = {endpoint.name: _Worker(endpoint) for endpoint in config.endpoints}
         self._idle: deque[Connection] = deque()
         self._process = os.getpid()

@@ -6,6 +6,7 @@
 #include <boost/beast/http.hpp>
 #include <optional>
 
+#include "core/fork_guard.hpp"
 #include "net/tls/stream.hpp"
 
 namespace farsolve::client {
@@ -51,8 +52,10 @@ class Connection::State {
   void connect() {
     const auto colon = address_.rfind(':');
     ErrorCode problem;
-    const auto found =
-        tcp::resolver(io_).resolve(address_.substr(0, colon), address_.substr(colon + 1), problem);
+    const auto found = [&] {
+      const LookupGuard guard;
+      return tcp::resolver(io_).resolve(address_.substr(0, colon), address_.substr(colon + 1), problem);
+    }();
     if (problem) throw Broken{problem.message()};
     await([&](auto done) { asio::async_connect(socket_.lowest_layer(), found, done); });
     socket_.lowest_layer().set_option(tcp::no_delay(true), problem);

@@ -1,5 +1,11 @@
 #include "client/upload/draft_memory.hpp"
 
+#include <unistd.h>
+
+#include <utility>
+
+#include "core/fork_guard.hpp"
+
 namespace farsolve::client {
 namespace {
 
@@ -9,9 +15,13 @@ constexpr Bytes kOverhead = 32;
 }  // namespace
 
 std::shared_ptr<DraftMemory> DraftMemory::shared() {
+  const ForkGuard guard;
   static std::mutex mutex;
   static auto* const latest = new std::weak_ptr<DraftMemory>;  // never destroyed: threads may outlive main()
+  static pid_t process = 0;
   const std::lock_guard lock(mutex);
+  // After a fork, it is full of the parent's drafts and may be locked.
+  if (std::exchange(process, getpid()) != getpid()) latest->reset();
   std::shared_ptr<DraftMemory> memory = latest->lock();
   if (!memory) *latest = memory = std::make_shared<DraftMemory>();
   return memory;

@@ -1,5 +1,11 @@
 #include "client/upload/send_queue.hpp"
 
+#include <unistd.h>
+
+#include <utility>
+
+#include "core/fork_guard.hpp"
+
 namespace farsolve::client {
 namespace {
 
@@ -13,7 +19,20 @@ Status run_safely(const std::function<void()>& send) {
   }
 }
 
+// What a forked child's parent was sending takes none of the child's room.
+std::atomic<Bytes>& held_by_this_process() {
+  static std::mutex mutex;
+  static pid_t process = 0;
+  static std::atomic<Bytes> held = 0;
+  const ForkGuard guard;
+  const std::lock_guard lock(mutex);
+  if (std::exchange(process, getpid()) != getpid()) held = 0;
+  return held;
+}
+
 }  // namespace
+
+SendQueue::SendQueue(Bytes memory) : memory_(memory), held_by_all_(held_by_this_process()) {}
 
 SendQueue::~SendQueue() {
   {

@@ -20,7 +20,7 @@ namespace farsolve::client {
 // call has thrown that Failure, and begins again with the next call.
 class SendQueue {
  public:
-  explicit SendQueue(Bytes memory) : memory_(memory) {}
+  explicit SendQueue(Bytes memory);
   // Drops the sends that have not begun, and waits for the others.
   ~SendQueue();
 
@@ -43,7 +43,7 @@ class SendQueue {
   std::condition_variable work_came_, work_ended_;
   std::deque<Send> waiting_;
   Bytes held_ = 0;
-  static inline std::atomic<Bytes> held_by_all_ = 0;
+  std::atomic<Bytes>& held_by_all_;
   Index unfinished_ = 0;
   Index round_ = 0;  // how often sending has begun again
   State state_ = State::sending;

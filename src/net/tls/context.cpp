@@ -1,5 +1,6 @@
 #include "net/tls/context.hpp"
 
+#include "core/fork_guard.hpp"
 #include "net/tls/openssl.hpp"
 #include "net/tls/vector_gcm.hpp"
 
@@ -24,12 +25,17 @@ int agree_to_http2(SSL*, const unsigned char** chosen, unsigned char* size, cons
   return outcome == OPENSSL_NPN_NEGOTIATED ? SSL_TLSEXT_ERR_OK : SSL_TLSEXT_ERR_NOACK;
 }
 
+void free_context(SSL_CTX* handle) {
+  const ForkGuard guard;
+  SSL_CTX_free(handle);
+}
+
 }  // namespace
 
 Context Context::trusting(const std::string& ca, OSSL_LIB_CTX* library) {
   Context context;
   if (ca.empty()) return context;
-  context.handle_.reset(SSL_CTX_new_ex(library, kPreferVectorGcm, TLS_method()), SSL_CTX_free);
+  context.handle_.reset(SSL_CTX_new_ex(library, kPreferVectorGcm, TLS_method()), free_context);
   SSL_CTX* const handle = context.handle();
   check(handle && SSL_CTX_set_min_proto_version(handle, TLS1_3_VERSION) &&
             SSL_CTX_set_ciphersuites(handle, "TLS_AES_128_GCM_SHA256") &&
@@ -57,7 +63,10 @@ Context Context::mutual(const Credentials& own, OSSL_LIB_CTX* library) {
   return context;
 }
 
-Context Context::for_client(const std::string& ca) { return trusting(ca, library_with_vector_gcm()); }
+Context Context::for_client(const std::string& ca) {
+  const ForkGuard guard;
+  return trusting(ca, library_with_vector_gcm());
+}
 
 Context Context::between_nodes(const Credentials& own) { return mutual(own, library_with_vector_gcm()); }
 

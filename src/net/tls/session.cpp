@@ -7,6 +7,7 @@
 // Asio 1.74 uses <utility> without including it.
 #include <boost/asio/error.hpp>
 
+#include "core/fork_guard.hpp"
 #include "net/tls/openssl.hpp"
 
 namespace farsolve::net::tls {
@@ -23,6 +24,7 @@ constexpr Bytes kBytesPerKey = 64 * kGiB;
 struct Objections final : boost::system::error_category {
   const char* name() const noexcept override { return "tls"; }
   std::string message(int value) const override {
+    const ForkGuard guard;
     if (value < 0)
       return fmt::format("its certificate is refused ({})", X509_verify_cert_error_string(-value));
     const char* reason = ERR_reason_error_string(ERR_PACK(ERR_LIB_SSL, 0, value));
@@ -52,7 +54,8 @@ bool is_damage(const ErrorCode& problem) {
 }
 
 Session::Session(const Context& context, int socket, const std::string& dialled_host)
-    : ssl_(SSL_new(context.handle())), socket_(socket) {
+    : ssl_((ForkGuard(), SSL_new(context.handle()))), socket_(socket) {
+  const ForkGuard guard;
   BIO* const bio = BIO_new(plumbing());
   require(ssl_ && bio, "there is memory for a connection");
   BIO_set_data(bio, this);
@@ -68,9 +71,13 @@ Session::Session(const Context& context, int socket, const std::string& dialled_
     problem_ = {-X509_V_ERR_HOSTNAME_MISMATCH, kObjections};
 }
 
-Session::~Session() { SSL_free(ssl_); }
+Session::~Session() {
+  const ForkGuard guard;
+  SSL_free(ssl_);
+}
 
 Session::Step Session::shake_hands() {
+  const ForkGuard guard;
   while (!established_ && !problem_) {
     starved_ = false;
     established_ = SSL_do_handshake(ssl_) == 1;
@@ -92,6 +99,7 @@ Session::Step Session::shake_hands() {
 }
 
 Session::Step Session::read_some(std::span<char> into) {
+  const ForkGuard guard;
   std::size_t total = 0;
   bool has_received = false;
   while (total < into.size() && !problem_) {
@@ -112,6 +120,7 @@ Session::Step Session::read_some(std::span<char> into) {
 }
 
 Session::Step Session::write_some(std::span<const std::string_view> pieces) {
+  const ForkGuard guard;
   if (sealed_ == 0 && !problem_) {
     if (sealed_under_key_ > kBytesPerKey && SSL_version(ssl_) == TLS1_3_VERSION &&
         SSL_key_update(ssl_, SSL_KEY_UPDATE_NOT_REQUESTED)) {

@@ -1,0 +1,70 @@
+#include "core/fork_guard.hpp"
+
+#include <openssl/crypto.h>
+#include <pthread.h>
+
+#include <atomic>
+#include <chrono>
+#include <thread>
+
+namespace farsolve {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A lookup that takes longer is waiting for a name server, and holds no lock meanwhile.
+constexpr auto kLongestLocalLookup = 50ms;
+
+// Guards share it, and a fork has it alone. The fork goes first, or busy senders would keep it waiting.
+constexpr pthread_rwlock_t kOpenGate = PTHREAD_RWLOCK_WRITER_NONRECURSIVE_INITIALIZER_NP;
+pthread_rwlock_t gate = kOpenGate;
+thread_local int depth = 0;  // of this thread's guards. Only a signal's handler can fork under one.
+std::atomic<int> lookups = 0;
+
+void before_fork() {
+  if (depth++ > 0) return;
+  pthread_rwlock_wrlock(&gate);
+  const auto deadline = std::chrono::steady_clock::now() + kLongestLocalLookup;
+  while (lookups > 0 && std::chrono::steady_clock::now() < deadline) std::this_thread::sleep_for(100us);
+}
+
+void in_parent() {
+  if (--depth == 0) pthread_rwlock_unlock(&gate);
+}
+
+void in_child() {
+  if (--depth > 0) return;
+  gate = kOpenGate;  // the threads that were waiting at it are gone
+  lookups = 0;
+}
+
+[[maybe_unused]] const int registered = pthread_atfork(before_fork, in_parent, in_child);
+
+// Left to itself, OpenSSL would forget an ending thread later, under its locks and under no guard.
+struct OpenSslThread {
+  ~OpenSslThread() {
+    const ForkGuard guard;
+    OPENSSL_thread_stop();
+  }
+};
+
+}  // namespace
+
+ForkGuard::ForkGuard() {
+  thread_local const OpenSslThread until_the_thread_ends;
+  if (depth++ == 0) pthread_rwlock_rdlock(&gate);
+}
+
+ForkGuard::~ForkGuard() {
+  if (depth == 1) pthread_rwlock_unlock(&gate);
+  --depth;
+}
+
+LookupGuard::LookupGuard() {
+  const ForkGuard guard;
+  ++lookups;
+}
+
+LookupGuard::~LookupGuard() { --lookups; }
+
+}  // namespace farsolve
