@@ -1,5 +1,6 @@
 """One machine of a cluster: its nodes, and the command line."""
 
+import atexit
 import json
 import os
 import shutil
@@ -19,6 +20,31 @@ TRIES = 20
 UNAVAILABLE = 3
 TIMEOUT_S = 10
 
+_commands: set[subprocess.Popen[str]] = set()
+_ending = threading.Event()
+
+
+@atexit.register
+def _end_commands() -> None:
+    """A sender that stays would wait for a stopped cluster for ever."""
+    _ending.set()
+    for process in _commands.copy():
+        process.kill()
+
+
+def _run(command: list[str], environment: dict[str, str]) -> subprocess.CompletedProcess[str]:
+    with subprocess.Popen(command, env=environment, stdout=subprocess.PIPE, stderr=subprocess.PIPE,
+                          text=True) as process:
+        _commands.add(process)
+        try:
+            stdout, stderr = process.communicate()
+        finally:
+            process.kill()
+            _commands.remove(process)
+    if _ending.is_set():
+        raise SystemExit  # this thread must not write while the interpreter shuts down
+    return subprocess.CompletedProcess(command, process.returncode, stdout, stderr)
+
 
 class Machine:
     def __init__(self, program: Path, folder: Path, host: str) -> None:
@@ -28,8 +54,7 @@ class Machine:
         """Repeats a command whose exit code says that this is safe, as a user would."""
         environment = os.environ | {"FARSOLVE_CONFIG": str(self.folder / "client.toml")}
         for _ in range(TRIES):
-            done = subprocess.run([self.program, "--json", *map(str, words)], env=environment,
-                                  capture_output=True, text=True)
+            done = _run([str(self.program), "--json", *map(str, words)], environment)
             if done.returncode == 0:
                 return json.loads(done.stdout)
             print(f"{words}: exit {done.returncode}: {done.stderr.strip()}", file=sys.stderr, flush=True)

@@ -10,13 +10,21 @@ from pathlib import Path
 import pytest
 from common import ROOT
 
-from farsolve_lab import Running
+from farsolve_lab import Running, wait_until
 from farsolve_lab.command import program
 
 BENCH = ROOT / "bench/machines"
 HOSTS = [f"127.251.{os.getpid() % 256}.{site}" for site in (1, 2, 3, 4)]
 
 OnEveryMachine = Callable[..., str]
+
+
+def has_senders(folder: Path) -> bool:
+    for file in Path("/proc").glob("[0-9]*/cmdline"):
+        with suppress(OSError):
+            if b"\0--stay\0--rhs-out\0" + bytes(folder) in file.read_bytes():
+                return True
+    return False
 
 
 @pytest.fixture
@@ -34,6 +42,7 @@ def on_every_machine(scratch: Path) -> Iterator[OnEveryMachine]:
     for file in scratch.glob("*/*.pid"):
         with suppress(ProcessLookupError):
             os.killpg(int(file.read_text()), signal.SIGKILL)
+    wait_until(lambda: not has_senders(scratch), "the senders to end")
 
 
 def test_machines_that_each_upload_their_rows_check_all_rows_of_the_answer(
