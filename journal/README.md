@@ -327,3 +327,14 @@ Up to 0663, an entry's last two digits are the bug's number. The later entries a
 - 0737 [The simulation stopped repeating itself](0737-the-simulation-stopped-repeating-itself.md)
 - 0740 [One disk counted as two](0740-one-disk-counted-as-two.md)
 - 0750 [A job that was too large was read through before it was refused](0750-a-job-too-large-was-read-first.md)
+- 0751 [A fork while parts were being sent](0751-a-fork-while-parts-were-being-sent.md)
+- 0752 [A block needed repair that nobody could take](0752-repair-with-nobody-to-take-it.md)
+- 0753 [Three tests that missed their moment](0753-three-tests-that-missed-their-moment.md)
+- 0754 [Shares by home overlapped, and b was added twice](0754-shares-by-home-overlapped.md)
+- 0755 [A sender that stayed was not told of other numbers](0755-a-sender-was-not-told-of-other-numbers.md)
+- 0756 [Octave declared the rows of a call that broke off](0756-octave-declared-what-it-broke-off.md)
+- 0757 [A commit that comes before all its senders](0757-a-commit-before-its-senders.md)
+- 0758 [A handle that had put its blocks got a rival's x](0758-a-handle-got-a-rivals-x.md)
+- 0759 [A caller could not begin again after its upload had expired](0759-beginning-again-after-an-expiry.md)
+- 0760 [An emptied disk did not get its control files back](0760-control-files-were-not-written-again.md)
+- 0761 [With two workers, `may-stop` let the only copy go](0761-may-stop-with-two-workers.md)
