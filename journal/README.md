@@ -338,3 +338,5 @@ Up to 0663, an entry's last two digits are the bug's number. The later entries a
 - 0759 [A caller could not begin again after its upload had expired](0759-beginning-again-after-an-expiry.md)
 - 0760 [An emptied disk did not get its control files back](0760-control-files-were-not-written-again.md)
 - 0761 [With two workers, `may-stop` let the only copy go](0761-may-stop-with-two-workers.md)
+- 0762 [Python could not repeat a commit once the matrix had left the cache](0762-a-repeated-commit-from-python.md)
+- 0763 [Zero bytes in a Matrix Market file were read as spaces](0763-zero-bytes-in-matrix-market.md)

@@ -280,6 +280,21 @@ def test_a_caller_holds_its_commit_to_its_own_pieces_though_their_upload_has_exp
         client.commit("python", b)
 
 
+def test_a_sender_of_pieces_can_repeat_the_commit_after_the_cache_has_dropped_the_matrix(
+        new_cluster: NewCluster) -> None:
+    cluster = new_cluster(workers=4, settings={"cache_retention_s": 1})
+    (a, b), client = random_system(), farsolve.Client(cluster.config)
+    for rows in (slice(0, 105), slice(105, N)):
+        client.upload(a[rows], id="job", n=N, rows=rows)
+    farsolve.Client(cluster.config).commit("job", b).result()
+
+    def is_dropped() -> bool:
+        return "matrix_parts" not in cluster.request("GET", "/v1/jobs/job/acknowledgement?parts=1").json
+
+    wait_until(is_dropped, "the cache to drop the matrix", 180, 1)
+    assert_solves(client.commit("job", b).result(), a, b)
+
+
 def test_a_caller_can_begin_again_after_its_upload_has_expired(
         new_cluster: NewCluster, monkeypatch: pytest.MonkeyPatch) -> None:
     cluster = new_cluster(workers=4, settings={"upload_expiry_s": 10})

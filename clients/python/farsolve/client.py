@@ -111,7 +111,8 @@ class Client:
         status = Job(self._session, id).status()
         system, sent = on_stored_matrix(status, b), _latest(self._shares.get(id, []))
         # The commit holds an open upload to the whole parts by itself.
-        if again := [each for each in sent if each.header or status.state != "uploading"]:
+        forgotten = [each for each in sent if each.created_at_s != status.document["created_at_s"]]
+        if again := [each for each in forgotten if each.header or status.state != "uploading"]:
             with concerning(id, "It is safe to repeat the call."), ProgressBar(False) as bar:
                 Uploader(self._cluster, id, deadline, bar).stand_by(system, again)
         own_parts = {each.part: each.digest for each in sent if each.digest}

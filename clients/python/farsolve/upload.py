@@ -45,6 +45,7 @@ class Sent:
 
     rows: range
     part: int
+    created_at_s: float  # of the upload that it went to
     digest: str = ""
     header: bytes = b""
 
@@ -183,9 +184,10 @@ class Uploader:
     def sent(self) -> list[Sent]:
         """The whole parts and the pieces that it has read."""
         height, n = self._plan["rows_per_part"], self._shape["n"]
-        whole = [Sent(range(index * height, min(n, (index + 1) * height)), index, digest=digest)
+        created_at_s = self._plan["job"]["created_at_s"]
+        whole = [Sent(range(index * height, min(n, (index + 1) * height)), index, created_at_s, digest=digest)
                  for index, digest in self.own_parts().items()]
-        return whole + [Sent(rows_of_piece(header), index, header=header)
+        return whole + [Sent(rows_of_piece(header), index, created_at_s, header=header)
                         for index, header in self._pieces.items()]
 
     def stand_by(self, system: System, sent: list[Sent]) -> None:

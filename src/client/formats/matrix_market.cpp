@@ -1,6 +1,7 @@
 #include "client/formats/matrix_market.hpp"
 
 #include <algorithm>
+#include <cctype>
 #include <charconv>
 #include <vector>
 
@@ -24,7 +25,7 @@ class Words {
     for (bool in_comment = false; at_ < text_.size() || refill(); ++at_) {
       const char c = text_[at_];
       if (c == '%' && word_.empty()) in_comment = true;
-      if (!in_comment && static_cast<unsigned char>(c) > ' ') {
+      if (!in_comment && !std::isspace(static_cast<unsigned char>(c))) {
         if (word_.size() == kLongestWord) reject("is too long");
         word_ += c;
       } else if (!word_.empty()) {

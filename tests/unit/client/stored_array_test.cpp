@@ -84,6 +84,12 @@ TEST(MatrixMarket, TheShortestFileOfItsSizeIsNotTakenForTruncated) {
   EXPECT_TRUE(open_text(text));
 }
 
+TEST(MatrixMarket, AFileWhoseTailACrashHasZeroedIsRefused) {
+  const std::string start = "%%MatrixMarket matrix array real general\n1 1\n1.5";
+  EXPECT_TRUE(open_text(start + "e-9\n"));
+  EXPECT_FALSE(open_text(start + std::string(4, '\0')));
+}
+
 TEST(MatrixMarket, MistakesAreNamedWithTheirLine) {
   const auto message = [](const std::string& rest) {
     return open_text("%%MatrixMarket matrix array real general\r\n% 9 9\n" + rest).error().message;
