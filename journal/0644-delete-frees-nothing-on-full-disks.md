@@ -1,7 +1,16 @@
-# `delete` frees nothing on full disks (open)
+# `delete` freed nothing on full disks
 
-**How it shows.** Once the disks are full to the last byte, `farsolve delete`, the runbook's remedy, fails and frees nothing. Then `farsolve list` fails too.
+**Found by** the review of 0cc5034. Once the disks were full to the last byte, `farsolve delete`, the runbook's remedy, failed and freed nothing. Then `farsolve list` failed too.
 
-**Cause.** A result is dropped only after its tombstone is on record in the store, and that needs room on the same disks.
+**Cause.** A result is dropped only after its tombstone is on record in the store. That needs a page on the same disks, and so does each worker's bookmark of the voters' decision.
 
-**Test.** `TightCluster.DeletingAResultFreesDisksThatAreWhollyFull` is expected to fail.
+**Fix.** Neither needs new room any more. A worker keeps 4 to 16 files of one page, and on a full disk one of them is renamed to become the tombstone's segment.
+The bookmark keeps its draft, and on a nearly full disk the two files swap their names. So no page is freed in between for another program to take.
+Dropping the result first was rejected: after the loss of the voters, the job would come back as solved, without its x.
+
+**Tests.** `TightCluster.DeletingAResultFreesDisksThatAreWhollyFull` and `JobsAreDeletedAndListedWhileAnotherProgramTakesEveryFreeByte`.
+
+**The case again.** `store_delete_frees_nothing_on_full_disks` holds.
+
+**Cost.** 68 KiB of each disk, one more unsynced write for each bookmark, and a field in `StoreWrite`. Spare pages are replaced only when there is room, so 16 deletions in a row
+must free some. A file system that copies on write may refuse even to write over a page.

@@ -126,7 +126,7 @@ Status Store::for_whole_cluster(const std::function<void()>& body) {
 }
 
 Result<Receipt> Store::put(const BlockId& id, Buffer bytes, const std::string& home_site,
-                           const std::string& home_worker, Redundancy redundancy) {
+                           const std::string& home_worker, Redundancy redundancy, Precedence precedence) {
   if (id.bucket.empty() || id.bucket.size() > kLongestBucketName || id.digest.size() != kDigestSize) {
     return error(Code::invalid, "a block needs a bucket's name and a SHA-256 digest");
   }
@@ -136,7 +136,8 @@ Result<Receipt> Store::put(const BlockId& id, Buffer bytes, const std::string& h
                                                     .bytes = std::move(bytes),
                                                     .home_site = home,
                                                     .home_worker = home_worker,
-                                                    .purpose = purpose_of(redundancy)});
+                                                    .purpose = purpose_of(redundancy),
+                                                    .precedence = precedence});
   if (!outcome) return outcome.error();
   return outcome->receipt;
 }
@@ -224,7 +225,8 @@ Result<std::vector<Holding>> Store::protect(const std::string& bucket, const std
 
 void Store::erase(const BlockId& id) { parts_->eraser.erase(id); }
 
-Result<pb::Blob> Store::put_blob(const std::string& bucket, Buffer bytes, Bytes* wan_bytes) {
+Result<pb::Blob> Store::put_blob(const std::string& bucket, Buffer bytes, Bytes* wan_bytes,
+                                 Precedence precedence) {
   std::vector<Digest> digests(ceil_div(bytes.size(), kBlobBlockSize));
   const std::vector<Member> homes = parts_->peers.cluster_map()->live();
   const Status stored = for_each_index(std::ssize(digests), kBlobBlocksAtOnce, [&](Index i) {
@@ -232,7 +234,7 @@ Result<pb::Blob> Store::put_blob(const std::string& bucket, Buffer bytes, Bytes*
     const Buffer block = bytes.slice(offset, std::min(kBlobBlockSize, bytes.size() - offset));
     digests[i] = digest_of(block);
     const std::string home = homes.empty() ? "" : homes[(checksum(bucket) + i) % homes.size()].site;
-    const Bytes sent = put({bucket, i, digests[i]}, block, home)->wan_bytes;
+    const Bytes sent = put({bucket, i, digests[i]}, block, home, {}, Redundancy::full, precedence)->wan_bytes;
     if (wan_bytes) *wan_bytes += sent;
   });
   if (!stored) return stored.error();
@@ -294,6 +296,11 @@ void Store::reconsider(const std::string& bucket) {
   pb::StoreReconsider hint;
   hint.set_bucket(bucket);
   parts_->peers.tell_everyone(hint);
+}
+
+void Store::keep_room(std::function<Bytes()> promised) {
+  parts_->block_writer.keep_room(std::move(promised));
+  parts_->local_store.keep_spare_pages();  // for the puts that free room
 }
 
 void Store::make_room(Bytes free_per_worker) {

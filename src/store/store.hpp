@@ -35,7 +35,8 @@ class Store {
   // Returns once that redundancy is fsynced. `id.digest` is trusted. One copy goes to `home_site` if it can;
   // empty means this one. Within that site it goes to `home_worker`, if there is such a one.
   Result<Receipt> put(const BlockId& id, Buffer bytes, const std::string& home_site = {},
-                      const std::string& home_worker = {}, Redundancy redundancy = Redundancy::full);
+                      const std::string& home_worker = {}, Redundancy redundancy = Redundancy::full,
+                      Precedence precedence = Precedence::usual);
   // Checked bytes, from this disk, else from `holders`, else from any copy, else from parity.
   Result<Buffer> get(const BlockId& id, const std::vector<std::string>& holders = {});
   // The same, faster, for work that can be done again: the scanner sees this disk's bytes before they are
@@ -65,7 +66,8 @@ class Store {
 
   // Bytes of any size, as blocks 0, 1, ... of a bucket. Adds what it sent between sites to `wan_bytes`. Their
   // home copies are dealt to all sites.
-  Result<pb::Blob> put_blob(const std::string& bucket, Buffer bytes, Bytes* wan_bytes = nullptr);
+  Result<pb::Blob> put_blob(const std::string& bucket, Buffer bytes, Bytes* wan_bytes = nullptr,
+                            Precedence precedence = Precedence::usual);
   Result<Buffer> get_blob(const pb::Blob& blob);
   // Fills `bytes` with whole blocks of it, from number `first` on.
   Status read_blob(const pb::Blob& blob, Index first, const Buffer& bytes);
@@ -82,6 +84,8 @@ class Store {
   std::shared_ptr<void> make_way();
   // Hints to every worker that a bucket's retention has changed. They would find out by themselves.
   void reconsider(const std::string& bucket);
+  // Repair, and the puts that yield, leave this much of each disk free. `promised` may wait.
+  void keep_room(std::function<Bytes()> promised);
   // Asks every worker to evict caches until this much of its disk is free. Holds for half a minute.
   void make_room(Bytes free_per_worker);
 

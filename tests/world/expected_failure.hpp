@@ -27,5 +27,5 @@ inline void expect_failure(const char* bug, const std::function<void()>& checks)
 }  // namespace farsolve::world
 
 // Marks the checks that an open bug breaks. Leave the set-up outside, so that its failure still counts:
-//   EXPECTED_TO_FAIL("bug 44: delete frees nothing on full disks", EXPECT_GT(free_bytes(), 0));
+//   EXPECTED_TO_FAIL("bug 99: delete frees nothing", EXPECT_GT(free_bytes(), 0));
 #define EXPECTED_TO_FAIL(bug, ...) ::farsolve::world::expect_failure(bug, [&] { __VA_ARGS__; })

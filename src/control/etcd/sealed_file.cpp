@@ -9,20 +9,49 @@ namespace {
 // A file is whole pages and its contents end at the first space, so what a longer draft left is never read.
 constexpr Bytes kPageSize = 4 * kKiB;
 constexpr Bytes kSealSize = 16;
+constexpr Bytes kDiskPerLastRoom = 64;
 
 std::string seal_of(std::string_view body) { return fmt::format("{:016x}", checksum(body)); }
 
-}  // namespace
+std::string draft_of(const std::string& path) { return path + ".new"; }
+std::string successor_of(const std::string& path) { return path + ".next"; }
 
-Status save_sealed(Disk& disk, const std::string& path, const std::string& contents) {
+Status save_as(Disk& disk, const std::string& draft, const std::string& path, const std::string& contents) {
   std::string body = to_hex(stamped(contents));
   body.resize(ceil_div(kSealSize + std::ssize(body) + 1, kPageSize) * kPageSize - kSealSize, ' ');
-  const std::string draft = path + ".new";
   const Status written = disk.write(draft, 0, {Buffer::copy_of(seal_of(body) + body)}, Reuse::soon);
   if (!written) return written;
   const Status renamed = disk.rename(draft, path);
   if (!renamed) std::ignore = disk.remove(draft);  // a file whose sync has failed can never be synced again
   return renamed;
+}
+
+}  // namespace
+
+Status save_sealed(Disk& disk, const std::string& path, const std::string& contents) {
+  return save_as(disk, draft_of(path), path, contents);
+}
+
+// A page that is freed on a full disk may never be had again, so there the old file becomes the next draft.
+Status save_sealed_in_own_room(Disk& disk, const std::string& path, const std::string& contents) {
+  return capture([&] {
+    const Disk::Space space = disk.space();
+    if (space.free > space.total / kDiskPerLastRoom) {
+      save_sealed(disk, path, contents).value();
+      std::ignore =
+          disk.write(draft_of(path), 0, {Buffer::copy_of(std::string(kPageSize, ' '))}, Reuse::soon);
+      return;
+    }
+    save_as(disk, draft_of(path), successor_of(path), contents).value();
+    std::ignore = disk.rename(path, draft_of(path));
+    disk.rename(successor_of(path), path).value();
+  });
+}
+
+Result<std::string> load_sealed_from_own_room(Disk& disk, const std::string& path) {
+  auto loaded = load_sealed(disk, path);
+  if (loaded || loaded.error().code != Code::not_found) return loaded;
+  return load_sealed(disk, successor_of(path));
 }
 
 Result<std::string> load_sealed(Disk& disk, const std::string& path) {

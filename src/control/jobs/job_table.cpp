@@ -1,15 +1,18 @@
 #include "control/jobs/job_table.hpp"
 
 #include <algorithm>
+#include <cmath>
 
 #include "control/etcd/keys.hpp"
 #include "control/etcd/lineage.hpp"
 #include "control/jobs/fair_queue.hpp"
 #include "control/jobs/job_record.hpp"
 #include "control/jobs/quota.hpp"
+#include "core/api/dtype.hpp"
 #include "core/api/job_id.hpp"
 #include "core/probe.hpp"
 #include "core/runtime/fiber.hpp"
+#include "core/validation.hpp"
 #include "farsolve/control.pb.h"
 
 namespace farsolve::control {
@@ -328,12 +331,21 @@ Result<std::vector<Upload>> JobTable::uploads() {
   });
 }
 
-Result<DiskDemand> JobTable::disk_demand() {
+Result<DiskDemand> JobTable::disk_demand(Freshness freshness) {
   return capture([&] {
-    Outcome seen = etcd_.commit({.reads = {{kUploads.all()}, {kQueue.all()}, {kServed.all()}}}).value();
+    const std::vector<Read> reads{{kUploads.all()}, {kQueue.all()}, {kServed.all()}};
+    Outcome seen =
+        (freshness == Freshness::hint ? etcd_.peek(reads) : etcd_.commit({.reads = reads})).value();
     DiskDemand disk_demand{.uploads = fair_uploads(std::move(seen.reads[0]), seen.reads[1], seen.reads[2])};
-    for (const Entry& entry : seen.reads[1])
-      disk_demand.acknowledged.push_back(decode<pb::JobSummary>(entry).claim());
+    for (const Entry& entry : seen.reads[1]) {
+      const auto summary = decode<pb::JobSummary>(entry);
+      // A provisional job that the disks cannot hold asks nothing of them.
+      if (summary.claim().state() == pb::Claim::LAPSED) continue;
+      disk_demand.acknowledged.push_back(summary.claim());
+      const pb::Job& outline = summary.outline();
+      const double size = std::pow(double(outline.n()), 2) * double(entry_bytes(outline.matrix().dtype()));
+      disk_demand.matrix_sizes.push_back(Bytes(std::min(size, double(kLargestNumber))));
+    }
     return disk_demand;
   });
 }

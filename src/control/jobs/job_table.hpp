@@ -62,6 +62,7 @@ struct Upload {
 struct DiskDemand {
   std::vector<Upload> uploads;  // in the order of their turns for disk space
   std::vector<pb::Claim> acknowledged;
+  std::vector<Bytes> matrix_sizes;  // of those, also where the matrix is another job's
 };
 
 struct JobChanges {
@@ -152,7 +153,7 @@ class JobTable {
   // others are known to have touched within `leeway`: hundreds of workers may be taking its parts.
   Status touch(const std::string& id, Seconds leeway = {});
   Result<std::vector<Upload>> uploads();
-  Result<DiskDemand> disk_demand();  // never stale
+  Result<DiskDemand> disk_demand(Freshness freshness = Freshness::confirmed);
   Result<pb::Charge> usage(const std::string& user);
   // Of a job, with the quota. Never waits.
   pb::User owner(const std::string& id) const;

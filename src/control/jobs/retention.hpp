@@ -10,7 +10,7 @@ namespace farsolve::control {
 
 // The store's policy, from the job table. `lineage` is Membership::lineage(). Waits in a fiber.
 //
-//   rhs, snapshot      kept until the job ends
+//   rhs, snapshot      kept until the job ends, but a snapshot is a cache while the job's x lacks room
 //   matrix, manifest   kept while an unfinished job refers to them, then a cache for cache_retention_s
 //                      a matrix needs no parity while all those jobs defer it
 //   result             kept until the job is deleted

@@ -451,14 +451,14 @@ void HistoryGuard::open() {
   const auto turn = saving_.acquire();
   if (own_) return;
   pb::Bookmark own;
-  const auto loaded = load_sealed(disk_, kFile);
+  const auto loaded = load_sealed_from_own_room(disk_, kFile);
   if (loaded && parse_bounded(loaded.value(), own)) {
     on_disk_ = loaded.value();
   } else {
     own.Clear();
     // An earlier release has left a lineage without a bookmark.
     if (!loaded && loaded.error().code == Code::not_found) own.set_lineage(lineage_.remembered());
-    if (save_sealed(disk_, kFile, own.SerializeAsString())) on_disk_ = own.SerializeAsString();
+    if (save_sealed_in_own_room(disk_, kFile, own.SerializeAsString())) on_disk_ = own.SerializeAsString();
   }
   own_ = own;
 }
@@ -468,7 +468,7 @@ Status HistoryGuard::save() {
   const std::string bytes = own_->SerializeAsString();
   if (bytes == on_disk_) return {};
   on_disk_.reset();
-  const Status saved = save_sealed(disk_, kFile, bytes);
+  const Status saved = save_sealed_in_own_room(disk_, kFile, bytes);
   if (saved) on_disk_ = bytes;
   return saved;
 }

@@ -1,6 +1,7 @@
 // One job's life: a new epoch for each attempt and after each fault, until it has ended or waits again.
 #include "job/coordinator/coordinator.hpp"
 
+#include "control/jobs/giving_way.hpp"
 #include "control/jobs/provisional.hpp"
 #include "core/probe.hpp"
 #include "core/runtime/log.hpp"
@@ -42,6 +43,7 @@ class Coordinator {
       JobLog{job_id_, job_journal.epoch()}.warn("The epoch ended: {}", status.error().message);
       if (!carried_.fault) carried_.fault = {status.error().message, now(), {}};
       if (isolated_since_ && now() - *isolated_since_ > kLongestIsolation) stand_aside_();
+      status.error().code == Code::no_space ? shortage_.note(services_.jobs, job_id_) : shortage_.end();
       if (progress_.pause_if_hopeless(job_journal.job(), status.error(), isolated_since_.has_value())) return;
       failures = now() - began > kLongestBackoff ? 0 : failures + 1;
       if (failures > 2) sleep_for(std::min(kLongestBackoff, Seconds(0.1 * failures)));
@@ -70,6 +72,7 @@ class Coordinator {
     pb::Job& job = job_journal.job();
     if (job.attempts().empty())
       job.mutable_timing()->set_started_at_s(services_.runtime.cluster_time_s() - elapsed_s());
+    if (job.has_progress()) job.mutable_progress()->clear_result_lacks_room();
     if (carried_.fault) job.set_reason("recovering: " + carried_.fault->cause);
     if (job.attempts().empty() && !job.matrix_of().empty()) adopt_earlier_factors(job_journal);
     if (job.state() != pb::RUNNING) return;
@@ -277,6 +280,7 @@ class Coordinator {
   const std::function<void()> stand_aside_;
   Carried carried_{.adaptive_timeout = AdaptiveTimeout(services_.settings)};
   StallDetector progress_{services_};
+  control::RoomShortage shortage_;
   std::optional<Instant> isolated_since_;  // from most live workers
   std::vector<std::string> last_group_;
   bool begun_ = false;

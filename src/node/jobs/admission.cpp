@@ -4,6 +4,7 @@
 
 #include "core/api/job_id.hpp"
 #include "job/protocol/refinement_memory.hpp"
+#include "node/jobs/promised_room.hpp"
 #include "scheduler/cost_model.hpp"
 #include "scheduler/memory_model.hpp"
 
@@ -40,8 +41,10 @@ Bytes rhs_spill(Bytes rhs_size, const std::vector<Member>& workers) {
 }
 
 Bytes disk_per_worker(const Shape& shape, const std::vector<Member>& workers, const store::Store& store) {
-  return store.bytes_per_worker_with_all_live(shape.matrix_size() + 2 * shape.rhs_size()) +
-         rhs_spill(shape.rhs_size(), workers) + shape.matrix_size() / 2 / std::ssize(workers);
+  const Bytes a = shape.matrix_size(), b = shape.rhs_size();
+  const Bytes healthy = store.bytes_per_worker_with_all_live(a + 2 * b) + a / 2 / std::ssize(workers);
+  const Bytes survivor = store.bytes_per_worker_with_all_live(a + b) + b + spill_after_minority({a}, workers);
+  return std::max(healthy, survivor) + rhs_spill(b, workers);
 }
 
 bool fits_densely(const Shape& shape, std::vector<Member> workers) {

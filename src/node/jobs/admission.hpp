@@ -17,7 +17,8 @@ Status check_user(const std::string& user);
 // What each of the workers needs free for b and x while they are solved for, since any may coordinate.
 Bytes rhs_spill(Bytes rhs_size, const std::vector<Member>& workers);
 
-// For A, b and x in the store, for that spill, and for the multipliers, which are half of the factors.
+// For A, b and x in the store, for that spill, and for the multipliers, which are half of the factors. Or, if
+// that is more, for what the job needs to end after a minority is lost.
 Bytes disk_per_worker(const Shape& shape, const std::vector<Member>& workers, const store::Store& store);
 
 // Fails with invalid if the workers could never hold the job, counting those that are down for now. One that

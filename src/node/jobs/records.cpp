@@ -116,11 +116,16 @@ Status Records::secure(const pb::Job& job) {
   const auto is_decided = [&](const control::Entry& entry) {
     return control::continues(control::decode<pb::JobRecord>(entry).job(), job);
   };
+  const auto precedence = state == pb::DELETED ? store::Precedence::frees_room : store::Precedence::usual;
   const auto put = [&] {
     store_
         .for_whole_cluster([&] {
           side_by_side([&] { members_.confirm_sites().value(); },
-                       [&] { store_.put(block, Buffer::copy_of(bytes)).value(); });
+                       [&] {
+                         store_
+                             .put(block, Buffer::copy_of(bytes), {}, {}, store::Redundancy::full, precedence)
+                             .value();
+                       });
         })
         .value();
   };

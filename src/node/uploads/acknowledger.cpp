@@ -5,6 +5,7 @@
 #include "core/runtime/log.hpp"
 #include "farsolve/node.pb.h"
 #include "job/coordinator/record/missing_input.hpp"
+#include "node/jobs/promised_room.hpp"
 #include "node/uploads/homes.hpp"
 #include "node/uploads/stored_input.hpp"
 
@@ -43,6 +44,7 @@ pb::Job secure_and_acknowledge(control::JobTable& table, store::Store& store, co
   const auto redundancy = ended ? store::Redundancy::two_copies : store::Redundancy::full;
   side_by_side(secure_outcome,
                [&] { secure_again(store, directory, job, {}, redundancy, &wan_bytes).value(); });
+  if (!ended) check_room_to_end(shape_of(job), directory, store).value();
 
   const auto acknowledge = [&](pb::Job& latest) -> Status {
     if (!same_binding(latest, job)) return {};

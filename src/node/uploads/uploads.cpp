@@ -11,6 +11,7 @@
 #include "core/probe.hpp"
 #include "core/validation.hpp"
 #include "node/jobs/admission.hpp"
+#include "node/jobs/promised_room.hpp"
 #include "node/uploads/acknowledger.hpp"
 #include "node/uploads/homes.hpp"
 #include "node/uploads/stored_input.hpp"
@@ -560,7 +561,9 @@ pb::Job Uploads::bind(const pb::Job& upload, Submission submission) {
     }
     const auto redundancy =
         submission.rereadable ? redundancy_for(upload, "matrix") : store::Redundancy::full;
-    return secure_input(store_, members_, submission, upload.matrix(), redundancy).value();
+    StoredInput stored = secure_input(store_, members_, submission, upload.matrix(), redundancy).value();
+    if (stored.has_parity) check_room_to_end(shape, members_, store_).value();
+    return stored;
   });
   if (!secured) {
     // A rival's commit drops the parts that it does not name.

@@ -13,6 +13,9 @@ namespace farsolve::store {
 // A blob is cut into blocks of this size; its last may be shorter.
 inline constexpr Bytes kBlobBlockSize = 8 * kMiB;
 
+// The last of a disk is for blocks of up to this size.
+inline constexpr Bytes kSmallBlock = 64 * kKiB;
+
 // A bucket is a set of blocks that are kept and dropped together. Blocks with one index and different
 // digests coexist, so racing writers cannot spoil each other's data.
 struct BlockId {
@@ -26,6 +29,13 @@ struct BlockId {
 enum class Redundancy {
   two_copies,  // at two sites
   full,        // and parity that outlives any minority of the workers, live or not
+};
+
+// Who gets the last of a disk.
+enum class Precedence {
+  yields,  // a job can end without it, so it leaves the room that the jobs need to end
+  usual,
+  frees_room,  // a block of under a page that lets others go: it fits even on a disk that is wholly full
 };
 
 struct Receipt {

@@ -45,7 +45,8 @@ bool is_sound(const pb::StoreReport& report) {
 }
 
 bool is_sound(const pb::StoreWrite& request) {
-  return is_sound(request.piece()) && is_timeout(request.neighbour_timeout_s());
+  return is_sound(request.piece()) && is_timeout(request.neighbour_timeout_s()) &&
+         is_below(request.leave_free(), kLargestNumber);
 }
 
 bool is_sound(const pb::StoreCut& request) {

@@ -13,9 +13,9 @@ constexpr Bytes kSegmentSize = 128 * kMiB;
 constexpr Index kSegmentRecords = 2048;
 constexpr Bytes kGroupSize = 32 * kMiB;
 constexpr std::size_t kGroupRecords = 256;
-constexpr Bytes kSmallBlock = 64 * kKiB;
 constexpr Bytes kReserve = 256 * kMiB;
 constexpr Seconds kTidyDelay{1};
+constexpr Seconds kRoomIsWanted{30};
 constexpr Index kSegmentsOpenedAtOnce = 4;
 constexpr Index kMostFilesTried = 128;
 constexpr Bytes kHeaderPrefixSize = 16;  // with its length, so never all zeros
@@ -25,6 +25,8 @@ LocalStore::Key key_of(const BlockId& id, Shape shape) { return {id.index, id.di
 bool belongs_to(const LocalStore::Key& key, const BlockId& id) {
   return key.index == id.index && key.digest == id.digest;
 }
+
+Bytes size_on_disk(const Label& label) { return label.size + 2 * kPageSize; }
 
 bool is_io_error(const Result<Buffer>& bytes) {
   return !bytes && (bytes.error().code == Code::corrupt || bytes.error().code == Code::failed);
@@ -79,7 +81,7 @@ void LocalStore::load(const SegmentName& name, Bytes size, const SegmentContents
   if (contents.index_is_stale || segment->records == 0) mark_untidy(segment);
 }
 
-Status LocalStore::write(const LoadedPiece& loaded) {
+Status LocalStore::write(const LoadedPiece& loaded, Terms terms) {
   const Piece& piece = loaded.piece;
   const std::string& name = piece.block.bucket;
   pin(name);
@@ -88,14 +90,15 @@ Status LocalStore::write(const LoadedPiece& loaded) {
     pin(name);
     return {};
   }
-  if (!has_room_for(piece.label)) {
+  if (!has_room_for(piece.label, terms.leave_free)) {
     probe("store.disk_full");
     return error(Code::no_space, "this worker's disk is full");
   }
   Bucket& bucket = buckets_[name];
   touch(bucket);
   Appender& appender = bucket.appenders[piece.label.home];
-  const auto write = std::make_shared<Write>(Write{loaded});
+  const auto write = std::make_shared<Write>(Write{loaded, terms.frees_room});
+  queued_ += size_on_disk(piece.label);
   appender.queue.push_back(write);
   if (!std::exchange(appender.running, true)) scope_.spawn([this, name, &appender] { run(name, appender); });
   written_.wait([&] { return write->outcome.has_value(); });
@@ -103,13 +106,23 @@ Status LocalStore::write(const LoadedPiece& loaded) {
 }
 
 // Large blocks leave a reserve, so that the small ones that record a job's end still fit.
-Bytes LocalStore::room() const {
-  const Disk::Space space = disk_.space();
-  return std::max<Bytes>(0, space.free - std::min(space.total / 64, kReserve));
+Bytes LocalStore::reserve() const {
+  const Bytes spare = spare_pages_ ? spare_pages_->size() : 0;
+  return std::max<Bytes>(0, std::min(disk_.space().total / 64, kReserve) - spare);
 }
 
-bool LocalStore::has_room_for(const Label& label) const {
-  return label.block_size <= kSmallBlock || label.size <= room();
+Bytes LocalStore::room() const { return std::max<Bytes>(0, disk_.space().free - reserve()); }
+
+Bytes LocalStore::room_wanted() const { return runtime_.now() < room_wanted_until_ ? room_wanted_ : 0; }
+
+bool LocalStore::has_room_for(const Label& label, Bytes leave_free) {
+  if (leave_free == 0) return label.block_size <= kSmallBlock || label.size <= room();
+  const Bytes needed = leave_free + queued_ + size_on_disk(label);
+  if (needed <= room()) return true;
+  probe("store.write_yielded");
+  room_wanted_ = std::max(room_wanted(), needed + reserve());
+  room_wanted_until_ = runtime_.now() + kRoomIsWanted;
+  return false;
 }
 
 void LocalStore::run(const std::string& bucket, Appender& appender) {
@@ -121,7 +134,10 @@ void LocalStore::run(const std::string& bucket, Appender& appender) {
       appender.queue.pop_front();
     }
     const Status outcome = append(bucket, appender, group);
-    for (const auto& write : group) write->outcome = outcome;
+    for (const auto& write : group) {
+      write->outcome = outcome;
+      queued_ -= size_on_disk(write->loaded.piece.label);
+    }
     written_.notify();
   }
   appender.running = false;
@@ -130,8 +146,9 @@ void LocalStore::run(const std::string& bucket, Appender& appender) {
 Status LocalStore::append(const std::string& bucket, Appender& appender,
                           const std::vector<std::shared_ptr<Write>>& group) {
   auto segment = std::exchange(appender.segment, nullptr);
+  const bool frees_room = group.front()->frees_room && spare_pages_;
   // A segment without records may already be on its way out.
-  if (!segment || segment->records == 0 || segment->records >= kSegmentRecords ||
+  if (frees_room || !segment || segment->records == 0 || segment->records >= kSegmentRecords ||
       segment->size >= kSegmentSize || segment->has_hole || segment->set_aside) {
     segment = std::make_shared<Segment>(Segment{{++last_sequence_, runtime_.random()}, bucket});
   }
@@ -145,7 +162,10 @@ Status LocalStore::append(const std::string& bucket, Appender& appender,
   const std::string path = segment->name.data_path();
   const Reuse reuse = group.front()->loaded.piece.label.home ? Reuse::soon : Reuse::rarely;
   segment->appending = true;
-  Status outcome = disk_.write(path, segment->size, std::move(extent.buffers), reuse);
+  Status outcome = disk_.write(path, segment->size, extent.buffers, reuse);
+  const bool is_full = !outcome && outcome.error().code == Code::no_space;
+  if (is_full && frees_room && extent.end == kPageSize && spare_pages_->take(path))
+    outcome = disk_.write(path, 0, extent.buffers, reuse);
   // If the file was deleted or cut short, that write has given it its length again, with zeros.
   const auto look_for_hole = [&] {
     const auto header = disk_.read(path, earlier_header, kHeaderPrefixSize);

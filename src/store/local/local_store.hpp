@@ -7,6 +7,7 @@
 
 #include "core/runtime/fiber.hpp"
 #include "store/local/segment.hpp"
+#include "store/local/spare_pages.hpp"
 
 namespace farsolve::store {
 
@@ -30,13 +31,20 @@ class LocalStore {
     auto operator<=>(const Key&) const = default;
   };
   enum class Portion { spares, everything };
+  // See Precedence.
+  struct Terms {
+    Bytes leave_free;
+    bool frees_room;
+  };
 
   LocalStore(Runtime& runtime, Disk& disk);
 
   Status open();
+  // For the writes that free room.
+  void keep_spare_pages() { spare_pages_.emplace(runtime_, disk_); }
 
   // Returns once the piece is fsynced. Writes that arrive together share one fsync.
-  Status write(const LoadedPiece& loaded);
+  Status write(const LoadedPiece& loaded, Terms terms = {});
   // Checks the bytes. A damaged piece is forgotten, and its bucket noted for take_damaged(). While the whole
   // disk fails, no piece counts as damaged. A file that cannot be read at all is set aside: its pieces stay,
   // but are not listed until it can.
@@ -57,6 +65,8 @@ class LocalStore {
   bool drop(const std::string& bucket, Portion portion, Index version);
 
   Bytes room() const;  // for large blocks
+  // How much of the disk would have to be free for a write that has lately had to yield.
+  Bytes room_wanted() const;
   std::vector<std::string> buckets() const;
   std::optional<BucketState> state(const std::string& bucket) const;
   std::vector<Piece> pieces_of(const BlockId& id) const;
@@ -83,6 +93,7 @@ class LocalStore {
   };
   struct Write {
     LoadedPiece loaded;
+    bool frees_room = false;
     std::optional<Status> outcome;
   };
   // A bucket has one for its home copies and one for its spares.
@@ -101,7 +112,8 @@ class LocalStore {
   };
 
   void load(const SegmentName& name, Bytes size, const SegmentContents& contents);
-  bool has_room_for(const Label& label) const;
+  Bytes reserve() const;
+  bool has_room_for(const Label& label, Bytes leave_free);
   void run(const std::string& bucket, Appender& appender);
   Status append(const std::string& bucket, Appender& appender,
                 const std::vector<std::shared_ptr<Write>>& group);
@@ -129,6 +141,10 @@ class LocalStore {
   Index last_sequence_ = 0;
   Index last_version_ = 0;
   Index tries_of_files_ = 0;
+  Bytes queued_ = 0;  // for the disk
+  Bytes room_wanted_ = 0;
+  Instant room_wanted_until_{};
+  std::optional<SparePages> spare_pages_;
   Signal written_;
   Signal became_untidy_;
   Semaphore tidying_{1};

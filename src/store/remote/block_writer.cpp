@@ -28,10 +28,11 @@ constexpr int kMostNeededForDetours = 16;
 // One block's way out. It plans again whenever a worker drops out, building on what has arrived.
 class Delivery {
  public:
-  Delivery(Peers& peers, Fetcher& fetcher, BlockWrite block_write)
+  Delivery(Peers& peers, Fetcher& fetcher, BlockWrite block_write, Bytes leave_free)
       : peers_(peers),
         fetcher_(fetcher),
         block_(std::move(block_write)),
+        leave_free_(leave_free),
         cluster_map_(peers.confirmed_cluster_map()) {
     if (!block_.checksum) block_.checksum = checksum_of(block_.bytes);
   }
@@ -235,6 +236,8 @@ class Delivery {
     *request.mutable_piece() = to_message(transfer.loaded.piece);
     request.set_neighbour(transfer.neighbour);
     request.set_neighbour_timeout_s(peers_.slow_after().count() / 2);
+    request.set_leave_free(leave_free_);
+    request.set_frees_room(block_.precedence == Precedence::frees_room);
     for (Seconds pause = kGlance; pause < kWriteTimeout; pause *= 1.5) {
       const Buffer bytes = request.neighbour().empty() ? transfer.loaded.bytes : Buffer();
       const auto reply = peers_.call<pb::StoreWritten>(transfer.worker, request, kWriteTimeout, bytes);
@@ -270,6 +273,7 @@ class Delivery {
   Peers& peers_;
   Fetcher& fetcher_;
   BlockWrite block_;
+  const Bytes leave_free_;
   std::shared_ptr<const ClusterMap> cluster_map_;
   std::list<Transfer> transfers_;
   std::map<std::string, Refusal> refusals_;
@@ -289,6 +293,7 @@ BlockWriter::BlockWriter(Runtime& runtime, Peers& peers, Fetcher& fetcher)
     : peers_(peers), fetcher_(fetcher), memory_(kMemoryInFlight), scope_(runtime) {}
 
 Result<BlockWriter::Outcome> BlockWriter::spread(BlockWrite block_write) {
+  const Bytes leave_free = block_write.precedence == Precedence::yields && promised_ ? promised_() : 0;
   const auto cluster_map = peers_.cluster_map();
   const Bytes size = block_write.bytes.size();
   const double expansion = std::max(kExpansion, parity_ratio(size, *cluster_map, block_write.purpose));
@@ -301,7 +306,8 @@ Result<BlockWriter::Outcome> BlockWriter::spread(BlockWrite block_write) {
   };
   auto underway = std::make_shared<Underway>();
   underway->permit = memory_.acquire(memory);
-  const auto outcome = underway->delivery.emplace(peers_, fetcher_, std::move(block_write)).protect();
+  const auto outcome =
+      underway->delivery.emplace(peers_, fetcher_, std::move(block_write), leave_free).protect();
   if (outcome) {
     scope_.spawn([underway]() mutable {
       const auto last_owner = std::move(underway);

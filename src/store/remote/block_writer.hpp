@@ -15,6 +15,7 @@ struct BlockWrite {
   Placement held;
   std::string home_worker = {};
   Purpose purpose = Purpose::put;
+  Precedence precedence = Precedence::usual;
 };
 
 // Sends out pieces until a block is fully protected: both put and repair. It only ever adds.
@@ -29,10 +30,12 @@ class BlockWriter {
 
   // Returns as soon as the block is protected. The writes that are its slack go on in the background.
   Result<Outcome> spread(BlockWrite block_write);
+  void keep_room(std::function<Bytes()> promised) { promised_ = std::move(promised); }
 
  private:
   Peers& peers_;
   Fetcher& fetcher_;
+  std::function<Bytes()> promised_;
   Semaphore memory_;
   Scope scope_;
 };

@@ -58,7 +58,8 @@ pb::StoreWritten LocalStoreService::write(const pb::StoreWrite& request, Buffer 
     if (!stretch) return reply;
     bytes = stretch.value();
   }
-  check_and_write({{from_message(request.piece()), std::move(bytes)}});
+  check_and_write({{from_message(request.piece()), std::move(bytes)}},
+                  {request.leave_free(), request.frees_room()});
   return reply;
 }
 
@@ -73,7 +74,7 @@ pb::StoreWritten LocalStoreService::write(const pb::StoreWriteFragments& request
   }
   pb::StoreWritten reply;
   reply.set_busy(is_busy());
-  if (!reply.busy()) check_and_write(pieces);
+  if (!reply.busy()) check_and_write(pieces, {});
   return reply;
 }
 
@@ -84,7 +85,7 @@ bool LocalStoreService::is_busy() const {
 }
 
 // All are checked before any is written, so that they share one fsync.
-void LocalStoreService::check_and_write(const std::vector<LoadedPiece>& pieces) {
+void LocalStoreService::check_and_write(const std::vector<LoadedPiece>& pieces, LocalStore::Terms terms) {
   Bytes size = 0;
   for (const LoadedPiece& loaded : pieces) size += loaded.bytes.size();
   waiting_for_disk_ += size;
@@ -94,20 +95,20 @@ void LocalStoreService::check_and_write(const std::vector<LoadedPiece>& pieces) 
     probe("store.damaged_in_transit");
     throw Failure(error(Code::unavailable, "a piece of {} was damaged on its way", describe(piece.block)));
   }
-  if (pieces.size() == 1) return offer_and_write(pieces[0]);
+  if (pieces.size() == 1) return offer_and_write(pieces[0], terms);
   for_each_index(std::ssize(pieces), kMostFragmentsAtOnce, [&](Index i) {
-    offer_and_write(pieces[i]);
+    offer_and_write(pieces[i], terms);
   }).value();
 }
 
-void LocalStoreService::offer_and_write(const LoadedPiece& loaded) {
+void LocalStoreService::offer_and_write(const LoadedPiece& loaded, LocalStore::Terms terms) {
   std::shared_ptr<void> on_offer;
   if (loaded.piece.shape.whole()) {
     const auto entry = arriving_.emplace(loaded.piece.block, loaded.bytes);
     on_offer = {nullptr, [this, entry](void*) { arriving_.erase(entry); }};
     arrived_.notify();
   }
-  local_store_.write(loaded).value();
+  local_store_.write(loaded, terms).value();
 }
 
 Result<Buffer> LocalStoreService::from_neighbour(const pb::StoreWrite& request) {

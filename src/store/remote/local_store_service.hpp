@@ -16,8 +16,8 @@ class LocalStoreService {
   pb::StoreWritten write(const pb::StoreWrite& request, Buffer bytes);
   pb::StoreWritten write(const pb::StoreWriteFragments& request, const Buffer& bytes);
   bool is_busy() const;
-  void check_and_write(const std::vector<LoadedPiece>& pieces);
-  void offer_and_write(const LoadedPiece& loaded);
+  void check_and_write(const std::vector<LoadedPiece>& pieces, LocalStore::Terms terms);
+  void offer_and_write(const LoadedPiece& loaded, LocalStore::Terms terms);
   Result<Buffer> from_neighbour(const pb::StoreWrite& request);
   Buffer cut(const pb::StoreCut& request);
   With<pb::StorePiece> read(const pb::StoreRead& request);

@@ -48,8 +48,9 @@ GarbageCollector::GarbageCollector(Runtime& runtime, Rpc& rpc, Peers& peers, Dis
     for (;; sleep_for(kTick)) {
       collect();
       const Bytes total = disk_.space().total;
-      evict(LocalStore::Portion::spares, std::max(room_asked_for(), std::min(total / 2, 16 * kGiB)));
-      evict(LocalStore::Portion::everything, std::max(room_asked_for(), std::min(total / 8, 4 * kGiB)));
+      const Bytes wanted = std::max(room_asked_for(), local_store_.room_wanted());
+      evict(LocalStore::Portion::spares, std::max(wanted, std::min(total / 2, 16 * kGiB)));
+      evict(LocalStore::Portion::everything, std::max(wanted, std::min(total / 8, 4 * kGiB)));
     }
   });
 }

@@ -12,6 +12,8 @@ namespace {
 constexpr double kThrottledBytesPerSecond = 16.0 * kMiB;
 constexpr Seconds kRepairTimeout{300};
 constexpr Index kMostOrdersAtOnce = 512;
+// Blocks as small as a job's record are repaired even if room is short.
+constexpr Bytes kLargestRecord = 16 * kKiB;
 
 }  // namespace
 
@@ -88,8 +90,15 @@ pb::StoreSent Repairer::repair(const pb::StoreRepair& request) {
   const LoadedPiece copy = fetcher_.fetch(id, held).value();
   // Reading may have shown pieces to be damaged.
   held = find_pieces(request);
-  const auto spread =
-      block_writer_.spread({id, copy.bytes, copy.piece.label.checksum, {}, std::move(held), {}, purpose});
+  const bool yields = request.throttled() && copy.bytes.size() > kLargestRecord;
+  const auto spread = block_writer_.spread({id,
+                                            copy.bytes,
+                                            copy.piece.label.checksum,
+                                            {},
+                                            std::move(held),
+                                            {},
+                                            purpose,
+                                            yields ? Precedence::yields : Precedence::usual});
   const Bytes moved = spread->sent + copy.bytes.size();
   probe("store.block_repaired");
   if (request.throttled())

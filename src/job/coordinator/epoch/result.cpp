@@ -1,5 +1,6 @@
 #include "job/coordinator/epoch/result.hpp"
 
+#include "control/jobs/giving_way.hpp"
 #include "core/probe.hpp"
 
 namespace farsolve::job {
@@ -36,8 +37,11 @@ void store_result(const Services& services, JobJournal& job_journal, RightHandSi
   pb::Job& job = job_journal.job();
   const Buffer& x = solved.x();
   auto blob = put_when_enough_are_live(services.store, job_journal, x);
+  control::RoomShortage shortage;
   for (Seconds wait = kShortestWait; !blob && blob.error().code == Code::no_space;) {
     probe("solve.result_waits_for_disk");
+    job.mutable_progress()->set_result_lacks_room(true);
+    shortage.note(services.jobs, job.id());
     // A whole copy of a block goes to one worker, however little the others get.
     services.store.make_room(services.store.bytes_per_worker(x.size()) + store::kBlobBlockSize);
     wait_and_say_why(

@@ -173,7 +173,8 @@ Status Snapshotter::save(lu::Tile& tile) {
     if (const Status read = services_.directory.refresh(); !read) return read;
     knows_all_workers_ = true;
   }
-  const auto receipt = services_.store.put(id, bytes);
+  const auto receipt =
+      services_.store.put(id, bytes, {}, {}, store::Redundancy::full, store::Precedence::yields);
   if (!receipt) return receipt.error();
   probe("solve.saved_snapshot");
   peers_.count_wan_bytes(receipt->wan_bytes);

@@ -119,8 +119,10 @@ pb::Blob save_blob(store::Store& store, const std::string& job_id, const Buffer&
   pb::Blob blob;
   Bytes wan_bytes = 0;
   store
-      .for_whole_cluster(
-          [&] { blob = store.put_blob(bucket_name("panel", job_id), bytes, &wan_bytes).value(); })
+      .for_whole_cluster([&] {
+        blob = store.put_blob(bucket_name("panel", job_id), bytes, &wan_bytes, store::Precedence::yields)
+                   .value();
+      })
       .value();
   peers.count_wan_bytes(wan_bytes);
   return blob;

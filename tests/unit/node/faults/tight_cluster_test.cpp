@@ -3,6 +3,8 @@
 #include "control/etcd/keys.hpp"
 #include "core/api/buckets.hpp"
 #include "farsolve/control.pb.h"
+#include "node/jobs/admission.hpp"
+#include "node/jobs/promised_room.hpp"
 #include "scheduler/memory_model.hpp"
 #include "tests/unit/node/cluster.hpp"
 #include "tests/world/expected_failure.hpp"
@@ -29,9 +31,11 @@ System with_right_hand_sides(System system, Index count) {
 
 class TightCluster : public testing::Test {
  protected:
+  explicit TightCluster(std::uint64_t seed = 1) : cluster(seed) {}
+
   world::Drive& drive(const char* name) { return cluster.world.node(name).drive(); }
 
-  // docs/sizing.md asks for 4.6.
+  // Eight workers with memory to spare need 4.2.
   void resize_disks(double shares) {
     for (const char* name : kWorkers) drive(name).set_capacity(Bytes(shares * kShare));
   }
@@ -80,7 +84,7 @@ class TightCluster : public testing::Test {
   }
 
   static constexpr std::array kWorkers{"a1", "a2", "b1", "b2", "c1", "c2", "d1", "d2"};
-  Cluster cluster{1};
+  Cluster cluster;
 };
 
 TEST_F(TightCluster, RepairLeavesRoomForTheResult) {
@@ -89,7 +93,7 @@ TEST_F(TightCluster, RepairLeavesRoomForTheResult) {
     start(50);
     cluster.world.partition({other_sites().back()});
     hold_the_job_back();
-    EXPECTED_TO_FAIL("bug 34: repair takes the room of x", EXPECT_TRUE(gets_solved()));
+    EXPECT_TRUE(gets_solved());
   });
 }
 
@@ -102,7 +106,7 @@ TEST_F(TightCluster, RepairLeavesRoomForTilesThatLeaveMemory) {
     for (const std::string& site : {sites[0], sites[1]}) cluster.world.node(site + "2").crash();
     hold_the_job_back();
     cluster.world.node(sites[2] + "2").crash();
-    EXPECTED_TO_FAIL("bug 34: repair takes the room of spilled tiles", EXPECT_TRUE(gets_solved()));
+    EXPECT_TRUE(gets_solved());
   });
 }
 
@@ -112,7 +116,121 @@ TEST_F(TightCluster, SnapshotsLeaveRoomForTheResult) {
   cluster.run([&] {
     start(10);
     ASSERT_TRUE(eventually([&] { return job().progress().phase() != "factoring"; }, Seconds(2000)));
-    EXPECTED_TO_FAIL("bug 34: a job's snapshots take the room of its x", EXPECT_TRUE(gets_solved()));
+    EXPECT_TRUE(gets_solved());
+  });
+}
+
+TEST_F(TightCluster, SnapshotsGiveWayToAVerifiedResultWhenOthersFillTheDisks) {
+  resize_disks(8);
+  cluster.settings.max_lost_work_s = 1;
+  cluster.run([&] {
+    start(10);
+    ASSERT_TRUE(eventually([&] { return job().progress().step() > 24; }, Seconds(2000)));
+    for (const char* name : kWorkers) drive(name).set_capacity(drive(name).used() + 16 * kPageSize);
+    EXPECT_TRUE(gets_solved());
+  });
+}
+
+TEST_F(TightCluster, AnUploadGivesWayToAnAcknowledgedJobsResult) {
+  resize_disks(12);
+  cluster.run([&] {
+    start(50);
+    cluster.upload("a1", System("later", kOrder, 2)).value();
+    for (const char* name : kWorkers) drive(name).set_capacity(drive(name).used() + 16 * kPageSize);
+    EXPECT_TRUE(gets_solved());
+  });
+}
+
+TEST_F(TightCluster, AnUploadGivesWayToTilesThatLeaveMemory) {
+  resize_disks(12);
+  give_just_enough_memory();
+  cluster.run([&] {
+    start(1);
+    cluster.upload("a1", System("later", kOrder, 2)).value();
+    for (const char* name : kWorkers) drive(name).set_capacity(drive(name).used() + 16 * kPageSize);
+    for (const std::string& site : other_sites()) cluster.world.node(site + "2").crash();
+    EXPECT_TRUE(gets_solved());
+  });
+}
+
+TEST_F(TightCluster, AJobWhoseInputHasTakenTheRoomOfItsResultIsNotAcknowledged) {
+  const System system = with_right_hand_sides({"job", kOrder, 1}, 50);
+  resize_disks(6);
+  cluster.run([&] {
+    cluster.upload("a1", system).value();
+    for (const char* name : kWorkers)
+      drive(name).set_taken_by_others(drive(name).space().free - 16 * kPageSize);
+    sleep_for(Seconds(60));  // until the directory shows it
+    const auto committed = cluster.commit("a1", system);
+    ASSERT_FALSE(committed);
+    EXPECT_EQ(committed.error().code, Code::no_space);
+    for (const char* name : kWorkers) drive(name).set_taken_by_others(0);
+    cluster.commit("a1", system).value();
+    EXPECT_TRUE(gets_solved());
+  });
+}
+
+// With all that writes to them: snapshots, repair, spilled tiles and x.
+class SmallestDisks : public TightCluster, public testing::WithParamInterface<int> {
+ protected:
+  SmallestDisks() : TightCluster(GetParam()) {}
+};
+
+TEST_P(SmallestDisks, AJobEndsThoughAMinorityIsLostOneByOne) {
+  const Index rhs_count = GetParam() % 2 == 0 ? 1 : 100;
+  give_just_enough_memory();
+  cluster.settings.max_lost_work_s = 1;
+  cluster.run([&] {
+    const auto least = [&](Worker& worker) {
+      return Result(disk_per_worker({kOrder, rhs_count}, worker.members().workers(), worker.store()));
+    };
+    // Claims count neither the last 1/64 of a disk nor the worker's own files.
+    const Bytes size = cluster.at("a1", least).value() * 64 / 63 + 16 * kPageSize;
+    for (const char* name : kWorkers) drive(name).set_capacity(size);
+    start(rhs_count);
+    for (const std::string& site : other_sites()) {
+      cluster.world.node(site + "2").crash();
+      sleep_for(Seconds(20 * GetParam()));
+    }
+    EXPECT_TRUE(gets_solved());
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SmallestDisks, testing::Range(1, 5));
+
+// The figures of docs/sizing.md.
+TEST(FullSize, TheSurvivorsOfAMinoritySpillUnderHalfAShare) {
+  constexpr Bytes kLargest = Bytes(250'000) * 250'000 * kNumberBytes;
+  const auto shares = [](Bytes memory) {
+    return double(spill_after_minority({kLargest}, std::vector(256, Member{.memory = memory}))) * 256 /
+           kLargest;
+  };
+  EXPECT_NEAR(shares(4 * kGiB), 0.47, 0.01);
+  EXPECT_NEAR(shares(scheduler::memory_needed(kLargest, 256) / 256), 1.23, 0.01);
+}
+
+TEST_F(TightCluster, JobsAreDeletedAndListedWhileAnotherProgramTakesEveryFreeByte) {
+  constexpr Index kJobs = 3;
+  cluster.run([&] {
+    for (Index i = 0; i < kJobs; ++i) {
+      submit(System(std::to_string(i), 64, i));
+      cluster.result("a1", std::to_string(i)).value();
+    }
+    sleep_for(Seconds(60));
+    for (const char* name : kWorkers) drive(name).set_taken_by_others(drive(name).space().total);
+    for (Index i = 0; i < kJobs; ++i) {
+      const Status erased =
+          cluster.once_at("a1", [&](Worker& worker) { return worker.jobs().erase(std::to_string(i)); });
+      ASSERT_TRUE(erased) << erased.error().message;
+    }
+    // The tombstones are on record.
+    for (const char* name : kWorkers)
+      cluster.world.node(name).lose_power(), cluster.world.node(name).restart();
+    ASSERT_TRUE(eventually([&] { return cluster.formed(); }));
+    const auto records = [](Worker& worker) { return worker.store().inventory(bucket_name("record", "0")); };
+    EXPECT_EQ(cluster.at("a1", records)->back().id.index, 2);
+    const auto list = [](Worker& worker) { return worker.jobs().list([](const pb::Job&) { return true; }); };
+    EXPECT_TRUE(cluster.at("a1", list)->empty());
   });
 }
 
@@ -140,8 +258,7 @@ TEST_F(TightCluster, DeletingAResultFreesDisksThatAreWhollyFull) {
     const auto erase = [](Worker& worker) { return worker.jobs().erase("job"); };
     const Status erased = cluster.once_at("a1", erase);
     eventually([&] { return before - used() >= result_size; }, Seconds(200));
-    EXPECTED_TO_FAIL("bug 44: delete frees nothing on full disks",
-                     EXPECT_GE(before - used(), result_size) << (erased ? "" : erased.error().message));
+    EXPECT_GE(before - used(), result_size) << (erased ? "" : erased.error().message);
   });
 }
 
