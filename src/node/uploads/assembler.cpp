@@ -16,6 +16,12 @@ constexpr Seconds kHoldTimeout{30}, kLongestPoll{2};
 // A piece's home, its backup, and those who stand in for them.
 constexpr Index kCandidates = 5;
 constexpr Index kHomesAtOnce = 16;
+constexpr Index kFilesAtOnce = 8;
+// As a multiple of what the parts take. Pieces are kept twice, and parts at least as often.
+constexpr double kRoomForBoth = 2.5;
+// A part takes its room before its pieces go, so on a short disk a worker's parts go in so many rounds at
+// least.
+constexpr Index kLeastRounds = 16;
 constexpr Seconds kLeastCollectionInterval{5};
 constexpr double kCollectionsPerSecond = 20;  // for one upload, by all workers together
 
@@ -43,6 +49,12 @@ std::vector<Index> backup_places(const std::vector<Member>& line) {
 
 std::vector<PieceRecord> headers_in(const Buffer& payload, const UploadKey& upload) {
   return PieceRecord::split(payload, upload.parts, PieceRecord::Form::header_only);
+}
+
+// Whether it may lack room for its share of the matrix both as pieces and as parts.
+bool is_short(Disk& disk, const store::Store& store, const MatrixParts& parts) {
+  const Bytes share = store.bytes_per_worker(parts.n * parts.n * entry_bytes(parts.dtype));
+  return double(disk.space().free) < kRoomForBoth * double(share);
 }
 
 }  // namespace
@@ -122,9 +134,21 @@ Status Assembler::hold_at(const std::string& worker, const pb::HoldPieces& reque
   });
 }
 
+// A file goes only with the last of its pieces. So on a short disk each part's have a file of their own, and
+// make way for that part.
+void Assembler::stage(const UploadKey& upload, const std::vector<PieceRecord>& records) {
+  if (!is_short(disk_, store_, upload.parts)) return staged_.add(upload, records);
+  std::map<Index, std::vector<PieceRecord>> by_part;
+  for (const PieceRecord& record : records) by_part[record.piece().part(upload.parts)].push_back(record);
+  const std::vector<std::pair<Index, std::vector<PieceRecord>>> files(by_part.begin(), by_part.end());
+  for_each_index(std::ssize(files), kFilesAtOnce, [&](Index i) {
+    staged_.add(upload, files[i].second);
+  }).value();
+}
+
 void Assembler::hold(const pb::HoldPieces& request, const std::vector<PieceRecord>& records) {
   const UploadKey upload = UploadKey::parse(request.upload());
-  staged_.add(upload, records);
+  stage(upload, records);
   if (!request.assembles()) return;
   std::set<Index> parts;
   for (const PieceRecord& record : records) parts.insert(record.piece().part(upload.parts));
@@ -157,7 +181,12 @@ pb::PartAssembled Assembler::assemble(const pb::AssemblePart& request) {
   const UploadKey upload = UploadKey::parse(request.upload());
   const Index part = request.part();
   validate(is_below(part, upload.parts.count()), "a part to assemble is one of the matrix's");
-  const auto permit = memory_.acquire(std::max(upload.parts.size(part), kLeastPartCost));
+  Bytes cost = std::max(upload.parts.size(part), kLeastPartCost);
+  if (is_short(disk_, store_, upload.parts)) {
+    const Index at_once = upload.parts.count() / (kLeastRounds * std::ssize(takers(directory_)));
+    cost = std::max(cost, kAssemblyMemory / std::max<Index>(1, at_once));
+  }
+  const auto permit = memory_.acquire(cost);
   const GatheredPart gathered = gather_part({rpc_, directory_, store_, staged_}, request);
   const Digest& digest = gathered.outcome.digest();
   if (digest.empty()) return gathered.outcome;

@@ -56,6 +56,7 @@ class Assembler {
   void place(const UploadKey& upload, const std::vector<PieceRecord>& records, std::vector<Member> line);
   Status hold_at(const std::string& worker, const pb::HoldPieces& request,
                  const std::vector<PieceRecord>& records);
+  void stage(const UploadKey& upload, const std::vector<PieceRecord>& records);
   void hold(const pb::HoldPieces& request, const std::vector<PieceRecord>& records);
   void assemble_in_background(const UploadKey& upload, Index part);
   pb::PartAssembled assemble(const pb::AssemblePart& request);

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <ranges>
 
+#include "control/jobs/giving_way.hpp"
 #include "control/jobs/provisional.hpp"
 #include "core/api/buckets.hpp"
 #include "core/api/job_id.hpp"
@@ -11,17 +12,26 @@
 #include "core/probe.hpp"
 #include "core/runtime/log.hpp"
 #include "node/jobs/admission.hpp"
+#include "node/jobs/promised_room.hpp"
 #include "node/uploads/homes.hpp"
 #include "scheduler/memory_model.hpp"
 
 namespace farsolve::node {
 namespace {
 
+using control::can_give_way;
 using control::holds_room;
 using control::Upload;
 using store::Redundancy;
 
 constexpr char kShortOfSpace[] = "the workers' disks are short of space";
+constexpr char kDoesNotFit[] =
+    "The disks of the live workers cannot hold its parity, so it has given its room to others; when workers "
+    "are back or jobs are deleted, its parts may have to be sent again.";
+// Small blocks are stored in fatter codes than claims count.
+constexpr Bytes kSmallBlocksPerWorker = 8 * kPageSize;
+// A stall that was last noted so many times as long ago is over.
+constexpr Index kReviewsRemembered = 10;
 constexpr Bytes kRoomForParts = 32 * kMaxPartBytes;
 // Measuring asks every worker, so only the front of a long line does it.
 constexpr Index kWaitersThatMeasure = 8;
@@ -48,12 +58,20 @@ bool waits(const pb::Job& job) {
 void grant(pb::Claim& claim) {
   claim.set_state(pb::Claim::GRANTED);
   claim.set_grants(claim.grants() + 1);
+  claim.clear_starts_afresh();
 }
 
-// Only rows whose senders have said that they can read them again are given up.
-bool can_give_way(const pb::Job& job) {
-  return control::awaits_acknowledgement(job) && job.state() != pb::RUNNING && job.rereadable() &&
-         holds_room(job.claim()) && job.claim().matrix_size() > 0;
+Seconds time_since_stall(const pb::Claim& claim) {
+  return Seconds(std::abs(this_runtime().cluster_time_s() - claim.stalled_at_s()));
+}
+
+// Each worker evicts in its own time, and a grant would save what the last of them still have.
+bool is_being_evicted(const pb::Claim& claim) {
+  return claim.starts_afresh() && time_since_stall(claim) < kTimeToEvict;
+}
+
+bool stands_aside(const pb::Job& job) {
+  return job.has_provisional() && job.claim().state() == pb::Claim::LAPSED;
 }
 
 std::string stall_reason() {
@@ -164,6 +182,11 @@ bool Claims::may_store_parity(const pb::Job& job) {
   Line line = line_of(job.id());
   line.waiting_ahead.clear();
   line.stalled_ahead = line.keeps_room_for_parity = false;
+  if (is_being_evicted(job.claim())) return false;
+  if (stands_aside(job)) {
+    if (could_fit_alone(job, line)) rejoin_line(job);
+    return false;
+  }
   // No claim counts the copies that such a job has to store again, so they come back last, and one by one.
   const auto goes_first = [](const pb::Claim& other) {
     return other.parity_deferred() && other.matrix_size() > 0 && holds_room(other);
@@ -173,8 +196,11 @@ bool Claims::may_store_parity(const pb::Job& job) {
     return other.matrix_size() > 0 && holds_room(other) && !lacks_room_for_parity(other);
   };
   const bool alone = line.granted.empty() && line.acknowledged.size() == 1;
-  const bool fits = (find_room(job.id(), job.claim(), line).ok() && !awaits_eviction(job, line)) || alone;
+  const bool has_room = find_room(job.id(), job.claim(), line).ok() && !awaits_eviction(job, line);
+  const bool fits = has_room || alone;
   if (!fits) lapse_idle(line);
+  if (!has_room && !could_fit_alone(job, line)) return stand_aside_in_time(job), false;
+  unfit_since_.erase(job.id());
   const bool some_ahead = std::ranges::any_of(line.acknowledged, has_parity) ||
                           std::ranges::any_of(line.granted, has_parity, &Upload::claim);
   if (fits || some_ahead) return none_ahead_since_.reset(), fits;
@@ -190,7 +216,7 @@ pb::Job Claims::obtain_parity(const pb::Job& job) {
   const bool fits = may_store_parity(job);
   const bool comes_back = control::has_given_up_room(job);
   const std::string wait = comes_back
-                               ? control::kGaveUpRoom
+                               ? stands_aside(job) ? kDoesNotFit : control::kGaveUpRoom
                                : fmt::format("Its parity waits for other jobs to end: {}.", kShortOfSpace);
   const auto note = [&](pb::Job& latest) -> Status {
     if (!latest.has_provisional() || control::has_ended(latest.state())) return {};
@@ -241,6 +267,7 @@ bool Claims::disks_are_full(const pb::Job& job) {
 
 // Uploads give way before committed jobs do.
 void Claims::make_way(const pb::Job& job, Instant short_since) {
+  if (stands_aside(job)) return;
   store_.make_room(store_.bytes_per_worker(job.claim().matrix_size() + job.claim().shared_size()));
   const Semaphore::Permit so_that_no_grant_comes_between = granting_parity_.acquire();
   if (now() - std::max(short_since, room_moved_at_.value_or(short_since)) < kTimeToEvict) return;
@@ -252,6 +279,7 @@ void Claims::make_way(const pb::Job& job, Instant short_since) {
     return move(upload.id, upload.claim.state(), pb::Claim::WAITING, stall_reason());
   }
   const auto last = job_to_give_way(std::ranges::all_of(line.acknowledged, &pb::Claim::parity_deferred));
+  if (!last && can_give_way(job) && !control::has_ended(job.state())) review(job);
   if (!last) return;
   const auto give_way = [](pb::Job& latest) -> Status {
     if (can_give_way(latest)) control::give_up_room(latest);
@@ -307,7 +335,7 @@ Status Claims::find_room(const std::string& id, const pb::Claim& claim, const Li
                  counted.granted.size() + counted.waiting_ahead.size());
   };
   const bool has_turn = turns_.erase(id) > 0;
-  if (line.stalled_ahead) return wait(line);
+  if (line.stalled_ahead || is_being_evicted(claim)) return wait(line);
 
   // The directory's figures may be from before the acknowledged jobs were stored.
   Bytes acknowledged = 0, listed_free = 0;
@@ -359,7 +387,7 @@ store::Room Claims::measure(const std::string& id, const pb::Claim& claim, const
   probe("node.disks_measured");
   std::vector<std::string> begun;
   for (const auto kind : {"matrix", "rhs"}) {
-    begun.push_back(bucket_name(kind, id));
+    if (!claim.starts_afresh()) begun.push_back(bucket_name(kind, id));
     for (const Upload& upload : line.granted) begun.push_back(bucket_name(kind, upload.id));
   }
   for (const auto& [bucket, size] : shared_matrices(claim, line)) begun.push_back(bucket);
@@ -447,7 +475,11 @@ Bytes Claims::room_to_run(const pb::Claim& own, const std::vector<pb::Claim>& ot
   }
   // Half of the largest job, or else whatever of the running jobs' tiles half of the workers cannot hold.
   const Bytes spill = std::max(std::ranges::max(all) / 2, most_running(all) - memory / 2);
-  return stored_size(most_running(saving)) + spill + std::ssize(workers) * rhs_spill(largest_rhs, workers);
+  // See promised_room.hpp. The usual share of x is counted with the blobs.
+  const Bytes on_survivor = spill_after_minority(all, directory_.workers()) + largest_rhs;
+  const Bytes after_minority = std::ssize(workers) * on_survivor - stored_size(largest_rhs);
+  return stored_size(most_running(saving)) + std::max(spill, after_minority) +
+         std::ssize(workers) * rhs_spill(largest_rhs, workers);
 }
 
 // An upload's listing says only that its senders can read their rows again. A small one gets parity anyway.
@@ -499,7 +531,119 @@ Error Claims::stall(const pb::Job& job) {
   lapse_idle(line);
   // If no job is going to end, only the later uploads have anything to give.
   if (line.acknowledged.empty()) take_back_after(job.id(), reason);
+  if (job.state() == pb::UPLOADING) review_stalled(job);
   return {Code::no_space, reason};
+}
+
+// Once caches have had their time to go. That asks every worker, so one of its senders does it for all.
+void Claims::review_stalled(const pb::Job& job) {
+  const auto age = [](const pb::Job& of) { return time_since_stall(of.claim()); };
+  if (age(job) < kTimeToEvict) return;
+  const Shield so_that_a_turn_is_used;
+  bool is_due = false;
+  const auto take_turn = [&](pb::Job& latest) -> Status {
+    is_due = false;
+    if (latest.state() != pb::UPLOADING || !holds_room(latest.claim()) || age(latest) < kTimeToEvict)
+      return {};
+    is_due = age(latest) < kReviewsRemembered * kTimeToEvict;
+    latest.mutable_claim()->set_stalled_at_s(this_runtime().cluster_time_s());
+    return {};
+  };
+  const auto latest = table_.update(job.id(), take_turn);
+  if (latest && is_due) review(latest.value());
+}
+
+// Of a job that holds room and finds the disks full: whether waiting can help it.
+void Claims::review(const pb::Job& job) {
+  if (has_surplus(job)) {
+    give_up(job, true);
+    for (const auto kind : {"matrix", "rhs"}) store_.reconsider(bucket_name(kind, job.id()));
+    const Bytes needed = disk_needed(job.claim(), {}) / std::ssize(takers(directory_));
+    store_.make_room(needed + needed / 8);
+  } else if (others_want_room() && !could_fit_alone(job, line_of(job.id()))) {
+    give_up(job, false);
+  }
+}
+
+// An earlier upload's parts, or outdated codes. They share their files with the parts that count, and may yet
+// be named by a commit, so they cannot be erased one by one.
+bool Claims::has_surplus(const pb::Job& job) {
+  const Bytes claimed = stored_size(job.claim().matrix_size() + job.claim().rhs_size());
+  return store_.room({bucket_name("matrix", job.id()), bucket_name("rhs", job.id())}).stored >
+         claimed + kSmallBlocksPerWorker * std::ssize(takers(directory_));
+}
+
+// With its parity and its x, once the others have ended. It has caches evicted, if that could be enough.
+bool Claims::could_fit_alone(const pb::Job& job, const Line& line) {
+  const pb::Claim& claim = job.claim();
+  std::vector<std::string> begun;
+  if (!claim.starts_afresh()) begun.push_back(bucket_name("matrix", job.id()));
+  if (!claim.starts_afresh() || job.has_provisional()) begun.push_back(bucket_name("rhs", job.id()));
+  for (const Upload& upload : line.granted) {
+    for (const auto kind : {"matrix", "rhs"}) begun.push_back(bucket_name(kind, upload.id));
+  }
+  const auto held_by = [this](const pb::Claim& other, bool deferred) -> Bytes {
+    const Redundancy redundancy = deferred ? Redundancy::two_copies : Redundancy::full;
+    return holds_room(other) ? store_.bytes_per_worker(other.matrix_size(), redundancy) : 0;
+  };
+  Bytes to_be_freed = job.has_provisional() ? -held_by(claim, true) : 0;  // it is among those
+  for (const pb::Claim& other : line.acknowledged) to_be_freed += held_by(other, other.parity_deferred());
+
+  const Bytes needed = store_.bytes_per_worker(claim.matrix_size() + 2 * claim.rhs_size()) +
+                       spill_after_minority({claim.matrix_size()}, directory_.workers());
+  const std::vector<Member> workers = takers(directory_);
+  Bytes total = 0;
+  for (const Member& worker : workers) total += worker.disk_total;
+  if (total < needed * std::ssize(workers)) return false;
+  const store::Room room = store_.room(begun);
+  if (room.free + room.stored >= (needed - to_be_freed) * std::ssize(room.free_by_worker)) return true;
+  store_.make_room(needed + needed / 8);
+  return false;
+}
+
+// Besides the one that asks.
+bool Claims::others_want_room() {
+  const control::DiskDemand demand = table_.disk_demand().value();
+  const auto counts = [](const Upload& upload) { return upload.claim.state() != pb::Claim::LAPSED; };
+  return std::ranges::count_if(demand.uploads, counts) + std::ssize(demand.acknowledged) > 1;
+}
+
+// While nobody else wants its room, it keeps its copies for when the workers are back.
+void Claims::stand_aside_in_time(const pb::Job& job) {
+  std::erase_if(unfit_since_,
+                [](const auto& entry) { return now() - entry.second > kReviewsRemembered * kTimeToEvict; });
+  const Instant since = unfit_since_.try_emplace(job.id(), now()).first->second;
+  if (now() - since < kTimeToEvict || !others_want_room()) return;
+  unfit_since_.erase(job.id());
+  give_up(job, false);
+}
+
+// Others pass a waiting upload that cannot fit. A provisional job has to leave the line for that.
+void Claims::give_up(const pb::Job& job, bool afresh) {
+  const auto change = [&](pb::Job& latest) -> Status {
+    if (latest.claim().grants() != job.claim().grants() || control::has_ended(latest.state())) return {};
+    if (latest.state() == pb::UPLOADING && holds_room(latest.claim())) {
+      latest.mutable_claim()->set_state(pb::Claim::WAITING);
+      latest.set_reason(stall_reason());
+    } else if (can_give_way(latest) || control::has_given_up_room(latest)) {
+      control::give_up_room(latest);
+      if (!afresh) latest.mutable_claim()->set_state(pb::Claim::LAPSED), latest.set_reason(kDoesNotFit);
+    } else {
+      return {};
+    }
+    if (afresh) latest.mutable_claim()->set_starts_afresh(true);
+    latest.mutable_claim()->set_stalled_at_s(this_runtime().cluster_time_s());
+    return {};
+  };
+  probe(afresh ? "node.upload_started_afresh" : "node.unfit_job_gave_way");
+  std::ignore = table_.update(job.id(), change);
+}
+
+void Claims::rejoin_line(const pb::Job& job) {
+  std::ignore = table_.update(job.id(), [](pb::Job& latest) -> Status {
+    if (stands_aside(latest) && !control::has_ended(latest.state())) control::give_up_room(latest);
+    return {};
+  });
 }
 
 void Claims::take_back_after(const std::string& id, const std::string& reason) {

@@ -29,6 +29,8 @@ Seconds touch_leeway(const Settings& settings);
 // A matrix whose parity is deferred seldom comes to need it. So it claims room for two copies, all such share
 // room for one's parity, and each asks before it takes any. If all need it, they get it one after another.
 // If the disks have shrunk so that none can, the latest give up their room: nothing is promised to them yet.
+// So does the first, for others, if it could not fit even alone; and one that is stopped by what an earlier
+// upload has left under its id.
 class Claims {
  public:
   Claims(control::JobTable& table, const Directory& directory, store::Store& store, const Settings& settings);
@@ -90,6 +92,14 @@ class Claims {
   std::optional<pb::Job> job_to_give_way(bool spare_first);
   void take_back_after(const std::string& id, const std::string& reason);
   void move(const std::string& id, pb::Claim::State from, pb::Claim::State to, const std::string& reason);
+  void review_stalled(const pb::Job& job);
+  void review(const pb::Job& job);
+  bool has_surplus(const pb::Job& job);
+  bool could_fit_alone(const pb::Job& job, const Line& line);
+  bool others_want_room();
+  void stand_aside_in_time(const pb::Job& job);
+  void give_up(const pb::Job& job, bool afresh);
+  void rejoin_line(const pb::Job& job);
   Bytes stored_size(Bytes size, store::Redundancy redundancy = store::Redundancy::full) const;
 
   control::JobTable& table_;
@@ -99,6 +109,7 @@ class Claims {
   const Seconds lapse_after_;
   std::map<control::Revision, Instant> first_seen_;  // of the uploads' latest touches
   std::map<std::string, Standstill> standstills_;    // by the waiting upload
+  std::map<std::string, Instant> unfit_since_;       // by the provisional job
   Semaphore granting_parity_{1};
   std::optional<Instant> none_ahead_since_;  // of the jobs whose parity waits
   std::optional<Instant> one_short_since_;   // of room for the parity that is due

@@ -1,6 +1,7 @@
 // What one upload must not be able to do to the disks that all users share.
 
 #include "control/accounts/account_edits.hpp"
+#include "control/jobs/provisional.hpp"
 #include "core/api/job_id.hpp"
 #include "tests/unit/node/cluster.hpp"
 #include "tests/world/expected_failure.hpp"
@@ -221,8 +222,7 @@ TEST_F(SharedDisks, AnAbandonedUploadsPartsMakeWayForOtherDataUnderItsId) {
   cluster.run([&] {
     create("ann/job", {kOrder}).value();
     for (const Part& part : std::span(abandoned.parts).first(abandoned.parts.size() - 1)) put(part).value();
-    EXPECTED_TO_FAIL("bug 35: the abandoned parts are kept as the new upload's own",
-                     EXPECT_TRUE(is_taken(corrected)));
+    EXPECT_TRUE(is_taken(corrected));
   });
 }
 
@@ -237,7 +237,108 @@ TEST_F(SharedDisks, AJobWhoseParityNoLongerFitsHoldsUpNoOtherUser) {
     cluster.at("a1", [&](Worker& worker) { return worker.uploads().put_rhs_part(large.rhs); }).value();
     for (const char* name : {"d1", "d2"}) cluster.world.node(name).crash();
     std::ignore = cluster.commit("a1", large);
-    EXPECTED_TO_FAIL("bug 35: the first in line never gives up its room", EXPECT_TRUE(is_taken(small)));
+    EXPECT_TRUE(is_taken(small));
+  });
+}
+
+// As a client that stays: it sends its parts again when the job asks for them.
+class StayingSender : public SharedDisks {
+ protected:
+  StayingSender() {
+    large.submission.rereadable = true;
+    cluster.settings.defer_parity_from_n = kOrder;
+  }
+
+  void send(const System& system) {
+    create("ann/large", {kOrder}, {}, {.rereadable = true}).value();
+    for (const Part& part : system.parts) put(part).value();
+    cluster.at("a1", [&](Worker& worker) { return worker.uploads().put_rhs_part(system.rhs); }).value();
+  }
+
+  testing::AssertionResult gets_acknowledged() {
+    for (const Instant start = now();; sleep_for(Seconds(3))) {
+      const pb::Job job =
+          cluster.at("a1", [](Worker& worker) { return worker.table().get("ann/large"); }).value();
+      if (control::is_acknowledged(job)) return testing::AssertionSuccess();
+      if (now() - start > 2 * kPatience) return testing::AssertionFailure() << job.reason();
+      if (job.state() != pb::UPLOADING && !job.takes_parts_again()) continue;
+      std::ignore = capture([&] { send(large), cluster.commit("a1", large).value(); });
+    }
+  }
+
+  System large{"ann/large", kOrder, 1};
+};
+
+TEST_F(StayingSender, AnAbandonedUploadsPartsMakeWayForTheParityOfOtherData) {
+  resize_disks(5.2);
+  cluster.run([&] {
+    send(System("ann/large", kOrder, 2));
+    EXPECT_TRUE(gets_acknowledged());
+    EXPECT_TRUE(cluster.result("a1", "ann/large"));
+  });
+}
+
+TEST_F(StayingSender, AJobThatStoodAsideIsAcknowledgedOnceTheSiteIsBack) {
+  resize_disks(4.5);
+  cluster.run([&] {
+    send(large);
+    for (const char* name : {"d1", "d2"}) cluster.world.node(name).crash();
+    cluster.commit("a1", large).value();
+    EXPECT_TRUE(is_taken(small));
+    for (const char* name : {"d1", "d2"}) cluster.world.node(name).restart();
+    EXPECT_TRUE(gets_acknowledged());
+    EXPECT_TRUE(cluster.result("a1", "ann/large"));
+  });
+}
+
+TEST_F(SharedDisks, AnUploadThatNoLongerFitsHoldsUpNoOtherUserAndGoesOnOnceTheSiteIsBack) {
+  const System large("ann/large", kOrder, 1);
+  resize_disks(4.5);
+  cluster.run([&] {
+    create("ann/large", {kOrder}).value();
+    for (const char* name : {"d1", "d2"}) cluster.world.node(name).crash();
+    {
+      Scope ann;
+      ann.spawn([&] {
+        for (const Part& part : large.parts) {
+          while (!put(part)) sleep_for(Seconds(2));
+        }
+      });
+      const auto get = [](Worker& worker) { return worker.table().get("ann/large"); };
+      ASSERT_TRUE(eventually([&] { return cluster.at("a1", get)->claim().state() == pb::Claim::STALLED; }));
+      EXPECT_TRUE(is_taken(small));
+    }
+    for (const char* name : {"d1", "d2"}) cluster.world.node(name).restart();
+    EXPECT_TRUE(is_taken(large));
+  });
+}
+
+// Its first failure makes the sender drop its other requests.
+TEST_F(SharedDisks, AnAbandonedUploadsPartsMakeWayThoughManyNewOnesComeAtOnce) {
+  const System abandoned("ann/job", kOrder, 1), corrected("ann/job", kOrder, 2);
+  resize_disks(6.3);
+  cluster.run([&] {
+    create("ann/job", {kOrder}).value();
+    for (const Part& part : std::span(abandoned.parts).first(abandoned.parts.size() * 3 / 4))
+      put(part).value();
+    EXPECT_TRUE(is_taken(corrected));
+    EXPECT_TRUE(cluster.result("a1", "ann/job"));
+  });
+}
+
+TEST_F(SharedDisks, PiecesThatCompleteEveryPartAtOnceFitTheSmallestDisks) {
+  constexpr Index kTimes = 3, kLarger = kTimes * kOrder;  // so that pages count for little
+  System system("ann/job", kLarger, 1);
+  system.submission.matrix_parts.reset();
+  resize_disks(4.3 * kTimes * kTimes);
+  cluster.run([&] {
+    create("ann/job", {kLarger}).value();
+    put_columns(system, 0, kLarger - 40).value();
+    put_columns(system, kLarger - 40, kLarger).value();
+    EXPECT_TRUE(succeeds_in_time([&] {
+      cluster.at("a1", [&](Worker& worker) { return worker.uploads().put_rhs_part(system.rhs); }).value();
+      cluster.commit("a1", system).value();
+    }));
   });
 }
 
@@ -262,8 +363,7 @@ TEST_F(FourSharedDisks, AMatrixThatWasGrantedRoomCanComeInPieces) {
       cluster.at("a1", [&](Worker& worker) { return worker.uploads().put_rhs_part(system.rhs); }).value();
       cluster.commit("a1", system).value();
     };
-    EXPECTED_TO_FAIL("bug 35: the pieces fill the room that their parts need",
-                     EXPECT_TRUE(granted ? succeeds_in_time(send) : testing::AssertionSuccess()));
+    EXPECT_TRUE(granted ? succeeds_in_time(send) : testing::AssertionSuccess());
   });
 }
 
