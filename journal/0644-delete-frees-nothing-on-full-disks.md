@@ -8,7 +8,7 @@
 The bookmark keeps its draft, and on a nearly full disk the two files swap their names. So no page is freed in between for another program to take.
 Dropping the result first was rejected: after the loss of the voters, the job would come back as solved, without its x.
 
-**Tests.** `TightCluster.DeletingAResultFreesDisksThatAreWhollyFull` and `JobsAreDeletedAndListedWhileAnotherProgramTakesEveryFreeByte`.
+**Tests.** `TightCluster.DeletingAResultFreesDisksThatAreWhollyFull` and `JobsAreDeletedAndListedWhileAnotherProgramTakesEveryFreeByte`. `SealedFile` cuts the power while the names are swapped.
 
 **The case again.** `store_delete_frees_nothing_on_full_disks` holds.
 

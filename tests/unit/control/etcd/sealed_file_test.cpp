@@ -1,0 +1,34 @@
+#include "control/etcd/sealed_file.hpp"
+
+#include <gtest/gtest.h>
+
+#include "tests/world/world.hpp"
+
+namespace farsolve::control {
+namespace {
+
+TEST(SealedFile, IsSavedOnADiskThatStaysFullAndOutlivesAPowerLossAtAnyMoment) {
+  for (std::uint64_t seed = 1; seed <= 100; ++seed) {
+    world::World world(seed);
+    world::Node& node = world.add_node("a1", "a");
+    world.run([&] {
+      Index saved = 0;
+      node.run([&] { save_sealed_in_own_room(node.disk(), "file", "0").value(); });
+      node.drive().set_taken_by_others(node.drive().space().total);
+      const auto keep_saving = [&] {
+        for (;; ++saved) ASSERT_TRUE(save_sealed_in_own_room(node.disk(), "file", std::to_string(saved + 1)));
+      };
+      const auto cut_power = [&] {
+        ASSERT_TRUE(world::eventually([&] { return saved > 2; }));
+        sleep_for(Seconds(1e-4 * double(seed)));
+        node.lose_power();
+      };
+      side_by_side([&] { std::ignore = node.try_run(keep_saving); }, cut_power);
+      node.restart();
+      node.run([&] { EXPECT_GE(std::stoll(load_sealed_from_own_room(node.disk(), "file").value()), saved); });
+    });
+  }
+}
+
+}  // namespace
+}  // namespace farsolve::control
