@@ -20,6 +20,8 @@ constexpr std::size_t kFatalFailures = 3;
 constexpr Seconds kFailuresCountFor{60};
 constexpr Seconds kComplainEvery{60};
 
+bool is_draft(const std::string& path) { return path.find('.') != std::string::npos; }
+
 // The others speak of one file, of room, or of the process.
 bool may_be_the_disks(const Error& problem) {
   return problem.code == Code::corrupt || problem.code == Code::failed;
@@ -60,14 +62,20 @@ void DiskMonitor::learn_control_files() {
   if (!files) return;
   for (const Entry& file : files.value()) {
     const std::string path = std::string(kControl) + file.name;
-    if (file.name.find('.') != std::string::npos || file.size == 0 || control_files_.contains(path)) continue;
+    if (is_draft(path) || file.size <= 0 || control_files_.contains(path)) continue;
     if (const auto bytes = disk_.read(path, 0, file.size)) control_files_[path] = bytes.value();
   }
 }
 
 void DiskMonitor::restore_control_files() {
-  for (const auto& [path, latest] : control_files_) {
+  std::vector<std::string> paths;
+  for (const auto& [path, bytes] : control_files_) {
+    if (!is_draft(path)) paths.push_back(path);
+  }
+  for (const std::string& path : paths) {
     const auto is_intact = [&] {
+      if (!control_files_.contains(path)) return true;
+      const Buffer latest = control_files_.at(path);
       const auto found = disk_.read(path, 0, latest.size());
       return found && found->view() == latest.view();
     };
@@ -75,7 +83,7 @@ void DiskMonitor::restore_control_files() {
     const auto turn = replacing_.acquire();
     if (is_intact()) continue;  // its owner was replacing it
     const std::string draft = path + ".again";
-    if (disk_.write(draft, 0, {latest}, Reuse::soon) && disk_.rename(draft, path)) {
+    if (disk_.write(draft, 0, {control_files_.at(path)}, Reuse::soon) && disk_.rename(draft, path)) {
       spdlog::warn("{} was lost or damaged, and has been written again", path);
     } else {
       std::ignore = disk_.remove(draft);
@@ -111,7 +119,7 @@ Result<T> DiskMonitor::noted(Call call, Result<T> outcome) {
 }
 
 Status DiskMonitor::write(const std::string& path, Bytes offset, std::vector<Buffer> pieces, Reuse reuse) {
-  if (path.starts_with(kControl) && offset == 0 && pieces.size() == 1) drafts_[path] = pieces.front();
+  if (path.starts_with(kControl) && offset == 0 && pieces.size() == 1) control_files_[path] = pieces.front();
   return noted(Call::change, disk_.write(path, offset, std::move(pieces), reuse));
 }
 
@@ -128,9 +136,11 @@ Status DiskMonitor::scan(const std::string& path, Bytes offset, Bytes size, Byte
 
 Status DiskMonitor::rename(const std::string& from, const std::string& to) {
   Semaphore::Permit turn;
-  if (const auto draft = drafts_.extract(from)) {
+  if (to.starts_with(kControl)) {
     turn = replacing_.acquire();
-    control_files_[to] = draft.mapped();  // even if this call fails, which it may do after the renaming
+    // Even if this call fails, which it may do after the renaming.
+    control_files_.erase(to);
+    if (const auto moved = control_files_.extract(from)) control_files_[to] = moved.mapped();
   }
   return noted(Call::change, disk_.rename(from, to));
 }

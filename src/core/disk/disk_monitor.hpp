@@ -46,8 +46,8 @@ class DiskMonitor final : public Disk {
   bool suspect_ = false;
   std::optional<Error> failed_change_;  // since the last test
   Signal erred_;
-  // Such a file is written whole, as a draft, and then renamed.
-  std::map<std::string, Buffer> drafts_, control_files_;
+  // By name. Each is written whole as a draft, whose name has a dot, and then renamed.
+  std::map<std::string, Buffer> control_files_;
   Semaphore replacing_{1};
 };
 

@@ -58,6 +58,20 @@ TEST_F(DeadDisk, ThatIsOnlyEmptiedOrDamagedGetsItsControlFilesBack) {
   });
 }
 
+TEST_F(DeadDisk, DoesNotGetBackAControlFileThatWasReplacedByWayOfAnother) {
+  cluster.run([&] {
+    DiskMonitor disk(cluster.world.node("b1").disk());
+    Scope scope;
+    scope.spawn([&] { disk.wait_until_dead(); });
+    control::save_sealed(disk, "control/other", "old").value();
+    control::save_sealed(disk, "control/other.next", "new").value();
+    disk.rename("control/other", "control/other.new").value();
+    disk.rename("control/other.next", "control/other").value();
+    sleep_for(Seconds(30));
+    EXPECT_EQ(control::load_sealed(disk, "control/other").value(), "new");
+  });
+}
+
 TEST_F(DeadDisk, CostsTheCoordinatorItsRole) {
   cluster.run([&] {
     const auto coordinator = [&](const std::string& seen_by) {
