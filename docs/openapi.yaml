@@ -807,7 +807,7 @@ components:
           default: auto
           description: auto factors in compressed form if the matrix allows it. The other two forbid each other.
         precision: {type: string, enum: [auto, fp64], default: auto, description: "fp64 implies the dense method, and is refused with low-rank."}
-        panel_width: {type: integer, minimum: 0, default: 0, description: "0 lets the service choose. More than n or 1,024 is taken as that. Above n = 4,096, so is less than n/1,500. It is also the side of a low-rank tile, which is at least n/600."}
+        panel_width: {type: integer, minimum: 0, default: 0, description: "0 lets the service choose. More than n or 1,024 is taken as that. Above n = 4,096, so is less than n/1,500. Panels that would not fit the workers' memory are narrowed. It is also the side of a low-rank tile, which is at least n/600."}
         user: {type: string, maxLength: 100, description: "Whose turn in the queue the job takes. Only an admin may name another."}
         transpose: {type: boolean, default: false, description: Solve A^T x = b.}
         conjugate: {type: boolean, default: false, description: "With transpose: solve A^H x = b."}

@@ -12,12 +12,19 @@ namespace {
 // low-rank factors lie on few workers, and stay whenever they fit.
 constexpr Bytes kCacheAllowance = 96 * kMiB;
 
-Bytes own_tile_bytes(const lu::Layout& layout, const wire::Prepare& plan) {
-  Index elements = 0;
+FactorCache::Need need_of(const Factors& factors, const wire::Prepare& plan) {
+  const lu::Layout& layout = factors.shard.layout;
+  std::vector<lu::TileId> own;
+  Bytes tiles = 0;
   for (Index number = 0; number < plan.holders_size(); ++number) {
-    if (plan.holders(number) == plan.self()) elements += layout.elements(layout.tile(number));
+    if (plan.holders(number) != plan.self()) continue;
+    own.push_back(layout.tile(number));
+    tiles += layout.elements(own.back()) * scalar_bytes(plan.attempt());
   }
-  return elements * scalar_bytes(plan.attempt());
+  // In single precision the slabs take up to as much again as the tiles.
+  const Bytes slabs = plan.attempt().precision() == pb::FP64 ? 0 : tiles;
+  return {tiles, std::max(scheduler::working_memory(tiles, factors.panels_of(own), scheduler::kStepsAhead),
+                          scheduler::working_memory(0) + slabs)};
 }
 
 }  // namespace
@@ -35,7 +42,7 @@ wire::FoundFactors FactorCache::find_finished(const std::string& matrix) const {
 template <class Kind, class Plan>
 std::shared_ptr<Kind> FactorCache::take(const Plan& plan, const std::set<FactorsId>& running, Bytes memory,
                                         const std::function<std::shared_ptr<Kind>()>& make,
-                                        const std::function<Bytes(const Kind&)>& size_of) {
+                                        const std::function<Need(const Kind&)>& size_of) {
   const FactorsId id = plan.attempt().factors();
   if (in_use(id)) {
     probe("solve.refused_factors_in_use");
@@ -61,7 +68,7 @@ std::shared_ptr<Factors> FactorCache::take(const wire::Prepare& plan, const std:
   return take<Factors>(plan, running, memory, make, [&](const Factors& factors) {
     validate(encode(factors.shard.layout).SerializeAsString() == plan.layout().SerializeAsString(),
              "an attempt keeps its layout");
-    return own_tile_bytes(factors.shard.layout, plan);
+    return need_of(factors, plan);
   });
 }
 
@@ -76,11 +83,14 @@ std::shared_ptr<low_rank::Factors> FactorCache::take(const wire::PrepareLowRank&
                               plan.worker_group_size() * std::clamp<Index>(plan.attempt().bits() / 8, 0, 4);
     return factors;
   };
-  return take<low_rank::Factors>(plan, running, memory, make, &low_rank::Factors::memory_while_factoring);
+  return take<low_rank::Factors>(plan, running, memory, make, [](const low_rank::Factors& factors) {
+    const Bytes size = factors.memory_while_factoring();
+    return Need{size, scheduler::working_memory(size)};
+  });
 }
 
 // Drops ended attempts' tiles: unfinished ones, older factors of this matrix, then the least recently used.
-void FactorCache::make_room(HeldFactors& current, Bytes needed, const std::set<FactorsId>& running,
+void FactorCache::make_room(HeldFactors& current, Need need, const std::set<FactorsId>& running,
                             Bytes memory) {
   std::vector<const HeldFactors*> idle;
   current.others_bytes = 0;
@@ -89,17 +99,18 @@ void FactorCache::make_room(HeldFactors& current, Bytes needed, const std::set<F
     if (running.contains(id) || in_use(id)) {
       probe("solve.jobs_shared_a_worker");
       current.others_bytes += factors->memory_while_factoring();
+      need.beside += std::max<Bytes>(0, factors->memory_while_refining() - factors->memory_while_factoring());
     } else {
       idle.push_back(factors.get());
     }
   }
   std::ranges::stable_sort(idle, std::greater{}, &HeldFactors::last_used);
-  Bytes total = needed + current.others_bytes, largest = total;
+  Bytes total = need.factors + current.others_bytes, largest = total;
   for (const HeldFactors* other : idle) {
     const Bytes size = other->memory_at_rest();
     const Bytes with_it = total + size, larger = std::max(largest, size);
     const bool cheap = with_it <= larger + kCacheAllowance || other->attempt.method() == pb::LOW_RANK;
-    const bool fits = cheap && with_it + scheduler::working_memory(needed) <= memory;
+    const bool fits = cheap && with_it + need.beside <= memory;
     if (fits && other->complete() && other->matrix != current.matrix) {
       total = with_it;
       largest = larger;

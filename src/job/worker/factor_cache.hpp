@@ -14,6 +14,12 @@ using FactorsId = std::uint64_t;
 // All the tiles in a worker's memory: the running jobs', and the finished factors that there is room for.
 class FactorCache {
  public:
+  // Of a worker's memory, by one attempt at its peak.
+  struct Need {
+    Bytes factors;
+    Bytes beside;
+  };
+
   const std::map<FactorsId, std::shared_ptr<HeldFactors>>& all() const { return factors_; }
   wire::FoundFactors find_finished(const std::string& matrix) const;
 
@@ -32,9 +38,9 @@ class FactorCache {
   template <class Kind, class Plan>
   std::shared_ptr<Kind> take(const Plan& plan, const std::set<FactorsId>& running, Bytes memory,
                              const std::function<std::shared_ptr<Kind>()>& make,
-                             const std::function<Bytes(const Kind&)>& size_of);
+                             const std::function<Need(const Kind&)>& size_of);
   bool in_use(FactorsId id) const { return factors_.contains(id) && factors_.at(id)->in_use; }
-  void make_room(HeldFactors& current, Bytes needed, const std::set<FactorsId>& running, Bytes memory);
+  void make_room(HeldFactors& current, Need need, const std::set<FactorsId>& running, Bytes memory);
 
   std::map<FactorsId, std::shared_ptr<HeldFactors>> factors_;
 };

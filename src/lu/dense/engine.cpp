@@ -12,7 +12,7 @@ namespace {
 
 // A want travels two wide-area hops to reach the proposers, and must be there before they are ready.
 constexpr Index kTournamentsAskedAhead = 3;
-// In steps.
+// In steps. Only a lack of memory makes a window narrower than the least.
 constexpr Index kLeastWindow = 3;
 constexpr Index kMostWindow = 12;
 // With very narrow tiles, keeping track of the pieces costs more than the pieces do.
@@ -181,9 +181,9 @@ Index Engine::steps_in_window(Index oldest) const {
   for (const Tile* tile : state_.active) columns.insert(tile->id.column);
   elements += std::ssize(columns) * d * d;
   const Bytes room = state_.window - thief_.stolen_bytes();
-  const Index affordable = std::min(room / (elements * state_.arithmetic.scalar_bytes()),
-                                    kMostTileSteps / (std::ssize(state_.active) + 1));
-  return std::clamp(affordable, kLeastWindow, kMostWindow);
+  const Index wanted =
+      std::clamp(kMostTileSteps / (std::ssize(state_.active) + 1), kLeastWindow, kMostWindow);
+  return std::clamp<Index>(room / (elements * state_.arithmetic.scalar_bytes()), 1, wanted);
 }
 
 // The cluster's oldest step is inside every window that contains it, so windows cannot deadlock.

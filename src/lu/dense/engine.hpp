@@ -14,7 +14,7 @@ namespace farsolve::lu {
 class Engine {
  public:
   // Inputs are fetched for as many steps from the worker's oldest as fit in `window`, which so bounds
-  // look-ahead too.
+  // look-ahead too. Those of one step are fetched even if they do not fit.
   Engine(Shard& shard, Placement placement, WorkerId self, const Arithmetic& arithmetic, Bytes window);
 
   // What has been asked for already still comes.

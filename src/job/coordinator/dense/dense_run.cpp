@@ -5,6 +5,7 @@
 #include "core/probe.hpp"
 #include "job/group/rounding.hpp"
 #include "job/protocol/checks.hpp"
+#include "scheduler/memory_model.hpp"
 
 namespace farsolve::job {
 namespace {
@@ -23,16 +24,36 @@ bool expects_pauses(const EpochContext& context) {
   return true;
 }
 
+pb::Attempt fitted_to_memory(pb::Attempt attempt, const EpochContext& context,
+                             const std::vector<lu::WorkerSlot>& slots, Index groups) {
+  Index holders = 0;
+  Bytes memory = std::numeric_limits<Bytes>::max();
+  for (WorkerId worker = 0; worker < std::ssize(slots); ++worker) {
+    if (slots[worker].threads == 0) continue;
+    ++holders, memory = std::min(memory, context.worker_group.members()[worker].memory);
+  }
+  const pb::Job& job = context.job_journal.job();
+  const Index width = scheduler::fitting_panel_width(attempt.panel_width(), job.n(), scalar_bytes(attempt),
+                                                     groups, holders, memory);
+  if (width == attempt.panel_width()) return attempt;
+  JobLog{job.id(), context.job_journal.epoch()}.info(
+      "Panels of {} would not fit the workers' memory, so they are {} wide", attempt.panel_width(), width);
+  attempt.set_panel_width(width);
+  return attempt;
+}
+
 }  // namespace
 
 std::unique_ptr<EpochRun> DenseRun::begin(const EpochContext& context,
                                           const std::optional<pb::Attempt>& fresh) {
   if (!fresh) return std::make_unique<DenseRun>(context, std::nullopt);
   const pb::Job& job = context.job_journal.job();
-  lu::Grid grid(paced_worker_slots(job, context.worker_group, {}), job.row_groups());
-  const lu::Layout layout = grid.deal(job.n(), fresh->panel_width(), job.matrix().rows_per_part(),
+  const std::vector<lu::WorkerSlot> slots = paced_worker_slots(job, context.worker_group, {});
+  lu::Grid grid(slots, job.row_groups());
+  const pb::Attempt attempt = fitted_to_memory(*fresh, context, slots, grid.groups());
+  const lu::Layout layout = grid.deal(job.n(), attempt.panel_width(), job.matrix().rows_per_part(),
                                       context.input.sites(), expects_pauses(context));
-  context.job_journal.start_attempt(*fresh, layout.steps(), encode(layout));
+  context.job_journal.start_attempt(attempt, layout.steps(), encode(layout));
   return std::make_unique<DenseRun>(context, grid.place(layout));
 }
 

@@ -3,15 +3,24 @@
 #include <cstring>
 #include <numeric>
 #include <random>
+#include <set>
 
 #include "core/probe.hpp"
 #include "core/validation.hpp"
-#include "scheduler/memory_model.hpp"
 
 namespace farsolve::job {
 namespace {
 
-constexpr Bytes kLeastWindow = 160 * kMiB;
+using scheduler::kLeastWindow;
+using scheduler::kStepsAhead;
+
+std::vector<lu::TileId> unfinished_tiles(const Factors& factors) {
+  std::vector<lu::TileId> ids;
+  for (const auto& [id, tile] : factors.shard.tiles) {
+    if (!tile.finished()) ids.push_back(id);
+  }
+  return ids;
+}
 
 // Gives the tiles one stretch of memory, so that neighbours can be updated by one product.
 void lay_out(Factors& factors, std::span<const lu::TileId> tiles, const Buffer& memory) {
@@ -40,9 +49,13 @@ void allocate(Factors& factors, std::vector<lu::TileId> tiles, const Services& s
   };
   Bytes resident = 0, spilled = 0;
   for (const lu::TileId id : tiles) resident += size_of(id);
-  const Bytes room = services.directory.self().memory -
-                     scheduler::working_memory(factors.bytes() + resident) - factors.resident_bytes -
-                     factors.others_bytes;
+  std::vector<lu::TileId> unfinished = unfinished_tiles(factors);
+  unfinished.insert(unfinished.end(), tiles.begin(), tiles.end());
+  // The disk may have no room for what it would take to fetch more than one step.
+  const Bytes working =
+      scheduler::working_memory(factors.bytes() + resident, factors.panels_of(unfinished), 1);
+  const Bytes room =
+      services.directory.self().memory - working - factors.resident_bytes - factors.others_bytes;
 
   std::ranges::stable_sort(tiles, {}, &lu::TileId::column);
   auto first_resident = tiles.begin();
@@ -75,14 +88,28 @@ Bytes Factors::slab_bytes() const {
   return total;
 }
 
+scheduler::Panels Factors::panels_of(std::span<const lu::TileId> tiles) const {
+  std::set<Index> groups, columns;
+  for (const lu::TileId id : tiles) groups.insert(id.group), columns.insert(id.column);
+  if (groups.empty()) return {};
+  scheduler::Panels panels{.column_blocks = std::ssize(columns),
+                           .width = shard.layout.panel_width(),
+                           .scalar_bytes = scalar_bytes(attempt)};
+  for (const Index group : groups) {
+    panels.rows += shard.layout.height(group);
+    panels.tallest_group = std::max(panels.tallest_group, shard.layout.height(group));
+  }
+  return panels;
+}
+
 // See choose_shape() in lu/dense/triangular/bands.cpp.
 Bytes Factors::memory_while_refining() const {
   return resident_bytes + std::max(slab_bytes(), attempt.precision() == pb::FP64 ? bytes() / 4 : bytes());
 }
 
 Bytes Factors::memory_while_factoring() const {
-  return resident_bytes +
-         std::max(slab_bytes(), scheduler::working_memory(bytes()) - scheduler::working_memory(0));
+  const Bytes working = scheduler::working_memory(bytes(), panels_of(unfinished_tiles(*this)), kStepsAhead);
+  return resident_bytes + std::max(slab_bytes(), working - scheduler::working_memory(0));
 }
 
 void Factors::describe(wire::FoundFactors& found) const {
@@ -181,9 +208,10 @@ Bytes engine_window(const Factors& factors, Bytes memory, Bytes slabs) {
   const Bytes saved = tiles * kNumberBytes / number_bytes(factors.attempt.precision()) - tiles;
   const Bytes spare =
       memory - factors.resident_bytes - factors.others_bytes - scheduler::working_memory(tiles);
-  if (spare >= slabs) return kLeastWindow + tiles / 4 + std::min(spare - slabs, saved) / 2;
-  const Bytes for_slabs = slabs - std::max<Bytes>(spare, 0);
-  return kLeastWindow + std::max<Bytes>(0, tiles / 4 - for_slabs);
+  const scheduler::Panels panels = factors.panels_of(unfinished_tiles(factors));
+  const Bytes usual = kLeastWindow + tiles / 4 + std::clamp<Bytes>(spare - slabs, 0, saved) / 2;
+  const Bytes free = kLeastWindow + std::max<Bytes>(0, tiles / 4 + spare - slabs) - panels.of_tournaments();
+  return std::clamp<Bytes>(free, 0, std::max(usual, kStepsAhead * panels.of_one_step()));
 }
 
 std::vector<Index> column_order(const pb::Attempt& attempt, Index n) {

@@ -9,6 +9,7 @@
 #include "job/worker/session/held_factors.hpp"
 #include "lu/dense/layout/tile.hpp"
 #include "lu/dense/triangular/bands.hpp"
+#include "scheduler/memory_model.hpp"
 
 namespace farsolve::job {
 
@@ -26,6 +27,7 @@ struct Factors final : HeldFactors {
 
   Bytes bytes() const;  // of the tiles
   Bytes slab_bytes() const;
+  scheduler::Panels panels_of(std::span<const lu::TileId> tiles) const;
 
   lu::Shard shard;
   std::map<lu::Slab, Buffer> slabs;           // that are gathered whole
@@ -54,6 +56,7 @@ void trim_warm_memory(Factors& factors, Bytes kept = 0);
 
 // For the pieces that the engine has asked for, beside so many bytes of slabs. A wide window lets a worker go
 // on while others pause. It gets most of the working memory, and what single precision has left free.
+// Wide panels get more, as far as the worker has it to spare.
 Bytes engine_window(const Factors& factors, Bytes memory, Bytes slabs = 0);
 
 // Column p of the factored matrix is column order[p] of A.

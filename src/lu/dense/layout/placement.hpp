@@ -23,6 +23,8 @@ class Grid {
   // With about `groups` row groups, or near-square if that is zero.
   explicit Grid(std::vector<WorkerSlot> worker_slots, Index groups = 0);
 
+  Index groups() const { return std::ssize(teams_); }
+
   // Deals parts to row groups evenly along the matrix, each to a site that stores it where that is
   // possible. copies[p] lists the sites that store part p, best first.
   Layout deal(Index n, Index panel_width, Index rows_per_part, std::span<const std::vector<SiteId>> copies,

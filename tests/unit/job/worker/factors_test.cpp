@@ -2,10 +2,12 @@
 
 #include <gtest/gtest.h>
 
+#include <numeric>
+
+#include "job/worker/factor_cache.hpp"
 #include "lu/dense/engine.hpp"
 #include "scheduler/cost_model.hpp"
 #include "scheduler/memory_model.hpp"
-#include "tests/world/expected_failure.hpp"
 
 namespace farsolve::job {
 namespace {
@@ -68,8 +70,136 @@ TEST(EngineWindow, ThePanelsThatAreFetchedFitTheMemoryThatTheJobWasAdmittedFor) 
   for (const auto* lengths : {&heights, &widths}) {
     for (const auto& [number, length] : *lengths) of_a_step += length * d * entry;
   }
-  EXPECTED_TO_FAIL("bug 29: three steps are fetched, however wide",
-                   EXPECT_LE(factors.bytes() + steps * of_a_step, memory));
+  EXPECT_LE(factors.bytes() + steps * of_a_step, memory);
+}
+
+// On 256 workers of 4 GiB. No tile is ever touched.
+struct FullSize {
+  static constexpr Index kWorkers = 256, kGroups = 16, kRowsPerPart = 4;
+  static constexpr Bytes kMemory = 4 * kGiB;
+
+  FullSize(Index n, Dtype dtype, pb::Precision precision) {
+    attempt.set_dtype(dtype), attempt.set_precision(precision);
+    for (lu::SiteId site = 0; site < 4; ++site) slots.insert(slots.end(), kWorkers / 4, {site});
+    lu::Grid grid(slots, kGroups);
+    const Index d =
+        scheduler::fitting_panel_width(1024, n, scalar_bytes(attempt), kGroups, kWorkers, kMemory);
+    layout = grid.deal(n, d, kRowsPerPart, std::vector<std::vector<lu::SiteId>>(n / kRowsPerPart));
+    healthy = grid.place(*layout);
+  }
+
+  lu::Placement after_losing(const std::function<bool(lu::WorkerId)>& is_lost) const {
+    std::vector<lu::WorkerSlot> left;
+    std::map<lu::WorkerId, lu::WorkerId> numbers;
+    for (lu::WorkerId worker = 0; worker < kWorkers; ++worker) {
+      if (!is_lost(worker)) numbers[worker] = std::ssize(left), left.push_back(slots[worker]);
+    }
+    std::vector<lu::TileCopy> copies(layout->tiles());
+    for (Index tile = 0; tile < layout->tiles(); ++tile) {
+      if (numbers.contains(healthy.holders[tile])) copies[tile].holder = numbers[healthy.holders[tile]];
+    }
+    return lu::replace_lost(*layout, left, copies, 0);
+  }
+
+  // As many tiles are in memory as leave the usual working memory.
+  Factors share_of(lu::WorkerId worker, const lu::Placement& placement) const {
+    Factors factors(attempt, "", *layout);
+    for (Index number = 0; number < layout->tiles(); ++number) {
+      if (placement.holders[number] != worker) continue;
+      const lu::TileId id = layout->tile(number);
+      factors.shard.tiles[id] = {
+          .id = id, .elements = untouched.slice(0, layout->elements(id) * scalar_bytes(attempt))};
+    }
+    factors.resident_bytes = std::min(factors.bytes(), kMemory - scheduler::working_memory(factors.bytes()));
+    return factors;
+  }
+
+  // The steps that a worker asks for at first, and the memory that it then takes for tiles and panels.
+  std::pair<Index, Bytes> demand_of(lu::WorkerId worker, const lu::Placement& placement) const {
+    Factors factors = share_of(worker, placement);
+    const auto* arithmetic =
+        with_scalar(attempt, [](auto scalar) { return &lu::Arithmetic::of<decltype(scalar)>(); });
+    lu::Engine engine(factors.shard, placement, worker, *arithmetic, engine_window(factors, kMemory));
+    Index steps = 0;
+    for (const auto& [source, wants] : engine.advance().wants) {
+      for (const lu::PieceId& id : wants) {
+        if (id.kind == lu::Kind::multipliers || id.kind == lu::Kind::share || id.kind == lu::Kind::pivot_rows)
+          steps = std::max(steps, id.step + 1);
+      }
+    }
+    std::map<Index, Index> heights, widths;
+    for (const auto& [id, tile] : factors.shard.tiles)
+      heights[id.group] = layout->height(id.group), widths[id.column] = layout->width(id.column);
+    Index length = 0;
+    for (const auto* lengths : {&heights, &widths}) {
+      for (const auto& [number, one] : *lengths) length += one;
+    }
+    return {steps, factors.resident_bytes + steps * length * layout->panel_width() * scalar_bytes(attempt)};
+  }
+
+  pb::Attempt attempt;
+  std::vector<lu::WorkerSlot> slots;
+  std::optional<lu::Layout> layout;
+  lu::Placement healthy;
+  const Buffer untouched = Buffer::allocate(kGiB / 2);
+};
+
+TEST(EngineWindow, HealthyWorkersOfTheFullSizeFetchThreeOfTheWidestPanels) {
+  for (const pb::Precision precision : {pb::FP32, pb::FP64}) {
+    const FullSize job(250'000, pb::FLOAT64, precision);
+    EXPECT_EQ(job.layout->panel_width(), 1024);
+    EXPECT_GE(job.demand_of(0, job.healthy).first, 3);
+  }
+}
+
+TEST(EngineWindow, ThePanelsOfTheFullSizeFitAfterTheLossOfASiteOrAMinority) {
+  const std::vector<std::function<bool(lu::WorkerId)>> losses{
+      [](lu::WorkerId) { return false; }, [](lu::WorkerId worker) { return worker < 64; },
+      [](lu::WorkerId worker) { return worker < 127; },
+      [](lu::WorkerId worker) { return worker * 37 % 256 < 127; }};
+  for (const auto& [n, dtype] :
+       {std::pair(250'000, pb::FLOAT64), {150'000, pb::COMPLEX128}, {200'000, pb::COMPLEX128}}) {
+    for (const pb::Precision precision : {pb::FP32, pb::FP64}) {
+      const FullSize job(n, dtype, precision);
+      for (const auto& is_lost : losses) {
+        const lu::Placement placement = job.after_losing(is_lost);
+        for (lu::WorkerId worker = 0; worker < std::ssize(placement.worker_slots); worker += 8) {
+          // The rest of the worker takes 120 MB.
+          ASSERT_LE(job.demand_of(worker, placement).second + 120'000'000, FullSize::kMemory)
+              << n << " on " << placement.worker_slots.size() << " workers";
+        }
+      }
+    }
+  }
+}
+
+TEST(FactorCache, EarlierFactorsMakeWayForTheSlabsOfSinglePrecision) {
+  constexpr Index kLarge = 8192, kSmall = 4096, kWidth = 256;
+  const auto plan_of = [](Index n) {
+    wire::Prepare plan;
+    const lu::Layout layout(n, kWidth, n, {0});
+    plan.mutable_attempt()->set_factors(n);
+    plan.mutable_attempt()->set_precision(pb::FP32);
+    plan.set_matrix(std::to_string(n));
+    *plan.mutable_layout() = encode(layout);
+    plan.mutable_holders()->Resize(int(layout.tiles()), 0);
+    return plan;
+  };
+  const auto are_kept = [&](Bytes memory) {
+    FactorCache cache;
+    {
+      const auto earlier = cache.take(plan_of(kSmall), {}, memory);
+      earlier->shard.tiles[{}].elements = Buffer::allocate(kSmall * kSmall * 4);
+      std::vector<Index> rows(kSmall);
+      std::iota(rows.begin(), rows.end(), 0);
+      earlier->shard.log.extend(rows);
+    }
+    cache.take(plan_of(kLarge), {}, memory);
+    return cache.all().contains(kSmall);
+  };
+  const Bytes with_slabs = (kSmall * kSmall + 2 * kLarge * kLarge) * 4 + scheduler::working_memory(0);
+  EXPECT_TRUE(are_kept(with_slabs));
+  EXPECT_FALSE(are_kept(with_slabs - 1));
 }
 
 }  // namespace
