@@ -1,7 +1,14 @@
-# Parsed documents are in no pool (open)
+# Parsed documents were in no pool
 
-**How it shows.** A user opens one upload over many connections, each with 0.8 MB of JSON that is mostly an unused list. A worker of 1 GiB is killed.
+Found by the review of 0cc5034.
 
-**Cause.** Parsed, such a document takes 17 MB, and is kept until its request ends. `Api::read_document` charges only the text, and only until it is parsed.
+**How it showed.** A user opened one upload over many connections, each with 0.8 MB of JSON that was mostly an unused list. A worker of 1 GiB was killed.
 
-**Test.** `test_padded_documents_in_a_crowd_fit_a_small_worker` is expected to fail: 64 connections make the worker grow by over 400 MiB.
+**Cause.** Parsed, such a document takes 17 MB, and is kept until its request ends. `Api::read_document` charged only the text, and only until it was parsed.
+
+**Fix.** Before it is parsed, a document takes the most that it can come to from a second pool, judged by its length and its commas, and keeps that until its
+request ends. Documents of up to 4 KiB need neither pool, since the number of requests bounds them.
+
+**Test.** `test_padded_documents_in_a_crowd_fit_a_small_worker`. The review's case holds.
+
+**Cost.** A commit at n = 250,000 counts as 7 MB, so a worker serves four at a time, and two more of other users. The rest wait.

@@ -259,7 +259,6 @@ def test_a_document_that_would_be_costly_to_parse_is_refused(cluster: Cluster) -
         assert (reply.status, reply.json["message"]) == (400, "the body has too many entries")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 30: parsed documents are in no pool")
 def test_padded_documents_in_a_crowd_fit_a_small_worker(new_cluster: NewCluster) -> None:
     cluster = new_cluster(workers=4)
     greedy, worker = cluster.add_user("greedy"), cluster.node(VIA)
@@ -281,7 +280,6 @@ def test_padded_documents_in_a_crowd_fit_a_small_worker(new_cluster: NewCluster)
     assert memory_of(worker, "VmHWM") - before < 400 * MIB
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 31: one document takes the reserve")
 def test_two_users_slow_documents_hold_up_no_third(attack: Attack) -> None:
     accomplice = attack.cluster.add_user(f"accomplice{secrets.token_hex(4)}")
     for user in attack.greedy, attack.greedy, accomplice:
@@ -294,3 +292,13 @@ def test_two_users_slow_documents_hold_up_no_third(attack: Attack) -> None:
     with suppress(TimeoutError):
         answered = attack.honest.request("PUT", "/v1/jobs/a", {"n": 0}, via=VIA, timeout_s=10).status == 400
     assert answered
+
+
+def test_four_users_slow_documents_hold_up_no_fifths_large_one(attack: Attack) -> None:
+    accomplices = [attack.cluster.add_user(f"accomplice{secrets.token_hex(4)}") for _ in range(3)]
+    for user in attack.greedy, attack.greedy, *accomplices:
+        slow = attack.send("PUT /v1/jobs/a", 16 * MIB, token=user.token, expect=True)
+        assert slow.recv(4096).startswith(b"HTTP/1.1 100")
+        attack.trickle([slow], 65536 * b" ")
+    document = {"n": 0, "unused": 30_000 * [64 * "0"]}
+    assert attack.honest.request("PUT", "/v1/jobs/a", document, via=VIA, timeout_s=60).status == 400

@@ -10,6 +10,8 @@ namespace {
 constexpr double kRequestsPerSecond = 1000, kLeastRequestsPerSecond = 10, kBurst = 100;
 // A message may quote the request's body, and no pool counts it while a slow reader gets it.
 constexpr std::size_t kMaxMessageLength = 8 * kKiB;
+// The number of requests bounds the memory of these. So a sender's sign of life never waits for a commit.
+constexpr Bytes kSmallDocument = 4 * kKiB;
 
 bool matches(std::string_view pattern, const std::vector<std::string>& path) {
   for (const std::string& segment : path) {
@@ -191,13 +193,20 @@ void Api::pace(const Caller& caller) {
   if (until > now()) sleep_for(until - now());
 }
 
-Json Api::read_document(const HttpRequest& request) {
+Api::Document Api::read_document(const HttpRequest& request) {
   limit_body(request, kMaxDocumentBytes);
-  const auto permit = document_memory_.acquire(request.caller.name, request.content_length);
+  const bool is_small = request.content_length <= kSmallDocument;
+  const auto permit =
+      is_small ? nullptr : document_memory_.acquire(request.caller.name, request.content_length);
   const Buffer body = request.read_body();
-  Json document;
-  offload(Lane::io, [&] { document = parse_document(body.view()); });
-  request.remark(summary_of(document));
+  Document document;
+  if (!is_small) {
+    Bytes size = 0;
+    offload(Lane::io, [&] { size = most_parsed_size(body.view()); });
+    document.memory = parsed_memory_.acquire(request.caller.name, size);
+  }
+  offload(Lane::io, [&] { document.json = parse_document(body.view()); });
+  request.remark(summary_of(document.json));
   return document;
 }
 

@@ -30,12 +30,17 @@ class Api {
     Access access = Access::user;
   };
   static const std::vector<Route> kRoutes;
+  // It is to be kept for as long as anything is that was made of it.
+  struct Document {
+    Json json;
+    Semaphore::Permit memory;
+  };
 
   // What every request passes through.
   void admit(HttpRequest& request, Access access);
   HttpReply serve(const Route& route, HttpRequest& request);
   void pace(const Caller& caller);
-  Json read_document(const HttpRequest& request);
+  Document read_document(const HttpRequest& request);
 
   // In cluster_routes.cpp.
   HttpReply health(const HttpRequest&);
@@ -104,7 +109,9 @@ class Api {
   FairPool part_memory_{64 * kMiB, 64 * kMiB};
   UploadQueue upload_queue_{part_memory_, worker_.services().jobs, worker_.members(),
                             touch_leeway(worker_.services().settings)};
-  FairPool document_memory_{32 * kMiB, 16 * kMiB};
+  // Apart, because a client can draw out only the time that a document takes to arrive.
+  FairPool document_memory_{2 * kMaxDocumentBytes, 4 * kMaxDocumentBytes};
+  FairPool parsed_memory_{32 * kMiB, 16 * kMiB};
   FairPool result_memory_{64 * kMiB, 64 * kMiB};
   FairPool timelines_{1, 1};
   FairPool estimates_{2, 0};

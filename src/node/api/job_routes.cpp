@@ -77,7 +77,8 @@ HttpReply Api::list(const HttpRequest& request) {
 HttpReply Api::create(const HttpRequest& request) {
   const std::string id = managed_job(request);
   check_user_exists(owner_of(id));
-  const Json document = read_document(request);
+  const Document held = read_document(request);
+  const Json& document = held.json;
   UploadPlan plan;
   const auto create = [&] {
     plan = worker_.uploads()
@@ -152,7 +153,7 @@ HttpReply Api::pieces(const HttpRequest& request) {
 
 HttpReply Api::declare(const HttpRequest& request) {
   const std::string id = managed_job(request);
-  const Json document = read_document(request);
+  const auto [document, memory] = read_document(request);
   worker_.uploads().declare_parts(id, parse_shape(document).parts(), parse_declaration(document)).value();
   return reply_with();
 }
@@ -167,7 +168,8 @@ HttpReply Api::assemble(const HttpRequest& request) {
 
 HttpReply Api::commit(const HttpRequest& request) {
   const std::string id = managed_job(request);
-  Submission submission = parse_submission(id, read_document(request));
+  Document held = read_document(request);
+  Submission submission = parse_submission(id, std::exchange(held.json, {}));
   submission.matrix_of = matrix_to_reuse(request, submission.matrix_of);
   submission.user = turn_for(request.caller, id, submission.user);
   return reply_with(job_document({worker_.uploads().commit(submission).value()}, request.caller));
@@ -187,7 +189,7 @@ HttpReply Api::acknowledgement(const HttpRequest& request) {
 
 HttpReply Api::hear_sender(const HttpRequest& request) {
   const std::string id = managed_job(request);
-  const Json sender = read_document(request);
+  const auto [sender, memory] = read_document(request);
   pb::RowRanges rows;
   for (const Json& range : sender.at("rows")) {
     pb::RowRanges::Range& added = *rows.add_ranges();

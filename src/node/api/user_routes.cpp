@@ -80,9 +80,11 @@ HttpReply Api::users(const HttpRequest&) {
 }
 
 HttpReply Api::put_user(const HttpRequest& request) {
-  const Json document = read_document(request);
+  const Document document = read_document(request);
   const std::string& name = request.path[2];
-  worker_.accounts().change([&](pb::Accounts& all) { apply_user_document(document, name, all); }).value();
+  worker_.accounts()
+      .change([&](pb::Accounts& all) { apply_user_document(document.json, name, all); })
+      .value();
   return describe_user(name);
 }
 
@@ -92,7 +94,7 @@ HttpReply Api::remove_user(const HttpRequest& request) {
 }
 
 HttpReply Api::add_token(const HttpRequest& request) {
-  const Json document = read_document(request);
+  const auto [document, memory] = read_document(request);
   pb::Token token;
   token.set_sha256(parse_digest(document.at("sha256")));
   token.set_label(document.value("label", ""));

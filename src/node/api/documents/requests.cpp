@@ -1,5 +1,7 @@
 #include "node/api/documents/requests.hpp"
 
+#include <algorithm>
+
 #include "core/api/method.hpp"
 
 namespace farsolve::node {
@@ -9,6 +11,7 @@ constexpr int kMaxDocumentDepth = 8;
 constexpr Index kMaxDocumentValues = kMaxDocumentBytes / 64;  // digests
 constexpr Index kMaxDocumentKeysAndBrackets = 256;            // which take quadratic time
 constexpr Index kMaxTokenLength = 4 * kKiB;
+constexpr Bytes kBytesPerValue = 96;  // its place in a list that doubles, and an empty string
 
 // The parser keeps all since the latest string or number began, and an error copies that many times over.
 void limit_tokens(std::string_view json) {
@@ -67,6 +70,11 @@ Json parse_document(std::string_view text) {
   });
   if (!document.is_object()) throw Failure(error(Code::invalid, "the body must be a JSON object"));
   return document;
+}
+
+Bytes most_parsed_size(std::string_view text) {
+  const Index values = std::min<Index>(std::ranges::count(text, ','), kMaxDocumentValues);
+  return 2 * std::ssize(text) + kBytesPerValue * (values + kMaxDocumentKeysAndBrackets);
 }
 
 Digest parse_digest(const std::string& hex) {

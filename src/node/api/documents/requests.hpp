@@ -20,6 +20,8 @@ void limit_body(const HttpRequest& request, Bytes most);
 
 // A JSON object, at a cost in proportion to its length whatever it holds. It may run on any thread.
 Json parse_document(std::string_view text);
+// The memory that it then takes, with one copy of its contents in another form.
+Bytes most_parsed_size(std::string_view text);
 Digest parse_digest(const std::string& hex);
 bool is_fp64_only(const std::string& precision);
 Shape parse_shape(const Json& document);
