@@ -307,7 +307,7 @@ Status Claims::find_room(const std::string& id, const pb::Claim& claim, const Li
                  counted.granted.size() + counted.waiting_ahead.size());
   };
   const bool has_turn = turns_.erase(id) > 0;
-  if (line.stalled_ahead) return wait(line);
+  if (line.stalled_ahead && !std::ranges::all_of(line.acknowledged, holds_room)) return wait(line);
 
   // The directory's figures may be from before the acknowledged jobs were stored.
   Bytes acknowledged = 0, listed_free = 0;
@@ -319,17 +319,20 @@ Status Claims::find_room(const std::string& id, const pb::Claim& claim, const Li
     listed_free += worker.disk_free;
     some_are_short |= worker.disk_free / 2 < usual_share;
   }
-  if (listed_free / 2 >= disk_needed(claim, line) + acknowledged && !some_are_short) return {};
+  if (listed_free / 2 >= disk_needed(claim, line) + acknowledged && !some_are_short && !line.stalled_ahead)
+    return {};
   if (std::ssize(line.waiting_ahead) >= kWaitersThatMeasure) return wait(line);
   if (!has_turn) take_turn_to_measure(id);
 
   Line counted = line;
   store::Room room = measure(id, claim, line);
-  if (const std::set<std::string> passed = idle_holders(id, line, room.stored); !passed.empty()) {
+  if (const std::set<std::string> passed = idle_holders(id, line, room); !passed.empty()) {
     probe("node.idle_holders_passed");
     for (auto* uploads : {&counted.granted, &counted.waiting_ahead})
       std::erase_if(*uploads, [&](const Upload& upload) { return passed.contains(owner_of(upload.id)); });
   }
+  const auto is_stalled = [](const Upload& upload) { return upload.claim.state() == pb::Claim::STALLED; };
+  if (line.stalled_ahead && std::ranges::any_of(counted.granted, is_stalled)) return wait(line);
   // One that would not fit even after all the others have ended waits for an operator, and holds nobody up.
   std::erase_if(counted.waiting_ahead, [&](const Upload& upload) {
     return disk_needed(upload.claim, {}) > room.free + room.stored + acknowledged;
@@ -377,8 +380,10 @@ std::map<std::string, Bytes> Claims::shared_matrices(const pb::Claim& own, const
 }
 
 // The other owners who have held room for long while next to nothing was stored. Their claims never lapse if
-// they keep asking for them, or keep making new ones, which costs them nothing.
-std::set<std::string> Claims::idle_holders(const std::string& id, const Line& line, Bytes stored) {
+// they keep asking for them, or keep making new ones, which costs them nothing. Room is held as well by
+// one that waits for no job's end, and so only has to ask.
+std::set<std::string> Claims::idle_holders(const std::string& id, const Line& line, const store::Room& room) {
+  const Bytes stored = room.stored;
   std::erase_if(standstills_, [&](const auto& entry) {
     return now() - entry.second.seen_at > kLapsesRemembered * lapse_after_;
   });
@@ -389,6 +394,10 @@ std::set<std::string> Claims::idle_holders(const std::string& id, const Line& li
     standstill = {stored};
   standstill.seen_at = now();
   for (const Upload& upload : line.granted) standstill.holding_since.try_emplace(owner_of(upload.id), now());
+  for (const Upload& upload : line.waiting_ahead) {
+    const bool fits = disk_needed(upload.claim, {.acknowledged = line.acknowledged}) <= room.free + stored;
+    if (fits || line.acknowledged.empty()) standstill.holding_since.try_emplace(owner_of(upload.id), now());
+  }
 
   std::set<std::string> owners;
   for (const auto& [owner, since] : standstill.holding_since) {

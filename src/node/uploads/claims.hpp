@@ -79,7 +79,7 @@ class Claims {
   void take_turn_to_measure(const std::string& id);
   store::Room measure(const std::string& id, const pb::Claim& claim, const Line& line);
   static std::map<std::string, Bytes> shared_matrices(const pb::Claim& own, const Line& line);
-  std::set<std::string> idle_holders(const std::string& id, const Line& line, Bytes stored);
+  std::set<std::string> idle_holders(const std::string& id, const Line& line, const store::Room& room);
   Bytes disk_needed(const pb::Claim& own, const Line& line) const;
   Bytes parity_to_come(const pb::Claim& own, const Line& line) const;
   Bytes room_to_run(const pb::Claim& own, const std::vector<pb::Claim>& others) const;

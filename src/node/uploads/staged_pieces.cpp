@@ -3,6 +3,7 @@
 #include <charconv>
 #include <cstring>
 
+#include "core/api/job_id.hpp"
 #include "core/digest.hpp"
 #include "core/probe.hpp"
 #include "node/jobs/admission.hpp"
@@ -112,16 +113,26 @@ void StagedPieces::check_room(const UploadKey& upload, const std::vector<PieceRe
                         "rows {}-{} of A have been sent {} times over, in different pieces; use another id",
                         upload.parts.first_row(part), upload.parts.first_row(part + 1) - 1, kMostCopies));
   }
-  Index own = std::ssize(records), all = own;
-  for (const auto& [name, other] : uploads_) all += other.pieces;
+  const std::string owner = owner_of(upload.job_id);
+  Index own = std::ssize(records), of_owner = own, of_others = 0;
+  for (const auto& [name, other] : uploads_)
+    (owner_of(other.job_id) == owner ? of_owner : of_others) += other.pieces;
   if (const auto found = uploads_.find(upload.name()); found != uploads_.end()) own += found->second.pieces;
   if (own > kMostOfOneUpload) {
     throw Failure(error(Code::invalid,
                         "a worker takes {} pieces of one matrix; hand it over in larger blocks",
                         kMostOfOneUpload));
   }
+  // Each user leaves a third of what the others have left. A full list says nothing of the disks.
+  if (const Index most = std::max<Index>(0, kMostOfAll - of_others) * kMostOfOneUpload / kMostOfAll;
+      of_owner > most) {
+    throw Failure(error(Code::over_quota,
+                        "a worker takes {} pieces of the uploads of {} now; hand the matrix over in larger "
+                        "blocks, or try again when other uploads have ended",
+                        most, owner));
+  }
   const Disk::Space space = disk_.space();
-  if (all > kMostOfAll || space.free - size < std::min(kMostSpared, space.total / kDiskPerSpared))
+  if (space.free - size < std::min(kMostSpared, space.total / kDiskPerSpared))
     throw Failure(error(Code::no_space, "a worker has no room for more pieces"));
 }
 
@@ -132,6 +143,7 @@ void StagedPieces::enter(const UploadKey& upload, const std::vector<PieceRecord>
     for (const PieceRecord& record : records) checksums.push_back(checksum(record.bytes().view()));
   });
   Upload& staged = uploads_[upload.name()];
+  staged.job_id = upload.job_id;
   Bytes offset = 0;
   for (std::size_t i = 0; i < records.size(); offset += records[i++].bytes().size()) {
     const MatrixPiece& piece = records[i].piece();

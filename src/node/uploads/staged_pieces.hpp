@@ -68,6 +68,7 @@ class StagedPieces {
     Index entries = 0;  // in files
   };
   struct Upload {
+    std::string job_id;
     std::map<Index, Part> parts;
     Index pieces = 0;
   };

@@ -106,7 +106,6 @@ class SharedDisks : public testing::Test {
   Cluster cluster;
 };
 
-// A worker that refuses pieces is taken for a full disk, which stops every later upload as well.
 TEST(StagedPieces, OneUsersTinyPiecesLeaveRoomForAnotherUsers) {
   constexpr Index kAtOnce = 65'536;
   // Single entries of part 0. Their digests only have to differ.
@@ -130,9 +129,12 @@ TEST(StagedPieces, OneUsersTinyPiecesLeaveRoomForAnotherUsers) {
       add("ann/job", 2200, kAtOnce).value();
       for (Index i = 1; i < StagedPieces::kMostOfAll / kAtOnce; ++i)
         std::ignore = add("ann/job", 2200 - i, kAtOnce);
+      // Not no_space, which would stop every later upload as well.
+      EXPECT_EQ(add("ann/other", 2200, 1).error().code, Code::over_quota);
+      for (Index i = 0; i < StagedPieces::kMostOfOneUpload / kAtOnce / 2; ++i)
+        std::ignore = add("accomplice/job", 2200 - i, kAtOnce);
       const Status added = add("bob/job", 2200, 1);
-      EXPECTED_TO_FAIL("bug 31: one user can have all the pieces that a worker lists",
-                       EXPECT_TRUE(added) << added.error().message);
+      EXPECT_TRUE(added) << added.error().message;
     });
   });
 }
@@ -148,8 +150,39 @@ TEST_F(SharedDisks, AWaitingUploadThatSendsNothingHoldsUpNoOtherUser) {
       const auto touch = [](Worker& worker) { return worker.uploads().assemble("ann/second"); };
       for (;; sleep_for(Seconds(2))) std::ignore = cluster.at("a1", touch);
     });
-    EXPECTED_TO_FAIL("bug 31: a waiting upload is never passed",
-                     EXPECT_TRUE(is_taken(System("bob/job", kOrder, 1))));
+    EXPECT_TRUE(is_taken(System("bob/job", kOrder, 1)));
+  });
+}
+
+TEST_F(SharedDisks, AnUploadThatOnceMetFullDisksAndSendsNothingHoldsUpNoOtherUser) {
+  const System stalled("ann/job", kOrder, 1);
+  resize_disks(100);
+  cluster.run([&] {
+    create("ann/job", {kOrder}).value();
+    resize_disks(0.01);
+    ASSERT_EQ(put(stalled.parts[0]).error().code, Code::no_space);
+    resize_disks(100);
+    Scope ann;
+    ann.spawn([&] {
+      for (;; sleep_for(Seconds(2))) std::ignore = create("ann/job", {kOrder});
+    });
+    EXPECT_TRUE(is_taken(small));
+  });
+}
+
+TEST_F(SharedDisks, AnUploadThatWaitsForAJobToEndIsNotPassed) {
+  System slow("cat/slow", kOrder, 1);
+  slow.submission.options.set_panel_width(1);
+  resize_disks(7.5);
+  cluster.run([&] {
+    ASSERT_TRUE(is_taken(slow));
+    cluster.world.conditions().work_time = Seconds(0.1);
+    Scope ann;
+    ASSERT_FALSE(create("ann/large", {kOrder}));
+    ann.spawn([&] {
+      for (;; sleep_for(Seconds(2))) std::ignore = create("ann/large", {kOrder});
+    });
+    for (int i = 0; i < 10; ++i, sleep_for(Seconds(3))) EXPECT_FALSE(create("bob/small", {50}));
   });
 }
 
