@@ -1,9 +1,14 @@
-# Three ways round a storage quota (open)
+# Three ways round a storage quota
 
-Each test is expected to fail.
+Found by the review of 0cc5034. Its three cases hold now.
 
-| how it shows | cause | test |
-|---|---|---|
-| Pieces that never make a whole part take many times the quota. | They are not counted, and those of an earlier n stay. | `SharedDisks.PiecesCountAgainstTheQuota` |
-| Ended jobs' matrices fill the disks, and another user's job never starts. | An open upload with `matrix_of` is charged for b alone, and keeps the matrix from eviction. | `SharedDisks.OpenUploadsKeepNoMoreMatricesThanTheQuotaHolds` |
-| A deleted job's b stays for as long as its parts are polled, and counts for nothing. | `stored_parts` answers for a deleted job, and each inventory puts off the collection. | `SharedDisks.ADeletedJobsPartsAreCollectedThoughTheyArePolled` |
+| how it showed | cause | fix | test, in `SharedDisks` |
+|---|---|---|---|
+| Pieces that never made a whole part took many times the quota. | They were not counted, and those of an earlier n stayed. | The random count of an upload's parts also asks every worker for its files of pieces, in all shapes. It comes before the pieces are placed, since a request that fails leaves some. | `PiecesCountAgainstTheQuota` |
+| Ended jobs' matrices filled the disks, and another user's job never started. | An open upload with `matrix_of` is charged for b alone, and keeps the matrix from eviction. So does a queued job. | A user's unfinished jobs reuse one matrix, or several that together are within the quota. etcd admits them one at a time. | `OpenUploadsKeepNoMoreMatricesThanTheQuotaHolds`, `LoadCasesThatAreOpenedAtOnceKeepOneMatrixOfAQuotasSize` |
+| A deleted job's b stayed for as long as its parts were polled, and counted for nothing. | Each inventory put off the collection. That also kept a solved job's cache, and a repeated commit its declarations. | Only an inventory for an unfinished job that holds room does so. | `ADeletedJobsPartsAreCollectedThoughTheyArePolled` |
+
+Charging a load case for its matrix would have shut readers with small quotas out of shared ones, and counted one matrix for each load case.
+
+**Cost.** Two new messages, `AskStaged` and `Staged`. For a user with a storage quota, an upload in pieces asks every worker a few times, opening a load case reads
+the unfinished jobs once more, and load cases on more matrices than the quota holds are refused with exit 5 until the earlier ones have ended.

@@ -165,17 +165,17 @@ bool Store::has_whole_copy(const BlockId& id) const {
   return std::ranges::any_of(parts_->local_store.pieces_of(id), &Shape::whole, &Piece::shape);
 }
 
-Result<std::vector<Holding>> Store::inventory(const std::string& bucket, Redundancy expected) {
+Result<std::vector<Holding>> Store::inventory(const std::string& bucket, Redundancy expected, Pin pin) {
   if (expected == Redundancy::full) {
-    const Inventory found = take_inventory(parts_->peers, bucket, {.pin = true});
+    const Inventory found = take_inventory(parts_->peers, bucket, {.pin = pin == Pin::yes});
     std::vector<Holding> listed = holdings(found);
     const bool all_answered = found.answered.size() >= found.cluster_map->live().size();
     if (all_answered || std::ranges::all_of(listed, &Holding::protected_fully)) return listed;
     // Of many workers, more can be pausing at any moment than a code has slack.
     probe("store.inventory_waited_for_the_silent");
   }
-  return holdings(
-      take_inventory(parts_->peers, bucket, {.wait = Peers::Wait::for_failure_timeout, .pin = true}));
+  return holdings(take_inventory(parts_->peers, bucket,
+                                 {.wait = Peers::Wait::for_failure_timeout, .pin = pin == Pin::yes}));
 }
 
 Result<std::vector<Holding>> Store::inventory(const std::string& bucket,
@@ -185,10 +185,11 @@ Result<std::vector<Holding>> Store::inventory(const std::string& bucket,
 }
 
 Result<std::vector<Holding>> Store::quorum_inventory(const std::string& bucket,
-                                                     const std::vector<std::string>& witnesses) {
-  Inventory found = take_inventory(parts_->peers, bucket, {.pin = true});
+                                                     const std::vector<std::string>& witnesses, Pin pin) {
+  Inventory found = take_inventory(parts_->peers, bucket, {.pin = pin == Pin::yes});
   if (holdings(found).empty() || !check_heard(found.answered, *found.cluster_map, witnesses))
-    found = take_inventory(parts_->peers, bucket, {.wait = Peers::Wait::for_failure_timeout, .pin = true});
+    found = take_inventory(parts_->peers, bucket,
+                           {.wait = Peers::Wait::for_failure_timeout, .pin = pin == Pin::yes});
   if (const Status heard = check_heard(found.answered, *found.cluster_map, witnesses); !heard)
     return heard.error();
   return holdings(found);

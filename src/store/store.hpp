@@ -17,6 +17,9 @@
 
 namespace farsolve::store {
 
+// Whether an inventory keeps its bucket from being dropped or evicted for the next few seconds.
+enum class Pin { no, yes };
+
 // One worker's part of the store of immutable blocks, and its way to the rest. Calls wait in a fiber.
 class Store {
  public:
@@ -48,13 +51,15 @@ class Store {
   bool has_whole_copy(const BlockId& id) const;
   // What the workers that answer in time hold of a bucket, sorted. Lists the blocks that can be read.
   // Silent workers get the whole failure timeout unless the blocks have parity to spare for them.
-  Result<std::vector<Holding>> inventory(const std::string& bucket, Redundancy expected = Redundancy::full);
+  Result<std::vector<Holding>> inventory(const std::string& bucket, Redundancy expected = Redundancy::full,
+                                         Pin pin = Pin::yes);
   // The same, asking only the named workers, and giving each the whole failure timeout to answer.
   Result<std::vector<Holding>> inventory(const std::string& bucket, const std::vector<std::string>& workers);
   // The same, for when a missed block would be lost: fails unless all `witnesses`, and most live workers,
   // answer.
   Result<std::vector<Holding>> quorum_inventory(const std::string& bucket,
-                                                const std::vector<std::string>& witnesses);
+                                                const std::vector<std::string>& witnesses,
+                                                Pin pin = Pin::yes);
   // Gives blocks 0, 1, ... with these digests that redundancy, at full speed, and returns an inventory that
   // shows it. Fails with not_found if one is gone. Keep the bucket first, or it may be evicted again. Adds
   // what it sends between sites to `wan_bytes`, as it goes.

@@ -1,11 +1,14 @@
 #include "control/jobs/quota.hpp"
 
 #include <algorithm>
+#include <map>
 
 #include "control/etcd/keys.hpp"
 #include "control/jobs/job_table.hpp"
+#include "core/api/dtype.hpp"
 #include "core/api/job_id.hpp"
 #include "core/probe.hpp"
+#include "farsolve/control.pb.h"
 
 namespace farsolve::control {
 namespace {
@@ -31,6 +34,47 @@ void check_room(const pb::User& owner, const pb::Charge& others, const pb::Charg
                       "end, delete results, or ask an admin for more",
                       in_words(rise_to.stored_bytes()), owner.name(), in_words(others.stored_bytes()),
                       in_words(most_bytes)));
+}
+
+// Of the other job's matrix that an unfinished one keeps from eviction; empty if there is none.
+std::string borrowed_bucket(const std::optional<pb::Job>& job) {
+  return job && !has_ended(job->state()) && !job->matrix_of().empty() ? job->matrix().bucket() : "";
+}
+
+Bytes matrix_size_of(const pb::Job& job) { return job.n() * job.n() * entry_bytes(job.matrix().dtype()); }
+
+// The sizes by bucket, so that each matrix counts once however many jobs use it.
+std::map<std::string, Bytes> borrowed_by_other_jobs(KeyValue& etcd, const std::string& id) {
+  const Outcome seen = etcd.commit({.reads = {{kUploads.all()}, {kQueue.all()}}}).value();
+  std::map<std::string, Bytes> sizes;
+  const auto count = [&](const std::string& other, const Entry& listing) {
+    if (other == id || owner_of(other) != owner_of(id)) return;
+    const auto summary = decode<pb::JobSummary>(listing);
+    if (summary.borrows_from().empty()) return;
+    if (summary.has_outline()) {
+      sizes[summary.outline().matrix().bucket()] = matrix_size_of(summary.outline());
+    } else {
+      sizes[summary.claim().shared_bucket()] = summary.claim().shared_size();
+    }
+  };
+  for (const Entry& listing : seen.reads[0]) count(kUploads.name(listing), listing);
+  for (const Entry& listing : seen.reads[1]) count(kQueue.name(listing), listing);
+  return sizes;
+}
+
+// One is always allowed, so that a small quota does for load cases on a large matrix.
+void check_borrowing(KeyValue& etcd, const pb::User& owner, const pb::Job& job) {
+  const std::map<std::string, Bytes> others = borrowed_by_other_jobs(etcd, job.id());
+  if (others.empty() || others.contains(job.matrix().bucket())) return;
+  Bytes kept = 0;
+  for (const auto& [bucket, size] : others) kept += size;
+  if (kept + matrix_size_of(job) <= owner.max_stored_bytes()) return;
+  probe("control.over_quota");
+  throw Failure(
+      error(Code::over_quota,
+            "the job would keep a stored matrix of {}, and the other unfinished jobs of {} keep {} "
+            "of such, with a quota of {}; wait for them to end, cancel them, or ask an admin for more",
+            in_words(matrix_size_of(job)), owner.name(), in_words(kept), in_words(owner.max_stored_bytes())));
 }
 
 }  // namespace
@@ -85,11 +129,15 @@ Result<pb::Job> rewrite_within_quota(KeyValue& etcd, const pb::User& owner, cons
   return rewrite_job(etcd, id, guard_keys, [&](Draft& draft) {
     const bool is_new = !draft.job;
     const pb::Charge before = charge_of(draft.job);
+    const std::string had_borrowed = borrowed_bucket(draft.job);
     edit(draft);
     const pb::Charge after = charge_of(draft.job);
-    if (!is_new && after.stored_bytes() <= before.stored_bytes()) return;
-    check_room(owner, usage_of(etcd, owner.name(), id), after, is_new);
-    draft.also.puts.push_back({guard_keys.back(), ""});
+    const bool rises = is_new || after.stored_bytes() > before.stored_bytes();
+    const std::string borrowed = borrowed_bucket(draft.job);
+    const bool borrows = owner.max_stored_bytes() > 0 && !borrowed.empty() && borrowed != had_borrowed;
+    if (rises) check_room(owner, usage_of(etcd, owner.name(), id), after, is_new);
+    if (borrows) check_borrowing(etcd, owner, *draft.job);
+    if (rises || borrows) draft.also.puts.push_back({guard_keys.back(), ""});
   });
 }
 

@@ -23,8 +23,9 @@ pb::Charge usage_of(KeyValue& etcd, const std::string& user, const std::string& 
 
 bool has_quota(const pb::User& user);
 
-// As rewrite_job, but fails with over_quota if the edit raises the job's charge past the owner's quota. All
-// such rises write one key of the owner's and depend on it, so two of them cannot miss each other.
+// As rewrite_job, but fails with over_quota if the edit raises the job's charge past the owner's quota, or
+// the size of the stored matrices that the owner's unfinished jobs reuse. All such rises write one key of the
+// owner's and depend on it, so two of them cannot miss each other.
 Result<pb::Job> rewrite_within_quota(KeyValue& etcd, const pb::User& owner, const std::string& id,
                                      std::vector<std::string> guard_keys,
                                      const std::function<void(Draft&)>& edit);

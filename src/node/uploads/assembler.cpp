@@ -1,5 +1,7 @@
 #include "node/uploads/assembler.hpp"
 
+#include <numeric>
+
 #include "core/probe.hpp"
 #include "core/validation.hpp"
 #include "node/uploads/declarations.hpp"
@@ -253,6 +255,13 @@ void Assembler::serve() {
           [=, this](const auto& request, Buffer) { return With{leftovers(key_in(request))}; }),
       rpc_.serve<pb::AskArrivals, pb::Arrivals>(
           [=, this](const auto& request, Buffer) { return With{arrivals(key_in(request))}; }),
+      rpc_.serve<pb::AskStaged, pb::Staged>([this](const auto& request, Buffer) {
+        const std::vector<Bytes> sizes = staged_.file_sizes(request.job_id(), request.generation());
+        pb::Staged staged;
+        staged.set_files(std::ssize(sizes));
+        staged.set_bytes(std::reduce(sizes.begin(), sizes.end()));
+        return With{staged};
+      }),
       rpc_.listen<pb::ReleasePieces>(in_fiber([=, this](const pb::ReleasePieces& message, Buffer payload) {
         staged_.forget(key_in(message), headers_in(payload, key_in(message)));
       })),

@@ -10,7 +10,7 @@
 namespace farsolve::node {
 namespace {
 
-constexpr Seconds kSurveyTimeout{40}, kAssemblyTimeout{120}, kArrivalsTimeout{0.5};
+constexpr Seconds kSurveyTimeout{40}, kAssemblyTimeout{120}, kArrivalsTimeout{0.5}, kStagedTimeout{2};
 constexpr Index kPartsAtOnce = 128, kPartsReadAtOnce = 4;
 // Enough to tell the sender what is wrong.
 constexpr std::size_t kMostFaultyParts = 512;
@@ -276,6 +276,19 @@ double arrived_fraction(Rpc& rpc, const Directory& directory, const UploadKey& u
     if (reply) arrived += double(reply->message.arrived()), due += double(reply->message.due());
   }).value();
   return due > 0 ? std::clamp(arrived / due, 0.0, 1.0) : 0;
+}
+
+Bytes staged_bytes(Rpc& rpc, const Directory& directory, const pb::Job& upload, Bytes least_file) {
+  const std::vector<Member> workers = live_workers(directory);
+  pb::AskStaged question;
+  question.set_job_id(upload.id());
+  question.set_generation(upload.generation());
+  Bytes sum = 0;
+  for_each_index(std::ssize(workers), std::ssize(workers), [&](Index i) {
+    const auto reply = rpc.call<pb::Staged>(workers[i].address, question, kStagedTimeout);
+    if (reply) sum += std::max(reply->message.bytes(), reply->message.files() * least_file);
+  }).value();
+  return sum / 2;
 }
 
 }  // namespace farsolve::node

@@ -23,4 +23,8 @@ Completion complete_matrix(Rpc& rpc, const Directory& directory, store::Store& s
 // The share of the matrix that has arrived, by the workers that answer at once.
 double arrived_fraction(Rpc& rpc, const Directory& directory, const UploadKey& upload);
 
+// What one of the two copies of an upload's waiting pieces takes, by the workers that answer at once. A file
+// counts as at least `least_file` bytes.
+Bytes staged_bytes(Rpc& rpc, const Directory& directory, const pb::Job& upload, Bytes least_file);
+
 }  // namespace farsolve::node

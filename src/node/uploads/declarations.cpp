@@ -90,8 +90,8 @@ void declare_assembled(store::Store& store, const UploadKey& upload, Index part,
   write_declaration(store, upload, part, std::move(message));
 }
 
-Declared read_declarations(store::Store& store, const UploadKey& upload) {
-  const auto blocks = store.quorum_inventory(bucket_name(kDeclarationsKind, upload.job_id), {}).value();
+Declared read_declarations(store::Store& store, const UploadKey& upload, store::Pin pin) {
+  const auto blocks = store.quorum_inventory(bucket_name(kDeclarationsKind, upload.job_id), {}, pin).value();
   const MatrixParts& parts = upload.parts;
   // The length of b tells matrices of two sizes apart, but not these.
   const UploadKey of_other_dtype{

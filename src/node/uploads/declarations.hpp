@@ -31,7 +31,7 @@ struct DeclaredPart {
   }
 };
 using Declared = std::vector<DeclaredPart>;
-Declared read_declarations(store::Store& store, const UploadKey& upload);
+Declared read_declarations(store::Store& store, const UploadKey& upload, store::Pin pin = store::Pin::yes);
 
 // Whether the pieces with these headers have the numbers of the stored part.
 Result<bool> agree_with_part(store::Store& store, const MatrixParts& parts, const store::BlockId& part,

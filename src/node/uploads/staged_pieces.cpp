@@ -152,6 +152,12 @@ void StagedPieces::enter(const UploadKey& upload, const std::vector<PieceRecord>
     part.entries += piece.entries();
     ++staged.pieces;
   }
+  // Only when the list is full, so that the time for each file stays constant.
+  if (staged.files.size() == staged.files.capacity()) {
+    std::erase_if(staged.files, [](const auto& entry) { return entry.first.expired(); });
+    staged.files.reserve(2 * staged.files.size());
+  }
+  staged.files.emplace_back(file, offset);
 }
 
 bool StagedPieces::knows(const UploadKey& upload, const PieceRecord& record) { return find(upload, record); }
@@ -205,6 +211,18 @@ std::vector<UploadKey> StagedPieces::uploads() {
   std::vector<UploadKey> keys;
   for (const auto& [name, upload] : uploads_) keys.push_back(UploadKey::parse(name));
   return keys;
+}
+
+std::vector<Bytes> StagedPieces::file_sizes(const std::string& job_id, std::uint64_t generation) {
+  await_loading();
+  std::vector<Bytes> sizes;
+  for (const auto& [name, upload] : uploads_) {
+    if (upload.job_id != job_id || UploadKey::parse(name).generation != generation) continue;
+    for (const auto& [file, size] : upload.files) {
+      if (!file.expired()) sizes.push_back(size);
+    }
+  }
+  return sizes;
 }
 
 void StagedPieces::absorb(const UploadKey& upload, const std::vector<PieceRecord>& headers) {

@@ -46,6 +46,8 @@ class StagedPieces {
   Index entries_of(const UploadKey& upload, Index part);
   std::map<Index, Index> entries_by_part(const UploadKey& upload);
   std::vector<UploadKey> uploads();
+  // Of the files that hold an upload's pieces, whatever shape it had.
+  std::vector<Bytes> file_sizes(const std::string& job_id, std::uint64_t generation);
 
   // They are in a stored part now. Their space is freed, and they stay known.
   void absorb(const UploadKey& upload, const std::vector<PieceRecord>& headers);
@@ -71,6 +73,7 @@ class StagedPieces {
     std::string job_id;
     std::map<Index, Part> parts;
     Index pieces = 0;
+    std::vector<std::pair<File::weak_type, Bytes>> files;
   };
 
   static Key key_of(const PieceRecord& record);

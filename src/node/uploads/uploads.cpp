@@ -26,6 +26,9 @@ constexpr Index kMostPerCharge = 3;
 constexpr Bytes kLeastPartSize = 64 * kKiB;
 constexpr Index kMostSmallParts = 100;
 constexpr Bytes kDeclaredPartSize = 40;
+// Many senders cut a part into many files, and a small matrix's pieces are mostly their headers.
+constexpr Index kFilesPerSmallPart = 32;
+constexpr Bytes kUncountedPieces = 256 * kKiB;
 constexpr Seconds kAcknowledgementPoll{1}, kLongestAcknowledgementPoll{30};
 
 void refuse_if_spent(const pb::Job& job) {
@@ -133,6 +136,12 @@ Status check_dtypes(const pb::Job& upload, const Submission& submission) {
   if (submission.matrix_parts || submission.shape.matrix_dtype == stored) return {};
   return error(Code::invalid, "the matrix of job {} was uploaded as {}; commit it with that matrix_dtype",
                upload.id(), name_of(stored));
+}
+
+// Or a client could keep on the disks, just by asking, what no claim and no quota counts.
+store::Pin pin_for(const pb::Job& job) {
+  return control::holds_room(job.claim()) && !control::has_ended(job.state()) ? store::Pin::yes
+                                                                              : store::Pin::no;
 }
 
 void check_index(Index part, Index count) {
@@ -414,6 +423,10 @@ void Uploads::check_stored_parts(const pb::Job& job, Bytes part_size) {
         std::string_view(kind) == kDeclarationsKind ? std::min(least_weight, kPageSize) : least_weight;
     for (const store::Holding& holding : holdings.value()) stored += std::max(holding.size, least);
   }
+  // Apart from the parts, since the pieces that have made one can stay in their files beside it.
+  if (job.sent_in_pieces())
+    stored = std::max(
+        stored, staged_bytes(rpc_, members_, job, least_weight / kFilesPerSmallPart) - kUncountedPieces);
   if (stored <= kMostPerCharge * charged) return;
   probe("node.excess_parts_cancelled");
   const std::string reason =
@@ -440,17 +453,18 @@ Result<StoredParts> Uploads::stored_parts(const std::string& id, std::optional<I
   return capture([&] {
     members_.quorum().check().value();
     const pb::Job job = table_.get(id).value();
+    const store::Pin pin = pin_for(job);
     const auto safe_parts = [&](const std::string& kind) {
       std::vector<store::BlockId> parts;
       const store::Redundancy redundancy = redundancy_for(job, kind);
-      for (const store::Holding& holding : store_.inventory(bucket_for(job, kind), redundancy).value()) {
+      for (const store::Holding& holding : store_.inventory(bucket_for(job, kind), redundancy, pin).value()) {
         if (holding.has(redundancy)) parts.push_back(holding.id);
       }
       return parts;
     };
     StoredParts stored{safe_parts("matrix"), safe_parts("rhs")};
     if (!find_undeclared || job.generation() == 0) return stored;
-    const Declared declared = read_declarations(store_, {id, shape_of(job).parts(), job.generation()});
+    const Declared declared = read_declarations(store_, {id, shape_of(job).parts(), job.generation()}, pin);
     for (const store::BlockId& part : stored.matrix) {
       if (!is_below(part.index, std::ssize(declared)) || !declared[part.index].has(part.digest))
         stored.undeclared.insert(part);
@@ -492,7 +506,7 @@ Result<pb::Job> Uploads::commit(const Submission& submission) {
 void Uploads::check_meant_by_senders(const pb::Job& job) {
   if (job.contested()) throw Failure(taken(job.id()));
   const MatrixParts parts = shape_of(job).parts();
-  const Declared declared = read_declarations(store_, {job.id(), parts, job.generation()});
+  const Declared declared = read_declarations(store_, {job.id(), parts, job.generation()}, pin_for(job));
   const auto refusal = [&] { return contest(job), taken(job.id()); };
   Declaration all;
   for (Index part = 0; part < parts.count(); ++part) {

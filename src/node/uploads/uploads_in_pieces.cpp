@@ -65,6 +65,8 @@ Status Uploads::put_pieces(UploadKey upload, const Buffer& body, bool declares) 
     // That they were refused does not keep their sender from a commit.
     if (!admitted) declare_parts(upload.job_id, upload.parts, declaration).value();
     const pb::Job& job = admitted.value();
+    // First, since a request that fails can leave most of its pieces.
+    if (job.state() == pb::UPLOADING) check_stored_parts(job, body.size());
     const Status held = capture([&] { assembler_.distribute(upload, records); });
     if (!held && held.error().code == Code::no_space) throw Failure(claims_.stall(job));
     held.value();

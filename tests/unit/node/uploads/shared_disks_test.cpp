@@ -197,7 +197,38 @@ TEST_F(SharedDisks, PiecesCountAgainstTheQuota) {
     }
     // Three times the charge, in up to four copies, and as much again to spare.
     eventually([&] { return used() - before <= 24 * kQuota; }, kPatience);
-    EXPECTED_TO_FAIL("bug 32: pieces are not counted", EXPECT_LE(used() - before, 24 * kQuota));
+    EXPECT_LE(used() - before, 24 * kQuota);
+  });
+}
+
+TEST_F(SharedDisks, AMatrixThatFillsTheQuotaCanComeInPiecesTwice) {
+  System system("ann/job", 210, 1);
+  system.submission.matrix_parts.reset();
+  cluster.run([&] {
+    give_ann_a_quota(system.submission.shape.matrix_size() + 2 * system.rhs.bytes.size());
+    create("ann/job", {210}).value();
+    put_columns(system, 0, 209).value();
+    for (Index first = 0; first < 210; first += 30) put_columns(system, first, first + 30).value();
+    cluster.at("a1", [&](Worker& worker) { return worker.uploads().put_rhs_part(system.rhs); }).value();
+    EXPECT_TRUE(cluster.commit("a1", system));
+  });
+}
+
+TEST_F(SharedDisks, LoadCasesThatAreOpenedAtOnceKeepOneMatrixOfAQuotasSize) {
+  cluster.run([&] {
+    give_ann_a_quota(40'000);
+    for (const char* id : {"ann/0", "ann/1", "ann/2"}) {
+      ASSERT_TRUE(is_taken(System(id, 64, 1)));
+      cluster.result("a1", id).value();
+    }
+    std::vector<std::string> kept;
+    for_each_index(3, 3, [&](Index i) {
+      const std::string id = fmt::format("ann/{}", i);
+      const auto open = [&](Worker& worker) { return worker.uploads().create(id + "-again", {64}, id); };
+      if (cluster.at(workers[2 * i], open)) kept.push_back(id);
+    }).value();
+    ASSERT_EQ(kept.size(), 1);
+    EXPECT_TRUE(create("ann/another", {64}, kept[0]));
   });
 }
 
@@ -224,8 +255,7 @@ TEST_F(SharedDisks, OpenUploadsKeepNoMoreMatricesThanTheQuotaHolds) {
       if (!ask_for(id)) break;
       pinned.push_back(id);
     }
-    EXPECTED_TO_FAIL("bug 32: an open upload keeps a matrix that it is not charged for",
-                     EXPECT_TRUE(is_taken(System("bob/job", kOrder, 1))) << pinned.size() << " are kept");
+    EXPECT_TRUE(is_taken(System("bob/job", kOrder, 1))) << pinned.size() << " are kept";
   });
 }
 
@@ -244,7 +274,7 @@ TEST_F(SharedDisks, ADeletedJobsPartsAreCollectedThoughTheyArePolled) {
       for (;; sleep_for(Seconds(1))) std::ignore = cluster.at("b1", poll);
     });
     eventually([&] { return used() - before < b.size(); }, kPatience);
-    EXPECTED_TO_FAIL("bug 32: each poll puts off the collection", EXPECT_LT(used() - before, b.size()));
+    EXPECT_LT(used() - before, b.size());
   });
 }
 
