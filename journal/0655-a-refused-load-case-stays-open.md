@@ -1,10 +1,15 @@
-# A refused load case stays open
+# A refused load case stayed open
 
-**Open.**
+Seen once by the review of 0cc5034, which has no case for it.
 
-**How it shows.** `--matrix-of` names a job whose matrix has been evicted. The submission is refused, and its upload counts against the user's quota until it
-expires or is cancelled.
+**How it showed.** `--matrix-of` named a job whose matrix had been evicted. The submission was refused, and its upload counted against the user's quota until it
+expired or was cancelled.
 
-**Cause.** The upload is opened on the word of the owner's record. Only the commit finds that the matrix is gone, and nothing closes the upload then.
+**Cause.** The upload is opened on the word of the owner's record. Only the commit finds that the matrix is gone, and nothing closed the upload then.
 
-**Test.** `ALoadCaseWhoseMatrixIsGone.IsRefusedAndDoesNotCountAgainstTheQuota`, expected to fail.
+**Fix.** A commit that finds its matrix evicted or deleted lets the upload expire at once, so the id can be submitted again with A. An upload that had
+a matrix of its own before stays, with its parts.
+
+**Test.** `ALoadCaseWhoseMatrixIsGone.IsRefusedAndDoesNotCountAgainstTheQuota`.
+
+**Cost.** A few calls to etcd for each such refusal.

@@ -29,6 +29,7 @@ constexpr Bytes kDeclaredPartSize = 40;
 // Many senders cut a part into many files, and a small matrix's pieces are mostly their headers.
 constexpr Index kFilesPerSmallPart = 32;
 constexpr Bytes kUncountedPieces = 256 * kKiB;
+constexpr int kTriesToClose = 3;  // a touch may come between
 constexpr Seconds kAcknowledgementPoll{1}, kLongestAcknowledgementPoll{30};
 
 void refuse_if_spent(const pb::Job& job) {
@@ -474,7 +475,7 @@ Result<StoredParts> Uploads::stored_parts(const std::string& id, std::optional<I
 }
 
 Result<pb::Job> Uploads::commit(const Submission& submission) {
-  return capture([&] {
+  auto outcome = capture([&] {
     const std::string& id = submission.job_id;
     check_submission(submission).value();
     members_.quorum().check().value();
@@ -499,6 +500,22 @@ Result<pb::Job> Uploads::commit(const Submission& submission) {
     if (job.input_digest() != input_digest(submission, manifest)) throw Failure(taken(id));
     return commit_again(job, submission);
   });
+  if (!outcome && outcome.error().code == Code::not_found && !submission.matrix_of.empty())
+    std::ignore = capture([&] { close_load_case(submission); });
+  return outcome;
+}
+
+// Its matrix is gone. It expires at once, since a cancelled id could not be submitted again with A. An upload
+// that has, or had, a matrix of its own stays.
+void Uploads::close_load_case(const Submission& submission) {
+  for (int tries = 0; tries < kTriesToClose; ++tries) {
+    // The listing comes first: if the job changes after it, so does the listing, and then nothing expires.
+    const std::vector<control::Upload> uploads = table_.disk_demand()->uploads;
+    const auto listing = std::ranges::find(uploads, submission.job_id, &control::Upload::id);
+    if (listing == uploads.end() || listing->claim.earlier_size() > 0) return;
+    if (table_.get(submission.job_id)->matrix_of() != submission.matrix_of) return;
+    table_.expire(*listing).value();
+  }
 }
 
 // Of a job that has been committed. Its own matrix may be a rival's, whose commit named its digests.

@@ -112,6 +112,7 @@ class Uploads {
   pb::Job bind(const pb::Job& upload, Submission submission);
   void check_meant_by_senders(const pb::Job& job);
   void erase_once_acknowledged(const pb::Job& bound, const std::vector<store::BlockId>& strays);
+  void close_load_case(const Submission& submission);
   pb::Job commit_again(pb::Job job, const Submission& submission);
 
   struct Arrived {

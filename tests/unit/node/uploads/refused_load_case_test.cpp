@@ -1,7 +1,6 @@
 #include "control/jobs/quota.hpp"
 #include "core/api/job_id.hpp"
 #include "tests/unit/node/cluster.hpp"
-#include "tests/world/expected_failure.hpp"
 
 namespace farsolve::node {
 namespace {
@@ -36,8 +35,12 @@ TEST(ALoadCaseWhoseMatrixIsGone, IsRefusedAndDoesNotCountAgainstTheQuota) {
       return capture([&] { return control::usage_of(worker.etcd(), owner_of("case"), ""); });
     });
     const Index unfinished = usage->unfinished_jobs();
-    EXPECTED_TO_FAIL("bug 55: a refused --matrix-of leaves an upload that counts against the quota",
-                     EXPECT_EQ(unfinished, 0) << "after: " << submitted.error().message);
+    EXPECT_EQ(unfinished, 0) << "after: " << submitted.error().message;
+
+    const System with_its_matrix("case", 32, 1);
+    cluster.upload("a1", with_its_matrix).value();
+    cluster.commit("a1", with_its_matrix).value();
+    EXPECT_TRUE(cluster.result("a1", "case"));
   });
 }
 
