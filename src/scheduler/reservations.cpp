@@ -162,6 +162,11 @@ Reservation Reservations::reserve_running(const QueuePlace& place) const {
     reservation.idle = reservation.ends - reservation.busy;
     return reservation;
   }
+  // A worker that has come back since a fault gets none of its tiles back.
+  if (progress.workers() > 0) {
+    const Problem problem{place.outline.n(), pb::FP64, place.outline.matrix().dtype()};
+    reservation.memory = std::max(reservation.memory, memory_of(problem, progress.workers()));
+  }
   if (progress.step() == 0 || progress.steps() == 0) return reservation;
   reservation.busy *= std::max(0.0, 1 - progress.fraction());
   const Seconds modelled =

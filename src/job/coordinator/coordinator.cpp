@@ -1,6 +1,7 @@
 // One job's life: a new epoch for each attempt and after each fault, until it has ended or waits again.
 #include "job/coordinator/coordinator.hpp"
 
+#include "control/jobs/pause.hpp"
 #include "control/jobs/provisional.hpp"
 #include "core/probe.hpp"
 #include "core/runtime/log.hpp"
@@ -11,6 +12,7 @@
 #include "job/coordinator/record/stall_detector.hpp"
 #include "job/group/rounding.hpp"
 #include "scheduler/ladder.hpp"
+#include "scheduler/memory_model.hpp"
 
 namespace farsolve::job {
 namespace {
@@ -70,6 +72,7 @@ class Coordinator {
     pb::Job& job = job_journal.job();
     if (job.attempts().empty())
       job.mutable_timing()->set_started_at_s(services_.runtime.cluster_time_s() - elapsed_s());
+    if (job.too_large_for_dense() && fits_densely_on_all(job)) job.set_too_large_for_dense(false);
     if (carried_.fault) job.set_reason("recovering: " + carried_.fault->cause);
     if (job.attempts().empty() && !job.matrix_of().empty()) adopt_earlier_factors(job_journal);
     if (job.state() != pb::RUNNING) return;
@@ -107,6 +110,16 @@ class Coordinator {
         job_journal.attempt().panel_width(),
         job_journal.attempt().reused_factors() ? ", and an earlier job's factors" : "");
     std::visit([&](const auto& ending) { conclude(job_journal, ending); }, run->run());
+  }
+
+  // Workers may have come since the commit. Those that drain may come back, like those that are down, and
+  // until then the others' disks take what their memory cannot.
+  bool fits_densely_on_all(const pb::Job& job) const {
+    const std::vector<Member> workers = services_.directory.workers();
+    Bytes memory = 0;
+    for (const Member& worker : workers) memory += worker.memory;
+    const Bytes size = job.n() * job.n() * entry_bytes(job.matrix().dtype());
+    return !workers.empty() && scheduler::memory_needed(size, std::ssize(workers)) <= memory;
   }
 
   pb::Attempt choose_attempt(const pb::Job& job, const Input& input) const {
@@ -234,6 +247,7 @@ class Coordinator {
   }
 
   void conclude(JobJournal& job_journal, const AttemptFailure& attempt_failure) {
+    if (attempt_failure.passes) return set_aside(job_journal.job(), attempt_failure.detail);
     probe("solve.attempt_" + attempt_failure.outcome);
     JobLog{job_id_, job_journal.epoch()}.warn("The attempt was given up: {}", attempt_failure.detail);
     job_journal.attempt().set_outcome(attempt_failure.outcome);
@@ -246,6 +260,21 @@ class Coordinator {
     if (attempt_failure.final && !attempt.reused_factors() && !in_other_scales)
       return end(job_journal, pb::FAILED, attempt_failure.detail);
     job_journal.save();
+  }
+
+  // At once, since every further epoch would take more memory.
+  void set_aside(pb::Job& job, const std::string& cause) const {
+    probe("solve.paused_for_memory");
+    const auto pause = [&](pb::Job& stored) -> Status {
+      control::pause(
+          stored, pb::Pause::REPEATED_FAILURE,
+          fmt::format("It was set aside, because {}. Its input is kept. It is tried again, after a "
+                      "longer wait each time.",
+                      cause));
+      return {};
+    };
+    job = services_.jobs.update_in_epoch(job.id(), job.epoch(), pause).value();
+    JobLog{job_id_, job.epoch()}.warn("Paused. {}", job.reason());
   }
 
   // x is in the store, at two sites, before the one write that makes it the job's result.

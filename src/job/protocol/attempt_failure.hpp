@@ -14,7 +14,8 @@ namespace farsolve::job {
 struct AttemptFailure {
   std::string outcome;
   std::string detail;
-  bool final = false;  // no other attempt could do better
+  bool final = false;   // no other attempt could do better
+  bool passes = false;  // the attempt is not to blame, and has no outcome: it goes on later
 };
 
 // Whether the workers may multiply in split bf16, with twelve times FP32's error.

@@ -4,8 +4,6 @@
 
 #include <ranges>
 
-#include "tests/world/expected_failure.hpp"
-
 namespace farsolve::scheduler {
 namespace {
 
@@ -201,9 +199,7 @@ TEST_F(Schedule, AJobWaitsForTheMemoryThatARunningOneHasTakenSinceAFault) {
   queue[0].outline.mutable_progress()->set_workers(2);
   add("small", 4000).outline.mutable_options()->set_method(pb::LOW_RANK);
   const std::string started = start_next();
-  EXPECTED_TO_FAIL("bug 49: a job is started where there is no memory, and then fails for good",
-                   EXPECT_TRUE(started == "none" || allocation.size() == 1)
-                       << allocation.size() << " workers");
+  EXPECT_TRUE(started == "none" || allocation.size() == 1) << allocation.size() << " workers";
 }
 
 TEST_F(Schedule, JobsThatWouldFitTogetherIfTheyWereRealDoNotOverlap) {

@@ -361,8 +361,13 @@ void Run::on_poll_reply(WorkerId worker, const wire::PollReply& poll_reply) {
     attempt_failure_ =
         poor_prospects(attempt, tiling(), reports_, resources_of(services_.settings, worker_group_, attempt));
   if (poll_reply.has_disagreement_at()) disagreement_at_ = poll_reply.disagreement_at();
-  if (poll_reply.out_of_memory())
+  if (poll_reply.crowded() && !scheduler::may_go_dense(job_journal_.job())) {
+    if (!attempt_failure_)
+      attempt_failure_ = {.detail = fmt::format("other jobs have taken the memory of {}", name),
+                          .passes = true};
+  } else if (poll_reply.out_of_memory()) {
     attempt_failure_ = {"out_of_memory", fmt::format("the factors outgrew the memory of {}", name)};
+  }
   if (poll_reply.checkpoint_lost()) attempt_failure_ = lost_checkpoint();
   services_.utilisations.on_poll_reply(job_journal_.attempt().factors(), job_journal_.epoch(),
                                        worker_group_.size(), worker_group_.members()[worker], poll_reply);

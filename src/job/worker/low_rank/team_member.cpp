@@ -259,8 +259,10 @@ void TeamMember::report(const wire::Poll& request, Seconds interval, wire::PollR
   for (const wire::PanelReport& report : std::span(reports_).subspan(known))
     *poll_reply.add_panels() = report;
   if (const auto step = engine_.disagreement()) poll_reply.set_disagreement_at(*step);
-  poll_reply.set_out_of_memory(double(factors_.memory_at_rest() + factors_.others_bytes) >
-                               kMostMemory * double(services_.directory.self().memory));
+  const Bytes own = factors_.memory_at_rest(),
+              most = Bytes(kMostMemory * double(services_.directory.self().memory));
+  poll_reply.set_out_of_memory(own + factors_.others_bytes > most);
+  poll_reply.set_crowded(poll_reply.out_of_memory() && own <= most);
   poll_reply.set_has_tiles(has_tiles_);
   poll_reply.set_checkpoint_lost(checkpoint_lost_);
   poll_reply.set_timed_s(computed_.count());

@@ -3,6 +3,7 @@
 #include "control/etcd/keys.hpp"
 #include "core/api/buckets.hpp"
 #include "farsolve/control.pb.h"
+#include "job/worker/dense/factors.hpp"
 #include "scheduler/memory_model.hpp"
 #include "tests/unit/node/cluster.hpp"
 #include "tests/world/expected_failure.hpp"
@@ -170,8 +171,38 @@ TEST_F(TightCluster, AJobThatCameDuringADrainIsSolvedOnceTheDrainIsUndone) {
     set_draining(false);
     ASSERT_EQ(job().state(), pb::QUEUED);
     cluster.at("a1", [](Worker& worker) { return worker.jobs().cancel("ahead"); }).value();
-    EXPECTED_TO_FAIL("bug 49: the job is judged by the memory that there was at its commit",
-                     EXPECT_TRUE(gets_solved()));
+    EXPECT_TRUE(gets_solved());
+  });
+}
+
+// The workers' own count decides, whatever the queue had reserved. Here that is a large job's tiles, of which
+// the record says nothing.
+TEST_F(TightCluster, ALowRankJobThatAnotherCrowdsOutIsSolvedAfterIt) {
+  System system("small", 512, 1, "dam");
+  system.submission.options.set_method(pb::LOW_RANK);
+  system.submission.options.set_panel_width(64);
+  cluster.memory = 8 * kGiB;
+  cluster.run([&] {
+    start(1);
+    for (const char* name : kWorkers) {
+      cluster
+          .at(name,
+              [&](Worker& worker) {
+                worker.solver().inspect([&](const job::HeldFactors& held, Epoch) {
+                  const_cast<job::Factors&>(dynamic_cast<const job::Factors&>(held)).resident_bytes +=
+                      6 * kGiB;
+                });
+                return Status();
+              })
+          .value();
+    }
+    submit(system);
+    ASSERT_TRUE(
+        eventually([&] { return job("small").has_pause() || control::has_ended(job("small").state()); }));
+    ASSERT_EQ(job("small").state(), pb::QUEUED) << job("small").reason();
+    EXPECT_TRUE(gets_solved());
+    EXPECT_TRUE(eventually([&] { return job("small").state() == pb::SOLVED; }, Seconds(600)))
+        << job("small").reason();
   });
 }
 
