@@ -19,6 +19,9 @@ constexpr Index kJobsPerPage = 500;
 constexpr Index kLogEntriesPerPage = 32;
 // A restored record may be older than its job's last epoch, so a rebuilt etcd skips this many.
 constexpr Epoch kEpochsPerLineage = Epoch{1} << 24;
+// Longer than a write takes between distant sites.
+constexpr Seconds kLull{0.5};
+constexpr int kMostLulls = 20;
 
 Error no_such_job(const std::string& id) { return error(Code::not_found, "There is no job {}.", id); }
 
@@ -196,6 +199,25 @@ Result<pb::Job> JobTable::update(const std::string& id, const Change& change) {
       throw Failure(error(Code::conflict, "Only the coordinator of job {} can run or solve it.", id));
     }
   });
+}
+
+Result<pb::Job> JobTable::update_after_a_lull(const std::string& id, const Change& change) {
+  Revision left_alone = 0;  // the record's, a lull ago
+  for (int lulls = 0; lulls < kMostLulls; ++lulls, sleep_for(kLull)) {
+    std::optional<Revision> too_recent;
+    const auto job = rewrite_job(etcd_, id, {kLineageKey, kJobs.key(id)}, [&](Draft& draft) {
+      if (!draft.job && may_lack_jobs(draft.guards[0])) throw Failure(recovery_pending());
+      too_recent.reset();
+      if (existing(draft, id).state() == pb::QUEUED && draft.guards[1].modified != left_alone) {
+        too_recent = draft.guards[1].modified;
+      } else {
+        change(*draft.job).value();
+      }
+    });
+    if (!job || !too_recent) return job;
+    left_alone = *too_recent;
+  }
+  return error(Code::unavailable, "Too many others are changing the job. Try again.");
 }
 
 Result<pb::Job> JobTable::begin_epoch(const std::string& id, const std::string& coordinator,

@@ -118,6 +118,10 @@ class JobTable {
   // A job that has ended can only be deleted: that is promise 3. Ending it drops its log. Fails with
   // conflict for any other change to it, or to an acknowledged job's input. Only an epoch can solve a job.
   Result<pb::Job> update(const std::string& id, const Change& change);
+  // For a change that a user can repeat at will, and that leaves the job's state and charge. A queued job
+  // takes it only after a moment without any, since the whole queue waits while the write that starts one has
+  // to be retried.
+  Result<pb::Job> update_after_a_lull(const std::string& id, const Change& change);
 
   // Marks a queued or running job as running under `coordinator`, in an epoch higher than any that any
   // job has had. Fails with fenced if it has ended or is paused, or if `coordinator` no longer holds that
