@@ -107,7 +107,6 @@ class SharedDisks : public testing::Test {
   Cluster cluster;
 };
 
-// A worker that refuses pieces is taken for a full disk, which stops every later upload as well.
 TEST(StagedPieces, OneUsersTinyPiecesLeaveRoomForAnotherUsers) {
   constexpr Index kAtOnce = 65'536;
   // Single entries of part 0. Their digests only have to differ.
@@ -131,9 +130,12 @@ TEST(StagedPieces, OneUsersTinyPiecesLeaveRoomForAnotherUsers) {
       add("ann/job", 2200, kAtOnce).value();
       for (Index i = 1; i < StagedPieces::kMostOfAll / kAtOnce; ++i)
         std::ignore = add("ann/job", 2200 - i, kAtOnce);
+      // Not no_space, which would stop every later upload as well.
+      EXPECT_EQ(add("ann/other", 2200, 1).error().code, Code::over_quota);
+      for (Index i = 0; i < StagedPieces::kMostOfOneUpload / kAtOnce / 2; ++i)
+        std::ignore = add("accomplice/job", 2200 - i, kAtOnce);
       const Status added = add("bob/job", 2200, 1);
-      EXPECTED_TO_FAIL("bug 31: one user can have all the pieces that a worker lists",
-                       EXPECT_TRUE(added) << added.error().message);
+      EXPECT_TRUE(added) << added.error().message;
     });
   });
 }
@@ -149,8 +151,39 @@ TEST_F(SharedDisks, AWaitingUploadThatSendsNothingHoldsUpNoOtherUser) {
       const auto touch = [](Worker& worker) { return worker.uploads().assemble("ann/second"); };
       for (;; sleep_for(Seconds(2))) std::ignore = cluster.at("a1", touch);
     });
-    EXPECTED_TO_FAIL("bug 31: a waiting upload is never passed",
-                     EXPECT_TRUE(is_taken(System("bob/job", kOrder, 1))));
+    EXPECT_TRUE(is_taken(System("bob/job", kOrder, 1)));
+  });
+}
+
+TEST_F(SharedDisks, AnUploadThatOnceMetFullDisksAndSendsNothingHoldsUpNoOtherUser) {
+  const System stalled("ann/job", kOrder, 1);
+  resize_disks(100);
+  cluster.run([&] {
+    create("ann/job", {kOrder}).value();
+    resize_disks(0.01);
+    ASSERT_EQ(put(stalled.parts[0]).error().code, Code::no_space);
+    resize_disks(100);
+    Scope ann;
+    ann.spawn([&] {
+      for (;; sleep_for(Seconds(2))) std::ignore = create("ann/job", {kOrder});
+    });
+    EXPECT_TRUE(is_taken(small));
+  });
+}
+
+TEST_F(SharedDisks, AnUploadThatWaitsForAJobToEndIsNotPassed) {
+  System slow("cat/slow", kOrder, 1);
+  slow.submission.options.set_panel_width(1);
+  resize_disks(7.5);
+  cluster.run([&] {
+    ASSERT_TRUE(is_taken(slow));
+    cluster.world.conditions().work_time = Seconds(0.1);
+    Scope ann;
+    ASSERT_FALSE(create("ann/large", {kOrder}));
+    ann.spawn([&] {
+      for (;; sleep_for(Seconds(2))) std::ignore = create("ann/large", {kOrder});
+    });
+    for (int i = 0; i < 10; ++i, sleep_for(Seconds(3))) EXPECT_FALSE(create("bob/small", {50}));
   });
 }
 
@@ -165,7 +198,38 @@ TEST_F(SharedDisks, PiecesCountAgainstTheQuota) {
     }
     // Three times the charge, in up to four copies, and as much again to spare.
     eventually([&] { return used() - before <= 24 * kQuota; }, kPatience);
-    EXPECTED_TO_FAIL("bug 32: pieces are not counted", EXPECT_LE(used() - before, 24 * kQuota));
+    EXPECT_LE(used() - before, 24 * kQuota);
+  });
+}
+
+TEST_F(SharedDisks, AMatrixThatFillsTheQuotaCanComeInPiecesTwice) {
+  System system("ann/job", 210, 1);
+  system.submission.matrix_parts.reset();
+  cluster.run([&] {
+    give_ann_a_quota(system.submission.shape.matrix_size() + 2 * system.rhs.bytes.size());
+    create("ann/job", {210}).value();
+    put_columns(system, 0, 209).value();
+    for (Index first = 0; first < 210; first += 30) put_columns(system, first, first + 30).value();
+    cluster.at("a1", [&](Worker& worker) { return worker.uploads().put_rhs_part(system.rhs); }).value();
+    EXPECT_TRUE(cluster.commit("a1", system));
+  });
+}
+
+TEST_F(SharedDisks, LoadCasesThatAreOpenedAtOnceKeepOneMatrixOfAQuotasSize) {
+  cluster.run([&] {
+    give_ann_a_quota(40'000);
+    for (const char* id : {"ann/0", "ann/1", "ann/2"}) {
+      ASSERT_TRUE(is_taken(System(id, 64, 1)));
+      cluster.result("a1", id).value();
+    }
+    std::vector<std::string> kept;
+    for_each_index(3, 3, [&](Index i) {
+      const std::string id = fmt::format("ann/{}", i);
+      const auto open = [&](Worker& worker) { return worker.uploads().create(id + "-again", {64}, id); };
+      if (cluster.at(workers[2 * i], open)) kept.push_back(id);
+    }).value();
+    ASSERT_EQ(kept.size(), 1);
+    EXPECT_TRUE(create("ann/another", {64}, kept[0]));
   });
 }
 
@@ -192,8 +256,7 @@ TEST_F(SharedDisks, OpenUploadsKeepNoMoreMatricesThanTheQuotaHolds) {
       if (!ask_for(id)) break;
       pinned.push_back(id);
     }
-    EXPECTED_TO_FAIL("bug 32: an open upload keeps a matrix that it is not charged for",
-                     EXPECT_TRUE(is_taken(System("bob/job", kOrder, 1))) << pinned.size() << " are kept");
+    EXPECT_TRUE(is_taken(System("bob/job", kOrder, 1))) << pinned.size() << " are kept";
   });
 }
 
@@ -212,7 +275,7 @@ TEST_F(SharedDisks, ADeletedJobsPartsAreCollectedThoughTheyArePolled) {
       for (;; sleep_for(Seconds(1))) std::ignore = cluster.at("b1", poll);
     });
     eventually([&] { return used() - before < b.size(); }, kPatience);
-    EXPECTED_TO_FAIL("bug 32: each poll puts off the collection", EXPECT_LT(used() - before, b.size()));
+    EXPECT_LT(used() - before, b.size());
   });
 }
 
