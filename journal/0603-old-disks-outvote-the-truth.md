@@ -39,7 +39,7 @@ it waits until they return, even for reading. A voter syncs one more file twice 
 - **A removed user came back.** A change of users that was tried in the first seconds of the doubt was refused, but had been written, with the version of the lost
   change or a higher one. It then won in the recovery. Changes now wait for the endorsement (`ARevocationOutlivesAChangeThatIsTried…`).
 - **Before the first job, newcomers count at once.** A history from then could be endorsed by a majority of the few workers that it lists. While the job table is empty and
-  the registry is short of the plan, `founding_workers` must now answer (`AreNotBelievedByTheFewWhoWereThereBeforeTheClusterWasComplete`). [One case is left](0736-an-empty-cluster-outgrows-its-plan.md).
+  the registry is short of the plan, `founding_workers` must now answer (`AreNotBelievedByTheFewWhoWereThereBeforeTheClusterWasComplete`). Those [beyond the plan](0736-an-empty-cluster-outgrows-its-plan.md) do not count at once.
 - A load case could [lose its matrix](0735-a-borrowed-matrix-was-erased-too-early.md).
 
 - `AWorkerTellsASplitFromAnElection` once took 6.185 s, and the guard was not the cause. A look can begin 1.2 s after a split, its glance waited half a second for a dead voter,

@@ -1,13 +1,16 @@
-# Old voters can deny a job if the cluster outgrew its plan before its first (open)
+# Old voters denied a job if the cluster outgrew its plan before its first
 
-**How it shows.** A cluster that has never had a job grows beyond what `founding_workers` in the old workers' files allows for. Most of the old workers are away all that time,
-and while a job is acknowledged. Then the voters [go back](0603-old-disks-outvote-the-truth.md) to before the growth, those workers return, and all others are away.
-The job is denied, and its id is free, until one of the others returns. The cluster then stops, and `farsolve recover` brings the job back.
+Found by the attack on [the fix for old voter disks](0603-old-disks-outvote-the-truth.md).
 
-**Cause.** In a cluster without jobs a newcomer is never `joining`, so it is a full witness before the earlier workers have saved a bookmark that lists it.
+**How it showed.** A cluster that had never had a job grew beyond what `founding_workers` in the old workers' files allows for. Most of the old workers were away all that time,
+and while a job was acknowledged. Then the voters went back to before the growth, those workers returned, and all others were away. The job was denied, and its id was free.
 
-**What is mended.** Growth of a cluster that has jobs, and a first start in which only some of the planned workers are up.
+**Cause.** In a cluster without jobs a newcomer was never `joining`, so it was a full witness before the earlier workers had saved a bookmark that lists it.
 
-**A fix to try.** List every worker that comes after the founding as joining, and end that at once, behind a bookmark, if there are no jobs.
+**Fix.** The first worker's record holds its plan, 2 × `founding_workers` − 1. So many count at once, in etcd's order of arrival, and a poll of such a history needs a majority of the plan.
+The others are *latecomers*, and show as `joining`. The coordinator has a bookmark saved, and then raises `cluster/counted`. The plan is in etcd because a newcomer's file has a larger one.
 
-**Test.** `AreNotBelievedByTheFewWhoWereThereBeforeAnEmptyClusterOutgrewItsPlan` is expected to fail.
+**Tests.** `AreNotBelievedByTheFewWhoWereThereBeforeAnEmptyClusterOutgrewItsPlan` and `WorkersBeyondThePlanCountOnceTheEarlierOnesKnowOfThem`. The first used to have the job
+acknowledged while three of five founders were away. Those three cannot tell that from a cluster that never grew, so it now demands a refusal, and goes on once one of them is back.
+
+**Cost.** Nothing for a cluster that starts as planned. A latecomer is `joining` for a second or two, and for as long as most of the earlier workers are away. No job is acknowledged then.

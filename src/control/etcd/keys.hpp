@@ -45,11 +45,13 @@ inline constexpr char kCalibrationKey[] = "rehearsal";    // diagnostics.proto's
 inline constexpr Folder kCluster{"cluster/"};
 inline constexpr char kAccountsVersionKey[] = "cluster/accounts";  // their version, in decimal
 inline constexpr char kCoordinatorKey[] = "cluster/coordinator";   // a worker's name
-inline constexpr char kDisksKey[] = "cluster/disks";              // empty; modified with only a disk's figure
-inline constexpr char kEndorsementKey[] = "cluster/endorsement";  // history.proto's Endorsement
-inline constexpr char kLatestBookmarkKey[] = "cluster/bookmark";  // its name; modified with it
-inline constexpr char kLineageKey[] = "cluster/lineage";          // Lineage
-inline constexpr char kRegistryKey[] = "cluster/roster";          // empty; modified with kWorkers
+inline constexpr char kCountedKey[] =
+    "cluster/counted";                                // how many of kWorkers a bookmark follows, in decimal
+inline constexpr char kDisksKey[] = "cluster/disks";  // empty; modified with only a disk's figure
+inline constexpr char kEndorsementKey[] = "cluster/endorsement";     // history.proto's Endorsement
+inline constexpr char kLatestBookmarkKey[] = "cluster/bookmark";     // its name; modified with it
+inline constexpr char kLineageKey[] = "cluster/lineage";             // Lineage
+inline constexpr char kRegistryKey[] = "cluster/roster";             // empty; modified with kWorkers
 inline constexpr char kSilentVotersKey[] = "cluster/silent-voters";  // SilentVoters
 
 inline std::string log_prefix(const std::string& job_id) { return "log/" + to_hex(job_id) + "/"; }

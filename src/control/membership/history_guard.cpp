@@ -76,15 +76,18 @@ Error overtaken() { return error(Code::unavailable, "The voters have changed mea
 // An earlier history may not list the newcomers, and a later one may count them. So a count must hold both
 // with them and without, and they stop joining only behind a bookmark.
 struct HistoryGuard::Witnesses {
-  explicit Witnesses(const std::vector<Entry>& registry) {
-    for (const Entry& entry : registry) {
-      const auto record = decode<pb::WorkerRecord>(entry);
+  Witnesses(const std::vector<Entry>& registry, const Entry& counted) {
+    WorkerRows rows;
+    for (const Entry& entry : registry)
+      rows[kWorkers.name(entry)] = {decode<pb::WorkerRecord>(entry), entry.modified, entry.created};
+    plan = plan_of(rows);
+    const std::set<std::string> latecomers = latecomers_among(rows, counted);
+    for (const auto& [name, row] : rows) {
+      const pb::WorkerRecord& record = row.record;
       if (record.removed()) continue;
-      all.push_back({.name = kWorkers.name(entry),
-                     .site = record.site(),
-                     .address = record.address(),
-                     .live = !record.down()});
-      if (!record.joining()) settled.push_back(all.back());
+      all.push_back(
+          {.name = name, .site = record.site(), .address = record.address(), .live = !record.down()});
+      if (!record.joining() && !latecomers.contains(name)) settled.push_back(all.back());
     }
     if (settled.empty()) settled = all;
   }
@@ -94,7 +97,8 @@ struct HistoryGuard::Witnesses {
   }
 
   std::vector<Member> all, settled;  // sorted by name
-  Index least_answers = 0;           // to a poll
+  Index plan = 0;
+  Index least_answers = 0;  // to a poll
 };
 
 class HistoryGuard::BelievedEtcd final : public KeyValue {
@@ -276,7 +280,8 @@ void HistoryGuard::endorse() {
                                                   read_of(kEndorsementKey),
                                                   {kWorkers.all()},
                                                   read_of(kEpochKey),
-                                                  {kJobs.all(), 1}},
+                                                  {kJobs.all(), 1},
+                                                  read_of(kCountedKey)},
                                                  name))
                             .value();
   const Entry fresh = start.single(0), lineage = start.single(1), old = start.single(2),
@@ -284,10 +289,12 @@ void HistoryGuard::endorse() {
   refuse_unless_whole(lineage);
   if (endorsement_in(old, start.term) != 0) return;
 
-  Witnesses witnesses(start.reads[3]);
-  // Before the first job, newcomers count at once. So a history may lack them, and all that they witnessed.
-  if (start.reads[5].empty() && std::ssize(witnesses.all) < 2 * (lineage_.founding_workers() - 1))
-    witnesses.least_answers = lineage_.founding_workers();
+  Witnesses witnesses(start.reads[3], start.single(6));
+  // Before the first job, the planned workers count at once. So a history may lack them, and all that they
+  // witnessed.
+  const Index founders = std::max(lineage_.founding_workers(), witnesses.plan / 2 + 1);
+  if (start.reads[5].empty() && std::ssize(witnesses.all) < 2 * (founders - 1))
+    witnesses.least_answers = founders;
   std::vector<std::string> lacking;
   std::vector<pb::Bookmark> shown = poll(witnesses, lacking);
   std::ranges::sort(shown, std::greater(), &pb::Bookmark::revision);
@@ -364,7 +371,7 @@ Status HistoryGuard::anchor(const std::string& key, const std::function<bool(con
                             const std::function<void()>& then) {
   return capture([&] {
     const std::vector<Read> reads{
-        read_of(key), read_of(kLineageKey), read_of(kEndorsementKey), {kWorkers.all()}};
+        read_of(key), read_of(kLineageKey), read_of(kEndorsementKey), {kWorkers.all()}, read_of(kCountedKey)};
     Outcome seen;
     do seen = believed().commit(new_bookmark(reads)).value();
     while (seen.single(1).modified > seen.single(0).modified);  // it was applied twice, with a change between
@@ -375,12 +382,28 @@ Status HistoryGuard::anchor(const std::string& key, const std::function<bool(con
     news.mutable_bookmark()->set_name(kBookmarks.name(written));
     news.mutable_bookmark()->set_revision(written.modified);
     news.set_endorsement(endorsement_in(seen.single(3), seen.term));
-    spread(news, Witnesses(seen.reads[4]));
+    spread(news, Witnesses(seen.reads[4], seen.single(5)));
     // A history without it may have been endorsed before the workers had it.
     side_by_side(then, [&] {
       if (believed().commit({.reads = {read_of(written.key)}}).value().single(0).modified != written.modified)
         throw Failure(overtaken());
     });
+  });
+}
+
+Status HistoryGuard::count_latecomers() {
+  return capture([&] {
+    const Outcome seen = believed().commit({.reads = {{kWorkers.all()}, read_of(kCountedKey)}}).value();
+    const Index listed = std::ssize(seen.reads[0]);
+    if (listed == 0 || listed <= std::atoll(seen.single(1).value.c_str())) return;
+    const Entry last = std::ranges::max(seen.reads[0], {}, &Entry::created);
+    anchor(last.key, [&](const Entry& entry) { return entry.created == last.created; }).value();
+    // A history that lacks the bookmark must not take the count.
+    const Entry latest = believed().commit({.reads = {read_of(kLatestBookmarkKey)}}).value().single(0);
+    const Transaction count{.conditions = {{kCountedKey, seen.single(1).modified},
+                                           {kBookmarks.key(latest.value), latest.modified}},
+                            .puts = {{kCountedKey, std::to_string(listed)}}};
+    if (etcd_.commit(count).value().held) probe("control.latecomers_counted");
   });
 }
 

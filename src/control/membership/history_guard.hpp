@@ -47,6 +47,8 @@ class HistoryGuard {
   Status anchor(
       const std::string& key, const std::function<bool(const Entry&)>& is_decided,
       const std::function<void()>& then = [] {});
+  // Makes full witnesses of the latecomers, behind a bookmark that the earlier workers have saved.
+  Status count_latecomers();
 
   // These two throw Failure. The second declares etcd whole and endorses it, unless it has had an election or
   // a complaint since the first.

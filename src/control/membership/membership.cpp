@@ -26,6 +26,7 @@ constexpr double kJoinsPerBeat = 32;   // by a crowd, once its first tries have 
 constexpr Index kFailuresThatEndDuty = 2;
 constexpr Seconds kTimeoutToLeave{1};
 constexpr Seconds kTimeAside{10};
+constexpr Seconds kCountAgainAfter{3};
 // One that took longer was held up by a pause of this worker, which says nothing of the voters.
 constexpr Seconds kLongestBeat{5};
 // A damaged voter may have missed a change, so "no news" is taken on its word for at most so long.
@@ -80,6 +81,7 @@ class Membership::State {
     scope_.spawn([this] { failure_detector_.keep(); });
     scope_.spawn([this] { watch_voters(); });
     scope_.spawn([this] { remember_registry(); });
+    scope_.spawn([this] { count_latecomers(); });
   }
 
   Quorum quorum() const {
@@ -252,6 +254,7 @@ class Membership::State {
     failures_ = 0;
     changed.notify();
 
+    registry.observe_counted(entry_at(kCountedKey, cluster));
     registry.refresh(entry_at(kRegistryKey, cluster).modified, entry_at(kDisksKey, cluster).modified);
     if (!joined && role_.inherited()) leave_inherited_role();
     stay_listed(asks_for_jobs && !seen.reads[reads.size() - 1].empty());
@@ -290,7 +293,7 @@ class Membership::State {
     if (const Member* old = registry.find(self.name); old && !old->live && old->disk_mark == self.disk_mark)
       self.disk_mark = this_runtime().random();
     mark_down_predecessors();
-    registry.announce(self, saw_jobs);
+    registry.announce(self, saw_jobs, lineage_tracker.founding_workers());
     lineage_tracker.found_if_certain();
     const Member* listed = registry.find(self.name);
     self.draining = listed && listed->draining;
@@ -357,6 +360,13 @@ class Membership::State {
   void remember_registry() {
     changed.wait([&] { return joined; });
     lineage_tracker.remember_registry(timing.beat, [this] { return history.in_doubt(); });
+  }
+
+  void count_latecomers() {
+    for (;;) {
+      changed.wait([&] { return role_.mine() && !history.in_doubt() && registry.has_latecomers(); });
+      sleep_for(history.count_latecomers() ? timing.beat / 2 : kCountAgainAfter);
+    }
   }
 
   void measure_disk() {

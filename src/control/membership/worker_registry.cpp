@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <ranges>
 #include <set>
+#include <span>
 
 #include "control/etcd/keys.hpp"
 #include "core/probe.hpp"
@@ -49,17 +50,36 @@ pb::WorkerRecord record_of(const Member& member) {
   return record;
 }
 
+Index plan_of(const WorkerRows& rows) {
+  const auto first = std::ranges::min_element(rows, {}, [](const auto& row) { return row.second.created; });
+  return first == rows.end() ? 0 : first->second.record.plan();
+}
+
+// etcd's order of arrival decides, since workers that start together all see a registry with room.
+std::set<std::string> latecomers_among(const WorkerRows& rows, const Entry& counted) {
+  const Index places = std::max<Index>({0, plan_of(rows), std::atoll(counted.value.c_str())});
+  if (std::ssize(rows) <= places) return {};
+  std::vector<const WorkerRows::value_type*> arrivals;
+  for (const auto& row : rows) arrivals.push_back(&row);
+  std::ranges::stable_sort(arrivals, {}, [](const auto* row) { return row->second.created; });
+  std::set<std::string> names;
+  for (const auto* row : std::span(arrivals).subspan(places)) {
+    if (row->second.record.plan() > 0 && !row->second.record.removed()) names.insert(row->first);
+  }
+  return names;
+}
+
 const Member* WorkerRegistry::find(const std::string& name) const {
   const auto found = std::ranges::lower_bound(workers_, name, {}, &Member::name);
   return found != workers_.end() && found->name == name ? &*found : nullptr;
 }
 
 std::vector<std::string> WorkerRegistry::joining() const {
-  std::vector<std::string> names;
+  std::set<std::string> names = latecomers_among(rows_, counted_);
   for (const auto& [name, row] : rows_) {
-    if (row.record.joining() && !row.record.removed()) names.push_back(name);
+    if (row.record.joining() && !row.record.removed()) names.insert(name);
   }
-  return names;
+  return {names.begin(), names.end()};
 }
 
 void WorkerRegistry::refresh(Revision members, Revision disks) {
@@ -96,12 +116,14 @@ void WorkerRegistry::restore(const pb::RememberedWorkers& workers) {
   }
 }
 
-void WorkerRegistry::announce(const Member& self, bool saw_jobs) {
+void WorkerRegistry::announce(const Member& self, bool saw_jobs, Index founding_workers) {
   const Row listed = rows_.contains(self.name) ? rows_.at(self.name) : Row{};
   Row row{record_of(self), listed.modified};
   row.record.set_draining(listed.record.draining());
   row.record.set_joining(listed.modified == 0 ? saw_jobs
                                               : listed.record.removed() || listed.record.joining());
+  const bool is_early = listed.modified == 0 && !saw_jobs;
+  row.record.set_plan(is_early ? std::max<Index>(1, 2 * founding_workers - 1) : listed.record.plan());
   row.record.set_disk_mark(self.disk_mark);
   row.record.set_disk_free(listed.record.disk_free());
   const bool news = row.record.SerializeAsString() != listed.record.SerializeAsString();
@@ -164,7 +186,7 @@ void WorkerRegistry::absorb(const std::vector<Entry>& entries) {
   if (entries.empty()) return;
   for (const Entry& entry : entries) {
     Row& row = rows_[kWorkers.name(entry)];
-    if (entry.modified > row.modified) row = {decode<pb::WorkerRecord>(entry), entry.modified};
+    if (entry.modified > row.modified) row = {decode<pb::WorkerRecord>(entry), entry.modified, entry.created};
   }
   ++version_;
   workers_.clear();

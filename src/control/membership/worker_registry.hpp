@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -14,6 +15,19 @@ namespace farsolve::control {
 // Live, and without the free space and the disk's mark.
 pb::WorkerRecord record_of(const Member& member);
 
+struct WorkerRow {
+  pb::WorkerRecord record;
+  Revision modified = 0;
+  Revision created = 0;
+};
+using WorkerRows = std::map<std::string, WorkerRow>;  // by name, with the removed ones
+
+// That of the first worker. Until the first job, so many count as witnesses as soon as they are listed.
+Index plan_of(const WorkerRows& rows);
+// Those that came before the first job and beyond the plan, and that no bookmark follows yet. `counted` is
+// the entry at kCountedKey.
+std::set<std::string> latecomers_among(const WorkerRows& rows, const Entry& counted);
+
 // One worker's copy of the workers' records, and the changes made to them. Calls that reach etcd wait in
 // a fiber and throw Failure.
 class WorkerRegistry {
@@ -25,8 +39,11 @@ class WorkerRegistry {
   // Sorted by name, without the removed ones.
   const std::vector<Member>& workers() const { return workers_; }
   const Member* find(const std::string& name) const;
-  // The sorted names of those whose record says so.
+  // The sorted names of those whose record says so, and of the latecomers.
   std::vector<std::string> joining() const;
+  bool has_latecomers() const { return !latecomers_among(rows_, counted_).empty(); }
+  // The entry at kCountedKey.
+  void observe_counted(const Entry& counted) { counted_ = counted; }
   // Rises whenever workers() may have changed.
   Index version() const { return version_; }
 
@@ -40,23 +57,21 @@ class WorkerRegistry {
   void restore(const pb::RememberedWorkers& workers);
   // Makes the record of `self` say that it is live, and what it has. It is listed as joining if it
   // had been removed, or is new to a cluster in which it saw jobs.
-  void announce(const Member& self, bool saw_jobs);
+  void announce(const Member& self, bool saw_jobs, Index founding_workers);
   // Fails with not_found for a worker that is not listed.
   void edit(const std::string& name, const std::function<void(pb::WorkerRecord&)>& change);
   // Given the revisions of their last heartbeats. Does nothing if one of them has beaten since.
   void mark_down(const std::map<std::string, Revision>& silent);
 
  private:
-  struct Row {
-    pb::WorkerRecord record;
-    Revision modified = 0;
-  };
+  using Row = WorkerRow;
 
   bool write(const std::string& name, const Row& row, Transaction transaction);
   void absorb(const std::vector<Entry>& entries);
 
   KeyValue& etcd_;
-  std::map<std::string, Row> rows_;
+  WorkerRows rows_;
+  Entry counted_;
   std::vector<Member> workers_;
   Index version_ = 0;
   Revision complete_to_ = 0;

@@ -68,7 +68,7 @@ class Cluster {
   void run(const std::function<void()>& body) {
     world.run([&] {
       for (const std::string& name : names) boot(world.node(name));
-      EXPECT_TRUE(eventually([&] { return settled(); }));
+      EXPECT_TRUE(eventually([&] { return settled() && members(names.front()).joining().empty(); }));
       const Status outcome = capture(body);
       world.shut_down();
       EXPECT_TRUE(outcome) << outcome.error().message;

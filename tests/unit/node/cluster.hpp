@@ -50,7 +50,7 @@ class Cluster {
 
   void run(const std::function<void()>& body) {
     world.run([&] {
-      EXPECT_TRUE(world::eventually([&] { return formed(); }));
+      EXPECT_TRUE(world::eventually([&] { return formed() && all_have_joined(); }));
       body();
       world.shut_down();
     });
@@ -112,6 +112,11 @@ class Cluster {
   world::SimulatedEtcd etcd;
 
  private:
+  bool all_have_joined() const {
+    return std::ranges::all_of(workers_,
+                               [](const auto& entry) { return entry.second->members().joining().empty(); });
+  }
+
   void serve(world::Node& node) {
     const auto connection = etcd.connect(node);
     NodeConfig config = etcd.config_for(node);

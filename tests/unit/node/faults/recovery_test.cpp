@@ -3,7 +3,6 @@
 #include "node/jobs/admission.hpp"
 #include "scheduler/memory_model.hpp"
 #include "tests/unit/node/cluster.hpp"
-#include "tests/world/expected_failure.hpp"
 
 namespace farsolve::node {
 namespace {
@@ -257,26 +256,32 @@ class RewoundVoters : public LostVoters {
     sleep_for(kUntilAllIsQuiet);
   }
 
-  // Five found a cluster, three of them go away, and three others come. Only the absent ones are left to
-  // judge a history from before that.
-  void go_back_to_before_the_newcomers_and_the_first_job(Index founding_workers) {
-    const Names staying{"a1", "a2"}, away{"b1", "c1", "d1"}, newcomers{"b2", "c2", "d2"};
+  // Five found a cluster, three of them go away, and three others come, whose files plan for eight. Returns
+  // the history before that.
+  Snapshot grow_while_most_founders_are_away(Index founding_workers) {
     each(all, &world::Node::wipe);
     cluster.etcd.rebuild();
     cluster.settings.founding_workers = founding_workers;
-    for (const Names& founders : {staying, away}) each(founders, &world::Node::restart);
+    for (const Names& founders : {Names{"a1", "a2"}, absent_founders}) each(founders, &world::Node::restart);
     sleep_for(kUntilAllIsQuiet);
     const Snapshot old = cluster.etcd.snapshot();
-    each(away, &world::Node::crash);
-    each(newcomers, &world::Node::restart);
+    each(absent_founders, &world::Node::crash);
+    cluster.settings.founding_workers = 5;
+    each({"b2", "c2", "d2"}, &world::Node::restart);
     sleep_for(kUntilAllIsQuiet);
-    solve();
+    cluster.settings.founding_workers = founding_workers;
+    return old;
+  }
+
+  // Only the founders that were away are left to judge it.
+  void go_back_to(const Snapshot& old) {
     each(all, &world::Node::crash);
     cluster.etcd.roll_back(old);
-    each(away, &world::Node::restart);
+    each(absent_founders, &world::Node::restart);
     sleep_for(kUntilAllIsQuiet);
   }
 
+  const Names absent_founders{"b1", "c1", "d1"};
   const Names all{"a1", "a2", "b1", "b2", "c1", "c2", "d1", "d2"};
 };
 
@@ -419,7 +424,9 @@ TEST_P(RewoundVoters, AreNotSuspectedForLongerBecauseNewcomersJoinMeanwhile) {
 
 TEST_P(RewoundVoters, AreNotBelievedByTheFewWhoWereThereBeforeTheClusterWasComplete) {
   cluster.run([&] {
-    go_back_to_before_the_newcomers_and_the_first_job(5);
+    const Snapshot old = grow_while_most_founders_are_away(5);
+    solve();
+    go_back_to(old);
     expect_no_service({"d1"}, "may have gone back in time");
     each({"a1", "a2", "b2", "c2", "d2"}, &world::Node::restart);
     expect_recovery();
@@ -428,9 +435,34 @@ TEST_P(RewoundVoters, AreNotBelievedByTheFewWhoWereThereBeforeTheClusterWasCompl
 
 TEST_P(RewoundVoters, AreNotBelievedByTheFewWhoWereThereBeforeAnEmptyClusterOutgrewItsPlan) {
   cluster.run([&] {
-    go_back_to_before_the_newcomers_and_the_first_job(3);
-    EXPECTED_TO_FAIL("bug 736: old voters deny a job, if the cluster outgrew its plan before its first",
-                     EXPECT_EQ(status("d1").error().code, Code::unavailable));
+    const Snapshot old = grow_while_most_founders_are_away(3);
+    cluster.upload("b2", system).value();
+    const auto early =
+        cluster.once_at("b2", [&](Worker& w) { return w.uploads().commit(system.submission); });
+    ASSERT_FALSE(early) << "the three that are away would deny it";
+    EXPECT_THAT(early.error().message, HasSubstr("only 2 of the 5 workers that are not joining"));
+
+    each({"b1"}, &world::Node::restart);
+    cluster.commit("b2", system).value();
+    cluster.result("b2", "job").value();
+    go_back_to(old);
+    expect_no_service({"d1"}, "do not know all the jobs");
+    each({"a1", "a2", "b2", "c2", "d2"}, &world::Node::restart);
+    expect_recovery();
+  });
+}
+
+TEST_P(RewoundVoters, WorkersBeyondThePlanCountOnceTheEarlierOnesKnowOfThem) {
+  cluster.run([&] {
+    grow_while_most_founders_are_away(3);
+    const auto joining = [&] {
+      return cluster.at("a1", [](Worker& worker) { return Result(worker.members().joining()); }).value();
+    };
+    EXPECT_THAT(joining(), ElementsAre("b2", "c2", "d2"));
+    each({"b1"}, &world::Node::restart);
+    ASSERT_TRUE(world::eventually([&] { return joining().empty(); }, Seconds(10)));
+    each({"b1"}, &world::Node::crash);
+    solve();
   });
 }
 
