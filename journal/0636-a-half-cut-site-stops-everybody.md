@@ -1,11 +1,16 @@
-# A half-cut site stops the whole cluster
+# A half-cut site stopped the whole cluster
 
-**Open.**
+Found by the review of 0cc5034.
 
-**How it shows.** The coordinator's site silently loses two of its three links. The other three sites reach each other, and yet every worker refuses work:
-"Only 2 sites have a live voter". Cutting that site off altogether cures it.
+**How it showed.** The coordinator's site silently lost two of its three links. The other three sites reached each other, and yet every worker refused work:
+"Only 2 sites have a live voter". Cutting that site off altogether cured it.
 
-**Cause.** The coordinator keeps its role through the one link that is left, and publishes its own probes of the voters, which every worker believes
-(`VoterMonitor`). It should stand aside, and a worker should probe for itself before it refuses.
+**Cause.** The coordinator kept its role through the one link that was left, and published its own probes of the voters, which every worker believed.
 
-**Test.** `HalfCutSite.OfTheCoordinatorLeavesTheOtherThreeTheirQuorum`, expected to fail.
+**Fix.** A worker that is told of too few sites probes for itself, and goes by that (`VoterMonitor`). After five probes in a row that find enough, it takes the role.
+The coordinator does not give it up by itself: if the sites are really gone, nobody would be left to write the heartbeat. In a crowd only the delegates probe.
+A job that finds broken links leaves out the site that has lost most. It could leave out two sound ones before.
+
+**Tests.** `HalfCutSite.OfTheCoordinatorLeavesTheOtherThreeTheirQuorum`, and `HalfCut` with whole jobs for all twelve such cuts, and `ADelegateWhoseSiteLosesTwoLinksGivesItsJobBack`. `control_half_cut_site_stops_all` holds.
+
+**Cost.** Workers refuse for a second or two, until their own probe is back. The jobs get a new coordinator.

@@ -33,6 +33,16 @@ Revision CoordinatorRole::act(bool wanted, const std::string& crashed) {
   return tried;
 }
 
+Revision CoordinatorRole::take_from_cut_off_holder() {
+  sought_ = true;
+  const std::string cut_off = holder();
+  const Revision tried = change({.puts = {{kCoordinatorKey, self_}}});
+  if (!mine()) return tried;
+  probe("control.cut_off_coordinator_deposed");
+  spdlog::warn("{} takes over as coordinator from {}, which reaches too few sites", self_, cut_off);
+  return tried;
+}
+
 Revision CoordinatorRole::change(Transaction transaction) {
   transaction.conditions.push_back({kCoordinatorKey, role_.modified});
   transaction.reads = {{KeyRange::only(kCoordinatorKey)}};

@@ -26,6 +26,8 @@ class CoordinatorRole {
   // Takes the role if it is vacant or its holder is silent or is `crashed`, or gives it up. Returns the
   // revision at which it tried, or 0. Throws Failure.
   Revision act(bool wanted, const std::string& crashed = {});
+  // Takes it from a holder that is heard, but reaches too few sites. Returns and throws likewise.
+  Revision take_from_cut_off_holder();
 
  private:
   Revision change(Transaction transaction);

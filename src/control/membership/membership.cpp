@@ -258,7 +258,13 @@ class Membership::State {
     registry.refresh(entry_at(kRegistryKey, cluster).modified, entry_at(kDisksKey, cluster).modified);
     if (!joined && role_.inherited()) leave_inherited_role();
     stay_listed(asks_for_jobs && !seen.reads[reads.size() - 1].empty());
-    seen_to_ = std::max(seen_to_, role_.act(wants_role(), reported));
+    seen_to_ = std::max(seen_to_, compete(reported));
+  }
+
+  Revision compete(const std::string& reported) {
+    if (std::exchange(last_holder_, role_.holder()) != role_.holder()) voters_.give_time();
+    if (wants_role() && !role_.mine() && voters_.knows_better()) return role_.take_from_cut_off_holder();
+    return role_.act(wants_role(), reported);
   }
 
   // One voter's word will do while it repeats what the others have confirmed. The revision, the heartbeat and
@@ -389,11 +395,14 @@ class Membership::State {
   // Probing as soon as a look is overdue tells, by the time it fails, whether this is an election.
   void watch_voters() {
     for (;;) {
-      if (!changed.wait_for(timing.beat, [&] { return (in_doubt() && !in_crowd()) || role_.mine(); }))
-        continue;
+      const auto looks_for_itself = [&] {
+        return (in_doubt() || voters_.is_told_of_too_few()) && !in_crowd();
+      };
+      if (!changed.wait_for(timing.beat, [&] { return looks_for_itself() || role_.mine(); })) continue;
       const Instant began = now();
-      if (in_doubt()) {
+      if (in_doubt() || !role_.mine()) {
         voters_.probe_alone();
+        if (failures_ > 0) voters_.give_time();
       } else {
         std::ignore = capture([&] { voters_.probe_and_publish(); });  // the heartbeat reports a failure
       }
@@ -410,6 +419,7 @@ class Membership::State {
   VoterMonitor voters_;
   FailureDetector failure_detector_;
   std::weak_ptr<void> candidacy_;
+  std::string last_holder_;  // of the role
   Revision last_beat_ = 0;
   Revision seen_to_ = 0;
   std::vector<Entry> confirmed_facts_;

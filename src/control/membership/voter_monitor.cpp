@@ -6,6 +6,12 @@
 #include "farsolve/control.pb.h"
 
 namespace farsolve::control {
+namespace {
+
+// A new coordinator needs the rest of one probe, another, and a write that is seen.
+constexpr Index kContradictionsThatDepose = 5;
+
+}  // namespace
 
 VoterMonitor::VoterMonitor(KeyValue& etcd, std::vector<VoterConfig> voters, HeartbeatTiming timing)
     : etcd_(etcd), voters_(std::move(voters)), timing_(timing) {
@@ -13,21 +19,34 @@ VoterMonitor::VoterMonitor(KeyValue& etcd, std::vector<VoterConfig> voters, Hear
 }
 
 std::vector<VoterStatus> VoterMonitor::statuses(bool etcd_answers) const {
-  const auto& dead = etcd_answers ? silent_ : unreached_;
+  const auto& dead = etcd_answers && contradictions_ == 0 ? silent_ : unreached_;
   std::vector<VoterStatus> statuses;
   for (const VoterConfig& voter : voters_)
     statuses.push_back({voter.name, voter.site, !dead.contains(voter.name)});
   return statuses;
 }
 
+bool VoterMonitor::leaves_too_few(const std::set<std::string>& dead) const {
+  std::set<std::string_view> sites, live_sites;
+  for (const VoterConfig& voter : voters_) {
+    sites.insert(voter.site);
+    if (!dead.contains(voter.name)) live_sites.insert(voter.site);
+  }
+  return 2 * live_sites.size() <= sites.size();
+}
+
+bool VoterMonitor::knows_better() const { return contradictions_ >= kContradictionsThatDepose; }
+
 void VoterMonitor::observe(const Entry& published) {
   const auto silent = decode<pb::SilentVoters>(published);
   published_ = published;
   silent_ = {silent.names().begin(), silent.names().end()};
+  if (!is_told_of_too_few()) contradictions_ = 0;
 }
 
 void VoterMonitor::probe_and_publish() {
   const auto missing = unreached_ = unreachable();
+  if (leaves_too_few(missing)) contradictions_ = 0;
   std::erase_if(missed_, [&](const auto& voter) { return !missing.contains(voter.first); });
   pb::SilentVoters silent;
   for (const std::string& name : missing) {
@@ -46,6 +65,7 @@ void VoterMonitor::probe_and_publish() {
 void VoterMonitor::probe_alone() {
   missed_.clear();
   unreached_ = unreachable();
+  contradictions_ = is_told_of_too_few() && !leaves_too_few(unreached_) ? contradictions_ + 1 : 0;
 }
 
 std::set<std::string> VoterMonitor::unreachable() {

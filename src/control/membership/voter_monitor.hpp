@@ -13,12 +13,19 @@
 namespace farsolve::control {
 
 // Which voters are live. The coordinator probes them and writes down what it finds, so that the other
-// workers need no connection to each. A worker that etcd does not answer looks for itself.
+// workers need no connection to each. A worker that etcd does not answer looks for itself, and so does one
+// that is told of too few sites: the cut may be around the coordinator.
 class VoterMonitor {
  public:
   VoterMonitor(KeyValue& etcd, std::vector<VoterConfig> voters, HeartbeatTiming timing);
 
   std::vector<VoterStatus> statuses(bool etcd_answers) const;
+  // Whether the coordinator has found too few sites for a quorum.
+  bool is_told_of_too_few() const { return !silent_.empty() && leaves_too_few(silent_); }
+  // Whether this worker has found enough for so long since, that the coordinator would have too.
+  bool knows_better() const;
+  // A new coordinator, or one that could not write, gets the time to say what it finds.
+  void give_time() { contradictions_ = std::min<Index>(contradictions_, 1); }
 
   // The entry at kSilentVotersKey.
   void observe(const Entry& published);
@@ -28,6 +35,7 @@ class VoterMonitor {
 
  private:
   std::set<std::string> unreachable();
+  bool leaves_too_few(const std::set<std::string>& dead) const;
 
   KeyValue& etcd_;
   std::vector<VoterConfig> voters_;
@@ -36,6 +44,7 @@ class VoterMonitor {
   std::set<std::string> silent_;           // as published
   std::set<std::string> unreached_;        // by probe_alone()
   std::map<std::string, Silence> missed_;  // by the voters that the last probe did not reach
+  Index contradictions_ = 0;               // probes in a row that found enough sites, while told of too few
 };
 
 }  // namespace farsolve::control

@@ -20,7 +20,8 @@ std::map<SiteId, std::vector<WorkerId>> by_site(const auto& worker_group) {
   return sites;
 }
 
-// Of two sites between which nothing passed, the smaller: the links that were not tested are down as well.
+// Of two sites between which nothing passed, the one that has lost more links, or else the smaller: the links
+// that were not tested are down as well.
 std::set<WorkerId> in_severed_sites(const Peers& worker_group, const std::vector<wire::Links>& links) {
   std::map<std::pair<SiteId, SiteId>, bool> connected;
   for (WorkerId worker = 0; worker < worker_group.size(); ++worker) {
@@ -31,8 +32,12 @@ std::set<WorkerId> in_severed_sites(const Peers& worker_group, const std::vector
     for (const WorkerId other : links[worker].broken()) connected.try_emplace(sites_with(other), false);
   }
   const auto sites = by_site(worker_group.all());
+  std::map<SiteId, Index> lost;
+  for (const auto& [ends, works] : connected) {
+    if (!works && ends.first != ends.second) ++lost[ends.first], ++lost[ends.second];
+  }
   const auto worth = [&](SiteId site) {
-    return std::pair(site == worker_group[worker_group.self()].site(), sites.at(site).size());
+    return std::tuple(site == worker_group[worker_group.self()].site(), -lost[site], sites.at(site).size());
   };
   std::set<WorkerId> out;
   for (const auto& [ends, works] : connected) {

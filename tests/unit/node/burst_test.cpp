@@ -97,6 +97,31 @@ TEST_P(Burst, JobsSideBySideHaveDifferentCoordinatorsAndOutliveADelegateThatGoes
   });
 }
 
+TEST_P(Burst, ADelegateWhoseSiteLosesTwoLinksGivesItsJobBack) {
+  const std::vector<System> systems{{"one", 800, 1, "dam"}, {"two", 800, 2, "dam"}};
+  cluster.run([&] {
+    for (const System& system : systems) cluster.upload("a1", system).value();
+    cluster.world.conditions().work_time = Seconds(0.1);
+    for (const System& system : systems) cluster.commit("a1", system).value();
+    ASSERT_TRUE(world::eventually([&] { return !job_of(cluster, "two").attempts().empty(); }));
+    const std::string holder = job_of(cluster, "one").coordinator(),
+                      delegate = job_of(cluster, "two").coordinator();
+    std::vector<std::string> parted{"a", "b", "c", "d"};
+    for (const std::string& name : {holder, delegate}) std::erase(parted, name.substr(0, 1));
+    parted.resize(2);
+    cluster.world.conditions().work_time = Seconds(0.5);
+    cluster.world.partition({delegate.substr(0, 1)}, parted);
+    const std::string via = parted[0] + "1";
+    const auto has_moved = [&] {
+      const auto job = cluster.at(via, [](Worker& worker) { return worker.table().get("two"); });
+      return !job->coordinator().empty() && job->coordinator()[0] != delegate[0];
+    };
+    EXPECT_TRUE(world::eventually(has_moved, Seconds(40)));
+    cluster.world.conditions().work_time = Seconds(0.001);
+    for (const char* id : {"one", "two"}) EXPECT_TRUE(cluster.result(via, id));
+  });
+}
+
 // Six of the largest order, whose senders stay. With their parity, the disks would hold three.
 class DeferredBurst : public Burst {
  protected:

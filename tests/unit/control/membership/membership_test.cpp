@@ -272,9 +272,11 @@ TEST(HalfCutSite, OfTheCoordinatorLeavesTheOtherThreeTheirQuorum) {
     sleep_for(Seconds(30));
 
     const auto may_work = [&] { return cluster.members(parted[0] + "1").quorum().check(); };
-    EXPECTED_TO_FAIL("bug 36: the coordinator's site loses two links, and the whole cluster refuses work",
-                     EXPECT_TRUE(eventually([&] { return may_work().ok(); }, Seconds(60)))
-                         << may_work().error().message);
+    EXPECT_TRUE(may_work()) << may_work().error().message;
+    const auto successor = [&] { return cluster.members(parted[0] + "1").quorum().coordinator; };
+    const std::string first = successor();
+    EXPECT_FALSE(first.starts_with(home));
+    EXPECT_FALSE(eventually([&] { return successor() != first || !may_work(); }, Seconds(60)));
   });
 }
 

@@ -1,0 +1,38 @@
+// One site silently loses two of its three links. The other three reach each other.
+#include "tests/unit/node/cluster.hpp"
+
+namespace farsolve::node {
+namespace {
+
+// The site that is half cut, and how many places after it comes the one that it still reaches.
+class HalfCut : public testing::TestWithParam<std::tuple<int, int>> {
+ protected:
+  static std::string site(int offset) { return {char('a' + (std::get<0>(GetParam()) + offset) % 4)}; }
+
+  Cluster cluster{1, 3};
+};
+
+TEST_P(HalfCut, ARunningJobAndANewOneEndWhereverTheCoordinatorIs) {
+  System running("running", 192, 1);
+  running.submission.options.set_panel_width(8);
+  std::vector<std::string> parted{site(1), site(2), site(3)};
+  std::erase(parted, site(std::get<1>(GetParam())));
+  const std::string via = parted[0] + "1";
+  cluster.run([&] {
+    cluster.upload(via, running).value();
+    cluster.world.conditions().work_time = Seconds(0.01);
+    cluster.commit(via, running).value();
+    cluster.world.partition({site(0)}, parted);
+    EXPECT_TRUE(cluster.result(via, "running"));
+
+    const System later("later", 32, 2);
+    cluster.upload(via, later).value();
+    cluster.commit(via, later).value();
+    EXPECT_TRUE(cluster.result(via, "later"));
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(Sites, HalfCut, testing::Combine(testing::Range(0, 4), testing::Range(1, 4)));
+
+}  // namespace
+}  // namespace farsolve::node
