@@ -1,12 +1,18 @@
-# A harmless job is paused for good
+# A harmless job was paused for good
 
-**Open.**
+Found by the review of 0cc5034.
 
-**How it shows.** Five coordinators crash by chance, with no new checkpoint between them, and stay down. They are a minority, and other jobs are solved,
-but this one is not tried again until one of the five returns.
+**How it showed.** Five coordinators crashed by chance, with no new checkpoint between them, and stayed down. They were a minority, and other jobs were solved,
+but this one was not tried again until one of the five returned.
 
-**Cause.** `may_risk_another_coordinator` allows four to be down, whatever the size of the cluster, so that a deadly job cannot take every worker.
-Both must hold: a harmless job ends while a minority is down, and a deadly one never takes the majority.
+**Cause.** `may_risk_another_coordinator` allowed four to be down, whatever the size of the cluster. Its first retry was always made, and could take the fifth of eight workers.
 
-**Test.** `Life.AHarmlessJobEndsAlthoughFiveOfItsCoordinatorsStayDown`, expected to fail. A fix must also replace the check "five are down" of
-`AJobThatKillsItsCoordinatorsIsSetAsideAndRetriedEverMoreRarely`, which demands the wait.
+**Fix.** A job is retried while a minority is down, unless one more lost coordinator would make its own victims a majority. So a deadly job takes half of the workers at most.
+
+**What no rule can mend.** With an odd number of workers, the largest minority may be down, and all of them this job's coordinators. A harmless job and a deadly one then have the same record,
+and one more try either ends the job or takes the majority. The job waits for one of them. And four lost coordinators are always put down to chance, which is most of a cluster under eight.
+
+**Tests.** `Life.AHarmlessJobEndsAlthoughFiveOfItsCoordinatorsStayDown` and `Blame.ARetryIsMade…`. `AJobThatKillsItsCoordinatorsIsSetAsideAndRetriedEverMoreRarely` demanded the wait at five
+of sixteen. It now demands ever longer waits up to eight, and no retry then. `jobs_paused_for_good` holds.
+
+**Cost.** Where nothing restarts the workers, a deadly job that nobody cancels goes on taking one every hour or so, up to half of them. It used to stop at five.

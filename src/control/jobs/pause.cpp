@@ -70,6 +70,22 @@ void resume(pb::Job& job) {
   job.clear_takes_parts_again();
 }
 
+// Where nothing restarts the workers, a deadly job would take all of them in the end. But they may have died
+// by chance, and then the job must end while they are a minority.
+bool may_risk_another_coordinator(const pb::Job& job, const std::vector<Member>& workers) {
+  const auto& recent = job.recent_coordinators();
+  const auto may_be_its_victim = [&](const Member& worker) {
+    const auto is_it = [&](const pb::Incarnation& lost) {
+      return lost.worker() == worker.name && !lost.came_back();
+    };
+    return !worker.live && (recent.size() >= kMostRemembered || std::ranges::any_of(recent, is_it));
+  };
+  const Index victims = std::ranges::count_if(workers, may_be_its_victim);
+  const Index down = std::ranges::count(workers, false, &Member::live);
+  return victims < kLostInOnePhase ||
+         (2 * down < std::ssize(workers) && 2 * (victims + 1) <= std::ssize(workers));
+}
+
 bool has_outlived_too_many(const pb::Job& job) {
   std::map<std::string, Index> losses;
   for (const pb::Incarnation& lost : job.recent_coordinators()) {
@@ -90,11 +106,11 @@ void hand_to(pb::Job& job, const pb::Incarnation& coordinator) {
     return;
   }
   pause(job, pb::Pause::LOST_COORDINATORS,
-        fmt::format("It was set aside, because it may be what stopped its last {} coordinators ({}). Its "
-                    "input is kept. It is tried again, after a longer wait each time, but only once while "
-                    "more than {} of them are down.",
-                    recent.size(), fmt::join(recent | std::views::transform(&pb::Incarnation::worker), ", "),
-                    kMostCoordinatorsDown));
+        fmt::format(
+            "It was set aside, because it may be what stopped its last {} coordinators ({}). Its "
+            "input is kept. It is tried again, after a longer wait each time, but not while the loss of "
+            "one more would leave most workers down.",
+            recent.size(), fmt::join(recent | std::views::transform(&pb::Incarnation::worker), ", ")));
 }
 
 void note_survival(pb::Job& job, const pb::Incarnation& coordinator) {

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <string>
+#include <vector>
 
+#include "core/directory.hpp"
 #include "farsolve/job.pb.h"
 
 // The rules for setting a job aside, as changes to its record. docs/recovery.md explains them.
@@ -14,8 +16,8 @@ void pause(pb::Job& job, pb::Pause::Cause cause, const std::string& reason);
 bool retry_is_due(const pb::Job& job);
 void resume(pb::Job& job);
 
-// A paused job is not retried a second time while more than this many of its coordinators are down.
-inline constexpr int kMostCoordinatorsDown = 4;
+// Whether a paused job may be tried again, which could cost one more of these workers.
+bool may_risk_another_coordinator(const pb::Job& job, const std::vector<Member>& workers);
 
 bool has_outlived_too_many(const pb::Job& job);
 // Enters `coordinator` in the job's record, or pauses the job if it has outlived too many others.

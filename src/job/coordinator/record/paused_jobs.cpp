@@ -9,18 +9,6 @@
 namespace farsolve::job {
 namespace {
 
-// Where nothing restarts the workers, retries would otherwise take all of them in the end. The first is
-// always made, since they may have died by chance.
-bool may_risk_another_coordinator(const pb::Job& job, const Directory& directory) {
-  if (job.retries() <= 1) return true;
-  const auto is_lost = [&](const Member& worker) {
-    return !worker.live && std::ranges::any_of(job.recent_coordinators(), [&](const pb::Incarnation& lost) {
-      return lost.worker() == worker.name && !lost.came_back();
-    });
-  };
-  return std::ranges::count_if(directory.workers(), is_lost) <= control::kMostCoordinatorsDown;
-}
-
 // Whatever stops them later is not the job's doing.
 void note_who_came_back(pb::Job& job, const Directory& directory) {
   for (const Member& worker : directory.workers()) {
@@ -40,7 +28,7 @@ std::optional<std::string> reason_to_stay_paused(const Services& services, const
   // Some of its coordinators were only out of reach.
   if (job.pause().cause() == pb::Pause::LOST_COORDINATORS && !control::has_outlived_too_many(job))
     return std::nullopt;
-  if (control::retry_is_due(job) && may_risk_another_coordinator(job, services.directory))
+  if (control::retry_is_due(job) && control::may_risk_another_coordinator(job, services.directory.workers()))
     return std::nullopt;
   return job.reason();
 }

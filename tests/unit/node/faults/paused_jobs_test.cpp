@@ -86,7 +86,7 @@ class Life : public testing::TestWithParam<int> {
     while (eventually([&] { return control::is_paused(job()) || is_deadly(); }) &&
            !control::is_paused(job())) {
       cluster.world.node(job().coordinator()).crash();
-      ASSERT_LT(++killed, 8);
+      ASSERT_LE(++killed, 8);
     }
   }
 
@@ -255,7 +255,16 @@ TEST_P(Life, AJobThatKillsItsCoordinatorsIsSetAsideAndRetriedEverMoreRarely) {
     kill_each_coordinator_as_it_refines(killed);
     EXPECT_EQ(killed, 5);
     EXPECT_GE(job().pause().retry_at_s() - this_runtime().cluster_time_s(), 115);
-    EXPECT_FALSE(eventually([&] { return job().state() == pb::RUNNING; }, Seconds(200))) << "five are down";
+    for (Index down = 6; down <= 8; ++down) {
+      const Seconds least(60 << (down - 5));
+      EXPECT_FALSE(eventually([&] { return job().state() == pb::RUNNING; }, least - Seconds(5)));
+      ASSERT_TRUE(eventually([&] { return job().state() == pb::RUNNING; }, least));
+      kill_each_coordinator_as_it_refines(killed);
+      ASSERT_EQ(killed, down);
+    }
+    const Seconds until_retry(job().pause().retry_at_s() - this_runtime().cluster_time_s());
+    EXPECT_FALSE(eventually([&] { return job().state() == pb::RUNNING; }, until_retry + Seconds(60)))
+        << "a ninth would be the majority";
     cluster.world.node(job().recent_coordinators(0).worker()).restart();
     EXPECT_TRUE(gets_solved());
   });
@@ -291,8 +300,7 @@ TEST_P(Life, AHarmlessJobEndsAlthoughFiveOfItsCoordinatorsStayDown) {
     kill_each_coordinator_as_it_refines(killed);
     ASSERT_EQ(killed, 5) << "of sixteen, and no more will die";
     const Seconds until_retry(job().pause().retry_at_s() - this_runtime().cluster_time_s());
-    EXPECTED_TO_FAIL("bug 38: five crashed coordinators pause a harmless job for good",
-                     EXPECT_TRUE(gets_solved("job", until_retry + Seconds(120))) << job().reason());
+    EXPECT_TRUE(gets_solved("job", until_retry + Seconds(120))) << job().reason();
   });
 }
 
@@ -401,6 +409,27 @@ TEST(Blame, AWorkerThatKeepsTakingOverFromItselfCountsAsOutages) {
       ASSERT_EQ(control::is_paused(job), crashes == 10);
     }
   });
+}
+
+TEST(Blame, ARetryIsMadeWhileAMinorityIsDownUnlessTheJobCouldTakeTheMajority) {
+  const auto is_retried = [](Index all, Index victims, Index others) {
+    pb::Job job;
+    std::vector<Member> workers;
+    for (Index i = 0; i < all; ++i) {
+      workers.push_back({.name = std::to_string(i), .live = i >= victims + others});
+      if (i < victims && i >= victims - 32) job.add_recent_coordinators()->set_worker(workers.back().name);
+    }
+    return control::may_risk_another_coordinator(job, workers);
+  };
+  EXPECT_TRUE(is_retried(12, 5, 0));
+  EXPECT_FALSE(is_retried(12, 6, 0));
+  EXPECT_FALSE(is_retried(12, 4, 2));
+  EXPECT_FALSE(is_retried(8, 4, 0));
+  EXPECT_TRUE(is_retried(13, 5, 1));
+  EXPECT_FALSE(is_retried(13, 6, 0));
+  EXPECT_TRUE(is_retried(256, 127, 0));
+  EXPECT_FALSE(is_retried(255, 127, 0));
+  EXPECT_TRUE(is_retried(12, 1, 5)) << "a large site is lost, with the coordinator";
 }
 
 class Restarts : public Life {
