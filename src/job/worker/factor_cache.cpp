@@ -49,6 +49,7 @@ std::shared_ptr<Kind> FactorCache::take(const Plan& plan, const std::set<Factors
   make_room(*factors, size_of(*factors), running, memory);
   factors->matrix_bucket = plan.matrix_bucket();
   factors->wanted = true;
+  factors->set_aside = false;
   factors->in_use = true;
   return {factors.get(), [factors](Kind*) { factors->in_use = false; }};
 }
@@ -93,14 +94,16 @@ void FactorCache::make_room(HeldFactors& current, Bytes needed, const std::set<F
       idle.push_back(factors.get());
     }
   }
-  std::ranges::stable_sort(idle, std::greater{}, &HeldFactors::last_used);
+  std::ranges::stable_sort(idle, std::greater{}, [](const HeldFactors* other) {
+    return std::pair(other->set_aside, other->last_used);
+  });
   Bytes total = needed + current.others_bytes, largest = total;
   for (const HeldFactors* other : idle) {
     const Bytes size = other->memory_at_rest();
     const Bytes with_it = total + size, larger = std::max(largest, size);
     const bool cheap = with_it <= larger + kCacheAllowance || other->attempt.method() == pb::LOW_RANK;
-    const bool fits = cheap && with_it + scheduler::working_memory(needed) <= memory;
-    if (fits && other->complete() && other->matrix != current.matrix) {
+    const bool is_cache = cheap && other->complete() && other->matrix != current.matrix;
+    if ((is_cache || other->set_aside) && with_it + scheduler::working_memory(needed) <= memory) {
       total = with_it;
       largest = larger;
     } else {
@@ -111,6 +114,10 @@ void FactorCache::make_room(HeldFactors& current, Bytes needed, const std::set<F
 
 void FactorCache::drop_if_idle(FactorsId id) {
   if (!in_use(id)) factors_.erase(id);
+}
+
+void FactorCache::set_aside(FactorsId id) {
+  if (factors_.contains(id) && !in_use(id)) factors_.at(id)->set_aside = true;
 }
 
 void FactorCache::give_up_matrix(const std::string& bucket) {

@@ -23,6 +23,8 @@ class FactorCache {
   std::shared_ptr<low_rank::Factors> take(const wire::PrepareLowRank& plan,
                                           const std::set<FactorsId>& running, Bytes memory);
   void drop_if_idle(FactorsId id);
+  // They stay until a running job needs the memory, finished or not.
+  void set_aside(FactorsId id);
   void give_up_matrix(const std::string& bucket);
   // Of those that are not in use: the ones whose matrix was given up, and those last used before `oldest`.
   void drop_unwanted(Instant oldest);

@@ -91,14 +91,15 @@ class Worker::State {
     return total;
   }
 
-  void release(const std::string& job_id, Epoch epoch) {
+  void release(const std::string& job_id, Epoch epoch, bool keep_tiles) {
     if (!job_entries_.contains(job_id)) return;
-    scope_.spawn([this, job_entry = job_entries_.at(job_id), epoch] {
+    scope_.spawn([this, job_entry = job_entries_.at(job_id), epoch, keep_tiles] {
       const auto permit = job_entry->changing_session.acquire();
       if (job_entry->epoch > epoch) return;
       end_session(*job_entry);
       if (job_entry->epoch > epoch) return;
-      if (job_entry->factors) factor_cache_.drop_if_idle(*job_entry->factors);
+      if (const auto id = job_entry->factors)
+        keep_tiles ? factor_cache_.set_aside(*id) : factor_cache_.drop_if_idle(*id);
       job_entry->ended = true;
     });
   }
@@ -485,7 +486,9 @@ void Worker::expect(Bytes matrix_size) { state_->expect(matrix_size); }
 
 Bytes Worker::factor_bytes() const { return state_->factor_bytes(); }
 
-void Worker::release(const std::string& job_id, Epoch epoch) { state_->release(job_id, epoch); }
+void Worker::release(const std::string& job_id, Epoch epoch, bool keep_tiles) {
+  state_->release(job_id, epoch, keep_tiles);
+}
 
 void Worker::inspect(const std::function<void(const HeldFactors&, Epoch)>& visit) const {
   state_->inspect(visit);

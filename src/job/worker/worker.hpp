@@ -22,8 +22,9 @@ class Worker {
   // The memory that its tiles take, with their slabs, even those that are not gathered yet. Never waits.
   Bytes factor_bytes() const;
 
-  // Drops the tiles of a job that was paused in `epoch`, unless it has run since. Never waits.
-  void release(const std::string& job_id, Epoch epoch);
+  // Stops a job that was paused in `epoch`, unless it has run since. Tiles that it keeps give way to running
+  // jobs. Never waits.
+  void release(const std::string& job_id, Epoch epoch, bool keep_tiles);
 
   // Shows the tiles of each attempt, with the epoch that is working on them, or zero. Never waits.
   void inspect(const std::function<void(const HeldFactors&, Epoch)>& visit) const;

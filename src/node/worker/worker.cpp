@@ -81,7 +81,8 @@ Worker::Worker(Seams seams, NodeConfig config, Bytes memory, scheduler::Speed sp
       [this](const control::Admission& admission) { return run_job(admission); });
   acknowledger_.emplace(seams.runtime, seams.rpc, table_, members_, store_, records_, config_.settings);
   news_ = seams.rpc.listen<pb::JobNews>([this](const Address&, const pb::JobNews& news, Buffer) {
-    if (control::is_paused(news.job())) solver_->release(news.job().id(), news.job().epoch());
+    if (const pb::Job& job = news.job(); control::is_paused(job))
+      solver_->release(job.id(), job.epoch(), job.pause().cause() == pb::Pause::LOST_COORDINATORS);
     if (dispatcher_) dispatcher_->expect_change();
     if (news.job().has_provisional()) acknowledger_->expect_change();
     if (control::waits_for_parity(news.job()) && check_shape(shape_of(news.job())))

@@ -31,6 +31,7 @@ struct HeldFactors {
   Bytes others_bytes = 0;  // of the worker's memory, in use by other running jobs
   bool in_use = false;     // by a session
   bool wanted = true;      // until the store drops the matrix
+  bool set_aside = false;  // with its job, which will be tried again
   Instant last_used;
 };
 

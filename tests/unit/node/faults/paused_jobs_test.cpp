@@ -6,6 +6,7 @@
 #include "job/protocol/wire.hpp"
 #include "job/worker/dense/factors.hpp"
 #include "lu/dense/exchange/piece.hpp"
+#include "scheduler/memory_model.hpp"
 #include "tests/unit/node/cluster.hpp"
 #include "tests/world/expected_failure.hpp"
 
@@ -55,12 +56,13 @@ class Life : public testing::TestWithParam<int> {
     for (world::Node* node : nodes) node->wipe(), node->restart();
   }
 
-  Index workers_with_tiles() {
+  Index workers_with_tiles(bool only_in_use = false) {
     Index count = 0;
     for (const char site : {'a', 'b', 'c', 'd'}) {
       for (int i = 1; i <= 4; ++i) {
         std::ignore = cluster.once_at(fmt::format("{}{}", site, i), [&](Worker& worker) {
-          worker.solver().inspect([&](const job::HeldFactors&, Epoch) { ++count; });
+          worker.solver().inspect(
+              [&](const job::HeldFactors&, Epoch epoch) { count += !only_in_use || epoch != 0; });
           return Status();
         });
       }
@@ -244,7 +246,7 @@ TEST_P(Life, AJobThatKillsItsCoordinatorsIsSetAsideAndRetriedEverMoreRarely) {
     kill_each_coordinator_as_it_refines(killed);
     EXPECT_EQ(killed, 4);
     EXPECT_THAT(job().reason(), HasSubstr("its last 4 coordinators"));
-    EXPECT_TRUE(eventually([&] { return workers_with_tiles() == 0; }, Seconds(5)));
+    EXPECT_TRUE(eventually([&] { return workers_with_tiles(true) == 0; }, Seconds(5)));
     const auto wait_for_retry = [&] {
       const Instant paused_at = now();
       EXPECT_TRUE(eventually([&] { return job().state() == pb::RUNNING; }));
@@ -270,9 +272,10 @@ TEST_P(Life, AJobThatKillsItsCoordinatorsIsSetAsideAndRetriedEverMoreRarely) {
   });
 }
 
-// Snapshots keep the lost work within its budget only if no more than half of the tiles are lost.
-TEST_P(Life, AJobThatIsSetAsideLosesOnlyTheWorkOfTheWorkersThatCrashed) {
-  cluster.run([&] {
+class SetAside : public Life {
+ protected:
+  // Snapshots keep the lost work within its budget only if no more than half of the tiles are lost.
+  double share_of_tiles_lost(const std::function<void()>& meanwhile) {
     start();
     Index tiles = 0, killed = 0;
     const auto count_tiles = [&](Worker& worker) {
@@ -282,12 +285,52 @@ TEST_P(Life, AJobThatIsSetAsideLosesOnlyTheWorkOfTheWorkersThatCrashed) {
       return Status();
     };
     cluster.at("a1", count_tiles).value();
-    ASSERT_GT(tiles, 0);
+    EXPECT_GT(tiles, 0);
     kill_each_coordinator_as_it_refines(killed);
-    ASSERT_TRUE(gets_solved());
+    meanwhile();
+    EXPECT_TRUE(control::is_paused(job()));
+    EXPECT_TRUE(gets_solved());
     const pb::Recovery last = *job().recoveries().rbegin();
-    EXPECTED_TO_FAIL("bug 51: the survivors drop their tiles",
-                     EXPECT_LE(last.replayed_tiles() - last.restored_tiles(), tiles / 2) << last.cause());
+    return double(last.replayed_tiles() - last.restored_tiles()) / double(tiles);
+  }
+
+  Index workers_with_its_tiles() {
+    Index count = 0;
+    for (const world::Node& node : cluster.world.nodes()) {
+      if (node.name().starts_with("voter")) continue;
+      std::ignore = cluster.once_at(node.name(), [&](Worker& worker) {
+        worker.solver().inspect([&](const job::HeldFactors& factors, Epoch) {
+          count += factors.attempt.factors() == job().attempts(0).factors();
+        });
+        return Status();
+      });
+    }
+    return count;
+  }
+};
+
+TEST_P(SetAside, AJobLosesOnlyTheWorkOfTheWorkersThatCrashed) {
+  cluster.run([&] { EXPECT_LE(share_of_tiles_lost([] {}), 0.5); });
+}
+
+TEST_P(SetAside, AJobKeepsItsTilesWhileOthersRunBesideThem) {
+  cluster.run([&] { EXPECT_LE(share_of_tiles_lost([&] { solve_another(); }), 0.5); });
+}
+
+TEST_P(SetAside, AJobGivesItsMemoryToOneThatNeedsItAndStillKeepsItsWork) {
+  cluster.memory = scheduler::memory_needed(system.submission.shape.matrix_size(), 12) / 12;
+  cluster.run([&] {
+    share_of_tiles_lost([&] {
+      const Index holders = workers_with_its_tiles();
+      System other("other", 96, 2);
+      other.submission.options = system.submission.options;
+      cluster.upload(coordinator(), other).value();
+      cluster.commit(coordinator(), other).value();
+      EXPECT_TRUE(gets_solved("other", Seconds(40)));
+      EXPECT_LT(workers_with_its_tiles(), holders);
+    });
+    EXPECTED_TO_FAIL("bug 51: tiles that make way for another job are not saved first",
+                     EXPECT_GT(job().recoveries().rbegin()->restored_tiles(), 0));
   });
 }
 
@@ -464,6 +507,7 @@ TEST_P(Restarts, ACoordinatorThatKeepsRestartingLosesItsRole) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, LostInput, testing::Range(1, 3));
 INSTANTIATE_TEST_SUITE_P(Seeds, Life, testing::Range(1, 3));
+INSTANTIATE_TEST_SUITE_P(Seeds, SetAside, testing::Range(1, 3));
 INSTANTIATE_TEST_SUITE_P(Seeds, Stall, testing::Range(1, 3));
 INSTANTIATE_TEST_SUITE_P(Seeds, Restarts, testing::Range(1, 3));
 
