@@ -13,6 +13,8 @@ namespace {
 using control::has_ended;
 
 constexpr Index kRecordsAtOnce = 16;
+// By all workers together, if a client waits at each, until there is news of the job.
+constexpr double kPollsPerSecond = 512;
 
 // Short when the end may be near.
 Seconds poll_interval(const pb::Job& job) {
@@ -88,7 +90,10 @@ Result<pb::Job> Jobs::doubting_absence(const std::function<Result<pb::Job>()>& a
 
 Result<pb::Job> Jobs::await_ending(pb::Job job, Seconds wait) {
   for (const Instant deadline = now() + wait; now() < deadline && members_.quorum().check();) {
-    sleep_for(poll_interval(job));
+    const Seconds interval = poll_interval(job);
+    sleep_for(interval);
+    const Seconds sparing(std::ssize(members_.workers()) / kPollsPerSecond);
+    if (sparing > interval) unfinished_.wait_for_news(job.id(), sparing - interval);
     const auto hint = table_.peek(job.id());
     if (!hint) continue;
     // An ending is final, and this one came after the call began, so it needs no confirmation.
@@ -103,7 +108,7 @@ Result<pb::Job> Jobs::await_ending(pb::Job job, Seconds wait) {
 
 pb::Job Jobs::shown(pb::Job job) {
   unfinished_.note(job);
-  records_.secure(job).value();
+  records_.have_secured(job).value();
   if (job.state() == pb::DELETED) throw Failure(error(Code::not_found, "job {} was deleted", job.id()));
   return job;
 }

@@ -13,6 +13,7 @@
 #include "core/probe.hpp"
 #include "core/validation.hpp"
 #include "farsolve/control.pb.h"
+#include "farsolve/node.pb.h"
 #include "node/jobs/shape.hpp"
 
 namespace farsolve::node {
@@ -20,6 +21,19 @@ namespace {
 
 constexpr std::string_view kKind = "record";
 constexpr Index kWidth = 16;
+constexpr Seconds kReportInterval{1}, kReportTimeout{2};
+constexpr Index kNeighboursAsked = 2;
+// For those who read the job before its note was made.
+constexpr Seconds kWritingRemembered{10};
+
+pb::JobState state_to_record(const pb::Job& job) {
+  return job.state() == pb::RUNNING ? pb::QUEUED : job.state();
+}
+
+bool needs_record(const pb::Job& job) {
+  const pb::JobState state = state_to_record(job);
+  return job.recorded_state() != state && !(state == pb::QUEUED && job.has_provisional());
+}
 
 // A record's index in its bucket: a later one overrules an earlier one.
 Index stage_of(pb::JobState state) { return state == pb::DELETED ? 2 : control::has_ended(state) ? 1 : 0; }
@@ -96,23 +110,90 @@ std::optional<store::BlockId> record_on_file(const pb::Job& job) {
   return store::BlockId{bucket_name(kKind, job.id()), stage_of(job.recorded_state())};
 }
 
-Records::Records(Runtime& runtime, control::KeyValue& etcd, control::Membership& members,
+Records::Records(Runtime& runtime, Rpc& rpc, control::KeyValue& etcd, control::Membership& members,
                  control::Accounts& accounts, control::JobTable& table, store::Store& store,
                  UnfinishedJobs& unfinished)
-    : doubted_table_(etcd),
+    : rpc_(rpc),
+      doubted_table_(etcd),
       members_(members),
       accounts_(accounts),
       table_(table),
       store_(store),
       unfinished_(unfinished),
-      scope_(runtime) {}
+      scope_(runtime) {
+  service_ = rpc.serve<pb::PutOnRecord, pb::OnRecord>([this](const pb::PutOnRecord& request, Buffer) {
+    validate(needs_record(request.job()), "a job that is to be put on record needs it");
+    const auto writing = begin_writing(request.job());
+    With<pb::OnRecord> reply;
+    reply.message.set_done(
+        writing->ended.wait_for(kReportInterval, [&] { return writing->outcome.has_value(); }));
+    if (writing->outcome && !writing->outcome->ok())
+      reply.message.set_failure(writing->outcome->error().message);
+    return reply;
+  });
+}
 
 Status Records::secure(const pb::Job& job) {
-  const pb::JobState state = job.state() == pb::RUNNING ? pb::QUEUED : job.state();
-  if (job.recorded_state() == state || (state == pb::QUEUED && job.has_provisional())) return {};
-  unfinished_.announce(job);
+  if (!needs_record(job)) return {};
+  const auto writing = begin_writing(job);
+  writing->ended.wait([&] { return writing->outcome.has_value(); });
+  return *writing->outcome;
+}
+
+// The coordinator is writing it anyway, but may be dead or behind a cut. Then one worker does for each site.
+Status Records::have_secured(const pb::Job& job) {
+  if (!needs_record(job)) return {};
+  const std::vector<Member> workers = members_.workers();
+  const auto live_one = [&](const std::string& name) {
+    return std::ranges::find_if(workers,
+                                [&](const Member& worker) { return worker.live && worker.name == name; });
+  };
+  auto coordinator = live_one(job.coordinator());
+  if (coordinator == workers.end()) coordinator = live_one(members_.quorum().coordinator);
+  if (coordinator != workers.end()) {
+    const auto outcome = ask_to_secure(*coordinator, job);
+    if (outcome && (outcome->ok() || coordinator->site == members_.self().site)) return *outcome;
+    probe("node.record_left_to_site");
+  }
+  Index silent = 0;
+  for (auto worker = workers.begin(); worker != workers.end() && silent < kNeighboursAsked; ++worker) {
+    if (!worker->live || worker->site != members_.self().site || worker == coordinator) continue;
+    if (const auto outcome = ask_to_secure(*worker, job)) return *outcome;
+    ++silent;
+  }
+  return secure(job);
+}
+
+std::optional<Status> Records::ask_to_secure(const Member& worker, const pb::Job& job) {
+  if (worker.name == members_.self().name) return secure(job);
+  pb::PutOnRecord request;
+  *request.mutable_job() = job;
+  const Seconds timeout = kReportTimeout + first_contact(std::ssize(members_.workers()));
+  for (;;) {
+    const auto reply = rpc_.call<pb::OnRecord>(worker.address, request, timeout);
+    if (!reply) return std::nullopt;
+    if (!reply->message.failure().empty()) return Status(Error{Code::unavailable, reply->message.failure()});
+    if (reply->message.done()) return Status();
+  }
+}
+
+std::shared_ptr<Records::Writing> Records::begin_writing(const pb::Job& job) {
   const std::string bytes = stamped(record_of(job).SerializeAsString());
-  const store::BlockId block{bucket_name(kKind, job.id()), stage_of(state), sha256(bytes)};
+  const store::BlockId block{bucket_name(kKind, job.id()), stage_of(job.state()), sha256(bytes)};
+  if (const auto begun = writings_.find(block.digest); begun != writings_.end()) return begun->second;
+  const auto writing = writings_[block.digest] = std::make_shared<Writing>();
+  scope_.spawn([=, this] {
+    writing->outcome = write(job, block, bytes);
+    writing->ended.notify();
+    if (writing->outcome->ok()) sleep_for(kWritingRemembered);
+    writings_.erase(block.digest);
+  });
+  return writing;
+}
+
+Status Records::write(const pb::Job& job, const store::BlockId& block, const std::string& bytes) {
+  const pb::JobState state = state_to_record(job);
+  unfinished_.announce(job);
   const auto is_decided = [&](const control::Entry& entry) {
     return control::continues(control::decode<pb::JobRecord>(entry).job(), job);
   };

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+#include <memory>
 #include <optional>
 #include <set>
 #include <string>
@@ -36,12 +38,15 @@ std::optional<store::BlockId> record_on_file(const pb::Job& job);
 // a provisional job before it ends, since its id may yet be bound to other data.
 class Records {
  public:
-  Records(Runtime& runtime, control::KeyValue& etcd, control::Membership& members,
+  Records(Runtime& runtime, Rpc& rpc, control::KeyValue& etcd, control::Membership& members,
           control::Accounts& accounts, control::JobTable& table, store::Store& store,
           UnfinishedJobs& unfinished);
 
   // Returns once a client may see `job`.
   Status secure(const pb::Job& job);
+  // The same, for what every worker may be asked at once. A record takes a call to every worker and voter, so
+  // a few write it for all.
+  Status have_secured(const pb::Job& job);
   // Tells the workers of a job that needs no record yet.
   void announce(const pb::Job& job) { unfinished_.announce(job); }
   // Secures the jobs that no client has asked about.
@@ -53,17 +58,30 @@ class Records {
                                            std::vector<Conflict>* conflicts = nullptr);
 
  private:
+  struct Writing {
+    std::optional<Status> outcome;
+    Signal ended;
+  };
+
+  // Joins the one that is under way, or has just succeeded.
+  std::shared_ptr<Writing> begin_writing(const pb::Job& job);
+  Status write(const pb::Job& job, const store::BlockId& block, const std::string& bytes);
+  // Nothing if that worker does not answer.
+  std::optional<Status> ask_to_secure(const Member& worker, const pb::Job& job);
   std::vector<std::string> summon_witnesses(const Waiver& waiver);
   Result<std::vector<Conflict>> all_records(const std::vector<std::string>& witnesses);
   std::vector<pb::Job> records_in(const std::string& bucket, const std::vector<std::string>& witnesses);
 
+  Rpc& rpc_;
   control::JobTable doubted_table_;  // whether or not its history is believed
   control::Membership& members_;
   control::Accounts& accounts_;
   control::JobTable& table_;
   store::Store& store_;
   UnfinishedJobs& unfinished_;
+  std::map<Digest, std::shared_ptr<Writing>> writings_;  // by record
   Scope scope_;
+  Rpc::Registration service_;
 };
 
 }  // namespace farsolve::node

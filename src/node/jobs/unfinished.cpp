@@ -9,14 +9,20 @@ namespace {
 
 constexpr Seconds kLeastRefreshInterval{2};
 constexpr double kRefreshesPerSecond = 8;  // by all workers together
+constexpr Seconds kNewsLasts{0.5};         // until the nearest voter knows
 
 }  // namespace
 
 UnfinishedJobs::UnfinishedJobs(Runtime& runtime, Rpc& rpc, const Directory& directory,
                                control::JobTable& table)
     : rpc_(rpc), directory_(directory), table_(table), scope_(runtime) {
-  announcements_ =
-      rpc.listen<pb::JobNews>([this](const Address&, const pb::JobNews& news, Buffer) { note(news.job()); });
+  announcements_ = rpc.listen<pb::JobNews>([this, &runtime](const Address&, const pb::JobNews& news, Buffer) {
+    note(news.job());
+    std::erase_if(announced_at_,
+                  [&](const auto& entry) { return runtime.now() - entry.second > kNewsLasts; });
+    announced_at_[news.job().id()] = runtime.now();
+    announced_.notify();
+  });
   scope_.spawn([this] {
     for (;; refresh())
       sleep_for(
@@ -41,6 +47,12 @@ void UnfinishedJobs::announce(const pb::Job& job) {
   for (const Member& worker : directory_.workers()) {
     if (worker.live) rpc_.tell(worker.address, news, {}, Priority::urgent);
   }
+}
+
+void UnfinishedJobs::wait_for_news(const std::string& id, Seconds timeout) {
+  announced_.wait_for(timeout, [&, since = now() - kNewsLasts] {
+    return announced_at_.contains(id) && announced_at_.at(id) > since;
+  });
 }
 
 std::optional<pb::Job> UnfinishedJobs::last_known(const std::string& id) {

@@ -18,6 +18,8 @@ class UnfinishedJobs {
   void note(const pb::Job& job);
   // Has every worker note it at once: the quorum may go before they next look for themselves.
   void announce(const pb::Job& job);
+  // Returns early once the job is announced, and at once for a moment after that.
+  void wait_for_news(const std::string& id, Seconds timeout);
 
   // Also asks any voter that is left, for up to a second.
   std::optional<pb::Job> last_known(const std::string& id);
@@ -30,6 +32,8 @@ class UnfinishedJobs {
   const Directory& directory_;
   control::JobTable& table_;
   std::map<std::string, pb::Job> jobs_;
+  std::map<std::string, Instant> announced_at_;  // lately
+  Signal announced_;
   Rpc::Registration announcements_;
   Scope scope_;
 };

@@ -53,7 +53,7 @@ Worker::Worker(Seams seams, NodeConfig config, Bytes memory, scheduler::Speed sp
       store_(seams.runtime, seams.rpc, disk_, members_, config_.settings),
       cluster_profiler_(seams.runtime, seams.rpc, members_, seams.etcd, config_.settings, speed),
       unfinished_(seams.runtime, seams.rpc, members_, table_),
-      records_(seams.runtime, seams.etcd, members_, accounts_, table_, store_, unfinished_),
+      records_(seams.runtime, seams.rpc, seams.etcd, members_, accounts_, table_, store_, unfinished_),
       uploads_(seams.runtime, seams.rpc, disk_, table_, members_, store_, records_, cluster_profiler_.meter(),
                config_.settings),
       jobs_(table_, members_, store_, records_, unfinished_, cluster_profiler_, config_.settings),

@@ -105,33 +105,68 @@ TEST(ManyJobs, TheClusterIsShownPromptlyAfterADrain) {
   });
 }
 
-// Each such write goes to every worker and probes every voter.
-TEST(ManyClients, ThatWaitAtEveryWorkerDoNotHaveEachWorkerWriteTheJobsRecord) {
-  constexpr Index kWorkers = 32;
-  Cluster cluster(1, kWorkers / 4);
-  System system("job", 96, 1);
-  system.submission.options.set_panel_width(4);
-  cluster.run([&] {
+// A client waits at every worker until a job ends.
+class ManyClients : public testing::TestWithParam<Index> {
+ protected:
+  struct Herd {
+    Index writers = 0;   // of the record. Each such write goes to every worker and probes every voter.
+    Index messages = 0;  // between workers, about the record
+  };
+
+  Herd wait_everywhere(bool coordinator_dies) {
+    System system("job", 96, 1);
+    system.submission.options.set_panel_width(4);
     cluster.upload("a1", system).value();
     cluster.world.conditions().work_time = Seconds(0.01);
     cluster.commit("a1", system).value();
     std::set<Address> writers;
+    Herd herd;
+    Address victim;
+    Scope faults;
+    cluster.etcd.on_write([&](const Address& writer, const control::Entry& entry) {
+      if (!coordinator_dies || !victim.empty() || entry.key != control::kJobs.key("job") ||
+          !control::has_ended(control::decode<pb::JobRecord>(entry).job().state()))
+        return;
+      victim = writer;
+      faults.spawn([&] { cluster.world.node(victim).crash(); });
+    });
     cluster.world.links().set_filter([&](const Address& from, const Address&, const Packet& packet) {
-      if (!packet.payload.empty() && packet.header.find(bucket_name("record", "job")) != std::string::npos)
-        writers.insert(from);
+      if (packet.payload.empty() || packet.header.find(bucket_name("record", "job")) == std::string::npos)
+        return true;
+      writers.insert(from);
+      ++herd.messages;
       return true;
     });
     const auto wait = [](Worker& worker) { return worker.jobs().status("job", Seconds(300)); };
-    for_each_index(kWorkers, kWorkers, [&](Index i) {
+    for_each_index(GetParam(), GetParam(), [&](Index i) {
       const std::string name = fmt::format("{}{}", char('a' + i % 4), i / 4 + 1);
-      EXPECT_EQ(cluster.at(name, wait)->job.state(), pb::SOLVED);
+      auto view = cluster.once_at(name, wait);
+      if (!view && name != victim) view = cluster.at(name, wait);
+      EXPECT_TRUE(name == victim || view->job.state() == pb::SOLVED);
     }).value();
     cluster.world.links().set_filter({});
-    ASSERT_FALSE(writers.empty());
-    EXPECTED_TO_FAIL("bug 41: every worker that is asked about a job as it ends writes its record",
-                     EXPECT_LE(std::ssize(writers), kWorkers / 8));
+    cluster.etcd.on_write({});
+    herd.writers = std::ssize(writers);
+    EXPECT_GT(herd.writers, 0);
+    return herd;
+  }
+
+  Cluster cluster{1, GetParam() / 4};
+};
+
+TEST_P(ManyClients, ThatWaitAtEveryWorkerDoNotHaveEachWorkerWriteTheJobsRecord) {
+  cluster.run([&] {
+    const Herd herd = wait_everywhere(false);
+    EXPECT_LE(herd.writers, 4);
+    EXPECT_LE(herd.messages, 4 * GetParam());
   });
 }
+
+TEST_P(ManyClients, HaveOneWorkerOfEachSiteWriteItIfTheCoordinatorDiesAsTheJobEnds) {
+  cluster.run([&] { EXPECT_LE(wait_everywhere(true).writers, 1 + 4); });
+}
+
+INSTANTIATE_TEST_SUITE_P(Workers, ManyClients, testing::Values(32, 64));
 
 }  // namespace
 }  // namespace farsolve::node
