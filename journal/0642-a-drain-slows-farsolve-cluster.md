@@ -1,10 +1,14 @@
-# A drain slows `farsolve cluster`
+# A drain slowed `farsolve cluster`
 
-**Open.**
+Found by the review of 0cc5034.
 
-**How it shows.** With four drained workers and 200 jobs in the store, `farsolve cluster` takes two minutes.
+**How it showed.** With four drained workers and 200 jobs in the store, `farsolve cluster` took two minutes.
 
-**Cause.** For each draining worker, `Store::safe_to_remove` takes inventory of every bucket, one after the other. Doing that once, and side by side, would only
-put the stall off until there are more jobs. The answer should come from what the repair scanners already know.
+**Cause.** For each draining worker, the store took inventory of every bucket, one after the other.
 
-**Test.** `ManyJobs.TheClusterIsShownPromptlyAfterADrain`, expected to fail.
+**Fix.** The repair scanners look at every bucket after a change of members anyway. Each now remembers in which membership a bucket was last found fully protected, and `Store::drained_workers`
+asks them, once. It takes inventory only of what the draining workers were sent in the last 15 s, which the scanners may not know yet. So its time does not grow with the jobs.
+
+**Test.** `ManyJobs.TheClusterIsShownPromptlyAfterADrain`. `store_drain_stalls_farsolve_cluster` holds.
+
+**Cost.** After any change of members, a drained worker shows as `draining` until the scanners have been through their buckets again.

@@ -21,6 +21,8 @@ constexpr int kProtectRounds = 4;
 // That lists every file, so it is rarer on a disk with many.
 constexpr Seconds kVerifyEvery{15};
 constexpr double kBucketsPerVerify = 10'000;
+constexpr Seconds kUntilScanned{15};  // after a write
+constexpr Index kMostUnscanned = 32;  // with more, a drain is taken to be unfinished
 
 std::vector<Holding> holdings(const Inventory& found) {
   std::vector<Holding> result;
@@ -367,28 +369,33 @@ Protection Store::protection(const std::vector<pb::StoreRequired>& required, Rol
   return ask_repair_scanners(parts_->peers, required, roll_call);
 }
 
-Result<bool> Store::safe_to_remove(const std::string& name) {
+std::vector<std::string> Store::drained_workers() {
   require(parts_->repair_scanner.has_value(), "maintenance has started");
   const auto cluster_map = parts_->peers.cluster_map();
-  const Member* worker = cluster_map->find(name);
-  if (!worker) return error(Code::not_found, "there is no worker {}", name);
-  if (!worker->draining) return false;
-  // Asking everyone makes the answer hold for a worker that is already down, too.
-  const Listing listing = list_buckets(parts_->peers, cluster_map->live(), {});
-  if (!is_conclusive(std::ssize(listing.answered), *cluster_map)) return false;
-  for (const std::string& bucket : listing.buckets) {
-    const auto retention = parts_->retention(bucket, Retention::keep_copies);
-    const bool only_copies = retention && retention.value() == Retention::keep_copies;
-    if (retention && retention.value() != Retention::keep && !only_copies) continue;
-    const Inventory found = take_inventory(parts_->peers, bucket, {});
-    if (!is_conclusive(std::ssize(found.answered), *found.cluster_map)) return false;
-    for (const auto& [id, health] : found.block_health) {
-      if (health.is_readable() &&
-          !health.is_protected(*found.cluster_map, only_copies ? Purpose::copies : Purpose::put))
-        return false;
-    }
+  std::vector<std::string> names;
+  std::vector<Member> live;
+  for (const Member& worker : cluster_map->workers()) {
+    if (worker.draining) names.push_back(worker.name);
+    if (worker.draining && worker.live) live.push_back(worker);
   }
-  return true;
+  if (names.empty() || !scanners_find_drained(parts_->peers, *cluster_map)) return {};
+
+  // A writer may have heard of the drain late, and the scanners not yet of what it wrote.
+  pb::StoreList request;
+  request.set_touched_within_s(kUntilScanned.count());
+  const Listing listing = list_buckets(parts_->peers, live, request);
+  if (listing.answered.size() < live.size() || std::ssize(listing.buckets) > kMostUnscanned) return {};
+  const std::vector<std::string> buckets(listing.buckets.begin(), listing.buckets.end());
+  bool all_safe = true;
+  for_each_index(std::ssize(buckets), kMostUnscanned, [&](Index i) {
+    const auto retention = parts_->retention(buckets[i], Retention::keep_copies);
+    const bool only_copies = retention && retention.value() == Retention::keep_copies;
+    if (retention && retention.value() != Retention::keep && !only_copies) return;
+    if (!shows_all_protected(take_inventory(parts_->peers, buckets[i], {}),
+                             only_copies ? Purpose::copies : Purpose::put))
+      all_safe = false;
+  }).value();
+  return all_safe ? names : std::vector<std::string>();
 }
 
 }  // namespace farsolve::store

@@ -104,8 +104,8 @@ class Store {
   void wait_for_loss();
   // Each bucket is named once. Needs maintain().
   Protection protection(const std::vector<pb::StoreRequired>& required, RollCall roll_call = RollCall::call);
-  // Whether every `keep` block on a draining worker is fully protected without it. Needs maintain().
-  Result<bool> safe_to_remove(const std::string& worker);
+  // The draining workers, if every `keep` block is fully protected without them. Needs maintain().
+  std::vector<std::string> drained_workers();
 
  private:
   struct Parts;

@@ -229,6 +229,13 @@ bool is_conclusive(Index answers, const ClusterMap& cluster_map) {
   return answers >= std::ranges::count(workers, true, &Member::live) && 2 * answers > std::ssize(workers);
 }
 
+bool shows_all_protected(const Inventory& found, Purpose purpose) {
+  return is_conclusive(std::ssize(found.answered), *found.cluster_map) &&
+         std::ranges::all_of(found.block_health, [&](const auto& block) {
+           return !block.second.is_readable() || block.second.is_protected(*found.cluster_map, purpose);
+         });
+}
+
 Listing list_buckets(Peers& peers, const std::vector<Member>& workers, const pb::StoreList& request) {
   Listing listing;
   for (const auto& [worker, reply] :

@@ -34,6 +34,9 @@ pb::StoreReport report(const LocalStore& local_store, const std::string& bucket,
 // Whether so many workers answered that what they lack is gone, and not just out of reach.
 bool is_conclusive(Index answers, const ClusterMap& cluster_map);
 
+// Whether it is conclusive, and every block that can be read is protected.
+bool shows_all_protected(const Inventory& found, Purpose purpose);
+
 // The buckets on any of `workers` that match the request.
 struct Listing {
   std::set<std::string> buckets;

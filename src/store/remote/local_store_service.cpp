@@ -181,6 +181,8 @@ pb::StoreBuckets LocalStoreService::list(const pb::StoreList& request) const {
   pb::StoreBuckets reply;
   for (const std::string& bucket : local_store_.buckets()) {
     if (!bucket.starts_with(request.prefix()) || local_store_.state(bucket)->pieces == 0) continue;
+    const Seconds untouched = now() - local_store_.state(bucket)->touched_at;
+    if (request.touched_within_s() > 0 && untouched.count() > request.touched_within_s()) continue;
     if (request.shards() <= 1 || shard_of(bucket, request.shards()) == request.shard())
       reply.add_buckets(bucket);
   }

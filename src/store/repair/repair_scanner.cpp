@@ -55,6 +55,11 @@ RepairScanner::RepairScanner(Runtime& runtime, Rpc& rpc, Peers& peers, LocalStor
   }));
   services_.push_back(serve<pb::StoreAskProtection>(
       rpc, [this](const auto& ask) { return protection_checker_.assess(ask); }));
+  services_.push_back(serve<pb::StoreAskDrained>(rpc, [this](const pb::StoreAskDrained& ask) {
+    pb::StoreDrained reply;
+    reply.set_drained(is_drained(ask.membership()));
+    return reply;
+  }));
   services_.push_back(rpc.listen<pb::StoreReconsider>([this](const Address&, const auto& hint, Buffer) {
     if (watched_buckets_.contains(hint.bucket())) alerted_.insert(hint.bucket());
   }));
@@ -66,6 +71,15 @@ void RepairScanner::on_alert(const pb::StoreAlert& alert) {
   for (const std::string& bucket : alert.buckets()) {
     if (is_scanned_by(peers_.self().name, bucket, all)) alerted_.insert(bucket);
   }
+}
+
+// A bucket that is new since the listing counts from its first inspection. Until then it is the asker's
+// business.
+bool RepairScanner::is_drained(std::uint64_t membership) {
+  if (!all_listed_in_ && listed_at_ && now() - *listed_at_ > kAbsenceGrace) list_is_stale_ = true;
+  return all_listed_in_ == membership && std::ranges::all_of(watched_buckets_, [&](const auto& entry) {
+           return !entry.second.counts || entry.second.safe_in == membership;
+         });
 }
 
 bool RepairScanner::has_settled(const ClusterMap& cluster_map) const {
@@ -105,6 +119,7 @@ void RepairScanner::list_watched_buckets(const ClusterMap& cluster_map) {
   const std::vector<Member> all = repair_scanners(cluster_map);
   const auto self = std::ranges::find(all, peers_.self().name, &Member::name);
   if (self == all.end()) {
+    all_listed_in_.reset();
     protection_checker_.forget_all_but({});
     return watched_buckets_.clear();
   }
@@ -118,7 +133,12 @@ void RepairScanner::list_watched_buckets(const ClusterMap& cluster_map) {
   std::erase_if(watched_buckets_,
                 [&](const auto& watched) { return !listing.buckets.contains(watched.first); });
   protection_checker_.forget_all_but(listing.buckets);
-  for (const std::string& bucket : listing.buckets) watched_buckets_[bucket].due = now();
+  for (const std::string& bucket : listing.buckets) {
+    watched_buckets_[bucket].due = now();
+    watched_buckets_[bucket].counts = true;
+  }
+  const bool has_all = is_conclusive(std::ssize(listing.answered), cluster_map);
+  all_listed_in_ = has_all ? std::optional(cluster_map.membership_hash()) : std::nullopt;
 }
 
 void RepairScanner::inspect(const std::string& bucket, WatchedBucket& watched) {
@@ -132,6 +152,9 @@ void RepairScanner::inspect(const std::string& bucket, WatchedBucket& watched) {
   const Instant began = now();
   const Inventory found = take_inventory(peers_, bucket, {.wait = Peers::Wait::for_failure_timeout});
   only_copies ? protection_checker_.forget(bucket) : protection_checker_.note(bucket, found, began);
+  const bool is_safe = shows_all_protected(found, only_copies ? Purpose::copies : Purpose::put);
+  watched.safe_in = is_safe ? std::optional(found.cluster_map->membership_hash()) : std::nullopt;
+  watched.counts = true;
   if (std::ssize(found.answered) < std::ssize(found.cluster_map->live())) watched.due = now() + kAbsenceGrace;
   std::vector<BlockId> overdue = review(found, watched, only_copies ? Purpose::copies : Purpose::repair);
   if (overdue.empty()) return;
@@ -163,6 +186,15 @@ std::vector<BlockId> RepairScanner::review(const Inventory& found, WatchedBucket
     watched.due = std::min(watched.due.value_or(due), due);
   }
   return overdue;
+}
+
+bool scanners_find_drained(Peers& peers, const ClusterMap& cluster_map) {
+  const std::vector<Member> all = repair_scanners(cluster_map);
+  pb::StoreAskDrained ask;
+  ask.set_membership(cluster_map.membership_hash());
+  const auto replies = peers.ask<pb::StoreDrained>(all, ask, Peers::Wait::unless_silent);
+  return !all.empty() && replies.size() == all.size() &&
+         std::ranges::all_of(replies, [](const auto& reply) { return reply.second.drained(); });
 }
 
 Protection ask_repair_scanners(Peers& peers, const std::vector<pb::StoreRequired>& required,

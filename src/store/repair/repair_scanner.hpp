@@ -20,10 +20,13 @@ class RepairScanner {
   };
   struct WatchedBucket {
     std::optional<Instant> due;
-    std::map<BlockId, Want> wants;  // the blocks that need repair
+    std::map<BlockId, Want> wants;         // the blocks that need repair
+    std::optional<std::uint64_t> safe_in;  // the membership in which it last needed no draining worker
+    bool counts = false;                   // it has been listed or inspected
   };
 
   void on_alert(const pb::StoreAlert& alert);
+  bool is_drained(std::uint64_t membership);
   bool has_settled(const ClusterMap& cluster_map) const;
   void scan();
   void list_watched_buckets(const ClusterMap& cluster_map);
@@ -39,9 +42,10 @@ class RepairScanner {
   std::set<std::string> alerted_;
   std::optional<Instant> listed_at_;
   bool list_is_stale_ = true;
-  std::uint64_t membership_ = 0;  // its hash
-  Instant changed_at_;            // the membership's latest change
-  Instant unsettled_since_;       // its first change since the last scan
+  std::optional<std::uint64_t> all_listed_in_;  // the membership, if every worker answered
+  std::uint64_t membership_ = 0;                // its hash
+  Instant changed_at_;                          // the membership's latest change
+  Instant unsettled_since_;                     // its first change since the last scan
   ChangeNotifier change_notifier_;
   std::vector<Rpc::Registration> services_;
   Scope scope_;
@@ -49,5 +53,7 @@ class RepairScanner {
 
 Protection ask_repair_scanners(Peers& peers, const std::vector<pb::StoreRequired>& required,
                                RollCall roll_call);
+// Whether each scanner has found all its buckets safe without the draining workers, in this cluster map.
+bool scanners_find_drained(Peers& peers, const ClusterMap& cluster_map);
 
 }  // namespace farsolve::store

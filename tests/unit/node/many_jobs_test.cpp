@@ -100,8 +100,7 @@ TEST(ManyJobs, TheClusterIsShownPromptlyAfterADrain) {
 
     const Instant began = now();
     show();
-    EXPECTED_TO_FAIL("bug 42: `farsolve cluster` takes inventory of every job for each drained worker",
-                     EXPECT_LT((now() - began).count(), 5));
+    EXPECT_LT((now() - began).count(), 5);
   });
 }
 

@@ -77,11 +77,10 @@ Json pause_of(const JobView& view) {
           {"retry_at_s", measure(!view.paused && pause.retry_at_s() > 0, pause.retry_at_s())}};
 }
 
-Json worker_document(const Member& worker, bool joining, store::Store& store) {
-  const auto drained = worker.draining ? store.safe_to_remove(worker.name) : false;
-  const char* const working = !worker.draining             ? (joining ? "joining" : "live")
-                              : drained && drained.value() ? "drained"
-                                                           : "draining";
+Json worker_document(const Member& worker, bool joining, bool drained) {
+  const char* const working = !worker.draining ? (joining ? "joining" : "live")
+                              : drained        ? "drained"
+                                               : "draining";
   return {{"name", worker.name},
           {"site", worker.site},
           {"role", "worker"},
@@ -260,10 +259,11 @@ Json cluster_document(Worker& worker) {
   const Status working = quorum.check();
   Json nodes = Json::array(), sites = Json::array();
   Bytes disk_total = 0, disk_free = 0;
+  const std::vector<std::string> drained = worker.store().drained_workers();
   const std::vector<std::string> joining = worker.members().joining();
   for (const Member& member : worker.members().workers()) {
-    nodes.push_back(
-        worker_document(member, std::ranges::binary_search(joining, member.name), worker.store()));
+    nodes.push_back(worker_document(member, std::ranges::binary_search(joining, member.name),
+                                    std::ranges::binary_search(drained, member.name)));
     if (member.live) disk_total += member.disk_total, disk_free += member.disk_free;
   }
   for (const control::VoterStatus& voter : quorum.voters) {

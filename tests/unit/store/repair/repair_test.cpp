@@ -106,7 +106,11 @@ TEST(Repair, EmptiesDrainingWorkers) {
     const Names leaving = cluster.some(3, cluster.inventory("matrix").at(0).holders);
     for (const std::string& name : leaving) cluster.member(name).draining = true;
     const auto is_safe = [&] {
-      return cluster.on(cluster.any(), [&](Store& store) { return store.safe_to_remove(leaving[0]); })
+      return cluster
+          .on(cluster.any(),
+              [&](Store& store) {
+                return Result(std::ranges::count(store.drained_workers(), leaving[0]) > 0);
+              })
           .value();
     };
     EXPECT_FALSE(is_safe());
