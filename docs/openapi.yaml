@@ -132,6 +132,9 @@ paths:
   /v1/jobs:
     get:
       summary: The jobs that the caller may read, oldest first. Without a quorum, the unfinished ones as last known.
+      parameters:
+        - {name: limit, in: query, description: "At most so many, in pages that go by id. Each page is sorted by itself.", schema: {type: integer}}
+        - {name: after, in: query, description: The `next` of the page before., schema: {type: string}}
       responses:
         "200":
           description: The jobs.
@@ -142,6 +145,7 @@ paths:
                 required: [jobs]
                 properties:
                   jobs: {type: array, items: {$ref: "#/components/schemas/Job"}}
+                  next: {type: string, nullable: true, description: Null on the last page.}
                   queue:
                     type: object
                     nullable: true

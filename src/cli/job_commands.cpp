@@ -7,6 +7,8 @@
 namespace farsolve::cli {
 namespace {
 
+constexpr Index kJobsPerPage = 1000;
+
 struct Options {
   std::string id;
   std::string output;
@@ -62,12 +64,21 @@ void erase(Invocation& invocation, const Options& options) {
 }
 
 void list(Invocation& invocation, const Options& options) {
-  const Json reply = connect(invocation)->call({"GET", "/v1/jobs"}).value();
-  Json jobs = Json::array();
-  for (const Json& job : reply.at("jobs")) {
-    if (options.states.empty() || std::ranges::count(options.states, job.at("state").get<std::string>()) > 0)
-      jobs.push_back(job);
+  const auto cluster = connect(invocation);
+  Json reply, jobs = Json::array();
+  for (std::string after;; after = reply.at("next")) {
+    reply =
+        cluster->call({"GET", fmt::format("/v1/jobs?limit={}&after={}", kJobsPerPage, client::escape(after))})
+            .value();
+    for (const Json& job : reply.at("jobs")) {
+      if (options.states.empty() ||
+          std::ranges::count(options.states, job.at("state").get<std::string>()) > 0)
+        jobs.push_back(job);
+    }
+    if (!reply.value("next", Json()).is_string()) break;
   }
+  std::ranges::stable_sort(jobs.get_ref<Json::array_t&>(), {},
+                           [](const Json& job) { return job.value("created_at_s", 0.0); });
   const Json& queue = reply.at("queue");
   const std::string others = queue.is_null()
                                  ? ""

@@ -24,16 +24,20 @@ constexpr double kBucketsPerVerify = 10'000;
 constexpr Seconds kUntilScanned{15};  // after a write
 constexpr Index kMostUnscanned = 32;  // with more, a drain is taken to be unfinished
 
+std::vector<Holding> readable_in(const Inventory& found) {
+  std::vector<Holding> result;
+  for (const auto& [id, health] : found.block_health) {
+    if (!health.is_readable()) continue;
+    result.push_back({id, health.holders(), health.is_protected(*found.cluster_map), health.wan_bytes(),
+                      std::max<Index>(0, health.tolerance()), health.block_size(),
+                      health.has_its_copies(*found.cluster_map)});
+  }
+  return result;
+}
+
 std::vector<Holding> holdings(const Inventory& found) {
   std::vector<Holding> result;
-  offload(Lane::io, [&] {
-    for (const auto& [id, health] : found.block_health) {
-      if (!health.is_readable()) continue;
-      result.push_back({id, health.holders(), health.is_protected(*found.cluster_map), health.wan_bytes(),
-                        std::max<Index>(0, health.tolerance()), health.block_size(),
-                        health.has_its_copies(*found.cluster_map)});
-    }
-  });
+  offload(Lane::io, [&] { result = readable_in(found); });
   return result;
 }
 
@@ -194,6 +198,23 @@ Result<std::vector<Holding>> Store::quorum_inventory(const std::string& bucket,
   if (const Status heard = check_heard(found.answered, *found.cluster_map, witnesses); !heard)
     return heard.error();
   return holdings(found);
+}
+
+Result<std::vector<std::vector<Holding>>> Store::quorum_inventories(
+    std::span<const std::string> buckets, const std::vector<std::string>& witnesses) {
+  std::vector<Inventory> all = take_inventories(parts_->peers, buckets, Peers::Wait::unless_silent);
+  const auto is_doubtful = [&](const Inventory& found) {
+    return readable_in(found).empty() || !check_heard(found.answered, *found.cluster_map, witnesses);
+  };
+  if (std::ranges::any_of(all, is_doubtful))
+    all = take_inventories(parts_->peers, buckets, Peers::Wait::for_failure_timeout);
+  std::vector<std::vector<Holding>> results;
+  for (const Inventory& found : all) {
+    if (const Status heard = check_heard(found.answered, *found.cluster_map, witnesses); !heard)
+      return heard.error();
+    results.push_back(readable_in(found));
+  }
+  return results;
 }
 
 Result<std::vector<Holding>> Store::protect(const std::string& bucket, const std::vector<Digest>& digests,

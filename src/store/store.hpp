@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -55,6 +56,9 @@ class Store {
   // answer.
   Result<std::vector<Holding>> quorum_inventory(const std::string& bucket,
                                                 const std::vector<std::string>& witnesses);
+  // The same for each of some hundred buckets with few blocks, in one round.
+  Result<std::vector<std::vector<Holding>>> quorum_inventories(std::span<const std::string> buckets,
+                                                               const std::vector<std::string>& witnesses);
   // Gives blocks 0, 1, ... with these digests that redundancy, at full speed, and returns an inventory that
   // shows it. Fails with not_found if one is gone. Keep the bucket first, or it may be evicted again. Adds
   // what it sends between sites to `wan_bytes`, as it goes.

@@ -172,6 +172,18 @@ def test_parts_of_another_order_cannot_be_committed(api: Api) -> None:
     assert api.call("POST", "/v1/jobs/{id}/commit", submission)[0] == 422
 
 
+def test_the_list_comes_in_pages(api: Api) -> None:
+    ids = [f"{api.id}-{i}" for i in range(3)]
+    for job_id in ids:
+        assert api.cluster.request("PUT", f"/v1/jobs/{job_id}", {"n": 2}).status == 200
+    first = api.ok("GET", "/v1/jobs", limit=2, after=api.id)
+    assert sorted(job["id"] for job in first["jobs"]) == ids[:2]
+    assert [job["id"] for job in api.ok("GET", "/v1/jobs", limit=1, after=first["next"])["jobs"]] == ids[2:]
+    assert api.call("GET", "/v1/jobs", limit=0)[0] == 400
+    for job_id in ids:
+        api.cluster.ask("delete", job_id)
+
+
 @pytest.mark.parametrize("body", [
     b"", b"{", b"[]", b"\xff", b"[" * 100_000, {}, {"n": 0}, {"n": -1}, {"n": 1.5}, {"n": "5"}, {"n": 2**62},
     {"n": 2**64 - 1}, {"n": 5, "rhs_count": 2**60}, {"n": 5, "matrix_of": 7},

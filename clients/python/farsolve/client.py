@@ -19,6 +19,8 @@ from .rows import Array, travels_as
 from .status import Status
 from .upload import Uploader
 
+JOBS_PER_PAGE = 1000
+
 
 class Client:
     """A cluster, as `config` names it. `via` pins the client to one worker. Threads may share it."""
@@ -105,7 +107,14 @@ class Client:
 
     def jobs(self) -> list[Status]:
         """Your jobs and those shared with you, oldest first."""
-        return [Status.of(job) for job in self._cluster.ask("GET", "/v1/jobs", Deadline())["jobs"]]
+        jobs: list[Json] = []
+        after: str | None = ""
+        while after is not None:
+            query = urlencode({"limit": JOBS_PER_PAGE, "after": after})
+            page = self._cluster.ask("GET", f"/v1/jobs?{query}", Deadline())
+            jobs += page["jobs"]
+            after = page.get("next")
+        return [Status.of(job) for job in sorted(jobs, key=lambda job: job["created_at_s"])]
 
     def cluster(self) -> Json:
         """Sites, nodes, quorum, protection and disk."""

@@ -16,6 +16,9 @@ namespace {
 
 constexpr int kMarksKept = 32;
 constexpr int kMaxRounds = 64;
+// A transaction holds 128 operations and 1.5 MiB.
+constexpr std::size_t kMostOperations = 100;
+constexpr Bytes kMostBytes = 512 * kKiB;
 
 bool same(const google::protobuf::MessageLite& a, const google::protobuf::MessageLite& b) {
   return a.SerializeAsString() == b.SerializeAsString();  // unlike a comparison of fields, true of NaN
@@ -221,6 +224,32 @@ class Rewrite {
 Result<pb::Job> rewrite_job(KeyValue& etcd, const std::string& id, const std::vector<std::string>& guard_keys,
                             const std::function<void(Draft&)>& edit) {
   return capture([&] { return Rewrite(etcd, id, guard_keys).run(edit); });
+}
+
+std::vector<Transaction> transactions_to_enter(std::vector<pb::Job> jobs) {
+  std::vector<Transaction> all;
+  for (Bytes size = 0; pb::Job & job : jobs) {
+    require(has_ended(job.state()), "only ended jobs need no place in the queue");
+    if (job.timing().ended_at_s() == 0) job.mutable_timing()->set_ended_at_s(this_runtime().cluster_time_s());
+    const std::string key = kJobs.key(job.id());
+    Transaction own;
+    keep_lists_in_step(std::nullopt, job, own);
+    pb::JobRecord record;
+    *record.mutable_job() = std::move(job);
+    record.set_version(1);
+    own.puts.push_back({key, encode(record)});
+
+    size += std::ssize(own.puts.back().value);
+    if (all.empty() || size > kMostBytes ||
+        all.back().puts.size() + all.back().erasures.size() > kMostOperations) {
+      all.emplace_back();
+      size = std::ssize(own.puts.back().value);
+    }
+    all.back().conditions.push_back({key, 0});
+    std::ranges::move(own.puts, std::back_inserter(all.back().puts));
+    std::ranges::move(own.erasures, std::back_inserter(all.back().erasures));
+  }
+  return all;
 }
 
 }  // namespace farsolve::control

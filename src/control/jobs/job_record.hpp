@@ -25,4 +25,8 @@ struct Draft {
 Result<pb::Job> rewrite_job(KeyValue& etcd, const std::string& id, const std::vector<std::string>& guard_keys,
                             const std::function<void(Draft&)>& edit);
 
+// As few transactions as enter these ended jobs, in their order. Each has a condition for each of its jobs:
+// that the table lacks it.
+std::vector<Transaction> transactions_to_enter(std::vector<pb::Job> jobs);
+
 }  // namespace farsolve::control

@@ -1,6 +1,7 @@
 #include "control/jobs/job_table.hpp"
 
 #include <algorithm>
+#include <set>
 
 #include "control/etcd/keys.hpp"
 #include "control/etcd/lineage.hpp"
@@ -17,6 +18,7 @@ namespace {
 
 constexpr Index kJobsPerPage = 500;
 constexpr Index kLogEntriesPerPage = 32;
+constexpr Index kWritesAtOnce = 16;  // in a recovery
 // A restored record may be older than its job's last epoch, so a rebuilt etcd skips this many.
 constexpr Epoch kEpochsPerLineage = Epoch{1} << 24;
 
@@ -112,6 +114,20 @@ int finality(const pb::Job& job) {
 
 Epoch next_lineages_epoch(Epoch epoch) { return (epoch / kEpochsPerLineage + 1) * kEpochsPerLineage; }
 
+void raise_epoch_counter(KeyValue& etcd, const std::function<Epoch(Epoch)>& raised) {
+  for (;;) {
+    const Entry counter = etcd.commit({.reads = {{KeyRange::only(kEpochKey)}}}).value().single(0);
+    const Transaction skip{.conditions = {{kEpochKey, counter.modified}},
+                           .puts = {{kEpochKey, std::to_string(raised(epoch_in(counter)))}}};
+    if (etcd.commit(skip).value().held) return;
+  }
+}
+
+bool overrules(const pb::Job& record, const pb::Job& listed) {
+  return !continues(listed, record) &&
+         (record.recorded_state() == record.state() || finality(listed) < finality(record));
+}
+
 }  // namespace
 
 bool continues(const pb::Job& later, const pb::Job& earlier) {
@@ -181,6 +197,23 @@ Result<std::vector<pb::Job>> JobTable::list() {
     std::vector<pb::Job> jobs;
     for (const Entry& entry : entries) jobs.push_back(decode<pb::JobRecord>(entry).job());
     return jobs;
+  });
+}
+
+Result<std::vector<pb::Job>> JobTable::list_after(const std::string& after, Index limit,
+                                                  const std::function<bool(const pb::Job&)>& wanted) {
+  return capture([&] {
+    std::vector<pb::Job> jobs;
+    for (std::string last = kJobs.key(after);;) {
+      const KeyRange rest{KeyRange::only(last).end, kJobs.all().end};
+      const Outcome page = etcd_.commit({.reads = {{rest, kJobsPerPage}}}).value();
+      for (const Entry& entry : page.reads[0]) {
+        if (pb::Job job = decode<pb::JobRecord>(entry).job(); wanted(job)) jobs.push_back(std::move(job));
+        if (std::ssize(jobs) == limit) return jobs;
+      }
+      if (std::ssize(page.reads[0]) < kJobsPerPage) return jobs;
+      last = page.reads[0].back().key;
+    }
   });
 }
 
@@ -357,8 +390,7 @@ Status JobTable::expire(const Upload& upload) {
 
 Result<pb::Job> JobTable::restore(const pb::Job& job) {
   return rewrite_job(etcd_, job.id(), {kEpochKey}, [&](Draft& draft) {
-    if (draft.job && continues(*draft.job, job)) return;
-    if (draft.job && job.recorded_state() != job.state() && finality(*draft.job) >= finality(job)) return;
+    if (draft.job && !overrules(job, *draft.job)) return;
     probe("control.job_restored");
     draft.overrules = true;
     if (draft.job) draft.also.erasures = {KeyRange::under(log_prefix(job.id()))};
@@ -369,25 +401,52 @@ Result<pb::Job> JobTable::restore(const pb::Job& job) {
       draft.job->clear_coordinator();
     }
     const Epoch floor = next_lineages_epoch(job.epoch());
-    draft.also.puts.push_back({kEpochKey, std::to_string(std::max(floor, epoch_in(draft.guards[0])))});
+    if (floor > epoch_in(draft.guards[0])) draft.also.puts.push_back({kEpochKey, std::to_string(floor)});
+  });
+}
+
+Status JobTable::restore_all(std::vector<pb::Job> jobs) {
+  return capture([&] {
+    std::map<std::string, pb::Job> listed;
+    for (std::vector<pb::Job> all = list().value(); pb::Job & job : all) listed[job.id()].Swap(&job);
+    std::erase_if(jobs, [&](const pb::Job& job) {
+      return listed.contains(job.id()) && !overrules(job, listed.at(job.id()));
+    });
+    if (jobs.empty()) return;
+    // First, or every write would contend for it.
+    const Epoch floor = next_lineages_epoch(std::ranges::max_element(jobs, {}, &pb::Job::epoch)->epoch());
+    raise_epoch_counter(etcd_, [&](Epoch epoch) { return std::max(epoch, floor); });
+
+    std::vector<pb::Job> missing;
+    std::ranges::copy_if(jobs, std::back_inserter(missing), [&](const pb::Job& job) {
+      return has_ended(job.state()) && !listed.contains(job.id());
+    });
+    const std::vector<Transaction> writes = transactions_to_enter(std::move(missing));
+    std::set<std::string> entered;  // keys
+    for_each_index(std::ssize(writes), kWritesAtOnce, [&](Index i) {
+      if (!etcd_.commit(writes[i]).value().held) return;
+      probe("control.job_restored");
+      for (const auto& condition : writes[i].conditions) entered.insert(condition.key);
+    }).value();
+    std::erase_if(jobs, [&](const pb::Job& job) { return entered.contains(kJobs.key(job.id())); });
+    for_each_index(std::ssize(jobs), kWritesAtOnce, [&](Index i) {
+      if (has_ended(jobs[i].state())) restore(jobs[i]).value();
+    }).value();
+    for (const pb::Job& job : jobs) {
+      if (!has_ended(job.state())) restore(job).value();
+    }
   });
 }
 
 Status JobTable::begin_recovery() {
   return capture([&] {
-    for (;;) {
-      const Entry counter = etcd_.commit({.reads = {{KeyRange::only(kEpochKey)}}}).value().single(0);
-      const Transaction skip{.conditions = {{kEpochKey, counter.modified}},
-                             .puts = {{kEpochKey, std::to_string(next_lineages_epoch(epoch_in(counter)))}}};
-      if (etcd_.commit(skip).value().held) break;
-    }
-    const std::vector<pb::Job> jobs = list().value();
-    for (const pb::Job& job : jobs) {
-      if (job.shared_with().empty()) continue;
-      rewrite_job(etcd_, job.id(), {}, [&](Draft& draft) {
-        existing(draft, job.id()).clear_shared_with();
-      }).value();
-    }
+    raise_epoch_counter(etcd_, next_lineages_epoch);
+    std::vector<pb::Job> jobs = list().value();
+    std::erase_if(jobs, [](const pb::Job& job) { return job.shared_with().empty(); });
+    for_each_index(std::ssize(jobs), kWritesAtOnce, [&](Index i) {
+      const std::string& id = jobs[i].id();
+      rewrite_job(etcd_, id, {}, [&](Draft& draft) { existing(draft, id).clear_shared_with(); }).value();
+    }).value();
   });
 }
 

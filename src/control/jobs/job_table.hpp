@@ -115,6 +115,9 @@ class JobTable {
   Result<Revision> read_changes(Revision after, const std::function<void(JobChanges)>& take,
                                 Freshness freshness = Freshness::hint);
   Result<std::vector<pb::Job>> list();
+  // Up to `limit` of the `wanted` jobs whose ids come after `after`, by id.
+  Result<std::vector<pb::Job>> list_after(const std::string& after, Index limit,
+                                          const std::function<bool(const pb::Job&)>& wanted);
   // A job that has ended can only be deleted: that is promise 3. Ending it drops its log. Fails with
   // conflict for any other change to it, or to an acknowledged job's input. Only an epoch can solve a job.
   Result<pb::Job> update(const std::string& id, const Change& change);
@@ -165,6 +168,8 @@ class JobTable {
   // Enters a record from the store, unless the table's job continues it. Unfinished jobs queue again, in the
   // order of these calls.
   Result<pb::Job> restore(const pb::Job& job);
+  // The same for records with different ids, with many ended jobs in each write.
+  Status restore_all(std::vector<pb::Job> jobs);
 
  private:
   struct Touch {

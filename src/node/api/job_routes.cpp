@@ -4,6 +4,7 @@
 
 #include "core/api/job_id.hpp"
 #include "core/api/parts.hpp"
+#include "core/validation.hpp"
 #include "job/protocol/timeline.hpp"
 #include "node/api/api.hpp"
 #include "node/api/documents/trace.hpp"
@@ -60,15 +61,19 @@ void Api::measure_uploads(std::span<JobView> views) {
 
 HttpReply Api::list(const HttpRequest& request) {
   const auto permit = cluster_scans_.acquire(request.caller.name);
-  std::vector<JobView> views =
-      worker_.jobs().list([&](const pb::Job& job) { return may_read(request.caller, job); }).value();
-  measure_uploads(views);
+  const auto limit =
+      parse_number<Index>("limit", parameter(request, "limit", std::to_string(kLargestNumber)));
+  if (limit == 0) throw Failure(error(Code::invalid, "limit must be above 0"));
+  const auto is_readable = [&](const pb::Job& job) { return may_read(request.caller, job); };
+  JobPage page = worker_.jobs().list(is_readable, parameter(request, "after"), limit).value();
+  measure_uploads(page.views);
   const Json queue = queue_counts_at(worker_);
   HttpReply reply;
   offload(Lane::io, [&] {
     Json jobs = Json::array();
-    for (const JobView& view : views) jobs.push_back(job_document(view, request.caller));
-    reply = reply_with({{"jobs", jobs}, {"queue", queue}});
+    for (const JobView& view : page.views) jobs.push_back(job_document(view, request.caller));
+    reply = reply_with(
+        {{"jobs", jobs}, {"queue", queue}, {"next", page.next.empty() ? Json() : Json(page.next)}});
   });
   reply.held_until_sent = permit;
   return reply;

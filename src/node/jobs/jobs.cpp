@@ -129,27 +129,32 @@ void Jobs::explain_waits(std::span<JobView> views) {
   }
 }
 
-Result<std::vector<JobView>> Jobs::list(const std::function<bool(const pb::Job&)>& wanted) {
+Result<JobPage> Jobs::list(const std::function<bool(const pb::Job&)>& wanted, const std::string& after,
+                           Index limit) {
   return capture([&] {
-    std::vector<JobView> views;
+    JobPage page;
     if (const Status quorum = members_.quorum().check(); !quorum) {
       for (const auto& [id, job] : unfinished_.all()) {
-        if (wanted(job)) views.push_back(paused(job, quorum.error()));
+        if (wanted(job)) page.views.push_back(paused(job, quorum.error()));
       }
-      // An empty list would say that there are no jobs.
-      if (views.empty()) quorum.value();
-      return views;
+      // An empty list would say that there are no jobs, and a later page that there are no others.
+      if (page.views.empty() || !after.empty()) quorum.value();
+      return page;
     }
-    std::vector<pb::Job> jobs = table_.list().value();
-    std::erase_if(jobs, std::not_fn(wanted));
+    const auto matters = [&](const pb::Job& job) {
+      return job.recorded_state() != pb::DELETED && wanted(job);
+    };
+    std::vector<pb::Job> jobs = table_.list_after(after, limit, matters).value();
+    if (std::ssize(jobs) == limit) page.next = jobs.back().id();
     for_each_index(std::ssize(jobs), kRecordsAtOnce, [&](Index i) {
       records_.secure(jobs[i]).value();
     }).value();
+    std::ranges::stable_sort(jobs, {}, [](const pb::Job& job) { return job.timing().created_at_s(); });
     for (pb::Job& job : jobs) {
-      if (job.state() != pb::DELETED) views.push_back({std::move(job)});
+      if (job.state() != pb::DELETED) page.views.push_back({std::move(job)});
     }
-    explain_waits(views);
-    return views;
+    explain_waits(page.views);
+    return page;
   });
 }
 

@@ -29,6 +29,11 @@ struct JobView {
   std::optional<Seconds> estimated_finish = {};
 };
 
+struct JobPage {
+  std::vector<JobView> views;
+  std::string next;  // the id after which there may be more, or empty
+};
+
 JobView paused(pb::Job job, const Error& outage);
 // Gives a queued or running job the reason and the times of its forecast.
 void explain(JobView& view, const scheduler::JobForecast& job_forecast);
@@ -46,8 +51,10 @@ class Jobs {
   // For the many senders who ask again and again. It is a hint, unless it says that the job is acknowledged
   // or has ended.
   Result<pb::Job> glance(const std::string& id);
-  // Without a quorum it has only the unfinished jobs, and `wanted` is shown them as shared with nobody.
-  Result<std::vector<JobView>> list(const std::function<bool(const pb::Job&)>& wanted);
+  // Those of the first `limit` ids after `after`, oldest first. Without a quorum there is one page, of all
+  // the unfinished jobs, and `wanted` is shown them as shared with nobody.
+  Result<JobPage> list(const std::function<bool(const pb::Job&)>& wanted, const std::string& after,
+                       Index limit);
   // A job that has ended stays as it is.
   Result<pb::Job> cancel(const std::string& id);
   Status erase(const std::string& id);

@@ -21,6 +21,7 @@ namespace {
 
 constexpr std::string_view kKind = "record";
 constexpr Index kWidth = 16;
+constexpr Index kBucketsPerRound = 64, kRoundsAtOnce = 8;
 constexpr Seconds kReportInterval{1}, kReportTimeout{2};
 constexpr Index kNeighboursAsked = 2;
 // For those who read the job before its note was made.
@@ -229,11 +230,10 @@ Status Records::secure_all() {
 }
 
 // Those that are whole, by stage. One that is not was never finished, so no client has seen it.
-std::vector<pb::Job> Records::records_in(const std::string& bucket,
-                                         const std::vector<std::string>& witnesses) {
-  const std::vector<store::Holding> holdings = store_.quorum_inventory(bucket, witnesses).value();
+std::vector<pb::Job> Records::records_in(const std::vector<store::Holding>& holdings) {
   std::vector<pb::Job> records(holdings.size());
   for_each_index(std::ssize(holdings), kWidth, [&](Index i) {
+    const std::string& bucket = holdings[i].id.bucket;
     const auto bytes = store_.get(holdings[i].id, holdings[i].holders);
     if (!bytes || !parse_bounded(unstamped(bytes->view(), bucket).value(), records[i]))
       throw Failure(error(Code::unavailable, "the record in {} cannot be read now", bucket));
@@ -246,9 +246,14 @@ Result<std::vector<Conflict>> Records::all_records(const std::vector<std::string
   return capture([&] {
     const std::vector<std::string> buckets = store_.buckets(bucket_name(kKind, ""), witnesses).value();
     std::vector<Conflict> verdicts;
-    for_each_index(std::ssize(buckets), kWidth, [&](Index i) {
-      auto records = records_in(buckets[i], witnesses);
-      if (!records.empty()) verdicts.push_back(settle(std::move(records)));
+    for_each_index(ceil_div(std::ssize(buckets), kBucketsPerRound), kRoundsAtOnce, [&](Index round) {
+      const auto rest = std::span(buckets).subspan(round * kBucketsPerRound);
+      const auto found =
+          store_.quorum_inventories(rest.first(std::min(kBucketsPerRound, std::ssize(rest))), witnesses)
+              .value();
+      for_each_index(std::ssize(found), kWidth, [&](Index i) {
+        if (!found[i].empty()) verdicts.push_back(settle(records_in(found[i])));
+      }).value();
     }).value();
     return verdicts;
   });
@@ -296,13 +301,15 @@ Result<std::vector<std::string>> Records::recover(const Waiver& waiver, std::vec
     });
     if (!attempt.was_endorsed) doubted_table_.begin_recovery().value();
     std::vector<std::string> ids;
+    std::vector<pb::Job> jobs;
     for (const Conflict& verdict : verdicts) {
-      ids.push_back(doubted_table_.restore(job_of(verdict.kept))->id());
+      ids.push_back(jobs.emplace_back(job_of(verdict.kept)).id());
       if (verdict.overruled.empty()) continue;
       probe("node.records_conflict");
       spdlog::error("Job {} has conflicting records, and the first is kept", ids.back());
       if (conflicts) conflicts->push_back(verdict);
     }
+    doubted_table_.restore_all(std::move(jobs)).value();
     // Whatever is not restored now will be collected.
     if (summon_witnesses(waiver) != witnesses) throw Failure(must_wait("workers are still joining"));
     members_.history().finish_recovery(attempt);

@@ -70,7 +70,7 @@ class Records {
   std::optional<Status> ask_to_secure(const Member& worker, const pb::Job& job);
   std::vector<std::string> summon_witnesses(const Waiver& waiver);
   Result<std::vector<Conflict>> all_records(const std::vector<std::string>& witnesses);
-  std::vector<pb::Job> records_in(const std::string& bucket, const std::vector<std::string>& witnesses);
+  std::vector<pb::Job> records_in(const std::vector<store::Holding>& holdings);
 
   Rpc& rpc_;
   control::JobTable doubted_table_;  // whether or not its history is believed

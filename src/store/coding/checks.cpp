@@ -44,6 +44,11 @@ bool is_sound(const pb::StoreReport& report) {
   return std::ranges::all_of(report.series(), [](const auto& series) { return is_sound(series); });
 }
 
+bool is_sound(const pb::StoreReports& reports) {
+  return std::ranges::all_of(reports.reports(),
+                             [](const pb::StoreReport& report) { return is_sound(report); });
+}
+
 bool is_sound(const pb::StoreWrite& request) {
   return is_sound(request.piece()) && is_timeout(request.neighbour_timeout_s());
 }

@@ -8,6 +8,7 @@ namespace farsolve::store {
 bool is_sound(const pb::StorePiece& piece);
 bool is_sound(const pb::StorePieces& pieces);
 bool is_sound(const pb::StoreReport& report);
+bool is_sound(const pb::StoreReports& reports);
 bool is_sound(const pb::StoreWrite& request);
 bool is_sound(const pb::StoreCut& request);
 // The others have no number that selects anything.

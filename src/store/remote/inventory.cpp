@@ -224,6 +224,31 @@ Inventory take_inventory(Peers& peers, const std::string& bucket, const Inventor
   return result;
 }
 
+std::vector<Inventory> take_inventories(Peers& peers, std::span<const std::string> buckets,
+                                        Peers::Wait wait) {
+  const auto cluster_map = peers.confirmed_cluster_map();
+  pb::StoreInventories request;
+  request.mutable_buckets()->Assign(buckets.begin(), buckets.end());
+  auto replies = peers.ask<pb::StoreReports>(cluster_map->live(), request, wait);
+  std::erase_if(replies,
+                [&](const auto& reply) { return reply.second.reports_size() != request.buckets_size(); });
+  std::vector<Inventory> results(buckets.size(), Inventory{cluster_map});
+  offload(Lane::io, [&] {
+    for (int i = 0; i < request.buckets_size(); ++i) {
+      Reports open;
+      for (auto& [worker, reply] : replies) open[worker] = std::move(*reply.mutable_reports(i));
+      Tally tally(buckets[i]);
+      tally.learn(open);
+      tally.count_confirmed(open, *cluster_map);
+      results[i].block_health = tally.take_block_health();
+      for (const auto& [worker, reply] : replies) {
+        if (!open.contains(worker)) results[i].answered.insert(worker);
+      }
+    }
+  });
+  return results;
+}
+
 bool is_conclusive(Index answers, const ClusterMap& cluster_map) {
   const auto& workers = cluster_map.workers();
   return answers >= std::ranges::count(workers, true, &Member::live) && 2 * answers > std::ssize(workers);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <set>
+#include <span>
 
 #include "store/coding/block_health.hpp"
 #include "store/local/local_store.hpp"
@@ -27,6 +28,8 @@ struct InventoryOptions {
 };
 
 Inventory take_inventory(Peers& peers, const std::string& bucket, const InventoryOptions& options);
+// Of buckets with few blocks, in one call to each worker. Pins them.
+std::vector<Inventory> take_inventories(Peers& peers, std::span<const std::string> buckets, Peers::Wait wait);
 
 // One worker's answer.
 pb::StoreReport report(const LocalStore& local_store, const std::string& bucket, Index digest_limit);

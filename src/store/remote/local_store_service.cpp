@@ -38,6 +38,15 @@ LocalStoreService::LocalStoreService(Rpc& rpc, LocalStore& local_store)
                                   if (request.pin()) local_store_.pin(request.bucket());
                                   return report(local_store_, request.bucket(), request.digest_limit());
                                 }),
+      serve<pb::StoreInventories>(rpc,
+                                  [this](const pb::StoreInventories& request) {
+                                    pb::StoreReports reply;
+                                    for (const std::string& bucket : request.buckets()) {
+                                      local_store_.pin(bucket);
+                                      *reply.add_reports() = report(local_store_, bucket, kLargestNumber);
+                                    }
+                                    return reply;
+                                  }),
       serve<pb::StoreErase>(rpc,
                             [this](const pb::StoreErase& request) {
                               for (const auto& block : request.blocks())

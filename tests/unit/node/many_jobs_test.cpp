@@ -4,7 +4,6 @@
 #include "node/api/documents/documents.hpp"
 #include "node/api/documents/stopping.hpp"
 #include "tests/unit/node/cluster.hpp"
-#include "tests/world/expected_failure.hpp"
 
 namespace farsolve::node {
 namespace {
@@ -78,8 +77,26 @@ TEST(ManyJobs, TheRecordsOfThreeYearsWouldBeRecoveredBeforeTheClientGivesUp) {
       return (now() - began).count();
     };
     const double few_s = time_to_recover(10), each_s = (time_to_recover(10 + kJobs) - few_s) / kJobs;
-    EXPECTED_TO_FAIL("bug 43: recover outlasts its client once there are thousands of jobs",
-                     EXPECT_LT(each_s * kJobsOfThreeYears, kClientTimeoutS));
+    EXPECT_LT(each_s * kJobsOfThreeYears, kClientTimeoutS);
+  });
+}
+
+TEST(ManyJobs, AreListedInPagesThatLeaveNoneOut) {
+  Cluster cluster(1);
+  cluster.run([&] {
+    solve_small_jobs(cluster, 8);
+    cluster.at("a1", [](Worker& worker) { return worker.jobs().erase("job2"); }).value();
+    const auto wanted = [](const pb::Job& job) { return job.id() != "job5"; };
+    std::multiset<std::string> ids;
+    JobPage page;
+    do {
+      page =
+          cluster.at("b1", [&](Worker& worker) { return worker.jobs().list(wanted, page.next, 2); }).value();
+      EXPECT_LE(page.views.size(), 2u);
+      EXPECT_NE(page.next, "job5");
+      for (const JobView& view : page.views) ids.insert(view.job.id());
+    } while (!page.next.empty());
+    EXPECT_EQ(ids, (std::multiset<std::string>{"job0", "job1", "job3", "job4", "job6", "job7"}));
   });
 }
 
