@@ -1,10 +1,14 @@
-# A jump of the coordinator's clock evicts the cache
+# A jump of the coordinator's clock evicted the cache
 
-**Open.**
+Found by the review of 0cc5034.
 
-**How it shows.** The coordinator's clock jumps two days ahead for 40 s. Every cached matrix and its factors are dropped, so load cases are refused. Results are kept.
+**How it showed.** The coordinator's clock jumped two days ahead for 40 s. Every cached matrix and its factors were dropped, so load cases were refused. Results were kept.
 
-**Cause.** All workers take over the coordinator's time (`ClusterClock`), though their own clocks agree with each other, and a cache's age is measured in that time.
-Asking a worker's own clock as well would leave the coordinator's copies, and the other users of that time, as they are: the cluster's time should not follow one clock's jump.
+**Cause.** All workers took over the coordinator's time (`ClusterClock`), though their own clocks agreed with each other, and a cache's age is measured in that time.
 
-**Test.** `RetentionPolicy.KeepsACachedMatrixAlthoughTheCoordinatorsClockJumpsAhead`, expected to fail.
+**Fix.** Twice a second each worker compares its machine's clock with the steady one, and makes up for a jump in its correction. So the cluster's time runs on.
+The coordinator accepts its own jump only once the heartbeats show that most workers' clocks agree with it, as when all are set right.
+
+**Tests.** `RetentionPolicy.KeepsACachedMatrixAlthoughTheCoordinatorsClockJumpsAhead` and `ClusterTime.FollowsAJumpOnlyOnceMostClocksHaveMadeIt`. `limits_clock_jump_drops_matrices` holds.
+
+**Cost.** A clock that is set right is followed some seconds later, and not while most others are still wrong. Until its next look, the one worker whose clock has jumped goes by it.

@@ -27,6 +27,7 @@ constexpr Index kFailuresThatEndDuty = 2;
 constexpr Seconds kTimeoutToLeave{1};
 constexpr Seconds kTimeAside{10};
 constexpr Seconds kCountAgainAfter{3};
+constexpr Seconds kCompareClocksEvery{5};
 // One that took longer was held up by a pause of this worker, which says nothing of the voters.
 constexpr Seconds kLongestBeat{5};
 // A damaged voter may have missed a change, so "no news" is taken on its word for at most so long.
@@ -82,6 +83,7 @@ class Membership::State {
     scope_.spawn([this] { watch_voters(); });
     scope_.spawn([this] { remember_registry(); });
     scope_.spawn([this] { count_latecomers(); });
+    scope_.spawn([this] { compare_clocks(); });
   }
 
   Quorum quorum() const {
@@ -171,6 +173,7 @@ class Membership::State {
   void look_for_ever() {
     while (!refusal_) {
       const Instant began = now();
+      clock_.keep_steady();
       etcd_.set_crowded(is_crowd(size()));
       if (must_beat() || began >= next_look_) look_and_count_failures();
       // Uneven, so that the looks spread out. The coordinator's is the shorter, so each of them finds news.
@@ -372,6 +375,16 @@ class Membership::State {
     for (;;) {
       changed.wait([&] { return role_.mine() && !history.in_doubt() && registry.has_latecomers(); });
       sleep_for(history.count_latecomers() ? timing.beat / 2 : kCountAgainAfter);
+    }
+  }
+
+  void compare_clocks() {
+    for (;; sleep_for(kCompareClocksEvery)) {
+      changed.wait([&] { return role_.mine() && clock_.has_jumped(); });
+      std::ignore = capture([&] {
+        const Outcome seen = etcd_.peek({{kBeats.all()}}).value();
+        clock_.consult(seen.reads[0], registry.workers());
+      });
     }
   }
 

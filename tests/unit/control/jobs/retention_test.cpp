@@ -1,6 +1,5 @@
 #include "control/membership/history_guard.hpp"
 #include "tests/unit/control/cluster.hpp"
-#include "tests/world/expected_failure.hpp"
 
 namespace farsolve::control {
 namespace {
@@ -65,8 +64,8 @@ TEST_F(RetentionPolicy, KeepsACachedMatrixAlthoughTheCoordinatorsClockJumpsAhead
     ASSERT_EQ(of("matrix", "j", other), Retention::cache);
     cluster.world.node(holder).skew_clock(Seconds(2 * 86'400));
     const auto is_dropped = [&] { return of("matrix", "j", other) == Retention::drop; };
-    EXPECTED_TO_FAIL("bug 63: a jump of the coordinator's clock evicts every cached matrix",
-                     EXPECT_FALSE(eventually(is_dropped, Seconds(40))));
+    EXPECT_FALSE(eventually(is_dropped, Seconds(40)));
+    EXPECT_EQ(of("matrix", "j", holder), Retention::cache);
   });
 }
 

@@ -37,5 +37,24 @@ TEST_F(ClusterTime, OutlastsTheCoordinatorThatSetItAndARestart) {
   });
 }
 
+TEST_F(ClusterTime, FollowsAJumpOnlyOnceMostClocksHaveMadeIt) {
+  cluster.run([&] {
+    const double began_s = time_of("a1");
+    const Instant began = now();
+    const auto all_are_ahead_by = [&](double ahead_s) {
+      return std::ranges::all_of(cluster.names, [&](const std::string& name) {
+        return std::abs(time_of(name) - began_s - (now() - began).count() - ahead_s) < 3;
+      });
+    };
+    std::vector<std::string> names = cluster.names;
+    std::iter_swap(names.begin(), std::ranges::find(names, cluster.coordinator()));
+    for (int i = 0; i < 4; ++i) cluster.world.node(names[i]).skew_clock(Seconds(5 * kHourS));
+    sleep_for(Seconds(1));
+    EXPECT_FALSE(eventually([&] { return !all_are_ahead_by(0); }, Seconds(30)));
+    cluster.world.node(names[4]).skew_clock(Seconds(5 * kHourS));
+    EXPECT_TRUE(eventually([&] { return all_are_ahead_by(5 * kHourS); }, Seconds(15)));
+  });
+}
+
 }  // namespace
 }  // namespace farsolve::control
