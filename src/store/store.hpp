@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -61,6 +62,9 @@ class Store {
   Result<std::vector<Holding>> quorum_inventory(const std::string& bucket,
                                                 const std::vector<std::string>& witnesses,
                                                 Pin pin = Pin::yes);
+  // The same for each of some hundred buckets with few blocks, in one round.
+  Result<std::vector<std::vector<Holding>>> quorum_inventories(std::span<const std::string> buckets,
+                                                               const std::vector<std::string>& witnesses);
   // Gives blocks 0, 1, ... with these digests that redundancy, at full speed, and returns an inventory that
   // shows it. Fails with not_found if one is gone. Keep the bucket first, or it may be evicted again. Adds
   // what it sends between sites to `wan_bytes`, as it goes.
@@ -113,8 +117,8 @@ class Store {
   void wait_for_loss();
   // Each bucket is named once. Needs maintain().
   Protection protection(const std::vector<pb::StoreRequired>& required, RollCall roll_call = RollCall::call);
-  // Whether every `keep` block on a draining worker is fully protected without it. Needs maintain().
-  Result<bool> safe_to_remove(const std::string& worker);
+  // The draining workers, if every `keep` block is fully protected without them. Needs maintain().
+  std::vector<std::string> drained_workers();
 
  private:
   struct Parts;

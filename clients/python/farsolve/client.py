@@ -31,6 +31,8 @@ def _latest(shares: list[tuple[tuple[int, str], list[Sent]]]) -> list[Sent]:
         again.update(row for each in sent for row in each.rows)
     return latest
 
+JOBS_PER_PAGE = 1000
+
 
 class Client:
     """A cluster, as `config` names it. `via` pins the client to one worker. Threads may share it."""
@@ -122,7 +124,14 @@ class Client:
 
     def jobs(self) -> list[Status]:
         """Your jobs and those shared with you, oldest first."""
-        return [Status.of(job) for job in self._cluster.ask("GET", "/v1/jobs", Deadline())["jobs"]]
+        jobs: list[Json] = []
+        after: str | None = ""
+        while after is not None:
+            query = urlencode({"limit": JOBS_PER_PAGE, "after": after})
+            page = self._cluster.ask("GET", f"/v1/jobs?{query}", Deadline())
+            jobs += page["jobs"]
+            after = page.get("next")
+        return [Status.of(job) for job in sorted(jobs, key=lambda job: job["created_at_s"])]
 
     def cluster(self) -> Json:
         """Sites, nodes, quorum, protection and disk."""

@@ -26,6 +26,8 @@ constexpr double kJoinsPerBeat = 32;   // by a crowd, once its first tries have 
 constexpr Index kFailuresThatEndDuty = 2;
 constexpr Seconds kTimeoutToLeave{1};
 constexpr Seconds kTimeAside{10};
+constexpr Seconds kCountAgainAfter{3};
+constexpr Seconds kCompareClocksEvery{5};
 // One that took longer was held up by a pause of this worker, which says nothing of the voters.
 constexpr Seconds kLongestBeat{5};
 // A damaged voter may have missed a change, so "no news" is taken on its word for at most so long.
@@ -80,6 +82,8 @@ class Membership::State {
     scope_.spawn([this] { failure_detector_.keep(); });
     scope_.spawn([this] { watch_voters(); });
     scope_.spawn([this] { remember_registry(); });
+    scope_.spawn([this] { count_latecomers(); });
+    scope_.spawn([this] { compare_clocks(); });
   }
 
   Quorum quorum() const {
@@ -169,6 +173,7 @@ class Membership::State {
   void look_for_ever() {
     while (!refusal_) {
       const Instant began = now();
+      clock_.keep_steady();
       etcd_.set_crowded(is_crowd(size()));
       if (must_beat() || began >= next_look_) look_and_count_failures();
       // Uneven, so that the looks spread out. The coordinator's is the shorter, so each of them finds news.
@@ -252,10 +257,17 @@ class Membership::State {
     failures_ = 0;
     changed.notify();
 
+    registry.observe_counted(entry_at(kCountedKey, cluster));
     registry.refresh(entry_at(kRegistryKey, cluster).modified, entry_at(kDisksKey, cluster).modified);
     if (!joined && role_.inherited()) leave_inherited_role();
     stay_listed(asks_for_jobs && !seen.reads[reads.size() - 1].empty());
-    seen_to_ = std::max(seen_to_, role_.act(wants_role(), reported));
+    seen_to_ = std::max(seen_to_, compete(reported));
+  }
+
+  Revision compete(const std::string& reported) {
+    if (std::exchange(last_holder_, role_.holder()) != role_.holder()) voters_.give_time();
+    if (wants_role() && !role_.mine() && voters_.knows_better()) return role_.take_from_cut_off_holder();
+    return role_.act(wants_role(), reported);
   }
 
   // One voter's word will do while it repeats what the others have confirmed. The revision, the heartbeat and
@@ -290,7 +302,7 @@ class Membership::State {
     if (const Member* old = registry.find(self.name); old && !old->live && old->disk_mark == self.disk_mark)
       self.disk_mark = this_runtime().random();
     mark_down_predecessors();
-    registry.announce(self, saw_jobs);
+    registry.announce(self, saw_jobs, lineage_tracker.founding_workers());
     lineage_tracker.found_if_certain();
     const Member* listed = registry.find(self.name);
     self.draining = listed && listed->draining;
@@ -359,6 +371,23 @@ class Membership::State {
     lineage_tracker.remember_registry(timing.beat, [this] { return history.in_doubt(); });
   }
 
+  void count_latecomers() {
+    for (;;) {
+      changed.wait([&] { return role_.mine() && !history.in_doubt() && registry.has_latecomers(); });
+      sleep_for(history.count_latecomers() ? timing.beat / 2 : kCountAgainAfter);
+    }
+  }
+
+  void compare_clocks() {
+    for (;; sleep_for(kCompareClocksEvery)) {
+      changed.wait([&] { return role_.mine() && clock_.has_jumped(); });
+      std::ignore = capture([&] {
+        const Outcome seen = etcd_.peek({{kBeats.all()}}).value();
+        clock_.consult(seen.reads[0], registry.workers());
+      });
+    }
+  }
+
   void measure_disk() {
     const Disk::Space space = disk_.space();
     self.disk_total = space.total;
@@ -379,11 +408,14 @@ class Membership::State {
   // Probing as soon as a look is overdue tells, by the time it fails, whether this is an election.
   void watch_voters() {
     for (;;) {
-      if (!changed.wait_for(timing.beat, [&] { return (in_doubt() && !in_crowd()) || role_.mine(); }))
-        continue;
+      const auto looks_for_itself = [&] {
+        return (in_doubt() || voters_.is_told_of_too_few()) && !in_crowd();
+      };
+      if (!changed.wait_for(timing.beat, [&] { return looks_for_itself() || role_.mine(); })) continue;
       const Instant began = now();
-      if (in_doubt()) {
+      if (in_doubt() || !role_.mine()) {
         voters_.probe_alone();
+        if (failures_ > 0) voters_.give_time();
       } else {
         std::ignore = capture([&] { voters_.probe_and_publish(); });  // the heartbeat reports a failure
       }
@@ -400,6 +432,7 @@ class Membership::State {
   VoterMonitor voters_;
   FailureDetector failure_detector_;
   std::weak_ptr<void> candidacy_;
+  std::string last_holder_;  // of the role
   Revision last_beat_ = 0;
   Revision seen_to_ = 0;
   std::vector<Entry> confirmed_facts_;

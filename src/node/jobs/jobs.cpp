@@ -13,6 +13,8 @@ namespace {
 using control::has_ended;
 
 constexpr Index kRecordsAtOnce = 16;
+// By all workers together, if a client waits at each, until there is news of the job.
+constexpr double kPollsPerSecond = 512;
 
 // Short when the end may be near.
 Seconds poll_interval(const pb::Job& job) {
@@ -88,7 +90,10 @@ Result<pb::Job> Jobs::doubting_absence(const std::function<Result<pb::Job>()>& a
 
 Result<pb::Job> Jobs::await_ending(pb::Job job, Seconds wait) {
   for (const Instant deadline = now() + wait; now() < deadline && members_.quorum().check();) {
-    sleep_for(poll_interval(job));
+    const Seconds interval = poll_interval(job);
+    sleep_for(interval);
+    const Seconds sparing(std::ssize(members_.workers()) / kPollsPerSecond);
+    if (sparing > interval) unfinished_.wait_for_news(job.id(), sparing - interval);
     const auto hint = table_.peek(job.id());
     if (!hint) continue;
     // An ending is final, and this one came after the call began, so it needs no confirmation.
@@ -103,7 +108,7 @@ Result<pb::Job> Jobs::await_ending(pb::Job job, Seconds wait) {
 
 pb::Job Jobs::shown(pb::Job job) {
   unfinished_.note(job);
-  records_.secure(job).value();
+  records_.have_secured(job).value();
   if (job.state() == pb::DELETED) throw Failure(error(Code::not_found, "job {} was deleted", job.id()));
   return job;
 }
@@ -124,27 +129,32 @@ void Jobs::explain_waits(std::span<JobView> views) {
   }
 }
 
-Result<std::vector<JobView>> Jobs::list(const std::function<bool(const pb::Job&)>& wanted) {
+Result<JobPage> Jobs::list(const std::function<bool(const pb::Job&)>& wanted, const std::string& after,
+                           Index limit) {
   return capture([&] {
-    std::vector<JobView> views;
+    JobPage page;
     if (const Status quorum = members_.quorum().check(); !quorum) {
       for (const auto& [id, job] : unfinished_.all()) {
-        if (wanted(job)) views.push_back(paused(job, quorum.error()));
+        if (wanted(job)) page.views.push_back(paused(job, quorum.error()));
       }
-      // An empty list would say that there are no jobs.
-      if (views.empty()) quorum.value();
-      return views;
+      // An empty list would say that there are no jobs, and a later page that there are no others.
+      if (page.views.empty() || !after.empty()) quorum.value();
+      return page;
     }
-    std::vector<pb::Job> jobs = table_.list().value();
-    std::erase_if(jobs, std::not_fn(wanted));
+    const auto matters = [&](const pb::Job& job) {
+      return job.recorded_state() != pb::DELETED && wanted(job);
+    };
+    std::vector<pb::Job> jobs = table_.list_after(after, limit, matters).value();
+    if (std::ssize(jobs) == limit) page.next = jobs.back().id();
     for_each_index(std::ssize(jobs), kRecordsAtOnce, [&](Index i) {
       records_.secure(jobs[i]).value();
     }).value();
+    std::ranges::stable_sort(jobs, {}, [](const pb::Job& job) { return job.timing().created_at_s(); });
     for (pb::Job& job : jobs) {
-      if (job.state() != pb::DELETED) views.push_back({std::move(job)});
+      if (job.state() != pb::DELETED) page.views.push_back({std::move(job)});
     }
-    explain_waits(views);
-    return views;
+    explain_waits(page.views);
+    return page;
   });
 }
 

@@ -54,7 +54,7 @@ Worker::Worker(Seams seams, NodeConfig config, Bytes memory, scheduler::Speed sp
       store_(seams.runtime, seams.rpc, disk_, members_, config_.settings),
       cluster_profiler_(seams.runtime, seams.rpc, members_, seams.etcd, config_.settings, speed),
       unfinished_(seams.runtime, seams.rpc, members_, table_),
-      records_(seams.runtime, seams.etcd, members_, accounts_, table_, store_, unfinished_),
+      records_(seams.runtime, seams.rpc, seams.etcd, members_, accounts_, table_, store_, unfinished_),
       uploads_(seams.runtime, seams.rpc, disk_, table_, members_, store_, records_, cluster_profiler_.meter(),
                config_.settings),
       jobs_(table_, members_, store_, records_, unfinished_, cluster_profiler_, config_.settings),
@@ -83,7 +83,8 @@ Worker::Worker(Seams seams, NodeConfig config, Bytes memory, scheduler::Speed sp
       [this](const control::Admission& admission) { return run_job(admission); });
   acknowledger_.emplace(seams.runtime, seams.rpc, table_, members_, store_, records_, config_.settings);
   news_ = seams.rpc.listen<pb::JobNews>([this](const Address&, const pb::JobNews& news, Buffer) {
-    if (control::is_paused(news.job())) solver_->release(news.job().id(), news.job().epoch());
+    if (const pb::Job& job = news.job(); control::is_paused(job))
+      solver_->release(job.id(), job.epoch(), job.pause().cause() == pb::Pause::LOST_COORDINATORS);
     if (dispatcher_) dispatcher_->expect_change();
     if (news.job().has_provisional()) acknowledger_->expect_change();
     if (control::waits_for_parity(news.job()) && check_shape(shape_of(news.job())))

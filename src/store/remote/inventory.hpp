@@ -1,6 +1,7 @@
 #pragma once
 
 #include <set>
+#include <span>
 
 #include "store/coding/block_health.hpp"
 #include "store/local/local_store.hpp"
@@ -27,12 +28,17 @@ struct InventoryOptions {
 };
 
 Inventory take_inventory(Peers& peers, const std::string& bucket, const InventoryOptions& options);
+// Of buckets with few blocks, in one call to each worker. Pins them.
+std::vector<Inventory> take_inventories(Peers& peers, std::span<const std::string> buckets, Peers::Wait wait);
 
 // One worker's answer.
 pb::StoreReport report(const LocalStore& local_store, const std::string& bucket, Index digest_limit);
 
 // Whether so many workers answered that what they lack is gone, and not just out of reach.
 bool is_conclusive(Index answers, const ClusterMap& cluster_map);
+
+// Whether it is conclusive, and every block that can be read is protected.
+bool shows_all_protected(const Inventory& found, Purpose purpose);
 
 // The buckets on any of `workers` that match the request.
 struct Listing {

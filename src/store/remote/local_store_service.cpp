@@ -38,6 +38,15 @@ LocalStoreService::LocalStoreService(Rpc& rpc, LocalStore& local_store)
                                   if (request.pin()) local_store_.pin(request.bucket());
                                   return report(local_store_, request.bucket(), request.digest_limit());
                                 }),
+      serve<pb::StoreInventories>(rpc,
+                                  [this](const pb::StoreInventories& request) {
+                                    pb::StoreReports reply;
+                                    for (const std::string& bucket : request.buckets()) {
+                                      local_store_.pin(bucket);
+                                      *reply.add_reports() = report(local_store_, bucket, kLargestNumber);
+                                    }
+                                    return reply;
+                                  }),
       serve<pb::StoreErase>(rpc,
                             [this](const pb::StoreErase& request) {
                               for (const auto& block : request.blocks())
@@ -182,6 +191,8 @@ pb::StoreBuckets LocalStoreService::list(const pb::StoreList& request) const {
   pb::StoreBuckets reply;
   for (const std::string& bucket : local_store_.buckets()) {
     if (!bucket.starts_with(request.prefix()) || local_store_.state(bucket)->pieces == 0) continue;
+    const Seconds untouched = now() - local_store_.state(bucket)->touched_at;
+    if (request.touched_within_s() > 0 && untouched.count() > request.touched_within_s()) continue;
     if (request.shards() <= 1 || shard_of(bucket, request.shards()) == request.shard())
       reply.add_buckets(bucket);
   }

@@ -6,6 +6,7 @@
 #include "job/protocol/wire.hpp"
 #include "job/worker/dense/factors.hpp"
 #include "lu/dense/exchange/piece.hpp"
+#include "scheduler/memory_model.hpp"
 #include "tests/unit/node/cluster.hpp"
 #include "tests/world/expected_failure.hpp"
 
@@ -55,12 +56,13 @@ class Life : public testing::TestWithParam<int> {
     for (world::Node* node : nodes) node->wipe(), node->restart();
   }
 
-  Index workers_with_tiles() {
+  Index workers_with_tiles(bool only_in_use = false) {
     Index count = 0;
     for (const char site : {'a', 'b', 'c', 'd'}) {
       for (int i = 1; i <= 4; ++i) {
         std::ignore = cluster.once_at(fmt::format("{}{}", site, i), [&](Worker& worker) {
-          worker.solver().inspect([&](const job::HeldFactors&, Epoch) { ++count; });
+          worker.solver().inspect(
+              [&](const job::HeldFactors&, Epoch epoch) { count += !only_in_use || epoch != 0; });
           return Status();
         });
       }
@@ -86,7 +88,7 @@ class Life : public testing::TestWithParam<int> {
     while (eventually([&] { return control::is_paused(job()) || is_deadly(); }) &&
            !control::is_paused(job())) {
       cluster.world.node(job().coordinator()).crash();
-      ASSERT_LT(++killed, 8);
+      ASSERT_LE(++killed, 8);
     }
   }
 
@@ -244,7 +246,7 @@ TEST_P(Life, AJobThatKillsItsCoordinatorsIsSetAsideAndRetriedEverMoreRarely) {
     kill_each_coordinator_as_it_refines(killed);
     EXPECT_EQ(killed, 4);
     EXPECT_THAT(job().reason(), HasSubstr("its last 4 coordinators"));
-    EXPECT_TRUE(eventually([&] { return workers_with_tiles() == 0; }, Seconds(5)));
+    EXPECT_TRUE(eventually([&] { return workers_with_tiles(true) == 0; }, Seconds(5)));
     const auto wait_for_retry = [&] {
       const Instant paused_at = now();
       EXPECT_TRUE(eventually([&] { return job().state() == pb::RUNNING; }));
@@ -255,15 +257,25 @@ TEST_P(Life, AJobThatKillsItsCoordinatorsIsSetAsideAndRetriedEverMoreRarely) {
     kill_each_coordinator_as_it_refines(killed);
     EXPECT_EQ(killed, 5);
     EXPECT_GE(job().pause().retry_at_s() - this_runtime().cluster_time_s(), 115);
-    EXPECT_FALSE(eventually([&] { return job().state() == pb::RUNNING; }, Seconds(200))) << "five are down";
+    for (Index down = 6; down <= 8; ++down) {
+      const Seconds least(60 << (down - 5));
+      EXPECT_FALSE(eventually([&] { return job().state() == pb::RUNNING; }, least - Seconds(5)));
+      ASSERT_TRUE(eventually([&] { return job().state() == pb::RUNNING; }, least));
+      kill_each_coordinator_as_it_refines(killed);
+      ASSERT_EQ(killed, down);
+    }
+    const Seconds until_retry(job().pause().retry_at_s() - this_runtime().cluster_time_s());
+    EXPECT_FALSE(eventually([&] { return job().state() == pb::RUNNING; }, until_retry + Seconds(60)))
+        << "a ninth would be the majority";
     cluster.world.node(job().recent_coordinators(0).worker()).restart();
     EXPECT_TRUE(gets_solved());
   });
 }
 
-// Snapshots keep the lost work within its budget only if no more than half of the tiles are lost.
-TEST_P(Life, AJobThatIsSetAsideLosesOnlyTheWorkOfTheWorkersThatCrashed) {
-  cluster.run([&] {
+class SetAside : public Life {
+ protected:
+  // Snapshots keep the lost work within its budget only if no more than half of the tiles are lost.
+  double share_of_tiles_lost(const std::function<void()>& meanwhile) {
     start();
     Index tiles = 0, killed = 0;
     const auto count_tiles = [&](Worker& worker) {
@@ -273,12 +285,52 @@ TEST_P(Life, AJobThatIsSetAsideLosesOnlyTheWorkOfTheWorkersThatCrashed) {
       return Status();
     };
     cluster.at("a1", count_tiles).value();
-    ASSERT_GT(tiles, 0);
+    EXPECT_GT(tiles, 0);
     kill_each_coordinator_as_it_refines(killed);
-    ASSERT_TRUE(gets_solved());
+    meanwhile();
+    EXPECT_TRUE(control::is_paused(job()));
+    EXPECT_TRUE(gets_solved());
     const pb::Recovery last = *job().recoveries().rbegin();
-    EXPECTED_TO_FAIL("bug 51: the survivors drop their tiles",
-                     EXPECT_LE(last.replayed_tiles() - last.restored_tiles(), tiles / 2) << last.cause());
+    return double(last.replayed_tiles() - last.restored_tiles()) / double(tiles);
+  }
+
+  Index workers_with_its_tiles() {
+    Index count = 0;
+    for (const world::Node& node : cluster.world.nodes()) {
+      if (node.name().starts_with("voter")) continue;
+      std::ignore = cluster.once_at(node.name(), [&](Worker& worker) {
+        worker.solver().inspect([&](const job::HeldFactors& factors, Epoch) {
+          count += factors.attempt.factors() == job().attempts(0).factors();
+        });
+        return Status();
+      });
+    }
+    return count;
+  }
+};
+
+TEST_P(SetAside, AJobLosesOnlyTheWorkOfTheWorkersThatCrashed) {
+  cluster.run([&] { EXPECT_LE(share_of_tiles_lost([] {}), 0.5); });
+}
+
+TEST_P(SetAside, AJobKeepsItsTilesWhileOthersRunBesideThem) {
+  cluster.run([&] { EXPECT_LE(share_of_tiles_lost([&] { solve_another(); }), 0.5); });
+}
+
+TEST_P(SetAside, AJobGivesItsMemoryToOneThatNeedsItAndStillKeepsItsWork) {
+  cluster.memory = scheduler::memory_needed(system.submission.shape.matrix_size(), 12) / 12;
+  cluster.run([&] {
+    share_of_tiles_lost([&] {
+      const Index holders = workers_with_its_tiles();
+      System other("other", 96, 2);
+      other.submission.options = system.submission.options;
+      cluster.upload(coordinator(), other).value();
+      cluster.commit(coordinator(), other).value();
+      EXPECT_TRUE(gets_solved("other", Seconds(40)));
+      EXPECT_LT(workers_with_its_tiles(), holders);
+    });
+    EXPECTED_TO_FAIL("bug 51: tiles that make way for another job are not saved first",
+                     EXPECT_GT(job().recoveries().rbegin()->restored_tiles(), 0));
   });
 }
 
@@ -291,8 +343,7 @@ TEST_P(Life, AHarmlessJobEndsAlthoughFiveOfItsCoordinatorsStayDown) {
     kill_each_coordinator_as_it_refines(killed);
     ASSERT_EQ(killed, 5) << "of sixteen, and no more will die";
     const Seconds until_retry(job().pause().retry_at_s() - this_runtime().cluster_time_s());
-    EXPECTED_TO_FAIL("bug 38: five crashed coordinators pause a harmless job for good",
-                     EXPECT_TRUE(gets_solved("job", until_retry + Seconds(120))) << job().reason());
+    EXPECT_TRUE(gets_solved("job", until_retry + Seconds(120))) << job().reason();
   });
 }
 
@@ -403,6 +454,27 @@ TEST(Blame, AWorkerThatKeepsTakingOverFromItselfCountsAsOutages) {
   });
 }
 
+TEST(Blame, ARetryIsMadeWhileAMinorityIsDownUnlessTheJobCouldTakeTheMajority) {
+  const auto is_retried = [](Index all, Index victims, Index others) {
+    pb::Job job;
+    std::vector<Member> workers;
+    for (Index i = 0; i < all; ++i) {
+      workers.push_back({.name = std::to_string(i), .live = i >= victims + others});
+      if (i < victims && i >= victims - 32) job.add_recent_coordinators()->set_worker(workers.back().name);
+    }
+    return control::may_risk_another_coordinator(job, workers);
+  };
+  EXPECT_TRUE(is_retried(12, 5, 0));
+  EXPECT_FALSE(is_retried(12, 6, 0));
+  EXPECT_FALSE(is_retried(12, 4, 2));
+  EXPECT_FALSE(is_retried(8, 4, 0));
+  EXPECT_TRUE(is_retried(13, 5, 1));
+  EXPECT_FALSE(is_retried(13, 6, 0));
+  EXPECT_TRUE(is_retried(256, 127, 0));
+  EXPECT_FALSE(is_retried(255, 127, 0));
+  EXPECT_TRUE(is_retried(12, 1, 5)) << "a large site is lost, with the coordinator";
+}
+
 class Restarts : public Life {
  protected:
   // At once, so that no connection is refused for long.
@@ -435,6 +507,7 @@ TEST_P(Restarts, ACoordinatorThatKeepsRestartingLosesItsRole) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, LostInput, testing::Range(1, 3));
 INSTANTIATE_TEST_SUITE_P(Seeds, Life, testing::Range(1, 3));
+INSTANTIATE_TEST_SUITE_P(Seeds, SetAside, testing::Range(1, 3));
 INSTANTIATE_TEST_SUITE_P(Seeds, Stall, testing::Range(1, 3));
 INSTANTIATE_TEST_SUITE_P(Seeds, Restarts, testing::Range(1, 3));
 
