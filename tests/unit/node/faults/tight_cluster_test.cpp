@@ -230,8 +230,10 @@ TEST_F(TightCluster, JobsAreDeletedAndListedWhileAnotherProgramTakesEveryFreeByt
     ASSERT_TRUE(eventually([&] { return cluster.formed(); }));
     const auto records = [](Worker& worker) { return worker.store().inventory(bucket_name("record", "0")); };
     EXPECT_EQ(cluster.at("a1", records)->back().id.index, 2);
-    const auto list = [](Worker& worker) { return worker.jobs().list([](const pb::Job&) { return true; }); };
-    EXPECT_TRUE(cluster.at("a1", list)->empty());
+    const auto list = [](Worker& worker) {
+      return worker.jobs().list([](const pb::Job&) { return true; }, "", 100);
+    };
+    EXPECT_TRUE(cluster.at("a1", list)->jobs.empty());
   });
 }
 
