@@ -233,7 +233,7 @@ TEST_F(TightCluster, JobsAreDeletedAndListedWhileAnotherProgramTakesEveryFreeByt
     const auto list = [](Worker& worker) {
       return worker.jobs().list([](const pb::Job&) { return true; }, "", 100);
     };
-    EXPECT_TRUE(cluster.at("a1", list)->jobs.empty());
+    EXPECT_TRUE(cluster.at("a1", list)->views.empty());
   });
 }
 
