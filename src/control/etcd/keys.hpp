@@ -41,6 +41,9 @@ inline constexpr char kEpochKey[] = "epoch";              // the highest so far,
 inline constexpr char kCorrectionsKey[] = "corrections";  // Corrections
 inline constexpr char kCalibrationKey[] = "rehearsal";    // diagnostics.proto's Calibration
 
+// RememberedWorkers, with only the names of those that the latest recovery heard or gave up.
+inline constexpr char kRecoveredWithKey[] = "recovered-with";
+
 // Each of a worker's looks reads these.
 inline constexpr Folder kCluster{"cluster/"};
 inline constexpr char kAccountsVersionKey[] = "cluster/accounts";  // their version, in decimal

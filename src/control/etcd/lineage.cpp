@@ -56,13 +56,16 @@ Error recovery_pending() {
                "`farsolve recover`.");
 }
 
-bool declare_reconciled(KeyValue& etcd, const Entry& entry, const Entry& bookmark, Term term) {
+bool declare_reconciled(KeyValue& etcd, const Entry& entry, const Entry& bookmark, Term term,
+                        const std::set<std::string>& workers) {
   auto lineage = decode<pb::Lineage>(entry);
   lineage.mutable_reconciled()->MergeFrom(lineage.unreconciled());
   lineage.clear_unreconciled();
+  pb::RememberedWorkers known;
+  known.mutable_names()->Assign(workers.begin(), workers.end());
   const Transaction transaction{
       .conditions = {{kLineageKey, entry.modified}, {bookmark.key, bookmark.modified}},
-      .puts = {{kLineageKey, encode(lineage)}, endorsement_of(term)},
+      .puts = {{kLineageKey, encode(lineage)}, {kRecoveredWithKey, encode(known)}, endorsement_of(term)},
       .reads = {{KeyRange::only(kEndorsementKey)}}};
   const Outcome seen = etcd.commit(transaction).value();
   return endorsement_in(seen.single(0), seen.term) != 0;
@@ -95,10 +98,28 @@ std::string Lineage::remembered() {
   return id_.empty() ? *on_disk_ : id_;
 }
 
-Entry Lineage::settle(Entry entry, std::optional<Term> founding) {
+// A recovery by an earlier release has left no names.
+bool Lineage::was_overlooked(const Entry& entry, const std::string& worker) {
+  const std::string remembered = this->remembered();
+  if (const auto lineage = decode<pb::Lineage>(entry);
+      std::ranges::count(lineage.reconciled(), remembered) == 0)
+    return false;
+  const auto known = decode<pb::RememberedWorkers>(
+      etcd_.commit({.reads = {{KeyRange::only(kRecoveredWithKey)}}}).value().single(0));
+  return !known.names().empty() && std::ranges::count(known.names(), worker) == 0;
+}
+
+Entry Lineage::settle(Entry entry, std::optional<Term> founding, bool overlooked) {
   const std::string remembered = this->remembered();
   if (entry.modified == 0 && remembered.empty() && !founding) return entry;
   auto lineage = decode<pb::Lineage>(entry);
+  if (overlooked) {
+    probe("control.overlooked_by_recovery");
+    auto& reconciled = *lineage.mutable_reconciled();
+    reconciled.erase(std::remove(reconciled.begin(), reconciled.end(), remembered), reconciled.end());
+  }
+  // If another's write comes first, a recovery may have ended since the caller asked was_overlooked().
+  const bool reports = !mentions(lineage, remembered);
   while (lineage.id().empty() || (!remembered.empty() && !mentions(lineage, remembered))) {
     if (lineage.id().empty()) lineage.set_id(random_id());
     if (!remembered.empty()) {
@@ -110,7 +131,7 @@ Entry Lineage::settle(Entry entry, std::optional<Term> founding) {
     lineage = decode<pb::Lineage>(entry);
   }
 
-  id_ = remembered.empty() || !awaits_recovery(entry) ? lineage.id() : remembered;
+  id_ = remembered.empty() || (!reports && !awaits_recovery(entry)) ? lineage.id() : remembered;
   // A full disk must not keep the worker out.
   if (id_ != *on_disk_ && save_sealed(disk_, kFile, id_)) on_disk_ = id_;
   return entry;

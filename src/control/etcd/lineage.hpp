@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
 
 #include "control/etcd/key_value.hpp"
@@ -19,8 +20,9 @@ bool has_predecessor(const Entry& lineage);
 Error recovery_pending();
 
 // Declares every record restored and endorses `term`, if both entries are unchanged: new ids are accepted and
-// collection resumes. Returns whether that is so now. Throws Failure.
-bool declare_reconciled(KeyValue& etcd, const Entry& lineage, const Entry& bookmark, Term term);
+// collection resumes. `workers` were heard or given up. Returns whether that is so now. Throws Failure.
+bool declare_reconciled(KeyValue& etcd, const Entry& lineage, const Entry& bookmark, Term term,
+                        const std::set<std::string>& workers);
 // Makes etcd await recovery under a new name, since it lacks some of the history of the one named `id`, which
 // may be its own. Does nothing if the entry has changed. Throws Failure.
 void declare_incomplete(KeyValue& etcd, const Entry& lineage, const std::string& id);
@@ -37,8 +39,11 @@ class Lineage {
 
   // Given the entry at kLineageKey: founds the lineage, adopts it, or reports that this disk belongs to
   // another. Returns the entry as it is then. Throws Failure. A new disk cannot tell a new etcd from a
-  // rebuilt one, so it founds the lineage only in a `founding` term.
-  Entry settle(Entry lineage, std::optional<Term> founding);
+  // rebuilt one, so it founds the lineage only in a `founding` term. An `overlooked` one has the recovery
+  // repeated.
+  Entry settle(Entry lineage, std::optional<Term> founding, bool overlooked);
+  // Whether this disk's etcd counts as restored, by a recovery that never knew of `worker`. Throws Failure.
+  bool was_overlooked(const Entry& lineage, const std::string& worker);
   const std::string& id() const { return id_; }
   // The etcd that this disk belongs to. Empty if the disk is new.
   std::string remembered();

@@ -462,11 +462,29 @@ HistoryGuard::Attempt HistoryGuard::begin_recovery() {
   return {seen.single(0), seen.term, endorsement_in(seen.single(1), seen.term) != 0};
 }
 
-void HistoryGuard::finish_recovery(const Attempt& attempt) {
+void HistoryGuard::finish_recovery(const Attempt& attempt, const std::set<std::string>& workers) {
   if (attempt.was_endorsed) return;
   const Outcome seen = etcd_.commit(new_bookmark({})).value();
-  if (seen.term != attempt.term || !declare_reconciled(etcd_, attempt.lineage, seen.single(0), seen.term))
+  if (seen.term != attempt.term ||
+      !declare_reconciled(etcd_, attempt.lineage, seen.single(0), seen.term, workers))
     throw Failure(overtaken());
+}
+
+// Fewer than were planned will do if a majority of the plan have their disks: one of those would know of
+// more.
+Status HistoryGuard::check_none_forgotten(const std::vector<Member>& workers) {
+  const Index founders = lineage_.founding_workers();
+  if (std::ssize(workers) >= std::max(founders, 2 * (founders - 1))) return {};
+  Index intact = 0;
+  std::ignore = for_each_index(std::ssize(workers), std::ssize(workers), [&](Index i) {
+    if (!workers[i].live) return;
+    const auto shown = rpc_.call<pb::Bookmark>(workers[i].address, pb::ShowBookmark(), kTimeoutWithWorker);
+    if (shown && !shown->message.lineage().empty()) ++intact;
+  });
+  if (intact >= founders) return {};
+  return error(Code::unavailable,
+               "only {} workers are known, {} of them with their disks, and founding_workers is {}",
+               workers.size(), intact, founders);
 }
 
 void HistoryGuard::open() {

@@ -3,6 +3,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -51,9 +52,11 @@ class HistoryGuard {
   Status count_latecomers();
 
   // These two throw Failure. The second declares etcd whole and endorses it, unless it has had an election or
-  // a complaint since the first.
+  // a complaint since the first. A worker of the earlier etcd that is not among `workers` undoes that.
   Attempt begin_recovery();
-  void finish_recovery(const Attempt& attempt);
+  void finish_recovery(const Attempt& attempt, const std::set<std::string>& workers = {});
+  // Fails if `workers` may be only those that an old disk remembers, from before the cluster grew.
+  Status check_none_forgotten(const std::vector<Member>& workers);
 
   // Reads the disk, once. Must come before the lineage is saved, after which a new disk looks like an old
   // one.

@@ -7,8 +7,10 @@
 
 namespace farsolve::control {
 
-LineageTracker::LineageTracker(KeyValue& etcd, Disk& disk, WorkerRegistry& registry, const Settings& settings)
+LineageTracker::LineageTracker(KeyValue& etcd, Disk& disk, WorkerRegistry& registry, std::string self,
+                               const Settings& settings)
     : registry_(registry),
+      self_(std::move(self)),
       lineage_(etcd, disk),
       memory_(disk),
       failure_timeout_(settings.failure_timeout_s),
@@ -36,11 +38,12 @@ Index LineageTracker::workers_missing() const {
 void LineageTracker::follow(const Entry& seen, bool may_found) {
   const std::string remembered = lineage_.remembered();
   if (remembered.empty()) newcomer_until_ = now() + failure_timeout_;
+  const bool overlooked = lineage_.was_overlooked(seen, self_);
   // First, so that whoever sees that etcd awaits recovery also sees whom to wait for.
-  const bool restores = !remembered.empty() && !accounts_for(seen, remembered) &&
-                        (etcd_id_.empty() || etcd_id_ != decode<pb::Lineage>(seen).id());
+  const bool restores = overlooked || (!remembered.empty() && !accounts_for(seen, remembered) &&
+                                       (etcd_id_.empty() || etcd_id_ != decode<pb::Lineage>(seen).id()));
   if (restores) registry_.restore(memory_.recall());
-  const Entry settled = lineage_.settle(seen, may_found ? std::optional(term_) : std::nullopt);
+  const Entry settled = lineage_.settle(seen, may_found ? std::optional(term_) : std::nullopt, overlooked);
   recovering_ = awaits_recovery(settled);
   const std::string etcd_id = decode<pb::Lineage>(settled).id();
   if (std::exchange(etcd_id_, etcd_id) != etcd_id || etcd_id.empty()) registry_.forget();

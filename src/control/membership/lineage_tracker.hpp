@@ -14,7 +14,8 @@ namespace farsolve::control {
 // of the workers that its predecessor listed. Calls that reach etcd wait in a fiber and throw Failure.
 class LineageTracker {
  public:
-  LineageTracker(KeyValue& etcd, Disk& disk, WorkerRegistry& registry, const Settings& settings);
+  LineageTracker(KeyValue& etcd, Disk& disk, WorkerRegistry& registry, std::string self,
+                 const Settings& settings);
 
   // The entry at kLineageKey.
   void observe(const Entry& lineage, Term term);
@@ -39,6 +40,7 @@ class LineageTracker {
   Index workers_missing() const;
 
   WorkerRegistry& registry_;
+  const std::string self_;
   Lineage lineage_;
   RegistryFile memory_;
   const Seconds failure_timeout_;

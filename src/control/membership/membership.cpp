@@ -61,7 +61,7 @@ class Membership::State {
         sites(config.sites()),
         timing(Seconds(config.settings.failure_timeout_s)),
         registry(etcd),
-        lineage_tracker(etcd, disk, registry, config.settings),
+        lineage_tracker(etcd, disk, registry, self.name, config.settings),
         history(runtime, rpc, etcd, disk, registry, lineage_tracker, changed,
                 {.in_touch = [this] { return joined && failures_ == 0; },
                  .may_poll = [this] { return role_.mine() || is_delegate(); }}),

@@ -283,6 +283,8 @@ std::vector<std::string> Records::summon_witnesses(const Waiver& waiver) {
                         "the others, or use --force if there are none",
                         sites.size(), members_.sites().size()));
   }
+  if (const Status all = members_.history().check_none_forgotten(member_snapshot.workers); !all)
+    throw Failure(must_wait(all.error().message));
   return witnesses;
 }
 
@@ -312,7 +314,9 @@ Result<std::vector<std::string>> Records::recover(const Waiver& waiver, std::vec
     doubted_table_.restore_all(std::move(jobs)).value();
     // Whatever is not restored now will be collected.
     if (summon_witnesses(waiver) != witnesses) throw Failure(must_wait("workers are still joining"));
-    members_.history().finish_recovery(attempt);
+    std::set<std::string> known = waiver.workers;
+    known.insert(witnesses.begin(), witnesses.end());
+    members_.history().finish_recovery(attempt, known);
     probe("node.recovered_from_records");
     return ids;
   });

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "control/accounts/account_edits.hpp"
 #include "node/jobs/admission.hpp"
 #include "scheduler/memory_model.hpp"
 #include "tests/unit/node/cluster.hpp"
@@ -206,6 +207,80 @@ TEST_P(LostVoters, RecoveryKeepsTheFirstOfTwoResultsAndReportsTheOther) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, LostVoters, testing::Range(1, 6));
+
+// Three workers grow to eight while a1 is down. Then the voters are lost, and some of the disks.
+class LostVotersAfterGrowth : public LostVoters {
+ protected:
+  void grow_and_lose(const Names& wiped) {
+    each(founders, &world::Node::wipe), each(newcomers, &world::Node::wipe);
+    cluster.etcd.rebuild();
+    cluster.settings.founding_workers = 2;
+    each(founders, &world::Node::restart);
+    sleep_for(kUntilAllIsQuiet);
+    each({"a1"}, &world::Node::crash);
+    cluster.settings.founding_workers = 5;
+    each(newcomers, &world::Node::restart);
+    sleep_for(kUntilAllIsQuiet);
+
+    pb::Token ann;
+    ann.set_sha256(sha256(token));
+    const auto add_ann = [&](pb::Accounts& accounts) {
+      control::enrol(accounts, "ann");
+      control::add_token(accounts, "ann", ann);
+    };
+    cluster.at("b1", [&](Worker& worker) { return worker.accounts().change(add_ann); }).value();
+    cluster.upload("b1", system).value();
+    cluster.world.conditions().work_time = Seconds(0.01);
+    cluster.commit("b1", system).value();
+    each(founders, &world::Node::crash), each(newcomers, &world::Node::crash);
+    each(wiped, &world::Node::wipe);
+    cluster.etcd.rebuild();
+    each(founders, &world::Node::restart), each(wiped, &world::Node::restart);
+    sleep_for(kUntilAllIsQuiet);
+  }
+
+  void expect_all_back_with_the_newcomers() {
+    each({"d1"}, &world::Node::restart);
+    sleep_for(kUntilAllIsQuiet);
+    expect_to_wait_for("d2");
+    each(newcomers, &world::Node::restart);
+    sleep_for(10 * kUntilAllIsQuiet);  // for the collectors
+    EXPECT_THAT(recover().value(), ElementsAre("job"));
+    EXPECT_TRUE(cluster.result("a1", "job"));
+    sleep_for(kUntilAllIsQuiet);
+    for (const char* name : {"a1", "b1", "d2"})
+      EXPECT_TRUE(cluster.at(name, [&](Worker& worker) { return worker.accounts().authenticate(token); }));
+  }
+
+  const Names founders{"a1", "b1", "c1"}, newcomers{"a2", "b2", "c2", "d1", "d2"};
+  const std::string token = "fs_" + to_hex(sha256("ann"));
+};
+
+TEST_P(LostVotersAfterGrowth, RecoveryRefusesTheFewThatAnOldDiskRemembers) {
+  cluster.run([&] {
+    grow_and_lose({"b1", "c1"});
+    expect_to_wait_for("only 3 workers are known");
+    expect_all_back_with_the_newcomers();
+  });
+}
+
+TEST_P(LostVotersAfterGrowth, EmptyDisksDoNotMakeUpForThoseThatNobodyRemembers) {
+  cluster.run([&] {
+    grow_and_lose({"b1", "c1", "a2", "b2"});
+    expect_to_wait_for("only 5 workers are known");
+  });
+}
+
+TEST_P(LostVotersAfterGrowth, AWorkerThatAForcedRecoveryNeverKnewOfHasItRepeated) {
+  cluster.run([&] {
+    grow_and_lose({"b1", "c1"});
+    EXPECT_THAT(recover({.other_sites = true}).value(), testing::IsEmpty());
+    sleep_for(kUntilAllIsQuiet);
+    expect_all_back_with_the_newcomers();
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, LostVotersAfterGrowth, testing::Range(1, 4));
 
 class RewoundVoters : public LostVoters {
  protected:

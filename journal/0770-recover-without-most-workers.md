@@ -1,0 +1,22 @@
+# `recover` succeeded without most of the workers
+
+A tester of the operator's tools found this.
+
+**How it showed.** Four workers grew to nine while one was down. The voters and the other three first workers then lost their disks, and those four hosts came up first.
+Plain `recover` succeeded. When the five intact workers came, they collected an acknowledged job's input. Another id got a second x, and a user was gone.
+
+**Cause.** "Every worker" was whoever the workers that were up remembered. Afterwards the old lineage counted as restored for everybody, even for a worker that nobody had asked.
+
+**Fix.**
+
+- Unless it is forced, `recover` waits until it knows of as many workers as were planned, or a majority of that plan have answered with their disks. Empty disks do not make up for the others.
+- It leaves in etcd the names that it heard or gave up. A worker of the old lineage that is not among them lists the workers that it remembers, and makes etcd await recovery again, before it joins or collects.
+- The first recovery has given its accounts a higher version than the true ones. So while etcd awaits recovery, copies are merged: a token that was not revoked comes back, with its user.
+
+**Tests.** `LostVotersAfterGrowth.*`. Each fails without the fix.
+
+**Cost.** A cluster that has shrunk far below its `founding_workers` needs `--force`. A worker that was removed before the disaster, and is started with its old disk after it, stops the cluster
+until `recover` is repeated. Each worker reads one more key after a recovery.
+
+**Limits.** After `--force`, or with `founding_workers` too low, an id can still be taken again before the first overlooked worker is back. The second `recover` then keeps the first job and names the id.
+In that case a user whom both copies have also keeps the rights and quota of the first recovery.
