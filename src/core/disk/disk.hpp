@@ -21,7 +21,7 @@ class Disk {
  public:
   struct Entry {
     std::string name;
-    Bytes size;
+    Bytes size;  // negative if the file cannot be examined now
   };
   struct Space {
     Bytes total;

@@ -164,7 +164,7 @@ Result<std::vector<Disk::Entry>> FolderDisk::list(const std::string& folder) {
     for (const fs::directory_entry& child : children) {
       const Bytes size = child.is_directory(problem) ? 0 : Bytes(child.file_size(problem));
       if (problem == std::errc::no_such_file_or_directory) continue;  // removed meanwhile
-      entries.push_back({child.path().filename(), problem ? 0 : size});
+      entries.push_back({child.path().filename(), problem ? -1 : size});
     }
     std::ranges::sort(entries, {}, &Entry::name);
     return entries;

@@ -58,6 +58,7 @@ StagedPieces::StagedPieces(Runtime& runtime, Disk& disk) : disk_(disk), scope_(r
 
 // A file that was being written when the worker died is removed whole: nobody was told that it is here.
 void StagedPieces::load(const Disk::Entry& entry) {
+  if (entry.size < 0) return;  // the next start may be able to examine it
   const File file = own_file(kFolder + "/" + entry.name);
   std::string_view name = entry.name;
   take_last_field(name);

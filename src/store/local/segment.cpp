@@ -55,7 +55,7 @@ bool is_sound_index(const pb::StoreSegmentIndex& index) {
 
 // Returns how far the index covers the segment.
 Bytes read_index(Disk& disk, const SegmentName& segment, Bytes index_size, std::vector<Record>& records) {
-  if (index_size == 0) return 0;
+  if (index_size <= 0) return 0;
   const auto bytes = disk.read(segment.index_path(), 0, index_size);
   pb::StoreSegmentIndex index;
   if (!bytes || !unframe(bytes->view(), segment.nonce, index) || !is_sound_index(index)) {
@@ -131,6 +131,7 @@ Status write_index(Disk& disk, const SegmentName& segment, Bytes covered,
 
 Result<SegmentContents> read_segment(Disk& disk, const SegmentName& segment, Bytes size, Bytes index_size) {
   return capture([&] {
+    if (size < 0) throw Failure(error(Code::failed, "its size cannot be found out"));
     SegmentContents contents;
     const Bytes covered = read_index(disk, segment, index_size, contents.records);
     std::erase_if(contents.records,

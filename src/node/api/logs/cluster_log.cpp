@@ -107,6 +107,15 @@ class Selection {
   std::set<std::pair<double, std::string>> entries_;
 };
 
+// Of a file that could not be examined at the start. Throws Failure while that lasts.
+Bytes size_of(Disk& disk, const std::string& file) {
+  const std::vector<Disk::Entry> files = disk.list(kFolder).value();
+  const auto found = std::ranges::find(files, file, &Disk::Entry::name);
+  if (found == files.end()) return 0;
+  if (found->size < 0) throw Failure(error(Code::failed, "could not examine {}", path_of(file)));
+  return found->size;
+}
+
 }  // namespace
 
 ClusterLog::ClusterLog(Runtime& runtime, Rpc& rpc, Disk& disk, const Directory& directory)
@@ -157,6 +166,7 @@ void ClusterLog::flush() {
 
 void ClusterLog::append(const std::string& ring, const std::string& lines) {
   const auto turn = files_.acquire();
+  if (sizes_[ring] < 0) sizes_[ring] = size_of(disk_, ring);
   if (sizes_[ring] >= kFileSize) {
     const Status moved = disk_.rename(path_of(ring), path_of(ring + kOlder));
     if (!moved && moved.error().code != Code::not_found) moved.value();
@@ -186,8 +196,9 @@ std::string ClusterLog::read_own(const pb::ReadAudit& query) {
   flush();
   const auto turn = files_.acquire();
   Selection selection(query);
-  for (const auto& [file, size] : sizes_) {
+  for (auto& [file, size] : sizes_) {
     if (size == 0 || !is_wanted(file, query)) continue;
+    if (size < 0) size = size_of(disk_, file);
     const auto lines = disk_.read(path_of(file), 0, size);
     if (!lines && lines.error().code == Code::not_found) continue;  // an operator has taken it away
     offload(Lane::io, [&] { selection.add(lines->view()); });

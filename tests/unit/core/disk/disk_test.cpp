@@ -158,6 +158,14 @@ TEST_F(RealDisk, CountsWhatAnEarlierProcessLeft) {
   run([](Disk& disk) { EXPECT_EQ(disk.space().free, kCapacity - 5); });
 }
 
+TEST_F(RealDisk, DoesNotListAFileAsEmptyBecauseItCannotBeExamined) {
+  run([&](Disk& disk) {
+    put(disk, "folder/file", "12345").value();
+    std::filesystem::create_symlink("loop", scratch.path() / "data/folder/loop");
+    EXPECT_THAT(disk.list("folder").value(), ElementsAre(FieldsAre("file", 5), FieldsAre("loop", -1)));
+  });
+}
+
 TEST_F(RealDisk, StaysInsideItsFolder) {
   run([](Disk& disk) {
     for (const char* path : {"../x", "a/../../x", "/x"})

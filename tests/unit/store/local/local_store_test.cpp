@@ -52,7 +52,7 @@ TEST(LocalStore, KeepsItsPiecesWhileNoReadOfTheDiskWorks) {
   });
 }
 
-// Fails only the reads of the files with pieces.
+// Fails only for the files with pieces.
 struct BadSegments final : Disk {
   explicit BadSegments(Disk& inner) : disk(inner) {}
 
@@ -69,12 +69,19 @@ struct BadSegments final : Disk {
   Status sync(const std::string& path) override { return disk.sync(path); }
   Status rename(const std::string& from, const std::string& to) override { return disk.rename(from, to); }
   Status remove(const std::string& path) override { return disk.remove(path); }
-  Result<std::vector<Entry>> list(const std::string& folder) override { return disk.list(folder); }
+  Result<std::vector<Entry>> list(const std::string& folder) override {
+    std::vector<Entry> files = disk.list(folder).value();
+    for (Entry& file : files) {
+      if (!unexamined.empty() && file.name.ends_with(unexamined)) file.size = -1;
+    }
+    return files;
+  }
   Space space() override { return disk.space(); }
   Result<Buffer> spill_area(Bytes size) override { return disk.spill_area(size); }
 
   Disk& disk;
   std::optional<Code> failure;
+  std::string unexamined;  // the ending of the files whose size is unknown
 };
 
 std::uint64_t call_roll(world::Node& node) {
@@ -86,6 +93,28 @@ Index listed(const LocalStore& local_store) {
   for (const std::string& bucket : local_store.buckets())
     local_store.for_each(bucket, [&](const LocalStore::Key&, const Label&) { ++count; });
   return count;
+}
+
+TEST(LocalStore, KeepsASegmentThatCannotBeExaminedAtTheStart) {
+  for (const char* ending : {".segment", ".index"}) {
+    Machine machine;
+    const LoadedPiece written = piece(0, 100);
+    const auto start_badly = [&] {
+      BadSegments disk(machine.node.disk());
+      disk.unexamined = ending;
+      LocalStore local_store(machine.node.runtime(), disk);
+      local_store.open().value();
+      sleep_for(Seconds(10));
+    };
+    machine.world.run([&] {
+      machine
+          .with_local_store([&](LocalStore& store) { store.write(written).value(), sleep_for(Seconds(10)); })
+          .value();
+      machine.node.run(start_badly);
+      machine.with_local_store([&](LocalStore& store) { EXPECT_TRUE(store.read(written.piece.block, {})); })
+          .value();
+    });
+  }
 }
 
 TEST(LocalStore, NeitherListsNorDeletesThePiecesOfFilesThatCannotBeRead) {
