@@ -3,6 +3,7 @@
 #include "core/api/parts.hpp"
 #include "node/jobs/job_cache.hpp"
 #include "node/jobs/records.hpp"
+#include "node/jobs/tombstones.hpp"
 
 namespace farsolve::node {
 namespace {
@@ -24,17 +25,20 @@ pb::StoreRequired blocks_of(const pb::Blob& blob) {
 }
 
 std::vector<pb::StoreRequired> required_by(const pb::Job& job) {
+  if (const auto tombstone = tombstone_on_file(job))
+    return {blocks_of(tombstone->bucket, tombstone->index, 0)};
   if (job.input_digest().empty() || job.state() == pb::DELETED) return {};
   std::vector<pb::StoreRequired> required;
   if (const auto record = record_on_file(job))
     required.push_back(blocks_of(record->bucket, record->index, 1));
-  if (job.state() == pb::SOLVED) required.push_back(blocks_of(job.result()));
+  if (job.state() == pb::SOLVED && !job.result().digests().empty())
+    required.push_back(blocks_of(job.result()));
   if (control::has_ended(job.state()) || job.has_provisional()) return required;
   const pb::StoredMatrix& matrix = job.matrix();
   required.push_back(blocks_of(matrix.bucket(), 0, MatrixParts{job.n(), matrix.dtype()}.count()));
   *required.back().mutable_manifest() = matrix.manifest();
   required.push_back(blocks_of(matrix.manifest()));
-  required.push_back(blocks_of(job.rhs()));
+  if (!job.rhs().digests().empty()) required.push_back(blocks_of(job.rhs()));
   return required;
 }
 

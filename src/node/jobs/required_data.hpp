@@ -11,8 +11,8 @@
 
 namespace farsolve::node {
 
-// What the job table says must be in the store: the input of every acknowledged job that has not ended, and
-// the result and the record of every job that has not been deleted.
+// What the job table says must be in the store: the input of every acknowledged job that has not ended, the
+// result of every job that has not been deleted, and the record of every job.
 class RequiredData {
  public:
   // A voter looks at every record to find those that changed. Whoever asks again and again makes do with a

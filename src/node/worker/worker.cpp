@@ -7,6 +7,7 @@
 #include "core/runtime/log.hpp"
 #include "farsolve/node.pb.h"
 #include "job/coordinator/record/paused_jobs.hpp"
+#include "node/jobs/tombstones.hpp"
 #include "scheduler/schedule.hpp"
 
 namespace farsolve::node {
@@ -89,6 +90,7 @@ Worker::Worker(Seams seams, NodeConfig config, Bytes memory, scheduler::Speed sp
       solver_->expect(shape_of(news.job()).matrix_size());
   });
   scope_.spawn([this] { keep_records_while_coordinator(); });
+  scope_.spawn([this] { keep_tombstones(members_, table_, store_, records_); });
   scope_.spawn([this] { review_pauses_while_coordinator(); });
   scope_.spawn([this] { count_newcomers_while_coordinator(); });
 }

@@ -237,6 +237,7 @@ std::vector<Inventory> take_inventories(Peers& peers, std::span<const std::strin
     for (int i = 0; i < request.buckets_size(); ++i) {
       Reports open;
       for (auto& [worker, reply] : replies) open[worker] = std::move(*reply.mutable_reports(i));
+      for (const auto& [worker, report] : open) results[i].marks[worker] = report.mark();
       Tally tally(buckets[i]);
       tally.learn(open);
       tally.count_confirmed(open, *cluster_map);

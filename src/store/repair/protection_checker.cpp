@@ -14,6 +14,9 @@ constexpr Seconds kLookAgainAfter{30};
 // A cut can come and go without any worker being listed as down.
 constexpr Seconds kSilenceIsBelieved{2};
 constexpr std::size_t kMostUnderway = 128;
+constexpr Index kBucketsPerRound = 64, kRoundsAtOnce = 4;
+
+bool is_replaceable(const pb::StoreRequired& required) { return required.count() == 0; }
 
 bool is_wanting(const pb::StoreProtection& protection) {
   return protection.unreadable() + protection.under_protected() > 0;
@@ -47,16 +50,23 @@ pb::StoreProtection ProtectionChecker::assess(const pb::StoreAskProtection& ask)
   if (ask.membership() != peers_.cluster_map()->membership_hash()) return {};
   for (const auto& [worker, mark] : ask.marks()) note_mark(worker, mark);
   bool awaits_inventory = false;
+  std::vector<std::string> replaceable;
   for (const pb::StoreRequired& required : ask.required()) {
     Bucket& bucket = buckets_[required.bucket()];
     const std::string latest = required.SerializeAsString();
     if (std::exchange(bucket.required, latest) != latest) bucket.required_since = now();
     const pb::StoreProtection known = verdict(required, ask);
     awaits_inventory |= !known.complete();
-    if (!known.complete() || (known.unreadable() > 0 && now() - bucket.finding->began > kLookAgainAfter))
+    if (is_replaceable(required)) {
+      if (!known.complete()) replaceable.push_back(required.bucket());
+    } else if (!known.complete() ||
+               (known.unreadable() > 0 && now() - bucket.finding->began > kLookAgainAfter)) {
       take_inventory_soon(required);
+    }
   }
-  if (awaits_inventory) inventory_taken_.wait_for(kTimeout, [&] { return underway_.empty(); });
+  take_inventories_soon(std::move(replaceable));
+  if (awaits_inventory)
+    inventory_taken_.wait_for(kTimeout, [&] { return underway_.empty() && !many_underway_; });
 
   // A report that was slow to arrive may have brought back an older mark.
   for (const auto& [worker, mark] : ask.marks()) note_mark(worker, mark);
@@ -96,17 +106,20 @@ pb::StoreProtection ProtectionChecker::compare(const pb::StoreRequired& required
     if (place < required.digests_size()) return digest == checksum(required.digests(int(place)));
     return !bucket.manifest || place >= std::ssize(*bucket.manifest) || digest == (*bucket.manifest)[place];
   };
+  const Index count = is_replaceable(required) ? 1 : required.count();
   std::vector<const Block*> best;  // of each index
   for (const Block& block : bucket.finding->readable) {
     const Index place = block.index - required.first();
-    if (place < 0 || place >= required.count() || !is_meant(place, block.digest)) continue;
+    if (place < 0 || place >= count || !is_meant(place, block.digest)) continue;
     if (best.empty() || best.back()->index != block.index) best.push_back(&block);
     if (block.tolerance > best.back()->tolerance) best.back() = &block;
   }
   pb::StoreProtection result;
   result.set_wanted_tolerance(bucket.finding->wanted_tolerance);
   for (const Block* block : best) count_block(result, block->tolerance, block->is_protected);
-  result.set_unreadable(std::max<Index>(0, required.count() - result.blocks()));
+  // No worker's absence can make it more lost than it is.
+  if (is_replaceable(required) && best.empty()) result.set_blocks(1), result.set_under_protected(1);
+  result.set_unreadable(std::max<Index>(0, count - result.blocks()));
   if (result.unreadable() > 0) result.set_tolerance(0);
   return result;
 }
@@ -139,6 +152,24 @@ void ProtectionChecker::take_inventory_now(const pb::StoreRequired& required) {
   if (retention_(name, Retention::keep_copies).value() != Retention::keep) return forget(name);
   if (!manifest.empty() || !buckets_[name].manifest) buckets_[name].manifest = std::move(manifest);
   note(name, found, began);
+}
+
+void ProtectionChecker::take_inventories_soon(std::vector<std::string> buckets) {
+  if (buckets.empty() || std::exchange(many_underway_, true)) return;
+  scope_.spawn([this, buckets = std::move(buckets)] {
+    // The next question tries again.
+    std::ignore =
+        for_each_index(ceil_div(std::ssize(buckets), kBucketsPerRound), kRoundsAtOnce, [&](Index round) {
+          const auto rest = std::span(buckets).subspan(round * kBucketsPerRound);
+          const auto some = rest.first(std::min(kBucketsPerRound, std::ssize(rest)));
+          const Instant began = now();
+          const std::vector<Inventory> found =
+              take_inventories(peers_, some, Peers::Wait::for_failure_timeout);
+          for (std::size_t i = 0; i < some.size(); ++i) note(some[i], found[i], began);
+        });
+    many_underway_ = false;
+    inventory_taken_.notify();
+  });
 }
 
 void ProtectionChecker::note(const std::string& bucket, const Inventory& found, Instant began) {

@@ -53,6 +53,8 @@ class ProtectionChecker {
   void note_mark(const std::string& worker, std::uint64_t mark);
   void take_inventory_soon(const pb::StoreRequired& required);
   void take_inventory_now(const pb::StoreRequired& required);
+  // Of the buckets of replaceable blocks, which pile up for ever, many in each call.
+  void take_inventories_soon(std::vector<std::string> buckets);
 
   Peers& peers_;
   const AskRetention retention_;
@@ -61,6 +63,7 @@ class ProtectionChecker {
   std::map<std::string, std::uint64_t> marks_;  // as last heard, by worker
   Index marks_version_ = 0;                     // rises when one changes, which outdates all findings
   std::set<std::string> underway_;
+  bool many_underway_ = false;
   Semaphore turns_{8};
   Signal inventory_taken_;
   Scope scope_;

@@ -1,6 +1,7 @@
 // The protection that is shown is that of what the job table says must exist, and of nothing else.
 #include <gmock/gmock.h>
 
+#include "node/api/documents/stopping.hpp"
 #include "tests/unit/node/cluster.hpp"
 
 namespace farsolve::node {
@@ -104,9 +105,64 @@ TEST_P(ShownProtection, CountsBlocksOfWhichNoPieceIsLeftUntilTheirJobIsDeleted) 
     EXPECT_EQ(protection.unreadable, 2);
     EXPECT_EQ(protection.tolerance, 0);
     cluster.at("a1", [](Worker& w) { return w.jobs().erase("job"); }).value();
-    expect_no_alarm(0);
+    expect_no_alarm(1);  // the tombstone
   });
 }
+
+// With an odd seed the id is spent by a deletion, and with an even one by cancelling its upload.
+class SpentIds : public ShownProtection {
+ protected:
+  void spend() {
+    if (GetParam() % 2 == 0) {
+      cluster.upload("a1", system).value();
+      cluster.at("a1", [](Worker& w) { return w.jobs().cancel("job"); }).value();
+    } else {
+      solve();
+      cluster.at("a1", [](Worker& w) { return w.jobs().erase("job"); }).value();
+    }
+    sleep_for(Seconds(10));
+  }
+
+  void wait_until_they_may_stop(const Names& names) {
+    const auto ask = [&](Worker& w) {
+      return capture([&] { return objection_to_stopping({names.begin(), names.end()}, w); });
+    };
+    ASSERT_TRUE(world::eventually([&] { return cluster.at("a1", ask).value().empty(); }, Seconds(120)));
+  }
+
+  void expect_the_id_to_outlive_the_voters() {
+    cluster.etcd.rebuild();
+    sleep_for(Seconds(20));
+    EXPECT_THAT(cluster.at("a1", [](Worker& w) { return w.records().recover(); }).value(),
+                testing::ElementsAre("job"));
+  }
+};
+
+TEST_P(SpentIds, OutliveDisksThatAreReplacedAsSoonAsTheyMayBe) {
+  cluster.run([&] {
+    spend();
+    for (const Names& names : {Names{"a1", "a2", "b1"}, Names{"b2", "c1", "c2"}, Names{"d1", "d2"}}) {
+      wait_until_they_may_stop(names);
+      wipe_and_restart(names);
+    }
+    expect_the_id_to_outlive_the_voters();
+  });
+}
+
+TEST_P(SpentIds, ArePutOnRecordAgainIfTheirRecordIsLostAndStopNobodyMeanwhile) {
+  cluster.run([&] {
+    spend();
+    wipe_and_restart({"a1", "a2", "b1", "b2", "c1", "c2", "d1", "d2"});
+    const store::Protection protection = settled();
+    EXPECT_EQ(protection.under_protected, 1);
+    EXPECT_EQ(protection.unreadable, 0);
+    EXPECT_EQ(protection.tolerance, protection.wanted_tolerance);
+    expect_no_alarm(1);
+    expect_the_id_to_outlive_the_voters();
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(Ways, SpentIds, testing::Range(1, 5));
 
 TEST_P(ShownProtection, DoesNotTakeAnotherUploadsPartForALostOne) {
   cluster.run([&] {
