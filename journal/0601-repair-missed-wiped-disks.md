@@ -1,5 +1,7 @@
 # Repair missed wiped disks
 
+Found by the review of 0cc5034.
+
 **How it showed.** Two workers of eight came back empty while a repair scanner was paused, or while the voters had no quorum. `cluster` and `may-stop`
 gave an all-clear, and the next minority took published results.
 

@@ -1,5 +1,7 @@
 # A dead disk vouched for its pieces
 
+Found by the review of 0cc5034.
+
 **How it showed.** Three disks of eight returned EIO while their processes lived on. Nothing was repaired, `cluster` gave an all-clear, and the next minority took 5 of 8 results.
 
 **Cause.** A worker lists its pieces from memory, and nothing concluded from an error that the disk was dead.

@@ -1,5 +1,7 @@
 # Old voter disks outvoted the truth
 
+Found by the review of 0cc5034.
+
 **How it showed.** A site was cut off, and three other voters came back from a power loss with old disks. With the site's two they were a majority.
 Acknowledged jobs vanished, deleted ones came back, and an id had two results. Losing under a second was enough. A voter whose log had a zeroed tail was kept.
 

@@ -1,5 +1,7 @@
 # A flipped bit in one voter's database
 
+Found by the review of 0cc5034.
+
 **How it showed.** One bit in one voter of eight made a transposed job solve the other system, gave an id a second result, or turned a solved job
 into a running one. A worker that rewrote the record spread the damage to all voters.
 

@@ -1,5 +1,7 @@
 # A job was acknowledged at one site
 
+Found by the review of 0cc5034.
+
 **How it showed.** With the workers of three sites draining, or in a cluster of one site, `submit` returned with both copies in one site. Its loss took the job.
 
 **Cause.** The store asked for two sites only if the workers that stay had two. A worker that had not heard of the others yet judged by itself alone, and in a cluster of two

@@ -1,5 +1,7 @@
 # Stray parts are erased only after the acknowledgement
 
+Found by the review of 0cc5034.
+
 **How it showed.** A worker paused just after a commit. The id came free, and the parts that this commit had passed over were submitted and acknowledged.
 The worker woke and erased them everywhere.
 

@@ -1,5 +1,7 @@
 # A file is judged by what it holds, and again when x replaces it
 
+Found by the review of 0cc5034.
+
 **How it showed.** `-o` destroyed datasets that were saved while the job ran, another command's x in the same file, an HDF5 file named
 `model.hdf`, and a MAT-file of version 7.
 

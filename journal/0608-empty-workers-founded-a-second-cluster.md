@@ -1,5 +1,7 @@
 # Empty workers founded a second cluster
 
+Found by the review of 0cc5034.
+
 **How it showed.** With `founding_workers` left out of a file written by hand, three wiped workers and rebuilt voters solved other data under an old id.
 `farsolve recover` then kept that second result, and said nothing.
 

@@ -1,5 +1,7 @@
 # Past 256 workers, a minority lost the job
 
+Found by the review of 0cc5034.
+
 **How it showed.** By the store's own planner, 499 of 1,000 workers at random took 9% of a matrix's parts, and 35 neighbours at each site took 7%.
 
 **Cause.** Fragment numbers were the elements of GF(2⁸). So a block lay on 256 workers at most, and the aim stopped at 127.

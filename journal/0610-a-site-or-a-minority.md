@@ -1,5 +1,7 @@
 # A site or a minority, not both
 
+Found by the review of 0cc5034.
+
 **How it showed.** docs/promises.md covered a lost site and a minority of the workers "together". Wiping both, five workers of eight, lost four results of eight. The requirement was
 "a minority of nodes crash *or* one site is cut off".
 

@@ -1,5 +1,7 @@
 # The Fortran module indexes from the lower bound
 
+Found by the review of 0cc5034.
+
 **How it showed.** `farsolve_commit(job, 2*b)` uploaded b shifted by one entry, and returned that system's x with `info = 0`. So did
 `dble(a)` and `nodes%load`. As an output, `nodes%u` was written past its end.
 

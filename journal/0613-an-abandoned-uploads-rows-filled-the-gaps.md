@@ -1,5 +1,7 @@
 # Bug 13: an abandoned upload's rows filled a commit's gaps
 
+Found by the review of 0cc5034.
+
 **How it showed.** After a submission broke off, other rows were uploaded under its id, but not all of them. `commit` exited 0 and solved the mixture.
 
 **Cause.** A commit without digests took any part that was stored under the id.

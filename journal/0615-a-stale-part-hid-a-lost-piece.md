@@ -1,5 +1,7 @@
 # Bug 15: a stale part hid a lost piece
 
+Found by the review of 0cc5034.
+
 **How it showed.** New numbers were sent in pieces under an id that had an older whole part. Both holders of one piece were down at the commit, which then took the older part and exited 0.
 
 **Cause.** The piece was the only evidence that the part was stale, and it was out of reach.

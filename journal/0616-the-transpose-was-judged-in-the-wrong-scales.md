@@ -1,5 +1,7 @@
 # The transpose was judged in the wrong scales
 
+Found by the review of 0cc5034.
+
 **How it showed.** `--transpose` returned an x that was 73% wrong, and reported an error of 2e-14, for equations in mixed units. It also called
 a tridiagonal matrix singular once one equation was multiplied by 1e20.
 

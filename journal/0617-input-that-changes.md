@@ -1,5 +1,7 @@
 # Input that changes while it is read is refused
 
+Found by the review of 0cc5034.
+
 **How it showed.** A file that was saved again during its upload gave exit 0, and the x of neither matrix. For HDF5 a rename was enough.
 
 **Cause.** Nothing compared the file with what it had been, and each of the four HDF5 processes opened it by name.

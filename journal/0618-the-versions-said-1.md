@@ -1,5 +1,7 @@
 # Bug 18: the protocol and the data format still said 1
 
+Found by the review of 0cc5034.
+
 **How it showed.** Rolled back to 5eb8ff6, a cluster solved a transposed job untransposed, and published that x. A rolling upgrade from that commit stalled its jobs.
 
 **Cause.** Fields and messages were added that an earlier release may not ignore, and neither number was raised.

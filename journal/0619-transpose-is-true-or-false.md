@@ -1,5 +1,7 @@
 # Python's `transpose` is True or False
 
+Found by the review of 0cc5034.
+
 **How it showed.** `transpose="N"` transposed, and `"C"` did not conjugate.
 
 **Cause.** The package took `bool()` of whatever it was given, while C, Fortran and MATLAB take letters.

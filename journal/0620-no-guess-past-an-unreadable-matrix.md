@@ -1,5 +1,7 @@
 # What cannot be read stands in the way of a guess
 
+Found by the review of 0cc5034.
+
 **How it showed.** Given a file with a sparse K and a dense M, Python solved with M.
 
 **Cause.** It looked only at datasets, and a sparse matrix is a group.

@@ -1,5 +1,7 @@
 # A pickled Job means the same job to everybody
 
+Found by the review of 0cc5034.
+
 **How it showed.** Bob opened the pickle of Ada's job `dam`, and got the x of his own.
 
 **Cause.** The pickle held the bare id, which means the job of whoever asks.

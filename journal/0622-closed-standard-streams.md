@@ -1,5 +1,7 @@
 # A closed standard stream is never given to a file
 
+Found by the review of 0cc5034.
+
 **How it showed.** `farsolve result ID -o x.bin >&-` exited 0, with the report over the first entries of x.
 
 **Cause.** x's file got descriptor 1.

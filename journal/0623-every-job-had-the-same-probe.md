@@ -1,5 +1,7 @@
 # Every job had the same probe
 
+Found by the review of 0cc5034.
+
 **How it showed.** Singular matrices whose left null vector was orthogonal to the probe were solved with no warning.
 
 **Cause.** With FP32 factors the probe is the only test of singularity, and its seed was a constant. So was that of the condition estimate.

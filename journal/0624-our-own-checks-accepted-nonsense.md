@@ -1,5 +1,7 @@
 # Our own checks accepted nonsense
 
+Found by the review of 0cc5034.
+
 **How it showed.** `example --check` and the tests' `System.check` passed a bridge with no displacements, and one with random tractions of 1e30.
 
 **Cause.** They tested only the normwise error, which says nothing when unknowns are in mixed units. The simulation lacked the componentwise

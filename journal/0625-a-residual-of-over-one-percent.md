@@ -1,5 +1,7 @@
 # A residual of over 1%
 
+Found by the review of 0cc5034.
+
 **How it showed.** A complex x was returned whose scaled residual was 1.19% of b.
 
 **Cause.** The gate's 0.5% allowed a factor of two for scales that are powers of two. A complex row is scaled by the larger part of its entries, which hides

@@ -1,5 +1,7 @@
 # Bug 27: a stranger's endless head killed any worker
 
+Found by the review of 0cc5034.
+
 **How it showed.** Without a token, a head of 8 MiB of empty fields was answered with 200 and cost 160 MB. A body that trickled kept it alive, and eight such connections killed a worker of 1 GB.
 
 **Cause.** We relied on Beast's limit of 8 KiB, which counts only what one read leaves unparsed. The parsed fields then lived until the body had been discarded, which had no deadline.

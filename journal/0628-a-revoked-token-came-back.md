@@ -1,5 +1,7 @@
 # Bug 28: a revoked token came back as the first admin's
 
+Found by the review of 0cc5034.
+
 **How it showed.** `init` writes the digest of the token in the folder's `client.toml` into the nodes' files. If that was not the first token, `token revoke` and `user remove` then succeeded, and every worker still took it for `admin`'s.
 
 **Cause.** A node adds the token of its file to `admin` unless it is retired, and only tokens that had come from a file were retired.

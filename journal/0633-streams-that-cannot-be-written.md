@@ -1,5 +1,7 @@
 # Standard streams that cannot be written
 
+Found by the review of 0cc5034.
+
 **How it showed.** With standard error on a full disk, `solve` died of SIGABRT. With standard output there, `status --json` exited 0.
 
 **Cause.** `fmt::print` threw, and nobody looked at what `fflush` returned.

@@ -1,5 +1,7 @@
 # One dead disk stopped a job
 
+Found by the review of 0cc5034.
+
 **How it showed.** A job failed again and again on a coordinator whose disk returned EIO, or on a worker that had to page tiles to one. With five such disks of eleven, x could not be stored.
 
 **Cause.** Those workers stayed listed as live, so they kept the role and their tiles, and the store would not take the fatter code that doing without them needs.

@@ -1,5 +1,7 @@
 # A relay that never answered
 
+Found by the review of 0cc5034.
+
 **How it showed.** After connection resets, refinement on helpers stood still until the stall's timeout of 600 s (seed 801972 of `*ManyRhs`, at 0cc5034).
 
 **Cause.** x goes down a tree, and a worker waits for a chunk for as long as one of its three sources has not refused. A trace of that seed shows a

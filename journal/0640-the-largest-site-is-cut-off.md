@@ -1,5 +1,7 @@
 # The largest site is cut off
 
+Found by the review of 0cc5034.
+
 **Open.** The other half of this bug, a minority's crash during a drain, went with [the fix for draining](0658-draining-lowered-the-protection.md).
 
 **How it shows.** One site has most of the workers, and is cut off. The others have a quorum and solve the job, but its answer waits until the site returns,

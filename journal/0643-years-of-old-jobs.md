@@ -1,5 +1,7 @@
 # Years of old jobs
 
+Found by the review of 0cc5034.
+
 **How it showed.** With 33,000 deleted jobs in the table, `may-stop --wait` never returned, and `cluster` was for ever "still counting".
 
 **Cause.** A worker had 3 s to read the whole table, and began again each time.

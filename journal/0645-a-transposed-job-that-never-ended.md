@@ -1,5 +1,7 @@
 # A transposed job that never ended
 
+Found by the review of 0cc5034.
+
 **How it showed.** A 2 × 2 job with `--transpose`, whose rows held both 1.7e308 and 5e-324, was retried for ever.
 
 **Cause.** The transpose's norms were measured by products in FP64. One underflowed, and was taken for a malformed message.

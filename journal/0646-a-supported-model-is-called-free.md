@@ -1,5 +1,7 @@
 # A supported model is called free to move (open)
 
+Found by the review of 0cc5034.
+
 **How it shows.** A supported model in SI units is refused once three equations are added that sum its support tractions. LAPACK solves it.
 
 **Cause.** Scaling is by maxima, rows first. The three rows set the scale of the traction columns, whose other entries stay near 1e-14.

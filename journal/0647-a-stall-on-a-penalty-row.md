@@ -1,5 +1,7 @@
 # Refinement with low-rank factors stalls on a penalty's row
 
+Found by the review of 0cc5034.
+
 **Open.**
 
 **How it shows.** A model of condition 8 that penalties of 1e20 hold needs a second, dense attempt (seed 701469 of `*ManyRhs`). Its x is right.

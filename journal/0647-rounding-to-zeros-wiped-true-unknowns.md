@@ -1,5 +1,7 @@
 # Rounding to zeros wiped true unknowns
 
+Found by the review of 0cc5034.
+
 **How it showed.** A regular system with a softly held body and an equation "xⱼ = 0" failed every attempt.
 
 **Cause.** To satisfy such an equation, refinement zeroes what is within the correction's error. That was judged by the largest correction, the soft body's,

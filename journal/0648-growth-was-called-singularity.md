@@ -1,5 +1,7 @@
 # Growth was called singularity
 
+Found by the review of 0cc5034.
+
 **How it showed.** Growth of 4e9 rounded a pivot to zero, and a matrix with a condition of 4e8 failed at once as singular.
 
 **Cause.** Any zero pivot in FP64 was final below the growth limit of 1e10. It only shows that the condition times the growth is beyond FP64.

@@ -1,5 +1,7 @@
 # Other rounding starts a job again (open)
 
+Found by the review of 0cc5034.
+
 **How it shows.** Seven of thirteen workers round one way, and six another. Six of the seven crash late in a job, which then starts again from step 0.
 
 **Cause.** With under a quarter of its workers alike, an attempt goes on with the other rounding (`keep_to_rounding`). The survivor's tiles stay, and the replayed ones

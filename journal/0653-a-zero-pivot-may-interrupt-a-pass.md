@@ -1,5 +1,7 @@
 # A zero pivot may interrupt a pass
 
+Found by the review of 0cc5034.
+
 **How it showed.** "Judged singular by a pass that lacks 2 parts", in seed 802088 of `*Transposed*` and `*ForPauses`, at 0cc5034.
 
 **Cause.** The simulation's check was wrong. It took every verdict "singular" or "ill_conditioned" for refinement's. But the slabs are gathered beside the first

@@ -1,5 +1,7 @@
 # A flipped bit in one audit log
 
+Found by the review of 0cc5034.
+
 **How it showed.** One bit in the name of a field, on one worker's disk, made `farsolve audit` fail through every worker. A bit in a value would have shown an entry that never was.
 
 **Cause.** The lines had no checksum, and any line with a time was passed on.

@@ -1,5 +1,7 @@
 # Two workers with one name
 
+Found by the review of 0cc5034.
+
 **Open.**
 
 **How it shows.** If one worker's file is copied to another machine, both run, and nothing says so. The name's address changes about once a second.

@@ -1,5 +1,7 @@
 # Bug 56: mpiexec crashed when many clusters were up
 
+Found by the review of 0cc5034.
+
 **How it showed.** Four tests of `test_libraries.py` failed now and then with a segmentation fault of `mpiexec.mpich`.
 
 **Cause.** Debian's launcher crashes once the machine has between 100 and 120 addresses, and each local cluster adds eight. None of `-hosts`, `-iface`, `-localhost` and `-launcher fork` avoids it. The service is not at fault.

@@ -1,5 +1,7 @@
 # The watchdog's socket held up the loop
 
+Found by the review of 0cc5034.
+
 **How it showed.** On an overloaded machine, `test_nodes_feed_the_watchdog_until_their_loop_stands_still` waited in vain for a restarted worker.
 
 **Cause.** The test does not read its socket meanwhile, and `sd_notify` waits while the socket is full. A busy systemd would have stopped a node likewise.

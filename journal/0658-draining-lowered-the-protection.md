@@ -1,5 +1,7 @@
 # Draining lowered the protection
 
+Found by the review of 0cc5034.
+
 **How it showed.** With six workers of twelve draining, new results outlived only four losses, and five wipes took them. With two of eight draining and three others crashed,
 answers waited although five were live (the second half of bug 40).
 

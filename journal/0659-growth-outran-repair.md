@@ -1,5 +1,7 @@
 # Growth outran repair
 
+Found by the review of 0cc5034.
+
 **How it showed.** Four workers grew to twelve. As soon as all were shown as live, three lost their disks, and results were gone.
 
 **Cause.** A newcomer counted among "all the workers" at once, which raised the promised minority from one to five before repair had moved anything. No repair can be that fast, so the

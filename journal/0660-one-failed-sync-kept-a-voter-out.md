@@ -1,5 +1,7 @@
 # One failed sync kept a voter out
 
+Found by the review of 0cc5034.
+
 **How it showed.** After two seconds of failing syncs, a voter never voted again. Two such faults in a row ended the quorum.
 
 **Cause.** A file whose sync has failed keeps failing, rightly, since the kernel calls its pages clean. But `save_sealed` wrote every later version to that same draft.

@@ -1,5 +1,7 @@
 # A certificate expired under a running node
 
+Found by the review of 0cc5034.
+
 **How it showed.** The coordinator's certificate expired. Jobs kept recovering, all nodes showed as live, and `may-stop` refused the restart that would mend it.
 
 **Cause.** The node kept its open connections, and so its role, but a worker that had restarted could not connect to it.

@@ -1,5 +1,7 @@
 # Two replaced voters evicted each other beside a frozen one
 
+Found by the review of 0cc5034.
+
 **How it showed.** With one voter frozen and two wiped, neither of the two ever voted again, in about half of the runs. A cut site then ended the quorum.
 
 **Cause.** etcd has room for one learner, so a voter that waited for that place evicted a learner that had not started in 20 s.

@@ -1,5 +1,7 @@
 # A passing read error deleted pieces
 
+Found by reading the store, while bug 2 was fixed.
+
 **How it showed.** By reading, and then in a test: a piece that was read while its disk returned EIO was gone when the disk worked again.
 
 **Cause.** EIO counted as damage. The piece was forgotten, and its segment's index rewritten without it, or the file removed. A brief fault of storage that many workers share could

@@ -1,5 +1,7 @@
 # Parity was granted before the last worker had evicted
 
+Found by the test suite.
+
 **How it showed.** `DeferredBurst.JobsThatAllTurnOutDense...` found a disk 99% full. Its two seeds had been lucky: 4 of the first 16 failed.
 
 **Cause.** A job's parity was granted once all disks together had room. But each worker evicts an ended job's pieces in its own time, so one could still be nearly full.

@@ -1,5 +1,7 @@
 # OpenBLAS reads past a complex vector
 
+Found by the test suite.
+
 **How it showed.** `numeric_test --gtest_filter='RoughFactors.Give*'` crashed in `zgemv` when run alone.
 
 **Cause.** With 4k + 2 rows, OpenBLAS's complex `gemv` reads one entry past x, and so does its upper `trsv`. That faults if a mapping ends there.

@@ -1,5 +1,7 @@
 # A sender that stays exits with 5 after the voters are rebuilt
 
+Found by the audit.
+
 **How it showed.** In the soak at 0cc5034 (`small`, seed 71002), two `upload --stay` were under way when all voters were wiped and `farsolve recover` ran.
 One had sent all its rows. Both exited with 5, "There is no job", which the rule `exit_code` does not allow for an upload that nobody deleted (E1).
 

@@ -1,5 +1,7 @@
 # The tail of a fading solution was cut
 
+Found by an independent attack.
+
 **How it showed.** In an attack on [0616](0616-the-transpose-was-judged-in-the-wrong-scales.md) and [0647](0647-rounding-to-zeros-wiped-true-unknowns.md).
 A softly held chain with one load, solved with `--transpose`, failed every attempt, at a condition of 5·10⁴. On a cluster, three of eight such jobs failed, and one of eight at 0cc5034.
 

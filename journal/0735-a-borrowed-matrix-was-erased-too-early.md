@@ -1,5 +1,7 @@
 # A borrowed matrix was erased before the borrower's ending was on record
 
+Found by an independent attack.
+
 **How it showed.** In reading the collector, while attacking the fix for [old voter disks](0603-old-disks-outvote-the-truth.md). A load case is acknowledged, and the job whose
 matrix it shares is deleted, or its cache expires. The load case ends, and the collector erases A. If the voters go back in time or are rebuilt before that ending is on record,
 the load case is unfinished again, and has no matrix.

@@ -1,5 +1,7 @@
 # The simulation stopped repeating itself
 
+Found by the test suite.
+
 **How it showed.** `RepeatsItselfFromTheSameSeed` failed for most seeds.
 
 **Cause.** The roll call's marks travel in a protobuf map, whose order on the wire is random, and the trace covers every byte of every packet.

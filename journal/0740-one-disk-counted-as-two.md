@@ -1,5 +1,7 @@
 # One disk counted as two
 
+Found by an independent attack.
+
 **How it showed.** Two workers were killed, and started at once under new names at the same addresses. `farsolve cluster` showed ten live workers for eight processes, and went on doing so.
 The old names could not be removed, and each of the two disks counted twice towards the tolerance.
 

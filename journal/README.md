@@ -277,34 +277,34 @@ Up to 0663, an entry's last two digits are the bug's number. The later entries a
 - 0626 [Masked slices, other spellings of a dataset, and `-o` on a link](0626-masks-slashes-and-links.md)
 - 0627 [Bug 27: a stranger's endless head killed any worker](0627-a-strangers-endless-head.md)
 - 0628 [Bug 28: a revoked token came back as the first admin's](0628-a-revoked-token-came-back.md)
-- 0629 [Wide panels exceed a worker's memory (open)](0629-wide-panels-exceed-memory.md)
-- 0630 [Parsed documents are in no pool (open)](0630-parsed-documents-are-in-no-pool.md)
-- 0631 [One user stops everybody's uploads (open)](0631-one-user-stops-all-uploads.md)
-- 0632 [Three ways round a storage quota (open)](0632-three-ways-round-a-quota.md)
+- 0629 [Wide panels exceeded a worker's memory](0629-wide-panels-exceed-memory.md)
+- 0630 [Parsed documents were in no pool](0630-parsed-documents-are-in-no-pool.md)
+- 0631 [One user stopped everybody's uploads](0631-one-user-stops-all-uploads.md)
+- 0632 [Three ways round a storage quota](0632-three-ways-round-a-quota.md)
 - 0633 [Standard streams that cannot be written](0633-streams-that-cannot-be-written.md)
-- 0634 [Nothing keeps the room that a job was promised (open)](0634-nothing-keeps-a-jobs-room.md)
-- 0635 [Uploads deadlock on disk room (open)](0635-uploads-deadlock-on-disk-room.md)
-- 0636 [A half-cut site stops the whole cluster (open)](0636-a-half-cut-site-stops-everybody.md)
+- 0634 [Nothing kept the room that a job was promised](0634-nothing-keeps-a-jobs-room.md)
+- 0635 [Uploads deadlocked on disk room](0635-uploads-deadlock-on-disk-room.md)
+- 0636 [A half-cut site stopped the whole cluster](0636-a-half-cut-site-stops-everybody.md)
 - 0637 [One dead disk stopped a job](0637-one-dead-disk-stopped-a-job.md)
-- 0638 [A harmless job is paused for good (open)](0638-a-harmless-job-is-paused-for-good.md)
+- 0638 [A harmless job was paused for good](0638-a-harmless-job-is-paused-for-good.md)
 - 0639 [A relay that never answered](0639-a-relay-that-never-answered.md)
 - 0640 [The largest site is cut off (open)](0640-the-largest-site-is-cut-off.md)
-- 0641 [Every worker that is asked writes a job's record (open)](0641-every-worker-writes-the-record.md)
-- 0642 [A drain slows `farsolve cluster` (open)](0642-a-drain-slows-farsolve-cluster.md)
+- 0641 [Every worker that was asked wrote a job's record](0641-every-worker-writes-the-record.md)
+- 0642 [A drain slowed `farsolve cluster`](0642-a-drain-slows-farsolve-cluster.md)
 - 0643 [Years of old jobs](0643-years-of-old-jobs.md)
-- 0644 [`delete` frees nothing on full disks (open)](0644-delete-frees-nothing-on-full-disks.md)
+- 0644 [`delete` freed nothing on full disks](0644-delete-frees-nothing-on-full-disks.md)
 - 0645 [A transposed job that never ended](0645-a-transposed-job-that-never-ended.md)
 - 0646 [A supported model is called free to move (open)](0646-a-supported-model-is-called-free.md)
 - 0647 [Refinement with low-rank factors stalls on a penalty's row (open)](0647-a-stall-on-a-penalty-row.md)
 - 0647 [Rounding to zeros wiped true unknowns](0647-rounding-to-zeros-wiped-true-unknowns.md)
 - 0648 [Growth was called singularity](0648-growth-was-called-singularity.md)
-- 0649 [A job fails for good over a passing shortage (open)](0649-failure-over-a-passing-shortage.md)
+- 0649 [A job failed for good over a passing shortage](0649-failure-over-a-passing-shortage.md)
 - 0650 [Solved right-hand sides start again (open)](0650-solved-right-hand-sides-start-again.md)
-- 0651 [A job that is set aside drops all its tiles (open)](0651-a-job-set-aside-drops-all-tiles.md)
+- 0651 [A job that was set aside dropped all its tiles (partly open)](0651-a-job-set-aside-drops-all-tiles.md)
 - 0652 [Other rounding starts a job again (open)](0652-other-rounding-starts-a-job-again.md)
 - 0653 [A zero pivot may interrupt a pass](0653-a-zero-pivot-may-interrupt-a-pass.md)
 - 0654 [A flipped bit in one audit log](0654-a-flipped-bit-in-the-audit-log.md)
-- 0655 [A refused load case stays open (open)](0655-a-refused-load-case-stays-open.md)
+- 0655 [A refused load case stayed open](0655-a-refused-load-case-stays-open.md)
 - 0655 [Octave's cache with a space in its path, and Python after the main thread](0655-octaves-cache-and-late-threads.md)
 - 0655 [Two workers with one name (open)](0655-two-workers-with-one-name.md)
 - 0656 [Bug 56: mpiexec crashed when many clusters were up](0656-mpiexec-and-many-addresses.md)
@@ -314,7 +314,7 @@ Up to 0663, an entry's last two digits are the bug's number. The later entries a
 - 0660 [One failed sync kept a voter out](0660-one-failed-sync-kept-a-voter-out.md)
 - 0661 [A certificate expired under a running node](0661-a-certificate-expired-under-a-running-node.md)
 - 0662 [Two replaced voters evicted each other beside a frozen one](0662-two-learners-beside-a-frozen-voter.md)
-- 0663 [A jump of the coordinator's clock evicts the cache (open)](0663-a-clock-jump-evicts-the-cache.md)
+- 0663 [A jump of the coordinator's clock evicted the cache](0663-a-clock-jump-evicts-the-cache.md)
 - 0664 [What the fixes cost](0664-what-the-fixes-cost.md)
 - 0670 [A passing read error deleted pieces](0670-a-passing-read-error-deleted-pieces.md)
 - 0685 [Parity was granted before the last worker had evicted](0685-parity-before-the-last-eviction.md)
@@ -323,7 +323,7 @@ Up to 0663, an entry's last two digits are the bug's number. The later entries a
 - 0711 [A sender that stays exits with 5 after the voters are rebuilt](0711-a-sender-after-rebuilt-voters.md)
 - 0725 [The tail of a fading solution was cut](0725-the-tail-of-a-fading-solution-was-cut.md)
 - 0735 [A borrowed matrix was erased before the borrower's ending was on record](0735-a-borrowed-matrix-was-erased-too-early.md)
-- 0736 [Old voters can deny a job if the cluster outgrew its plan before its first (open)](0736-an-empty-cluster-outgrows-its-plan.md)
+- 0736 [Old voters denied a job if the cluster outgrew its plan before its first](0736-an-empty-cluster-outgrows-its-plan.md)
 - 0737 [The simulation stopped repeating itself](0737-the-simulation-stopped-repeating-itself.md)
 - 0740 [One disk counted as two](0740-one-disk-counted-as-two.md)
 - 0750 [A job that was too large was read through before it was refused](0750-a-job-too-large-was-read-first.md)
@@ -340,3 +340,6 @@ Up to 0663, an entry's last two digits are the bug's number. The later entries a
 - 0761 [With two workers, `may-stop` let the only copy go](0761-may-stop-with-two-workers.md)
 - 0762 [Python could not repeat a commit once the matrix had left the cache](0762-a-repeated-commit-from-python.md)
 - 0763 [Zero bytes in a Matrix Market file were read as spaces](0763-zero-bytes-in-matrix-market.md)
+- 0770 [`recover` succeeded without most of the workers](0770-recover-without-most-workers.md)
+- 0771 [Tombstones were not counted](0771-tombstones-were-not-counted.md)
+- 0772 [A file that could not be examined was taken for empty](0772-a-file-that-could-not-be-examined.md)

@@ -405,6 +405,22 @@ TEST_F(SharedDisks, PiecesThatCompleteEveryPartAtOnceFitTheSmallestDisks) {
   });
 }
 
+TEST_F(SharedDisks, ATinyMatrixInPiecesFitsTheSmallestDisksToo) {
+  System system("ann/job", kOrder, 1);
+  system.submission.matrix_parts.reset();
+  resize_disks(4.35);
+  cluster.run([&] {
+    create("ann/job", {kOrder}).value();
+    const auto send = [&] {
+      put_columns(system, 0, kOrder - 40).value();
+      put_columns(system, kOrder - 40, kOrder).value();
+      cluster.at("a1", [&](Worker& worker) { return worker.uploads().put_rhs_part(system.rhs); }).value();
+      cluster.commit("a1", system).value();
+    };
+    EXPECTED_TO_FAIL("bug 35: claims do not count whole pages", EXPECT_TRUE(succeeds_in_time(send)));
+  });
+}
+
 // With so few, the pieces of several parts share a file, as those of a large matrix do anywhere.
 class FourSharedDisks : public SharedDisks {
  protected:
