@@ -7,7 +7,7 @@ Found by the review of 0cc5034.
 **Cause.** Parsed, such a document takes 17 MB, and is kept until its request ends. `Api::read_document` charged only the text, and only until it was parsed.
 
 **Fix.** Before it is parsed, a document takes the most that it can come to from a second pool, judged by its length and its commas, and keeps that until its
-request ends. Documents of up to 4 KiB need neither pool, since the number of requests bounds them.
+request ends, or has taken the few short fields that it needs. Documents of up to 4 KiB need neither pool, since the number of requests bounds them.
 
 **Test.** `test_padded_documents_in_a_crowd_fit_a_small_worker`. The review's case holds.
 

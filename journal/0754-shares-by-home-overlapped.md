@@ -11,3 +11,8 @@
 **Test.** `test_shares_by_home_are_refused_once_the_homes_have_moved`.
 
 **Cost.** One field in the record, and one write for such an upload. After a change of workers it must be begun again under another id.
+
+## What a second tester found
+
+Senders that stayed, and began again after their upload had expired, chose new shares and kept their old entries of b as well. They are now refused with exit 4 if any home has moved:
+`test_nor_does_a_sender_that_begins_again_take_another_share`. So a job whose senders go by home, and that loses its input with a worker, must be begun again by hand.

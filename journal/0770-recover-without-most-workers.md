@@ -13,7 +13,7 @@ Plain `recover` succeeded. When the five intact workers came, they collected an 
 - It leaves in etcd the names that it heard or gave up. A worker of the old lineage that is not among them lists the workers that it remembers, and makes etcd await recovery again, before it joins or collects.
 - The first recovery has given its accounts a higher version than the true ones. So while etcd awaits recovery, copies are merged: a token that was not revoked comes back, with its user.
 
-**Tests.** `LostVotersAfterGrowth.*`. Each fails without the fix.
+**Tests.** `LostVotersAfterGrowth.*`. Each fails without the fix. In the case that showed it, `recover` now waits, and afterwards nothing is lost.
 
 **Cost.** A cluster that has shrunk far below its `founding_workers` needs `--force`. A worker that was removed before the disaster, and is started with its old disk after it, stops the cluster
 until `recover` is repeated. Each worker reads one more key after a recovery.

@@ -9,6 +9,6 @@ A tester of the core found this.
 **Fix.** Its size is listed as unknown. The store treats it like a segment that cannot be read: the file stays, and repair replaces its pieces.
 Staged pieces stay too, and a log is examined again before it is used.
 
-**Tests.** `RealDisk.DoesNotListAFileAsEmptyBecauseItCannotBeExamined` and `LocalStore.KeepsASegmentThatCannotBeExaminedAtTheStart`.
+**Tests.** `RealDisk.DoesNotListAFileAsEmptyBecauseItCannotBeExamined` and `LocalStore.KeepsASegmentThatCannotBeExaminedAtTheStart`. Both fail without the fix. The case that showed it now keeps every segment.
 
 **Cost.** None. As with any segment that is unreadable at the start, its pieces count again only from the worker's next start.

@@ -8,7 +8,7 @@ from common import NewCluster
 from farsolve_lab import System
 
 
-def test_the_widest_panels_are_narrowed_and_get_no_worker_killed(new_cluster: NewCluster, scratch: Path) -> None:
+def test_wide_panels_are_narrowed_and_get_no_worker_killed(new_cluster: NewCluster, scratch: Path) -> None:
     n, workers = 6000, 4
     reserved_mb = int((1.25 * 16 * n * n / workers + 370e6) / 2**20)
     cluster = new_cluster(workers=workers, memory_cap_mb=reserved_mb + 10)

@@ -1,5 +1,6 @@
 """Bad input, admission, resuming, and matrices that several machines put together."""
 
+import signal
 import time
 from pathlib import Path
 
@@ -196,6 +197,31 @@ def test_shares_by_home_are_refused_once_the_homes_have_moved(new_cluster: NewCl
     wait_until(is_live, "the worker to be back")
     wait_until_it_serves(cluster, "worker4")
     assert upload("worker4") == 4 and not (scratch / "worker4.npy").exists()
+
+
+def test_nor_does_a_sender_that_begins_again_take_another_share(new_cluster: NewCluster,
+                                                                scratch: Path) -> None:
+    cluster = new_cluster(workers=4, settings={"upload_expiry_s": 10})
+
+    def live() -> int:
+        nodes = cluster.ask("cluster", via="worker1")["nodes"]
+        return sum(node["live"] for node in nodes if node["name"].startswith("worker"))
+
+    cluster.kill("worker4")
+    wait_until(lambda: live() == 3, "the worker to be down")
+    sender = cluster.start("upload", example="dam", id="dam", n=400, share="home", via="worker1", stay=True,
+                           rhs_out=scratch / "b.npy")
+    try:
+        wait_until(lambda: "staying" in sender.said(), "its rows to be sent")
+        sender.process.send_signal(signal.SIGSTOP)
+        cluster.restart("worker4")
+        wait_until(lambda: live() == 4 and cluster.run("status", "dam").code == 5, "the upload to expire")
+        assert cluster.request("PUT", "/v1/jobs/dam", {"n": 400}).status == 200
+        sender.process.send_signal(signal.SIGCONT)
+        reply = sender.wait(60)
+        assert reply.code == 4 and "come or gone" in reply.stderr
+    finally:
+        sender.kill()
 
 
 def test_rows_uploaded_with_two_contents_are_named(cluster: Cluster) -> None:

@@ -81,7 +81,9 @@ System System::with_other_rhs(Index count, Random& rng) const {
 System System::with_doubled_matrix() const {
   System other = *this;
   other.a = Buffer::copy_of(a.view());
-  for (double& number : other.a.as<double>()) number *= 2;
+  const bool would_overflow =
+      std::ranges::any_of(a.as<const double>(), [](double number) { return std::isinf(2 * number); });
+  for (double& number : other.a.as<double>()) number *= would_overflow ? -1 : 2;
   for (Index index = 0; index < std::ssize(part_digests); ++index)
     other.part_digests[index] = sha256(other.part(index).view());
   return other;

@@ -199,6 +199,20 @@ Json row_ranges(const std::vector<Part>& parts) {
   return ranges;
 }
 
+// For a sender that begins again. The entries of b that it has written are those of its first share.
+RowUpload with_same_share(const RowUpload& upload, const Uploader& first) {
+  RowUpload again = upload;
+  if (!upload.by_homes) return again;
+  again.wanted = [&](Index part, const Endpoint& home) {
+    if (home.name == first.home_of(part).name) return upload.wanted(part, home);
+    throw Failure(error(Code::conflict,
+                        "the upload of job {} has begun again, and workers have come or gone since this "
+                        "share was chosen by home; upload all under another id, with --share I/N",
+                        upload.id));
+  };
+  return again;
+}
+
 // Returns false if the id has come free and is an upload again, which knows nothing of this sender's rows.
 bool stay(Failover& cluster, const std::string& id, const Json& sender, const std::function<void()>& confirm,
           const std::function<void()>& send_again) {
@@ -326,7 +340,7 @@ Result<UploadCounts> upload_rows(Failover& cluster, const RowUpload& upload, con
       const Json sender = {{"created_at_s", uploader.job().at("created_at_s")}, {"rows", row_ranges(all)}};
       const auto confirm = [&] { uploader.confirm(workers, digests_of(parts)); };
       if (!stay(workers, upload.id, sender, confirm, [&] { send_missing(workers, upload.id, shape, all); }))
-        return upload_rows(workers, upload, observer).value();
+        return upload_rows(workers, with_same_share(upload, uploader), observer).value();
     }
     return UploadCounts{std::ssize(parts), uploader.sent()};
   });

@@ -30,7 +30,7 @@ class Api {
     Access access = Access::user;
   };
   static const std::vector<Route> kRoutes;
-  // It is to be kept for as long as anything is that was made of it.
+  // It is to be kept for as long as anything large is that was made of it.
   struct Document {
     Json json;
     Semaphore::Permit memory;

@@ -82,15 +82,19 @@ HttpReply Api::list(const HttpRequest& request) {
 HttpReply Api::create(const HttpRequest& request) {
   const std::string id = managed_job(request);
   check_user_exists(owner_of(id));
-  const Document held = read_document(request);
-  const Json& document = held.json;
+  Document document = read_document(request);
+  const Json& json = document.json;
+  const Shape shape = parse_shape(json);
+  const std::string matrix_of = json.value("matrix_of", ""), user = json.value("user", ""),
+                    label = json.value("label", "");
+  const Sender sender{json.value("rereadable", false), json.value("stays", false), json.value("dense", false),
+                      json.value("by_homes", false)};
+  document = {};  // none of these is large, and the wait for the job's record can be long
   UploadPlan plan;
   const auto create = [&] {
     plan = worker_.uploads()
-               .create(id, parse_shape(document), matrix_to_reuse(request, document.value("matrix_of", "")),
-                       turn_for(request.caller, id, document.value("user", "")), document.value("label", ""),
-                       {document.value("rereadable", false), document.value("stays", false),
-                        document.value("dense", false), document.value("by_homes", false)})
+               .create(id, shape, matrix_to_reuse(request, matrix_of), turn_for(request.caller, id, user),
+                       label, sender)
                .value();
   };
   // A call to the voters that began just before this worker gave them up would wait its full time again.

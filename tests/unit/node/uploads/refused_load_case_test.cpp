@@ -1,6 +1,7 @@
 #include "control/jobs/quota.hpp"
 #include "core/api/job_id.hpp"
 #include "tests/unit/node/cluster.hpp"
+#include "tests/world/expected_failure.hpp"
 
 namespace farsolve::node {
 namespace {
@@ -41,6 +42,30 @@ TEST(ALoadCaseWhoseMatrixIsGone, IsRefusedAndDoesNotCountAgainstTheQuota) {
     cluster.upload("a1", with_its_matrix).value();
     cluster.commit("a1", with_its_matrix).value();
     EXPECT_TRUE(cluster.result("a1", "case"));
+  });
+}
+
+TEST(ACachedMatrix, OutlivesDisksThatAreReplacedOneByOne) {
+  Cluster cluster(1);
+  const System owner("owner", 200, 1);
+  cluster.run([&] {
+    cluster.upload("a1", owner).value();
+    cluster.commit("a1", owner).value();
+    cluster.result("a1", "owner").value();
+    const auto parts = [&] {
+      return cluster.at("a1", [](Worker& w) { return w.store().inventory(bucket_name("matrix", "owner")); })
+          ->size();
+    };
+    const std::size_t all = parts();
+    ASSERT_GT(all, 0u);
+    for (const char* name : {"a1", "a2", "b1", "b2", "c1", "c2", "d1", "d2"}) {
+      sleep_for(Seconds(60));
+      cluster.world.node(name).wipe();
+      cluster.world.node(name).restart();
+      ASSERT_TRUE(world::eventually([&] { return cluster.formed(); }));
+    }
+    const std::size_t left = parts();
+    EXPECTED_TO_FAIL("bug 764: nothing repairs or moves a cached matrix", EXPECT_EQ(left, all));
   });
 }
 
