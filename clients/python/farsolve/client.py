@@ -19,6 +19,8 @@ from .rows import Array, travels_as
 from .status import Status
 from .upload import Sent, Uploader
 
+JOBS_PER_PAGE = 1000
+
 
 def _latest(shares: list[tuple[tuple[int, str], list[Sent]]]) -> list[Sent]:
     """Leaves out the rows that were uploaded again, and those of a matrix of another order or dtype."""
@@ -30,8 +32,6 @@ def _latest(shares: list[tuple[tuple[int, str], list[Sent]]]) -> list[Sent]:
         latest += [each for each in sent if not again.issuperset(each.rows)]
         again.update(row for each in sent for row in each.rows)
     return latest
-
-JOBS_PER_PAGE = 1000
 
 
 class Client:
