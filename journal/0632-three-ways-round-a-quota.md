@@ -12,3 +12,8 @@ Charging a load case for its matrix would have shut readers with small quotas ou
 
 **Cost.** Two new messages, `AskStaged` and `Staged`. For a user with a storage quota, an upload in pieces asks every worker a few times, opening a load case reads
 the unfinished jobs once more, and load cases on more matrices than the quota holds are refused with exit 5 until the earlier ones have ended.
+
+## What a tester found
+
+Counting pieces cancelled an honest upload of scattered single entries, each with its header of 88 bytes, however large the quota. An upload's pieces are now spared a 256th of the quota:
+`PiecesThatAreSmallBesideTheQuotaAreNotCancelled`. Such an upload still needs a quota far above its matrix's size.

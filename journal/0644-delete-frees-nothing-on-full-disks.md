@@ -14,3 +14,6 @@ Dropping the result first was rejected: after the loss of the voters, the job wo
 
 **Cost.** 68 KiB of each disk, one more unsynced write for each bookmark, and a field in `StoreWrite`. Spare pages are replaced only when there is room, so 16 deletions in a row
 must free some. A file system that copies on write may refuse even to write over a page.
+
+**Still open.** A tester deleted 16 cancelled uploads first. From then on no result could be deleted, and `list` failed, until room was made by hand.
+Only a deletion that frees something should take a spare page. `AResultCanBeDeletedOnFullDisksAfterManyDeletionsThatFreedNothing` is expected to fail.

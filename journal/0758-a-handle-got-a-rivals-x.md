@@ -11,3 +11,8 @@
 **Test.** `test_a_handle_gets_x_only_if_the_job_has_the_blocks_that_it_has_put`.
 
 **Cost.** A request for each 8,192 parts or pieces of the handle, for which a worker reads the manifest and up to two parts.
+
+## What a second tester found
+
+`farsolve_cancel` switched the check off, and a handle whose own commit had been refused, for another b, still got x. The handle now remembers whether its commit succeeded or met other data:
+`test_nor_after_it_has_cancelled_or_its_own_commit_was_refused`.

@@ -230,6 +230,7 @@ int farsolve_close(farsolve_job job) {
 
 int farsolve_put(farsolve_job job, int64_t first_row, int64_t first_col, farsolve_array block) {
   return as_code([&] {
+    handles()[job]->expect_block();
     handles()[job]->put(StridedRange::consecutive(first_row, block.rows),
                         StridedRange::consecutive(first_col, block.cols), view_of(block));
   });
@@ -238,6 +239,7 @@ int farsolve_put(farsolve_job job, int64_t first_row, int64_t first_col, farsolv
 int farsolve_put_cyclic(farsolve_job job, int64_t first_row, int64_t first_col, int64_t tile_rows,
                         int64_t tile_cols, int64_t grid_rows, int64_t grid_cols, farsolve_array local) {
   return as_code([&] {
+    handles()[job]->expect_block();
     const auto dealt = [](Index first, Index count, Index tile, Index grid) {
       check(tile >= 1 && grid >= 1, "a tile and a grid have at least one row and one column");
       tile = std::min(tile, kMaxOrder);  // a larger one is the whole matrix too
@@ -260,6 +262,7 @@ int farsolve_fill(farsolve_job job, int64_t first_row, int64_t first_col, int64_
                         row, row + block.rows - 1));
   };
   return as_code([&] {
+    handles()[job]->expect_block();
     check(callback, "the callback is NULL");
     check(order == FARSOLVE_ROW_MAJOR || order == FARSOLVE_COL_MAJOR,
           "an order is FARSOLVE_ROW_MAJOR or FARSOLVE_COL_MAJOR");

@@ -69,17 +69,17 @@ void OpenJob::check_place(const StridedRange& rows, const StridedRange& columns)
 void OpenJob::put(const StridedRange& rows, const StridedRange& columns, const ArrayView& block) {
   if (const Dtype dtype = blocks().cut().dtype; block.dtype != dtype)
     refuse("the block is {}, and A is {}", kind_of(block.dtype), kind_of(dtype));
-  if (block.rows == 0 || block.cols == 0) return;
-  check_place(rows, columns);
-  blocks().declare_not_rereadable();
-  const Status taken = capture([&] { blocks().put(rows, columns, block); });
-  broken_off_ = !taken;
-  taken.value();
+  if (block.rows > 0 && block.cols > 0) {
+    check_place(rows, columns);
+    blocks().declare_not_rereadable();
+    blocks().put(rows, columns, block);
+  }
+  broken_off_ = false;
 }
 
 void OpenJob::fill(const Fill& fill) {
   const Index n = blocks().cut().n;
-  if (fill.rows == 0 || fill.cols == 0) return;
+  if (fill.rows == 0 || fill.cols == 0) return void(broken_off_ = false);
   check_place(StridedRange::consecutive(fill.first_row, fill.rows),
               StridedRange::consecutive(fill.first_col, fill.cols));
   // The rest may be another process's, which a commit cannot ask.
@@ -160,6 +160,13 @@ void OpenJob::set(std::string_view option, const std::string& value) {
 }
 
 void OpenJob::commit(const ArrayView& b) {
+  const Status outcome = capture([&] { try_to_commit(b); });
+  if (outcome) committed_ = true;
+  if (outcome || outcome.error().code == Code::conflict) id_is_taken_ = !outcome;
+  outcome.value();
+}
+
+void OpenJob::try_to_commit(const ArrayView& b) {
   if (b.rows == 0 || b.cols == 0) refuse("b is empty: it is {} x {}", b.rows, b.cols);
   const client::ViewedRows rhs(b);
   client::Submission submission = (std::lock_guard(mutex_), submission_);
@@ -200,7 +207,13 @@ void OpenJob::download(const Json& solved, const ArrayView& x) {
     refuse("x is {} and {} x {}, and the array for it is {} and {} x {}", kind_of(dtype), shape[0], cols,
            kind_of(x.dtype), x.rows, x.cols);
   }
-  if (takes_blocks_) blocks_->confirm();
+  if (id_is_taken_) {
+    throw Failure(error(Code::conflict,
+                        "the latest commit of this handle was refused, so the x of job {} is that of other "
+                        "numbers; farsolve_attach gets it all the same",
+                        id_));
+  }
+  if (blocks_ && !committed_) blocks_->confirm();
   const Bytes each = entry_bytes(x.dtype);
   client::stream_result(cluster_, solved, [&](Bytes offset, std::string_view bytes) {
     if (offset + std::ssize(bytes) > x.size()) throw Failure(client::unexpected_reply());

@@ -27,6 +27,8 @@ class OpenJob {
 
   const std::string& id() const { return id_; }
 
+  // Until the next block is taken whole, what the handle has sent is no finished share.
+  void expect_block() { broken_off_ = true; }
   void put(const StridedRange& rows, const StridedRange& columns, const ArrayView& block);
   void fill(const Fill& fill);
   // Does nothing if the job takes no blocks.
@@ -46,13 +48,16 @@ class OpenJob {
   void check_place(const StridedRange& rows, const StridedRange& columns);
   void compute_and_put(const Fill& fill, Index first_row, Index end_row);
   void fill_again();
+  void try_to_commit(const ArrayView& b);
 
   const std::string id_;
   client::Failover cluster_;
   std::optional<client::BlockUpload> blocks_;
   std::optional<std::counting_semaphore<>> fill_buffers_;
   std::atomic<bool> takes_blocks_ = false;
-  std::atomic<bool> broken_off_ = false;  // the latest fill has failed, so its rows are no finished share
+  std::atomic<bool> broken_off_ = false;  // the latest block has failed, so the others are no finished share
+  std::atomic<bool> committed_ = false;
+  std::atomic<bool> id_is_taken_ = false;  // as its latest commit was told
 
   std::mutex mutex_;
   client::Submission submission_;

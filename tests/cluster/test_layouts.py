@@ -359,6 +359,34 @@ def test_a_handle_gets_x_only_if_the_job_has_the_blocks_that_it_has_put(layout: 
             assert_solves(x, a, b)
 
 
+def test_nor_after_it_has_cancelled_or_its_own_commit_was_refused() -> None:
+    (a, b), job_id, x = random_system(), new_id(), np.empty((N, 2))
+    cancelling, again = c.Job(job_id, N, c.REAL), c.Job(job_id, N, c.REAL)
+    cancelling.put(0, 0, 2 * a[:100])
+    cancelling.flush()
+    farsolve.solve(a, b, id=job_id)
+    cancelling.cancel()
+    again.put(0, 0, a)
+    with refused(c.CONFLICT, ""):
+        again.commit(2 * b)
+    for job in (cancelling, again):
+        with refused(c.CONFLICT, "other"):
+            job.result(x)
+    assert_solves(again.solve(b), a, b)
+
+
+def test_a_share_whose_last_block_did_not_fit_fills_no_gap() -> None:
+    (a, b), job_id = random_system(), new_id()
+    job = c.Job(job_id, N, c.REAL)
+    job.put(0, 0, 2 * a[:100])
+    with refused(c.INVALID, "does not fit"):
+        job.put(101, 0, 2 * a[100:])
+    job.close()
+    farsolve.Client().upload(a[100:], id=job_id, n=N, rows=range(100, N))
+    with pytest.raises(farsolve.InvalidInput, match="an unfinished upload"):
+        farsolve.Client().commit(job_id, b)
+
+
 def test_a_share_that_is_sent_twice_does_not_make_up_for_rows_that_an_unfinished_sender_has_left(
         cluster: Cluster) -> None:
     (a, b), job_id = random_system(), new_id()

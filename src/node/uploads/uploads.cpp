@@ -304,6 +304,7 @@ pb::StoredMatrix Uploads::matrix_to_share(const std::string& owner, const Shape&
     throw Failure(error(Code::invalid, "b has the wrong length: it has {} rows, and the matrix of {} has {}",
                         shape.n, owner, job.n()));
   }
+  records_.secure(job).value();  // or rebuilt voters would free its id likewise
   return job.matrix();
 }
 
@@ -457,9 +458,14 @@ void Uploads::check_stored_parts(const pb::Job& job, Bytes part_size) {
     for (const store::Holding& holding : holdings.value()) stored += std::max(holding.size, least);
   }
   // Apart from the parts, since the pieces that have made one can stay in their files beside it.
-  if (job.sent_in_pieces())
-    stored = std::max(
-        stored, staged_bytes(rpc_, members_, job, least_weight / kFilesPerSmallPart) - kUncountedPieces);
+  if (job.sent_in_pieces()) {
+    // The smallest pieces are mostly headers. All of a user's uploads together are spared at most one quota.
+    const pb::User owner = table_.owner(job.id());
+    const Bytes spared =
+        std::max<Bytes>(kUncountedPieces, owner.max_stored_bytes() /
+                                              std::max<Index>(kMostOpenUploads, owner.max_unfinished_jobs()));
+    stored = std::max(stored, staged_bytes(rpc_, members_, job, least_weight / kFilesPerSmallPart) - spared);
+  }
   if (stored <= kMostPerCharge * charged) return;
   probe("node.excess_parts_cancelled");
   const std::string reason =

@@ -265,6 +265,23 @@ TEST_F(TightCluster, DeletingAResultFreesDisksThatAreWhollyFull) {
   });
 }
 
+TEST_F(TightCluster, AResultCanBeDeletedOnFullDisksAfterManyDeletionsThatFreedNothing) {
+  constexpr Index kEmpty = 40;
+  const auto erase = [&](const std::string& id) {
+    return cluster.once_at("a1", [&](Worker& worker) { return worker.jobs().erase(id); });
+  };
+  cluster.run([&] {
+    submit(with_right_hand_sides({"job", 64, 1}, 2000));
+    cluster.result("a1", "job").value();
+    for (Index k = 0; k < kEmpty; ++k)
+      cluster.at("a1", [&](Worker& w) { return w.uploads().create(std::to_string(k), {8}); }).value();
+    for (const char* name : kWorkers) drive(name).set_taken_by_others(drive(name).space().total);
+    for (Index k = 0; k < kEmpty && erase(std::to_string(k));) ++k;
+    const Status erased = erase("job");
+    EXPECTED_TO_FAIL("bug 44: deletions that free nothing use up the spare pages", EXPECT_TRUE(erased));
+  });
+}
+
 TEST_F(TightCluster, AJobThatCameDuringADrainIsSolvedOnceTheDrainIsUndone) {
   const auto set_draining = [&](bool draining) {
     cluster.at("a1", [&](Worker& worker) { return worker.members().set_draining("d2", draining); }).value();

@@ -45,6 +45,29 @@ TEST(ALoadCaseWhoseMatrixIsGone, IsRefusedAndDoesNotCountAgainstTheQuota) {
   });
 }
 
+// Or rebuilt voters would give the owner's id to other data, whose commit would erase the matrix.
+TEST(ALoadCase, IsOpenedOnlyOnceTheJobWhoseMatrixItSharesIsOnRecord) {
+  Cluster cluster(1);
+  const System owner("owner", 32, 1);
+  cluster.run([&] {
+    cluster.upload("a1", owner).value();
+    cluster.commit("a1", owner).value();
+    cluster.result("a1", "owner").value();
+    const auto open_case = [&](Worker& worker) {
+      return capture([&] {
+        // An acknowledgement of which no client has heard yet.
+        pb::Job unseen = worker.table().get("owner").value();
+        unseen.set_id("unseen");
+        unseen.clear_recorded_state();
+        worker.table().restore_all({unseen}).value();
+        worker.uploads().create("case", owner.submission.shape, "unseen").value();
+        return worker.store().inventory(bucket_name("record", "unseen")).value();
+      });
+    };
+    EXPECT_FALSE(cluster.at("a1", open_case)->empty());
+  });
+}
+
 TEST(ACachedMatrix, OutlivesDisksThatAreReplacedOneByOne) {
   Cluster cluster(1);
   const System owner("owner", 200, 1);

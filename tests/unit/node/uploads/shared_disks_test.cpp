@@ -202,6 +202,15 @@ TEST_F(SharedDisks, PiecesCountAgainstTheQuota) {
   });
 }
 
+TEST_F(SharedDisks, PiecesThatAreSmallBesideTheQuotaAreNotCancelled) {
+  cluster.run([&] {
+    give_ann_a_quota(100 * kGiB);
+    create("ann/job", {210}).value();
+    const System system("ann/job", 210, 1);
+    for (Index end = 203; end < 210; ++end) put_columns(system, 0, end).value();
+  });
+}
+
 TEST_F(SharedDisks, AMatrixThatFillsTheQuotaCanComeInPiecesTwice) {
   System system("ann/job", 210, 1);
   system.submission.matrix_parts.reset();
