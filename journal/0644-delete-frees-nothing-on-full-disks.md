@@ -15,5 +15,7 @@ Dropping the result first was rejected: after the loss of the voters, the job wo
 **Cost.** 68 KiB of each disk, one more unsynced write for each bookmark, and a field in `StoreWrite`. Spare pages are replaced only when there is room, so 16 deletions in a row
 must free some. A file system that copies on write may refuse even to write over a page.
 
+**What a tester found.** A crash while the names were swapped left the spare page under a third name, and every later deletion failed. Each save now finishes such a swap first, and `SealedFile` saves again after its power cut.
+
 **Still open.** A tester deleted 16 cancelled uploads first. From then on no result could be deleted, and `list` failed, until room was made by hand.
 Only a deletion that frees something should take a spare page. `AResultCanBeDeletedOnFullDisksAfterManyDeletionsThatFreedNothing` is expected to fail.

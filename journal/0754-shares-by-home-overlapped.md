@@ -16,3 +16,6 @@
 
 Senders that stayed, and began again after their upload had expired, chose new shares and kept their old entries of b as well. They are now refused with exit 4 if any home has moved:
 `test_nor_does_a_sender_that_begins_again_take_another_share`. So a job whose senders go by home, and that loses its input with a worker, must be begun again by hand.
+
+The checksum also expires with the upload, and the files of b do not. So `commit` now refuses a file that shares some entries with those before it, all bit for bit, and not the others:
+`test_shares_of_b_that_overlap_are_not_added`. Loads that really are like that must be added up beforehand. A file that the user leaves out cannot be missed.

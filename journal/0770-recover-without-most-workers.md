@@ -11,7 +11,6 @@ Plain `recover` succeeded. When the five intact workers came, they collected an 
 
 - Unless it is forced, `recover` waits until it knows of as many workers as were planned, or a majority of that plan have answered with their disks. Empty disks do not make up for the others.
 - It leaves in etcd the names that it heard or gave up. A worker of the old lineage that is not among them lists the workers that it remembers, and makes etcd await recovery again, before it joins or collects.
-- The first recovery has given its accounts a higher version than the true ones. So while etcd awaits recovery, copies are merged: a token that was not revoked comes back, with its user.
 
 **Tests.** `LostVotersAfterGrowth.*`. Each fails without the fix. In the case that showed it, `recover` now waits, and afterwards nothing is lost.
 
@@ -19,4 +18,11 @@ Plain `recover` succeeded. When the five intact workers came, they collected an 
 until `recover` is repeated. Each worker reads one more key after a recovery.
 
 **Limits.** After `--force`, or with `founding_workers` too low, an id can still be taken again before the first overlooked worker is back. The second `recover` then keeps the first job and names the id.
-In that case a user whom both copies have also keeps the rights and quota of the first recovery.
+
+## Still open: the accounts after such a recovery
+
+The first recovery gives its accounts a higher version than the true ones, so users and tokens that only the overlooked workers knew are lost, and must be issued again.
+`AWorkerThatAForcedRecoveryNeverKnewOfHasItRepeated` is expected to fail in that.
+
+**What was tried, and undone.** Merging the copies, so that a token came back unless it was listed as revoked. A second tester showed that this revived an admin whom 0cc5034 had removed, since that release
+listed few revocations, and one who was removed between the two recoveries. A lost token is the lesser harm.

@@ -269,6 +269,20 @@ void upload(Invocation& invocation, const Options& options) {
   report_upload(invocation, upload.id, counts);
 }
 
+// Shares of b that were dealt in two ways have some rows in common, with the very same entries.
+bool repeats_some_rows(const RowSource& sum, const RowSource& share) {
+  if (sum.rows() != share.rows() || sum.numbers_per_row() != share.numbers_per_row()) return false;
+  std::vector<double> had(sum.rows() * sum.numbers_per_row()), comes(had.size());
+  sum.read(0, had), share.read(0, comes);
+  bool some_shared = false, some_apart = false;
+  for (std::size_t i = 0; i < had.size(); ++i) {
+    const bool shared = had[i] != 0 && comes[i] != 0;
+    if (shared && had[i] != comes[i]) return false;
+    some_shared |= shared, some_apart |= had[i] != comes[i];
+  }
+  return some_shared && some_apart;
+}
+
 std::unique_ptr<RowSource> sum_of_files(const std::vector<std::string>& files) {
   const auto open = [](const std::string& name) {
     auto file = client::open_array(name, Wanted::rhs).value();
@@ -279,7 +293,16 @@ std::unique_ptr<RowSource> sum_of_files(const std::vector<std::string>& files) {
   if (files.size() == 1) return first;
   auto sum = std::make_unique<client::RowsInMemory>(first->rows(), first->cols(), first->is_vector(),
                                                     first->dtype());
-  for (const std::string& file : files) sum->add(*open(file));
+  for (const std::string& file : files) {
+    const auto share = open(file);
+    if (repeats_some_rows(*sum, *share)) {
+      misuse(
+          fmt::format("{} repeats some entries of the files before it, so these shares of b overlap; if they "
+                      "are meant to, add them up yourself",
+                      file));
+    }
+    sum->add(*share);
+  }
   return sum;
 }
 

@@ -224,6 +224,18 @@ def test_nor_does_a_sender_that_begins_again_take_another_share(new_cluster: New
         sender.kill()
 
 
+def test_shares_of_b_that_overlap_are_not_added(cluster: Cluster, scratch: Path) -> None:
+    job_id, rows = new_id(), np.arange(80)
+    for name, share in {"top": B * (rows < 50), "bottom": B * (rows >= 40), "half": B / 2}.items():
+        np.save(scratch / f"{name}.npy", share)
+    system = System.of(scratch, A, B)
+    cluster.ask("upload", system.a, id=job_id, n=80)
+    reply = cluster.run("commit", job_id, scratch / "top.npy", scratch / "bottom.npy")
+    assert reply.code == 2 and "overlap" in reply.stderr
+    cluster.ask("commit", job_id, scratch / "half.npy", scratch / "half.npy")
+    cluster.finish(job_id, system)
+
+
 def test_rows_uploaded_with_two_contents_are_named(cluster: Cluster) -> None:
     job_id = new_id()
     cluster.ask("upload", example="random", seed=1, id=job_id, n=64)

@@ -92,25 +92,6 @@ bool retire_too(pb::Accounts& accounts, const pb::Accounts& other) {
   return accounts.retired_size() > before;
 }
 
-bool enrol_too(pb::Accounts& accounts, const pb::Accounts& other) {
-  std::set<Digest> known;
-  for (const pb::User& user : accounts.users()) {
-    for (const pb::Token& token : user.tokens()) known.insert(token.sha256());
-  }
-  bool news = false;
-  for (const pb::User& user : other.users()) {
-    for (const pb::Token& token : user.tokens()) {
-      if (token.founding() || known.contains(token.sha256()) || is_retired(accounts, token.sha256()))
-        continue;
-      if (std::ranges::count(accounts.users(), user.name(), &pb::User::name) == 0)
-        (*accounts.add_users() = user).clear_tokens();
-      *existing(accounts, user.name()).add_tokens() = token;
-      news = true;
-    }
-  }
-  return news;
-}
-
 pb::User& enrol(pb::Accounts& accounts, const std::string& name) {
   check_user_name(name).value();
   if (name == kEveryone) throw Failure(error(Code::invalid, "the name {} stands for all users", name));

@@ -16,8 +16,6 @@ Status check_user_name(const std::string& name);
 bool is_retired(const pb::Accounts& accounts, const Digest& token);
 // Revokes what the other copy has revoked. Returns whether any of that was news.
 bool retire_too(pb::Accounts& accounts, const pb::Accounts& other);
-// Adds the tokens that only the other copy has, with their users, unless they were revoked. Returns likewise.
-bool enrol_too(pb::Accounts& accounts, const pb::Accounts& other);
 
 // Adds the user if need be.
 pb::User& enrol(pb::Accounts& accounts, const std::string& name);

@@ -42,13 +42,6 @@ void add_founder(pb::Accounts& accounts, const Digest& token) {
   added.set_founding(true);
 }
 
-// A recovery may have done without all who knew of a revocation. The one before it may also have overlooked
-// all who knew of a token, and has yet given its copy the higher version. Returns whether `other` had news.
-bool complete(pb::Accounts& accounts, const pb::Accounts& other, const Membership& members) {
-  const bool revoked = retire_too(accounts, other);
-  return (members.quorum().recovering && enrol_too(accounts, other)) || revoked;
-}
-
 }  // namespace
 
 Accounts::Accounts(Runtime& runtime, Rpc& rpc, KeyValue& etcd, Disk& disk, Membership& members,
@@ -191,12 +184,12 @@ void Accounts::follow() {
   }
 }
 
-// The later copy counts, completed from the other.
+// The later copy counts, with the revocations of both: a recovery may have done without all who knew of one.
 void Accounts::adopt(const pb::Accounts& accounts) {
   if (accounts_.users().empty() || accounts.version() > accounts_.version()) {
     const pb::Accounts earlier = std::exchange(accounts_, accounts);
-    unlisted_revocations_ = complete(accounts_, earlier, members_);
-  } else if (complete(accounts_, accounts, members_)) {
+    unlisted_revocations_ = retire_too(accounts_, earlier);
+  } else if (retire_too(accounts_, accounts)) {
     unlisted_revocations_ = true;
   } else {
     return;
@@ -227,7 +220,7 @@ void Accounts::rewrite(const std::function<void(pb::Accounts&)>& edit, KeyValue&
     pb::Accounts draft = accounts_;
     edit(draft);
     pb::Accounts completed = listed;
-    unlisted_revocations_ = listed.version() >= known && complete(completed, accounts_, members_);
+    unlisted_revocations_ = listed.version() >= known && retire_too(completed, accounts_);
     if (unlisted_revocations_ || draft.SerializeAsString() != accounts_.SerializeAsString()) {
       draft.set_version(draft.version() + 1);
     } else if (listed.version() >= known) {

@@ -34,7 +34,12 @@ Status save_sealed(Disk& disk, const std::string& path, const std::string& conte
 
 // A page that is freed on a full disk may never be had again, so there the old file becomes the next draft.
 Status save_sealed_in_own_room(Disk& disk, const std::string& path, const std::string& contents) {
+  const auto swap_names = [&] {
+    std::ignore = disk.rename(path, draft_of(path));
+    disk.rename(successor_of(path), path).value();
+  };
   return capture([&] {
+    if (disk.read(successor_of(path), 0, kPageSize)) swap_names();  // a crash came in between
     const Disk::Space space = disk.space();
     if (space.free > space.total / kDiskPerLastRoom) {
       save_sealed(disk, path, contents).value();
@@ -43,8 +48,7 @@ Status save_sealed_in_own_room(Disk& disk, const std::string& path, const std::s
       return;
     }
     save_as(disk, draft_of(path), successor_of(path), contents).value();
-    std::ignore = disk.rename(path, draft_of(path));
-    disk.rename(successor_of(path), path).value();
+    swap_names();
   });
 }
 

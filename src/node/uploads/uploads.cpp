@@ -449,22 +449,27 @@ void Uploads::check_stored_parts(const pb::Job& job, Bytes part_size) {
   const Bytes least_weight = charged / (kMostSmallParts + charged / kLeastPartSize);
   const Bytes weight = std::max(part_size, least_weight);
   if (Bytes(this_runtime().random() % charged) >= kCountsPerCharge * weight) return;
+  // The smallest pieces are mostly headers. All of a user's uploads together are spared at most one quota of
+  // those in their files, and one in their declarations.
+  const pb::User owner = table_.owner(job.id());
+  const Bytes spared =
+      job.sent_in_pieces()
+          ? owner.max_stored_bytes() / std::max<Index>(kMostOpenUploads, owner.max_unfinished_jobs())
+          : 0;
   Bytes stored = 0;
   for (const auto kind : {"matrix", "rhs", kDeclarationsKind}) {
     const auto holdings = store_.inventory(bucket_name(kind, job.id()));
     if (!holdings) return;
-    const Bytes least =
-        std::string_view(kind) == kDeclarationsKind ? std::min(least_weight, kPageSize) : least_weight;
-    for (const store::Holding& holding : holdings.value()) stored += std::max(holding.size, least);
+    const bool declares = std::string_view(kind) == kDeclarationsKind;
+    const Bytes least = declares ? std::min(least_weight, kPageSize) : least_weight;
+    Bytes of_kind = 0;
+    for (const store::Holding& holding : holdings.value()) of_kind += std::max(holding.size, least);
+    stored += declares ? std::max<Bytes>(0, of_kind - spared) : of_kind;
   }
   // Apart from the parts, since the pieces that have made one can stay in their files beside it.
   if (job.sent_in_pieces()) {
-    // The smallest pieces are mostly headers. All of a user's uploads together are spared at most one quota.
-    const pb::User owner = table_.owner(job.id());
-    const Bytes spared =
-        std::max<Bytes>(kUncountedPieces, owner.max_stored_bytes() /
-                                              std::max<Index>(kMostOpenUploads, owner.max_unfinished_jobs()));
-    stored = std::max(stored, staged_bytes(rpc_, members_, job, least_weight / kFilesPerSmallPart) - spared);
+    const Bytes staged = staged_bytes(rpc_, members_, job, least_weight / kFilesPerSmallPart);
+    stored = std::max(stored, staged - std::max(kUncountedPieces, spared));
   }
   if (stored <= kMostPerCharge * charged) return;
   probe("node.excess_parts_cancelled");

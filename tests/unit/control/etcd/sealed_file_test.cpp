@@ -26,6 +26,11 @@ TEST(SealedFile, IsSavedOnADiskThatStaysFullAndOutlivesAPowerLossAtAnyMoment) {
       side_by_side([&] { std::ignore = node.try_run(keep_saving); }, cut_power);
       node.restart();
       node.run([&] { EXPECT_GE(std::stoll(load_sealed_from_own_room(node.disk(), "file").value()), saved); });
+      node.run([&] {
+        for (const char* next : {"a", "b"})
+          EXPECT_TRUE(save_sealed_in_own_room(node.disk(), "file", next)) << seed;
+        EXPECT_EQ(load_sealed_from_own_room(node.disk(), "file").value(), "b");
+      });
     });
   }
 }

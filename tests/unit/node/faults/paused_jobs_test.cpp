@@ -475,6 +475,17 @@ TEST(Blame, ARetryIsMadeWhileAMinorityIsDownUnlessTheJobCouldTakeTheMajority) {
   EXPECT_TRUE(is_retried(12, 1, 5)) << "a large site is lost, with the coordinator";
 }
 
+TEST(Blame, AHarmlessJobIsRetriedWhileFourOfNineAreDown) {
+  pb::Job job;
+  std::vector<Member> workers;
+  for (Index i = 0; i < 9; ++i) {
+    workers.push_back({.name = std::to_string(i), .live = i >= 4});
+    if (i < 4) job.add_recent_coordinators()->set_worker(workers.back().name);
+  }
+  EXPECTED_TO_FAIL("bug 38: it cannot be told from a deadly job, which would take the majority",
+                   EXPECT_TRUE(control::may_risk_another_coordinator(job, workers)));
+}
+
 class Restarts : public Life {
  protected:
   // At once, so that no connection is refused for long.

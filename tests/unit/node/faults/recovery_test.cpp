@@ -4,6 +4,7 @@
 #include "node/jobs/admission.hpp"
 #include "scheduler/memory_model.hpp"
 #include "tests/unit/node/cluster.hpp"
+#include "tests/world/expected_failure.hpp"
 
 namespace farsolve::node {
 namespace {
@@ -248,6 +249,9 @@ class LostVotersAfterGrowth : public LostVoters {
     EXPECT_THAT(recover().value(), ElementsAre("job"));
     EXPECT_TRUE(cluster.result("a1", "job"));
     sleep_for(kUntilAllIsQuiet);
+  }
+
+  void expect_ann_to_be_known() {
     for (const char* name : {"a1", "b1", "d2"})
       EXPECT_TRUE(cluster.at(name, [&](Worker& worker) { return worker.accounts().authenticate(token); }));
   }
@@ -261,6 +265,7 @@ TEST_P(LostVotersAfterGrowth, RecoveryRefusesTheFewThatAnOldDiskRemembers) {
     grow_and_lose({"b1", "c1"});
     expect_to_wait_for("only 3 workers are known");
     expect_all_back_with_the_newcomers();
+    expect_ann_to_be_known();
   });
 }
 
@@ -277,6 +282,8 @@ TEST_P(LostVotersAfterGrowth, AWorkerThatAForcedRecoveryNeverKnewOfHasItRepeated
     EXPECT_THAT(recover({.other_sites = true}).value(), testing::IsEmpty());
     sleep_for(kUntilAllIsQuiet);
     expect_all_back_with_the_newcomers();
+    EXPECTED_TO_FAIL("bug 770: a forced recovery's accounts overrule those of workers that it overlooked",
+                     expect_ann_to_be_known());
   });
 }
 

@@ -350,6 +350,20 @@ TEST_F(StayingSender, AnAbandonedUploadsPartsMakeWayForTheParityOfOtherData) {
   });
 }
 
+TEST_F(StayingSender, AnAbandonedUploadsLargeBMakesWayToo) {
+  const Shape shape{128, 1000};
+  const Buffer b = Buffer::copy_of(std::string(shape.rhs_size(), '1'));
+  resize_disks(4.7);
+  cluster.run([&] {
+    create("ann/large", shape, {}, {.rereadable = true}).value();
+    const Part part{"ann/large", shape, 0, sha256(b.view()), b};
+    cluster.at("a1", [&](Worker& worker) { return worker.uploads().put_rhs_part(part); }).value();
+    send(large);
+    cluster.commit("a1", large).value();
+    EXPECTED_TO_FAIL("bug 35: a provisional job keeps an abandoned b", EXPECT_TRUE(gets_acknowledged()));
+  });
+}
+
 TEST_F(StayingSender, AJobThatStoodAsideIsAcknowledgedOnceTheSiteIsBack) {
   resize_disks(4.5);
   cluster.run([&] {
