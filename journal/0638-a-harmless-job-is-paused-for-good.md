@@ -7,9 +7,9 @@ but this one was not tried again until one of the five returned.
 
 **Cause.** `may_risk_another_coordinator` allowed four to be down, whatever the size of the cluster. Its first retry was always made, and could take the fifth of eight workers.
 
-**Fix.** A job is retried while a minority is down, unless one more lost coordinator would make its own victims a majority. So a deadly job takes half of the workers at most.
+**Fix.** A job is retried while a minority is down, unless one more lost coordinator would leave most workers down. At first only its own victims counted, and a tester had it take 7 of 13 beside one other crash. So a deadly job takes half of the workers at most.
 
-**What no rule can mend.** With an odd number of workers, the largest minority may be down, and all of them this job's coordinators. A harmless job and a deadly one then have the same record,
+**What no rule can mend.** With an odd number of workers, the largest minority may be down, four or more of them as this job's coordinators. A harmless job and a deadly one then have the same record,
 and one more try either ends the job or takes the majority. The job waits for one of them. And four lost coordinators are always put down to chance, which is most of a cluster under eight.
 
 A tester pointed out that this wait is new for nine workers, where the first retry used to be made, and could take the fifth. It stays in the known issues: `Blame.AHarmlessJobIsRetriedWhileFourOfNineAreDown` is expected to fail.

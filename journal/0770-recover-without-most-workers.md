@@ -14,7 +14,7 @@ Plain `recover` succeeded. When the five intact workers came, they collected an 
 
 **Tests.** `LostVotersAfterGrowth.*`. Each fails without the fix. In the case that showed it, `recover` now waits, and afterwards nothing is lost.
 
-**Cost.** A cluster that has shrunk far below its `founding_workers` needs `--force`. A worker that was removed before the disaster, and is started with its old disk after it, stops the cluster
+**Cost.** A cluster that has shrunk, even by one worker, and has lost many disks too, needs `--force` unless `founding_workers` was lowered. A worker that was removed before the disaster, and is started with its old disk after it, stops the cluster
 until `recover` is repeated. Each worker reads one more key after a recovery.
 
 **Limits.** After `--force`, or with `founding_workers` too low, an id can still be taken again before the first overlooked worker is back. The second `recover` then keeps the first job and names the id.

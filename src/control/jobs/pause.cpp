@@ -82,8 +82,7 @@ bool may_risk_another_coordinator(const pb::Job& job, const std::vector<Member>&
   };
   const Index victims = std::ranges::count_if(workers, may_be_its_victim);
   const Index down = std::ranges::count(workers, false, &Member::live);
-  return victims < kLostInOnePhase ||
-         (2 * down < std::ssize(workers) && 2 * (victims + 1) <= std::ssize(workers));
+  return victims < kLostInOnePhase || 2 * (down + 1) <= std::ssize(workers);
 }
 
 bool has_outlived_too_many(const pb::Job& job) {

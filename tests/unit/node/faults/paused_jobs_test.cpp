@@ -267,6 +267,10 @@ TEST_P(Life, AJobThatKillsItsCoordinatorsIsSetAsideAndRetriedEverMoreRarely) {
     const Seconds until_retry(job().pause().retry_at_s() - this_runtime().cluster_time_s());
     EXPECT_FALSE(eventually([&] { return job().state() == pb::RUNNING; }, until_retry + Seconds(60)))
         << "a ninth would be the majority";
+    const System third("third", 32, 3);
+    cluster.upload(coordinator(), third).value();
+    cluster.commit(coordinator(), third).value();
+    EXPECT_TRUE(gets_solved("third", Seconds(40))) << "the half that is left serves others";
     cluster.world.node(job().recent_coordinators(0).worker()).restart();
     EXPECT_TRUE(gets_solved());
   });
@@ -320,7 +324,7 @@ TEST_P(SetAside, AJobKeepsItsTilesWhileOthersRunBesideThem) {
 TEST_P(SetAside, AJobGivesItsMemoryToOneThatNeedsItAndStillKeepsItsWork) {
   cluster.memory = scheduler::memory_needed(system.submission.shape.matrix_size(), 12) / 12;
   cluster.run([&] {
-    share_of_tiles_lost([&] {
+    const double lost = share_of_tiles_lost([&] {
       const Index holders = workers_with_its_tiles();
       System other("other", 96, 2);
       other.submission.options = system.submission.options;
@@ -329,8 +333,7 @@ TEST_P(SetAside, AJobGivesItsMemoryToOneThatNeedsItAndStillKeepsItsWork) {
       EXPECT_TRUE(gets_solved("other", Seconds(40)));
       EXPECT_LT(workers_with_its_tiles(), holders);
     });
-    EXPECTED_TO_FAIL("bug 51: tiles that make way for another job are not saved first",
-                     EXPECT_GT(job().recoveries().rbegin()->restored_tiles(), 0));
+    EXPECTED_TO_FAIL("bug 51: tiles that make way for another job are not saved first", EXPECT_LE(lost, 0.5));
   });
 }
 
@@ -468,7 +471,8 @@ TEST(Blame, ARetryIsMadeWhileAMinorityIsDownUnlessTheJobCouldTakeTheMajority) {
   EXPECT_FALSE(is_retried(12, 6, 0));
   EXPECT_FALSE(is_retried(12, 4, 2));
   EXPECT_FALSE(is_retried(8, 4, 0));
-  EXPECT_TRUE(is_retried(13, 5, 1));
+  EXPECT_TRUE(is_retried(13, 4, 1));
+  EXPECT_FALSE(is_retried(13, 5, 1));
   EXPECT_FALSE(is_retried(13, 6, 0));
   EXPECT_TRUE(is_retried(256, 127, 0));
   EXPECT_FALSE(is_retried(255, 127, 0));
