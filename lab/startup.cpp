@@ -71,6 +71,9 @@ Status check_view(const Json& worker, const client::Login& login, const Json& no
   if (reply->status != 200) return error(Code::unavailable, "it answers {}", reply->body);
   const Json view = Json::parse(reply->body);
   if (!view.at("quorum")) return error(Code::unavailable, "it sees no quorum");
+  // The voters answer a moment before the workers have founded the cluster.
+  if (const std::string reason = view.value("reason", ""); reason.starts_with("The voters are new. Start"))
+    return Error{Code::unavailable, reason};
   std::set<std::string> live;
   for (const Json& seen : view.at("nodes")) {
     if (seen.at("state") != "down") live.insert(seen.at("name"));

@@ -80,6 +80,13 @@ def test_long_narrow_and_cut_links_are_found_without_a_quorum(new_cluster: NewCl
     assert "PROBLEM: Jobs are paused" in report.stdout and "cut off: site2, site3" in report.stdout
 
 
+@pytest.mark.wan
+def test_a_cluster_with_long_links_takes_work_as_soon_as_it_is_up(new_cluster: NewCluster) -> None:
+    cluster = new_cluster(workers=3, sites=3, rtt_ms=170)
+    for worker in ("worker3", "worker2", "worker1"):
+        assert "The voters are new" not in cluster.request("GET", "/v1/cluster", via=worker).json["reason"]
+
+
 def test_a_running_job_is_spared_unless_forced_and_survives_even_that(
         new_cluster: NewCluster, example: Example) -> None:
     cluster, system = new_cluster(workers=4), example("random", 1200)

@@ -9,10 +9,11 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-from common import BAD_INPUT, Example, NewCluster
+from common import BAD_INPUT, Example, NewCluster, wait_until_it_serves
+from preloading import BUILT
 from scipy.linalg import block_diag, hadamard
 
-from farsolve_lab import Cluster, Json, System
+from farsolve_lab import Cluster, Json, System, wait_until
 from farsolve_lab.gallery import Reference, Trial, catalogue
 from farsolve_lab.system import EPSILON, Array
 
@@ -265,9 +266,16 @@ def test_the_report_the_story_and_the_metrics_name_the_method(new_cluster: NewCl
 
 
 @pytest.mark.wan
-def test_a_running_job_says_what_it_is_doing_and_its_bar_never_falls(new_cluster: NewCluster,
-                                                                     example: Example) -> None:
-    cluster, system = new_cluster(rtt_ms=250, settings={"twins": 0}), example("dam", SMALL)
+def test_a_running_job_says_what_it_is_doing_and_its_bar_never_falls(
+        new_cluster: NewCluster, example: Example, scratch: Path) -> None:
+    cluster, system = new_cluster(settings={"twins": 0}), example("dam", SMALL)
+    # Five passes would be over before two reports of progress, so the disks turn slow after the loading.
+    cluster.restart(*cluster.workers(), environment={
+        "LD_PRELOAD": BUILT / "hanging_calls.so", "HANG_IN": "slow data", "HANG_WHILE": scratch / "slow"})
+    wait_until(lambda: all(node["state"] == "live" for node in cluster.ask("cluster")["nodes"]), "all nodes")
+    for worker in cluster.workers():
+        wait_until_it_serves(cluster, worker)
+    cluster.shape(rtt_ms=250)
     cluster.submit(system, id="dam", method="low-rank", panel_width=64)
     looks: list[tuple[float, float, Json]] = []  # when asked, when answered, and the status
 
@@ -279,6 +287,8 @@ def test_a_running_job_says_what_it_is_doing_and_its_bar_never_falls(new_cluster
             nonlocal asked_at
             looks.append((asked_at, time.monotonic(), job))
             asked_at = time.monotonic()
+            if job["phase"] == "factoring":
+                (scratch / "slow").touch()
             return bool(job["state"] == "solved")
 
         return cluster.watch("dam", has_ended)

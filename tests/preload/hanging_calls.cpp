@@ -1,5 +1,6 @@
 // Preloaded into a worker, makes the calls named by $HANG_IN, "disk", "data" or "kernel", hang for as long
 // as the file $HANG_WHILE exists. A kernel spins, and the disk blocks: for "data", in reads of over a page.
+// With "slow data", each of those only takes a second longer.
 #include <dlfcn.h>
 #include <unistd.h>
 
@@ -17,6 +18,7 @@ bool hangs(std::string_view what) {
 extern "C" ssize_t pread(int file, void* buffer, size_t size, off_t offset) {
   static const auto real = reinterpret_cast<decltype(&pread)>(dlsym(RTLD_NEXT, "pread"));
   while (hangs("disk") || (size > 4096 && hangs("data"))) usleep(200'000);
+  if (size > 4096 && hangs("slow data")) sleep(1);
   return real(file, buffer, size, offset);
 }
 

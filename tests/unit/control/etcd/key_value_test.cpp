@@ -74,8 +74,9 @@ TEST_P(KeyValueContract, RangesAreSortedLimitedFilteredAndErased) {
   GetParam()([](KeyValue& etcd) {
     const std::string binary("\0\xff", 2);
     const Revision early =
-        etcd.commit({.puts = {{"p/c", ""}, {"p/a", binary}, {"p0", ""}, {"p", ""}}})->revision;
-    etcd.commit({.puts = {{"p/b", ""}}}).value();
+        etcd.commit({.conditions = {{"p", 0}}, .puts = {{"p/c", ""}, {"p/a", binary}, {"p0", ""}, {"p", ""}}})
+            ->revision;
+    etcd.commit({.conditions = {{"p/b", 0}}, .puts = {{"p/b", ""}}}).value();
     const KeyRange all = KeyRange::under("p/");
     const Outcome seen = etcd.peek({{all}, {all, 2}, {all, 0, early}, {KeyRange::only("q")}}).value();
     EXPECT_EQ(seen.revision, early + 1);

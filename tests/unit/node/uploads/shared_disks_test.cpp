@@ -455,9 +455,9 @@ TEST_F(FourSharedDisks, AMatrixThatWasGrantedRoomCanComeInPieces) {
   system.submission.matrix_parts.reset();
   resize_disks(3);
   cluster.run([&] {
-    const bool granted = create("ann/job", {kOrder}).ok();
+    create("ann/job", {kOrder}).value();
     std::size_t sent = 0;
-    if (granted) put_columns(system, 0, kOrder - 40).value();
+    put_columns(system, 0, kOrder - 40).value();
     const auto send = [&] {
       // The sender of the last columns is slow, and works down its rows.
       for (; sent < system.parts.size(); ++sent, sleep_for(Seconds(0.5)))
@@ -465,7 +465,7 @@ TEST_F(FourSharedDisks, AMatrixThatWasGrantedRoomCanComeInPieces) {
       cluster.at("a1", [&](Worker& worker) { return worker.uploads().put_rhs_part(system.rhs); }).value();
       cluster.commit("a1", system).value();
     };
-    EXPECT_TRUE(granted ? succeeds_in_time(send) : testing::AssertionSuccess());
+    EXPECT_TRUE(succeeds_in_time(send));
   });
 }
 
