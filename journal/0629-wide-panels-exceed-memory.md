@@ -21,3 +21,5 @@ The review's case holds. In one run, complex FP64 at n = 12,000 on eight workers
 
 **Cost.** Only where memory is short: narrower panels than were named, or less look-ahead after a loss, whose time was not measured. A healthy real job of n = 250,000 on
 256 workers of 4 GiB keeps its width and its three steps. A load case that names a width does not reuse factors that were narrowed.
+
+**Attacked** by a tester: by reading only, which found nothing.

@@ -12,3 +12,5 @@ request ends, or has taken the few short fields that it needs. Documents of up t
 **Test.** `test_padded_documents_in_a_crowd_fit_a_small_worker`. The review's case holds.
 
 **Cost.** A commit at n = 250,000 counts as 7 MB, so a worker serves four at a time, and two more of other users. The rest wait.
+
+**Attacked** by a tester: by reading only, which found nothing.

@@ -12,3 +12,5 @@ On empty disks. The review of 0cc5034 found all but the third, which came from r
 
 **Cost.** Slow documents can hold 48 MiB more of a worker. Beside a user with 2²⁰ pieces on a worker, the next gets a third of that. `share` and `unshare` take half a second
 longer on a queued job. Behind a stalled upload, those that wait now measure the disks.
+
+**Attacked** by a tester: by reading only, which found nothing.

@@ -25,3 +25,5 @@ survivors of a minority need: they take over its tiles, and store x in a code so
 - The documented 4.6 shares were already too few to be admitted on 256 workers. It takes 4.9, and snapshots come on top.
 - A worker that repairs or saves reads the queue from one voter every 2 s, or 50 times a second for the whole cluster.
 - `StoreWrite` and `Progress` have new fields.
+
+**Attacked** by a tester: it held under load on tight disks, with kills, pauses and cuts.

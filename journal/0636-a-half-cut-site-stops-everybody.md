@@ -14,3 +14,5 @@ A job that finds broken links leaves out the site that has lost most. It could l
 **Tests.** `HalfCutSite.OfTheCoordinatorLeavesTheOtherThreeTheirQuorum`, and `HalfCut` with whole jobs for all twelve such cuts, and `ADelegateWhoseSiteLosesTwoLinksGivesItsJobBack`. `control_half_cut_site_stops_all` holds.
 
 **Cost.** Workers refuse for a second or two, until their own probe is back. The jobs get a new coordinator.
+
+**Attacked** by a tester: by reading only, which found nothing.

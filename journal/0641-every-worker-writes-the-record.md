@@ -19,3 +19,5 @@ The messages that carry the record, with a client at every worker:
 | now | 16 | 32 | 64 | 128 |
 
 **Cost.** A client that asks in the moment after an ending waits one more round trip, or two seconds more if the coordinator has just fallen silent.
+
+**Attacked** by a tester: by reading only, which found nothing.

@@ -12,3 +12,5 @@ asks them, once. It takes inventory only of what the draining workers were sent 
 **Test.** `ManyJobs.TheClusterIsShownPromptlyAfterADrain`. `store_drain_stalls_farsolve_cluster` holds.
 
 **Cost.** After any change of members, a drained worker shows as `draining` until the scanners have been through their buckets again.
+
+**Attacked** by a tester: it held through a drain, its undoing and a wipe, under load.

@@ -30,3 +30,5 @@ On eight local workers, 2,251 jobs were recovered in 3.7 s. No run had 33,000 re
 ## What an independent attack found
 
 Nothing in the timeout for each page, by reading its callers, a second reader that waits, and a reading that is cancelled.
+
+**Attacked** by a tester: the paged list and the recovery in batches missed no job.

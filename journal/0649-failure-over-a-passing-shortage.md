@@ -10,3 +10,5 @@ Found by the review of 0cc5034. Its two cases hold now.
 
 **Cost.** A new field, `PollReply.crowded`. A job that was crowded out waits a minute or more, and twice as long each time. One that goes dense while the drain lasts
 spills, as after a loss.
+
+**Attacked** by a tester: by reading only, which found nothing.

@@ -15,3 +15,5 @@ and `SetAside` that they go when another job needs the memory. `jobs_set_aside_d
 
 **Still open.** Tiles that make way for another job are not saved first: `AJobGivesItsMemoryToOneThatNeedsItAndStillKeepsItsWork` is expected to fail.
 Saving them takes disk room for all the tiles, which no job has claimed. Keeping them would let a deadly job block others.
+
+**Attacked** by a tester: x was right after three jobs had run beside the kept tiles.

@@ -13,3 +13,5 @@ a matrix of its own before stays, with its parts.
 **Test.** `ALoadCaseWhoseMatrixIsGone.IsRefusedAndDoesNotCountAgainstTheQuota`.
 
 **Cost.** A few calls to etcd for each such refusal.
+
+**Attacked** by a tester: it held on a real cluster.

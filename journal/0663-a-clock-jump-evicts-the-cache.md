@@ -12,3 +12,5 @@ The coordinator accepts its own jump only once the heartbeats show that most wor
 **Tests.** `RetentionPolicy.KeepsACachedMatrixAlthoughTheCoordinatorsClockJumpsAhead` and `ClusterTime.FollowsAJumpOnlyOnceMostClocksHaveMadeIt`. `limits_clock_jump_drops_matrices` holds.
 
 **Cost.** A clock that is set right is followed some seconds later, and not while most others are still wrong. Until its next look, the one worker whose clock has jumped goes by it.
+
+**Attacked** by a tester: by reading only, which found nothing.

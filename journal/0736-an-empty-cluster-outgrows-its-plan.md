@@ -14,3 +14,5 @@ The others are *latecomers*, and show as `joining`. The coordinator has a bookma
 acknowledged while three of five founders were away. Those three cannot tell that from a cluster that never grew, so it now demands a refusal, and goes on once one of them is back.
 
 **Cost.** Nothing for a cluster that starts as planned. A latecomer is `joining` for a second or two, and for as long as most of the earlier workers are away. No job is acknowledged then.
+
+**Attacked** by a tester: by reading only, which found nothing.

@@ -11,3 +11,5 @@
 **Tests.** `test_a_job_too_large_is_refused_before_the_upload` and `test_so_is_a_share_of_it_and_a_call_from_python`.
 
 **Cost.** One more request after a long pass, and an upload holds its room during the pass.
+
+**Attacked** by a tester: no wrong answer. Seen once: a file that is refused for a NaN has by then reshaped an open upload under its id, whose commit is then refused.

@@ -23,3 +23,5 @@ For nodes and the command line the guards are compiled to nothing.
 
 **Found beside it.** `bench/machines` left senders behind. One that stays asks every 2 s whether its job is acknowledged, and outlasts any outage, as it should. The benchmark could end within those 2 s,
 and its test then stopped the cluster. The benchmark now ends its commands when it ends.
+
+**Attacked** by a tester: it held through 186 forks beside three threads that were solving.

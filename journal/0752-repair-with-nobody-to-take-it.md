@@ -7,3 +7,5 @@
 **Cause.** `needs_repair` asked for slack wherever no code had been completed, also where every live worker has a copy.
 
 **Fix.** Such a block needs none. **Test:** the one above, whose trials 24 and 36 failed. **Cost:** none.
+
+**Attacked** by a tester: by reading only, which found nothing.

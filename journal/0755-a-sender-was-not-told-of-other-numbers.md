@@ -12,3 +12,5 @@ counts as agreeing only if the commit took the matrix that the senders of that v
 **Test.** `test_a_sender_that_stays_is_told_whether_its_pieces_were_acknowledged`.
 
 **Cost.** One request for each sender, and the reading of up to two parts. A sender of the same numbers as a `submit` gets exit 4 if the cache has dropped them by then.
+
+**Attacked** by a tester: no wrong answer. Seen once: rows that are uploaded again after the cache has dropped the matrix make an honest handle's `farsolve_result` a conflict.

@@ -11,3 +11,5 @@
 **What is left** belongs to bug 55: until the expired upload's *whole* parts have been collected, other numbers in their rows are refused by `commit`.
 
 **Test.** `test_a_caller_can_begin_again_after_its_upload_has_expired`. **Cost:** one `status` before a commit from C.
+
+**Attacked** by a tester: by reading only, which found nothing.

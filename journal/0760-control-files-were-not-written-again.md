@@ -12,3 +12,5 @@ a solved job was denied, its id got a second x, and a user was lost.
 **Test.** `DeadDisk.ThatIsOnlyEmptiedOrDamagedGetsItsControlFilesBack`.
 
 **Cost.** Four small reads in 10 s on each worker. An all-clear does not wait for them, so it can be up to 10 s early for these files.
+
+**Attacked** by a tester: it held on an emptied folder. The file that marks the folder's format comes back only at the next start.

@@ -9,3 +9,5 @@
 **Fix.** Only if no block lacks a copy. **Cost:** such a restart waits for repair.
 
 **Test.** `test_of_two_workers_the_second_may_stop_only_once_the_first_has_its_copies_again`.
+
+**Attacked** by a tester: it held on a real cluster.

@@ -9,3 +9,5 @@
 **Fix.** Like C, it declares them again only if the id is no longer the upload that they went to. **Cost:** none.
 
 **Test.** `test_a_sender_of_pieces_can_repeat_the_commit_after_the_cache_has_dropped_the_matrix`.
+
+**Attacked** by a tester: by reading only, which found nothing.

@@ -9,3 +9,5 @@
 **Fix.** Only white space separates. Python refused such a file already. **Cost:** none.
 
 **Test.** `MatrixMarket.AFileWhoseTailACrashHasZeroedIsRefused`.
+
+**Attacked** by a tester: it held on a real cluster.

@@ -13,3 +13,5 @@ One that is lost counts as under-protected and not as unreadable, so it does not
 The case that showed it now holds, and `may-stop --wait` still answers within 30 s with 33,000 deleted jobs.
 
 **Cost.** `cluster` counts a block for each deleted job. Replacing disks now waits for the repair of all tombstones. After each change, the scanners and the coordinator each call every worker once for every 64 of them.
+
+**Attacked** by a tester: it held on a real cluster.

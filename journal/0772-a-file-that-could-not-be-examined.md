@@ -12,3 +12,5 @@ Staged pieces stay too, and a log is examined again before it is used.
 **Tests.** `RealDisk.DoesNotListAFileAsEmptyBecauseItCannotBeExamined` and `LocalStore.KeepsASegmentThatCannotBeExaminedAtTheStart`. Both fail without the fix. The case that showed it now keeps every segment.
 
 **Cost.** None. As with any segment that is unreadable at the start, its pieces count again only from the worker's next start.
+
+**Attacked** by a tester: it held on a real cluster.

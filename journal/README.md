@@ -316,6 +316,7 @@ Up to 0663, an entry's last two digits are the bug's number. The later entries a
 - 0662 [Two replaced voters evicted each other beside a frozen one](0662-two-learners-beside-a-frozen-voter.md)
 - 0663 [A jump of the coordinator's clock evicted the cache](0663-a-clock-jump-evicts-the-cache.md)
 - 0664 [What the fixes cost](0664-what-the-fixes-cost.md)
+- 0665 [Every bug in one table](0665-every-bug-in-one-table.md)
 - 0670 [A passing read error deleted pieces](0670-a-passing-read-error-deleted-pieces.md)
 - 0685 [Parity was granted before the last worker had evicted](0685-parity-before-the-last-eviction.md)
 - 0700 [OpenBLAS reads past a complex vector](0700-openblas-reads-past-a-complex-vector.md)

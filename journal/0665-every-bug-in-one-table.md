@@ -1,0 +1,102 @@
+# Every bug in one table
+
+Each row has one test and the first of the costs; its entry has the rest. [The known issues](../README.md#known-issues) say what is left of those that are open or fixed in part,
+and [0664](0664-what-the-fixes-cost.md) what the fixes cost together.
+
+| bug | entry | state | test | cost |
+|---|---|---|---|---|
+| 1 | [Repair missed wiped disks](0601-repair-missed-wiped-disks.md) | fixed | `ShownProtection.NeverCountsADiskThatWasLostBeforeTheQuestion` | One or two writes to etcd for each start. |
+| 2 | [A dead disk vouched for its pieces](0602-a-dead-disk-vouched-for-its-pieces.md) | fixed | `DeadDisk.*` | One fsync every 10 s, and 4 KiB of disk. |
+| 3 | [Old voter disks outvoted the truth](0603-old-disks-outvote-the-truth.md) | fixed | `RewoundVoters` | An acknowledgement, an ending or a deletion waits for one more write to etcd and one more round to the workers, each of which writes a small file. |
+| 4 | [A flipped bit in one voter's database](0604-a-flipped-bit-at-a-voter.md) | fixed | `cross_check_test.cpp` | With eight voters, a commit or a peek takes three more reads and one more round trip between sites, and a worker must reach four voters itself. |
+| 5 | [A job was acknowledged at one site](0605-acknowledged-at-one-site.md) | fixed | `Put.IsRefusedInAClusterOfOneSiteAndSaysWhy` | A cluster of one site or one worker takes no jobs. |
+| 6 | [Stray parts are erased only after the acknowledgement](0606-erasing-only-after-the-acknowledgement.md) | fixed | `StraysOfAProvisionalJob` | Strays keep their disk space until the acknowledgement, and until the matrix is dropped if that worker stops first. |
+| 7 | [A file is judged by what it holds, and again when x replaces it](0607-output-replaced-other-data.md) | fixed | `OutputFiles.*` | `-o b.npy` is refused, and so is an x.h5 to which attributes were added, or that is damaged. |
+| 8 | [Empty workers founded a second cluster](0608-empty-workers-founded-a-second-cluster.md) | fixed | `WithoutFoundingWorkersNobodyTakesTheClusterForNew` | A new cluster whose files are written by hand must have the setting. |
+| 9 | [Past 256 workers, a minority lost the job](0609-a-minority-of-a-thousand.md) | fixed | `Plan.OutlivesAnyMinorityOfOver256Workers` |  |
+| 10 | [A site or a minority, not both](0610-a-site-or-a-minority.md) | no fix is possible |  |  |
+| 11 | [The Fortran module indexes from the lower bound](0611-fortran-temporaries.md) | fixed | `tests/cluster/callers/module.f90` | `farsolve_put_cyclic` now takes any rank, like the others, and shares their trouble: gfortran 12 crashes on compiling `z%im` as such an argument. |
+| 12 | [A commit says which numbers it means](0612-a-commit-says-which-numbers-it-means.md) | fixed, but for what no protocol can tell | `declarations_test.cpp` | One small block for each sender, for each assembled part, and for each plain HTTP request; the commit reads them all. |
+| 13 | [Bug 13: an abandoned upload's rows filled a commit's gaps](0613-an-abandoned-uploads-rows-filled-the-gaps.md) | fixed | `declarations_test.cpp` |  |
+| 14 | [Bug 14: an id that came free forgot that its senders stayed](0614-a-freed-id-forgot-its-senders.md) | fixed | `declarations_test.cpp` |  |
+| 15 | [Bug 15: a stale part hid a lost piece](0615-a-stale-part-hid-a-lost-piece.md) | fixed | `pieces_test.cpp` |  |
+| 16 | [The transpose was judged in the wrong scales](0616-the-transpose-was-judged-in-the-wrong-scales.md) | fixed | `TransposedSystem.IsJudgedLikeTheSameMatrixStoredAsItStandsInAnyUnits` | The two passes replace the two that measured norms, but run one after the other. |
+| 17 | [Input that changes while it is read is refused](0617-input-that-changes.md) | fixed | `InputFiles.*` | A is read twice, with `--only-missing` too, and the upload begins only after the first pass. |
+| 18 | [Bug 18: the protocol and the data format still said 1](0618-the-versions-said-1.md) | fixed | `SolvedJob.IsServedFromAnEarlierFormatButNothingIsWrittenWhileAnEarlierWorkerRuns` | This upgrade [stops the whole cluster once](../docs/upgrading.md), and only a copy of the disks leads back. |
+| 19 | [Python's `transpose` is True or False](0619-transpose-is-true-or-false.md) | fixed | `test_a_transposition_that_is_not_true_or_false_is_refused` |  |
+| 20 | [What cannot be read stands in the way of a guess](0620-no-guess-past-an-unreadable-matrix.md) | fixed | `test_neither_client_passes_over_a_matrix_that_it_cannot_read` | Such files need the dataset's name. |
+| 21 | [A pickled Job means the same job to everybody](0621-a-pickle-names-one-job.md) | fixed | `test_a_pickled_job_is_never_taken_for_another_with_its_id` | One more request, if the first call is not for the status. |
+| 22 | [A closed standard stream is never given to a file](0622-closed-standard-streams.md) | fixed | `test_a_stream_that_cannot_be_written_damages_nothing_and_is_no_success` |  |
+| 23 | [Every job had the same probe](0623-every-job-had-the-same-probe.md) | fixed | `test_a_singular_matrix_cannot_be_made_to_fit_the_probe` | The condition estimate, and near a threshold the rung that succeeds, may differ between two jobs with the same data. |
+| 24 | [Our own checks accepted nonsense](0624-our-own-checks-accepted-nonsense.md) | fixed | `test_residual_check.py` | The checks look at each row twice more. |
+| 25 | [A residual of over 1%](0625-a-residual-of-over-one-percent.md) | fixed | `ComplexAnswer.NoScaleHidesAResidualOfOverOnePercent` | A few more systems with a condition near 10¹⁴ are refused. |
+| 26 | [Masked slices, other spellings of a dataset, and `-o` on a link](0626-masks-slashes-and-links.md) | fixed | `test_masked_entries_are_refused_wherever_they_hide` | Opening a dataset lists the file's links. |
+| 27 | [Bug 27: a stranger's endless head killed any worker](0627-a-strangers-endless-head.md) | fixed | `test_a_hello_that_says_it_is_large_gets_no_room` | A client without a good token that takes over 10 s to send its body may see the connection break in place of the 401. |
+| 28 | [Bug 28: a revoked token came back as the first admin's](0628-a-revoked-token-came-back.md) | fixed | `test_no_file_of_a_node_revives_a_token_or_makes_it_the_first_admins` | 8 bytes in the accounts for each revocation, for ever, so a cluster issues no more tokens after 65,536 revocations. |
+| 29 | [Wide panels exceeded a worker's memory](0629-wide-panels-exceed-memory.md) | fixed | `EngineWindow.ThePanelsThatAreFetchedFitTheMemoryThatTheJobWasAdmittedFor` | Only where memory is short: narrower panels than were named, or less look-ahead after a loss, whose time was not measured. |
+| 30 | [Parsed documents were in no pool](0630-parsed-documents-are-in-no-pool.md) | fixed | `test_padded_documents_in_a_crowd_fit_a_small_worker` | A commit at n = 250,000 counts as 7 MB, so a worker serves four at a time, and two more of other users. |
+| 31 | [One user stopped everybody's uploads](0631-one-user-stops-all-uploads.md) | fixed | `StagedPieces.OneUsersTinyPiecesLeaveRoomForAnotherUsers` | Slow documents can hold 48 MiB more of a worker. |
+| 32 | [Three ways round a storage quota](0632-three-ways-round-a-quota.md) | fixed | `PiecesCountAgainstTheQuota` | Two new messages, `AskStaged` and `Staged`. |
+| 33 | [Standard streams that cannot be written](0633-streams-that-cannot-be-written.md) | fixed | `test_a_stream_that_cannot_be_written_damages_nothing_and_is_no_success` |  |
+| 34 | [Nothing kept the room that a job was promised](0634-nothing-keeps-a-jobs-room.md) | fixed | `TightCluster` | On tight disks, repair, and so draining, waits for jobs to end, and snapshots stop earlier. |
+| 35 | [Uploads deadlocked on disk room](0635-uploads-deadlock-on-disk-room.md) | fixed in part | `SharedDisks.AnAbandonedUploadsPartsMakeWay…` | An upload that starts afresh or gives way may have to send all its parts again, after some 40 s. |
+| 36 | [A half-cut site stopped the whole cluster](0636-a-half-cut-site-stops-everybody.md) | fixed | `HalfCutSite.OfTheCoordinatorLeavesTheOtherThreeTheirQuorum` | Workers refuse for a second or two, until their own probe is back. |
+| 37 | [One dead disk stopped a job](0637-one-dead-disk-stopped-a-job.md) | fixed | `DeadDisk.CostsTheCoordinatorItsRole` |  |
+| 38 | [A harmless job was paused for good](0638-a-harmless-job-is-paused-for-good.md) | fixed in part | `Life.AHarmlessJobEndsAlthoughFiveOfItsCoordinatorsStayDown` | Where nothing restarts the workers, a deadly job that nobody cancels goes on taking one every hour or so, up to half of them. |
+| 39 | [A relay that never answered](0639-a-relay-that-never-answered.md) | fixed | `Relay.ThatCouldNotGetAChunkTellsItsChild` | None was measured: a chunk that is merely slow is still waited for. |
+| 40 | [The largest site is cut off](0640-the-largest-site-is-cut-off.md) | open | `ASiteWithMostOfTheWorkers.IsCutOffAndAnAcknowledgedJobIsStillSolved` |  |
+| 41 | [Every worker that was asked wrote a job's record](0641-every-worker-writes-the-record.md) | its likely cause is fixed | `ManyClients` | A client that asks in the moment after an ending waits one more round trip, or two seconds more if the coordinator has just fallen silent. |
+| 42 | [A drain slowed `farsolve cluster`](0642-a-drain-slows-farsolve-cluster.md) | fixed | `ManyJobs.TheClusterIsShownPromptlyAfterADrain` | After any change of members, a drained worker shows as `draining` until the scanners have been through their buckets again. |
+| 43 | [Years of old jobs](0643-years-of-old-jobs.md) | fixed | `ManyJobs.AWorkerMayStopAlthoughTheJobTableTakesLongToRead` | A worker's first `cluster` or `may-stop` takes as long as that reading, a round trip between sites for every 500 jobs. |
+| 44 | [`delete` freed nothing on full disks](0644-delete-frees-nothing-on-full-disks.md) | fixed in part | `TightCluster.DeletingAResultFreesDisksThatAreWhollyFull` | 68 KiB of each disk, one more unsynced write for each bookmark, and a field in `StoreWrite`. |
+| 45 | [A transposed job that never ended](0645-a-transposed-job-that-never-ended.md) | fixed | `TransposedSystem.MayHoldTheLargestAndTheSmallestNumber` | None. |
+| 46 | [A supported model is called free to move](0646-a-supported-model-is-called-free.md) | open | `test_a_supported_model_is_solved_with_the_sums_of_its_reactions` |  |
+| 47 | [Refinement with low-rank factors stalls on a penalty's row](0647-a-stall-on-a-penalty-row.md) | open | `RoughFactors.SolveEveryLoadCaseOfASmallModelThatPenaltiesHold` |  |
+| 47 | [Rounding to zeros wiped true unknowns](0647-rounding-to-zeros-wiped-true-unknowns.md) | fixed | `RegularSystem.KeepsSettledUnknownsWhileItRoundsAnotherToZero` | Up to three more passes in an attempt that would have failed or fallen short. |
+| 48 | [Growth was called singularity](0648-growth-was-called-singularity.md) | fixed | `Ladder.RetriesAZeroPivotThatGrowthMayHaveCaused` | A large, full, exactly singular matrix may be factored twice more before it is refused. |
+| 49 | [A job failed for good over a passing shortage](0649-failure-over-a-passing-shortage.md) | fixed | `Schedule.AJobWaitsForTheMemoryThatARunningOneHasTakenSinceAFault` | A new field, `PollReply.crowded`. |
+| 50 | [Solved right-hand sides start again](0650-solved-right-hand-sides-start-again.md) | open | `RightHandSides.BatchesThatWereSolvedLongAgoStaySolvedWhenTheCoordinatorCrashes` |  |
+| 51 | [A job that was set aside dropped all its tiles](0651-a-job-set-aside-drops-all-tiles.md) | fixed in part | `SetAside` | The memory stays taken while nobody needs it. |
+| 52 | [Other rounding starts a job again](0652-other-rounding-starts-a-job-again.md) | open | `test_a_job_resumes_when_most_workers_of_its_rounding_crash` |  |
+| 53 | [A zero pivot may interrupt a pass](0653-a-zero-pivot-may-interrupt-a-pass.md) | refuted: the check was wrong | `CompletenessAuditorDeathTest.LetsOnlyAZeroPivotThatAWorkerFoundInterruptAPass` |  |
+| 54 | [A flipped bit in one audit log](0654-a-flipped-bit-in-the-audit-log.md) | fixed | `AuditLog.ShowsNoLineAlteredWhicheverBitFlips` | 31 bytes a line, so a ring holds about a tenth fewer entries. |
+| 55 | [A refused load case stayed open](0655-a-refused-load-case-stays-open.md) | fixed | `ALoadCaseWhoseMatrixIsGone.IsRefusedAndDoesNotCountAgainstTheQuota` | A few calls to etcd for each such refusal. |
+| 55 | [Octave's cache with a space in its path, and Python after the main thread](0655-octaves-cache-and-late-threads.md) | fixed | `test_octave_compiles_its_gateway_into_a_folder_of_any_name` | A thread is started for each part. |
+| 55 | [Two workers with one name](0655-two-workers-with-one-name.md) | open | `TwoWorkersWithOneName.DoNotKeepTakingItFromEachOther` |  |
+| 56 | [Bug 56: mpiexec crashed when many clusters were up](0656-mpiexec-and-many-addresses.md) | fixed | `test_mpi_programs_start_on_a_machine_with_many_addresses` | None. |
+| 57 | [The watchdog's socket held up the loop](0657-the-watchdogs-socket-held-up-the-loop.md) | mended in part | `Watchdog.ASocketThatNobodyReadsDoesNotHoldUpTheLoop` | A sign of life is dropped while the socket is full. |
+| 58 | [Draining lowered the protection](0658-draining-lowered-the-protection.md) | fixed | `Plan.KeepsThePromiseWhoeverDrainsWhileAMinorityIsDown` | About 37% of the workers can drain at once, and never all but one site. |
+| 59 | [Growth outran repair](0659-growth-outran-repair.md) | fixed | `Minority.NewcomersCountOnlyOnceOldResultsOutliveTheLargerMinority` | A new field in `WorkerRecord`; a record without it has joined. |
+| 60 | [One failed sync kept a voter out](0660-one-failed-sync-kept-a-voter-out.md) | fixed | `Witnesses.AVoterWhoseSyncsFailedForAWhileSavesItsTickAgain` | None. |
+| 61 | [A certificate expired under a running node](0661-a-certificate-expired-under-a-running-node.md) | fixed | `test_nodes_stop_when_their_certificates_expire_and_the_others_carry_on` | If all certificates expire together, running jobs stop then, and not at the first lost connection. |
+| 62 | [Two replaced voters evicted each other beside a frozen one](0662-two-learners-beside-a-frozen-voter.md) | fixed | `test_two_wiped_voters_are_replaced_beside_a_frozen_one` | A learner that hangs under a live supervisor holds the next one up for two minutes, not 20 s. |
+| 63 | [A jump of the coordinator's clock evicted the cache](0663-a-clock-jump-evicts-the-cache.md) | fixed | `RetentionPolicy.KeepsACachedMatrixAlthoughTheCoordinatorsClockJumpsAhead` | A clock that is set right is followed some seconds later, and not while most others are still wrong. |
+| 670 | [A passing read error deleted pieces](0670-a-passing-read-error-deleted-pieces.md) | fixed | `LocalStore.KeepsItsPiecesWhileNoReadOfTheDiskWorks` | Two writes of a page for each piece that cannot be read. |
+| 685 | [Parity was granted before the last worker had evicted](0685-parity-before-the-last-eviction.md) | fixed | `DeferredBurst.JobsThatAllTurnOutDense...` | One more question to every worker for each deferred parity, and up to 20 s on short disks. |
+| 700 | [OpenBLAS reads past a complex vector](0700-openblas-reads-past-a-complex-vector.md) | fixed | `Blas.ReadsNothingPastTheEndOfAColumn` | One copy of a column for each product with it. |
+| 711 | [A sender that stays exits with 5 after the voters are rebuilt](0711-a-sender-after-rebuilt-voters.md) | fixed | `test_senders_that_stay_are_told_to_repeat_an_upload_that_the_rebuilt_voters_have_lost` |  |
+| 725 | [The tail of a fading solution was cut](0725-the-tail-of-a-fading-solution-was-cut.md) | fixed | `TransposedSystem.KeepsTheTailOfASolutionThatFades` | A pass or a few in an FP64 attempt that would have failed. |
+| 735 | [A borrowed matrix was erased before the borrower's ending was on record](0735-a-borrowed-matrix-was-erased-too-early.md) | fixed | `KeepsABorrowedMatrixUntilTheBorrowersEndingIsOnRecord` | One more key in etcd for a moment, and one more range for the collector to read. |
+| 736 | [Old voters denied a job if the cluster outgrew its plan before its first](0736-an-empty-cluster-outgrows-its-plan.md) | fixed | `AreNotBelievedByTheFewWhoWereThereBeforeAnEmptyClusterOutgrewItsPlan` | Nothing for a cluster that starts as planned. |
+| 737 | [The simulation stopped repeating itself](0737-the-simulation-stopped-repeating-itself.md) | fixed | `RepeatsItselfFromTheSameSeed` |  |
+| 740 | [One disk counted as two](0740-one-disk-counted-as-two.md) | fixed | `Members.AWorkerIsDownOnceAnotherHasItsAddress` | None. |
+| 750 | [A job that was too large was read through before it was refused](0750-a-job-too-large-was-read-first.md) | fixed | `test_a_job_too_large_is_refused_before_the_upload` | One more request after a long pass, and an upload holds its room during the pass. |
+| 751 | [A fork while parts were being sent](0751-a-fork-while-parts-were-being-sent.md) | fixed | `test_children_that_are_forked_while_parts_are_being_sent_find_nothing_locked` | In the C library, a shared lock for each read, write, digest and large buffer, and a fork waits for as long as a part's digest takes. |
+| 752 | [A block needed repair that nobody could take](0752-repair-with-nobody-to-take-it.md) | fixed | `Plan.ReachesFullProtectionFromWhateverEarlierClustersLeft` | None. |
+| 753 | [Three tests that missed their moment](0753-three-tests-that-missed-their-moment.md) | tests replaced | `test_a_job_survives_a_kill_in_any_other_phase` |  |
+| 754 | [Shares by home overlapped, and b was added twice](0754-shares-by-home-overlapped.md) | fixed | `test_shares_by_home_are_refused_once_the_homes_have_moved` | One field in the record, and one write for such an upload. |
+| 755 | [A sender that stayed was not told of other numbers](0755-a-sender-was-not-told-of-other-numbers.md) | fixed | `test_a_sender_that_stays_is_told_whether_its_pieces_were_acknowledged` | One request for each sender, and the reading of up to two parts. |
+| 756 | [Octave declared the rows of a call that broke off](0756-octave-declared-what-it-broke-off.md) | fixed | `test_the_rows_of_a_call_that_broke_off_in_octave_fill_no_gap` | None. |
+| 757 | [A commit that comes before all its senders](0757-a-commit-before-its-senders.md) | narrowed; no full fix is possible |  |  |
+| 758 | [A handle that had put its blocks got a rival's x](0758-a-handle-got-a-rivals-x.md) | fixed | `test_a_handle_gets_x_only_if_the_job_has_the_blocks_that_it_has_put` | A request for each 8,192 parts or pieces of the handle, for which a worker reads the manifest and up to two parts. |
+| 759 | [A caller could not begin again after its upload had expired](0759-beginning-again-after-an-expiry.md) | fixed | `test_a_caller_can_begin_again_after_its_upload_has_expired` | One `status` before a commit from C. |
+| 760 | [An emptied disk did not get its control files back](0760-control-files-were-not-written-again.md) | fixed | `DeadDisk.ThatIsOnlyEmptiedOrDamagedGetsItsControlFilesBack` | Four small reads in 10 s on each worker. |
+| 761 | [With two workers, `may-stop` let the only copy go](0761-may-stop-with-two-workers.md) | fixed | `test_of_two_workers_the_second_may_stop_only_once_the_first_has_its_copies_again` | Such a restart waits for repair. |
+| 762 | [Python could not repeat a commit once the matrix had left the cache](0762-a-repeated-commit-from-python.md) | fixed | `test_a_sender_of_pieces_can_repeat_the_commit_after_the_cache_has_dropped_the_matrix` | None. |
+| 763 | [Zero bytes in a Matrix Market file were read as spaces](0763-zero-bytes-in-matrix-market.md) | fixed | `MatrixMarket.AFileWhoseTailACrashHasZeroedIsRefused` | None. |
+| 764 | [A cached matrix is neither moved nor repaired](0764-a-cached-matrix-is-not-moved.md) | open | `ACachedMatrix.OutlivesDisksThatAreReplacedOneByOne` |  |
+| 765 | [A matrix was shared before its job was on record](0765-a-lender-that-was-not-on-record.md) | fixed | `ALoadCase.IsOpenedOnlyOnceTheJobWhoseMatrixItSharesIsOnRecord` | None, unless the record is still to be written. |
+| 766 | [`local up` returned before the cluster was founded](0766-up-returned-before-the-founding.md) | fixed | `test_a_cluster_with_long_links_takes_work_as_soon_as_it_is_up` | Up to two seconds of the start. |
+| 770 | [`recover` succeeded without most of the workers](0770-recover-without-most-workers.md) | fixed in part | `LostVotersAfterGrowth.*` | A cluster that has shrunk, even by one worker, and has lost many disks too, needs `--force` unless `founding_workers` was lowered. |
+| 771 | [Tombstones were not counted](0771-tombstones-were-not-counted.md) | fixed | `SpentIds.*` | `cluster` counts a block for each deleted job. |
+| 772 | [A file that could not be examined was taken for empty](0772-a-file-that-could-not-be-examined.md) | fixed | `RealDisk.DoesNotListAFileAsEmptyBecauseItCannotBeExamined` | None. |
