@@ -243,7 +243,8 @@ class EtcdClient final : public KeyValue {
       probe("control.voter_failed_over");
       avoided_until_[asked] = std::max<Instant>(avoided_until_[asked], now() + kAvoidFor);
       if (turn + 1 < policy.quick_tries.value_or(voters_.size())) continue;
-      const Seconds rest = asked_at + policy.retry_after - now();
+      // Once every voter has refused twice, this is no brief election.
+      const Seconds rest = asked_at + policy.retry_after * (turn < 2 * voters_.size() ? 1 : 1.5) - now();
       if (rest > Seconds(0)) sleep_for(rest);
     }
     prompt_at.reset();
