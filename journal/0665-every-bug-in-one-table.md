@@ -84,7 +84,7 @@ and [0664](0664-what-the-fixes-cost.md) what the fixes cost together.
 | 751 | [A fork while parts were being sent](0751-a-fork-while-parts-were-being-sent.md) | fixed | `test_children_that_are_forked_while_parts_are_being_sent_find_nothing_locked` | In the C library, a shared lock for each read, write, digest and large buffer, and a fork waits for as long as a part's digest takes. |
 | 752 | [A block needed repair that nobody could take](0752-repair-with-nobody-to-take-it.md) | fixed | `Plan.ReachesFullProtectionFromWhateverEarlierClustersLeft` | None. |
 | 753 | [Three tests that missed their moment](0753-three-tests-that-missed-their-moment.md) | tests replaced | `test_a_job_survives_a_kill_in_any_other_phase` |  |
-| 754 | [Shares by home overlapped, and b was added twice](0754-shares-by-home-overlapped.md) | fixed | `test_shares_by_home_are_refused_once_the_homes_have_moved` | One field in the record, and one write for such an upload. |
+| 754 | [Shares by home overlapped, and b was added twice](0754-shares-by-home-overlapped.md) | fixed in part | `test_shares_by_home_are_refused_once_the_homes_have_moved` | One field in the record, and one write for such an upload. |
 | 755 | [A sender that stayed was not told of other numbers](0755-a-sender-was-not-told-of-other-numbers.md) | fixed | `test_a_sender_that_stays_is_told_whether_its_pieces_were_acknowledged` | One request for each sender, and the reading of up to two parts. |
 | 756 | [Octave declared the rows of a call that broke off](0756-octave-declared-what-it-broke-off.md) | fixed | `test_the_rows_of_a_call_that_broke_off_in_octave_fill_no_gap` | None. |
 | 757 | [A commit that comes before all its senders](0757-a-commit-before-its-senders.md) | narrowed; no full fix is possible |  |  |
@@ -98,6 +98,7 @@ and [0664](0664-what-the-fixes-cost.md) what the fixes cost together.
 | 765 | [A matrix was shared before its job was on record](0765-a-lender-that-was-not-on-record.md) | fixed | `ALoadCase.IsOpenedOnlyOnceTheJobWhoseMatrixItSharesIsOnRecord` | None, unless the record is still to be written. |
 | 766 | [`local up` returned before the cluster was founded](0766-up-returned-before-the-founding.md) | fixed | `test_a_cluster_with_long_links_takes_work_as_soon_as_it_is_up` | Up to two seconds of the start. |
 | 767 | [Voters without a leader were asked too often](0767-calls-to-voters-without-a-leader.md) | fixed | `Members.VotersWithoutALeaderAreNotStormed` | Up to a tenth of a second more to notice the end of an outage that has lasted two seconds. |
+| 768 | [Pieces that nobody had compared were confirmed](0768-pieces-that-nobody-compared.md) | fixed in part | `UncomparedPieces.AreComparedWhenTheirSenderAsks` | A worker reads all the job's declarations for each such sender that asks for x. |
 | 770 | [`recover` succeeded without most of the workers](0770-recover-without-most-workers.md) | fixed in part | `LostVotersAfterGrowth.*` | A cluster that has shrunk, even by one worker, and has lost many disks too, needs `--force` unless `founding_workers` was lowered. |
 | 771 | [Tombstones were not counted](0771-tombstones-were-not-counted.md) | fixed | `SpentIds.*` | `cluster` counts a block for each deleted job. |
 | 772 | [A file that could not be examined was taken for empty](0772-a-file-that-could-not-be-examined.md) | fixed | `RealDisk.DoesNotListAFileAsEmptyBecauseItCannotBeExamined` | None. |

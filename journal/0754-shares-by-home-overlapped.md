@@ -19,3 +19,6 @@ Senders that stayed, and began again after their upload had expired, chose new s
 
 The checksum also expires with the upload, and the files of b do not. So `commit` now refuses a file that shares some entries with those before it, all bit for bit, and not the others:
 `test_shares_of_b_that_overlap_are_not_added`. Loads that really are like that must be added up beforehand. A file that the user leaves out cannot be missed.
+
+**Still open,** found by a third tester: gaps. If the upload expires between two machines' shares, and the workers change then, some rows may be in no file. With the gaps in A filled by `--only-missing`, the commit succeeds
+with zeros in b. The files should name their rows, and `commit` demand each row once; that has not been tried. `test_shares_of_b_that_leave_a_gap_give_no_x` is expected to fail.

@@ -16,3 +16,5 @@
 
 `farsolve_cancel` switched the check off, and a handle whose own commit had been refused, for another b, still got x. The handle now remembers whether its commit succeeded or met other data:
 `test_nor_after_it_has_cancelled_or_its_own_commit_was_refused`.
+
+A third tester got the earlier x after a commit that was refused for a NaN in b, and undid a broken-off share with an empty block. Both are mended, and in the same tests.

@@ -230,7 +230,7 @@ int farsolve_close(farsolve_job job) {
 
 int farsolve_put(farsolve_job job, int64_t first_row, int64_t first_col, farsolve_array block) {
   return as_code([&] {
-    handles()[job]->expect_block();
+    if (block.rows != 0 && block.cols != 0) handles()[job]->expect_block();
     handles()[job]->put(StridedRange::consecutive(first_row, block.rows),
                         StridedRange::consecutive(first_col, block.cols), view_of(block));
   });
@@ -239,7 +239,7 @@ int farsolve_put(farsolve_job job, int64_t first_row, int64_t first_col, farsolv
 int farsolve_put_cyclic(farsolve_job job, int64_t first_row, int64_t first_col, int64_t tile_rows,
                         int64_t tile_cols, int64_t grid_rows, int64_t grid_cols, farsolve_array local) {
   return as_code([&] {
-    handles()[job]->expect_block();
+    if (local.rows != 0 && local.cols != 0) handles()[job]->expect_block();
     const auto dealt = [](Index first, Index count, Index tile, Index grid) {
       check(tile >= 1 && grid >= 1, "a tile and a grid have at least one row and one column");
       tile = std::min(tile, kMaxOrder);  // a larger one is the whole matrix too
@@ -262,7 +262,7 @@ int farsolve_fill(farsolve_job job, int64_t first_row, int64_t first_col, int64_
                         row, row + block.rows - 1));
   };
   return as_code([&] {
-    handles()[job]->expect_block();
+    if (rows != 0 && cols != 0) handles()[job]->expect_block();
     check(callback, "the callback is NULL");
     check(order == FARSOLVE_ROW_MAJOR || order == FARSOLVE_COL_MAJOR,
           "an order is FARSOLVE_ROW_MAJOR or FARSOLVE_COL_MAJOR");
@@ -279,7 +279,7 @@ int farsolve_set(farsolve_job job, const char* option, const char* value) {
 }
 
 int farsolve_commit(farsolve_job job, farsolve_array b) {
-  return as_code([&] { handles()[job]->commit(view_of(b)); });
+  return as_code([&] { handles()[job]->commit([&] { return view_of(b); }); });
 }
 
 int farsolve_wait(farsolve_job job, double seconds) {

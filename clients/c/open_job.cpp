@@ -73,13 +73,13 @@ void OpenJob::put(const StridedRange& rows, const StridedRange& columns, const A
     check_place(rows, columns);
     blocks().declare_not_rereadable();
     blocks().put(rows, columns, block);
+    broken_off_ = false;
   }
-  broken_off_ = false;
 }
 
 void OpenJob::fill(const Fill& fill) {
   const Index n = blocks().cut().n;
-  if (fill.rows == 0 || fill.cols == 0) return void(broken_off_ = false);
+  if (fill.rows == 0 || fill.cols == 0) return;
   check_place(StridedRange::consecutive(fill.first_row, fill.rows),
               StridedRange::consecutive(fill.first_col, fill.cols));
   // The rest may be another process's, which a commit cannot ask.
@@ -159,10 +159,12 @@ void OpenJob::set(std::string_view option, const std::string& value) {
   }
 }
 
-void OpenJob::commit(const ArrayView& b) {
-  const Status outcome = capture([&] { try_to_commit(b); });
+void OpenJob::commit(const std::function<ArrayView()>& checked_b) {
+  const Status outcome = capture([&] { try_to_commit(checked_b()); });
   if (outcome) committed_ = true;
-  if (outcome || outcome.error().code == Code::conflict) id_is_taken_ = !outcome;
+  if (outcome || outcome.error().code == Code::conflict ||
+      (outcome.error().code == Code::invalid && !committed_))
+    commit_refused_ = !outcome;
   outcome.value();
 }
 
@@ -207,7 +209,7 @@ void OpenJob::download(const Json& solved, const ArrayView& x) {
     refuse("x is {} and {} x {}, and the array for it is {} and {} x {}", kind_of(dtype), shape[0], cols,
            kind_of(x.dtype), x.rows, x.cols);
   }
-  if (id_is_taken_) {
+  if (commit_refused_) {
     throw Failure(error(Code::conflict,
                         "the latest commit of this handle was refused, so the x of job {} is that of other "
                         "numbers; farsolve_attach gets it all the same",

@@ -34,7 +34,7 @@ class OpenJob {
   // Does nothing if the job takes no blocks.
   void flush();
   void set(std::string_view option, const std::string& value);
-  void commit(const ArrayView& b);
+  void commit(const std::function<ArrayView()>& checked_b);
 
   Json status();
   // Returns the job once it has ended.
@@ -57,7 +57,7 @@ class OpenJob {
   std::atomic<bool> takes_blocks_ = false;
   std::atomic<bool> broken_off_ = false;  // the latest block has failed, so the others are no finished share
   std::atomic<bool> committed_ = false;
-  std::atomic<bool> id_is_taken_ = false;  // as its latest commit was told
+  std::atomic<bool> commit_refused_ = false;  // so the job, if there is one, has other numbers
 
   std::mutex mutex_;
   client::Submission submission_;

@@ -369,7 +369,10 @@ def test_nor_after_it_has_cancelled_or_its_own_commit_was_refused() -> None:
     again.put(0, 0, a)
     with refused(c.CONFLICT, ""):
         again.commit(2 * b)
-    for job in (cancelling, again):
+    careless = c.Job(job_id, how="attach")
+    with refused(c.INVALID, ""):
+        careless.commit(np.nan * b)
+    for job in (cancelling, again, careless):
         with refused(c.CONFLICT, "other"):
             job.result(x)
     assert_solves(again.solve(b), a, b)
@@ -381,6 +384,7 @@ def test_a_share_whose_last_block_did_not_fit_fills_no_gap() -> None:
     job.put(0, 0, 2 * a[:100])
     with refused(c.INVALID, "does not fit"):
         job.put(101, 0, 2 * a[100:])
+    job.put(0, 0, a[:0])
     job.close()
     farsolve.Client().upload(a[100:], id=job_id, n=N, rows=range(100, N))
     with pytest.raises(farsolve.InvalidInput, match="an unfinished upload"):

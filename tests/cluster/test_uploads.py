@@ -224,6 +224,25 @@ def test_nor_does_a_sender_that_begins_again_take_another_share(new_cluster: New
         sender.kill()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 754: files of b do not name their rows")
+def test_shares_of_b_that_leave_a_gap_give_no_x(new_cluster: NewCluster, scratch: Path) -> None:
+    cluster = new_cluster(workers=4, rtt_ms=2, settings={"upload_expiry_s": 10})
+    files = {worker: scratch / f"{worker}.npy" for worker in cluster.workers()}
+
+    def is_draining() -> bool:
+        nodes = cluster.ask("cluster", via="worker4")["nodes"]
+        return any(node["state"].startswith("drain") for node in nodes)
+
+    for worker, file in files.items():
+        if worker == "worker4":
+            wait_until(lambda: cluster.run("status", "dam").code == 5, "the upload to expire")
+            cluster.ask("drain", worker, via=worker)
+            wait_until(is_draining, "the drain to be known")
+        cluster.ask("upload", example="dam", id="dam", n=400, share="home", via=worker, rhs_out=file)
+    cluster.ask("upload", example="dam", id="dam", n=400, only_missing=True)
+    assert cluster.run("commit", "dam", *files.values()).code != 0
+
+
 def test_shares_of_b_that_overlap_are_not_added(cluster: Cluster, scratch: Path) -> None:
     job_id, rows = new_id(), np.arange(80)
     for name, share in {"top": B * (rows < 50), "bottom": B * (rows >= 40), "half": B / 2}.items():

@@ -390,6 +390,9 @@ Status Uploads::declare_parts(const std::string& id, const MatrixParts& parts, c
       // The commit has then compared it already, unless it came at that very moment.
       const bool was_heard =
           declared_under == job.timing().created_at_s() && job.assembled() && !job.contested();
+      // The worker that was to compare such a late one may have crashed.
+      if (was_heard && with_few_pieces(declaration).piece_headers != declaration.piece_headers)
+        check_meant_by_senders(job);
       const bool agrees = was_heard
                               ? has_numbers(job, parts, with_few_pieces(declaration), true)
                               : has_numbers(job, parts, declaration, takes_parts(job) && !declared_under);

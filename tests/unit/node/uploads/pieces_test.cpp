@@ -2,6 +2,7 @@
 
 #include "core/probe.hpp"
 #include "tests/unit/node/cluster.hpp"
+#include "tests/world/expected_failure.hpp"
 
 namespace farsolve::node {
 namespace {
@@ -315,6 +316,63 @@ TEST_P(Pieces, ARivalsThatComeBetweenTheAssemblyAndTheCommitAreNotForgotten) {
     EXPECT_FALSE(cluster.at("c1", [&](Worker& worker) { return worker.uploads().commit(unnamed); }));
   });
 }
+
+// The rival's last piece differs. Its pieces come after the assembly, and the worker that would compare them
+// after the commit crashes first.
+class UncomparedPieces : public Pieces {
+ protected:
+  void commit_and_crash() {
+    upload_as_a_share("a2");
+    System first = system;
+    first.submission.assembly =
+        cluster.at("c1", [](Worker& worker) { return worker.uploads().assemble("job"); })->assembly;
+    std::vector<PieceRecord> records = PieceRecord::split(columns(7, 9), key.parts);
+    records.back() = PieceRecord::split(columns(7, 9, 1), key.parts).back();
+    put("c1", PieceRecord::join(records)).value();
+    for (const PieceRecord& record : records) rivals.add(record);
+    const auto commit = [&](Worker& worker) { return worker.uploads().commit(first.submission); };
+    const auto crash = [&] {
+      while (job().state() == pb::UPLOADING) continue;
+      cluster.world.node("a2").crash();
+    };
+    side_by_side([&] { std::ignore = cluster.once_at("a2", commit); }, crash);
+    cluster.result("c1", "job").value();
+    ASSERT_TRUE(job().assembled() && !job().contested());
+  }
+
+  pb::Job job() {
+    return cluster.at("c1", [](Worker& worker) { return worker.table().peek("job"); }).value();
+  }
+
+  bool rival_is_confirmed() {
+    const double created_at_s = job().timing().created_at_s();
+    const auto ask = [&](Worker& w) {
+      return w.uploads().declare_parts("job", key.parts, rivals, created_at_s);
+    };
+    return cluster.at("c1", ask).ok();
+  }
+
+  Declaration rivals;
+};
+
+TEST_P(UncomparedPieces, AreComparedWhenTheirSenderAsks) {
+  cluster.run([&] {
+    commit_and_crash();
+    EXPECT_FALSE(rival_is_confirmed());
+  });
+}
+
+TEST_P(UncomparedPieces, AreNotConfirmedOnceTheCacheHasDroppedTheMatrix) {
+  cluster.settings.cache_retention_s = 60;
+  cluster.run([&] {
+    commit_and_crash();
+    sleep_for(Seconds(600));
+    EXPECTED_TO_FAIL("bug 768: nothing records that the pieces were never compared",
+                     EXPECT_FALSE(rival_is_confirmed()));
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, UncomparedPieces, testing::Values(1));
 
 TEST_P(Pieces, ThoseThatAgreeWithAWholePartNeedBeComparedOnlyOnce) {
   cluster.run([&] {
