@@ -16,3 +16,7 @@ A job that finds broken links leaves out the site that has lost most. It could l
 **Cost.** Workers refuse for a second or two, until their own probe is back. The jobs get a new coordinator.
 
 **Attacked** by a tester: by reading only, which found nothing.
+
+**Still open,** found by the soak (`--only links`, seed 940213). The role moved after 19 s, and jobs ran without that site. But no job that was submitted in the last 50 s of the fault was solved within it:
+uploads took half a minute or more, and two gave up with exit 3. The likely cause is that the site's workers stay listed as live, and so remain the homes of parts, though they can store nothing.
+`AHalfCutSite.IsNotWhereClientsAreToldToSendTheirParts` shows that, and is expected to fail. It does not show the client's waiting. No fix has been tried.

@@ -19,3 +19,5 @@ must free some. A file system that copies on write may refuse even to write over
 
 **Still open.** A tester deleted 16 cancelled uploads first. From then on no result could be deleted, and `list` failed, until room was made by hand.
 Only a deletion that frees something should take a spare page. `AResultCanBeDeletedOnFullDisksAfterManyDeletionsThatFreedNothing` is expected to fail.
+
+Seen once: a failed sync in the middle of the swap took a worker with a nearly full disk out of the cluster, until it came back by itself.

@@ -40,7 +40,7 @@ and [0664](0664-what-the-fixes-cost.md) what the fixes cost together.
 | 33 | [Standard streams that cannot be written](0633-streams-that-cannot-be-written.md) | fixed | `test_a_stream_that_cannot_be_written_damages_nothing_and_is_no_success` |  |
 | 34 | [Nothing kept the room that a job was promised](0634-nothing-keeps-a-jobs-room.md) | fixed | `TightCluster` | On tight disks, repair, and so draining, waits for jobs to end, and snapshots stop earlier. |
 | 35 | [Uploads deadlocked on disk room](0635-uploads-deadlock-on-disk-room.md) | fixed in part | `SharedDisks.AnAbandonedUploadsPartsMakeWay…` | An upload that starts afresh or gives way may have to send all its parts again, after some 40 s. |
-| 36 | [A half-cut site stopped the whole cluster](0636-a-half-cut-site-stops-everybody.md) | fixed | `HalfCutSite.OfTheCoordinatorLeavesTheOtherThreeTheirQuorum` | Workers refuse for a second or two, until their own probe is back. |
+| 36 | [A half-cut site stopped the whole cluster](0636-a-half-cut-site-stops-everybody.md) | fixed in part | `HalfCutSite.OfTheCoordinatorLeavesTheOtherThreeTheirQuorum` | Workers refuse for a second or two, until their own probe is back. |
 | 37 | [One dead disk stopped a job](0637-one-dead-disk-stopped-a-job.md) | fixed | `DeadDisk.CostsTheCoordinatorItsRole` |  |
 | 38 | [A harmless job was paused for good](0638-a-harmless-job-is-paused-for-good.md) | fixed in part | `Life.AHarmlessJobEndsAlthoughFiveOfItsCoordinatorsStayDown` | Where nothing restarts the workers, a deadly job that nobody cancels goes on taking one every hour or so, up to half of them. |
 | 39 | [A relay that never answered](0639-a-relay-that-never-answered.md) | fixed | `Relay.ThatCouldNotGetAChunkTellsItsChild` | None was measured: a chunk that is merely slow is still waited for. |

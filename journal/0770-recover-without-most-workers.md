@@ -26,3 +26,5 @@ The first recovery gives its accounts a higher version than the true ones, so us
 
 **What was tried, and undone.** Merging the copies, so that a token came back unless it was listed as revoked. A second tester showed that this revived an admin whom 0cc5034 had removed, since that release
 listed few revocations, and one who was removed between the two recoveries. A lost token is the lesser harm.
+
+Beyond the covered faults: an overlooked worker whose `control/lineage` is damaged joins as a new one. With five of nine so damaged, after `--force`, a tester lost a job's input. The bookmark could stand in for that file.

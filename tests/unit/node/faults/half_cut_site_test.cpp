@@ -1,5 +1,6 @@
 // One site silently loses two of its three links. The other three reach each other.
 #include "tests/unit/node/cluster.hpp"
+#include "tests/world/expected_failure.hpp"
 
 namespace farsolve::node {
 namespace {
@@ -29,6 +30,22 @@ TEST_P(HalfCut, ARunningJobAndANewOneEndWhereverTheCoordinatorIs) {
     cluster.upload(via, later).value();
     cluster.commit(via, later).value();
     EXPECT_TRUE(cluster.result(via, "later"));
+  });
+}
+
+TEST(AHalfCutSite, IsNotWhereClientsAreToldToSendTheirParts) {
+  Cluster cluster(1, 3);
+  const System system("job", 200, 1);
+  cluster.run([&] {
+    cluster.world.partition({"a"}, {"b", "d"});
+    sleep_for(Seconds(60));
+    const auto create = [&](Worker& w) { return w.uploads().create("job", system.submission.shape); };
+    const auto put = [&](Worker& w) { return w.uploads().put_matrix_part(system.parts[0]); };
+    const std::vector<Member> homes = cluster.at("b1", create)->endpoints;
+    const Index useless =
+        std::ranges::count_if(homes, [&](const Member& home) { return !cluster.once_at(home.name, put); });
+    EXPECTED_TO_FAIL("bug 36: its workers stay listed as live, though they can store nothing",
+                     EXPECT_EQ(useless, 0));
   });
 }
 

@@ -490,6 +490,17 @@ TEST(Blame, AHarmlessJobIsRetriedWhileFourOfNineAreDown) {
                    EXPECT_TRUE(control::may_risk_another_coordinator(job, workers)));
 }
 
+TEST(Blame, NoRetryCanTakeTheMajorityThoughOneVictimIsBack) {
+  pb::Job job;
+  std::vector<Member> workers;
+  for (Index i = 0; i < 9; ++i) {
+    workers.push_back({.name = std::to_string(i), .live = i == 0 || i > 4});
+    if (i < 4) job.add_recent_coordinators()->set_worker(workers.back().name);
+  }
+  EXPECTED_TO_FAIL("bug 38: with under four victims down, the others that are down do not count",
+                   EXPECT_FALSE(control::may_risk_another_coordinator(job, workers)));
+}
+
 class Restarts : public Life {
  protected:
   // At once, so that no connection is refused for long.
