@@ -99,6 +99,7 @@ and [0664](0664-what-the-fixes-cost.md) what the fixes cost together.
 | 766 | [`local up` returned before the cluster was founded](0766-up-returned-before-the-founding.md) | fixed | `test_a_cluster_with_long_links_takes_work_as_soon_as_it_is_up` | Up to two seconds of the start. |
 | 767 | [Voters without a leader were asked too often](0767-calls-to-voters-without-a-leader.md) | fixed | `Members.VotersWithoutALeaderAreNotStormed` | Up to a tenth of a second more to notice the end of an outage that has lasted two seconds. |
 | 768 | [Pieces that nobody had compared were confirmed](0768-pieces-that-nobody-compared.md) | fixed in part | `UncomparedPieces.AreComparedWhenTheirSenderAsks` | A worker reads all the job's declarations for each such sender that asks for x. |
+| 769 | [The dashboard did not repeat a dropped request for the timeline](0769-a-dropped-request-for-the-timeline.md) | fixed | `test_each_workers_memory_and_the_links_between_sites_are_shown_as_they_are` | None. |
 | 770 | [`recover` succeeded without most of the workers](0770-recover-without-most-workers.md) | fixed in part | `LostVotersAfterGrowth.*` | A cluster that has shrunk, even by one worker, and has lost many disks too, needs `--force` unless `founding_workers` was lowered. |
 | 771 | [Tombstones were not counted](0771-tombstones-were-not-counted.md) | fixed | `SpentIds.*` | `cluster` counts a block for each deleted job. |
 | 772 | [A file that could not be examined was taken for empty](0772-a-file-that-could-not-be-examined.md) | fixed | `RealDisk.DoesNotListAFileAsEmptyBecauseItCannotBeExamined` | None. |

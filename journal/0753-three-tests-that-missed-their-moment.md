@@ -12,3 +12,4 @@
 
 **Two more,** under overload. `KeyValueContract.RangesAreSorted...` counted revisions after writes without conditions, which the contract allows to be applied twice; they now have conditions.
 And `System::with_doubled_matrix`, the simulation's rival, overflowed for entries near 1e308 (seed 900009); such a matrix is now negated instead.
+`holders_of_first_row`, in `test_deferred_parity.py`, failed when a segment was collected between its listing and its reading. Such a file now counts as not holding the row.

@@ -346,6 +346,7 @@ Up to 0663, an entry's last two digits are the bug's number. The later entries a
 - 0766 [`local up` returned before the cluster was founded](0766-up-returned-before-the-founding.md)
 - 0767 [Voters without a leader were asked too often](0767-calls-to-voters-without-a-leader.md)
 - 0768 [Pieces that nobody had compared were confirmed (partly open)](0768-pieces-that-nobody-compared.md)
+- 0769 [The dashboard did not repeat a dropped request for the timeline](0769-a-dropped-request-for-the-timeline.md)
 - 0770 [`recover` succeeded without most of the workers](0770-recover-without-most-workers.md)
 - 0771 [Tombstones were not counted](0771-tombstones-were-not-counted.md)
 - 0772 [A file that could not be examined was taken for empty](0772-a-file-that-could-not-be-examined.md)

@@ -7,7 +7,7 @@ import {jobCard} from "./job.js";
 import {linksCard} from "./links.js";
 import {hasEnded, workersLink} from "./parts.js";
 import {endedCard, queueCard} from "./queue.js";
-import {TIMEOUT_WITH_ALL_WORKERS_MS, Refusal, jobPath, request, signIn, signOut, token} from "./session.js";
+import {TIMEOUT_WITH_ALL_WORKERS_MS, Refusal, jobPath, request, requestInsistently, signIn, signOut, token} from "./session.js";
 import {TIMELINE_BINS} from "./story.js";
 import {sitesCard, workersCard} from "./workers.js";
 
@@ -95,7 +95,7 @@ async function askForExtra(name, suffix, stage) {
   const mine = extras, earlier = mine[name] ?? {};
   if (earlier.asking || earlier.stage === stage) return;
   mine[name] = {...earlier, asking: true};
-  mine[name] = await request(jobPath(mine.id) + suffix, "GET", TIMEOUT_WITH_ALL_WORKERS_MS).then(
+  mine[name] = await requestInsistently(jobPath(mine.id) + suffix, TIMEOUT_WITH_ALL_WORKERS_MS).then(
     (document) => ({document, stage}),
     ({status, message}) => ({document: earlier.document, problem: message, stage: status === 404 ? stage : undefined}));
   showPage();

@@ -36,6 +36,17 @@ export async function request(path, method = "GET", timeoutMs = TIMEOUT_MS) {
   return (await send(path, {method, signal: AbortSignal.timeout(timeoutMs)})).json();
 }
 
+// For what a click asks for once. A request that the browser has dropped fails with a TypeError.
+export async function requestInsistently(path, timeoutMs, tries = 4) {
+  try {
+    return await request(path, "GET", timeoutMs);
+  } catch (problem) {
+    if (!(problem instanceof TypeError) || tries === 1) throw problem;
+    await new Promise((resolve) => setTimeout(resolve, RETRY_MS));
+    return requestInsistently(path, timeoutMs, tries - 1);
+  }
+}
+
 // Browsers drop their requests whenever a network comes or goes, and nothing else would repeat this one.
 export async function requestBytes(path, tries = 4) {
   try {

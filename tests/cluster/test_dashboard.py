@@ -152,6 +152,11 @@ def test_each_workers_memory_and_the_links_between_sites_are_shown_as_they_are(
     browser.wait_for(".links td[title='from site2 to site3']", "kB/s")
     assert all(float(text.split()[0]) >= 60 for text in browser.texts(".links td[title]"))
     browser.click(".queue td.name a")
+    browser.driver.execute_script("""
+        const real = window.fetch;  // the first request for it is dropped, as when a network comes or goes
+        let drops = 1;
+        window.fetch = (path, options) => path.includes("/timeline") && drops-- > 0
+            ? Promise.reject(new TypeError("Failed to fetch")) : real(path, options);""")
     browser.click("[data-action=draw-timeline]")
     browser.wait_for(".timeline .lanes", "worker")
 

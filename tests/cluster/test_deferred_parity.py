@@ -24,8 +24,15 @@ pytestmark = pytest.mark.wan
 
 def holders_of_first_row(cluster: Cluster, system: System) -> list[str]:
     row = np.load(system.a, mmap_mode="r")[0, :64].tobytes()
+
+    def has_it(file: Path) -> bool:
+        try:
+            return row in file.read_bytes()
+        except FileNotFoundError:  # collected since it was listed
+            return False
+
     return [node.name for node in cluster.nodes("worker")
-            if any(row in file.read_bytes() for file in Path(node.data_dir).glob("store/*.segment"))]
+            if any(has_it(file) for file in Path(node.data_dir).glob("store/*.segment"))]
 
 
 def await_window(cluster: Cluster, job_id: str) -> Json:

@@ -34,19 +34,23 @@ TEST_P(HalfCut, ARunningJobAndANewOneEndWhereverTheCoordinatorIs) {
 }
 
 TEST(AHalfCutSite, IsNotWhereClientsAreToldToSendTheirParts) {
-  Cluster cluster(1, 3);
   const System system("job", 200, 1);
-  cluster.run([&] {
-    cluster.world.partition({"a"}, {"b", "d"});
-    sleep_for(Seconds(60));
-    const auto create = [&](Worker& w) { return w.uploads().create("job", system.submission.shape); };
-    const auto put = [&](Worker& w) { return w.uploads().put_matrix_part(system.parts[0]); };
-    const std::vector<Member> homes = cluster.at("b1", create)->endpoints;
-    const Index useless =
-        std::ranges::count_if(homes, [&](const Member& home) { return !cluster.once_at(home.name, put); });
-    EXPECTED_TO_FAIL("bug 36: its workers stay listed as live, though they can store nothing",
-                     EXPECT_EQ(useless, 0));
-  });
+  Index useless = 0;
+  for (std::string sites = "abcd"; std::ranges::next_permutation(sites).found;) {
+    if (sites[1] > sites[2]) continue;
+    const std::string cut{sites[0]}, one{sites[1]}, other{sites[2]};
+    Cluster cluster(1, 3);
+    cluster.run([&] {
+      cluster.world.partition({cut}, {one, other});
+      sleep_for(Seconds(30));
+      const auto create = [&](Worker& w) { return w.uploads().create("job", system.submission.shape); };
+      const auto put = [&](Worker& w) { return w.uploads().put_matrix_part(system.parts[0]); };
+      const std::vector<Member> homes = cluster.at(one + "1", create)->endpoints;
+      for (const Member& home : homes) useless += !cluster.once_at(home.name, put);
+    });
+  }
+  EXPECTED_TO_FAIL("bug 36: its workers stay listed as live, though they can store nothing",
+                   EXPECT_EQ(useless, 0));
 }
 
 INSTANTIATE_TEST_SUITE_P(Sites, HalfCut, testing::Combine(testing::Range(0, 4), testing::Range(1, 4)));
