@@ -103,3 +103,4 @@ and [0664](0664-what-the-fixes-cost.md) what the fixes cost together.
 | 770 | [`recover` succeeded without most of the workers](0770-recover-without-most-workers.md) | fixed in part | `LostVotersAfterGrowth.*` | A cluster that has shrunk, even by one worker, and has lost many disks too, needs `--force` unless `founding_workers` was lowered. |
 | 771 | [Tombstones were not counted](0771-tombstones-were-not-counted.md) | fixed | `SpentIds.*` | `cluster` counts a block for each deleted job. |
 | 772 | [A file that could not be examined was taken for empty](0772-a-file-that-could-not-be-examined.md) | fixed | `RealDisk.DoesNotListAFileAsEmptyBecauseItCannotBeExamined` | None. |
+| 773 | [A worker crashed after its clean stop](0773-a-crash-after-a-clean-stop.md) | fixed | `test_all_keys_are_renewed_while_jobs_run_and_then_the_authority_is_replaced` | None. |

@@ -350,3 +350,4 @@ Up to 0663, an entry's last two digits are the bug's number. The later entries a
 - 0770 [`recover` succeeded without most of the workers](0770-recover-without-most-workers.md)
 - 0771 [Tombstones were not counted](0771-tombstones-were-not-counted.md)
 - 0772 [A file that could not be examined was taken for empty](0772-a-file-that-could-not-be-examined.md)
+- 0773 [A worker crashed after its clean stop](0773-a-crash-after-a-clean-stop.md)

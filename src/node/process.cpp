@@ -185,7 +185,13 @@ Status run(const NodeConfig& config) {
     config.role == Role::voter ? control::run_voter(config).value() : run_worker(config);
     spdlog::info("Stopped");
   });
-  if (!outcome) spdlog::critical("{}", outcome.error().message);
+  if (outcome) {
+    // gRPC's threads may still be at work, and the libraries' exit handlers would free what they use.
+    spdlog::default_logger()->flush();
+    std::fflush(nullptr);
+    ::_exit(0);
+  }
+  spdlog::critical("{}", outcome.error().message);
   return outcome;
 }
 
