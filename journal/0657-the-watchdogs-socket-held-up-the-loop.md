@@ -27,3 +27,5 @@ both `..._restores_lost_tiles_from_a_snapshot`, `test_a_job_is_followed_through_
 So did `KeyValueContract.CarriesLargeReplies...`, at the lowest priority. They are unchanged. The suite now runs 11 cluster tests at once on 32 cores, where it ran 13.
 
 An independent reading of the datagram's code found nothing.
+
+**Not diagnosed.** `test_a_rolling_restart_under_load_loses_no_job` failed once, beside a build: `wait --timeout 20` exited with 3, as it should, but was recorded as taking 40 s. No other rule was broken.
