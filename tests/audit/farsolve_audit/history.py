@@ -3,6 +3,7 @@
 import json
 import math
 import threading
+import time
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -16,6 +17,12 @@ FAULTS = "faults.jsonl"
 ANSWERS = "answers"
 ENDED = ("solved", "failed", "cancelled")
 EVERY_WORKER = "*"
+_ORIGIN_S = time.time() - time.monotonic()
+
+
+def steady_time() -> float:
+    """Unix time without the jumps of the machine's clock, which are no time that a command has taken."""
+    return _ORIGIN_S + time.monotonic()
 
 
 @dataclass

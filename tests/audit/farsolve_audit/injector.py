@@ -14,7 +14,7 @@ from dataclasses import asdict
 from farsolve_lab import Cluster, wait_until
 
 from .damage import Backup, corrupt_files, disk_limit
-from .history import EVERY_WORKER, FAULTS, Call, Fault, Lines
+from .history import EVERY_WORKER, FAULTS, Call, Fault, Lines, steady_time
 from .recorder import Recorder
 
 Episode = Callable[[], None]
@@ -30,9 +30,9 @@ class FaultLog:
     @contextmanager
     def during(self, kind: str, targets: list[str], without_quorum: Sequence[str] = ()) -> Iterator[None]:
         """Enter once the fault is in effect, and leave before healing it."""
-        start = time.time()
+        start = steady_time()
         yield
-        self._lines.append(asdict(Fault(kind, start, time.time(), targets, list(without_quorum))))
+        self._lines.append(asdict(Fault(kind, start, steady_time(), targets, list(without_quorum))))
 
 
 class Injector:

@@ -9,7 +9,6 @@ import signal
 import subprocess
 import tempfile
 import threading
-import time
 import tomllib
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
@@ -17,7 +16,7 @@ from dataclasses import asdict
 from pathlib import Path
 
 from .data import Data, Recipe, file_digest, make
-from .history import ANSWERS, HISTORY, Call, Json, Lines, read_calls
+from .history import ANSWERS, HISTORY, Call, Json, Lines, read_calls, steady_time
 
 PROMISED_FIELDS = [
     "id", "n", "reason", "state", "step", "steps", "checkpoint_step", "stored_at_sites", "backward_error",
@@ -116,13 +115,13 @@ class Recorder:
         try:
             yield
         finally:
-            self._thaws[pid] = time.time()
+            self._thaws[pid] = steady_time()
             with suppress(ProcessLookupError):
                 os.kill(pid, signal.SIGCONT)
 
     def _run(self, call: Call, words: list[str], started: Callable[[int], None] | None) -> None:
         with self._lock:
-            call.number, call.start = next(self._numbers), round(time.time(), 4)
+            call.number, call.start = next(self._numbers), round(steady_time(), 4)
             self._write(call, REQUEST)
         process = self._spawn(words, call.account)
         if started:
@@ -133,10 +132,10 @@ class Recorder:
                 break
             except subprocess.TimeoutExpired:
                 due = max(call.start + call.timeout_s, self._thaws.get(process.pid, 0))
-                if time.time() > due + HUNG_AFTER_S:
+                if steady_time() > due + HUNG_AFTER_S:
                     process.kill()
-        call.thawed = min(self._thaws.pop(process.pid, 0), time.time())
-        call.end, call.exit = round(time.time(), 4), process.returncode
+        call.thawed = min(self._thaws.pop(process.pid, 0), steady_time())
+        call.end, call.exit = round(steady_time(), 4), process.returncode
         call.error = stderr.strip()[-200:] if call.exit else ""
         _digest_output(call, stdout)
 
