@@ -28,4 +28,4 @@ So did `KeyValueContract.CarriesLargeReplies...`, at the lowest priority. They a
 
 An independent reading of the datagram's code found nothing.
 
-**Not diagnosed.** `test_a_rolling_restart_under_load_loses_no_job` failed once, beside a build: `wait --timeout 20` exited with 3, as it should, but was recorded as taking 40 s. No other rule was broken.
+`test_a_rolling_restart_under_load_loses_no_job` failed once because [the machine's clock jumped](0774-the-audit-took-a-clock-jump-for-a-delay.md).
