@@ -73,6 +73,7 @@ pb::Job outline_of(const pb::Job& job) {
   if (job.has_reserved_for()) outline.set_reserved_for(job.reserved_for());
   *outline.mutable_low_rank_allocation()->mutable_team() = job.low_rank_allocation().team();
   *outline.mutable_progress() = job.progress();
+  outline.mutable_progress()->clear_saved_batches();
   return outline;
 }
 

@@ -49,8 +49,8 @@ Retention for_owner(const BucketName& bucket, const pb::JobRecord& record, const
   if (bucket.kind == "matrix" && lacks_room) return Retention::cache;
   if (bucket.kind == "rhs" && job.state() == pb::UPLOADING && lacks_room && job.claim().starts_afresh())
     return Retention::cache;
-  if (bucket.kind == "snapshot" && job.state() == pb::RUNNING && job.progress().result_lacks_room())
-    return Retention::cache;
+  const bool saves_work = bucket.kind == "snapshot" || bucket.kind == "batch";
+  if (saves_work && job.state() == pb::RUNNING && job.progress().result_lacks_room()) return Retention::cache;
   if (record.has_job() && !has_ended(job.state())) return kept(bucket, defers_parity(job, settings));
   const bool is_input = is_matrix(bucket) || bucket.kind == "rhs";
   if (is_input && awaits_acknowledgement(job) && !is_abandoned(job, settings)) return kept(bucket, true);
@@ -61,8 +61,7 @@ Retention for_owner(const BucketName& bucket, const pb::JobRecord& record, const
   const bool has_factors = !job.attempts().empty() && job.attempts().rbegin()->has_saved_factors();
   if (bucket.kind == "panel" && job.state() == pb::SOLVED && has_factors)
     return of_ended_matrix(job, settings);
-  if (bucket.kind == "rhs" || bucket.kind == "snapshot" || bucket.kind == "panel" ||
-      bucket.kind == "rehearsal")
+  if (bucket.kind == "rhs" || saves_work || bucket.kind == "panel" || bucket.kind == "rehearsal")
     return Retention::drop;
   if (bucket.kind == "result" && job.state() == pb::DELETED) return Retention::drop;
   return Retention::keep;

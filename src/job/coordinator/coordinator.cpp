@@ -294,6 +294,7 @@ class Coordinator {
     job.set_reason(reason);
     job.mutable_progress()->clear_phase();
     job.mutable_progress()->clear_estimated_remaining_s();
+    job.mutable_progress()->clear_saved_batches();
     job.mutable_timing()->set_solve_s(elapsed_s());
     job.mutable_timing()->set_ended_at_s(services_.runtime.cluster_time_s());
     job_journal.save();

@@ -6,7 +6,6 @@
 #include "core/probe.hpp"
 #include "farsolve/control.pb.h"
 #include "tests/unit/node/cluster.hpp"
-#include "tests/world/expected_failure.hpp"
 
 namespace farsolve::node {
 namespace {
@@ -141,9 +140,119 @@ TEST_F(RightHandSides, BatchesThatWereSolvedLongAgoStaySolvedWhenTheCoordinatorC
       least = std::min(least, solved());
       return look().state() == pb::SOLVED;
     }));
-    EXPECTED_TO_FAIL("bug 50: only the coordinator has the solved right-hand sides",
-                     EXPECT_EQ(least, long_ago));
+    EXPECT_EQ(least, long_ago);
   });
+}
+
+// A job whose batches take seconds each, and are saved one by one.
+class SavedRightHandSides : public RightHandSides {
+ protected:
+  SavedRightHandSides() { cluster.settings.max_lost_work_s = 5; }
+
+  // Straight from etcd, so that it does not matter which workers are up.
+  pb::Job look() {
+    const auto entries = cluster.etcd.entries(control::KeyRange::only(control::kJobs.key("many")));
+    return control::decode<pb::JobRecord>(entries.at(0)).job();
+  }
+
+  // Returns for how long it had been refining when it had solved so many.
+  double solve_some(Index least) {
+    submit(cases).value();
+    cluster.world.conditions().work_time = Seconds(0.5);
+    EXPECT_TRUE(world::eventually([&] { return look().progress().triangular_solves() > 0; }));
+    const Instant began = now();
+    EXPECT_TRUE(world::eventually([&] { return look().progress().solved_rhs_count() >= least; }));
+    return (now() - began).count();
+  }
+
+  void wait_for_saved(int batches) {
+    ASSERT_TRUE(world::eventually([&] { return look().progress().saved_batches_size() >= batches; }));
+  }
+
+  // Returns the work that the job says it has lost.
+  double crash_coordinator_and_finish() {
+    EXPECT_EQ(look().state(), pb::RUNNING);
+    world::Node& coordinator = cluster.world.node(look().coordinator());
+    coordinator.crash();
+    cluster.world.conditions().work_time = Seconds(0.05);
+    EXPECT_TRUE(world::eventually([&] { return look().state() == pb::SOLVED; }));
+    coordinator.restart();
+    EXPECT_LT(residual(cases), 1e-11);
+    double lost_s = 0;
+    for (const pb::Job ended = look(); const pb::Recovery& recovery : ended.recoveries())
+      lost_s += recovery.lost_work_s();
+    return lost_s;
+  }
+
+  std::vector<store::Holding> blocks() {
+    const auto list = [](Worker& worker) {
+      return worker.store().inventory(bucket_name("batch", "many"), store::Redundancy::full, store::Pin::no);
+    };
+    return cluster.at("a1", list).value();
+  }
+
+  Index counted(const std::string& name) { return probe_counts()[name] - before[name]; }
+
+  const LoadCases cases{"many", 8000, pb::COMPLEX128};  // in four batches
+  std::remove_cvref_t<decltype(probe_counts())> before = probe_counts();
+};
+
+TEST_F(SavedRightHandSides, BecomePartOfTheRightResultAndAreThenCollected) {
+  run([&] {
+    solve_some(1);
+    wait_for_saved(2);
+    EXPECT_LE(crash_coordinator_and_finish(), cluster.settings.max_lost_work_s);
+    EXPECT_THAT(look().progress().saved_batches(), testing::IsEmpty());
+    EXPECT_TRUE(world::eventually([&] { return sleep_for(Seconds(5)), blocks().empty(); }));
+  });
+  EXPECT_EQ(counted("solve.restored_batch"), 2);
+  EXPECT_EQ(counted("solve.saved_batch_was_lost"), 0);
+}
+
+TEST_F(SavedRightHandSides, WhatWasNotYetDueToBeSavedIsReportedAsLost) {
+  cluster.settings.max_lost_work_s = 6000;
+  run([&] {
+    const double worked_s = solve_some(4000);
+    ASSERT_GT(worked_s, 3 * cluster.settings.failure_timeout_s);
+    EXPECT_NEAR(crash_coordinator_and_finish(), worked_s, cluster.settings.failure_timeout_s + 1);
+  });
+  EXPECT_EQ(counted("solve.saved_batch"), 0);
+}
+
+TEST_F(SavedRightHandSides, ThatTheStoreHasLostAreSolvedAgainAndReportedAsLost) {
+  run([&] {
+    const double worked_s = solve_some(4000);
+    wait_for_saved(2);
+    for (const store::Holding& block : blocks())
+      cluster.at("a1", [&](Worker& worker) { return worker.store().erase(block.id), Status(); }).value();
+    ASSERT_TRUE(world::eventually([&] { return blocks().empty(); }));
+    EXPECT_GE(crash_coordinator_and_finish(), worked_s);
+  });
+  EXPECT_EQ(counted("solve.saved_batch_was_lost"), 2);
+}
+
+TEST_F(SavedRightHandSides, ThatWereSolvedForADamagedBAreNotRestored) {
+  constexpr std::size_t kInThirdBatch = 5000;
+  run([&] {
+    solve_some(1);
+    cluster.world.node(look().coordinator()).drive().spills().at(0).as<double>()[2 * kInThirdBatch] = 3;
+    wait_for_saved(3);
+    crash_coordinator_and_finish();
+  });
+  EXPECT_EQ(counted("solve.saved_batch_was_lost"), 1);
+  EXPECT_EQ(counted("solve.restored_batch"), 2);
+}
+
+TEST_F(SavedRightHandSides, GiveWayToTheResultOnFullDisks) {
+  run([&] {
+    solve_some(1);
+    wait_for_saved(3);
+    leave_free(7500 * kKiB);  // too little for a whole copy of x
+    cluster.world.conditions().work_time = Seconds(0.05);
+    EXPECT_TRUE(world::eventually([&] { return look().state() == pb::SOLVED; })) << look().reason();
+    EXPECT_LT(residual(cases), 1e-11);
+  });
+  EXPECT_GT(counted("solve.result_waits_for_disk"), 0);
 }
 
 TEST_F(RightHandSides, DamageToThePagedOutBOrXNeitherReachesTheResultNorFailsTheJob) {

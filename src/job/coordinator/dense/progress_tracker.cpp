@@ -54,11 +54,12 @@ wire::Poll ProgressTracker::next_poll(WorkerId worker) const {
   return poll;
 }
 
-// A fault costs the time to notice it, and the unsaved arithmetic of the workers that it takes.
+// A fault costs the time to notice it, the unsaved arithmetic of the workers that it takes, and with the
+// coordinator its unsaved refinement.
 double ProgressTracker::unsaved_flops_limit() const {
   const Settings& settings = services_.settings;
-  const double seconds =
-      std::max(settings.max_lost_work_s - settings.failure_timeout_s, settings.max_lost_work_s / 4);
+  const double other_s = settings.failure_timeout_s + job_journal_.job().progress().unsaved_refinement_s();
+  const double seconds = std::max(settings.max_lost_work_s - other_s, settings.max_lost_work_s / 4);
   return kPlannedLoss * seconds * job_journal_.job().progress().flops_per_s() / worker_group_.worst_loss();
 }
 

@@ -107,7 +107,13 @@ const numeric::TransposedScaling& EpochRun::transposed_scaling() {
 
 void EpochRun::fetch_right_hand_sides() {
   if (job_journal_.attempt().reused_factors()) certificate_ = certificate_from(services_, job_journal_.job());
-  if (!carried_.rhs) carried_.rhs.emplace(services_, job_journal_.job());
+  if (carried_.rhs) return;
+  pb::Job& job = job_journal_.job();
+  const Seconds lost = carried_.rhs.emplace(services_, job).lost_work();
+  if (job.recoveries().empty()) return;
+  pb::Recovery& latest = *job.mutable_recoveries()->rbegin();
+  latest.set_lost_work_s(latest.lost_work_s() + lost.count());
+  update_record();  // so that no record has it both as lost and as unsaved
 }
 
 template <numeric::Entry E>

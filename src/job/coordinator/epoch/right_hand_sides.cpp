@@ -19,20 +19,13 @@ constexpr Index kBlocksAtOnce = 4;
 constexpr double kBatchTimesForHelpers = 2;
 constexpr Index kNumbersPerBlock = store::kBlobBlockSize / kNumberBytes;
 
-// The warning goes with the largest forward error.
-Findings worst_of(const Findings& one, const Findings& other) {
-  Findings worst = one.forward_error_estimate > other.forward_error_estimate ? one : other;
-  for (const auto error : {&Findings::backward_error, &Findings::componentwise_error})
-    worst.*error = std::max(one.*error, other.*error);
-  worst.refinement_steps = std::max(one.refinement_steps, other.refinement_steps);
-  worst.passes = one.passes + other.passes;
-  return worst;
-}
-
 }  // namespace
 
 RightHandSides::RightHandSides(const Services& services, const pb::Job& job)
-    : services_(services), factors_(job.attempts().rbegin()->factors()), count_(job.rhs_count()) {
+    : services_(services),
+      factors_(job.attempts().rbegin()->factors()),
+      count_(job.rhs_count()),
+      saved_(services, job) {
   const Bytes size = job.rhs().size(), column_size = job.n() * entry_bytes(job.dtype());
   validate(count_ > 0 && columns_per_rhs(job) > 0 && size % count_ == 0 && size / count_ == column_size &&
                job.rhs().digests_size() == ceil_div(size, store::kBlobBlockSize),
@@ -51,11 +44,14 @@ RightHandSides::RightHandSides(const Services& services, const pb::Job& job)
     });
     checksum_ += sum;
   }).value();
+  for (const SavedBatches::Solved& batch : saved_.restore(job.progress(), rows_))
+    count_as_solved(batch.rhs_range, batch.findings, batch.checksum_change);
 }
 
 void RightHandSides::add_to(pb::Progress& progress) const {
   const Seconds rest = time_per_rhs_ * (count_ - solved_);
   progress.set_solved_rhs_count(solved_);
+  saved_.add_to(progress);
   progress.set_estimated_remaining_s(progress.estimated_remaining_s() + rest.count());
 }
 
@@ -66,6 +62,12 @@ Findings RightHandSides::solve(numeric::RemoteSystem<E> system, const pb::Job& j
                                Helpers* helpers) {
   // Every worker adds to a product with the transpose, and could not do so for many helpers at once.
   const Index width = helpers && !job.options().transpose() ? helpers_width(job) : count_;
+  saved_.resume();
+  system.multiply = [this, multiply = system.multiply](numeric::View<const E> x) {
+    auto products = multiply(x);
+    saved_.note_work();
+    return products;
+  };
   for (bool asked_helpers = false; solved_ < count_ && findings_.verdict == Verdict::solved;) {
     if (solved_ > 0) {
       probe("solve.later_batch");
@@ -107,6 +109,7 @@ void RightHandSides::refine_next(numeric::RemoteSystem<E> system, const pb::Job&
   const auto grant = services_.refinement_memory.acquire(job, *job.attempts().rbegin(), rhs_range.count);
   rhs_range.count = std::min(most, grant.rhs_count);
   system.direction_bytes = grant.direction_bytes;
+  saved_.resume();
   if (helpers && start_.first != rhs_range) start_ = {rhs_range, helpers->earlier_iterates(rhs_range)};
   if (helpers) helpers->use_backup(system, rhs_range, start_.second);
   take<E>(rhs_range, refine_batch(system, job, rhs_range, columns_of<E>(rhs_range, job)), job);
@@ -143,13 +146,22 @@ bool RightHandSides::take(RhsRange rhs_range, const RefinedBatch& batch, const p
   if (batch.findings.verdict != Verdict::solved) return findings_ = batch.findings, false;
   const numeric::View<E> rows = rows_of<E>(rhs_range, job);
   const Matrix<E> x(batch.x, rows.cols, rows.rows);
-  const Shield shield;  // or a fault could leave x where the next epoch looks for b
-  offload(Lane::io, [&] { numeric::transpose<E>(x, rows); });
-  checksum_ += batch.checksum_change;
+  {
+    const Shield shield;  // or a fault could leave x where the next epoch looks for b
+    offload(Lane::io, [&] { numeric::transpose<E>(x, rows); });
+    count_as_solved(rhs_range, batch.findings, batch.checksum_change);
+    saved_.add(rhs_range, batch);
+  }
+  if (solved_ < count_) saved_.save_if_due(rows_);  // or else the result is stored next
+  return findings_.verdict == Verdict::solved;
+}
+
+void RightHandSides::count_as_solved(RhsRange rhs_range, const Findings& findings,
+                                     std::uint64_t checksum_change) {
+  checksum_ += checksum_change;
   std::fill_n(is_solved_.begin() + rhs_range.first, rhs_range.count, true);
   solved_ += rhs_range.count;
-  if (findings_.verdict == Verdict::solved) findings_ = worst_of(findings_, batch.findings);
-  return findings_.verdict == Verdict::solved;
+  if (findings_.verdict == Verdict::solved) findings_ = worst_of(findings_, findings);
 }
 
 const Buffer& RightHandSides::x() const {

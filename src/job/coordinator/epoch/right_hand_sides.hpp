@@ -2,19 +2,22 @@
 
 #include "job/coordinator/epoch/helpers.hpp"
 #include "job/coordinator/epoch/reply_cache.hpp"
+#include "job/coordinator/epoch/saved_batches.hpp"
 #include "job/protocol/services.hpp"
 
 namespace farsolve::job {
 
 // A job's b, which turns into x in place, a batch of columns at a time. A large one is paged to disk.
-// It outlives epochs, so a fault costs only the batches under way. The gate cannot see damage to b before it
-// or to x after it, so a checksum follows both.
+// It outlives epochs, and saves its batches for the next coordinator. The gate cannot see damage to b before
+// it or to x after it, so a checksum follows both.
 class RightHandSides {
  public:
-  // Reads b from the store, for the job's latest attempt. Throws Failure.
+  // Reads b from the store, and the batches that the job's latest attempt has saved. Throws Failure.
   RightHandSides(const Services& services, const pb::Job& job);
 
   bool serves(const pb::Attempt& attempt) const { return attempt.factors() == factors_ && !damaged_; }
+  // The refinement that was done before, and is not among them.
+  Seconds lost_work() const { return saved_.lost_work(); }
   // Says how many are solved, and adds the time of the others to a fresh estimate for the factorisation.
   void add_to(pb::Progress& progress) const;
 
@@ -44,10 +47,12 @@ class RightHandSides {
   Buffer columns_of(RhsRange rhs_range, const pb::Job& job) const;
   template <numeric::Entry E>
   bool take(RhsRange rhs_range, const RefinedBatch& batch, const pb::Job& job);
+  void count_as_solved(RhsRange rhs_range, const numeric::Findings& findings, std::uint64_t checksum_change);
 
   const Services& services_;
   const std::uint64_t factors_;
   const Index count_;
+  SavedBatches saved_;
   Buffer rows_;
   std::uint64_t checksum_ = 0;  // that rows_ should have
   bool damaged_ = false;

@@ -1,0 +1,177 @@
+#include "job/coordinator/epoch/saved_batches.hpp"
+
+#include <cstring>
+
+#include "core/probe.hpp"
+#include "core/runtime/log.hpp"
+#include "core/validation.hpp"
+
+namespace farsolve::job {
+namespace {
+
+using numeric::Findings;
+
+// Of the budget for lost work. The same fault may take tiles too.
+constexpr double kMostUnsaved = 0.05;
+constexpr Bytes kMostJoined = 4 * store::kBlobBlockSize;
+// For workers that are silent to be listed as down. After that, solving again is the surer way to an end.
+constexpr double kTimeoutsForReading = 10;
+constexpr Seconds kBetweenReads{1};
+
+std::string bucket_of(const std::string& job_id) { return bucket_name("batch", job_id); }
+
+}  // namespace
+
+Findings worst_of(const Findings& one, const Findings& other) {
+  Findings worst = one.forward_error_estimate > other.forward_error_estimate ? one : other;
+  for (const auto error : {&Findings::backward_error, &Findings::componentwise_error})
+    worst.*error = std::max(one.*error, other.*error);
+  worst.refinement_steps = std::max(one.refinement_steps, other.refinement_steps);
+  worst.passes = one.passes + other.passes;
+  return worst;
+}
+
+SavedBatches::SavedBatches(const Services& services, const pb::Job& job)
+    : services_(services),
+      job_id_(job.id()),
+      subject_(sha256(
+          fmt::format("{} {} {}", job.id(), to_hex(job.input_digest()), job.attempts().rbegin()->factors()))),
+      n_(job.n()),
+      count_(job.rhs_count()),
+      entry_bytes_(entry_bytes(job.dtype())) {}
+
+Buffer SavedBatches::in_row(const Buffer& rows, Index row, RhsRange rhs_range) const {
+  return rows.slice((row * count_ + rhs_range.first) * entry_bytes_, rhs_range.count * entry_bytes_);
+}
+
+std::vector<SavedBatches::Solved> SavedBatches::restore(const pb::Progress& progress, const Buffer& rows) {
+  std::vector<Solved> restored;
+  lost_work_ = Seconds(progress.unsaved_refinement_s());
+  const Instant give_up_at = now() + Seconds(kTimeoutsForReading * services_.settings.failure_timeout_s);
+  const auto named = progress.saved_batches();  // the record changes meanwhile
+  for (const pb::SavedBatch& saved : named) {
+    const auto bytes = read(saved, give_up_at);
+    const auto batch = bytes ? put_back(saved, bytes.value(), rows) : std::nullopt;
+    probe(batch ? "solve.restored_batch" : "solve.saved_batch_was_lost");
+    if (batch) {
+      restored.push_back(*batch);
+      saved_.push_back(saved);
+    } else {
+      lost_work_ += Seconds(saved.work_s());
+    }
+  }
+  return restored;
+}
+
+Result<Buffer> SavedBatches::read(const pb::SavedBatch& saved, Instant give_up_at) {
+  pb::Blob blob;
+  blob.set_bucket(bucket_of(job_id_));
+  blob.set_size(saved.size());
+  *blob.mutable_digests() = saved.digests();
+  for (;; sleep_for(kBetweenReads)) {
+    auto bytes = services_.store.get_blob(blob);
+    if (bytes || bytes.error().code != Code::unavailable || now() > give_up_at) return bytes;
+  }
+}
+
+// The checksum shows that this is the x that passed the gate, and that the gate saw these columns of b.
+std::optional<SavedBatches::Solved> SavedBatches::put_back(const pb::SavedBatch& saved, const Buffer& bytes,
+                                                           const Buffer& rows) const {
+  const RhsRange rhs_range{saved.first(), saved.count()};
+  if (!is_below(rhs_range.first, count_) || !is_below(rhs_range.count - 1, count_ - rhs_range.first) ||
+      bytes.size() < size_of(rhs_range))
+    return std::nullopt;
+  const std::string_view trailer = bytes.view().substr(size_of(rhs_range));
+  With<wire::RefinedBatch> message;
+  if (!trailer.starts_with(subject_) || !parse_bounded(trailer.substr(subject_.size()), message.message))
+    return std::nullopt;
+  const RefinedBatch batch = decode(message);
+
+  const Bytes width = rhs_range.count * entry_bytes_;
+  std::uint64_t change = 0;
+  offload(Lane::io, [&] {
+    for (Index row = 0; row < n_; ++row) {
+      const Index place = (row * count_ + rhs_range.first) * entry_bytes_ / kNumberBytes;
+      change += additive_checksum(bytes.slice(row * width, width).as<const double>(), place) -
+                additive_checksum(in_row(rows, row, rhs_range).as<const double>(), place);
+    }
+    for (Index row = 0; row < n_ && change == batch.checksum_change; ++row)
+      std::memcpy(in_row(rows, row, rhs_range).data(), bytes.data() + row * width, width);
+  });
+  if (change != batch.checksum_change) return std::nullopt;
+  return Solved{rhs_range, batch.findings, change};
+}
+
+void SavedBatches::note_work() {
+  under_way_ += now() - counted_until_;
+  resume();
+}
+
+void SavedBatches::add(RhsRange rhs_range, const RefinedBatch& batch) {
+  note_work();
+  unsaved_[rhs_range.first] = {rhs_range, batch.findings, batch.checksum_change,
+                               std::exchange(under_way_, {})};
+}
+
+Seconds SavedBatches::unsaved_work() const {
+  Seconds work = under_way_;
+  for (const auto& [first, batch] : unsaved_) work += batch.work;
+  return work;
+}
+
+void SavedBatches::save_if_due(const Buffer& rows) {
+  const Seconds most(kMostUnsaved * services_.settings.max_lost_work_s);
+  const auto turn = saving_.acquire();
+  if (unsaved_work() < most || now() < next_try_) return;
+  while (!unsaved_.empty()) {
+    Solved joined = unsaved_.begin()->second;
+    while (size_of(joined.rhs_range) < kMostJoined && unsaved_.contains(joined.rhs_range.end())) {
+      const Solved& next = unsaved_.at(joined.rhs_range.end());
+      joined.rhs_range.count += next.rhs_range.count;
+      joined.findings = worst_of(joined.findings, next.findings);
+      joined.checksum_change += next.checksum_change;
+      joined.work += next.work;
+    }
+    if (const Status saved = save(joined, rows); !saved) {
+      probe("solve.batch_was_not_saved");
+      JobLog{job_id_}.warn("Solved right-hand sides were not saved: {}", saved.error().message);
+      next_try_ = now() + most;
+      break;
+    }
+    unsaved_.erase(unsaved_.lower_bound(joined.rhs_range.first),
+                   unsaved_.lower_bound(joined.rhs_range.end()));
+  }
+  resume();
+}
+
+Status SavedBatches::save(const Solved& batch, const Buffer& rows) {
+  const std::string trailer =
+      subject_ + encode(RefinedBatch{batch.findings, {}, batch.checksum_change}).message.SerializeAsString();
+  const Bytes width = batch.rhs_range.count * entry_bytes_;
+  const Buffer bytes = Buffer::allocate(n_ * width + std::ssize(trailer));
+  offload(Lane::io, [&] {
+    for (Index row = 0; row < n_; ++row)
+      std::memcpy(bytes.data() + row * width, in_row(rows, row, batch.rhs_range).data(), width);
+    std::memcpy(bytes.data() + n_ * width, trailer.data(), trailer.size());
+  });
+  pb::Blob blob;
+  const Status stored = services_.store.for_whole_cluster([&] {
+    blob = services_.store.put_blob(bucket_of(job_id_), bytes, nullptr, store::Precedence::yields).value();
+  });
+  if (!stored) return stored;
+  probe("solve.saved_batch");
+  pb::SavedBatch& saved = saved_.emplace_back();
+  saved.set_first(batch.rhs_range.first);
+  saved.set_count(batch.rhs_range.count);
+  saved.set_size(blob.size());
+  *saved.mutable_digests() = blob.digests();
+  saved.set_work_s(float(batch.work.count()));
+  return {};
+}
+
+void SavedBatches::add_to(pb::Progress& progress) const {
+  progress.mutable_saved_batches()->Assign(saved_.begin(), saved_.end());
+  progress.set_unsaved_refinement_s(unsaved_work().count());
+}
+
+}  // namespace farsolve::job

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <map>
+
+#include "job/protocol/batch.hpp"
+#include "job/protocol/services.hpp"
+
+namespace farsolve::job {
+
+// Of two batches that are solved. The warning goes with the largest forward error.
+numeric::Findings worst_of(const numeric::Findings& one, const numeric::Findings& other);
+
+// The checkpoint of a refinement: solved batches are put into the store, and the job's record names them by
+// their digests. `rows` is always the job's b, row after row, with x in the columns that are solved.
+class SavedBatches {
+ public:
+  struct Solved {
+    RhsRange rhs_range;
+    numeric::Findings findings;
+    std::uint64_t checksum_change = 0;
+    Seconds work{};
+  };
+
+  SavedBatches(const Services& services, const pb::Job& job);
+
+  // Puts into `rows` the batches that the record names, as far as they can be read and are of that b.
+  std::vector<Solved> restore(const pb::Progress& progress, const Buffer& rows);
+  // What earlier coordinators had refined beyond those.
+  Seconds lost_work() const { return lost_work_; }
+
+  // The time from either of these to the next note_work() counts as work.
+  void resume() { counted_until_ = now(); }
+  void note_work();
+  void add(RhsRange rhs_range, const RefinedBatch& batch);
+  // A job can end without them, so if the store refuses, they wait for a later call.
+  void save_if_due(const Buffer& rows);
+  void add_to(pb::Progress& progress) const;
+
+ private:
+  Seconds unsaved_work() const;
+  Status save(const Solved& batch, const Buffer& rows);
+  Result<Buffer> read(const pb::SavedBatch& saved, Instant give_up_at);
+  std::optional<Solved> put_back(const pb::SavedBatch& saved, const Buffer& bytes, const Buffer& rows) const;
+  Bytes size_of(RhsRange rhs_range) const { return n_ * rhs_range.count * entry_bytes_; }
+  Buffer in_row(const Buffer& rows, Index row, RhsRange rhs_range) const;
+
+  const Services& services_;
+  const std::string job_id_;
+  const Digest subject_;  // of the job, its input and its attempt
+  const Index n_, count_;
+  const Bytes entry_bytes_;
+  std::vector<pb::SavedBatch> saved_;
+  std::map<Index, Solved> unsaved_;  // by their first right-hand side
+  Seconds under_way_{}, lost_work_{};
+  Instant counted_until_{}, next_try_{};
+  Semaphore saving_{1};
+};
+
+}  // namespace farsolve::job
