@@ -66,11 +66,15 @@ std::shared_ptr<Factors> FactorCache::take(const wire::Prepare& plan, const std:
   const auto make = [&] {
     return std::make_shared<Factors>(plan.attempt(), plan.matrix(), decode(plan.layout()));
   };
-  return take<Factors>(plan, running, memory, make, [&](const Factors& factors) {
+  const auto taken = take<Factors>(plan, running, memory, make, [&](const Factors& factors) {
     validate(encode(factors.shard.layout).SerializeAsString() == plan.layout().SerializeAsString(),
              "an attempt keeps its layout");
     return need_of(factors, plan);
   });
+  taken->job_id = plan.job_id();
+  taken->attempt_number = plan.attempt_number();
+  taken->eviction.reset();
+  return taken;
 }
 
 // The most that it needs is for its share of the rows, while they wait to be compressed.
@@ -93,7 +97,7 @@ std::shared_ptr<low_rank::Factors> FactorCache::take(const wire::PrepareLowRank&
 // Drops ended attempts' tiles: unfinished ones, older factors of this matrix, then the least recently used.
 void FactorCache::make_room(HeldFactors& current, Need need, const std::set<FactorsId>& running,
                             Bytes memory) {
-  std::vector<const HeldFactors*> idle;
+  std::vector<HeldFactors*> idle;
   current.others_bytes = 0;
   for (const auto& [id, factors] : factors_) {
     if (factors.get() == &current) continue;
@@ -109,7 +113,7 @@ void FactorCache::make_room(HeldFactors& current, Need need, const std::set<Fact
     return std::pair(other->set_aside, other->last_used);
   });
   Bytes total = need.factors + current.others_bytes, largest = total;
-  for (const HeldFactors* other : idle) {
+  for (HeldFactors* other : idle) {
     const Bytes size = other->memory_at_rest();
     const Bytes with_it = total + size, larger = std::max(largest, size);
     const bool cheap = with_it <= larger + kCacheAllowance || other->attempt.method() == pb::LOW_RANK;
@@ -117,6 +121,9 @@ void FactorCache::make_room(HeldFactors& current, Need need, const std::set<Fact
     if ((is_cache || other->set_aside) && with_it + need.beside <= memory) {
       total = with_it;
       largest = larger;
+    } else if (auto* const dense = dynamic_cast<Factors*>(other);
+               dense && dense->set_aside && dense->wanted) {
+      if (size > 0 && !dense->eviction) dense->eviction = std::make_shared<Eviction>();
     } else {
       factors_.erase(other->attempt.factors());
     }
@@ -129,6 +136,13 @@ void FactorCache::drop_if_idle(FactorsId id) {
 
 void FactorCache::set_aside(FactorsId id) {
   if (factors_.contains(id) && !in_use(id)) factors_.at(id)->set_aside = true;
+}
+
+std::shared_ptr<Factors> FactorCache::next_to_evict() const {
+  for (const auto& [id, factors] : factors_) {
+    if (auto dense = std::dynamic_pointer_cast<Factors>(factors); dense && dense->eviction) return dense;
+  }
+  return nullptr;
 }
 
 void FactorCache::give_up_matrix(const std::string& bucket) {

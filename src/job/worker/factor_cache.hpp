@@ -31,6 +31,8 @@ class FactorCache {
   void drop_if_idle(FactorsId id);
   // They stay until a running job needs the memory, finished or not.
   void set_aside(FactorsId id);
+  // Dense ones that take() has counted as gone, and that must be saved and dropped before the room is used.
+  std::shared_ptr<Factors> next_to_evict() const;
   void give_up_matrix(const std::string& bucket);
   // Of those that are not in use: the ones whose matrix was given up, and those last used before `oldest`.
   void drop_unwanted(Instant oldest);

@@ -425,24 +425,33 @@ class Worker::State {
     return prepared;
   }
 
+  // A job that was set aside may be back by the end of its eviction, so the room is counted again.
+  auto take_factors(const auto& plan) {
+    for (;;) {
+      std::set<FactorsId> running;
+      for (const auto& [job_id, other] : job_entries_) {
+        if (!other->ended && other->factors) running.insert(*other->factors);
+      }
+      const auto factors = factor_cache_.take(plan, running, services_.directory.self().memory);
+      const auto evicted = factor_cache_.next_to_evict();
+      if (!evicted) return factors;
+      save_and_drop_tiles(services_, *evicted);
+    }
+  }
+
   void begin_session(const auto& plan, const auto& make) {
     const auto job_entry = entry_of(plan.job_id());
     const auto permit = job_entry->changing_session.acquire();
     job_entry->enter(plan.epoch());
     end_session(*job_entry);
     job_entry->factors = plan.attempt().factors();
-    std::set<FactorsId> running;
-    for (const auto& [job_id, other] : job_entries_) {
-      if (!other->ended && other->factors) running.insert(*other->factors);
-    }
-    const auto factors = factor_cache_.take(plan, running, services_.directory.self().memory);
 
-    // Restoring snapshots takes a while, and must not hold up a later epoch.
+    // Saving and restoring snapshots takes a while, and must not hold up a later epoch.
     const auto until_fenced = [&] {
       job_entry->entered.wait([&] { return job_entry->epoch != plan.epoch(); });
       throw Failure(error(Code::fenced, "epoch {} has ended", plan.epoch()));
     };
-    race({[&] { job_entry->session = make(factors, job_entry->timeline); }, until_fenced}).value();
+    race({[&] { job_entry->session = make(take_factors(plan), job_entry->timeline); }, until_fenced}).value();
     job_entry->heard = now();
     job_entry->planned = plan.epoch();
     job_entry->entered.notify();

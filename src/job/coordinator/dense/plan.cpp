@@ -22,15 +22,17 @@ lu::PanelLog longest_history(const WorkerGroup& worker_group, const lu::Layout& 
 
 // By tile number.
 std::map<Index, wire::StoredBlock> newest_snapshots(const Services& services, const pb::Job& job,
-                                                    const WorkerGroup& worker_group,
-                                                    const lu::Layout& layout) {
+                                                    const WorkerGroup& worker_group, const lu::Layout& layout,
+                                                    Index logged_steps) {
   std::map<Index, wire::StoredBlock> newest;
   const auto holdings = services.store.inventory(snapshot_bucket(job.id()), worker_group.responders());
   if (!holdings) return newest;
   // They are sorted by index, and so by step.
   for (const store::Holding& holding : holdings.value()) {
     const auto name = SnapshotName::of(holding.id.index, layout);
-    if (name.attempt == job.attempts_size()) newest[name.tile] = encode(holding);
+    // An evicted tile can be ahead of every log that is left.
+    if (name.attempt == job.attempts_size() && name.step + name.retired <= logged_steps)
+      newest[name.tile] = encode(holding);
   }
   return newest;
 }
@@ -55,7 +57,7 @@ void move_tiles(Plan& plan, const WorkerGroup& worker_group, const lu::Layout& l
 Plan plan_recovery(const Services& services, const pb::Job& job, const WorkerGroup& worker_group,
                    const lu::Layout& layout, const lu::PanelLog& checkpoint, const Paces& paces) {
   Plan plan{longest_history(worker_group, layout, checkpoint)};
-  const auto snapshots = newest_snapshots(services, job, worker_group, layout);
+  const auto snapshots = newest_snapshots(services, job, worker_group, layout, plan.log.steps());
 
   std::vector<lu::TileCopy> tile_copies(layout.tiles());
   for (const auto& [tile, block] : snapshots)

@@ -102,6 +102,14 @@ scheduler::Panels Factors::panels_of(std::span<const lu::TileId> tiles) const {
   return panels;
 }
 
+void Factors::drop_tiles() {
+  shard.tiles.clear();
+  given_away.clear();
+  slabs.clear();
+  resident_bytes = 0;
+  eviction.reset();
+}
+
 // See choose_shape() in lu/dense/triangular/bands.cpp.
 Bytes Factors::memory_while_refining() const {
   return resident_bytes + std::max(slab_bytes(), attempt.precision() == pb::FP64 ? bytes() / 4 : bytes());
@@ -118,6 +126,7 @@ void Factors::describe(wire::FoundFactors& found) const {
 }
 
 void Factors::describe(const wire::Fence& fence, wire::SurvivingState& surviving) {
+  eviction.reset();
   shard.tiles.merge(std::exchange(given_away, {}));
   surviving.set_steps(shard.log.steps());
   surviving.set_fingerprint(shard.log.fingerprint(surviving.steps()));

@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "job/protocol/services.hpp"
@@ -12,6 +13,13 @@
 #include "scheduler/memory_model.hpp"
 
 namespace farsolve::job {
+
+// The saving of a set-aside job's tiles, whose memory another job needs.
+struct Eviction {
+  Instant began = now();
+  std::set<lu::TileId> saved;
+  Semaphore turn{1};
+};
 
 // A worker's tiles of one dense attempt.
 struct Factors final : HeldFactors {
@@ -28,12 +36,17 @@ struct Factors final : HeldFactors {
   Bytes bytes() const;  // of the tiles
   Bytes slab_bytes() const;
   scheduler::Panels panels_of(std::span<const lu::TileId> tiles) const;
+  // The log stays, since it may be ahead of the checkpoint, and snapshots are of no use without it.
+  void drop_tiles();
 
   lu::Shard shard;
   std::map<lu::Slab, Buffer> slabs;           // that are gathered whole
   std::map<lu::TileId, lu::Tile> given_away;  // until the epoch starts, for their new holders to fetch
   Buffer warm;                                // pages for new tiles and slabs, until the session ends
   Bytes resident_bytes = 0;                   // the rest may be paged out to disk
+  std::string job_id;                         // that used them last
+  Index attempt_number = 0;                   // in the names of its snapshots
+  std::shared_ptr<Eviction> eviction;         // called off if a job wants them again
 };
 
 // Takes on the epoch's log and the worker's tiles in it. Tiles that are no longer its own, or belong

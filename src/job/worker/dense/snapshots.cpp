@@ -17,6 +17,8 @@ constexpr double kEagerness = 0.7;
 // no end, so the budget gives way once the worker has waited for all of it and for this part of the epoch.
 constexpr double kMostWaiting = 0.75;
 constexpr Seconds kPauseAfterFailure{5};
+// Of the time after which the job that waits for an eviction would be restarted.
+constexpr double kLongestEviction = 0.5;
 
 // Follows the tile's elements in its block.
 struct Trailer {
@@ -26,6 +28,46 @@ struct Trailer {
   double max_multiplier;
   std::int64_t zero_pivot;
 };
+
+// For the tile as it is now. Its elements are still to be copied to the front.
+Buffer block_for(const Factors& factors, const lu::Tile& tile) {
+  const Trailer trailer{factors.attempt.factors(), factors.shard.log.fingerprint(tile.history()),
+                        tile.growth.max_u, tile.growth.max_multiplier, tile.growth.zero_pivot};
+  const Buffer bytes = Buffer::allocate(tile.elements.size() + Bytes(sizeof trailer));
+  std::memcpy(bytes.data() + tile.elements.size(), &trailer, sizeof trailer);
+  return bytes;
+}
+
+void save_evicted_tiles(const Services& services, Factors& factors, Eviction& eviction) {
+  const auto is_on = [&] { return factors.eviction.get() == &eviction; };
+  const auto job = services.jobs.get(factors.job_id);
+  if (job && control::has_ended(job->state())) return;
+  std::ignore = services.directory.refresh();  // parity is sized by the list of workers
+  if (!is_on()) return;
+
+  const lu::Layout& layout = factors.shard.layout;
+  std::vector<lu::Tile> tiles;
+  for (const auto& [id, tile] : factors.shard.tiles) {
+    if (tile.step > 0 && !eviction.saved.contains(id)) tiles.push_back(tile);
+  }
+  std::ranges::stable_sort(tiles, std::greater{},
+                           [&](const lu::Tile& tile) { return layout.flops(tile.id, tile.step); });
+  for_each_index(std::ssize(tiles), kBlocksInFlight, [&](Index i) {
+    if (!is_on()) return;
+    const lu::Tile& tile = tiles[i];
+    const SnapshotName name{factors.attempt_number, layout.number(tile.id), tile.step, tile.retired};
+    store::BlockId id{snapshot_bucket(factors.job_id), name.index(layout)};
+    const Buffer bytes = block_for(factors, tile);
+    offload(Lane::io, [&] {
+      std::memcpy(bytes.data(), tile.elements.data(), tile.elements.size());
+      id.digest = sha256(bytes.view());
+    });
+    if (!is_on()) return;  // its job may have changed the tile meanwhile
+    services.store.put(id, bytes, {}, {}, store::Redundancy::full, store::Precedence::yields).value();
+    probe("solve.saved_evicted_tile");
+    eviction.saved.insert(tile.id);
+  }).value();
+}
 
 bool restore(const Services& services, Factors& factors, const store::BlockId& id,
              const wire::StoredBlock& block) {
@@ -78,6 +120,22 @@ wire::Prepared restore_tiles(const Services& services, Factors& factors, const w
     }
   }
   return prepared;
+}
+
+void save_and_drop_tiles(const Services& services, Factors& factors) {
+  const std::shared_ptr<Eviction> eviction = factors.eviction;
+  if (!eviction) return;
+  const auto turn = eviction->turn.acquire();
+  const auto give_up = [&] {
+    const Instant end = eviction->began + Seconds(kLongestEviction * services.settings.stall_timeout_s);
+    if (now() < end) sleep_for(end - now());
+    throw Failure(error(Code::unavailable, "the store is too slow"));
+  };
+  if (factors.eviction != eviction) return;
+  const Status saved = race({[&] { save_evicted_tiles(services, factors, *eviction); }, give_up});
+  if (factors.eviction != eviction) return;
+  if (!saved) JobLog{factors.job_id}.warn("Tiles make way without being saved: {}", saved.error().message);
+  factors.drop_tiles();
 }
 
 Snapshotter::Snapshotter(const Services& services, Peers& peers, Factors& factors, const wire::Prepare& plan,
@@ -152,10 +210,7 @@ Status Snapshotter::save(lu::Tile& tile) {
   if (tile.busy) return {};
   const SnapshotName name{plan_.attempt_number(), factors_.shard.layout.number(tile.id), tile.step,
                           tile.retired};
-  const Trailer trailer{factors_.attempt.factors(), factors_.shard.log.fingerprint(tile.history()),
-                        tile.growth.max_u, tile.growth.max_multiplier, tile.growth.zero_pivot};
-  const Buffer bytes = Buffer::allocate(tile.elements.size() + Bytes(sizeof trailer));
-  std::memcpy(bytes.data() + tile.elements.size(), &trailer, sizeof trailer);
+  const Buffer bytes = block_for(factors_, tile);
   {
     const Shield so_that_the_tile_is_released;
     tile.busy = true;

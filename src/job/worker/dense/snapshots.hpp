@@ -29,6 +29,10 @@ using SavedTiles = std::map<lu::TileId, store::BlockId>;
 wire::Prepared restore_tiles(const Services& services, Factors& factors, const wire::Prepare& plan,
                              std::span<const lu::TileId> missing, SavedTiles& saved);
 
+// Saves the tiles of `factors.eviction`, the dearest first, and drops them. Another job is waiting, so it
+// gives up on the rest if the store refuses one or takes too long. Does nothing more once that is called off.
+void save_and_drop_tiles(const Services& services, Factors& factors);
+
 // Keeps the arithmetic that would be lost with this worker under the coordinator's limit.
 class Snapshotter {
  public:

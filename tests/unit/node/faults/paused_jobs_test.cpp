@@ -304,7 +304,7 @@ class SetAside : public Life {
       if (node.name().starts_with("voter")) continue;
       std::ignore = cluster.once_at(node.name(), [&](Worker& worker) {
         worker.solver().inspect([&](const job::HeldFactors& factors, Epoch) {
-          count += factors.attempt.factors() == job().attempts(0).factors();
+          count += factors.attempt.factors() == job().attempts(0).factors() && factors.memory_at_rest() > 0;
         });
         return Status();
       });
@@ -333,7 +333,28 @@ TEST_P(SetAside, AJobGivesItsMemoryToOneThatNeedsItAndStillKeepsItsWork) {
       EXPECT_TRUE(gets_solved("other", Seconds(40)));
       EXPECT_LT(workers_with_its_tiles(), holders);
     });
-    EXPECTED_TO_FAIL("bug 51: tiles that make way for another job are not saved first", EXPECT_LE(lost, 0.5));
+    EXPECT_LE(lost, 0.5);
+    EXPECT_EQ(job().attempts_size(), 1);
+  });
+}
+
+TEST_P(SetAside, AJobWhoseTilesTheStoreRefusesStillGivesItsMemoryToAnother) {
+  cluster.memory = scheduler::memory_needed(system.submission.shape.matrix_size(), 12) / 12;
+  cluster.run([&] {
+    share_of_tiles_lost([&] {
+      const Index holders = workers_with_its_tiles();
+      System other("other", 96, 2);
+      other.submission.options = system.submission.options;
+      cluster.upload(coordinator(), other).value();
+      const Index saved = probe_counts()["solve.saved_evicted_tile"];
+      for (world::Node& node : cluster.world.nodes())
+        node.drive().set_capacity(node.drive().used() + 15 * kPageSize);  // less than jobs are promised
+      cluster.commit(coordinator(), other).value();
+      EXPECT_TRUE(gets_solved("other", Seconds(40)));
+      EXPECT_LT(workers_with_its_tiles(), holders);
+      EXPECT_EQ(probe_counts()["solve.saved_evicted_tile"], saved);
+      for (world::Node& node : cluster.world.nodes()) node.drive().set_capacity(kGiB);
+    });
   });
 }
 
