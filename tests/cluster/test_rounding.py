@@ -79,7 +79,6 @@ def test_products_are_split_by_all_of_an_attempts_workers_or_by_none(new_cluster
     assert [attempt["precision"] for attempt in job["attempts"]] == ["fp32"] and job["workers"] == 4
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 52: other rounding spoils the factors")
 def test_a_job_resumes_when_most_workers_of_its_rounding_crash(new_cluster: NewCluster,
                                                                example: Example) -> None:
     cluster = new_cluster(workers=13, settings={"least_move_gain": 1, "least_paused_share": 1})

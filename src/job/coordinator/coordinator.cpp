@@ -22,6 +22,8 @@ constexpr Seconds kFindFactorsTimeout{2.5};
 constexpr Seconds kLongestBackoff{5};
 // By then the directory would have listed the others as down, if they were.
 constexpr Seconds kLongestIsolation{15};
+// Meanwhile caches are evicted. It is well before a job that lacks room is paused.
+constexpr Index kTriesForRoom = 10;
 
 class Coordinator {
  public:
@@ -45,6 +47,7 @@ class Coordinator {
       JobLog{job_id_, job_journal.epoch()}.warn("The epoch ended: {}", status.error().message);
       if (!carried_.fault) carried_.fault = {status.error().message, now(), {}};
       if (isolated_since_ && now() - *isolated_since_ > kLongestIsolation) stand_aside_();
+      epochs_without_room_ = status.error().code == Code::no_space ? epochs_without_room_ + 1 : 0;
       status.error().code == Code::no_space ? shortage_.note(services_.jobs, job_id_) : shortage_.end();
       if (progress_.pause_if_hopeless(job_journal.job(), status.error(), isolated_since_.has_value())) return;
       failures = now() - began > kLongestBackoff ? 0 : failures + 1;
@@ -98,8 +101,13 @@ class Coordinator {
     if (!reserve_for((fresh ? *fresh : job_journal.attempt()).method(), job_journal)) return;
     worker_group.confine_to({job.allocation().begin(), job.allocation().end()});
     if (fresh) fresh->set_rounding(commonest_rounding(worker_group));
-    keep_to_rounding(worker_group, fresh ? *fresh : job_journal.attempt(),
-                     job.allocation().empty() ? worker_group.size() : job.allocation_size());
+    const bool lacked_room = epochs_without_room_ >= kTriesForRoom;
+    if (!fresh && should_change_rounding(worker_group, job, services_.settings, lacked_room)) {
+      change_rounding(worker_group, job_journal.attempt());
+      // The next epoch's fence has the workers drop the tiles.
+      if (job_journal.attempt().method() == pb::DENSE) return job_journal.save();
+    }
+    keep_to_rounding(worker_group, fresh ? *fresh : job_journal.attempt());
     worker_group.release_bystanders(input.keepers());
     last_group_ = worker_group.names();
     const EpochContext context{services_, job_journal, worker_group, input, carried_};
@@ -200,6 +208,7 @@ class Coordinator {
     assign(fence.mutable_running_jobs(), job_journal.running_jobs());
     if (!job_journal.has_attempt()) return fence;
     fence.set_factors(job_journal.attempt().factors());
+    fence.set_rounding_changes(job_journal.attempt().rounding_changes());
     if (job_journal.attempt().method() == pb::DENSE) DenseRun::describe_checkpoint(job_journal, fence);
     return fence;
   }
@@ -216,7 +225,10 @@ class Coordinator {
           services_.rpc.call<wire::FoundFactors>(workers[i].address, request, kFindFactorsTimeout);
       if (!reply || !reply->message.has_attempt()) return;
       const auto [entry, first] = found.try_emplace(reply->message.attempt().factors(), reply->message);
-      if (!first) entry->second.set_tiles(entry->second.tiles() + reply->message.tiles());
+      const Index newer =
+          reply->message.attempt().rounding_changes() - entry->second.attempt().rounding_changes();
+      if (newer > 0) entry->second = reply->message;
+      if (!first && newer == 0) entry->second.set_tiles(entry->second.tiles() + reply->message.tiles());
     }).value();
     add_saved_factors(job_journal.job(), found);
 
@@ -313,6 +325,7 @@ class Coordinator {
   control::RoomShortage shortage_;
   std::optional<Instant> isolated_since_;  // from most live workers
   std::vector<std::string> last_group_;
+  Index epochs_without_room_ = 0;  // in a row
   bool begun_ = false;
 };
 

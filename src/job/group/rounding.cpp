@@ -3,10 +3,43 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <cmath>
 
 #include "core/probe.hpp"
+#include "job/protocol/wire.hpp"
+#include "scheduler/memory_model.hpp"
 
 namespace farsolve::job {
+namespace {
+
+// Of the budget for lost work, what a change of rounding may throw away while there is a choice.
+constexpr double kMostVoided = 0.5;
+
+bool rounds_alike(const wire::SurvivingState& surviving, const pb::Attempt& attempt) {
+  return surviving.rounding() == attempt.rounding() && (surviving.can_split() || !attempt.split_products());
+}
+
+// By the steps, since the count of arithmetic falls with every lost tile.
+bool is_cheap_to_repeat(const pb::Job& job, const Settings& settings) {
+  const pb::Progress& progress = job.progress();
+  if (job.attempts().rbegin()->reused_factors()) return false;
+  if (progress.flops_per_s() <= 0 || progress.steps() <= 0) return true;
+  const double left = 1 - double(progress.step()) / double(progress.steps());
+  const double flops = 2.0 / 3 * std::pow(double(job.n()), 3) * (1 - std::pow(left, 3));
+  return flops / progress.flops_per_s() <= kMostVoided * settings.max_lost_work_s;
+}
+
+// In memory, or paged to half of what their disks have free.
+bool can_hold_all_tiles(const std::vector<Member>& workers, const pb::Job& job) {
+  if (workers.empty()) return false;
+  const Bytes share = job.n() * job.n() * scalar_bytes(*job.attempts().rbegin()) / std::ssize(workers);
+  return std::ranges::all_of(workers, [&](const Member& worker) {
+    const Bytes spare = worker.memory - scheduler::working_memory(share);
+    return spare >= 0 && spare + worker.disk_free / 2 >= share;
+  });
+}
+
+}  // namespace
 
 std::uint64_t commonest_rounding(const WorkerGroup& worker_group) {
   const std::vector<lu::WorkerSlot> worker_slots = worker_group.worker_slots();
@@ -27,18 +60,33 @@ bool should_split_products(const WorkerGroup& worker_group) {
   return votes > 0;
 }
 
-void keep_to_rounding(WorkerGroup& worker_group, pb::Attempt& attempt, Index planned) {
-  const auto rounds_alike = [&](const wire::SurvivingState& surviving) {
-    return surviving.rounding() == attempt.rounding() && (surviving.can_split() || !attempt.split_products());
-  };
-  if (4 * std::ranges::count_if(worker_group.surviving(), rounds_alike) < planned) {
-    probe("solve.changed_rounding");
-    attempt.set_rounding(commonest_rounding(worker_group));
-    attempt.clear_split_products();
+bool should_change_rounding(const WorkerGroup& worker_group, const pb::Job& job, const Settings& settings,
+                            bool lacked_room) {
+  const pb::Attempt& attempt = *job.attempts().rbegin();
+  std::vector<Member> alike;
+  for (WorkerId worker = 0; worker < worker_group.size(); ++worker) {
+    if (rounds_alike(worker_group.surviving()[worker], attempt))
+      alike.push_back(worker_group.members()[worker]);
   }
+  const Index planned = job.allocation().empty() ? worker_group.size() : job.allocation_size();
+  const Index others = std::ranges::count(worker_group.surviving(), commonest_rounding(worker_group),
+                                          &wire::SurvivingState::rounding);
+  if (4 * std::ssize(alike) >= planned || others <= std::ssize(alike)) return false;
+  return attempt.method() != pb::DENSE || is_cheap_to_repeat(job, settings) || lacked_room ||
+         !can_hold_all_tiles(alike, job);
+}
+
+void change_rounding(const WorkerGroup& worker_group, pb::Attempt& attempt) {
+  probe("solve.changed_rounding");
+  attempt.set_rounding(commonest_rounding(worker_group));
+  attempt.clear_split_products();
+  if (attempt.method() == pb::DENSE) attempt.set_rounding_changes(attempt.rounding_changes() + 1);
+}
+
+void keep_to_rounding(WorkerGroup& worker_group, const pb::Attempt& attempt) {
   std::vector<std::string> barred;
   for (WorkerId worker = 0; worker < worker_group.size(); ++worker) {
-    if (rounds_alike(worker_group.surviving()[worker])) continue;
+    if (rounds_alike(worker_group.surviving()[worker], attempt)) continue;
     worker_group.bar(worker);
     barred.push_back(worker_group.members()[worker].name);
   }

@@ -12,9 +12,14 @@ std::uint64_t commonest_rounding(const WorkerGroup& worker_group);
 // Whether all the workers that take tiles can split their products, and most are faster for it.
 bool should_split_products(const WorkerGroup& worker_group);
 
-// Bars the workers that round otherwise. If that leaves under a quarter of those that the job was planned
-// for, which is no covered fault, the attempt takes on the others' ways, and the gate judges what comes of
-// it.
-void keep_to_rounding(WorkerGroup& worker_group, pb::Attempt& attempt, Index planned);
+// Whether the attempt should go on with the commonest rounding, because under a quarter of the workers that
+// it was planned for are left with its own. That voids a dense attempt's tiles and snapshots. So if the
+// budget for lost work does not cover them, those few go on alone, unless they `lacked_room` or would.
+bool should_change_rounding(const WorkerGroup& worker_group, const pb::Job& job, const Settings& settings,
+                            bool lacked_room);
+void change_rounding(const WorkerGroup& worker_group, pb::Attempt& attempt);
+
+// Bars the workers that round otherwise.
+void keep_to_rounding(WorkerGroup& worker_group, const pb::Attempt& attempt);
 
 }  // namespace farsolve::job

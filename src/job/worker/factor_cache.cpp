@@ -48,7 +48,9 @@ std::shared_ptr<Kind> FactorCache::take(const Plan& plan, const std::set<Factors
     probe("solve.refused_factors_in_use");
     throw Failure(error(Code::fenced, "another job is using the factors of job {}", plan.job_id()));
   }
-  if (!factors_.contains(id)) factors_.emplace(id, make());
+  if (!factors_.contains(id) ||
+      factors_.at(id)->attempt.rounding_changes() != plan.attempt().rounding_changes())
+    factors_.insert_or_assign(id, make());
   const auto factors = std::dynamic_pointer_cast<Kind>(factors_.at(id));
   validate(factors && factors->attempt.precision() == plan.attempt().precision() &&
                factors->attempt.dtype() == plan.attempt().dtype(),

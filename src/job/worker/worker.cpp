@@ -408,6 +408,10 @@ class Worker::State {
     surviving.set_gains_from_splitting(kernels.gains_from_splitting());
     const auto entry = factor_cache_.all().find(request.factors());
     if (entry == factor_cache_.all().end()) return surviving;
+    if (entry->second->attempt.rounding_changes() != request.rounding_changes()) {
+      factor_cache_.drop_if_idle(request.factors());
+      return surviving;
+    }
     job_entry->factors = request.factors();
     entry->second->describe(request, surviving);
     return surviving;

@@ -5,6 +5,7 @@
 #include "core/probe.hpp"
 #include "job/group/rounding.hpp"
 #include "job/protocol/checks.hpp"
+#include "job/worker/dense/snapshots.hpp"
 #include "scheduler/memory_model.hpp"
 
 namespace farsolve::job {
@@ -154,7 +155,7 @@ wire::Prepare DenseRun::common_plan() const {
   common.set_epoch(job_journal_.epoch());
   *common.mutable_attempt() = job_journal_.attempt();
   common.mutable_attempt()->clear_growth_curve();
-  common.set_attempt_number(job.attempts_size());
+  common.set_attempt_number(attempt_number(job));
   common.set_matrix(matrix_key(job));
   *common.mutable_layout() = encode(log_.layout());
   assign(common.mutable_worker_group(), worker_group_.peers().all());

@@ -31,7 +31,7 @@ std::map<Index, wire::StoredBlock> newest_snapshots(const Services& services, co
   for (const store::Holding& holding : holdings.value()) {
     const auto name = SnapshotName::of(holding.id.index, layout);
     // An evicted tile can be ahead of every log that is left.
-    if (name.attempt == job.attempts_size() && name.step + name.retired <= logged_steps)
+    if (name.attempt == attempt_number(job) && name.step + name.retired <= logged_steps)
       newest[name.tile] = encode(holding);
   }
   return newest;

@@ -29,9 +29,11 @@ struct Trailer {
   std::int64_t zero_pivot;
 };
 
+std::uint64_t mark_of(const pb::Attempt& attempt) { return attempt.factors() + attempt.rounding_changes(); }
+
 // For the tile as it is now. Its elements are still to be copied to the front.
 Buffer block_for(const Factors& factors, const lu::Tile& tile) {
-  const Trailer trailer{factors.attempt.factors(), factors.shard.log.fingerprint(tile.history()),
+  const Trailer trailer{mark_of(factors.attempt), factors.shard.log.fingerprint(tile.history()),
                         tile.growth.max_u, tile.growth.max_multiplier, tile.growth.zero_pivot};
   const Buffer bytes = Buffer::allocate(tile.elements.size() + Bytes(sizeof trailer));
   std::memcpy(bytes.data() + tile.elements.size(), &trailer, sizeof trailer);
@@ -76,7 +78,7 @@ bool restore(const Services& services, Factors& factors, const store::BlockId& i
   if (!bytes || bytes->size() < Bytes(sizeof trailer)) return false;
   const Buffer elements = bytes->slice(0, bytes->size() - Bytes(sizeof trailer));
   std::memcpy(&trailer, bytes->data() + elements.size(), sizeof trailer);
-  if (trailer.factors != factors.attempt.factors()) return false;
+  if (trailer.factors != mark_of(factors.attempt)) return false;
 
   const auto name = SnapshotName::of(id.index, factors.shard.layout);
   wire::TileState state;
@@ -89,6 +91,12 @@ bool restore(const Services& services, Factors& factors, const store::BlockId& i
 }
 
 }  // namespace
+
+Index attempt_number(const pb::Job& job) {
+  Index number = 0;
+  for (const pb::Attempt& attempt : job.attempts()) number += 1 + attempt.rounding_changes();
+  return number % kMostAttempts;
+}
 
 Index SnapshotName::index(const lu::Layout& layout) const {
   return ((step * kStatesOfStep + retired) * layout.tiles() + tile) * kMostAttempts + attempt % kMostAttempts;

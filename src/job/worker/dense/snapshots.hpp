@@ -11,6 +11,9 @@ namespace farsolve::job {
 
 inline std::string snapshot_bucket(const std::string& job_id) { return bucket_name("snapshot", job_id); }
 
+// Of the job's latest attempt, in the names of its snapshots. A change of rounding counts as an attempt.
+Index attempt_number(const pb::Job& job);
+
 // What a snapshot's block index says about it.
 struct SnapshotName {
   Index attempt;
