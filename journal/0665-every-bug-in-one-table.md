@@ -55,9 +55,9 @@ and [0664](0664-what-the-fixes-cost.md) what the fixes cost together.
 | 47 | [Rounding to zeros wiped true unknowns](0647-rounding-to-zeros-wiped-true-unknowns.md) | fixed | `RegularSystem.KeepsSettledUnknownsWhileItRoundsAnotherToZero` | Up to three more passes in an attempt that would have failed or fallen short. |
 | 48 | [Growth was called singularity](0648-growth-was-called-singularity.md) | fixed | `Ladder.RetriesAZeroPivotThatGrowthMayHaveCaused` | A large, full, exactly singular matrix may be factored twice more before it is refused. |
 | 49 | [A job failed for good over a passing shortage](0649-failure-over-a-passing-shortage.md) | fixed | `Schedule.AJobWaitsForTheMemoryThatARunningOneHasTakenSinceAFault` | A new field, `PollReply.crowded`. |
-| 50 | [Solved right-hand sides start again](0650-solved-right-hand-sides-start-again.md) | open | `RightHandSides.BatchesThatWereSolvedLongAgoStaySolvedWhenTheCoordinatorCrashes` |  |
-| 51 | [A job that was set aside dropped all its tiles](0651-a-job-set-aside-drops-all-tiles.md) | fixed in part | `SetAside` | The memory stays taken while nobody needs it. |
-| 52 | [Other rounding starts a job again](0652-other-rounding-starts-a-job-again.md) | open | `test_a_job_resumes_when_most_workers_of_its_rounding_crash` |  |
+| 50 | [Solved right-hand sides started again](0650-solved-right-hand-sides-start-again.md) | fixed | `SavedRightHandSides` | A job that refines for over 30 s stores most of x twice. |
+| 51 | [A job that was set aside dropped all its tiles](0651-a-job-set-aside-drops-all-tiles.md) | fixed | `SetAside` | The memory stays taken while nobody needs it. A job that needs it waits up to five minutes. |
+| 52 | [Other rounding started a job again](0652-other-rounding-starts-a-job-again.md) | fixed in part | `OtherRounding` | A long job can be left with a few workers. |
 | 53 | [A zero pivot may interrupt a pass](0653-a-zero-pivot-may-interrupt-a-pass.md) | refuted: the check was wrong | `CompletenessAuditorDeathTest.LetsOnlyAZeroPivotThatAWorkerFoundInterruptAPass` |  |
 | 54 | [A flipped bit in one audit log](0654-a-flipped-bit-in-the-audit-log.md) | fixed | `AuditLog.ShowsNoLineAlteredWhicheverBitFlips` | 31 bytes a line, so a ring holds about a tenth fewer entries. |
 | 55 | [A refused load case stayed open](0655-a-refused-load-case-stays-open.md) | fixed | `ALoadCaseWhoseMatrixIsGone.IsRefusedAndDoesNotCountAgainstTheQuota` | A few calls to etcd for each such refusal. |

@@ -132,6 +132,35 @@ TEST_F(TightCluster, SnapshotsGiveWayToAVerifiedResultWhenOthersFillTheDisks) {
   });
 }
 
+class LostWork : public TightCluster {
+ protected:
+  static constexpr double kBudgetS = 10;
+  LostWork() { cluster.settings.max_lost_work_s = kBudgetS; }
+
+  double after_a_minority_crashes_late() {
+    start(1);
+    EXPECT_TRUE(eventually([&] { return job().progress().step() > 28; }, Seconds(2000)));
+    for (const std::string& site : other_sites()) cluster.world.node(site + "2").crash();
+    EXPECT_TRUE(eventually([&] { return !job().recoveries().empty(); }));
+    EXPECT_TRUE(gets_solved());
+    return job().recoveries().empty() ? 0 : job().recoveries(0).lost_work_s();
+  }
+};
+
+TEST_F(LostWork, StaysWithinTheBudgetOnDisksWithRoomForSnapshots) {
+  resize_disks(12);
+  cluster.run([&] { EXPECT_LE(after_a_minority_crashes_late(), kBudgetS); });
+}
+
+TEST_F(LostWork, StaysWithinTheBudgetOnTheSmallestDisksToo) {
+  resize_disks(4.6);
+  cluster.run([&] {
+    const double lost_s = after_a_minority_crashes_late();
+    EXPECTED_TO_FAIL("bug 803: a job whose snapshots find no room goes on without them",
+                     EXPECT_LE(lost_s, kBudgetS));
+  });
+}
+
 TEST_F(TightCluster, AnUploadGivesWayToAnAcknowledgedJobsResult) {
   resize_disks(12);
   cluster.run([&] {
