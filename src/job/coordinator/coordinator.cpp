@@ -225,10 +225,10 @@ class Coordinator {
           services_.rpc.call<wire::FoundFactors>(workers[i].address, request, kFindFactorsTimeout);
       if (!reply || !reply->message.has_attempt()) return;
       const auto [entry, first] = found.try_emplace(reply->message.attempt().factors(), reply->message);
-      const Index newer =
-          reply->message.attempt().rounding_changes() - entry->second.attempt().rounding_changes();
-      if (newer > 0) entry->second = reply->message;
-      if (!first && newer == 0) entry->second.set_tiles(entry->second.tiles() + reply->message.tiles());
+      const auto age =
+          reply->message.attempt().rounding_changes() <=> entry->second.attempt().rounding_changes();
+      if (std::is_gt(age)) entry->second = reply->message;
+      if (!first && std::is_eq(age)) entry->second.set_tiles(entry->second.tiles() + reply->message.tiles());
     }).value();
     add_saved_factors(job_journal.job(), found);
 

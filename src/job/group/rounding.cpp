@@ -80,7 +80,8 @@ void change_rounding(const WorkerGroup& worker_group, pb::Attempt& attempt) {
   probe("solve.changed_rounding");
   attempt.set_rounding(commonest_rounding(worker_group));
   attempt.clear_split_products();
-  if (attempt.method() == pb::DENSE) attempt.set_rounding_changes(attempt.rounding_changes() + 1);
+  if (attempt.method() == pb::DENSE)
+    attempt.set_rounding_changes(Index(std::uint64_t(attempt.rounding_changes()) + 1));
 }
 
 void keep_to_rounding(WorkerGroup& worker_group, const pb::Attempt& attempt) {

@@ -78,8 +78,8 @@ Result<Buffer> SavedBatches::read(const pb::SavedBatch& saved, Instant give_up_a
 std::optional<SavedBatches::Solved> SavedBatches::put_back(const pb::SavedBatch& saved, const Buffer& bytes,
                                                            const Buffer& rows) const {
   const RhsRange rhs_range{saved.first(), saved.count()};
-  if (!is_below(rhs_range.first, count_) || !is_below(rhs_range.count - 1, count_ - rhs_range.first) ||
-      bytes.size() < size_of(rhs_range))
+  if (!is_below(rhs_range.first, count_) || rhs_range.count < 1 ||
+      rhs_range.count > count_ - rhs_range.first || bytes.size() < size_of(rhs_range))
     return std::nullopt;
   const std::string_view trailer = bytes.view().substr(size_of(rhs_range));
   With<wire::RefinedBatch> message;

@@ -93,9 +93,9 @@ bool restore(const Services& services, Factors& factors, const store::BlockId& i
 }  // namespace
 
 Index attempt_number(const pb::Job& job) {
-  Index number = 0;
-  for (const pb::Attempt& attempt : job.attempts()) number += 1 + attempt.rounding_changes();
-  return number % kMostAttempts;
+  std::uint64_t number = 0;
+  for (const pb::Attempt& attempt : job.attempts()) number += 1 + std::uint64_t(attempt.rounding_changes());
+  return Index(number % kMostAttempts);
 }
 
 Index SnapshotName::index(const lu::Layout& layout) const {
