@@ -11,6 +11,9 @@ namespace farsolve::job {
 
 inline std::string snapshot_bucket(const std::string& job_id) { return bucket_name("snapshot", job_id); }
 
+// Of the job's latest attempt, in the names of its snapshots. A change of rounding counts as an attempt.
+Index attempt_number(const pb::Job& job);
+
 // What a snapshot's block index says about it.
 struct SnapshotName {
   Index attempt;
@@ -28,6 +31,10 @@ using SavedTiles = std::map<lu::TileId, store::BlockId>;
 // Fills what it can of the `missing` tiles from the plan's snapshots. The others need the input.
 wire::Prepared restore_tiles(const Services& services, Factors& factors, const wire::Prepare& plan,
                              std::span<const lu::TileId> missing, SavedTiles& saved);
+
+// Saves the tiles of `factors.eviction`, the dearest first, and drops them. Another job is waiting, so it
+// gives up on the rest if the store refuses one or takes too long. Does nothing more once that is called off.
+void save_and_drop_tiles(const Services& services, Factors& factors);
 
 // Keeps the arithmetic that would be lost with this worker under the coordinator's limit.
 class Snapshotter {
