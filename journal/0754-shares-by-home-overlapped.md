@@ -18,7 +18,18 @@ Senders that stayed, and began again after their upload had expired, chose new s
 `test_nor_does_a_sender_that_begins_again_take_another_share`. So a job whose senders go by home, and that loses its input with a worker, must be begun again by hand.
 
 The checksum also expires with the upload, and the files of b do not. So `commit` now refuses a file that shares some entries with those before it, all bit for bit, and not the others:
-`test_shares_of_b_that_overlap_are_not_added`. Loads that really are like that must be added up beforehand. A file that the user leaves out cannot be missed.
+`test_shares_of_b_that_overlap_are_not_added`. Loads that really are like that must be added up beforehand.
 
-**Still open,** found by a third tester: gaps. If the upload expires between two machines' shares, and the workers change then, some rows may be in no file. With the gaps in A filled by `--only-missing`, the commit succeeds
-with zeros in b. The files should name their rows, and `commit` demand each row once; that has not been tried. `test_shares_of_b_that_leave_a_gap_give_no_x` is expected to fail.
+## What a third tester found
+
+**How it showed.** The upload expired between two machines' shares, and the workers changed then, so some rows were in no file. With the gaps in A filled by `--only-missing`, the commit succeeded with zeros in b.
+So it did if a file was left out, or given twice.
+
+**Cause.** A zero in a file did not tell whether its row was in the share.
+
+**Fix.** The .npy files of `--rhs-out` and `example --share` have a comment in their header, which numpy ignores: the example, its seed, the number of rows, and the sum of a 64-bit hash of each row's index.
+`commit` is exit 2 unless those add up to each row once. Other files are added as before.
+
+**Tests.** `test_shares_of_b_that_leave_a_gap_give_no_x`, which is the tester's case, and `test_the_shares_of_b_must_have_each_row_of_one_example_once`.
+
+**Cost.** The numbers of such a file may begin at byte 256. With `--share home`, `--rhs-out` takes only .npy. Shares cannot be completed by files of another origin, unless they are added up beforehand.

@@ -135,7 +135,8 @@ def _commit(share: Share, entries_by_machine: list[list[tuple[int, float]]]) -> 
     for entries in entries_by_machine:
         for row, value in entries:
             b[row] = value
-    share.b_file.write_bytes(share.b_file.read_bytes()[:-8 * job.n] + b.tobytes())
+    header, mark, note = share.b_file.read_bytes()[:-8 * job.n].partition(b"#")  # it is no longer a share
+    share.b_file.write_bytes(header + b"\n".rjust(len(mark + note)) + b.tobytes())
     width = ["--panel-width", job.panel_width] if job.panel_width else []
     share.machine.ask("commit", job.id, share.b_file, "--method", job.method,
                       "--precision", job.precision, *width)

@@ -1,6 +1,7 @@
 // Writes a generated system, or checks an answer to one without the service.
 
 #include "cli/console.hpp"
+#include "cli/rhs_shares.hpp"
 #include "cli/share.hpp"
 #include "client/formats/array_files.hpp"
 #include "client/rows/generated_rows.hpp"
@@ -45,7 +46,8 @@ void write_system(const Invocation& invocation, const Options& options, const cl
   create_directories(options.folder, reported_when_writing);
   const std::string matrix = options.folder / "A.npy", rhs = options.folder / "b.npy";
   client::write_array(a, rows, matrix);
-  client::write_array(a.rhs(), {0, options.n}, rhs);
+  options.share.empty() ? client::write_array(a.rhs(), {0, options.n}, rhs)
+                        : write_rhs_share(a, options.name, options.seed, rhs);
   print_outcome(invocation,
                 {{"name", options.name}, {"n", options.n}, {"seed", options.seed}, {"A", matrix}, {"b", rhs}},
                 fmt::format("wrote {} and {}\n", matrix, rhs));

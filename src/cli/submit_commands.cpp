@@ -1,9 +1,11 @@
 // solve, submit, and for a matrix that several machines put together: rows, upload and commit.
 
 #include <optional>
+#include <ranges>
 #include <thread>
 
 #include "cli/report.hpp"
+#include "cli/rhs_shares.hpp"
 #include "cli/session.hpp"
 #include "cli/share.hpp"
 #include "client/jobs.hpp"
@@ -204,6 +206,8 @@ void choose_generated_rows(const Invocation& invocation, const Options& options,
     if (invocation.via.empty()) misuse("--share home needs --via, to name this machine's worker");
     upload.wanted = [via = invocation.via](Index, const client::Endpoint& home) { return home.name == via; };
     upload.by_homes = !options.output.empty();
+    if (upload.by_homes && !can_name_its_rows(options.output))
+      misuse("with --share home, --rhs-out must be a .npy file, since no other can say which rows it has");
   } else {
     upload.wanted = [share = Share::parse(options.share).value()](Index part, const client::Endpoint&) {
       return part % share.count == share.index;
@@ -247,7 +251,7 @@ void upload(Invocation& invocation, const Options& options) {
     choose_generated_rows(invocation, options, upload);
   }
   const auto write_rhs = [&] {
-    if (!options.output.empty()) client::write_array(generated->rhs(), {0, options.n}, options.output);
+    if (!options.output.empty()) write_rhs_share(*generated, options.example, options.seed, options.output);
   };
   const auto counts = [&] {
     ProgressBar bar;
@@ -284,16 +288,19 @@ bool repeats_some_rows(const RowSource& sum, const RowSource& share) {
 }
 
 std::unique_ptr<RowSource> sum_of_files(const std::vector<std::string>& files) {
-  const auto open = [](const std::string& name) {
+  RhsCover cover;
+  const auto open = [&](const std::string& name) {
     auto file = client::open_array(name, Wanted::rhs).value();
+    cover.add(name);
     client::read_through(*file, {0, file->rows()});
     return file;
   };
   auto first = open(files.front());
-  if (files.size() == 1) return first;
+  if (files.size() == 1) return cover.check(first->rows()), std::move(first);
   auto sum = std::make_unique<client::RowsInMemory>(first->rows(), first->cols(), first->is_vector(),
                                                     first->dtype());
-  for (const std::string& file : files) {
+  sum->add(*first);
+  for (const std::string& file : files | std::views::drop(1)) {
     const auto share = open(file);
     if (repeats_some_rows(*sum, *share)) {
       misuse(
@@ -303,6 +310,7 @@ std::unique_ptr<RowSource> sum_of_files(const std::vector<std::string>& files) {
     }
     sum->add(*share);
   }
+  cover.check(sum->rows());
   return sum;
 }
 

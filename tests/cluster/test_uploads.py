@@ -224,7 +224,6 @@ def test_nor_does_a_sender_that_begins_again_take_another_share(new_cluster: New
         sender.kill()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 754: files of b do not name their rows")
 def test_shares_of_b_that_leave_a_gap_give_no_x(new_cluster: NewCluster, scratch: Path) -> None:
     cluster = new_cluster(workers=4, rtt_ms=2, settings={"upload_expiry_s": 10})
     files = {worker: scratch / f"{worker}.npy" for worker in cluster.workers()}
@@ -241,6 +240,27 @@ def test_shares_of_b_that_leave_a_gap_give_no_x(new_cluster: NewCluster, scratch
         cluster.ask("upload", example="dam", id="dam", n=400, share="home", via=worker, rhs_out=file)
     cluster.ask("upload", example="dam", id="dam", n=400, only_missing=True)
     assert cluster.run("commit", "dam", *files.values()).code != 0
+
+
+def test_the_shares_of_b_must_have_each_row_of_one_example_once(cluster: Cluster, example: Example,
+                                                                scratch: Path) -> None:
+    job_id, system = new_id(), example("dam", 400, 3)
+    top, bottom, even, odd, other = (scratch / name for name in ("top", "bottom", "e.npy", "o.npy", "other"))
+    for folder, share, seed in ((top, "0/2", 3), (bottom, "1/2", 3), (other, "1/2", 4)):
+        farsolve("example", "dam", 400, folder, share=share, seed=seed).checked()
+    for file, share in ((even, "0/2"), (odd, "1/2")):
+        cluster.ask("upload", example="dam", seed=3, id=job_id, n=400, share=share, rhs_out=file)
+    assert np.array_equal(np.load(even) + np.load(odd), np.load(system.b))
+    for files, complaint in [([even], "gap"), ([even, even], "overlap"), ([even, odd, even, odd], "overlap"),
+                             ([top / "b.npy", odd], "overlap"), ([top / "b.npy", other / "b.npy"], "seed")]:
+        reply = cluster.run("commit", job_id, *files)
+        assert reply.code == 2 and complaint in reply.stderr
+    unnamed = cluster.run("upload", example="dam", id=job_id, n=400, share="home", via="worker1",
+                          rhs_out=scratch / "b.mtx")
+    assert unnamed.code == 2 and ".npy" in unnamed.stderr
+    cluster.ask("commit", job_id, odd, even)
+    cluster.ask("commit", job_id, top / "b.npy", bottom / "b.npy")
+    cluster.finish(job_id, system)
 
 
 def test_shares_of_b_that_overlap_are_not_added(cluster: Cluster, scratch: Path) -> None:

@@ -153,6 +153,11 @@ Result<std::unique_ptr<RowSource>> open_array(std::shared_ptr<const ByteSource> 
   });
 }
 
+std::string note_in(const std::string& name) {
+  const auto header = parse_npy_header(start_of(InputFile(ArrayName::parse(name)->path)));
+  return header ? header->note : "";
+}
+
 ArrayWriter::ArrayWriter(const std::string& name)
     : name_(name_to_write(name)),
       format_(format_by_ending(name_.path)),
@@ -169,7 +174,7 @@ void ArrayWriter::check_columns(Index cols) const {
                       file_.name(), cols));
 }
 
-void ArrayWriter::set_shape(const std::vector<Index>& shape, Dtype dtype) {
+void ArrayWriter::set_shape(const std::vector<Index>& shape, Dtype dtype, std::string_view note) {
   shape_ = shape, dtype_ = dtype;
   const Index cols = shape.size() == 2 ? shape[1] : 1;
   check_columns(cols);
@@ -177,7 +182,7 @@ void ArrayWriter::set_shape(const std::vector<Index>& shape, Dtype dtype) {
     held_ = std::make_shared<Scratch>(file_.name(), shape[0] * cols * entry_bytes(dtype));
     return;
   }
-  const std::string header = npy_header_for(shape, dtype);
+  const std::string header = npy_header_for(shape, dtype, note);
   file_.write(0, header);
   data_offset_ = std::ssize(header);
 }
@@ -203,11 +208,11 @@ std::unique_ptr<RowSource> ArrayWriter::held(bool transposed) const {
                            transposed && turned[0] > 1});
 }
 
-void write_array(const RowSource& source, RowRange range, const std::string& name) {
+void write_array(const RowSource& source, RowRange range, const std::string& name, std::string_view note) {
   ArrayWriter file(name);
   std::vector<Index> shape = {range.end - range.first};
   if (!source.is_vector()) shape.push_back(source.cols());
-  file.set_shape(shape, source.dtype());
+  file.set_shape(shape, source.dtype(), note);
   scan_rows(source, range, [&](Index first_row, std::span<const double> rows) {
     file.write((first_row - range.first) * source.numbers_per_row() * kNumberBytes, bytes_of(rows));
   });

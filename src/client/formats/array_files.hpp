@@ -18,6 +18,9 @@ Result<std::unique_ptr<RowSource>> open_array(const std::string& name, Wanted wa
 Result<std::unique_ptr<RowSource>> open_array(std::shared_ptr<const ByteSource> file, const ArrayName& name,
                                               Wanted wanted);
 
+// See NpyHeader. Files of other formats have none.
+std::string note_in(const std::string& name);
+
 // Fails if the file is of a kind that can hold many things, whatever its name.
 void check_holds_one_thing(const InputFile& file);
 
@@ -30,7 +33,7 @@ class ArrayWriter {
 
   // Fails if the name does not say enough for an array of so many.
   void check_columns(Index cols) const;
-  void set_shape(const std::vector<Index>& shape, Dtype dtype = pb::FLOAT64);
+  void set_shape(const std::vector<Index>& shape, Dtype dtype = pb::FLOAT64, std::string_view note = {});
   // `offset` counts from the first number.
   void write(Bytes offset, std::string_view numbers) const;
   void publish();
@@ -47,6 +50,7 @@ class ArrayWriter {
   std::shared_ptr<const Scratch> held_;  // unless the numbers go straight to the file
 };
 
-void write_array(const RowSource& source, RowRange range, const std::string& name);
+void write_array(const RowSource& source, RowRange range, const std::string& name,
+                 std::string_view note = {});
 
 }  // namespace farsolve::client

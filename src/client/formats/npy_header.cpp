@@ -42,6 +42,10 @@ class Scanner {
     }
     return result;
   }
+  std::string comment() {
+    if (!accept("# ")) return {};
+    return std::string(rest_.substr(0, rest_.find_last_not_of(" \n") + 1));
+  }
   [[noreturn]] static void reject() { throw Failure(error(Code::invalid, "has a malformed .npy header")); }
 
  private:
@@ -71,7 +75,7 @@ NpyHeader parse_dictionary(std::string_view text) {
     }
   }
   if (!dtype || !fortran_order || !shape) Scanner::reject();
-  return {*dtype, *fortran_order, *shape};
+  return {*dtype, *fortran_order, *shape, 0, scanner.comment()};
 }
 
 Error truncated() { return error(Code::invalid, "is truncated inside its header"); }
@@ -104,12 +108,15 @@ Result<NpyHeader> parse_npy_header(std::string_view start) {
   });
 }
 
-std::string npy_header_for(const std::vector<Index>& shape, Dtype dtype) {
-  constexpr char kLength = 118;  // so that the numbers start at byte 128
-  const auto dictionary = fmt::format("{{'descr': '{}', 'fortran_order': False, 'shape': ({}{}), }}",
-                                      dtype == pb::COMPLEX128 ? "<c16" : "<f8", fmt::join(shape, ", "),
-                                      shape.size() == 1 ? "," : "");
-  return fmt::format("{}{}{:<{}}\n", kNpyMagic, std::string{1, 0, kLength, 0}, dictionary, kLength - 1);
+std::string npy_header_for(const std::vector<Index>& shape, Dtype dtype, std::string_view note) {
+  constexpr Bytes kTextOffset = 10, kAlignment = 128;  // of the numbers
+  auto text = fmt::format("{{'descr': '{}', 'fortran_order': False, 'shape': ({}{}), }}",
+                          dtype == pb::COMPLEX128 ? "<c16" : "<f8", fmt::join(shape, ", "),
+                          shape.size() == 1 ? "," : "");
+  if (!note.empty()) text += fmt::format(" # {}", note);
+  const Bytes length = ceil_div(kTextOffset + std::ssize(text) + 1, kAlignment) * kAlignment - kTextOffset;
+  const std::string version_and_length{1, 0, char(length % 256), char(length / 256)};
+  return fmt::format("{}{}{:<{}}\n", kNpyMagic, version_and_length, text, length - 1);
 }
 
 }  // namespace farsolve::client

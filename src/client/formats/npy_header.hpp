@@ -14,6 +14,7 @@ struct NpyHeader {
   bool fortran_order = false;
   std::vector<Index> shape;
   Bytes data_offset = 0;
+  std::string note = {};  // a Python comment after the dictionary, which numpy ignores
 };
 
 inline constexpr std::string_view kNpyMagic = "\x93NUMPY";
@@ -25,6 +26,7 @@ Result<Bytes> npy_data_offset(std::string_view start);
 Result<NpyHeader> parse_npy_header(std::string_view start);
 
 // For little-endian numbers in C order.
-std::string npy_header_for(const std::vector<Index>& shape, Dtype dtype = pb::FLOAT64);
+std::string npy_header_for(const std::vector<Index>& shape, Dtype dtype = pb::FLOAT64,
+                           std::string_view note = {});
 
 }  // namespace farsolve::client
