@@ -1,4 +1,4 @@
-# Pieces that nobody had compared were confirmed (partly open)
+# Pieces that nobody had compared were confirmed
 
 Found by two testers of [the check for senders](0755-a-sender-was-not-told-of-other-numbers.md): one by reading, and one on a real cluster.
 
@@ -6,9 +6,12 @@ Found by two testers of [the check for senders](0755-a-sender-was-not-told-of-ot
 
 **Cause.** Such late pieces are compared after the commit, by a fiber that died with its worker. The check for senders trusted it, and itself looked at only two pieces.
 
-**Fix.** For a sender of more pieces, it first compares whatever is still uncompared. **Test:** `UncomparedPieces.AreComparedWhenTheirSenderAsks`.
+The first fix had the sender's question finish the comparison. But once the cache had dropped the matrix, nothing was left to compare, and that passed for agreement. A `commit` without digests had the same hole.
 
-**Cost.** A worker reads all the job's declarations for each such sender that asks for x. That was not measured at the full size.
+**Fix.** The job's record says `compared` once all accepted declarations have been found to be the job's numbers. Only then does what is gone count as agreeing. Until then the declarations are kept, for two days at most,
+and any commit or sender's question makes the comparison. So after such a crash an honest sender is still confirmed, unless its pieces were late too. A request for lost parts takes the mark back.
 
-**Still open.** If the cache has dropped the matrix before the sender asks, nothing is left to compare, and it is confirmed. The job's record should say that the comparison was made; that has not been tried.
-`AreNotConfirmedOnceTheCacheHasDroppedTheMatrix` is expected to fail.
+**Tests.** `UncomparedPieces`, which has the testers' case.
+
+**Cost.** One field, and one more write to the record of each job that several senders have put together. If late pieces were never compared and the matrix is gone, every sender and every `commit` without digests gets a conflict;
+`result` and `farsolve_attach` still get x.

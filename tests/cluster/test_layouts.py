@@ -295,6 +295,30 @@ def test_a_sender_of_pieces_can_repeat_the_commit_after_the_cache_has_dropped_th
     assert_solves(client.commit("job", b).result(), a, b)
 
 
+def test_rows_that_come_after_the_cache_is_gone_cost_only_their_own_sender_its_x(
+        new_cluster: NewCluster, monkeypatch: pytest.MonkeyPatch) -> None:
+    cluster = new_cluster(workers=4, settings={"cache_retention_s": 1})
+    monkeypatch.setenv("FARSOLVE_CONFIG", str(cluster.config))
+    (a, b), honest, late = random_system(), c.Job("job", N, c.REAL), c.Job("job", N, c.REAL)
+    for columns in (slice(0, 100), slice(100, N)):
+        honest.put(0, columns.start, a[:, columns])
+        honest.flush()
+    farsolve.Client().commit("job", b).result()
+
+    def is_dropped() -> bool:
+        return "matrix_parts" not in cluster.request("GET", "/v1/jobs/job/acknowledgement?parts=1").json
+
+    wait_until(is_dropped, "the cache to drop the matrix", 180, 1)
+    with refused(c.CONFLICT, "takes no more"):
+        late.put(0, 0, 2 * a[:, :100])
+        late.flush()
+    x = np.zeros_like(b)
+    with refused(c.CONFLICT, "other rows"):
+        late.result(x)
+    honest.result(x)
+    assert_solves(x, a, b)
+
+
 def test_a_caller_can_begin_again_after_its_upload_has_expired(
         new_cluster: NewCluster, monkeypatch: pytest.MonkeyPatch) -> None:
     cluster = new_cluster(workers=4, settings={"upload_expiry_s": 10})

@@ -213,7 +213,7 @@ void Uploader::declare(const PartDigests& digests) {
   for (const Json& document : declarations(digests, pieces)) {
     const auto reply = call_with_room({"POST", path_ + "/declare", encode(document)});
     if (!reply && reply.error().code == Code::conflict) {
-      closed_ = true;
+      closed_ = was_refused_ = true;
       break;
     }
     reply.value();
@@ -223,7 +223,7 @@ void Uploader::declare(const PartDigests& digests) {
 
 void Uploader::confirm(Failover& cluster, const PartDigests& digests) const {
   for (Json& document : declarations(digests, pieces_.piece_headers)) {
-    document["created_at_s"] = job().at("created_at_s");
+    if (!was_refused_) document["created_at_s"] = job().at("created_at_s");
     const auto reply = cluster.call({"POST", path_ + "/declare", encode(document)});
     if (!reply && reply.error().code == Code::conflict) {
       throw Failure(

@@ -105,6 +105,7 @@ class Uploader {
   std::mutex pieces_mutex_;
   Declaration pieces_;
   std::size_t declared_size_ = 0;  // of their headers
+  bool was_refused_ = false;       // one of its declarations, so no commit has answered for that
   std::atomic<bool> resumed_ = false, closed_ = false;
   std::atomic<Index> sent_ = 0;  // parts and pieces
 };

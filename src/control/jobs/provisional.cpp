@@ -46,6 +46,7 @@ bool has_given_up_room(const pb::Job& job) { return awaits_acknowledgement(job) 
 
 void request_parts(pb::Job& job) {
   if (job.state() != pb::UPLOADING) job.set_takes_parts_again(true);
+  job.clear_compared();  // what is declared while parts are missing cannot be compared at once
   job.set_parts_requested_at_s(this_runtime().cluster_time_s());
 }
 

@@ -43,6 +43,12 @@ Retention of_ended_matrix(const pb::Job& job, const Settings& settings) {
   return age_s < settings.cache_retention_s ? Retention::cache : Retention::drop;
 }
 
+bool may_need_comparing(const pb::Job& job) {
+  if (job.state() == pb::DELETED || !job.assembled() || job.contested()) return false;
+  const double age_s = this_runtime().cluster_time_s() - job.timing().ended_at_s();
+  return (!job.compared() || awaits_acknowledgement(job)) && age_s < 2 * kTimeToCompareS;
+}
+
 Retention for_owner(const BucketName& bucket, const pb::JobRecord& record, const Settings& settings) {
   const pb::Job& job = record.job();
   const bool lacks_room = job.state() == pb::UPLOADING ? !holds_room(job.claim()) : has_given_up_room(job);
@@ -56,6 +62,7 @@ Retention for_owner(const BucketName& bucket, const pb::JobRecord& record, const
   if (is_input && awaits_acknowledgement(job) && !is_abandoned(job, settings)) return kept(bucket, true);
   // Until its ending is on record in the store, a disaster would bring the job back as it was before.
   if (!job.input_digest().empty() && job.recorded_state() != job.state()) return Retention::keep;
+  if (bucket.kind == "declared" && may_need_comparing(job)) return Retention::keep;
   if (is_matrix(bucket) || bucket.kind == "declared")
     return record.has_job() ? of_ended_matrix(job, settings) : Retention::drop;
   const bool has_factors = !job.attempts().empty() && job.attempts().rbegin()->has_saved_factors();

@@ -8,6 +8,10 @@
 
 namespace farsolve::control {
 
+// After a job has ended, its declarations can be compared with it for so long. Until that has been done they
+// are kept, for twice as long at most: a part of them could seem to agree.
+inline constexpr double kTimeToCompareS = 24 * 3600;
+
 // The store's policy, from the job table. `lineage` is Membership::lineage(). Waits in a fiber.
 //
 //   rhs, snapshot      kept until the job ends, but a snapshot is a cache while the job's x lacks room

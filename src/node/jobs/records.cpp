@@ -46,6 +46,7 @@ pb::Job record_of(pb::Job job) {
     job.set_state(pb::QUEUED);
     control::resume(job);
     job.clear_recent_coordinators();
+    job.clear_compared();
     job.clear_retries();
     job.clear_stalls();
     job.clear_epoch();

@@ -4,6 +4,7 @@
 
 #include "control/jobs/provisional.hpp"
 #include "control/jobs/quota.hpp"
+#include "control/jobs/retention.hpp"
 #include "core/api/buckets.hpp"
 #include "core/api/job_id.hpp"
 #include "core/api/label.hpp"
@@ -387,15 +388,11 @@ Status Uploads::declare_parts(const std::string& id, const MatrixParts& parts, c
       const pb::Job job = table_.get(id).value();
       refuse_if_spent(job);
       if (job.state() == pb::UPLOADING) return job;
-      // The commit has then compared it already, unless it came at that very moment.
-      const bool was_heard =
-          declared_under == job.timing().created_at_s() && job.assembled() && !job.contested();
-      // The worker that was to compare such a late one may have crashed.
-      if (was_heard && with_few_pieces(declaration).piece_headers != declaration.piece_headers)
-        check_meant_by_senders(job);
-      const bool agrees = was_heard
-                              ? has_numbers(job, parts, with_few_pieces(declaration), true)
-                              : has_numbers(job, parts, declaration, takes_parts(job) && !declared_under);
+      const bool was_heard = declared_under == job.timing().created_at_s() && is_known_to_agree(job);
+      const bool agrees =
+          was_heard
+              ? has_numbers(job, parts, job.contested() ? declaration : with_few_pieces(declaration), true)
+              : has_numbers(job, parts, declaration, takes_parts(job) && !declared_under);
       if (!agrees) contest(job), throw Failure(taken(id));
       return job;
     };
@@ -404,7 +401,10 @@ Status Uploads::declare_parts(const std::string& id, const MatrixParts& parts, c
     const Status stored = capture([&] { declare(store_, {id, parts, job.generation()}, declaration); });
     if (!stored && stored.error().code == Code::no_space) throw Failure(claims_.stall(job));
     stored.value();
-    if (job.state() != pb::UPLOADING) return;
+    if (job.state() != pb::UPLOADING) {
+      if (!takes_parts(table_.get(id).value())) checked_job();  // the missing parts have come in between
+      return;
+    }
     check_stored_parts(
         job, std::ssize(declaration.digests) * kDeclaredPartSize + std::ssize(declaration.piece_headers));
     checked_job();  // a commit may have come in between
@@ -534,6 +534,8 @@ Result<pb::Job> Uploads::commit(const Submission& submission) {
       job = claims_.obtain(job);
     }
     if (job.state() == pb::UPLOADING) job = bind(job, submission);
+    if (job.assembled())
+      scope_.spawn([this, job] { std::ignore = capture([&] { return is_known_to_agree(job); }); });
     records_.secure(job).value();
     refuse_if_spent(job);
 
@@ -564,10 +566,9 @@ void Uploads::close_load_case(const Submission& submission) {
   }
 }
 
-// Of a job that has been committed. Its own matrix may be a rival's, whose commit named its digests.
-// Throws unless a commit without digests means the job's.
-void Uploads::check_meant_by_senders(const pb::Job& job) {
-  if (job.contested()) throw Failure(taken(job.id()));
+// Of a job that has been committed. Throws if a sender has declared other numbers than its own. Returns
+// whether the senders have declared all of it, and all of that could still be compared.
+bool Uploads::compare_declarations(const pb::Job& job) {
   const MatrixParts parts = shape_of(job).parts();
   const Declared declared = read_declarations(store_, {job.id(), parts, job.generation()}, pin_for(job));
   const auto refusal = [&] { return contest(job), taken(job.id()); };
@@ -584,8 +585,41 @@ void Uploads::check_meant_by_senders(const pb::Job& job) {
     if (!std::ranges::equal(manifest.digests(), job.matrix().manifest().digests())) throw Failure(refusal());
     all.digests.clear();
   }
-  if (!has_numbers(job, parts, all, job.assembled())) throw Failure(refusal());
-  if (job.assembled() || std::ranges::all_of(declared, &DeclaredPart::is_finished)) return;
+  if (!has_numbers(job, parts, all, false)) {
+    if (has_numbers(job, parts, all, true)) return false;
+    throw Failure(refusal());
+  }
+  // The senders of an earlier release declared nothing.
+  const bool is_older = job.assembled() && job.generation() == 0;
+  if (!is_older && !std::ranges::all_of(declared, &DeclaredPart::is_finished)) return false;
+  if (!job.assembled() || job.compared()) return true;
+  const double age_s = this_runtime().cluster_time_s() - job.timing().ended_at_s();
+  if (control::has_ended(job.state()) && age_s > control::kTimeToCompareS) return false;
+  if (takes_parts(job)) return true;
+  const auto note = [&](pb::Job& latest) -> Status {
+    if (latest.assembled() && latest.generation() == job.generation() &&
+        latest.parts_requested_at_s() == job.parts_requested_at_s() && !latest.contested())
+      latest.set_compared(true);
+    return {};
+  };
+  std::ignore = table_.update(job.id(), note);  // or the declarations stay, and are compared again
+  return true;
+}
+
+// Whether every declaration that was accepted has the job's numbers. Those that came between the assembly and
+// the commit are compared afterwards, by a worker that may have crashed.
+bool Uploads::is_known_to_agree(const pb::Job& job) {
+  if (!job.assembled() || job.compared() || job.contested()) return job.compared();
+  const auto compared = capture([&] { return compare_declarations(job); });
+  return (compared || compared.error().code != Code::conflict) && compared.value();
+}
+
+// Of a job that has been committed. Its own matrix may be a rival's, whose commit named its digests.
+// Throws unless a commit without digests means the job's.
+void Uploads::check_meant_by_senders(const pb::Job& job) {
+  if (job.contested()) throw Failure(taken(job.id()));
+  if (compare_declarations(job) || job.compared()) return;
+  if (job.assembled() && takes_parts(job)) return;  // the commit goes on to name what is missing
   probe("node.id_taken");
   throw Failure(
       error(Code::conflict,
@@ -665,9 +699,6 @@ pb::Job Uploads::bind(const pb::Job& upload, Submission submission) {
   };
   const pb::Job job = table_.update(upload.id(), queue).value();
   if (job.has_provisional()) records_.announce(job);
-  // A rival may have declared its rows since the assembly.
-  if (job.assembled())
-    scope_.spawn([this, job] { std::ignore = capture([&] { check_meant_by_senders(job); }); });
   if (job.input_digest() == input_digest(submission, input.matrix.manifest()) && !input.strays.empty()) {
     scope_.spawn([this, job, strays = input.strays] { erase_once_acknowledged(job, strays); });
   }

@@ -114,6 +114,8 @@ class Uploads {
   store::Redundancy redundancy_for(const pb::Job& job, const std::string& kind) const;
   Completion complete(const pb::Job& job, const MatrixParts& parts, Instant deadline = Instant::max());
   pb::Job bind(const pb::Job& upload, Submission submission);
+  bool compare_declarations(const pb::Job& job);
+  bool is_known_to_agree(const pb::Job& job);
   void check_meant_by_senders(const pb::Job& job);
   void erase_once_acknowledged(const pb::Job& bound, const std::vector<store::BlockId>& strays);
   void close_load_case(const Submission& submission);

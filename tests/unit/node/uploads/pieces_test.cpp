@@ -2,7 +2,6 @@
 
 #include "core/probe.hpp"
 #include "tests/unit/node/cluster.hpp"
-#include "tests/world/expected_failure.hpp"
 
 namespace farsolve::node {
 namespace {
@@ -321,15 +320,17 @@ TEST_P(Pieces, ARivalsThatComeBetweenTheAssemblyAndTheCommitAreNotForgotten) {
 // after the commit crashes first.
 class UncomparedPieces : public Pieces {
  protected:
-  void commit_and_crash() {
+  void commit_and_crash(bool with_rival = true) {
     upload_as_a_share("a2");
     System first = system;
     first.submission.assembly =
         cluster.at("c1", [](Worker& worker) { return worker.uploads().assemble("job"); })->assembly;
     std::vector<PieceRecord> records = PieceRecord::split(columns(7, 9), key.parts);
     records.back() = PieceRecord::split(columns(7, 9, 1), key.parts).back();
-    put("c1", PieceRecord::join(records)).value();
-    for (const PieceRecord& record : records) rivals.add(record);
+    if (with_rival) {
+      put("c1", PieceRecord::join(records)).value();
+      for (const PieceRecord& record : records) rivals.add(record);
+    }
     const auto commit = [&](Worker& worker) { return worker.uploads().commit(first.submission); };
     const auto crash = [&] {
       while (job().state() == pb::UPLOADING) continue;
@@ -367,8 +368,38 @@ TEST_P(UncomparedPieces, AreNotConfirmedOnceTheCacheHasDroppedTheMatrix) {
   cluster.run([&] {
     commit_and_crash();
     sleep_for(Seconds(600));
-    EXPECTED_TO_FAIL("bug 768: nothing records that the pieces were never compared",
-                     EXPECT_FALSE(rival_is_confirmed()));
+    EXPECT_FALSE(rival_is_confirmed());
+  });
+}
+
+TEST_P(UncomparedPieces, NorIsACommitWithoutDigestsThen) {
+  cluster.settings.cache_retention_s = 60;
+  cluster.run([&] {
+    commit_and_crash();
+    sleep_for(Seconds(600));
+    Submission unnamed = system.submission;
+    unnamed.matrix_parts.reset();
+    EXPECT_FALSE(cluster.at("c1", [&](Worker& worker) { return worker.uploads().commit(unnamed); }));
+  });
+}
+
+TEST_P(UncomparedPieces, ThatAgreeAreConfirmedThoughTheCommitsWorkerCrashedAndTheCacheIsGone) {
+  cluster.settings.cache_retention_s = 60;
+  cluster.run([&] {
+    std::vector<PieceRecord> records = PieceRecord::split(columns(0, kOrder), key.parts);
+    put("c1", PieceRecord::join(records)).value();
+    await_stored_parts();
+    for (const PieceRecord& record : records) rivals.add(record);
+    commit_and_crash(false);
+    sleep_for(Seconds(600));
+    ASSERT_FALSE(job().compared());
+    EXPECT_TRUE(rival_is_confirmed());
+    EXPECT_TRUE(world::eventually([&] {
+      sleep_for(Seconds(10));
+      return cluster.at("c1", [](Worker& w) { return w.store().inventory(bucket_name("declared", "job")); })
+          ->empty();
+    }));
+    EXPECT_TRUE(rival_is_confirmed());
   });
 }
 
