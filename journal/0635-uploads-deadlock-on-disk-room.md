@@ -18,5 +18,6 @@ So a matrix of 3 MB in pieces still waits on disks of under 1.9 MB, for as long 
 **Cost.** An upload that starts afresh or gives way may have to send all its parts again, after some 40 s. If its senders have left, the commit names the gaps. On short disks, fewer parts are assembled at once, and pieces take an fsync for each part in a message, and not one for the message;
 that was not timed. `Claim` has two new fields.
 
-**Also open,** found by a tester: a provisional job keeps an abandoned upload's large b, which is a cache only while the job uploads. If its parity then does not fit, it starts afresh
-for ever. Other users are not held up, and `cancel` ends it. `AnAbandonedUploadsLargeBMakesWayToo` is expected to fail. The audit found the same with an abandoned A, which is mended.
+**An abandoned b.** A tester found that a provisional job kept an abandoned upload's large b, which was a cache only while the job uploaded. If its parity then did not fit, it started afresh
+for ever. Now the b of any job that starts afresh is a cache, as its A is: `AnAbandonedUploadsLargeBMakesWayToo`. So its client may have to send its own b again too.
+The audit found the same with an abandoned A, which is mended.

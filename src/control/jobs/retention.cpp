@@ -53,8 +53,7 @@ Retention for_owner(const BucketName& bucket, const pb::JobRecord& record, const
   const pb::Job& job = record.job();
   const bool lacks_room = job.state() == pb::UPLOADING ? !holds_room(job.claim()) : has_given_up_room(job);
   if (bucket.kind == "matrix" && lacks_room) return Retention::cache;
-  if (bucket.kind == "rhs" && job.state() == pb::UPLOADING && lacks_room && job.claim().starts_afresh())
-    return Retention::cache;
+  if (bucket.kind == "rhs" && lacks_room && job.claim().starts_afresh()) return Retention::cache;
   if (bucket.kind == "snapshot" && job.state() == pb::RUNNING && job.progress().result_lacks_room())
     return Retention::cache;
   if (record.has_job() && !has_ended(job.state())) return kept(bucket, defers_parity(job, settings));

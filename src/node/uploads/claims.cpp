@@ -587,8 +587,7 @@ bool Claims::has_surplus(const pb::Job& job) {
 bool Claims::could_fit_alone(const pb::Job& job, const Line& line) {
   const pb::Claim& claim = job.claim();
   std::vector<std::string> begun;
-  if (!claim.starts_afresh()) begun.push_back(bucket_name("matrix", job.id()));
-  if (!claim.starts_afresh() || job.has_provisional()) begun.push_back(bucket_name("rhs", job.id()));
+  if (!claim.starts_afresh()) begun = {bucket_name("matrix", job.id()), bucket_name("rhs", job.id())};
   for (const Upload& upload : line.granted) {
     for (const auto kind : {"matrix", "rhs"}) begun.push_back(bucket_name(kind, upload.id));
   }

@@ -360,7 +360,8 @@ TEST_F(StayingSender, AnAbandonedUploadsLargeBMakesWayToo) {
     cluster.at("a1", [&](Worker& worker) { return worker.uploads().put_rhs_part(part); }).value();
     send(large);
     cluster.commit("a1", large).value();
-    EXPECTED_TO_FAIL("bug 35: a provisional job keeps an abandoned b", EXPECT_TRUE(gets_acknowledged()));
+    EXPECT_TRUE(gets_acknowledged());
+    EXPECT_TRUE(cluster.result("a1", "ann/large"));
   });
 }
 
