@@ -310,6 +310,18 @@ paths:
       description: |
         A gap is invalid, and so is a part that no sender has declared. An overlap with different numbers is a conflict. A commit without matrix_parts does
         the same, for as long as it takes.
+
+        A sender that has the whole matrix may give the headers of all its pieces of some parts. Those parts are then made of these pieces alone,
+        whatever else was sent, and it names their digests in its commit, without `assembly`.
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                n: {type: integer, minimum: 1}
+                dtype: {$ref: "#/components/schemas/Dtype"}
+                piece_headers: {type: array, items: {type: string}, description: As in `declare`.}
       responses:
         "200":
           description: Repeat it until no part is left.
@@ -317,9 +329,10 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [parts_left]
                 properties:
-                  parts_left: {type: integer}
+                  parts_left: {type: integer, description: Unless piece_headers were given.}
+                  parts: {type: array, items: {type: integer}, description: "With piece_headers: the parts that were made. Ask again for the others."}
+                  sha256: {type: array, items: {type: string}, description: Of those parts.}
                   matrix_parts: {type: array, items: {type: string}, description: "For the commit, unless the job has had one."}
                   assembly: {type: integer, description: "For the commit, with matrix_parts."}
         default: {$ref: "#/components/responses/Error"}

@@ -19,8 +19,8 @@ the very requests of one honest run on two machines, whose senders have exited t
 with which only living senders count.
 Over plain HTTP a request is its own finished sender, unless it says `declare=0`. An upload that an earlier release began has no declarations, and is committed as before.
 
-**Bug 55.** A C or Fortran handle that has sent every part whole now takes over an abandoned id, as `submit` does. One that sends pieces, and senders that stay, still get 4 where other numbers are stored:
-their commit names no digests, and there is evidence of two matrices.
+**Bug 55.** A C or Fortran handle that has sent every part whole now takes over an abandoned id, as `submit` does. So does [one that has sent it in pieces](0780-a-whole-matrix-in-pieces-takes-an-id.md).
+Several senders get 4 where other numbers are stored: their commit names no digests, and there is evidence of two matrices.
 
 **Tests.** `declarations_test.cpp`; six new cases in `pieces_test.cpp`; in `test_layouts.py`, rivals and broken-off uploads against the command line, Python, C by rows and by columns, and HTTP.
 The simulation saw none of it because its clients always named their digests, and never sent pieces. `*WithoutDigests` now commits without them, beside rivals and abandoned submissions with the same b.

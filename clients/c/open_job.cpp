@@ -178,9 +178,7 @@ void OpenJob::try_to_commit(const ArrayView& b) {
   for (int refills = 0;; ++refills, fill_again()) {
     flush();
     if (takes_blocks_) blocks_->stand_by_pieces();
-    if (blocks_)
-      submission.own_parts = blocks_->digests(), submission.owns_all_parts = blocks_->has_whole_matrix();
-    const auto job = client::submit(cluster_, submission, {});
+    const auto job = capture([&] { return submit(submission); });
     if (job) break;
     const bool worth_asking = job.error().code == Code::incomplete && refills < kMostRefills &&
                               std::exchange(missing, job.error().message) != job.error().message &&
@@ -188,6 +186,20 @@ void OpenJob::try_to_commit(const ArrayView& b) {
     if (!worth_asking) throw Failure(job.error());
   }
   takes_blocks_ = false;
+}
+
+// Where others have left other numbers, a handle that has the whole matrix names its own, as a submission
+// does.
+Json OpenJob::submit(client::Submission submission) {
+  const auto try_once = [&] {
+    if (blocks_)
+      submission.own_parts = blocks_->digests(), submission.owns_all_parts = blocks_->has_whole_matrix();
+    return client::submit(cluster_, submission, {});
+  };
+  const auto job = try_once();
+  const bool met_others =
+      !job && job.error().code == Code::conflict && takes_blocks_ && !submission.owns_all_parts;
+  return met_others && blocks_->assemble_own_matrix() ? try_once().value() : job.value();
 }
 
 Json OpenJob::status() { return client::status(cluster_, id_).value(); }

@@ -49,6 +49,7 @@ class OpenJob {
   void compute_and_put(const Fill& fill, Index first_row, Index end_row);
   void fill_again();
   void try_to_commit(const ArrayView& b);
+  Json submit(client::Submission submission);
 
   const std::string id_;
   client::Failover cluster_;

@@ -440,16 +440,41 @@ def test_what_was_broken_off_fills_no_gap_and_can_be_repeated(cluster: Cluster, 
     assert_solves(farsolve.attach(job_id).result(), a, b)
 
 
-@pytest.mark.parametrize("caller", [
-    "C by rows",
-    pytest.param("C by columns", marks=pytest.mark.xfail(
-        strict=True, raises=AssertionError, reason="bug 55: a sender of pieces cannot name digests"))])
+@pytest.mark.parametrize("caller", ["C by rows", "C by columns"])
 def test_a_handle_with_the_whole_matrix_takes_over_an_abandoned_id(cluster: Cluster, scratch: Path,
                                                                    caller: str) -> None:
     (a, b), job_id = random_system(), new_id()
     abandon(cluster, job_id, 2 * a, b)
     assert hand_over(cluster, scratch, caller, job_id, a, b)()
     assert_solves(farsolve.attach(job_id).result(), a, b)
+
+
+@pytest.mark.parametrize("left", [slice(0, 100), slice(50, 200), slice(100, N), slice(0, N)], ids=str)
+def test_so_does_one_whose_pieces_have_met_those_of_the_abandoned_upload(cluster: Cluster, scratch: Path,
+                                                                         left: slice) -> None:
+    (a, b), job_id = random_system(), new_id()
+    earlier = c.Job(job_id, N, c.REAL)
+    earlier.put(0, left.start, 2 * a[:, left])
+    earlier.flush()
+    commit = hand_over(cluster, scratch, "C by columns", job_id, a, b)
+    assert commit() and commit()
+    assert_solves(farsolve.attach(job_id).result(), a, b)
+    assert cluster.submit(System.of(scratch, a, b), id=job_id)["state"] == "solved"
+    with refused(c.CONFLICT, "other rows"):
+        earlier.result(np.zeros_like(b))
+    assert cluster.run("commit", job_id, System.of(scratch, a, b).b).code == TAKEN
+
+
+@pytest.mark.parametrize("last", [slice(100, N - 1), slice(99, N)], ids=["a gap", "disagrees with itself"])
+def test_but_not_one_that_lacks_a_column_or_has_it_twice(cluster: Cluster, last: slice) -> None:
+    (a, b), job_id = random_system(), new_id()
+    farsolve.Client().upload(3 * a, id=job_id, n=N, rows=range(N))
+    job = c.Job(job_id, N, c.REAL)
+    for columns, numbers in ((slice(0, 100), a), (last, 2 * a)):
+        job.put(0, columns.start, numbers[:, columns])
+        job.flush()
+    with refused(c.CONFLICT, "different numbers"):
+        job.commit(b)
 
 
 def test_only_missing_does_not_trust_what_was_broken_off(cluster: Cluster, scratch: Path) -> None:

@@ -96,6 +96,10 @@ void BlockUpload::put(const StridedRange& rows, const StridedRange& columns, con
 
 void BlockUpload::take(const MatrixPiece& piece, const ArrayView& entries) {
   const Index part = piece.part(cut_);
+  {
+    const std::lock_guard lock(sending_);
+    assembled_.clear();
+  }
   if (entries.size() == cut_.size(part)) {
     queue_.await_room(entries.size());
     const Buffer bytes = Buffer::allocate(entries.size());
@@ -158,7 +162,7 @@ void BlockUpload::send_part(Index index, Buffer bytes) {
     uploader_.send(part, bytes.view());
     const std::lock_guard lock(sending_);
     const std::string earlier = std::exchange(digests_[index], part.sha256);
-    if (!earlier.empty() && earlier != part.sha256) may_disagree_ = true;
+    if (!earlier.empty() && earlier != part.sha256) may_disagree_ = has_replaced_a_part_ = true;
     undeclared_.emplace(index, part.sha256);
   });
 }
@@ -292,14 +296,28 @@ void BlockUpload::declare() {
   } while (!undeclared_.empty());
 }
 
+bool BlockUpload::assemble_own_matrix() {
+  const std::lock_guard lock(taking_);
+  send_everything();
+  if (has_replaced_a_part_) return false;
+  const auto made = capture([&] { return uploader_.assemble_own_pieces(digests_); });
+  if (!made && made.error().code == Code::conflict) return false;
+  if (!made && made.error().code == Code::invalid) throw Failure({Code::incomplete, made.error().message});
+  const std::lock_guard sending(sending_);
+  assembled_ = made.value();
+  return !assembled_.empty();
+}
+
 PartDigests BlockUpload::digests() const {
   const std::lock_guard lock(sending_);
-  return digests_;
+  PartDigests all = digests_;
+  all.insert(assembled_.begin(), assembled_.end());
+  return all;
 }
 
 bool BlockUpload::has_whole_matrix() const {
   const std::lock_guard lock(sending_);
-  return std::ssize(digests_) == cut_.count() && !may_disagree_;
+  return !assembled_.empty() || (std::ssize(digests_) == cut_.count() && !may_disagree_);
 }
 
 }  // namespace farsolve::client

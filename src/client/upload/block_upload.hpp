@@ -35,7 +35,12 @@ class BlockUpload {
   // Which parts the cluster has whole, in a version that a commit from here would take. It sends all first.
   std::vector<bool> stored_parts();
 
-  // Of the parts that were sent from here whole.
+  // If the whole matrix was put here, has its parts made of those numbers alone, so that a commit can name
+  // them whatever others have sent under the id. Returns whether it has. That holds until the next block is
+  // put.
+  bool assemble_own_matrix();
+
+  // Of the parts that were sent from here whole, or made in that way.
   PartDigests digests() const;
   // Whether those are all parts, and all that was put.
   bool has_whole_matrix() const;
@@ -84,7 +89,8 @@ class BlockUpload {
   bool knows_what_is_stored_ = false;
 
   mutable std::mutex sending_;
-  PartDigests digests_;
+  PartDigests digests_, assembled_;
+  bool has_replaced_a_part_ = false;
   std::multimap<Index, std::string> undeclared_;
   std::atomic<bool> may_disagree_ = false;  // with itself
   Bytes done_ = 0;

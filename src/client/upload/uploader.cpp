@@ -5,6 +5,7 @@
 #include "client/jobs.hpp"
 #include "client/rows/files.hpp"
 #include "client/rows/parallel.hpp"
+#include "core/api/part_assembly.hpp"
 #include "core/digest.hpp"
 
 namespace farsolve::client {
@@ -32,6 +33,16 @@ Buffer record_of(const Part& rows, std::string_view bytes) {
   const Buffer record = Buffer::allocate(PieceRecord::kHeaderSize + std::ssize(bytes));
   std::ranges::copy(bytes, record.as<char>().begin() + PieceRecord::kHeaderSize);
   return PieceRecord::seal({rows.first / n, rows.count / n, StridedRange::consecutive(0, n)}, record).bytes();
+}
+
+using PiecesByPart = std::map<Index, std::vector<PieceRecord>>;
+
+bool cover_their_parts(const PiecesByPart& pieces, const MatrixParts& cut) {
+  return std::ranges::all_of(pieces, [&](const auto& of_part) {
+    PartAssembly outline(cut, of_part.first, PartAssembly::Of::geometry);
+    for (const PieceRecord& header : of_part.second) outline.add(header.piece());
+    return outline.gaps().empty();
+  });
 }
 
 bool is_plan_for(const Json& plan, const Json& shape) {
@@ -248,6 +259,32 @@ Assembly Uploader::await_assembly() {
     observer_.on_waiting("the workers are putting the matrix together");
   }
   return {};
+}
+
+PartDigests Uploader::assemble_own_pieces(const PartDigests& whole) {
+  PiecesByPart left;
+  for (const PieceRecord& header : pieces_.pieces(cut())) left[header.piece().part(cut())].push_back(header);
+  const auto is_whole_too = [&](const auto& of_part) { return whole.contains(of_part.first); };
+  if (std::ssize(left) + std::ssize(whole) != cut().count() || std::ranges::any_of(left, is_whole_too) ||
+      !cover_their_parts(left, cut()))
+    return {};
+  PartDigests made;
+  while (!left.empty()) {
+    Json document = {{"n", cut().n}, {"dtype", name_of(cut().dtype)}, {"piece_headers", Json::array()}};
+    for (const auto& [part, headers] : left) {
+      if (std::ssize(document["piece_headers"]) >= kMostPartsDeclaredAtOnce) break;
+      for (const PieceRecord& header : headers)
+        document["piece_headers"].push_back(to_hex(header.bytes().view()));
+    }
+    const Json reply = call_with_room({"POST", path_ + "/assemble", encode(document)}).value();
+    if (!reply.contains("parts")) return {};  // an earlier release
+    for (std::size_t i = 0; i < reply.at("parts").size(); ++i) {
+      const Index part = reply.at("parts").at(i);
+      if (left.erase(part) == 0) throw Failure(unexpected_reply());
+      made[part] = reply.at("sha256").at(i);
+    }
+  }
+  return made;
 }
 
 Result<Json> Uploader::commit(const Json& submission) {

@@ -82,6 +82,9 @@ class Uploader {
   // Returns the matrix that was uploaded, or none if the job has been committed. Fails with incomplete if it
   // has gaps.
   Assembly await_assembly();
+  // Has the parts made that are not among `whole`, of just this sender's pieces, and returns their digests.
+  // Returns none unless those cover just these parts. Nobody may be sending.
+  PartDigests assemble_own_pieces(const PartDigests& whole);
   Result<Json> commit(const Json& submission);
 
  private:

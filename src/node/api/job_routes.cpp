@@ -172,7 +172,17 @@ HttpReply Api::declare(const HttpRequest& request) {
 }
 
 HttpReply Api::assemble(const HttpRequest& request) {
-  const Completion completion = worker_.uploads().assemble(managed_job(request)).value();
+  const std::string id = managed_job(request);
+  const Document held = request.content_length > 0 ? read_document(request) : Document();
+  if (held.json.contains("piece_headers")) {
+    const UploadKey upload{id, parse_shape(held.json).parts()};
+    const auto digests = worker_.uploads().assemble_named(upload, parse_declaration(held.json)).value();
+    Json made = {{"parts", Json::array()}, {"sha256", Json::array()}};
+    for (const auto& [part, digest] : digests)
+      made["parts"].push_back(part), made["sha256"].push_back(to_hex(digest));
+    return reply_with(made);
+  }
+  const Completion completion = worker_.uploads().assemble(id).value();
   Json document = {{"parts_left", completion.parts_left}};
   for (const Digest& digest : completion.digests) document["matrix_parts"].push_back(to_hex(digest));
   if (!completion.digests.empty()) document["assembly"] = completion.assembly;

@@ -195,6 +195,8 @@ pb::PartAssembled Assembler::assemble(const pb::AssemblePart& request) {
 
   if (std::ranges::count(request.stored(), digest, &pb::AssemblePart::Stored::digest) == 0)
     store_part_(upload, part, digest, gathered.bytes);
+  // Its commit names the digest, and any other must still find all that was sent.
+  if (!request.named_pieces().empty()) return gathered.outcome;
   if (!gathered.headers.empty())
     declare_assembled(store_, upload, part, digest, gathered.headers, request.stored().empty());
   probe(request.holders().empty() ? "node.part_assembled" : "node.part_gathered");

@@ -88,6 +88,24 @@ class Round {
     return unexamined_;
   }
 
+  std::map<Index, Digest> assemble_named(const std::vector<PieceRecord>& headers, Instant deadline) {
+    stored_ = stored_versions(store_, upload_.job_id, upload_.parts, expected_);
+    std::map<Index, std::string> by_part;
+    for (const PieceRecord& header : headers)
+      by_part[header.piece().part(upload_.parts)] += header.bytes().view();
+    const std::vector<std::pair<Index, std::string>> named(by_part.begin(), by_part.end());
+    std::map<Index, Digest> digests;
+    for_each_index(std::ssize(named), kPartsAtOnce, [&](Index i) {
+      if (i >= kPartsAtOnce && now() > deadline) return;
+      pb::AssemblePart request = request_for(named[i].first, true);
+      request.set_named_pieces(named[i].second);
+      const Digest digest = ask(request);
+      digests[request.part()] = digests_[request.part()] = digest;
+    }).value();
+    if (!gaps_.parts.empty()) store_.check_enough_live(upload_.parts.size(0)).value();
+    return digests;
+  }
+
   // Other numbers may have taken the place of declared pieces that are lost, or out of reach. Their digests
   // tell. Returns how many parts it did not get to.
   Index compare_lost_pieces(Instant deadline) {
@@ -172,19 +190,22 @@ class Round {
                               upload_.parts.n == 1 ? "0" : fmt::format("0-{}", upload_.parts.n - 1)});
   }
 
-  // The worker that has the most of the part does it. A version that nobody means fills no gap.
-  void assemble(Index part) {
+  pb::AssemblePart request_for(Index part, bool with_stored) const {
     pb::AssemblePart request;
     request.set_upload(upload_.name());
     request.set_part(part);
+    if (!with_stored) return request;
     for (const store::Holding& holding : stored_[part]) {
-      if (stored_[part].size() == 1 && upload_.generation != 0 &&
-          !declared_[part].digests.contains(holding.id.digest))
-        break;
       pb::AssemblePart::Stored& stored = *request.add_stored();
       stored.set_digest(holding.id.digest);
       stored.mutable_holders()->Assign(holding.holders.begin(), holding.holders.end());
     }
+    return request;
+  }
+
+  // The worker that has the most of the part does it. Returns no digest if it has noted a fault.
+  Digest ask(pb::AssemblePart request) {
+    const Index part = request.part();
     for (const auto& [entries, holder] : holders_[part]) request.add_holders(holder);
     std::string worker = directory_.self().name;
     if (!request.holders().empty())
@@ -197,7 +218,15 @@ class Round {
     validate(outcome.digest().size() == PieceRecord::kDigestSize ||
                  outcome.gaps_size() + outcome.conflicts_size() > 0,
              "an assembled part has a digest or a fault");
-    const Digest& digest = outcome.digest();
+    return outcome.digest();
+  }
+
+  // A version that nobody means fills no gap.
+  void assemble(Index part) {
+    const bool is_stray = stored_[part].size() == 1 && upload_.generation != 0 &&
+                          !declared_[part].digests.contains(stored_[part].front().id.digest);
+    const pb::AssemblePart request = request_for(part, !is_stray);
+    const Digest digest = ask(request);
     if (digest.empty()) return;
     // A block without holders may be of another shape.
     const auto is_rival = [&](const store::Holding& holding) {
@@ -264,6 +293,18 @@ Completion complete_matrix(Rpc& rpc, const Directory& directory, store::Store& s
     if (parts_left == 0) return {0, round.digests(), assembly_of(upload)};
     if (now() > deadline) return {parts_left};
   }
+}
+
+std::map<Index, Digest> complete_of_named_pieces(Rpc& rpc, const Directory& directory, store::Store& store,
+                                                 const pb::Job& upload, const MatrixParts& parts,
+                                                 const std::vector<PieceRecord>& headers, Instant deadline) {
+  const UploadKey key{upload.id(), parts, upload.generation()};
+  Round round(rpc, directory, store, key,
+              upload.rereadable() ? store::Redundancy::two_copies : store::Redundancy::full);
+  if (round.find_leftovers() > 0) return {};
+  const std::map<Index, Digest> digests = round.assemble_named(headers, deadline);
+  round.refuse_if_faulty();
+  return digests;
 }
 
 double arrived_fraction(Rpc& rpc, const Directory& directory, const UploadKey& upload) {

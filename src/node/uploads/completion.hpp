@@ -20,6 +20,12 @@ inline Index assembly_of(const pb::Job& upload) { return 1 + Index(upload.genera
 Completion complete_matrix(Rpc& rpc, const Directory& directory, store::Store& store, const pb::Job& upload,
                            const MatrixParts& parts, Instant deadline = Instant::max());
 
+// Has parts made of just these pieces, whatever else was sent, and fails likewise. Returns the digests of
+// those that it has got to, which may be none.
+std::map<Index, Digest> complete_of_named_pieces(Rpc& rpc, const Directory& directory, store::Store& store,
+                                                 const pb::Job& upload, const MatrixParts& parts,
+                                                 const std::vector<PieceRecord>& headers, Instant deadline);
+
 // The share of the matrix that has arrived, by the workers that answer at once.
 double arrived_fraction(Rpc& rpc, const Directory& directory, const UploadKey& upload);
 

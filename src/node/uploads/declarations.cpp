@@ -152,24 +152,27 @@ Declared read_declarations(store::Store& store, const UploadKey& upload, store::
   return declared;
 }
 
+PieceRecord cut_out(const MatrixPiece& piece, const MatrixParts& parts, const Buffer& part) {
+  const Bytes each = entry_bytes(parts.dtype);
+  const Buffer record = Buffer::allocate(PieceRecord::size_of(piece, parts.dtype));
+  for (Index i = 0; i < piece.rows; ++i) {
+    const Index row = piece.first_row - parts.first_row(piece.part(parts)) + i;
+    for (Index j = 0; j < piece.columns.count; ++j) {
+      const Index to = piece.by_columns ? j * piece.rows + i : i * piece.columns.count + j;
+      std::memcpy(record.data() + PieceRecord::kHeaderSize + to * each,
+                  part.data() + (row * parts.n + piece.columns[j]) * each, each);
+    }
+  }
+  return PieceRecord::seal(piece, record);
+}
+
 Result<bool> agree_with_part(store::Store& store, const MatrixParts& parts, const store::BlockId& part,
                              const std::vector<PieceRecord>& headers) {
   const auto bytes = store.get(part);
   if (!bytes) return bytes.error();
   if (bytes->size() != parts.size(part.index)) return false;
-  const Bytes each = entry_bytes(parts.dtype);
   const auto agrees = [&](const PieceRecord& header) {
-    const MatrixPiece& piece = header.piece();
-    const Buffer record = Buffer::allocate(PieceRecord::size_of(piece, parts.dtype));
-    for (Index i = 0; i < piece.rows; ++i) {
-      const Index row = piece.first_row - parts.first_row(part.index) + i;
-      for (Index j = 0; j < piece.columns.count; ++j) {
-        const Index to = piece.by_columns ? j * piece.rows + i : i * piece.columns.count + j;
-        std::memcpy(record.data() + PieceRecord::kHeaderSize + to * each,
-                    bytes->data() + (row * parts.n + piece.columns[j]) * each, each);
-      }
-    }
-    return PieceRecord::seal(piece, record).digest() == header.digest();
+    return cut_out(header.piece(), parts, bytes.value()).digest() == header.digest();
   };
   bool all = false;
   offload(Lane::io, [&] { all = std::ranges::all_of(headers, agrees); });

@@ -33,6 +33,8 @@ struct DeclaredPart {
 using Declared = std::vector<DeclaredPart>;
 Declared read_declarations(store::Store& store, const UploadKey& upload, store::Pin pin = store::Pin::yes);
 
+// Of the bytes of the whole part in which it lies. It does not wait.
+PieceRecord cut_out(const MatrixPiece& piece, const MatrixParts& parts, const Buffer& part);
 // Whether the pieces with these headers have the numbers of the stored part.
 Result<bool> agree_with_part(store::Store& store, const MatrixParts& parts, const store::BlockId& part,
                              const std::vector<PieceRecord>& headers);

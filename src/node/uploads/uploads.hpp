@@ -88,6 +88,8 @@ class Uploads {
   // Does for a few seconds what a commit without digests begins with. If the job takes no parts, none is
   // left.
   Result<Completion> assemble(const std::string& id);
+  // The same for a sender that has the whole matrix: see complete_of_named_pieces().
+  Result<std::map<Index, Digest>> assemble_named(UploadKey upload, const Declaration& pieces);
   double fraction_uploaded(const pb::Job& job);
   Senders& senders() { return senders_; }
 

@@ -123,6 +123,14 @@ Result<Completion> Uploads::assemble(const std::string& id) {
   });
 }
 
+Result<std::map<Index, Digest>> Uploads::assemble_named(UploadKey upload, const Declaration& pieces) {
+  return capture([&] {
+    const pb::Job job = admit_pieces(upload);
+    return complete_of_named_pieces(rpc_, members_, store_, job, upload.parts, pieces.pieces(upload.parts),
+                                    now() + kLongestAssembly);
+  });
+}
+
 double Uploads::fraction_uploaded(const pb::Job& job) {
   if (!job.matrix_of().empty() || !check_shape(shape_of(job))) return 0;
   const Seconds lifetime(double(members_.workers().size()) / kArrivalQuestionsPerSecond);
